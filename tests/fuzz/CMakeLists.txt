@@ -1,6 +1,6 @@
 # Each *_fuzzer.cpp is a libFuzzer target in the build that scripts/fuzz makes. In any other, it replays its corpus.
 add_library(fuzz_support STATIC tap.cpp small_show.cpp)
-target_link_libraries(fuzz_support PUBLIC fa_io fa_world fa_node fa_agent fa_plain)
+target_link_libraries(fuzz_support PUBLIC fa_io fa_world fa_node fa_agent fa_plain fa_copier)
 target_include_directories(fuzz_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 add_custom_target(fuzzers)
 

@@ -25,6 +25,9 @@ struct LedgerQuery {
   ClusterTime to = ClusterTime::max();
   bool from_keyframe = true;  // a run begins at its last keyframe before `from`, or else at its last bundle before it
   std::map<RunKey, uint64_t> places;  // these runs are listed from these indexes, whatever their times
+  // More names or patterns, such as a camera's sound. They mostly do not exist, so a source that has had none of
+  // them does not matter on their account, and they are never called forbidden.
+  std::vector<std::string> companions;
 };
 
 enum class Standing : uint8_t {
@@ -75,7 +78,7 @@ struct ListedRun {
 struct ListedSource {
   std::string machine;
   bool closed = false;               // it will list and save nothing more
-  bool heard = false;                // by some node that answers
+  bool heard = false;                // it, or its successor, by some node that answers
   ClusterTime through{};             // every frame that it captured before this is listed
   std::vector<std::string> cameras;  // those of the query's that it has had
   bool matters = false;              // it has had one of them, or could begin one that no other source has

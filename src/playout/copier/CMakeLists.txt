@@ -1,0 +1,1 @@
+framealign_part(copier fa_ledger)

@@ -1,0 +1,239 @@
+#include "playout/copier/camera_copy.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace framealign {
+namespace {
+
+constexpr size_t kMostOpenFetches = 4;
+constexpr size_t kMostEntriesInFetch = 512;
+constexpr Duration kSlice = 2s;  // that one log may be handed ahead of the camera's others
+// A sink waits for a camera's other tracks before it begins a file. It is not left to hold more than this meanwhile.
+constexpr Duration kLongestLookAhead = 10s;
+
+Loss loss_of(Standing standing) {
+  if (standing == Standing::dropped) return Loss::dropped;
+  return standing == Standing::expired ? Loss::expired : Loss::lost;
+}
+
+}  // namespace
+
+CameraCopy::CameraCopy(std::string camera, CameraRecord record, Context& context)
+    : camera_(std::move(camera)), record_(std::move(record)), context_(context) {
+  for (const Reel& reel : record_.reels) {
+    for (const Span& span : reel.spans) logs_[span.log].written.add(span.entries);
+  }
+  for (const Lack& lack : record_.lacks) add_log(lack.log);
+  for (Log& log : logs_ | std::views::values) log.handed = log.written;
+}
+
+void CameraCopy::add_chunk(const ChunkHead& head) {
+  Log& log = logs_[head.log];
+  log.stock.add_chunk(head, log.handed);
+}
+
+void CameraCopy::advance(const Listing& listing, Period period, size_t most_bytes) {
+  period_ = period;
+  do {
+    survey(listing);
+  } while (context_.bytes_in_sink < most_bytes && hand_on_some());
+}
+
+void CameraCopy::survey(const Listing& listing) {
+  pieces_.clear();
+  for (auto& [name, log] : logs_) {
+    Survey found = survey_log(name, listing, period_, record_, log.handed, log.stock);
+    time_holes(log, found.pieces);
+    log.outside = std::move(found.outside);
+    pieces_.insert(pieces_.end(), found.pieces.begin(), found.pieces.end());
+  }
+}
+
+void CameraCopy::time_holes(Log& log, std::vector<Piece>& pieces) const {
+  const MachineTime now = context_.host.now();
+  const auto before = std::exchange(log.holes, {});
+  for (Piece& piece : pieces) {
+    if (piece.standing != Standing::pending && piece.standing != Standing::unavailable) continue;
+    const Sighting sighting{piece.entries, piece.time, piece.is_heard};
+    const auto known = before.find(piece.entries.start());
+    const MachineTime since = known != before.end() && known->second.first == sighting ? known->second.second : now;
+    log.holes[piece.entries.start()] = {sighting, since};
+    piece.is_stalled = now - since >= context_.patience;
+  }
+}
+
+std::optional<Position> CameraCopy::start_of(const Piece& piece, const ReelPlan& plan) const {
+  if (!piece.is_here()) return std::nullopt;
+  const Stock& stock = logs_.at(*piece.log).stock;
+  const std::optional<Position> start = plan.is_picture(piece) && plan.is_behind_a_hole(piece)
+                                            ? stock.first_that_may_begin(piece.entries)
+                                            : piece.entries.start();
+  return start && stock.time_of(*start) <= period_.until ? start : std::nullopt;
+}
+
+// One slice of the piece that is furthest behind. Pictures lead, since their sound goes where they went.
+bool CameraCopy::hand_on_some() {
+  struct Choice {
+    ClusterTime rank = ClusterTime::max();
+    const Piece* piece = nullptr;
+    Position from;
+    ClusterTime through;
+  } best;
+  const ReelPlan plan = this->plan();
+  for (const Piece& piece : pieces_) {
+    const std::optional<Position> from = start_of(piece, plan);
+    if (!from) continue;
+    const ClusterTime first = logs_.at(*piece.log).stock.time_of(*from);
+    const std::optional<ClusterTime> through = plan.may_go_through(piece, first);
+    const ClusterTime rank = plan.is_picture(piece) ? first : first + kSlice;
+    if (through && rank < best.rank) best = {rank, &piece, *from, std::min({*through, first + kSlice, period_.until})};
+  }
+  if (best.piece != nullptr) hand_on(*best.piece, best.from, best.through, plan);
+  return best.piece != nullptr;
+}
+
+void CameraCopy::hand_on(const Piece& piece, Position from, ClusterTime through, const ReelPlan& plan) {
+  Log& log = logs_.at(*piece.log);
+  Handed handed{.log = *piece.log, .source = piece.source};
+  handed.opens_run = piece.opens_run && from == piece.entries.start();
+  size_t reel = plan.reel_for_picture(piece, log.stock.time_of(from));
+  for (Position next = from; next != piece.entries.limit() && log.stock.time_of(next) <= through; ++next.index) {
+    Result<Entry> entry = log.stock.take(next, context_.store);
+    if (!entry) {
+      context_.host.count("damaged chunk");
+      return context_.host.log(Severity::error, entry.error());
+    }
+    const EntryHeader& header = entry->header;
+    if (header.kind == EntryKind::end) {
+      if (next == from && (reel == ReelPlan::kNewReel || !plan.is_picture(piece))) reel = 0;
+    } else if (!plan.is_picture(piece)) {
+      reel = plan.reel_for_sound(piece, header);
+    }
+    if (reel >= record_.reels.size()) {
+      reel = record_.reels.size();
+      record_.reels.emplace_back();
+    }
+    handed.follows_on = plan.follows_on(piece, header, record_.reels[reel]);
+    handed.entry = std::move(*entry);
+    invariant(!log.handed.contains(Range::of(next)));
+    log.handed.add({next.run, handed.opens_run ? 0 : next.index, next.index + 1});
+    log.in_sink_since = std::min(log.in_sink_since, handed.entry.header.bundle_time);
+    record_.reels[reel].note(handed);
+    context_.bytes_in_sink += handed.entry.payload.size();
+    context_.sink.take(camera_, reel, handed);
+    handed.opens_run = false;
+  }
+}
+
+std::optional<CameraCopy::Fetch> CameraCopy::next_fetch(size_t most_bytes) {
+  if (open_fetches_ >= kMostOpenFetches) return std::nullopt;
+  const Piece* earliest = nullptr;
+  Range entries;
+  for (const Piece& piece : pieces_) {
+    if (piece.standing != Standing::held || (earliest != nullptr && earliest->time <= piece.time)) continue;
+    RangeSet unasked;
+    unasked.add(piece.entries);
+    unasked.remove(logs_.at(*piece.log).asked);
+    if (!unasked.empty()) std::tie(earliest, entries) = std::pair(&piece, unasked.ranges().front());
+  }
+  if (earliest == nullptr) return std::nullopt;
+  const size_t entry_bytes = std::max<size_t>(earliest->usual_entry_bytes, 1);
+  const uint64_t most = std::clamp<size_t>(most_bytes / entry_bytes, 1, kMostEntriesInFetch);
+  const bool leaves_more = entries.size() > most;
+  if (leaves_more) entries.end = entries.first + most;
+  logs_.at(*earliest->log).asked.add(entries);
+  ++open_fetches_;
+  return Fetch{*earliest->log, entries, entries.size() * entry_bytes, leaves_more};
+}
+
+void CameraCopy::take(const Fetch& fetch, std::vector<Entry> entries) {
+  Log& log = logs_.at(fetch.log);
+  log.asked.remove(fetch.entries);
+  --open_fetches_;
+  for (Entry& entry : entries) {
+    if (!log.handed.contains(Range::of(entry.header.position()))) log.stock.add(std::move(entry), context_.host.now());
+  }
+}
+
+std::vector<Chunk> CameraCopy::chunks_to_write(MachineTime came_by) const {
+  std::vector<Chunk> all;
+  for (const auto& [name, log] : logs_)
+    std::ranges::move(log.stock.chunks_to_write(name, period_.until, came_by), std::back_inserter(all));
+  return all;
+}
+
+Sink::Cut CameraCopy::cut(ClusterTime heard_through) {
+  Sink::Cut cut{camera_};
+  const ReelPlan plan = this->plan();
+  for (size_t reel = 0; reel < record_.reels.size(); ++reel) {
+    const ClusterTime listed = std::max(heard_through, record_.reels[reel].last_time() - kLongestLookAhead);
+    cut.through.push_back(std::min(plan.awaits_nothing_before(reel), listed));
+  }
+  for (const Piece& piece : pieces_) {
+    if (piece.is_here() || piece.standing == Standing::held) continue;
+    const Lack lack{*piece.log, piece.entries, piece.standing.value_or(Standing::held), piece.time};
+    // What a working camera has yet to capture is no lack.
+    if (lack.has_known_end() || !ReelPlan::is_coming(piece)) cut.lacks.push_back(lack);
+  }
+  record_.lacks = cut.lacks;
+  return cut;
+}
+
+bool CameraCopy::note_written(const std::vector<Reel>& reels) {
+  bool has_more = false;
+  for (const Reel& reel : reels) {
+    for (const Span& span : reel.spans) {
+      RangeSet& written = logs_.at(span.log).written;
+      has_more = has_more || !written.contains(span.entries);
+      written.add(span.entries);
+    }
+  }
+  for (Log& log : logs_ | std::views::values) {
+    invariant(log.written.without(log.handed).empty());
+    log.stock.remove_chunks_within(log.written, context_.store);
+    log.stock.free_memory();
+    if (log.written.ranges() == log.handed.ranges()) log.in_sink_since = ClusterTime::max();
+  }
+  return has_more;
+}
+
+ClusterTime CameraCopy::written_through() const {
+  ClusterTime time = ClusterTime::max();
+  for (const Log& log : logs_ | std::views::values) time = std::min(time, log.in_sink_since);
+  const ReelPlan plan = this->plan();
+  for (const Piece& piece : pieces_) {
+    if (ReelPlan::is_coming(piece) || start_of(piece, plan)) time = std::min(time, piece.time);
+  }
+  return time;
+}
+
+size_t CameraCopy::bytes_in_memory() const {
+  size_t bytes = 0;
+  for (const Log& log : logs_ | std::views::values) bytes += log.stock.bytes_in_memory();
+  return bytes;
+}
+
+bool CameraCopy::expects_more() const {
+  const ReelPlan plan = this->plan();
+  return std::ranges::any_of(pieces_,
+                             [&](const Piece& each) { return ReelPlan::is_coming(each) || start_of(each, plan); });
+}
+
+bool CameraCopy::is_whole() const { return std::ranges::all_of(pieces_, &Piece::is_gone); }
+
+std::vector<HeldCamera> CameraCopy::progress() const {
+  std::vector<HeldCamera> all;
+  for (const auto& [name, log] : logs_) {
+    RangeSet kept = log.stock.in_chunks();
+    kept.add(log.written);
+    kept.add(log.outside);
+    HeldCamera& progress = all.emplace_back(HeldCamera{name, kept.ranges()});
+    for (const Lack& lack : record_.lacks) {
+      if (lack.log == name && is_gone(lack.standing)) progress.missed.push_back({lack.entries, loss_of(lack.standing)});
+    }
+  }
+  return all;
+}
+
+}  // namespace framealign

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/wire/hold.h"
+#include "playout/copier/reel_plan.h"
+
+namespace framealign {
+
+// One camera's share of a copier: what it has of each log, and what is left.
+class CameraCopy {
+ public:
+  struct Context {
+    Host& host;
+    ChunkStore& store;
+    Sink& sink;
+    Duration patience;
+    bool passes_holes = false;
+    size_t bytes_in_sink = 0;  // handed since the last checkpoint
+  };
+  struct Fetch {
+    std::string log;
+    Range entries;
+    size_t bytes = 0;  // about
+    bool leaves_more = false;
+  };
+
+  CameraCopy(std::string camera, CameraRecord record, Context& context);
+
+  void add_log(const std::string& log) { logs_.try_emplace(log); }
+  void add_chunk(const ChunkHead& head);
+
+  // Hands on what may go, until the sink has `most_bytes`. The calls below go by what it saw.
+  void advance(const Listing& listing, Period period, size_t most_bytes);
+  std::optional<Fetch> next_fetch(size_t most_bytes);
+  void take(const Fetch& fetch, std::vector<Entry> entries);
+
+  std::vector<Chunk> chunks_to_write(MachineTime came_by) const;
+  Sink::Cut cut(ClusterTime heard_through);
+  bool note_written(const std::vector<Reel>& reels);  // true if that is news
+
+  size_t bytes_in_memory() const;
+  bool expects_more() const;            // of what is here, held, or coming
+  bool is_whole() const;                // nothing is left but what is gone
+  ClusterTime written_through() const;  // leaving out what is not expected
+  std::vector<HeldCamera> progress() const;
+
+ private:
+  struct Sighting {
+    Range entries;
+    ClusterTime time;
+    bool is_heard = false;
+    bool operator==(const Sighting&) const = default;
+  };
+  struct Log {
+    RangeSet written;
+    RangeSet handed;  // those and what waits in the sink
+    ClusterTime in_sink_since = ClusterTime::max();
+    RangeSet asked;
+    RangeSet outside;
+    Stock stock;
+    std::map<Position, std::pair<Sighting, MachineTime>> holes;  // and since when each has looked so
+  };
+
+  void survey(const Listing& listing);
+  void time_holes(Log& log, std::vector<Piece>& pieces) const;
+  ReelPlan plan() const { return {camera_, record_.reels, pieces_, context_.passes_holes}; }
+  std::optional<Position> start_of(const Piece& piece, const ReelPlan& plan) const;
+  bool hand_on_some();
+  void hand_on(const Piece& piece, Position from, ClusterTime through, const ReelPlan& plan);
+
+  std::string camera_;
+  CameraRecord record_;  // its reels have all that was handed
+  Context& context_;
+  Period period_;
+  std::map<std::string, Log> logs_;
+  std::vector<Piece> pieces_;
+  size_t open_fetches_ = 0;
+};
+
+}  // namespace framealign

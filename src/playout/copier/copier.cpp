@@ -1,0 +1,267 @@
+#include "playout/copier/copier.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace framealign {
+namespace {
+
+constexpr Duration kTick = 200ms;
+// The tracks of a camera wait a little for each other, and should not cost a write for that.
+constexpr Duration kLongestWaitInMemory = 10s;
+constexpr Duration kRetryAfter = 10s;
+constexpr size_t kMostBytesAsked = size_t{64} << 20;
+constexpr size_t kMostBytesHeld = size_t{256} << 20;
+constexpr size_t kLeastFetchBytes = size_t{256} << 10;
+constexpr size_t kMostFetchBytes = size_t{4} << 20;
+
+}  // namespace
+
+Copier::Copier(Host& host, LedgerReader& reader, HoldKeeper* keeper, ChunkStore& store, Sink& sink,
+               CopierOptions options)
+    : reader_(reader),
+      keeper_(keeper),
+      scope_({}, std::move(options.sound)),
+      context_{host, store, sink, options.patience, options.is_one_off},
+      ticker_(host, kTick, [this] { tick(); }) {
+  set_terms(std::move(options.terms));
+}
+
+void Copier::set_terms(std::vector<Term> terms) {
+  invariant(!terms.empty());
+  scope_.set_terms(std::move(terms));
+  for (auto& [name, camera] : cameras_) camera.period = scope_.period_of(name);
+  starts_to_ask_ = scope_.starts();
+  places_.clear();
+  ask_next_query();
+}
+
+void Copier::end_at(ClusterTime end) {
+  scope_.end_at(end);
+  for (auto& [name, camera] : cameras_) camera.period = scope_.period_of(name);
+  outlook_ = Outlook::copying;
+  if (query_has_an_end_) ask_next_query();
+}
+
+void Copier::ask_next_query() {
+  LedgerQuery query = scope_.query();
+  query.from = starts_to_ask_.back();
+  if (starts_to_ask_.size() == 1) query.places = places_;
+  query_has_an_end_ = query.to != ClusterTime::max();
+  outlook_ = Outlook::copying;
+  reader_.list(std::move(query));
+}
+
+// A query has one start. So for cameras that were added later, it first asks where their runs stood at that time.
+bool Copier::is_listed() {
+  if (!reader_.listing().ready) return false;
+  if (starts_to_ask_.size() == 1) return true;
+  for (const auto& [key, run] : reader_.listing().runs) {
+    const std::optional<std::string>& camera = scope_.camera_of(key.camera);
+    if (camera && scope_.period_of(*camera).since == starts_to_ask_.back()) places_[key] = run.first();
+  }
+  starts_to_ask_.pop_back();
+  ask_next_query();
+  return false;
+}
+
+void Copier::tick() {
+  if (keeper_ != nullptr) keeper_->maintain(reader_.view());
+  if (!is_listed()) return;
+  look();
+  for (auto& camera : cameras_) enqueue(camera);
+  fetch_more();
+}
+
+void Copier::look() {
+  if (const Result<> found = knows_its_chunks_ ? Result<>() : find_chunks(); !found)
+    context_.host.log(Severity::error, found.error());
+  const std::map<RunKey, ListedRun>& runs = reader_.listing().runs;
+  for (const RunKey& key : runs | std::views::keys) {
+    if (const std::optional<std::string>& camera = scope_.camera_of(key.camera)) take_up(*camera);
+  }
+  for (auto& camera : cameras_) {
+    if (!camera.second.copy && camera.second.retry_at <= context_.host.now()) open(camera);
+  }
+  for (const RunKey& key : runs | std::views::keys) {
+    const std::optional<std::string>& camera = scope_.camera_of(key.camera);
+    if (camera && cameras_.at(*camera).copy) cameras_.at(*camera).copy->add_log(key.camera);
+  }
+  for (auto& camera : cameras_) advance(camera);
+  outlook_ = judge();
+}
+
+Result<> Copier::find_chunks() {
+  knows_its_chunks_ = true;
+  unclaimed_chunks_.clear();
+  return context_.store.names().map([this](const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      Result<ChunkHead> head = context_.store.read(name, kMostChunkHeadBytes).and_then(decode_chunk_head);
+      if (head && head->file_name() != name) head = failure("it has another chunk's frames");
+      if (!head) {
+        context_.store.set_aside(name);
+        context_.host.log(Severity::error, damaged_chunk_text(name, head.error()));
+      } else if (const std::optional<std::string>& camera = scope_.camera_of(head->log)) {
+        take_up(*camera);
+        if (!cameras_.at(*camera).copy) unclaimed_chunks_.emplace(*camera, std::move(*head));
+      }
+    }
+  });
+}
+
+void Copier::open(Cameras::value_type& camera) {
+  auto& [name, state] = camera;
+  Result<CameraRecord> record = context_.sink.open(name);
+  if (!record) return fail(camera, record.error());
+  state.period = scope_.period_of(name);
+  state.copy = std::make_shared<CameraCopy>(name, std::move(*record), context_);
+  while (const auto chunk = unclaimed_chunks_.extract(name)) state.copy->add_chunk(chunk.mapped());
+}
+
+// The nodes keep its frames meanwhile, since the hold lacks them.
+void Copier::fail(Cameras::value_type& camera, const std::string& why) {
+  Camera& state = camera.second;
+  if (std::exchange(state.failure, why) != why)
+    context_.host.log(Severity::error, fmt::format("{} cannot be written, and is tried again: {}", camera.first, why));
+  knows_its_chunks_ = knows_its_chunks_ && !state.copy;
+  state.copy.reset();
+  state.retry_at = context_.host.now() + kRetryAfter;
+}
+
+void Copier::advance(Cameras::value_type& camera) {
+  if (camera.second.copy) camera.second.copy->advance(reader_.listing(), camera.second.period, kMostBytesHeld);
+}
+
+void Copier::enqueue(Cameras::value_type& camera) {
+  if (!std::exchange(camera.second.is_queued, true)) queue_.push_back(&camera);
+}
+
+void Copier::fetch_more() {
+  while (!queue_.empty() && bytes_asked_ < kMostBytesAsked && !is_full()) {
+    Cameras::value_type& camera = *queue_.front();
+    queue_.pop_front();
+    camera.second.is_queued = false;
+    advance(camera);
+    const size_t share = std::clamp(kMostBytesAsked / cameras_.size(), kLeastFetchBytes, kMostFetchBytes);
+    const auto fetch = camera.second.copy ? camera.second.copy->next_fetch(share) : std::nullopt;
+    if (!fetch) continue;
+    enqueue(camera);
+    bytes_asked_ += fetch->bytes;
+    const auto on_fetched = [this, &camera, asked = *fetch,
+                             copy = std::weak_ptr(camera.second.copy)](std::vector<Entry> entries) {
+      bytes_asked_ -= asked.bytes;
+      entries_fetched_ += entries.size();
+      for (const Entry& entry : entries) bytes_since_checkpoint_ += entry.payload.size();
+      // At the present, and after a failure, the next fetch waits for the tick.
+      if (asked.leaves_more && entries.size() == asked.entries.size()) enqueue(camera);
+      if (const auto same = copy.lock()) same->take(asked, std::move(entries));
+      if (starts_to_ask_.size() == 1 && reader_.listing().ready) fetch_more();
+    };
+    reader_.fetch(fetch->log, fetch->entries, lifetime_.guard(on_fetched));
+  }
+}
+
+bool Copier::is_full() const { return std::max(bytes_since_checkpoint_, context_.bytes_in_sink) >= kMostBytesHeld; }
+
+Result<> Copier::checkpoint(bool last) {
+  const bool can_look = is_listed();
+  if (can_look) look();
+  const ClusterTime now = reader_.now().value_or(ClockReading{}).estimate;
+  const ClusterTime heard_through = std::min(reader_.listing().heard_through, now);
+  std::vector<Sink::Cut> cuts;
+  for (const Camera& camera : cameras_ | std::views::values) {
+    if (camera.copy) cuts.push_back(camera.copy->cut(heard_through));
+  }
+  if (auto written = context_.sink.write(cuts, last); !written) return written;
+  context_.bytes_in_sink = 0;
+  ClusterTime through = std::min(heard_through, scope_.end());
+  for (const Sink::Cut& cut : cuts) {
+    auto& camera = *cameras_.find(cut.camera);
+    if (!cut.written) {
+      fail(camera, cut.written.error());
+      continue;
+    }
+    if (camera.second.copy->note_written(*cut.written)) camera.second.failure.clear();
+    through = std::min(through, camera.second.copy->written_through());
+  }
+  if (auto written = write_chunks(last); !written) return written;
+  for (Camera& camera : cameras_ | std::views::values) {
+    if (camera.copy) camera.progress = camera.copy->progress();
+  }
+  if (can_look) outlook_ = judge();
+  if (can_look && failures().empty()) written_through_ = through;
+  // Before its first listing it knows less than the nodes do, unless they know nothing.
+  if (keeper_ != nullptr && (knows_its_chunks_ || can_look || !keeper_->earlier_word())) {
+    Hold word = hold();
+    if (last && outlook_ == Outlook::whole) word.state = HoldState::complete;
+    keeper_->publish(std::move(word));
+  }
+  return {};
+}
+
+Result<> Copier::write_chunks(bool last) {
+  const auto bytes_in_memory = [this] {
+    size_t bytes = 0;
+    for (const Camera& camera : cameras_ | std::views::values)
+      bytes += camera.copy ? camera.copy->bytes_in_memory() : 0;
+    return bytes;
+  };
+  if (last && context_.passes_holes) return {};
+  const bool keeps_all = last || bytes_in_memory() > kMostBytesHeld / 2;
+  const MachineTime came_by = keeps_all ? MachineTime::max() : context_.host.now() - kLongestWaitInMemory;
+  std::vector<Chunk> chunks;
+  std::vector<CameraCopy*> owners;
+  for (const Camera& camera : cameras_ | std::views::values) {
+    if (camera.copy) std::ranges::move(camera.copy->chunks_to_write(came_by), std::back_inserter(chunks));
+    owners.resize(chunks.size(), camera.copy.get());
+  }
+  if (auto written = chunks.empty() ? Result<>() : context_.store.write(chunks); !written) return written;
+  for (size_t each = 0; each < chunks.size(); ++each) owners[each]->add_chunk(chunks[each].head);
+  bytes_since_checkpoint_ = std::min(bytes_in_memory(), kMostBytesHeld / 2);
+  return {};
+}
+
+Copier::Outlook Copier::judge() const {
+  const Listing& listing = reader_.listing();
+  const ClusterTime end = scope_.end();
+  const std::optional<ClockReading> now = reader_.now();
+  if (!now || now->estimate < end) return Outlook::copying;
+  // With many members silent, nothing is known of any source, however long it waits.
+  const bool is_blind = listing.heard_through == ClusterTime{};
+  bool is_whole = listing.through >= end;
+  for (const Camera& camera : cameras_ | std::views::values) {
+    if (camera.copy && camera.copy->expects_more()) return Outlook::copying;
+    is_whole = is_whole && camera.copy && camera.copy->is_whole();
+  }
+  if (listing.heard_through < end && !is_blind) return Outlook::copying;
+  return is_whole ? Outlook::whole : Outlook::has_what_answers;
+}
+
+std::vector<std::string> Copier::failures() const {
+  std::vector<std::string> all;
+  for (const Camera& camera : cameras_ | std::views::values) {
+    if (!camera.failure.empty()) all.push_back(camera.failure);
+  }
+  return all;
+}
+
+bool Copier::has_only_failures() const { return !cameras_.empty() && failures().size() == cameras_.size(); }
+
+Hold Copier::hold() {
+  const LedgerQuery query = scope_.query();
+  Hold hold{.cameras = query.cameras, .from = query.from, .to = query.to};
+  std::ranges::copy(query.companions, std::back_inserter(hold.cameras));
+  for (const Camera& camera : cameras_ | std::views::values)
+    std::ranges::copy(camera.progress, std::back_inserter(hold.progress));
+  std::map<std::string, std::vector<Range>> unwanted;
+  for (const RunKey& key : reader_.listing().runs | std::views::keys) {
+    if (!scope_.camera_of(key.camera)) unwanted[key.camera].push_back({key.run, 0, Stretch::kToEndOfRun});
+  }
+  std::erase_if(hold.progress, [&](const HeldCamera& camera) { return unwanted.contains(camera.name); });
+  for (auto& [log, runs] : unwanted) hold.progress.push_back({log, std::move(runs)});
+  std::ranges::stable_sort(hold.progress, {}, &HeldCamera::name);
+  hold.progress.erase(std::ranges::unique(hold.progress, {}, &HeldCamera::name).begin(), hold.progress.end());
+  return hold;
+}
+
+}  // namespace framealign

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/core/lifetime.h"
+#include "cluster/links/hold_keeper.h"
+#include "playout/copier/camera_copy.h"
+#include "playout/copier/scope.h"
+#include "playout/ledger/ledger_reader.h"
+
+namespace framealign {
+
+struct CopierOptions {
+  std::vector<Term> terms;
+  SoundNames sound;
+  // How long a camera's later frames wait for a hole that makes no progress. That decides only which reel they go in.
+  Duration patience = 2min;
+  bool is_one_off = false;  // it will never be repeated, so it passes holes, and keeps nothing that it cannot write
+};
+
+// Copies what the cluster has of some cameras to a sink. It fetches whatever is held and not yet kept, in any order.
+// What must wait for earlier frames goes into chunks, so the nodes never keep anything for a camera that waits.
+class Copier {
+ public:
+  enum class Outlook : uint8_t {
+    copying,           // more can be had, or its end has not come
+    has_what_answers,  // the rest is with machines or nodes that are silent
+    whole,             // nothing more will ever exist
+  };
+
+  // It owns the reader's query. `keeper` may be null.
+  Copier(Host& host, LedgerReader& reader, HoldKeeper* keeper, ChunkStore& store, Sink& sink, CopierOptions options);
+
+  void take_up(const std::string& camera) { cameras_.try_emplace(camera); }  // of an earlier run, listed or not
+  void set_terms(std::vector<Term> terms);
+  void end_at(ClusterTime end);  // of every term; the greatest time takes that back
+  void set_patience(Duration patience) { context_.patience = patience; }
+
+  // Makes all that it can durable, and tells the nodes. Call it about once a second, and when it is full.
+  Result<> checkpoint(bool last);
+  bool is_full() const;
+
+  Outlook outlook() const { return outlook_; }  // once it is not `copying`, only the last checkpoint is left to do
+  ClusterTime written_through() const { return written_through_; }  // of the sources that are heard
+  uint64_t entries_fetched() const { return entries_fetched_; }
+  std::vector<std::string> failures() const;  // why the sink takes nothing of some cameras just now
+  bool has_only_failures() const;
+  Hold hold();
+
+ private:
+  struct Camera {
+    std::shared_ptr<CameraCopy> copy;  // null until it is opened, and after a failure
+    std::string failure;
+    MachineTime retry_at = MachineTime::min();
+    std::vector<HeldCamera> progress;  // as of the last checkpoint
+    Period period;
+    bool is_queued = false;
+  };
+  using Cameras = std::map<std::string, Camera>;
+
+  void ask_next_query();
+  bool is_listed();
+
+  void tick();
+  void look();
+  Result<> find_chunks();
+  void open(Cameras::value_type& camera);
+  void fail(Cameras::value_type& camera, const std::string& why);
+  void advance(Cameras::value_type& camera);
+  void enqueue(Cameras::value_type& camera);
+  void fetch_more();
+  Result<> write_chunks(bool last);
+  Outlook judge() const;
+
+  LedgerReader& reader_;
+  HoldKeeper* keeper_;
+  Scope scope_;
+  CameraCopy::Context context_;
+  std::vector<ClusterTime> starts_to_ask_;  // the last is being asked, and the first is the recording's
+  std::map<RunKey, uint64_t> places_;
+  bool query_has_an_end_ = false;
+  Cameras cameras_;
+  std::multimap<std::string, ChunkHead> unclaimed_chunks_;  // by camera, until that is opened
+  bool knows_its_chunks_ = false;
+  std::deque<Cameras::value_type*> queue_;  // of those that may have something to fetch
+  size_t bytes_asked_ = 0;
+  size_t bytes_since_checkpoint_ = 0;  // fetched, or left in memory by it
+  uint64_t entries_fetched_ = 0;
+  Outlook outlook_ = Outlook::copying;
+  ClusterTime written_through_{};
+  Ticker ticker_;
+  Lifetime lifetime_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "playout/copier/sink.h"
+#include "playout/copier/stock.h"
+
+namespace framealign {
+
+// Consecutive entries of a run that have not been handed on, and are all in one state.
+struct Piece {
+  const std::string* log = nullptr;
+  Range entries;
+  std::optional<Standing> standing;  // empty once it is in the stock
+  ClusterTime time{};                // of its first entry, or the earliest that this can be
+  bool opens_run = false;            // the run's earlier entries are no part of the recording
+  Position follows;                  // as listed, if it starts its run
+  uint32_t usual_entry_bytes = 0;
+  uint64_t source = 0;
+  bool is_heard = false;    // its source
+  bool is_stalled = false;  // nothing about it has changed for as long as the copier's patience
+
+  bool is_here() const { return !standing; }
+  bool is_gone() const { return standing && framealign::is_gone(*standing); }
+};
+
+struct Period {
+  ClusterTime since{};
+  ClusterTime until = ClusterTime::max();
+};
+
+// What is left of one log.
+struct Survey {
+  std::vector<Piece> pieces;  // each run's together, in order
+  RangeSet outside;           // listed, and no part of the recording
+};
+
+// Sets a log's listing against what the copier has of it.
+Survey survey_log(const std::string& log, const Listing& listing, Period period, const CameraRecord& record,
+                  const RangeSet& handed, const Stock& stock);
+
+}  // namespace framealign

@@ -1,0 +1,1 @@
+framealign_tests(copier fa_copier fa_world)
