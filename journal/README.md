@@ -100,6 +100,8 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [The checker](checking-without-trusting-the-product.md) | It sees only what clients sent and got, and the faults |
 | [A second checker](a-second-checker-from-the-protocol-page.md) | Python, written from the protocol page alone |
 | [The simulator](simulator.md) | The shipped logic in virtual time, with stand-in payloads |
+| [Random streams](a-random-stream-for-each-part.md) | One for each process, link and disk, so that a fix moves no other test's draws |
+| [Verdicts that judged nothing](verdicts-that-judged-nothing.md) | A scenario sets the margin, no timely frame is a failure, and arrivals are counted with no excuses |
 | [Faults without root](faults-without-root.md) | A layer above the sockets, steered through shared memory |
 | [Links that tell the truth](links-that-tell-the-truth.md) | Real packets in drills, and a model of Linux's TCP in the simulator |
 | [CI's time](ci-time.md) | A core for each test in virtual time, and real-time tests side by side, apart from those that a late stamp fails |

@@ -6,7 +6,6 @@
 namespace framealign::checking {
 namespace {
 
-constexpr Duration kTimelyMargin = 120ms;
 constexpr Duration kHandOverSlack = 100ms;  // a fault this soon after a due time may still catch the hand-over
 constexpr Duration kLapseDoubt = 200ms;     // an output cannot tell more closely when its link stopped
 constexpr Duration kGuessError = 1s;        // of an unsynced frame's instant
@@ -39,12 +38,17 @@ void CameraAudit::subscribe(Span start) {
     last_released_.reset();
   }
   subscriptions_.push_back({start.until, kNever});
+  arrivals_.want_from(start.until);
 }
 
-void CameraAudit::unsubscribe(TrueTime until) { subscriptions_.back().until = until; }
+void CameraAudit::unsubscribe(TrueTime until) {
+  subscriptions_.back().until = until;
+  arrivals_.want_until(until);
+}
 
 void CameraAudit::resubscribe() {
   if (!subscriptions_.empty()) subscriptions_.back().until = kNever;
+  arrivals_.want_until(kNever);
 }
 
 void CameraAudit::on_frame(uint64_t place) {
@@ -69,6 +73,8 @@ void CameraAudit::on_frame(uint64_t place) {
   }
   // Where a first group came long after its instant, only its frames show when the subscription began.
   if (!output_.live()) subscriptions_.back().from = std::min(subscriptions_.back().from, fact.captured);
+  arrivals_.want_from(fact.captured);
+  arrivals_.on_frame(place);
   for (next_ = std::max(next_, ledger_.begin()); next_ <= place; ++next_) pass(ledger_.at(next_), next_ == place);
 }
 
@@ -97,6 +103,7 @@ void CameraAudit::on_gap(const OutputRow& row) {
     complain(Breach::repeated, "repeats an earlier gap from seq", *twice);
   }
   gaps_.add(gap);
+  arrivals_.on_gap(gap);
 }
 
 void CameraAudit::on_late(Span instant) {
@@ -109,6 +116,7 @@ void CameraAudit::on_late(Span instant) {
 
 void CameraAudit::settle(TrueTime passed, TrueTime overdue) {
   const TrueTime until = std::max(passed, overdue);
+  arrivals_.settle(until);
   next_ = std::max(next_, ledger_.begin());
   for (; !subscriptions_.empty() && next_ < ledger_.end() && ledger_.at(next_).captured < until; ++next_) {
     pass(ledger_.at(next_), false);
@@ -124,8 +132,8 @@ void CameraAudit::settle(TrueTime passed, TrueTime overdue) {
 }
 
 uint64_t CameraAudit::first_needed() const {
-  if (!debts_.empty()) return debts_.front().place;
-  return subscriptions_.empty() ? UINT64_MAX : next_;
+  const uint64_t first_unjudged = subscriptions_.empty() ? UINT64_MAX : next_;
+  return std::min(debts_.empty() ? first_unjudged : debts_.front().place, arrivals_.first_needed());
 }
 
 bool CameraAudit::all_accounted_for() {
@@ -156,14 +164,11 @@ void CameraAudit::pass(const Fact& fact, bool released) {
   const Span* subscription = subscription_of(fact);
   const bool releasable =
       subscription != nullptr && fact.gop_start >= subscription->from && fact.needs_until <= subscription->until;
-  if (released || subscription != nullptr) tally(findings_.figures().delivered, released);
   if (output_.live()) {
     judge_live(fact, releasable, released);
     // The mark may be in the next group, and there is none after a subscription's last frame.
     if (subscription != nullptr && !released && fact.captured + ledger_.period() <= subscription->until)
       check_late_mark(fact);
-  } else if (released) {
-    tally(findings_.figures().recorded, true);
   }
   if (subscription != nullptr && !released) {
     const bool owed = releasable && !after_hole;
@@ -206,12 +211,9 @@ bool CameraAudit::follow_gop(const Fact& fact, bool released) {
 
 void CameraAudit::judge_live(const Fact& fact, bool releasable, bool released) {
   const TrueTime due = due_time(fact);
-  // An automatic delay that is too short must not make its own figure look good.
-  const Duration allowed = output_.info.delay.value_or(kDefaultDelay);
-  if (releasable && fact.worst_lag + kTimelyMargin <= allowed) tally(findings_.figures().on_air, released);
-
   if (releasable && is_timely(fact)) {
     tally(findings_.figures().timely, released);
+    output_.had_timely_frames = true;
     if (!released) findings_.count(Breach::withheld);
     if (!frozen_since_) frozen_since_ = due;
   }
@@ -226,6 +228,9 @@ void CameraAudit::judge_live(const Fact& fact, bool releasable, bool released) {
 Span CameraAudit::time_at_source(const Fact& fact) const {
   return {fact.gop_start, fact.needs_until + output_.delay_for(fact.captured)};
 }
+
+// A scenario that owes fewer frames does not make a false reason true.
+Duration CameraAudit::margin_for_reasons() const { return std::min(findings_.run.timely, kDefaultTimely); }
 
 bool CameraAudit::is_timely(const Fact& fact) const {
   return !ledger_.clock_in_doubt(time_at_source(fact)) && left_in_time(fact);
@@ -270,7 +275,7 @@ bool CameraAudit::left_in_time(const Fact& fact) const {
                            (speeds_up ? kRoundTripsToResend * camera.round_trip : 0ns);
   const Duration hold_up = machine.link.hold_up(at_source) + output_.faults.link.hold_up(at_source) + *short_by +
                            *short_at_source + cluster.hold_up(at_source);
-  return fact.worst_lag + kTimelyMargin + transit + hold_up + findings_.reference_error <= delay;
+  return fact.worst_lag + findings_.run.timely + transit + hold_up + findings_.reference_error <= delay;
 }
 
 void CameraAudit::check_late_mark(const Fact& fact) {
@@ -322,14 +327,14 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
     case GapReason::late:
     case GapReason::source_ended: {
       // An early acknowledgement proves that the frame reached a node in time, whatever befell the output.
-      const Duration margin = kTimelyMargin + findings_.reference_error;
+      const Duration margin = margin_for_reasons() + findings_.reference_error;
       return unless(!saved_whole || ledger_.bundle_saved_at(debt.place) + margin > due || nodes_were_out,
                     "it was saved well before it was due");
     }
     case GapReason::slow_output: {
       // A machine in trouble may reach only the slow node in time, whose cable is then one of the output's links.
       const bool at_a_slow_node =
-          fact.handed + kTimelyMargin <= due && faults_.cluster().narrow_node.overlaps({fact.handed, due});
+          fact.handed + margin_for_reasons() <= due && faults_.cluster().narrow_node.overlaps({fact.handed, due});
       // With two nodes out of reach, an output cannot tell their fault from its own link's.
       return unless(output_.faults.link.slowed(until_missed) || (output_.info.transit > 0ns && fact.handed < due) ||
                         output_.faults.trouble.overlaps(until_missed) || nodes_were_out || at_a_slow_node,
@@ -379,7 +384,6 @@ bool CameraAudit::close_debt(const Debt& debt, bool overdue) {
   const bool undecided = ledger_.may_yet_be_saved(fact);
   if (!overdue && (gap == nullptr ? fact.saved || undecided : debt.owed_to_recorder && undecided)) return false;
 
-  if (gap != nullptr) ++findings_.figures().gap_frames[std::string(name_of(gap->reason))];
   if (debt.began_freeze) {
     const TrueTime due = due_time(fact);
     findings_.explain(Breach::withheld, due, "{} left its encoder {:.0f} ms before it was due, but got {}",
@@ -403,7 +407,6 @@ bool CameraAudit::close_debt(const Debt& debt, bool overdue) {
     }
   }
   if (!debt.owed_to_recorder) return true;
-  tally(findings_.figures().recorded, false);
   if (!recorder_excused(fact, debt, gap)) {
     findings_.report(Breach::incomplete, fact.captured, "{} was saved, but got {}", describe(fact), describe_gap(fact));
   }

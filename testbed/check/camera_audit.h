@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "testbed/check/arrivals.h"
 #include "testbed/check/frame_ranges.h"
 #include "testbed/check/ledger.h"
 
@@ -18,6 +19,7 @@ struct OutputState {
   Duration delay{};     // live: the one in force
   TrueTime received{};  // the latest group's
   uint64_t group = 0;
+  bool had_timely_frames = false;
   bool closed_waiting = false;          // for a machine whose fault never ends
   Traffic traffic;                      // of every camera that it has had
   std::map<TrueTime, Duration> delays;  // an automatic delay, by the capture time from which it applied
@@ -30,16 +32,20 @@ struct OutputState {
 // One camera at one output. It walks the camera's frames in capture order, and judges each one's fate.
 class CameraAudit {
  public:
-  CameraAudit(Findings& findings, const OutputState& output, Ledger& ledger)
+  CameraAudit(Findings& findings, OutputState& output, Ledger& ledger)
       : findings_(findings),
         output_(output),
         ledger_(ledger),
         faults_(findings.faults),
-        ranked_mbps_(output.traffic.mbps) {}
+        ranked_mbps_(output.traffic.mbps),
+        arrivals_(findings.figures(), findings.run.start, output.index, output.live(), ledger) {}
 
   // Frames captured from `from` until `until` are certainly inside the subscription.
   void subscribe(Span start);  // it began at some time in `start`
   void unsubscribe(TrueTime until);
+  // What the application asked for, by capture time, whether or not a subscription came of it.
+  void want_from(TrueTime from) { arrivals_.want_from(from); }
+  void want_until(TrueTime until) { arrivals_.want_until(until); }
   void resubscribe();  // takes back the last unsubscribe()
   bool subscribed() const { return !subscriptions_.empty() && subscriptions_.back().until == kNever; }
 
@@ -74,6 +80,7 @@ class CameraAudit {
   void judge_live(const Fact& fact, bool releasable, bool released);
   Span time_at_source(const Fact& fact) const;
   bool left_in_time(const Fact& fact) const;
+  Duration margin_for_reasons() const;
   bool is_timely(const Fact& fact) const;
   void check_late_mark(const Fact& fact);
   void check_reason(const Fact& fact, const Debt& debt, GapReason reason);
@@ -88,10 +95,11 @@ class CameraAudit {
   std::string describe_gap(const Fact& fact) const;
 
   Findings& findings_;
-  const OutputState& output_;
+  OutputState& output_;
   Ledger& ledger_;
   const Faults& faults_;
   double ranked_mbps_;  // of this camera and those that the output had before it, which are more important
+  Arrivals arrivals_;
 
   std::vector<Span> subscriptions_;
   uint64_t next_ = 0;   // the first place not yet judged

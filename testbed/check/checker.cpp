@@ -88,6 +88,8 @@ Verdict Checker::finish(TrueTime now) {
   verdict.name = run_.name;
   verdict.seed = run_.seed;
   verdict.duration = run_.end - run_.start;
+  verdict.timely_margin = run_.timely;
+  verdict.needs_timely_frames = run_.needs_timely_frames;
   verdict.failures = run_.failures;
   verdict.processes = run_.processes;
   verdict.figures.lateness_p999 = findings_.lateness.quantile(0.999);

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/core/limits.h"
+#include "testbed/check/audit.h"
 
 namespace framealign::checking {
 namespace {
@@ -71,12 +72,16 @@ void OutputJudge::judge_requests(const OutputBatch& batch) {
   for (const OutputRow& row : batch.rows) {
     CameraAudit& track = track_of(row.camera);
     if (row.kind == RowKind::asked_to_add) {
-      if (!track.subscribed() && !track.asked_to_add) track.asked_to_add = batch.received - rewind;
+      if (!track.subscribed() && !track.asked_to_add) {
+        track.asked_to_add = batch.received - rewind;
+        track.want_from(*track.asked_to_add + kTimeToSubscribe);
+      }
       last_frames_received_ = std::max(last_frames_received_, batch.received + kMaxLiveAge);  // its encoder may be slow
     } else {
       track.may_drop = track.subscribed() || track.asked_to_add;
       if (state_.live() || batch.received >= findings_.run.end)
         check_add_was_prompt(row.camera, batch.received - kMaxLiveAge);
+      if (track.asked_to_add && batch.received < findings_.run.end) track.want_until(batch.received - kMaxLiveAge);
       track.asked_to_add.reset();
     }
   }
@@ -84,6 +89,7 @@ void OutputJudge::judge_requests(const OutputBatch& batch) {
 
 void OutputJudge::judge_group(const OutputBatch& group) {
   ++findings_.figures().groups;
+  if (!hears_requests_ && !last_instant_) infer_first_requests(group);
   check_order(group);
   if (state_.live() && !state_.info.delay) state_.note_delay(group.due - group.instant);
   if (const std::optional<Span> captured = check_frames(group)) {
@@ -105,6 +111,14 @@ void OutputJudge::judge_group(const OutputBatch& group) {
     judge_row(group.rows[row], instant);
   }
   if (state_.live()) passed_ = group.received - kMaxLiveAge - kHandOverSlack;
+}
+
+// A record does not have the application's requests.
+void OutputJudge::infer_first_requests(const OutputBatch& first_group) {
+  const TrueTime asked = findings_.run.start + (state_.info.start > 0s ? state_.info.start : -kLeadIn);
+  for (const OutputRow& row : first_group.rows) {
+    if (row.kind == RowKind::add) track_of(row.camera).want_from(asked - state_.info.rewind + kTimeToSubscribe);
+  }
 }
 
 void OutputJudge::check_order(const OutputBatch& group) {
@@ -376,6 +390,7 @@ void OutputJudge::finish() {
     check_add_was_prompt(camera, findings_.now);
     track.settle(kNever, kNever);
   }
+  if (state_.live() && !state_.had_timely_frames) findings_.verdict.live_outputs_not_judged.push_back(state_.index);
   if (!hears_requests_ && !last_instant_ && start + kTimeToSubscribe < findings_.run.end &&
       !troubled({start, findings_.now})) {
     findings_.report(Breach::unheeded, start, "output {} was never given a group", state_.index);

@@ -36,6 +36,7 @@ class OutputJudge {
   CameraAudit& track_of(uint32_t camera);
   void judge_requests(const OutputBatch& batch);
   void judge_group(const OutputBatch& group);
+  void infer_first_requests(const OutputBatch& first_group);
   void check_order(const OutputBatch& group);
   void check_true_order(const OutputBatch& group, Span captured);
   std::optional<Span> check_frames(const OutputBatch& group);

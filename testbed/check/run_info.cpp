@@ -92,6 +92,8 @@ RunInfo describe_run(const Plan& plan, TrueTime capture_start) {
               .end = capture_start + plan.duration,
               .nodes = plan.first_nodes,
               .history = from_seconds(plan.scenario.cluster.history_s),
+              .timely = std::chrono::round<std::chrono::microseconds>(from_ms(plan.scenario.timely_ms)),
+              .needs_timely_frames = plan.scenario.needs_timely_frames,
               .capped_nodes = plan.nodes.front().link_mbps.has_value()};
   for (const MachinePlan& machine : plan.machines) describe_machine(plan, machine, run.cameras);
   for (const OutputPlan& output : plan.outputs) run.outputs.push_back(describe_output(plan, output));

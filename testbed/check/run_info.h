@@ -58,6 +58,8 @@ struct RunInfo {
   TrueTime end{};
   uint32_t nodes = 3;
   Duration history = 60s;
+  Duration timely = kDefaultTimely;
+  bool needs_timely_frames = true;
   bool capped_nodes = false;
   std::vector<CameraInfo> cameras;
   std::vector<OutputInfo> outputs;

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <ranges>
 
 namespace framealign {
 namespace {
@@ -18,6 +19,7 @@ struct PromiseLine {
   std::string_view name;
   std::vector<Breach> breaches;
   std::string figures;
+  bool untested = false;
 };
 
 struct RoleUse {
@@ -38,7 +40,8 @@ std::string share_of(const Share& share, std::string_view what, std::string_view
   return fmt::format("{} of {} {} {}", percent(share), share.whole, what, fate);
 }
 
-std::vector<PromiseLine> promise_lines(const Figures& figures) {
+std::vector<PromiseLine> promise_lines(const Verdict& verdict) {
+  const Figures& figures = verdict.figures;
   using enum Breach;
   return {
       {"aligned", {misaligned, altered}, fmt::format("worst spread {:.2f} ms of 8.3", to_ms(figures.worst_spread))},
@@ -54,9 +57,12 @@ std::vector<PromiseLine> promise_lines(const Figures& figures) {
                    to_ms(figures.worst_age), to_ms(figures.lateness_p999), to_ms(figures.worst_lateness))},
       {"failover",
        {frozen, shifted, undecodable},
-       fmt::format("picture freeze {:.1f} ms, {} the goal of {:.1f}", to_ms(figures.picture_freeze),
-                   figures.picture_freeze <= kFreezeGoal ? "within" : "OVER", to_ms(kFreezeGoal))},
-      {"timely", {withheld}, share_of(figures.timely, "timely frames", "released")},
+       verdict.judged_nothing()
+           ? "picture freeze was not measured"
+           : fmt::format("picture freeze {:.1f} ms, {} the goal of {:.1f}", to_ms(figures.picture_freeze),
+                         figures.picture_freeze <= kFreezeGoal ? "within" : "OVER", to_ms(kFreezeGoal)),
+       verdict.judged_nothing()},
+      {"timely", {withheld}, share_of(figures.timely, "timely frames", "released"), verdict.judged_nothing()},
       {"together", {split, scattered}, share_of(figures.together, "genlocked exposures", "in one group")},
       {"recorded", {incomplete}, share_of(figures.recorded, "frames", "given to recorders")},
   };
@@ -68,6 +74,47 @@ std::string breaches_in(const Verdict& verdict, const PromiseLine& line) {
     if (verdict.count(breach) > 0) found.push_back(fmt::format("{} {}", verdict.count(breach), name_of(breach)));
   }
   return fmt::format("{}", fmt::join(found, ", "));
+}
+
+std::string headline_of(const Verdict& verdict) {
+  if (!verdict.failures.empty() || verdict.breaches() > 0) return "FAILED";
+  const Figures& figures = verdict.figures;
+  std::string text = "every promise held";
+  if (verdict.judged_nothing())
+    text = verdict.held() ? "no live frame was judged" : "FAILED, as no live frame was judged";
+  const uint64_t owed = figures.on_air.whole + figures.recorded.whole;
+  const uint64_t lacking = owed - figures.on_air.part - figures.recorded.part;
+  if (lacking == 0) return text;
+  return fmt::format("{}, {} {} of {} subscribed frames DID NOT ARRIVE", text, verdict.judged_nothing() ? "and" : "but",
+                     lacking, owed);
+}
+
+// How much the promise of timeliness was put to the test.
+std::string judged_lines(const Verdict& verdict) {
+  const Share judged{verdict.figures.timely.whole, verdict.figures.on_air.whole};
+  const std::vector<uint32_t>& others = verdict.live_outputs_not_judged;
+  if (judged.whole == 0 && others.empty()) return {};
+  std::string text = fmt::format("  judged: {} of {} live frames ({}) were timely, with timely_ms = {:g}\n",
+                                 judged.part, judged.whole, percent(judged), to_ms(verdict.timely_margin));
+  if (others.empty()) return text;
+  constexpr size_t kMostNamed = 8;
+  return text + fmt::format("  not judged: no frame was timely at output {}{}; lower timely_ms, or raise delay_ms\n",
+                            fmt::join(others | std::views::take(kMostNamed), ", "),
+                            others.size() > kMostNamed ? " and others" : "");
+}
+
+std::string arrival_lines(const Figures& figures) {
+  std::vector<std::string> gaps;
+  gaps.reserve(figures.gap_frames.size());
+  for (const auto& [reason, frames] : figures.gap_frames) gaps.push_back(fmt::format("{} {}", frames, reason));
+  if (gaps.empty()) gaps.emplace_back("none");
+  std::string text = fmt::format("  with no excuses: {}; on air: {}; frames in gaps: {}\n",
+                                 share_of(figures.delivered, "subscribed frames", "arrived"), percent(figures.on_air),
+                                 fmt::join(gaps, ", "));
+  const Hole& hole = figures.longest_hole;
+  if (hole.length == 0s) return text;
+  return text + fmt::format("  longest hole: output {} lacked camera {} for {:.3f} s, from {:.3f} s\n", hole.output,
+                            hole.camera, to_seconds(hole.length), to_seconds(hole.at));
 }
 
 std::map<std::string, RoleUse> use_by_role(const Verdict& verdict) {
@@ -102,29 +149,25 @@ Json json_of(const Figures& figures) {
           {"recorded", json_of(figures.recorded)},
           {"together", json_of(figures.together)},
           {"on_air", json_of(figures.on_air)},
+          {"judged", json_of(Share{figures.timely.whole, figures.on_air.whole})},
+          {"longest_hole_ms", to_ms(figures.longest_hole.length)},
           {"gap_frames", figures.gap_frames}};
 }
 
 }  // namespace
 
-bool Verdict::held() const { return failures.empty() && breaches() == 0; }
+bool Verdict::held() const { return failures.empty() && breaches() == 0 && !(needs_timely_frames && judged_nothing()); }
 
 uint64_t Verdict::breaches() const { return std::accumulate(counts.begin(), counts.end(), uint64_t{0}); }
 
 std::string Verdict::text() const {
-  std::string text = fmt::format("{}, seed {}, {:g} s: {}\n", name, seed, to_seconds(duration),
-                                 held() ? "every promise held" : "FAILED");
-  for (const PromiseLine& line : promise_lines(figures)) {
+  std::string text = fmt::format("{}, seed {}, {:g} s: {}\n", name, seed, to_seconds(duration), headline_of(*this));
+  for (const PromiseLine& line : promise_lines(*this)) {
     const std::string broken = breaches_in(*this, line);
-    text += broken.empty() ? fmt::format("  ok      {:9} {}\n", line.name, line.figures)
+    text += broken.empty() ? fmt::format("  {:7} {:9} {}\n", line.untested ? "UNKNOWN" : "ok", line.name, line.figures)
                            : fmt::format("  BROKEN  {:9} {} ({})\n", line.name, line.figures, broken);
   }
-  std::vector<std::string> gaps;
-  gaps.reserve(figures.gap_frames.size());
-  for (const auto& [reason, frames] : figures.gap_frames) gaps.push_back(fmt::format("{} {}", frames, reason));
-  if (gaps.empty()) gaps.emplace_back("none");
-  text += fmt::format("  delivered: {}; on air: {}; frames in gaps: {}\n", percent(figures.delivered),
-                      percent(figures.on_air), fmt::join(gaps, ", "));
+  text += judged_lines(*this) + arrival_lines(figures);
   for (const auto& [role, use] : use_by_role(*this)) {
     text += fmt::format("  {} {}s: {:.2f} cores in all; at most {:.2f} cores and {:.0f} MB each\n", use.processes, role,
                         use.cores, use.busiest_cores, use.peak_rss_mb);
@@ -142,13 +185,16 @@ std::string Verdict::json() const {
             {"seed", seed},
             {"duration_s", to_seconds(duration)},
             {"held", held()},
+            {"timely_ms", to_ms(timely_margin)},
+            {"live_outputs_not_judged", live_outputs_not_judged},
             {"promises", Json::object()},
             {"figures", json_of(figures)},
             {"roles", Json::object()},
             {"breaches", Json::object()},
             {"violations", Json::array()},
             {"failures", failures}};
-  for (const PromiseLine& line : promise_lines(figures)) json["promises"][line.name] = breaches_in(*this, line).empty();
+  for (const PromiseLine& line : promise_lines(*this))
+    json["promises"][line.name] = breaches_in(*this, line).empty() && !line.untested;
   for (const auto& [role, use] : use_by_role(*this)) {
     json["roles"][role] = {{"processes", use.processes},
                            {"cores", use.cores},

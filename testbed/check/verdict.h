@@ -58,6 +58,14 @@ struct Share {
   double fraction() const { return whole == 0 ? 1 : static_cast<double>(part) / static_cast<double>(whole); }
 };
 
+// Frames in a row that an output subscribed to, and did not get.
+struct Hole {
+  Duration length{};
+  Duration at{};  // from the start of capture
+  uint32_t output = 0;
+  uint32_t camera = 0;
+};
+
 struct Figures {
   uint64_t groups = 0;
   uint64_t frames_released = 0;
@@ -70,11 +78,13 @@ struct Figures {
   Duration ack_p99{};         // from the encoder's hand-over to the acknowledgement
   Duration recorder_pause{};  // the longest, while a node had a fault
   Share saved;                // of the frames that agents took
-  Share delivered;            // of the frames that outputs subscribed to
   Share timely;               // released, of the timely frames
-  Share recorded;             // of the saved frames that recorders subscribed to, from their first keyframe
   Share together;             // genlocked exposures that left in one group
-  Share on_air;               // released, of the frames that left the encoder in time, faults or not
+  // The rest accept no excuse.
+  Share delivered;  // of the frames that outputs subscribed to
+  Share on_air;     // the same at live outputs, from each subscription's first keyframe
+  Share recorded;   // and at recorders
+  Hole longest_hole;
   std::map<std::string, uint64_t> gap_frames;  // by reason
 };
 
@@ -82,6 +92,9 @@ struct Verdict {
   std::string name;
   uint64_t seed = 0;
   Duration duration{};
+  Duration timely_margin{};
+  bool needs_timely_frames = false;
+  std::vector<uint32_t> live_outputs_not_judged;  // as no frame was timely at them
   Figures figures;
   std::array<uint64_t, kBreachNames.size()> counts{};
   std::vector<Violation> violations;  // the first few of each kind, in order of time
@@ -90,6 +103,7 @@ struct Verdict {
 
   uint64_t count(Breach breach) const { return counts.at(static_cast<size_t>(breach)); }
   uint64_t breaches() const;
+  bool judged_nothing() const { return !live_outputs_not_judged.empty() && figures.timely.whole == 0; }
   bool held() const;
   int exit_code() const { return held() ? kExitHeld : kExitBroken; }
   std::string text() const;

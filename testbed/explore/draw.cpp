@@ -115,6 +115,7 @@ Scenario draw_scenario(uint64_t seed, bool hard_paths) {
   Scenario scenario;
   scenario.name = fmt::format("explore-{}", seed);
   scenario.seed = seed;
+  scenario.needs_timely_frames = false;  // some shows are drawn with only late cameras, to check their marks and gaps
   scenario.cluster = draw_cluster(dice);
   for (uint32_t blocks = dice.whole(1, 3); blocks > 0; --blocks) scenario.machines.push_back(draw_machines(dice));
   draw_declarations(Dice(seed, "declarations"), scenario.machines);

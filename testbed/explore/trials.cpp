@@ -26,12 +26,16 @@ Trial trial_of(const Outcome& outcome) {
               .worst_spread = verdict.figures.worst_spread,
               .simulated = outcome.simulated};
   for (const auto& [name, count] : outcome.rare_paths) trial.rare_paths.push_back(name);
+  if (verdict.judged_nothing()) trial.rare_paths.emplace_back("no_live_frame_was_judged");
   if (outcome.clocks.outside_bound > 0) trial.rare_paths.emplace_back("clock_outside_its_bound");
   if (!verdict.violations.empty()) {
     // Breaches are listed gravest first.
     const Violation& gravest = *std::ranges::min_element(verdict.violations, {}, &Violation::breach);
     trial.symptom = kBreachNames.at(static_cast<size_t>(gravest.breach));
     trial.detail = fmt::format("at {:.3f} s, {}", to_seconds(gravest.at), gravest.detail);
+  } else if (!verdict.held() && verdict.failures.empty()) {
+    trial.symptom = "unjudged";
+    trial.detail = "no live frame was timely";
   } else if (!verdict.held()) {
     trial.detail = verdict.failures.front();
     trial.symptom = trial.detail.starts_with(kStuckPrefix) ? "stuck" : "failed";

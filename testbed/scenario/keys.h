@@ -22,6 +22,8 @@ void list(Keys& keys, Scenario& scenario) {
   keys.read("name", scenario.name);
   keys.read("seed", scenario.seed, 0, std::numeric_limits<int64_t>::max());
   keys.read("duration_s", scenario.duration_s, kLeastInterval, kMaxSeconds);
+  keys.read("timely_ms", scenario.timely_ms, 0, to_ms(kMaxDelay));
+  keys.read("needs_timely_frames", scenario.needs_timely_frames);
 }
 
 template <class Keys>

@@ -13,6 +13,8 @@
 // A scenario file as written. Each field is the key of that name in scenarios/starter.toml, with its default.
 namespace framealign {
 
+inline constexpr Duration kDefaultTimely = 120ms;
+
 enum class Phase : uint8_t { genlock, free };
 inline constexpr auto kPhaseNames = std::to_array<std::string_view>({"genlock", "free"});
 inline constexpr auto kDeclaredNames = std::to_array<std::string_view>({"nothing", "genlock", "free"});
@@ -96,6 +98,8 @@ struct Scenario {
   std::string name = "scenario";
   uint64_t seed = 1;  // below 2^63
   double duration_s = 30;
+  double timely_ms = to_ms(kDefaultTimely);
+  bool needs_timely_frames = true;
   ClusterBlock cluster;
   std::vector<MachineBlock> machines;
   std::vector<OutputBlock> outputs;

@@ -27,7 +27,7 @@ std::vector<std::string_view> breaches_of(IdealShow& show) {
   for (size_t breach = 0; breach < kBreachNames.size(); ++breach) {
     if (verdict.counts.at(breach) > 0) names.push_back(kBreachNames.at(breach));
   }
-  EXPECT_EQ(verdict.exit_code(), names.empty() ? kExitHeld : kExitBroken);
+  EXPECT_EQ(verdict.exit_code(), names.empty() && !verdict.judged_nothing() ? kExitHeld : kExitBroken);
   return names;
 }
 

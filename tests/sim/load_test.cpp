@@ -126,7 +126,7 @@ TEST(Load, OnlyAStoreWithManyAgentsAnswersThemEveryOtherCommit) {
 TEST(Load, NodesThatKeepStallingAreNotAskedForMuchMore) {
   const std::string show = "duration_s = 20\nmachines = [{count = 6}]\noutputs = [{count = 4}]\n";
   const double calm = mean(sorted_mbps_out(held_run(show)));
-  const double stalling = mean(sorted_mbps_out(held_run(show + R"(
+  const double stalling = mean(sorted_mbps_out(held_run(show + R"(needs_timely_frames = false
 events = [{at_s = 1.0, do = "pause", target = "node:0", for_s = 0.2, every_s = 0.29},
           {at_s = 1.1, do = "pause", target = "node:1", for_s = 0.2, every_s = 0.32},
           {at_s = 1.2, do = "pause", target = "node:2", for_s = 0.2, every_s = 0.35}])")));
