@@ -17,7 +17,7 @@ Route::Route(std::vector<StoreLink*> ranked, std::vector<StoreLink*> staying)
 }
 
 void Route::defer_if_missing(Position position, const Copies& copies, bool live) {
-  if (std::ranges::none_of(stores, &StoreLink::behind)) return;
+  if (std::ranges::none_of(stores, &StoreLink::puts_some_off)) return;
   Copies::Targets missing = copies.missing(*this, live);
   for (const StoreLink* store : missing.stores()) {
     auto place = std::ranges::find(deferred, store, &decltype(deferred)::value_type::first);

@@ -50,7 +50,11 @@ class StoreLink : public WriterLink {
   bool room_to_spare() const { return room_to_spare_; }
   // Its disk works, but is slower than the show, and takes frames in the order of their capture.
   bool behind() const { return saves_until_ != ClusterTime{}; }
-  bool would_save(ClusterTime time) const { return !behind() || (room_to_spare_ && time <= saves_until_); }
+  bool puts_some_off() const { return behind() || saves_after_ != ClusterTime{}; }
+  bool would_save(ClusterTime time) const {
+    const bool is_too_old = saves_after_ != ClusterTime{} && time <= saves_after_;
+    return !is_too_old && (!behind() || (room_to_spare_ && time <= saves_until_));
+  }
   ClusterTime at_risk() const { return at_risk_; }
 
   void put(uint32_t slot, const Entry& entry, bool live, MachineTime now);
@@ -99,6 +103,7 @@ class StoreLink : public WriterLink {
   bool told_of_earlier_agents_ = false;
   bool named_predecessor_ = false;
   ClusterTime saves_until_{};
+  ClusterTime saves_after_{};
   ClusterTime at_risk_{};
   size_t unsent_ = 0;  // as last measured, and what was put since
   size_t in_flight_ = 0;

@@ -4,6 +4,7 @@
 
 #include "base/core/limits.h"
 #include "base/core/name_pattern.h"
+#include "base/wire/catalog.h"
 
 namespace framealign {
 
@@ -51,6 +52,29 @@ Result<> Hold::check() const {
     if (std::ranges::any_of(camera.missed, is_bad)) return failure("hold {} has an impossible loss", name);
   }
   return {};
+}
+
+CatalogRecord record_of(const Hold& hold) { return make_record({RecordKind::hold, hold.id}, hold.version, hold); }
+
+CatalogRecord closure_of(const Hold& hold) { return {{RecordKind::hold_closure, hold.id}, hold.version, {}}; }
+
+Result<Hold> hold_in(const Catalog& catalog, HoldId id) {
+  const auto record = catalog.records().find({RecordKind::hold, id});
+  if (record == catalog.records().end()) return Hold{.id = id};
+  std::optional<Hold> hold = body_of<Hold>(record->second);
+  if (!hold || hold->id != id || hold->version != record->second.version || !hold->check())
+    return failure("hold {:x} is damaged", id);
+  const bool is_closed = catalog.version_of({RecordKind::hold_closure, id}) >= hold->version;
+  if (is_closed && hold->state != HoldState::released) hold->state = HoldState::given_up;
+  return std::move(*hold);
+}
+
+std::vector<Hold> holds_in(const Catalog& catalog) {
+  std::vector<Hold> holds;
+  for (const CatalogRecord* record : catalog.records_of(RecordKind::hold)) {
+    if (Result<Hold> hold = hold_in(catalog, record->key.author)) holds.push_back(std::move(*hold));
+  }
+  return holds;
 }
 
 }  // namespace framealign

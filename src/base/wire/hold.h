@@ -9,9 +9,12 @@
 // A hold tells the nodes what a recording still lacks. Its messages go on a link opened with Purpose::control.
 namespace framealign {
 
+class Catalog;
+struct CatalogRecord;
+
 using HoldId = uint64_t;  // 0 is none
 
-// Of the recording that a show file gives that name on that machine. Any other recording picks a random id.
+// Of a show file's recording, by its machine and what it is known as there. Any other recording picks a random id.
 HoldId show_hold_id(std::string_view machine, std::string_view name);
 
 enum class HoldState : uint8_t {
@@ -44,6 +47,7 @@ struct HeldCamera {
 
 // It has one author at a time, and the highest version wins. An old copy only makes a node keep more.
 struct Hold {
+  static constexpr auto kLayout = wire::Layout::growable;
   static constexpr ClusterTime kOpenEnded = ClusterTime::max();
 
   HoldId id = 0;
@@ -67,6 +71,28 @@ struct Hold {
   Result<> check() const;  // that it is well formed
 };
 
+CatalogRecord record_of(const Hold& hold);
+// An operator's word that this version of the hold is not worth waiting for.
+CatalogRecord closure_of(const Hold& hold);
+// With the closures applied. One that is malformed is an error, which names its id.
+Result<Hold> hold_in(const Catalog& catalog, HoldId id);  // of version 0 if there is none
+std::vector<Hold> holds_in(const Catalog& catalog);       // the sound ones
+
+inline constexpr Duration kNoEndInSight = Duration::max();
+
+// What one node keeps for an open hold.
+struct HoldStanding {
+  HoldId id = 0;
+  std::string name;
+  HoldState state = HoldState::recording;
+  uint64_t lacked_entries = 0;
+  ClusterTime oldest_lacked{};
+  Duration lacked_for{};               // how much of the show has been saved since the first of them was
+  Duration time_left = kNoEndInSight;  // until the disk is full and that one is overwritten, at the recent rate
+  bool author_is_heard = false;
+  FRAMEALIGN_FIELDS(id, name, state, lacked_entries, oldest_lacked, lacked_for, time_left, author_is_heard)
+};
+
 // HoldAnswer answers it.
 struct AskHold {
   static constexpr auto kType = MessageType::ask_hold;
@@ -76,8 +102,9 @@ struct AskHold {
 
 struct HoldAnswer {
   static constexpr auto kType = MessageType::hold_answer;
-  Hold hold;  // of version 0 if the node has none
-  FRAMEALIGN_FIELDS(hold)
+  Hold hold;          // without its progress; of version 0 if the node has none
+  ClusterTime now{};  // zero if the node does not know
+  FRAMEALIGN_FIELDS(hold, now)
 };
 
 // HoldReceipt answers it.
@@ -89,7 +116,6 @@ struct PutHold {
 
 struct HoldReceipt {
   static constexpr auto kType = MessageType::hold_receipt;
-  static constexpr Duration kNoEndInSight = Duration::max();
   HoldId id = 0;
   uint64_t version = 0;                // the node's; if it is not the author's, the author must go above it
   uint64_t version_on_disk = 0;        // a receipt is sent again once this has caught up

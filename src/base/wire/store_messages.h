@@ -138,8 +138,9 @@ struct Receipt {
   bool knows_its_past = false;            // it has read its ring, so the next is complete
   std::vector<uint64_t> former_clusters;  // those that its ring was adopted from
   std::vector<SlotRange> forgotten;       // saved before, and since overwritten or lost
+  ClusterTime saves_after{};  // unless zero: frames up to here are older than the history, and must wait for room
   FRAMEALIGN_FIELDS(received, saving, draining, saved, unsaved, problem, at_risk, room_to_spare, saves_until,
-                    knows_its_past, former_clusters, forgotten)
+                    knows_its_past, former_clusters, forgotten, saves_after)
 };
 
 struct Survey {

@@ -21,17 +21,25 @@ HoldKeeper::Holder::Holder(HoldKeeper& owner, const Address& address)
 void HoldKeeper::Holder::on_up() {
   version_sent = 0;
   receipt.reset();
+  ask();
+}
+
+void HoldKeeper::Holder::ask() {
+  asked_at = host().now();
   send(AskHold{owner_.id_});
 }
 
 Result<> HoldKeeper::Holder::handle(Message& message) {
-  return wire::dispatch<Heartbeat, HoldAnswer, HoldReceipt>(message, [this]<class T>(T& body) -> Result<> {
+  return wire::dispatch<HoldAnswer, HoldReceipt>(message, [this]<class T>(T& body) -> Result<> {
     if constexpr (std::is_same_v<T, HoldAnswer>) {
       has_answered = true;
+      asked_at.reset();
+      if (body.now != ClusterTime{} && plausible_time(body.now))
+        owner_.clock_offset_ = body.now.time_since_epoch() - host().now().time_since_epoch();
       if (body.hold.version == 0) return {};
       return body.hold.check().map([&] { owner_.note_earlier(std::move(body.hold)); });
-    } else if constexpr (std::is_same_v<T, HoldReceipt>) {
-      if (body.version > version_sent) owner_.go_above(body.version);
+    } else {
+      if (body.refusal.empty() && body.version > version_sent) owner_.go_above(body.version);
       receipt = std::move(body);
     }
     return {};
@@ -47,21 +55,30 @@ HoldKeeper::HoldKeeper(Host& host, HoldId id, std::string name)
 void HoldKeeper::maintain(const View& view) {
   holders_.follow(view);
   holders_.maintain(host_.now());
-  for (const Member& member : view.members) holders_.to(member);
+  for (const Member& member : view.members) {
+    Holder& holder = holders_.to(member);
+    if (!clock_offset_ && !latest_ && holder.up() && !holder.asked_at) holder.ask();
+  }
   send_latest();
 }
 
 void HoldKeeper::note_earlier(Hold hold) {
-  if (latest_ && hold == *latest_) return;
   const uint64_t version = hold.version;
   if (!latest_ && (!earlier_ || version > earlier_->version)) earlier_ = std::move(hold);
   go_above(version);
 }
 
+// Those of `expected` holds are odd, so a recorder that speaks at the same moment as its gateway wins.
+uint64_t HoldKeeper::next_version(HoldState state) {
+  const uint64_t odd = (highest_version_ + 1) | 1;
+  return highest_version_ = state == HoldState::expected ? odd : odd + 1;
+}
+
 // A former process or an operator has used that version.
 void HoldKeeper::go_above(uint64_t version) {
   highest_version_ = std::max(highest_version_, version);
-  if (latest_ && latest_->version <= version) latest_->version = ++highest_version_;
+  if (latest_ && latest_->version <= version && latest_->state != HoldState::expected)
+    latest_->version = next_version(latest_->state);
 }
 
 bool HoldKeeper::knows_earlier_word() const {
@@ -78,6 +95,10 @@ bool HoldKeeper::knows_earlier_word() const {
          std::ranges::none_of(members, is_awaited);
 }
 
+std::optional<ClusterTime> HoldKeeper::cluster_time_at(MachineTime time) const {
+  return clock_offset_ ? std::optional(ClusterTime(time.time_since_epoch() + *clock_offset_)) : std::nullopt;
+}
+
 void HoldKeeper::publish(Hold hold) {
   hold.id = id_;
   hold.name = hello_.name;
@@ -92,7 +113,7 @@ void HoldKeeper::send_latest() {
   if (waiting_ && (!latest_ || !has_same_terms(*waiting_, *latest_) || host_.now() >= next_progress_at_)) {
     next_progress_at_ = host_.now() + kProgressInterval;
     latest_ = std::exchange(waiting_, std::nullopt);
-    latest_->version = ++highest_version_;
+    latest_->version = next_version(latest_->state);
   }
   if (!latest_) return;
   for (const auto& [member, holder] : holders_) {
@@ -105,18 +126,18 @@ bool HoldKeeper::is_stored() const {
   if (!latest_ || waiting_) return false;
   const auto has_it = [this](const auto& item) {
     const std::optional<HoldReceipt>& receipt = item.second->receipt;
-    return receipt && receipt->refusal.empty() && receipt->version_on_disk == latest_->version;
+    return receipt && receipt->refusal.empty() && receipt->version_on_disk >= latest_->version;
   };
   return std::cmp_greater_equal(std::count_if(holders_.begin(), holders_.end(), has_it),
                                 std::clamp(holders_.members().size(), size_t{1}, size_t{kCopies}));
 }
 
 std::optional<Duration> HoldKeeper::time_left() const {
-  Duration least = HoldReceipt::kNoEndInSight;
+  Duration least = kNoEndInSight;
   for (const auto& [member, holder] : holders_) {
     if (holder->up() && holder->receipt) least = std::min(least, holder->receipt->time_left);
   }
-  return least == HoldReceipt::kNoEndInSight ? std::nullopt : std::optional(least);
+  return least == kNoEndInSight ? std::nullopt : std::optional(least);
 }
 
 std::string HoldKeeper::refusal() const {

@@ -24,6 +24,10 @@ class HoldKeeper {
   // The latest of that, such as the start that a gateway registered.
   const std::optional<Hold>& earlier_word() const { return earlier_; }
 
+  // By the latest answer that had it, which is enough to date a start by. Empty until then.
+  std::optional<ClusterTime> cluster_time_at(MachineTime time) const;
+
+  // An `expected` hold gives way to its recorder's word, and any other overrules what the nodes have.
   // Its id, version and name are filled in. Call it as often as you like, but list only what a crash cannot take back.
   void publish(Hold hold);
   // Two members have what was last published on their disks, or the only member has.
@@ -36,8 +40,10 @@ class HoldKeeper {
   class Holder : public NodeLink {
    public:
     Holder(HoldKeeper& owner, const Address& address);
-    bool has_answered = false;  // with its earlier word
-    uint64_t version_sent = 0;  // on this connection
+    void ask();
+    std::optional<MachineTime> asked_at;  // and not yet answered
+    bool has_answered = false;            // with its earlier word
+    uint64_t version_sent = 0;            // on this connection
     std::optional<HoldReceipt> receipt;
 
    private:
@@ -47,6 +53,7 @@ class HoldKeeper {
   };
 
   void note_earlier(Hold hold);
+  uint64_t next_version(HoldState state);
   void go_above(uint64_t version);
   void send_latest();
 
@@ -57,6 +64,7 @@ class HoldKeeper {
   std::optional<Hold> latest_;   // with the version under which it is being sent
   std::optional<Hold> waiting_;  // for kProgressInterval to pass
   uint64_t highest_version_ = 0;
+  std::optional<Duration> clock_offset_;
   MachineTime next_progress_at_{};
   MemberLinks<Holder> holders_;
 };

@@ -91,6 +91,11 @@ void Chapters::note_use(uint64_t segment) {
   if (const std::optional<Place>& chapter = by_segment_[segment]) (*chapter)->last_used = host_.now();
 }
 
+uint64_t Chapters::first_beside(uint64_t segment) const {
+  const std::optional<Place>& chapter = by_segment_[segment];
+  return chapter ? (*chapter)->segments.front() : segment;
+}
+
 void Chapters::gather() {
   std::vector<uint64_t> segments;
   uint64_t entries = 0;

@@ -23,6 +23,7 @@ class Chapters {
   void maintain();
 
   void note_use(uint64_t segment);
+  uint64_t first_beside(uint64_t segment) const;  // the first of its chapter, if it is in one
   // `done` follows once the chapters of these segments are in the indexes. Some must be on the shelves.
   void load(const std::set<uint64_t>& segments, std::function<void()> done);
 

@@ -41,6 +41,7 @@ Ring::Ring(Host& host, Disk& disk, DiskWatch& watch, RingOwner owner, Observer& 
       segments_(disk.size() / kSegmentBytes),
       from_agents_{.max_batch_bytes = kMaxBatchBytes},
       from_repair_{.max_batch_bytes = kMaxRepairBatchBytes},
+      old_backlog_{.max_batch_bytes = kMaxRepairBatchBytes},
       reader_(disk, watch),
       scan_(host, reader_, segments_.size(), *this) {}
 
@@ -122,7 +123,7 @@ void Ring::add_to_order(uint64_t segment) {
 
 bool Ring::is_finished(uint64_t segment) const {
   return segment != order_.back() && segment != from_agents_.segment && segment != from_repair_.segment &&
-         std::ranges::find(commits_, segment, &Commit::segment) == commits_.end();
+         segment != old_backlog_.segment && std::ranges::find(commits_, segment, &Commit::segment) == commits_.end();
 }
 
 std::vector<uint64_t> Ring::next_to_be_reused(size_t segments) const {
@@ -246,21 +247,31 @@ void Ring::on_scanned(Result<> result) {
   observer_.on_recovered(std::move(result));
 }
 
+ClusterTime Ring::end_of_old() const { return std::max(std::min(at_risk_, newest_ - kBacklogAge), ClusterTime{}); }
+
 // A backlog that went on to fill the ring would overwrite the newer frames that came beside its start, before a
-// recorder could get to them. So the rest of it is kept apart like copies, and overwrites itself.
-bool Ring::note_if_it_crowds(const Write& write) {
+// recorder could get to them. So the rest of it is kept apart, and overwrites itself.
+Ring::WriteQueue& Ring::lane_for_agents(const Write& write) {
   const ClusterTime time = write.entry.header.bundle_time;
   bytes_since_backlog_ += cost_of(write.entry);  // live frames share its segments, and turn the ring as well
-  if (time >= newest_ - kBacklogAge) return false;
-  if (write.queued_at > std::exchange(last_backlog_at_, write.queued_at) + kBacklogAge) bytes_since_backlog_ = 0;
-  // Copies wait for agents' entries, and the oldest are declined.
-  const bool goes_promptly = from_repair_.queued_bytes < kSegmentBytes && time > at_risk_ &&
+  if (time >= newest_ - kBacklogAge) return from_agents_;
+  if (write.queued_at > std::exchange(last_backlog_at_, write.queued_at) + kBacklogAge)
+    bytes_since_backlog_ = old_backlog_bytes_ = 0;
+  if (is_older_than_history(time)) {
+    // A segment of their own would cost more history than a few of them do.
+    old_backlog_bytes_ += cost_of(write.entry);
+    return pressed_ || old_backlog_bytes_ > kSegmentBytes / 2 ? old_backlog_ : from_agents_;
+  }
+  // Copies wait for agents' entries, and for recordings.
+  const bool goes_promptly = from_repair_.queued_bytes < kSegmentBytes && !pressed_ && time > at_risk_ &&
                              oldest_wait(write.queued_at, Origin::agent) < kPromptCommit;
-  return bytes_since_backlog_ > capacity() / kRiskyShare && goes_promptly;
+  return bytes_since_backlog_ > capacity() / kRiskyShare && goes_promptly ? from_repair_ : from_agents_;
 }
 
+bool Ring::old_backlog_must_wait() const { return old_backlog_.queued_bytes > 2 * kMaxRepairBatchBytes; }
+
 void Ring::append(Write write, Origin origin) {
-  WriteQueue& lane = origin == Origin::agent && note_if_it_crowds(write) ? from_repair_ : lane_of(origin);
+  WriteQueue& lane = origin == Origin::agent ? lane_for_agents(write) : from_repair_;
   lane.queued_bytes += cost_of(write.entry);
   lane.waiting_bytes += cost_of(write.entry);
   lane.queue.push_back(std::move(write));
@@ -279,13 +290,12 @@ size_t Ring::count_that_fit(const WriteQueue& lane, uint64_t room) {
 
 void Ring::commit() {
   if (!writable_) return;
-  for (WriteQueue* lane : {&from_agents_, &from_repair_})
-    lane->due = std::ranges::find(commits_, lane, &Commit::lane) == commits_.end();
+  for (WriteQueue* lane : lanes()) lane->due = std::ranges::find(commits_, lane, &Commit::lane) == commits_.end();
   write_next();
 }
 
 void Ring::write_next() {
-  for (WriteQueue* lane : {&from_agents_, &from_repair_}) {
+  for (WriteQueue* lane : lanes()) {
     if (commits_.empty() && std::exchange(lane->due, false) && !lane->queue.empty()) write_batch(*lane);
   }
   // Each segment that a failing disk opened would cost its history.
@@ -301,8 +311,9 @@ bool Ring::write_batch(WriteQueue& lane) {
   if (count == 0) {
     for (; segments_.size() < disk_.size() / kSegmentBytes; segments_.emplace_back())
       unused_.push_back(segments_.size());
-    if (!knows_next_segment() || (&lane == &from_repair_ && !is_worth_a_segment(lane))) return false;
-    open_segment(lane);
+    const std::optional<uint64_t> next = choose_segment(lane);
+    if (!next) return false;
+    open_segment(lane, *next);
     // Repair's segments may be reused before the ones described.
     if (&lane == &from_agents_) digests.items = take_digests();
     count = count_that_fit(lane, kSegmentBytes - wire::encoded_size(digests));
@@ -401,15 +412,51 @@ bool Ring::knows_next_segment() const {
          std::ranges::find(commits_, order_.front(), &Commit::segment) == commits_.end();
 }
 
+uint64_t Ring::room_to_grow() const {
+  return disk_.growth_problem().empty() ? std::max(disk_.size_limit(), capacity()) - capacity() : 0;
+}
+
+// Whether more segments are on their way.
+bool Ring::grows() {
+  if (room_to_grow() < kSegmentBytes) return false;
+  disk_.grow_by(kGrowthBytes);
+  return true;
+}
+
+// Empty if the lane must wait. What a recording lacks goes only once the disk is full, and only for new frames.
+std::optional<uint64_t> Ring::choose_segment(WriteQueue& lane) {
+  if (&lane == &old_backlog_ && old_backlog_segments_.size() >= std::max<size_t>(segments_.size() / kRiskyShare, 2))
+    return choose_for_old_backlog();
+  if (!unused_.empty()) return unused_.front();
+  if (!knows_next_segment() || (&lane == &from_repair_ && !is_worth_a_segment(lane))) return std::nullopt;
+  if (!observer_.is_lacked(segments_[order_.front()])) return order_.front();
+  if (grows() || &lane != &from_agents_) return std::nullopt;
+  host_.count("ring_overwrote_lacked_frames");
+  return order_.front();
+}
+
+// It has had its share of the ring.
+std::optional<uint64_t> Ring::choose_for_old_backlog() {
+  // While the disk has room, the ring grows by what the backlog takes.
+  if (!unused_.empty() && room_to_grow() >= kSegmentBytes) return unused_.front();
+  if (grows()) return std::nullopt;
+  const auto own =
+      std::ranges::find_if(old_backlog_segments_, [this](uint64_t number) { return !segments_[number].shelved; });
+  if (own == old_backlog_segments_.end() || *own == old_backlog_.segment) {
+    old_backlog_segments_.pop_front();  // the others are out of reach, so it may take another
+    return std::nullopt;
+  }
+  const bool is_in_use = std::ranges::find(commits_, *own, &Commit::segment) != commits_.end();
+  if (is_in_use || observer_.is_lacked(segments_[*own])) return std::nullopt;
+  host_.count("ring_old_backlog_overwrote_itself");
+  return *own;
+}
+
 // Copies can wait for the ring to grow. They never push out newer frames: the history ends where they no longer fit.
 bool Ring::is_worth_a_segment(WriteQueue& copies) {
-  if (!unused_.empty()) return true;
   const ClusterTime overwritten = segments_[order_.front()].newest;
-  if (newest_ - overwritten < kDefaultHistory && disk_.size_limit() >= capacity() + kSegmentBytes &&
-      disk_.growth_problem().empty()) {
-    disk_.grow_by(kGrowthBytes);
-    return false;
-  }
+  const bool is_wanted = newest_ - overwritten < kDefaultHistory || observer_.is_lacked(segments_[order_.front()]);
+  if (is_wanted && grows()) return false;
   const auto too_old = std::ranges::stable_partition(
       copies.queue, [&](const Write& write) { return write.entry.header.bundle_time > overwritten; });
   const std::vector<Write> declined(std::make_move_iterator(too_old.begin()), std::make_move_iterator(too_old.end()));
@@ -423,12 +470,13 @@ bool Ring::is_worth_a_segment(WriteQueue& copies) {
   return !copies.queue.empty();
 }
 
-void Ring::open_segment(WriteQueue& lane) {
+void Ring::open_segment(WriteQueue& lane, uint64_t number) {
   if (lane.segment) segments_[*lane.segment].stretches.shrink_to_fit();
-  std::deque<uint64_t>& pool = unused_.empty() ? order_ : unused_;
-  const uint64_t number = pool.front();
-  pool.pop_front();
-  for (WriteQueue* each : {&from_agents_, &from_repair_}) {
+  std::deque<uint64_t>& pool = !unused_.empty() && unused_.front() == number ? unused_ : order_;
+  pool.erase(std::ranges::find(pool, number));
+  std::erase(old_backlog_segments_, number);
+  if (&lane == &old_backlog_) old_backlog_segments_.push_back(number);
+  for (WriteQueue* each : lanes()) {
     if (each->segment == number) each->segment.reset();
   }
   lane.segment = number;
@@ -460,8 +508,28 @@ ClusterTime Ring::newest_within(size_t segments) const {
   return newest;
 }
 
+size_t Ring::segments_before(ClusterTime rank) const {
+  const auto rank_of = [this](uint64_t number) { return segments_[number].rank; };
+  return unused_.size() + static_cast<size_t>(std::ranges::lower_bound(order_, rank, {}, rank_of) - order_.begin());
+}
+
+uint64_t Ring::room_before(ClusterTime rank) const { return (segments_before(rank) * kSegmentBytes) + room_to_grow(); }
+
+void Ring::note_lacked_from(std::optional<ClusterTime> rank) {
+  lacked_from_ = rank;
+  keep_what_is_lacked();
+}
+
+void Ring::keep_what_is_lacked() {
+  const size_t grown = (disk_.size() / kSegmentBytes) - segments_.size();  // and not yet taken into use
+  const bool is_near = lacked_from_ && segments_before(*lacked_from_) + grown < segments_.size() / kWatchedShare;
+  if (is_near) disk_.grow_by(kGrowthBytes);
+  pressed_ = is_near && room_to_grow() < kSegmentBytes;
+}
+
 void Ring::assess_risk() {
   if (!recovered_) return;
+  keep_what_is_lacked();
   at_risk_ = std::max(horizon_, newest_within(segments_.size() / kRiskyShare));
   const ClusterTime soon_at_risk = newest_within(segments_.size() / kWatchedShare);
   if (soon_at_risk != ClusterTime{} && newest_ - soon_at_risk < kDefaultHistory - kDefaultHistory / kWatchedShare) {

@@ -19,7 +19,8 @@
 namespace framealign {
 
 // Writes entries to disk in group commits, and reuses the segment with the oldest frames when it needs room. If the
-// disk may grow, it makes it large enough for kDefaultHistory. After a start, it writes while it is still being read.
+// disk may grow, it makes it large enough for kDefaultHistory, and for all that recordings lack. After a start, it
+// writes while it is still being read.
 class Ring : private RingScan::Observer {
  public:
   // Repair brings old frames. They get segments of their own, so that they do not outlast newer ones.
@@ -63,6 +64,7 @@ class Ring : private RingScan::Observer {
     virtual void on_committed(std::span<const Write> writes, const Result<>& result) = 0;
     virtual void on_declined(std::span<const Write> writes) = 0;  // copies older than all that the ring has room for
     virtual void on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) = 0;
+    virtual bool is_lacked(const Segment& segment) = 0;  // by some recording; never asked of one that is shelved
   };
 
   Ring(Host& host, Disk& disk, DiskWatch& watch, RingOwner owner, Observer& observer);
@@ -75,6 +77,17 @@ class Ring : private RingScan::Observer {
   void note_skips(std::span<const Skip> skips) { merge_skips(skips_, skips); }
   const std::vector<Skip>& skips() const { return skips_; }
   void note_horizon(ClusterTime horizon);  // of the disk that this one replaces
+
+  // The lowest rank of a segment that some recording lacks. The ring grows in good time to keep it.
+  void note_lacked_from(std::optional<ClusterTime> rank);
+  uint64_t room_before(ClusterTime rank) const;  // what can be written, growth included, until that rank is reused
+  // It cannot grow, and what a recording lacks will soon be reused. Only frames that cannot wait are written then.
+  bool is_pressed() const { return pressed_; }
+  // A backlog that is older than the history gets a share of the ring, and then overwrites only itself.
+  ClusterTime end_of_old() const;  // zero while nothing is that old
+  bool is_older_than_history(ClusterTime time) const { return end_of_old() != ClusterTime{} && time <= end_of_old(); }
+  uint64_t queued_old_backlog() const { return old_backlog_.queued_bytes; }
+  bool old_backlog_must_wait() const;
 
   const Segment& segment(uint64_t number) const { return segments_[number]; }
   bool is_finished(uint64_t segment) const;                        // nothing more will be written to it in this lap
@@ -144,15 +157,22 @@ class Ring : private RingScan::Observer {
   bool is_ours() const { return accepted_ || !has_foreign_label_; }
   void begin_writing();
   void note_entry(Segment& segment, uint32_t camera_id, Position position, ClusterTime time);
-  bool note_if_it_crowds(const Write& write);
+  WriteQueue& lane_for_agents(const Write& write);
+  std::array<WriteQueue*, 3> lanes() { return {&from_agents_, &from_repair_, &old_backlog_}; }
   void write_next();
   bool write_batch(WriteQueue& lane);
   bool knows_next_segment() const;
+  std::optional<uint64_t> choose_segment(WriteQueue& lane);
+  std::optional<uint64_t> choose_for_old_backlog();
   bool is_worth_a_segment(WriteQueue& copies);
-  void open_segment(WriteQueue& lane);
+  bool grows();
+  uint64_t room_to_grow() const;
+  size_t segments_before(ClusterTime rank) const;
+  void open_segment(WriteQueue& lane, uint64_t number);
   bool is_reused_before(uint64_t segment, uint64_t other) const;
   void raise_rank(uint64_t segment, ClusterTime rank);
   ClusterTime newest_within(size_t segments) const;
+  void keep_what_is_lacked();
   void assess_risk();
   static size_t count_that_fit(const WriteQueue& lane, uint64_t room);
   std::vector<Bytes> lay_out(Commit& commit, BatchIndex& index);
@@ -172,10 +192,15 @@ class Ring : private RingScan::Observer {
   std::vector<uint32_t> last_stretch_;  // by camera id: where its segment probably has it
   WriteQueue from_agents_;
   WriteQueue from_repair_;
-  std::list<Commit> commits_;  // under way
+  WriteQueue old_backlog_;
+  std::deque<uint64_t> old_backlog_segments_;  // oldest first
+  std::list<Commit> commits_;                  // under way
   bool failing_ = false;
   uint64_t bytes_since_backlog_ = 0;  // from agents, since one began that has not paused
+  uint64_t old_backlog_bytes_ = 0;    // of those
   MachineTime last_backlog_at_{};
+  std::optional<ClusterTime> lacked_from_;
+  bool pressed_ = false;
   uint64_t last_sequence_ = 0;
   uint64_t written_ = 0;
   Duration commit_time_{};

@@ -241,6 +241,7 @@ void Store::confirm_duplicates() {
 bool Store::admit(const Entry& entry, Ring::Origin origin) {
   const uint64_t bytes = ring_.queued_bytes(origin) + entry.payload.size();
   if (origin == Ring::Origin::repair) return bytes <= kRepairQueueBytes;
+  if (ring_.is_older_than_history(entry.header.bundle_time) && ring_.queued_old_backlog() > kQueueBytes) return false;
   const bool fits =
       bytes <= kQueueBytes || (bytes <= memory_limit_ && ring_.oldest_wait(host_.now(), origin) < kLongestQueue);
   if (!fits) note_disk_problem(std::string(kTooSlow));
@@ -293,6 +294,7 @@ void Store::tick() {
   ring_.commit();
   confirm_duplicates();
   chapters_.maintain();
+  retention_.maintain(now);
   evict_before(now - kMaxLiveAge, live_);
   evict_before(now - kPassingHold, passing_);
   review_disk(now, elapsed);
@@ -350,7 +352,7 @@ bool Store::disk_has_room_for_repair() const {
   // Copies would overwrite the history faster than such a reader can get away. It needs a start too, since the ring
   // also turns faster while another node is down.
   if (trailing_readers_.any_before(ring_.at_risk() + kStartOnRepair, host_.now())) return false;
-  return !line_.until() && disk_has_room_for_backlog() &&
+  return !ring_.is_pressed() && !line_.until() && disk_has_room_for_backlog() &&
          ring_.oldest_wait(host_.now(), Ring::Origin::repair) < kBusyDisk &&
          ring_.queued_bytes(Ring::Origin::repair) <= kRepairQueueBytes / 2;
 }

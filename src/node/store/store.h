@@ -13,6 +13,7 @@
 #include "node/sending/send_scheduler.h"
 #include "node/store/agent_roll.h"
 #include "node/store/chapters.h"
+#include "node/store/retention.h"
 #include "node/store/ring.h"
 #include "node/store/saving_line.h"
 #include "node/store/stored_camera.h"
@@ -63,6 +64,8 @@ class Store : private Ring::Observer {
   void read(std::vector<Wanted> wanted, ReadDone done);
   Holdings holdings(const std::vector<std::string>& cameras);
   Chapters& chapters() { return chapters_; }
+  Retention& retention() { return retention_; }
+  const Retention& retention() const { return retention_; }
   AgentRoll& agents() { return agents_; }
   void note_goodbye(uint64_t agent_instance);  // all of its frames are saved
   std::vector<CameraTenure> saved_among(std::vector<CameraTenure> tenures);
@@ -82,6 +85,8 @@ class Store : private Ring::Observer {
   bool disk_has_room_for_repair() const;  // so that repair never pushes live frames' commits into a backlog
   bool disk_has_room_for_backlog() const;
   std::optional<ClusterTime> saves_until() const { return line_.until(); }  // set while the disk is behind the show
+  // Unless zero: frames up to here are older than the history, and had better stay in their spools for now.
+  ClusterTime saves_after() const { return ring_.old_backlog_must_wait() ? ring_.end_of_old() : ClusterTime{}; }
   const std::string& disk_problem() const { return disk_problem_; }
   const DiskWatch& disk() const { return watch_; }
   void when_readable(std::function<void()> retry) { watch_.when_readable(std::move(retry)); }
@@ -132,6 +137,7 @@ class Store : private Ring::Observer {
   void on_committed(std::span<const Ring::Write> writes, const Result<>& result) override;
   void on_declined(std::span<const Ring::Write> writes) override;
   void on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) override;
+  bool is_lacked(const Ring::Segment& segment) override { return retention_.lacks_any_of(segment); }
 
   void note_found(StoredCamera& camera, Range entries, ClusterTime newest);
   StoredCamera& add_camera(const std::string& name);
@@ -196,6 +202,7 @@ class Store : private Ring::Observer {
   DiskWatch watch_{host_, disk_};
   Ring ring_;
   Chapters chapters_{host_, ring_, cameras_};
+  Retention retention_{ring_, chapters_, cameras_};
   std::unique_ptr<Timer> tick_timer_;
   Lifetime lifetime_;
 };

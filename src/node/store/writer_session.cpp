@@ -263,7 +263,7 @@ void WriterSession::on_tick(MachineTime now) {
   if (!expected_.empty()) on_commit();
   const bool has_news = receipt_.received > confirmed_ || !receipt_.unsaved.empty() || !receipt_.forgotten.empty() ||
                         receipt_.saving != wants_more() || receipt_.draining != store_.draining() ||
-                        (from_agent_ && store_.saves_until());
+                        (from_agent_ && (store_.saves_until() || receipt_.saves_after != store_.saves_after()));
   if (has_news && now - last_receipt_ > store_.intake_interval() + kCommitAllowance) send_receipt();
   bytes_since_tick_ = 0;
   link_.read_every(can_wait_for_commit(now) ? store_.intake_interval() : 0ns);
@@ -289,6 +289,7 @@ void WriterSession::send_receipt() {
   receipt_.draining = store_.draining();
   receipt_.room_to_spare = store_.disk_has_room_for_backlog();
   receipt_.saves_until = store_.saves_until().value_or(ClusterTime{});
+  receipt_.saves_after = store_.saves_after();
   receipt_.at_risk = store_.ring().at_risk();
   receipt_.knows_its_past = store_.ring().recovered();
   receipt_.former_clusters = store_.ring().former_clusters();

@@ -1,0 +1,189 @@
+#include "store/store_fixture.h"
+
+namespace framealign {
+namespace {
+
+constexpr size_t kFrameBytes = 160'000;  // at 100 frames a second, a segment lasts about 2 s
+constexpr uint64_t kSegments = 16;
+
+class Holds : public StoreTest {
+ protected:
+  Holds() : StoreTest(kSegments) {}
+
+  void hold(std::vector<Range> kept = {}) {
+    hold_.progress = {{"camera", std::move(kept)}};
+    store_->retention().follow({hold_});
+  }
+  // Frames are 10 s apart, so that the ring has no need to grow for its usual history.
+  static Entry entry_at(uint64_t index) {
+    Entry entry = make_entry(index, kFrameBytes);
+    entry.header.bundle_time = entry.header.instant = ClusterTime(1h + 10s * index);
+    entry.header.key = index % 50 == 0;
+    return entry;
+  }
+  void capture(size_t count) {
+    for (size_t i = 0; i < count; ++i) {
+      store_->put(*camera_, entry_at(next_index_++), true, writer_, 0);
+      world_.run_for(10ms);
+    }
+    world_.run_for(100ms);
+  }
+  // As an agent does, it sends only what the store is ready for. Returns how many of them that was.
+  uint64_t send_old_backlog(uint64_t from, uint64_t end) {
+    late_ = store_->open_camera("late", Store::Use::writing).value();
+    for (int waits = 0; from < end && waits < 100; world_.run_for(10ms)) {
+      const Entry entry = make_entry(from, kFrameBytes);
+      waits = entry.header.bundle_time <= store_->saves_after() ? waits + 1 : 0;
+      if (waits == 0) store_->put(*late_, make_entry(from++, kFrameBytes), false, 0, 0);
+    }
+    world_.run_for(100ms);
+    return from;
+  }
+  uint64_t first_saved() const { return camera_->saved.ranges().front().first; }
+  HoldStanding standing() const { return store_->retention().standings().at(0); }
+
+  Hold hold_{.id = 1, .version = 1, .name = "iso", .cameras = {"cam*", "late"}};
+  StoredCamera* late_ = nullptr;
+};
+
+TEST_F(Holds, TheRingGrowsToKeepWhatARecordingLacks) {
+  drive_.size_limit = 200 * kSegmentBytes;
+  hold();
+  capture(10'000);
+  EXPECT_EQ(readable().size(), 10'000);
+  EXPECT_TRUE(refused_.empty());
+  EXPECT_EQ(standing().lacked_entries, 10'000);
+}
+
+TEST_F(Holds, ItDoesNotGrowForARecordingThatKeepsUp) {
+  drive_.size_limit = 200 * kSegmentBytes;
+  for (int second = 0; second < 100; ++second) {
+    hold({{kRun, 0, next_index_}});
+    capture(100);
+  }
+  EXPECT_EQ(store_->ring().capacity(), kSegments * kSegmentBytes);
+}
+
+TEST_F(Holds, NorForOtherCamerasOtherTimesOrAHoldThatIsOver) {
+  drive_.size_limit = 200 * kSegmentBytes;
+  std::vector<Hold> holds(6, hold_);
+  holds[0].cameras = {"other*"};
+  holds[1].key_cameras = {"other*"};
+  holds[2].from = ClusterTime(1000h);
+  holds[3].to = entry_at(99).header.bundle_time;
+  holds[3].progress = {{"camera", {{kRun, 0, 60}}, {{{kRun, 60, 100}, Loss::lost}}}};
+  holds[4].state = HoldState::given_up;
+  holds[5].state = HoldState::released;
+  for (size_t i = 0; i < holds.size(); ++i) holds[i].id = i + 1;
+  store_->retention().follow(holds);
+  capture(10'000);
+  EXPECT_EQ(store_->ring().capacity(), kSegments * kSegmentBytes);
+}
+
+TEST_F(Holds, ARecordingNeedsTheKeyframeBeforeItsStart) {
+  hold_.from = entry_at(70).header.bundle_time;
+  hold();
+  capture(100);
+  world_.run_for(1s);
+  EXPECT_EQ(standing().lacked_entries, 50);
+}
+
+TEST_F(Holds, AHoldThatComesJustBeforeItsFramesWouldGoSavesThem) {
+  drive_.size_limit = 200 * kSegmentBytes;
+  capture(5000);
+  const uint64_t first = first_saved();
+  hold();
+  put_at_once(400, kFrameBytes);
+  world_.run_for(1s);
+  EXPECT_EQ(first_saved(), first);
+  EXPECT_TRUE(refused_.empty());
+}
+
+TEST_F(Holds, TheTimeLeftIsTrueAndThenTheOldestFramesGo) {
+  drive_.size_limit = 40 * kSegmentBytes;
+  hold();
+  capture(2000);
+  const TrueTime foretold = world_.now() + standing().time_left;
+  while (first_saved() == 0 && next_index_ < 20'000) {
+    store_->put(*camera_, entry_at(next_index_++), true, writer_, 0);
+    world_.run_for(10ms);
+  }
+  EXPECT_NEAR(to_seconds(world_.now() - foretold), 0, 4);
+  EXPECT_GT(next_index_, 7500);
+  capture(500);
+  EXPECT_TRUE(refused_.empty());
+  EXPECT_LT(standing().time_left, 3s);
+}
+
+TEST_F(Holds, OnAFullDiskRepairWaitsForTheRecording) {
+  hold();
+  capture(3200);
+  world_.run_for(1s);
+  EXPECT_FALSE(store_->disk_has_room_for_repair());
+  StoredCamera& other = *store_->open_camera("other", Store::Use::writing).value();
+  for (uint64_t index = 3000; index < 3250; ++index) store_->put_copy(other, entry_at(index), 0, 0);
+  world_.run_for(1s);
+  EXPECT_EQ(first_saved(), 0);
+
+  hold({{kRun, 0, next_index_}});
+  world_.run_for(1s);
+  EXPECT_EQ(other.saved.size(), 250);
+  EXPECT_TRUE(store_->disk_has_room_for_repair());
+}
+
+TEST_F(Holds, ABacklogOlderThanTheHistoryOverwritesItselfAndNotYoungerFrames) {
+  capture(5000);
+  const uint64_t young = camera_->saved.size();
+  ASSERT_EQ(send_old_backlog(0, 10'000), 10'000);
+  EXPECT_GT(camera_->saved.size(), young * 3 / 4);
+  EXPECT_TRUE(late_->saved.contains({kRun, 9900, 10'000}));
+}
+
+TEST_F(Holds, SuchABacklogWaitsInItsSpoolUntilTheRecordingHasTakenItsStart) {
+  capture(5000);
+  hold({{kRun, 0, 5000}});
+  uint64_t sent = 0;
+  uint64_t taken = 0;
+  for (int round = 0; round < 100 && taken < 5000; ++round) {
+    sent = send_old_backlog(sent, 5000);
+    ASSERT_LT(sent, taken + 1000);
+    const std::optional<Range> next = late_->saved.first_from({kRun, taken});
+    ASSERT_TRUE(next && next->first == taken) << taken;
+    taken = next->end;
+    hold_.progress = {{"camera", {{kRun, 0, 5000}}}, {"late", {{kRun, 0, taken}}}};
+    store_->retention().follow({hold_});
+  }
+  EXPECT_EQ(taken, 5000);
+}
+
+TEST_F(Holds, AndItPushesOutNothingThatARecordingLacks) {
+  capture(5000);
+  hold();
+  world_.run_for(1s);
+  const uint64_t first = first_saved();
+  EXPECT_LT(send_old_backlog(0, 5000), 500);
+  EXPECT_EQ(first_saved(), first);
+}
+
+TEST_F(Holds, WhileTheDiskHasRoomTheRingGrowsForSuchABacklog) {
+  capture(5000);
+  drive_.size_limit = 200 * kSegmentBytes;
+  ASSERT_EQ(send_old_backlog(0, 10'000), 10'000);
+  EXPECT_EQ(late_->saved.size(), 10'000);
+  EXPECT_LT(store_->ring().capacity(), 90 * kSegmentBytes);
+}
+
+TEST_F(Holds, ShelvedFramesAreKeptThroughARestart) {
+  drive_.size_limit = 1000 * kSegmentBytes;
+  hold();
+  capture(40'000);
+  restart();
+  hold();
+  ASSERT_FALSE(camera_->shelf.empty());
+  capture(30'000);
+  EXPECT_TRUE(camera_->saved.contains({kRun, 0, 70'000}));
+  EXPECT_EQ(standing().oldest_lacked, entry_at(0).header.bundle_time);
+}
+
+}  // namespace
+}  // namespace framealign
