@@ -43,7 +43,7 @@ void CameraCopy::advance(const Listing& listing, Period period, size_t most_byte
 void CameraCopy::survey(const Listing& listing) {
   pieces_.clear();
   for (auto& [name, log] : logs_) {
-    Survey found = survey_log(name, listing, period_, record_, log.handed, log.stock);
+    LogSurvey found = survey_log(name, listing, period_, record_, log.handed, log.stock);
     time_holes(log, found.pieces);
     log.outside = std::move(found.outside);
     pieces_.insert(pieces_.end(), found.pieces.begin(), found.pieces.end());

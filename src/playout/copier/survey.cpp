@@ -19,7 +19,7 @@ class Surveyor {
            const RangeSet& handed, const Stock& stock)
       : log_(log), listing_(listing), period_(period), record_(record), handed_(handed), stock_(stock) {}
 
-  Survey run() && {
+  LogSurvey run() && {
     for (auto each = listing_.runs.lower_bound({log_}); each != listing_.runs.end() && each->first.camera == log_;
          ++each) {
       runs_[each->first.run] = &each->second;
@@ -142,13 +142,13 @@ class Surveyor {
   const Stock& stock_;
   std::map<RunId, const ListedRun*> runs_;
   std::set<RunId> awake_;
-  Survey survey_;
+  LogSurvey survey_;
 };
 
 }  // namespace
 
-Survey survey_log(const std::string& log, const Listing& listing, Period period, const CameraRecord& record,
-                  const RangeSet& handed, const Stock& stock) {
+LogSurvey survey_log(const std::string& log, const Listing& listing, Period period, const CameraRecord& record,
+                     const RangeSet& handed, const Stock& stock) {
   return Surveyor(log, listing, period, record, handed, stock).run();
 }
 

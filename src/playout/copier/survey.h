@@ -32,13 +32,13 @@ struct Period {
 };
 
 // What is left of one log.
-struct Survey {
+struct LogSurvey {
   std::vector<Piece> pieces;  // each run's together, in order
   RangeSet outside;           // listed, and no part of the recording
 };
 
 // Sets a log's listing against what the copier has of it.
-Survey survey_log(const std::string& log, const Listing& listing, Period period, const CameraRecord& record,
-                  const RangeSet& handed, const Stock& stock);
+LogSurvey survey_log(const std::string& log, const Listing& listing, Period period, const CameraRecord& record,
+                     const RangeSet& handed, const Stock& stock);
 
 }  // namespace framealign
