@@ -94,6 +94,14 @@ enum class MessageType : uint8_t {
   follow_catalog = 129,
   catalog_kept = 130,
   called_closed = 131,
+  // Listing and fetching by position (ledger_messages.h).
+  list_runs = 144,
+  poll_runs = 145,
+  inventory = 146,
+  fetch_entries = 147,
+  cancel_fetch = 148,
+  fetched_entry = 149,
+  fetch_ended = 150,
   // A recorder's hold (hold.h).
   ask_hold = 160,
   hold_answer = 161,
@@ -123,6 +131,7 @@ enum class Purpose : uint8_t {
   encode = 6,
   conduct = 7,
   spare = 9,  // for another link, whose ticket is the Hello's instance
+  ledger = 10,
 };
 
 // The first message on every link.

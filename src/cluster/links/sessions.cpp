@@ -17,7 +17,7 @@ constexpr size_t kMostEarlyBytesOfAKey = 8 * kMaxFrameBytes;
 size_t largest_message_for(Purpose purpose) {
   if (purpose == Purpose::control || purpose == Purpose::read) return kMaxRequestBytes;
   if (purpose == Purpose::publish) return kMaxFrameBytes + kMaxRequestBytes;
-  return purpose == Purpose::watch ? kMaxBodyBytes : SIZE_MAX;
+  return purpose == Purpose::watch || purpose == Purpose::ledger ? kMaxBodyBytes : SIZE_MAX;
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "node/server/control_session.h"
 #include "node/store/catch_up.h"
 #include "node/store/lasting_facts.h"
+#include "node/store/ledger_session.h"
 #include "node/store/mirrors.h"
 #include "node/store/reader_session.h"
 #include "node/store/repair.h"
@@ -180,6 +181,7 @@ class ClusterNode final : public Node {
         if (!peer.may(Action::publish)) return failure("this key may not publish");
         break;
       case Purpose::read:
+      case Purpose::ledger:
         if (!peer.may(Action::watch)) return failure("this key may not watch");
         break;
       case Purpose::watch:
@@ -206,6 +208,7 @@ class ClusterNode final : public Node {
       if (hello.purpose == Purpose::conduct) return std::make_unique<ConductSession>(*conductor_, link, hello);
       wire::send(link, welcome(hello));
       if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, link);
+      if (hello.purpose == Purpose::ledger) return std::make_unique<LedgerSession>(host_, store_, link);
       if (hello.purpose == Purpose::control) {
         return std::make_unique<ControlSession>(*this, *conductor_, repair_, board_, link, hello);
       }

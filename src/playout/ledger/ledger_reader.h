@@ -43,6 +43,9 @@ class LedgerReader {
   virtual void report(const OutputReport& report) = 0;  // to status
 
   virtual std::optional<ClockReading> now() const = 0;
+  // For whoever puts frames in order across jumps of the time. See ClusterClock.
+  virtual std::optional<Skip> measure_skip() const { return {}; }
+  virtual void note_used(uint32_t /*era*/, ClusterTime /*time*/) {}
   virtual const View& view() const = 0;
   virtual uint64_t cluster() const = 0;  // 0 while no node answers
   // Whether the cluster is that one, or has adopted its history. Empty until enough nodes have answered.

@@ -28,6 +28,12 @@ struct LedgerQuery {
   // More names or patterns, such as a camera's sound. They mostly do not exist, so a source that has had none of
   // them does not matter on their account, and they are never called forbidden.
   std::vector<std::string> companions;
+  std::map<std::string, ClusterTime> starts;  // for these cameras, in place of `from`
+
+  ClusterTime start_of(const std::string& camera) const {
+    const auto own = starts.find(camera);
+    return own == starts.end() ? from : own->second;
+  }
 };
 
 enum class Standing : uint8_t {
@@ -62,6 +68,7 @@ struct ListedRun {
   // least one, and they may reach a little past `to`.
   std::vector<Stretch> stretches;
   uint32_t usual_entry_bytes = 0;  // for sizing fetches
+  uint64_t entries = 0;            // the run has, or had, at least this many
   bool operator==(const ListedRun&) const = default;
 
   uint64_t first() const { return stretches.front().first; }
@@ -77,11 +84,13 @@ struct ListedRun {
 // One process of an agent.
 struct ListedSource {
   std::string machine;
-  bool closed = false;               // it will list and save nothing more
-  bool heard = false;                // it, or its successor, by some node that answers
-  ClusterTime through{};             // every frame that it captured before this is listed
-  std::vector<std::string> cameras;  // those of the query's that it has had
-  bool matters = false;              // it has had one of them, or could begin one that no other source has
+  bool closed = false;                      // it will list and save nothing more
+  bool heard = false;                       // it, or its successor, by some node that answers
+  ClusterTime through{};                    // every frame that it captured before this is listed
+  std::vector<std::string> cameras;         // those of the query's that it has had
+  bool matters = false;                     // it has had one of them, or could begin one that no other source has
+  uint64_t backlog = 0;                     // entries that it has yet to save, of any camera
+  std::optional<MachineTime> silent_since;  // unless it is heard, or no node knows
   bool operator==(const ListedSource&) const = default;
 };
 
@@ -96,11 +105,13 @@ struct Listing {
   // No further run, and no further entry of a listed run, can be from before this. It is zero while so many members
   // are silent that a whole source could be unknown. A silent source that matters holds it back.
   ClusterTime through{};
-  ClusterTime heard_through{};  // the same, were the silent sources closed
+  ClusterTime heard_through{};    // the same, were the silent sources closed
+  ClusterTime unknown_through{};  // and were all the listed ones
 
   // To tell a user what does exist, whatever the query.
   std::vector<std::string> known_cameras;  // that this key may watch
   ClusterTime horizon{};                   // frames up to here may have been overwritten
+  ClusterTime at_risk{};                   // and up to here they soon will be
   ClusterTime oldest{};                    // the oldest frame that is held; zero if there is none
 };
 

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/core/lifetime.h"
+#include "base/wire/ledger_messages.h"
+#include "node/store/store.h"
+
+namespace framealign {
+
+// Serves one link's fetches by position, with whatever room live frames leave on the node's wire.
+// A slow disk holds up only the entries that are not in memory.
+class EntryServer {
+ public:
+  EntryServer(Host& host, Store& store, Link& link);
+
+  Result<> open(const FetchEntries& request);
+  void cancel(uint64_t ticket) { fetches_.erase(ticket); }
+
+  // All that the link sends is counted, so that the node knows how full its wire is.
+  template <class T>
+  void send(const T& message, Bytes payload = {}) {
+    flow_.note_sent(kEnvelopeBytes + wire::encoded_size(message) + payload.size(), host_.now());
+    wire::send(link_, message, std::move(payload));
+  }
+  void measure() { flow_.measure(host_.now()); }
+
+ private:
+  struct OpenFetch {
+    StoredCamera* camera = nullptr;
+    Range rest;  // that has been neither sent nor asked of the disk
+    bool replay = false;
+    size_t reads = 0;
+  };
+  enum class Obstacle : uint8_t { none, disk, wire };
+
+  void serve();
+  Obstacle serve(uint64_t ticket, OpenFetch& fetch, MachineTime now);
+  Precedence precedence_of(const OpenFetch& fetch, ClusterTime time) const;
+  void read(uint64_t ticket, OpenFetch& fetch, std::vector<Store::Wanted> wanted, size_t bytes);
+
+  Host& host_;
+  Store& store_;
+  Link& link_;
+  std::map<uint64_t, OpenFetch> fetches_;  // by ticket
+  size_t reading_bytes_ = 0;
+  std::unique_ptr<Timer> serve_timer_;
+  SendScheduler::Flow flow_;
+  Lifetime lifetime_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,39 @@
+#include "node/store/ledger_session.h"
+
+namespace framealign {
+
+Result<> LedgerSession::on_message(Message& message) {
+  return wire::dispatch<FetchEntries, PollRuns, CancelFetch, ListRuns, FollowCatalog, Heartbeat>(
+      message, [this](auto& request) { return handle(request); });
+}
+
+Result<> LedgerSession::handle(ListRuns& query) {
+  if (auto valid = query.check(); !valid) return valid;
+  const PollRuns first{query.number};
+  inventory_.emplace(store_, link_.peer(), std::move(query));
+  return handle(first);
+}
+
+Result<> LedgerSession::handle(const PollRuns& poll) {
+  if (!inventory_) return failure("it polls before it has a query");
+  entries_.measure();
+  for (const Inventory& part : inventory_->answer(poll.number)) entries_.send(part);
+  return {};
+}
+
+Result<> LedgerSession::handle(const CancelFetch& request) {
+  entries_.cancel(request.ticket);
+  return {};
+}
+
+Result<> LedgerSession::handle(const FollowCatalog& request) {
+  entries_.send(CatalogNews{.answers = request.number});
+  return {};
+}
+
+Result<> LedgerSession::handle(const Heartbeat& heartbeat) {
+  entries_.send(heartbeat);
+  return {};
+}
+
+}  // namespace framealign

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/core/camera_choice.h"
+#include "base/core/lifetime.h"
+#include "base/wire/ledger_messages.h"
+#include "node/store/store.h"
+
+namespace framealign {
+
+// A store's answers to one query. Each tells only of the runs that have changed since the last.
+class RunInventory {
+ public:
+  RunInventory(Store& store, const Identity& peer, ListRuns query);
+
+  std::vector<Inventory> answer(uint64_t number);
+
+ private:
+  struct Told {
+    bool examined = false;  // whether the key may watch it, and whether the query takes it in
+    bool selected = false;
+    ClusterTime from{};
+    std::vector<Range> saved;
+    std::map<RunId, RunPlaces> starts;  // that no further entry can move, so that their chapters may be shelved again
+  };
+
+  bool add_changes(StoredCamera& camera, Told& told, std::vector<RunHolding>& runs);  // false while it has to load
+  std::optional<RunHolding> describe(StoredCamera& camera, Told& told, std::span<const Range> saved);
+  // Each is empty while a chapter is being loaded.
+  std::optional<RunPlaces> find_start(StoredCamera& camera, const RunHolding& run, ClusterTime from);
+  std::optional<uint64_t> first_reaching(StoredCamera& camera, const RunHolding& run, ClusterTime time);
+  void load(uint64_t segment);
+
+  Store& store_;
+  const Identity& peer_;
+  ListRuns query_;
+  CameraChoice choice_;
+  std::map<std::string, ClusterTime> starts_;
+  std::vector<Told> told_;  // by camera id
+  std::set<uint64_t> loading_;
+  Lifetime lifetime_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,182 @@
+#include "playout/ledger/fetcher.h"
+
+#include <algorithm>
+
+namespace framealign {
+namespace {
+
+constexpr size_t kMostRequests = kMaxOpenEntryFetches / 2;
+// A request moves to another holder once it has waited this long, and twice as long as that one's queue. The first
+// doubles with each move, so that a reader whose own link is the limit does not go to and fro.
+constexpr Duration kLeastWait = 200ms;
+constexpr uint32_t kMostDoublings = 8;
+constexpr Duration kShunnedFor = 2s;
+// The only holder's disk may hang. Its entries then count as unavailable for a while, and make room for others.
+constexpr Duration kStuckAfter = 5s;
+
+}  // namespace
+
+void Fetcher::fetch(const std::string& camera, Range entries, LedgerReader::Fetched done) {
+  Job& job = jobs_[++last_job_] = {{camera, entries.run}, std::move(done)};
+  job.lacking.add(entries);
+  if (!waiting_.empty() || requests_.size() >= kMostRequests) return void(waiting_.emplace_back(last_job_, entries));
+  ask(last_job_, entries, 0);
+  finish_if_done(last_job_);
+}
+
+// Of the stores that have the first entry that any has, the one with the least to send.
+std::optional<Fetcher::Offer> Fetcher::best_offer(const Job& job, Range entries, const LedgerLink* except,
+                                                  MachineTime now) {
+  const RunEvidence* evidence = lister_.evidence_of(job.run);
+  if (evidence == nullptr) return std::nullopt;
+  const auto rank = [&](const Offer& offer) {
+    const Load& load = loads_[offer.copy->store];
+    return std::tuple(offer.entries.first, now < load.shunned_until, lister_.is_draining(*offer.copy->store),
+                      load.bytes);
+  };
+  std::optional<Offer> best;
+  for (const RunEvidence::Copy& copy : evidence->copies()) {
+    if (!copy.is_current || !copy.store->up() || copy.store == except) continue;
+    RangeSet offered;
+    for (const SavedSpan& span : copy.holding.saved)
+      offered.add({entries.run, std::max(span.first, entries.first), std::min(span.end, entries.end)});
+    offered.remove(copy.refused);
+    if (offered.empty()) continue;
+    if (const Offer offer{&copy, offered.ranges().front()}; !best || rank(offer) < rank(*best)) best = offer;
+  }
+  return best;
+}
+
+void Fetcher::ask(uint64_t job_id, Range entries, uint32_t moves) {
+  const MachineTime now = host_.now();
+  Job& job = jobs_.at(job_id);
+  while (const std::optional<Offer> offer = best_offer(job, entries, nullptr, now)) {
+    LedgerLink& store = *offer->copy->store;
+    const uint64_t bytes = offer->entries.size() * (offer->copy->holding.usual_entry_bytes + sizeof(EntryHeader));
+    requests_[++last_ticket_] = {job_id, &store, offer->entries, bytes, now, now, moves};
+    ++job.open_requests;
+    Load& load = loads_[&store];
+    if (load.tickets.empty()) load.oldest_since = now;
+    load.tickets.insert(last_ticket_);
+    load.bytes += bytes;
+    store.send(FetchEntries{last_ticket_, offer->copy->holding.log, offer->entries, replay_});
+    entries.first = offer->entries.end;
+  }
+}
+
+void Fetcher::close(Requests::iterator place, uint32_t moves) {
+  const auto [ticket, request] = *place;
+  requests_.erase(place);
+  Load& load = loads_[request.store];
+  if (*load.tickets.begin() == ticket) load.oldest_since = host_.now();
+  load.tickets.erase(ticket);
+  load.bytes -= request.bytes;
+  Job& job = jobs_.at(request.job);
+  --job.open_requests;
+  RangeSet asked;
+  asked.add(request.entries);
+  const RangeSet rest = job.lacking.shared_with(asked);
+  for (const Range& range : rest.ranges()) ask(request.job, range, moves);
+  finish_if_done(request.job);
+
+  for (; !waiting_.empty() && requests_.size() < kMostRequests; waiting_.pop_front()) {
+    const auto [waiting_job, entries] = waiting_.front();
+    ask(waiting_job, entries, 0);
+    finish_if_done(waiting_job);
+  }
+}
+
+void Fetcher::finish_if_done(uint64_t job_id) {
+  const auto found = jobs_.find(job_id);
+  Job& job = found->second;
+  if (job.open_requests > 0) return;
+  std::ranges::sort(job.entries, {}, [](const Entry& entry) { return entry.header.index; });
+  finished_.push_back({std::move(job.done), std::move(job.entries)});
+  jobs_.erase(found);
+}
+
+void Fetcher::refuse_rest(const Request& request) {
+  const Job& job = jobs_.at(request.job);
+  RangeSet asked;
+  asked.add(request.entries);
+  const RangeSet rest = job.lacking.shared_with(asked);
+  for (const Range& range : rest.ranges()) lister_.note_refused(*request.store, job.run.camera, range);
+}
+
+Result<> Fetcher::handle(const LedgerLink& store, const FetchedEntry& fetched, Bytes payload) {
+  const auto found = requests_.find(fetched.ticket);
+  if (found == requests_.end() || found->second.store != &store) return {};  // it was cancelled
+  Request& request = found->second;
+  Entry entry{fetched.header, std::move(payload)};
+  const Position position = entry.header.position();
+  if (position < request.entries.start() || position >= request.entries.limit() || !entry.header.well_formed() ||
+      !entry.intact()) {
+    refuse_rest(request);
+    return failure("it sent a damaged frame");
+  }
+  request.progressed_at = host_.now();
+  Job& job = jobs_.at(request.job);
+  if (!job.lacking.contains(Range::of(position))) return {};
+  job.lacking.remove(Range::of(position));
+  job.entries.push_back(std::move(entry));
+  return {};
+}
+
+void Fetcher::handle(const LedgerLink& store, const FetchEnded& ended) {
+  const auto found = requests_.find(ended.ticket);
+  if (found == requests_.end() || found->second.store != &store) return;
+  refuse_rest(found->second);
+  close(found, found->second.moves);
+}
+
+void Fetcher::on_down(const LedgerLink& store) {
+  const std::set<uint64_t>& tickets = loads_[&store].tickets;
+  while (!tickets.empty()) close(requests_.find(*tickets.begin()), 0);
+}
+
+Duration Fetcher::queue_at(const LedgerLink& store, MachineTime now) {
+  const Load& load = loads_[&store];
+  return load.tickets.empty() ? 0ns : now - requests_.at(*load.tickets.begin()).asked_at;
+}
+
+bool Fetcher::is_overtaken(const Request& request, MachineTime now) {
+  const Duration waited = now - request.asked_at;
+  const Duration least = kLeastWait * (1 << std::min(request.moves, kMostDoublings));
+  if (waited < least) return false;
+  const Job& job = jobs_.at(request.job);
+  const std::optional<Range> next = job.lacking.first_from(request.entries.start());
+  if (!next || next->first >= request.entries.end) return true;  // only the word that it has ended is missing
+  const std::optional<Offer> other = best_offer(job, Range::of(next->start()), request.store, now);
+  return other && now >= loads_[other->copy->store].shunned_until &&
+         waited > least + 2 * queue_at(*other->copy->store, now);
+}
+
+bool Fetcher::is_stuck(const Request& request, MachineTime now) {
+  const Load& load = loads_[request.store];
+  const Request& oldest = requests_.at(*load.tickets.begin());
+  return now - std::max({load.oldest_since, oldest.progressed_at, request.progressed_at}) > kStuckAfter;
+}
+
+void Fetcher::maintain(MachineTime now) {
+  std::vector<uint64_t> overtaken;
+  std::vector<uint64_t> stuck;
+  for (const auto& [ticket, request] : requests_) {
+    if (is_overtaken(request, now)) {
+      overtaken.push_back(ticket);
+      loads_[request.store].shunned_until = now + kShunnedFor;
+    } else if (is_stuck(request, now)) {
+      stuck.push_back(ticket);
+      refuse_rest(request);
+    }
+  }
+  for (const std::vector<uint64_t>* tickets : {&overtaken, &stuck}) {
+    for (const uint64_t ticket : *tickets) {
+      const auto request = requests_.find(ticket);
+      host_.count(tickets == &stuck ? "ledger_fetch_stuck" : "ledger_fetch_moved");
+      request->second.store->send(CancelFetch{ticket});
+      close(request, request->second.moves + 1);
+    }
+  }
+}
+
+}  // namespace framealign

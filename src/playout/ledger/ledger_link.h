@@ -1,0 +1,44 @@
+#pragma once
+
+#include "base/wire/ledger_messages.h"
+#include "base/wire/manifest.h"
+#include "cluster/links/member_links.h"
+#include "cluster/links/node_link.h"
+
+namespace framealign {
+
+// A ledger reader's link to one member.
+class LedgerLink final : public NodeLink {
+ public:
+  struct Observer {
+    virtual ~Observer() = default;
+    virtual void on_up(LedgerLink& store) = 0;
+    virtual void on_down(LedgerLink& store) = 0;
+    virtual Result<> handle(LedgerLink& store, Inventory& inventory) = 0;
+    virtual Result<> handle(LedgerLink& store, const CatalogNews& news) = 0;
+    virtual Result<> handle(LedgerLink& store, const FetchedEntry& fetched, Bytes payload) = 0;
+    virtual Result<> handle(LedgerLink& store, const FetchEnded& ended) = 0;
+  };
+
+  LedgerLink(Host& host, const Address& address, const Hello& hello, Observer& observer)
+      : NodeLink(host, address, hello), observer_(observer) {}
+
+ private:
+  void on_up() override { observer_.on_up(*this); }
+  void on_down() override { observer_.on_down(*this); }
+  Result<> handle(Message& message) override {
+    return wire::dispatch<FetchedEntry, FetchEnded, Inventory, CatalogNews>(message, [&]<class T>(T& body) {
+      if constexpr (std::is_same_v<T, FetchedEntry>) {
+        return observer_.handle(*this, body, std::move(message.payload));
+      } else {
+        return observer_.handle(*this, body);
+      }
+    });
+  }
+
+  Observer& observer_;
+};
+
+using LedgerLinks = MemberLinks<LedgerLink>;
+
+}  // namespace framealign

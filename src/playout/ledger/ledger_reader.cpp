@@ -1,0 +1,154 @@
+#include "playout/ledger/ledger_reader.h"
+
+#include "cluster/links/view_follower.h"
+#include "playout/ledger/fetcher.h"
+#include "playout/ledger/lister.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kGatherAnswers = 2ms;  // the members' answers to one round come together
+
+class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
+ public:
+  ClusterReader(Host& host, const LedgerOptions& options, std::unique_ptr<ClusterClock> clock,
+                std::function<void()> on_change)
+      : host_(host),
+        hello_{.purpose = Purpose::ledger, .name = options.name, .instance = host.random()},
+        on_change_(std::move(on_change)),
+        clock_(std::move(clock)),
+        follower_(host, options.nodes, hello_, [this] { on_view(); }),
+        stores_([this](const Address& address) {
+          return std::make_unique<LedgerLink>(host_, address, hello_, static_cast<Observer&>(*this));
+        }),
+        lister_(host, stores_),
+        fetcher_(host, lister_, options.replay),
+        review_timer_(host.make_timer([this] { review(); })),
+        ticker_(host, kPollInterval, [this] { tick(); }) {}
+
+  void list(LedgerQuery query) override { lister_.list(std::move(query)); }
+  const Listing& listing() const override { return lister_.listing(); }
+
+  void fetch(const std::string& camera, Range entries, Fetched done) override {
+    fetcher_.fetch(camera, entries, std::move(done));
+    if (fetcher_.has_finished()) review_by(host_.now() + kGatherAnswers);
+  }
+
+  void set_replay(bool replay) override { fetcher_.set_replay(replay); }
+  void report(const OutputReport& report) override { follower_.report(report); }
+  std::optional<ClockReading> now() const override { return clock_->at(host_.now()); }
+  std::optional<Skip> measure_skip() const override { return clock_->measure_skip(); }
+  void note_used(uint32_t era, ClusterTime time) override { clock_->note_used(era, time); }
+  const View& view() const override { return follower_.view(); }
+  uint64_t cluster() const override { return follower_.cluster(); }
+  std::optional<bool> continues(uint64_t cluster) const override { return follower_.continues(cluster); }
+
+  std::string problem() const override {
+    if (!follower_.in_touch()) return follower_.problem();
+    std::string problem;
+    for (const auto& [name, store] : stores_) {
+      if (store->up()) return {};
+      if (problem.empty()) problem = store->problem();
+    }
+    return problem;
+  }
+
+ private:
+  void on_view() {
+    clock_->follow(view());
+    if (stores_.follow(view())) lister_.on_members_changed();
+    for (const Member& member : view().members) stores_.to(member);
+    has_news_ = true;
+    review_by(host_.now());
+  }
+
+  void tick() {
+    const MachineTime machine = host_.now();
+    follower_.maintain(machine);
+    stores_.maintain(machine);
+    fetcher_.maintain(machine);
+    const std::string latest_problem = problem();
+    has_news_ |= std::exchange(problem_, latest_problem) != latest_problem;
+    const std::optional<ClockReading> reading = now();
+    has_news_ |= std::exchange(has_time_, reading.has_value()) != reading.has_value();
+    is_stale_ = true;
+    review();
+    lister_.poll(reading ? std::optional(reading->earliest()) : std::nullopt);
+  }
+
+  void review_by(MachineTime time) {
+    if (time < review_at_) review_timer_->set(review_at_ = time);
+  }
+
+  // A fetch that came back short is reported only once the listing says why.
+  void review() {
+    review_at_ = MachineTime::max();
+    const bool changed = (std::exchange(is_stale_, false) || lister_.has_new_refusals()) && lister_.review(view());
+    for (Fetcher::Finished& finished : fetcher_.take_finished()) finished.done(std::move(finished.entries));
+    if (std::exchange(has_news_, false) || changed) on_change_();
+  }
+
+  void on_up(LedgerLink& store) override { lister_.on_up(store); }
+
+  void on_down(LedgerLink& store) override {
+    lister_.on_down(store);
+    fetcher_.on_down(store);
+    note_stale();
+  }
+
+  Result<> handle(LedgerLink& store, Inventory& inventory) override {
+    note_stale();
+    return lister_.handle(store, inventory);
+  }
+
+  Result<> handle(LedgerLink& store, const CatalogNews& news) override {
+    if (news.answers != 0) note_stale();
+    return lister_.handle(store, news);
+  }
+
+  Result<> handle(LedgerLink& store, const FetchedEntry& fetched, Bytes payload) override {
+    return fetcher_.handle(store, fetched, std::move(payload));
+  }
+
+  Result<> handle(LedgerLink& store, const FetchEnded& ended) override {
+    fetcher_.handle(store, ended);
+    if (fetcher_.has_finished()) review_by(host_.now());
+    return {};
+  }
+
+  void note_stale() {
+    is_stale_ = true;
+    review_by(host_.now() + kGatherAnswers);
+  }
+
+  Host& host_;
+  Hello hello_;
+  std::function<void()> on_change_;
+  std::unique_ptr<ClusterClock> clock_;
+  ViewFollower follower_;
+  LedgerLinks stores_;
+  Lister lister_;
+  Fetcher fetcher_;
+  std::string problem_;
+  bool has_time_ = false;
+  bool has_news_ = false;  // other than the listing's
+  bool is_stale_ = false;  // the listing
+  MachineTime review_at_ = MachineTime::max();
+  std::unique_ptr<Timer> review_timer_;
+  Ticker ticker_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<LedgerReader>> LedgerReader::open(Host& host, LedgerOptions options,
+                                                         std::function<void()> on_change) {
+  if (options.nodes.empty()) return failure("a reader needs the address of at least one node");
+  if (auto valid = check_name(options.name); !valid) return failure("the reader's name: {}", valid.error());
+  return ClusterClock::start(host, options.clock)
+      .map([&](std::unique_ptr<ClusterClock> clock) -> std::unique_ptr<LedgerReader> {
+        return std::make_unique<ClusterReader>(host, options, std::move(clock), std::move(on_change));
+      });
+}
+
+}  // namespace framealign

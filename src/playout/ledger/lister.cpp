@@ -1,0 +1,297 @@
+#include "playout/ledger/lister.h"
+
+#include <algorithm>
+
+#include "base/core/limits.h"
+#include "cluster/links/placement.h"
+
+namespace framealign {
+namespace {
+
+// These only choose between "pending" and "unavailable", or when a first listing is shown. None gives anything up.
+constexpr Duration kChanceToAnswer = 500ms;  // after the first member has
+constexpr Duration kAnswerOverdue = 2s;
+constexpr Duration kWatermarkOverdue = 3500ms;
+constexpr Duration kRefusalLasts = 1s;
+// A source that has just started may have frames this old from its encoder before any node knows of it.
+constexpr Duration kUnknownSourceAllowance = 3s;
+
+bool is_well_formed(const RunHolding& run) {
+  uint64_t end = 0;
+  return check_log_name(run.log) && std::ranges::all_of(run.saved, [&](const SavedSpan& span) {
+           return std::exchange(end, span.end) <= span.first && span.first < span.end && span.end < uint64_t{1} << 63 &&
+                  plausible_time(span.earliest) && plausible_time(span.latest);
+         });
+}
+
+auto summary_of(Listing& listing) {
+  return std::tie(listing.sources, listing.silent_members, listing.forbidden, listing.through, listing.heard_through,
+                  listing.unknown_through, listing.horizon, listing.at_risk, listing.oldest);
+}
+
+}  // namespace
+
+void Lister::list(LedgerQuery query) {
+  query_ = std::move(query);
+  cameras_ = CameraChoice(query_->cameras);
+  companions_ = CameraChoice(query_->companions);
+  runs_.clear();
+  to_review_.clear();
+  catalog_revision_.reset();
+  first_answer_at_.reset();
+  listing_ = {};
+  round_ = {round_.number + 1, host_.now(), round_.cluster_time};
+  for (const auto& [name, store] : stores_) {
+    if (store->up()) ask_afresh(*store);
+  }
+}
+
+void Lister::ask_afresh(LedgerLink& store) {
+  if (!query_) return;
+  Dialogue& dialogue = dialogues_[&store];
+  dialogue = {.listed_in = round_.number, .open = round_, .has_sent_catalog = dialogue.has_sent_catalog};
+  dialogue.open->began = host_.now();
+  ListRuns request{round_.number, query_->cameras, query_->from, query_->to};
+  request.cameras.insert(request.cameras.end(), query_->companions.begin(), query_->companions.end());
+  for (const auto& [camera, from] : query_->starts) request.starts.push_back({camera, from});
+  store.send(request);
+}
+
+void Lister::on_up(LedgerLink& store) {
+  dialogues_[&store] = {};
+  store.send(FollowCatalog{.kinds = {RecordKind::manifest, RecordKind::source_closure}, .known = catalog_.versions()});
+  ask_afresh(store);
+}
+
+void Lister::on_down(const LedgerLink& store) {
+  dialogues_.erase(&store);
+  for (auto& [key, evidence] : runs_) evidence.note_store_gone(store);
+  review_all_ = true;
+}
+
+void Lister::poll(std::optional<ClusterTime> cluster_now) {
+  round_ = {round_.number + 1, host_.now(), cluster_now.value_or(round_.cluster_time)};
+  for (const auto& [name, store] : stores_) {
+    if (!query_ || !store->up() || dialogues_[store.get()].open) continue;
+    dialogues_[store.get()].open = round_;
+    store->send(PollRuns{round_.number});
+  }
+}
+
+Result<> Lister::handle(LedgerLink& store, Inventory& inventory) {
+  Dialogue& dialogue = dialogues_[&store];
+  if (!dialogue.open || inventory.number != dialogue.open->number) return {};  // to an earlier query
+  if (!std::ranges::all_of(inventory.runs, is_well_formed) || !plausible_time(inventory.horizon))
+    return failure("its inventory is malformed");
+  for (RunHolding& run : std::exchange(inventory.runs, {})) {
+    RunKey key{std::string(camera_of_log(run.log)), run.run};
+    runs_[key].note_holding(store, std::move(run));
+    to_review_.insert(std::move(key));
+  }
+  if (!inventory.is_last) return {};
+  known_cameras_.insert(inventory.new_cameras.begin(), inventory.new_cameras.end());
+  if (inventory.number != dialogue.listed_in) inventory.forbidden = std::move(dialogue.summary.forbidden);
+  std::erase_if(inventory.forbidden, [this](const std::string& name) { return !cameras_.includes(name); });
+  dialogue.summary = std::move(inventory);
+  dialogue.answered = *std::exchange(dialogue.open, std::nullopt);
+  return {};
+}
+
+Result<> Lister::handle(const LedgerLink& store, const CatalogNews& news) {
+  if (const Result<bool> merged = catalog_.merge(news, host_.now()); !merged)
+    host_.log(Severity::warning, store.describe(merged.error()));
+  if (news.answers != 0) dialogues_[&store].has_sent_catalog = true;
+  return {};
+}
+
+void Lister::note_refused(const LedgerLink& store, const std::string& camera, Range entries) {
+  const auto found = runs_.find({camera, entries.run});
+  if (found == runs_.end()) return;
+  found->second.note_refused(store, entries);
+  to_review_.insert(found->first);
+  has_new_refusals_ = true;
+  if (!refusals_end_) refusals_end_ = host_.now() + kRefusalLasts;
+}
+
+const RunEvidence* Lister::evidence_of(const RunKey& run) const {
+  const auto found = runs_.find(run);
+  return found == runs_.end() ? nullptr : &found->second;
+}
+
+bool Lister::is_draining(const LedgerLink& store) const {
+  const auto found = dialogues_.find(&store);
+  return found != dialogues_.end() && found->second.summary.draining;
+}
+
+bool Lister::has_answered(const Dialogue& dialogue) const {
+  return dialogue.answered.number != 0 && dialogue.has_sent_catalog;
+}
+
+bool Lister::has_heard_enough(const View& view, MachineTime now) {
+  bool awaits_some = false;
+  for (const Member& member : view.members) {
+    const LedgerLink* store = stores_.find(member.name);
+    const auto dialogue = dialogues_.find(store);
+    if (dialogue != dialogues_.end() && has_answered(dialogue->second)) {
+      first_answer_at_ = first_answer_at_.value_or(now);
+      awaits_some |= dialogue->second.summary.coverage == Coverage::loading;
+    } else {
+      awaits_some |=
+          store == nullptr || store->up() || (member.state != MemberState::absent && store->problem().empty());
+    }
+  }
+  return first_answer_at_ && (!awaits_some || now - *first_answer_at_ >= kChanceToAnswer);
+}
+
+Circumstances Lister::survey_members(const View& view, MachineTime now, Listing& summary) {
+  Circumstances found{.query = *query_, .next_round = round_.number + 1, .answered_round = round_.number};
+  std::vector<ClusterTime> asked_at;
+  for (const Member& member : view.members) {
+    const auto entry = dialogues_.find(stores_.find(member.name));
+    if (entry == dialogues_.end() || !has_answered(entry->second)) {
+      summary.silent_members.push_back(member.name);
+      continue;
+    }
+    const Dialogue& dialogue = entry->second;
+    summary.forbidden = dialogue.summary.forbidden;
+    summary.horizon = std::max(summary.horizon, dialogue.summary.horizon);
+    summary.at_risk = std::max(summary.at_risk, dialogue.summary.at_risk);
+    if (const ClusterTime oldest = dialogue.summary.oldest; oldest != ClusterTime{})
+      summary.oldest = summary.oldest == ClusterTime{} ? oldest : std::min(summary.oldest, oldest);
+    if (dialogue.summary.coverage != Coverage::whole ||
+        (dialogue.open && now - dialogue.open->began > kAnswerOverdue)) {
+      summary.silent_members.push_back(member.name);
+    } else {
+      found.answered_round = std::min(found.answered_round, dialogue.answered.number);
+      asked_at.push_back(dialogue.answered.cluster_time);
+    }
+  }
+  found.silent_members = summary.silent_members.size();
+  // Before an election the view has only the seats, and other members may hold frames.
+  if (found.silent_members == view.members.size() || view.era == 0)
+    found.silent_members = std::max(found.silent_members, kCopies);
+  found.horizon = summary.horizon = std::max(summary.horizon, listing_.horizon);
+  found.skips = view.skips.items;
+  // Whatever is saved has two copies, so one member that is slow or silent hides nothing.
+  std::ranges::sort(asked_at);
+  asked_at_ = found.silent_members >= kCopies
+                  ? ClusterTime{}
+                  : asked_at[std::min(kCopies - 1 - found.silent_members, asked_at.size() - 1)];
+  return found;
+}
+
+void Lister::follow_catalog() {
+  if (std::exchange(catalog_revision_, catalog_.revision()) == catalog_.revision()) return;
+  cameras_of_.clear();
+  for (const auto& [id, source] : catalog_.sources()) {
+    std::set<std::string> cameras;
+    for (const ManifestRun& run : source.manifest.runs) {
+      if (!cameras_.includes(run.camera) && !companions_.includes(run.camera)) continue;
+      cameras.insert(run.camera);
+      to_review_.insert({run.camera, run.run});
+    }
+    cameras_of_[id].assign(cameras.begin(), cameras.end());
+  }
+}
+
+bool Lister::is_heard(SourceId source, MachineTime now) const {
+  const SourceId latest = catalog_.successor_of(source).value_or(source);
+  return std::min(catalog_.silence(source, now), catalog_.silence(latest, now)) < kWatermarkOverdue;
+}
+
+void Lister::survey_sources(MachineTime now, Listing& summary) const {
+  // A camera that an open source has had is taken to be on that machine, and any other may begin on any machine.
+  std::set<std::string_view> placed;
+  for (const auto& [id, cameras] : cameras_of_) {
+    if (catalog_.is_open(id)) placed.insert(cameras.begin(), cameras.end());
+  }
+  const bool any_may_matter =
+      cameras_.has_patterns() || std::ranges::any_of(cameras_.names(), [&](const std::string& name) {
+        return !placed.contains(name) && std::ranges::count(summary.forbidden, name) == 0;
+      });
+  summary.through = summary.heard_through = summary.unknown_through =
+      std::max(asked_at_ - kUnknownSourceAllowance, ClusterTime{});
+  for (const auto& [id, cameras] : cameras_of_) {
+    const bool is_open = catalog_.is_open(id);
+    if (!is_open && cameras.empty()) continue;
+    const KnownSource& known = catalog_.sources().at(id);
+    ListedSource& source = summary.sources[id] = {.machine = known.manifest.machine,
+                                                  .closed = !is_open,
+                                                  .heard = is_heard(id, now),
+                                                  .through = catalog_.through(id),
+                                                  .cameras = cameras,
+                                                  .matters = !cameras.empty() || any_may_matter};
+    for (const RunProgress& progress : known.watermark.progress) {
+      for (const Range& unsaved : progress.unsaved) source.backlog += unsaved.size();
+    }
+    if (!source.heard) source.silent_since = known.heard_at;
+    if (!source.matters) continue;
+    summary.through = std::min(summary.through, source.through);
+    if (source.heard) summary.heard_through = std::min(summary.heard_through, source.through);
+  }
+}
+
+bool Lister::review(const View& view) {
+  const MachineTime now = host_.now();
+  if (!query_ || (!listing_.ready && !has_heard_enough(view, now))) return false;
+  bool changed = !std::exchange(listing_.ready, true);
+  if (changed) {
+    for (auto& [key, evidence] : runs_) evidence.note_query_began();
+  }
+  if (!std::exchange(has_new_refusals_, false) && refusals_end_ && now >= *refusals_end_) {
+    refusals_end_.reset();
+    for (auto& [key, evidence] : runs_) evidence.forget_refusals();
+  }
+
+  Listing summary;
+  const Circumstances circumstances = survey_members(view, now, summary);
+  follow_catalog();
+  survey_sources(now, summary);
+  if (std::exchange(review_all_, false) || summary.silent_members != listing_.silent_members) {
+    for (const auto& [key, evidence] : runs_) to_review_.insert(key);
+  }
+  if (summary_of(summary) != summary_of(listing_)) {
+    std::apply([&](auto&... fields) { summary_of(listing_) = std::forward_as_tuple(std::move(fields)...); },
+               summary_of(summary));
+    changed = true;
+  }
+  if (listing_.known_cameras.size() != known_cameras_.size()) {
+    listing_.known_cameras.assign(known_cameras_.begin(), known_cameras_.end());
+    changed = true;
+  }
+
+  std::set<RunKey> unsettled;
+  while (!to_review_.empty()) {
+    auto key = to_review_.extract(to_review_.begin());
+    changed |= review_run(key.value(), circumstances);
+    if (!runs_[key.value()].is_settled()) unsettled.insert(std::move(key));
+  }
+  to_review_ = std::move(unsettled);
+  return changed;
+}
+
+bool Lister::review_run(const RunKey& key, const Circumstances& now) {
+  std::optional<RunEvidence::SourceWord> word;
+  if (std::optional<RunStanding> standing = catalog_.run(key.camera, key.run)) {
+    const ClusterTime through = catalog_.through(standing->source);
+    word = {std::move(*standing), through};
+  }
+  RunEvidence& evidence = runs_[key];
+  std::optional<ListedRun> run = evidence.review(key, word, now);
+  if (!run) return listing_.runs.erase(key) > 0;
+  if (evidence.needs_earlier_run()) take_in_earlier_run(key, *run);
+  ListedRun& listed = listing_.runs[key];
+  if (listed == *run) return false;
+  listed = std::move(*run);
+  return true;
+}
+
+// Without a manifest, only the order of runs tells which one that is.
+void Lister::take_in_earlier_run(const RunKey& key, const ListedRun& run) {
+  auto earlier = runs_.find({key.camera, run.follows.run});
+  if (run.source == 0 && runs_.find(key) != runs_.begin()) earlier = std::prev(runs_.find(key));
+  if (earlier == runs_.end() || earlier->first.camera != key.camera) return;
+  if (earlier->second.note_leads_in()) to_review_.insert(earlier->first);
+}
+
+}  // namespace framealign

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/core/camera_choice.h"
+#include "playout/ledger/ledger_link.h"
+#include "playout/ledger/run_evidence.h"
+
+namespace framealign {
+
+// Puts one query to every member, and keeps a listing of what their answers and the sources' own words add up to.
+class Lister {
+ public:
+  Lister(Host& host, const LedgerLinks& stores) : host_(host), stores_(stores) {}
+
+  void list(LedgerQuery query);
+  void poll(std::optional<ClusterTime> cluster_now);  // each store that has answered the last time
+  void on_up(LedgerLink& store);
+  void on_down(const LedgerLink& store);
+  void on_members_changed() { review_all_ = true; }
+  Result<> handle(LedgerLink& store, Inventory& inventory);
+  Result<> handle(const LedgerLink& store, const CatalogNews& news);
+  void note_refused(const LedgerLink& store, const std::string& camera, Range entries);
+
+  bool has_new_refusals() const { return has_new_refusals_; }  // since the last review
+  bool review(const View& view);                               // returns whether the listing has changed
+  const Listing& listing() const { return listing_; }
+  const RunEvidence* evidence_of(const RunKey& run) const;
+  bool is_draining(const LedgerLink& store) const;
+
+ private:
+  struct Round {
+    uint64_t number = 0;
+    MachineTime began;
+    ClusterTime cluster_time{};
+  };
+  // Of one store, on its present connection.
+  struct Dialogue {
+    uint64_t listed_in = 0;  // the round of the present query
+    std::optional<Round> open;
+    Round answered;
+    Inventory summary;
+    bool has_sent_catalog = false;
+  };
+
+  void ask_afresh(LedgerLink& store);
+  bool has_answered(const Dialogue& dialogue) const;
+  bool has_heard_enough(const View& view, MachineTime now);
+  Circumstances survey_members(const View& view, MachineTime now, Listing& summary);
+  void survey_sources(MachineTime now, Listing& summary) const;
+  void follow_catalog();
+  bool review_run(const RunKey& key, const Circumstances& now);
+  void take_in_earlier_run(const RunKey& key, const ListedRun& run);
+  bool is_heard(SourceId source, MachineTime now) const;
+
+  Host& host_;
+  const LedgerLinks& stores_;
+  std::optional<LedgerQuery> query_;
+  CameraChoice cameras_;
+  CameraChoice companions_;
+  Round round_;
+  std::map<const LedgerLink*, Dialogue> dialogues_;  // only looked up, since its order differs from run to run
+  std::optional<MachineTime> first_answer_at_;
+  ClusterTime asked_at_{};  // the answers take in all that was saved by then
+  Catalog catalog_;
+  std::optional<uint64_t> catalog_revision_;
+  std::map<SourceId, std::vector<std::string>> cameras_of_;
+  std::map<RunKey, RunEvidence> runs_;
+  std::set<RunKey> to_review_;  // those with news, and those that are not settled
+  bool review_all_ = false;
+  bool has_new_refusals_ = false;
+  std::optional<MachineTime> refusals_end_;
+  std::set<std::string> known_cameras_;
+  Listing listing_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,229 @@
+#include "playout/ledger/run_evidence.h"
+
+#include <algorithm>
+#include <set>
+
+#include "cluster/links/placement.h"
+
+namespace framealign {
+namespace {
+
+constexpr uint64_t kNone = RunPlaces::kNone;
+constexpr uint64_t kLongestLeadIn = 1200;  // entries
+// Without its `end` entry, a run's last bundle may have frames this much later than the bundle's own time.
+constexpr Duration kLongestBundle = 500ms;
+
+void raise(std::optional<uint64_t>& known, uint64_t index) {
+  if (index != kNone) known = std::max(known.value_or(0), index);
+}
+
+RangeSet set_of(RunId run, const std::vector<SavedSpan>& spans) {
+  RangeSet set;
+  for (const SavedSpan& span : spans) set.add({run, span.first, span.end});
+  return set;
+}
+
+void append(std::vector<Stretch>& stretches, const Stretch& next) {
+  if (stretches.empty() || stretches.back().standing != next.standing) return stretches.push_back(next);
+  invariant(stretches.back().end == next.first);
+  stretches.back().end = next.end;
+  stretches.back().latest = std::max(stretches.back().latest, next.latest);
+}
+
+}  // namespace
+
+void RunEvidence::note_holding(LedgerLink& store, RunHolding holding) {
+  if (!holding.saved.empty()) {
+    reach_ = std::max(reach_, holding.saved.back().end);
+    last_time_ = std::max(last_time_, holding.saved.back().latest);
+    raise(keyframe_before_, holding.places.keyframe_before);
+    raise(bundle_before_, holding.places.bundle_before);
+    reaches_query_ |= holding.places.first_within != kNone;
+    first_beyond_ = std::min(first_beyond_, holding.places.first_beyond);
+  }
+  auto copy = std::ranges::find_if(
+      copies_, [&](const Copy& each) { return each.store == &store && each.holding.log == holding.log; });
+  if (copy == copies_.end()) copy = copies_.insert(copies_.end(), {&store});
+  copy->holding = std::move(holding);
+  copy->is_current = true;
+}
+
+void RunEvidence::note_store_gone(const LedgerLink& store) {
+  for (Copy& copy : copies_) copy.is_current &= copy.store != &store;
+}
+
+void RunEvidence::note_refused(const LedgerLink& store, Range entries) {
+  for (Copy& copy : copies_) {
+    if (copy.store == &store) copy.refused.add(entries);
+  }
+}
+
+void RunEvidence::forget_refusals() {
+  for (Copy& copy : copies_) copy.refused.clear();
+}
+
+// Its times are from before a jump that nobody measured, and the query's from after it.
+bool RunEvidence::may_be_misdated(const Circumstances& now) const {
+  return std::ranges::any_of(
+      now.skips, [&](const Skip& skip) { return !skip.measured && last_time_ < skip.to && skip.to <= from_; });
+}
+
+bool RunEvidence::is_taken_in(const std::optional<SourceWord>& word, const Circumstances& now) const {
+  if (word && word->standing.listed.earliest >= now.query.to) return false;
+  if (reaches_query_ || leads_in_ || (may_be_misdated(now) && reach_ > reach_at_start_)) return true;
+  if (!word) return last_time_ + kLongestBundle >= from_;
+  const RunStanding& standing = word->standing;
+  const ManifestRun& run = standing.listed;
+  if (standing.may_grow) return true;
+  const bool has_seen_its_end = reach_ >= standing.entries && reach_ > 0;
+  if (has_seen_its_end && run.cut_short && now.silent_members < kCopies) return last_time_ + kLongestBundle >= from_;
+  if (run.latest != ClusterTime{}) return run.latest >= from_ || (may_be_misdated(now) && !standing.to_come.empty());
+  if (has_seen_its_end && !run.cut_short) return false;
+  // Nothing dates its end. But if it was saved in the query's time, the rings have yet to overwrite it.
+  return !standing.to_come.empty() || now.silent_members >= kCopies || run.earliest >= from_ || now.horizon >= from_;
+}
+
+uint64_t RunEvidence::find_first(const std::optional<SourceWord>& word, const Circumstances& now) {
+  if (word && word->standing.listed.earliest >= from_) return 0;
+  uint64_t first = bundle_before_.value_or(0);
+  if (now.query.from_keyframe && first - std::min(first, keyframe_before_.value_or(0)) <= kLongestLeadIn)
+    first = std::min(first, keyframe_before_.value_or(0));
+  // Its machine may not have heard of the jump, so whatever it has saved since we asked may be new.
+  if (may_be_misdated(now)) first = std::min(first, reach_at_start_);
+  return first;
+}
+
+void RunEvidence::follow_doubts(const RangeSet& ruled_out, const Circumstances& now) {
+  // A member that is back has to be asked too.
+  if (now.silent_members < missing_despite_silent_) {
+    missing_.clear();
+    suspected_.clear();
+    missing_despite_silent_ = 0;
+  }
+  if (now.answered_round >= suspected_round_ && !suspected_.empty()) {
+    missing_.add(std::exchange(suspected_, {}));
+    missing_despite_silent_ = now.silent_members;
+  }
+  missing_ = missing_.shared_with(ruled_out);
+  suspected_ = suspected_.shared_with(ruled_out);
+  if (!suspected_.empty()) return;
+  suspected_ = ruled_out.without(missing_);
+  suspected_round_ = now.next_round;
+}
+
+Standing RunEvidence::standing_of_ruled_out(const Stretch& stretch, bool is_confirmed, const Circumstances& now) const {
+  if (!is_confirmed) return now.silent_members > 0 ? Standing::unavailable : Standing::pending;
+  // It had two copies, so with one member silent another has had it.
+  const bool is_old = now.horizon != ClusterTime{} && stretch.earliest <= now.horizon;
+  if (is_old && missing_despite_silent_ < kCopies) return Standing::expired;
+  return missing_despite_silent_ == 0 ? Standing::lost : Standing::unavailable;
+}
+
+// Times never fall along a run, so each entry that a store has dated bounds those on both sides of it.
+void RunEvidence::date(Stretch& stretch, const std::optional<SourceWord>& word) const {
+  const auto narrow_by = [&](uint64_t index, ClusterTime earliest, ClusterTime latest) {
+    if (index <= stretch.first) stretch.earliest = std::max(stretch.earliest, earliest);
+    if (index >= stretch.end - 1) stretch.latest = std::min(stretch.latest, latest);
+  };
+  for (const Copy& copy : copies_) {
+    for (const SavedSpan& span : copy.holding.saved) {
+      narrow_by(span.first, span.earliest, span.earliest);
+      narrow_by(span.end - 1, span.latest, span.latest);
+    }
+  }
+  if (stretch.first >= reach_) stretch.earliest = std::max(stretch.earliest, last_time_);
+  if (word) {
+    const ManifestRun& run = word->standing.listed;
+    if (stretch.earliest == ClusterTime{}) stretch.earliest = std::min(run.earliest, stretch.latest);
+    if (stretch.latest == ClusterTime::max() && run.latest != ClusterTime{}) stretch.latest = run.latest;
+  }
+  stretch.latest = std::max(stretch.latest, stretch.earliest);
+}
+
+uint64_t RunEvidence::usual_entry_bytes() const {
+  uint64_t most = 0;
+  for (const Copy& copy : copies_) most = std::max<uint64_t>(most, copy.holding.usual_entry_bytes);
+  return most;
+}
+
+std::optional<ListedRun> RunEvidence::review(const RunKey& key, const std::optional<SourceWord>& word,
+                                             const Circumstances& now) {
+  const RunId run = key.run;
+  from_ = now.query.start_of(key.camera);
+  const auto place = now.query.places.find(key);
+  const bool may_grow = word && word->standing.may_grow;
+  is_settled_ = !word || word->standing.is_final();
+  needs_earlier_run_ = false;
+  if (place == now.query.places.end() && !is_taken_in(word, now)) return std::nullopt;
+
+  const uint64_t first = place != now.query.places.end() ? place->second : find_first(word, now);
+  const uint64_t counted = word ? word->standing.entries : reach_;
+  const uint64_t known_end = std::max({counted, reach_, first});
+  const bool has_unknown_end = may_grow || (word && word->standing.listed.cut_short);
+  const uint64_t end = std::min(first_beyond_, has_unknown_end ? Stretch::kToEndOfRun : known_end);
+
+  RangeSet listed;
+  RangeSet held;
+  for (const Copy& copy : copies_) {
+    if (!copy.is_current) continue;
+    const RangeSet saved = set_of(run, copy.holding.saved);
+    listed.add(saved);
+    held.add(saved.without(copy.refused));
+  }
+  RangeSet dropped;
+  RangeSet to_come;
+  if (word) {
+    for (const Range& range : word->standing.listed.dropped) dropped.add(range);
+    to_come = word->standing.to_come;
+    if (may_grow) to_come.add({run, counted, Stretch::kToEndOfRun});
+  }
+  RangeSet ruled_out;
+  ruled_out.add({run, first, end});
+  for (const RangeSet* set : {&listed, &dropped, &to_come}) ruled_out.remove(*set);
+  follow_doubts(ruled_out, now);
+
+  std::set<uint64_t> edges{first, end, known_end};
+  for (const RangeSet* set : {&held, &listed, &dropped, &to_come, &missing_}) {
+    for (const Range& range : set->ranges()) edges.insert({range.first, range.end});
+  }
+  ListedRun result{.usual_entry_bytes = static_cast<uint32_t>(usual_entry_bytes()), .entries = known_end};
+  for (auto edge = edges.find(first); *edge < end; ++edge) {
+    Stretch stretch{*edge, *std::next(edge)};
+    date(stretch, word);
+    const Range start = Range::of({run, stretch.first});
+    if (held.contains(start)) {
+      stretch.standing = Standing::held;
+    } else if (listed.contains(start)) {
+      stretch.standing = Standing::unavailable;
+    } else if (dropped.contains(start)) {
+      stretch.standing = Standing::dropped;
+    } else if (to_come.contains(start)) {
+      stretch.standing = Standing::pending;
+      if (stretch.first >= counted && may_grow) stretch.earliest = std::max(stretch.earliest, word->through);
+    } else {
+      stretch.standing = standing_of_ruled_out(stretch, missing_.contains(start), now);
+      // Nobody ever counted these, so they were never saved, and no ring has had them.
+      if (stretch.first >= known_end && stretch.standing == Standing::expired && last_time_ > now.horizon)
+        stretch.standing = Standing::lost;
+    }
+    if (stretch.standing != Standing::held) {
+      if (stretch.earliest >= now.query.to) break;
+      const bool is_before_query = stretch.standing == Standing::expired && now.horizon + kLongestBundle < from_;
+      if (is_before_query && result.stretches.empty() && place == now.query.places.end()) continue;
+      is_settled_ &= is_gone(stretch.standing);
+    }
+    append(result.stretches, stretch);
+  }
+  if (result.stretches.empty()) return std::nullopt;
+  if (word) {
+    const ManifestRun& manifest = word->standing.listed;
+    std::tie(result.source, result.on_air, result.follows) =
+        std::tie(word->standing.source, manifest.on_air, manifest.follows);
+  }
+  needs_earlier_run_ =
+      now.query.from_keyframe && result.first() == 0 && !keyframe_before_ && place == now.query.places.end() &&
+      std::ranges::any_of(copies_, [](const Copy& copy) { return copy.holding.opens_without_keyframe; });
+  return result;
+}
+
+}  // namespace framealign

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/wire/catalog.h"
+#include "base/wire/ledger_messages.h"
+#include "base/wire/view.h"
+#include "playout/ledger/listing.h"
+
+namespace framealign {
+
+class LedgerLink;
+
+// What holds for all runs at one moment. Rounds count the reader's requests to the stores.
+struct Circumstances {
+  const LedgerQuery& query;
+  uint64_t next_round = 0;
+  uint64_t answered_round = 0;  // by every member that is not silent
+  size_t silent_members = 0;
+  ClusterTime horizon{};
+  std::span<const Skip> skips;
+};
+
+// All that the stores have said of one run, and what follows from that and its source's word.
+class RunEvidence {
+ public:
+  struct Copy {
+    LedgerLink* store = nullptr;
+    RunHolding holding;
+    bool is_current = true;  // otherwise its store has gone, and it only shows what existed
+    RangeSet refused;        // listed, but a fetch has lately come back without them
+  };
+  struct SourceWord {
+    RunStanding standing;
+    ClusterTime through{};
+  };
+
+  void note_holding(LedgerLink& store, RunHolding holding);
+  void note_store_gone(const LedgerLink& store);
+  void note_refused(const LedgerLink& store, Range entries);
+  void forget_refusals();
+  void note_query_began() { reach_at_start_ = reach_; }
+  bool note_leads_in() { return !std::exchange(leads_in_, true); }  // to a run that the query takes in
+  const std::vector<Copy>& copies() const { return copies_; }
+
+  // Empty if the query does not take the run in.
+  std::optional<ListedRun> review(const RunKey& key, const std::optional<SourceWord>& word, const Circumstances& now);
+  // As of the last review: only news from a store or a manifest can change it.
+  bool is_settled() const { return is_settled_; }
+  bool needs_earlier_run() const { return needs_earlier_run_; }
+
+ private:
+  bool is_taken_in(const std::optional<SourceWord>& word, const Circumstances& now) const;
+  bool may_be_misdated(const Circumstances& now) const;
+  uint64_t find_first(const std::optional<SourceWord>& word, const Circumstances& now);
+  void follow_doubts(const RangeSet& ruled_out, const Circumstances& now);
+  Standing standing_of_ruled_out(const Stretch& stretch, bool is_confirmed, const Circumstances& now) const;
+  void date(Stretch& stretch, const std::optional<SourceWord>& word) const;
+  uint64_t usual_entry_bytes() const;
+
+  ClusterTime from_{};  // the query's, for this camera
+  std::vector<Copy> copies_;
+  uint64_t reach_ = 0;  // the end of all that any store has listed
+  uint64_t reach_at_start_ = 0;
+  ClusterTime last_time_{};
+  std::optional<uint64_t> keyframe_before_;
+  std::optional<uint64_t> bundle_before_;
+  bool reaches_query_ = false;
+  uint64_t first_beyond_ = RunPlaces::kNone;
+  bool leads_in_ = false;
+  // A store may answer just before it saves an entry, and its source say just after that it is saved. So an entry is
+  // missing only if the stores still lack it when they are asked after that.
+  RangeSet suspected_;
+  uint64_t suspected_round_ = 0;
+  RangeSet missing_;
+  size_t missing_despite_silent_ = 0;  // members, when that was found
+  bool is_settled_ = false;
+  bool needs_earlier_run_ = false;
+};
+
+}  // namespace framealign

@@ -1,0 +1,151 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "cluster/links/placement.h"
+#include "ledger/reading.h"
+
+namespace framealign::rig {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Reader : public testing::Test {
+ protected:
+  explicit Reader(uint64_t ring_bytes = uint64_t{2} << 30) : rig(ring_bytes) {}
+
+  // The seats of the camera's two holders, and then the third.
+  std::vector<size_t> ranking() const {
+    const View view = rig.seats[0].node->report().view;
+    std::vector<size_t> seats;
+    for (const Member* member : rank_members(view, "camera")) seats.push_back(member->name[0] - 'a');
+    return seats;
+  }
+  sim::Computer& holder(size_t rank) { return *rig.seats[ranking()[rank]].computer; }
+  RunId run() const { return machine.saved.back().run; }
+  const ListedRun& listed() const { return reading.listing().runs.at({"camera", run()}); }
+
+  void expect_exact(const std::vector<Entry>& entries, Range range) {
+    ASSERT_EQ(entries.size(), range.size());
+    for (uint64_t index = range.first; const Entry& entry : entries) {
+      EXPECT_EQ(entry.header.index, index);
+      EXPECT_EQ(hash_of(entry.payload.view()), machine.taken.at({range.run, index++}));
+    }
+  }
+
+  Rig rig;
+  Machine& machine = rig.on_air(rig.add_machine());
+  Reading reading{rig, "reader"};
+};
+
+TEST_F(Reader, ListsAndFetchesEverySavedFrameFromDiskAndMemory) {
+  rig.world.run_for(10s);
+  const Position last = machine.saved.back();
+  reading.list({{"camera"}});
+  const Stretch held = listed().stretches.front();
+  EXPECT_EQ(held.standing, Standing::held);
+  EXPECT_EQ(held.first, 0);
+  EXPECT_GT(held.end, last.index);
+  EXPECT_THAT(reading.listing().silent_members, IsEmpty());
+  expect_exact(reading.fetch("camera", {run(), 0, held.end}), {run(), 0, held.end});
+}
+
+TEST_F(Reader, TimePicksTheKeyframeBeforeTheStartAndTheEnd) {
+  rig.world.run_for(10s);
+  const ClusterTime from = reading.now() - 6100ms;
+  const ClusterTime to = from + 2s;
+  reading.list({{"camera"}, from, to});
+  ASSERT_EQ(listed().stretches.size(), 1);
+  const Stretch stretch = listed().stretches.front();
+  const std::vector<Entry> entries = reading.fetch("camera", {run(), stretch.first, stretch.end + 1});
+  EXPECT_TRUE(entries.front().header.key);
+  EXPECT_LT(entries.front().header.instant, from);
+  EXPECT_GE(entries.front().header.instant, from - 500ms);
+  EXPECT_LT(entries[entries.size() - 2].header.instant, to);
+  EXPECT_GE(entries.back().header.instant, to);
+
+  reading.list({.cameras = {"camera"}, .from = from, .from_keyframe = false});
+  const uint64_t first = listed().first();
+  const std::vector<Entry> around = reading.fetch("camera", {run(), first, first + 2});
+  EXPECT_LT(around[0].header.instant, from);
+  EXPECT_GE(around[1].header.instant, from);
+}
+
+TEST_F(Reader, APlaceOverrulesTheTime) {
+  rig.world.run_for(5s);
+  reading.list({.cameras = {"camera"}, .from = reading.now(), .places = {{{"camera", run()}, 7}}});
+  EXPECT_EQ(listed().first(), 7);
+}
+
+TEST_F(Reader, APatternFindsANewCameraAndLeavesOutAnOldTake) {
+  Encoder old_take(machine, "player-1");
+  old_take.begin_take();
+  rig.world.run_for(4s);
+  old_take.end_take();
+  rig.world.run_for(4s);
+  reading.list({{"player-*"}, reading.now()});
+  EXPECT_THAT(reading.listing().runs, IsEmpty());
+  EXPECT_THAT(reading.listing().known_cameras, ElementsAre("camera", "player-1"));
+
+  Encoder newcomer(machine, "player-2");
+  newcomer.begin_take();
+  rig.world.run_for(4s);
+  EXPECT_EQ(reading.standing_of("player-2", newcomer.taken.front()), Standing::held);
+  for (const auto& [key, each] : reading.listing().runs) EXPECT_EQ(key.camera, "player-2");
+}
+
+TEST_F(Reader, EitherHolderMayBeCutOffWithoutStallingAFetch) {
+  rig.world.run_for(10s);
+  reading.list({{"camera"}});
+  for (const size_t rank : {0, 1}) {
+    holder(rank).cut_off();
+    const auto began = rig.world.now();
+    std::map<uint64_t, std::vector<Entry>> got;
+    for (uint64_t first = 0; first < 400; first += 100)
+      reading.reader->fetch("camera", {run(), first, first + 100}, [&, first](auto part) { got[first] = part; });
+    ASSERT_TRUE(rig.world.run_until([&] { return got.size() == 4; }, 10s));
+    EXPECT_LT(rig.world.now() - began, 600ms);
+    for (const auto& [first, entries] : got) expect_exact(entries, {run(), first, first + 100});
+    holder(rank).heal();
+    rig.world.run_for(15s);
+  }
+}
+
+TEST_F(Reader, FramesOfAbsentHoldersAreUnavailableAndNeverLost) {
+  rig.world.run_for(5s);
+  reading.list({{"camera"}});
+  const Range range{run(), 0, 100};
+  const std::vector<size_t> seats = ranking();
+  for (const size_t rank : {0, 1}) rig.seats[seats[rank]].computer->lose_power();
+  EXPECT_THAT(reading.fetch("camera", range), IsEmpty());
+  EXPECT_NE(reading.standing_of("camera", range.start()), Standing::held);
+  rig.world.run_for(10min);
+  EXPECT_EQ(reading.standing_of("camera", range.start()), Standing::unavailable);
+  EXPECT_EQ(reading.listing().silent_members.size(), 2);
+  EXPECT_EQ(reading.listing().through, ClusterTime{});
+
+  for (const size_t rank : {0, 1}) rig.start_node(seats[rank]);
+  rig.world.run_for(10s);
+  EXPECT_FALSE(reading.ever_said.contains(Standing::lost));
+  EXPECT_EQ(reading.standing_of("camera", range.start()), Standing::held);
+  expect_exact(reading.fetch("camera", range), range);
+}
+
+class ReaderOfSmallRings : public Reader {
+ protected:
+  ReaderOfSmallRings() : Reader(kMinRingBytes) {}
+};
+
+TEST_F(ReaderOfSmallRings, OverwrittenFramesAreExpired) {
+  machine.frame_bytes = 200'000;
+  rig.world.run_for(1min);
+  reading.list({{"camera"}});
+  rig.world.run_for(1500ms);
+  EXPECT_EQ(reading.standing_of("camera", {run(), 0}), Standing::expired);
+  EXPECT_EQ(reading.standing_of("camera", machine.saved[machine.saved.size() - 50]), Standing::held);
+  EXPECT_FALSE(reading.ever_said.contains(Standing::lost));
+  EXPECT_GT(reading.listing().horizon, ClusterTime{});
+}
+
+}  // namespace
+}  // namespace framealign::rig
