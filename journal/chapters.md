@@ -37,8 +37,21 @@ An old frame came 30 to 60 ms later. A running node also keeps the last 3 minute
 To test it, we ran every scenario and 400 drawn shows with chapters of 4 MB that were shelved after 2 s. Twelve scenarios blamed the source for an output's absence, since a shelf had no arrival ages.
 A piece now keeps its worst age. With that, one scenario and one drawn show failed only under those settings, and we did not trace them.
 
+## Reading fewer first batches
+
+A start still read the first batch of every segment: 206,000 reads for twelve hours, which took over 4 s in simulation, and the node took no frames until then. Holds make such rings ordinary.
+
+| Option | Verdict |
+| --- | --- |
+| Name the next few segments in the side file, and write to those at once | Not built. The scan would read segments that are being written, and the file and the ring would have to agree after any crash. |
+| **Follow the digests** (`RingSurvey`) | A digest is in one of the first segments of the next chapter, so reading a chapter's first four leads to the chapter before. 256 sweeps side by side each soon meet one. No format changes. |
+
+A chapter is believed while the segment that would be reused first is unchanged. Three cases break that rule, and are read in full: the two oldest chapters, where a failed write may have let a later segment go first;
+the segments of an old backlog, which overwrite each other out of turn; and any segment on which two digests disagree.
+A start that had to make many digests writes them all in one place, which this walk would miss for ever. So if much is left undescribed, it reads every first batch after all.
+
+The twelve hours now take frames within the test's 2 s. This was timed only in simulation.
+
 ## Left
 
-- Twelve hours were filled but not timed. By these figures they take 5 to 9 s, nearly all of it one read for each 32 MB, and a node takes no frames until then. The disk's limit is 2 s.
-  Checking only the segment of each chapter that is reused first would save all but a few of those reads.
 - A ring from an earlier release is read whole once.

@@ -43,7 +43,6 @@ known_issue(lan_turns_far_and_lossy 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}
 known_issue(large_keyframes_freeze_picture 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/large_keyframes_freeze_picture.toml)
 known_issue(lone_slide_after_a_long_still 50)
 known_issue(long_cut_unsyncs_good_frames 5)
-known_issue(long_history_slows_a_start 10 tests/store/store_tests --gtest_also_run_disabled_tests --gtest_filter=LongHistory.DISABLED_*)
 known_issue(mended_recording_is_empty_but_safe 60)
 known_issue(mistaken_promotion_jumps_the_time 3 tests/conductor/conductor_tests --gtest_also_run_disabled_tests --gtest_filter=Seeds/Lease.DISABLED_SeatsThatOnlyHear*)
 known_issue(names_not_in_utf8_share_a_row 3 tests/status/status_tests --gtest_also_run_disabled_tests --gtest_filter=Printable.DISABLED_*)

@@ -45,16 +45,16 @@ Ring::Ring(Host& host, Disk& disk, DiskWatch& watch, RingOwner owner, Observer& 
       reader_(disk, watch),
       scan_(host, reader_, segments_.size(), *this) {}
 
-void Ring::on_first_batch(uint64_t segment, const BatchIndex* index) {
-  if (index == nullptr) return unused_.push_back(segment);
-  has_gaps_ |= !unused_.empty();  // a first lap takes them in order
-  note_batch(*index);
+void Ring::on_unused(const std::vector<uint64_t>& segments, bool has_gaps) {
+  unused_.assign(segments.begin(), segments.end());
+  has_gaps_ |= has_gaps;
 }
 
 void Ring::on_chapter(const ChapterDigest& digest) {
   for (const auto& [number, sequence, oldest, newest, rank] : digest.segments) {
     segments_[number] = {
         .sequence = sequence, .used = kSegmentBytes, .oldest = oldest, .newest = newest, .rank = rank, .shelved = true};
+    last_sequence_ = std::max(last_sequence_, sequence);
     add_to_order(number);
   }
   observer_.on_found_shelved(digest);

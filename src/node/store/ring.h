@@ -145,7 +145,8 @@ class Ring : private RingScan::Observer {
   WriteQueue& lane_of(Origin origin) { return origin == Origin::agent ? from_agents_ : from_repair_; }
   const WriteQueue& lane_of(Origin origin) const { return origin == Origin::agent ? from_agents_ : from_repair_; }
 
-  void on_first_batch(uint64_t segment, const BatchIndex* index) override;
+  void on_first_batch(const BatchIndex& index) override { note_batch(index); }
+  void on_unused(const std::vector<uint64_t>& segments, bool has_gaps) override;
   void on_chapter(const ChapterDigest& digest) override;
   void on_segment(uint64_t number, const std::vector<SegmentReader::Batch>& batches) override;
   void on_scanned(Result<> result) override;

@@ -13,48 +13,35 @@ constexpr size_t kSegmentsForWriting = 2;  // the newest and the oldest, which h
 }  // namespace
 
 RingScan::RingScan(Host& host, SegmentReader& reader, uint64_t segments, Observer& observer)
-    : host_(host), reader_(reader), observer_(observer), segments_(segments) {
+    : host_(host), reader_(reader), observer_(observer), survey_(segments) {
   go_on();
 }
 
 void RingScan::go_on() {
-  if (first_batches_only_ && !finished_) look_at_first_batches();
-  if (!first_batches_only_ && !finished_) read_segments();
+  if (survey_ && !finished_) look_at_first_batches();
+  if (!survey_ && !finished_) read_segments();
 }
 
 void RingScan::look_at_first_batches() {
   for (; !readings_.empty() && readings_.front().batches; readings_.pop_front()) {
     auto& [segment, batches] = readings_.front();
     BatchIndex* index = batches && !batches->empty() ? &batches->front().index : nullptr;
-    observer_.on_first_batch(segment, index);
-    if (index == nullptr) continue;
-    unread_.push_back({index->header.newest, index->header.sequence, segment});
-    std::ranges::move(index->digests.items, std::back_inserter(digests_));
+    if (index != nullptr) observer_.on_first_batch(*index);
+    survey_->note(segment, index);
   }
-  for (; readings_.size() < kFirstBatchesAtOnce && looked_at_ < segments_; ++looked_at_)
-    reader_.read_first_batch(looked_at_, begin_reading(looked_at_));
-  if (!readings_.empty()) return;
-  first_batches_only_ = false;
-  pass_on_chapters();
-  std::ranges::sort(unread_, {}, [](const Used& used) { return std::pair(used.newest, used.sequence); });
+  while (readings_.size() < kFirstBatchesAtOnce) {
+    const std::optional<uint64_t> segment = survey_->next_to_read();
+    if (!segment) break;
+    reader_.read_first_batch(*segment, begin_reading(*segment));
+  }
+  if (!survey_->is_done()) return;
+  RingSurvey::Findings findings = survey_->take_findings();
+  survey_.reset();
+  observer_.on_unused(findings.unused, findings.has_gaps);
+  for (const ChapterDigest& digest : findings.chapters) observer_.on_chapter(digest);
+  unread_ = std::move(findings.undescribed);
+  std::ranges::sort(unread_, {}, [](const RingSurvey::Used& used) { return std::pair(used.newest, used.sequence); });
   if (!unread_.empty()) std::ranges::rotate(unread_, unread_.end() - 1);
-}
-
-// A digest is good while all its segments are the ones that it was made from.
-void RingScan::pass_on_chapters() {
-  std::vector<uint64_t> undescribed(segments_);  // their sequences
-  for (const Used& used : unread_) undescribed[used.segment] = used.sequence;
-  const auto is_there = [&](const SegmentDigest& segment) {
-    return segment.number < segments_ && segment.sequence != 0 && undescribed[segment.number] == segment.sequence;
-  };
-  std::erase_if(digests_, [](const ChapterDigest& digest) { return digest.segments.empty(); });
-  std::ranges::sort(digests_, {}, [](const ChapterDigest& digest) { return digest.segments.front().rank; });
-  for (const ChapterDigest& digest : std::exchange(digests_, {})) {
-    if (!std::ranges::all_of(digest.segments, is_there)) continue;
-    for (const SegmentDigest& segment : digest.segments) undescribed[segment.number] = 0;
-    observer_.on_chapter(digest);
-  }
-  std::erase_if(unread_, [&](const Used& used) { return undescribed[used.segment] != used.sequence; });
 }
 
 // One segment in each turn, since live frames may be passing meanwhile.

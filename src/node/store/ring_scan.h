@@ -5,19 +5,21 @@
 #include <optional>
 #include <vector>
 
+#include "node/store/ring_survey.h"
 #include "node/store/segment_reader.h"
 
 namespace framealign {
 
-// Finds what a ring holds after a restart. It looks at each segment's first batch, where it also finds the digests of
+// Finds what a ring holds after a restart. It looks at segments' first batches, where it also finds the digests of
 // chapters. Of the segments that none describes, it reads the newest, and then the rest from the oldest. So the ones
 // that the ring writes to next are known first.
 class RingScan {
  public:
   struct Observer {
     virtual ~Observer() = default;
-    virtual void on_first_batch(uint64_t segment, const BatchIndex* index) = 0;  // null if the segment is unused
-    // After every first batch, each used segment comes to one of these two.
+    virtual void on_first_batch(const BatchIndex& index) = 0;
+    virtual void on_unused(const std::vector<uint64_t>& segments, bool has_gaps) = 0;
+    // After those, each used segment comes to one of these two.
     virtual void on_chapter(const ChapterDigest& digest) = 0;
     virtual void on_segment(uint64_t segment, const std::vector<SegmentReader::Batch>& batches) = 0;
     virtual void on_scanned(Result<> result) = 0;
@@ -29,11 +31,6 @@ class RingScan {
   ClusterTime unread_from() const { return passed_ < unread_.size() ? unread_[passed_].newest : ClusterTime::max(); }
 
  private:
-  struct Used {
-    ClusterTime newest{};  // this and `sequence`: of its first batch
-    uint64_t sequence = 0;
-    uint64_t segment = 0;
-  };
   struct Reading {
     uint64_t segment = 0;
     std::optional<std::vector<SegmentReader::Batch>> batches;
@@ -41,7 +38,6 @@ class RingScan {
 
   void go_on();
   void look_at_first_batches();
-  void pass_on_chapters();
   void read_segments();
   SegmentReader::Done begin_reading(uint64_t segment);
   void finish(Result<> result);
@@ -49,12 +45,9 @@ class RingScan {
   Host& host_;
   SegmentReader& reader_;
   Observer& observer_;
-  uint64_t segments_;
-  uint64_t looked_at_ = 0;
-  bool first_batches_only_ = true;
+  std::optional<RingSurvey> survey_;  // until the first batches have been looked at
   bool finished_ = false;
-  std::vector<ChapterDigest> digests_;
-  std::vector<Used> unread_;  // from `passed_` on
+  std::vector<RingSurvey::Used> unread_;  // from `passed_` on
   size_t passed_ = 0;
   std::unique_ptr<Timer> timer_ = host_.make_timer([this] { go_on(); });
   std::deque<Reading> readings_;
