@@ -10,6 +10,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | Decision | What was chosen |
 | --- | --- |
 | [Capture time](capture-time-anchoring.md) | Encoders send anchors. A frame takes the nearest, along the slope of the last 8 s. |
+| [A frame's basis](a-frames-basis.md) | Each frame says what its time rests on. One that is only assumed is decoded, and joins no group. |
 | [The clock](clock-range-and-witnesses.md) | A range that every packet narrows, carried through standing queues by each direction's least delay |
 | [Wrong times that no probe can show](clock-cases-that-no-probe-can-show.md) | Close each case that can be seen, and state the rest as assumptions |
 | [Two hops in a cloud](two-hops-in-a-cloud.md) | Ration probes to the conductor, and move the line only as far as coasting allows |

@@ -14,20 +14,19 @@ Only agents called the roll of the other nodes, and an output's report said noth
 
 ## Fix
 
-None. It is open.
+An output calls the roll too. Every clock now sends one extra probe each 1.5 s, in place of giving up a turn. If no other node has replied for 8 s, the output's report says so, status warns, and `check` fails.
 
 ## Test
 
-`check_misses_an_outputs_probes`, which is expected to fail.
+`Clocks.AnOutputAlsoNoticesThatOnlyOneNodeAnswers` and `Preshow.AnOutputThatHearsOnlyOneNodeFails`. A script with real processes and a firewall showed the bug before the fix, and not after it.
 
 ## What was tried
 
-This was built, and cured it: An output calls the roll too, with one more probe for every eight. If no other node has replied for 8 s it says so, status warns, and `check` fails.
-It was left out for want of time to test it, since the extra probes change every simulation's draws. One scenario seemed to fail with it, but had only been started during a build.
+The fix was left out once, since one random stream drove the simulator, and the extra probes changed every draw.
 
-The rest was only on paper. Giving up a turn, as an agent does, would leave up to 600 ms between an output's probes, which counts as silence.
-Nodes could list who probes them, but would then accuse every output of an earlier release.
+Giving up a turn, as agents did, would leave up to 600 ms between an output's probes, which counts as silence.
+Nodes could list who probes them, but that is a list of every client in every report.
 
 ## Cost
 
-Of the fix that was left out: An output's message has an appended byte, and a node's report an appended list. Outputs send an eighth more probes. Those of an earlier release are not examined.
+Outputs send about an eighth more probes, and agents a fifteenth.

@@ -45,8 +45,12 @@ typedef struct {
   bool complete;        /* wait for every saved frame, however late */
   bool decode_order;    /* fill `to_decode` */
   bool instant_picture; /* `to_decode` starts each camera from the keyframe before it was added */
-  bool keep_unaligned;  /* fill `unaligned`; needs `complete` */
+  bool keep_unaligned;  /* fill `unaligned` */
 } fa_subscriber_options;
+
+/* What a frame's capture time rests on. One that is only assumed joins no group, but is in `to_decode`. */
+// NOLINTNEXTLINE(performance-enum-size): C cannot give an enum a base type
+typedef enum { FA_NO_BASIS = 0, FA_MEASURED = 1, FA_DECLARED = 2, FA_ASSUMED = 3 } fa_basis;
 
 typedef struct {
   const char* camera;
@@ -59,6 +63,8 @@ typedef struct {
   int64_t capture_ns;
   uint32_t format; /* as its publisher gave it */
   bool key;
+  uint8_t basis;        /* an fa_basis */
+  uint16_t bound_100us; /* the most that `capture_ns` is off, in units of 0.1 ms; UINT16_MAX if it may be more */
 } fa_frame;
 
 /* These frames will not come. */

@@ -82,6 +82,7 @@ struct ScriptedClock final : ClusterClock {
   std::optional<Timebase> timebase(MachineTime /*now*/) const override { return {}; }
   void resume_from(const Timebase& /*own*/) override {}
   ClockReport report() const override { return {}; }
+  bool depends_on_one_node() const override { return false; }
 
   bool answered = true;
   bool certified = true;

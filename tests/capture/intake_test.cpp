@@ -125,6 +125,56 @@ TEST_F(IntakeTest, NumbersFramesInCaptureOrderAcrossAWrap) {
   for (const FrameTaken& frame : taken) EXPECT_EQ(frame.seq, frame.tag);
 }
 
+TEST_F(IntakeTest, AnchoredFramesAreMeasuredUnlessTheirEncoderSaysLess) {
+  start_granted();
+  play(kGop);
+  play(kGop, [](EncodedFrame& frame) { frame.basis = Basis::declared; });
+  EXPECT_EQ(count(EntryKind::aligned), 2 * kGop);
+  EXPECT_EQ(logs.entries.front().basis, Basis::measured);
+  EXPECT_EQ(logs.entries.back().basis, Basis::declared);
+}
+
+TEST_F(IntakeTest, ADeclaredDelayIsNeverCalledMeasured) {
+  anchored = false;
+  camera.declared_delay = buffering;
+  start_granted();
+  play(5 * kGop, [](EncodedFrame& frame) { frame.basis = Basis::measured; });
+  EXPECT_EQ(logs.entries.back().basis, Basis::declared);
+  intake.reset();
+  logs.entries.clear();  // the delay of these reordered frames is not the declared one
+}
+
+TEST_F(IntakeTest, AFrameThatIsTooUnsureKeepsItsTimeAndItsRealBound) {
+  start_granted();
+  play(5 * kGop, [](EncodedFrame& frame) { frame.error = 20ms; });
+  EXPECT_EQ(count(EntryKind::unsynced), 5 * kGop);
+  for (const EntryHeader& entry : logs.entries) {
+    EXPECT_NEAR(entry.bound_us, 21'000, 1'000);
+    EXPECT_LT(std::chrono::abs(entry.capture - ScriptedClock::truth(captured(static_cast<int64_t>(entry.seq)))), 1ms);
+  }
+  EXPECT_EQ(state().condition, CameraCondition::unanchored);
+  EXPECT_THAT(state().reason, HasSubstr("cannot tell its frames' times"));
+  play(kGop, [](EncodedFrame& frame) { frame.error = 500us; });
+  EXPECT_EQ(count(EntryKind::aligned), kGop);
+}
+
+TEST_F(IntakeTest, AFrameThatIsHeldForHalfAnHourIsStillBelieved) {
+  start_granted();
+  play(kGop);
+  buffering = 30min;
+  anchored = false;
+  host.run_until(captured(sent) + buffering);
+  encoder->send(Anchor{0, ticks(2 * kGop), captured(2 * kGop)});
+  play(kGop);
+  EXPECT_EQ(count(EntryKind::aligned), 2 * kGop);
+}
+
+TEST_F(IntakeTest, AnUnknownBasisEndsTheLink) {
+  start_granted();
+  play(1, [](EncodedFrame& frame) { frame.basis = std::bit_cast<Basis>(uint8_t{4}); });
+  EXPECT_THAT(encoder->heard<Goodbye>().at(0).reason, HasSubstr("basis"));
+}
+
 TEST_F(IntakeTest, ARunStartsAtAKeyframe) {
   start_granted();
   sent = 5;

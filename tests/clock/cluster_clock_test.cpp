@@ -116,6 +116,21 @@ TEST_F(Clocks, SaysSoWhileOnlyOneNodeAnswers) {
   EXPECT_EQ(clock->report().problem, "");
 }
 
+TEST_F(Clocks, AnOutputAlsoNoticesThatOnlyOneNodeAnswers) {
+  start({.coarse = true});
+  const size_t first_cut = machine.cut_off_from(nodes[1].computer);
+  for (int second = 0; second < 30; ++second) {
+    world.run_for(1s);
+    ASSERT_FALSE(clock->depends_on_one_node());
+  }
+  machine.cut_off_from(nodes[2].computer);
+  world.run_for(10s);
+  EXPECT_TRUE(clock->depends_on_one_node());
+  machine.heal(first_cut);
+  world.run_for(4s);
+  EXPECT_FALSE(clock->depends_on_one_node());
+}
+
 TEST_F(Clocks, TimesMomentsLongPastAndBeforeTheFirstAnswer) {
   const MachineTime then = process.now();
   const ClusterTime truth_then = truth();

@@ -23,7 +23,6 @@ known_issue(blackouts_give_false_reasons 3 framealign sim --explore 1 --seed 500
 known_issue(burst_is_blamed_on_output 20 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/burst_is_blamed_on_output.toml --explore 10 --no-shrink --stop-at-first --jobs 1)
 known_issue(cameras_scatter_over_groups 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/cameras_scatter_over_groups.toml)
 known_issue(change_to_fewer_channels_ends_readers 35)
-known_issue(check_misses_an_outputs_probes 60)
 known_issue(check_passes_slow_recorder 60)
 known_issue(clip_after_a_crash_in_a_still_lacks_pictures 70)
 known_issue(crash_on_a_failing_disk_repeats_pictures 5 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=*CrashWhileTheDiskRefuses.DISABLED_*)

@@ -46,10 +46,10 @@ void Encoder::hand_over() {
     if (index % kFramesPerAnchor == 0)
       wire::send(*link_, Anchor{.ticks = (index + lead) * kTicksPerFrame, .time = start_ + kRate.period() * index});
     const Bytes payload = Bytes::stand_in(bytes_of(fmt::format("{} {}", camera_, seq)), options_.frame_bytes);
-    wire::send(
-        *link_,
-        EncodedFrame{0, seq, (seq + lead) * kTicksPerFrame, index * kTicksPerFrame, key, hash_of(payload.view())},
-        payload);
+    wire::send(*link_,
+               EncodedFrame{0, seq, (seq + lead) * kTicksPerFrame, index * kTicksPerFrame, key, hash_of(payload.view()),
+                            options_.basis, options_.error},
+               payload);
   }
   frames_ += size;
   timer_->set(start_ + kRate.period() * frames_ + options_.buffering);

@@ -14,6 +14,8 @@ class Encoder : private Link::Handler {
     uint64_t b_frames = 0;  // in each bundle; a GOP must be a keyframe and whole bundles
     Duration buffering = 100ms;
     size_t frame_bytes = 5000;
+    Basis basis = Basis::none;
+    Duration error{};
   };
   static constexpr int64_t kFramesPerSecond = 50;
 

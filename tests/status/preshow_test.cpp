@@ -155,6 +155,12 @@ TEST(Preshow, ALockedClockThatHearsOnlyOneNodeFails) {
   EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("pc-1: only one node answers")));
 }
 
+TEST(Preshow, AnOutputThatHearsOnlyOneNodeFails) {
+  MadeUpShow show;
+  show.add_output("switcher").depends_on_one_node = true;
+  EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("only one node answers its clock probes")));
+}
+
 TEST(Preshow, AsksForADeclarationWhereTheGuessIsInDoubt) {
   MadeUpShow show;
   show.agents[0].cameras[1].genlock_finding = GenlockFinding::in_doubt;

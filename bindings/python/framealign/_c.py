@@ -2,7 +2,8 @@
 import os
 import threading
 from collections.abc import Callable
-from ctypes import CDLL, POINTER, Structure, c_bool, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
+from ctypes import (CDLL, POINTER, Structure, c_bool, c_char_p, c_int, c_int64, c_size_t, c_uint8, c_uint16, c_uint32,
+                    c_uint64, c_void_p)
 from functools import partial
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -29,7 +30,7 @@ class SubscriberOptions(Structure):
 class Frame(Structure):
     _fields_ = [("camera", c_char_p), ("data", c_void_p), ("size", c_size_t), ("run", c_uint64), ("seq", c_uint64),
                 ("instant_ns", c_int64), ("tick_ns", c_int64), ("capture_ns", c_int64), ("format", c_uint32),
-                ("key", c_bool)]
+                ("key", c_bool), ("basis", c_uint8), ("bound_100us", c_uint16)]
 
 
 class Gap(Structure):

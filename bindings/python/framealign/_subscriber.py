@@ -10,6 +10,8 @@ from . import _c
 from ._c import decode, encode, library, to_int, to_ns
 
 LONGEST_WAIT = 0.1  # seconds in the library at a time, so that Ctrl-C is noticed
+BASES = ("none", "measured", "declared", "assumed")
+UNBOUNDED = 0xFFFF
 
 
 class Frame(NamedTuple):
@@ -22,6 +24,8 @@ class Frame(NamedTuple):
     capture_ns: int
     format: int
     key: bool
+    basis: str = "none"  # what `capture_ns` rests on: "measured", "declared" or "assumed"
+    bound_ns: int | None = None  # the most that `capture_ns` is off, or None if that is over 6 s
 
 
 class Gap(NamedTuple):
@@ -50,7 +54,8 @@ class Group(NamedTuple):
 
 def frames_of(frames: _c.Frames) -> list[Frame]:
     return [Frame(decode(f.camera), string_at(f.data, f.size), f.run, f.seq, f.instant_ns, f.tick_ns, f.capture_ns,
-                  f.format, f.key) for f in frames.items[:frames.count]]
+                  f.format, f.key, BASES[f.basis], None if f.bound_100us == UNBOUNDED else f.bound_100us * 100_000)
+            for f in frames.items[:frames.count]]
 
 
 def gaps_of(gaps: _c.Gaps) -> list[Gap]:

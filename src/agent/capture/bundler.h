@@ -7,6 +7,7 @@
 
 #include "agent/capture/anchor_fit.h"
 #include "base/core/bytes.h"
+#include "base/wire/entry.h"
 
 namespace framealign {
 
@@ -19,8 +20,10 @@ struct RawFrame {
   TimelineTime dts{};
   MachineTime arrival{};
   bool key = false;
-  bool doubted = false;    // its stamps are not to be believed
-  bool near_jump = false;  // nor to be taken for a guess, which must err early
+  bool doubted = false;       // its stamps are not to be believed
+  bool near_jump = false;     // nor to be taken for a guess, which must err early
+  Basis basis = Basis::none;  // these two: as its encoder stated them
+  Duration error{};
   // Set by the bundler.
   uint8_t bundle_size = 1;
   uint8_t rank = 0;  // its place in its bundle, in capture order

@@ -117,6 +117,7 @@ void CameraFeed::update_condition(EncoderSession& take, MachineTime now) {
   }
   if (!beat_settled(context_.view, seen->rate, seen->exposure)) return take.announce(starting, "waiting for the beat");
   take.watch_genlock(*seen, now);
+  if (take.basis() == Basis::assumed) return take.announce(assumed, "it is only assumed to keep time");
   take.announce(aligned, {});
 }
 

@@ -98,6 +98,7 @@ Result<> EncoderLink::handle(const Anchor& anchor, Bytes& /*payload*/) {
 }
 
 Result<> EncoderLink::handle(const EncodedFrame& frame, Bytes& payload) {
+  if (auto valid = check(frame); !valid) return valid;
   if (payload.size() > kMaxFrameBytes) return failure("a frame can have at most {} bytes", kMaxFrameBytes);
   if (hash_of(payload.view()) != frame.hash) return failure("frame {} does not match its hash", frame.tag);
   return find_slot(frame.slot).map([&](Slot* slot) {

@@ -17,6 +17,14 @@ constexpr Duration kLongestUsualPeriod = 42ms;
 constexpr Duration kMaxDecodeLead = 10s;
 constexpr std::string_view kNearJump = "the timestamps have jumped or stopped";
 constexpr std::string_view kDoubted = "a frame's stamps are not to be believed";
+constexpr std::string_view kTooUnsure = "the encoder cannot tell its frames' times closely enough for a group";
+
+// An encoder can weaken the basis that its timeline has, but not strengthen it.
+CaptureTime with_encoders_word(CaptureTime capture, const RawFrame& frame) {
+  capture.basis = std::max(capture.basis, frame.basis);
+  (capture.basis == Basis::assumed ? capture.assumed_away : capture.moment.error) += frame.error;
+  return capture;
+}
 
 size_t weight_of(const RawFrame& frame) { return sizeof frame + frame.payload.size(); }
 
@@ -27,7 +35,7 @@ EncoderSession::EncoderSession(IntakeContext& context, const OpenCamera& camera,
       camera_(camera),
       link_(&link),
       period_(camera.rate.period()),
-      timeline_(camera),
+      timeline_(camera, context.host.now()),
       bundler_(period_, camera.continues ? Bundler::First::may_have_leaders : Bundler::First::alone),
       opened_(context.host.now()),
       awaiting_key_(!camera.continues),
@@ -57,7 +65,9 @@ void EncoderSession::add_frame(const EncodedFrame& frame, Bytes payload, Machine
                .dts = timeline_.unwrap(frame.dts),
                .arrival = now,
                .key = frame.key,
-               .doubted = !doubt_.empty()};
+               .doubted = !doubt_.empty(),
+               .basis = frame.basis,
+               .error = frame.error};
   tame(raw);
   if (!raw.doubted) {
     if (const auto reused_from = timeline_.note_arrival(raw.pts, raw.dts, now)) doubt_held_frames(*reused_from);
@@ -158,7 +168,8 @@ bool EncoderSession::worth_waiting(const RawFrame& frame, MachineTime now) const
 CaptureTime EncoderSession::capture_of(const RawFrame& frame) const {
   if (frame.near_jump) return {.problem = kNearJump};
   const CaptureTime stated = timeline_.capture_of(frame.pts, frame.arrival);
-  if (!frame.doubted || !stated.known()) return stated;
+  if (!stated.known()) return stated;
+  if (!frame.doubted) return with_encoders_word(stated, frame);
   return {.problem = kDoubted, .roughly = latest_capture(stated.moment.time), .hint = stated.moment.time};
 }
 
@@ -217,6 +228,9 @@ void EncoderSession::write_bundle(CameraLog& log, Stamper& stamper, MachineTime 
     stamper.stamp(header, capture, frame.arrival, now);
     header.bundle_time = headers_[by_rank[0]].instant;
     frame_problem_ = frame.doubted ? "" : capture.problem;
+    if (header.basis != Basis::none && !header.is_placed() && frame.error > header.bound_us * 1us / 2)
+      frame_problem_ = kTooUnsure;
+    if (capture.known()) basis_ = capture.basis;
     if ((capture.known() || capture.hint) && frame.key) timeline_.forget_before(frame.pts);
   }
 
@@ -317,7 +331,7 @@ void EncoderSession::announce(CameraCondition condition, std::string_view reason
   report_.condition = condition;
   report_.reason = reason;
   if (link_ != nullptr) wire::send(*link_, CameraState{camera_.slot, condition, report_.reason});
-  if (condition != CameraCondition::starting && condition != CameraCondition::aligned) {
+  if (condition != CameraCondition::starting && !is_well_timed(condition)) {
     context_.host.log(Severity::warning, fmt::format("camera {}: {}", camera_.name, reason));
   }
 }
@@ -342,13 +356,13 @@ std::string_view EncoderSession::timing_problem(MachineTime now) const {
 
 std::optional<Moment> EncoderSession::latest_exposure(MachineTime now) const {
   const CaptureTime exposure = timeline_.latest_exposure(now);
-  if (!exposure.known() || !doubt_.empty()) return std::nullopt;
+  if (!exposure.known() || !doubt_.empty() || frame_problem_ == kTooUnsure) return std::nullopt;
   return exposure.moment;
 }
 
 CameraReport EncoderSession::take_report() {
   // A guessed capture time gives no true age.
-  if (report_.frames > 0 && report_.condition == CameraCondition::aligned &&
+  if (report_.frames > 0 && is_well_timed(report_.condition) &&
       (report_.usual_age == 0ns || report_.worst_age < report_.usual_age)) {
     report_.usual_age = report_.worst_age;
   }

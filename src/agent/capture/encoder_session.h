@@ -50,6 +50,7 @@ class EncoderSession {
   const OpenCamera& camera() const { return camera_; }
   const Timeline& timeline() const { return timeline_; }
   RunId run() const { return run_; }
+  Basis basis() const { return basis_; }
   bool open() const { return open_; }
   bool has_waiting_frames() const { return !ready_.empty(); }
   bool finished() const { return !open_ && ready_.empty() && !run_open_ && overflowed_ == 0; }
@@ -94,6 +95,7 @@ class EncoderSession {
   MachineTime opened_;
   std::string doubt_;
   std::string_view frame_problem_;  // the last frame's
+  Basis basis_ = Basis::none;       // of the last one whose time was known
   bool awaiting_key_;
   std::optional<TimelineTime> first_key_;  // until a frame after it has come
   std::optional<TimelineTime> last_dts_;

@@ -50,10 +50,12 @@ void Stamper::stamp_by(ClockReading reading, EntryHeader& header, const CaptureT
   const Duration bound = reading.bound + (capture.known() ? capture.moment.error : kLongestBuffering);
   header.era = reading.era;
   header.capture = std::max({reading.estimate, capture.known() ? ClusterTime{} : last_instant_, ClusterTime(1ns)});
-  header.bound_us = to_us(bound);
+  header.bound_us = to_us(bound + capture.assumed_away);
+  const bool is_assumed = capture.basis == Basis::assumed;
+  header.basis = reading.certified && (chosen || !is_assumed) ? capture.basis : Basis::none;
 
   if (chosen) {
-    header.kind = EntryKind::aligned;
+    header.kind = is_assumed ? EntryKind::unsynced : EntryKind::aligned;
     header.era = reading.era_at(chosen->instant + kInstantGrain);
     header.instant = instant_in_era(chosen->instant, header.era);
     header.tick = instant_in_era(std::max(chosen->tick, ClusterTime{}), header.era);
@@ -80,7 +82,7 @@ void Stamper::stamp(EntryHeader& header, const CaptureTime& capture, MachineTime
   stamp_by(reading, header, capture);
   // The instant decides the era, so one exposure changes era as a whole, however long each encoder held it.
   while (reading.change.jumps && last_era_ < reading.era) {
-    const ClusterTime placed = header.kind == EntryKind::aligned ? header.instant : reading.estimate;
+    const ClusterTime placed = header.is_placed() ? header.instant : reading.estimate;
     const auto former = placed < reading.change.from ? clock_.before_jump(reading.era, captured) : std::nullopt;
     if (!former) break;
     reading = *former;

@@ -8,9 +8,9 @@
 namespace framealign {
 namespace {
 
-constexpr Duration kMaxFrameAge = 20min;  // no stall is this long; the stamp is from some other clock
-constexpr Duration kMaxAnchorLead = 1s;   // an encoder may announce an exposure a little ahead
-constexpr Duration kStampSlack = 1ms;     // a frame may seem to arrive this much before its capture
+constexpr Duration kMaxAgeAtStart = 20min;  // of a timeline's first frames; later ones may be held for any time
+constexpr Duration kMaxAnchorLead = 1s;     // an encoder may announce an exposure a little ahead
+constexpr Duration kStampSlack = 1ms;       // a frame may seem to arrive this much before its capture
 constexpr Duration kRoughError = 1s;
 constexpr Duration kAnchorsFreshFor = 15s;  // a few times the spacing of RTP sender reports
 
@@ -26,7 +26,7 @@ constexpr std::string_view kLooseAnchors = "the anchors have stopped, or contrad
 constexpr std::string_view kCoarseTicks =
     "the timestamps are rounded too coarsely; count at least 1,000 ticks a second";
 constexpr std::string_view kInTheFuture = "frames are stamped later than they arrive";
-constexpr std::string_view kTooOld = "frames are stamped many minutes before they arrive";
+constexpr std::string_view kTooOld = "frames are stamped many minutes before their timeline began";
 
 int64_t whole_ticks_per_frame(const OpenCamera& camera) {
   const uint64_t ticks = uint64_t{camera.ticks_per_second} * camera.rate.seconds;
@@ -35,12 +35,13 @@ int64_t whole_ticks_per_frame(const OpenCamera& camera) {
 
 }  // namespace
 
-Timeline::Timeline(const OpenCamera& camera)
+Timeline::Timeline(const OpenCamera& camera, MachineTime now)
     : counter_(camera.ticks_per_second, camera.wrap_bits),
       period_(camera.rate.period()),
       ticks_per_frame_(whole_ticks_per_frame(camera)),
       offset_(camera.offset),
       declared_delay_(camera.declared_delay),
+      earliest_capture_(now - kMaxAgeAtStart),
       jumps_(period_, counter_.tick()) {}
 
 void Timeline::follow(const Timeline& restarted) {
@@ -65,7 +66,7 @@ TimelineTime Timeline::unwrap_exposure(uint64_t ticks) {
 }
 
 void Timeline::add_anchor(const Anchor& anchor, MachineTime now) {
-  foreign_anchors_ = anchor.time > now + kMaxAnchorLead || anchor.time < now - kMaxFrameAge;
+  foreign_anchors_ = anchor.time > now + kMaxAnchorLead || anchor.time < earliest_capture_;
   if (foreign_anchors_) return;
   latest_exposure_ = unwrap_exposure(anchor.ticks);
   fit_.add(latest_exposure_, {anchor.time, anchor.error});
@@ -127,8 +128,8 @@ CaptureTime Timeline::capture_of(TimelineTime pts, MachineTime arrival) const {
             .roughly = moment.error < kRoughError ? std::optional(moment.time - moment.error) : std::nullopt};
   }
   if (moment.time - moment.error > arrival + kStampSlack) return {.problem = kInTheFuture};
-  if (moment.time < arrival - kMaxFrameAge) return {.problem = kTooOld};
-  return {.moment = moment};
+  if (moment.time < earliest_capture_) return {.problem = kTooOld};
+  return {.moment = moment, .basis = fit_.empty() ? Basis::declared : Basis::measured};
 }
 
 CaptureTime Timeline::latest_exposure(MachineTime now) const {

@@ -18,6 +18,8 @@ struct CaptureTime {
   std::string_view problem;            // a literal; empty if `moment` holds
   std::optional<MachineTime> roughly;  // too loose to align, but better than a guess from the arrival
   std::optional<MachineTime> hint;     // with a problem: the encoder's own guess
+  Basis basis = Basis::none;           // of `moment`
+  Duration assumed_away{};             // how much further off it may be, if the assumption is false
 
   bool known() const { return problem.empty(); }
 };
@@ -25,7 +27,7 @@ struct CaptureTime {
 // One encoder timeline, and its tie to the machine's clock: anchors, or else a declared delay.
 class Timeline {
  public:
-  explicit Timeline(const OpenCamera& camera);
+  Timeline(const OpenCamera& camera, MachineTime now);
 
   // Frames of the timeline that this one restarts may still be inside the encoder.
   void follow(const Timeline& restarted);
@@ -62,6 +64,8 @@ class Timeline {
   Duration rounding_{};
   Duration offset_;
   Duration declared_delay_;
+
+  MachineTime earliest_capture_;  // a stamp from before this is on some other clock
 
   AnchorFit fit_;
   JumpWatch jumps_;

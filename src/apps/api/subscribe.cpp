@@ -13,8 +13,19 @@ namespace {
 
 fa_frame plain(const Frame& frame) {
   const EntryHeader& header = frame.header;
-  return {frame.camera->name.c_str(), frame.payload.view().data(), frame.payload.size(),  header.run,    header.seq,
-          to_ns(header.instant),      to_ns(header.tick),          to_ns(header.capture), header.format, header.key};
+  static_assert(sizeof(fa_frame) == 72, "programs that were built with an earlier header step through lists of these");
+  return {.camera = frame.camera->name.c_str(),
+          .data = frame.payload.view().data(),
+          .size = frame.payload.size(),
+          .run = header.run,
+          .seq = header.seq,
+          .instant_ns = to_ns(header.instant),
+          .tick_ns = to_ns(header.tick),
+          .capture_ns = to_ns(header.capture),
+          .format = header.format,
+          .key = header.key,
+          .basis = static_cast<uint8_t>(header.basis),
+          .bound_100us = static_cast<uint16_t>(std::min<uint64_t>((uint64_t{header.bound_us} + 99) / 100, UINT16_MAX))};
 }
 
 fa_gap plain(const Gap& gap) {

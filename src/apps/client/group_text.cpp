@@ -44,7 +44,8 @@ Json json_of(const Frame& frame) {
           {"bytes", frame.payload.size()},
           {"hash", std::to_string(header.hash)},
           {"capture_ns", to_ns(header.capture)},
-          {"bound_us", header.bound_us}};
+          {"bound_us", header.bound_us},
+          {"basis", name_of(header.basis)}};
 }
 
 Json json_of(const Gap& gap) {

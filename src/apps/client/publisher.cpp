@@ -84,6 +84,8 @@ Result<bool> Publisher::send(Slot slot, FrameTiming timing, Bytes payload) {
   if (payload.empty() || payload.size() > kMaxFrameBytes) {
     return failure("a frame needs 1 to {} bytes, and this one has {}", kMaxFrameBytes, payload.size());
   }
+  if (auto valid = check(EncodedFrame{.basis = timing.basis, .error = timing.error}); !valid)
+    return tl::unexpected(valid.error());
   return find(slot).map([&](Source* source) {
     const uint64_t tag = ++counts_.offered;
     poll();
@@ -92,7 +94,8 @@ Result<bool> Publisher::send(Slot slot, FrameTiming timing, Bytes payload) {
     frames_lost_ |= !usable && (!link_ || source->cut_off);
     if (usable) {
       source->note_sent(tag, timing);
-      const EncodedFrame frame{slot, tag, timing.pts, timing.dts, timing.key, hash_of(payload.view())};
+      const EncodedFrame frame{slot,         tag,         timing.pts, timing.dts, timing.key, hash_of(payload.view()),
+                               timing.basis, timing.error};
       wire::send(*link_, frame, std::move(payload));
     }
     push();

@@ -21,6 +21,8 @@ struct FrameTiming {
   uint64_t pts = 0;
   uint64_t dts = 0;
   bool key = false;
+  Basis basis = Basis::none;  // these two are as in EncodedFrame
+  Duration error{};
 };
 
 struct PublisherCounts {

@@ -19,7 +19,7 @@ CameraAirState state_of(const CameraReport& report, bool sending, Duration age) 
   if (report.condition == CameraCondition::starting) return starting;
   if (report.condition == CameraCondition::unanchored) return unanchored;
   if (!sending) return offline;
-  if (report.condition != CameraCondition::aligned) return unsynced;
+  if (!is_well_timed(report.condition)) return unsynced;
   if (report.shed) return shed;
   return age > kCutoffAge ? late : on_air;
 }

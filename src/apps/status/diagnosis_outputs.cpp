@@ -5,6 +5,7 @@
 
 #include "apps/status/diagnosis.h"
 #include "apps/status/paths.h"
+#include "time/clock/cluster_clock.h"
 
 namespace framealign {
 namespace {
@@ -56,6 +57,10 @@ class OutputDiagnosis {
       examine_gaps(output);
       examine_holes(output);
       examine_subscriptions(output);
+      if (output.report.depends_on_one_node) {
+        problems_.add_alike({}, Severity::warning, "probes", fmt::format("{}: {}", output.label, kOnlyOneNodeAnswers),
+                            {});
+      }
       if (output.report.complete) {
         examine_trail(output);
       } else {

@@ -76,6 +76,21 @@ inline constexpr PeersOnly kPeersOnly;
 template <class T>
 concept Marker = std::is_same_v<T, const MayEnd> || std::is_same_v<T, const PeersOnly>;
 
+// Stands in a list of fields for two enums that share a byte.
+template <class Low, class High>
+struct Nibbles {
+  static constexpr bool kNeverGrows = true;
+  Low* low;
+  High* high;
+  static std::tuple<> fields() { return {}; }
+};
+template <class Low, class High>
+std::tuple<const Nibbles<Low, High>> in_one_byte(Low& low, High& high) {
+  return Nibbles<Low, High>{&low, &high};
+}
+template <class T>
+concept SharedByte = requires(T value) { []<class Low, class High>(Nibbles<Low, High>) {}(value); };
+
 // Small values go without a length in either layout.
 template <class T>
 concept NeverGrows = std::is_same_v<T, FrameRate> || std::is_same_v<T, Address> || T::kNeverGrows;
@@ -102,6 +117,9 @@ template <Layout kLayout, class T, class Emit>
 [[gnu::always_inline]] inline void visit_encoding(const T& value, Emit& emit) {
   if constexpr (Scalar<T>) {
     emit(&value, sizeof value);
+  } else if constexpr (SharedByte<T>) {
+    const auto byte = static_cast<uint8_t>(static_cast<uint8_t>(*value.low) | static_cast<uint8_t>(*value.high) << 4U);
+    emit(&byte, sizeof byte);
   } else if constexpr (std::is_same_v<T, std::string>) {
     visit_encoding<kLayout>(static_cast<uint32_t>(value.size()), emit);
     emit(value.data(), value.size());
@@ -216,6 +234,12 @@ template <Layout kLayout, class T>
     uint8_t byte = 0;
     if (!take_as<kLayout>(in, byte) || byte > 1) return false;
     value = byte == 1;
+    return true;
+  } else if constexpr (SharedByte<T>) {
+    uint8_t byte = 0;
+    if (!take_as<kLayout>(in, byte)) return false;
+    *value.low = static_cast<std::remove_pointer_t<decltype(value.low)>>(byte & 0xfU);
+    *value.high = static_cast<std::remove_pointer_t<decltype(value.high)>>(byte >> 4U);
     return true;
   } else if constexpr (std::is_same_v<T, Appended> || requires { []<class Item>(AppendedList<Item>&) {}(value); }) {
     return (kLayout == Layout::packed && in.empty()) || take_fields<kLayout>(in, value);

@@ -13,6 +13,7 @@ constexpr Duration kShortestWrap = 1h;
 constexpr Duration kMaxOffset = 10s;
 constexpr Duration kMaxDeclaredDelay = 60s;
 constexpr Duration kMaxAnchorError = 10s;
+constexpr Duration kMaxFrameError = 1h;
 constexpr size_t kMaxReasonBytes = 400;
 
 }  // namespace
@@ -42,6 +43,12 @@ Result<> check(const OpenCamera& camera) {
 Result<> check(const Anchor& anchor) {
   if (anchor.error >= 0ns && anchor.error <= kMaxAnchorError) return {};
   return failure("an anchor's error must be between 0 and {} s", to_seconds(kMaxAnchorError));
+}
+
+Result<> check(const EncodedFrame& frame) {
+  if (frame.basis > Basis::assumed) return failure("a frame's basis is 0, 1 (measured), 2 (declared) or 3 (assumed)");
+  if (frame.error >= 0ns && frame.error <= kMaxFrameError) return {};
+  return failure("a frame's error must be between 0 and {} s", to_seconds(kMaxFrameError));
 }
 
 Result<> check(const Doubt& doubt) {

@@ -45,7 +45,9 @@ struct EncodedFrame {
   uint64_t dts = 0;
   bool key = false;
   uint64_t hash = 0;
-  FRAMEALIGN_FIELDS(slot, tag, pts, dts, key, hash)
+  Basis basis = Basis::none;  // of its PTS; by default `measured` with anchors, and otherwise `declared`
+  Duration error{};           // the most that its PTS is off, beyond what the anchors are
+  FRAMEALIGN_FIELDS(slot, tag, pts, dts, key, hash, wire::kMayEnd, basis, error)
 };
 
 // The encoder knows that the stamps of the frames after this are wrong. They are saved as unsynced, and the camera is
@@ -61,6 +63,7 @@ struct Doubt {
 // An agent closes the link over one that fails, which ends all of that encoder's cameras. So the library asks first.
 Result<> check(const OpenCamera& camera);
 Result<> check(const Anchor& anchor);
+Result<> check(const EncodedFrame& frame);
 Result<> check(const Doubt& doubt);
 
 struct CloseCamera {
@@ -76,7 +79,12 @@ enum class CameraCondition : uint8_t {
   unsynced = 2,    // the clock cannot be vouched for
   unanchored = 3,  // the timeline cannot be tied to the clock
   refused = 4,     // another agent has the name, or the key does not cover it
+  assumed = 5,     // as `aligned`, but its encoder only assumes that it keeps time, so it joins no group
 };
+
+constexpr bool is_well_timed(CameraCondition condition) {
+  return condition == CameraCondition::aligned || condition == CameraCondition::assumed;
+}
 
 // Sent whenever it changes.
 struct CameraState {

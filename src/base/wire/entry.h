@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <string_view>
 
 #include "base/core/bytes.h"
 #include "base/core/time.h"
@@ -35,7 +36,16 @@ enum class EntryKind : uint8_t {
   end = 2,       // no frame: the run is over
 };
 
-// What an agent decided about one frame. It never changes afterwards.
+// What a frame's capture time and bound rest on.
+enum class Basis : uint8_t {
+  none = 0,      // the time is a guess, or an earlier release saved the frame
+  measured = 1,  // a stamp from before the encoder
+  declared = 2,  // the operator's word, such as a declared delay
+  assumed = 3,   // that the source keeps time, which nothing shows. Such a frame is `unsynced`.
+};
+std::string_view name_of(Basis basis);
+
+// What an agent decided about one frame. It never changes once the frame has left its machine.
 //
 // A run is a log of entries in decode order, without holes. It is cut into bundles: the shortest stretches in which
 // `seq` is a permutation of `index`, such as a P-frame and the B-frames shown before it. Without reordering every
@@ -59,13 +69,30 @@ struct EntryHeader {
   bool key = false;
   uint8_t bundle_offset = 0;  // `index` minus the bundle's first
   uint8_t bundle_size = 1;
-  FRAMEALIGN_FIELDS(run, index, seq, bundle_time, instant, tick, capture, hash, era, bound_us, age_us, decode_lead_us,
-                    rate, format, kind, key, bundle_offset, bundle_size)
+  Basis basis = Basis::none;
 
+  // Rings and spools have room for just 96 bytes, so the basis shares the kind's byte.
+  static auto fields_with(auto& self, auto kind_field) {
+    return std::tuple_cat(
+        std::tie(self.run, self.index, self.seq, self.bundle_time, self.instant, self.tick, self.capture, self.hash,
+                 self.era, self.bound_us, self.age_us, self.decode_lead_us, self.rate, self.format),
+        kind_field, std::tie(self.key, self.bundle_offset, self.bundle_size));
+  }
+  auto fields() { return fields_with(*this, wire::in_one_byte(kind, basis)); }
+  auto fields() const { return fields_with(*this, wire::in_one_byte(kind, basis)); }
+
+  // It has an instant of its own, as an aligned frame does, and is handed over then. It may still join no group.
+  bool is_placed() const { return kind == EntryKind::aligned || basis == Basis::assumed; }
   Position position() const { return {run, index}; }
   uint64_t bundle_first() const { return index - bundle_offset; }
   uint64_t bundle_end() const { return bundle_first() + bundle_size; }
   bool well_formed() const;
+};
+
+// A header as other programs get it, at a message's end. They know the kind's byte as the kind alone.
+struct PublicHeader : EntryHeader {
+  auto fields() { return std::tuple_cat(fields_with(*this, std::tie(kind)), std::tie(wire::kMayEnd, basis)); }
+  auto fields() const { return std::tuple_cat(fields_with(*this, std::tie(kind)), std::tie(wire::kMayEnd, basis)); }
 };
 
 struct Entry {

@@ -70,7 +70,7 @@ struct GroupFrame {
   static constexpr auto kType = MessageType::group_frame;
   std::string camera;
   FrameUse use = FrameUse::member;
-  EntryHeader header;
+  PublicHeader header;
   FRAMEALIGN_FIELDS(camera, use, header)
 };
 

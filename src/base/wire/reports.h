@@ -166,8 +166,9 @@ struct OutputReport {
   bool replay = false;
   std::vector<WatchedCamera> watched;  // as many as fit, and those with trouble first
   ProcessReport process;
+  bool depends_on_one_node = false;  // no other answers its clock probes
   FRAMEALIGN_FIELDS(name, instance, number, complete, delay, last_instant, cameras, frames, gaps, silence, holes,
-                    priority, replay, watched, process)
+                    priority, replay, watched, process, wire::kPeersOnly, depends_on_one_node)
 };
 
 // From an agent or a gateway that has a show file.
@@ -249,7 +250,8 @@ inline constexpr size_t kMaxDismissals = 4096;
 struct Votes {
   uint32_t seats = 0;                // those of retired nodes too; zero from an earlier release
   std::vector<std::string> counted;  // the seats that it hears and whose votes count, its own too
-  FRAMEALIGN_FIELDS(seats, counted)
+  bool awaits_admission = false;     // its disk is new, and no majority has admitted it
+  FRAMEALIGN_FIELDS(seats, counted, awaits_admission)
 };
 
 struct NodeReport {

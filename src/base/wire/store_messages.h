@@ -346,7 +346,7 @@ struct Found {
   static constexpr auto kType = MessageType::found;
   uint64_t ticket = 0;
   bool held = false;
-  EntryHeader header;
+  PublicHeader header;
   FRAMEALIGN_FIELDS(ticket, held, header)
 };
 

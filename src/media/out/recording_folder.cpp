@@ -80,7 +80,7 @@ void RecordingFolder::take(const Group& group) {
 
 void RecordingFolder::note(Gap gap, const Group& group) {
   // Such frames are in the file, unless the reel itself lists them as undecodable.
-  if (gap.reason == GapReason::awaiting_keyframe) return;
+  if (gap.reason == GapReason::awaiting_keyframe || gap.is_assumed) return;
   const Selection::Place place = feed_.place_of(*gap.camera);
   CameraFileWriter& reel = reels_[place.camera];
   // A file can be ahead of the cursor, with frames that the history has lost since.

@@ -20,7 +20,7 @@ Duration lower_quartile(const std::deque<Duration>& ages) {
 }  // namespace
 
 void SteadyAge::observe(const EntryHeader& header) {
-  if (header.kind != EntryKind::aligned) return;
+  if (!header.is_placed()) return;
   const Duration age = std::chrono::microseconds(header.age_us);
   this_second_ = std::max(this_second_.value_or(age), age);
   if (header.key) keyframes_.push_back(age);

@@ -62,7 +62,8 @@ class Barrier final : public Output, private Feeds::Observer {
         follower_(host, options_.nodes, hello_, [this] { on_view(); }),
         rules_{.decode_order = options_.decode_order || options_.instant_picture,
                .instant_picture = options_.instant_picture,
-               .keep_unaligned = options_.keep_unaligned},
+               .keep_unaligned = options_.keep_unaligned && options_.mode != OutputMode::live,
+               .keep_doubtful = options_.keep_unaligned && options_.mode == OutputMode::live},
         delay_(options_.delay),
         feeds_(host, hello_, follower_.view(), rules_, options_, *this),
         schedule_(make_schedule({options_, follower_.view(), feeds_, rules_, delay_, follower_, host.now()})),
@@ -556,6 +557,7 @@ class Barrier final : public Output, private Feeds::Observer {
     frames_released_ += group_.frames.size();
     for (const Gap& gap : group_.gaps) {
       invariant(gap.first_seq <= gap.last_seq);
+      if (gap.is_assumed) continue;
       GapCount& count = feeds_.all()[gap.camera->number].gapped[static_cast<size_t>(gap.reason)];
       const size_t kept = group_.kept_of(gap).size();
       const bool open_ended = gap.last_seq == Gap::kToEndOfRun;
@@ -589,6 +591,7 @@ class Barrier final : public Output, private Feeds::Observer {
     }
     for (const auto& [camera, frames] : holes_) report.holes.push_back({camera, frames});
     report.priority = options_.priority;
+    report.depends_on_one_node = clock_->depends_on_one_node();
     report.replay = schedule_->is_replay() && !options_.knows_its_end;
     const MachineTime machine = host_.now();
     report.process = {machine - began_, said_goodbye_, host_.kernel_lacks()};

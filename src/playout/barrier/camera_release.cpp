@@ -17,9 +17,11 @@ constexpr size_t kMaxWindows = 256;
 
 Duration longest_step(const Progress& progress) { return progress.rate.period() * 3 / 2; }
 
+bool is_guessed(const EntryHeader& entry) { return entry.kind == EntryKind::unsynced && !entry.is_placed(); }
+
 // A guessed instant errs early.
 ClusterTime latest_time_of(const EntryHeader& frame) {
-  if (frame.kind != EntryKind::unsynced) return frame.instant;
+  if (!is_guessed(frame)) return frame.instant;
   return std::max(frame.instant, frame.capture + std::chrono::microseconds(frame.bound_us));
 }
 
@@ -30,7 +32,7 @@ bool is_of_orphans(const EntryHeader& entry) { return entry.age_us == UINT32_MAX
 ClusterTime latest_time_among(auto in_hand, const EntryHeader& frame) {
   for (const auto& item : in_hand | std::views::take(kPileOfEntries)) {
     const EntryHeader& later = item.entry.header;
-    if (later.kind == EntryKind::aligned && later.run == frame.run && later.era == frame.era && later.seq > frame.seq)
+    if (later.is_placed() && later.run == frame.run && later.era == frame.era && later.seq > frame.seq)
       return std::min(latest_time_of(frame), later.instant);
   }
   return latest_time_of(frame);
@@ -238,8 +240,7 @@ const CameraRelease::InHand* CameraRelease::next_entry(const Walk& walk, std::op
     ClusterTime reach = head.bundle_time + (head.kind == EntryKind::end ? head.rate.period() : 0ns);
     // A new agent's guessed times can be earlier than the frames that the old run still had to come.
     const Progress& progress = walk.progress;
-    if (head.kind != EntryKind::aligned && start == Position{first_run_of(tenure_of(head.run)), 0})
-      reach += kEncoderAllowance;
+    if (!head.is_placed() && start == Position{first_run_of(tenure_of(head.run)), 0}) reach += kEncoderAllowance;
     if (progress.run != 0 && progress.run != head.run && !progress.ended)
       reach = std::max(reach, progress.last_time + progress.rate.period());
     hole = hole_at(head, start, head.bundle_time, reach);
@@ -337,7 +338,7 @@ bool CameraRelease::references_are_given(const Walk& walk, const EntryHeader& he
   for (size_t at = walk.at; at < walk.at + header.bundle_offset; ++at) {
     const EntryHeader& reference = hand_[at].entry.header;
     const bool keeps_its_place = reference.era == header.era || !rules_.order.may_be_overtaken(reference, header.era);
-    const bool aligned = reference.kind == EntryKind::aligned && keeps_its_place && admits_era(walk, reference);
+    const bool aligned = reference.is_placed() && keeps_its_place && admits_era(walk, reference);
     const bool given = (unaligned_too || aligned) && hand_[at].has_payload;
     if (reference.seq > header.seq && !given) return false;
   }
@@ -362,13 +363,13 @@ CameraRelease::Verdict CameraRelease::judge(const Walk& walk, const InHand& item
   const EntryHeader& header = item.entry.header;
   if (header.kind == EntryKind::end) return {Fate::ignore};
   // A gap for a frame that only may be owed would end the lead-in of an output that has a use for it.
-  const bool may_lead_in = rules_.instant_picture && rules_.keep_unaligned && header.kind == EntryKind::unsynced &&
-                           subscribed() && header.instant < state_.windows.back().from;
+  const bool may_lead_in = rules_.instant_picture && rules_.keep_unaligned && is_guessed(header) && subscribed() &&
+                           header.instant < state_.windows.back().from;
   const ClusterTime latest =
       may_lead_in ? latest_time_among(hand_ | std::views::drop(walk.at), header) : latest_time_of(header);
   const Window* window = first_window_in(header.instant - 1ns, latest + 1ns);
   if (window == nullptr) return judge_outside_windows(walk, item);
-  if (header.kind == EntryKind::unsynced) return {Fate::gap, GapReason::unsynced};
+  if (is_guessed(header)) return {Fate::gap, GapReason::unsynced};
   // By this era's clock, the frames of an earlier one look late even when they are not.
   if (rules_.outlived_its_era(header.era, header.instant) && !admits_era(walk, header))
     return {Fate::gap, GapReason::unsynced};
@@ -399,7 +400,7 @@ void CameraRelease::step_over(Walk& walk, const EntryHeader& header, Fate fate) 
   progress.ended = header.kind == EntryKind::end;
   progress.rate = header.rate;
   // A guessed instant does not rule out a later frame at that very instant.
-  progress.last_time = std::max(progress.last_time, header.instant - (header.kind == EntryKind::aligned ? 0ns : 1ns));
+  progress.last_time = std::max(progress.last_time, header.instant - (header.is_placed() ? 0ns : 1ns));
   if (++progress.seq == header.bundle_end()) {
     progress.bundle = progress.seq;
     walk.at += header.bundle_size;

@@ -27,8 +27,9 @@ struct ReleaseRules {
   bool decode_order = false;
   bool instant_picture = false;
   bool keep_unaligned = false;
+  bool keep_doubtful = false;  // live: only those of them that have a true bound, and are in time
 
-  bool vouch_for(const EntryHeader& frame) const { return frame.kind == EntryKind::aligned && admit_era_of(frame); }
+  bool vouch_for(const EntryHeader& frame) const { return frame.is_placed() && admit_era_of(frame); }
   bool admit_era_of(const EntryHeader& frame) const {
     const bool in_force =
         era == 0 || frame.era == era || frame.era == coming_era || change.leaves_to(frame.era, frame.instant);
@@ -194,6 +195,7 @@ class CameraRelease {
   void name_hole(const Progress& progress, const Hole& hole, Group& group);
   uint64_t name_broken_bundle(const Hole& hole, uint64_t first, uint64_t end, Group& group) const;
   void name_with_frame(const InHand& item, GapReason reason, Group& group) const;
+  void give_beside_group(const InHand& item, Group& group) const;
   void name_lost_end(Progress& progress, Group& group);
   void name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group& group) const;
   void name_rest_of_run(const Progress& progress, GapReason reason, Group& group) const;

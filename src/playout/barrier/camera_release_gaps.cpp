@@ -319,7 +319,9 @@ void CameraRelease::carry_out(Walk& walk, const InHand& item, Verdict verdict, G
     if (verdict.reason == GapReason::late) latest_missed_ = header.instant;
     return;
   }
-  if (verdict.fate == Fate::release) {
+  if (verdict.fate == Fate::release && header.basis == Basis::assumed) {
+    give_beside_group(item, group);
+  } else if (verdict.fate == Fate::release) {
     invariant(header.kind == EntryKind::aligned && item.has_payload && header.instant > rules_.sealed);
     invariant(group.frames.empty() || group.frames.back().camera != &camera_);
     group.era = header.era;
@@ -406,7 +408,16 @@ uint64_t CameraRelease::name_broken_bundle(const Hole& hole, uint64_t first, uin
 void CameraRelease::name_with_frame(const InHand& item, GapReason reason, Group& group) const {
   const EntryHeader& header = item.entry.header;
   add_gap(group, header.run, header.seq, header.seq, reason);
-  if (rules_.keep_unaligned && item.has_payload) group.unaligned.push_back({&camera_, header, item.entry.payload});
+  const bool is_doubtful = header.basis != Basis::none && !header.is_placed() && header.instant > rules_.sealed;
+  if (item.has_payload && (rules_.keep_unaligned || (rules_.keep_doubtful && is_doubtful)))
+    group.unaligned.push_back({&camera_, header, item.entry.payload});
+}
+
+// A frame whose time is only assumed is due like any other, but is no member.
+void CameraRelease::give_beside_group(const InHand& item, Group& group) const {
+  const EntryHeader& header = item.entry.header;
+  group.gaps.push_back({&camera_, header.run, header.seq, header.seq, GapReason::unsynced, true});
+  if (rules_.keep_unaligned || rules_.keep_doubtful) group.unaligned.push_back({&camera_, header, item.entry.payload});
 }
 
 // Nothing tells these frames' instants, so it names them all.
@@ -545,7 +556,7 @@ void CameraRelease::add_gap(Group& group, RunId run, uint64_t first, uint64_t la
   if (!group.gaps.empty()) {
     Gap& previous = group.gaps.back();
     if (previous.camera == &camera_ && run != Gap::kLaterRuns && previous.run == run && previous.reason == reason &&
-        first > 0 && previous.last_seq == first - 1) {
+        !previous.is_assumed && first > 0 && previous.last_seq == first - 1) {
       previous.last_seq = last;
       return;
     }

@@ -12,7 +12,7 @@ class EncoderLag {
   // For each newest frame in turn. It was too slow if it left its encoder older than `limit`.
   void follow(const EntryHeader& frame, Duration limit) {
     constexpr Duration kTimeToTell = 200ms;
-    if (frame.kind != EntryKind::aligned) return;
+    if (!frame.is_placed()) return;
     const Duration age = std::chrono::microseconds(frame.age_us);
     if (age <= limit) {
       first_.reset();

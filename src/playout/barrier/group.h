@@ -33,6 +33,7 @@ struct Gap {
   uint64_t first_seq = 0;
   uint64_t last_seq = 0;
   GapReason reason = GapReason::late;
+  bool is_assumed = false;  // nothing is wrong but that the frame's time is only assumed, so decoders still get it
 };
 
 // All that an output is told about one instant. One with no frames is a heartbeat.

@@ -14,8 +14,8 @@ Result<> check_options(const OutputOptions& options) {
       !plausible_time(options.start.value_or(ClusterTime{}))) {
     return failure("the starting point is out of range");
   }
-  if (options.mode == OutputMode::live && (options.rewind > Duration{} || options.start || options.keep_unaligned)) {
-    return failure("only a complete output can start in the past or keep unaligned frames");
+  if (options.mode == OutputMode::live && (options.rewind > Duration{} || options.start)) {
+    return failure("only a complete output can start in the past");
   }
   return {};
 }

@@ -33,7 +33,7 @@ struct OutputOptions {
   Duration join_time = 150ms;              // live: for a new camera's first frames to get here
   bool decode_order = false;
   bool instant_picture = false;  // implies decode_order
-  bool keep_unaligned = false;   // complete only
+  bool keep_unaligned = false;   // a live output keeps only those of doubtful time that come when due
   // Both holders always send every frame, so a failure takes no round trip to hide. It is off because nodes then send
   // 70% more for the same freeze, and Doubling does so by itself where a path needs it. Turn it on if links have
   // that room and the delay leaves no time for a fetch. See journal/hiding-a-dead-node.md.

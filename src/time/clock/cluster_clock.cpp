@@ -156,13 +156,13 @@ class ProbingClock final : public ClusterClock {
     if (report.certified) report.coasts_for = time_left_to_coast(now);
     if (!report.certified) {
       report.problem = problem(now);
-    } else if (picker_.depends_on_one_node()) {
-      report.problem =
-          "only one node answers its clock probes, so that node's failure would take it off air; let UDP reach every "
-          "node's port";
+    } else if (depends_on_one_node()) {
+      report.problem = kOnlyOneNodeAnswers;
     }
     return report;
   }
+
+  bool depends_on_one_node() const override { return picker_.depends_on_one_node(); }
 
  private:
   bool is_certified(MachineTime now) const { return estimator_ && !has_slept() && estimator_->at(now).certified; }
@@ -225,24 +225,29 @@ class ProbingClock final : public ClusterClock {
 
   void probe() {
     notice_sleep();
-    const std::optional<Address> called = picker_.next_roll_call();
-    std::optional<Address> node = called ? called : picker_.next();
+    std::optional<Address> node = picker_.next();
     probing_ = node.has_value();
     if (!node) return;
+    send_probe({.node = std::move(*node)});
+    if (auto called = picker_.next_roll_call()) send_probe({.node = std::move(*called), .is_roll_call = true});
 
+    // Random instants cannot fall into step with the frames' bursts.
+    const MachineTime now = host_.now();
+    const Duration interval = probe_interval(now);
+    probe_timer_->set(now + interval / 2 + Duration(host_.random() % static_cast<uint64_t>(interval.count())));
+  }
+
+  void send_probe(SentProbe probe) {
     const UsedTime used = newest_used();
     std::vector<std::byte> bytes = wire::encode(TimeProbe{
         .nonce = ++nonce_, .era = used.era, .used = used.time, .skip = skip_to_tell(), .jumped_era = jumped_era()});
     // The reply is no longer than the probe, and its last field is of use only for a ration.
-    bytes.resize(wire::encoded_size(TimeReply{}) - (picker_.is_rationed(*node) ? 0 : sizeof TimeReply::load));
-    const MachineTime now = host_.now();
-    socket_->send(*node, bytes);
-    sent_.push_back({nonce_, now, std::move(*node), called.has_value()});
-    while (sent_.front().time < now - kLongestRoundTrip) sent_.pop_front();
-
-    // Random instants cannot fall into step with the frames' bursts.
-    const Duration interval = probe_interval(now);
-    probe_timer_->set(now + interval / 2 + Duration(host_.random() % static_cast<uint64_t>(interval.count())));
+    bytes.resize(wire::encoded_size(TimeReply{}) - (picker_.is_rationed(probe.node) ? 0 : sizeof TimeReply::load));
+    probe.nonce = nonce_;
+    probe.time = host_.now();
+    socket_->send(probe.node, bytes);
+    sent_.push_back(std::move(probe));
+    while (sent_.front().time < sent_.back().time - kLongestRoundTrip) sent_.pop_front();
   }
 
   Duration probe_interval(MachineTime now) const {

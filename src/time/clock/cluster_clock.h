@@ -16,6 +16,10 @@ namespace framealign {
 inline constexpr uint8_t kProbeDscp = 46;
 inline constexpr Duration kShortestSleep = 10ms;  // of a machine, that can be told from noise
 
+inline constexpr std::string_view kOnlyOneNodeAnswers =
+    "only one node answers its clock probes, so that node's failure would take it off air; let UDP reach every node's "
+    "port";
+
 struct ClockOptions {
   std::optional<Duration> declared_asymmetry;
   std::optional<Duration> declared_round_trip;  // when idle, or less; it then need not be learned
@@ -71,6 +75,7 @@ class ClusterClock {
   // For a node that was conductor until `own.machine`: carries on from its own line, as if it had been following it.
   virtual void resume_from(const Timebase& own) = 0;
   virtual ClockReport report() const = 0;
+  virtual bool depends_on_one_node() const = 0;  // no other answers its probes, though others are up
 };
 
 }  // namespace framealign

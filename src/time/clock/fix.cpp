@@ -7,7 +7,7 @@ namespace {
 // since a witness may itself have started from a short coast.
 constexpr double kWorstCoastingError = 3.4 * kMs;
 constexpr double kLeastBound = 150 * kUs;
-constexpr double kHistorySeconds = 300;
+constexpr double kHistorySeconds = to_seconds(kLongestHindsight);
 constexpr double kHindsightSeconds = 60;
 constexpr double kCoastsBack = 2;
 constexpr double kKeepEvery = 1;

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "time/clock/offset_range.h"
+#include "time/clock/timebase.h"
 
 namespace framealign::timing {
 
@@ -50,7 +51,7 @@ struct Fix {
   double steady_rate_bound() const;
 };
 
-// Fixes of the last few minutes, so that a frame is timed with what was learned after its capture.
+// Fixes of the last kLongestHindsight, so that a frame is timed with what was learned after its capture.
 class FixHistory {
  public:
   explicit FixHistory(const Fix& first) : current_(first) {}

@@ -17,7 +17,7 @@ constexpr Duration kAboutAsGood = 300us;
 constexpr int kTellings = 4;  // a node believes the second that it gets
 constexpr Duration kTellingInterval = 150ms;
 constexpr int kSecondsToLock = 5;  // a distant site needs four
-constexpr uint64_t kRollCallEvery = 2 * kScoutEvery;
+constexpr Duration kRollCallInterval = 1500ms;
 constexpr int kSecondsToFindASpare = 8;  // five roll calls
 
 }  // namespace
@@ -88,12 +88,10 @@ std::optional<Address> NodePicker::next() {
   return nodes_[next_scouted_++ % nodes_.size()];
 }
 
-// It takes a turn at scouting that would not go to the other nodes.
 std::optional<Address> NodePicker::next_roll_call() {
   const bool is_content = !usual_is_silent() && usual_width() < kGoodWidth;
-  if (coarse_ || !own_node_.empty() || nodes_.size() < 2 || !is_content || (probes_ + 1) % kRollCallEvery != 0)
-    return {};
-  ++probes_;
+  if (!own_node_.empty() || nodes_.size() < 2 || !is_content || host_.now() < next_roll_call_) return {};
+  next_roll_call_ = host_.now() + kRollCallInterval;
   auto spare = std::exchange(spare_, std::nullopt);
   if (spare && spare != usual_ && std::ranges::count(nodes_, *spare) > 0) return spare;
   if (nodes_[++next_called_ % nodes_.size()] == usual_) ++next_called_;
@@ -107,7 +105,7 @@ void NodePicker::on_any_reply(const Address& node) {
 }
 
 bool NodePicker::depends_on_one_node() const {
-  return !coarse_ && own_node_.empty() && members_up_ > 1 && seconds_without_spare_ >= kSecondsToFindASpare;
+  return own_node_.empty() && members_up_ > 1 && seconds_without_spare_ >= kSecondsToFindASpare;
 }
 
 bool NodePicker::on_answer(const Address& node, Duration width, bool conducts) {

@@ -23,8 +23,8 @@ class NodePicker {
   void follow(const View& view);
   // Empty if there is nobody to ask.
   std::optional<Address> next();
-  // Call in place of next(), if it gives a node. A clock that is content with one node would not notice that no other
-  // can hear it. The answer is not for the time, which a node that has gone wrong could spoil.
+  // A node to probe as well, now and then. A clock that is content with one node would not notice that no other can
+  // hear it. The answer is not for the time, which a node that has gone wrong could spoil.
   std::optional<Address> next_roll_call();
   void on_any_reply(const Address& node);
   bool depends_on_one_node() const;
@@ -73,6 +73,7 @@ class NodePicker {
   size_t members_up_ = 0;
   std::optional<Address> spare_;  // it has replied since the last roll call, and is not the usual one
   uint64_t next_called_ = 0;
+  MachineTime next_roll_call_ = host_.now() + 1s;
   int seconds_without_spare_ = 0;  // in which the usual node did answer
 };
 
