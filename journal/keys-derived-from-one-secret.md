@@ -1,5 +1,7 @@
 # Keys are derived from one secret, and revocations gossip
 
+The secret no longer leaves the engineer's machine: see [keys that cannot make keys](keys-that-cannot-make-keys.md). What follows on revocation still holds.
+
 **Problem.** A node must know, during the TLS handshake and for each clock probe, whether a key is good and what it
 allows. Nodes return with empty or old disks, and no frame may wait for a vote, so a replicated table of keys had no safe
 place to live.

@@ -11,7 +11,7 @@ namespace framealign::drill {
 struct DrillKeys {
   bool in_use = false;
   bool encrypt = true;
-  std::vector<std::byte> cluster_secret;
+  std::string cluster_secret;
   FRAMEALIGN_FIELDS(in_use, encrypt, cluster_secret)
 
   static DrillKeys for_new_cluster();

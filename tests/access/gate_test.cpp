@@ -98,6 +98,22 @@ TEST_P(GateTest, AMissingForeignOrWidenedKeyNeverGetsIn) {
   EXPECT_TRUE(server.peers.empty());
 }
 
+TEST_P(GateTest, AnOverheardCredentialOpensNothing) {
+  Key thief = key_for(Role::node);
+  const Key admin = key_for(Role::admin);
+  std::tie(thief.grant, thief.voucher) = std::tie(admin.grant, admin.voucher);
+  const Peer peer(host_with(thief), server.address);
+  ASSERT_TRUE(run([&] { return peer.closed.has_value(); }));
+  EXPECT_TRUE(server.peers.empty());
+
+  Key impostor = key_for(Role::output);
+  const Key overheard = key_for(Role::node);
+  std::tie(impostor.grant, impostor.voucher) = std::tie(overheard.grant, overheard.voucher);
+  const Server posing(host_with(impostor));
+  EXPECT_THAT(refusal_of(key_for(Role::agent), posing.address), HasSubstr("the key was refused"));
+  EXPECT_TRUE(posing.peers.empty());
+}
+
 TEST_P(GateTest, AClientSaysNothingToAnImpostor) {
   Server foreign(host_with(must(Issuer::for_new_cluster().issue({"x", Role::node}))));
   EXPECT_THAT(refusal_of(key_for(Role::agent), foreign.address), HasSubstr("another cluster"));
@@ -180,6 +196,23 @@ TEST_P(GateTest, OnlyValidKeysGetTheirDatagramsAnswered) {
   probe(key_for(Role::agent), "valid");
   ASSERT_TRUE(run([&] { return answers == 1 && node.counters().at("datagram_refused") == 3; }));
   EXPECT_THAT(heard, ::testing::ElementsAre("valid"));
+}
+
+TEST_P(GateTest, NoDatagramIsLostToANodeThatHasRestartedOrBeenReplaced) {
+  std::vector<std::string> answers;
+  const auto client = must(host_with(key_for(Role::agent)).open_datagrams({}, [&](const Datagram& datagram) {
+    answers.push_back(text_of(datagram.bytes));
+  }));
+  const Address address = free_address();
+  const Key first = key_for(Role::node);
+  for (const Key& key : {first, first, key_for(Role::node)}) {
+    const auto port = must(
+        host_with(key).open_datagrams({address}, [](const Datagram& datagram) { datagram.reply(datagram.bytes); }));
+    const size_t before = answers.size();
+    client->send(address, bytes_of(std::to_string(before)));
+    ASSERT_TRUE(run([&] { return answers.size() > before; }));
+  }
+  EXPECT_THAT(answers, ::testing::ElementsAre("0", "1", "2"));
 }
 
 TEST_P(GateTest, StrangersCannotLockOutARealClient) {

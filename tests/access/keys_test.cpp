@@ -22,7 +22,6 @@ TEST(KeyFile, IsPrivateAndReadsBackTheSameKey) {
   const Key loaded = must(Key::load(folder / "key"));
   EXPECT_EQ(loaded.grant.id(), key.grant.id());
   EXPECT_EQ(loaded.secret, key.secret);
-  EXPECT_FALSE(loaded.cluster_secret);
   EXPECT_THAT(key.save(folder / "key").error(), HasSubstr("exists"));
 
   fs::permissions(folder / "key", fs::perms{0640});
@@ -99,36 +98,60 @@ TEST(KeyFile, PaddedLinesAreTrimmedAndANamesOwnSpaceIsNot) {
   EXPECT_EQ(Key::parse(spaced.text()).value().text(), spaced.text());
 }
 
+TEST(KeyFile, CannotBeGivenAHigherPriority) {
+  Key key = must(Issuer::for_new_cluster().issue({"guest", Role::output, {"*"}, 2}));
+  EXPECT_EQ(Key::parse(key.text()).value().grant.identity.highest_priority, 2);
+  key.voucher.highest_priority = 3;
+  EXPECT_FALSE(Key::parse(key.text()));
+}
+
+TEST(KeyFile, OfANodeHoldsNothingThatMakesKeys) {
+  const Issuer issuer = Issuer::for_new_cluster();
+  const Key node = must(issuer.issue({"node", Role::node}));
+  const std::string text = node.text();
+  size_t tried = 0;
+  for (size_t at = 0; at < text.size(); ++at) {
+    const std::optional<Issuer> thief = Issuer::parse(text.substr(at, 2 * sizeof(Secret)));
+    if (!thief) continue;
+    ++tried;
+    EXPECT_FALSE(node.authority.check(must(thief->issue({"made", Role::admin})).credential().encode()));
+  }
+  EXPECT_GT(tried, 100);
+}
+
 class SealTest : public ::testing::Test {
  protected:
-  static std::vector<std::byte> sealed(const DatagramSeal& seal, const DatagramSeal::Opened* answered = nullptr) {
+  SealTest() {
+    for (DatagramSeal* client : {&agent, &other})
+      EXPECT_TRUE(node.meet(client->voucher()) && client->meet(node.voucher()));
+  }
+
+  static std::vector<std::byte> sealed(const DatagramSeal& from, const DatagramSeal& to) {
     std::vector<std::byte> datagram(20, std::byte{7});
-    const auto trailer = seal.seal(datagram, answered);
+    const auto trailer = from.seal(datagram, to.voucher().key);
     datagram.insert(datagram.end(), trailer.begin(), trailer.end());
     return datagram;
   }
 
   Issuer issuer = Issuer::for_new_cluster();
   DatagramSeal node{must(issuer.issue({"node", Role::node}))};
-  Key agent_key = must(issuer.issue({"agent", Role::agent}));
-  DatagramSeal agent{agent_key};
+  DatagramSeal agent{must(issuer.issue({"agent", Role::agent}))};
   Key other_key = must(issuer.issue({"other", Role::agent}));
+  DatagramSeal other{other_key};
 };
 
 TEST_F(SealTest, ANodeChecksAProbeAndItsReplyOpensOnlyForTheAsker) {
-  const auto probe = sealed(agent);
-  const auto opened = node.open(probe);
-  ASSERT_TRUE(opened);
-  EXPECT_EQ(opened->sender, Role::agent);
-  const auto reply = sealed(node, &*opened);
-  EXPECT_EQ(agent.open(reply)->sender, Role::node);
-  EXPECT_FALSE(DatagramSeal(other_key).open(reply));
+  const auto probe = sealed(agent, node);
+  EXPECT_EQ(node.open(probe).value().sender, agent.voucher().key);
+  const auto reply = sealed(node, agent);
+  EXPECT_EQ(agent.open(reply).value().sender, node.voucher().key);
+  EXPECT_FALSE(other.open(reply));
   EXPECT_FALSE(agent.open(probe)) << "reflected";
   EXPECT_FALSE(node.open(reply)) << "reflected";
 }
 
 TEST_F(SealTest, ChangingAnyBitSpoilsIt) {
-  auto probe = sealed(agent);
+  auto probe = sealed(agent, node);
   for (size_t bit = 0; bit < probe.size() * 8; ++bit) {
     probe[bit / 8] ^= std::byte{1} << bit % 8;
     EXPECT_FALSE(node.open(probe)) << bit;
@@ -137,13 +160,25 @@ TEST_F(SealTest, ChangingAnyBitSpoilsIt) {
 }
 
 TEST_F(SealTest, AClientCannotForgeAReplyToAnotherOrPoseAsANode) {
-  const auto own = sealed(DatagramSeal(other_key));
-  DatagramSeal::Opened forged = *node.open(own);  // holds nothing that the forger could not work out
-  forged.key = agent_key.grant.id();
-  EXPECT_FALSE(agent.open(sealed(DatagramSeal(other_key), &forged)));
+  EXPECT_FALSE(agent.meet(other.voucher()));
+  Voucher promoted = other.voucher();
+  promoted.key[0] = static_cast<std::byte>(Role::node);
+  EXPECT_FALSE(agent.meet(promoted));
+  EXPECT_FALSE(node.meet(promoted));
 
   other_key.grant.identity.role = Role::node;
-  EXPECT_FALSE(node.open(sealed(DatagramSeal(other_key))));
+  other_key.voucher = node.voucher();  // which anyone may have overheard
+  DatagramSeal impostor(other_key);
+  ASSERT_TRUE(impostor.meet(agent.voucher()));
+  EXPECT_FALSE(agent.open(sealed(impostor, agent)));
+}
+
+TEST_F(SealTest, OneNodeCannotAnswerForAnother) {
+  Key stolen = must(issuer.issue({"stolen", Role::node}));
+  stolen.voucher = node.voucher();
+  DatagramSeal thief(stolen);
+  ASSERT_TRUE(thief.meet(agent.voucher()));
+  EXPECT_FALSE(agent.open(sealed(thief, agent)));
 }
 
 }  // namespace

@@ -72,6 +72,6 @@ def send_bad_input(folder: Path, node: str, gateway: str) -> None:
 def try_bad_keys(folder: Path, key: Key, address: str, data: bytes, rows: Writer) -> None:
     for role in "agent", "viewer", "admin":
         rows.write(Trial(f"watching as {role}", is_refused(address, Key.of_run(folder, role), data)))
-    for what, bad_key in {"no key": None, "a wrong secret": key._replace(secret=bytes(len(key.secret))),
+    for what, bad_key in {"no key": None, "a wrong secret": key._replace(secret=bytes(32) + key.secret[32:]),
                           "an edited role": key._replace(role=ROLES.index("node") + 1)}.items():
         rows.write(Trial(what, is_refused(address, bad_key, data, proven=False)))

@@ -1,17 +1,21 @@
-"""Links with keys, from the protocol page. Python's ssl module has no pre-shared keys, so this calls OpenSSL."""
+"""Links with keys, from the protocol page. Python's ssl module has no custom extensions, so this calls OpenSSL."""
 import ctypes
+import hashlib
 import socket
-from ctypes import POINTER, c_char_p, c_int, c_long, c_size_t, c_void_p
+from ctypes import POINTER, c_int, c_long, c_size_t, c_uint, c_void_p
 from pathlib import Path
 from typing import NamedTuple
 
 ROLES = ("node", "agent", "output", "viewer", "admin")
-TLS_1_3 = 0x0304
-AES_128_GCM_SHA256 = b"\x13\x01"
+ED25519 = 1087
+CREDENTIAL_EXTENSION = 0xFFFB
+IN_CLIENT_HELLO_AND_ENCRYPTED_EXTENSIONS = 0x80 | 0x400
+VOUCHER_BYTES = 145
 WANT_READ = 2
 SET_GROUPS_LIST = 92
 BUFFER_BYTES = 1 << 16
-UseSession = ctypes.CFUNCTYPE(c_int, c_void_p, c_void_p, POINTER(c_void_p), POINTER(c_size_t), POINTER(c_void_p))
+Add = ctypes.CFUNCTYPE(c_int, c_void_p, c_uint, c_uint, POINTER(c_void_p), POINTER(c_size_t))
+Parse = ctypes.CFUNCTYPE(c_int, c_void_p, c_uint, c_uint, c_void_p, c_size_t)
 OPENSSL = ctypes.CDLL("libssl.so.3")
 
 
@@ -21,9 +25,20 @@ def pointer(function: str, *arguments: object) -> c_void_p:
     return c_void_p(getattr(OPENSSL, function)(*arguments))
 
 
-CONTEXT = pointer("SSL_CTX_new", pointer("TLS_client_method"))
-OPENSSL.SSL_CTX_set_ciphersuites(CONTEXT, b"TLS_AES_128_GCM_SHA256")
-OPENSSL.SSL_CTX_ctrl(CONTEXT, SET_GROUPS_LIST, c_long(0), b"P-256:X25519")
+def bare_certificate(key: c_void_p) -> c_void_p:
+    certificate = pointer("X509_new")
+    for end in "X509_getm_notBefore", "X509_getm_notAfter":
+        OPENSSL.ASN1_TIME_set(pointer(end, certificate), c_long(0))
+    OPENSSL.X509_set_pubkey(certificate, key)
+    OPENSSL.X509_sign(certificate, key, None)
+    return certificate
+
+
+def is_signed_by(signer: bytes, text: bytes, signature: bytes) -> bool:
+    key = pointer("EVP_PKEY_new_raw_public_key", ED25519, None, signer, c_size_t(len(signer)))
+    checker = pointer("EVP_MD_CTX_new")
+    OPENSSL.EVP_DigestVerifyInit(checker, None, None, None, key)
+    return bool(OPENSSL.EVP_DigestVerify(checker, signature, c_size_t(len(signature)), text, c_size_t(len(text))) == 1)
 
 
 class Key(NamedTuple):
@@ -48,24 +63,39 @@ class Key(NamedTuple):
 class Tls:
     """Turns bytes into records and back, and leaves the socket to its caller. It offers no ALPN name."""
 
-    def __init__(self, identity: bytes, secret: bytes) -> None:
-        self._identity = ctypes.create_string_buffer(identity, len(identity))
-        self._secret = secret
+    def __init__(self, grant: bytes, secret: bytes) -> None:
+        private, self._authority, voucher = secret[:32], secret[32:64], secret[64:]
+        self._credential = ctypes.create_string_buffer(voucher + grant, len(voucher + grant))
+        self._peer_credential = b""
         self._buffer = ctypes.create_string_buffer(BUFFER_BYTES)
-        self._callback = UseSession(self._use_session)
-        self._ssl = pointer("SSL_new", CONTEXT)
-        OPENSSL.SSL_set_psk_use_session_callback(self._ssl, self._callback)
+        self._callbacks = Add(self._give_credential), Parse(self._take_credential)
+        context = pointer("SSL_CTX_new", pointer("TLS_client_method"))
+        OPENSSL.SSL_CTX_ctrl(context, SET_GROUPS_LIST, c_long(0), b"P-256:X25519")
+        OPENSSL.SSL_CTX_add_custom_ext(context, CREDENTIAL_EXTENSION, IN_CLIENT_HELLO_AND_ENCRYPTED_EXTENSIONS,
+                                       self._callbacks[0], None, None, self._callbacks[1], None)
+        key = pointer("EVP_PKEY_new_raw_private_key", ED25519, None, private, c_size_t(len(private)))
+        OPENSSL.SSL_CTX_use_certificate(context, bare_certificate(key))
+        OPENSSL.SSL_CTX_use_PrivateKey(context, key)
+        self._ssl = pointer("SSL_new", context)
         self._from_peer, self._to_peer = (pointer("BIO_new", pointer("BIO_s_mem")) for _ in range(2))
         OPENSSL.SSL_set_bio(self._ssl, self._from_peer, self._to_peer)
 
-    def _use_session(self, _ssl: int, _digest: int, identity: "ctypes._Pointer[c_void_p]",
-                     length: "ctypes._Pointer[c_size_t]", result: "ctypes._Pointer[c_void_p]") -> int:
-        session = pointer("SSL_SESSION_new")
-        OPENSSL.SSL_SESSION_set1_master_key(session, c_char_p(self._secret), c_size_t(len(self._secret)))
-        OPENSSL.SSL_SESSION_set_cipher(session, pointer("SSL_CIPHER_find", self._ssl, AES_128_GCM_SHA256))
-        OPENSSL.SSL_SESSION_set_protocol_version(session, TLS_1_3)
-        identity[0], length[0], result[0] = ctypes.addressof(self._identity), len(self._identity), session
+    def _give_credential(self, _ssl: int, _type: int, _message: int, data: "ctypes._Pointer[c_void_p]",
+                         length: "ctypes._Pointer[c_size_t]") -> int:
+        data[0], length[0] = ctypes.addressof(self._credential), len(self._credential)
         return 1
+
+    def _take_credential(self, _ssl: int, _type: int, _message: int, data: int, length: int) -> int:
+        self._peer_credential = ctypes.string_at(data, length)
+        return 1
+
+    def _peer_is_a_node(self) -> bool:
+        voucher, grant = self._peer_credential[:VOUCHER_BYTES], self._peer_credential[VOUCHER_BYTES:]
+        shown, length = ctypes.create_string_buffer(32), c_size_t(32)
+        key = pointer("X509_get0_pubkey", pointer("SSL_get0_peer_certificate", self._ssl))
+        OPENSSL.EVP_PKEY_get_raw_public_key(key, shown, ctypes.byref(length))
+        return (voucher[:16] == bytes([ROLES.index("node") + 1]) + hashlib.sha256(grant).digest()[:15]
+                and voucher[17:49] == shown.raw and is_signed_by(self._authority, voucher[:-64], voucher[-64:]))
 
     def shake_hands(self, stream: socket.socket) -> None:
         while (result := OPENSSL.SSL_connect(self._ssl)) != 1:
@@ -74,8 +104,8 @@ class Tls:
             if not (records := stream.recv(BUFFER_BYTES)):
                 raise ConnectionError("closed in the handshake")
             OPENSSL.BIO_write(self._from_peer, records, len(records))
-        if not OPENSSL.SSL_session_reused(self._ssl):
-            raise ConnectionError("the node did not use the key")
+        if not self._peer_is_a_node():
+            raise ConnectionError("the peer is no node of this cluster")
 
     def seal(self, data: bytes) -> bytes:
         OPENSSL.SSL_write(self._ssl, data, len(data))

@@ -10,7 +10,7 @@ namespace framealign::fuzz {
 namespace {
 
 const Key& node_key() {
-  static const Key kKey = *Issuer(Secret{}).issue({"node", Role::node, {"*"}});
+  static const Key kKey = *Issuer().issue({"node", Role::node, {"*"}});
   return kKey;
 }
 
@@ -43,7 +43,7 @@ void parse_key_file(Input input) {
 }
 
 void try_input(Input input) {
-  switch (input.below(4)) {
+  switch (input.below(5)) {
     case 0:
       shake_hands(input);
       break;
@@ -52,6 +52,9 @@ void try_input(Input input) {
       break;
     case 2:
       invariant(!DatagramSeal(node_key()).open(input.rest()));
+      break;
+    case 3:
+      invariant(!node_key().authority.check(input.rest()));
       break;
     default:
       if (const auto grant = Grant::decode(input.rest())) invariant(role_of(grant->id()) == grant->identity.role);

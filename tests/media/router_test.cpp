@@ -165,7 +165,8 @@ TEST(Silence, IsMadeInEachFormatOfSound) {
 TEST(Doorkeeper, AdmitsAKeyOnlyToWhatItCovers) {
   const Issuer issuer = Issuer::for_new_cluster();
   const Key coach = *issuer.issue({"coach", Role::output, {"red-*", "stage", "hidden"}});
-  Doorkeeper doorkeeper(issuer, {"red-*", "blue-*", "stage"});
+  const Secret router = issuer.issue({"router", Role::node})->secret;
+  Doorkeeper doorkeeper(router, {"red-*", "blue-*", "stage"});
   const auto admit = [&](const Grant& grant, const std::string& name) {
     return doorkeeper.admit(*stream_id_of(grant, name));
   };
@@ -174,7 +175,7 @@ TEST(Doorkeeper, AdmitsAKeyOnlyToWhatItCovers) {
   doorkeeper.update({}, {{"ours", "red-1"}, {"red-monitor", "blue-1"}});
   for (const std::string name : {"red-1", "red-a:b", "stage", "ours"}) {
     EXPECT_EQ(admit(coach.grant, name).value().name, name);
-    EXPECT_EQ(admit(coach.grant, name).value().passphrase, srt_passphrase(coach.secret));
+    EXPECT_EQ(admit(coach.grant, name).value().passphrase, srt_passphrase(router, coach.grant.id()));
   }
   for (const std::string name : {"blue-1", "red-monitor", "hidden", "", "red-\n"})
     EXPECT_FALSE(admit(coach.grant, name));
@@ -184,9 +185,12 @@ TEST(Doorkeeper, AdmitsAKeyOnlyToWhatItCovers) {
   EXPECT_EQ(tracks_covered(coach.grant.identity, "stage"), 1);
   EXPECT_EQ(tracks_covered(coach.grant.identity, "red-1"), kMaxTracks);
 
+  const Secret stolen = issuer.issue({"other", Role::node})->secret;
+  EXPECT_NE(admit(coach.grant, "red-1").value().passphrase, srt_passphrase(stolen, coach.grant.id()));
+
   Grant widened = coach.grant;
   widened.identity.cameras = {"*"};
-  EXPECT_NE(admit(widened, "blue-1").value().passphrase, srt_passphrase(coach.secret));
+  EXPECT_NE(admit(widened, "blue-1").value().passphrase, srt_passphrase(router, coach.grant.id()));
   widened.identity.cameras.assign(100, "camera");
   EXPECT_THAT(stream_id_of(widened, "red-1").error(), HasSubstr("wildcards"));
 

@@ -24,7 +24,7 @@ class MultiviewSite : public ::testing::Test {
   Issuer issuer = Issuer::for_new_cluster();
   Key desk = issue(Role::output);
   Shelf shelf;
-  Site site{shelf, {.issuer = issuer}};
+  Site site{shelf, {.authority = issuer.authority()}};
 };
 
 TEST_F(MultiviewSite, OnlyAValidKeyThatMayWatchGetsAStream) {
@@ -40,7 +40,7 @@ TEST_F(MultiviewSite, OnlyAValidKeyThatMayWatchGetsAStream) {
 TEST_F(MultiviewSite, OnlyItsOwnUserOnLoopbackNeedsNoPassword) {
   WebRequest request{.path = "/stream", .host = "localhost:8480", .from_own_user = true, .page_says = plan_of("a")};
   EXPECT_EQ(site.answer(request).status, 403);
-  Site local(shelf, {.issuer = issuer, .open_to_own_user = true});
+  Site local(shelf, {.authority = issuer.authority(), .open_to_own_user = true});
   EXPECT_EQ(local.answer(request).status, 200);
   request.host = "example.com:8480";
   EXPECT_EQ(local.answer(request).status, 403);

@@ -94,7 +94,7 @@ TEST_F(SiteTest, ALockedSiteOpensOnlyToAViewersUnrevokedKey) {
   const Issuer issuer = Issuer::for_new_cluster();
   const Key viewer = issuer.issue({"desk", Role::viewer}).value();
   std::atomic<bool> revoked = false;
-  serve(SiteLock{issuer, [&](const KeyId& key) { return revoked && key == viewer.grant.id(); }});
+  serve(SiteLock{issuer.authority(), [&](const KeyId& key) { return revoked && key == viewer.grant.id(); }});
 
   EXPECT_EQ(get("/").status, 401);
   EXPECT_EQ(get("/status.json", {{"Authorization", "Basic !"}}).status, 401);
@@ -112,7 +112,7 @@ TEST_F(SiteTest, ALockedSiteOpensOnlyToAViewersUnrevokedKey) {
 
 TEST_F(SiteTest, TheSchemeOfAnAuthorizationMayBeInLowerCase) {
   const Issuer issuer = Issuer::for_new_cluster();
-  serve(SiteLock{issuer, is_never_revoked});
+  serve(SiteLock{issuer.authority(), is_never_revoked});
   auto header =
       httplib::make_basic_authentication_header("me", page_password(issuer.issue({"desk", Role::viewer}).value()));
   header.second[0] = 'b';
@@ -122,7 +122,7 @@ TEST_F(SiteTest, TheSchemeOfAnAuthorizationMayBeInLowerCase) {
 TEST_F(SiteTest, OnlyAnAdminDismissesAndOnlyFromThePage) {
   show.add_output("desk").silence = 5s;
   const Issuer issuer = Issuer::for_new_cluster();
-  serve(SiteLock{issuer, is_never_revoked});
+  serve(SiteLock{issuer.authority(), is_never_revoked});
   const std::string path = "/" + dismissal_path(show.step().problems.at(0));
   const auto post = [&](const std::string& where, Role role, const std::string& header) {
     const std::string password = page_password(issuer.issue({"desk", role}).value());
@@ -145,7 +145,7 @@ TEST_F(SiteTest, AnotherMachineIsAskedForThePasswordOnlyOverTls) {
   const Certificate certificate =
       must(Certificate::load_or_make(folder / "status.pem", {"127.0.0.1", "node1.example"}));
   EXPECT_EQ(must(Certificate::load_or_make(folder / "status.pem", {})).fingerprint, certificate.fingerprint);
-  serve(SiteLock{issuer, is_never_revoked}, certificate);
+  serve(SiteLock{issuer.authority(), is_never_revoked}, certificate);
   const std::string password = page_password(issuer.issue({"desk", Role::viewer}).value());
   const std::string address = fmt::format("127.0.0.1:{}", server->port());
   const auto from_afar = [&](const std::string& scheme, const std::string& path, const std::string& token) {
@@ -173,7 +173,7 @@ TEST_F(SiteTest, OnLoopbackOnlyTheNodesOwnUserNeedsNoPassword) {
   as_another_user([&] { EXPECT_EQ(get("/").status, 403); });
   server.reset();
   const Issuer issuer = Issuer::for_new_cluster();
-  serve(SiteLock{.issuer = issuer, .is_revoked = is_never_revoked, .open_to_own_user = true});
+  serve(SiteLock{.authority = issuer.authority(), .is_revoked = is_never_revoked, .open_to_own_user = true});
   EXPECT_EQ(get("/").status, 200);
   as_another_user([&] {
     EXPECT_EQ(get("/").status, 401);

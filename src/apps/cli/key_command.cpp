@@ -20,6 +20,7 @@ struct KeyOptions {
   std::string role;
   std::vector<std::string> cameras;
   std::string output;
+  std::optional<int> priority;
   bool again = false;
   bool force = false;
 };
@@ -35,6 +36,8 @@ Result<int> issue(const KeyOptions& options, const KeyFolder& keys, const Resolv
     if (*role != Role::agent && *role != Role::output) return failure("--cameras limits only agents and outputs");
     identity.cameras = options.cameras;
   }
+  if (options.priority && *role != Role::output) return failure("--priority limits only outputs");
+  if (*role == Role::output) identity.highest_priority = static_cast<int8_t>(options.priority.value_or(0));
   return keys.issue(identity, options.output).map([](const std::filesystem::path& file) {
     fmt::print("{}\n", file.string());
     return kSuccess;
@@ -43,11 +46,13 @@ Result<int> issue(const KeyOptions& options, const KeyFolder& keys, const Resolv
 
 Result<int> list(const KeyOptions& /*options*/, const KeyFolder& keys, const Resolved& /*cluster*/) {
   return keys.list().map([](const Records& records) {
-    constexpr auto kRow = "{:<24} {:<7} {:<8} {}\n";
-    fmt::print(kRow, "NAME", "ROLE", "STATE", "CAMERAS");
+    constexpr auto kRow = "{:<24} {:<7} {:<8} {:<8} {}\n";
+    fmt::print(kRow, "NAME", "ROLE", "STATE", "PRIORITY", "CAMERAS");
     for (const auto& [grant, revoked] : records) {
-      fmt::print(kRow, grant.identity.key_name, name_of(grant.identity.role), revoked ? "revoked" : "valid",
-                 fmt::join(grant.identity.cameras, " "));
+      const Identity& identity = grant.identity;
+      fmt::print(kRow, identity.key_name, name_of(identity.role), revoked ? "revoked" : "valid",
+                 identity.may(Action::watch) ? std::to_string(identity.highest_priority) : "-",
+                 fmt::join(identity.cameras, " "));
     }
     return kSuccess;
   });
@@ -102,10 +107,10 @@ Result<RevokedKeys> mark_revoked(const KeyOptions& options, const KeyFolder& key
                                 .and_then([&] { return unconfirmed_in(keys).add({grant.id()}); })
                                 .and_then([&] { return keys.mark_revoked(grant.id()); });
     if (!marked) return tl::unexpected(marked.error());
-    if (grant.identity.role == Role::node) {
+    if (grant.identity.role == Role::node && keys.issuer().was_shared_with_nodes()) {
       fmt::print(
-          "A node's key holds the cluster's secret, from which a thief can make other keys. If it was stolen, replace "
-          "every key with `framealign key rotate`.\n");
+          "This cluster's keys are from an earlier release, whose node keys can make other keys. If this one was "
+          "stolen, run `framealign key upgrade` too.\n");
     }
   }
   if (!found) return failure("no key is named \"{}\"; see `framealign key list`", name);
@@ -161,12 +166,7 @@ Result<int> rotate(const KeyOptions& options, const KeyFolder& keys, const Resol
   if (!fresh) return tl::unexpected(fresh.error());
   for (auto [grant, revoked] : *records) {
     if (revoked) continue;
-    std::string stem = grant.identity.key_name;
-    const bool has_slash = stem.find('/') != std::string::npos;
-    std::ranges::replace(stem, '/', '_');
-    const auto file =
-        fresh->issue(grant.identity, has_slash ? fresh->path() / fmt::format("{}-{:x}.key", stem, grant.serial)
-                                               : std::filesystem::path());
+    const auto file = fresh->issue(grant.identity, fresh->unused_file_for(grant));
     if (!file) return tl::unexpected(file.error());
     fmt::print("{}\n", file->string());
   }
@@ -175,6 +175,15 @@ Result<int> rotate(const KeyOptions& options, const KeyFolder& keys, const Resol
       "--adopt-ring once, to keep their history.\n",
       options.output, keys.path().string());
   return kSuccess;
+}
+
+Result<int> upgrade(const KeyOptions& /*options*/, KeyFolder keys, const Resolved& /*cluster*/) {
+  return keys.upgrade().map([](const std::vector<std::filesystem::path>& files) {
+    for (const std::filesystem::path& file : files) fmt::print("{}\n", file.string());
+    fmt::print(
+        "Give each machine its new key, in place of the old one. Then print passwords and SRT addresses again.\n");
+    return kSuccess;
+  });
 }
 
 template <class Action>
@@ -188,13 +197,14 @@ Result<int> with_keys(const KeyOptions& options, Action action) {
   });
 }
 
-const Subcommand kKey("key", "Issue, list, revoke and rotate keys", [](CLI::App& app) -> Run {
+const Subcommand kKey("key", "Issue, list, revoke, rotate and upgrade keys", [](CLI::App& app) -> Run {
   const auto options = std::make_shared<KeyOptions>();
   app.require_subcommand(1);
   CLI::App* issuing = app.add_subcommand("issue", "Make a key, and print its file's path");
   CLI::App* listing = app.add_subcommand("list", "Show every key that was issued");
   CLI::App* revoking = app.add_subcommand("revoke", "End a key's connections, and refuse it from now on");
   CLI::App* rotating = app.add_subcommand("rotate", "Make every valid key again, from a new cluster secret");
+  CLI::App* upgrading = app.add_subcommand("upgrade", "Write the keys of an earlier release again, for this one");
   rotating->add_option("new", options->output, "Where to write them")->type_name("FOLDER")->required();
   issuing->add_option("name", options->name, "The key's name")->type_name("NAME")->required();
   auto* which = revoking->add_option_group("Which");
@@ -202,7 +212,7 @@ const Subcommand kKey("key", "Issue, list, revoke and rotate keys", [](CLI::App&
   which->add_option("name", options->name, "The key's name")->type_name("NAME");
   which->add_flag("--again", options->again, "No other key: only have every node confirm those that are revoked");
   revoking->add_flag("--force", options->force, "Even if this name's last revocation is not confirmed yet");
-  for (CLI::App* each : {issuing, listing, revoking, rotating}) {
+  for (CLI::App* each : {issuing, listing, revoking, rotating, upgrading}) {
     options->cluster.add_to(*each, Role::admin);
     each->add_option("--folder", options->folder, "The keys' folder. Default: that of the settings' admin key")
         ->type_name("FOLDER");
@@ -210,8 +220,12 @@ const Subcommand kKey("key", "Issue, list, revoke and rotate keys", [](CLI::App&
   issuing->add_option("--role", options->role, "node, agent, output, viewer or admin")->type_name("ROLE")->required();
   add_list(*issuing, "--cameras", options->cameras, "Shell patterns of the cameras that it covers. Default: all")
       ->type_name("PATTERN,...");
+  issuing->add_option("--priority", options->priority, "The highest that its outputs are given. Default: 0")
+      ->type_name("N")
+      ->check(CLI::Range(int{INT8_MIN}, int{INT8_MAX}));
   issuing->add_option("--output", options->output, "Where to write it. Default: the keys' folder")->type_name("FILE");
-  return [options, issuing, listing, rotating] {
+  return [options, issuing, listing, rotating, upgrading] {
+    if (upgrading->parsed()) return with_keys(*options, upgrade);
     if (rotating->parsed()) return with_keys(*options, rotate);
     if (issuing->parsed()) return with_keys(*options, issue);
     return with_keys(*options, listing->parsed() ? list : revoke);

@@ -42,7 +42,7 @@ Capacity capacity_of(const NodeSettings& settings, const NodeSetup& plan) {
   return {link > 0 ? link : link_speed(plan.options.advertise), disk > 0 ? disk : disk_speed(plan.folder)};
 }
 
-// A cluster is its secret, which outlasts any change of nodes. Without keys, it has only its seats to be known by.
+// A cluster's keys name it, which outlasts any change of nodes. Without keys, it has only its seats to be known by.
 Result<uint64_t> cluster_identity(const HostOptions& host, const std::vector<Member>& seats) {
   if (host.key_file.empty()) {
     uint64_t sum = 0;
@@ -50,8 +50,8 @@ Result<uint64_t> cluster_identity(const HostOptions& host, const std::vector<Mem
     return sum;
   }
   return Key::load(host.key_file).and_then([&](const Key& key) -> Result<uint64_t> {
-    if (!key.cluster_secret) return failure("{} is not a node's key", host.key_file.string());
-    return hash_of(hmac_sha256(*key.cluster_secret, {bytes_of("ring label")}));
+    if (!key.is_node()) return failure("{} is not a node's key", host.key_file.string());
+    return hash_of(key.cluster);
   });
 }
 

@@ -9,7 +9,8 @@ namespace framealign::cli {
 inline void add_priority_option(CLI::App& app, OutputOptions& output) {
   app.add_option_function<int>(
          "--priority", [&output](int priority) { output.priority = static_cast<int8_t>(priority); },
-         fmt::format("On a full node link, outputs with a higher one go first. Default: {}", output.priority))
+         fmt::format("On a full node link, outputs with a higher one go first, up to the key's limit. Default: {}",
+                     output.priority))
       ->type_name("N")
       ->check(CLI::Range(INT8_MIN, INT8_MAX).description(""));
 }

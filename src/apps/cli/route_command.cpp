@@ -1,5 +1,5 @@
 #include "apps/cli/cluster_options.h"
-#include "base/wire/route_messages.h"
+#include "apps/cli/router_call.h"
 
 namespace framealign::cli {
 namespace {
@@ -10,39 +10,6 @@ struct RouteArguments {
   Route route;
 };
 
-class Request final : Link::Handler {
- public:
-  Request(Host& host, const Address& router, const Route& route) : link_(host.connect(router, *this)) {
-    wire::send(*link_, Hello{.name = "route", .instance = host.random()});
-    wire::send(*link_, RouteRequest{route});
-  }
-
-  bool over() const { return !link_; }
-  const Result<RouteAnswer>& answer() const { return answer_; }
-
- private:
-  void on_message(Message& message) override {
-    const Result<> read = wire::dispatch<RouteAnswer, Goodbye>(message, [this]<class T>(const T& answer) -> Result<> {
-      if constexpr (std::is_same_v<T, Goodbye>) {
-        answer_ = tl::unexpected(answer.reason);
-      } else {
-        answer_ = answer;
-      }
-      return {};
-    });
-    if (!read) answer_ = failure("that is not a router");
-    link_.reset();
-  }
-
-  void on_closed(const std::string& reason) override {
-    answer_ = failure("no router answers: {}", reason);
-    link_.reset();
-  }
-
-  std::unique_ptr<Link> link_;
-  Result<RouteAnswer> answer_ = failure("the router does not answer");
-};
-
 Result<int> run_route(const RouteArguments& arguments) {
   const Result<Address> router = parse_network_address(arguments.at);
   if (!router) return failure("--at: {}", router.error());
@@ -51,13 +18,12 @@ Result<int> run_route(const RouteArguments& arguments) {
     return RealHost::create(cluster.host);
   });
   if (!host) return tl::unexpected(host.error());
-  const Request request(**host, *router, arguments.route);
-  (*host)->run_until([&] { return request.over(); }, (*host)->now() + kRouteWithin);
-  if (!request.answer()) {
-    fmt::print(stderr, "{}: {}\n", router->text(), request.answer().error());
+  const RouterCall<RouteAnswer> call(**host, *router, RouteRequest{arguments.route});
+  if (!call.answer()) {
+    fmt::print(stderr, "{}: {}\n", router->text(), call.answer().error());
     return kFailure;
   }
-  for (const auto& [destination, camera] : request.answer()->routes) fmt::print("{} shows {}\n", destination, camera);
+  for (const auto& [destination, camera] : call.answer()->routes) fmt::print("{} shows {}\n", destination, camera);
   return kSuccess;
 }
 

@@ -24,8 +24,10 @@ Result<Site::Rules> rules_for(const Options& options) {
     return failure("a multiview on {} needs keys; make them with `framealign init`", options.listen.host);
   }
   return Key::load(options.host.key_file).and_then([&](const Key& key) -> Result<Site::Rules> {
-    if (!key.cluster_secret) return failure("it needs a node's key, to check the operators' keys; give one with --key");
-    rules.issuer.emplace(*key.cluster_secret);
+    if (!key.is_node())
+      return failure(
+          "it needs a node's key, to list the cameras and learn which keys are revoked; give one with --key");
+    rules.authority = key.authority;
     return rules;
   });
 }

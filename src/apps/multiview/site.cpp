@@ -19,7 +19,8 @@ WebResponse Site::answer(const WebRequest& request) {
   if (request.path != (request.is_post ? "/plan" : "/stream")) return {404, "there is no such page\n"};
 
   const std::optional<Grant> grant = grant_of(request);
-  if (!grant && !rules_.issuer) return {403, "Open this page as localhost, and as the user that runs the multiview.\n"};
+  if (!grant && !rules_.authority)
+    return {403, "Open this page as localhost, and as the user that runs the multiview.\n"};
   if (!grant) return {403, request.password.empty() ? "" : "That is not the password of an output key.\n"};
   const Result<Plan> plan = Plan::parse(request.page_says);
   if (!plan) return {400, plan.error() + "\n"};
@@ -37,7 +38,8 @@ WebResponse Site::answer(const WebRequest& request) {
 
 std::optional<Grant> Site::grant_of(const WebRequest& request) const {
   if (request.password.empty() && rules_.open_to_own_user && is_from_own_desk(request)) return Grant{};
-  const std::optional<Grant> grant = rules_.issuer ? grant_behind(request.password, *rules_.issuer) : std::nullopt;
+  const std::optional<Grant> grant =
+      rules_.authority ? grant_behind(request.password, *rules_.authority) : std::nullopt;
   return grant && grant->identity.may(Action::watch) ? grant : std::nullopt;
 }
 

@@ -18,7 +18,7 @@ namespace framealign::multiview {
 class Site {
  public:
   struct Rules {
-    std::optional<Issuer> issuer;
+    std::optional<Authority> authority;
     bool open_to_own_user = false;
     std::vector<std::string> cameras{"*"};
   };

@@ -70,7 +70,7 @@ std::optional<WebResponse> Site::refusal_of(const WebRequest& request) const {
   if (!lock_)
     return WebResponse{403, "Open this page as localhost or 127.0.0.1, and as the user that runs the node.\n"};
   const Action action = request.is_post ? Action::administer : Action::view_status;
-  const std::optional<Grant> grant = grant_behind(request.password, lock_->issuer);
+  const std::optional<Grant> grant = grant_behind(request.password, lock_->authority);
   if (grant && grant->identity.may(action) && !lock_->is_revoked(grant->id())) return std::nullopt;
   if (request.is_post) return WebResponse{401, "That takes an admin's password, or `framealign dismiss`.\n"};
   // At a 401 the browser would hold the page's request for a prompt, and the page could not say why.

@@ -14,7 +14,7 @@ namespace framealign {
 
 // Who must show a password, and how it is checked.
 struct SiteLock {
-  Issuer issuer;
+  Authority authority;
   std::function<bool(const KeyId&)> is_revoked;
   bool open_to_own_user = false;  // on loopback
 };

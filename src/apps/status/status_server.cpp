@@ -89,8 +89,8 @@ Result<std::unique_ptr<StatusServer>> StatusServer::start(RealHost& node_host, c
   if (!key) return tl::unexpected(key.error());
   std::optional<SiteLock> lock;
   const bool on_loopback = !listen || is_loopback_name(listen->host);
-  if (*key && (*key)->cluster_secret)
-    lock = SiteLock{Issuer(*(*key)->cluster_secret), std::bind_front(&RealHost::is_revoked, &node_host), on_loopback};
+  if (*key && (*key)->is_node())
+    lock = SiteLock{(*key)->authority, std::bind_front(&RealHost::is_revoked, &node_host), on_loopback};
   if (!on_loopback && !lock)
     return failure("a status page on {} needs keys; make them with `framealign init`", listen->host);
   const Result<Certificate> certificate =

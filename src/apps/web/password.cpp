@@ -1,29 +1,26 @@
 #include "apps/web/password.h"
 
-#include "platform/access/crypto.h"
-
 namespace framealign {
 namespace {
 
-constexpr size_t kProofBytes = 16;
-
-// The grant, then proof that its key's secret is known.
-std::string password_of(const Grant& grant, const Secret& secret) {
-  const Digest proof = hmac_sha256(secret, {bytes_of("framealign status page")});
-  return to_hex(grant.encode()) + to_hex(ByteView(proof).first(kProofBytes));
-}
+constexpr std::string_view kSignedText = "framealign status page";
 
 }  // namespace
 
-std::string page_password(const Key& key) { return password_of(key.grant, key.secret); }
+// The credential, then proof that its key's secret is known.
+std::string page_password(const Key& key) {
+  return to_hex(key.credential().encode()) + to_hex(sign(key.secret, bytes_of(kSignedText)));
+}
 
-std::optional<Grant> grant_behind(const std::string& password, const Issuer& issuer) {
+std::optional<Grant> grant_behind(const std::string& password, const Authority& authority) {
   std::vector<std::byte> bytes(password.size() / 2);
-  if (bytes.size() <= kProofBytes || !from_hex(password, bytes)) return std::nullopt;
-  std::optional<Grant> grant = Grant::decode(ByteView(bytes).first(bytes.size() - kProofBytes));
-  if (!grant) return std::nullopt;
-  const std::string expected = password_of(*grant, issuer.secret_of(grant->id()));
-  return equal_in_constant_time(bytes_of(expected), bytes_of(password)) ? grant : std::nullopt;
+  if (bytes.size() <= sizeof(Signature) || !from_hex(password, bytes)) return std::nullopt;
+  const size_t end = bytes.size() - sizeof(Signature);
+  const std::optional<Credential> credential = authority.check(ByteView(bytes).first(end));
+  const auto proof = wire::decode<Signature>(ByteView(bytes).subspan(end));
+  if (!credential || !proof || !is_signed_by(credential->voucher.signing, bytes_of(kSignedText), *proof))
+    return std::nullopt;
+  return credential->grant;
 }
 
 }  // namespace framealign

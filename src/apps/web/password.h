@@ -9,6 +9,6 @@
 namespace framealign {
 
 std::string page_password(const Key& key);
-std::optional<Grant> grant_behind(const std::string& password, const Issuer& issuer);  // revoked or not
+std::optional<Grant> grant_behind(const std::string& password, const Authority& authority);  // revoked or not
 
 }  // namespace framealign

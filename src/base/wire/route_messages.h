@@ -31,4 +31,16 @@ struct RouteAnswer {
   FRAMEALIGN_FIELDS(routes)
 };
 
+// For the SRT readers of the key that opened this link.
+struct PassphraseRequest {
+  static constexpr auto kType = MessageType::passphrase_request;
+  FRAMEALIGN_FIELDS()
+};
+
+struct PassphraseAnswer {
+  static constexpr auto kType = MessageType::passphrase_answer;
+  std::string passphrase;
+  FRAMEALIGN_FIELDS(passphrase)
+};
+
 }  // namespace framealign

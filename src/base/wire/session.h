@@ -89,6 +89,8 @@ enum class MessageType : uint8_t {
   // `route` and a router (route_messages.h).
   route_request = 112,
   route_answer = 113,
+  passphrase_request = 114,
+  passphrase_answer = 115,
   // The catalog (manifest.h).
   catalog_news = 128,
   follow_catalog = 129,
@@ -115,7 +117,7 @@ constexpr bool is_public(MessageType type) {
   using enum MessageType;
   const auto within = [type](MessageType first, MessageType last) { return type >= first && type <= last; };
   return within(hello, heartbeat) || within(lookup, found) || within(watch, rank) || within(open_camera, doubt) ||
-         within(list_cameras, camera_list) || within(route_request, route_answer);
+         within(list_cameras, camera_list) || within(route_request, passphrase_answer);
 }
 
 constexpr wire::Layout layout_for(MessageType type) {

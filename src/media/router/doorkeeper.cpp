@@ -47,8 +47,8 @@ Result<std::string> stream_id_of(const Grant& grant, const std::string& name) {
                  grant.identity.key_name);
 }
 
-std::string srt_passphrase(const Secret& key_secret) {
-  const Digest digest = hmac_sha256(key_secret, {bytes_of("framealign srt")});
+std::string srt_passphrase(const Secret& router_secret, const KeyId& reader) {
+  const Digest digest = hmac_sha256(router_secret, {bytes_of("framealign srt"), reader});
   return to_hex(ByteView(digest).first(kPassphraseBytes));
 }
 
@@ -62,8 +62,8 @@ size_t tracks_covered(const Identity& identity, const std::string& camera) {
   return tracks;
 }
 
-Doorkeeper::Doorkeeper(const Issuer& issuer, std::vector<std::string> offered_patterns)
-    : issuer_(issuer), offered_(std::move(offered_patterns)) {}
+Doorkeeper::Doorkeeper(const Secret& router_secret, std::vector<std::string> offered_patterns)
+    : router_secret_(router_secret), offered_(std::move(offered_patterns)) {}
 
 void Doorkeeper::update(RevokedKeys revoked, Routes routes) {
   const std::lock_guard lock(mutex_);
@@ -88,7 +88,7 @@ Result<Doorkeeper::Admission> Doorkeeper::admit(std::string_view stream_id) cons
   if (!offers(camera)) return failure("{} is not among this router's cameras and destinations", camera);
   if (!identity.may(Action::watch, camera))
     return failure("the key \"{}\" may not watch {}", identity.key_name, camera);
-  return Admission{identity, key, name, srt_passphrase(issuer_.secret_of(key))};
+  return Admission{identity, key, name, passphrase_for(key)};
 }
 
 bool Doorkeeper::is_revoked(const KeyId& key) const {

@@ -6,16 +6,18 @@
 
 #include "base/core/host.h"
 #include "base/wire/route_messages.h"
+#include "media/router/doorkeeper.h"
 
 namespace framealign::media {
 
-// Takes the requests of `framealign route`, one on each link. The driver has checked the caller's key.
+// Takes the requests of `framealign route` and `srt-url`, one on each link. The driver has checked the caller's key.
 class RouteDesk {
  public:
   using Answer = std::function<void(const Result<RouteAnswer>&)>;  // harmless once the caller has gone
   using Handle = std::function<void(const Identity& caller, const Route& route, Answer answer)>;
 
-  RouteDesk(Host& host, Handle handle) : host_(host), handle_(std::move(handle)) {}
+  RouteDesk(Host& host, Handle handle, const Doorkeeper& doorkeeper)
+      : host_(host), handle_(std::move(handle)), doorkeeper_(doorkeeper) {}
 
   Result<> listen(const Address& at);
   void dismiss_callers();  // those that are done or overdue
@@ -25,6 +27,7 @@ class RouteDesk {
 
   Host& host_;
   Handle handle_;
+  const Doorkeeper& doorkeeper_;
   std::list<std::shared_ptr<Caller>> callers_;
   std::unique_ptr<Listener> listener_;
 };

@@ -47,14 +47,14 @@ using Takers = std::map<std::string, std::vector<Stream*>>;  // of each track th
 
 class Router {
  public:
-  Router(const Selection& selection, const RouterOptions& options, const Issuer& issuer, Feed& feed, RealHost& host)
+  Router(const Selection& selection, const RouterOptions& options, const Secret& secret, Feed& feed, RealHost& host)
       : selection_(selection),
         options_(options),
         feed_(feed),
         host_(host),
-        doorkeeper_(issuer, selection.cameras),
+        doorkeeper_(secret, selection.cameras),
         saved_(options.routes_file, host),
-        desk_(host, std::bind_front(&Router::route, this)),
+        desk_(host, std::bind_front(&Router::route, this), doorkeeper_),
         upkeep_(host, kUpkeepInterval, [this] { keep_up(); }) {}
 
   Result<> open() {
@@ -335,7 +335,7 @@ class Router {
 Result<> run_router(const Selection& selection, const RouterOptions& options) {
   const Result<Key> key = selection.host.key_file.empty() ? Key() : Key::load(selection.host.key_file);
   if (!key) return tl::unexpected(key.error());
-  if (!key->cluster_secret)
+  if (!key->is_node())
     return failure("a router checks its readers' keys, so it needs a node's key; give it with --key");
   Selection no_cameras = selection;
   no_cameras.cameras.clear();
@@ -344,7 +344,7 @@ Result<> run_router(const Selection& selection, const RouterOptions& options) {
       live_stream_options(no_cameras, options.at, options.delay).and_then(std::bind_front(Feed::open, no_cameras));
   if (!feed) return tl::unexpected(feed.error());
 
-  Router router(selection, options, Issuer(*key->cluster_secret), **feed, (*feed)->host());
+  Router router(selection, options, key->secret, **feed, (*feed)->host());
   if (auto opened = router.open(); !opened) return opened;
   (*feed)->host().log(Severity::info, fmt::format("the router takes readers at {}", options.at.url()));
   while (!(*feed)->stopping()) {

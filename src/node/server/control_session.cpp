@@ -69,6 +69,7 @@ Result<> ControlSession::handle(AgentReport& report) {
 }
 
 Result<> ControlSession::handle(OutputReport& report) {
+  report.priority = link_.peer().allowed_priority(report.priority);
   return require(Action::watch, "watch").and_then([&] { return post(report); });
 }
 

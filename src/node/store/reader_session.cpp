@@ -114,6 +114,7 @@ Result<> ReaderSession::handle(const Advance& request) {
   if (request.padding > 0) warm_up_timer_->cancel();
   const bool moved_on = request.until > credit_.until;
   credit_ = request;
+  credit_.priority = link_.peer().allowed_priority(request.priority);
   credit_time_ = host_.now();
   if (!is_near_expiry()) last_safe_at_ = credit_time_;
   // A replay can keep pace with the history's end for ever, and so can a recorder that is too slow.

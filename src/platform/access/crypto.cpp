@@ -31,6 +31,28 @@ EVP_MAC_CTX* hmac_context() {
   return cached.get();
 }
 
+using OwnedKey = std::unique_ptr<EVP_PKEY, void (*)(EVP_PKEY*)>;
+using OwnedSigner = std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)>;
+
+OwnedKey private_key(int type, const Secret& secret) {
+  OwnedKey key(EVP_PKEY_new_raw_private_key(type, nullptr, octets(secret), secret.size()), EVP_PKEY_free);
+  invariant(key != nullptr);
+  return key;
+}
+
+OwnedKey public_key(int type, const PublicKey& bytes) {
+  OwnedKey key(EVP_PKEY_new_raw_public_key(type, nullptr, octets(bytes), bytes.size()), EVP_PKEY_free);
+  invariant(key != nullptr);
+  return key;
+}
+
+PublicKey public_half_of(const OwnedKey& key) {
+  PublicKey bytes{};
+  size_t size = bytes.size();
+  invariant(EVP_PKEY_get_raw_public_key(key.get(), writable_octets(bytes), &size) == 1);
+  return bytes;
+}
+
 }  // namespace
 
 Digest sha256(ByteView bytes) {
@@ -55,6 +77,39 @@ bool equal_in_constant_time(ByteView left, ByteView right) {
 
 void fill_with_random(std::span<std::byte> bytes) {
   invariant(RAND_priv_bytes(writable_octets(bytes), static_cast<int>(bytes.size())) == 1);
+}
+
+PublicKey signing_key_of(const Secret& secret) { return public_half_of(private_key(EVP_PKEY_ED25519, secret)); }
+
+Signature sign(const Secret& secret, ByteView text) {
+  const OwnedKey key = private_key(EVP_PKEY_ED25519, secret);
+  const OwnedSigner signer(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  Signature signature{};
+  size_t size = signature.size();
+  invariant(EVP_DigestSignInit(signer.get(), nullptr, nullptr, nullptr, key.get()) == 1 &&
+            EVP_DigestSign(signer.get(), writable_octets(signature), &size, octets(text), text.size()) == 1);
+  return signature;
+}
+
+bool is_signed_by(const PublicKey& signer, ByteView text, const Signature& signature) {
+  const OwnedKey key = public_key(EVP_PKEY_ED25519, signer);
+  const OwnedSigner checker(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  invariant(EVP_DigestVerifyInit(checker.get(), nullptr, nullptr, nullptr, key.get()) == 1);
+  return EVP_DigestVerify(checker.get(), octets(signature), signature.size(), octets(text), text.size()) == 1;
+}
+
+PublicKey exchange_key_of(const Secret& secret) { return public_half_of(private_key(EVP_PKEY_X25519, secret)); }
+
+std::optional<Secret> agree(const Secret& own, const PublicKey& peer) {
+  const std::unique_ptr<EVP_PKEY_CTX, void (*)(EVP_PKEY_CTX*)> exchange(
+      EVP_PKEY_CTX_new(private_key(EVP_PKEY_X25519, own).get(), nullptr), EVP_PKEY_CTX_free);
+  Secret shared{};
+  size_t size = shared.size();
+  const bool agreed = EVP_PKEY_derive_init(exchange.get()) == 1 &&
+                      EVP_PKEY_derive_set_peer(exchange.get(), public_key(EVP_PKEY_X25519, peer).get()) == 1 &&
+                      EVP_PKEY_derive(exchange.get(), writable_octets(shared), &size) == 1;
+  ERR_clear_error();
+  return agreed ? std::optional(shared) : std::nullopt;
 }
 
 std::string to_hex(ByteView bytes) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -8,43 +9,42 @@
 
 namespace framealign {
 
-// Authenticates datagrams with a trailer: a key's id, which side wrote it, and an HMAC. A node answers under the
-// asker's own key, so only nodes and that key's holder can write a reply that the holder will take.
+// Authenticates datagrams between two keys that have met, with a trailer: the sender's id and an HMAC under a secret
+// that only those two can work out.
 class DatagramSeal {
  public:
   static constexpr size_t kTagBytes = 16;
-  static constexpr size_t kTrailerBytes = sizeof(KeyId) + 1 + kTagBytes;
+  static constexpr size_t kTrailerBytes = sizeof(KeyId) + kTagBytes;
   static constexpr size_t kMostRevokedKeys = 8;
-  static constexpr size_t kMostAddedBytes = (kMostRevokedKeys + 1) * sizeof(KeyId) + 2 + kTrailerBytes;
-  enum class Writer : uint8_t { holder, node };
+  static constexpr size_t kMostAddedBytes = kMostRevokedKeys * sizeof(KeyId) + 2 + kTrailerBytes;
 
   // What a node adds to the content of each datagram.
   struct NodeNote {
-    KeyId key{};
     bool encrypts = true;
     std::vector<KeyId> revoked;
   };
 
   struct Opened {
     ByteView content;
-    Role sender;
-    KeyId key;
-    Writer writer;
-    Secret mac_key;
+    KeyId sender{};
     std::optional<NodeNote> node;  // if the sender is one
   };
 
-  explicit DatagramSeal(const Key& key, bool encrypts = true);
+  explicit DatagramSeal(Key key, bool encrypts = true) : key_(std::move(key)), encrypts_(encrypts) {}
 
-  // Gives what follows the content. `answered` is the datagram that this one replies to, or null.
-  std::vector<std::byte> seal(ByteView content, const Opened* answered, std::span<const KeyId> revoked = {}) const;
+  const Voucher& voucher() const { return key_.voucher; }
+  bool has_met(const KeyId& peer) const { return pair_secrets_.contains(peer); }
+  // False unless the cluster's authority signed it, and one of the two is a node. It takes about 0.3 ms.
+  [[nodiscard]] bool meet(const Voucher& peer);
+
+  // Gives what follows the content, for a peer that it has met.
+  std::vector<std::byte> seal(ByteView content, const KeyId& peer, std::span<const KeyId> revoked = {}) const;
   std::optional<Opened> open(ByteView datagram) const;
 
  private:
-  KeyId own_id_;
-  Secret own_mac_key_;
+  Key key_;
   bool encrypts_;
-  std::optional<Issuer> issuer_;
+  std::map<KeyId, Secret> pair_secrets_;
 };
 
 }  // namespace framealign

@@ -5,7 +5,7 @@
 
 #include "platform/access/crypto.h"
 #include "platform/access/files.h"
-#include "platform/access/keys.h"
+#include "platform/access/key_folder.h"
 
 // A key file has one "field value" on each line. The grant is spelled out, so people can read what a key allows.
 namespace framealign {
@@ -36,27 +36,72 @@ std::string only(const Fields& fields, const std::string& name) {
 
 std::string revoked_line(const KeyId& id) { return fmt::format("revoked {}\n", to_hex(id)); }
 
+std::optional<Grant> grant_in(const Fields& fields) {
+  const Result<Role> role = parse_role(only(fields, "role"));
+  if (!role) return std::nullopt;
+  Grant grant{{only(fields, "name"), *role, {}}};
+  for (const auto& [name, value] : fields) {
+    if (name == "camera") grant.identity.cameras.push_back(value);
+  }
+  if (!from_hex(only(fields, "serial"), std::as_writable_bytes(std::span(&grant.serial, 1)))) return std::nullopt;
+  return Grant::decode(grant.encode());
+}
+
+RevokedKeys revoked_in(const Fields& fields) {
+  RevokedKeys revoked;
+  for (const auto& [name, value] : fields) {
+    if (KeyId id{}; name == "revoked" && from_hex(value, id)) revoked.insert(id);
+  }
+  return revoked;
+}
+
+// The `secret` line: all that a handshake needs besides the grant.
+struct Material {
+  Secret secret{};
+  Authority authority;
+  Voucher voucher;
+  FRAMEALIGN_FIELDS(secret, authority, voucher)
+};
+
+// A key of 272142c or before has no voucher. Beside the cluster's secret it can be given one, and so needs no upgrade.
+Result<Key> load_unsigned(const std::filesystem::path& file, const Grant& grant, const Secret& secret) {
+  const Result<KeyFolder> folder = KeyFolder::open(file.parent_path());
+  if (folder && folder->issuer().derived(grant.id(), secret)) return folder->issuer().key_for(grant);
+  return failure(
+      "{} is a key of an earlier release. Run `framealign key upgrade` where `framealign init` ran, and copy the new "
+      "file of \"{}\" here",
+      file.string(), grant.identity.key_name);
+}
+
 }  // namespace
+
+std::optional<Grant> grant_in_key_file(const std::string& text) { return grant_in(fields_in(text)); }
 
 std::optional<Key> Key::parse(const std::string& text) {
   const Fields fields = fields_in(text);
-  const Result<Role> role = parse_role(only(fields, "role"));
-  if (!role) return std::nullopt;
-  Key key{.grant = {{only(fields, "name"), *role, {}}}};
-  for (const auto& [name, value] : fields) {
-    if (name == "camera") key.grant.identity.cameras.push_back(value);
-    if (KeyId id{}; name == "revoked" && from_hex(value, id)) key.revoked.insert(id);
-  }
-  const bool complete = from_hex(only(fields, "serial"), std::as_writable_bytes(std::span(&key.grant.serial, 1))) &&
-                        from_hex(only(fields, "secret"), key.secret) &&
-                        (*role != Role::node || from_hex(only(fields, "cluster"), key.cluster_secret.emplace()));
-  return complete && Grant::decode(key.grant.encode()) ? std::optional(key) : std::nullopt;
+  const std::optional<Grant> grant = grant_in(fields);
+  std::vector<std::byte> bytes(wire::encoded_size(Material{}));
+  Digest cluster{};
+  if (!grant || !from_hex(only(fields, "secret"), bytes) || !from_hex(only(fields, "cluster"), cluster))
+    return std::nullopt;
+  const auto [secret, authority, voucher] = wire::decode<Material>(bytes).value_or(Material{});
+  const std::optional<Credential> signed_one = authority.check(Credential{voucher, *grant}.encode());
+  if (!signed_one || signing_key_of(secret) != voucher.signing) return std::nullopt;
+  return Key{signed_one->grant, secret, authority, voucher, cluster, revoked_in(fields)};
 }
 
 Result<Key> Key::load(const std::filesystem::path& file) {
   return read_private_file(file).and_then([&](const std::string& text) -> Result<Key> {
     if (auto key = parse(text)) return *key;
-    return failure("{} is not a key file, or was edited; make one with `framealign key issue`", file.string());
+    const Fields fields = fields_in(text);
+    const std::optional<Grant> grant = grant_in(fields);
+    Secret secret{};
+    if (!grant || !from_hex(only(fields, "secret"), secret))
+      return failure("{} is not a key file, or was edited; make one with `framealign key issue`", file.string());
+    return load_unsigned(file, *grant, secret).map([&](Key key) {
+      key.revoked = revoked_in(fields);
+      return key;
+    });
   });
 }
 
@@ -65,8 +110,10 @@ std::string Key::text() const {
       fmt::format("# A framealign key. Keep it private. Changing any line makes it useless.\nname {}\nrole {}\n",
                   grant.identity.key_name, name_of(grant.identity.role));
   for (const std::string& pattern : grant.identity.cameras) text += fmt::format("camera {}\n", pattern);
-  text += fmt::format("serial {}\nsecret {}\n", to_hex(std::as_bytes(std::span(&grant.serial, 1))), to_hex(secret));
-  if (cluster_secret) text += fmt::format("cluster {}\n", to_hex(*cluster_secret));
+  if (grant.identity.role == Role::output)
+    text += fmt::format("# Its highest priority is {}.\n", grant.identity.highest_priority);
+  text += fmt::format("serial {}\ncluster {}\nsecret {}\n", to_hex(std::as_bytes(std::span(&grant.serial, 1))),
+                      to_hex(cluster), to_hex(wire::encode(Material{secret, authority, voucher})));
   for (const KeyId& id : revoked) text += revoked_line(id);
   return text;
 }

@@ -1,6 +1,7 @@
 #include "platform/access/key_folder.h"
 
 #include <algorithm>
+#include <map>
 
 #include "platform/access/crypto.h"
 #include "platform/access/files.h"
@@ -20,12 +21,27 @@ fs::path record_file(const fs::path& folder, const KeyId& id, const char* state)
   return folder / kRecordFolder / (to_hex(id) + state);
 }
 
+// The grant, then the highest priority. Keys of 272142c and before have no limit.
+std::string record_of(const Grant& grant) {
+  return to_hex(grant.encode()) + to_hex(wire::encode(grant.identity.highest_priority));
+}
+
 Result<Grant> read_record(const fs::path& file) {
   return read_private_file(file).and_then([&](const std::string& text) -> Result<Grant> {
     std::vector<std::byte> encoded(text.size() / 2);
-    if (const auto grant = from_hex(text, encoded) ? Grant::decode(encoded) : std::nullopt) return *grant;
-    return failure("{} is damaged", file.string());
+    std::optional<Grant> grant = from_hex(text, encoded) ? Grant::decode(encoded) : std::nullopt;
+    if (!grant) return failure("{} is damaged", file.string());
+    if (encoded.size() > grant->encode().size()) grant->identity.highest_priority = static_cast<int8_t>(encoded.back());
+    return *grant;
   });
+}
+
+RevokedKeys revoked_among(const std::vector<KeyFolder::Record>& records) {
+  RevokedKeys ids;
+  for (const auto& [grant, revoked] : records) {
+    if (revoked) ids.insert(grant.id());
+  }
+  return ids;
 }
 
 }  // namespace
@@ -35,7 +51,7 @@ Result<KeyFolder> KeyFolder::create(const fs::path& folder) {
   if (fs::exists(folder / kSecretFile, error)) return failure("{} already holds a cluster's keys", folder.string());
   if (auto made = make_folder(folder / kRecordFolder); !made) return tl::unexpected(made.error());
   const Issuer issuer = Issuer::for_new_cluster();
-  return write_private_file(folder / kSecretFile, to_hex(issuer.cluster_secret()), IfExists::fail).map([&] {
+  return write_private_file(folder / kSecretFile, issuer.text(), IfExists::fail).map([&] {
     return KeyFolder(folder, issuer);
   });
 }
@@ -43,11 +59,9 @@ Result<KeyFolder> KeyFolder::create(const fs::path& folder) {
 Result<KeyFolder> KeyFolder::open(const fs::path& folder) {
   const auto text = read_private_file(folder / kSecretFile);
   if (!text) return failure("{}; keys are managed where `framealign init` ran", text.error());
-  Secret secret{};
-  // An editor, or a store of secrets, may have ended the line.
-  if (!from_hex(text->substr(0, text->find_last_not_of(" \t\r\n") + 1), secret))
-    return failure("{} is damaged", (folder / kSecretFile).string());
-  return KeyFolder(folder, Issuer(secret));
+  const std::optional<Issuer> issuer = Issuer::parse(*text);
+  if (!issuer) return failure("{} is damaged", (folder / kSecretFile).string());
+  return KeyFolder(folder, *issuer);
 }
 
 Result<fs::path> KeyFolder::issue(const Identity& identity, fs::path file) const {
@@ -59,9 +73,7 @@ Result<fs::path> KeyFolder::issue(const Identity& identity, fs::path file) const
   if (std::ranges::any_of(*records, [&](const Record& old) { return has_the_name(old) && !old.revoked; })) {
     return failure("there is already a key named \"{}\"; revoke it first, or choose another name", identity.key_name);
   }
-  for (const auto& [grant, revoked] : *records) {
-    if (revoked && identity.role == Role::node) key->revoked.insert(grant.id());
-  }
+  if (key->is_node()) key->revoked = revoked_among(*records);
   if (file.empty()) {
     if (identity.key_name.find('/') != std::string::npos) return failure("a name with a slash needs --output FILE");
     const auto earlier = std::ranges::count_if(*records, has_the_name);
@@ -71,9 +83,48 @@ Result<fs::path> KeyFolder::issue(const Identity& identity, fs::path file) const
   // The record comes first, so that no key ever exists that could not be revoked.
   const fs::path record = record_file(folder_, key->grant.id(), kIssued);
   const Result<> saved =
-      write_private_file(record, to_hex(key->grant.encode()), IfExists::fail).and_then([&] { return key->save(file); });
+      write_private_file(record, record_of(key->grant), IfExists::fail).and_then([&] { return key->save(file); });
   if (!saved) unlink(record.c_str());
   return saved.map([&] { return file; });
+}
+
+fs::path KeyFolder::unused_file_for(const Grant& grant) const {
+  std::string stem = grant.identity.key_name;
+  std::ranges::replace(stem, '/', '_');
+  std::error_code error;
+  const bool is_plain = stem == grant.identity.key_name && !fs::exists(folder_ / (stem + ".key"), error);
+  return folder_ / (is_plain ? stem + ".key" : fmt::format("{}-{:x}.key", stem, grant.serial));
+}
+
+// The secret changes first, so that running it again finishes what a crash left undone.
+Result<std::vector<fs::path>> KeyFolder::upgrade() {
+  const auto records = list();
+  if (!records) return tl::unexpected(records.error());
+  if (issuer_.was_shared_with_nodes()) {
+    const Issuer successor = issuer_.with_new_secret();
+    if (auto saved = write_private_file(folder_ / kSecretFile, successor.text(), IfExists::replace); !saved)
+      return tl::unexpected(saved.error());
+    issuer_ = successor;
+  }
+  std::map<KeyId, std::vector<fs::path>> files;
+  std::error_code error;
+  for (const fs::path& file : fs::directory_iterator(folder_, error)) {
+    if (const auto grant = grant_in_key_file(read_file(file).value_or(""))) files[grant->id()].push_back(file);
+  }
+  if (error) return failure("cannot list {}: {}", folder_.string(), error.message());
+
+  std::vector<fs::path> written;
+  for (const auto& [grant, revoked] : *records) {
+    if (revoked) continue;
+    Key key = issuer_.key_for(grant);
+    if (key.is_node()) key.revoked = revoked_among(*records);
+    for (const fs::path& file : files.try_emplace(grant.id(), 1, unused_file_for(grant)).first->second) {
+      if (auto saved = write_private_file(file, key.text(), IfExists::replace); !saved)
+        return tl::unexpected(saved.error());
+      written.push_back(file);
+    }
+  }
+  return written;
 }
 
 Result<std::vector<KeyFolder::Record>> KeyFolder::list() const {
@@ -105,7 +156,7 @@ Result<> KeyFolder::tell_node_keys(const RevokedKeys& revoked) const {
   std::error_code error;
   for (const fs::path& file : fs::directory_iterator(folder_, error)) {
     const Result<Key> key = Key::load(file);
-    if (!key || key->cluster_secret != issuer_.cluster_secret() || revoked.contains(key->grant.id())) continue;
+    if (!key || !key->is_node() || key->authority != issuer_.authority() || revoked.contains(key->grant.id())) continue;
     if (Result<> added = key->add_revoked(file, revoked); !added) outcome = std::move(added);
   }
   if (error) return failure("cannot list {}: {}", folder_.string(), error.message());

@@ -25,6 +25,10 @@ class KeyFolder {
   Result<std::vector<Record>> list() const;  // by name
   Result<> mark_revoked(const KeyId& id) const;
   Result<> tell_node_keys(const RevokedKeys& revoked) const;  // the files here, from which nodes are installed
+  // Replaces a secret that nodes have held, and writes every valid key again with the same id. Gives their files.
+  Result<std::vector<std::filesystem::path>> upgrade();
+  std::filesystem::path unused_file_for(const Grant& grant) const;
+  const Issuer& issuer() const { return issuer_; }
   const std::filesystem::path& path() const { return folder_; }
 
  private:

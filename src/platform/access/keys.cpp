@@ -1,9 +1,7 @@
 #include "platform/access/keys.h"
 
 #include <algorithm>
-
-#include "base/wire/codec.h"
-#include "platform/access/crypto.h"
+#include <iterator>
 
 namespace framealign {
 namespace {
@@ -32,6 +30,12 @@ Result<> check(const Identity& identity) {
   return {};
 }
 
+std::vector<std::byte> signed_part_of(const Voucher& voucher) {
+  std::vector<std::byte> bytes = wire::encode(voucher);
+  bytes.resize(bytes.size() - sizeof(Signature));
+  return bytes;
+}
+
 }  // namespace
 
 std::optional<Grant> Grant::decode(ByteView bytes) {
@@ -52,27 +56,84 @@ KeyId Grant::id() const {
   return id;
 }
 
-Issuer Issuer::for_new_cluster() {
-  Secret secret{};
-  fill_with_random(secret);
-  return Issuer(secret);
+std::vector<std::byte> Credential::encode() const {
+  std::vector<std::byte> bytes = wire::encode(voucher);
+  std::ranges::copy(grant.encode(), std::back_inserter(bytes));
+  return bytes;
 }
+
+bool Authority::has_signed(const Voucher& voucher) const {
+  return is_signed_by(signing, signed_part_of(voucher), voucher.signature);
+}
+
+std::optional<Credential> Authority::check(ByteView encoded_credential) const {
+  Voucher voucher;
+  if (!wire::take(encoded_credential, voucher)) return std::nullopt;
+  std::optional<Grant> grant = Grant::decode(encoded_credential);
+  if (!grant || grant->id() != voucher.key || !has_signed(voucher)) return std::nullopt;
+  grant->identity.highest_priority = voucher.highest_priority;
+  return Credential{voucher, std::move(*grant)};
+}
+
+Secret Key::exchange_secret() const { return hmac_sha256(secret, {bytes_of("framealign exchange")}); }
+
+Issuer Issuer::for_new_cluster() {
+  Issuer issuer;
+  fill_with_random(issuer.secret_);
+  fill_with_random(issuer.cluster_.emplace());
+  return issuer;
+}
+
+std::optional<Issuer> Issuer::parse(const std::string& text) {
+  // An editor, or a store of secrets, may have ended the line.
+  const std::string digits = text.substr(0, text.find_last_not_of(" \t\r\n") + 1);
+  constexpr size_t kSecretDigits = 2 * sizeof(Secret);
+  Issuer issuer;
+  if (!from_hex(digits.substr(0, kSecretDigits), issuer.secret_)) return std::nullopt;
+  if (digits.size() > kSecretDigits && !from_hex(digits.substr(kSecretDigits), issuer.cluster_.emplace()))
+    return std::nullopt;
+  return issuer;
+}
+
+std::string Issuer::text() const { return to_hex(secret_) + (cluster_ ? to_hex(*cluster_) : ""); }
 
 Result<Key> Issuer::issue(const Identity& identity) const {
   if (auto valid = check(identity); !valid) return tl::unexpected(valid.error());
-  Key key{.grant = {identity}};
-  fill_with_random(std::as_writable_bytes(std::span(&key.grant.serial, 1)));
-  if (key.grant.encode().size() > kMaxGrantBytes) {
+  Grant grant{identity};
+  fill_with_random(std::as_writable_bytes(std::span(&grant.serial, 1)));
+  if (grant.encode().size() > kMaxGrantBytes) {
     return failure("a key's camera patterns must fit in about {} bytes; use wildcards", kMaxGrantBytes);
   }
-  key.secret = secret_of(key.grant.id());
-  if (identity.role == Role::node) key.cluster_secret = cluster_secret_;
+  return key_for(grant);
+}
+
+Key Issuer::key_for(const Grant& grant) const {
+  const KeyId id = grant.id();
+  Key key{.grant = grant,
+          .secret = hmac_sha256(secret_, {bytes_of("framealign signing key"), id}),
+          .authority = authority(),
+          .cluster = cluster()};
+  key.voucher = {id, grant.identity.highest_priority, signing_key_of(key.secret),
+                 exchange_key_of(key.exchange_secret())};
+  key.voucher.signature = sign(signing_secret(), signed_part_of(key.voucher));
   return key;
 }
 
-Secret Issuer::secret_of(const KeyId& id) const {
-  return hmac_sha256(cluster_secret_, {bytes_of("framealign key"), id});
+Authority Issuer::authority() const { return {signing_key_of(signing_secret())}; }
+
+bool Issuer::derived(const KeyId& id, const Secret& secret) const {
+  return equal_in_constant_time(secret, hmac_sha256(secret_, {bytes_of("framealign key"), id}));
 }
+
+Issuer Issuer::with_new_secret() const {
+  Issuer successor = for_new_cluster();
+  successor.cluster_ = cluster();
+  return successor;
+}
+
+Secret Issuer::signing_secret() const { return hmac_sha256(secret_, {bytes_of("framealign authority")}); }
+
+Digest Issuer::cluster() const { return cluster_.value_or(hmac_sha256(secret_, {bytes_of("ring label")})); }
 
 bool is_issuable(Role role) { return role >= Role::node && role <= Role::admin; }
 

@@ -12,13 +12,13 @@
 
 #include "base/core/bytes.h"
 #include "base/core/identity.h"
+#include "base/wire/codec.h"
+#include "platform/access/crypto.h"
 
-// A cluster has one random secret, which only nodes hold. Every key's secret is derived from it and from what the key
-// grants, so a node can check a key that it has never heard of, and nobody can widen a grant.
+// A cluster has one random secret, which stays on the engineer's machine. It signs a voucher for each key. So any
+// process can check a key that it has never heard of, and no key can make another or widen its own grant.
 namespace framealign {
 
-using Secret = std::array<std::byte, 32>;
-using KeyId = std::array<std::byte, 16>;  // the role, then a hash of the grant; not secret
 // It only ever grows, so two nodes agree once they have exchanged theirs, in any order.
 using RevokedKeys = std::set<KeyId>;
 
@@ -34,12 +34,46 @@ struct Grant {
   KeyId id() const;
 };
 
+// The authority's word on a key. It is short enough for a datagram, since the id stands for the grant.
+struct Voucher {
+  KeyId key{};
+  int8_t highest_priority = 0;
+  PublicKey signing{};
+  PublicKey exchange{};
+  Signature signature{};
+  FRAMEALIGN_FIELDS(key, highest_priority, signing, exchange, signature)
+};
+
+// What a key's holder shows. None of it is secret, so she must also prove that the signing key is hers.
+struct Credential {
+  Voucher voucher;
+  Grant grant;
+
+  std::vector<std::byte> encode() const;
+};
+
+// Checks a cluster's keys.
+struct Authority {
+  PublicKey signing{};
+  FRAMEALIGN_FIELDS(signing)
+
+  bool operator==(const Authority&) const = default;
+  bool has_signed(const Voucher& voucher) const;
+  std::optional<Credential> check(ByteView encoded_credential) const;
+};
+
 // What one process holds.
 struct Key {
   Grant grant;
-  Secret secret{};
-  std::optional<Secret> cluster_secret;  // in a node's key
-  RevokedKeys revoked;                   // likewise, for a node that is installed afresh from it
+  Secret secret{};  // an Ed25519 private key
+  Authority authority;
+  Voucher voucher;
+  Digest cluster{};     // names the cluster on its nodes' rings; not secret
+  RevokedKeys revoked;  // in a node's key, for a node that is installed afresh from it
+
+  bool is_node() const { return grant.identity.role == Role::node; }
+  Credential credential() const { return {voucher, grant}; }
+  Secret exchange_secret() const;
 
   static std::optional<Key> parse(const std::string& text);
   std::string text() const;
@@ -53,15 +87,28 @@ struct Key {
 class Issuer {
  public:
   static Issuer for_new_cluster();
-  explicit Issuer(const Secret& cluster_secret) : cluster_secret_(cluster_secret) {}
+  static std::optional<Issuer> parse(const std::string& text);
+  std::string text() const;
 
   Result<Key> issue(const Identity& identity) const;
-  Secret secret_of(const KeyId& id) const;
-  const Secret& cluster_secret() const { return cluster_secret_; }
+  Key key_for(const Grant& grant) const;  // the same each time
+  Authority authority() const;
+
+  // Up to 272142c, every node's key file held the secret, and each key was derived from it.
+  bool was_shared_with_nodes() const { return !cluster_; }
+  bool derived(const KeyId& id, const Secret& secret) const;
+  Issuer with_new_secret() const;  // for the same cluster
 
  private:
-  Secret cluster_secret_;
+  Secret signing_secret() const;
+  Digest cluster() const;
+
+  Secret secret_{};
+  std::optional<Digest> cluster_;
 };
+
+// Of a key file of any release, whether or not its secret is right.
+std::optional<Grant> grant_in_key_file(const std::string& text);
 
 bool is_issuable(Role role);
 std::string_view name_of(Role role);

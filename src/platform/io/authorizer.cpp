@@ -22,7 +22,7 @@ void send(Connection& connection, const T& message) {
 Authorizer::Authorizer(Loop& loop, const Key& key, const HostOptions& options, const RevokedKeys& revoked)
     : loop_(loop),
       own_id_(key.grant.id()),
-      is_node_(key.cluster_secret.has_value()),
+      is_node_(key.is_node()),
       encrypts_(options.encrypt),
       tls_(key, options.encrypt),
       seal_(key, options.encrypt),
@@ -79,27 +79,24 @@ bool Authorizer::intercept(Connection& connection, const Message& message) {
 }
 
 // Only replies name revoked nodes, a few at a time and in turn. Whoever needs to know them keeps asking.
-std::vector<std::byte> Authorizer::seal(ByteView content, const DatagramSeal::Opened* answered) {
-  if (answered == nullptr) return seal_.seal(content, nullptr);
+std::vector<std::byte> Authorizer::seal_reply(ByteView content, const KeyId& asker) {
   if (next_to_announce_ >= revoked_nodes_.size()) next_to_announce_ = 0;
   const size_t count = std::min(revoked_nodes_.size() - next_to_announce_, DatagramSeal::kMostRevokedKeys);
   return seal_.seal(
-      content, answered,
+      content, asker,
       std::span(revoked_nodes_).subspan(std::exchange(next_to_announce_, next_to_announce_ + count), count));
 }
 
-std::optional<DatagramSeal::Opened> Authorizer::open(ByteView datagram) {
-  auto opened = seal_.open(datagram);
-  if (!opened || is_revoked(opened->key) || is_revoked(own_id_)) return std::nullopt;
-  if (!opened->node) return opened;
-  if (is_revoked(opened->node->key)) return std::nullopt;
+bool Authorizer::trusts(const DatagramSeal::Opened& datagram) {
+  if (is_revoked(datagram.sender) || is_revoked(own_id_)) return false;
+  if (!datagram.node) return true;
   // Nobody here could link to it, so it must not come to conduct.
-  if (encrypts_ && !opened->node->encrypts) {
+  if (encrypts_ && !datagram.node->encrypts) {
     unencrypted_node_.log(loop_, fmt::format("a node is ignored: {}", kNoEncryption));
-    return std::nullopt;
+    return false;
   }
-  learn(opened->node->revoked, {});
-  return is_revoked(opened->node->key) ? std::nullopt : opened;
+  learn(datagram.node->revoked, {});
+  return !is_revoked(datagram.sender);
 }
 
 bool Authorizer::is_revoked_from_any_thread(const KeyId& key) const {
@@ -137,7 +134,7 @@ void Authorizer::learn(const std::vector<KeyId>& keys, std::weak_ptr<Connection>
   if (grew || !asker.expired()) save_and_confirm(std::move(asker));
 }
 
-// A client that did not ask for the node's key would not know this message.
+// A plain client would not know this message.
 void Authorizer::tell(Connection& peer) const {
   if (!is_node_) return;
   if (peer.peer().role == Role::node) {

@@ -38,9 +38,10 @@ class Authorizer {
   void on_closed(Connection& connection);
   bool intercept(Connection& connection, const Message& message);
 
-  std::vector<std::byte> seal(ByteView content, const DatagramSeal::Opened* answered);
-  // Empty unless its sender is trusted. It may close links, whose handlers then run.
-  std::optional<DatagramSeal::Opened> open(ByteView datagram);
+  const DatagramSeal& datagrams() const { return seal_; }
+  bool meet(const Voucher& peer) { return !is_revoked(peer.key) && seal_.meet(peer); }
+  std::vector<std::byte> seal_reply(ByteView content, const KeyId& asker);
+  bool trusts(const DatagramSeal::Opened& datagram);  // it may close links, whose handlers then run
 
  private:
   bool is_revoked(const KeyId& key) const { return revoked_.contains(key); }

@@ -82,10 +82,11 @@ bool Handshake::turn_away_keyless_peer() {
 }
 
 void Handshake::succeed() {
-  const std::optional<Grant>& grant = tls_->peer_grant();
-  invariant(grant.has_value());
-  channel_.peer = grant->identity;
-  channel_.peer_key = {grant->id(), side_ == Side::dialing, tls_->peer_checks_nodes()};
+  const std::optional<Credential>& peer = tls_->peer();
+  invariant(peer.has_value());
+  channel_.peer = peer->grant.identity;
+  channel_.peer.key_id = peer->voucher.key;
+  channel_.peer_key = {peer->voucher.key, side_ == Side::dialing, tls_->peer_checks_nodes()};
   channel_.transport = tls_->successor();
   if (!channel_.transport) channel_.transport = std::move(tls_);
   finish(std::move(channel_));

@@ -174,7 +174,7 @@ Result<std::unique_ptr<RealHost>> RealHost::create(HostOptions options) {
   Result<RevokedKeys> revoked = RevocationStore{options.revoked_file, options.revoked_folder}.load();
   if (!revoked) return tl::unexpected(revoked.error());
   if (options.key) revoked->insert(options.key->revoked.begin(), options.key->revoked.end());
-  if (options.key && options.key->cluster_secret && revoked->contains(options.key->grant.id())) {
+  if (options.key && options.key->is_node() && revoked->contains(options.key->grant.id())) {
     return failure("the key \"{}\" is revoked; make a new one with `framealign key issue`",
                    options.key->grant.identity.key_name);
   }

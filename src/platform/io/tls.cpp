@@ -16,7 +16,6 @@ constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kBytesPerSend = size_t{256} << 10;
 constexpr size_t kReadAheadBytes = size_t{96} << 10;
 
-constexpr std::array<uint8_t, 2> kAes128GcmSha256{0x13, 0x01};
 // A system's settings may put P-384 first, which holds a node's loop up for milliseconds at each handshake.
 constexpr const char* kQuickestGroupsFirst = "P-256:X25519:P-384:P-521";
 // What follows the handshake, as ALPN names. The accepting side picks.
@@ -26,17 +25,30 @@ constexpr std::string_view kPlain = "framealign-plain";
 constexpr std::string_view kAllOffered = "\016framealign-ocb\012framealign\020framealign-plain";
 constexpr std::string_view kSealedOffered = kAllOffered.substr(0, 1 + kSealed.size());
 constexpr std::string_view kExporterLabel = "EXPORTER-framealign-ocb";
-// Empty from the dialing side, and answered with the node's grant. The number is from the range for private use.
-constexpr unsigned kNodeGrantExtension = 0xfffa;
+// The number is from the range for private use.
+constexpr unsigned kCredentialExtension = 0xfffb;
+constexpr std::string_view kNoCredential = "the peer shows no credential, so it is of an earlier release; upgrade it";
+constexpr std::string_view kForeignKey = "the key was refused: it was altered, or belongs to another cluster";
 
 const uint8_t* as_octets(const void* data) { return static_cast<const uint8_t*>(data); }
 
-SSL_SESSION* session_for(SSL* ssl, const Secret& secret) {
-  SSL_SESSION* session = SSL_SESSION_new();
-  invariant(session != nullptr && SSL_SESSION_set1_master_key(session, as_octets(secret.data()), secret.size()) == 1 &&
-            SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) == 1 &&
-            SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1);
-  return session;
+void use_bare_certificate(SSL_CTX* context, const Secret& secret) {
+  const std::unique_ptr<EVP_PKEY, void (*)(EVP_PKEY*)> key(
+      EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, as_octets(secret.data()), secret.size()), EVP_PKEY_free);
+  const std::unique_ptr<X509, void (*)(X509*)> owned(X509_new(), X509_free);
+  X509* certificate = owned.get();
+  invariant(key != nullptr && certificate != nullptr && ASN1_TIME_set(X509_getm_notBefore(certificate), 0) != nullptr &&
+            ASN1_TIME_set(X509_getm_notAfter(certificate), 0) != nullptr &&
+            X509_set_pubkey(certificate, key.get()) == 1 && X509_sign(certificate, key.get(), nullptr) > 0 &&
+            SSL_CTX_use_certificate(context, certificate) == 1 && SSL_CTX_use_PrivateKey(context, key.get()) == 1);
+}
+
+bool is_for(const X509* certificate, const PublicKey& signing) {
+  const EVP_PKEY* key = X509_get0_pubkey(certificate);
+  PublicKey shown{};
+  size_t size = shown.size();
+  return key != nullptr && EVP_PKEY_get_id(key) == EVP_PKEY_ED25519 &&
+         EVP_PKEY_get_raw_public_key(key, reinterpret_cast<uint8_t*>(shown.data()), &size) == 1 && shown == signing;
 }
 
 }  // namespace
@@ -45,41 +57,30 @@ struct TlsTransport::Callbacks {
   static TlsTransport& owner(SSL* ssl) { return *static_cast<TlsTransport*>(SSL_get_app_data(ssl)); }
   static TlsTransport& owner(BIO* bio) { return *static_cast<TlsTransport*>(BIO_get_data(bio)); }
 
-  static int present_key(SSL* ssl, const EVP_MD* /*digest*/, const uint8_t** identity, size_t* size,
-                         SSL_SESSION** session) {
-    const TlsContext& context = owner(ssl).context_;
-    *identity = as_octets(context.encoded_grant_.data());
-    *size = context.encoded_grant_.size();
-    *session = session_for(ssl, context.key_.secret);
+  static int write_credential(SSL* ssl, unsigned /*type*/, unsigned /*message*/, const uint8_t** bytes, size_t* size,
+                              X509* /*certificate*/, size_t /*index*/, int* /*alert*/, void* /*argument*/) {
+    const std::vector<std::byte>& own = owner(ssl).context_.encoded_credential_;
+    *bytes = as_octets(own.data());
+    *size = own.size();
     return 1;
   }
 
-  // OpenSSL stops at the first identity that gets a session, and then makes the peer prove that one.
-  static int find_key(SSL* ssl, const uint8_t* identity, size_t size, SSL_SESSION** session) {
+  static int read_credential(SSL* ssl, unsigned /*type*/, unsigned /*message*/, const uint8_t* bytes, size_t size,
+                             X509* /*certificate*/, size_t /*index*/, int* alert, void* /*argument*/) {
     TlsTransport& self = owner(ssl);
-    const auto& cluster_secret = self.context_.key_.cluster_secret;
-    self.peer_grant_ = Grant::decode(std::as_bytes(std::span(identity, size)));
-    if (!self.peer_grant_ || !cluster_secret) return 0;
-    *session = session_for(ssl, Issuer(*cluster_secret).secret_of(self.peer_grant_->id()));
-    return 1;
+    self.peer_ = self.context_.key_.authority.check(std::as_bytes(std::span(bytes, size)));
+    self.peer_is_proven_ = false;
+    *alert = SSL_AD_ACCESS_DENIED;
+    return self.peer_ ? 1 : 0;
   }
 
-  static int write_grant(SSL* ssl, unsigned /*type*/, unsigned message, const uint8_t** grant, size_t* size,
-                         X509* /*certificate*/, size_t /*index*/, int* /*alert*/, void* /*argument*/) {
-    const std::vector<std::byte>& own = owner(ssl).context_.encoded_grant_;
-    *grant = as_octets(own.data());
-    *size = message == SSL_EXT_CLIENT_HELLO ? 0 : own.size();
-    return 1;
-  }
-
-  static int read_grant(SSL* ssl, unsigned /*type*/, unsigned message, const uint8_t* grant, size_t size,
-                        X509* /*certificate*/, size_t /*index*/, int* /*alert*/, void* /*argument*/) {
-    if (message == SSL_EXT_CLIENT_HELLO) {
-      owner(ssl).peer_checks_nodes_ = true;
-    } else {
-      owner(ssl).peer_grant_ = Grant::decode(std::as_bytes(std::span(grant, size)));
-    }
-    return 1;
+  // OpenSSL then has the peer sign the handshake with that certificate's key.
+  static int check_certificate(X509_STORE_CTX* chain, void* /*argument*/) {
+    TlsTransport& self =
+        owner(static_cast<SSL*>(X509_STORE_CTX_get_ex_data(chain, SSL_get_ex_data_X509_STORE_CTX_idx())));
+    self.peer_is_proven_ = self.peer_ && is_for(X509_STORE_CTX_get0_cert(chain), self.peer_->voucher.signing);
+    if (!self.peer_is_proven_) X509_STORE_CTX_set_error(chain, X509_V_ERR_CERT_REJECTED);
+    return self.peer_is_proven_ ? 1 : 0;
   }
 
   static int choose_mode(SSL* ssl, const uint8_t** chosen, uint8_t* size, const uint8_t* offered, unsigned offered_size,
@@ -134,7 +135,7 @@ struct TlsTransport::Callbacks {
 
 TlsContext::TlsContext(Key key, bool encrypt, uint64_t records_per_key)
     : key_(std::move(key)),
-      encoded_grant_(key_.grant.encode()),
+      encoded_credential_(key_.credential().encode()),
       encrypt_(encrypt),
       records_per_key_(records_per_key),
       context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
@@ -143,16 +144,17 @@ TlsContext::TlsContext(Key key, bool encrypt, uint64_t records_per_key)
   invariant(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
             SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
             SSL_CTX_set_alpn_protos(context, as_octets(offered.data()), static_cast<unsigned>(offered.size())) == 0);
-  invariant(SSL_CTX_add_custom_ext(context, kNodeGrantExtension,
+  invariant(SSL_CTX_add_custom_ext(context, kCredentialExtension,
                                    SSL_EXT_CLIENT_HELLO | SSL_EXT_TLS1_3_ENCRYPTED_EXTENSIONS,
-                                   TlsTransport::Callbacks::write_grant, nullptr, nullptr,
-                                   TlsTransport::Callbacks::read_grant, nullptr) == 1);
+                                   TlsTransport::Callbacks::write_credential, nullptr, nullptr,
+                                   TlsTransport::Callbacks::read_credential, nullptr) == 1);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_default_read_buffer_len(context, kReadAheadBytes);
-  SSL_CTX_set_psk_use_session_callback(context, TlsTransport::Callbacks::present_key);
-  SSL_CTX_set_psk_find_session_callback(context, TlsTransport::Callbacks::find_key);
+  use_bare_certificate(context, key_.secret);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_cert_verify_callback(context, TlsTransport::Callbacks::check_certificate, nullptr);
   SSL_CTX_set_alpn_select_cb(context, TlsTransport::Callbacks::choose_mode, nullptr);
 }
 
@@ -188,12 +190,9 @@ Result<bool> TlsTransport::shake_hands() {
 }
 
 Result<> TlsTransport::check_peer() const {
-  // A server that ignores the key and shows some certificate would otherwise get this far.
-  if (SSL_session_reused(ssl_.get()) != 1) return failure("the peer did not prove that it belongs to this cluster");
+  if (!peer_ || !peer_is_proven_) return failure("the peer did not prove that it belongs to this cluster");
   if (SSL_is_server(ssl_.get()) == 1) return {};
-  if (!peer_grant_ || peer_grant_->identity.role != Role::node) {
-    return failure("the node does not say which key it holds, so it is of an older version; upgrade it");
-  }
+  if (peer_->grant.identity.role != Role::node) return failure("the peer does not hold a node's key");
   if (context_.encrypt_ && mode() == kPlain) return failure("{}", kNoEncryption);
   return {};
 }
@@ -204,10 +203,14 @@ std::string TlsTransport::explain_failure() const {
   switch (ERR_GET_REASON(error)) {
     case 0:
       return last_receive_.flow == Flow::ended ? last_receive_.why_ended : "the peer closed the connection";
-    case SSL_R_BINDER_DOES_NOT_VERIFY:
-    case SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER:
-    case SSL_R_TLSV1_ALERT_DECRYPT_ERROR:
-      return "the key was refused: it was altered, or belongs to another cluster";
+    case SSL_R_BAD_EXTENSION:
+    case SSL_R_TLSV1_ALERT_ACCESS_DENIED:
+      return std::string(kForeignKey);
+    case SSL_R_CERTIFICATE_VERIFY_FAILED:
+    case SSL_R_PEER_DID_NOT_RETURN_A_CERTIFICATE:
+    case SSL_R_SSLV3_ALERT_HANDSHAKE_FAILURE:
+    case SSL_R_TLSV1_ALERT_UNKNOWN_CA:
+      return std::string(peer_ ? kForeignKey : kNoCredential);
     case SSL_R_WRONG_VERSION_NUMBER:
       return "the peer does not speak TLS; a cluster that runs without keys takes none";
     default:

@@ -17,8 +17,8 @@ inline constexpr std::string_view kNoEncryption =
 
 enum class Side : uint8_t { dialing, accepting };
 
-// TLS 1.3 with a pre-shared key and a fresh key exchange. The dialing side presents its grant as the key's identity,
-// and the accepting side derives the same secret from it. The accepting side names its own grant in an extension.
+// TLS 1.3. Each side gives its credential in an extension, and proves that it is its own with a certificate for the
+// credential's signing key. Nothing else in a certificate counts, so no clock or name can spoil a handshake.
 class TlsContext {
  public:
   // RFC 8446 allows about 2^24.5 records under one AES-GCM key, which a busy link reaches within hours.
@@ -30,7 +30,7 @@ class TlsContext {
   friend class TlsTransport;
 
   Key key_;
-  std::vector<std::byte> encoded_grant_;
+  std::vector<std::byte> encoded_credential_;
   bool encrypt_;
   uint64_t records_per_key_;
   std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context_;
@@ -44,8 +44,8 @@ class TlsTransport final : public Transport {
 
   // Call until it gives true. It reads nothing past the handshake, so the socket can go on in plain text.
   Result<bool> shake_hands();
-  const std::optional<Grant>& peer_grant() const { return peer_grant_; }  // once the handshake is over
-  bool peer_checks_nodes() const { return peer_checks_nodes_; }           // it asked for this side's grant
+  const std::optional<Credential>& peer() const { return peer_; }  // once the handshake is over
+  bool peer_checks_nodes() const { return !mode().empty(); }       // as those that offer an ALPN name do
   // Once the handshake is over: what carries the stream from here, or null if this goes on doing so.
   std::unique_ptr<Transport> successor() const;
 
@@ -68,8 +68,8 @@ class TlsTransport final : public Transport {
   const TlsContext& context_;
   PlainTransport socket_;
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
-  std::optional<Grant> peer_grant_;
-  bool peer_checks_nodes_ = false;
+  std::optional<Credential> peer_;
+  bool peer_is_proven_ = false;
   std::vector<std::byte> held_;  // whole records, gathered for one system call
   Transfer last_receive_;
   uint64_t records_under_key_ = 0;

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "base/core/limits.h"
+#include "platform/io/datagram_gate.h"
 #include "platform/io/local_user.h"
 
 namespace framealign::io {
@@ -51,16 +52,15 @@ class StampReader {
 class UdpSocket final : public DatagramSocket {
  public:
   UdpSocket(Loop& loop, Authorizer* authorizer, Receive receive)
-      : loop_(loop),
-        authorizer_(authorizer),
-        receive_(std::make_shared<Receive>(std::move(receive))),
-        socket_(loop.context()) {}
+      : loop_(loop), receive_(std::make_shared<Receive>(std::move(receive))), socket_(loop.context()) {
+    if (authorizer != nullptr) gate_.emplace(loop, *authorizer, std::bind_front(&UdpSocket::transmit, this));
+  }
 
   Result<> open(const DatagramOptions& options) {
     asio::error_code error;
     Udp::endpoint local(Udp::v6(), options.bind.port);
     if (!options.bind.host.empty() || options.bind.port != 0) {
-      const auto address = address_to_bind(options.bind, authorizer_ != nullptr);
+      const auto address = address_to_bind(options.bind, gate_.has_value());
       if (!address) return tl::unexpected(address.error());
       local.address(*address);
     } else if (Udp::socket(loop_.context()).open(Udp::v6(), error)) {
@@ -72,18 +72,18 @@ class UdpSocket final : public DatagramSocket {
     }
     if (error)
       return failure("cannot open a UDP socket on {}:{}: {}", options.bind.host, local.port(), error.message());
-    if (authorizer_ == nullptr && options.bind.port != 0) keyless_service_ = local;
+    if (!gate_ && options.bind.port != 0) keyless_service_ = local;
     wait();
     return {};
   }
 
   void send(const Address& to, ByteView bytes) override {
     if (const auto addresses = known_addresses(loop_, to.host)) {
-      transmit({addresses->front(), to.port}, bytes, nullptr);
+      send_to({addresses->front(), to.port}, bytes);
     } else if (waiting_.insert_or_assign(to, std::vector(bytes.begin(), bytes.end())).second) {
       resolve(loop_, to.host, lifetime_.guard([this, to](const Result<IpAddresses>& found) {
         const auto latest = waiting_.extract(to);
-        if (found) transmit({found->front(), to.port}, latest.mapped(), nullptr);
+        if (found) send_to({found->front(), to.port}, latest.mapped());
       }));
     }
   }
@@ -99,10 +99,11 @@ class UdpSocket final : public DatagramSocket {
     set_option(handle, IPPROTO_IPV6, IPV6_TCLASS, dscp << 2);
   }
 
-  void transmit(Udp::endpoint to, ByteView bytes, const DatagramSeal::Opened* answered) {
-    std::vector<std::byte> seal;
-    if (authorizer_ != nullptr) seal = authorizer_->seal(bytes, answered);
-    std::array<iovec, 2> slots{{{const_cast<std::byte*>(bytes.data()), bytes.size()}, {seal.data(), seal.size()}}};
+  void send_to(const Udp::endpoint& to, ByteView bytes) { gate_ ? gate_->send(to, bytes) : transmit(to, bytes, {}); }
+
+  void transmit(Udp::endpoint to, ByteView bytes, ByteView trailer) {
+    std::array<iovec, 2> slots{{{const_cast<std::byte*>(bytes.data()), bytes.size()},
+                                {const_cast<std::byte*>(trailer.data()), trailer.size()}}};
     const msghdr message{.msg_name = to.data(),
                          .msg_namelen = static_cast<socklen_t>(to.size()),
                          .msg_iov = slots.data(),
@@ -121,10 +122,10 @@ class UdpSocket final : public DatagramSocket {
   }
 
   bool receive_one() {
-    std::array<std::byte, kMaxDatagramBytes + DatagramSeal::kMostAddedBytes> buffer;  // NOLINT(*-member-init)
+    std::array<std::byte, kMaxDatagramBytes + DatagramGate::kMostAddedBytes> buffer;  // NOLINT(*-member-init)
     alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(scm_timestamping))> control{};
     Udp::endpoint from;
-    iovec slot{buffer.data(), authorizer_ != nullptr ? buffer.size() : kMaxDatagramBytes};
+    iovec slot{buffer.data(), gate_ ? buffer.size() : kMaxDatagramBytes};
     msghdr message{from.data(), static_cast<socklen_t>(from.capacity()), &slot, 1, control.data(), control.size()};
     const Duration offset_before = StampReader::offset();
     const ssize_t size = recvmsg(socket_.native_handle(), &message, MSG_DONTWAIT);
@@ -152,26 +153,23 @@ class UdpSocket final : public DatagramSocket {
 
   void deliver(ByteView bytes, const Udp::endpoint& from, MachineTime received) {
     std::optional<DatagramSeal::Opened> opened;
-    if (authorizer_ != nullptr) {
+    if (gate_) {
       const auto alive = lifetime_.token();
-      opened = authorizer_->open(bytes);
-      if (alive.expired()) return;
-      if (!opened || opened->content.size() > kMaxDatagramBytes) {
-        loop_.count("datagram_refused");
-        return;
-      }
+      opened = gate_->receive(bytes, from);
+      if (alive.expired() || !opened) return;
       bytes = opened->content;
     }
     // A datagram names only its key's role, so it grants no camera.
-    const Identity sender = opened ? Identity{.role = opened->sender, .cameras = {}} : Identity{};
-    const std::function<void(ByteView)> reply =
-        lifetime_.guard([&](ByteView answer) { transmit(from, answer, opened ? &*opened : nullptr); });
+    const Identity sender = opened ? Identity{.role = role_of(opened->sender), .cameras = {}} : Identity{};
+    const std::function<void(ByteView)> reply = lifetime_.guard([&](ByteView answer) {
+      gate_&& opened ? gate_->reply(from, opened->sender, answer) : transmit(from, answer, {});
+    });
     const auto receive = receive_;  // it may destroy this socket
     (*receive)(Datagram{bytes, received, sender, reply});
   }
 
   Loop& loop_;
-  Authorizer* authorizer_;
+  std::optional<DatagramGate> gate_;  // if this host has a key
   std::shared_ptr<Receive> receive_;
   StampReader stamps_;
   Udp::socket socket_;

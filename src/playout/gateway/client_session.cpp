@@ -183,7 +183,7 @@ Result<> ClientSession::handle(const Watch& request) {
   options_.instant_picture = request.instant_picture;
   options_.keep_unaligned = request.keep_unaligned;
   options_.cursor.assign(cursor.begin(), cursor.end());
-  options_.priority = 0;
+  options_.priority = link_.peer().allowed_priority(0);
   importance_.clear();
   attempt_ = request.attempt;
   end_output();
@@ -213,8 +213,8 @@ Result<> ClientSession::handle(const ChangeCameras& request) {
 }
 
 Result<> ClientSession::handle(const Rank& request) {
-  options_.priority = request.priority;
-  if (output_) output_->set_priority(request.priority);
+  options_.priority = link_.peer().allowed_priority(request.priority);
+  if (output_) output_->set_priority(options_.priority);
   for (const auto& [camera, importance] : request.cameras) {
     if (!admitted_.contains(camera)) continue;
     importance_[camera] = importance;
