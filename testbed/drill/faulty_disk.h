@@ -36,9 +36,9 @@ class FaultyDisk : public Disk {
   std::string growth_problem() const override { return disk_.growth_problem(); }
   void write(uint64_t offset, std::vector<Bytes> pieces, std::function<void(Result<>)> done) override;
   void read(std::vector<Extent> extents, std::function<void(std::vector<Bytes>)> done) override;
-  Result<Bytes> side_file() const override { return disk_.side_file(); }
-  void replace_side_file(Bytes contents, std::function<void(Result<>)> done) override {
-    disk_.replace_side_file(std::move(contents), std::move(done));
+  Result<Bytes> side_file(SideFile which) const override { return disk_.side_file(which); }
+  void replace_side_file(SideFile which, Bytes contents, std::function<void(Result<>)> done) override {
+    disk_.replace_side_file(which, std::move(contents), std::move(done));
   }
 
  private:

@@ -96,7 +96,7 @@ class Drive::Handle final : public Disk {
         report_(drive.scheduler_, *this, &owner),
         read_(drive.scheduler_, *this, &owner),
         replace_(drive.scheduler_, *this, &owner),
-        side_file_(drive.contents_.side_file) {}
+        side_files_(drive.contents_.side_files) {}
 
   uint64_t size() const override { return drive_.size_; }
   uint64_t size_limit() const override { return drive_.full ? size() : std::max(size(), drive_.size_limit); }
@@ -121,16 +121,20 @@ class Drive::Handle final : public Disk {
     if (!read_.scheduled()) read_.schedule(reads_.front().due);
   }
 
-  Result<Bytes> side_file() const override { return side_file_; }
+  Result<Bytes> side_file(SideFile which) const override {
+    return side_files_.contains(which) ? side_files_.at(which) : Bytes();
+  }
 
-  void replace_side_file(Bytes contents, std::function<void(Result<>)> done) override {
-    replacements_.push_back({drive_.scheduler_.now() + drive_.write_latency, std::move(contents), std::move(done)});
+  void replace_side_file(SideFile which, Bytes contents, std::function<void(Result<>)> done) override {
+    replacements_.push_back(
+        {drive_.scheduler_.now() + drive_.write_latency, which, std::move(contents), std::move(done)});
     if (!replace_.scheduled()) replace_.schedule(replacements_.front().due);
   }
 
  private:
   struct Replacement {
     TrueTime due;
+    SideFile which;
     Bytes contents;
     std::function<void(Result<>)> done;
   };
@@ -171,7 +175,7 @@ class Drive::Handle final : public Disk {
     replacements_.pop_front();
     if (!replacements_.empty()) replace_.schedule(replacements_.front().due);
     if (drive_.full) return replacement.done(failure("No space left on device"));
-    drive_.contents_.side_file = replacement.contents;
+    drive_.contents_.side_files[replacement.which] = replacement.contents;
     replacement.done({});
   }
 
@@ -184,7 +188,7 @@ class Drive::Handle final : public Disk {
   MethodEvent<Handle, &Handle::report_write> report_;
   MethodEvent<Handle, &Handle::finish_read> read_;
   MethodEvent<Handle, &Handle::finish_replacement> replace_;
-  Bytes side_file_;
+  std::map<SideFile, Bytes> side_files_;
 };
 
 std::unique_ptr<Disk> Drive::open(const RunState& owner) { return std::make_unique<Handle>(*this, owner); }

@@ -29,7 +29,7 @@ class Platter {
   // Overwrites a few bytes or blocks at each of `places` places that hold data.
   void corrupt(Random& random, size_t places);
 
-  Bytes side_file;
+  std::map<SideFile, Bytes> side_files;
 
  private:
   struct Span {

@@ -55,16 +55,16 @@ TEST_F(DiskTest, AnExtentPastTheEndFailsAlone) {
 
 TEST_F(DiskTest, TheSideFileLastsAsLongAsTheDisk) {
   bool replaced = false;
-  disk->replace_side_file(Bytes::copy_of(bytes_of("facts")),
+  disk->replace_side_file(SideFile::facts, Bytes::copy_of(bytes_of("facts")),
                           [&](const Result<>& done) { replaced = done.has_value(); });
   ASSERT_TRUE(run_until({host.get()}, [&] { return replaced; }));
   disk.reset();
   disk = must(host->open_disk(folder / "ring", {kSize}));
-  EXPECT_EQ(text_of(must(disk->side_file()).view()), "facts");
+  EXPECT_EQ(text_of(must(disk->side_file(SideFile::facts)).view()), "facts");
   disk.reset();
   std::filesystem::remove(folder / "ring");
   disk = must(host->open_disk(folder / "ring", {kSize}));
-  EXPECT_TRUE(must(disk->side_file()).empty());
+  EXPECT_TRUE(must(disk->side_file(SideFile::facts)).empty());
 }
 
 TEST_F(DiskTest, IsLockedWhileOpenAndNeverCut) {

@@ -56,10 +56,10 @@ TEST_F(LastingFactsTest, AWriteThatFailsIsTriedAgain) {
 TEST_F(LastingFactsTest, ADamagedFileIsNotBelieved) {
   add_segment();
   world_.run_for(1s);
-  const ByteView whole = drive_.contents().side_file.view();
+  const ByteView whole = drive_.contents().side_files[SideFile::facts].view();
   std::vector<std::byte> damaged(whole.begin(), whole.end());
   damaged.back() ^= std::byte{1};
-  drive_.contents().side_file = Bytes::adopt(std::move(damaged));
+  drive_.contents().side_files[SideFile::facts] = Bytes::adopt(std::move(damaged));
   restart();
   EXPECT_TRUE(facts_->were_damaged());
   EXPECT_TRUE(facts_->get().day.empty());

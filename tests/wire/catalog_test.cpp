@@ -24,6 +24,7 @@ Manifest successor() {
           .version = 1,
           .machine = "rack",
           .predecessors = {kFirst},
+          .generation = 1,
           .predecessors_listed = true,
           .began = ClusterTime(30s)};
 }

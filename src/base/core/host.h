@@ -110,6 +110,9 @@ class Timer {
   virtual void cancel() = 0;
 };
 
+// The small files beside a ring, which are lost with it, and the one beside a spool, which outlasts it.
+enum class SideFile : uint8_t { facts, catalog, sources };
+
 // A file whose space is reserved. What was never written reads as zeros.
 class Disk {
  public:
@@ -132,11 +135,11 @@ class Disk {
   // Any alignment. Gives one Bytes for each extent, empty where the read failed. Reads do not wait for writes.
   virtual void read(std::vector<Extent> extents, std::function<void(std::vector<Bytes>)> done) = 0;
 
-  // A small file beside this one, and lost with it, as it was when this was opened. Empty if there was none.
-  virtual Result<Bytes> side_file() const { return Bytes(); }
+  // As it was when this was opened. Empty if there was none.
+  virtual Result<Bytes> side_file(SideFile /*which*/) const { return Bytes(); }
   // Reports once it is durable. A crash leaves the old one or the new one. A disk that has none need never answer.
   // NOLINTNEXTLINE(performance-unnecessary-value-param)
-  virtual void replace_side_file(Bytes /*contents*/, std::function<void(Result<>)> /*done*/) {}
+  virtual void replace_side_file(SideFile /*which*/, Bytes /*contents*/, std::function<void(Result<>)> /*done*/) {}
 };
 
 enum class Severity : uint8_t { debug, info, warning, error };

@@ -26,8 +26,7 @@ const RunProgress* progress_of(const KnownSource& source, const ManifestRun& run
   return found == source.watermark.progress.end() ? nullptr : &*found;
 }
 
-// A spool's list only grows, so a successor's is longer than that of any source before it.
-auto seniority(const Manifest& manifest) { return std::pair(manifest.predecessors.size(), manifest.source); }
+auto seniority(const Manifest& manifest) { return std::pair(manifest.generation, manifest.source); }
 
 }  // namespace
 

@@ -66,6 +66,8 @@ class Catalog {
   ClusterTime through(SourceId source) const;
   // Since the source's latest watermark, or the most possible if none has come.
   Duration silence(SourceId source, MachineTime now) const;
+  // For people, and for whoever must choose whom to wait for. It decides nothing about what exists.
+  bool is_heard(SourceId source, MachineTime now) const { return silence(source, now) <= 3 * Watermark::kInterval; }
   // The source that has said that it has this one's spool, and that was the last to do so.
   std::optional<SourceId> successor_of(SourceId source) const;
 

@@ -7,7 +7,7 @@ namespace {
 
 // No camera's name can hold a control character.
 constexpr char kOffAirSeparator = '\x1f';
-constexpr size_t kRunDigits = 16;
+constexpr size_t kTenureDigits = 13;
 constexpr uint64_t kMostEntries = uint64_t{1} << 48;
 
 bool is_run(RunId run) { return run > 0 && run < uint64_t{1} << 63; }
@@ -48,7 +48,7 @@ CatalogRecord record_of(const SourceClosure& closure) {
 }
 
 std::string log_name(const std::string& camera, RunId run, bool on_air) {
-  return on_air ? camera : fmt::format("{}{}{:0{}x}", camera, kOffAirSeparator, run, kRunDigits);
+  return on_air ? camera : fmt::format("{}{}{:0{}x}", camera, kOffAirSeparator, tenure_of(run), kTenureDigits);
 }
 
 std::string_view camera_of_log(std::string_view log) { return log.substr(0, log.find(kOffAirSeparator)); }
@@ -56,8 +56,8 @@ std::string_view camera_of_log(std::string_view log) { return log.substr(0, log.
 Result<> check_log_name(std::string_view log) {
   const std::string_view camera = camera_of_log(log);
   if (camera.size() == log.size()) return check_name(log);
-  const std::string_view run = log.substr(camera.size() + 1);
-  if (run.size() != kRunDigits || run.find_first_not_of("0123456789abcdef") != std::string_view::npos)
+  const std::string_view tenure = log.substr(camera.size() + 1);
+  if (tenure.size() != kTenureDigits || tenure.find_first_not_of("0123456789abcdef") != std::string_view::npos)
     return failure("a name cannot hold control characters");
   return check_name(camera);
 }

@@ -17,6 +17,7 @@ using SourceId = uint64_t;
 
 // The time of day at one instant of a run's headers, so that a run can be dated when its era has been forgotten.
 struct DayAnchor {
+  static constexpr bool kNeverGrows = true;
   ClusterTime instant{};
   WallTime wall{};  // zero if it is not known
   FRAMEALIGN_FIELDS(instant, wall)
@@ -29,7 +30,7 @@ struct ManifestRun {
 
   std::string camera;
   RunId run = 0;
-  bool on_air = true;  // otherwise live outputs never follow it, and it has a log of its own: see log_name()
+  bool on_air = true;  // otherwise live outputs never follow it, and it is not in the camera's log: see log_name()
   Position follows;    // the last frame of the run that this one goes on from without a break; run 0 if none
   // Each frame was captured between these. They are zero while the agent has no cluster time to say that in.
   ClusterTime earliest{};
@@ -50,6 +51,7 @@ struct ManifestRun {
 
 // Changes when a run begins, ends or is saved, and not as frames flow.
 struct Manifest {
+  static constexpr auto kLayout = wire::Layout::growable;
   static constexpr size_t kMostSavedRuns = 1024;
 
   SourceId source = 0;
@@ -57,14 +59,15 @@ struct Manifest {
   std::string machine;   // the agent's name, for people
   // The sources that had its spool before it, oldest first. It lists the runs of theirs that it finds there.
   std::vector<SourceId> predecessors;
+  uint64_t generation = 0;           // how many there have been; old ones that the nodes know to be closed are left out
   bool predecessors_listed = false;  // it has listed all that they left, and answers for it, which closes them
   bool said_goodbye = false;         // all of its runs are saved, and it will begin no other
   std::vector<uint64_t> outlived;    // the successors and closures that it has heard call it closed, while it ran
   ClusterTime began{};               // no frame of a predecessor is later; zero while it has no cluster time
   ClusterTime unlisted_until{};      // saved runs that ended by then may have been left out, to bound its size
   std::vector<ManifestRun> runs;
-  FRAMEALIGN_FIELDS(source, version, machine, predecessors, predecessors_listed, said_goodbye, outlived, began,
-                    unlisted_until, runs)
+  FRAMEALIGN_FIELDS(source, version, machine, predecessors, generation, predecessors_listed, said_goodbye, outlived,
+                    began, unlisted_until, runs)
   bool operator==(const Manifest&) const = default;
 
   bool well_formed() const;
@@ -82,8 +85,11 @@ struct RunProgress {
   bool operator==(const RunProgress&) const = default;
 };
 
-// A source sends one each second. Nodes keep the latest, in memory only.
+// Nodes keep each source's latest.
 struct Watermark {
+  static constexpr auto kLayout = wire::Layout::growable;
+  static constexpr Duration kInterval = 1s;
+
   SourceId source = 0;
   uint64_t version = 0;  // of the manifest that it goes with
   uint64_t number = 0;   // counts the source's watermarks from 1
@@ -100,6 +106,7 @@ struct Watermark {
 
 // An operator's word that a source is gone for good.
 struct SourceClosure {
+  static constexpr auto kLayout = wire::Layout::growable;
   uint64_t id = 0;  // random
   SourceId source = 0;
   FRAMEALIGN_FIELDS(id, source)
@@ -109,6 +116,7 @@ struct SourceClosure {
 enum class RecordKind : uint8_t { manifest = 1, source_closure = 2, hold = 3, hold_closure = 4 };
 
 struct RecordKey {
+  static constexpr bool kNeverGrows = true;
   RecordKind kind = RecordKind::manifest;
   uint64_t author = 0;  // a source, a closure's id or a recording's id
   FRAMEALIGN_FIELDS(kind, author)
@@ -116,6 +124,7 @@ struct RecordKey {
 };
 
 struct RecordVersion {
+  static constexpr bool kNeverGrows = true;
   RecordKey key;
   uint64_t version = 0;
   FRAMEALIGN_FIELDS(key, version)
@@ -123,6 +132,7 @@ struct RecordVersion {
 };
 
 struct CatalogRecord {
+  static constexpr auto kLayout = wire::Layout::growable;
   static constexpr size_t kMostBodyBytes = size_t{4} << 20;
 
   RecordKey key;
@@ -158,7 +168,10 @@ struct FollowCatalog {
   uint64_t number = 1;
   std::vector<RecordKind> kinds;  // watermarks go with manifests
   std::vector<RecordVersion> known;
-  FRAMEALIGN_FIELDS(number, kinds, known)
+  // A node follows every kind, but only the changes that come straight from authors. Otherwise each would cross the
+  // link of every pair of nodes.
+  bool as_node = false;
+  FRAMEALIGN_FIELDS(number, kinds, known, as_node)
 };
 
 // To an author: these records of its CatalogNews, or later versions of them, are on the node's disk.
@@ -176,7 +189,7 @@ struct CalledClosed {
 };
 
 // The name that stores know a run's log by, for Claim, Subscribe, Lookup and Survey. A store's index needs times that
-// rise with position, so a run that is off air has a log of its own. Placement and keys go by camera_of_log().
+// rise with position, so each tenure's off-air runs have a log of their own. Placement and keys go by camera_of_log().
 std::string log_name(const std::string& camera, RunId run, bool on_air);
 inline std::string log_name(const ManifestRun& run) { return log_name(run.camera, run.run, run.on_air); }
 std::string_view camera_of_log(std::string_view log);

@@ -3,11 +3,12 @@
 #include <algorithm>
 
 #include "base/core/limits.h"
+#include "base/wire/manifest.h"
 
 namespace framealign {
 
 std::vector<const Member*> rank_members(const View& view, std::string_view camera) {
-  const uint64_t seed = hash_of(bytes_of(camera));
+  const uint64_t seed = hash_of(bytes_of(camera_of_log(camera)));
   std::vector<std::pair<uint64_t, const Member*>> scored;
   scored.reserve(view.members.size());
   for (const Member& member : view.members) scored.emplace_back(hash_of(bytes_of(member.name), seed), &member);

@@ -12,18 +12,20 @@ constexpr size_t kMaxQueuedViewBytes = size_t{1} << 20;
 }  // namespace
 
 ControlSession::ControlSession(Node& node, Conductor& conductor, std::optional<Repair>& repair, ReportBoard& board,
-                               Link& link, const Hello& hello)
+                               NodeCatalog& catalog, Link& link, const Hello& hello)
     : node_(node),
       conductor_(conductor),
       repair_(repair),
       board_(board),
       link_(link),
+      catalog_(catalog, link),
       name_(hello.name),
       instance_(hello.instance),
       peer_host_(Address::parse(link.peer_address()).value_or(Address{}).host) {}
 
 Result<> ControlSession::on_message(Message& message) {
   if (message.body.size() > kMaxRequestBytes) return failure("a report has at most {} bytes", kMaxRequestBytes);
+  if (CatalogPort::handles(message)) return catalog_.on_message(message);
   return wire::dispatch<Heartbeat, FollowView, PhaseReport, AgentReport, OutputReport, ShowReport, ListCameras,
                         StatusRequest, KeepLogbook, Dismiss, Command, CatchUpRequest>(
       message, [this](auto& body) { return handle(body); });

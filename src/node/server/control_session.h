@@ -2,6 +2,7 @@
 
 #include "cluster/conductor/conductor.h"
 #include "cluster/links/session.h"
+#include "node/catalog/catalog_port.h"
 #include "node/server/node.h"
 #include "node/server/report_board.h"
 #include "node/store/repair.h"
@@ -11,8 +12,8 @@ namespace framealign {
 // A node's side of a link for views, reports, status and commands.
 class ControlSession : public Session {
  public:
-  ControlSession(Node& node, Conductor& conductor, std::optional<Repair>& repair, ReportBoard& board, Link& link,
-                 const Hello& hello);
+  ControlSession(Node& node, Conductor& conductor, std::optional<Repair>& repair, ReportBoard& board,
+                 NodeCatalog& catalog, Link& link, const Hello& hello);
 
   Result<> on_message(Message& message) override;
   void offer_view(ByteView encoded_view);
@@ -39,6 +40,7 @@ class ControlSession : public Session {
   std::optional<Repair>& repair_;  // empty while the node reads its ring
   ReportBoard& board_;
   Link& link_;
+  CatalogPort catalog_;
   std::string name_;
   uint64_t instance_;
   std::string peer_host_;

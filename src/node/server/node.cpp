@@ -5,6 +5,7 @@
 #include "cluster/links/placement.h"
 #include "cluster/links/sessions.h"
 #include "cluster/links/view_follower.h"
+#include "node/catalog/catalog_peers.h"
 #include "node/server/conduct_session.h"
 #include "node/server/control_session.h"
 #include "node/store/catch_up.h"
@@ -33,6 +34,7 @@ class ClusterNode final : public Node {
         options_(std::move(options)),
         on_stop_(std::move(on_stop)),
         facts_(host, disk, options_.ring_owner),
+        catalog_(host, disk, options_.ring_owner.cluster),
         store_(host, disk, options_.memory_bytes, [this](Result<> result) { on_recovered(std::move(result)); },
                {options_.ring_owner.cluster, options_.ring_owner.adopts, facts_.get().former_clusters}),
         upkeep_(host, Sessions::kCheckInterval, [this] { maintain(); }) {}
@@ -144,6 +146,7 @@ class ClusterNode final : public Node {
       return;
     }
     facts_.take_over(store_.ring().former_clusters());
+    catalog_.take_over();
     conductor_->note_stored(store_.ring().era(), store_.ring().newest());
     conductor_->note_skips(store_.ring().skips());
     for (StoredCamera& camera : store_.cameras()) camera.drafts.assume_saved({});
@@ -210,9 +213,9 @@ class ClusterNode final : public Node {
       if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, link);
       if (hello.purpose == Purpose::ledger) return std::make_unique<LedgerSession>(host_, store_, link);
       if (hello.purpose == Purpose::control) {
-        return std::make_unique<ControlSession>(*this, *conductor_, repair_, board_, link, hello);
+        return std::make_unique<ControlSession>(*this, *conductor_, repair_, board_, catalog_, link, hello);
       }
-      return std::make_unique<WriterSession>(host_, store_, relays_, link, hello,
+      return std::make_unique<WriterSession>(host_, store_, relays_, catalog_, link, hello,
                                              [this](const EntryHeader& header) { return age_of(header); });
     });
   }
@@ -231,6 +234,8 @@ class ClusterNode final : public Node {
 
   void maintain() {
     sessions_.check();
+    catalog_.maintain();
+    catalog_peers_.maintain();
     if (repair_) conductor_->note_stored(store_.ring().era(), store_.ring().newest());
     if (!conductor_->succession().heirs.empty() || !facts_.get().succession.heirs.empty())
       facts_.change([&](Facts& facts) { facts.succession = conductor_->succession(); });
@@ -325,6 +330,8 @@ class ClusterNode final : public Node {
   MachineTime draining_since_;
   std::optional<MachineTime> left_at_;
   LastingFacts facts_;
+  NodeCatalog catalog_;
+  CatalogPeers catalog_peers_{host_, catalog_, view_, Hello{.name = options_.name, .instance = instance_}};
   Store store_;
   Mirrors mirrors_{host_, store_, view_, options_.name};
   Relays relays_{host_, view_, options_.name};

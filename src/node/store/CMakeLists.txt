@@ -1,1 +1,1 @@
-framealign_part(store fa_clock fa_cluster fa_sending)
+framealign_part(store fa_catalog fa_clock fa_cluster fa_sending)

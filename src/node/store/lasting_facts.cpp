@@ -38,9 +38,9 @@ bool has_only_changed_seats(const Facts& facts, const RingOwner& owner) {
 
 LastingFacts::LastingFacts(Host& host, Disk& disk, const RingOwner& owner)
     : host_(host), disk_(disk), retry_(host.make_timer([this] { save(); })) {
-  const Result<Facts> found = disk.side_file().and_then(decode_facts);
+  const Result<Facts> found = disk.side_file(SideFile::facts).and_then(decode_facts);
   were_damaged_ = !found;
-  were_missing_ = found && disk.side_file()->empty();
+  were_missing_ = found && disk.side_file(SideFile::facts)->empty();
   if (!found)
     host.log(Severity::warning, fmt::format("{}; this node learns them again from the others", found.error()));
   facts_ = found.value_or(Facts{});
@@ -80,7 +80,7 @@ void LastingFacts::save() {
     if (!was_failing) host_.log(Severity::warning, written.error());
     retry_->set(host_.now() + kRetryInterval);
   };
-  disk_.replace_side_file(Bytes::adopt(std::move(file)), lifetime_.guard(std::move(finish)));
+  disk_.replace_side_file(SideFile::facts, Bytes::adopt(std::move(file)), lifetime_.guard(std::move(finish)));
 }
 
 }  // namespace framealign

@@ -25,11 +25,13 @@ std::string host_of(const Link& link) {
 
 }  // namespace
 
-WriterSession::WriterSession(Host& host, Store& store, Relays& relays, Link& link, const Hello& hello, AgeOf age_of)
+WriterSession::WriterSession(Host& host, Store& store, Relays& relays, NodeCatalog& catalog, Link& link,
+                             const Hello& hello, AgeOf age_of)
     : host_(host),
       store_(store),
       relays_(relays),
       link_(link),
+      catalog_(catalog, link),
       from_agent_(hello.purpose == Purpose::publish),
       age_of_(std::move(age_of)),
       claimant_{{hello.instance, hello.name, host_of(link)}, store.add_writer(*this)},
@@ -45,6 +47,7 @@ WriterSession::~WriterSession() {
 Result<> WriterSession::on_message(Message& message) {
   ++receipt_.received;
   if (silent_) set_silent(false);
+  if (CatalogPort::handles(message)) return catalog_.on_message(message);
   return wire::dispatch<Put, Relay, Expect, Account, Heartbeat, Claim, Release, Dropped, Survey, Padding, Goodbye>(
       message, [&](const auto& body) { return handle(body, message.payload); });
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/links/session.h"
+#include "node/catalog/catalog_port.h"
 #include "node/store/relays.h"
 #include "node/store/store.h"
 
@@ -17,7 +18,8 @@ class WriterSession : public Session, private Store::Writer {
   // the next era along.
   using AgeOf = std::function<std::optional<Duration>(const EntryHeader&)>;
 
-  WriterSession(Host& host, Store& store, Relays& relays, Link& link, const Hello& hello, AgeOf age_of);
+  WriterSession(Host& host, Store& store, Relays& relays, NodeCatalog& catalog, Link& link, const Hello& hello,
+                AgeOf age_of);
   WriterSession(const WriterSession&) = delete;
   WriterSession& operator=(const WriterSession&) = delete;
   ~WriterSession() override;
@@ -66,6 +68,7 @@ class WriterSession : public Session, private Store::Writer {
   Store& store_;
   Relays& relays_;
   Link& link_;
+  CatalogPort catalog_;
   bool from_agent_;
   AgeOf age_of_;
   NameClaim::Claimant claimant_;

@@ -179,10 +179,17 @@ Result<> check_whole(int file, const std::string& path, uint64_t size) {
   return {};
 }
 
-Result<Bytes> read_side_file(const std::filesystem::path& disk) {
+Result<Bytes> read_side_file(const std::filesystem::path& file) {
   std::error_code reported_by_reading;
-  if (!std::filesystem::exists(side_file_of(disk), reported_by_reading) && !reported_by_reading) return Bytes();
-  return read_file(side_file_of(disk)).map([](const std::string& text) { return Bytes::copy_of(bytes_of(text)); });
+  if (!std::filesystem::exists(file, reported_by_reading) && !reported_by_reading) return Bytes();
+  return read_file(file).map([](const std::string& text) { return Bytes::copy_of(bytes_of(text)); });
+}
+
+std::map<SideFile, Result<Bytes>> read_side_files(const std::filesystem::path& disk) {
+  std::map<SideFile, Result<Bytes>> files;
+  for (const SideFile which : {SideFile::facts, SideFile::catalog, SideFile::sources})
+    files.emplace(which, read_side_file(side_file_of(disk, which)));
+  return files;
 }
 
 class FileDisk final : public Disk {
@@ -244,12 +251,12 @@ class FileDisk final : public Disk {
     });
   }
 
-  Result<Bytes> side_file() const override { return side_file_; }
+  Result<Bytes> side_file(SideFile which) const override { return side_files_.at(which); }
 
-  void replace_side_file(Bytes contents, std::function<void(Result<>)> done) override {
+  void replace_side_file(SideFile which, Bytes contents, std::function<void(Result<>)> done) override {
     // Its syncs may wait for the whole file system, and commits must not wait for that.
-    run(readers_, std::move(done), [this, contents = std::move(contents)] {
-      return write_private_file(side_file_of(path_), text_of(contents.view()), IfExists::replace);
+    run(readers_, std::move(done), [this, which, contents = std::move(contents)] {
+      return write_private_file(side_file_of(path_, which), text_of(contents.view()), IfExists::replace);
     });
   }
 
@@ -278,7 +285,7 @@ class FileDisk final : public Disk {
   Descriptor file_;
   uint64_t size_;
   DiskSize allowed_;
-  Result<Bytes> side_file_ = read_side_file(path_);
+  std::map<SideFile, Result<Bytes>> side_files_ = read_side_files(path_);
   Result<> whole_;
   bool growing_ = false;
   std::string growth_problem_;
@@ -291,12 +298,19 @@ class FileDisk final : public Disk {
 
 }  // namespace
 
+std::filesystem::path side_file_of(const std::filesystem::path& disk, SideFile which) {
+  if (which == SideFile::facts) return disk.string() + ".facts";
+  return disk.string() + (which == SideFile::catalog ? ".catalog" : ".sources");
+}
+
 Result<std::unique_ptr<Disk>> open_file_disk(Loop& loop, const std::filesystem::path& path, DiskSize size) {
   Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file) return failure("cannot open {}: {}", path.string(), errno_text());
   if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) return failure("{} is in use by another process", path.string());
-  if (lseek(file.get(), 0, SEEK_END) == 0 && unlink(side_file_of(path).c_str()) != 0 && errno != ENOENT) {
-    return failure("cannot remove {}, whose ring is gone: {}", side_file_of(path).string(), errno_text());
+  for (const SideFile which : {SideFile::facts, SideFile::catalog}) {
+    const std::filesystem::path side_file = side_file_of(path, which);
+    if (lseek(file.get(), 0, SEEK_END) == 0 && unlink(side_file.c_str()) != 0 && errno != ENOENT)
+      return failure("cannot remove {}, whose ring is gone: {}", side_file.string(), errno_text());
   }
   const Result<uint64_t> reserved = reserve(file.get(), path, 0, size.at_first);
   if (!reserved) return tl::unexpected(reserved.error());

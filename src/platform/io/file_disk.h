@@ -8,7 +8,7 @@
 
 namespace framealign::io {
 
-inline std::filesystem::path side_file_of(const std::filesystem::path& disk) { return disk.string() + ".facts"; }
+std::filesystem::path side_file_of(const std::filesystem::path& disk, SideFile which);
 
 Result<std::unique_ptr<Disk>> open_file_disk(Loop& loop, const std::filesystem::path& path, DiskSize size);
 

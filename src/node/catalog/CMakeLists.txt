@@ -1,0 +1,1 @@
+framealign_part(catalog fa_cluster)

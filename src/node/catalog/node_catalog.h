@@ -1,0 +1,74 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/core/lifetime.h"
+#include "base/wire/catalog.h"
+
+namespace framealign {
+
+// A node's copy of the catalog. It keeps the records in a file beside the ring, and tells its watchers of each change.
+class NodeCatalog {
+ public:
+  // Sources that are closed are forgotten beyond these, oldest first. At twice as much, new authors are refused.
+  static constexpr size_t kUsualRecords = 16384;
+  static constexpr size_t kUsualBytes = size_t{16} << 20;
+
+  enum class From : uint8_t { author, node };
+  struct Watcher {
+    virtual ~Watcher() = default;
+    virtual void on_record(RecordKey key, From from) = 0;
+    virtual void on_watermark(SourceId source, From from) = 0;
+    virtual void flush() = 0;  // soon after those, and after each write of the file
+  };
+
+  // Another cluster's file is neither used nor written over before take_over().
+  NodeCatalog(Host& host, Disk& disk, uint64_t cluster);
+  void take_over();  // the ring has turned out to be this cluster's
+  bool has_read_its_file() const { return !unowned_; }
+
+  const Catalog& catalog() const { return catalog_; }
+  // These say whether it was news.
+  Result<bool> take(const CatalogRecord& record, From from = From::author);
+  Result<bool> take(const Watermark& watermark, From from);
+  bool has_room_for(RecordKey key) const { return catalog_.version_of(key) > 0 || !is_over(2); }
+  void forget(RecordKey key);  // it comes back from any node that has yet to forget it
+  uint64_t version_on_disk(RecordKey key) const;
+  Watermark watermark_of(SourceId source) const;  // with its present age; its number is 0 if there is none
+
+  void add_watcher(Watcher& watcher) { watchers_.push_back(&watcher); }
+  void remove_watcher(Watcher& watcher) { std::erase(watchers_, &watcher); }
+  void flush_soon();
+  void maintain();  // a few times a second
+
+ private:
+  void load(const CatalogNews& contents);
+  bool is_over(size_t times_the_usual) const;
+  void forget_oldest_sources();
+  bool has_fallen_silent(SourceId source) const;
+  void save();
+
+  Host& host_;
+  Disk& disk_;
+  uint64_t cluster_;
+  Catalog catalog_;
+  size_t bytes_ = 0;                    // of the records' bodies
+  std::optional<CatalogNews> unowned_;  // the contents of a file that is not known to be this cluster's
+  std::vector<Watcher*> watchers_;
+  std::vector<RecordVersion> on_disk_;  // by key
+  uint64_t saved_revision_ = 0;
+  uint64_t last_words_ = 0;    // the sum of the numbers of silent sources' watermarks, to notice a change
+  bool needs_saving_ = false;  // though no record has changed
+  bool may_write_ = false;
+  bool writing_ = false;
+  bool failing_ = false;
+  bool will_flush_ = false;
+  MachineTime next_write_;
+  MachineTime next_review_;
+  std::unique_ptr<Timer> flush_;
+  Lifetime lifetime_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,67 @@
+#include "base/wire/catalog.h"
+#include "fuzz/input.h"
+#include "node/catalog/catalog_file.h"
+
+// A catalog's file and messages: raw bytes, and nearly valid records with true checksums.
+namespace framealign::fuzz {
+namespace {
+
+constexpr MachineTime kNow(1h);
+
+Manifest some_manifest(Input& input) {
+  const RunId run = 1 + input.below(2);
+  return {.source = 1 + input.below(3),
+          .version = 1 + input.below(4),
+          .machine = "rack",
+          .predecessors = {1 + input.below(3)},
+          .generation = input.below(3),
+          .predecessors_listed = input.below(2) == 0,
+          .outlived = {input.below(5)},
+          .runs = {{.camera = "a", .run = run, .dropped = {{run, 2, 4}}},
+                   {.camera = "b", .run = 1, .on_air = input.below(2) == 0, .end = 9}}};
+}
+
+void question(const Catalog& catalog) {
+  for (const RunStanding& run : catalog.runs([](const std::string& /*camera*/) { return true; })) {
+    invariant(!run.logs.empty() && check_log_name(run.logs.front()).has_value());
+    invariant(catalog.sources().contains(run.source) && run.may_grow >= run.listed.open());
+  }
+  for (const auto& [id, source] : catalog.sources()) {
+    invariant(catalog.is_open(id) || catalog.through(id) == ClusterTime::max());
+    invariant(catalog.successor_of(id) != id && catalog.silence(id, kNow) >= 0ns);
+  }
+}
+
+void play(Input& input) {
+  Catalog catalog;
+  CatalogNews news;
+  for (size_t steps = input.below(12); steps > 0; --steps) {
+    const SourceId source = 1 + input.below(3);
+    news.records.push_back(record_of(input.edited(some_manifest(input))));
+    if (input.below(4) == 0) news.records.push_back(input.edited(record_of(SourceClosure{4, source})));
+    news.watermarks.push_back(input.edited(Watermark{source, 1, steps, {}, {}, {{"a", 1, 8, {{1, 5, 8}}}}}));
+    std::ignore = catalog.merge(input.edited(news), kNow);
+    if (input.below(8) == 0) catalog.forget(news.records[input.below(news.records.size())].key);
+    question(catalog);
+  }
+  std::vector<std::byte> file = encode_catalog_file(1, news);
+  invariant(decode_catalog_file(file).contents.records == news.records);
+  input.edit(file);
+  const ByteView rest = input.rest();
+  file.insert(file.begin() + std::ssize(file) / 2, rest.begin(), rest.end());
+  for (const CatalogRecord& record : decode_catalog_file(file).contents.records)
+    invariant(std::ranges::count(news.records, record) > 0);
+  std::ignore = catalog.merge(decode_catalog_file(rest).contents, kNow);
+  std::ignore = catalog.merge(wire::decode<CatalogNews>(rest).value_or(CatalogNews{}), kNow);
+  std::ignore = wire::decode<FollowCatalog>(rest);
+  question(catalog);
+}
+
+}  // namespace
+}  // namespace framealign::fuzz
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  framealign::fuzz::Input input(data, size);
+  framealign::fuzz::play(input);
+  return 0;
+}
