@@ -101,6 +101,11 @@ void CameraFeed::on_saved(RunId run, uint64_t first, uint64_t end) {
   if (take != written_.end() && (*take)->run() == run) (*take)->note_saved(first, end);
 }
 
+std::optional<MachineTime> CameraFeed::waiting_since() const {
+  const auto first = std::ranges::find_if(takes_, &EncoderSession::has_waiting_frames);
+  return first != takes_.end() ? std::optional((*first)->waiting_since()) : std::nullopt;
+}
+
 void CameraFeed::update_condition(EncoderSession& take, MachineTime now) {
   using enum CameraCondition;
   if (claim_ == ClaimState::refused) return take.announce(refused, refusal_);

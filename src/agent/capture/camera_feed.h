@@ -32,6 +32,7 @@ class CameraFeed final : CameraLog::Observer {
  private:
   void on_claim(ClaimState state, const std::string& reason) override;
   void on_saved(RunId run, uint64_t first, uint64_t end) override;
+  std::optional<MachineTime> waiting_since() const override;
   void update_condition(EncoderSession& take, MachineTime now);
 
   IntakeContext& context_;

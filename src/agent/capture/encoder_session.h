@@ -53,6 +53,7 @@ class EncoderSession {
   Basis basis() const { return basis_; }
   bool open() const { return open_; }
   bool has_waiting_frames() const { return !ready_.empty(); }
+  MachineTime waiting_since() const { return ready_.front().arrival; }  // if it has any
   bool finished() const { return !open_ && ready_.empty() && !run_open_ && overflowed_ == 0; }
   size_t unlogged_frames() const { return ready_.size() - drafted_; }
   bool owes_acknowledgements(const CameraLog& log) const;

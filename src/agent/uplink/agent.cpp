@@ -13,11 +13,11 @@ constexpr uint64_t kTicksPerPhaseReport = 2;
 constexpr uint64_t kTicksPerReport = 4;
 constexpr uint64_t kTicksBeforeComplaining = 16;
 
-std::unique_ptr<Spool> open_spool(Host& host, const AgentOptions& options, uint64_t instance) {
+std::unique_ptr<Spool> open_spool(Host& host, const AgentOptions& options, uint64_t instance, SourceId source) {
   if (options.spools.empty()) return nullptr;
   uint64_t destination = 0;
   for (const Address& node : options.nodes) destination += hash_of(wire::encode(node));
-  return std::make_unique<Spool>(host, options.spools, SpoolOwner{destination, options.key}, instance);
+  return std::make_unique<Spool>(host, options.spools, SpoolOwner{destination, options.key}, instance, source);
 }
 
 uint64_t spool_path_of(const AgentOptions& options) {
@@ -28,11 +28,12 @@ class CaptureAgent final : public Agent {
  public:
   CaptureAgent(Host& host, const AgentOptions& options, std::unique_ptr<ClusterClock> clock)
       : host_(host),
-        hello_{.name = options.name, .instance = agent_instance(spool_path_of(options), host.random())},
+        source_(std::max<SourceId>(host.random(), 1)),
+        hello_{.name = options.name, .instance = agent_instance(spool_path_of(options), source_)},
         clock_(std::move(clock)),
         follower_(host, options.nodes, hello_, [this] { on_view(); }),
-        spool_(open_spool(host, options, hello_.instance)),
-        uplink_(host, hello_, follower_.view(), *clock_, options.backlog, spool_.get()),
+        spool_(open_spool(host, options, hello_.instance, source_)),
+        uplink_(host, hello_, source_, follower_.view(), *clock_, options.backlog, spool_.get()),
         upkeep_(host, kAgentTick, [this] { maintain(); }) {}
 
   Result<> open(const AgentOptions& options) {
@@ -123,6 +124,7 @@ class CaptureAgent final : public Agent {
   }
 
   Host& host_;
+  SourceId source_;
   Hello hello_;
   std::unique_ptr<ClusterClock> clock_;
   ViewFollower follower_;

@@ -48,6 +48,7 @@ Outbox::Waiting& Outbox::take_in(Waiting added) {
   const auto place = first_at(added.position());
   invariant(place == waiting_.end() || place->position() != added.position());
   Waiting& waiting = *waiting_.insert(place, std::move(added));
+  on_entry_(waiting.entry.header);
   on_a_disk_before_ = std::min(on_a_disk_before_, waiting.position());
   const Range range = Range::of(waiting.position());
   unsaved_.add(range);

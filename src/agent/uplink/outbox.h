@@ -35,9 +35,10 @@ class Outbox {
     Position position() const { return entry.header.position(); }
   };
 
-  // `spool` may be null. `on_loaded` follows each load().
-  Outbox(uint32_t slot, Spool* spool, std::function<void()> on_loaded)
-      : slot_(slot), spool_(spool), on_loaded_(std::move(on_loaded)) {}
+  using OnEntry = std::function<void(const EntryHeader&)>;
+  // `spool` may be null. `on_entry` is told of each that it takes in, and `on_loaded` follows each load().
+  Outbox(uint32_t slot, Spool* spool, OnEntry on_entry, std::function<void()> on_loaded)
+      : slot_(slot), spool_(spool), on_entry_(std::move(on_entry)), on_loaded_(std::move(on_loaded)) {}
 
   void route_to(Route route, MachineTime now);
   void append(Entry entry, MachineTime left_encoder, MachineTime now);
@@ -106,6 +107,7 @@ class Outbox {
 
   uint32_t slot_;
   Spool* spool_;
+  OnEntry on_entry_;
   std::function<void()> on_loaded_;
   Route route_;
   std::deque<Waiting> waiting_;

@@ -14,9 +14,10 @@ constexpr Duration kStrayAfter = 5s;
 
 }  // namespace
 
-Spool::Spool(Host& host, const std::vector<std::shared_ptr<SpoolSource>>& sources, SpoolOwner owner, uint64_t instance)
-    : host_(host), owner_(owner), instance_(instance) {
-  for (const auto& source : sources) parts_.push_back({.source = source, .open_at = host.now() + kStrayAfter});
+Spool::Spool(Host& host, const std::vector<std::shared_ptr<SpoolSource>>& sources, SpoolOwner owner, uint64_t instance,
+             SourceId source)
+    : host_(host), owner_(owner), instance_(instance), source_(source) {
+  for (const auto& each : sources) parts_.push_back({.source = each, .open_at = host.now() + kStrayAfter});
   open(parts_.front());
 }
 
@@ -27,12 +28,19 @@ void Spool::open(Part& part) {
   part.unread = !disk && part.source->may_hold_frames();
   part.done = disk && *disk == nullptr;
   if (disk && !part.done) part.file = std::make_unique<SpoolFile>(host_, **disk, part.source->name(), owner_);
-  if (part.file && &part == &parts_.front()) predecessor_ = part.source->pass_to(instance_);
+  if (!part.file) return;
+  if (&part == &parts_.front()) {
+    predecessor_ = part.source->pass_to(instance_);
+    lineage_.emplace(host_, **disk, part.source->name(), source_);
+  } else if (lineage_) {
+    lineage_->add_sources_of(**disk, part.source->name());
+  }
 }
 
 void Spool::maintain(const std::optional<Cluster>& cluster) {
   if (cluster && !cluster_) joined_at_ = host_.now();
   if (cluster) cluster_ = cluster;
+  if (lineage_) lineage_->maintain();
   for (size_t number = 0; number < parts_.size(); ++number) {
     Part& part = parts_[number];
     const bool stray = number > 0;
@@ -55,6 +63,7 @@ void Spool::collect(size_t number) {
 
 void Spool::close_if_done(Part& stray) {
   if (in_doubt_since(stray) || stray.file->in_use()) return;
+  has_unusable_stray_ |= !stray.file->understood();
   if (stray.file->empty()) stray.source->remove();
   stray.file.reset();
   stray.source->close();
@@ -76,6 +85,10 @@ std::optional<MachineTime> Spool::in_doubt_since(const Part& part) const {
 
 bool Spool::may_have_more() const {
   return std::ranges::any_of(parts_, [this](const Part& part) { return in_doubt_since(part).has_value(); });
+}
+
+bool Spool::has_given_all() const {
+  return own() != nullptr && own()->understood() && !has_unusable_stray_ && !may_have_more() && left_behind_.empty();
 }
 
 // A file that cannot be opened will most likely stay so, and recorders of the cameras that run would stand still.

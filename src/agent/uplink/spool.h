@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "agent/uplink/spool_file.h"
+#include "agent/uplink/spool_lineage.h"
 #include "agent/uplink/spool_source.h"
 
 namespace framealign {
@@ -25,7 +26,8 @@ class Spool {
   };
 
   // The first of `sources` is its own.
-  Spool(Host& host, const std::vector<std::shared_ptr<SpoolSource>>& sources, SpoolOwner owner, uint64_t instance = 0);
+  Spool(Host& host, const std::vector<std::shared_ptr<SpoolSource>>& sources, SpoolOwner owner, uint64_t instance = 0,
+        SourceId source = 0);
 
   // Call it every tick, with the cluster if a store is in reach. Other clusters' entries stay where they are.
   void maintain(const std::optional<Cluster>& cluster);
@@ -37,7 +39,9 @@ class Spool {
   Entries take(const std::string& camera) { return std::move(left_behind_.extract(camera).mapped()); }
   uint64_t untaken_frames() const;  // another cluster's too, and at least one while a file is unread
 
-  uint64_t predecessor() const { return predecessor_; }  // the instance that last had its own file, or 0
+  bool has_given_all() const;                                          // that earlier agents left for this cluster
+  SpoolLineage* lineage() { return lineage_ ? &*lineage_ : nullptr; }  // once its own file is open
+  uint64_t predecessor() const { return predecessor_; }                // the instance that last had its own file, or 0
 
   // These are as in SpoolFile.
   bool can_write() const { return own() != nullptr && own()->can_write(); }
@@ -76,8 +80,11 @@ class Spool {
   Host& host_;
   SpoolOwner owner_;
   uint64_t instance_;
+  SourceId source_;
   uint64_t predecessor_ = 0;
   std::vector<Part> parts_;
+  std::optional<SpoolLineage> lineage_;
+  bool has_unusable_stray_ = false;
   std::optional<Cluster> cluster_;
   MachineTime joined_at_;
   std::map<std::string, Entries> left_behind_;

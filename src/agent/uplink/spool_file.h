@@ -34,6 +34,7 @@ class SpoolFile {
   SpoolFile(Host& host, Disk& disk, std::string name, SpoolOwner owner);
 
   bool scanned() const { return scanned_; }
+  bool understood() const { return scanned_ && unusable_.empty(); }
   std::optional<MachineTime> unreadable_since() const { return reader_.failing_since(); }
   // Returns what earlier agents left for this cluster, under any of its identities, and has not been returned before.
   std::vector<SpoolScan::Found> join(uint64_t cluster, const std::vector<uint64_t>& former);

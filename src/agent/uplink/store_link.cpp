@@ -174,23 +174,26 @@ void StoreLink::on_down() {
 }
 
 Result<> StoreLink::handle(Message& message) {
-  return wire::dispatch<Receipt, ClaimAnswer>(message, [this]<class T>(const T& answer) -> Result<> {
-    if constexpr (std::is_same_v<T, Receipt>) {
-      note_receipt(answer);
-      std::erase_if(open_releases_, [&](const OpenRelease& open) { return open.message <= answer.received; });
-      store_problem_ = answer.problem;
-      if (answer.knows_its_past) former_clusters_ = answer.former_clusters;
-      room_to_spare_ = answer.room_to_spare;
-      saves_until_ = answer.saves_until;
-      saves_after_ = answer.saves_after;
-      at_risk_ = plausible_time(answer.at_risk) ? answer.at_risk : ClusterTime{};
-      if (!answer.unsaved.empty()) rest_until_ = host().now() + kRestAfterRefusal;
-      observer_.on_receipt(*this, answer);
-    } else {
-      observer_.on_answer(*this, answer);
-    }
-    return {};
-  });
+  return wire::dispatch<Receipt, ClaimAnswer, CalledClosed, CatalogKept>(
+      message, [this]<class T>(const T& answer) -> Result<> {
+        if constexpr (std::is_same_v<T, Receipt>) {
+          note_receipt(answer);
+          std::erase_if(open_releases_, [&](const OpenRelease& open) { return open.message <= answer.received; });
+          store_problem_ = answer.problem;
+          if (answer.knows_its_past) former_clusters_ = answer.former_clusters;
+          room_to_spare_ = answer.room_to_spare;
+          saves_until_ = answer.saves_until;
+          saves_after_ = answer.saves_after;
+          at_risk_ = plausible_time(answer.at_risk) ? answer.at_risk : ClusterTime{};
+          if (!answer.unsaved.empty()) rest_until_ = host().now() + kRestAfterRefusal;
+          observer_.on_receipt(*this, answer);
+        } else if constexpr (std::is_same_v<T, ClaimAnswer>) {
+          observer_.on_answer(*this, answer);
+        } else {
+          observer_.on_catalog(answer);
+        }
+        return {};
+      });
 }
 
 }  // namespace framealign

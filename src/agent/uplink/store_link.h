@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/wire/manifest.h"
 #include "base/wire/view.h"
 #include "cluster/links/writer_link.h"
 
@@ -23,6 +24,8 @@ class StoreLink : public WriterLink {
     virtual void on_connection_change(StoreLink& store) = 0;
     virtual void on_answer(StoreLink& store, const ClaimAnswer& answer) = 0;
     virtual void on_receipt(StoreLink& store, const Receipt& receipt) = 0;
+    virtual void on_catalog(const CalledClosed& called) = 0;
+    virtual void on_catalog(const CatalogKept& kept) = 0;
   };
 
   struct Flow {

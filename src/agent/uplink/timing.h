@@ -26,6 +26,11 @@ inline constexpr Duration kUsualTimeToSave = 100ms;
 inline constexpr Duration kRelayTimeout = 2s;
 inline constexpr Duration kTellOutstanding = 1s;
 
+// A watermark allows for a camera that has yet to open: 2.1 s in its encoder, and a guessed time that errs 1 s early.
+inline constexpr Duration kUnannouncedFrames = 3200ms;
+// It waits this long for an open run's encoder. After that it takes the picture to be still.
+inline constexpr Duration kLongestEncoderStall = 10s;
+
 // Sockets that have a queue for this long mean a full uplink. A burst of keyframes is over sooner.
 inline constexpr Duration kFullAfter = 300ms;
 inline constexpr Duration kPathQueue = 30ms;    // the same for a queue that a deep buffer hides from the sockets

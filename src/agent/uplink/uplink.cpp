@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "agent/uplink/timing.h"
 #include "cluster/links/placement.h"
@@ -39,10 +40,7 @@ class Uplink::Log : public CameraLog {
     camera_.drafts.orphan_all();
   }
 
-  RunId begin_run() override {
-    camera_.run_is_open = true;
-    return camera_.lease.begin_run();
-  }
+  RunId begin_run() override { return uplink_.begin_run(camera_); }
   RunId last_run() const override { return camera_.lease.last_run(); }
   void append(Entry entry, MachineTime arrived, std::optional<RunId> drafted_as) override {
     uplink_.append(camera_, std::move(entry), arrived, drafted_as);
@@ -64,7 +62,8 @@ class Uplink::Log : public CameraLog {
   CameraUplink& camera_;
 };
 
-Uplink::Uplink(Host& host, Hello hello, const View& view, ClusterClock& clock, BacklogLimit backlog, Spool* spool)
+Uplink::Uplink(Host& host, Hello hello, SourceId source, const View& view, ClusterClock& clock, BacklogLimit backlog,
+               Spool* spool)
     : host_(host),
       hello_(std::move(hello)),
       view_(view),
@@ -73,6 +72,7 @@ Uplink::Uplink(Host& host, Hello hello, const View& view, ClusterClock& clock, B
       stores_([this, observer = static_cast<StoreLink::Observer*>(this)](const Address& address) {
         return std::make_unique<StoreLink>(host_, address, hello_, *observer);
       }),
+      announcer_(source, hello_.name, book_, view, stores_),
       keeper_(host, spool, backlog, outboxes_, drafts_, std::bind_front(&Uplink::on_dropped, this)),
       last_saved_(host.now()),
       timer_(host.make_timer([this] { tick(); })) {
@@ -83,14 +83,16 @@ Uplink::Uplink(Host& host, Hello hello, const View& view, ClusterClock& clock, B
 Uplink::CameraUplink& Uplink::camera_named(const std::string& name) {
   if (const auto known = outboxes_.find(name); known != outboxes_.end()) return cameras_.at(known->second->slot());
   const uint32_t slot = ++last_slot_;
+  const auto on_entry = [this, name](const EntryHeader& header) { book_.note_entry(name, header, view_, host_.now()); };
   const auto on_loaded = [this] { sender_.send_all(); };
-  CameraUplink& camera =
-      cameras_
-          .emplace(
-              slot,
-              CameraUplink{
-                  name, nullptr, {host_, slot, name}, {slot, spool_, on_loaded}, {host_, spool_, name}, host_.now()})
-          .first->second;
+  CameraUplink& camera = cameras_
+                             .emplace(slot, CameraUplink{name,
+                                                         nullptr,
+                                                         {host_, slot, name},
+                                                         {slot, spool_, on_entry, on_loaded},
+                                                         {host_, spool_, name},
+                                                         host_.now()})
+                             .first->second;
   outboxes_[name] = &camera.outbox;
   drafts_[name] = &camera.drafts;
   sender_.on_cameras();
@@ -128,8 +130,10 @@ void Uplink::recover(CameraUplink& camera, Spool::Entries entries) {
   entries.erase(drafts.begin(), drafts.end());
   RunId last_run = 0;
   ClusterTime last_time{};
+  std::set<RunId> runs;
   for (const SpoolScan::Found& found : entries) {
     const EntryHeader& header = found.record.header;
+    runs.insert(header.run);
     last_run = std::max(last_run, header.run);
     last_time = std::max(last_time, header.instant);
     // Stores refuse a later era than their own, so a cluster that has forgotten it must be told.
@@ -137,6 +141,7 @@ void Uplink::recover(CameraUplink& camera, Spool::Entries entries) {
   }
   camera.lease.inherit(last_run, last_time);
   camera.outbox.recover(std::move(entries));
+  for (const RunId run : runs) book_.cut_short_if_open(camera.name, run, began_by(host_.now()));
   if (camera.drafts.has_orphans()) camera.lease.ask_for_name();
   last_saved_ = host_.now();
 }
@@ -154,6 +159,41 @@ Result<std::unique_ptr<CameraLog>> Uplink::open(const std::string& name, CameraL
   camera.lease.ask_for_name();
   camera.must_tell_state = camera.lease.state() != ClaimState::pending;
   return std::make_unique<Log>(*this, camera);
+}
+
+RunId Uplink::begin_run(CameraUplink& camera) {
+  camera.run_is_open = true;
+  const RunId run = camera.lease.begin_run();
+  book_.begin(camera.name, run, {}, through(host_.now()), host_.now());
+  return run;
+}
+
+// Errs late, by more than any crystal drifts.
+ClusterTime Uplink::began_by(MachineTime now) const {
+  const std::optional<ClockReading> reading = clock_.at(now);
+  return reading ? std::max(reading->latest() - (now - began_) * 999 / 1000, ClusterTime(1ns)) : ClusterTime{};
+}
+
+// As far as frames go that have yet to be appended to any run.
+ClusterTime Uplink::through(MachineTime now) const {
+  const std::optional<ClockReading> reading = clock_.at(now);
+  if (!reading || (spool_ != nullptr && (spool_->more_is_expected() || !spool_->left_behind().empty()))) return {};
+  MachineTime oldest = now;
+  for (const auto& [slot, camera] : cameras_) {
+    if (camera.drafts.has_orphans()) return {};
+    if (camera.observer != nullptr) oldest = std::min(oldest, camera.observer->waiting_since().value_or(now));
+  }
+  oldest -= uplink::kUnannouncedFrames;
+  return std::max(by_earliest_era(clock_, *reading, oldest, now).earliest() - (now - oldest), ClusterTime{});
+}
+
+Announcer::Outlook Uplink::outlook(MachineTime now) const {
+  const auto has_orphans = [](const auto& item) { return item.second.drafts.has_orphans(); };
+  return {.lineage = spool_ != nullptr ? spool_->lineage() : nullptr,
+          .has_listed_the_spool =
+              spool_ != nullptr && spool_->has_given_all() && std::ranges::none_of(cameras_, has_orphans),
+          .began = began_by(now),
+          .through = std::min(through(now), book_.open_runs_through(now))};
 }
 
 void Uplink::append(CameraUplink& camera, Entry entry, MachineTime arrived, std::optional<RunId> drafted_as) {
@@ -180,6 +220,7 @@ void Uplink::on_view() {
 }
 
 void Uplink::say_goodbye() {
+  announcer_.say_goodbye(outlook(host_.now()), host_.now());
   for (const auto& [name, store] : stores_) store->send(Goodbye{});
 }
 
@@ -305,6 +346,7 @@ void Uplink::tick() {
   if (assess_stores(now)) route_all();
   take_over_spool();
   maintain_cameras(now);
+  announcer_.maintain(outlook(now), now);
   answer_for_earlier_agents();
   keeper_.maintain(view_.members.size() < kCopies);
   sender_.review(std::max(lag_of_best_stores(now) - distance(now), 0ns));
@@ -370,6 +412,7 @@ void Uplink::maintain_cameras(MachineTime now) {
     }
     tell_new_numberings(camera);
     camera.outbox.maintain(now, at_risk);
+    book_.note_unsaved(camera.name, camera.outbox.unsaved());
     const bool finished = knows_all && camera.observer == nullptr && camera.outbox.empty() && camera.drafts.empty();
     if (knows_all) tell_outstanding(camera, now, finished);
     if (!finished) {
@@ -436,6 +479,7 @@ void Uplink::on_dropped(const Outbox& outbox, const RangeSet& dropped) {
 
 void Uplink::tell_dropped(CameraUplink& camera, Range frames) {
   camera.dropped.add(frames);
+  book_.note_dropped(camera.name, frames);
   tell_stores(camera, Dropped{{camera.outbox.slot(), frames}});
 }
 

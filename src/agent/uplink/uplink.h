@@ -4,6 +4,7 @@
 #include <string>
 
 #include "agent/capture/camera_log.h"
+#include "agent/uplink/announcer.h"
 #include "agent/uplink/backlog_keeper.h"
 #include "agent/uplink/camera_name_lease.h"
 #include "agent/uplink/sender.h"
@@ -16,7 +17,8 @@ namespace framealign {
 class Uplink : public CameraLogs, private StoreLink::Observer {
  public:
   // `view` is kept current by the caller, who then calls on_view(). `spool` may be null.
-  Uplink(Host& host, Hello hello, const View& view, ClusterClock& clock, BacklogLimit backlog, Spool* spool);
+  Uplink(Host& host, Hello hello, SourceId source, const View& view, ClusterClock& clock, BacklogLimit backlog,
+         Spool* spool);
 
   Result<std::unique_ptr<CameraLog>> open(const std::string& name, CameraLog::Observer& observer) override;
   void on_view();
@@ -53,6 +55,8 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   void on_connection_change(StoreLink& store) override;
   void on_answer(StoreLink& store, const ClaimAnswer& answer) override;
   void on_receipt(StoreLink& store, const Receipt& receipt) override;
+  void on_catalog(const CalledClosed& called) override { announcer_.on_called_closed(called); }
+  void on_catalog(const CatalogKept& kept) override { announcer_.on_kept(kept); }
 
   CameraUplink& camera_named(const std::string& name);
   std::optional<Spool::Cluster> cluster_in_reach() const;
@@ -71,6 +75,10 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   bool holds_earlier_frames() const;
   void answer_for_earlier_agents();
   void append(CameraUplink& camera, Entry entry, MachineTime arrived, std::optional<RunId> drafted_as);
+  RunId begin_run(CameraUplink& camera);
+  ClusterTime began_by(MachineTime now) const;
+  ClusterTime through(MachineTime now) const;
+  Announcer::Outlook outlook(MachineTime now) const;
   Duration distance(MachineTime now);
   void tick();
   bool assess_stores(MachineTime now);
@@ -84,6 +92,8 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   ClusterClock& clock_;
   Spool* spool_;
   MemberLinks<StoreLink> stores_;
+  RunBook book_;
+  Announcer announcer_;
   std::map<uint32_t, CameraUplink> cameras_;  // by slot
   Outboxes outboxes_;
   DraftsByCamera drafts_;

@@ -11,6 +11,7 @@
 
 #include "apps/settings/resolve.h"
 #include "platform/access/files.h"
+#include "platform/io/file_disk.h"
 
 namespace framealign::cli {
 namespace {
@@ -66,6 +67,8 @@ class SpoolOnDisk final : public SpoolSource {
   void remove() override {
     unlink(agent_note().c_str());
     unlink(file_.c_str());
+    // An agent's own list stays, in case no node heard its goodbye. A stray's has been added to that.
+    if (whose_ == Whose::stray) unlink(io::side_file_of(file_, SideFile::sources).c_str());
   }
 
   void close() override { disk_.reset(); }

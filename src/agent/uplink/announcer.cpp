@@ -1,0 +1,104 @@
+#include "agent/uplink/announcer.h"
+
+#include <algorithm>
+
+#include "cluster/links/placement.h"
+
+namespace framealign {
+namespace {
+
+// A long manifest that keeps changing must not take a thin uplink from the frames.
+constexpr double kManifestBytesPerSecond = 16 << 10;
+constexpr size_t kMostOutlived = 1024;
+
+}  // namespace
+
+void Announcer::maintain(const Outlook& outlook, MachineTime now) {
+  // A source that the nodes know of, and that its spool does not, could never be closed by a successor.
+  const bool is_unnoted = outlook.lineage != nullptr && !outlook.lineage->has_tried_to_write();
+  if (is_unnoted && book_.edition() == 0) return;
+  if (outlook.lineage != nullptr && closing_version_ != 0 && kept_version_ >= closing_version_)
+    outlook.lineage->note_predecessors_closed();
+  const bool is_due = now >= next_watermark_;
+  if (!is_due && now < next_revision_) return;
+  const std::vector<StoreLink*> stores = listeners();
+  if (stores.empty()) return;
+  revise(outlook, now);
+  const auto is_behind = [this](const StoreLink* store) {
+    return told_[store].connection != store->connection() || told_[store].version != manifest_.version;
+  };
+  if (is_due || std::ranges::any_of(stores, is_behind)) tell(stores, outlook.through, now);
+}
+
+void Announcer::say_goodbye(const Outlook& outlook, MachineTime now) {
+  manifest_.said_goodbye = has_news_ = true;
+  revise(outlook, now);
+  std::vector<StoreLink*> stores;
+  for (const auto& [name, store] : stores_) stores.push_back(store.get());
+  tell(stores, outlook.through, now);
+}
+
+void Announcer::on_called_closed(const CalledClosed& called) {
+  std::vector<uint64_t>& outlived = manifest_.outlived;
+  for (const uint64_t closer : called.by) {
+    if (std::ranges::find(outlived, closer) != outlived.end()) continue;
+    if (outlived.size() == kMostOutlived) outlived.erase(outlived.begin());
+    outlived.push_back(closer);
+    has_news_ = true;
+  }
+}
+
+void Announcer::on_kept(const CatalogKept& kept) {
+  for (const RecordVersion& record : kept.records) kept_version_ = std::max(kept_version_, record.version);
+}
+
+void Announcer::revise(const Outlook& outlook, MachineTime now) {
+  const auto set = [this]<class T>(T& field, const T& value) {
+    if (field == value) return;
+    field = value;
+    has_news_ = true;
+  };
+  if (std::exchange(book_edition_, book_.edition()) != book_.edition()) {
+    lists_all_ = book_.list_in(manifest_);
+    has_news_ = true;
+  }
+  if (outlook.lineage != nullptr) {
+    set(manifest_.predecessors, outlook.lineage->predecessors().sources);
+    set(manifest_.generation, outlook.lineage->predecessors().generation);
+  }
+  set(manifest_.predecessors_listed, manifest_.predecessors_listed || (outlook.has_listed_the_spool && lists_all_));
+  if (manifest_.began == ClusterTime{}) set(manifest_.began, outlook.began);
+  if (!std::exchange(has_news_, false)) return;
+  ++manifest_.version;
+  if (manifest_.predecessors_listed && closing_version_ == 0) closing_version_ = manifest_.version;
+  record_ = record_of(manifest_);
+  next_revision_ = now + from_seconds(static_cast<double>(record_.body.size()) / kManifestBytesPerSecond);
+}
+
+// Those that are slow to answer come last, but are better than none.
+std::vector<StoreLink*> Announcer::listeners() const {
+  std::vector<StoreLink*> stores;
+  for (const Member* member : rank_members(view_, manifest_.machine)) {
+    if (StoreLink* store = stores_.find(member->name); store != nullptr && store->up()) stores.push_back(store);
+  }
+  std::ranges::stable_partition(stores, &StoreLink::answers);
+  stores.resize(std::min(stores.size(), kCandidates));
+  return stores;
+}
+
+void Announcer::tell(const std::vector<StoreLink*>& stores, ClusterTime through, MachineTime now) {
+  next_watermark_ = now + Watermark::kInterval;
+  CatalogNews news{.watermarks = {{.source = manifest_.source,
+                                   .version = manifest_.version,
+                                   .number = ++watermarks_,
+                                   .through = lists_all_ ? through : ClusterTime{},
+                                   .progress = book_.progress()}}};
+  for (StoreLink* store : stores) {
+    const Told before = std::exchange(told_[store], {store->connection(), manifest_.version});
+    const bool has_manifest = before.connection == store->connection() && before.version == manifest_.version;
+    news.records.assign(has_manifest ? 0 : 1, record_);
+    store->send(news);
+  }
+}
+
+}  // namespace framealign

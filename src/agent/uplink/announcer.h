@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "agent/uplink/run_book.h"
+#include "agent/uplink/spool_lineage.h"
+#include "agent/uplink/store_link.h"
+#include "cluster/links/member_links.h"
+
+namespace framealign {
+
+// Tells a few nodes of this source's manifest and watermark. They tell the others.
+class Announcer {
+ public:
+  struct Outlook {
+    SpoolLineage* lineage = nullptr;  // null without a spool
+    bool has_listed_the_spool = false;
+    ClusterTime began{};
+    ClusterTime through{};
+  };
+
+  Announcer(SourceId source, std::string machine, const RunBook& book, const View& view,
+            const MemberLinks<StoreLink>& stores)
+      : book_(book), view_(view), stores_(stores), manifest_{.source = source, .machine = std::move(machine)} {}
+
+  void maintain(const Outlook& outlook, MachineTime now);  // each tick
+  void say_goodbye(const Outlook& outlook, MachineTime now);
+  void on_called_closed(const CalledClosed& called);
+  void on_kept(const CatalogKept& kept);
+
+ private:
+  struct Told {
+    uint32_t connection = 0;
+    uint64_t version = 0;
+  };
+
+  void revise(const Outlook& outlook, MachineTime now);
+  std::vector<StoreLink*> listeners() const;
+  void tell(const std::vector<StoreLink*>& stores, ClusterTime through, MachineTime now);
+
+  const RunBook& book_;
+  const View& view_;
+  const MemberLinks<StoreLink>& stores_;
+  Manifest manifest_;  // as last published, except for what `has_news_` stands for
+  CatalogRecord record_;
+  bool has_news_ = true;
+  bool lists_all_ = true;
+  uint64_t book_edition_ = 0;
+  uint64_t closing_version_ = 0;  // the first that closes its predecessors
+  uint64_t kept_version_ = 0;     // on some node's disk
+  uint64_t watermarks_ = 0;
+  std::map<const StoreLink*, Told> told_;
+  MachineTime next_revision_;
+  MachineTime next_watermark_;
+};
+
+}  // namespace framealign

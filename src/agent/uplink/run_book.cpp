@@ -1,0 +1,174 @@
+#include "agent/uplink/run_book.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "agent/uplink/timing.h"
+#include "time/clock/time_of_day.h"
+
+namespace framealign {
+namespace {
+
+constexpr size_t kMostListedBytes = size_t{1} << 20;
+static_assert(2 * kMostListedBytes < CatalogRecord::kMostBodyBytes);
+// A guess has no true bound, and must not make its run a part of every recording.
+constexpr Duration kWidestDoubt = 10s;
+
+// The last range covers the rest too, which only has a reader wait for what it may have already.
+std::vector<Range> ranges_of(RunId run, const RangeSet& set) {
+  std::vector<Range> ranges;
+  for (auto next = set.first_from({run, 0}); next && next->run == run; next = set.first_from(next->limit())) {
+    if (ranges.size() < RunProgress::kMostUnsaved) ranges.push_back(*next);
+    ranges.back().end = next->end;
+  }
+  return ranges;
+}
+
+}  // namespace
+
+RunBook::Tally& RunBook::tally_of(const std::string& log, RunId run) {
+  const auto [place, is_new] = unsaved_[log].try_emplace(run);
+  Tally& tally = place->second;
+  if (!is_new) return tally;
+  ++edition_;
+  tally.listed = {.camera = std::string(camera_of_log(log)), .run = run, .on_air = !is_off_air_log(log)};
+  // A second spool may have more of a run that was thought to be saved.
+  const auto same = std::ranges::find_if(saved_, [&](const ManifestRun& saved) {
+    return saved.run == run && saved.on_air == tally.listed.on_air && saved.camera == tally.listed.camera;
+  });
+  if (same == saved_.end()) return tally;
+  tally = {.listed = std::move(*same), .entries = same->end, .first_timed = 0, .latest = same->latest};
+  tally.listed.saved = false;
+  saved_.erase(same);
+  return tally;
+}
+
+void RunBook::begin(const std::string& log, RunId run, Position follows, ClusterTime not_before, MachineTime now) {
+  Tally& tally = tally_of(log, run);
+  tally.listed.follows = follows;
+  tally.listed.earliest = tally.last_instant = not_before;
+  tally.last_entry_at = now;
+}
+
+void RunBook::note_entry(const std::string& log, const EntryHeader& header, const View& view, MachineTime now) {
+  Tally& tally = tally_of(log, header.run);
+  ManifestRun& listed = tally.listed;
+  tally.entries = std::max(tally.entries, header.index + 1);
+  tally.last_entry_at = now;
+  note_times(tally, header, view);
+  if (header.kind == EntryKind::end) {
+    listed.cut_short = false;
+  } else if (listed.open()) {
+    return;
+  }
+  const auto before = std::pair(listed.end, listed.latest);
+  listed.end = tally.entries;
+  listed.latest = std::max(listed.latest, tally.latest);
+  edition_ += before != std::pair(listed.end, listed.latest) ? 1 : 0;
+}
+
+void RunBook::note_times(Tally& tally, const EntryHeader& header, const View& view) {
+  const Duration doubt = std::min<Duration>(std::chrono::microseconds(header.bound_us), kWidestDoubt);
+  tally.last_instant = tally.first_timed ? std::max(tally.last_instant, header.instant) : header.instant;
+  tally.latest = std::max({tally.latest, header.instant, header.capture + doubt});
+  if (tally.first_timed && header.index >= *tally.first_timed) return;
+  tally.first_timed = header.index;
+  // The frames before it were saved by an earlier agent, or were dropped.
+  const double before_it = static_cast<double>(header.index) * to_seconds(header.rate.period());
+  const ClusterTime earliest =
+      std::min(header.bundle_time, header.capture - doubt - (header.instant - header.bundle_time));
+  tally.listed.earliest =
+      std::max(earliest - from_seconds(std::min(before_it, to_seconds(earliest.time_since_epoch()))), ClusterTime(1ns));
+  const std::optional<WallTime> wall = time_of_day(view, header.instant, header.era);
+  if (wall > WallTime{}) tally.listed.day = {header.instant, wall.value_or(WallTime{})};
+  ++edition_;
+}
+
+void RunBook::cut_short_if_open(const std::string& log, RunId run, ClusterTime until) {
+  Tally& tally = tally_of(log, run);
+  if (!tally.listed.open()) return;
+  tally.listed.end = tally.entries;
+  tally.listed.cut_short = true;
+  tally.listed.latest = std::max(tally.latest, until);
+  ++edition_;
+}
+
+void RunBook::note_dropped(const std::string& log, Range entries) {
+  Tally& tally = tally_of(log, entries.run);
+  tally.entries = std::max(tally.entries, entries.end);
+  RangeSet all;
+  for (const Range& range : tally.listed.dropped) all.add(range);
+  all.add(entries);
+  if (all.ranges().size() > ManifestRun::kMostDropped) return;
+  tally.listed.dropped = all.ranges();
+  ++edition_;
+}
+
+void RunBook::note_unsaved(const std::string& log, const RangeSet& unsaved) {
+  const auto runs = unsaved_.find(log);
+  if (runs == unsaved_.end()) return;
+  for (auto next = runs->second.begin(); next != runs->second.end();) {
+    Tally& tally = next->second;
+    tally.unsaved = ranges_of(next->first, unsaved);
+    if (tally.listed.open() || !tally.unsaved.empty()) {
+      ++next;
+    } else {
+      keep_saved(std::move(tally.listed));
+      next = runs->second.erase(next);
+    }
+  }
+  if (runs->second.empty()) unsaved_.erase(runs);
+}
+
+void RunBook::keep_saved(ManifestRun run) {
+  run.saved = true;
+  saved_.push_back(std::move(run));
+  ++edition_;
+  if (saved_.size() <= Manifest::kMostSavedRuns) return;
+  unlisted_until_ = std::max(unlisted_until_, saved_.front().latest);
+  saved_.pop_front();
+}
+
+bool RunBook::list_in(Manifest& manifest) const {
+  manifest.runs.clear();
+  manifest.unlisted_until = unlisted_until_;
+  size_t bytes = 0;
+  const auto add = [&](const ManifestRun& run) {
+    bytes += wire::nested_size(run);
+    if (bytes <= kMostListedBytes) manifest.runs.push_back(run);
+    return bytes <= kMostListedBytes;
+  };
+  bool is_whole = true;
+  for (const auto& [log, runs] : unsaved_) {
+    for (const auto& [run, tally] : runs) is_whole &= add(tally.listed);
+  }
+  for (const ManifestRun& run : saved_ | std::views::reverse) {
+    if (!add(run)) manifest.unlisted_until = std::max(manifest.unlisted_until, run.latest);
+  }
+  return is_whole;
+}
+
+std::vector<RunProgress> RunBook::progress() const {
+  std::vector<RunProgress> all;
+  size_t bytes = 0;
+  for (const auto& [log, runs] : unsaved_) {
+    for (const auto& [run, tally] : runs) {
+      if (bytes > kMostListedBytes) return all;
+      bytes += wire::nested_size(all.emplace_back(RunProgress{tally.listed.camera, run, tally.entries, tally.unsaved}));
+    }
+  }
+  return all;
+}
+
+ClusterTime RunBook::open_runs_through(MachineTime now) const {
+  ClusterTime through = ClusterTime::max();
+  for (const auto& [log, runs] : unsaved_) {
+    for (const auto& [run, tally] : runs) {
+      if (tally.listed.open() && now - tally.last_entry_at < uplink::kLongestEncoderStall)
+        through = std::min(through, tally.last_instant);
+    }
+  }
+  return through;
+}
+
+}  // namespace framealign

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/wire/manifest.h"
+#include "base/wire/view.h"
+
+namespace framealign {
+
+// The runs that a source answers for: its own, and those that it found in the spool.
+class RunBook {
+ public:
+  // `log` is as log_name() gives it, here and below. No frame of the run is expected from before `not_before`.
+  void begin(const std::string& log, RunId run, Position follows, ClusterTime not_before, MachineTime now);
+  // Lists its run, if that is new.
+  void note_entry(const std::string& log, const EntryHeader& header, const View& view, MachineTime now);
+  // For a run of an earlier agent, once all that the spool has of it has been noted. That agent was gone by `until`.
+  void cut_short_if_open(const std::string& log, RunId run, ClusterTime until);
+  void note_dropped(const std::string& log, Range entries);
+  void note_unsaved(const std::string& log, const RangeSet& unsaved);  // all that the log has yet to save
+
+  uint64_t edition() const { return edition_; }  // rises whenever list_in() would say something new
+  // Fills in `runs` and `unlisted_until`. False if so many runs are unsaved that it left some of those out.
+  bool list_in(Manifest& manifest) const;
+  std::vector<RunProgress> progress() const;
+  // No open run has a frame still to come from before this, unless its encoder has been silent for long.
+  ClusterTime open_runs_through(MachineTime now) const;
+
+ private:
+  struct Tally {
+    ManifestRun listed;
+    uint64_t entries = 0;
+    std::optional<uint64_t> first_timed;  // the least index that has been noted with its times
+    ClusterTime last_instant{};
+    ClusterTime latest{};
+    MachineTime last_entry_at;
+    std::vector<Range> unsaved;
+  };
+
+  Tally& tally_of(const std::string& log, RunId run);
+  void note_times(Tally& tally, const EntryHeader& header, const View& view);
+  void keep_saved(ManifestRun run);
+
+  std::map<std::string, std::map<RunId, Tally>> unsaved_;  // by log
+  std::deque<ManifestRun> saved_;                          // oldest first
+  ClusterTime unlisted_until_{};
+  uint64_t edition_ = 0;
+};
+
+}  // namespace framealign

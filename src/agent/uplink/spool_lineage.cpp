@@ -1,0 +1,87 @@
+#include "agent/uplink/spool_lineage.h"
+
+#include <algorithm>
+#include <set>
+
+namespace framealign {
+namespace {
+
+constexpr uint32_t kSourcesMagic = 0x43525346;  // "FSRC"
+constexpr Duration kRetryInterval = 1s;
+constexpr size_t kKeptOnceClosed = 32;  // for nodes whose disks are restored from a backup
+
+struct SourcesHead {
+  uint32_t magic = kSourcesMagic;
+  uint64_t hash = 0;  // of the rest
+  FRAMEALIGN_FIELDS(magic, hash)
+};
+
+void keep_last(std::vector<SourceId>& sources, size_t count) {
+  sources.erase(sources.begin(), sources.end() - static_cast<ptrdiff_t>(std::min(sources.size(), count)));
+}
+
+}  // namespace
+
+Result<SpoolSources> SpoolSources::from_file(ByteView file) {
+  SourcesHead head;
+  SpoolSources found;
+  if (file.empty()) return found;
+  if (!wire::take(file, head) || head.magic != kSourcesMagic || head.hash != hash_of(file) || !wire::take(file, found))
+    return failure("it is damaged");
+  return found;
+}
+
+Bytes SpoolSources::file() const {
+  const std::vector<std::byte> body = wire::encode(*this);
+  std::vector<std::byte> bytes = wire::encode(SourcesHead{.hash = hash_of(body)});
+  bytes.insert(bytes.end(), body.begin(), body.end());
+  return Bytes::adopt(std::move(bytes));
+}
+
+SpoolLineage::SpoolLineage(Host& host, Disk& spool, const std::string& spool_name, SourceId own)
+    : host_(host), spool_(spool), own_(own) {
+  add_sources_of(spool, spool_name);
+}
+
+void SpoolLineage::add_sources_of(const Disk& spool, const std::string& spool_name) {
+  const Result<SpoolSources> found = spool.side_file(SideFile::sources).and_then([](const Bytes& file) {
+    return SpoolSources::from_file(file.view());
+  });
+  if (found) {
+    std::vector<SourceId>& sources = predecessors_.sources;
+    const std::set<SourceId> known(sources.begin(), sources.end());
+    std::ranges::copy_if(found->sources, std::back_inserter(sources), [&](SourceId id) { return !known.contains(id); });
+    keep_last(sources, SpoolSources::kMost);
+    predecessors_.generation = std::max(predecessors_.generation, found->generation);
+  } else {
+    host_.count("spool_sources_damaged");
+    host_.log(Severity::warning,
+              fmt::format("cannot read the list of earlier agents beside {}: {}. No frame is lost, but if the last "
+                          "agent crashed, `finish` will need --without for it",
+                          spool_name, found.error()));
+  }
+  is_due_ = true;
+  maintain();
+}
+
+void SpoolLineage::note_predecessors_closed() {
+  is_due_ |= std::exchange(kept_in_file_, kKeptOnceClosed) != kKeptOnceClosed &&
+             predecessors_.sources.size() > kKeptOnceClosed;
+}
+
+void SpoolLineage::maintain() {
+  if (!is_due_ || is_writing_ || host_.now() < retry_at_) return;
+  SpoolSources all{predecessors_.generation + 1, predecessors_.sources};
+  keep_last(all.sources, kept_in_file_);
+  all.sources.push_back(own_);
+  is_due_ = false;
+  is_writing_ = true;
+  spool_.replace_side_file(SideFile::sources, all.file(), lifetime_.guard([this](const Result<>& written) {
+    is_writing_ = false;
+    has_tried_ = true;
+    is_due_ |= !written;
+    if (!written) retry_at_ = host_.now() + kRetryInterval;
+  }));
+}
+
+}  // namespace framealign

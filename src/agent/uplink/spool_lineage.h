@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/core/lifetime.h"
+#include "base/wire/manifest.h"
+
+namespace framealign {
+
+// The sources that have had one spool, oldest first, as the small file beside it lists them.
+struct SpoolSources {
+  static constexpr size_t kMost = 16384;
+  uint64_t generation = 0;  // how many there have been
+  std::vector<SourceId> sources;
+  FRAMEALIGN_FIELDS(generation, sources)
+
+  static Result<SpoolSources> from_file(ByteView file);  // none if it is empty
+  Bytes file() const;
+};
+
+// Adds a source to its spool's list, so that the next agent there can answer for it wherever that agent runs.
+class SpoolLineage {
+ public:
+  SpoolLineage(Host& host, Disk& spool, const std::string& spool_name, SourceId own);
+
+  void add_sources_of(const Disk& spool, const std::string& spool_name);  // a stray, whose frames this agent saves
+  // The nodes have this source's word that they are closed, so the next agent needs to repeat only the latest.
+  void note_predecessors_closed();
+  void maintain();  // writes the file until that succeeds
+
+  const SpoolSources& predecessors() const { return predecessors_; }
+  bool has_tried_to_write() const { return has_tried_; }
+
+ private:
+  Host& host_;
+  Disk& spool_;
+  SourceId own_;
+  SpoolSources predecessors_;
+  size_t kept_in_file_ = SpoolSources::kMost;
+  bool is_due_ = true;
+  bool is_writing_ = false;
+  bool has_tried_ = false;
+  MachineTime retry_at_;
+  Lifetime lifetime_;
+};
+
+}  // namespace framealign
