@@ -3,7 +3,8 @@
 namespace framealign {
 
 Result<> LedgerSession::on_message(Message& message) {
-  return wire::dispatch<FetchEntries, PollRuns, CancelFetch, ListRuns, FollowCatalog, Heartbeat>(
+  if (CatalogPort::handles(message)) return catalog_.on_message(message);
+  return wire::dispatch<FetchEntries, PollRuns, CancelFetch, ListRuns, Heartbeat>(
       message, [this](auto& request) { return handle(request); });
 }
 
@@ -23,11 +24,6 @@ Result<> LedgerSession::handle(const PollRuns& poll) {
 
 Result<> LedgerSession::handle(const CancelFetch& request) {
   entries_.cancel(request.ticket);
-  return {};
-}
-
-Result<> LedgerSession::handle(const FollowCatalog& request) {
-  entries_.send(CatalogNews{.answers = request.number});
   return {};
 }
 

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "base/wire/manifest.h"
 #include "cluster/links/session.h"
+#include "node/catalog/catalog_port.h"
 #include "node/store/entry_server.h"
 #include "node/store/run_inventory.h"
 
@@ -12,7 +12,8 @@ namespace framealign {
 // A store's side of a link from a ledger reader. It only answers, so a reader that stops asking costs nothing.
 class LedgerSession final : public Session {
  public:
-  LedgerSession(Host& host, Store& store, Link& link) : store_(store), link_(link), entries_(host, store, link) {}
+  LedgerSession(Host& host, Store& store, NodeCatalog& catalog, Link& link)
+      : store_(store), link_(link), catalog_(catalog, link), entries_(host, store, link) {}
 
   Result<> on_message(Message& message) override;
 
@@ -21,11 +22,11 @@ class LedgerSession final : public Session {
   Result<> handle(const PollRuns& poll);
   Result<> handle(const FetchEntries& request) { return entries_.open(request); }
   Result<> handle(const CancelFetch& request);
-  Result<> handle(const FollowCatalog& request);
   Result<> handle(const Heartbeat& heartbeat);
 
   Store& store_;
   Link& link_;
+  CatalogPort catalog_;
   std::optional<RunInventory> inventory_;
   EntryServer entries_;
 };
