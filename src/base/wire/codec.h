@@ -11,10 +11,10 @@
 
 #include "base/core/host.h"
 
-// Lists a struct's fields in wire order.
-#define FRAMEALIGN_FIELDS(...)                    \
-  auto fields() { return std::tie(__VA_ARGS__); } \
-  auto fields() const { return std::tie(__VA_ARGS__); }
+// Lists a struct's fields in wire order. The empty pack puts off making the tuples, which is slow, until they are used.
+#define FRAMEALIGN_FIELDS(...)                                                        \
+  auto fields(auto&... none) { return std::tie(__VA_ARGS__ __VA_OPT__(, ) none...); } \
+  auto fields(auto&... none) const { return std::tie(__VA_ARGS__ __VA_OPT__(, ) none...); }
 
 // Fields follow each other with no padding. Numbers are little-endian, times and durations are 64-bit nanoseconds, and
 // a string or list is a 32-bit count followed by its items.
