@@ -26,3 +26,16 @@ with `unsynced` frames, as their old comment had said they would. They have the 
 That was not the whole cause. Two faults of `ingest` were: [a period that stuck, and pictures that wait for sound](pacing-stock-stamps.md).
 
 **What is left** is CPU: about 19 s a file for clang-tidy, and 70 CPU-minutes for a sanitizer build with no cache.
+
+## Compiling and linting
+
+**Problem.** CI had grown to 38 minutes. Most of it was CPU: even a file of 60 lines took 6 s to compile.
+
+| Tried | A small file | `store.cpp` | Verdict |
+| --- | --- | --- | --- |
+| As it was | 6.4 to 7.0 s | 14.0 to 14.3 s | |
+| A precompiled header of the standard library and fmt, 105 MB | 5.5 s | 16.3 s | No. The time was not in those headers, which was our first guess. |
+| `-O1 -g0` | not timed | 9.6 s | No, since the tests must run the code that ships |
+| `fields()` as a template | 3.3 s | 9.9 s | **Chosen.** Its deduced return type had made two tuples for every message, in every file. |
+
+These are single runs on a busy machine. `scripts/tidy` also remembers each file that has passed, by its text, every header that it includes, its options and the checks. The known issues left the gate, since they took 7 minutes and could not fail it.

@@ -229,6 +229,18 @@ template <Layout kLayout, class T>
 }
 
 template <Layout kLayout, class T>
+[[nodiscard]] inline bool take_list(ByteView& in, T& value) {
+  uint32_t count = 0;
+  if (!take_nested<kLayout>(in, count) || count > in.size()) return false;
+  value.clear();
+  value.reserve(std::min<size_t>(count, 256));
+  while (count-- > 0) {
+    if (!take_nested<kLayout>(in, value.emplace_back())) return false;
+  }
+  return true;
+}
+
+template <Layout kLayout, class T>
 [[nodiscard]] inline bool take_as(ByteView& in, T& value) {
   if constexpr (std::is_same_v<T, bool>) {
     uint8_t byte = 0;
@@ -255,14 +267,7 @@ template <Layout kLayout, class T>
     in = in.subspan(size);
     return true;
   } else if constexpr (List<T>) {
-    uint32_t count = 0;
-    if (!take_as<kLayout>(in, count) || count > in.size()) return false;
-    value.clear();
-    value.reserve(std::min<size_t>(count, 256));
-    while (count-- > 0) {
-      if (!take_nested<kLayout>(in, value.emplace_back())) return false;
-    }
-    return true;
+    return take_list<kLayout>(in, value);
   } else {
     return take_fields<kLayout>(in, value);
   }
