@@ -65,3 +65,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Recorder {{ $labels.output }} has given way to live outputs for a quarter of the history. Close outputs, or add a node.
+      - alert: FramesExpiredOrLost
+        expr: min by (cause) (framealign_last_event_age_seconds{cause=~"expired|lost"}) < 120
+        labels: {severity: critical}
+        annotations:
+          summary: An output has been told that frames are {{ $labels.cause }}. The status page's events say which.
+      - alert: RecordingRunningOutOfRoom
+        expr: min by (output) (framealign_hold_time_left_seconds) < 900 and max by (output) (framealign_hold_lacked_seconds) > 15
+        labels: {severity: critical}
+        annotations:
+          summary: In {{ $value }} s a full disk overwrites frames that recording {{ $labels.output }} lacks. Start or mend its recorder.

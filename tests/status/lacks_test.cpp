@@ -2,6 +2,7 @@
 
 #include "apps/status/paths.h"
 #include "apps/status/preshow.h"
+#include "apps/status/render.h"
 #include "status/made_up_show.h"
 #include "status/says.h"
 
@@ -25,6 +26,81 @@ TEST(Lacks, ARecordingsHolesAreAProblemUntilDismissedButDoNotFailTheCheck) {
   EXPECT_THAT(check_preshow(overview, {}), Each(Field(&Finding::reasons, IsEmpty())));
   show.dismiss({"iso"});
   EXPECT_THAT(show.step().problems, IsEmpty());
+}
+
+TEST(Lacks, AHoleAfterADismissalIsANewProblem) {
+  MadeUpShow show;
+  OutputReport& take = show.add_output("iso");
+  std::tie(take.complete, take.holes) = std::pair(true, std::vector<HoleTotal>{{"stage-0", 360}});
+  show.step(20);
+  show.dismiss({"iso"});
+  take.since_a_hole = 30s;
+  EXPECT_THAT(show.step(10).problems, IsEmpty());
+  std::tie(take.holes[0].frames, take.since_a_hole) = std::pair(420, 1s);
+  EXPECT_THAT(show.step().problems, ElementsAre(says("lacks 420 pictures")));
+  EXPECT_THAT(show.first_look().problems, ElementsAre(says("lacks 420 pictures")));
+}
+
+TEST(Lacks, WhatARecorderIsToldAsItResumesIsAnEventThatOutlastsIt) {
+  MadeUpShow show;
+  show.step(5);
+  OutputReport& take = show.add_output("iso");
+  std::tie(take.complete, take.gaps) = std::pair(true, std::vector<GapTotal>{{"stage-0", GapReason::expired, 2700}});
+  EXPECT_THAT(show.step().problems, ElementsAre(says("iso has just been told that 2700 frames are expired")));
+  show.step(8);
+  take.process.goodbye = true;
+  const Overview later = show.step(30);
+  ASSERT_THAT(later.incidents, ElementsAre(Field(&Incident::hits, ElementsAre(Field(&Hit::frames, 2700)))));
+  EXPECT_THAT(render_metrics(later, {}), testing::ContainsRegex("last_event_age_seconds.cause=.expired.. [23][0-9]"));
+}
+
+TEST(Lacks, ButNotWhatAnOlderOneHadBeenToldBeforeWeLooked) {
+  MadeUpShow show;
+  OutputReport& take = show.add_output("iso");
+  std::tie(take.complete, take.gaps) = std::pair(true, std::vector<GapTotal>{{"stage-0", GapReason::expired, 2700}});
+  take.process.uptime = 1h;
+  EXPECT_THAT(show.step().problems, IsEmpty());
+}
+
+TEST(Lacks, TheCheckFailsARecorderThatLosesGroundAndNotOneThatCatchesUp) {
+  for (const Duration in_a_second : {330ms, 900ms, 3000ms}) {
+    MadeUpShow show;
+    OutputReport& take = show.add_output("iso");
+    std::tie(take.complete, take.last_instant) = std::pair(true, show.cluster_now() - 30s);
+    Overview overview;
+    for (int second = 0; second < 4; ++second, take.last_instant += in_a_second) overview = show.step();
+    std::vector<std::string> reasons;
+    for (const Finding& finding : check_preshow(overview, {}))
+      std::ranges::copy(finding.reasons, std::back_inserter(reasons));
+    ASSERT_EQ(reasons.size(), in_a_second < 1s ? 1 : 0);
+    EXPECT_THAT(reasons, Each(testing::HasSubstr("recorder iso is 3")));
+  }
+}
+
+TEST(Lacks, TheDelayThatIsQuotedIsTheOneThatWasSet) {
+  MadeUpShow show;
+  OutputReport& router = show.add_output("router");
+  std::tie(router.delay, router.stream_latency) = std::pair(80ms, 70ms);
+  show.step();
+  router.gaps = {{"stage-0", GapReason::late, 60}};
+  EXPECT_THAT(show.step().problems, ElementsAre(says("has a delay of 150 ms, of which its stream takes 70 ms")));
+}
+
+TEST(Lacks, ARecordingWithNoRecorderIsAWarningAndThenAnAlarmThatCannotBeDismissed) {
+  MadeUpShow show;
+  HoldStanding& hold =
+      show.nodes[1].holds.emplace_back(HoldStanding{1, "iso", HoldState::recording, 100, {}, 2s, 3h, true});
+  EXPECT_THAT(show.step(2).problems, IsEmpty());
+  std::tie(hold.lacked_for, hold.author_is_heard) = std::pair(40s, false);
+  EXPECT_THAT(show.step().problems,
+              ElementsAre(says("lacks 40 s of the show; the nodes have room to keep that for another 3 h")));
+  show.dismiss({"iso"});
+  EXPECT_THAT(show.step().problems, IsEmpty());
+  hold.time_left = 14min;
+  EXPECT_THAT(show.step().problems,
+              ElementsAre(testing::AllOf(says("another 14 min"), Field(&Problem::severity, Severity::error))));
+  hold.time_left = 0s;
+  EXPECT_THAT(show.step().problems, ElementsAre(says("are being overwritten")));
 }
 
 TEST(Lacks, AMachineWhoseEncodersAllBufferIsNamed) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/core/limits.h"
+#include "base/core/track_name.h"
 #include "time/beat/instants.h"
 
 namespace framealign {
@@ -337,6 +338,8 @@ void EncoderSession::announce(CameraCondition condition, std::string_view reason
 }
 
 void EncoderSession::watch_genlock(const CameraPhase& phase, MachineTime now) {
+  // Nobody declares sound free-running. `ingest` does, so that it leads no beat, and it may well share a word clock.
+  if (camera_.genlock == Genlock::free_running && camera_of(camera_.name) != camera_.name) return;
   const GenlockFinding finding = genlock_watch_.look(context_.view, phase, now);
   const GenlockFinding before = std::exchange(report_.genlock_finding, finding);
   if (finding == before) return;

@@ -155,6 +155,7 @@ std::vector<Problem> diagnose(const Overview& overview) {
   if (overview.nodes_answering() > 0) {  // or else the rest only seems to be offline
     diagnose_machines(overview, problems);
     diagnose_outputs(overview, problems);
+    diagnose_holds(overview, problems);
     diagnose_show(overview, problems);
   }
   return problems.take();

@@ -16,6 +16,7 @@ std::vector<Problem> dropouts_in(const Overview& overview);
 void diagnose_cluster(const Overview& overview, ProblemList& problems);
 void diagnose_machines(const Overview& overview, ProblemList& problems);  // and their cameras
 void diagnose_outputs(const Overview& overview, ProblemList& problems);
+void diagnose_holds(const Overview& overview, ProblemList& problems);
 void diagnose_show(const Overview& overview, ProblemList& problems);  // against what its file expects
 void diagnose_reach(const Overview& overview, const ProcessStatus& process, ProblemList& problems);
 

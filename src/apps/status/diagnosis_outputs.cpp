@@ -11,7 +11,6 @@ namespace framealign {
 namespace {
 
 constexpr Duration kLongQueue = 100ms;
-constexpr Duration kUsualTrail = 7s;  // the most that a recorder's files stay behind when nothing holds it up
 
 // Outputs ask for a camera's sound in case it has any.
 bool is_sound_of_another(const std::string& name, const OutputReport& report) {
@@ -137,9 +136,8 @@ class OutputDiagnosis {
 
   // The history has each cause.
   void examine_holes(const OutputStatus& output) {
-    if (output.report.holes.empty() ||
-        overview_.is_dismissed(output.report.name, output.silence + output.latest.uptime))
-      return;
+    const Duration last_grew = output.silence + std::min(output.report.since_a_hole, output.latest.uptime);
+    if (output.report.holes.empty() || overview_.is_dismissed(output.report.name, last_grew)) return;
     uint64_t frames = 0;
     std::vector<std::string> cameras;
     for (const HoleTotal& hole : output.report.holes) {
@@ -245,9 +243,12 @@ class OutputDiagnosis {
       slowest = std::max(slowest, camera->second->age.value_or(0ns));
     }
     if (names.empty()) return;
+    const Duration own = output.report.stream_latency;
     date_by(problems_.add_alike({}, Severity::error, "short_delay",
-                                fmt::format("{} has a delay of {}, and frames of {} take up to {}", output.label,
-                                            describe(output.report.delay), some_of(names), describe(slowest)),
+                                fmt::format("{} has a delay of {}{}, and frames of {} take up to {}", output.label,
+                                            describe(output.report.delay + own),
+                                            own > 0ns ? ", of which its stream takes " + describe(own) : "",
+                                            some_of(names), describe(slowest)),
                                 "give it a longer delay"),
             *late);
   }
@@ -257,8 +258,11 @@ class OutputDiagnosis {
     const auto history = overview_.history_capacity(0);
     if (!history || output.behind < kUsualTrail) return;
     const bool yielded = !output.report.replay && std::ranges::any_of(output.links, &LinkReport::yielded);
-    const std::string left = describe(std::max(*history - output.behind, 0ns));
-    const bool is_near_the_end = output.behind > *history / 2;
+    Duration time_left = std::max(*history - output.behind, 0ns);
+    const auto hold = std::ranges::find(overview_.holds, output.report.name, &HoldStanding::name);
+    if (hold != overview_.holds.end() && hold->time_left != kNoEndInSight) time_left = hold->time_left;
+    const std::string left = describe(time_left);
+    const bool is_near_the_end = output.behind > time_left;
     if (yielded) {
       problems_.add_alike(
           {}, is_near_the_end ? Severity::error : Severity::warning, "recorder_yielded",

@@ -86,12 +86,6 @@ std::string_view name_of(Subject subject) {
   return kNames.at(static_cast<size_t>(subject));
 }
 
-std::string camera_of(const std::string& track) {
-  constexpr std::string_view kSound = ".audio";
-  const std::string_view stem = std::string_view(track).substr(0, track.find_last_not_of("0123456789") + 1);
-  return stem.ends_with(kSound) ? track.substr(0, stem.size() - kSound.size()) : track;
-}
-
 bool naturally_before(std::string_view left, std::string_view right) {
   return strverscmp(std::string(left).c_str(), std::string(right).c_str()) < 0;
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/core/limits.h"
+#include "base/core/track_name.h"
 #include "base/wire/reports.h"
 
 // The whole show at one moment, merged from every node's report. Lists are in natural order of name.
@@ -15,6 +16,7 @@ namespace framealign {
 
 inline constexpr Duration kOfflineAfter = 3s;          // reports come once a second
 inline constexpr Duration kCutoffAge = kDefaultDelay;  // as kGuaranteedAge, if nothing fails
+inline constexpr Duration kUsualTrail = 7s;            // the most that a recorder stays behind when nothing holds it up
 inline constexpr Duration kMarginStep = 5s;
 inline constexpr size_t kMarginSteps = 60;
 
@@ -110,6 +112,8 @@ struct RecentGap {
 struct OutputStatus : ProcessStatus {
   OutputReport report;
   Duration behind{};  // from its last instant to the present
+  // How much further it has read in each second, over the last few. Empty until it has been watched for long enough.
+  std::optional<double> pace;
   uint64_t gap_frames = 0;
   std::vector<RecentGap> recent_gaps;
   std::vector<GapTotal> new_gaps;  // since the last overview
@@ -177,6 +181,7 @@ struct Overview {
   std::vector<CameraStatus> cameras;
   std::vector<OutputStatus> outputs;
   std::vector<OutputStatus> earlier_outputs;  // no longer listed, and only with what they lack
+  std::vector<HoldStanding> holds;            // each as it stands at the node where it is worst
   std::vector<RunnerStatus> runners;
   ShowRoll roll;
   WallTime last_frame{};            // of any camera, also one that is no longer listed
@@ -208,7 +213,6 @@ std::string_view name_of(NodeState state);
 std::string_view name_of(CameraAirState state);
 std::string_view name_of(Subject subject);
 
-std::string camera_of(const std::string& track);                       // "a" for "a.audio2", and for "a" itself
 bool naturally_before(std::string_view left, std::string_view right);  // "cam2" comes before "cam10"
 std::string describe(Duration span);                                   // such as "1.62 s" or "14 min"
 std::string describe_format(uint32_t format);                          // such as "H.264"

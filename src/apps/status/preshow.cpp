@@ -91,6 +91,13 @@ Finding check_outputs(const Overview& overview) {
   Finding finding{"outputs",
                   fmt::format("{} connected", std::ranges::count(overview.outputs, true, &OutputStatus::online))};
   add_problems(finding, overview, {Subject::output});
+  for (const OutputStatus& output : overview.outputs) {
+    const bool is_recording = output.online && output.report.complete && !output.report.replay;
+    if (!is_recording || output.behind < kUsualTrail || output.pace.value_or(1) >= 1) continue;
+    finding.reasons.push_back(fmt::format(
+        "recorder {} is {} behind, and takes the show at only {:.0f}% of its speed; check its disk, CPU and link",
+        output.label, describe(output.behind), std::floor(100 * *output.pace)));
+  }
   return finding;
 }
 

@@ -108,6 +108,13 @@ Json json_of(const GapTotal& gap) {
           {"open_ends", gap.open_ends}};
 }
 
+Json json_of(const HoldStanding& hold) {
+  return {{"name", hold.name},
+          {"recorder_connected", hold.author_is_heard},
+          {"lacked_s", hold.lacked_for / 1s},
+          {"time_left_s", hold.time_left == kNoEndInSight ? Json() : Json(hold.time_left / 1s)}};
+}
+
 Json json_of(const HoleTotal& hole) { return {{"camera", hole.camera}, {"frames", hole.frames}}; }
 
 std::string_view word_for(Genlock genlock) {
@@ -145,7 +152,7 @@ Json json_of(const OutputStatus& output) {
           {"links", list_of(output.links)},
           {"mode", output.report.complete ? "complete" : "live"},
           {"cameras", output.report.cameras},
-          {"delay_ms", output.report.delay / 1ms},
+          {"delay_ms", (output.report.delay + output.report.stream_latency) / 1ms},
           {"behind_ms", output.behind / 1ms},
           {"frames", output.report.frames},
           {"gap_frames", output.gap_frames},
@@ -184,7 +191,8 @@ std::string render_json(const Overview& overview) {
                   {"nodes", list_of(overview.nodes)},
                   {"machines", list_of(overview.machines)},
                   {"cameras", std::move(cameras)},
-                  {"outputs", list_of(overview.outputs)}};
+                  {"outputs", list_of(overview.outputs)},
+                  {"holds", list_of(overview.holds)}};
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 

@@ -148,6 +148,27 @@ void add_camera(Metrics& metrics, const CameraStatus& camera) {
               to_seconds(kGuaranteedAge - *camera.age));
 }
 
+void add_hold(Metrics& metrics, const HoldStanding& hold) {
+  metrics.label({{"output", hold.name}, {"hold", fmt::format("{:x}", hold.id)}});
+  metrics.add("hold_lacked_seconds", "How much of the show the nodes keep for a recording.",
+              to_seconds(hold.lacked_for));
+  if (hold.time_left == kNoEndInSight) return;
+  metrics.add("hold_time_left_seconds", "Until a full disk overwrites what a recording lacks.",
+              to_seconds(hold.time_left));
+}
+
+// An output's own counters begin anew with each process, so an alert would miss what it is told as it starts.
+void add_event_ages(Metrics& metrics, const Overview& overview) {
+  std::map<std::string, WallTime> latest;
+  for (const Incident& incident : overview.incidents)
+    latest[incident.cause] = std::max(latest[incident.cause], incident.until);
+  for (const auto& [cause, until] : latest) {
+    metrics.label({{"cause", cause}});
+    metrics.add("last_event_age_seconds", "Since the history last had an event of that cause.",
+                to_seconds(std::max(overview.time_of_day - until, 0ns)));
+  }
+}
+
 void add_output(Metrics& metrics, const OutputStatus& output) {
   if (!output.online && !output.vanished) return;
   metrics.label({{"output", output.label}});
@@ -179,6 +200,8 @@ std::string render_metrics(const Overview& overview, const EventCounts& events) 
   for (const MachineStatus& machine : overview.machines) add_machine(metrics, machine);
   for (const CameraStatus& camera : overview.cameras) add_camera(metrics, camera);
   for (const OutputStatus& output : overview.outputs) add_output(metrics, output);
+  for (const HoldStanding& hold : overview.holds) add_hold(metrics, hold);
+  add_event_ages(metrics, overview);
   add_links(metrics, "agent", overview.machines, overview.nodes.size() <= kMostNodesForEachLink);
   add_links(metrics, "output", overview.outputs, overview.nodes.size() <= kMostNodesForEachLink);
   for (const auto& [event, count] : events) {

@@ -55,6 +55,37 @@ std::vector<GapTotal> gaps_added(const OutputReport& earlier, const OutputReport
   return added;
 }
 
+// A recorder that resumes is told at once of all that went while it was away, so that is in its first report.
+std::vector<GapTotal> losses_at_start(const OutputReport& first) {
+  std::vector<GapTotal> losses;
+  if (first.process.uptime > kRecentGaps || !first.complete || first.replay) return losses;
+  std::ranges::copy_if(first.gaps, std::back_inserter(losses), [](const GapTotal& gap) {
+    return gap.frames > 0 && (gap.reason == GapReason::expired || gap.reason == GapReason::lost);
+  });
+  return losses;
+}
+
+std::vector<HoldStanding> holds_in(const std::vector<NodeAnswer>& answers) {
+  std::map<HoldId, HoldStanding> worst;
+  for (const NodeAnswer& answer : answers) {
+    if (!answer.report) continue;
+    for (const HoldStanding& hold : answer.report->holds) {
+      HoldStanding& all = worst.try_emplace(hold.id, hold).first->second;
+      if (hold.lacked_entries > 0 && (all.lacked_entries == 0 || hold.oldest_lacked < all.oldest_lacked))
+        all.oldest_lacked = hold.oldest_lacked;
+      all.lacked_entries = std::max(all.lacked_entries, hold.lacked_entries);
+      all.lacked_for = std::max(all.lacked_for, hold.lacked_for);
+      all.time_left = std::min(all.time_left, hold.time_left);
+      all.author_is_heard |= hold.author_is_heard;
+    }
+  }
+  std::vector<HoldStanding> holds;
+  holds.reserve(worst.size());
+  for (auto& [id, hold] : worst) holds.push_back(std::move(hold));
+  std::ranges::stable_sort(holds, naturally_before, &HoldStanding::name);
+  return holds;
+}
+
 // A node that a process has left still has an old report of it, which must not be heard after the newest.
 template <class Report>
 auto newest_of(const std::vector<NodeAnswer>& answers, std::vector<Report> NodeReport::* list) {
@@ -132,6 +163,7 @@ Overview Tracker::update(const std::vector<NodeAnswer>& answers, MachineTime now
   for (const Dismissal& dismissal : dismissals_by_retiring(overview)) hear(dismissal);
   add_watchers(overview);
   overview.history = history_of(overview);
+  overview.holds = holds_in(answers);
   overview.problems = diagnose(overview);
   std::ranges::move(dropouts_in(overview), std::back_inserter(overview.blips));
   history_.record(overview);
@@ -292,16 +324,17 @@ void Tracker::hear(const AgentReport& report, MachineTime at, bool from_logbook)
 void Tracker::hear(const OutputReport& report, MachineTime at, bool from_logbook) {
   if (!outputs_.is_news(report, from_logbook)) return;
   // What a closing output names is only what it did not wait for.
-  if (const auto* known = outputs_.find(report.instance);
-      known != nullptr && !known->from_logbook && !report.process.goodbye) {
+  const auto* known = outputs_.find(report.instance);
+  if (!from_logbook && !report.process.goodbye && (known == nullptr || !known->from_logbook)) {
     GapMemory& gaps = gaps_[report.instance];
-    for (GapTotal& gap : gaps_added(known->report, report)) {
+    for (GapTotal& gap : known != nullptr ? gaps_added(known->report, report) : losses_at_start(report)) {
       gaps.recent.push_back({at, gap.reason, gap.frames});
       gaps.unshown.push_back(std::move(gap));
     }
   }
   outputs_.hear(report, at, from_logbook);
   shortfalls_.hear(report, at);
+  if (!from_logbook) paces_.hear(report, at);
 }
 
 void Tracker::hear(const Logbook& logbook, MachineTime now) {
@@ -334,6 +367,7 @@ void Tracker::review(MachineTime now, Overview& overview) {
   }
   cameras_.review(overview, now);
   shortfalls_.forget_old(now);
+  paces_.forget_old(now);
   for (auto& [instance, gaps] : gaps_) {
     while (!gaps.recent.empty() && gaps.recent.front().at < now - kRecentGaps) gaps.recent.pop_front();
   }
@@ -390,6 +424,7 @@ void Tracker::add_outputs(MachineTime now, Overview& overview) {
       const bool is_idle = camera.supply == Supply::unknown && camera.name.find(".audio") != std::string::npos;
       if (is_idle && output.report.cameras > 1) --output.report.cameras;
     }
+    output.pace = paces_.pace_of(report.instance);
     for (const GapTotal& gap : output.report.gaps) output.gap_frames += gap.frames;
     add_recent_gaps(now, output);
     overview.outputs.push_back(std::move(output));

@@ -7,6 +7,7 @@
 
 #include "apps/status/camera_book.h"
 #include "apps/status/history.h"
+#include "apps/status/pace_book.h"
 #include "apps/status/roster.h"
 #include "apps/status/shortfall_book.h"
 #include "apps/status/show_book.h"
@@ -66,6 +67,7 @@ class Tracker {
   Roster<AgentReport> agents_{kRememberAgents};
   Roster<OutputReport> outputs_{kRememberOffline};
   std::map<uint64_t, GapMemory> gaps_;  // by output
+  PaceBook paces_;
   CameraBook cameras_;
   ShortfallBook shortfalls_;
   ShowBook show_;

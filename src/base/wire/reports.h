@@ -5,6 +5,7 @@
 
 #include "base/core/limits.h"
 #include "base/wire/encoder_messages.h"
+#include "base/wire/hold.h"
 #include "base/wire/show_messages.h"
 #include "base/wire/view.h"
 
@@ -166,9 +167,12 @@ struct OutputReport {
   bool replay = false;
   std::vector<WatchedCamera> watched;  // as many as fit, and those with trouble first
   ProcessReport process;
-  bool depends_on_one_node = false;  // no other answers its clock probes
+  bool depends_on_one_node = false;         // no other answers its clock probes
+  Duration since_a_hole = Duration::max();  // since `holes` last grew
+  Duration stream_latency{};                // as in OutputOptions
   FRAMEALIGN_FIELDS(name, instance, number, complete, delay, last_instant, cameras, frames, gaps, silence, holes,
-                    priority, replay, watched, process, wire::kPeersOnly, depends_on_one_node)
+                    priority, replay, watched, process, wire::kPeersOnly, depends_on_one_node, since_a_hole,
+                    stream_latency)
 };
 
 // From an agent or a gateway that has a show file.
@@ -278,10 +282,12 @@ struct NodeReport {
   Votes votes;
   std::vector<Member> namesakes;       // nodes that it ignores, since they run under the name of another
   std::vector<std::string> unreached;  // members that are up, and that it cannot send copies to
+  std::vector<HoldStanding> holds;
   // Nothing can be appended in the middle of a message, so the view goes without its appended lists.
   FRAMEALIGN_FIELDS(name, ready, draining, now, view.era, view.epoch, view.version, view.conductor, view.members,
                     view.beats, view.allowance, view.day, clock, store, agents, outputs, seats, capacity, ring_limit,
-                    time_of_day, kernel_lacks, page, dismissals, logbook, shows, roll, votes, namesakes, unreached)
+                    time_of_day, kernel_lacks, page, dismissals, logbook, shows, roll, votes, namesakes, unreached,
+                    holds)
 };
 
 enum class CommandKind : uint8_t { drain = 0, promote = 1 };

@@ -22,6 +22,7 @@ Result<OutputOptions> live_stream_options(const Selection& selection, const Endp
   }
   OutputOptions options = selection.output;
   options.delay = delay - own_latency;
+  options.stream_latency = own_latency;
   options.decode_order = options.instant_picture = true;
   return options;
 }

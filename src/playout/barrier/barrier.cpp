@@ -150,7 +150,10 @@ class Barrier final : public Output, private Feeds::Observer {
     send_report();
   }
 
-  void note_hole(const std::string& camera, uint64_t frames) override { holes_[camera] += frames; }
+  void note_hole(const std::string& camera, uint64_t frames) override {
+    holes_[camera] += frames;
+    last_hole_at_ = host_.now();
+  }
   void note_written() override { written_ = rules_.sealed; }
 
   std::vector<std::byte> cursor() const override {
@@ -590,6 +593,8 @@ class Barrier final : public Output, private Feeds::Observer {
       }
     }
     for (const auto& [camera, frames] : holes_) report.holes.push_back({camera, frames});
+    if (last_hole_at_) report.since_a_hole = host_.now() - *last_hole_at_;
+    report.stream_latency = options_.stream_latency;
     report.priority = options_.priority;
     report.depends_on_one_node = clock_->depends_on_one_node();
     report.replay = schedule_->is_replay() && !options_.knows_its_end;
@@ -621,6 +626,7 @@ class Barrier final : public Output, private Feeds::Observer {
   uint32_t era_ = 0;
   uint32_t newest_era_ = 0;  // of any frame that has come
   std::map<std::string, uint64_t> holes_;
+  std::optional<MachineTime> last_hole_at_;
   std::optional<ClusterTime> written_;
   uint64_t frames_released_ = 0;
   uint64_t ticks_ = 0;

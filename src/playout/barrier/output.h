@@ -44,6 +44,7 @@ struct OutputOptions {
   // From Output::cursor(). It replaces `cameras`, `delay` and the starting point.
   std::vector<std::byte> cursor;
   ClockOptions clock{.coarse = true};
+  Duration stream_latency{};   // that its owner adds after `delay`; status quotes the sum, which is what the user set
   bool knows_its_end = false;  // complete: it is closed once past all that it wants, however far behind it is then
 };
 
