@@ -164,7 +164,7 @@ Result<int> rotate(const KeyOptions& options, const KeyFolder& keys, const Resol
   if (!records) return tl::unexpected(records.error());
   const Result<KeyFolder> fresh = KeyFolder::create(options.output);
   if (!fresh) return tl::unexpected(fresh.error());
-  for (auto [grant, revoked] : *records) {
+  for (const auto& [grant, revoked] : *records) {
     if (revoked) continue;
     const auto file = fresh->issue(grant.identity, fresh->unused_file_for(grant));
     if (!file) return tl::unexpected(file.error());
@@ -222,7 +222,7 @@ const Subcommand kKey("key", "Issue, list, revoke, rotate and upgrade keys", [](
       ->type_name("PATTERN,...");
   issuing->add_option("--priority", options->priority, "The highest that its outputs are given. Default: 0")
       ->type_name("N")
-      ->check(CLI::Range(int{INT8_MIN}, int{INT8_MAX}));
+      ->check(CLI::Range(INT8_MIN, INT8_MAX));
   issuing->add_option("--output", options->output, "Where to write it. Default: the keys' folder")->type_name("FILE");
   return [options, issuing, listing, rotating, upgrading] {
     if (upgrading->parsed()) return with_keys(*options, upgrade);
