@@ -15,10 +15,13 @@ constexpr Duration kQueueToLeave = 750ms;  // within the evening time
 
 double chance(Host& host) { return static_cast<double>(host.random() >> 11) * 0x1p-53; }
 
+bool is_contended(const ReaderLink& link) {
+  return link.figures().wire_full && link.load() > 2 * link.figures().carried;
+}
+
 // Even the quietest link waits in it, and no others fill the source's wire. A move would only send frames twice.
 bool queue_is_our_own(const ReaderLink& source, const ReaderLink& quietest, MachineTime now) {
-  const bool contended = source.figures().wire_full && source.load() > 2 * source.figures().carried;
-  return quietest.extra_lag(now) > kOwnQueue && !contended;
+  return quietest.extra_lag(now) > kOwnQueue && !is_contended(source);
 }
 
 // Each gives the part of the source's cameras that should go to `other`.
@@ -28,7 +31,10 @@ double share_for_queue(const ReaderLink& source, const ReaderLink& other) {
       static_cast<double>(source.figures().carried) > kAtPace * source.pace)
     return 0;
   const Duration longer = source.figures().queue - other.figures().queue;
-  return longer < kLongQueue ? 0 : to_seconds(longer) / to_seconds(kQueueToLeave);
+  if (longer < kLongQueue) return 0;
+  // A link that loses its share of a full wire collapses, and must be left before its queue is long enough to shed for.
+  const double haste = is_contended(source) ? to_seconds(longer) / to_seconds(kLongQueue) : 1;
+  return haste * to_seconds(longer) / to_seconds(kQueueToLeave);
 }
 
 double share_for_load(const ReaderLink& source, const ReaderLink& other, double camera_rate) {
