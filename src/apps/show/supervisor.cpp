@@ -148,6 +148,11 @@ void Supervisor::wind_down(Running& running) {
   const bool overlaps = running.records && host_.now() - running.since < kTakesOverlap;
   // A retired camera's input outlasts its encoder, and so gets its last frames.
   if (overlaps || !running.encoder.is_idle()) return;
+  // No new gateway can take over until the recordings have ended, so live outputs stay on air until then.
+  const auto is_recording_still = [](const auto& entry) {
+    return entry.second.records && !entry.second.command.is_idle();
+  };
+  if (is_stopping_ && !running.records && std::ranges::any_of(running_, is_recording_still)) return;
   const auto folder_of = [this](const Running& each) {
     std::error_code reported_by_the_recorder;
     return fs::weakly_canonical(options_.folder / each.last_task.place / "", reported_by_the_recorder) / "";
