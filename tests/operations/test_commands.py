@@ -44,6 +44,23 @@ class UsageTest(unittest.TestCase):
                 self.assertNotEqual(result.returncode, 0)
                 self.assertIn("no node", result.stdout + result.stderr)
 
+    def test_a_list_in_place_of_an_address_is_named(self) -> None:
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        done = framealign("node", "--settings", "/dev/null", "--name", "d", "--data", folder,
+                          "--advertise", "127.0.0.4:7500,127.0.0.5:7500")
+        self.assertIn("give just one address", done.stderr)
+
+    def test_no_encoder_command_is_printed_that_could_never_be_aligned(self) -> None:
+        options = ["ingest", "cam", "--from", "udp://0.0.0.0:5100", "--print-command", "ffmpeg"]
+        refused = framealign(*options)
+        self.assertEqual(refused.stdout, "")
+        self.assertIn("--declared-delay-ms", refused.stderr)
+        self.assertIn("ffmpeg", framealign(*options, "--declared-delay-ms", "80").stdout)
+
+    def test_the_routers_help_gives_the_least_delay_that_it_takes(self) -> None:
+        (least,) = re.findall(r"must be from (\d+)", framealign("router", "--delay-ms", "60").stderr)
+        self.assertIn(f"so {least} by default", framealign("router", "--help").stdout)
+
     def test_init_makes_a_key_for_each_machine(self) -> None:
         with tempfile.TemporaryDirectory() as folder:
             printed = framealign("init", folder, "--nodes", "a=h:1,b=h:2,../c=h:3", "--agents", "stage,booth",
@@ -79,6 +96,10 @@ class WholeShowTest(ShowTest):
         watched = self.cluster.run("watch", "[cam-0]", "[a,b]", "cam-1", "--json", "--count", "60")
         added = {name for group in groups_in(watched.stdout) for name in group["added"]}
         self.assertEqual(added, {"[cam-0]", "[a,b]", "cam-1"})
+
+    def test_a_clip_says_that_it_takes_no_patterns(self) -> None:
+        done = self.cluster.run("clip", "gen*", "--last-s", "1", "--to", str(self.cluster.folder / "clip"))
+        self.assertIn("takes no patterns", done.stderr)
 
     def test_spaces_around_a_keys_patterns_are_no_part_of_them(self) -> None:
         key = self.cluster.run("key", "issue", "guest", "--role", "output", "--cameras", "x, cam-1").stdout.strip()

@@ -1,5 +1,6 @@
 #include "apps/cli/media_subcommands.h"
 #include "apps/media_cli/options.h"
+#include "base/core/name_pattern.h"
 #include "media/out/clip.h"
 
 namespace framealign::cli {
@@ -16,7 +17,15 @@ Result<int> run(const Arguments& arguments) {
   if (arguments.span.ago == 0ns && arguments.span.end.empty()) return failure("give --last-s, or --start and --end");
   const media::ClipTimes times{arguments.span, from_seconds(arguments.patience_s)};
   return arguments.selection.resolve()
-      .and_then([&](const media::Selection& selection) { return clip(selection, arguments.to.resolve(), times); })
+      .and_then([&](const media::Selection& selection) {
+        return clip(selection, arguments.to.resolve(), times).map_error([&](const std::string& error) {
+          const auto pattern = std::ranges::find_if(selection.cameras, [&](const std::string& name) {
+            return is_pattern(name) && error.find(name) != std::string::npos;
+          });
+          if (pattern == selection.cameras.end()) return error;
+          return fmt::format("no camera is called \"{}\", and `clip` takes no patterns; name each camera", *pattern);
+        });
+      })
       .map([] { return kSuccess; });
 }
 

@@ -90,6 +90,12 @@ Result<media::IngestOptions> resolve(const Arguments& arguments) {
 
 Result<int> print_command(const std::string& tool, const media::IngestOptions& options) {
   const Result<std::string> command = tool == "ffmpeg" ? ffmpeg_command(options) : gstreamer_command(options);
+  if (command && !options.input.from.on_this_machine && !options.timing.declared_delay) {
+    return failure(
+        "{} is beyond loopback, so no command's stamps could be trusted there; use 127.0.0.1 if the encoder runs on "
+        "this machine, or else declare its delay with --declared-delay-ms",
+        options.input.from.address.text());
+  }
   return command.map([](const std::string& text) {
     fmt::print("{}\n", text);
     return kSuccess;

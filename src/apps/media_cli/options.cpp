@@ -5,6 +5,7 @@
 
 #include "apps/cli/rank_options.h"
 #include "media/out/timecode.h"
+#include "media/out/ts_muxer.h"
 
 namespace framealign::cli {
 namespace {
@@ -68,8 +69,14 @@ Result<media::Selection> SelectionOptions::resolve(KeyOf key) const {
 }
 
 void StreamOptions::add_to(CLI::App& app) {
-  app.add_option("--delay-ms", delay_ms_, "From capture to the reader's decoder")
-      ->check(CLI::Range(to_ms(kMinDelay), to_ms(kMaxDelay)))
+  const Duration least = kMinDelay + media::kDecoderLead;
+  const std::string help = fmt::format(
+      "From capture to the reader's decoder: {} to {}. Over SRT, the least is greater by --srt-latency-ms, so {} by "
+      "default",
+      least / 1ms, kMaxDelay / 1ms, (least + media::Endpoint::Srt().latency) / 1ms);
+  // The exact limit depends on where the stream goes, and is checked with that.
+  app.add_option("--delay-ms", delay_ms_, help)
+      ->check(CLI::Range(0.0, to_ms(kMaxDelay)).description(""))
       ->capture_default_str();
   add_rank_options(app, rank_);
 }

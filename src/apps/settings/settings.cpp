@@ -144,8 +144,10 @@ Result<Settings> find_settings(const fs::path& file) {
 }
 
 Result<Address> parse_network_address(std::string_view text) {
+  if (text.find_first_of(",; \t") != std::string_view::npos)
+    return failure("\"{}\" is not HOST:PORT; give just one address, with no spaces", text);
   Result<Address> address = Address::parse(text);
-  if (address && !address->is_local_socket()) return address;
+  if (address && !address->is_local_socket() && address->host.find('/') == std::string::npos) return address;
   return failure("\"{}\" is not HOST:PORT with a port from 1 to 65535", text);
 }
 
