@@ -33,7 +33,8 @@ double share_for_queue(const ReaderLink& source, const ReaderLink& other) {
   const Duration longer = source.figures().queue - other.figures().queue;
   if (longer < kLongQueue) return 0;
   // A link that loses its share of a full wire collapses, and must be left before its queue is long enough to shed for.
-  const double haste = is_contended(source) ? to_seconds(longer) / to_seconds(kLongQueue) : 1;
+  const bool has_refuge = other.figures().queue == 0ns && !other.figures().lossy();
+  const double haste = is_contended(source) && has_refuge ? to_seconds(longer) / to_seconds(kLongQueue) : 1;
   return haste * to_seconds(longer) / to_seconds(kQueueToLeave);
 }
 
