@@ -114,6 +114,20 @@ events = [{at_s = 2, do = "throttle", target = "node:0", mbps = 220},
   EXPECT_LT(outcome.rare_paths["source_changed"], 15);
 }
 
+// No output has a camera to shed. The two holders have room for 83% of the frames, and 46% once came.
+TEST(Load, ReadersOfAHotCameraGetMostOfWhatFits) {
+  const Outcome outcome = simulate(parse_scenario(R"(
+duration_s = 12
+cluster = {link_mbps = 400, link_queue_ms = 20}
+machines = [{cameras = 1, mbps = 60, gop_frames = 1, keyframe_ratio = 1, buffer_ms = 30}]
+outputs = [{count = 16}]
+)",
+                                                  "load")
+                                       .value())
+                              .value();
+  EXPECT_GT(outcome.verdict.figures.on_air.fraction(), 0.63) << outcome.text();
+}
+
 TEST(Load, OnlyAStoreWithManyAgentsAnswersThemEveryOtherCommit) {
   const auto ack_with = [](int machines) {
     const auto show = fmt::format("duration_s = 3\nmachines = [{{count = {}, cameras = 1, mbps = 0.5}}]\n", machines);

@@ -165,9 +165,10 @@ void ReaderSession::catch_up_all() {
 }
 
 // On a link with a queue, a frame must also have time to get through it.
-ClusterTime ReaderSession::too_late_before(MachineTime now) const {
+ClusterTime ReaderSession::too_late_before(MachineTime now) {
   if (!live() || queue_.empty()) return credit_.since;
-  return falling_due(now) + std::min(flow_.meter().queue_time(), kLongestQueue);
+  return falling_due(now) + std::min(flow_.meter().queue_time(), kLongestQueue) +
+         overrun_.lead(now - queue_.items().front().since, now);
 }
 
 bool ReaderSession::is_near_expiry() const {
@@ -199,6 +200,7 @@ void ReaderSession::offer(Subscription& subscription, uint32_t slot, const Held&
 bool ReaderSession::try_to_deliver(Subscription& subscription, const Held& held, MachineTime now) {
   const auto left_out = subscription.reason_to_leave_out(held.in_memory->header, now);
   if (!left_out && !may_send(now)) return false;
+  if (left_out == LeftOut::too_late && !queue_.empty()) overrun_.note_frame_too_late(now);
   subscription.deliver(*held.in_memory, held.age, left_out, now);
   return true;
 }

@@ -6,6 +6,7 @@
 #include "base/core/lifetime.h"
 #include "cluster/links/lookup_line.h"
 #include "cluster/links/session.h"
+#include "node/sending/overrun.h"
 #include "node/store/live_queue.h"
 #include "node/store/store.h"
 
@@ -117,7 +118,7 @@ class ReaderSession : public Session {
 
   bool live() const { return credit_.since != ClusterTime{}; }  // only then are some frames too old
   ClusterTime falling_due(MachineTime now) const { return credit_.since + (now - credit_time_); }
-  ClusterTime too_late_before(MachineTime now) const;
+  ClusterTime too_late_before(MachineTime now);
   bool is_near_expiry() const;
   bool may_send(MachineTime now);
   template <class T>
@@ -175,6 +176,7 @@ class ReaderSession : public Session {
   MachineTime catch_up_at_ = MachineTime::max();
   ClusterTime batched_from_ = ClusterTime::max();  // the earliest entry that waits for that
   SendScheduler::Flow flow_;
+  Overrun overrun_;
   size_t sources_ = 0;
   std::vector<Subscription*> in_order_;  // of subscribing; quicker to walk than the map
   std::map<uint32_t, Subscription> subscriptions_;
