@@ -31,5 +31,26 @@ TEST(AFullNode, StillTakesAnAdmin) {
   EXPECT_FALSE(revoker.closed);
 }
 
+TEST(AGateway, IsNotFilledByTheLinksThatItDials) {
+  const auto gateway = must(RealHost::create());
+  const std::array nodes{must(RealHost::create()), must(RealHost::create())};
+  if (rlimit files{}; getrlimit(RLIMIT_NOFILE, &files) != 0 || files.rlim_cur < 2 * kMaxConnectionsPerNode + 100)
+    GTEST_SKIP() << "it needs a descriptor for both ends of each link";
+  Server first(*nodes[0]);
+  Server second(*nodes[1]);
+  std::list<Peer> dialed;
+  while (dialed.size() < kMaxConnectionsPerNode) {
+    for (size_t count = 0; count < 256; ++count)
+      dialed.emplace_back(*gateway, (count % 2 == 0 ? first : second).address);
+    ASSERT_TRUE(run_until({gateway.get(), nodes[0].get(), nodes[1].get()},
+                          [&] { return first.peers.size() + second.peers.size() == dialed.size(); }));
+  }
+
+  Server clients(*gateway);
+  const Peer client(*nodes[0], clients.address);
+  ASSERT_TRUE(run_until({gateway.get(), nodes[0].get()}, [&] { return client.closed || !clients.peers.empty(); }));
+  EXPECT_FALSE(client.closed);
+}
+
 }  // namespace
 }  // namespace framealign::testing

@@ -31,8 +31,6 @@ known_issue(failover_on_full_links 5 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/
 known_issue(far_narrow_link_withholds_frames 10 framealign sim tests/scenarios/far-narrow-link-through-other-faults.toml --explore 15 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(first_exposures_split 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/first_exposures_split.toml)
 known_issue(gateway_pulls_twice 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=GatewayLimits.*FarBehind)
-known_issue(gateway_runs_out_of_names 20 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=GatewayLimits.*CamerasThatDoNotExist)
-known_issue(gateways_own_links_fill_it 40)
 known_issue(genlock_splits_after_handovers 3 framealign sim tests/scenarios/sweeps/conductor-cuts-in-a-cloud.toml --explore 40 --seed 1001 --no-shrink --stop-at-first --jobs 1)
 known_issue(hung_disk_stops_new_recorder 50)
 known_issue(join_on_a_tight_link 10 framealign sim tests/scenarios/output-joins-on-a-tight-link.toml --explore 60 --seed 1 --no-shrink --stop-at-first --jobs 1)

@@ -29,6 +29,8 @@ class Sessions {
     }
   }
 
+  size_t size() const { return accepted_.size(); }
+
  private:
   struct Accepted : Link::Handler {
     explicit Accepted(Sessions& owner) : owner(owner), link(owner.host_, *this) {}

@@ -76,6 +76,7 @@ ConnectionTable::Shared ConnectionTable::add() {
 std::unique_ptr<Link> ConnectionTable::connect(const Address& to, Link::Handler& handler) {
   const Shared connection = add();
   connection->set_handler(&handler);
+  dialed_.insert(connection.get());
   connection->dial(to);
   return std::make_unique<ConnectionLink>(loop_, connection);
 }
@@ -83,7 +84,7 @@ std::unique_ptr<Link> ConnectionTable::connect(const Address& to, Link::Handler&
 std::optional<std::string> ConnectionTable::reason_to_refuse(const Channel& channel) const {
   // Or those who fill the process could not be revoked. Each key still has its own limit.
   const bool keeps_order = channel.peer_key && (channel.peer.role == Role::admin || channel.peer.role == Role::node);
-  if (connections_.size() >= kMaxConnectionsPerNode && !keeps_order) {
+  if (accepted() >= kMaxConnectionsPerNode && !keeps_order) {
     return fmt::format("this process already has {} connections, which is the limit", kMaxConnectionsPerNode);
   }
   return reason_to_distrust(channel);
@@ -108,7 +109,7 @@ void ConnectionTable::admit(Channel channel, const Listener::Accept& accept) {
 void ConnectionTable::refuse(Channel channel, const std::string& reason) {
   loop_.count("connection_refused");
   loop_.log(Severity::debug, fmt::format("refused {}: {}", channel.peer_address, reason));
-  if (connections_.size() >= kMaxConnectionsWithRefused) return;
+  if (accepted() >= kMaxConnectionsWithRefused) return;
   channel.peer = {};  // so that the authorizer tells it nothing
   channel.peer_key.reset();
   const Shared connection = add();
@@ -219,6 +220,7 @@ void ConnectionTable::on_opened(Connection& connection) {
 
 void ConnectionTable::on_closed(const Shared& connection) {
   if (authorizer_ != nullptr) authorizer_->on_closed(*connection);
+  dialed_.erase(connection.get());
   connections_.erase(connection);
 }
 

@@ -50,6 +50,8 @@ class ConnectionTable {
 
  private:
   Shared add();
+  // Only these count toward the limits, or a gateway's own links to the nodes would shut out its clients.
+  size_t accepted() const { return connections_.size() - dialed_.size(); }
   std::optional<std::string> reason_to_refuse(const Channel& channel) const;
   size_t bytes_for_each_link() const;
   bool is_for_another_thread(size_t weight) const;
@@ -63,6 +65,7 @@ class ConnectionTable {
   GatheringRoom gathering_room_;
   WorkerPool workers_;
   std::unordered_set<Shared> connections_;
+  std::unordered_set<const Connection*> dialed_;  // of those
   std::vector<Shared> to_read_;
   std::map<MachineTime, std::vector<Shared>> to_read_later_;
   std::vector<Shared> to_write_;

@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
 constexpr Duration kFullLinkPoll = 2ms;
 constexpr size_t kMaxCameras = 4096;  // a larger group would hold up the other clients' for over half a frame
+constexpr size_t kMostCamerasKept = 2 * kMaxCameras;  // with dropped ones
+static_assert(kMostCamerasKept + 2 * kMaxCameras <= kMaxCamerasPerOutput);
 
 std::vector<std::string> names_of(const std::vector<const Camera*>& cameras) {
   std::vector<std::string> names;
@@ -104,11 +106,24 @@ void ClientSession::end_output() {
   deputy_.reset();
 }
 
+// An output waits minutes for a dropped camera of which it has heard nothing, in case its machine is only cut off. Past
+// a limit, the oldest of those get a gap for whatever may turn up.
+void ClientSession::give_up_unseen_cameras(std::vector<TrackState>& tracks) {
+  size_t excess = tracks.size() - std::min(tracks.size(), kMostCamerasKept);
+  std::erase_if(tracks, [&](const TrackState& track) {
+    if (excess == 0 || track.progress.run != 0 || track.windows.back().open()) return false;
+    --excess;
+    given_up_.push_back({track.camera, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::late});
+    return true;
+  });
+}
+
 // An output remembers every camera that it has had, and each group's cursor would grow with them.
 Result<> ClientSession::forget_dropped_cameras() {
-  if (!output_ || started_since_check_ || output_->cursor().empty()) return {};
+  if (!output_ || started_since_check_ || output_->cursor().empty() || !given_up_.empty()) return {};
   return decode_cursor(output_->cursor()).and_then([this](Cursor cursor) {
     std::erase_if(cursor.tracks, [](const TrackState& track) { return track.windows.empty(); });
+    give_up_unseen_cameras(cursor.tracks);
     admitted_ = wanted_;
     for (const TrackState& track : cursor.tracks) admitted_.insert(track.camera);
     const auto is_forgotten = [this](const auto& entry) { return !admitted_.contains(entry.first); };
@@ -187,9 +202,11 @@ Result<> ClientSession::handle(const Watch& request) {
   importance_.clear();
   attempt_ = request.attempt;
   end_output();
+  resting_ = crowded_ && !request.complete;
   admitted_.clear();
   wanted_.clear();
   drops_ = 0;
+  given_up_.clear();
   changes_.clear();
   ready_times_.clear();
   warm_up_timer_->set(host_.now());
@@ -302,6 +319,7 @@ void ClientSession::send(const Group& group, const ClockReading& now) {
                  .waited = sent_at - ready_times_.front(),
                  .shelf_life = group.frames.empty() ? kForever : group.instant - too_old_at(now),
                  .sent = now.estimate,
+                 .gaps = std::exchange(given_up_, {}),
                  .late = names_of(group.late),
                  .blind = names_of(group.blind),
                  .added = names_of(group.added),

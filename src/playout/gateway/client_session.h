@@ -10,6 +10,7 @@
 #include "cluster/links/lookup_line.h"
 #include "cluster/links/session.h"
 #include "cluster/links/view_follower.h"
+#include "playout/barrier/cursor.h"
 #include "playout/gateway/shared_pull.h"
 
 namespace framealign {
@@ -18,9 +19,10 @@ namespace framealign {
 // its output closes, and starts again from its cursor at the next Ready.
 class ClientSession final : public Session {
  public:
-  // `options` has the output's name and how to reach the cluster.
-  ClientSession(Host& host, Link& link, SharedPull& pull, OutputOptions options)
-      : host_(host), link_(link), pull_(pull), options_(std::move(options)) {}
+  // `options` has the output's name and how to reach the cluster. On a `crowded` gateway, a live output starts only at
+  // the first Ready, so that clients which were leaked take no links to the nodes.
+  ClientSession(Host& host, Link& link, SharedPull& pull, OutputOptions options, bool crowded)
+      : host_(host), link_(link), pull_(pull), options_(std::move(options)), crowded_(crowded) {}
 
   Result<> on_message(Message& message) override;
   Result<> check() override;
@@ -44,6 +46,7 @@ class ClientSession final : public Session {
   Result<> admit(const std::vector<std::string>& cameras);
   Result<> admit_cameras_of(const Watch& request);
   Result<> forget_dropped_cameras();
+  void give_up_unseen_cameras(std::vector<TrackState>& tracks);
   void end_output();
   void warm_up();
   bool can_send() const;
@@ -58,13 +61,15 @@ class ClientSession final : public Session {
   Host& host_;
   Link& link_;
   SharedPull& pull_;
-  OutputOptions options_;                  // while there is no output, its cursor is the client's place
+  OutputOptions options_;  // while there is no output, its cursor is the client's place
+  bool crowded_;
   std::optional<uint32_t> attempt_;        // of the last Watch
   std::set<std::string> admitted_;         // since then
   std::set<std::string> wanted_;           // of those, the ones that it has not dropped
   size_t drops_ = 0;                       // since dropped cameras were last forgotten
   std::map<std::string, bool> changes_;    // whether each is wanted, if the Watch does not tell
   std::map<std::string, int> importance_;  // and how much
+  std::vector<NamedGap> given_up_;         // for the next group, whose cursor is the first without these cameras
   std::deque<MachineTime> ready_times_;
   MachineTime last_sent_at_ = host_.now();
   MachineTime last_needed_;

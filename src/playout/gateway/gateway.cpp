@@ -3,6 +3,11 @@
 #include "playout/gateway/client_session.h"
 
 namespace framealign {
+namespace {
+
+constexpr size_t kCrowd = 256;  // clients
+
+}  // namespace
 
 Result<std::unique_ptr<Gateway>> Gateway::start(Host& host, GatewayOptions options) {
   if (options.nodes.empty()) return failure("a gateway needs the address of at least one node");
@@ -22,8 +27,8 @@ Result<std::unique_ptr<Session>> Gateway::open_session(Link& link, const Hello& 
   if (hello.purpose != Purpose::watch) return failure("this is a gateway, which serves only plain clients");
   if (!link.peer().may(Action::watch)) return failure("this key may not watch");
   wire::send(link, Welcome{.name = "gateway", .version = hello.agreed_version()});
-  return std::make_unique<ClientSession>(host_, link, pull_,
-                                         OutputOptions{.name = hello.name, .nodes = options_.nodes});
+  return std::make_unique<ClientSession>(host_, link, pull_, OutputOptions{.name = hello.name, .nodes = options_.nodes},
+                                         sessions_.size() > kCrowd);
 }
 
 }  // namespace framealign
