@@ -57,6 +57,9 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [Shedding](shedding-by-trials.md) | An output measures its links while they are kept full, and sets the pace of each |
 | [Full links](full-links.md) | Pass over a full link only for one with room, or second copies keep every queue full |
 | [A queue behind a switch](a-queue-behind-a-switch.md) | A node calls its wire full when most of its links wait for acknowledgements, and recorders always get a trickle. |
+| [One link is not the wire](one-link-is-not-the-wire.md) | An agent goes by the queue that stands, and a node believes far links only when near ones agree |
+| [Links that collapse](links-that-collapse.md) | Cameras leave with the square of the queue, and a link that stays overrun asks for a lead |
+| [Limits of a gateway](limits-of-a-gateway.md) | In a crowd, idle clients get no links, and the oldest absent names get a gap |
 | [Failover on lossy paths](lossy-paths.md) | A second connection for live outputs, and cameras leave a queued link early |
 | [Spreading load](spreading-load.md) | Outputs move cameras by chance to quieter holders, and hot cameras get mirrors |
 | [Whose fault a gap is](whose-fault-a-gap-is.md) | Stores say how old each frame was on arrival |
@@ -87,6 +90,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [Safe defaults](safe-without-a-setting.md) | TLS for the status page, and only one's own user without keys |
 | [The status page](status-as-a-client.md) | A client of every node, even inside one |
 | [What status remembers](what-status-remembers.md) | Processes say goodbye, and every node's page keeps the history |
+| [More than three nodes](what-held-only-for-three-nodes.md) | Agents look past draining stores, and status goes by each node's own figures |
 | [The multiview](a-multiview-from-reels.md) | Browsers read shared reels, and the page keeps the clock |
 | [HTTP](http-without-a-server-library.md) | A parser, not a server library |
 | [CPU](cpu-for-a-show.md) | Let input gather, read in large blocks, and pass payloads by reference |
