@@ -17,7 +17,8 @@ The old PID goes on with silence, and the new one is added as late sound is.
 
 ## What was tried
 The router's way, a stream for each generation of readers, needs to know who reads, which UDP does not.
-At first the table listed both tracks, and a model that tested it found that new readers chose the silent one. ffmpeg finds even an unlisted track, and takes it if it has more channels, so then none is kept.
+At first the table listed both tracks, and a model that tested it found that new readers chose the silent one. ffmpeg finds even an unlisted track, and takes it if it has more channels, so at first none was kept then, and a change to fewer channels still ended GStreamer.
+Now the silence is always made, and each muxer leaves it out unless it has carried that track. SRT gives each reader a muxer of its own, so a new one never sees it.
 
 ## Cost
-A change to fewer channels, or to a third codec, still needs a new version, and that is open.
+A change to a third codec still needs a new version. UDP does not show that a reader is new, so after a change to fewer channels a new ffmpeg there must be told to take the program's tracks.

@@ -119,7 +119,7 @@ class PausesTest(unittest.TestCase):
         self.assertLess(self.studio.exposure_ns(decoder.pictures[0].number) + ROUTER_DELAY_NS, returned + 1e9)
 
     def test_a_reader_of_serve_plays_on_when_sound_changes_its_codec(self) -> None:
-        camera = Camera("stage", audio=True)
+        camera = Camera("stage", audio=True, mistakes={"-c:a aac": "-c:a aac -ac 2"})  # and then to fewer channels
         self.studio.roll([camera])
         wait_until(lambda: "stage.audio: aligned" in self.studio.log_of("stage"), "it has sound")
         reader = self.studio.shell(

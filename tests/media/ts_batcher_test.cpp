@@ -172,18 +172,30 @@ TEST(TsBatcher, MonoAndStereoOpusShareAPidAndSurroundHasAnother) {
   }
 }
 
-TEST(TsBatcher, NoSilentTrackHasMoreChannelsThanTheSoundThatANewReaderShouldChoose) {
+TEST(TsBatcher, OnlyAStreamThatHadSoundsFormerCodecGoesOnWithItAsSilence) {
   const Camera camera{"camera"};
   sim::World world;
   TsTimeline timeline;
   TsBatcher batcher(
       {camera.name}, [](const Camera& /*camera*/) { return Selection::Place{}; }, timeline,
       world.add_computer("output").start_process(), TsBatcher::Opening::kept);
-  for (const int channels : {2, 6, 1}) {
-    const Frame frame{&camera, {.run = 1, .format = opus_format(channels)}, Bytes::copy_of(bytes_of("\xf8\xff\xfe"))};
-    batcher.take({.to_decode = {frame}}, {});
-    EXPECT_EQ(batcher.take_kept({}).value_or(TsBatch()).programs->front().tracks[1].former.has_value(), channels == 6);
+  TsMuxer running;
+  TsMuxer joined;
+  std::map<const TsMuxer*, std::set<size_t>> tracks;
+  for (uint64_t index = 0; index < 10; ++index) {
+    const ClusterTime time(100s + 20ms * index);
+    const EntryHeader header{1, index, index, time, time, time,    time,
+                             0, 1,     0,     0,    0,    {50, 1}, opus_format(index == 0 ? 6 : 1)};
+    batcher.take({.to_decode = {{&camera, header, Bytes::copy_of(bytes_of("\xf8\xff\xfe"))}}}, {});
+    const TsBatch batch = batcher.take_kept({}).value_or(TsBatch());
+    for (TsMuxer* muxer : {&running, &joined}) {
+      if (index == 0 && muxer == &joined) continue;
+      ASSERT_TRUE(muxer->write(
+          batch, [&](const Sample& sample, const auto& /*packets*/) { tracks[muxer].insert(sample.track); }));
+    }
   }
+  EXPECT_EQ(tracks[&running], (std::set<size_t>{1, former_track(1)}));
+  EXPECT_EQ(tracks[&joined], std::set<size_t>{1});
 }
 
 }  // namespace

@@ -24,13 +24,6 @@ bool has_tracks(const Program& program) {
   return std::ranges::any_of(program.tracks, [](const Program::Track& track) { return track.format.has_value(); });
 }
 
-int channels_of(const TrackFormat& sound) {
-  const Owned<AVCodecParameters> parameters(avcodec_parameters_alloc());
-  invariant(parameters != nullptr);
-  sound.describe(*parameters);
-  return parameters->ch_layout.nb_channels;
-}
-
 // Any Opus decoder of one stream plays both mono and stereo.
 bool readers_can_follow(const TrackFormat& from, const TrackFormat& to) {
   const auto is_one_stream = [](const TrackFormat& opus) { return opus_channels_in(opus.setup) <= 2; };
@@ -180,8 +173,7 @@ bool TsBatcher::learn_format(Selection::Place place, const Frame& frame) {
     Source& source = sources_[place.camera];
     std::swap(source.clocks[place.track], source.clocks[former_track(place.track)]);
     std::swap(source.fillers[place.track], source.fillers[former_track(place.track)]);
-    // A new ffmpeg chooses the track with the most channels, even one that the table does not list.
-    track.former = channels_of(*track.format) <= channels_of(*format) ? track.format : std::nullopt;
+    track.former = track.format;
   }
   track.format = format;
   track.other_pid = track.other_pid != moves;

@@ -38,6 +38,19 @@ bool only_gains_sound(const Program& before, const Program& after) {
          std::ranges::any_of(before.tracks, is_known) == std::ranges::any_of(after.tracks, is_known);
 }
 
+// A new ffmpeg chooses the track with the most channels, even a silent one that the table does not list. So a track's
+// former codec goes on only in a stream that has carried it.
+std::vector<Program> as_carried(std::vector<Program> programs, const std::vector<Program>& before) {
+  for (size_t program = 0; program < programs.size(); ++program) {
+    for (size_t number = 0; number < kMaxTracks; ++number) {
+      Program::Track& track = programs[program].tracks[number];
+      const Program::Track old = program < before.size() ? before[program].tracks[number] : Program::Track{};
+      if (!(old.other_pid == track.other_pid ? old.former : old.format)) track.former.reset();
+    }
+  }
+  return programs;
+}
+
 }  // namespace
 
 bool StartGate::admits(const Program& program, const Sample& sample) {
@@ -54,14 +67,17 @@ Result<std::vector<std::byte>> TsMuxer::write(const TsBatch& batch) {
 }
 
 Result<> TsMuxer::write(const TsBatch& batch, const Take& take) {
-  if (const auto before = std::exchange(programs_, batch.programs); before != programs_) {
-    if (before && !std::ranges::equal(*before, *programs_, only_gains_sound)) ++version_;
+  if (std::exchange(announced_, batch.programs) != batch.programs) {
+    const std::vector<Program> before = std::exchange(programs_, as_carried(*batch.programs, programs_));
+    if (!before.empty() && !std::ranges::equal(before, programs_, only_gains_sound)) ++version_;
     if (auto started = start_tables(); !started) return started;
   }
   for (const auto& [program, sample] : batch.samples) {
-    const Program& announced = (*programs_)[program];
+    const Program& announced = programs_[program];
     Streams& streams = streams_[program];
-    if (!streams.gate.admits(announced, sample) || !announced.tracks[sample.track % kMaxTracks].format || !muxer_)
+    const Program::Track& track = announced.tracks[sample.track % kMaxTracks];
+    if (!streams.gate.admits(announced, sample) || !(sample.track < kMaxTracks ? track.format : track.former) ||
+        !muxer_)
       continue;
     if (muxer_->write(streams.indexes[sample.track], sample, sample.payload.view())) {
       if (take) take(sample, take_packets());
@@ -85,13 +101,13 @@ std::vector<std::byte> TsMuxer::take_packets() {
 }
 
 Result<> TsMuxer::start_tables() {
-  streams_.resize(programs_->size());
+  streams_.resize(programs_.size());
   if (auto finished = muxer_ ? muxer_->finish() : Result<>(); !finished) return finished;  // it may hold some sound
   Muxer& muxer = muxer_.emplace("mpegts", memory_.io());
   muxer.context().max_delay = static_cast<int>(kDecoderLead / 1us);
   size_t table_bytes = 0;
-  for (const Program& program : *programs_) table_bytes += kBytesPerService + 1 + program.name.size();
-  for (size_t index = 0; index < programs_->size(); ++index)
+  for (const Program& program : programs_) table_bytes += kBytesPerService + 1 + program.name.size();
+  for (size_t index = 0; index < programs_.size(); ++index)
     add_program(muxer, index, table_bytes <= kServiceTableBytes);
   return muxer.start({{"mpegts_copyts", "1"},
                       {"omit_video_pes_length", "0"},
@@ -101,7 +117,7 @@ Result<> TsMuxer::start_tables() {
 }
 
 void TsMuxer::add_program(Muxer& muxer, size_t index, bool named) {
-  const Program& program = (*programs_)[index];
+  const Program& program = programs_[index];
   AVProgram* entry = av_new_program(&muxer.context(), static_cast<int>(index) + 1);
   invariant(entry != nullptr);
   av_dict_set(&entry->metadata, "service_provider", "", 0);

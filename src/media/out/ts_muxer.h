@@ -67,7 +67,8 @@ class TsMuxer {
   void add_program(Muxer& muxer, size_t index, bool named);
 
   MemoryFile memory_;
-  std::shared_ptr<const std::vector<Program>> programs_;
+  std::shared_ptr<const std::vector<Program>> announced_;
+  std::vector<Program> programs_;  // as this stream has them
   std::optional<Muxer> muxer_;
   std::vector<Streams> streams_;
   int version_ = 0;
