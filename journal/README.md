@@ -79,6 +79,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [Cutting without decoding](cutting-without-decoding.md) | At the new camera's keyframe, after the old one's last B-frames |
 | [Tests on a busy machine](tests-on-a-busy-machine.md) | Made-up cameras run in real time, and tests claim their ports |
 | [Recordings](files-that-survive-a-kill.md) | Fragmented MP4 that a restarted recorder appends to |
+| [`record`](record-as-a-copier.md) | A copier that waits for nothing, and a renderer. A file never passes a hole that may still be filled. |
 
 ## Operating
 

@@ -220,6 +220,16 @@ TEST_F(Copying, ItBeginsAtAKeyframeAndLeavesOutTheLastGopOfACameraThatHadStopped
   EXPECT_THAT(reels_of("cam-still"), ElementsAre("1:20-25 +2:0-5"));
 }
 
+TEST_F(Copying, OneThatOnlyPausesStillHoldsWhatComesLater) {
+  add_run("cam", 1, 100);
+  copier->pause_at(kStart + 2s);
+  run_for(3s);
+  EXPECT_EQ(copier->outlook(), Outlook::whole);
+  EXPECT_EQ(copier->hold().to, Hold::kOpenEnded);
+  EXPECT_TRUE(hold_keeps("cam", {1, 0, 21}));
+  EXPECT_FALSE(hold_keeps("cam", {1, 21, 22}));
+}
+
 TEST_F(Copying, ACameraThatIsAddedLaterBeginsThen) {
   add_run("wide", 1, 30, {.has_ended = true});
   add_run("wide", 2, 100, {.start = 3s});

@@ -24,6 +24,27 @@ void Ledger::Run::set(uint64_t first, uint64_t end, Standing standing) {
 
 std::optional<ClockReading> Ledger::now() const { return ClockReading{.estimate = kStart + (host_.now() - began_)}; }
 
+std::vector<Stretch> Ledger::stretches_of(const RunKey& key, const Run& run, ClusterTime present) const {
+  uint64_t first = 0;
+  for (uint64_t index = 0; index < run.entries.size() && time_of(run, index) <= query_.start_of(key.camera); ++index) {
+    if (is_key(key, run, index)) first = index;
+  }
+  std::vector<Stretch> stretches;
+  const auto add = [&](const Stretch& next) {
+    if (stretches.empty() || stretches.back().standing != next.standing) return stretches.push_back(next);
+    stretches.back().end = next.end;
+    stretches.back().latest = next.latest;
+  };
+  for (uint64_t index = first; index < run.entries.size(); ++index)
+    add({index, index + 1, run.entries[index], time_of(run, index), time_of(run, index)});
+  const ClusterTime next = time_of(run, run.entries.size());
+  if (!run.has_ended) {
+    add({run.entries.size(), Stretch::kToEndOfRun, Standing::pending,
+         sources.at(run.source).heard ? std::max(next, present - 1s) : next});
+  }
+  return stretches;
+}
+
 const Listing& Ledger::listing() const {
   if (std::exchange(listed_at_, host_.now()) == host_.now()) return listing_;
   const ClusterTime present = now().value_or(ClockReading{}).estimate;
@@ -34,24 +55,7 @@ const Listing& Ledger::listing() const {
   for (const auto& [key, run] : runs) {
     const auto takes_it = [&camera = key.camera](const std::string& each) { return selects(each, camera); };
     if (std::ranges::none_of(query_.cameras, takes_it) && std::ranges::none_of(query_.companions, takes_it)) continue;
-    uint64_t first = 0;
-    for (uint64_t index = 0; index < run.entries.size() && time_of(run, index) <= query_.from; ++index) {
-      if (is_key(key, run, index)) first = index;
-    }
-    if (query_.places.contains(key)) first = query_.places.at(key);
-    std::vector<Stretch> stretches;
-    const auto add = [&](const Stretch& next) {
-      if (stretches.empty() || stretches.back().standing != next.standing) return stretches.push_back(next);
-      stretches.back().end = next.end;
-      stretches.back().latest = next.latest;
-    };
-    for (uint64_t index = first; index < run.entries.size(); ++index)
-      add({index, index + 1, run.entries[index], time_of(run, index), time_of(run, index)});
-    const ClusterTime next = time_of(run, run.entries.size());
-    if (!run.has_ended) {
-      add({run.entries.size(), Stretch::kToEndOfRun, Standing::pending,
-           sources.at(run.source).heard ? std::max(next, present - 1s) : next});
-    }
+    const std::vector<Stretch> stretches = stretches_of(key, run, present);
     if (!stretches.empty()) listing_.runs[key] = {run.source, true, run.follows, stretches, 8};
   }
   return listing_;

@@ -32,7 +32,10 @@ class Ledger : public LedgerReader {
   std::map<uint64_t, ListedSource> sources{{1, {.machine = "first", .heard = true}}};
   size_t entries_fetched = 0;
 
-  void list(LedgerQuery query) override { query_ = std::move(query); }
+  void list(LedgerQuery query) override {
+    query_ = std::move(query);
+    listed_at_ = MachineTime::min();
+  }
   const Listing& listing() const override;
   void fetch(const std::string& camera, Range entries, Fetched done) override;
   void set_replay(bool /*replay*/) override {}
@@ -44,6 +47,8 @@ class Ledger : public LedgerReader {
   std::string problem() const override { return {}; }
 
  private:
+  std::vector<Stretch> stretches_of(const RunKey& key, const Run& run, ClusterTime present) const;
+
   Host& host_;
   MachineTime began_;
   LedgerQuery query_;

@@ -40,21 +40,20 @@ struct Shoot {
   explicit Shoot(std::optional<CameraFileWriter::Bounds> its_bounds = {}, FrameRate its_rate = {25, 1})
       : bounds(its_bounds), rate(its_rate) {}
 
-  void add_picture(Duration at, bool leads_in = false) {
+  void add_picture(Duration at) {
     static const Bytes bytes = Bytes::adopt(made::video(Codec::h264, 1, "bframes=0").at(0).bytes);
     const auto gop = static_cast<uint64_t>(2s / rate.period());
     EntryHeader header = header_at(at, pictures++, static_cast<uint32_t>(Codec::h264), rate);
     header.key = header.index % gop == 0;
-    if (leads_in) return writer->add_early({&camera, header, bytes}, ++group);
-    writer->add({&camera, header, bytes}, 0, ++group);
+    writer->add({&camera, header, bytes}, 0, header.index > 0);
   }
   void add_sound(Duration at) {
     const EntryHeader header = header_at(at, sounds++, opus_format(channels), {50, 1});
-    writer->add({&sound, header, Bytes::copy_of(bytes_of("\xf8\xff\xfe"))}, 1, ++group);
+    writer->add({&sound, header, Bytes::copy_of(bytes_of("\xf8\xff\xfe"))}, 1, header.index > 0);
   }
   EntryHeader header_at(Duration at, uint64_t index, uint32_t format, FrameRate its_rate) const {
     const ClusterTime time = kStart + at;
-    return {run, index, index, time, time, time, time, 0, era, 0, 0, 0, its_rate, format, EntryKind::aligned, true};
+    return {run, index, index, time, time, time, time, 0, era, 0, 0, 0, its_rate, format, kind, true};
   }
 
   // In the order of capture, with a cut every half second.
@@ -95,9 +94,9 @@ struct Shoot {
   std::vector<CameraFileWriter::Passage> files;
   RunId run = 1;
   uint32_t era = 1;
+  EntryKind kind = EntryKind::aligned;
   uint64_t pictures = 0;
   uint64_t sounds = 0;
-  uint64_t group = 0;
   int channels = 1;
 };
 
@@ -112,6 +111,47 @@ TEST(CameraFileWriter, AnEncoderThatReturnsWithOtherSoundStartsAFileWithAllOfIt)
   EXPECT_THAT(shoot.counts(1), ElementsAre(200, 270));
 }
 
+TEST(CameraFileWriter, AHoleInSoundIsFilledSoThatCountingSamplesKeepsTheTime) {
+  Shoot shoot;
+  shoot.play(0s, 4s, 0s);
+  shoot.restart_encoder();
+  shoot.play(7s, 10s, 7s);
+  shoot.cut(10s, true);
+  EXPECT_THAT(shoot.counts(0), ElementsAre(175));
+  ASSERT_THAT(shoot.counts(1), ElementsAre(500));
+  for (int64_t counted = 0; const Sample& sample : shoot.files[0].samples) {
+    if (sample.track != 1) continue;
+    ASSERT_EQ(sample.pts, std::exchange(counted, counted + sample.duration));
+  }
+}
+
+TEST(CameraFileWriter, AHeaderHasItsPicturesParameterSetsOrSaysThatTheyVary) {
+  for (const Codec codec : {Codec::h264, Codec::hevc}) {
+    for (const bool restarts : {false, true}) {
+      Shoot shoot;
+      for (const uint64_t second : {0, 1}) {
+        const Buffer bytes = made::video(codec, 1, second == 0 ? "bframes=0:ref=1" : "bframes=0:ref=4").at(0).bytes;
+        const uint64_t index = restarts ? 0 : second;
+        const EntryHeader header = shoot.header_at(5s * second, index, static_cast<uint32_t>(codec), shoot.rate);
+        shoot.writer->add({&shoot.camera, header, Bytes::copy_of(bytes)}, 0, index > 0);
+        if (restarts) shoot.restart_encoder();
+      }
+      const std::vector<CameraFileWriter::Passage> passages = shoot.writer->cut(kStart + 9s, true);
+      ASSERT_EQ(passages.size(), restarts ? 2 : 1);
+      EXPECT_EQ(passages.back().sets_vary, !restarts);
+    }
+  }
+}
+
+TEST(CameraFileWriter, AStretchOfUnsyncedFramesIsOneRow) {
+  Shoot shoot;
+  shoot.play(0s, 1s);
+  shoot.kind = EntryKind::unsynced;
+  shoot.play(1s, 9s);
+  shoot.cut(9s, true);
+  EXPECT_EQ(shoot.gaps.rows(), "\"cam\",12:00:01:00,200,yes,unsynced,1,25,224\n");
+}
+
 TEST(CameraFileWriter, SoundThatChangesWithinAGopWaitsForTheNextFile) {
   Shoot shoot;
   shoot.play(0s, 3s, 0s);
@@ -119,11 +159,11 @@ TEST(CameraFileWriter, SoundThatChangesWithinAGopWaitsForTheNextFile) {
   const uint64_t first_waiting = shoot.sounds;
   shoot.play(3s, 3600ms, 0s);
   EXPECT_EQ(shoot.writer->state().tracks[1].order.next.index, first_waiting);
-  EXPECT_TRUE(shoot.writer->oldest_group());
+  EXPECT_TRUE(shoot.writer->waits_with(shoot.sound, {shoot.run, first_waiting}));
   shoot.play(3600ms, 6s, 0s);
   shoot.cut(6s, true);
   EXPECT_THAT(shoot.counts(1), ElementsAre(150, 150));
-  EXPECT_THAT(shoot.gaps.take(), IsEmpty());
+  EXPECT_THAT(shoot.gaps.rows(), IsEmpty());
 }
 
 TEST(CameraFileWriter, ABacklogsSoundMayComeBeforeItsPictures) {
@@ -142,20 +182,19 @@ TEST(CameraFileWriter, SoundFromBeforeAFilesFirstKeyframeLeadsInOrGetsARow) {
   in_time.add_sound(900ms);
   in_time.play(1s, 2s, 1s);
   in_time.cut(2s, true);
-  EXPECT_THAT(in_time.counts(1), ElementsAre(51));
+  EXPECT_THAT(in_time.counts(1), ElementsAre(51 + 4));  // with silence from 920 ms to 1 s
   Shoot late;
   late.play(1s, 2s);
   late.add_sound(900ms);
   late.cut(2s, true);
-  EXPECT_THAT(late.gaps.take(), HasSubstr("1,no,awaiting_keyframe,1,0,0"));
+  EXPECT_THAT(late.gaps.rows(), HasSubstr("1,no,awaiting_keyframe,1,0,0"));
 }
 
 TEST(CameraFileWriter, AClipKeepsTheLeadInOfACameraThatShowsAStill) {
   Shoot shoot(CameraFileWriter::Bounds{kStart + 10s, kStart + 13s});
-  shoot.add_picture(0s, true);
-  shoot.add_picture(40ms, true);
+  shoot.add_picture(0s);
+  shoot.add_picture(40ms);
   shoot.cut(10s);
-  EXPECT_FALSE(shoot.writer->oldest_group());
   shoot.play(12s, 13s);
   shoot.cut(13s, true);
   EXPECT_THAT(shoot.counts(0), ElementsAre(27));
@@ -169,7 +208,7 @@ TEST(CameraFileWriter, ADecoderIsNotMisledByAnOpenGopAfterAGap) {
     for (const Duration at : {0s, 5s}) {
       EntryHeader header = shoot.header_at(at, 0, static_cast<uint32_t>(codec), shoot.rate);
       header.decode_lead_us = 80'000;
-      shoot.writer->add({&shoot.camera, header, Bytes::copy_of(at == 0s ? frames[0].bytes : open)}, 0, ++shoot.group);
+      shoot.writer->add({&shoot.camera, header, Bytes::copy_of(at == 0s ? frames[0].bytes : open)}, 0, false);
       shoot.cut(at + 4s);
       shoot.restart_encoder();
     }
@@ -185,7 +224,7 @@ TEST(CameraFileWriter, AClipListsWhatItLacksAtItsStartAndItsEnd) {
   shoot.restart_encoder();
   shoot.play(5s, 8s);
   shoot.cut(11s, true);
-  EXPECT_EQ(shoot.gaps.take(), "\"cam\",12:00:02:00,75,no,hole,,,\n\"cam\",12:00:08:00,50,no,hole,,,\n");
+  EXPECT_EQ(shoot.gaps.rows(), "\"cam\",12:00:02:00,75,no,hole,,,\n\"cam\",12:00:08:00,50,no,hole,,,\n");
 }
 
 TEST(CameraFileWriter, ALeadInAloneMakesNoClip) {
@@ -205,7 +244,7 @@ TEST(CameraFileWriter, AStepOfTheTimeOfDayMovesNothingWithinAFile) {
     shoot.cut(6s, true);
     ASSERT_THAT(shoot.counts(0), ElementsAre(100, 50));
     EXPECT_THAT(shoot.counts(1), ElementsAre(200, 100));
-    const auto& [part, layout, samples] = shoot.files[0];
+    const auto& [part, layout, samples, sets_vary] = shoot.files[0];
     for (int64_t due = 0; const Sample& sample : samples) {
       if (sample.track != 0) continue;
       ASSERT_EQ(sample.pts, layout.ticks_per_frame() * due++);
@@ -249,7 +288,7 @@ TEST(CameraFileWriter, AClipFromAnOutageHasTheSameTimesOfDayInEitherEra) {
     EXPECT_THAT(shoot.counts(1), ElementsAre(101)) << era;
     EXPECT_EQ(shoot.files[0].layout.first_frame, frame_number_at(kNoon + 8s, shoot.rate)) << era;
     EXPECT_EQ(shoot.files[0].samples[0].pts, 0) << era;
-    EXPECT_THAT(shoot.gaps.take(), IsEmpty()) << era;
+    EXPECT_THAT(shoot.gaps.rows(), IsEmpty()) << era;
   }
 }
 
@@ -273,14 +312,14 @@ TEST(CameraFileWriter, AnOpenGopLosesNoPictureWhereAFileEnds) {
   shoot.view.day.push_back({kStart + 1s, kNoon - 5s});
   shoot.play(0s, 1920ms);
   const Bytes bytes = shoot.files.at(0).samples.at(0).payload;
-  for (const uint8_t rank : {0, 1, 2}) {
+  for (const uint8_t rank : {2, 0, 1}) {
     EntryHeader header =
         shoot.header_at(1920ms + rank * 40ms, 48 + rank, static_cast<uint32_t>(Codec::h264), shoot.rate);
     header.key = rank == 2;
     header.bundle_offset = (rank + 1) % 3;
     header.bundle_size = 3;
     header.index = 48 + header.bundle_offset;
-    shoot.writer->add({&shoot.camera, header, bytes}, 0, ++shoot.group);
+    shoot.writer->add({&shoot.camera, header, bytes}, 0, true);
   }
   shoot.cut(2s, true);
   EXPECT_THAT(shoot.counts(0), ElementsAre(51, 1));

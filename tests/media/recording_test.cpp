@@ -5,8 +5,9 @@
 
 #include "io/harness.h"
 #include "made_streams.h"
+#include "media/common/sound_syntax.h"
 #include "media/out/record_state.h"
-#include "media/out/recording_folder.h"
+#include "media/out/selection.h"
 #include "media/out/ts_muxer.h"
 #include "media/transport/demuxer.h"
 
@@ -37,8 +38,12 @@ TEST(RecordState, TheFirstVersionIsMigrated) {
     bytes.push_back(std::byte(std::stoi(std::string(kFirstState.substr(at, 2)), nullptr, 16)));
   }
   const Checkpoint state = decode_checkpoint(bytes).value_or(Checkpoint{});
-  ASSERT_EQ(state.files.size(), 1);
-  const FileState& file = state.files[0];
+  ASSERT_EQ(state.cameras.size(), 1);
+  const FileState& file = state.cameras[0].reels.at(0).file;
+  const Reel& written = state.cameras[0].reels[0].written;
+  EXPECT_EQ(written.current("cam")->entries.end, 758);
+  EXPECT_EQ(written.current("cam.audio")->entries.end, 588);
+  EXPECT_THAT(state.terms, ElementsAre(Term{"cam", state.start}));
   EXPECT_EQ(file.bytes, 37892);
   ASSERT_EQ(file.reel.layout.tracks.size(), 2);
   EXPECT_EQ(file.reel.layout.tracks[0].format.width, 128);
@@ -47,7 +52,10 @@ TEST(RecordState, TheFirstVersionIsMigrated) {
   EXPECT_EQ(file.fragments.tracks[0].first_dts, -1200);
   EXPECT_EQ(file.fragments.tracks[1].id, 2);
   EXPECT_FALSE(file.reel.takes_new_sound);
-  EXPECT_TRUE(decode_checkpoint(wire::encode(state)));
+  Buffer migrated = encode_checkpoint(state);
+  EXPECT_TRUE(decode_checkpoint(migrated));
+  migrated.at(20) ^= std::byte{1};
+  EXPECT_FALSE(decode_checkpoint(migrated));
   bytes.resize(bytes.size() - 1);
   EXPECT_FALSE(decode_checkpoint(bytes));
 }
@@ -100,6 +108,25 @@ TEST(Fragments, AFilePlaysAfterEveryStepOfTakingALateTrack) {
   EXPECT_THAT(read_back("mov", file), ElementsAre(ElementsAre(0, period), ElementsAre(1600)));
 }
 
+TEST(Movie, IsAsLongAsWhatItShowsInEveryTrack) {
+  const TempFolder folder;
+  const MovieLayout layout{{{0, TrackFormat::of(kH264, {30, 1}, keyframe().view()).value_or(TrackFormat{})}}};
+  const int64_t period = layout.ticks_per_frame();
+  for (const Container container : {Container::mp4, Container::mov}) {
+    const auto movie = must(Movie::create(folder / "clip", container, layout, container == Container::mov));
+    for (int64_t frame = -20; frame < 60; ++frame)
+      must(movie->write({keyframe(), frame * period, frame * period, period, frame == -20}));
+    must(movie->finish());
+    AVFormatContext* read = nullptr;
+    ASSERT_GE(avformat_open_input(&read, (folder / "clip").c_str(), nullptr, nullptr), 0);
+    EXPECT_EQ(read->nb_streams, 2);
+    for (const AVStream* stream : std::span(read->streams, read->nb_streams)) EXPECT_EQ(stream->duration, 60 * period);
+    EXPECT_EQ(read->duration, 2 * AV_TIME_BASE);
+    EXPECT_EQ(read->streams[0]->codecpar->codec_tag, four_characters(container == Container::mov ? "avc3" : "avc1"));
+    avformat_close_input(&read);
+  }
+}
+
 TEST(Fragments, OneHoldsABacklogOfAnyLength) {
   constexpr size_t kBacklog = 20'000;
   const MovieLayout layout{{{0, TrackFormat::of(kH264, {30, 1}, keyframe().view()).value_or(TrackFormat{})}}};
@@ -124,54 +151,48 @@ TEST(CameraFileWriter, AFrameWithNoSliceCostsOnlyItsGop) {
   CameraFileWriter writer({.camera = camera.name}, {}, view, gaps);
   for (uint64_t index = 0; index < 8; ++index) {
     const EntryHeader header{.run = 1, .index = index, .seq = index, .format = kH264, .key = index % 4 == 0};
-    writer.add({&camera, header, index == 2 ? Bytes::copy_of(bytes_of("no start code")) : keyframe()}, 0, index);
+    writer.add({&camera, header, index == 2 ? Bytes::copy_of(bytes_of("no start code")) : keyframe()}, 0, index > 0);
   }
   const std::vector<CameraFileWriter::Passage> passages = writer.cut({}, true);
   ASSERT_EQ(passages.size(), 1);
   EXPECT_EQ(passages[0].samples.size(), 6);
-  EXPECT_THAT(gaps.take(), ::testing::HasSubstr("no,undecodable,1,3,3"));
+  EXPECT_THAT(gaps.rows(), ::testing::HasSubstr("2,no,undecodable,1,2,3"));
 }
 
 TEST(CameraFileWriter, PicturesThatAreLeftOutAreCountedAsMissing) {
   const Camera camera{"cam"};
   const View view;
   GapIndex gaps;
-  uint64_t missing = 0;
-  gaps.on_hole = [&](const std::string& /*camera*/, uint64_t frames) { missing += frames; };
   CameraFileWriter writer({.camera = camera.name}, {}, view, gaps);
   for (uint64_t index = 0; index < 12; ++index) {
     EntryHeader header{.run = 1, .index = index, .seq = index, .format = index / 4 == 1 ? 0 : kH264, .key = true};
     header.capture = header.tick = header.instant = ClusterTime(100s + header.rate.period() * static_cast<int>(index));
-    writer.add({&camera, header, keyframe()}, 0, index);
+    writer.add({&camera, header, keyframe()}, 0, index > 0);
   }
   for (uint64_t index = 12; index < 15; ++index)
-    writer.add({&camera, {.run = 1, .index = index, .seq = index, .key = true}, keyframe()}, 0, index);
+    writer.add({&camera, {.run = 1, .index = index, .seq = index, .key = true}, keyframe()}, 0, index > 0);
   writer.cut(ClusterTime(200s), true);
-  EXPECT_EQ(missing, 7);
+  EXPECT_EQ(gaps.missing_pictures["cam"], 7);
 }
 
-TEST(DecodeOrder, ARunWithNoKeyframeGoesOnFromTheLastUnlessThatLacksItsEnd) {
-  for (const bool lacks_its_end : {false, true}) {
-    DecodeOrder order({});
-    DecodeOrder::Released released;
-    order.add_in_capture_order({nullptr, {.run = 1, .key = true}}, 0, released);
-    if (lacks_its_end) order.note_missing({1, Gap::kToEndOfRun});
-    order.add_in_capture_order({nullptr, {.run = 2}}, 1, released);
-    EXPECT_EQ(released.undecodable.size(), lacks_its_end ? 1 : 0);
+TEST(Decodability, ARunWithNoKeyframeIsDecodedOnlyIfItFollowsOn) {
+  for (const bool follows_on : {false, true}) {
+    Decodability order;
+    EXPECT_TRUE(order.admit({.run = 1, .key = true}, false));
+    EXPECT_EQ(order.admit({.run = 2}, follows_on), follows_on);
   }
 }
 
-TEST(DecodeOrder, ALeadInLeadsToARunWithNoKeyframeAndToNoOther) {
-  const auto decodable_with = [](const EntryHeader& next) {
-    DecodeOrder order({});
-    DecodeOrder::Released released;
-    order.add_early({nullptr, {.run = 1, .key = true}}, 0);
-    order.add_in_capture_order({nullptr, next}, 1, released);
-    return released.decodable.size();
-  };
-  EXPECT_EQ(decodable_with({.run = 2}), 2);
-  EXPECT_EQ(decodable_with({.run = 2, .key = true}), 1);
-  EXPECT_EQ(decodable_with({.run = 2, .index = 5, .seq = 5}), 0);
+TEST(Fragments, SoundThatWasSavedWithTwoHeadersIsWritten) {
+  const Buffer bare{std::byte{0x21}, std::byte{0x10}, std::byte{0x04},
+                    std::byte{0x60}, std::byte{0x8c}, std::byte{0x1c}};
+  const ByteView header = bytes_of(std::string_view("\xff\xf1\x4c\x80\x00\xff\xfc", 7));
+  const Bytes doubled = Bytes::adopt(with_adts_header_of(header, with_adts_header_of(header, bare)));
+  const auto format = TrackFormat::of(static_cast<uint32_t>(Codec::aac), {}, doubled.view());
+  const MovieLayout layout{{{1, format.value_or(TrackFormat{})}}};
+  const Buffer file =
+      must(Fragments().next(Container::mp4, layout, std::vector<Sample>{{doubled, 0, 0, 1024, true, 1}})).appended;
+  EXPECT_TRUE(framealign::text_of(file).ends_with("mdat" + std::string(framealign::text_of(bare))));
 }
 
 // Guessed times can put several frames of a bundle in one slot, with hardly any lead of the DTS.
@@ -195,10 +216,8 @@ TEST(TrackClock, ABundleKeepsItsOrderWhateverItsSlots) {
 
 TEST(Feed, ThousandsOfCamerasFitOneOutput) {
   Selection selection{.output = {.nodes = {free_address()}}};
-  for (int number = 0; number < 2400; ++number) selection.cameras.push_back(fmt::format("cam-{}", number));
-  const auto feed = must(Feed::open(selection, RecordingFolder::options_for(selection)));
-  for (size_t place = 2400; place < 4800; ++place)
-    ASSERT_TRUE(feed->add_camera(selection, fmt::format("cam-{}", place), place, {}));
+  for (int number = 0; number < 4800; ++number) selection.cameras.push_back(fmt::format("cam-{}", number));
+  EXPECT_TRUE(Feed::open(selection, selection.output));
 }
 
 TEST(TsMuxer, OnlyANewPictureGivesTheTablesANewVersion) {

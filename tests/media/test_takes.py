@@ -48,7 +48,7 @@ class TakesTest(unittest.TestCase):
     def assert_has_each_once(self, file: Path, first: int, last: int) -> None:
         self.assertEqual([number for number in numbers_in(file) if first <= number <= last], [*range(first, last + 1)])
 
-    def test_a_pattern_fails_if_a_machine_fell_silent_in_its_recording_however_long_ago(self) -> None:
+    def test_a_pattern_fails_if_a_machine_fell_silent_in_its_recording_or_before_however_long_ago(self) -> None:
         self.roll(Camera("cam"))
         recorder = self.record("'player-*'")
         wait_until(lambda: self.cluster.status()["outputs"], "it has the cluster's time")
@@ -60,7 +60,8 @@ class TakesTest(unittest.TestCase):
         recorder = self.studio.shell("exec framealign record --to later 'player-*'")
         wait_until((self.cluster.folder / "later" / "record.state").exists, "the next one has begun")
         time.sleep(3)
-        self.stop(recorder)
+        recorder.terminate()
+        self.assertEqual(recorder.wait(PATIENCE), 2, "the machine may be cut off, and have begun a camera since")
 
     def test_a_recorder_that_dies_before_its_first_group_keeps_its_start(self) -> None:
         self.roll(Camera("cam"))

@@ -125,15 +125,6 @@ TEST_F(Successor, ASpareUnderTheMachinesNameDoesNotAnswerForItsSpool) {
 }
 
 // A known issue: a camera has one place in its log, and the spare's frames lie behind these.
-TEST_F(Successor, DISABLED_ABacklogThatComesAfterTheWaitIsStillGiven) {
-  die_with_a_backlog();
-  move_to_spare();
-  rig.world.run_for(kSilenceLimit);
-  come_back();
-  const Fates fates(keeper->groups, stage.taken);
-  EXPECT_EQ(fates.released + fates.unaligned, stage.taken.size());
-}
-
 TEST_F(Successor, ACloneAtItsAddressDoesNotSayGoodbyeForAnAgentThatIsHeard) {
   sim::Process& process = machine.computer.start_process();
   AgentOptions options{machine.agent_name, {rig.seats[0].computer->address()}, {"clone.sock"}};

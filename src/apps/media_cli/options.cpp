@@ -103,7 +103,12 @@ CLI::Option* add_past_options(CLI::App& app, media::PastTimes& times, const std:
 }
 
 void DestinationOptions::add_to(CLI::App& app, const std::string& description) {
-  app.add_option("--to", folder_, description)->type_name("FOLDER")->required();
+  const auto check_form = [](const std::string& text) -> std::string {
+    const size_t scheme_end = text.find("://");
+    if (scheme_end == std::string::npos || text.find('/') < scheme_end) return {};
+    return fmt::format("{} is a URL; give a folder on this machine, and upload its files afterwards", text);
+  };
+  app.add_option("--to", folder_, description)->type_name("FOLDER")->required()->check(check_form);
   app.add_option("--format", format_, "The kind of file")->check(CLI::IsMember({"mp4", "mov"}))->capture_default_str();
 }
 

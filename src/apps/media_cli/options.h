@@ -4,8 +4,8 @@
 
 #include "apps/cli/cluster_options.h"
 #include "media/common/endpoint.h"
+#include "media/out/destination.h"
 #include "media/out/past_span.h"
-#include "media/out/recording_folder.h"
 
 // Options that several media subcommands share.
 namespace framealign::cli {

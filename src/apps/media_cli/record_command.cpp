@@ -10,6 +10,7 @@ struct Arguments {
   SelectionOptions selection;
   DestinationOptions to;
   double rewind_s = 0;
+  HoldId hold = 0;
 };
 
 void declare(CLI::App& app, Arguments& arguments) {
@@ -18,6 +19,7 @@ void declare(CLI::App& app, Arguments& arguments) {
   arguments.to.add_to(app, "A new folder, or that of a recording to continue");
   app.add_option("--rewind-s", arguments.rewind_s, "Start a new recording this long ago")
       ->check(CLI::Range(0.0, to_seconds(24h)));
+  app.add_option("--hold", arguments.hold)->group("");  // from a gateway
 }
 
 std::optional<std::vector<std::string>> take_new_cameras() {
@@ -26,7 +28,7 @@ std::optional<std::vector<std::string>> take_new_cameras() {
 }
 
 Result<int> run(const Arguments& arguments) {
-  media::RecordOptions options{arguments.to.resolve(), from_seconds(arguments.rewind_s)};
+  media::RecordOptions options{arguments.to.resolve(), from_seconds(arguments.rewind_s), arguments.hold};
   options.is_retired = is_retired;
   options.on_begun = report_begun;
   if (is_supervised()) options.take_new_cameras = take_new_cameras;

@@ -1,1 +1,1 @@
-framealign_part(media_out fa_media_common)
+framealign_part(media_out fa_media_common fa_copier)

@@ -11,11 +11,10 @@
 namespace framealign::media {
 namespace {
 
-constexpr Duration kLongestPause = 2s;    // between two frames of most cameras that are running
 constexpr Duration kLongestHole = 1h;     // a sample's duration has 32 bits
 constexpr Duration kLeastStep = 4ms;      // of the time of day, that moves a picture
 constexpr Duration kEraShowsWithin = 1s;  // in the time of day
-constexpr Duration kLongestGop = 30s;     // that sound waits out; it holds the cursor back meanwhile
+constexpr Duration kLongestGop = 30s;     // that sound waits out
 
 }  // namespace
 
@@ -31,7 +30,7 @@ Duration CameraFileWriter::refresh_time(const Frame& keyframe) {
 
 CameraFileWriter::CameraFileWriter(State state, std::optional<Bounds> bounds, const View& view, GapIndex& gaps)
     : state_(std::move(state)), bounds_(bounds), view_(view), gaps_(gaps), anchor_(state_.slots.known_tick) {
-  for (const State::Track& track : state_.tracks) orders_.emplace_back(track.order);
+  for (const State::Track& track : state_.tracks) orders_.push_back(track.order);
 }
 
 // How far clocks were set between the anchor and `time`. At a new era it is cluster time that jumps.
@@ -57,56 +56,25 @@ std::string CameraFileWriter::timecode_at(ClusterTime time) const {
   return timecode_of(frame_number_at(time_of_day_at(time), rate), rate);
 }
 
-std::string CameraFileWriter::timecode_of_frame(size_t track, RunId run, uint64_t seq,
-                                                std::span<const Frame* const> kept, ClusterTime now) const {
-  const auto distance = [&](const EntryHeader& header) { return static_cast<int64_t>(seq - header.seq); };
-  const EntryHeader* nearest = last_added_[track].run == run && run != 0 ? &last_added_[track] : nullptr;
-  for (const Frame* frame : kept) {
-    if (nearest == nullptr || std::abs(distance(frame->header)) < std::abs(distance(*nearest)))
-      nearest = &frame->header;
-  }
-  if (nearest == nullptr) return timecode_at(now);
-  const ClusterTime slot = track == 0 ? SlotPicker(state_.slots).pick(*nearest) : nearest->capture;
-  const ClusterTime time = std::min(slot + nearest->rate.period() * distance(*nearest), now);
-  const FrameRate rate = track == 0 ? rate_for_files(nearest->rate) : state_.layout.rate();
-  return timecode_of(frame_number_at(time_of_day_at(time), rate), rate);
+void CameraFileWriter::add(const Frame& frame, size_t track, bool follows_on) {
+  const EntryHeader& header = frame.header;
+  has_pictures_ = has_pictures_ || track == 0;
+  const Position stands_at = follows_on ? orders_[track].next : header.position();
+  const bool is_decodable = orders_[track].admit(header, follows_on);
+  const Bounds bounds = bounds_in(header.era);
+  if (bounds.is_past_end(header) || (header.capture < bounds.start && (track != 0 || !is_decodable))) return;
+  if (is_decodable) return (track == 0 ? pictures_ : sounds_).push_back({frame, track, stands_at});
+  gaps_.add_left_out(frame.camera->name, header, timecode_at(header.capture), "undecodable");
 }
 
-void CameraFileWriter::add_early(const Frame& frame, uint64_t group) {
-  has_pictures_ = true;
-  lead_in_is_stale_ = false;
-  orders_[0].add_early(frame, group);
-}
-
-void CameraFileWriter::add(const Frame& frame, size_t track, uint64_t group) {
-  if (track == 0) add_early(frame, group);
-  last_added_[track] = frame.header;
-  DecodeOrder& order = orders_[track];
-  const uint64_t since = order.oldest_group().value_or(group);
-  DecodeOrder::Released released;
-  order.add_in_capture_order(frame, group, released);
-  for (Frame& next : released.decodable) {
-    const EntryHeader& header = next.header;
-    const Bounds bounds = bounds_in(header.era);
-    if (bounds.is_past_end(header) || (track != 0 && header.capture < bounds.start)) continue;
-    (track == 0 ? pictures_ : sounds_).push_back({std::move(next), track, since});
-  }
-  for (const EntryHeader& header : released.undecodable) {
-    if (header.capture < bounds_in(header.era).start || is_outside(header)) continue;
-    gaps_.add_left_out(frame.camera->name, header, timecode_at(header.capture), "undecodable");
-  }
-}
-
-std::optional<uint64_t> CameraFileWriter::oldest_group() const {
-  std::optional<uint64_t> oldest = lead_in_is_stale_ ? std::nullopt : orders_[0].oldest_group();
-  for (const auto* waiting : {&pictures_, &sounds_}) {
-    for (const Pending& pending : *waiting) oldest = std::min(oldest.value_or(pending.group), pending.group);
-  }
-  return oldest;
+bool CameraFileWriter::waits_with(const Camera& log, Position position) const {
+  return std::ranges::any_of(std::array{&pictures_, &sounds_}, [&](const std::deque<Pending>* waiting) {
+    const auto first = std::ranges::find(*waiting, &log, [](const Pending& each) { return each.frame.camera; });
+    return first != waiting->end() && first->frame.header.position() == position;
+  });
 }
 
 std::vector<CameraFileWriter::Passage> CameraFileWriter::cut(ClusterTime now, bool last) {
-  lead_in_is_stale_ = orders_[0].holds_only_a_lead_in_before(now - kLongestPause);
   for (Pending& sound : sounds_) sound.since = std::min(sound.since, now);
   if (state_.part == 0 && !ready_to_start(now, last)) return {};
   while (!pictures_.empty()) {
@@ -127,18 +95,29 @@ std::vector<CameraFileWriter::Passage> CameraFileWriter::cut(ClusterTime now, bo
 
 // What still waits must come again after a restart. That is sound, or pictures from a keyframe on.
 void CameraFileWriter::note_progress() {
-  const bool is_intact = !pictures_.empty() && follows_on(pictures_.front().frame.header);
-  for (size_t track = 0; track < kMaxTracks; ++track) state_.tracks[track].order = orders_[track].progress();
+  const bool is_intact = !pictures_.empty() && follows_on(pictures_.front());
+  for (size_t track = 0; track < kMaxTracks; ++track) state_.tracks[track].order = orders_[track];
   for (const Pending& sound : sounds_ | std::views::reverse)
     state_.tracks[sound.track].order = {.next = sound.frame.header.position(), .intact = true};
   if (pictures_.empty()) return;
-  state_.tracks[0].order = {.next = pictures_.front().frame.header.position(), .intact = is_intact};
+  state_.tracks[0].order = {.next = pictures_.front().stands_at, .intact = is_intact};
 }
 
 void CameraFileWriter::emit(Sample sample) {
   if (passages_.empty() || passages_.back().part != state_.part) passages_.push_back({state_.part});
   if (passages_.back().layout.tracks.size() != state_.layout.tracks.size()) passages_.back().layout = state_.layout;
   passages_.back().samples.push_back(std::move(sample));
+}
+
+void CameraFileWriter::note_doubt(const Frame& frame, ClusterTime time) {
+  const EntryHeader& header = frame.header;
+  if (!header.is_placed() && !is_outside(header)) gaps_.add_unsynced(frame.camera->name, header, timecode_at(time));
+}
+
+void CameraFileWriter::count_missing(int64_t pictures) {
+  if (pictures <= 0) return;
+  gaps_.missing_pictures[state_.camera] += static_cast<uint64_t>(pictures);
+  gaps_.newly_missing += static_cast<uint64_t>(pictures);
 }
 
 ClipBounds CameraFileWriter::bounds_in(uint32_t era) const {
@@ -151,18 +130,6 @@ bool CameraFileWriter::is_shown(const EntryHeader& picture) const {
 
 bool CameraFileWriter::is_outside(const EntryHeader& frame) const {
   return !is_shown(frame) || bounds_in(frame.era).is_past_end(frame);
-}
-
-bool CameraFileWriter::has_ended_before(Position position, size_t track) const {
-  const EntryHeader& last = last_added_[track];
-  return bounds_in(last.era).is_past_end(last) && Position{last.run, last.seq} < position;
-}
-
-ClusterTime CameraFileWriter::end() const {
-  for (const EntryHeader& last : last_added_) {
-    if (const Bounds bounds = bounds_in(last.era); bounds.is_past_end(last)) return bounds.end;
-  }
-  return bounds_ ? bounds_->latest_end(view_) : ClusterTime::max();
 }
 
 // A backlog comes track by track, so sound's wait for a picture counts from when it came. A clip can wait to its end.
@@ -181,7 +148,7 @@ bool CameraFileWriter::ready_to_start(ClusterTime now, bool last) {
 // A clip's pictures are decoded from the last keyframe that makes the first of them whole.
 void CameraFileWriter::drop_needless_lead_in(ClusterTime start) {
   const auto shown = std::ranges::find_if(pictures_, [&](const Pending& each) { return is_shown(each.frame.header); });
-  if (const EntryHeader& header = shown->frame.header; header.key && header.index == 0)
+  if (const EntryHeader& header = shown->frame.header; header.key && shown->stands_at == Position{header.run, 0})
     pictures_.erase(pictures_.begin(), shown);
   const Frame* first = nullptr;
   bool is_whole = false;
@@ -195,10 +162,8 @@ void CameraFileWriter::drop_needless_lead_in(ClusterTime start) {
   if (first == nullptr) return;
   if (!is_whole) lead_needed_ = refresh_time(*first) + 2 * first->header.rate.period();
   const ClusterTime from = first->header.capture;
-  const Position position = first->header.position();
-  std::erase_if(pictures_, [&](const Pending& picture) {
-    return picture.frame.header.position() < position || picture.frame.header.capture < from;
-  });
+  while (&pictures_.front().frame != first) pictures_.pop_front();
+  std::erase_if(pictures_, [&](const Pending& picture) { return picture.frame.header.capture < from; });
   // Readers start at the last keyframe before the first picture that is shown.
   for (Pending& picture : pictures_) {
     EntryHeader& header = picture.frame.header;

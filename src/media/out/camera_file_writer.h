@@ -9,9 +9,10 @@
 #include "base/wire/view.h"
 #include "media/common/video_syntax.h"
 #include "media/out/clip_bounds.h"
-#include "media/out/decode_order.h"
+#include "media/out/decodability.h"
 #include "media/out/gap_index.h"
 #include "media/out/movie.h"
+#include "playout/barrier/group.h"
 
 namespace framealign::media {
 
@@ -19,13 +20,13 @@ inline constexpr Duration kOtherTracksShowWithin = 3s;  // of a source's first, 
 inline constexpr Duration kStepBack = 500ms;            // of the time of day: a file can absorb less
 
 // Turns one camera's frames and its sound into the samples of its files. A camera starts another part, in another file,
-// only when a format changes, or its timecode could not count on.
+// only when a format changes, or its timecode could not count on. That is one reel.
 class CameraFileWriter {
  public:
   // All that is needed to go on after a restart.
   struct State {
     struct Track {
-      DecodeOrder::Progress order;
+      Decodability order;
       TrackClock clock;
       FRAMEALIGN_FIELDS(order, clock)
     };
@@ -43,14 +44,14 @@ class CameraFileWriter {
     uint32_t part = 0;
     MovieLayout layout;
     std::vector<Sample> samples;
+    bool sets_vary = false;  // a picture has parameter sets that the layout lacks
   };
   using Bounds = ClipBounds;  // without them, a file starts at its first keyframe
 
   CameraFileWriter(State state, std::optional<Bounds> bounds, const View& view, GapIndex& gaps);
 
-  void add(const Frame& frame, size_t track, uint64_t group);
-  void add_early(const Frame& frame, uint64_t group);
-  void note_missing(Position last, size_t track) { orders_[track].note_missing(last); }
+  // Each track's in decode order. It `follows_on` if nothing of its stream is missing since the last.
+  void add(const Frame& frame, size_t track, bool follows_on);
   // Everything that is ready. A keyframe that may start a file waits a little for its sound, and sound that this file
   // cannot take waits for the next. Nothing waits past the `last` cut: it is written, or gets a row.
   std::vector<Passage> cut(ClusterTime now, bool last);
@@ -58,16 +59,9 @@ class CameraFileWriter {
   void renumber_part(uint32_t part) { state_.part = part; }
 
   const State& state() const { return state_; }  // as of the last cut that gave anything
-  std::optional<uint64_t> oldest_group() const;  // of the frames that state() does not cover
-  // For a clip. Its end is the latest of any era, until a frame has shown which one holds.
-  bool is_outside(const EntryHeader& frame) const;
-  bool has_ended_before(Position position, size_t track) const;
-  ClusterTime end() const;
-  bool within_bundle() const { return !lead_in_is_stale_ && orders_[0].holds_bundle_begun_by(end()); }
+  // Whether this is the first of that log's frames that state() does not cover.
+  bool waits_with(const Camera& log, Position position) const;
   std::string timecode_at(ClusterTime time) const;
-  // Of one of a track's frames, by the nearest that has come: `kept` ones, or its last. Otherwise that of `now`.
-  std::string timecode_of_frame(size_t track, RunId run, uint64_t seq, std::span<const Frame* const> kept,
-                                ClusterTime now) const;
   // With intra refresh: how much earlier a clip's frames must start, for its first picture to be whole.
   Duration lead_needed() const { return lead_needed_; }
   bool missed_its_pictures() const { return has_pictures_ && !shows_pictures_; }  // for a clip: none is in its bounds
@@ -76,7 +70,7 @@ class CameraFileWriter {
   struct Pending {
     Frame frame;
     size_t track = 0;
-    uint64_t group = 0;                      // it came in this one, or later
+    Position stands_at;                      // in the stream; a run that carries one on begins at its old place
     ClusterTime since = ClusterTime::max();  // the first cut that saw it
   };
 
@@ -88,21 +82,25 @@ class CameraFileWriter {
   Bounds bounds_in(uint32_t era) const;
   bool ready_to_start(ClusterTime now, bool last);
   bool is_shown(const EntryHeader& picture) const;
+  bool is_outside(const EntryHeader& frame) const;
   void drop_needless_lead_in(ClusterTime start);
   Duration step_to(ClusterTime time) const;
   bool goes_on_at(ClusterTime time) const;
   void start_part(MovieLayout::Track first, ClusterTime time, ClusterTime earliest);
   void emit(Sample sample);
+  void note_doubt(const Frame& frame, ClusterTime time);
+  void count_missing(int64_t pictures);
   void note_progress();
 
   // camera_file_writer_pictures.cpp
   bool write_keyframe(ClusterTime now, bool last);
   bool awaits_more(const EntryHeader& keyframe, bool starts_part) const;
-  void write_first_keyframe(const Frame& keyframe, const TrackFormat& format, bool old_part_takes_it);
+  void write_first_keyframe(const Pending& keyframe, const TrackFormat& format, bool old_part_takes_it);
   size_t leading_frames() const;
-  bool follows_on(const EntryHeader& picture) const;
+  bool follows_on(const Pending& picture) const;
+  bool header_has_sets_of(const PictureHead& head) const;
   void write_picture();
-  void write_picture(const Frame& frame, ClusterTime slot);
+  void write_picture(const Pending& picture, ClusterTime slot);
   void note_refresh(const Frame& keyframe, ClusterTime slot);
   bool follows_last_picture(const EntryHeader& header) const;
   void note_hole(const EntryHeader& header, int64_t number);
@@ -114,26 +112,27 @@ class CameraFileWriter {
   bool sound_has_changed() const;
   void write_sound_before(ClusterTime until, ClusterTime give_up_through);
   bool write_sound(const Pending& sound, bool may_wait);
+  void fill_with_silence(const Pending& sound, int64_t pts, int64_t duration);
+  void emit_sound(const Pending& sound, Bytes payload, int64_t pts, int64_t duration);
 
   State state_;
   std::optional<Bounds> bounds_;
   const View& view_;
   GapIndex& gaps_;
-  std::vector<DecodeOrder> orders_;
+  std::vector<Decodability> orders_;
   std::deque<Pending> pictures_;
   std::deque<Pending> sounds_;  // each track's in order
   std::vector<Passage> passages_;
   ClusterTime anchor_;  // the file keeps the time of day of this moment, its last keyframe, through any step
   uint32_t era_ = 0;    // of the frame that is being written
   bool part_is_over_ = false;
-  bool part_is_new_ = false;       // this cut has started it
-  bool lead_in_is_stale_ = false;  // it is kept, in case its camera only shows a still, but holds nothing back
+  bool part_is_new_ = false;  // this cut has started it
   bool gop_is_damaged_ = false;
   bool has_pictures_ = false;
   bool shows_pictures_ = false;
   std::optional<Position> next_picture_;
   Duration lead_needed_{};
-  std::array<EntryHeader, kMaxTracks> last_added_;
+  std::array<int64_t, kMaxTracks> sound_durations_{};  // of each track's last sample
   int64_t left_out_ = 0;                     // pictures since the last in the file, which have been counted as missing
   std::optional<EntryHeader> last_picture_;  // in capture order
 };

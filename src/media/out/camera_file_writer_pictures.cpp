@@ -7,7 +7,8 @@ namespace framealign::media {
 
 // The next picture, which may start a part. False if that cannot be decided yet.
 bool CameraFileWriter::write_keyframe(ClusterTime now, bool last) {
-  Frame keyframe = pictures_.front().frame;
+  Pending next = pictures_.front();
+  Frame& keyframe = next.frame;
   const EntryHeader& header = keyframe.header;
   const ClusterTime slot = SlotPicker(state_.slots).pick(header);
   const auto format = TrackFormat::of(header.format, rate_for_files(header.rate), keyframe.payload.view());
@@ -17,16 +18,19 @@ bool CameraFileWriter::write_keyframe(ClusterTime now, bool last) {
   const TrackFormat* known = state_.layout.format_of(0);
   const bool continues = fits && known != nullptr && format->continues(*known);
   // After a gap, a decoder would misplace the pictures of an open GOP among the old ones. Only HEVC can warn it.
-  const bool breaks_in = continues && !follows_on(header);
+  const bool breaks_in = continues && !follows_on(next);
   if (breaks_in && format->codec == Codec::hevc)
     keyframe.payload = Bytes::adopt(hevc_with_broken_link(keyframe.payload.view()));
   const bool misleads = breaks_in && !head_of(keyframe).instant_refresh && header.decode_lead_us > 0;
-  const bool starts_part = fits && (!continues || misleads || !goes_on_at(slot) || sound_has_changed());
+  // An encoder that has restarted with other settings gets a file whose header has those. One that changes them as it
+  // goes would get a file for each GOP, so there the header says that they vary.
+  const bool is_set_anew = breaks_in && header.index == 0 && !header_has_sets_of(head_of(keyframe));
+  const bool starts_part = fits && (!continues || misleads || is_set_anew || !goes_on_at(slot) || sound_has_changed());
 
   if (!last && now < header.instant + kOtherTracksShowWithin && awaits_more(header, starts_part)) return false;
 
   if (starts_part) {
-    write_first_keyframe(keyframe, *format, continues && state_.fits && !part_is_over_);
+    write_first_keyframe(next, *format, continues && state_.fits && !part_is_over_);
     return true;
   }
   if (fits) anchor_ = slot;
@@ -45,8 +49,9 @@ bool CameraFileWriter::awaits_more(const EntryHeader& keyframe, bool starts_part
 }
 
 // Of a new part. In an open GOP, the frames shown just before it need both it and the old part.
-void CameraFileWriter::write_first_keyframe(const Frame& keyframe, const TrackFormat& format, bool old_part_takes_it) {
-  const EntryHeader& header = keyframe.header;
+void CameraFileWriter::write_first_keyframe(const Pending& keyframe, const TrackFormat& format,
+                                            bool old_part_takes_it) {
+  const EntryHeader& header = keyframe.frame.header;
   const ClusterTime slot = state_.slots.pick(header);
   const size_t leading = leading_frames();
   for (size_t each = 0; each <= leading; ++each) {
@@ -70,7 +75,7 @@ void CameraFileWriter::write_first_keyframe(const Frame& keyframe, const TrackFo
 // That follow the next picture, a keyframe, and are shown before it.
 size_t CameraFileWriter::leading_frames() const {
   const EntryHeader& key = pictures_.front().frame.header;
-  if (state_.part == 0 || key.index == 0) return 0;
+  if (state_.part == 0 || pictures_.front().stands_at == Position{key.run, 0}) return 0;
   const auto rest = std::find_if(pictures_.begin() + 1, pictures_.end(), [&](const Pending& picture) {
     return picture.frame.header.run != key.run || picture.frame.header.seq > key.seq;
   });
@@ -78,40 +83,50 @@ size_t CameraFileWriter::leading_frames() const {
 }
 
 // From the last picture in this file.
-bool CameraFileWriter::follows_on(const EntryHeader& picture) const {
-  if (next_picture_) return *next_picture_ == picture.position();
+bool CameraFileWriter::follows_on(const Pending& picture) const {
+  if (next_picture_) return *next_picture_ == picture.stands_at;
   const State::Track& before_restart = state_.tracks[0];
   return before_restart.clock.greatest_pts != TrackClock::kNever && before_restart.order.intact &&
-         before_restart.order.next == picture.position();
+         before_restart.order.next == picture.stands_at;
+}
+
+bool CameraFileWriter::header_has_sets_of(const PictureHead& head) const {
+  const std::string_view known = text_of(state_.layout.format_of(0)->setup);
+  return std::ranges::all_of(head.parameter_sets,
+                             [&](ByteView set) { return known.find(text_of(set)) != std::string_view::npos; });
 }
 
 void CameraFileWriter::write_picture() {
-  write_picture(pictures_.front().frame, state_.slots.pick(pictures_.front().frame.header));
+  write_picture(pictures_.front(), state_.slots.pick(pictures_.front().frame.header));
   pictures_.pop_front();
 }
 
-void CameraFileWriter::write_picture(const Frame& frame, ClusterTime slot) {
+void CameraFileWriter::write_picture(const Pending& picture, ClusterTime slot) {
+  const Frame& frame = picture.frame;
   const EntryHeader& header = frame.header;
+  const PictureHead head = head_of(frame);
   era_ = header.era;
   // A sample with no slice would be empty in the file, which some readers then refuse whole.
-  if (state_.fits && (part_is_over_ || !head_of(frame).slice_at)) {
+  if (state_.fits && (part_is_over_ || !head.slice_at)) {
     state_.fits = false;
     gop_is_damaged_ = true;
   }
   if (!state_.fits) {
     gaps_.add_left_out(state_.camera, header, timecode_at(slot), gop_is_damaged_ ? "undecodable" : "unknown_format");
-    gaps_.count_missing(state_.camera, 1);
+    count_missing(1);
     ++left_out_;
     return;
   }
-  if (header.key && !follows_on(header)) note_refresh(frame, slot);
+  if (header.key && !follows_on(picture)) note_refresh(frame, slot);
   next_picture_ = {header.run, header.index + 1};
   const int64_t duration = state_.layout.ticks_per_frame();
   const int64_t number = frame_number_at(time_of_day_at(slot), state_.layout.rate());
   note_hole(header, number);
+  note_doubt(frame, slot);
   left_out_ = 0;
   shows_pictures_ = shows_pictures_ || is_shown(header);
   emit(state_.tracks[0].clock.next(header, frame.payload, (number - state_.layout.first_frame) * duration, duration));
+  if (!header_has_sets_of(head)) passages_.back().sets_vary = true;
 }
 
 void CameraFileWriter::note_refresh(const Frame& keyframe, ClusterTime slot) {
@@ -146,7 +161,7 @@ void CameraFileWriter::note_hole_before(int64_t number, int64_t slack) {
   const int64_t expected = layout.first_frame + filled;
   if (number - expected <= slack) return;
   gaps_.add_hole(state_.camera, timecode_of(expected, layout.rate()), number - expected);
-  gaps_.count_missing(state_.camera, number - expected - left_out_);
+  count_missing(number - expected - left_out_);
 }
 
 }  // namespace framealign::media

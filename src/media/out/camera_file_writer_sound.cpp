@@ -2,10 +2,14 @@
 #include <array>
 
 #include "media/out/camera_file_writer.h"
+#include "media/out/silence.h"
 #include "media/out/timecode.h"
 
 namespace framealign::media {
 namespace {
+
+constexpr Duration kGuessesWander = 250ms;
+constexpr Duration kLongestSilence = 24h;
 
 std::optional<TrackFormat> sound_format_of(const Frame& frame) {
   const EntryHeader& header = frame.header;
@@ -72,12 +76,32 @@ bool CameraFileWriter::write_sound(const Pending& sound, bool may_wait) {
   if (layout.format_of(track) == nullptr)
     layout.tracks.insert(std::ranges::upper_bound(layout.tracks, track, {}, &MovieLayout::Track::number),
                          {track, *format});
-  Sample sample = state_.tracks[track].clock.next(
-      header, sound.frame.payload, to_ticks(is_alone ? std::max(into_file, 0ns) : into_file, layout.tick_of(track)),
-      format->rate.seconds);
-  sample.track = track;
-  emit(std::move(sample));
+  const int64_t pts = to_ticks(is_alone ? std::max(into_file, 0ns) : into_file, layout.tick_of(track));
+  fill_with_silence(sound, pts, format->rate.seconds);
+  emit_sound(sound, sound.frame.payload, pts, format->rate.seconds);
+  note_doubt(sound.frame, header.capture);
   return true;
+}
+
+// Editors and converters count samples, so after a hole they would play the sound early.
+void CameraFileWriter::fill_with_silence(const Pending& sound, int64_t pts, int64_t duration) {
+  const int64_t last = state_.tracks[sound.track].clock.greatest_pts;
+  if (last == TrackClock::kNever) return;
+  const int64_t from = last + (sound_durations_[sound.track] > 0 ? sound_durations_[sound.track] : duration);
+  const EntryHeader& header = sound.frame.header;
+  const bool is_guessed = header.kind == EntryKind::unsynced && header.basis == Basis::none;
+  const int64_t least = is_guessed ? to_ticks(kGuessesWander, state_.layout.tick_of(sound.track)) : duration * 3 / 4;
+  if (pts - from < least || pts - from > to_ticks(kLongestSilence, state_.layout.tick_of(sound.track))) return;
+  const Bytes silence = silence_like(sound.frame);
+  const int64_t count = silence.empty() ? 0 : (pts - from + duration / 2) / duration;
+  for (int64_t each = 0; each < count; ++each) emit_sound(sound, silence, from + (pts - from) * each / count, duration);
+}
+
+void CameraFileWriter::emit_sound(const Pending& sound, Bytes payload, int64_t pts, int64_t duration) {
+  Sample sample = state_.tracks[sound.track].clock.next(sound.frame.header, std::move(payload), pts, duration);
+  sample.track = sound.track;
+  sound_durations_[sound.track] = duration;
+  emit(std::move(sample));
 }
 
 }  // namespace framealign::media

@@ -1,181 +1,225 @@
 #include "media/out/clip.h"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <ranges>
 
+#include "base/core/name_pattern.h"
 #include "base/files/descriptor.h"
 #include "base/files/durable.h"
+#include "media/out/camera_reels.h"
+#include "media/out/chunk_folder.h"
 #include "media/out/sample_store.h"
+#include "playout/copier/copier.h"
 
 namespace framealign::media {
 namespace {
 
 constexpr Duration kAnswerWithin = 10s;
-constexpr Duration kWaitForBacklog = kLeastHistory;
 constexpr Duration kCutInterval = 250ms;
-constexpr Duration kLongestBundle = 3s;
 constexpr Duration kLongestLead = 20s;
 constexpr size_t kMaxHeldBytes = size_t{256} << 20;
 
-class Clipper {
+// A file's tracks are fixed once it is begun, and sound may start at any time. So files are written at the end.
+class ClipFiles : public Sink {
  public:
-  Clipper(const Selection& selection, Feed& feed, const Destination& to, CameraFileWriter::Bounds bounds)
-      : feed_(feed), to_(to), bounds_(bounds), reels_(feed, bounds), parts_(selection.cameras.size()) {
-    reels_.skip_gaps_through(bounds.start - 1ns);
-    for (const std::string& camera : selection.cameras) reels_.add_reel({.camera = camera});
+  ClipFiles(const Destination& to, ClipBounds bounds, const View& view) : to_(to), bounds_(bounds), view_(view) {}
+
+  Result<CameraRecord> open(const std::string& camera) override {
+    cameras_.emplace(camera, Gathered{{camera, bounds_, view_, gaps_}});
+    return {};
   }
 
-  // If `may_ask_for_lead`, it stops before it writes anything once lead_needed() says that it began too late.
-  Result<> run(Duration patience, bool may_ask_for_lead) {
-    may_ask_for_lead_ = may_ask_for_lead;
-    ClusterTime next_cut = bounds_.start;
-    MachineTime last_heard = feed_.host().now();
-    MachineTime passed_end_at = MachineTime::max();
-    while (!complete()) {
-      if (instant_ > end()) passed_end_at = std::min(passed_end_at, feed_.host().now());
-      if (feed_.host().now() - patience - kWaitForBacklog > passed_end_at) return finish_without_backlog();
-      if (feed_.stopping()) return finish_short("stopped");
-      const Group* group = feed_.next();
-      if (group == nullptr) {
-        // The output gives no group while it waits for a backlog that is getting on.
-        if (feed_.output().problem().empty() && feed_.output().owes_frames_before(end()))
-          last_heard = feed_.host().now();
-        if (feed_.host().now() - last_heard < patience + kAnswerWithin) continue;
-        return finish_short("the cluster stopped answering");
+  void take(const std::string& camera, size_t reel, const Handed& handed) override {
+    cameras_.at(camera).reels.take(reel, handed);
+  }
+
+  Result<> write(std::span<Cut> cuts, bool last) override {
+    for (Cut& cut : cuts) {
+      Gathered& camera = cameras_.at(cut.camera);
+      for (size_t reel = 0; reel < camera.reels.size(); ++reel) {
+        for (CameraFileWriter::Passage& passage : camera.reels.cut(reel, cut.through.at(reel), last))
+          hold(camera.parts[{reel, passage.part}], passage);
+        lead_needed_ = std::max(lead_needed_, camera.reels.writer(reel).lead_needed());
       }
-      last_heard = feed_.host().now();
-      reels_.take(*group);
-      instant_ = group->instant;
-      if (instant_ < next_cut) continue;
-      next_cut = instant_ + kCutInterval;
-      // Until then, to trail the present does not make it finish any later.
-      if (instant_ + kWaitForAbsentSound > bounds_.end) stop_waiting_for_sound(feed_, bounds_.start, instant_);
-      if (auto held = cut(false); !held || lead_needed_ > 0ns) return held;
-    }
-    return finish();
-  }
-
-  Duration lead_needed() const { return lead_needed_; }
-
- private:
-  // A file's tracks are fixed once it is begun, and sound may start at any time. So files are written at the end.
-  struct Part {
-    MovieLayout layout;
-    SampleStore samples;
-  };
-  using Parts = std::map<uint32_t, Part>;
-
-  ClusterTime end() {
-    ClusterTime latest = bounds_.end;
-    if (instant_ <= latest) return latest;
-    for (const CameraFileWriter& reel : reels_.all()) latest = std::max(latest, reel.end());
-    return latest;
-  }
-
-  // B-frames before the end need the frame after it.
-  bool complete() {
-    if (instant_ <= end() || feed_.output().owes_frames_before(end())) return false;
-    return instant_ > end() + kLongestBundle || std::ranges::none_of(reels_.all(), &CameraFileWriter::within_bundle);
-  }
-
-  Result<> cut(bool last) {
-    for (size_t camera = 0; camera < parts_.size(); ++camera) {
-      CameraFileWriter& reel = reels_.all()[camera];
-      for (CameraFileWriter::Passage& passage : reel.cut(instant_, last)) hold(std::move(passage), parts_[camera]);
-      if (may_ask_for_lead_) lead_needed_ = std::max(lead_needed_, reel.lead_needed());
+      camera.lacks = cut.lacks;
+      cut.written = camera.reels.written();
     }
     if (bytes_ < kMaxHeldBytes) return {};
     bytes_ = 0;
-    for (Part& part : parts_ | std::views::join | std::views::values) {
-      if (auto spilt = part.samples.spill(to_.folder); !spilt) return spilt;
+    for (Gathered& camera : cameras_ | std::views::values) {
+      for (Part& part : camera.parts | std::views::values) {
+        if (auto spilt = part.samples.spill(to_.folder); !spilt) return spilt;
+      }
     }
     return {};
   }
 
-  void hold(CameraFileWriter::Passage passage, Parts& parts) {
-    Part& part = parts[passage.part];
+  Duration lead_needed() const { return lead_needed_; }
+
+  bool has_pictures_of(const std::string& name_or_pattern) {
+    for (auto& [name, camera] : cameras_) {
+      for (const size_t reel : camera.parts | std::views::keys | std::views::keys) {
+        if (selects(name_or_pattern, name) && !camera.reels.writer(reel).missed_its_pictures()) return true;
+      }
+    }
+    return false;
+  }
+
+  // One camera that cannot be written costs no other its file.
+  Result<> finish() {
+    Result<> all;
+    std::string rows = std::string(GapIndex::kHeader) + gaps_.rows();
+    for (auto& [name, camera] : cameras_) {
+      rows += camera.reels.rows_of(camera.lacks);
+      for (uint32_t number = 0; const Part& part : std::exchange(camera.parts, {}) | std::views::values) {
+        if (auto written = write_file(to_.file_of(name, ++number), part); !written && all) all = written;
+      }
+    }
+    const std::filesystem::path index_file = to_.folder / GapIndex::kFileName;
+    return Descriptor::open(index_file, O_WRONLY | O_CREAT | O_EXCL)
+        .and_then([&](const Descriptor& index) { return index.write(bytes_of(rows)); })
+        .and_then([&] { return sync_file(index_file); })
+        .and_then([&] { return all; });
+  }
+
+ private:
+  struct Part {
+    MovieLayout layout;
+    SampleStore samples;
+    bool sets_vary = false;
+  };
+  struct Gathered {
+    CameraReels reels;
+    std::map<std::pair<size_t, uint32_t>, Part> parts;  // by reel, and that reel's number for it
+    std::vector<Lack> lacks;
+  };
+
+  void hold(Part& part, CameraFileWriter::Passage& passage) {
     part.layout = std::move(passage.layout);
+    part.sets_vary = part.sets_vary || passage.sets_vary;
     for (Sample& sample : passage.samples) {
       bytes_ += sample.payload.size();
       part.samples.add(std::move(sample));
     }
   }
 
-  Result<> write(const std::filesystem::path& file, const Part& part) const {
-    return Movie::create(file, to_.container, part.layout).and_then([&](const std::unique_ptr<Movie>& movie) {
-      return part.samples.for_each(std::bind_front(&Movie::write, movie.get())).and_then([&] {
-        return movie->finish();
-      });
-    });
+  Result<> write_file(const std::filesystem::path& file, const Part& part) const {
+    return Movie::create(file, to_.container, part.layout, part.sets_vary)
+        .and_then([&](const std::unique_ptr<Movie>& movie) {
+          return part.samples.for_each(std::bind_front(&Movie::write, movie.get())).and_then([&] {
+            return movie->finish();
+          });
+        });
   }
 
-  // The last group names it, and has the frames that waited behind it.
-  Result<> finish_without_backlog() {
-    may_ask_for_lead_ = false;
-    if (const Group* last = feed_.output().close()) reels_.take(*last);
+  const Destination& to_;
+  ClipBounds bounds_;
+  const View& view_;
+  GapIndex gaps_;
+  std::map<std::string, Gathered> cameras_;
+  size_t bytes_ = 0;
+  Duration lead_needed_{};
+};
+
+class Clipper {
+ public:
+  // With intra refresh, its frames must be read `from` some time before its start.
+  Clipper(LedgerClient& client, const Selection& selection, const Destination& to, ClipBounds bounds, ClusterTime from,
+          Duration patience)
+      : client_(client),
+        selection_(selection),
+        end_(bounds.latest_end(client.reader().view())),
+        patience_(patience),
+        files_(to, bounds, client.reader().view()),
+        chunks_(to.folder),
+        copier_(client.host(), client.reader(), nullptr, chunks_, files_,
+                {terms_from(from), sound_names(selection.with_sound), patience, true}) {}
+  Clipper(const Clipper&) = delete;
+  Clipper& operator=(const Clipper&) = delete;
+  ~Clipper() { chunks_.remove_all(); }
+
+  // If `may_ask_for_lead`, it stops before it writes anything once lead_needed() says that it began too late.
+  Result<> run(bool may_ask_for_lead) {
+    const auto asks_for_lead = [&] { return may_ask_for_lead && lead_needed() > 0ns; };
+    MachineTime moved_at = client_.host().now();
+    for (uint64_t fetched = 0; copier_.outlook() == Copier::Outlook::copying && !asks_for_lead();) {
+      if (client_.stopping()) return finish_short("stopped");
+      client_.wait([this] { return copier_.is_full() || copier_.outlook() != Copier::Outlook::copying; }, kCutInterval);
+      if (auto cut = copier_.checkpoint(false); !cut) return cut;
+      client_.report(selection_.cameras, {copier_.written_through(), copier_.entries_fetched()});
+      if (std::exchange(fetched, copier_.entries_fetched()) != copier_.entries_fetched() || client_.now() < end_)
+        moved_at = client_.host().now();
+      if (client_.host().now() - moved_at > patience_ + kAnswerWithin)
+        return finish_short("the cluster stopped answering");
+    }
+    if (auto cut = copier_.checkpoint(true); !cut || asks_for_lead()) return cut;
     return finish();
   }
 
+  Duration lead_needed() const { return files_.lead_needed(); }
+  uint64_t entries_fetched() const { return copier_.entries_fetched(); }
+
+ private:
+  std::vector<Term> terms_from(ClusterTime from) const {
+    std::vector<Term> terms;
+    terms.reserve(selection_.cameras.size());
+    for (const std::string& camera : selection_.cameras) terms.push_back({camera, from, end_});
+    return terms;
+  }
+
   Result<> finish_short(std::string_view why) {
-    may_ask_for_lead_ = false;
-    const Result<> finished = finish();
+    const Result<> finished = copier_.checkpoint(true).and_then([this] { return finish(); });
     return failure("{}; {}", why, finished ? "the files are short" : finished.error());
   }
 
   Result<> finish() {
-    if (auto held = cut(true); !held || lead_needed_ > 0ns) return held;
-    std::string absent;
-    for (size_t camera = 0; camera < parts_.size(); ++camera) {
-      const CameraFileWriter& reel = reels_.all()[camera];
-      if (parts_[camera].empty() || reel.missed_its_pictures())
-        absent += (absent.empty() ? "" : ", ") + reel.state().camera;
-      for (const auto& [number, part] : std::exchange(parts_[camera], {})) {
-        if (auto written = write(to_.file_of(reel.state().camera, number), part); !written) return written;
-      }
-    }
-    const std::string rows = std::string(GapIndex::kHeader) + reels_.gaps().take();
-    const std::filesystem::path index_file = to_.folder / GapIndex::kFileName;
-    return Descriptor::open(index_file, O_WRONLY | O_CREAT | O_EXCL)
-        .and_then([&](const Descriptor& index) { return index.write(bytes_of(rows)); })
-        .and_then([&] { return sync_file(index_file); })
-        .and_then(
-            [&] { return absent.empty() ? Result<>() : failure("history has no pictures then from {}", absent); });
+    std::vector<std::string> absent = selection_.cameras;
+    std::erase_if(absent, [this](const std::string& camera) { return files_.has_pictures_of(camera); });
+    if (auto written = files_.finish(); !written) return written;
+    if (absent.empty()) return {};
+    return failure("history has no pictures then from {}. {}", fmt::join(absent, ", "), what_exists(client_));
   }
 
-  Feed& feed_;
-  const Destination& to_;
-  CameraFileWriter::Bounds bounds_;
-  RecordingFolder reels_;
-  std::vector<Parts> parts_;  // of each camera
-  ClusterTime instant_{};
-  size_t bytes_ = 0;
-  bool may_ask_for_lead_ = false;
-  Duration lead_needed_{};
+  LedgerClient& client_;
+  const Selection& selection_;
+  ClusterTime end_;
+  Duration patience_;
+  ClipFiles files_;
+  ChunkFolder chunks_;
+  Copier copier_;
 };
+
+Result<> clip_within(LedgerClient& client, const Selection& selection, const Destination& to, ClipBounds bounds,
+                     Duration patience) {
+  ClusterTime from = bounds.start;
+  for (bool first_try = true;; first_try = false) {
+    Clipper clipper(client, selection, to, bounds, from, patience);
+    Result<> clipped = clipper.run(first_try);
+    if (!first_try || !clipped || clipper.lead_needed() == 0ns) {
+      client.report(selection.cameras,
+                    {.written_through = bounds.end, .frames = clipper.entries_fetched(), .says_goodbye = true});
+      return clipped;
+    }
+    from = std::max(bounds.start - std::min(clipper.lead_needed(), kLongestLead), ClusterTime(1ns));
+  }
+}
 
 }  // namespace
 
 Result<> clip(const Selection& named, const Destination& to, const ClipTimes& times) {
+  if (auto valid = named.places(); !valid) return tl::unexpected(valid.error());
   Selection selection = named;
   std::erase_if(selection.cameras, [&](const std::string& name) { return named.has_with_its_picture(name); });
-  const Result<CameraFileWriter::Bounds> bounds = find_span(selection, times.span).and_then([&](const PastSpan& span) {
-    return to.create_empty().map([&] { return CameraFileWriter::Bounds{span.start, span.end.value_or(span.now)}; });
+  return LedgerClient::open(selection, true).and_then([&](const std::unique_ptr<LedgerClient>& client) {
+    return find_span(*client, selection.cameras.front(), times.span).and_then([&](const PastSpan& span) {
+      return to.create_empty().and_then([&] {
+        return clip_within(*client, selection, to, {span.start, span.end.value_or(span.now)}, times.patience);
+      });
+    });
   });
-  if (!bounds) return tl::unexpected(bounds.error());
-  OutputOptions options = RecordingFolder::options_for(selection);
-  options.start = bounds->start;
-  options.patience = times.patience;
-  for (bool first_try = true;; first_try = false) {
-    const auto feed = Feed::open(selection, options);
-    if (!feed) return tl::unexpected(feed.error());
-    Clipper clipper(selection, **feed, to, *bounds);
-    Result<> clipped = clipper.run(times.patience, first_try);
-    (*feed)->output().close();  // or `framealign finish` would take it for a recorder that stopped early
-    if (clipper.lead_needed() == 0ns) return clipped;
-    options.start = std::max(bounds->start - std::min(clipper.lead_needed(), kLongestLead), ClusterTime(1ns));
-  }
 }
 
 }  // namespace framealign::media

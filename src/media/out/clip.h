@@ -1,7 +1,7 @@
 #pragma once
 
+#include "media/out/destination.h"
 #include "media/out/past_span.h"
-#include "media/out/recording_folder.h"
 
 namespace framealign::media {
 

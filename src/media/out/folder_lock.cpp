@@ -4,9 +4,17 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <thread>
+
 #include "base/files/durable.h"
 
 namespace framealign::media {
+namespace {
+
+constexpr Duration kLongestWait = 5s;
+constexpr Duration kRetryInterval = 50ms;
+
+}  // namespace
 
 Result<> FolderLock::hold() {
   struct stat held{};
@@ -16,7 +24,11 @@ Result<> FolderLock::hold() {
   Result<Descriptor> folder =
       make_folder(folder_).and_then([this] { return Descriptor::open(folder_, O_RDONLY | O_DIRECTORY); });
   if (!folder) return tl::unexpected(folder.error());
-  if (::flock(folder->get(), LOCK_EX | LOCK_NB) != 0) return failure("another recorder is using {}", folder_.string());
+  // One that has just been stopped needs a moment to reach its end.
+  for (Duration waited{}; ::flock(folder->get(), LOCK_EX | LOCK_NB) != 0; waited += kRetryInterval) {
+    if (waited >= kLongestWait) return failure("another recorder is using {}", folder_.string());
+    std::this_thread::sleep_for(kRetryInterval);
+  }
   held_ = std::move(*folder);
   return {};
 }

@@ -4,39 +4,17 @@
 #include <utility>
 
 #include "media/common/bit_reader.h"
+#include "media/out/boxes.h"
 
 namespace framealign::media {
 namespace {
 
-constexpr size_t kBoxHeader = 8;
 constexpr uint32_t kRoomForTrack = 1024;
 constexpr uint32_t kRoomForDefaults = 32;
 constexpr int32_t kFirstLateId = 16;  // above the timecode track's, which follows those of the first fragment
 static_assert(kFirstLateId > static_cast<int32_t>(kMaxTracks) + 1);
 
 using Buffer = std::vector<std::byte>;
-
-std::string_view type_of(ByteView box) { return text_of(box.subspan(4, 4)); }
-
-// Of what libavformat has just written.
-std::vector<ByteView> boxes_in(ByteView bytes) {
-  std::vector<ByteView> boxes;
-  while (!bytes.empty()) {
-    const size_t size = BitReader(bytes).bits(32);
-    invariant(size >= kBoxHeader && size <= bytes.size());
-    boxes.push_back(bytes.first(size));
-    bytes = bytes.subspan(size);
-  }
-  return boxes;
-}
-
-std::vector<ByteView> children_of(ByteView box) { return boxes_in(box.subspan(kBoxHeader)); }
-
-ByteView find_box(const std::vector<ByteView>& boxes, std::string_view type) {
-  const auto found = std::ranges::find(boxes, type, type_of);
-  invariant(found != boxes.end());
-  return *found;
-}
 
 void append(Buffer& out, ByteView bytes) { out.insert(out.end(), bytes.begin(), bytes.end()); }
 

@@ -1,11 +1,12 @@
 #include "media/out/gap_index.h"
 
-#include <cctype>
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <ranges>
 
 namespace framealign::media {
 namespace {
-
-constexpr size_t kLongestStem = 200;
 
 // Quoted, and never a spreadsheet's formula.
 std::string cell_of(std::string_view text) {
@@ -14,57 +15,126 @@ std::string cell_of(std::string_view text) {
   return cell + '"';
 }
 
+std::string_view reason_of(const Lack& lack) {
+  switch (lack.standing) {
+    case Standing::held:
+    case Standing::pending:
+      return "pending";
+    case Standing::unavailable:
+      return "unavailable";
+    case Standing::dropped:
+      return "agent_overflow";
+    case Standing::expired:
+      return "expired";
+    case Standing::lost:
+      break;
+  }
+  return lack.has_known_end() ? "lost" : "source_ended";
+}
+
+std::optional<uint64_t> number_in(std::string_view text) {
+  uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc() && end == text.end() && number < uint64_t{1} << 63 ? std::optional(number) : std::nullopt;
+}
+
+struct Row {
+  std::string_view camera, timecode, frames, in_file, reason, run, first_seq, last_seq;
+};
+
+// From the right, since only a camera's name can have a comma.
+std::optional<Row> split(std::string_view line) {
+  Row row;
+  for (std::string_view* cell :
+       {&row.last_seq, &row.first_seq, &row.run, &row.reason, &row.in_file, &row.frames, &row.timecode}) {
+    const size_t comma = line.rfind(',');
+    if (comma == std::string_view::npos) return std::nullopt;
+    *cell = line.substr(comma + 1);
+    line = line.substr(0, comma);
+  }
+  row.camera = line;
+  return row;
+}
+
+bool comes_again(const Row& row, std::span<const Lack> lacks) {
+  return row.reason == "pending" || row.reason == "unavailable" || std::ranges::any_of(lacks, [&](const Lack& lack) {
+           return number_in(row.run) == lack.entries.run && row.reason == reason_of(lack) &&
+                  number_in(row.first_seq) == lack.entries.first && row.camera == cell_of(lack.log);
+         });
+}
+
 }  // namespace
 
-std::string file_name_of(std::string_view camera, uint32_t part, std::string_view extension) {
-  std::string stem;
-  for (const char letter : camera) {
-    const auto byte = static_cast<unsigned char>(letter);
-    const bool plain = std::isalnum(byte) != 0 || byte >= 0x80 || letter == '_' || (letter == '-' && !stem.empty());
-    stem += plain ? std::string(1, letter) : fmt::format("%{:02X}", byte);
+void GapIndex::add_file(std::string_view text, std::span<const Lack> lacks) {
+  if (text.starts_with(kHeader)) text.remove_prefix(kHeader.size());
+  // A crash of an earlier release could leave half a row at the end.
+  for (size_t end = 0; (end = text.find('\n')) != std::string_view::npos; text.remove_prefix(end + 1)) {
+    const std::optional<Row> row = split(text.substr(0, end));
+    if (row && comes_again(*row, lacks)) continue;
+    const Row cells = row.value_or(Row{});
+    const auto [run, first, last] =
+        std::array{number_in(cells.run), number_in(cells.first_seq), number_in(cells.last_seq)};
+    if (run && first && last && *first <= *last) {
+      add_seqs({std::string(cells.camera), fmt::format("{},{}", cells.in_file, cells.reason), *run}, *first, *last,
+               std::string(cells.timecode));
+    } else {
+      add_plain(std::string(text.substr(0, end + 1)));
+    }
   }
-  if (stem.size() > kLongestStem)
-    stem = fmt::format("{}~{:016x}", stem.substr(0, kLongestStem), hash_of(bytes_of(camera)));
-  return part <= 1 ? fmt::format("{}.{}", stem, extension) : fmt::format("{}.{}.{}", stem, part, extension);
 }
 
-void GapIndex::add_gap(const Gap& gap, std::span<const uint64_t> kept, const TimecodeOf& timecode_of) {
-  uint64_t next = gap.first_seq;
-  const auto add_through = [&](uint64_t last, bool in_file) {
-    add_part({gap.camera, gap.run, next, last, gap.reason}, in_file, timecode_of(next));
-    next = last + 1;
-  };
-  for (size_t place = 0; place < kept.size(); ++place) {
-    if (next < kept[place]) add_through(kept[place] - 1, false);
-    while (place + 1 < kept.size() && kept[place + 1] == kept[place] + 1) ++place;
-    add_through(kept[place], true);
+void GapIndex::add_seqs(const Kind& kind, uint64_t first, uint64_t last, std::string timecode) {
+  std::map<uint64_t, Seqs>& stretches = stretches_[kind];
+  auto next = stretches.upper_bound(first);
+  if (next != stretches.begin() && std::prev(next)->second.last + 1 >= first) --next;
+  Seqs joined{last, std::move(timecode), ++revision_};
+  for (; next != stretches.end() && next->first <= last + 1; next = stretches.erase(next)) {
+    Seqs& other = next->second;
+    if (next->first <= first) std::tie(first, joined.timecode) = std::pair(next->first, std::move(other.timecode));
+    joined.last = std::max(joined.last, other.last);
+    joined.number = std::min(joined.number, other.number);
   }
-  if (next <= gap.last_seq) add_through(gap.last_seq, false);
+  stretches.emplace(first, std::move(joined));
 }
 
-void GapIndex::add_part(const Gap& gap, bool in_file, std::string_view timecode) {
-  const bool endless = gap.last_seq == Gap::kToEndOfRun;
-  rows_ += fmt::format("{},{},{},{},{},{},{},{}\n", cell_of(gap.camera->name), timecode,
-                       endless ? "" : std::to_string(gap.last_seq - gap.first_seq + 1), in_file ? "yes" : "no",
-                       name_of(gap.reason), gap.run, gap.first_seq, endless ? "" : std::to_string(gap.last_seq));
-}
+void GapIndex::add_plain(std::string row) { plain_rows_.try_emplace(std::move(row), ++revision_); }
 
-void GapIndex::add_left_out(std::string_view camera, const EntryHeader& header, std::string_view timecode,
+void GapIndex::add_left_out(std::string_view log, const EntryHeader& header, std::string timecode,
                             std::string_view reason) {
-  rows_ +=
-      fmt::format("{},{},1,no,{},{},{},{}\n", cell_of(camera), timecode, reason, header.run, header.seq, header.seq);
+  add_seqs({cell_of(log), fmt::format("no,{}", reason), header.run}, header.seq, header.seq, std::move(timecode));
+}
+
+void GapIndex::add_unsynced(const std::string& log, const EntryHeader& header, std::string timecode) {
+  ++unsynced_frames[log];
+  add_seqs({cell_of(log), "yes,unsynced", header.run}, header.seq, header.seq, std::move(timecode));
 }
 
 void GapIndex::add_refresh(std::string_view camera, std::string_view timecode, int64_t frames) {
-  rows_ += fmt::format("{},{},{},yes,refreshing,,,\n", cell_of(camera), timecode, frames);
+  add_plain(fmt::format("{},{},{},yes,refreshing,,,\n", cell_of(camera), timecode, frames));
 }
 
 void GapIndex::add_hole(std::string_view camera, std::string_view timecode, int64_t frames) {
-  rows_ += fmt::format("{},{},{},no,hole,,,\n", cell_of(camera), timecode, frames);
+  add_plain(fmt::format("{},{},{},no,hole,,,\n", cell_of(camera), timecode, frames));
 }
 
-void GapIndex::count_missing(const std::string& camera, int64_t frames) const {
-  if (on_hole && frames > 0) on_hole(camera, static_cast<uint64_t>(frames));
+std::string GapIndex::row_of(const Lack& lack, std::string_view timecode) {
+  const auto if_it_ends = [&](uint64_t number) { return lack.has_known_end() ? std::to_string(number) : ""; };
+  return fmt::format("{},{},{},no,{},{},{},{}\n", cell_of(lack.log), timecode, if_it_ends(lack.entries.size()),
+                     reason_of(lack), lack.entries.run, lack.entries.first, if_it_ends(lack.entries.end - 1));
+}
+
+std::string GapIndex::rows() const {
+  std::map<uint64_t, std::string> numbered;
+  for (const auto& [row, number] : plain_rows_) numbered[number] = row;
+  for (const auto& [kind, stretches] : stretches_) {
+    for (const auto& [first, seqs] : stretches) {
+      numbered[seqs.number] = fmt::format("{},{},{},{},{},{},{}\n", kind.cell, seqs.timecode, seqs.last - first + 1,
+                                          kind.fate, kind.run, first, seqs.last);
+    }
+  }
+  std::string text;
+  for (const std::string& row : numbered | std::views::values) text += row;
+  return text;
 }
 
 }  // namespace framealign::media

@@ -1,42 +1,59 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
+#include <map>
 #include <span>
 #include <string>
 #include <string_view>
-#include <utility>
+#include <vector>
 
-#include "playout/barrier/group.h"
+#include "playout/copier/sink.h"
 
 namespace framealign::media {
 
-// A name that is safe as one part of a path, and different for different cameras.
-std::string file_name_of(std::string_view camera, uint32_t part, std::string_view extension);
-
-// The rows of a recording's gaps.csv.
+// The rows of a gaps.csv, one for each stretch. To add a row again changes nothing, so a crash repeats none.
 class GapIndex {
  public:
   static constexpr std::string_view kFileName = "gaps.csv";
   static constexpr std::string_view kHeader = "camera,timecode,frames,in_file,reason,run,first_seq,last_seq\n";
 
-  std::function<void(const std::string& camera, uint64_t frames)> on_hole;
+  // The rows of an earlier run. Those that `lacks` or the cluster's next listing will give again are left out.
+  void add_file(std::string_view text, std::span<const Lack> lacks);
 
-  using TimecodeOf = std::function<std::string(uint64_t seq)>;
-
-  // `kept` has the seqs that came all the same.
-  void add_gap(const Gap& gap, std::span<const uint64_t> kept, const TimecodeOf& timecode_of);
-  void add_left_out(std::string_view camera, const EntryHeader& header, std::string_view timecode,
-                    std::string_view reason);
+  void add_left_out(std::string_view log, const EntryHeader& header, std::string timecode, std::string_view reason);
+  void add_unsynced(const std::string& log, const EntryHeader& header, std::string timecode);
   void add_refresh(std::string_view camera, std::string_view timecode, int64_t frames);
   void add_hole(std::string_view camera, std::string_view timecode, int64_t frames);
-  void count_missing(const std::string& camera, int64_t frames) const;  // for status
-  std::string take() { return std::exchange(rows_, {}); }
+  // Rows that go again once their frames come are not kept here.
+  static std::string row_of(const Lack& lack, std::string_view timecode);
+
+  std::string rows() const;
+  uint64_t revision() const { return revision_; }
+
+  // For status.
+  std::map<std::string, uint64_t> missing_pictures;  // by camera
+  uint64_t newly_missing = 0;                        // of those, since this process began
+  std::map<std::string, uint64_t> unsynced_frames;   // by log
 
  private:
-  void add_part(const Gap& gap, bool in_file, std::string_view timecode);
+  struct Kind {
+    std::string cell;  // the camera's
+    std::string fate;  // in_file and reason
+    RunId run = 0;
+    auto operator<=>(const Kind&) const = default;
+  };
+  struct Seqs {
+    uint64_t last = 0;
+    std::string timecode;
+    uint64_t number = 0;  // rows keep the order in which they began
+  };
 
-  std::string rows_;
+  void add_seqs(const Kind& kind, uint64_t first, uint64_t last, std::string timecode);
+  void add_plain(std::string row);
+
+  std::map<Kind, std::map<uint64_t, Seqs>> stretches_;  // by their first seqs
+  std::map<std::string, uint64_t> plain_rows_;          // with their numbers
+  uint64_t revision_ = 0;
 };
 
 }  // namespace framealign::media

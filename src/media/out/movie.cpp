@@ -1,11 +1,16 @@
 #include "media/out/movie.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <numeric>
 #include <utility>
 
+#include "base/files/descriptor.h"
 #include "base/files/durable.h"
+#include "media/common/bit_reader.h"
 #include "media/common/sound_syntax.h"
+#include "media/out/boxes.h"
 #include "media/out/timecode.h"
 
 namespace framealign::media {
@@ -45,7 +50,8 @@ Result<> MovieMuxer::start(const TrackIds& ids, bool with_timecode, Dictionary::
     AVStream& stream = muxer_.add_track(format, layout_.tick_of(number));
     stream.id = ids[number];
     indexes_[number] = stream.index;
-    if (format.codec == Codec::hevc) stream.codecpar->codec_tag = MKTAG('h', 'v', 'c', '1');
+    if (format.codec == Codec::hevc) stream.codecpar->codec_tag = four_characters(sets_vary_ ? "hev1" : "hvc1");
+    if (format.codec == Codec::h264 && sets_vary_) stream.codecpar->codec_tag = four_characters("avc3");
     if (number != 0 || timecode.empty()) continue;
     av_dict_set(&stream.metadata, "timecode", timecode.c_str(), 0);
     // The muxer uses this rate only for the timecode's track.
@@ -61,26 +67,43 @@ Result<> MovieMuxer::start(const TrackIds& ids, bool with_timecode, Dictionary::
 
 Result<> MovieMuxer::write(const Sample& sample) {
   const Codec codec = layout_.format_of(sample.track)->codec;
-  return muxer_.write(indexes_[sample.track], sample, sample_for_movie(codec, sample.payload.view()));
+  ByteView bytes = sample_for_movie(codec, sample.payload.view());
+  // Earlier releases saved some cameras' AAC with two headers, and the muxer refuses a sample that starts with one.
+  while (codec == Codec::aac && byte_at(bytes, 0) == 0xff && byte_at(bytes, 1) >> 4 == 0xf)
+    bytes = sample_for_movie(codec, bytes);
+  return muxer_.write(indexes_[sample.track], sample, bytes);
 }
 
 Result<std::unique_ptr<Movie>> Movie::create(const std::filesystem::path& file, Container container,
-                                             const MovieLayout& layout) {
+                                             const MovieLayout& layout, bool sets_vary) {
   AVIOContext* io = nullptr;
   const Result<> opened =
       check(avio_open(&io, ("file:" + file.string()).c_str(), AVIO_FLAG_WRITE), "create " + file.string());
   if (!opened) return tl::unexpected(opened.error());
   auto movie = std::make_unique<Movie>(file, Owned<AVIOContext>(io), container, layout);
+  if (sets_vary) movie->muxer_.let_sets_vary();
   MovieMuxer::TrackIds ids{};
   std::iota(ids.begin(), ids.end(), 1);
   return movie->muxer_.start(ids, true, {{"use_editlist", "1"}}).map([&] { return std::move(movie); });
 }
 
 Result<> Movie::finish() {
+  const int64_t header_at = avio_tell(file_.get());
+  const auto flush = [this] {
+    avio_flush(file_.get());
+    return check(file_->error, "write " + path_.string());
+  };
+  const auto read_header = [&](const Descriptor& open) {
+    return open.read_at(static_cast<uint64_t>(header_at), static_cast<size_t>(avio_size(file_.get()) - header_at));
+  };
   return muxer_.finish()
-      .and_then([this] {
-        avio_flush(file_.get());
-        return check(file_->error, "write " + path_.string());
+      .and_then(flush)
+      .and_then([&] { return Descriptor::open(path_, O_RDONLY).and_then(read_header); })
+      .and_then([&](std::vector<std::byte> header) {
+        mend_lengths(header);
+        avio_seek(file_.get(), header_at, SEEK_SET);
+        avio_write(file_.get(), reinterpret_cast<const uint8_t*>(header.data()), static_cast<int>(header.size()));
+        return flush();
       })
       .and_then([this] { return sync_file(path_); });
 }

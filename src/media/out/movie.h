@@ -38,6 +38,7 @@ class MovieMuxer {
 
   MovieMuxer(Container container, const MovieLayout& layout, AVIOContext& into);
 
+  void let_sets_vary() { sets_vary_ = true; }  // as Passage::sets_vary
   Result<> start(const TrackIds& ids, bool with_timecode, Dictionary::Entries options);
   Result<> write(const Sample& sample);
   Result<> finish() { return muxer_.finish(); }
@@ -46,13 +47,14 @@ class MovieMuxer {
   MovieLayout layout_;
   Muxer muxer_;
   std::array<int, kMaxTracks> indexes_{};
+  bool sets_vary_ = false;
 };
 
 // An ordinary file, which plays only once it is finished. Samples before PTS 0 are decoded but not shown.
 class Movie {
  public:
   static Result<std::unique_ptr<Movie>> create(const std::filesystem::path& file, Container container,
-                                               const MovieLayout& layout);
+                                               const MovieLayout& layout, bool sets_vary);
   Movie(std::filesystem::path path, Owned<AVIOContext> file, Container container, const MovieLayout& layout)
       : path_(std::move(path)), file_(std::move(file)), muxer_(container, layout, *file_) {}
 

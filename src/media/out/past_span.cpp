@@ -1,7 +1,12 @@
 #include "media/out/past_span.h"
 
-#include <algorithm>
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
 
+#include <algorithm>
+#include <ranges>
+
+#include "media/common/codec.h"
 #include "media/out/timecode.h"
 #include "time/clock/time_of_day.h"
 
@@ -11,57 +16,105 @@ namespace {
 constexpr Duration kAnswerWithin = 10s;
 constexpr Duration kMaxWaitForEnd = 1h;
 constexpr Duration kRateLookBack = 1s;  // a gap's timecode can be a little after the camera's last frame
+constexpr size_t kMostCamerasNamed = 20;
+
+// The first stretch of a camera that is held and reaches `time`, with its run.
+std::optional<std::pair<RunId, Stretch>> first_held(const Listing& listing, const std::string& camera,
+                                                    ClusterTime time) {
+  std::optional<std::pair<RunId, Stretch>> first;
+  for (const auto& [key, run] : listing.runs) {
+    for (const Stretch& stretch : run.stretches) {
+      if (key.camera != camera || stretch.standing != Standing::held || stretch.latest < time) continue;
+      if (!first || stretch.earliest < first->second.earliest) first = {key.run, stretch};
+    }
+  }
+  return first;
+}
 
 // Of the camera's first saved frame from about that time on.
-Result<FrameRate> rate_at(const Selection& selection, ClusterTime time, ClusterTime now) {
-  const std::string& camera = selection.cameras.front();
-  OutputOptions options = selection.output;
-  options.cameras = {camera};
-  options.mode = OutputMode::complete;
-  options.start = std::max(std::min(time, now) - kRateLookBack, ClusterTime(1ns));
-  options.patience = kAnswerWithin / 2;
-  options.keep_unaligned = options.instant_picture = true;
-  options.listed = false;
-  const auto subscriber = Subscriber::open(options, selection.host);
-  if (!subscriber) return tl::unexpected(subscriber.error());
-  while (const Group* group = (*subscriber)->next(kAnswerWithin)) {
-    for (const auto* frames : {&group->frames, &group->unaligned, &group->to_decode}) {
-      if (!frames->empty()) return frames->back().header.rate;
-    }
-    if (group->instant > now) break;
+Result<FrameRate> rate_at(LedgerClient& client, const std::string& camera, ClusterTime time) {
+  const ClusterTime from = std::max(time - kRateLookBack, ClusterTime(1ns));
+  if (auto listed = client.list({{camera}, from, ClusterTime::max(), false}); !listed)
+    return tl::unexpected(listed.error());
+  const auto fetched = std::make_shared<std::optional<std::vector<Entry>>>();
+  if (const auto first = first_held(client.listing(), camera, from)) {
+    client.reader().fetch(camera, Range::of({first->first, first->second.first}),
+                          [fetched](std::vector<Entry> entries) { *fetched = std::move(entries); });
+    client.wait([&] { return fetched->has_value(); }, kAnswerWithin);
   }
-  return failure("a timecode counts the first camera's frames, but history has no pictures then from {}", camera);
+  if (*fetched && !(*fetched)->empty()) return (*fetched)->front().header.rate;
+  return failure("a timecode counts the first camera's frames, but history has no pictures then from {}. {}", camera,
+                 what_exists(client));
 }
 
 }  // namespace
 
-Result<PastSpan> find_span(const Selection& selection, const PastTimes& times) {
-  if (auto named = selection.places(); !named) return tl::unexpected(named.error());
-  OutputOptions options = selection.output;
-  options.listed = false;
-  const auto subscriber = Subscriber::open(options, selection.host);
-  if (!subscriber) return tl::unexpected(subscriber.error());
-  const Output& output = (*subscriber)->output();
-  RealHost& host = (*subscriber)->host();
-  if (!host.run_until([&] { return output.now() && output.view().era != 0; }, host.now() + kAnswerWithin)) {
-    return failure("the cluster does not answer. {}", output.problem());
+std::string clock_text(const View& view, ClusterTime time) {
+  const auto since_1970 = time_of_day(view, time).value_or(WallTime{}).time_since_epoch();
+  return fmt::format("{:%H:%M:%S}", fmt::localtime(std::chrono::floor<std::chrono::seconds>(since_1970).count()));
+}
+
+std::string what_exists(LedgerClient& client) {
+  const Listing& listing = client.listing();
+  std::vector<std::string> cameras = listing.known_cameras;
+  std::erase_if(cameras, [&](const std::string& name) {
+    return camera_of(name) != name && std::ranges::count(listing.known_cameras, camera_of(name)) > 0;
+  });
+  if (cameras.size() > kMostCamerasNamed) {
+    const size_t others = cameras.size() - kMostCamerasNamed;
+    cameras.resize(kMostCamerasNamed);
+    cameras.back() += fmt::format(" and {} more", others);
   }
-  PastSpan span{.now = output.now()->estimate};
+  std::string text = listing.oldest == ClusterTime{} || cameras.empty()
+                         ? "The history has nothing that this key may watch"
+                         : fmt::format("The history goes back to {}, and has {}",
+                                       clock_text(client.reader().view(), std::max(listing.oldest, listing.horizon)),
+                                       fmt::join(cameras, ", "));
+  if (!listing.silent_members.empty())
+    text += fmt::format("; there is no answer from {}", fmt::join(listing.silent_members, ", "));
+  return text;
+}
+
+std::optional<ClusterTime> first_picture(const Listing& listing, const std::string& camera, ClusterTime from) {
+  std::optional<ClusterTime> first;
+  for (const auto& [key, run] : listing.runs) {
+    if (key.camera != camera) continue;
+    const auto source = listing.sources.find(run.source);
+    const bool is_heard = source != listing.sources.end() && source->second.heard;
+    for (const Stretch& stretch : run.stretches) {
+      const bool exists = stretch.standing == Standing::held || (stretch.standing == Standing::pending && is_heard);
+      if (!exists || stretch.latest < from) continue;
+      // A run that goes on from a still shows that meanwhile.
+      const ClusterTime time =
+          run.follows.run != 0 && listing.runs.contains({camera, run.follows.run}) ? from : stretch.earliest;
+      first = std::min(first.value_or(ClusterTime::max()), std::max(time, from));
+    }
+  }
+  return first;
+}
+
+Result<PastSpan> find_span(LedgerClient& client, const std::string& first_camera, const PastTimes& times) {
+  if (!client.wait([&] { return client.now().has_value(); }, kAnswerWithin))
+    return client.stopping() ? failure("stopped")
+                             : failure("the cluster does not answer. {}", client.reader().problem());
+  const View& view = client.reader().view();
+  PastSpan span{.now = *client.now()};
   const auto on_cluster = [&](WallTime time) {
-    const ClusterTime past = *cluster_time_of(output.view(), time, span.now);
-    return past > span.start ? past : *cluster_time_of(output.view(), time);  // an end may be still to come
+    const ClusterTime past = *cluster_time_of(view, time, span.now);
+    return past > span.start ? past : *cluster_time_of(view, time);  // an end may be still to come
   };
   std::optional<FrameRate> rate;
   const auto find = [&](const std::string& text, ClusterTime near, const auto& parse) {
     const auto camera_rate = [&](WallTime about) -> Result<FrameRate> {
-      return rate ? *rate : rate_at(selection, on_cluster(about), span.now).map([&](FrameRate found) {
+      if (rate) return *rate;
+      return rate_at(client, first_camera, std::min(on_cluster(about), span.now)).map([&](FrameRate found) {
         return *(rate = found);
       });
     };
-    return parse(text, *time_of_day(output.view(), near), camera_rate).map(on_cluster);
+    return parse(text, *time_of_day(view, near), camera_rate).map(on_cluster);
   };
   const Result<ClusterTime> start =
-      times.start.empty() ? rewound(output.view(), span.now, times.ago) : find(times.start, span.now, parse_start);
+      times.start.empty() ? rewound(view, span.now, times.ago) : find(times.start, span.now, parse_start);
   if (!start) return tl::unexpected(start.error());
   if (*start <= ClusterTime{}) return failure("that is before the cluster started");
   span.start = *start;
@@ -72,12 +125,6 @@ Result<PastSpan> find_span(const Selection& selection, const PastTimes& times) {
   if (*end > span.now + kMaxWaitForEnd) return failure("it ends more than an hour from now");
   span.end = *end;
   return span;
-}
-
-void stop_waiting_for_sound(Feed& feed, ClusterTime start, ClusterTime reached) {
-  const std::optional<ClockReading> now = feed.output().now();
-  const bool would_wait = now && reached + kWaitForAbsentSound > now->estimate;
-  if (would_wait && reached > start + kSoundShowsWithin) feed.drop_absent_sound();
 }
 
 }  // namespace framealign::media

@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "media/out/selection.h"
+#include "media/out/ledger_client.h"
 
 namespace framealign::media {
 
@@ -21,11 +21,12 @@ struct PastSpan {
 };
 
 // It asks the cluster for the time, and for a timecode, for the camera's rate then.
-Result<PastSpan> find_span(const Selection& selection, const PastTimes& times);
+Result<PastSpan> find_span(LedgerClient& client, const std::string& first_camera, const PastTimes& times);
 
-inline constexpr Duration kWaitForAbsentSound = kEncoderAllowance + 500ms;
-
-// For a reader of history that has come this far. Near the present, it would wait for sound that does not exist.
-void stop_waiting_for_sound(Feed& feed, ClusterTime start, ClusterTime reached);
+// The earliest time, from `from` on, at which a listed camera has a picture or is about to save one.
+std::optional<ClusterTime> first_picture(const Listing& listing, const std::string& camera, ClusterTime from);
+// For a user who has asked for something else: how far back the history goes, and its cameras.
+std::string what_exists(LedgerClient& client);
+std::string clock_text(const View& view, ClusterTime time);  // HH:MM:SS, in the local time zone
 
 }  // namespace framealign::media

@@ -1,11 +1,11 @@
 #include "media/out/record_state.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 
 #include "base/files/descriptor.h"
 #include "base/files/durable.h"
+#include "media/out/destination.h"
+#include "playout/barrier/cursor.h"
 
 namespace framealign::media {
 namespace {
@@ -14,12 +14,40 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kStateFile = "record.state";
 constexpr std::string_view kDraftFile = "record.state.new";
+constexpr uint32_t kVersion = 3;
+constexpr size_t kHashBytes = sizeof(uint64_t);
+
+struct EarlierTerm {
+  std::string cameras;
+  ClusterTime since{};
+  FRAMEALIGN_FIELDS(cameras, since)
+};
+
+// Versions 1 and 2 followed a complete output, and differ only in their files.
+template <class File>
+struct EarlierCheckpoint {
+  uint32_t version = 0;
+  Container container = Container::mp4;
+  ClusterTime start{};
+  std::vector<std::byte> cursor;
+  ClusterTime noted_until{};
+  uint64_t index_bytes = 0;
+  bool with_sound = true;
+  std::vector<File> files;
+  std::vector<HoleTotal> holes;
+  std::vector<EarlierTerm> selected;
+  ClusterTime end{};
+  bool reached_end = false;
+  WallTime asked_from{};
+  FRAMEALIGN_FIELDS(version, container, start, cursor, noted_until, index_bytes, with_sound, files, wire::kMayEnd,
+                    holes, wire::kMayEnd, selected, end, reached_end, wire::kMayEnd, asked_from)
+};
 
 // Version 1 had one track of sound at most, and its files have no room for another.
 struct FirstFileState {
   std::string camera;
-  DecodeOrder::Progress pictures;
-  DecodeOrder::Progress sounds;
+  Decodability pictures;
+  Decodability sounds;
   uint32_t part = 0;
   bool fits = false;
   TrackFormat picture;
@@ -53,7 +81,53 @@ FileState migrate(const FirstFileState& old) {
   return file;
 }
 
+FileState migrate(FileState file) { return file; }
+
+template <class File>
+std::optional<Checkpoint> decode_earlier(ByteView bytes) {
+  const auto old = wire::decode<EarlierCheckpoint<File>>(bytes);
+  if (!old) return std::nullopt;
+  Checkpoint state{old->container,   old->with_sound, old->asked_from, old->start,
+                   old->noted_until, old->end,        old->reached_end};
+  if (const Result<Cursor> cursor = decode_cursor(old->cursor)) state.cluster = cursor->cluster;
+  for (const EarlierTerm& term : old->selected) state.terms.push_back({term.cameras, std::max(term.since, old->start)});
+  for (const File& each : old->files) {
+    const FileState file = migrate(each);
+    if (!well_formed(file)) return std::nullopt;
+    CameraState& camera = state.cameras.emplace_back(CameraState{file.reel.camera});
+    camera.take_earlier_file(file, old->noted_until);
+    const auto holes = std::ranges::find(old->holes, camera.name, &HoleTotal::camera);
+    if (holes != old->holes.end()) camera.missing_pictures = holes->frames;
+    if (old->selected.empty()) state.terms.push_back({camera.name, old->start});
+  }
+  return state;
+}
+
+bool well_formed_camera(const CameraState& camera) {
+  return std::ranges::all_of(camera.reels, well_formed, &ReelState::file);
+}
+
 }  // namespace
+
+void CameraState::take_earlier_file(const FileState& file, ClusterTime until) {
+  reels = {{file}};
+  passed.clear();
+  const bool is_named_sound = camera_of(name) != name;
+  for (size_t track = 0; track < kMaxTracks; ++track) {
+    const Position next = file.reel.tracks[track].order.next;
+    if (next.run == 0) continue;
+    const std::string log = is_named_sound && track == 1 ? name : track_name(name, track);
+    passed.push_back({log, next.run, until});
+    if (next.index > 0)
+      reels[0].written.spans.push_back({log, {next.run, 0, next.index}, 0, {}, file.reel.slots.known_tick});
+  }
+}
+
+uint32_t CameraState::last_part() const {
+  uint32_t last = 0;
+  for (const ReelState& each : reels) last = std::max(last, each.file.reel.part);
+  return last;
+}
 
 bool well_formed(const FileState& file) {
   const auto is_track = [](const MovieLayout::Track& track) {
@@ -63,22 +137,22 @@ bool well_formed(const FileState& file) {
          std::ranges::all_of(file.reel.layout.tracks, is_track);
 }
 
+std::vector<std::byte> encode_checkpoint(const Checkpoint& checkpoint) {
+  std::vector<std::byte> bytes = wire::encode(kVersion);
+  wire::append(bytes, checkpoint);
+  wire::append(bytes, hash_of(bytes));
+  return bytes;
+}
+
 std::optional<Checkpoint> decode_checkpoint(ByteView bytes) {
-  using First = CheckpointOf<FirstFileState, 1>;
   const std::optional<uint32_t> version = wire::decode<uint32_t>(bytes);
-  std::optional<Checkpoint> checkpoint;
-  if (version == Checkpoint().version) checkpoint = wire::decode<Checkpoint>(bytes);
-  if (const auto old = version == First().version ? wire::decode<First>(bytes) : std::nullopt) {
-    checkpoint = {.container = old->container,
-                  .start = old->start,
-                  .cursor = old->cursor,
-                  .noted_until = old->noted_until,
-                  .index_bytes = old->index_bytes,
-                  .with_sound = old->with_sound,
-                  .holes = old->holes};
-    for (const FirstFileState& file : old->files) checkpoint->files.push_back(migrate(file));
-  }
-  return checkpoint && std::ranges::all_of(checkpoint->files, well_formed) ? checkpoint : std::nullopt;
+  if (version == 1U) return decode_earlier<FirstFileState>(bytes);
+  if (version == 2U) return decode_earlier<FileState>(bytes);
+  if (version != kVersion || bytes.size() < sizeof kVersion + kHashBytes) return std::nullopt;
+  const ByteView hashed = bytes.first(bytes.size() - kHashBytes);
+  if (wire::decode<uint64_t>(bytes.last(kHashBytes)) != hash_of(hashed)) return std::nullopt;
+  std::optional<Checkpoint> checkpoint = wire::decode<Checkpoint>(hashed.subspan(sizeof kVersion));
+  return checkpoint && std::ranges::all_of(checkpoint->cameras, well_formed_camera) ? checkpoint : std::nullopt;
 }
 
 Result<std::optional<Checkpoint>> load_checkpoint(const fs::path& folder) {
@@ -92,15 +166,9 @@ Result<std::optional<Checkpoint>> load_checkpoint(const fs::path& folder) {
 }
 
 Result<> save_checkpoint(const fs::path& folder, const Checkpoint& checkpoint, bool must_last) {
-  const Result<> drafted =
-      Descriptor::open(folder / kDraftFile, O_WRONLY | O_CREAT | O_TRUNC).and_then([&](const Descriptor& draft) {
-        return draft.write(wire::encode(checkpoint)).and_then([&] { return draft.sync(); });
-      });
-  if (!drafted) return failure("{}: {}", (folder / kDraftFile).string(), drafted.error());
-  std::error_code error;
-  fs::rename(folder / kDraftFile, folder / kStateFile, error);
-  if (error) return failure("cannot replace {}: {}", kStateFile, error.message());
-  return must_last ? sync_folder_of(folder / kStateFile) : Result<>();
+  return replace_file(folder / kStateFile, encode_checkpoint(checkpoint)).and_then([&] {
+    return must_last ? sync_folder_of(folder / kStateFile) : Result<>();
+  });
 }
 
 }  // namespace framealign::media

@@ -3,8 +3,10 @@
 #include <optional>
 #include <vector>
 
+#include "base/wire/hold.h"
 #include "media/out/camera_file_writer.h"
 #include "media/out/fragments.h"
+#include "playout/copier/scope.h"
 
 namespace framealign::media {
 
@@ -17,35 +19,45 @@ struct FileState {
 
 bool well_formed(const FileState& file);
 
-// A name or a pattern, and from when the recording is owed its cameras.
-struct Selected {
-  std::string cameras;
-  ClusterTime since{};
-  FRAMEALIGN_FIELDS(cameras, since)
+struct ReelState {
+  FileState file;
+  Reel written;
+  FRAMEALIGN_FIELDS(file, written)
 };
 
-// The files' lengths and the cursor, replaced together. The cursor is from before every frame that is not in a file
-// yet.
-template <class File, uint32_t kVersion>
-struct CheckpointOf {
-  uint32_t version = kVersion;
+struct CameraState {
+  std::string name;
+  std::vector<ReelState> reels;
+  std::vector<Lack> lacks;
+  std::vector<PassedRuns> passed;
+  uint64_t missing_pictures = 0;  // so that a later run reports them too
+  FRAMEALIGN_FIELDS(name, reels, lacks, passed, missing_pictures)
+
+  // Of a file that an earlier release wrote up to about that time. It knew only its place in each log.
+  void take_earlier_file(const FileState& file, ClusterTime until);
+  uint32_t last_part() const;
+};
+
+// A recording's record.state. Its files may be ahead of it.
+struct Checkpoint {
+  static constexpr auto kLayout = wire::Layout::growable;
+
   Container container = Container::mp4;
-  ClusterTime start{};  // zero until the cluster's time is known
-  std::vector<std::byte> cursor;
-  ClusterTime noted_until{};
-  uint64_t index_bytes = 0;
   bool with_sound = true;
-  std::vector<File> files;
-  wire::AppendedList<HoleTotal> holes;  // so that a later run reports them too
-  std::vector<Selected> selected;
+  WallTime asked_from{};  // by this machine's clock; it stands in for a `start` that no run has learnt
+  ClusterTime start{};    // zero until the cluster's time is known
+  ClusterTime written_through{};
   ClusterTime end{};  // zero unless it was told to stop
   bool reached_end = false;
-  WallTime asked_from{};  // by this machine's clock; it stands in for a `start` that no run has learnt
-  FRAMEALIGN_FIELDS(version, container, start, cursor, noted_until, index_bytes, with_sound, files, holes,
-                    wire::kMayEnd, selected, end, reached_end, wire::kMayEnd, asked_from)
+  uint64_t cluster = 0;  // whose frames it has; 0 if unknown
+  HoldId hold = 0;
+  std::vector<Term> terms;
+  std::vector<CameraState> cameras;
+  FRAMEALIGN_FIELDS(container, with_sound, asked_from, start, written_through, end, reached_end, cluster, hold, terms,
+                    cameras)
 };
-using Checkpoint = CheckpointOf<FileState, 2>;
 
+std::vector<std::byte> encode_checkpoint(const Checkpoint& checkpoint);
 std::optional<Checkpoint> decode_checkpoint(ByteView bytes);  // of this version or an earlier one
 
 Result<std::optional<Checkpoint>> load_checkpoint(const std::filesystem::path& folder);  // empty if it has none

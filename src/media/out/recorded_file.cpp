@@ -8,6 +8,7 @@
 #include "base/files/descriptor.h"
 #include "base/files/durable.h"
 #include "media/common/bit_reader.h"
+#include "media/out/boxes.h"
 
 namespace framealign::media {
 namespace {
@@ -18,9 +19,11 @@ using Buffer = std::vector<std::byte>;
 // A mark is a box's size, this, a Mark, and the hash of all that was written with it.
 constexpr std::string_view kMarkType = "freeframealign mark";
 constexpr size_t kSizeBytes = 4;
-constexpr size_t kBoxHeader = 8;
 constexpr size_t kMarkHeader = kSizeBytes + kMarkType.size();
 constexpr size_t kHashBytes = sizeof(uint64_t);
+constexpr size_t kSpansInMark = 32;  // the checkpoint has the earlier ones
+constexpr uint32_t kMostReels = 1 << 16;
+constexpr size_t kPictureTypeWithin = 1024;  // of a file's start
 
 void add_mark(Buffer& written, const Mark& mark) {
   const size_t size = kMarkHeader + wire::encoded_size(mark) + kHashBytes;
@@ -37,6 +40,20 @@ Result<> apply(const fs::path& file, const Fragments::Patch& patch) {
         return open.write(patch.bytes).and_then([&] { return open.sync(); });
       })
       .map_error([&](const std::string& why) { return fmt::format("{}: {}", file.string(), why); });
+}
+
+// The types avc1 and hvc1 promise that the header has every parameter set. Their twins send readers to the pictures.
+Result<> say_that_sets_vary(const fs::path& file) {
+  const Result<Buffer> start = Descriptor::open(file, O_RDONLY).and_then([](const Descriptor& open) {
+    return open.read_at(0, kPictureTypeWithin);
+  });
+  if (!start) return failure("{}: {}", file.string(), start.error());
+  const size_t descriptions = text_of(*start).find("stsd");
+  for (const auto& [fixed, varying] : {std::pair("avc1", "avc3"), std::pair("hvc1", "hev1")}) {
+    if (const size_t at = text_of(*start).find(fixed, descriptions); at != std::string_view::npos)
+      return apply(file, {at, {bytes_of(varying).begin(), bytes_of(varying).end()}});
+  }
+  return {};
 }
 
 // What a file holds from some place on.
@@ -62,8 +79,9 @@ Result<std::optional<Mark>> last_whole_mark(const Descriptor& file, const std::v
     if (!bytes) return tl::unexpected(bytes.error());
     const ByteView all(*bytes);
     if (wire::decode<uint64_t>(all.last(kHashBytes)) != hash_of(all.first(all.size() - kHashBytes))) continue;
-    std::optional<Mark> mark = wire::decode<Mark>(all.subspan(write.mark - write.start + kMarkHeader));
-    if (!mark || !well_formed(mark->file)) return failure("it is from another version");
+    std::optional<Mark> mark =
+        wire::decode<Mark>(all.first(all.size() - kHashBytes).subspan(write.mark - write.start + kMarkHeader));
+    if (!mark || !well_formed(mark->file) || mark->reel >= kMostReels) return failure("it is from another version");
     mark->file.bytes = write.end;
     return mark;
   }
@@ -101,25 +119,60 @@ bool is_there(const fs::path& file) {
   return fs::exists(file, reported_by_opening);
 }
 
-Result<> recover_part(const Destination& to, uint32_t part, Recovery& found) {
-  const fs::path path = to.file_of(found.mark.file.reel.camera, part);
-  const uint64_t known = part == found.mark.file.reel.part ? found.mark.file.bytes : 0;
-  const Result<Descriptor> file = Descriptor::open(path, O_RDONLY);
-  const Result<Tail> tail = file.and_then([&](const Descriptor& open) { return read_tail(open, known); });
-  if (!tail) return tl::unexpected(tail.error());
-  // Where the disk ignores case, the file may be another camera's.
-  const bool is_ours = tail->mark && tail->mark->file.reel.camera == found.mark.file.reel.camera;
-  if (is_ours) found = {*tail->mark};
-  if (is_ours || known > 0) {
-    found.can_go_on = tail->is_one_write_at_most();
-    if (!found.can_go_on) return {};
+// Goes through a camera's parts from the last, since a mark vouches for its reel's earlier parts.
+class Recovery {
+ public:
+  Recovery(const Destination& to, CameraState& camera) : to_(to), camera_(camera) {}
+
+  Result<std::set<size_t>> run() {
+    std::map<uint32_t, std::optional<size_t>> parts;  // with the reel that the checkpoint has in each
+    for (size_t reel = 0; reel < camera_.reels.size(); ++reel) parts[camera_.reels[reel].file.reel.part] = reel;
+    for (uint32_t part = camera_.last_part() + 1; is_there(to_.file_of(camera_.name, part)); ++part) parts[part];
+    for (const auto& [part, reel] : parts | std::views::reverse) {
+      const fs::path path = to_.file_of(camera_.name, part);
+      if (part == 0 || !is_there(path) || (reel && marked_.contains(*reel))) continue;
+      if (auto done = recover_part(path, reel); !done) return failure("{}: {}", path.string(), done.error());
+    }
+    return stuck_;
+  }
+
+ private:
+  Result<> recover_part(const fs::path& path, std::optional<size_t> reel) {
+    const uint64_t known = reel ? camera_.reels[*reel].file.bytes : 0;
+    const Result<Descriptor> file = Descriptor::open(path, O_RDONLY);
+    const Result<Tail> tail = file.and_then([&](const Descriptor& open) { return read_tail(open, known); });
+    if (!tail) return tl::unexpected(tail.error());
+    // Where the disk ignores case, the file may be another camera's.
+    if (tail->mark && tail->mark->file.reel.camera == camera_.name) {
+      reel = tail->mark->reel;
+      if (!marked_.insert(*reel).second) return {};
+      take(*tail->mark);
+    } else if (known == 0) {
+      const bool is_unfinished = marked_.empty() && !tail->mark && tail->is_one_write_at_most();
+      return is_unfinished && ::unlink(path.c_str()) != 0 ? failure("{}", errno_text()) : Result<>();
+    }
+    if (!tail->is_one_write_at_most()) {
+      stuck_.insert(*reel);
+      return {};
+    }
     return Descriptor::open(path, O_WRONLY).and_then([&](const Descriptor& open) {
-      return open.cut_to(found.mark.file.bytes);
+      return open.cut_to(camera_.reels[*reel].file.bytes);
     });
   }
-  if (!tail->mark && tail->is_one_write_at_most() && ::unlink(path.c_str()) != 0) return failure("{}", errno_text());
-  return {};
-}
+
+  void take(const Mark& mark) {
+    camera_.missing_pictures = std::max(camera_.missing_pictures, mark.missing_pictures);
+    if (mark.noted_until != ClusterTime{}) return camera_.take_earlier_file(mark.file, mark.noted_until);
+    if (camera_.reels.size() <= mark.reel) camera_.reels.resize(mark.reel + 1, {{.reel = {.camera = camera_.name}}});
+    camera_.reels[mark.reel].file = mark.file;
+    camera_.reels[mark.reel].written.catch_up_with(mark.latest);
+  }
+
+  const Destination& to_;
+  CameraState& camera_;
+  std::set<size_t> marked_;
+  std::set<size_t> stuck_;
+};
 
 }  // namespace
 
@@ -138,43 +191,39 @@ Result<> append_to(const fs::path& file, uint64_t length, ByteView bytes) {
   return length == 0 ? sync_folder_of(file) : Result<>();
 }
 
-Result<> write_passages(const Destination& to, uint32_t part, std::span<const CameraFileWriter::Passage> passages,
-                        Mark& mark) {
-  FileState& file = mark.file;
+Result<> write_passages(const Destination& to, std::span<const CameraFileWriter::Passage> passages, size_t reel,
+                        const CameraFileWriter::State& state, const Reel& written, CameraState& camera) {
+  if (camera.reels.size() <= reel) camera.reels.resize(reel + 1, {{.reel = {.camera = camera.name}}});
+  const uint32_t last_part = camera.last_part();
+  uint32_t part = camera.reels[reel].file.reel.part;
+  FileState file = camera.reels[reel].file;
+  file.reel = state;
   for (uint32_t passed_over = 0; const CameraFileWriter::Passage& passage : passages) {
-    const auto path = [&] { return to.file_of(file.reel.camera, passage.part + passed_over); };
+    const auto path = [&] { return to.file_of(camera.name, passage.part + passed_over); };
     if (std::exchange(part, passage.part) != passage.part) {
       file.fragments = {};
       file.bytes = 0;
-      for (; is_there(path()); ++file.reel.part) ++passed_over;
+      for (; passage.part + passed_over <= last_part || is_there(path()); ++file.reel.part) ++passed_over;
     }
     Result<Fragments::Writes> writes = file.fragments.next(to.container, passage.layout, passage.samples);
-    if (!writes) return tl::unexpected(writes.error());
+    if (!writes) return failure("{}: {}", path().string(), writes.error());
     for (const Fragments::Patch& patch : writes->patches) {
       if (auto patched = apply(path(), patch); !patched) return patched;
     }
-    if (&passage == &passages.back()) add_mark(writes->appended, mark);
-    if (auto appended = append_to(path(), file.bytes, writes->appended); !appended) return appended;
+    if (&passage == &passages.back()) {
+      add_mark(writes->appended,
+               {file, {}, camera.missing_pictures, static_cast<uint32_t>(reel), written.latest(kSpansInMark)});
+    }
+    const Result<> appended = append_to(path(), file.bytes, writes->appended).and_then([&] {
+      return passage.sets_vary ? say_that_sets_vary(path()) : Result<>();
+    });
+    if (!appended) return appended;
     file.bytes += writes->appended.size();
   }
+  camera.reels[reel] = {std::move(file), written};
   return {};
 }
 
-Result<Recovery> recover(const Destination& to, Mark checkpoint) {
-  const std::string camera = checkpoint.file.reel.camera;
-  const uint32_t first = checkpoint.file.reel.part;
-  Recovery found{std::move(checkpoint)};
-  std::vector<uint32_t> parts;
-  for (uint32_t part = std::max(first, 1U); part == first || is_there(to.file_of(camera, part)); ++part) {
-    if (is_there(to.file_of(camera, part))) parts.push_back(part);
-  }
-  // From the last, since a mark there vouches for the parts before it.
-  for (const uint32_t part : parts | std::views::reverse) {
-    if (part < found.mark.file.reel.part) break;
-    const Result<> recovered = recover_part(to, part, found);
-    if (!recovered) return failure("{}: {}", to.file_of(camera, part).string(), recovered.error());
-  }
-  return found;
-}
+Result<std::set<size_t>> recover(const Destination& to, CameraState& camera) { return Recovery(to, camera).run(); }
 
 }  // namespace framealign::media

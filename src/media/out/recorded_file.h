@@ -1,9 +1,10 @@
 #pragma once
 
+#include <set>
 #include <span>
 
+#include "media/out/destination.h"
 #include "media/out/record_state.h"
-#include "media/out/recording_folder.h"
 
 // One camera's files on the disk. Each write ends in a mark, a box that readers skip, which says how to go on from
 // there. So a file that is ahead of the checkpoint is continued, and nothing that it holds is ever cut off.
@@ -11,24 +12,23 @@ namespace framealign::media {
 
 struct Mark {
   FileState file;
-  ClusterTime noted_until{};  // as in the checkpoint
-  uint64_t hole_frames = 0;
-  FRAMEALIGN_FIELDS(file, noted_until, hole_frames)
+  ClusterTime noted_until{};  // only earlier releases set it
+  uint64_t missing_pictures = 0;
+  uint32_t reel = 0;
+  Reel latest;  // empty in the marks of earlier releases
+  FRAMEALIGN_FIELDS(file, noted_until, missing_pictures, wire::kMayEnd, reel, latest)
 };
 
 // Appends and syncs. If that fails, the file is left as it was. A `length` of zero makes a new file.
 Result<> append_to(const std::filesystem::path& file, uint64_t length, ByteView bytes);
 
-// Of one cut. `mark.file.reel` has the state after it, and `part` was being written before. A new part passes over the
-// number of any file that exists, so `mark.file` tells where the passages went.
-Result<> write_passages(const Destination& to, uint32_t part, std::span<const CameraFileWriter::Passage> passages,
-                        Mark& mark);
+// Of one cut of a reel, after which `state` and `written` hold. A new part takes a number above all of the camera's,
+// and passes over that of any file that exists. `camera` then tells where the passages went.
+Result<> write_passages(const Destination& to, std::span<const CameraFileWriter::Passage> passages, size_t reel,
+                        const CameraFileWriter::State& state, const Reel& written, CameraState& camera);
 
-struct Recovery {
-  Mark mark;              // the last, or else the one given
-  bool can_go_on = true;  // in that part
-};
-// Finds what was written after a checkpoint, and takes away a write that was not finished.
-Result<Recovery> recover(const Destination& to, Mark checkpoint);
+// Brings a checkpoint's camera up to what was written after it, and takes away a write that was not finished. It gives
+// the reels that cannot go on in their parts.
+Result<std::set<size_t>> recover(const Destination& to, CameraState& camera);
 
 }  // namespace framealign::media

@@ -86,20 +86,6 @@ const Group* Feed::next() {
   return group;
 }
 
-Result<> Feed::add_camera(const Selection& selection, const std::string& name, size_t camera, ClusterTime since) {
-  Selection alone = selection;
-  alone.cameras = {name};
-  const auto places = alone.places();
-  if (!places) return tl::unexpected(places.error());
-  for (const auto& [track, place] : *places) {
-    // Sound that is named as a camera of its own has a file of its own.
-    if (place.track == 0 || !places_.contains(track)) places_[track] = {camera, place.track};
-    if (!asks_at_once(track, {camera, place.track})) continue;
-    if (auto added = output().add_camera_since(track, since); !added) return added;
-  }
-  return {};
-}
-
 bool Feed::asks_at_once(const std::string& name, Selection::Place place) {
   if (place.camera < kCamerasAskedForAllSound || place.track <= 1) return true;
   absent_.insert(name);
@@ -109,18 +95,6 @@ bool Feed::asks_at_once(const std::string& name, Selection::Place place) {
 void Feed::wait_until(MachineTime time) {
   host().run_until(time);
   log_problem();
-}
-
-void Feed::drop_camera(size_t camera) {
-  for (const auto& [name, place] : places_) {
-    if (place.camera == camera) output().drop_camera(name);
-  }
-}
-
-void Feed::stop_waiting_for_machine_of(size_t camera) {
-  for (const auto& [name, place] : places_) {
-    if (place.camera == camera) output().stop_waiting_for_machine_of(name);
-  }
 }
 
 void Feed::drop_absent_sound() {

@@ -42,11 +42,6 @@ class Feed {
 
   // Null after a short wait, so that the caller can look about. It logs what keeps frames from coming.
   const Group* next();
-  // For a selection that changes. `camera` is its place among the files.
-  // It is owed from `since`, if the output has gone past that.
-  Result<> add_camera(const Selection& selection, const std::string& name, size_t camera, ClusterTime since);
-  void drop_camera(size_t camera);
-  void stop_waiting_for_machine_of(size_t camera);
   // Stops asking for the sound that has not come so far. A complete output waits some seconds
   // for a camera that does not exist, in case its first frames are still in an encoder.
   void drop_absent_sound();

@@ -46,6 +46,7 @@ void CameraCopy::survey(const Listing& listing) {
     LogSurvey found = survey_log(name, listing, period_, record_, log.handed, log.stock);
     time_holes(log, found.pieces);
     log.outside = std::move(found.outside);
+    log.later = std::move(found.later);
     pieces_.insert(pieces_.end(), found.pieces.begin(), found.pieces.end());
   }
 }
@@ -220,14 +221,17 @@ bool CameraCopy::expects_more() const {
                              [&](const Piece& each) { return ReelPlan::is_coming(each) || start_of(each, plan); });
 }
 
+bool CameraCopy::has_passed_the_end() const { return logs_.contains(camera_) && !logs_.at(camera_).later.empty(); }
+
 bool CameraCopy::is_whole() const { return std::ranges::all_of(pieces_, &Piece::is_gone); }
 
-std::vector<HeldCamera> CameraCopy::progress() const {
+std::vector<HeldCamera> CameraCopy::progress(bool wants_later) const {
   std::vector<HeldCamera> all;
   for (const auto& [name, log] : logs_) {
     RangeSet kept = log.stock.in_chunks();
     kept.add(log.written);
     kept.add(log.outside);
+    if (!wants_later) kept.add(log.later);
     HeldCamera& progress = all.emplace_back(HeldCamera{name, kept.ranges()});
     for (const Lack& lack : record_.lacks) {
       if (lack.log == name && is_gone(lack.standing)) progress.missed.push_back({lack.entries, loss_of(lack.standing)});

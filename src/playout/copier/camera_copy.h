@@ -43,9 +43,10 @@ class CameraCopy {
 
   size_t bytes_in_memory() const;
   bool expects_more() const;            // of what is here, held, or coming
+  bool has_passed_the_end() const;      // with a picture
   bool is_whole() const;                // nothing is left but what is gone
   ClusterTime written_through() const;  // leaving out what is not expected
-  std::vector<HeldCamera> progress() const;
+  std::vector<HeldCamera> progress(bool wants_later) const;
 
  private:
   struct Sighting {
@@ -60,6 +61,7 @@ class CameraCopy {
     ClusterTime in_sink_since = ClusterTime::max();
     RangeSet asked;
     RangeSet outside;
+    RangeSet later;
     Stock stock;
     std::map<Position, std::pair<Sighting, MachineTime>> holes;  // and since when each has looked so
   };

@@ -10,6 +10,7 @@ constexpr Duration kTick = 200ms;
 // The tracks of a camera wait a little for each other, and should not cost a write for that.
 constexpr Duration kLongestWaitInMemory = 10s;
 constexpr Duration kRetryAfter = 10s;
+constexpr Duration kLongestBlindWait = 5s;  // for members that may only be slow
 constexpr size_t kMostBytesAsked = size_t{64} << 20;
 constexpr size_t kMostBytesHeld = size_t{256} << 20;
 constexpr size_t kLeastFetchBytes = size_t{256} << 10;
@@ -23,6 +24,7 @@ Copier::Copier(Host& host, LedgerReader& reader, HoldKeeper* keeper, ChunkStore&
       keeper_(keeper),
       scope_({}, std::move(options.sound)),
       context_{host, store, sink, options.patience, options.is_one_off},
+      last_saw_(host.now()),
       ticker_(host, kTick, [this] { tick(); }) {
   set_terms(std::move(options.terms));
 }
@@ -31,42 +33,54 @@ void Copier::set_terms(std::vector<Term> terms) {
   invariant(!terms.empty());
   scope_.set_terms(std::move(terms));
   for (auto& [name, camera] : cameras_) camera.period = scope_.period_of(name);
-  starts_to_ask_ = scope_.starts();
-  places_.clear();
-  ask_next_query();
+  starts_.clear();
+  ask_query();
 }
 
 void Copier::end_at(ClusterTime end) {
   scope_.end_at(end);
+  is_pausing_ = false;
   for (auto& [name, camera] : cameras_) camera.period = scope_.period_of(name);
   outlook_ = Outlook::copying;
-  if (query_has_an_end_) ask_next_query();
+  if (query_has_an_end_) ask_query();
 }
 
-void Copier::ask_next_query() {
+void Copier::pause_at(ClusterTime end) {
+  end_at(end);
+  is_pausing_ = true;
+}
+
+void Copier::ask_query() {
   LedgerQuery query = scope_.query();
-  query.from = starts_to_ask_.back();
-  if (starts_to_ask_.size() == 1) query.places = places_;
+  query.starts = starts_;
   query_has_an_end_ = query.to != ClusterTime::max();
   outlook_ = Outlook::copying;
   reader_.list(std::move(query));
 }
 
-// A query has one start. So for cameras that were added later, it first asks where their runs stood at that time.
+// A log that a later term takes in is asked for again, from that term's start.
 bool Copier::is_listed() {
   if (!reader_.listing().ready) return false;
-  if (starts_to_ask_.size() == 1) return true;
-  for (const auto& [key, run] : reader_.listing().runs) {
+  const size_t known = starts_.size();
+  const ClusterTime start = scope_.start();
+  for (const RunKey& key : reader_.listing().runs | std::views::keys) {
     const std::optional<std::string>& camera = scope_.camera_of(key.camera);
-    if (camera && scope_.period_of(*camera).since == starts_to_ask_.back()) places_[key] = run.first();
+    if (!camera) continue;
+    take_up(*camera);
+    if (const ClusterTime since = cameras_.at(*camera).period.since; since > start) starts_.emplace(key.camera, since);
   }
-  starts_to_ask_.pop_back();
-  ask_next_query();
-  return false;
+  if (starts_.size() > known) ask_query();
+  return starts_.size() == known;
+}
+
+void Copier::take_up(const std::string& camera) {
+  const auto [entry, is_new] = cameras_.try_emplace(camera);
+  if (is_new) entry->second.period = scope_.period_of(camera);
 }
 
 void Copier::tick() {
   if (keeper_ != nullptr) keeper_->maintain(reader_.view());
+  if (!reader_.listing().ready || reader_.listing().heard_through != ClusterTime{}) last_saw_ = context_.host.now();
   if (!is_listed()) return;
   look();
   for (auto& camera : cameras_) enqueue(camera);
@@ -77,9 +91,6 @@ void Copier::look() {
   if (const Result<> found = knows_its_chunks_ ? Result<>() : find_chunks(); !found)
     context_.host.log(Severity::error, found.error());
   const std::map<RunKey, ListedRun>& runs = reader_.listing().runs;
-  for (const RunKey& key : runs | std::views::keys) {
-    if (const std::optional<std::string>& camera = scope_.camera_of(key.camera)) take_up(*camera);
-  }
   for (auto& camera : cameras_) {
     if (!camera.second.copy && camera.second.retry_at <= context_.host.now()) open(camera);
   }
@@ -113,7 +124,6 @@ void Copier::open(Cameras::value_type& camera) {
   auto& [name, state] = camera;
   Result<CameraRecord> record = context_.sink.open(name);
   if (!record) return fail(camera, record.error());
-  state.period = scope_.period_of(name);
   state.copy = std::make_shared<CameraCopy>(name, std::move(*record), context_);
   while (const auto chunk = unclaimed_chunks_.extract(name)) state.copy->add_chunk(chunk.mapped());
 }
@@ -155,7 +165,7 @@ void Copier::fetch_more() {
       // At the present, and after a failure, the next fetch waits for the tick.
       if (asked.leaves_more && entries.size() == asked.entries.size()) enqueue(camera);
       if (const auto same = copy.lock()) same->take(asked, std::move(entries));
-      if (starts_to_ask_.size() == 1 && reader_.listing().ready) fetch_more();
+      if (reader_.listing().ready) fetch_more();
     };
     reader_.fetch(fetch->log, fetch->entries, lifetime_.guard(on_fetched));
   }
@@ -186,14 +196,14 @@ Result<> Copier::checkpoint(bool last) {
   }
   if (auto written = write_chunks(last); !written) return written;
   for (Camera& camera : cameras_ | std::views::values) {
-    if (camera.copy) camera.progress = camera.copy->progress();
+    if (camera.copy) camera.progress = camera.copy->progress(is_pausing_ && camera.period.until == scope_.end());
   }
   if (can_look) outlook_ = judge();
   if (can_look && failures().empty()) written_through_ = through;
   // Before its first listing it knows less than the nodes do, unless they know nothing.
   if (keeper_ != nullptr && (knows_its_chunks_ || can_look || !keeper_->earlier_word())) {
     Hold word = hold();
-    if (last && outlook_ == Outlook::whole) word.state = HoldState::complete;
+    if (last && outlook_ == Outlook::whole && !is_pausing_) word.state = HoldState::complete;
     keeper_->publish(std::move(word));
   }
   return {};
@@ -227,13 +237,20 @@ Copier::Outlook Copier::judge() const {
   const std::optional<ClockReading> now = reader_.now();
   if (!now || now->estimate < end) return Outlook::copying;
   // With many members silent, nothing is known of any source, however long it waits.
-  const bool is_blind = listing.heard_through == ClusterTime{};
+  const bool is_blind = listing.heard_through == ClusterTime{} && context_.host.now() - last_saw_ > kLongestBlindWait;
   bool is_whole = listing.through >= end;
   for (const Camera& camera : cameras_ | std::views::values) {
     if (camera.copy && camera.copy->expects_more()) return Outlook::copying;
     is_whole = is_whole && camera.copy && camera.copy->is_whole();
   }
-  if (listing.heard_through < end && !is_blind) return Outlook::copying;
+  const auto has_passed_the_end = [this](const std::string& name) {
+    const auto camera = cameras_.find(name);
+    return camera != cameras_.end() && camera->second.copy && camera->second.copy->has_passed_the_end();
+  };
+  // A clip is wanted at once, so it does not wait to hear of a track that has only just begun.
+  const bool is_enough =
+      context_.passes_holes && std::ranges::all_of(scope_.terms(), has_passed_the_end, &Term::cameras);
+  if (listing.heard_through < end && !is_blind && !is_enough) return Outlook::copying;
   return is_whole ? Outlook::whole : Outlook::has_what_answers;
 }
 
@@ -249,7 +266,7 @@ bool Copier::has_only_failures() const { return !cameras_.empty() && failures().
 
 Hold Copier::hold() {
   const LedgerQuery query = scope_.query();
-  Hold hold{.cameras = query.cameras, .from = query.from, .to = query.to};
+  Hold hold{.cameras = query.cameras, .from = query.from, .to = is_pausing_ ? Hold::kOpenEnded : query.to};
   std::ranges::copy(query.companions, std::back_inserter(hold.cameras));
   for (const Camera& camera : cameras_ | std::views::values)
     std::ranges::copy(camera.progress, std::back_inserter(hold.progress));

@@ -36,9 +36,10 @@ class Copier {
   // It owns the reader's query. `keeper` may be null.
   Copier(Host& host, LedgerReader& reader, HoldKeeper* keeper, ChunkStore& store, Sink& sink, CopierOptions options);
 
-  void take_up(const std::string& camera) { cameras_.try_emplace(camera); }  // of an earlier run, listed or not
+  void take_up(const std::string& camera);  // of an earlier run, listed or not
   void set_terms(std::vector<Term> terms);
-  void end_at(ClusterTime end);  // of every term; the greatest time takes that back
+  void end_at(ClusterTime end);    // of every term; the greatest time takes that back
+  void pause_at(ClusterTime end);  // the same, but its hold still wants what comes later
   void set_patience(Duration patience) { context_.patience = patience; }
 
   // Makes all that it can durable, and tells the nodes. Call it about once a second, and when it is full.
@@ -63,7 +64,7 @@ class Copier {
   };
   using Cameras = std::map<std::string, Camera>;
 
-  void ask_next_query();
+  void ask_query();
   bool is_listed();
 
   void tick();
@@ -81,9 +82,9 @@ class Copier {
   HoldKeeper* keeper_;
   Scope scope_;
   CameraCopy::Context context_;
-  std::vector<ClusterTime> starts_to_ask_;  // the last is being asked, and the first is the recording's
-  std::map<RunKey, uint64_t> places_;
+  std::map<std::string, ClusterTime> starts_;  // of the logs that begin after the recording does
   bool query_has_an_end_ = false;
+  bool is_pausing_ = false;
   Cameras cameras_;
   std::multimap<std::string, ChunkHead> unclaimed_chunks_;  // by camera, until that is opened
   bool knows_its_chunks_ = false;
@@ -93,6 +94,7 @@ class Copier {
   uint64_t entries_fetched_ = 0;
   Outlook outlook_ = Outlook::copying;
   ClusterTime written_through_{};
+  MachineTime last_saw_;  // that enough members answered to know of every source
   Ticker ticker_;
   Lifetime lifetime_;
 };

@@ -11,7 +11,7 @@ void Reel::note(const Handed& handed) {
   const auto leads_here = [&](const Span& span) {
     return span.entries.limit() == header.position() && span.log == handed.log;
   };
-  const auto before = std::find_if(spans.rbegin(), spans.rend(), leads_here);
+  const auto before = std::ranges::find_if(spans | std::views::reverse, leads_here);
   // A run's end is no frame, so it may come at any time, and moves nothing on.
   const bool is_frame = header.kind != EntryKind::end;
   if (before != spans.rend() && (!is_frame || &*before == current(handed.log))) {

@@ -10,8 +10,8 @@ namespace {
 constexpr Duration kMostOverlap = 500ms;
 constexpr Duration kLongestSoundAlone = 30s;  // before the pictures of its reel
 
-bool in_one_run(const Piece& one, const Piece& other) {
-  return one.log == other.log && one.entries.run == other.entries.run;
+bool in_one_run(const Piece& left, const Piece& right) {
+  return left.log == right.log && left.entries.run == right.entries.run;
 }
 
 bool has_room_for(const Reel& reel, const std::string& log, Position position, ClusterTime time) {
@@ -116,18 +116,21 @@ size_t ReelPlan::reel_for_picture(const Piece& piece, ClusterTime first) const {
   });
 }
 
+bool ReelPlan::waits_for_another_source(size_t reel, const Piece& sound) const {
+  const Piece* other_sound = waiting_in(reel, *sound.log);
+  const Piece* pictures = waiting_in(reel, camera_);
+  return (other_sound != nullptr && other_sound != &sound) ||
+         (pictures != nullptr && pictures->source != sound.source && !pictures->is_heard);
+}
+
 size_t ReelPlan::reel_for_sound(const Piece& piece, const EntryHeader& header) const {
   const ClusterTime time = header.bundle_time;
   using Rank = std::optional<std::tuple<bool, bool, ClusterTime, ClusterTime>>;
   const auto rank_of = [&](size_t number) -> Rank {
     const Reel& reel = reels_[number];
     const Span* sound = reel.current(*piece.log);
-    if (sound == nullptr || sound->source != piece.source) {
-      const Piece* other_sound = waiting_in(number, *piece.log);
-      const Piece* pictures = waiting_in(number, camera_);
-      if (other_sound != nullptr && other_sound != &piece) return std::nullopt;
-      if (pictures != nullptr && pictures->source != piece.source && !pictures->is_heard) return std::nullopt;
-    }
+    if ((sound == nullptr || sound->source != piece.source) && waits_for_another_source(number, piece))
+      return std::nullopt;
     const Span* before = reel.last_begun_by(camera_, time);
     const Span* picture = before != nullptr ? before : reel.last_begun_by(camera_, time + kLongestSoundAlone);
     if (picture == nullptr && reel.current(camera_) != nullptr) return std::nullopt;

@@ -44,6 +44,7 @@ class ReelPlan {
   Place find_place(const Piece& piece) const;
   std::optional<size_t> reel_at(const Piece& piece, Position limit) const;
   const Piece* waiting_in(size_t reel, const std::string& log) const;
+  bool waits_for_another_source(size_t reel, const Piece& sound) const;
   bool holds_up(const Piece& awaited, const Piece& piece) const;
 
   const std::string& camera_;

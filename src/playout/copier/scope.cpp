@@ -1,7 +1,6 @@
 #include "playout/copier/scope.h"
 
 #include <algorithm>
-#include <set>
 
 #include "base/core/limits.h"
 #include "base/core/name_pattern.h"
@@ -55,16 +54,12 @@ Period Scope::period_of(const std::string& camera) const {
   return period;
 }
 
-std::vector<ClusterTime> Scope::starts() const {
-  std::set<ClusterTime> starts;
-  for (const Term& term : terms_) starts.insert(term.since);
-  return {starts.begin(), starts.end()};
-}
+ClusterTime Scope::start() const { return std::ranges::min_element(terms_, {}, &Term::since)->since; }
 
-ClusterTime Scope::end() const { return std::min(end_, std::ranges::max(terms_, {}, &Term::until).until); }
+ClusterTime Scope::end() const { return std::min(end_, std::ranges::max_element(terms_, {}, &Term::until)->until); }
 
 LedgerQuery Scope::query() const {
-  LedgerQuery query{.from = starts().front(), .to = end()};
+  LedgerQuery query{.from = start(), .to = end()};
   for (const Term& term : terms_) {
     query.cameras.push_back(term.cameras);
     if (!sound_.is_wanted || sound_.suffixes.empty() || term.cameras.ends_with('*')) continue;

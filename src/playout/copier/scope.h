@@ -30,11 +30,12 @@ class Scope {
   Scope(std::vector<Term> terms, SoundNames sound) : terms_(std::move(terms)), sound_(std::move(sound)) {}
 
   void set_terms(std::vector<Term> terms);
+  const std::vector<Term>& terms() const { return terms_; }
   void end_at(ClusterTime end) { end_ = end; }
 
   const std::optional<std::string>& camera_of(const std::string& log);  // empty if the recording does not take it
   Period period_of(const std::string& camera) const;
-  std::vector<ClusterTime> starts() const;  // of its terms, each once, in order
+  ClusterTime start() const;
   ClusterTime end() const;
   LedgerQuery query() const;
 

@@ -1,6 +1,7 @@
 #include "playout/copier/survey.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 namespace framealign {
@@ -82,7 +83,7 @@ class Surveyor {
 
   const Span* span_that_ends_at(Position position) const {
     for (const Reel& reel : record_.reels) {
-      const auto found = std::find_if(reel.spans.rbegin(), reel.spans.rend(), [&](const Span& span) {
+      const auto found = std::ranges::find_if(reel.spans | std::views::reverse, [&](const Span& span) {
         return span.entries.limit() == position && span.log == log_;
       });
       if (found != reel.spans.rend()) return &*found;
@@ -90,47 +91,52 @@ class Surveyor {
     return nullptr;
   }
 
-  void walk(RunId run, const ListedRun* listed, std::span<const Stretch> stretches) {
-    const bool is_awake = awake_.contains(run);
-    Piece piece{.log = &log_, .time = is_awake ? ClusterTime{} : period_.since};
-    if (listed != nullptr) {
-      piece.usual_entry_bytes = listed->usual_entry_bytes;
-      const auto source = listing_.sources.find(piece.source = listed->source);
-      piece.is_heard = source != listing_.sources.end() && source->second.heard;
-    }
-    bool has_handed_any = false;
-    for (Position at{run, 0}; at.index != kNoEnd;) {
+  // The next piece from `at` on, unless there is none. It gives only its entries, its standing and its own time.
+  std::optional<Piece> next_piece(Position at, std::span<const Stretch>& stretches) const {
+    const Range none{at.run, kNoEnd, kNoEnd};
+    while (at.index != kNoEnd) {
       while (!stretches.empty() && stretches.front().end <= at.index) stretches = stretches.subspan(1);
-      const Range none{run, kNoEnd, kNoEnd};
       const Range done = next_in_run(handed_, at).value_or(none);
       const Range here = next_in_run(stock_.entries(), at).value_or(none);
       const uint64_t next = std::min({done.first, here.first, stretches.empty() ? kNoEnd : stretches.front().first});
       if (done.first == at.index || next > at.index) {
-        has_handed_any = has_handed_any || done.first == at.index;
         at.index = done.first == at.index ? done.end : next;
         continue;
       }
-      const bool is_here = here.first == at.index;
-      if (is_here) {
-        piece.entries = here;
-        piece.standing.reset();
-        piece.time = stock_.time_of(at);
+      if (here.first == at.index) return Piece{&log_, here, std::nullopt, stock_.time_of(at)};
+      const Span* before = span_that_ends_at(at);
+      return Piece{&log_,
+                   {at.run, at.index, std::min({done.first, here.first, stretches.front().end})},
+                   stretches.front().standing,
+                   std::max(stretches.front().earliest, before != nullptr ? before->last_time : ClusterTime{})};
+    }
+    return std::nullopt;
+  }
+
+  void describe(Piece& piece, const ListedRun& listed) const {
+    const std::optional<Range> done = next_in_run(handed_, {piece.entries.run, 0});
+    piece.opens_run = piece.entries.first <= listed.first() && (!done || done->first > piece.entries.first);
+    piece.follows = piece.entries.first == 0 ? listed.follows : Position{};
+    piece.usual_entry_bytes = listed.usual_entry_bytes;
+    const auto source = listing_.sources.find(piece.source = listed.source);
+    piece.is_heard = source != listing_.sources.end() && source->second.heard;
+  }
+
+  void walk(RunId run, const ListedRun* listed, std::span<const Stretch> stretches) {
+    const bool is_awake = awake_.contains(run);
+    ClusterTime reached = is_awake ? ClusterTime{} : period_.since;
+    Position at{run, 0};
+    while (std::optional<Piece> piece = next_piece(at, stretches)) {
+      if (!piece->is_here()) piece->time = std::max(piece->time, reached);
+      if (piece->time > period_.until) return survey_.later.add({run, piece->entries.first, kNoEnd});
+      at = piece->entries.limit();
+      reached = piece->is_here() ? stock_.time_of({run, at.index - 1}) : piece->time;
+      if (listed != nullptr) describe(*piece, *listed);
+      if (!piece->is_here() && stretches.front().latest < period_.since && (!is_awake || piece->is_gone())) {
+        survey_.outside.add(piece->entries);
       } else {
-        const Span* before = span_that_ends_at(at);
-        piece.entries = {run, at.index, std::min({done.first, here.first, stretches.front().end})};
-        piece.standing = stretches.front().standing;
-        piece.time = std::max({piece.time, stretches.front().earliest, before ? before->last_time : ClusterTime{}});
+        survey_.pieces.push_back(*piece);
       }
-      piece.opens_run = listed != nullptr && at.index <= listed->first() && !has_handed_any;
-      piece.follows = listed != nullptr && at.index == 0 ? listed->follows : Position{};
-      if (piece.time > period_.until) return survey_.outside.add({run, at.index, kNoEnd});
-      if (!is_here && stretches.front().latest < period_.since && (!is_awake || piece.is_gone())) {
-        survey_.outside.add(piece.entries);
-      } else {
-        survey_.pieces.push_back(piece);
-      }
-      at = piece.entries.limit();
-      if (is_here) piece.time = stock_.time_of({run, at.index - 1});
     }
   }
 

@@ -35,6 +35,7 @@ struct Period {
 struct LogSurvey {
   std::vector<Piece> pieces;  // each run's together, in order
   RangeSet outside;           // listed, and no part of the recording
+  RangeSet later;             // after the period
 };
 
 // Sets a log's listing against what the copier has of it.

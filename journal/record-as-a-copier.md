@@ -1,0 +1,55 @@
+# `record` as a copier and a renderer
+
+## The problem
+
+`record` followed a complete output, and took its groups apart again. So it had one watermark for all cameras, and had to decide from silence when to move that on.
+Two nodes dying together stopped the files of cameras that they had never held. One camera whose sound the muxer refused ended the whole recording, and did so again at each restart.
+A backlog that came after the wait for a spare was named `late`, and was in no file.
+
+## What was chosen
+
+`playout/copier` sets the ledger's listing against what it has, fetches the difference, and hands each camera's frames to a sink. It has no I/O. `media/out` is the sink for `record` and for `clip`.
+
+**What is kept does not depend on any timer.** An entry counts as kept, in the hold, once it is in a file or in a chunk. One rule decides only the order of writing: an entry waits for earlier ones of its own camera that are held, or whose source is heard.
+Two minutes without any change end that wait.
+
+**The state is what the files have.** Each camera has reels, and a reel is a list of spans of runs. The copier and the renderer build theirs with the same function, one from what was handed and one from what was written.
+Each write's mark carries the reel's last 32 spans, so a file that is ahead of `record.state` is continued, as before.
+
+## Where a spare's pictures go
+
+Say that a machine falls silent at picture 100, whose keyframe was 90, and a spare takes over. Days later, 101 to 500 arrive.
+
+| Option | What happens |
+| --- | --- |
+| The spare goes on in the same file, and the backlog gets a part of its own | 101 to 119 cannot be decoded without 90 to 100. They would be saved, and in no file. |
+| The same, with 90 to 100 written again as a hidden lead-in | The last GOP of every camera must be kept or fetched again, perhaps after the rings have let it go. Readers differ in whether they follow the edit list of a fragmented file, and one that does not would show 11 pictures twice. |
+| **The file stays at its hole, and the spare gets the next part** | The backlog is appended to its own file. Nothing is written twice, and nothing needs a lead-in. |
+
+The first two were designed on paper, and neither was built. The third is also the least code, and is right for two machines that hold one name at once: each gets one unbroken file.
+Its cost is that a takeover from a silent machine now begins `NAME.2.mp4`, where it used to leave a hole in one file. An agent that stops properly, or restarts with its spool, still continues the file.
+
+A hole in the middle of a run is treated in the same way. The next part begins at the first keyframe behind the hole, and the frames before that keyframe wait in a chunk.
+In an open GOP, the few frames that are shown just before that keyframe need both parts, and are named `undecodable`.
+
+## Sound
+
+The first design gave sound the same rule as pictures. But a camera's sound is a log of its own, on other nodes, so the usual hole is in only one of them. The picture would have moved to a new part, and its sound stayed in the old one.
+Sound needs no frame before it, so it now goes wherever the pictures of its time went, and passes holes. In a first test, sound that came too late for its file went into an older file that had room, far past that file's pictures. It now gets a part of its own.
+
+## Chunks
+
+| Option | Verdict |
+| --- | --- |
+| Write everything to chunks, and render from those | Twice the disk traffic of a calm show. |
+| One chunk for each checkpoint, with all cameras | One waiting GOP would pin every other camera's bytes, and damage would cost all of them. |
+| **One chunk for each stretch of one run, once it has waited 10 s or memory is short** | A calm show writes none. The nodes keep the frames for those 10 s, since the hold still lacks them. |
+
+## `gaps.csv`
+
+It had a row for each `unsynced` frame, since each group named its own. Rows are now merged by run and `seq`, so adding one again changes nothing, and the file is replaced only when a row has changed.
+The file itself is the store of those rows. Keeping them in `record.state` would have needed two saves a second, since a row must be durable before the frames that it speaks of.
+
+## A mistake on the way
+
+The copier first found the start of a camera that a reload had added by asking a second query and pinning each run's index. The reader then gained a start for each camera, and that code went.

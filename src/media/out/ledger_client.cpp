@@ -1,0 +1,114 @@
+#include "media/out/ledger_client.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <csignal>
+#include <ranges>
+
+#include "base/core/name_pattern.h"
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kAnswerWithin = 10s;
+constexpr size_t kMostReportedRows = 2048;
+
+GapReason reason_of(Standing gone) {
+  if (gone == Standing::dropped) return GapReason::agent_overflow;
+  return gone == Standing::expired ? GapReason::expired : GapReason::lost;
+}
+
+std::vector<GapTotal> totals_of(const std::vector<Lack>& lacks) {
+  std::map<std::pair<std::string, GapReason>, GapTotal> totals;
+  for (const Lack& lack : lacks) {
+    if (!is_gone(lack.standing)) continue;
+    const bool only_ended = lack.standing == Standing::lost && !lack.has_known_end();
+    const GapReason reason = only_ended ? GapReason::source_ended : reason_of(lack.standing);
+    GapTotal& total = totals.try_emplace({lack.log, reason}, GapTotal{lack.log, reason}).first->second;
+    total.frames += lack.has_known_end() ? lack.entries.size() : 0;
+    total.open_ends += lack.has_known_end() ? 0 : 1;
+  }
+  const auto all = totals | std::views::values;
+  return {all.begin(), all.end()};
+}
+
+std::vector<WatchedCamera> watched_in(const Listing& listing, const std::vector<std::string>& cameras) {
+  std::map<std::string, Supply> supplies;
+  for (const std::string& name : cameras) {
+    if (!is_pattern(name)) supplies[name] = Supply::unknown;
+  }
+  for (const RunKey& key : listing.runs | std::views::keys) supplies[key.camera] = Supply::wanted;
+  for (const std::string& name : listing.forbidden) supplies[name] = Supply::forbidden;
+  std::vector<WatchedCamera> watched;
+  for (const auto& [name, supply] : supplies) watched.push_back({name, listing.ready ? supply : Supply::wanted});
+  std::ranges::stable_partition(watched, [](const WatchedCamera& camera) { return camera.supply != Supply::wanted; });
+  return watched;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<LedgerClient>> LedgerClient::open(const Selection& selection, bool is_replay) {
+  Result<std::unique_ptr<RealHost>> host = RealHost::create(selection.host);
+  if (!host) return tl::unexpected(host.error());
+  auto client = std::make_unique<LedgerClient>();
+  client->host_ = std::move(*host);
+  const OutputOptions& output = selection.output;
+  auto reader = LedgerReader::open(*client->host_, {output.name, output.nodes, is_replay, output.clock}, [] {});
+  if (!reader) return tl::unexpected(reader.error());
+  client->reader_ = std::move(*reader);
+  client->signals_ = client->host_->watch_signals({SIGINT, SIGTERM},
+                                                  [self = client.get()](int /*signal*/) { ++self->signals_caught_; });
+  client->identity_ = {.name = output.name, .instance = client->host_->random(), .complete = true, .replay = is_replay};
+  client->began_ = client->host_->now();
+  return client;
+}
+
+std::optional<ClusterTime> LedgerClient::now() const {
+  const std::optional<ClockReading> reading = reader_->now();
+  return reading && reader_->view().era != 0 ? std::optional(reading->estimate) : std::nullopt;
+}
+
+bool LedgerClient::wait(const std::function<bool()>& done, Duration longest) {
+  const int caught = signals_caught_;
+  host_->run_until(MachineTime::min());  // a caller that is always busy must still serve its sockets and signals
+  host_->run_until([&] { return signals_caught_ != caught || done(); }, host_->now() + longest);
+  std::string problem = reader_->problem();
+  if (problem.empty() && !listing().forbidden.empty())
+    problem = fmt::format("this key may not watch {}", fmt::join(listing().forbidden, ", "));
+  if (problem != std::exchange(logged_problem_, problem) && !problem.empty()) host_->log(Severity::warning, problem);
+  return done();
+}
+
+Result<> LedgerClient::list(LedgerQuery query) {
+  reader_->list(std::move(query));
+  if (wait([this] { return listing().ready && now(); }, kAnswerWithin)) return {};
+  return stopping() ? failure("stopped") : failure("the cluster does not answer. {}", reader_->problem());
+}
+
+void LedgerClient::report(const std::vector<std::string>& cameras, const Progress& progress) {
+  const Duration uptime = host_->now() - began_;
+  identity_.number = std::max(identity_.number + 1, static_cast<uint64_t>(uptime / kAgentTick));
+  OutputReport report = identity_;
+  report.last_instant = progress.written_through;
+  report.frames = progress.frames;
+  report.gaps = totals_of(progress.lacks);
+  if (!progress.says_goodbye) report.watched = watched_in(listing(), cameras);
+  report.cameras = static_cast<uint32_t>(report.watched.size());
+  if (progress.gaps != nullptr) {
+    if (std::exchange(newly_missing_, progress.gaps->newly_missing) != progress.gaps->newly_missing)
+      last_hole_at_ = host_->now();
+    if (newly_missing_ > 0) report.since_a_hole = host_->now() - last_hole_at_;
+    for (const auto& [log, frames] : progress.gaps->unsynced_frames)
+      report.gaps.push_back({log, GapReason::unsynced, frames, frames});
+    for (const auto& [camera, frames] : progress.gaps->missing_pictures) {
+      if (frames > 0) report.holes.push_back({camera, frames});
+    }
+  }
+  report.gaps.resize(std::min(report.gaps.size(), kMostReportedRows));
+  report.watched.resize(std::min(report.watched.size(), kMostReportedRows));
+  report.process = {uptime, progress.says_goodbye, host_->kernel_lacks()};
+  reader_->report(report);
+}
+
+}  // namespace framealign::media

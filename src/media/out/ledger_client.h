@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+
+#include "media/out/gap_index.h"
+#include "media/out/selection.h"
+#include "playout/ledger/ledger_reader.h"
+
+namespace framealign::media {
+
+// A ledger reader for a command that blocks, until SIGINT or SIGTERM.
+class LedgerClient {
+ public:
+  static Result<std::unique_ptr<LedgerClient>> open(const Selection& selection, bool is_replay);
+
+  RealHost& host() { return *host_; }
+  LedgerReader& reader() { return *reader_; }
+  const Listing& listing() const { return reader_->listing(); }
+  std::optional<ClusterTime> now() const;  // empty until it has the cluster's time and its view
+
+  // A signal ends it too. It logs what keeps frames from coming, and returns whether `done()` held.
+  bool wait(const std::function<bool()>& done, Duration longest);
+  Result<> list(LedgerQuery query);  // and wait for the answer
+  bool stopping() const { return signals_caught_ > 0; }
+  bool stopping_at_once() const { return signals_caught_ > 1; }
+
+  struct Progress {
+    ClusterTime written_through;
+    uint64_t frames = 0;
+    const GapIndex* gaps = nullptr;
+    std::vector<Lack> lacks;
+    bool says_goodbye = false;  // one that ends without this is missed by status
+  };
+  void report(const std::vector<std::string>& cameras, const Progress& progress);
+
+ private:
+  std::unique_ptr<RealHost> host_;
+  std::unique_ptr<LedgerReader> reader_;
+  std::unique_ptr<WatchHandle> signals_;
+  int signals_caught_ = 0;
+  std::string logged_problem_;
+  OutputReport identity_;
+  MachineTime began_;
+  uint64_t newly_missing_ = 0;
+  MachineTime last_hole_at_;
+};
+
+}  // namespace framealign::media
