@@ -382,7 +382,7 @@ void ReaderSession::look_through(const Lookup& request, std::vector<Position> pl
   const auto answer_with = [this, request](const Entry& entry) {
     if (entry.header.seq != request.seq || entry.header.kind == EntryKind::end) return false;
     lookups_.note_answered();
-    send(Found{request.ticket, true, entry.header}, host_.now(), entry.payload);
+    send(Found{request.ticket, true, {entry.header}}, host_.now(), entry.payload);
     return true;
   };
   while (camera != nullptr && !places.empty()) {

@@ -281,7 +281,7 @@ void ClientSession::look_up(const Lookup& request) {
   finder_->drop_camera(request.camera);
   finder_->fetch(request.camera, request.run, request.seq, [this, request](Result<Frame> frame) {
     if (!frame && frame.error() == FrameFinder::kTooFewAnswered) return look_up(request);
-    wire::send(link_, Found{request.ticket, frame.has_value(), frame ? frame->header : EntryHeader{}},
+    wire::send(link_, Found{request.ticket, frame.has_value(), {frame ? frame->header : EntryHeader{}}},
                frame ? frame->payload : Bytes());
     lookups_.note_answered();
   });
@@ -307,7 +307,7 @@ void ClientSession::send(const Group& group, const ClockReading& now) {
   for (const auto& [frames, use] :
        {std::pair(&group.to_decode, FrameUse::to_decode), std::pair(&group.unaligned, FrameUse::unaligned),
         std::pair(&group.frames, FrameUse::member)}) {
-    for (const Frame& frame : *frames) unsent_.push_back({{frame.camera->name, use, frame.header}, frame.payload});
+    for (const Frame& frame : *frames) unsent_.push_back({{frame.camera->name, use, {frame.header}}, frame.payload});
   }
   sent_a_frame_ = sent_a_frame_ || !group.frames.empty();
   const MachineTime sent_at = host_.now();
