@@ -1,4 +1,5 @@
 #include "base/wire/catalog.h"
+#include "base/wire/hold.h"
 #include "fuzz/input.h"
 #include "node/catalog/catalog_file.h"
 
@@ -21,7 +22,21 @@ Manifest some_manifest(Input& input) {
                    {.camera = "b", .run = 1, .on_air = input.below(2) == 0, .end = 9}}};
 }
 
+Hold some_hold(Input& input) {
+  const HeldCamera progress{"a", {{1, 0, 4}}, {{{1, 4, 6}, Loss::expired}}};
+  return {.id = 1 + input.below(2),
+          .version = 1 + input.below(4),
+          .name = "iso",
+          .cameras = {"a*"},
+          .progress = {progress}};
+}
+
 void question(const Catalog& catalog) {
+  for (const Hold& hold : holds_in(catalog)) {
+    invariant(hold.check().has_value());
+    const HeldCamera* progress = hold.covers("a") ? hold.progress_of("a") : nullptr;
+    if (progress != nullptr) std::ignore = progress->settled();
+  }
   for (const RunStanding& run : catalog.runs([](const std::string& /*camera*/) { return true; })) {
     invariant(!run.logs.empty() && check_log_name(run.logs.front()).has_value());
     invariant(catalog.sources().contains(run.source) && run.may_grow >= run.listed.open());
@@ -39,6 +54,8 @@ void play(Input& input) {
     const SourceId source = 1 + input.below(3);
     news.records.push_back(record_of(input.edited(some_manifest(input))));
     if (input.below(4) == 0) news.records.push_back(input.edited(record_of(SourceClosure{4, source})));
+    news.records.push_back(input.edited(record_of(input.edited(some_hold(input)))));
+    if (input.below(4) == 0) news.records.push_back(closure_of(some_hold(input)));
     news.watermarks.push_back(input.edited(Watermark{source, 1, steps, {}, {}, {{"a", 1, 8, {{1, 5, 8}}}}}));
     std::ignore = catalog.merge(input.edited(news), kNow);
     if (input.below(8) == 0) catalog.forget(news.records[input.below(news.records.size())].key);

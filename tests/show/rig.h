@@ -36,6 +36,10 @@ class Machine : private Link::Handler {
   void kill_agent();
   void start_agent();  // again; the camera stays silent
   void start_encoder();
+  void stop_encoder() {
+    timer_->cancel();
+    link_.reset();
+  }
   uint64_t frames_handed() const { return frames_; }
   uint64_t hash_of_frame(uint64_t frame) const { return hash_of(payload_of(frame).view()); }
 

@@ -47,6 +47,12 @@ ShowRoll Plan::roll() const {
   return roll;
 }
 
+bool is_recording(const Task& task) { return task.command == cli::kRecordCommand.name; }
+
+std::string key_of(const Task& task) { return is_recording(task) ? task.name + '\n' + task.place : task.name; }
+
+HoldId hold_id_of(const Task& recording) { return show_hold_id(recording.machine, key_of(recording)); }
+
 std::vector<std::string> uncovered_cameras(const Plan& plan, const Task& recording, const Identity& key) {
   const std::ranges::subrange selection(std::ranges::find(recording.words, "--"), recording.words.end());
   std::vector<std::string> cameras;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/core/identity.h"
+#include "base/wire/hold.h"
 #include "base/wire/show_messages.h"
 
 // A show file, with its patterns spelled out and its options checked.
@@ -31,6 +32,11 @@ struct Plan {
 
   ShowRoll roll() const;
 };
+
+bool is_recording(const Task& task);
+// A recording that moves to another folder is a new one, which must not wait for the old one to end.
+std::string key_of(const Task& task);
+HoldId hold_id_of(const Task& recording);
 
 // The show's cameras that a recording's patterns match and its key does not cover.
 std::vector<std::string> uncovered_cameras(const Plan& plan, const Task& recording, const Identity& key);

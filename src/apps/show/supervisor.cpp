@@ -35,11 +35,6 @@ struct SavedTakes {
   FRAMEALIGN_FIELDS(unfinished, wire::kMayEnd, standing_in)
 };
 
-bool is_recording(const Task& task) { return task.command == cli::kRecordCommand.name; }
-
-// A recording that moves to another folder is a new one, which must not wait for the old one to end.
-std::string key_of(const Task& task) { return is_recording(task) ? task.name + '\n' + task.place : task.name; }
-
 // A pipe stays when its camera is retired: an encoder that opened its path would otherwise fill the disk.
 Result<Descriptor> open_pipe(const fs::path& path) {
   const auto folder_access = fs::perms::owner_all | fs::perms::group_read | fs::perms::group_exec;

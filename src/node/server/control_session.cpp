@@ -12,23 +12,30 @@ constexpr size_t kMaxQueuedViewBytes = size_t{1} << 20;
 }  // namespace
 
 ControlSession::ControlSession(Node& node, Conductor& conductor, std::optional<Repair>& repair, ReportBoard& board,
-                               NodeCatalog& catalog, Link& link, const Hello& hello)
+                               HoldDesk& holds, Link& link, const Hello& hello)
     : node_(node),
       conductor_(conductor),
       repair_(repair),
       board_(board),
       link_(link),
-      catalog_(catalog, link),
+      catalog_(holds.catalog(), link),
+      hold_(holds, link),
       name_(hello.name),
       instance_(hello.instance),
       peer_host_(Address::parse(link.peer_address()).value_or(Address{}).host) {}
 
 Result<> ControlSession::on_message(Message& message) {
+  if (HoldPort::handles(message)) return hold_.on_message(message);  // the catalog limits its size
   if (message.body.size() > kMaxRequestBytes) return failure("a report has at most {} bytes", kMaxRequestBytes);
   if (CatalogPort::handles(message)) return catalog_.on_message(message);
   return wire::dispatch<Heartbeat, FollowView, PhaseReport, AgentReport, OutputReport, ShowReport, ListCameras,
                         StatusRequest, KeepLogbook, Dismiss, Command, CatchUpRequest>(
       message, [this](auto& body) { return handle(body); });
+}
+
+Result<> ControlSession::check() {
+  hold_.check();
+  return {};
 }
 
 void ControlSession::offer_view(ByteView encoded_view) {

@@ -3,6 +3,7 @@
 #include "cluster/conductor/conductor.h"
 #include "cluster/links/session.h"
 #include "node/catalog/catalog_port.h"
+#include "node/server/hold_port.h"
 #include "node/server/node.h"
 #include "node/server/report_board.h"
 #include "node/store/repair.h"
@@ -12,10 +13,11 @@ namespace framealign {
 // A node's side of a link for views, reports, status and commands.
 class ControlSession : public Session {
  public:
-  ControlSession(Node& node, Conductor& conductor, std::optional<Repair>& repair, ReportBoard& board,
-                 NodeCatalog& catalog, Link& link, const Hello& hello);
+  ControlSession(Node& node, Conductor& conductor, std::optional<Repair>& repair, ReportBoard& board, HoldDesk& holds,
+                 Link& link, const Hello& hello);
 
   Result<> on_message(Message& message) override;
+  Result<> check() override;
   void offer_view(ByteView encoded_view);
 
  private:
@@ -41,6 +43,7 @@ class ControlSession : public Session {
   ReportBoard& board_;
   Link& link_;
   CatalogPort catalog_;
+  HoldPort hold_;
   std::string name_;
   uint64_t instance_;
   std::string peer_host_;

@@ -135,6 +135,7 @@ class ClusterNode final : public Node {
     report.ring_limit.value = store_.ring_limit();
     report.time_of_day = time_of_day();
     report.kernel_lacks = host_.kernel_lacks();
+    report.holds = holds_.standings();
     board_.add_to(report);
     return report;
   }
@@ -213,7 +214,7 @@ class ClusterNode final : public Node {
       if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, link);
       if (hello.purpose == Purpose::ledger) return std::make_unique<LedgerSession>(host_, store_, catalog_, link);
       if (hello.purpose == Purpose::control) {
-        return std::make_unique<ControlSession>(*this, *conductor_, repair_, board_, catalog_, link, hello);
+        return std::make_unique<ControlSession>(*this, *conductor_, repair_, board_, holds_, link, hello);
       }
       return std::make_unique<WriterSession>(host_, store_, relays_, catalog_, link, hello,
                                              [this](const EntryHeader& header) { return age_of(header); });
@@ -333,6 +334,7 @@ class ClusterNode final : public Node {
   NodeCatalog catalog_;
   CatalogPeers catalog_peers_{host_, catalog_, view_, Hello{.name = options_.name, .instance = instance_}};
   Store store_;
+  HoldDesk holds_{catalog_, store_.retention(), [this] { return cluster_now().value_or(ClockReading{}).estimate; }};
   Mirrors mirrors_{host_, store_, view_, options_.name};
   Relays relays_{host_, view_, options_.name};
   std::optional<Scrub> scrub_;

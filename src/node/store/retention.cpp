@@ -115,6 +115,11 @@ bool Retention::lacks_any_of(const Ring::Segment& segment) {
   return false;
 }
 
+Duration Retention::time_left_for(HoldId id) const {
+  const auto found = std::ranges::find(honoured_, id, [](const Honoured& each) { return each.hold.id; });
+  return found != honoured_.end() ? found->standing.time_left : kNoEndInSight;
+}
+
 std::vector<HoldStanding> Retention::standings() const {
   std::vector<HoldStanding> standings;
   standings.reserve(honoured_.size());

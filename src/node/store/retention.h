@@ -20,6 +20,7 @@ class Retention {
   void maintain(MachineTime now);
   bool lacks_any_of(const Ring::Segment& segment);
   std::vector<HoldStanding> standings() const;
+  Duration time_left_for(HoldId id) const;
 
  private:
   struct Honoured {

@@ -1,0 +1,1 @@
+framealign_part(verdicts fa_cluster)

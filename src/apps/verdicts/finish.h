@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/wire/catalog.h"
+#include "base/wire/hold.h"
+#include "base/wire/reports.h"
+
+// Decides whether the power may go, from what sources, holds and nodes say now. Nothing here remembers or expires, so
+// forgetting can never give a yes.
+namespace framealign {
+
+struct FinishTerms {
+  std::set<std::string> without;  // silent machines, recordings and nodes that the operator gives up
+  bool accepts_losses = false;
+  // What a show file expects.
+  std::set<std::string> machines;
+  std::set<std::string> recordings;
+  std::set<std::string> absent;  // its machines that are known not to have run their part of it
+};
+
+struct MemberEvidence {
+  std::string name;
+  std::optional<NodeReport> report;  // empty unless it answers, and has told its catalog
+};
+
+struct FinishEvidence {
+  MachineTime now;
+  std::vector<MemberEvidence> members;
+  // These are zero until some node has had the cluster's time.
+  ClusterTime asked_at{};
+  ClusterTime all_saved_at{};  // a count of copies from before this may be out of date
+  // Since each source was last seen to list a further frame. One that has not been seen to is not here.
+  std::map<SourceId, Duration> since_a_frame;
+};
+
+enum class Safety : uint8_t {
+  unknown,
+  not_yet,
+  confirming,  // nothing is known to be amiss, and the last words are seconds away
+  incomplete,  // nothing more can be done, and a recording lacks frames for good
+  safe,
+};
+
+struct FinishVerdict {
+  Safety safety = Safety::unknown;
+  std::vector<std::string> awaited;
+  bool awaits_only_a_count = false;
+  std::vector<std::string> losses;
+  std::vector<std::string> machines;  // this and the next: those that it has checked
+  std::vector<std::string> recordings;
+  std::vector<CatalogRecord> closures;  // that would make the operator's words last
+};
+
+FinishVerdict judge_finish(const Catalog& catalog, const FinishEvidence& evidence, const FinishTerms& terms);
+
+}  // namespace framealign

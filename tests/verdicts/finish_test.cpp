@@ -1,0 +1,223 @@
+#include "apps/verdicts/finish.h"
+
+#include <gmock/gmock.h>
+
+namespace framealign {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr RunId kRun = first_run_of(7);
+constexpr ClusterTime kStart{100h};
+constexpr ClusterTime kEnd = kStart + 10s;
+
+// One machine has saved a take of 600 frames, and three nodes have counted their copies since.
+class Finish : public testing::Test {
+ protected:
+  Finish() {
+    for (const char* name : {"a", "b", "c"}) {
+      evidence_.members.push_back({name, NodeReport{.name = name, .ready = true, .now = kEnd + 20s}});
+      evidence_.members.back().report->store = {.recovering = false, .saving = true, .all_copied_at = kEnd + 19s};
+    }
+  }
+
+  FinishVerdict judge() const {
+    Catalog catalog;
+    for (const Manifest& manifest : manifests_) EXPECT_TRUE(catalog.merge(record_of(manifest)));
+    for (const Watermark& watermark : watermarks_) EXPECT_TRUE(catalog.merge(watermark, evidence_.now));
+    for (const Hold& hold : holds_) EXPECT_TRUE(catalog.merge(record_of(hold)));
+    for (const CatalogRecord& record : others_) EXPECT_TRUE(catalog.merge(record));
+    return judge_finish(catalog, evidence_, terms_);
+  }
+  std::vector<std::string> awaited() const { return judge().awaited; }
+  bool is_safe() const { return judge().safety == Safety::safe; }
+  NodeReport& node(size_t place) { return evidence_.members[place].report.value(); }
+
+  Hold& record(uint64_t frames_kept) {
+    const HeldCamera progress{"cam", {{kRun, 0, frames_kept}}};
+    return holds_.emplace_back(
+        Hold{holds_.size() + 1, 2, "iso", {"cam*"}, kStart, Hold::kOpenEnded, HoldState::recording, {progress}});
+  }
+  void go_on_capturing(uint64_t entries, std::vector<Range> unsaved = {}) {
+    manifests_[0].runs[0] = {.camera = "cam", .run = kRun, .earliest = kStart};
+    watermarks_[0].progress = {{"cam", kRun, entries, std::move(unsaved)}};
+  }
+  void keep_closures() {
+    others_ = judge().closures;
+    terms_ = {};
+  }
+
+  std::vector<Manifest> manifests_{
+      {.source = 1,
+       .version = 1,
+       .machine = "booth",
+       .predecessors_listed = true,
+       .runs = {{.camera = "cam", .run = kRun, .earliest = kStart, .latest = kEnd, .end = 601, .saved = true}}}};
+  std::vector<Watermark> watermarks_{{.source = 1, .version = 1, .number = 30, .through = kEnd + 16s}};
+  std::vector<Hold> holds_;
+  std::vector<CatalogRecord> others_;
+  FinishEvidence evidence_{.now = MachineTime(1000h), .asked_at = kEnd + 15s, .all_saved_at = kEnd + 17s};
+  FinishTerms terms_;
+};
+
+TEST_F(Finish, AShowWithNoRecordingIsSafeOnceItsSourcesAreFullySavedOrClosed) {
+  EXPECT_TRUE(is_safe());
+  EXPECT_THAT(judge().machines, ElementsAre("booth"));
+  watermarks_[0].age = 1h;
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("booth went silent")));
+  manifests_[0].said_goodbye = true;
+  EXPECT_TRUE(is_safe());
+}
+
+TEST_F(Finish, WithNoEvidenceItIsUnknown) {
+  manifests_.clear();
+  EXPECT_EQ(judge().safety, Safety::unknown);
+  for (MemberEvidence& member : evidence_.members) member.report.reset();
+  terms_.without = {"a", "b", "c"};
+  EXPECT_EQ(judge().safety, Safety::unknown);
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("no node")));
+}
+
+TEST_F(Finish, WaitsForEncodersThenBacklogsThenRecordersThenCopies) {
+  go_on_capturing(600, {{kRun, 593, 600}});
+  record(0);
+  node(0).holds = {{.id = 1, .author_is_heard = true}};
+  evidence_.since_a_frame[1] = 1s;
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("booth is still capturing"), HasSubstr("recorder iso")));
+  evidence_.since_a_frame[1] = 5s;
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("booth is saving its backlog"), HasSubstr("recorder iso")));
+  go_on_capturing(600);
+  holds_[0].progress[0].kept[0].end = 599;
+  EXPECT_THAT(awaited(), ElementsAre("recorder iso is reading to the end"));
+  holds_[0].progress[0].kept[0].end = 600;
+  node(1).store.single_copy_frames = 1;
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("second copies")));
+  node(1).store.single_copy_frames = 0;
+  EXPECT_TRUE(is_safe());
+  EXPECT_THAT(judge().recordings, ElementsAre("iso"));
+}
+
+TEST_F(Finish, GoesOnlyByWordsFromAfterItAsked) {
+  watermarks_[0].through = evidence_.asked_at - 1ns;
+  EXPECT_EQ(judge().safety, Safety::confirming);
+  watermarks_[0].through = evidence_.asked_at;
+  node(2).store.all_copied_at = evidence_.all_saved_at - 1ns;
+  EXPECT_EQ(judge().safety, Safety::confirming);
+}
+
+TEST_F(Finish, ASpareUnderASilentMachinesNameDoesNotHaveItsFramesButAnHeirToItsSpoolDoes) {
+  watermarks_[0].age = 20s;
+  manifests_.push_back({.source = 2, .version = 1, .machine = "booth", .predecessors_listed = true});
+  watermarks_.push_back({.source = 2, .version = 1, .number = 3, .through = kEnd + 16s});
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("booth went silent")));
+  std::tie(manifests_[1].predecessors, manifests_[1].predecessors_listed) = std::pair(std::vector<SourceId>{1}, false);
+  EXPECT_THAT(awaited(), ElementsAre("booth is reading its spool"));
+  manifests_[1].predecessors_listed = true;
+  EXPECT_TRUE(is_safe());
+}
+
+TEST_F(Finish, GivingUpADeadMachineClosesItAndAcceptsWhatWentWithIt) {
+  go_on_capturing(600, {{kRun, 590, 600}});
+  record(590);
+  node(0).holds = {{.id = 1, .author_is_heard = true}};
+  terms_.without = {"booth"};
+  EXPECT_FALSE(is_safe()) << "it is still heard";
+  EXPECT_THAT(judge().closures, IsEmpty());
+  watermarks_[0].age = 30 * 24h;
+  EXPECT_TRUE(is_safe());
+  EXPECT_THAT(judge().losses, ElementsAre("Recording iso lacks 10 frames of cam, whose machine was given up."));
+  keep_closures();
+  holds_[0].progress[0].missed = {{{kRun, 590, ManifestRun::kOpen}, Loss::lost}};
+  EXPECT_TRUE(is_safe());
+  EXPECT_THAT(judge().losses, ElementsAre(HasSubstr("lacks 10 frames")));
+}
+
+TEST_F(Finish, ASilentRecorderIsAwaitedUntilItRunsAgainOrIsGivenUp) {
+  record(400);
+  EXPECT_THAT(awaited(),
+              ElementsAre(HasSubstr("recorder iso went silent before the end, and lacks 200 frames of cam")));
+  record(600);  // another of its name
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("recorder iso went silent")));
+  terms_.without = {"iso"};
+  EXPECT_TRUE(is_safe());
+  EXPECT_THAT(judge().losses, ElementsAre(HasSubstr("Recorder iso stopped early")));
+  keep_closures();
+  EXPECT_TRUE(is_safe());
+  holds_[0].version += 2;
+  EXPECT_FALSE(is_safe()) << "its own later word overrules that";
+}
+
+TEST_F(Finish, ARecordingIsJudgedFromItsStartAndOnlyWithinItsTerms) {
+  Hold& hold = record(600);
+  hold.progress[0].kept[0].first = 300;
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("lacks 300 frames")));
+  hold.from = kEnd + 1s;
+  EXPECT_TRUE(is_safe());
+  std::tie(hold.from, hold.to) = std::pair(kStart - 1h, kStart - 1s);
+  EXPECT_TRUE(is_safe());
+  std::tie(hold.to, hold.cameras) = std::pair(kEnd, std::vector<std::string>{"other"});
+  EXPECT_TRUE(is_safe());
+}
+
+TEST_F(Finish, ARecordingThatEndedBeforeALateBacklogIsNotComplete) {
+  Hold& hold = record(600);
+  std::tie(hold.to, hold.state) = std::pair(kEnd, HoldState::complete);
+  EXPECT_TRUE(is_safe());
+  manifests_[0].runs.push_back(
+      {.camera = "cam2", .run = kRun, .earliest = kStart, .latest = kEnd, .end = 51, .saved = true});
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("recorder iso has ended, and lacks 50 frames of cam2")));
+}
+
+TEST_F(Finish, FramesThatOnlyAStoreKnowsOfAreOwedToo) {
+  record(600);
+  node(2).holds = {{.id = 1, .lacked_entries = 3}};
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("lacks some frames")));
+}
+
+TEST_F(Finish, ALossFailsItUnlessTheOperatorAcceptsThat) {
+  Hold& hold = record(500);
+  hold.progress[0].missed = {{{kRun, 500, 560}, Loss::expired}};
+  manifests_[0].runs[0].dropped = {{kRun, 560, 600}};
+  EXPECT_EQ(judge().safety, Safety::incomplete);
+  EXPECT_THAT(judge().losses, ElementsAre("Recording iso lacks 40 frames of cam for good: dropped.",
+                                          "Recording iso lacks 60 frames of cam for good: expired."));
+  terms_.accepts_losses = true;
+  EXPECT_TRUE(is_safe());
+  EXPECT_THAT(judge().closures, IsEmpty()) << "it goes on recording";
+  std::tie(hold.to, hold.state) = std::pair(kEnd, HoldState::complete);
+  keep_closures();
+  EXPECT_TRUE(is_safe());
+}
+
+TEST_F(Finish, WaitsForWhatTheShowFileExpectsAndHasNeverRun) {
+  record(0).state = HoldState::expected;
+  terms_ = {.machines = {"booth", "stage"}, .recordings = {"iso", "spare"}, .absent = {"truck"}};
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("the show file expects iso, spare, stage, truck;")));
+  terms_.without = {"iso", "spare", "stage", "truck"};
+  EXPECT_TRUE(is_safe());
+}
+
+TEST_F(Finish, ADamagedHoldIsNamedAndCanBeGivenUp) {
+  others_ = {{{RecordKind::hold, 0xabc}, 4, "rubbish"}};
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("hold abc is damaged")));
+  terms_.without = {"abc"};
+  EXPECT_TRUE(is_safe());
+}
+
+TEST_F(Finish, OneAbsentNodeHidesNothingUnlessAnotherMayHaveLostItsDisk) {
+  evidence_.members[0].report.reset();
+  EXPECT_TRUE(is_safe());
+  node(1).draining = true;
+  EXPECT_TRUE(is_safe());
+  node(1).store.catching_up_with = {"a"};
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("a may hold only copies")));
+  evidence_.members[1].report.reset();
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("a, b may hold only copies")));
+  terms_.without = {"a"};
+  EXPECT_TRUE(is_safe());
+}
+
+}  // namespace
+}  // namespace framealign

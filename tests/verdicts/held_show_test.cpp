@@ -1,0 +1,255 @@
+#include <gmock/gmock.h>
+
+#include "apps/show/show_holds.h"
+#include "apps/verdicts/finish_inquiry.h"
+#include "playout/copier/copier.h"
+#include "playout/copier/memory_folder.h"
+#include "show/rig.h"
+
+// Holds, the copier and `finish`, on three nodes in virtual time.
+namespace framealign::rig {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class HeldShow : public testing::Test, protected Rig {
+ protected:
+  struct Recorder {
+    Recorder(Host& host, std::vector<Address> nodes, MemoryFolder& folder, ClusterTime from, HoldId id)
+        : reader(LedgerReader::open(host, {.name = "iso", .nodes = std::move(nodes)}, [] {}).value()),
+          keeper(host, id, "iso"),
+          copier(host, *reader, &keeper, folder, folder, {.terms = {{"cam*", from}}}),
+          checkpoints(host, 1s, [this] { EXPECT_TRUE(copier.checkpoint(false)); }) {}
+    std::unique_ptr<LedgerReader> reader;
+    HoldKeeper keeper;
+    Copier copier;
+    Ticker checkpoints;
+  };
+  struct Gateway {
+    Gateway(Host& host, std::vector<Address> nodes)
+        : follower(host, std::move(nodes), Hello{.name = "truck"}, [] {}),
+          holds(host),
+          upkeep(host, 50ms, [this, &host] {
+            follower.maintain(host.now());
+            holds.maintain(follower.view());
+          }) {}
+    ViewFollower follower;
+    show::ShowHolds holds;
+    Ticker upkeep;
+  };
+
+  std::vector<Address> nodes() const {
+    return {seats[0].computer->address(), seats[1].computer->address(), seats[2].computer->address()};
+  }
+  void let_rings_grow_to(uint64_t bytes) {
+    for (const Seat& seat : seats) seat.drive->size_limit = bytes;
+  }
+  void start_cameras(int count) {
+    machine_ = &on_air(add_machine("cam0"));
+    for (int camera = 1; camera < count; ++camera) machine_->add_camera(fmt::format("cam{}", camera));
+  }
+  void stop_cameras() { machine_->stop_encoder(); }
+  void start_recorder(HoldId id = 7) {
+    truck_.restore_power();
+    recorder_.emplace(truck_.start_process(), nodes(), folder_, from_, id);
+  }
+  void kill_recorder() {
+    truck_.lose_power();
+    recorder_.reset();
+  }
+  void restart_node(size_t index, bool wiped = false) {
+    seats[index].computer->lose_power();
+    if (wiped) seats[index].drive->contents() = {};
+    seats[index].computer->restore_power();
+    start_node(index);
+  }
+  void wait_until_ready() {
+    const auto is_ready = [](const Seat& seat) { return seat.node->report().ready; };
+    ASSERT_TRUE(world.run_until([&] { return std::ranges::all_of(seats, is_ready); }, 3min));
+  }
+
+  FinishVerdict finish(FinishTerms terms = {}, Duration patience = 20s) {
+    FinishInquiry inquiry(desk_.start_process(), nodes(), std::move(terms));
+    world.run_until([&] { return inquiry.verdict().safety >= Safety::incomplete; }, patience);
+    FinishVerdict verdict = inquiry.verdict();
+    if (verdict.safety == Safety::safe) inquiry.publish_closures();
+    EXPECT_TRUE(world.run_until([&] { return inquiry.closures_are_kept(); }, 3s));
+    return verdict;
+  }
+  size_t saved_but_not_recorded() const {
+    std::set<Position> lacked(machine_->saved.begin(), machine_->saved.end());
+    if (!folder_.files().contains("cam0")) return lacked.size();
+    for (const auto& frame : folder_.files().at("cam0")) lacked.erase(frame.handed.entry.header.position());
+    return lacked.size();
+  }
+  std::vector<HoldStanding> standings(size_t node = 0) const { return seats[node].node->report().holds; }
+  static show::Task recording(const std::string& folder) {
+    return {.name = "iso",
+            .machine = "truck",
+            .runner = Runner::gateway,
+            .command = "record",
+            .words = {"--", "cam*"},
+            .place = folder};
+  }
+
+  ClusterTime from_{1ns};
+  Machine* machine_ = nullptr;
+  sim::Computer& truck_ = world.add_computer("truck");
+  sim::Computer& desk_ = world.add_computer("desk");
+  MemoryFolder folder_;
+  std::optional<Recorder> recorder_;
+};
+
+TEST_F(HeldShow, WithNoAgentFinishKnowsNothing) { EXPECT_EQ(finish().safety, Safety::unknown); }
+
+TEST_F(HeldShow, FinishIsSafeOnlyOnceTheCamerasHaveStoppedAndTheRecordingHasAll) {
+  start_recorder();
+  start_cameras(2);
+  EXPECT_THAT(finish().awaited, Contains(HasSubstr("still capturing")));
+  stop_cameras();
+  const FinishVerdict verdict = finish();
+  EXPECT_EQ(verdict.safety, Safety::safe) << testing::PrintToString(verdict.awaited);
+  EXPECT_THAT(verdict.recordings, ElementsAre("iso"));
+  EXPECT_GT(machine_->saved.size(), 900);
+  EXPECT_EQ(saved_but_not_recorded(), 0);
+}
+
+TEST_F(HeldShow, ARecorderThatIsAwayForTwiceTheHistoryLosesNothingThoughEveryNodeRestarts) {
+  let_rings_grow_to(uint64_t{1} << 40);
+  start_recorder();
+  start_cameras(8);
+  world.run_for(5s);
+  kill_recorder();
+  for (size_t node = 0; node < seats.size(); ++node) {
+    world.run_for(kDefaultHistory);
+    restart_node(node, node == 1);
+    wait_until_ready();
+  }
+  stop_cameras();
+  EXPECT_GT(standings(1).at(0).lacked_for, kDefaultHistory);
+  EXPECT_THAT(finish().awaited, ElementsAre(HasSubstr("recorder iso went silent before the end")));
+  start_recorder();
+  EXPECT_EQ(finish({}, 2min).safety, Safety::safe);
+  EXPECT_EQ(saved_but_not_recorded(), 0);
+}
+
+TEST_F(HeldShow, RingsDoNotGrowPastTheHistoryForARecorderThatKeepsUp) {
+  let_rings_grow_to(uint64_t{1} << 40);
+  start_recorder();
+  start_cameras(1);
+  machine_->frame_bytes = 160'000;
+  world.run_for(3min);
+  const uint64_t ring_bytes = seats[0].node->report().store.ring_bytes;
+  machine_->kill_agent();
+  machine_->start_agent();
+  machine_->start_encoder();
+  world.run_for(5min);
+  EXPECT_EQ(seats[0].node->report().store.ring_bytes, ring_bytes);
+  EXPECT_LT(standings().at(0).lacked_for, 5s);
+}
+
+TEST_F(HeldShow, ARecorderThatIsFarBehindOnATightLinkLosesNothingWhenANodeDies) {
+  let_rings_grow_to(uint64_t{1} << 40);
+  start_recorder();
+  start_cameras(12);
+  world.run_for(5s);
+  kill_recorder();
+  world.run_for(150s);
+  truck_.set_link_mbps(1.2 * 12 * 8);
+  start_recorder();
+  seats[1].computer->lose_power();
+  world.run_for(60s);
+  stop_cameras();
+  EXPECT_EQ(finish({}, 5min).safety, Safety::safe);
+  EXPECT_GT(world.count_of("frame_repaired"), 0);
+  EXPECT_EQ(saved_but_not_recorded(), 0);
+}
+
+TEST_F(HeldShow, OnFullDisksTheLossIsForetoldAndThenFailsFinish) {
+  start_recorder();
+  start_cameras(12);
+  world.run_for(5s);
+  kill_recorder();
+  world.run_for(5s);
+  EXPECT_LT(standings().at(0).time_left, 1min);
+  EXPECT_EQ(world.count_of("ring_overwrote_lacked_frames"), 0);
+  world.run_for(1min);
+  stop_cameras();
+  start_recorder();
+  const FinishVerdict verdict = finish({}, 1min);
+  EXPECT_EQ(verdict.safety, Safety::incomplete) << testing::PrintToString(verdict.awaited);
+  EXPECT_THAT(verdict.losses, ElementsAre(HasSubstr("for good: expired")));
+  EXPECT_EQ(finish({.accepts_losses = true}).safety, Safety::safe);
+}
+
+TEST_F(HeldShow, NoOutageMakesFinishForgetARecorderUntilItIsGivenUp) {
+  start_recorder();
+  start_cameras(1);
+  world.run_for(5s);
+  kill_recorder();
+  for (const size_t node : {1, 2}) seats[node].computer->lose_power();
+  world.run_for(10s);
+  stop_cameras();
+  world.run_for(11min);
+  for (const size_t node : {1, 2, 0}) restart_node(node);
+  wait_until_ready();
+  EXPECT_THAT(finish().awaited, ElementsAre(HasSubstr("recorder iso went silent before the end")));
+  EXPECT_EQ(finish({.without = {"iso"}}).safety, Safety::safe);
+  EXPECT_EQ(finish().safety, Safety::safe);
+  EXPECT_TRUE(standings().empty());
+  start_recorder();
+  world.run_for(3s);
+  EXPECT_EQ(standings().size(), 1) << "its own word overrules the operator's";
+}
+
+TEST_F(HeldShow, FinishNamesADeadMachineAndIsSafeOnlyWithoutIt) {
+  start_recorder();
+  start_cameras(2);
+  world.run_for(5s);
+  machine_->computer.lose_power();
+  world.run_for(10min);
+  const std::string name = machine_->agent_name;
+  EXPECT_THAT(finish().awaited, Contains(HasSubstr(name + " went silent")));
+  const FinishVerdict verdict = finish({.without = {name}});
+  EXPECT_EQ(verdict.safety, Safety::safe) << testing::PrintToString(verdict.awaited);
+  EXPECT_EQ(finish().safety, Safety::safe);
+}
+
+TEST_F(HeldShow, ARecordingThatNeverBeganIsKeptFromWhenItsGatewayAskedAndMayBeMendedByANewFolder) {
+  let_rings_grow_to(uint64_t{1} << 40);
+  Gateway gateway(desk_.start_process(), nodes());
+  gateway.holds.follow({recording("full disk")});
+  start_cameras(8);
+  world.run_for(2 * kDefaultHistory);
+  stop_cameras();
+  EXPECT_THAT(finish().awaited, ElementsAre(HasSubstr("the show file expects iso;")));
+
+  gateway.holds.follow({recording("other disk")});
+  world.run_for(2s);
+  const HoldId id = show::hold_id_of(recording("other disk"));
+  HoldKeeper asker(desk_.start_process(), id, "iso");
+  world.run_until([&] { return asker.maintain(gateway.follower.view()), asker.knows_earlier_word(); }, 3s);
+  from_ = asker.earlier_word().value().from;
+  start_recorder(id);
+  EXPECT_EQ(finish({.recordings = {"iso"}}, 2min).safety, Safety::safe);
+  EXPECT_EQ(saved_but_not_recorded(), 0);
+  EXPECT_EQ(standings().size(), 1);
+}
+
+TEST_F(HeldShow, AGatewayThatStartsLeavesARecordersHoldAlone) {
+  start_cameras(1);
+  Gateway gateway(desk_.start_process(), nodes());
+  gateway.holds.follow({recording("disk")});
+  start_recorder(show::hold_id_of(recording("disk")));
+  world.run_for(3s);
+  kill_recorder();
+  Gateway restarted(desk_.start_process(), nodes());
+  restarted.holds.follow({recording("disk")});
+  world.run_for(3s);
+  for (size_t node = 0; node < seats.size(); ++node) EXPECT_EQ(standings(node).at(0).state, HoldState::recording);
+}
+
+}  // namespace
+}  // namespace framealign::rig
