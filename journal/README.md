@@ -108,6 +108,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [A second checker](a-second-checker-from-the-protocol-page.md) | Python, written from the protocol page alone |
 | [The simulator](simulator.md) | The shipped logic in virtual time, with stand-in payloads |
 | [Random streams](a-random-stream-for-each-part.md) | One for each process, link and disk, so that a fix moves no other test's draws |
+| [The plain rule](the-plain-rule.md) | Recordings are checked by one rule with two excuses, and `record` and `finish` run in the simulator |
 | [Verdicts that judged nothing](verdicts-that-judged-nothing.md) | A scenario sets the margin, no timely frame is a failure, and arrivals are counted with no excuses |
 | [Faults without root](faults-without-root.md) | A layer above the sockets, steered through shared memory |
 | [Links that tell the truth](links-that-tell-the-truth.md) | Real packets in drills, and a model of Linux's TCP in the simulator |

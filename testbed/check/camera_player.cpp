@@ -68,12 +68,17 @@ void CameraPlayer::on_connected() {
 }
 
 void CameraPlayer::on_disconnected() {
-  unanswered_.clear();
+  while (!unanswered_.empty()) give_up_oldest_answer();
   opened_ = false;
 }
 
+void CameraPlayer::give_up_oldest_answer() {
+  context_.rows.unanswered.push_back(unanswered_.front().row);
+  unanswered_.pop_front();
+}
+
 Result<> CameraPlayer::on_taken(const FrameTaken& taken) {
-  while (!unanswered_.empty() && unanswered_.front().tag < taken.tag) unanswered_.pop_front();
+  while (!unanswered_.empty() && unanswered_.front().tag < taken.tag) give_up_oldest_answer();
   if (unanswered_.empty() || unanswered_.front().tag != taken.tag) {
     return failure("the agent took frame {} of {} twice, or out of order", taken.tag, camera_.name);
   }

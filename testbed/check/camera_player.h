@@ -46,6 +46,7 @@ class CameraPlayer {
   void open(TrueTime now);
   void send_anchor(TrueTime now);
   void hand_over(const ModelFrame& frame, TrueTime now);
+  void give_up_oldest_answer();
   void give_up();
   TrueTime next_output() const;
   template <class Message>

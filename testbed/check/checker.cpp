@@ -50,12 +50,14 @@ void Checker::settle() {
   const TrueTime overdue = findings_.now - run_.history - kLongestWait;
   std::vector<uint64_t> first_needed(ledgers_.size(), UINT64_MAX);
   TrueTime unwanted = findings_.now;
+  TrueTime overdue_everywhere = overdue;  // an output that was stopped may yet add a camera, back where it stood
   for (checking::OutputJudge& output : outputs_) {
-    output.settle(overdue, findings_.now - kDrainLimit - kLongestRowLag, first_needed);  // until it has been closed
+    const TrueTime lately = findings_.now - kDrainLimit - kLongestRowLag;  // until it has been closed
+    overdue_everywhere = std::min(overdue_everywhere, output.settle(overdue, lately, first_needed));
     unwanted = std::min(unwanted, output.may_subscribe_from());
   }
   for (checking::Ledger& ledger : ledgers_) {
-    ledger.retire(first_needed[ledger.camera()], unwanted - kKeptBehindOutputs, overdue);
+    ledger.retire(first_needed[ledger.camera()], unwanted - kKeptBehindOutputs, overdue_everywhere);
   }
 }
 

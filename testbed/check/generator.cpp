@@ -64,12 +64,13 @@ class MachineGenerator final : public Generator, Link::Handler {
     if (!context_.link && !closed) connect();
     const bool finished = closed && std::ranges::none_of(players_, &CameraPlayer::awaits_answers);
     CaptureBatch& rows = context_.rows;
-    if (rows.taken.empty() && rows.saved.empty() && finished == finished_) return;
+    if (rows.taken.empty() && rows.saved.empty() && rows.unanswered.empty() && finished == finished_) return;
     rows.machine = options_.machine;
     rows.finished = finished_ = finished;
     sink_.take(rows);  // a copy, so that the vectors keep their room
     rows.taken.clear();
     rows.saved.clear();
+    rows.unanswered.clear();
   }
 
   void on_message(Message& message) override {

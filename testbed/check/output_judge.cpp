@@ -161,7 +161,7 @@ std::optional<Span> OutputJudge::check_frames(const OutputBatch& group) {
     Ledger& ledger = ledgers_[row.camera];
     std::optional<uint64_t>& place = places_[number];
     if (!place || *place < ledger.begin()) {
-      place ? complain(Breach::repeated, "was accounted for long ago")
+      place ? complain(Breach::repeated, "is older than any frame that the output could still be owed")
             : complain(Breach::altered, "was never captured");
       place.reset();
       continue;
@@ -356,7 +356,7 @@ TrueTime OutputJudge::before_stops(TrueTime overdue) const {
   return overdue;
 }
 
-void OutputJudge::settle(TrueTime overdue, TrueTime lately, std::vector<uint64_t>& first_needed) {
+TrueTime OutputJudge::settle(TrueTime overdue, TrueTime lately, std::vector<uint64_t>& first_needed) {
   overdue = before_stops(overdue);
   if (!state_.live() && overdue > findings_.run.start) overdue = std::min(overdue, trickles_from(lately));
   if (long_dead()) overdue = std::max(overdue, findings_.now - kSurvivableCut);
@@ -364,6 +364,7 @@ void OutputJudge::settle(TrueTime overdue, TrueTime lately, std::vector<uint64_t
     track.settle(passed_, overdue);
     first_needed[camera] = std::min(first_needed[camera], track.first_needed());
   }
+  return overdue;
 }
 
 void OutputJudge::finish() {

@@ -17,8 +17,8 @@ class OutputJudge {
   void take(OutputBatch batch) { queue_.push_back(std::move(batch)); }
   // Judges the batches received before `before`. One that names an unknown frame waits for it, until `give_up`.
   void judge_queued(TrueTime before, TrueTime give_up);
-  // Lowers each camera's `first_needed` to what this output still needs.
-  void settle(TrueTime overdue, TrueTime lately, std::vector<uint64_t>& first_needed);
+  // Lowers each camera's `first_needed` to what this output still needs. Gives `overdue` as it applies to this output.
+  TrueTime settle(TrueTime overdue, TrueTime lately, std::vector<uint64_t>& first_needed);
   void finish();
 
   TrueTime may_subscribe_from() const;  // the earliest capture time that a new subscription could cover

@@ -38,8 +38,9 @@ struct CaptureBatch {
   uint32_t machine = 0;
   std::vector<TakenRow> taken;
   std::vector<SavedRow> saved;
-  bool finished = false;  // capture is over, and no more frames will be taken
-  FRAMEALIGN_FIELDS(machine, taken, saved, finished)
+  bool finished = false;             // capture is over, and no more frames will be taken
+  std::vector<TakenRow> unanswered;  // handed to an agent that never named them; its spool may have them all the same
+  FRAMEALIGN_FIELDS(machine, taken, saved, finished, unanswered)
 };
 
 // The last two are the application's own requests. They are checked, but are no part of the record.

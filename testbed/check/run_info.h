@@ -57,6 +57,7 @@ struct RunInfo {
   TrueTime start{};
   TrueTime end{};
   uint32_t nodes = 3;
+  uint32_t recordings = 0;
   Duration history = 60s;
   Duration timely = kDefaultTimely;
   bool needs_timely_frames = true;

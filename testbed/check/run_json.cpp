@@ -168,7 +168,7 @@ Result<> check_references(const RunInfo& run) {
     return failure("cameras must be listed in the order of their machines, which count from 0");
   }
   const std::array<size_t, kTargetKindNames.size()> counts{run.nodes + run.events.size(), run.machines(),
-                                                           run.cameras.size(), run.outputs.size()};
+                                                           run.cameras.size(), run.outputs.size(), run.recordings};
   for (const EventInfo& info : run.events) {
     const Target& target = info.event.target;
     if (target.first >= counts.at(static_cast<size_t>(target.kind))) return failure("there is no {}", target.text());
@@ -185,6 +185,7 @@ std::string to_json(const RunInfo& run) {
                   {"end_ns", to_ns(run.end)},
                   {"finished_ns", run.finished ? to_ns(*run.finished) : kUnused},
                   {"nodes", run.nodes},
+                  {"recordings", run.recordings},
                   {"history_ms", milliseconds(run.history)},
                   {"timely_ms", milliseconds(run.timely)},
                   {"needs_timely_frames", run.needs_timely_frames},
@@ -205,6 +206,7 @@ Result<RunInfo> parse_run_json(std::string_view text) {
                 .start = time_in(json.at("start_ns")),
                 .end = time_in(json.at("end_ns")),
                 .nodes = json.value("nodes", RunInfo().nodes),
+                .recordings = json.value("recordings", 0U),
                 .history = duration_in(json.value("history_ms", to_ms(RunInfo().history))),
                 .timely = duration_in(json.value("timely_ms", to_ms(kDefaultTimely))),
                 .needs_timely_frames = json.value("needs_timely_frames", true),

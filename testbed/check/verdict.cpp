@@ -43,7 +43,7 @@ std::string share_of(const Share& share, std::string_view what, std::string_view
 std::vector<PromiseLine> promise_lines(const Verdict& verdict) {
   const Figures& figures = verdict.figures;
   using enum Breach;
-  return {
+  std::vector<PromiseLine> lines{
       {"aligned", {misaligned, altered}, fmt::format("worst spread {:.2f} ms of 8.3", to_ms(figures.worst_spread))},
       {"saved",
        {repeated, missing, unsaved},
@@ -66,6 +66,11 @@ std::vector<PromiseLine> promise_lines(const Verdict& verdict) {
       {"together", {split, scattered}, share_of(figures.together, "genlocked exposures", "in one group")},
       {"recorded", {incomplete}, share_of(figures.recorded, "frames", "given to recorders")},
   };
+  if (figures.recordings > 0) {
+    lines.push_back(
+        {"kept", {unrecorded, unsafe, unfinished}, share_of(figures.kept, "acknowledged frames", "in recordings")});
+  }
+  return lines;
 }
 
 std::string breaches_in(const Verdict& verdict, const PromiseLine& line) {
@@ -82,8 +87,8 @@ std::string headline_of(const Verdict& verdict) {
   std::string text = "every promise held";
   if (verdict.judged_nothing())
     text = verdict.held() ? "no live frame was judged" : "FAILED, as no live frame was judged";
-  const uint64_t owed = figures.on_air.whole + figures.recorded.whole;
-  const uint64_t lacking = owed - figures.on_air.part - figures.recorded.part;
+  const uint64_t owed = figures.on_air.whole + figures.recorded.whole + figures.kept.whole;
+  const uint64_t lacking = owed - figures.on_air.part - figures.recorded.part - figures.kept.part;
   if (lacking == 0) return text;
   return fmt::format("{}, {} {} of {} subscribed frames DID NOT ARRIVE", text, verdict.judged_nothing() ? "and" : "but",
                      lacking, owed);
@@ -147,6 +152,7 @@ Json json_of(const Figures& figures) {
           {"delivered", json_of(figures.delivered)},
           {"timely", json_of(figures.timely)},
           {"recorded", json_of(figures.recorded)},
+          {"kept", json_of(figures.kept)},
           {"together", json_of(figures.together)},
           {"on_air", json_of(figures.on_air)},
           {"judged", json_of(Share{figures.timely.whole, figures.on_air.whole})},

@@ -32,10 +32,14 @@ enum class Breach : uint8_t {
   unsaved,      // from a working machine, but never taken or never acknowledged
   incomplete,   // saved, but not given to a recorder
   unheeded,     // a subscription began late, or ended unasked
+  unrecorded,   // acknowledged, but not in a recording once all faults had healed
+  unsafe,       // a show was called safe while a recording lacked frames
+  unfinished,   // a recording never ended, or a show was never called safe, once all faults had healed
 };
-inline constexpr auto kBreachNames = std::to_array<std::string_view>(
-    {"misaligned", "altered", "repeated", "missing", "disordered", "overdue", "mismarked", "shifted", "undecodable",
-     "frozen", "split", "scattered", "withheld", "unsaved", "incomplete", "unheeded"});
+inline constexpr auto kBreachNames =
+    std::to_array<std::string_view>({"misaligned", "altered", "repeated", "missing", "disordered", "overdue",
+                                     "mismarked", "shifted", "undecodable", "frozen", "split", "scattered", "withheld",
+                                     "unsaved", "incomplete", "unheeded", "unrecorded", "unsafe", "unfinished"});
 
 inline std::string_view name_of(Breach breach) { return kBreachNames.at(static_cast<size_t>(breach)); }
 
@@ -84,6 +88,8 @@ struct Figures {
   Share delivered;  // of the frames that outputs subscribed to
   Share on_air;     // the same at live outputs, from each subscription's first keyframe
   Share recorded;   // and at recorders
+  Share kept;       // of the acknowledged frames that recordings owe
+  size_t recordings = 0;
   Hole longest_hole;
   std::map<std::string, uint64_t> gap_frames;  // by reason
 };

@@ -82,7 +82,8 @@ std::optional<TrueTime> Director::advance() {
     if (act_ == Act::running) {
       watch_drains();
       audit_->advance(stage_.now());
-      if (audit_->drained()) begin_closing();
+      if (audit_->drained() && (plan_.recordings.empty() || (cues_.empty() && stage_.wrap_up_recordings())))
+        begin_closing();
     }
   }
   if (act_ == Act::closing && (stage_.close_viewers() || stage_.now() >= act_began_ + kCloseLimit)) finish();
@@ -146,6 +147,7 @@ void Director::begin_capture() {
   act_ = Act::running;
   stage_.capture(capture_start_, capture_start_ + plan_.duration);
   for (const OutputPlan& output : plan_.outputs) start({TargetKind::output, output.index});
+  for (const RecordingPlan& recording : plan_.recordings) start({TargetKind::recording, recording.index});
   schedule_disk_copies();
   for (const PlannedEvent& planned : plan_.events) {
     if (capture_start_ + planned.at < act_began_ && planned.event.kind != EventKind::add_node) continue;
@@ -187,6 +189,7 @@ void Director::fire(const PlannedEvent& planned) {
   tell(fmt::format("{} {}:{}{}", name_of(event.kind), role_of(party), party.index,
                    planned.length ? fmt::format(" for {:g} s", to_seconds(*planned.length)) : ""));
   const size_t id = audit_->event_began(planned, party.index, stage_.now());
+  if (on_event) on_event(describe_event(planned, party.index, stage_.now()));
   switch (event.kind) {
     case EventKind::kill:
     case EventKind::power_loss:
@@ -325,6 +328,8 @@ void Director::update_conditions(Party party) {
     add_cable(sum, plan_.nodes[party.index].link_mbps, plan_.scenario.cluster.cable);
   } else if (party.kind == TargetKind::machine) {
     add_cable(sum, plan_.machines[party.index].link_mbps, plan_.machines[party.index].cable);
+  } else if (party.kind == TargetKind::recording) {
+    add_cable(sum, plan_.recordings[party.index].link_mbps, {});
   } else {
     add_cable(sum, plan_.outputs[party.index].link_mbps, plan_.outputs[party.index].cable);
   }

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "testbed/check/audit.h"
+#include "testbed/check/run_info.h"
 #include "testbed/director/stage.h"
 
 namespace framealign {
@@ -33,6 +34,7 @@ class Director {
   void fail(std::string what);                      // such as a crash; the run goes on
   void abort(std::string what);                     // fails, and ends the run at the next advance()
   std::function<void(const std::string&)> narrate;  // if set, is told of each phase and event
+  std::function<void(const EventInfo&)> on_event;   // and this of each event, with its one target
 
  private:
   enum class Act : uint8_t { opening, locking, running, closing, over };

@@ -10,7 +10,7 @@
 
 namespace framealign {
 
-// A node, a machine's agent, or an output.
+// A node, a machine's agent, an output or a recorder.
 struct Party {
   TargetKind kind = TargetKind::node;
   uint32_t index = 0;
@@ -78,6 +78,8 @@ class Stage {
   virtual void capture(TrueTime start, TrueTime end) = 0;  // Generator::capture(), on every machine; viewers start next
   virtual void apply_to_encoders(uint32_t machine, const PlannedEvent& event) = 0;  // Generator::apply()
 
+  // It is polled once the run has drained and no event is left to begin or end, until the recordings are over.
+  virtual bool wrap_up_recordings() { return true; }
   // Viewer::close(), on every running viewer. It is polled until their last batches have been passed on.
   virtual bool close_viewers() = 0;
   virtual std::vector<ProcessUse> process_use() const = 0;

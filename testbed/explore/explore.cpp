@@ -6,6 +6,8 @@
 #include "testbed/explore/draw.h"
 #include "testbed/explore/draw_blackouts.h"
 #include "testbed/explore/draw_edges.h"
+#include "testbed/explore/draw_recordings.h"
+#include "testbed/explore/draw_scale.h"
 #include "testbed/explore/shrink.h"
 
 namespace framealign::sim {
@@ -65,6 +67,8 @@ Result<bool> explore(const ExploreOptions& options) {
     scenario.seed = options.first_seed + n;
     if (options.blackouts) draw_blackouts(scenario);
     if (options.edges) draw_edges(scenario);
+    if (options.scale) draw_scale(scenario);
+    if (options.recordings) draw_recordings(scenario);
     return scenario;
   };
   Tally tally;

@@ -15,6 +15,8 @@ struct ExploreOptions {
   bool hard_paths = false;
   bool blackouts = false;
   bool edges = false;
+  bool scale = false;
+  bool recordings = false;
   bool shrink = true;
   bool stop_at_first = false;
   std::optional<std::filesystem::path> keep;  // a folder for every failing seed's scenario, as drawn

@@ -27,7 +27,8 @@ std::string without(const std::vector<std::string>& lines, size_t first, size_t 
 }
 
 uint64_t cost_of(const Scenario& scenario) {
-  return uint64_t{scenario.count_of(TargetKind::camera)} * scenario.count_of(TargetKind::output);
+  return uint64_t{scenario.count_of(TargetKind::camera)} *
+         (scenario.count_of(TargetKind::output) + scenario.count_of(TargetKind::recording));
 }
 
 }  // namespace

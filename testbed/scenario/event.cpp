@@ -53,6 +53,7 @@ bool can_target(EventKind event, TargetKind target) {
     case EventKind::throttle:
       return target != TargetKind::camera;
     case EventKind::power_loss:
+      return target == TargetKind::node || target == TargetKind::machine || target == TargetKind::recording;
     case EventKind::step_clock:
     case EventKind::change_drift:
       return target == TargetKind::node || target == TargetKind::machine;

@@ -31,8 +31,9 @@ inline constexpr auto kEventKindNames = std::to_array<std::string_view>(
     {"kill", "power_loss", "pause", "partition", "congest", "throttle", "slow_disk", "full_disk", "stall",
      "restart_encoder", "step_clock", "change_drift", "add_node", "drain_node", "unreadable_disk"});
 
-enum class TargetKind : uint8_t { node, machine, camera, output };
-inline constexpr auto kTargetKindNames = std::to_array<std::string_view>({"node", "machine", "camera", "output"});
+enum class TargetKind : uint8_t { node, machine, camera, output, recording };
+inline constexpr auto kTargetKindNames =
+    std::to_array<std::string_view>({"node", "machine", "camera", "output", "recording"});
 
 enum class Selection : uint8_t { numbers, any, all, timebase, busiest };
 

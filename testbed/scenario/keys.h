@@ -41,6 +41,7 @@ void list(Keys& keys, ClusterBlock& block) {
   keys.read("link_mbps", block.link_mbps, kLeastMbps, kMaxMbps);
   list(keys, block.cable);
   keys.read("history_s", block.history_s, 1, kMaxSeconds);
+  keys.read("disk_gb", block.disk_gb, 0.3, 1e6);
   keys.read("tls", block.tls);
   keys.read("rtt_ms", block.rtt_ms, 0, kMaxDelayMs);
   keys.read("cloud", block.cloud);
@@ -93,6 +94,16 @@ void list(Keys& keys, OutputBlock& block) {
   keys.read("rtt_ms", block.rtt_ms, 0, kMaxDelayMs);
   keys.read("link_mbps", block.link_mbps, kLeastMbps, kMaxMbps);
   list(keys, block.cable);
+}
+
+template <class Keys>
+void list(Keys& keys, RecordingBlock& block) {
+  keys.read("count", block.count, 0, kMaxOutputs);
+  keys.read("start_s", block.start_s, 0, kMaxSeconds);
+  keys.read("rewind_s", block.rewind_s, 0, kMaxSeconds);
+  keys.read("stop_s", block.stop_s, 0, kMaxSeconds);
+  keys.read("rtt_ms", block.rtt_ms, 0, kMaxDelayMs);
+  keys.read("link_mbps", block.link_mbps, kLeastMbps, kMaxMbps);
 }
 
 // `event.kind` must be set: it decides which keys there are.

@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxKnownNodes = 8;
 
+}  // namespace
+
 // A client is told of a few nodes, as an engineer would list them, and learns the rest. Nodes that join later are
 // listed too, since the first ones may all have drained by the time a client restarts.
 std::vector<Address> known_nodes(const Plan& plan, std::span<const Address> nodes) {
@@ -16,8 +18,6 @@ std::vector<Address> known_nodes(const Plan& plan, std::span<const Address> node
   known.insert(known.end(), added.begin(), added.end());
   return known;
 }
-
-}  // namespace
 
 NodeOptions node_options(const Plan& plan, uint32_t node, std::span<const Address> nodes) {
   NodeOptions options{.name = plan.nodes[node].name, .listen = nodes[node], .advertise = nodes[node]};

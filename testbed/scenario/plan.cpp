@@ -138,6 +138,22 @@ void draw_outputs(Plan& plan) {
   }
 }
 
+RecordingPlan draw_recording(const Plan& plan, const RecordingBlock& block) {
+  const auto index = static_cast<uint32_t>(plan.recordings.size());
+  Random random(plan.scenario.seed, "recording", index);
+  const MachineBlock usual;
+  return {.index = index,
+          .name = fmt::format("recording-{}", index),
+          .clock = draw_clock(random, usual.drift_ppm, usual.wander_ppm),
+          .cameras = planning::first_pick(plan, {.cameras = block.cameras, .pick = Pick::uniform}, 0, random),
+          .by_pattern = !block.cameras,
+          .start = from_seconds(random.within(block.start_s)),
+          .rewind = from_seconds(block.rewind_s),
+          .stop = block.stop_s ? std::optional(from_seconds(*block.stop_s)) : std::nullopt,
+          .round_trip = from_ms(random.within(block.rtt_ms)),
+          .link_mbps = block.link_mbps};
+}
+
 void draw_nodes(Plan& plan) {
   const ClusterBlock& cluster = plan.scenario.cluster;
   const auto added = std::ranges::count(plan.events, EventKind::add_node,
@@ -161,6 +177,9 @@ Plan make_plan(const Scenario& scenario) {
             .events = planning::expand_events(scenario)};
   draw_machines(plan);
   draw_outputs(plan);
+  for (const RecordingBlock& block : scenario.recordings) {
+    for (uint32_t place = 0; place < block.count; ++place) plan.recordings.push_back(draw_recording(plan, block));
+  }
   draw_nodes(plan);
   return plan;
 }

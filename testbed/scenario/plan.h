@@ -83,6 +83,19 @@ struct OutputPlan {
   bool restarts = false;  // an event kills it and starts it again, so it must report its cursor
 };
 
+struct RecordingPlan {
+  uint32_t index = 0;
+  std::string name;
+  ClockPlan clock;
+  std::vector<uint32_t> cameras;
+  bool by_pattern = false;
+  Duration start{};
+  Duration rewind{};
+  std::optional<Duration> stop;  // empty: once the show is over and its faults have healed
+  Duration round_trip{};
+  std::optional<double> link_mbps;
+};
+
 // One firing of an event, on one target.
 struct PlannedEvent {
   Duration at{};                   // from the start of capture
@@ -100,6 +113,7 @@ struct Plan {
   std::vector<MachinePlan> machines;
   std::vector<CameraPlan> cameras;
   std::vector<OutputPlan> outputs;
+  std::vector<RecordingPlan> recordings;
   std::vector<PlannedEvent> events;     // in order of time
   std::vector<uint32_t> by_popularity;  // all cameras, for zipf picks
 
@@ -115,6 +129,7 @@ uint32_t seats_for(uint32_t nodes);  // how many of the first nodes vote
 std::vector<uint32_t> repick(const Plan& plan, const OutputPlan& output, uint64_t step, std::vector<uint32_t> cameras);
 
 // `nodes` has an address for each of Plan::nodes.
+std::vector<Address> known_nodes(const Plan& plan, std::span<const Address> nodes);
 NodeOptions node_options(const Plan& plan, uint32_t node, std::span<const Address> nodes);
 AgentOptions agent_options(const Plan& plan, uint32_t machine, std::span<const Address> nodes, const Address& encoders);
 OutputOptions output_options(const Plan& plan, uint32_t output, std::span<const Address> nodes);

@@ -12,6 +12,7 @@ constexpr double kBytesPerMegabit = 1e6 / 8;
 constexpr double kRecordOverheadBytes = 256;
 constexpr double kPaddingBytesPerSecond = 2e6;  // each group commit is padded to a block
 constexpr uint64_t kSegmentBytes = uint64_t{32} << 20;
+constexpr uint64_t kAmpleDiskBytes = uint64_t{1} << 44;
 constexpr uint64_t kSpareSegments = 3;  // the one being written, the one being freed, and partly used ones
 
 double stored_bytes_per_second(const CameraPlan& camera) {
@@ -59,8 +60,11 @@ void planning::size_rings(Plan& plan) {
   const double bytes = seconds * ((heaviest_load(plan) * growth_from_drains(plan)) + kPaddingBytesPerSecond);
   const uint64_t segments = static_cast<uint64_t>(std::ceil(bytes / kSegmentBytes)) + kSpareSegments;
   const uint64_t size = std::max(kMinRingBytes, segments * kSegmentBytes);
+  const std::optional<double> disk_gb = plan.scenario.cluster.disk_gb;
+  const uint64_t room =
+      disk_gb ? static_cast<uint64_t>(*disk_gb * 1e9) : (plan.recordings.empty() ? 0 : kAmpleDiskBytes);
   for (NodePlan& node : plan.nodes) {
-    node.ring_bytes = size;
+    node.ring_bytes = std::max(size, room);
     // Like a node with no setting, unless the scenario asks for more history than that one would keep.
     node.first_ring_bytes = seconds <= to_seconds(kDefaultHistory) ? std::min(size, kFirstRingBytes) : size;
   }

@@ -77,6 +77,19 @@ void read_outputs(TableReader& table, Scenario& scenario) {
   }
 }
 
+void read_recordings(TableReader& table, Scenario& scenario) {
+  RecordingBlock& block = scenario.recordings.emplace_back();
+  scenario_keys::list(table, block);
+  read_number_or_word(table, "cameras", "all", block.cameras, int64_t{1},
+                      int64_t{scenario.count_of(TargetKind::camera)});
+  if (block.stop_s && *block.stop_s < block.start_s.high) table.reject("stop_s", "is before start_s");
+  if (block.start_s.high > scenario.duration_s) table.reject("start_s", "is after the show");
+  if (2 * block.rewind_s > scenario.cluster.history_s) table.reject("rewind_s", "is over half of history_s");
+  if (scenario.count_of(TargetKind::recording) > scenario_keys::kMaxOutputs) {
+    table.reject("count", fmt::format("makes more than {} recordings in all", scenario_keys::kMaxOutputs));
+  }
+}
+
 double firings_of(const Event& event, const Scenario& scenario) {
   return event.every_s ? std::max(1.0, std::ceil((scenario.duration_s - event.at_s) / *event.every_s)) : 1;
 }
@@ -139,6 +152,7 @@ void read_scenario(TableReader& top, Scenario& scenario) {
   top.tables("machines", [&](TableReader& table) { read_machines(table, scenario); });
   if (scenario.count_of(TargetKind::camera) == 0) top.reject("machines", "a show needs a [[machines]] block");
   top.tables("outputs", [&](TableReader& table) { read_outputs(table, scenario); });
+  top.tables("recordings", [&](TableReader& table) { read_recordings(table, scenario); });
   top.tables("events", [&](TableReader& table) { read_event(table, scenario); });
 
   Scenario again;
@@ -155,6 +169,8 @@ uint32_t Scenario::count_of(TargetKind kind) const {
   if (kind == TargetKind::node) return cluster.nodes;
   if (kind == TargetKind::output) {
     for (const OutputBlock& block : outputs) total += block.count;
+  } else if (kind == TargetKind::recording) {
+    for (const RecordingBlock& block : recordings) total += block.count;
   } else {
     for (const MachineBlock& block : machines) total += block.count * (kind == TargetKind::camera ? block.cameras : 1);
   }

@@ -44,6 +44,7 @@ struct ClusterBlock {
   bool bbr = true;
   NumberRange cloud_wait_ms;
   bool inspect = false;
+  std::optional<double> disk_gb;
   bool operator==(const ClusterBlock&) const = default;
 };
 
@@ -94,6 +95,17 @@ struct OutputBlock {
   bool operator==(const OutputBlock&) const = default;
 };
 
+struct RecordingBlock {
+  uint32_t count = 1;
+  std::optional<uint32_t> cameras;  // empty: "all", by a pattern
+  NumberRange start_s;
+  double rewind_s = 0;
+  std::optional<double> stop_s;
+  NumberRange rtt_ms{0.2, 0.2};
+  std::optional<double> link_mbps;
+  bool operator==(const RecordingBlock&) const = default;
+};
+
 struct Scenario {
   std::string name = "scenario";
   uint64_t seed = 1;  // below 2^63
@@ -103,6 +115,7 @@ struct Scenario {
   ClusterBlock cluster;
   std::vector<MachineBlock> machines;
   std::vector<OutputBlock> outputs;
+  std::vector<RecordingBlock> recordings;
   std::vector<Event> events;
 
   uint32_t count_of(TargetKind kind) const;  // nodes: those at the start

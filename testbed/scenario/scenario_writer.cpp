@@ -64,6 +64,11 @@ std::string outputs_table(const OutputBlock& block) {
   return text;
 }
 
+std::string recordings_table(const RecordingBlock& block) {
+  return "\n[[recordings]]\n" + changed_keys(block) +
+         (block.cameras ? fmt::format("cameras = {}\n", *block.cameras) : "");
+}
+
 std::string events_table(const Event& event) {
   std::string text = fmt::format("\n[[events]]\nat_s = {}\ndo = \"{}\"\n", event.at_s, name_of(event.kind));
   if (event.kind != EventKind::add_node) text += fmt::format("target = \"{}\"\n", event.target.text());
@@ -79,6 +84,7 @@ std::string to_toml(const Scenario& scenario) {
   if (scenario.cluster != ClusterBlock{}) text += "\n[cluster]\n" + changed_keys(scenario.cluster);
   for (const MachineBlock& block : scenario.machines) text += machines_table(block);
   for (const OutputBlock& block : scenario.outputs) text += outputs_table(block);
+  for (const RecordingBlock& block : scenario.recordings) text += recordings_table(block);
   for (const Event& event : scenario.events) text += events_table(event);
   return text;
 }

@@ -41,7 +41,8 @@ SimStage::SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks)
       hooks_(std::move(hooks)),
       nodes_(plan.nodes.size()),
       machines_(plan.machines.size()),
-      outputs_(plan.outputs.size()) {
+      outputs_(plan.outputs.size()),
+      recordings_(plan.recordings.size()) {
   world.longest_retransmit_wait = kLinuxRetransmitLimit;
   world.tcp.bbr = plan.scenario.cluster.bbr;
   // Each way. A client's own delay is what its round trip needs beyond the node's.
@@ -66,6 +67,11 @@ SimStage::SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks)
     OutputSite& site = outputs_[output.index];
     build(site, Peers::outputs, fmt::format("output-{}", output.index), output.clock);
     site.computer->up.delay = site.computer->down.delay = std::max(output.round_trip / 2 - node_delay, 0ns);
+  }
+  for (const RecordingPlan& recording : plan.recordings) {
+    RecordingSite& site = recordings_[recording.index];
+    build(site, Peers::outputs, recording.name, recording.clock);
+    site.computer->up.delay = site.computer->down.delay = std::max(recording.round_trip / 2 - node_delay, 0ns);
   }
   if (!plan.scenario.cluster.cloud) return;
   move_to_cloud(TargetKind::node, nodes_.size());
@@ -98,6 +104,7 @@ void SimStage::move_to_cloud(TargetKind kind, size_t count) {
 const SimStage::Site& SimStage::site(Party party) const {
   if (party.kind == TargetKind::node) return nodes_[party.index];
   if (party.kind == TargetKind::machine) return machines_[party.index];
+  if (party.kind == TargetKind::recording) return recordings_[party.index];
   return outputs_[party.index];
 }
 
@@ -119,6 +126,7 @@ void SimStage::start(Party party) {
   if (party.kind == TargetKind::node) start_node(party.index);
   if (party.kind == TargetKind::machine) start_machine(party.index);
   if (party.kind == TargetKind::output) start_output(party.index);
+  if (party.kind == TargetKind::recording) start_recorder(party.index);
 }
 
 void SimStage::start_node(uint32_t index) {
@@ -175,6 +183,22 @@ void SimStage::start_output(uint32_t index) {
                               rows_);
 }
 
+void SimStage::start_recorder(uint32_t index) {
+  RecordingSite& site = recordings_[index];
+  site.process = &site.computer->start_process({}, {.key_name = "output", .role = Role::output});
+  site.recorder = std::make_unique<Recorder>(*site.process, plan_, plan_.recordings[index], site.state,
+                                             Recorder::Options{.nodes = nodes_to_call(),
+                                                               .true_now = [&world = world_] { return world.now(); },
+                                                               .capture_start = capture_start_,
+                                                               .fail = hooks_.fail});
+}
+
+Host& SimStage::start_operator() {
+  Computer& computer = world_.add_computer("operator");
+  kinds_.emplace(&computer, Peers::outputs);
+  return computer.start_process({}, {.key_name = "admin", .role = Role::admin});
+}
+
 void SimStage::start_gateway(uint32_t index) {
   OutputSite& site = outputs_[index];
   site.gateway_process =
@@ -202,6 +226,7 @@ void SimStage::destroy_logic(Party party) {
   if (party.kind == TargetKind::node) nodes_[party.index].node.reset();
   if (party.kind == TargetKind::machine) machines_[party.index].agent.reset();
   if (party.kind == TargetKind::output) outputs_[party.index].viewer.reset();
+  if (party.kind == TargetKind::recording) recordings_[party.index].recorder.reset();
 }
 
 void SimStage::set_conditions(Party party, const Conditions& conditions) {

@@ -12,6 +12,7 @@
 #include "testbed/director/stage.h"
 #include "testbed/plain/output_gateway.h"
 #include "testbed/sim/cloud_host.h"
+#include "testbed/sim/recorder.h"
 #include "testbed/world/world.h"
 
 namespace framealign::sim {
@@ -22,6 +23,7 @@ class SimStage final : public Stage {
   struct Hooks {
     std::function<void(std::string)> fail;
     std::function<std::vector<std::byte>(uint32_t output)> cursor_of;
+    std::function<bool()> wrap_up_recordings;
   };
 
   // What is measured from outside. The pointers are null while the process is stopped or paused.
@@ -30,6 +32,10 @@ class SimStage final : public Stage {
   const Computer& computer_of(Party party) const { return *site(party).computer; }
   Drive& drive_of(uint32_t node) { return *nodes_[node].drive; }
   TrueTime disk_lost_at(uint32_t node) const { return nodes_[node].disk_lost_at; }  // or any of it; zero if never
+  Host& start_operator();  // with an admin's key, on a computer that no event befalls
+  std::vector<Address> nodes_to_call() const { return known_nodes(plan_, addresses_); }
+  RecordingState& recording(uint32_t index) { return recordings_[index].state; }
+  Recorder* recorder(uint32_t index) { return recordings_[index].recorder.get(); }  // null while it is dead
 
   SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks);
   ~SimStage() override;
@@ -48,6 +54,7 @@ class SimStage final : public Stage {
   bool aligned(uint32_t machine) const override { return machines_[machine].aligned; }
   void capture(TrueTime start, TrueTime end) override;
   void apply_to_encoders(uint32_t machine, const PlannedEvent& event) override;
+  bool wrap_up_recordings() override { return hooks_.wrap_up_recordings(); }
   bool close_viewers() override;
   std::vector<ProcessUse> process_use() const override { return {}; }
 
@@ -78,6 +85,10 @@ class SimStage final : public Stage {
     Process* gateway_process = nullptr;
     std::unique_ptr<OutputGateway> gateway;
   };
+  struct RecordingSite : Site {
+    RecordingState state;
+    std::unique_ptr<Recorder> recorder;
+  };
 
   void build(Site& site, Peers kind, const std::string& name, const ClockPlan& clock);
   void move_to_cloud(TargetKind kind, size_t count);
@@ -86,6 +97,7 @@ class SimStage final : public Stage {
   void start_node(uint32_t index);
   void start_machine(uint32_t index);
   void start_output(uint32_t index);
+  void start_recorder(uint32_t index);
   void start_gateway(uint32_t index);
   void destroy_logic(Party party);
 
@@ -99,6 +111,7 @@ class SimStage final : public Stage {
   std::vector<NodeSite> nodes_;
   std::vector<MachineSite> machines_;
   std::vector<OutputSite> outputs_;
+  std::vector<RecordingSite> recordings_;
   std::deque<CloudHost> cloud_;
 };
 

@@ -6,6 +6,7 @@
 #include "testbed/sim/copies_check.h"
 #include "testbed/sim/day_check.h"
 #include "testbed/sim/huge_pages.h"
+#include "testbed/sim/recording_check.h"
 #include "testbed/sim/recovery_check.h"
 
 namespace framealign::sim {
@@ -21,7 +22,8 @@ class Simulation final : RowSink {
         world_(scenario.seed),
         stage_(world_, plan_, *this,
                {.fail = [this](std::string what) { director_.fail(std::move(what)); },
-                .cursor_of = [this](uint32_t output) { return director_.audit()->cursor_of(output); }}),
+                .cursor_of = [this](uint32_t output) { return director_.audit()->cursor_of(output); },
+                .wrap_up_recordings = [this] { return recordings_->wrap_up(); }}),
         director_(plan_, stage_, options.record) {
     if (!options.log) return;
     world_.print_logs(*options.log);
@@ -36,9 +38,11 @@ class Simulation final : RowSink {
       if (plan_.cameras.size() >= kCamerasForHugePages) prefer_huge_pages();
       world_.run_until(*next);
       if (inspects()) copies_.look();
+      if (recordings_) recordings_->look();
     }
     if (!director_.verdict()) return tl::unexpected(director_.verdict().error());
     outcome_.verdict = *director_.verdict();
+    if (recordings_) recordings_->judge(outcome_.verdict);
     if (recovery_) std::ranges::move(recovery_->failures(), std::back_inserter(outcome_.verdict.failures));
     for (const std::optional<std::string>& failure : {day_.failure(), copies_.failure()}) {
       if (failure) outcome_.verdict.failures.push_back(*failure);
@@ -54,6 +58,7 @@ class Simulation final : RowSink {
 
   void take(CaptureBatch batch) override {
     if (inspects()) samples_.take(batch);
+    if (recordings_) recordings_->take(batch);
     pass_on(std::move(batch));
   }
   void take(OutputBatch batch) override {
@@ -70,6 +75,10 @@ class Simulation final : RowSink {
   void watch_capture() {
     const TrueTime start = director_.capture_start();
     recovery_.emplace(plan_, start);
+    if (!plan_.recordings.empty()) {
+      recordings_.emplace(plan_, stage_, start);
+      director_.on_event = [this](const EventInfo& info) { recordings_->note_event(info); };
+    }
     world_.at(start, [this] {
       meter_.emplace(plan_, stage_);
       sample_clocks();
@@ -91,6 +100,7 @@ class Simulation final : RowSink {
   DayCheck day_{plan_, samples_};
   CopiesCheck copies_{plan_, samples_, stage_};
   std::optional<RecoveryCheck> recovery_;
+  std::optional<RecordingCheck> recordings_;
   std::optional<LoadMeter> meter_;
   Outcome outcome_;
 };

@@ -6,6 +6,8 @@
 
 #include "testbed/explore/draw_blackouts.h"
 #include "testbed/explore/draw_edges.h"
+#include "testbed/explore/draw_recordings.h"
+#include "testbed/explore/draw_scale.h"
 
 namespace framealign::sim {
 namespace {
@@ -48,10 +50,42 @@ TEST(Draw, AShowOfEdgesIsValidAndSurvivesBeingPrinted) {
   }
 }
 
+Scenario with_recordings(uint64_t seed) {
+  Scenario drawn = seed % 4 == 0 ? with_edges(seed) : draw_scenario(seed);
+  draw_recordings(drawn);
+  return drawn;
+}
+
+TEST(Draw, AShowOfRecordingsIsValidAndSurvivesBeingPrinted) {
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    const Scenario drawn = with_recordings(seed);
+    const Result<Scenario> parsed = parse_scenario(to_toml(drawn), "drawn");
+    ASSERT_TRUE(parsed) << parsed.error() << "\n" << to_toml(drawn);
+    ASSERT_TRUE(*parsed == drawn) << to_toml(drawn);
+  }
+}
+
+TEST(Draw, AShowAtScaleIsValidAndReachesItsLimits) {
+  std::string all;
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    Scenario drawn = draw_scenario(seed);
+    draw_scale(drawn);
+    const Result<Scenario> parsed = parse_scenario(to_toml(drawn), "drawn");
+    ASSERT_TRUE(parsed) << parsed.error() << "\n" << to_toml(drawn);
+    ASSERT_TRUE(*parsed == drawn) << to_toml(drawn);
+    all += to_toml(drawn);
+  }
+  for (const char* line : {"\nnodes = 12\n", "\ndelay_ms = 40\n", "\nmbps = 250\n", "\npriority = 30\n"})
+    EXPECT_NE(all.find(line), std::string::npos) << line;
+}
+
 TEST(Draw, EveryEventMeetsEveryKindOfTargetThatItCan) {
   std::set<std::pair<EventKind, TargetKind>> drawn;
   for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
     for (const Event& event : draw_scenario(seed).events) drawn.emplace(event.kind, event.target.kind);
+    for (const Event& event : with_recordings(seed).events) {
+      if (event.target.kind == TargetKind::recording) drawn.emplace(event.kind, event.target.kind);
+    }
     for (const Event& event : with_edges(seed).events) {
       if (event.kind == EventKind::unreadable_disk) drawn.emplace(event.kind, event.target.kind);
     }

@@ -26,7 +26,10 @@ struct PlanArguments {
         ->check(CLI::Range(int64_t{0}, INT64_MAX));
   }
   Result<Plan> load() const {
-    return load_scenario(scenario).map([&](Scenario loaded) {
+    return load_scenario(scenario).and_then([&](Scenario loaded) -> Result<Plan> {
+      if (!loaded.recordings.empty())
+        return failure(R"({}: only `sim` runs [[recordings]]; in a drill, use an output with mode = "complete")",
+                       scenario.string());
       loaded.seed = seed.value_or(loaded.seed);
       return make_plan(loaded);
     });

@@ -20,6 +20,8 @@ struct SimArguments {
   bool paths = false;
   bool blackouts = false;
   bool edges = false;
+  bool scale = false;
+  bool recordings = false;
   bool no_shrink = false;
   bool stop_at_first = false;
 };
@@ -55,6 +57,8 @@ Result<int> run_sim(const SimArguments& arguments) {
                        .hard_paths = arguments.paths,
                        .blackouts = arguments.blackouts,
                        .edges = arguments.edges,
+                       .scale = arguments.scale,
+                       .recordings = arguments.recordings,
                        .shrink = !arguments.no_shrink,
                        .stop_at_first = arguments.stop_at_first,
                        .keep = arguments.keep})
@@ -87,6 +91,11 @@ Run configure(CLI::App& app) {
   app.add_flag("--edges", arguments->edges, "Draw takes inside faults, long GOPs, wipes, disk errors and nights")
       ->needs(explore)
       ->excludes("--blackouts");
+  app.add_flag("--scale", arguments->scale, "Draw up to 12 nodes, short delays, heavy cameras and far outputs")
+      ->needs(explore);
+  app.add_flag("--recordings", arguments->recordings,
+               "Draw recordings in place of outputs, with long stops and dead machines")
+      ->needs(explore);
   app.add_flag("--no-shrink", arguments->no_shrink, "Print the first failure as it was drawn")->needs(explore);
   app.add_flag("--stop-at-first", arguments->stop_at_first, "Stop at the first failure")->needs(explore);
   return [arguments] { return run_sim(*arguments); };

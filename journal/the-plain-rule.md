@@ -1,0 +1,38 @@
+# The plain rule
+
+## The problem
+
+The checker of outputs had grown an excuse for each way in which the old recording path lost frames: saved too late, a clock in doubt, a broken bundle, out for longer than the history.
+So thousands of seeds passed while the known issues listed 21 ways to lose data. And the simulator ran neither `record` nor `finish`.
+
+## The rule
+
+Once faults have healed, each recording has every acknowledged frame exactly once, and none that was not captured. "Safe" was said only when that was so. The only excuses are two lost disks and a full one.
+
+| Choice | Other option | Why |
+| --- | --- | --- |
+| A checker of its own, of about 100 lines | A strict mode of the checker of outputs | That one's subscriptions, forgetting and fault spans are each an excuse in themselves. |
+| A frame is known by its payload | By run and index | A picture that is saved under two names is a repeat to a user. |
+| An excuse holds only if no disk has the frame at the end | Excuse all frames near two lost disks | The simulator can read the disks, so it need not guess. |
+| `finish` is asked from the start of the show, again and again | Ask once at the end | A false "safe" is likeliest in the middle of faults. |
+| A show must also come to an end | Check safety alone | A `finish` that never says "safe" keeps the rule. |
+| It remembers every frame | Bounded memory | Forgetting had already given false reports, as below. |
+
+## The old path fails it
+
+`sim --explore 300 --recordings` draws the usual faults on 3 to 12 nodes. It adds crashes of recorders, machines that die for good, and cuts and stops of 132 to 240 s.
+At 105df62f a `complete` output stood in for the recording. It saved its cursor with each group, and had 100 s after the last fault. That stand-in was 30 lines, and was not kept.
+
+| The recording | Shows that lack an acknowledged frame, of 300 |
+| --- | --- |
+| A `complete` output | 95 |
+| The same with the options of the old `record`, which kept unaligned frames | 61 |
+| The copier and holds, as first landed | 0 |
+
+In 5 of the last 300, `finish` never came to an answer.
+
+## Wrong guesses
+
+- Four shows seemed to record frames that were never captured. They were frames that an agent had spooled, and died before naming. Generators now report those too.
+- Three shows of `--edges` had long been listed as possible repeats. None was. A recorder that was stopped overnight added a camera back where it stood, and got frames for the first time.
+  The checker had forgotten them after 11 minutes, and called any forgotten frame a repeat. It now keeps frames for as long as a stopped output could ask for them.

@@ -1,0 +1,100 @@
+#include "testbed/check/plain_rule.h"
+
+#include <ranges>
+#include <set>
+#include <unordered_set>
+
+#include "cluster/links/placement.h"
+
+namespace framealign {
+
+// Counts every breach, and describes the first of each kind in each camera of each recording.
+class PlainRule::Report {
+ public:
+  Report(Verdict& into, TrueTime start) : verdict(into), start_(start) {}
+
+  void add(Breach breach, uint32_t recording, uint32_t camera, const Frame& frame, std::string_view what) {
+    ++verdict.counts.at(static_cast<size_t>(breach));
+    auto& described = described_[breach];
+    if (described.size() == checking::Findings::kDetailsPerBreach || !described.emplace(recording, camera).second)
+      return;
+    const auto [run, index] = frame.position;
+    const std::string name = run == 0 ? "a frame" : fmt::format("run {} index {}", run, index);
+    verdict.violations.push_back(
+        {breach, frame.captured - start_, fmt::format("recording {} camera {}: {} {}", recording, camera, name, what)});
+  }
+
+  Verdict& verdict;
+
+ private:
+  TrueTime start_;
+  std::map<Breach, std::set<std::pair<uint32_t, uint32_t>>> described_;
+};
+
+void PlainRule::take(const CaptureBatch& batch) {
+  for (const TakenRow& row : batch.taken) {
+    Camera& camera = cameras_.at(row.camera);
+    camera.hashes[{row.run, row.index}] = row.hash;
+    camera.frames[row.hash] = {{row.run, row.index}, row.captured, row.handed};
+  }
+  for (const TakenRow& row : batch.unanswered)
+    cameras_.at(row.camera).frames[row.hash] = {{}, row.captured, row.handed};
+  for (const SavedRow& row : batch.saved) {
+    Camera& camera = cameras_.at(row.camera);
+    const auto end = camera.hashes.lower_bound({row.run, row.end});
+    for (auto each = camera.hashes.lower_bound({row.run, row.first}); each != end; ++each)
+      camera.frames.at(each->second).acknowledged = true;
+  }
+}
+
+void PlainRule::note_called_safe(uint32_t recording, TrueTime asked, TrueTime told, const std::vector<Kept>& frames) {
+  Claims& claims = claims_.at(recording);
+  claims.told.emplace(asked, told);
+  for (const Kept& kept : frames) claims.first_had.emplace(kept.hash, told);
+}
+
+void PlainRule::judge(const std::vector<Recording>& recordings, const IsOnADisk& is_on_a_disk, Verdict& verdict) const {
+  Report report(verdict, start_);
+  verdict.figures.recordings = recordings.size();
+  for (uint32_t number = 0; number < recordings.size(); ++number) {
+    const Recording& recording = recordings[number];
+    std::unordered_set<uint64_t> had;
+    for (const auto& [camera, hash] : recording.frames) {
+      if (camera >= cameras_.size() || !cameras_[camera].frames.contains(hash)) {
+        report.add(Breach::altered, number, camera, {.captured = start_}, "was never captured");
+      } else if (!had.insert(hash).second) {
+        report.add(Breach::repeated, number, camera, cameras_[camera].frames.at(hash), "is in it more than once");
+      }
+    }
+    for (const uint32_t camera : recording.cameras) {
+      for (const uint64_t hash : cameras_[camera].hashes | std::views::values)
+        judge_frame(number, recording, camera, hash, had.contains(hash), is_on_a_disk, report);
+    }
+  }
+  std::ranges::stable_sort(verdict.violations, {}, &Violation::at);
+}
+
+void PlainRule::judge_frame(uint32_t number, const Recording& recording, uint32_t camera, uint64_t hash, bool is_in_it,
+                            const IsOnADisk& is_on_a_disk, Report& report) const {
+  const Frame& frame = cameras_[camera].frames.at(hash);
+  if (!frame.acknowledged || frame.captured < recording.period.from || frame.captured > recording.period.until) return;
+  checking::tally(report.verdict.figures.kept, is_in_it);
+  const auto& [told, first_had] = claims_[number];
+  const auto safe = told.upper_bound(frame.handed);
+  if (safe != told.end() && (!first_had.contains(hash) || first_had.at(hash) > safe->second)) {
+    report.add(Breach::unsafe, number, camera, frame,
+               fmt::format("was not in it when it was called safe, at {:.3f} s", to_seconds(safe->second - start_)));
+  }
+  if (!is_in_it && recording.has_healed && !is_excused(camera, frame, is_on_a_disk))
+    report.add(Breach::unrecorded, number, camera, frame, "was acknowledged, but is not in it");
+}
+
+bool PlainRule::is_excused(uint32_t camera, const Frame& frame, const IsOnADisk& is_on_a_disk) const {
+  const auto is_later = [&](TrueTime loss) { return loss >= frame.handed; };
+  const bool lost_its_disks =
+      std::cmp_greater_equal(std::ranges::count_if(last_loss_ | std::views::values, is_later), kCopies);
+  const bool may_be_overwritten = last_full_ >= frame.captured + history_;
+  return (lost_its_disks || may_be_overwritten) && !is_on_a_disk(camera, frame.position);
+}
+
+}  // namespace framealign

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "testbed/check/plain_rule.h"
+#include "testbed/sim/operator.h"
+#include "testbed/sim/sim_stage.h"
+
+namespace framealign::sim {
+
+// Ends a show's recordings as an operator would, once its faults have healed, and holds them to the plain rule.
+class RecordingCheck {
+ public:
+  RecordingCheck(const Plan& plan, SimStage& stage, TrueTime capture_start);
+
+  void take(const CaptureBatch& batch) { rule_.take(batch); }
+  void note_event(const EventInfo& info);
+  void look();     // a few times a second
+  bool wrap_up();  // is polled from when no fault is left to heal, until it says that it is done
+  void judge(Verdict& verdict);
+
+ private:
+  void note_safe(TrueTime asked);
+  void repeat_recordings();
+  bool stop_recorders();  // says whether all have ended
+  bool is_to_be_finished(const RecordingPlan& planned);
+  void report(Breach breach, std::string what) { found_.push_back({breach, stage_.now() - start_, std::move(what)}); }
+  bool has_waited_too_long();
+  std::map<std::string, RangeSet> entries_on_disks();  // by camera
+
+  const Plan& plan_;
+  SimStage& stage_;
+  TrueTime start_;
+  PlainRule rule_;
+  Operator operator_;
+  std::map<Party, TrueTime> gone_for_good_;  // since then
+  bool has_given_them_up_ = false;
+  TrueTime next_repeat_{};
+  uint64_t entries_fetched_ = 0;
+  std::optional<TrueTime> last_progress_;
+  std::vector<Violation> found_;
+};
+
+}  // namespace framealign::sim
