@@ -29,7 +29,10 @@ At 105df62f a `complete` output stood in for the recording. It saved its cursor 
 | The same with the options of the old `record`, which kept unaligned frames | 61 |
 | The copier and holds, as first landed | 0 |
 
-In 5 of the last 300, `finish` never came to an answer.
+In 5 of the last 300, `finish` never came to an answer. Four had one cause. A crashed agent's run has no exact end, so its manifest overlapped a recording that began just afterwards.
+The reader ruled the run out by the stores' times, the copier so never mentioned it, and `finish`, which goes by manifests, awaited it for ever.
+Listing such runs would give ordered outputs gaps from before their start, so the listing names them apart, and the hold settles them.
+In the fifth, the only copies of six frames were on a node that died for good. `finish --without` that node still awaits them.
 
 ## Wrong guesses
 

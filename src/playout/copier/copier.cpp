@@ -16,6 +16,15 @@ constexpr size_t kMostBytesHeld = size_t{256} << 20;
 constexpr size_t kLeastFetchBytes = size_t{256} << 10;
 constexpr size_t kMostFetchBytes = size_t{4} << 20;
 
+void settle_whole_run(std::vector<HeldCamera>& progress, const RunKey& key) {
+  auto camera = std::ranges::lower_bound(progress, key.camera, {}, &HeldCamera::name);
+  if (camera == progress.end() || camera->name != key.camera) camera = progress.insert(camera, {key.camera});
+  RangeSet kept;
+  for (const Range& range : camera->kept) kept.add(range);
+  kept.add({key.run, 0, Stretch::kToEndOfRun});
+  camera->kept = kept.ranges();
+}
+
 }  // namespace
 
 Copier::Copier(Host& host, LedgerReader& reader, HoldKeeper* keeper, ChunkStore& store, Sink& sink,
@@ -278,6 +287,8 @@ Hold Copier::hold() {
   for (auto& [log, runs] : unwanted) hold.progress.push_back({log, std::move(runs)});
   std::ranges::stable_sort(hold.progress, {}, &HeldCamera::name);
   hold.progress.erase(std::ranges::unique(hold.progress, {}, &HeldCamera::name).begin(), hold.progress.end());
+  // `finish` goes by manifests, so it would await these for ever.
+  for (const RunKey& key : reader_.listing().passed_over) settle_whole_run(hold.progress, key);
   return hold;
 }
 

@@ -278,6 +278,8 @@ bool Lister::review_run(const RunKey& key, const Circumstances& now) {
   }
   RunEvidence& evidence = runs_[key];
   std::optional<ListedRun> run = evidence.review(key, word, now);
+  listing_.passed_over.erase(key);
+  if (!run && word && word->standing.listed.may_overlap(now.query.from, now.query.to)) listing_.passed_over.insert(key);
   if (!run) return listing_.runs.erase(key) > 0;
   if (evidence.needs_earlier_run()) take_in_earlier_run(key, *run);
   ListedRun& listed = listing_.runs[key];

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -99,6 +100,8 @@ struct Listing {
   // Each member has answered this query, or has had its chance. Until then the rest is empty.
   bool ready = false;
   std::map<RunKey, ListedRun> runs;
+  // By their manifests' loose times these could be in the query, but the nodes show that no entry of theirs is.
+  std::set<RunKey> passed_over;
   std::map<uint64_t, ListedSource> sources;  // by id
   std::vector<std::string> silent_members;   // they do not answer, or cannot yet say all that they hold
   std::vector<std::string> forbidden;        // the query's names that this key may not watch
