@@ -85,6 +85,9 @@ class LateFramesTest(unittest.TestCase):
         self.assertEqual((by_pattern.wait(10), by_name.wait(10)), (2, 0))
         self.assertIn("a silent machine has captured: booth", (self.cluster.folder / "take.log").read_text())
         self.assertGreater(numbers_in(self.take / "cam.mp4")[-1], last)
+        clipped = self.cluster.run("clip", "cam", "unrelated", "--last-s", "30", "--to", f"{self.take}-clip")
+        self.assertEqual(clipped.returncode, 0, clipped.stderr)
+        self.assertIn("may have more of unrelated;", clipped.stderr)
 
     def test_a_replay_or_clip_of_what_does_not_exist_fails_and_says_what_does(self) -> None:
         self.studio.roll([Camera("cam")])

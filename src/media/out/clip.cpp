@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/core/name_pattern.h"
 #include "base/files/descriptor.h"
 #include "base/files/durable.h"
 #include "media/out/camera_reels.h"
@@ -59,13 +58,21 @@ class ClipFiles : public Sink {
 
   Duration lead_needed() const { return lead_needed_; }
 
-  bool has_pictures_of(const std::string& name_or_pattern) {
-    for (auto& [name, camera] : cameras_) {
-      for (const size_t reel : camera.parts | std::views::keys | std::views::keys) {
-        if (selects(name_or_pattern, name) && !camera.reels.writer(reel).missed_its_pictures()) return true;
+  bool has_pictures_of(const std::string& name) {
+    const auto found = cameras_.find(name);
+    return found != cameras_.end() && std::ranges::any_of(found->second.parts, [&](const auto& part) {
+             return !found->second.reels.writer(part.first.first).missed_its_pictures();
+           });
+  }
+
+  std::vector<std::string> logs_that_may_get_more() const {
+    std::vector<std::string> logs;
+    for (const Gathered& camera : cameras_ | std::views::values) {
+      for (const Lack& lack : camera.lacks) {
+        if (!is_gone(lack.standing) && (logs.empty() || logs.back() != lack.log)) logs.push_back(lack.log);
       }
     }
-    return false;
+    return logs;
   }
 
   // One camera that cannot be written costs no other its file.
@@ -178,6 +185,10 @@ class Clipper {
   Result<> finish() {
     std::vector<std::string> absent = selection_.cameras;
     std::erase_if(absent, [this](const std::string& camera) { return files_.has_pictures_of(camera); });
+    if (const std::vector<std::string> logs = files_.logs_that_may_get_more(); !logs.empty()) {
+      client_.host().log(Severity::warning, fmt::format("a silent machine or node may have more of {}; see gaps.csv",
+                                                        fmt::join(logs, ", ")));
+    }
     if (auto written = files_.finish(); !written) return written;
     if (absent.empty()) return {};
     return failure("history has no pictures then from {}. {}", fmt::join(absent, ", "), what_exists(client_));
