@@ -93,6 +93,30 @@ TEST(DeclaredDelay, StampsInWholeMillisecondsShowTheirRateFromTheFirst) {
   }
 }
 
+TEST(Retimer, StampsThatWanderOrTickCoarselyKeepTheirCamerasRate) {
+  const auto host = must(RealHost::create());
+  StampReader stamps(*host, false);
+  for (const uint32_t frames : {25, 30, 60}) {
+    for (uint64_t seed = 0; seed < 40; ++seed) {
+      const FrameRate rate{frames, 1};
+      const bool is_stated = seed % 2 == 0;
+      std::mt19937_64 random(seed);
+      Retimer retimer(stamps, {.rate = is_stated ? std::optional(rate) : std::nullopt, .declared_delay = kDelay});
+      retimer.start_run(0);
+      for (int64_t frame = 0; frame < 20 * int64_t{frames}; ++frame) {
+        const Duration capture = 1s + 1ms * static_cast<int64_t>(seed) + rate.period() * frame;
+        const Duration stamp =
+            seed < 10 ? capture / 10ms * 10ms : capture + 1us * static_cast<int64_t>(random() % 6000);
+        retimer.add(
+            {.timing = {.pts = TimelineTime(stamp)}, .arrival = {MachineTime(1h + capture)}, .key = frame == 0});
+        ASSERT_FALSE(retimer.needs_new_rate()) << frames << " with seed " << seed;
+      }
+      const double error = to_seconds(retimer.rate().period()) * frames - 1;
+      ASSERT_NEAR(error, 0, is_stated ? 1e-6 : 0.0011) << frames << " with seed " << seed;
+    }
+  }
+}
+
 TEST(Cadence, RoundedStampsThatAlsoJitterShowNtscInTheEnd) {
   std::mt19937_64 random(1);
   Cadence cadence;

@@ -16,6 +16,8 @@ constexpr size_t kPromptOneIn = 6;
 constexpr Duration kShortestPeriod = 2ms;  // closer stamps are from a burst
 constexpr Duration kLongestPeriod = 100s;
 constexpr size_t kBaselineFrames = 30;
+constexpr size_t kLeastForALine = 8;
+constexpr std::array<uint32_t, 8> kUsualRates{24, 25, 30, 48, 50, 60, 100, 120};
 constexpr Duration kCoarseTick = 1ms;  // RTMP's
 constexpr Duration kTickError = 2us;
 constexpr double kSameRate = 0.005;        // wider than the step from 60 to 59.94, and than a short measurement's error
@@ -78,6 +80,29 @@ Duration refine(Duration period, std::span<const TimelineTime> stamps) {
   return std::clamp(std::reduce(periods.begin(), periods.end()) / std::ssize(periods), kShortestPeriod, kLongestPeriod);
 }
 
+// Stamps from a coarse or wandering clock have few true intervals, and the commonest may be another rate's. But if no
+// frame is left out they all keep near one line, whose slope is the period.
+std::optional<Cadence::Reading> read_uneven(std::span<const TimelineTime> stamps) {
+  const auto count = static_cast<double>(stamps.size());
+  if (stamps.size() < kLeastForALine) return std::nullopt;
+  double moment = 0;
+  for (size_t at = 0; at < stamps.size(); ++at)
+    moment += (static_cast<double>(at) - (count - 1) / 2) * to_seconds(stamps[at] - stamps.front());
+  const Duration slope = from_seconds(moment * 12 / (count * (count * count - 1)));
+  Duration least{};
+  Duration most{};
+  size_t uneven = 0;
+  for (size_t at = 1; at < stamps.size(); ++at) {
+    const Duration off = stamps[at] - stamps.front() - slope * static_cast<int64_t>(at);
+    least = std::min(least, off);
+    most = std::max(most, off);
+    uneven += std::chrono::abs(stamps[at] - stamps[at - 1] - slope) < kUsualDelay ? 0 : 1;
+  }
+  if (uneven == 0 || slope < kShortestPeriod || slope > kLongestPeriod || most - least > slope * 2 / 3)
+    return std::nullopt;
+  return Cadence::Reading{.period = slope, .doubt = (most - least) / (std::ssize(stamps) - 1)};
+}
+
 double misfit(FrameRate rate, Duration period) { return std::abs(to_seconds(period) / to_seconds(rate.period()) - 1); }
 
 }  // namespace
@@ -122,6 +147,13 @@ std::optional<Cadence::Reading> Cadence::read(size_t frames, Duration span) cons
   if (!is_steady_at(reading.period)) reading.period = guess;
   reading.steady = is_steady_at(reading.period);
   if (!reading.steady) reading.period = quick;
+  if (const std::optional<Reading> line = read_uneven(stamps)) {
+    if (!reading.steady || std::chrono::abs(reading.period - line->period) > line->doubt) {
+      reading.period = line->period;
+      reading.steady = is_steady_at(line->period);
+    }
+    reading.doubt = line->doubt + std::chrono::abs(reading.period - line->period);
+  }
   const auto lately = static_cast<ptrdiff_t>(std::min(stamps_.size(), 2 * stamps.size()));
   if (reading.steady) tell_from_ntsc(reading, std::vector(stamps_.end() - lately, stamps_.end()));
   return reading;
@@ -154,16 +186,19 @@ Cadence::Floor Cadence::floor_at(Duration period, size_t frames) const {
 FrameRate nominal_rate(std::optional<Cadence::Reading> reading, std::span<const std::optional<FrameRate>> stated) {
   for (const std::optional<FrameRate>& rate : stated) {
     if (!rate || rate->period() < kShortestPeriod || rate->period() > kLongestPeriod) continue;
-    if (!reading) return *rate;
+    if (!reading || std::chrono::abs(rate->period() - reading->period) < reading->doubt) return *rate;
     const bool has_room = to_seconds(rate->period()) < to_seconds(reading->period) * kRoomInVariableRate;
     if (reading->steady ? misfit(*rate, reading->period) < kSameRate : has_room) return *rate;
   }
   if (!reading) return {};
   const double measured = 1 / to_seconds(reading->period);
-  const auto whole = static_cast<uint32_t>(std::max(std::round(measured), 1.0));
+  const auto off_by = [&](uint32_t rate) { return std::chrono::abs(FrameRate{rate, 1}.period() - reading->period); };
+  const uint32_t usual = std::ranges::min(kUsualRates, {}, off_by);
+  const bool may_be_usual = off_by(usual) < reading->doubt;
+  const uint32_t whole = may_be_usual ? usual : static_cast<uint32_t>(std::max(std::round(measured), 1.0));
   const FrameRate plain{whole, 1};
   const FrameRate ntsc{whole * 1000, 1001};
-  if (!reading->steady) return plain;
+  if (!reading->steady || (may_be_usual && misfit(plain, reading->period) > kSameRate)) return plain;
   if (misfit(plain, reading->period) > kSameRate) return {static_cast<uint32_t>(std::ceil(measured * 100 - 0.5)), 100};
   return has_ntsc_form(whole) && misfit(ntsc, reading->period) < misfit(plain, reading->period) ? ntsc : plain;
 }

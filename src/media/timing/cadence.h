@@ -21,6 +21,7 @@ class Cadence {
     Duration period{};    // if it is not steady, a short one
     bool steady = false;  // most frames come a whole number of periods after the last
     bool full = false;    // it had as many stamps as were asked for
+    Duration doubt{};     // how far uneven stamps may have put the period out
   };
 
   void add(TimelineTime pts);  // in capture order
