@@ -35,6 +35,8 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [A disk that falls behind](a-disk-that-falls-behind.md) | Keep it busy and the heap warm; saving in the order of capture stops a recorder's loss |
 | [Rings that grow](rings-that-grow.md) | They grow to hold 2 minutes, with no setting |
 | [Holds](holds-and-a-full-disk.md) | A ring grows to keep what a recording lacks. On a full disk, repair and old backlogs wait, and then the oldest frames go. |
+| [`finish`](finish-needs-evidence.md) | A function of manifests and holds, with no memory to expire |
+| [Status that missed a recorder's loss](status-that-missed-a-recorders-loss.md) | Judge a recorder by its pace, and count from zero for a young one |
 | [What counts as a copy](what-counts-as-a-copy.md) | Only what was just seen on a disk of another identity |
 | [After a node's death](no-resend-after-a-failure.md) | Stores repair at a pace, and agents do not send acknowledged frames again |
 | [Repair](repair-in-disk-order.md) | In the order of the disk, with large reads |

@@ -31,6 +31,8 @@ Closures are sent only with a final verdict. An early answer from one node that 
 
 - "A source with an open run is capturing." An `ingest` that listens on UDP keeps its run open after the encoder stops. So the test is whether its count of entries still grows.
 - "Any lost frame fails the verdict." Giving up a dead machine turns its unsaved frames into lost ones, so `--without` could never have ended in safe. Those are printed, and count as accepted.
+- "A run is owed if its possible times overlap the hold's." A dead source's run may have lasted until its successor began, so one that had died before the recording was awaited for ever.
+  We first had the verdict excuse such a run if the recorder had not mentioned it, which could hide a backlog that was overwritten. Now the recorder lists the runs that it passes over.
 - "A silent recorder is always awaited." One that has every listed frame lacks nothing, and no longer holds anyone up.
 
 ## What still comes from status

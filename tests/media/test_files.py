@@ -283,12 +283,13 @@ class FilesTest(unittest.TestCase):
         self.assertEqual(synced(), [".", "clip/cam.mp4", "clip", "clip/gaps.csv", "clip"])
 
         studio.ingests["cam"].terminate()
-        finished = cluster.run("finish", "--without", "record")
-        self.assertEqual((finished.returncode, re.findall(r"Recorder (\w+) stopped early", finished.stdout)),
-                         (0, ["record"]))
         unfinished = cluster.run("finish", "--timeout", "0")
         self.assertEqual((unfinished.returncode, re.findall(r"recorder (\w+) went silent", unfinished.stdout)),
                          (1, ["record"]))
+        finished = cluster.run("finish", "--without", "record")
+        self.assertEqual((finished.returncode, re.findall(r"Recorder (\w+) stopped early", finished.stdout)),
+                         (0, ["record"]))
+        self.assertEqual(cluster.run("finish", "--timeout", "0").returncode, 0)
         self.assertEqual([output["gaps"] for output in cluster.status()["outputs"] if output["name"] == "clip"], [[]])
 
 

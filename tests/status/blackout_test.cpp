@@ -3,7 +3,6 @@
 #include <fstream>
 
 #include "apps/status/logbook_file.h"
-#include "apps/status/wind_down.h"
 #include "io/harness.h"
 #include "status/made_up_show.h"
 
@@ -56,12 +55,12 @@ TEST_F(BlackoutTest, EventsAreKept) {
   EXPECT_THAT(show.step().incidents, ElementsAre(Field(&Incident::what, HasSubstr("node2 is down"))));
 }
 
-TEST_F(BlackoutTest, FinishWaitsForWhoeverWasAtWork) {
+TEST_F(BlackoutTest, WhoeverWasAtWorkIsMissed) {
   show.tracker = Tracker(stored());
   lose_power();
   show.step();
-  EXPECT_THAT(WindDown().awaited(show.first_look()),
-              ElementsAre(HasSubstr("pc-0 went silent"), HasSubstr("recorder iso went silent")));
+  EXPECT_THAT(show.first_look().went_silent, ElementsAre("pc-0"));
+  EXPECT_THAT(show.first_look().silent_recorders, ElementsAre("iso"));
   show.agents.push_back({.name = "pc-0", .instance = 2});
   EXPECT_THAT(show.step(2).went_silent, IsEmpty());
 }

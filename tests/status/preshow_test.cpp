@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "apps/status/render.h"
-#include "apps/status/wind_down.h"
 #include "cluster/links/placement.h"
 #include "status/made_up_show.h"
 
@@ -184,47 +183,7 @@ TEST(Preshow, AnUnanchoredCameraFails) {
   EXPECT_THAT(reasons_against(show), ElementsAre("stage-0 is unanchored: no anchors"));
 }
 
-TEST(WindDown, WaitsForEncodersThenBacklogsThenRecordersThenCopies) {
-  MadeUpShow show(1);
-  show.outputs.push_back({.name = "iso", .instance = 1, .complete = true});
-  WindDown wind_down;
-  EXPECT_THAT(wind_down.awaited(show.step()), Contains(HasSubstr("pc-0 is still capturing")));
-
-  show.agents[0].cameras.clear();
-  show.agents[0].uplink.unsaved_frames = 7;
-  show.outputs[0].last_instant = show.cluster_now();
-  EXPECT_THAT(wind_down.awaited(show.step(5)), Contains(HasSubstr("pc-0 is saving its backlog")));
-
-  show.agents[0].uplink.unsaved_frames = 0;
-  EXPECT_THAT(wind_down.awaited(show.step()), ElementsAre(HasSubstr("recorder iso")));
-
-  show.outputs[0].last_instant = show.cluster_now();
-  show.nodes[1].store.single_copy_frames = 1;
-  EXPECT_THAT(wind_down.awaited(show.step()), ElementsAre(HasSubstr("second copies")));
-
-  show.nodes[1].store.single_copy_frames = 0;
-  show.count_copies();
-  EXPECT_THAT(wind_down.awaited(show.step()), IsEmpty());
-}
-
-TEST(WindDown, GoesOnlyByACountOfCopiesFromAfterTheLastChange) {
-  MadeUpShow show(0);
-  show.count_copies();
-  WindDown wind_down;
-  EXPECT_THAT(wind_down.awaited(show.step()), ElementsAre(WindDown::kCounting));
-  show.count_copies();
-  EXPECT_THAT(wind_down.awaited(show.step()), IsEmpty());
-  show.dead_node = "node2";
-  EXPECT_THAT(wind_down.awaited(show.step()), ElementsAre(WindDown::kCounting));
-  show.count_copies();
-  EXPECT_THAT(wind_down.awaited(show.step()), IsEmpty());
-
-  show.nodes[2].ready = false;
-  show.nodes[2].store.catching_up_with = {"node2"};
-  EXPECT_THAT(wind_down.awaited(show.step()), ElementsAre(HasSubstr("node2 may hold only copies")));
-}
-
-TEST(WindDown, ListsWhatOutputsLackAndNothingThatTheyKept) {
+TEST(AfterTheShow, ListsWhatOutputsLackAndNothingThatTheyKept) {
   MadeUpShow show(0);
   show.outputs.push_back({.name = "iso", .instance = 1, .complete = true});
   show.outputs[0].gaps = {{"left", GapReason::unsynced, 40, 40}};
@@ -237,15 +196,7 @@ TEST(WindDown, ListsWhatOutputsLackAndNothingThatTheyKept) {
   EXPECT_THAT(text, testing::ContainsRegex("iso +right +169\n"));
 }
 
-TEST(WindDown, NamesARecorderThatDiedUnlessAnotherRunWentOn) {
-  MadeUpShow show(1);
-  show.outputs.push_back({.name = "iso", .instance = 1, .complete = true, .cameras = 4, .silence = 20s});
-  EXPECT_THAT(unfinished_recorders(show.step()), ElementsAre("iso"));
-  show.outputs.push_back({.name = "iso", .instance = 2, .complete = true, .last_instant = show.cluster_now()});
-  EXPECT_THAT(unfinished_recorders(show.step()), IsEmpty());
-}
-
-TEST(WindDown, AMachineWithTheSameHostNameDoesNotStandInForASilentOne) {
+TEST(AfterTheShow, AMachineWithTheSameHostNameDoesNotStandInForASilentOne) {
   const auto silent_with_a_twin_that_has_run_for = [](Duration uptime) {
     MadeUpShow show(2);
     show.agents[0].silence = 20s;
@@ -255,17 +206,6 @@ TEST(WindDown, AMachineWithTheSameHostNameDoesNotStandInForASilentOne) {
   };
   EXPECT_THAT(silent_with_a_twin_that_has_run_for(10s), IsEmpty());  // a restart
   EXPECT_THAT(silent_with_a_twin_that_has_run_for(1h), ElementsAre("pc-0"));
-}
-
-TEST(WindDown, IsNeverSafeWhileAMachineIsCutOffOrNoNodeAnswers) {
-  MadeUpShow show(1);
-  show.agents[0].silence = 20s;
-  WindDown wind_down;
-  EXPECT_THAT(wind_down.awaited(show.step()), ElementsAre(HasSubstr("pc-0 went silent")));
-  show.agents.clear();
-  EXPECT_THAT(wind_down.awaited(show.step(1000)), ElementsAre(HasSubstr("pc-0 went silent")));
-  show.dead_node = "all";
-  EXPECT_THAT(WindDown().awaited(show.step()), ElementsAre(HasSubstr("no node")));
 }
 
 }  // namespace

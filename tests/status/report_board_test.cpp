@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "apps/status/wind_down.h"
 #include "status/made_up_show.h"
 #include "testbed/world/world.h"
 
@@ -40,11 +39,7 @@ TEST_F(ReportBoardTest, ADeadMachineStaysListed) {
 TEST_F(ReportBoardTest, AMachineThatWentSilentHoursAgoIsStillAwaited) {
   board.post(agent);
   world.run_for(5h);
-  Overview overview = first_look();
-  overview.nodes.resize(1);  // the one that was asked
-  overview.now = overview.nodes[0].store.all_copied_at = ClusterTime(5h);
-  EXPECT_THAT(WindDown().awaited(overview), testing::ElementsAre(testing::HasSubstr("pc-0 went silent")));
-  EXPECT_THAT(WindDown({"pc-0"}).awaited(overview), testing::IsEmpty());
+  EXPECT_THAT(first_look().went_silent, testing::ElementsAre("pc-0"));
 
   board.post(AgentReport{.name = agent.name, .instance = agent.instance + 1, .process = {.goodbye = true}});
   world.run_for(1h);

@@ -193,9 +193,18 @@ TEST_F(Finish, ALossFailsItUnlessTheOperatorAcceptsThat) {
 
 TEST_F(Finish, WaitsForWhatTheShowFileExpectsAndHasNeverRun) {
   record(0).state = HoldState::expected;
-  terms_ = {.machines = {"booth", "stage"}, .recordings = {"iso", "spare"}, .absent = {"truck"}};
+  terms_ = {.machines = {"booth", "stage"}, .recordings = {"iso", "spare"}, .sightings = {.absent = {"truck"}}};
   EXPECT_THAT(awaited(), ElementsAre(HasSubstr("the show file expects iso, spare, stage, truck;")));
   terms_.without = {"iso", "spare", "stage", "truck"};
+  EXPECT_TRUE(is_safe());
+}
+
+TEST_F(Finish, ARecorderWithNoHoldIsAwaitedForAsLongAsStatusKnowsOfIt) {
+  evidence_.captured_by = kEnd;
+  terms_.sightings = {.recorders = {{"replay", kEnd - 1s}}, .silent_recorders = {"iso"}};
+  EXPECT_THAT(awaited(), ElementsAre("recorder replay is reading to the end", HasSubstr("recorder iso went silent")));
+  terms_.sightings.recorders = {{"replay", kEnd}};
+  record(600);
   EXPECT_TRUE(is_safe());
 }
 
@@ -204,6 +213,18 @@ TEST_F(Finish, ADamagedHoldIsNamedAndCanBeGivenUp) {
   EXPECT_THAT(awaited(), ElementsAre(HasSubstr("hold abc is damaged")));
   terms_.without = {"abc"};
   EXPECT_TRUE(is_safe());
+}
+
+TEST_F(Finish, WhatOnlyANodeThatIsGivenUpHadIsALoss) {
+  record(594);
+  node(1).holds = {{.id = 1, .author_is_heard = true}};
+  evidence_.members[0].report.reset();
+  EXPECT_THAT(awaited(), ElementsAre("recorder iso is reading to the end"));
+  terms_.without = {"a"};
+  EXPECT_EQ(judge().safety, Safety::incomplete);
+  EXPECT_THAT(judge().losses, ElementsAre("Recording iso lacks 6 frames of cam, whose nodes were given up."));
+  node(1).holds[0].lacked_entries = 1;
+  EXPECT_THAT(awaited(), ElementsAre("recorder iso is reading to the end"));
 }
 
 TEST_F(Finish, OneAbsentNodeHidesNothingUnlessAnotherMayHaveLostItsDisk) {

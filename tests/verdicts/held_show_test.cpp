@@ -217,6 +217,23 @@ TEST_F(HeldShow, FinishNamesADeadMachineAndIsSafeOnlyWithoutIt) {
   EXPECT_EQ(finish().safety, Safety::safe);
 }
 
+TEST_F(HeldShow, ARunThatDiedBeforeARecordingBeganIsNoPartOfIt) {
+  start_cameras(1);
+  world.run_for(5s);
+  machine_->kill_agent();
+  world.run_for(20s);
+  from_ = seats[0].node->report().now;
+  start_recorder();
+  world.run_for(20s);
+  machine_->start_agent();
+  machine_->start_encoder();
+  world.run_for(10s);
+  stop_cameras();
+  const FinishVerdict verdict = finish({.without = {machine_->agent_name}});
+  EXPECT_EQ(verdict.safety, Safety::safe) << testing::PrintToString(verdict.awaited);
+  EXPECT_EQ(finish().safety, Safety::safe);
+}
+
 TEST_F(HeldShow, ARecordingThatNeverBeganIsKeptFromWhenItsGatewayAskedAndMayBeMendedByANewFolder) {
   let_rings_grow_to(uint64_t{1} << 40);
   Gateway gateway(desk_.start_process(), nodes());

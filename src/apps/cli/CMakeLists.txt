@@ -19,6 +19,7 @@ target_link_libraries(framealign PRIVATE
   fa_explore
   fa_show
   fa_status
+  fa_verdicts
 )
 
 add_dependencies(programs framealign)

@@ -1,5 +1,7 @@
 #include "apps/cli/cluster_options.h"
 
+#include <unistd.h>
+
 #include "apps/settings/logging.h"
 
 namespace framealign::cli {
@@ -45,6 +47,11 @@ std::vector<std::string> ClusterOptions::key_and_nodes() const {
 
 void ClusterOptions::prefer_node_key(Resolved& resolved) const {
   if (key_.empty() && !resolved.settings.keys.node.empty()) resolved.host.key_file = resolved.settings.keys.node;
+}
+
+void ClusterOptions::prefer_admin_key(Resolved& resolved) const {
+  const std::filesystem::path& admin = resolved.settings.keys.admin;
+  if (key_.empty() && ::access(admin.c_str(), R_OK) == 0) resolved.host.key_file = admin;
 }
 
 }  // namespace framealign::cli

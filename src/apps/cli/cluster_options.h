@@ -18,6 +18,7 @@ class ClusterOptions {
   Result<Resolved> resolve() const;
   // For a server, since only a node's key can check other keys. --key still comes first.
   void prefer_node_key(Resolved& resolved) const;
+  void prefer_admin_key(Resolved& resolved) const;  // if this machine has one; --key still comes first
   // For a child process, which may run in another folder.
   std::filesystem::path settings_file() const;
   std::vector<std::string> key_and_nodes() const;

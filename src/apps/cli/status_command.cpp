@@ -1,4 +1,4 @@
-// The subcommands that look at a running show: status, dismiss, check and finish.
+// The subcommands that look at a running show: status, dismiss and check.
 #include <algorithm>
 #include <set>
 
@@ -7,7 +7,6 @@
 #include "apps/status/preshow.h"
 #include "apps/status/render.h"
 #include "apps/status/revocation_check.h"
-#include "apps/status/wind_down.h"
 #include "apps/web/password.h"
 
 namespace framealign::cli {
@@ -15,7 +14,6 @@ namespace {
 
 constexpr Duration kGlance = 500ms;  // two looks, which is enough for rates
 constexpr Duration kCloseLook = 3s;
-constexpr Duration kLongestCount = 6s;  // of copies, which even the shortest timeout waits for
 
 Result<int> with_monitor(const ClusterOptions& cluster, const std::function<int(Monitor&)>& use) {
   const auto setup = cluster.resolve();
@@ -170,47 +168,6 @@ Run configure_check(CLI::App& app) {
 
 const Subcommand kCheck("check", "Test before a show: clocks, anchors, paths, headroom, history, and one node down",
                         configure_check);
-
-int finish(Monitor& monitor, Duration timeout, const std::set<std::string>& given_up) {
-  const Duration deadline = raw_now() + timeout;
-  WindDown wind_down(given_up);
-  std::set<std::string> told;
-  Overview overview = monitor.look_for(kGlance);
-  std::vector<std::string> awaited = wind_down.awaited(overview);
-  while (!awaited.empty() && raw_now() < deadline + (awaited.front() == WindDown::kCounting ? kLongestCount : 0s)) {
-    for (const std::string& reason : awaited) {
-      if (told.insert(reason).second) fmt::print(stderr, "waiting: {}\n", reason);
-    }
-    overview = monitor.look_afresh();
-    awaited = wind_down.awaited(overview);
-  }
-  for (const std::string& name : unfinished_recorders(overview)) {
-    fmt::print("Recorder {} stopped early. Run it again before the next show overwrites the rings.\n", name);
-  }
-  fmt::print("{}\n{}\n", render_gaps(overview), awaited.empty() ? "It is safe to pull the power." : "NOT safe yet:");
-  for (const std::string& reason : awaited) fmt::print("  {}\n", reason);
-  return awaited.empty() ? kSuccess : kFailure;
-}
-
-Run configure_finish(CLI::App& app) {
-  auto cluster = std::make_shared<ClusterOptions>();
-  auto seconds = std::make_shared<double>(600);
-  app.add_option("--timeout", *seconds, "Give up after this long, and exit 1")
-      ->type_name("SECONDS")
-      ->capture_default_str()
-      ->check(CLI::Range(0.0, kLongestSeconds).description(""));
-  auto given_up = std::make_shared<std::set<std::string>>();
-  app.add_option("--without", *given_up, "Do not wait for these silent machines, recorders or nodes")
-      ->type_name("NAME");
-  cluster->add_to(app, Role::viewer);
-  app.footer("Stop the encoders first, and leave agents and recorders running.");
-  return [cluster, seconds, given_up] {
-    return with_monitor(*cluster, [&](Monitor& monitor) { return finish(monitor, from_seconds(*seconds), *given_up); });
-  };
-}
-
-const Subcommand kFinish("finish", "After a show, wait until it is safe to pull the power, and list every gap",
-                         configure_finish);
 
 }  // namespace
 }  // namespace framealign::cli

@@ -29,7 +29,7 @@ class ShowHolds {
 
   void enter(Recording& recording, Stage stage);
   bool advance(Recording& recording);
-  void register_hold(Recording& recording);
+  static void register_hold(Recording& recording);
   void withdraw_hold(Recording& recording);
   bool is_withdrawing(const std::string& name) const;
 

@@ -89,7 +89,10 @@ void ShowRunner::run() {
 void ShowRunner::tend() {
   supervisor_->tend();
   const MachineTime now = host_->now();
-  if (follower_) follower_->maintain(now);
+  if (follower_) {
+    follower_->maintain(now);
+    holds_.maintain(follower_->view());
+  }
   if (follower_ && follower_->in_touch() && now >= next_report_) {
     next_report_ = now + kReportInterval;
     report_.tasks = supervisor_->report();
@@ -169,7 +172,6 @@ Result<Plan> ShowRunner::ask_for_plan() {
 
 // Nodes hide such cameras from a pattern. One that is asked for by name is refused, and status says so.
 void ShowRunner::name_uncovered_cameras(const Plan& plan, Task& task) const {
-  if (task.command != cli::kRecordCommand.name) return;
   constexpr std::string_view kKeyOption = "--key=";
   fs::path file = options_.host.key_file;
   for (const std::string& word : task.words) {
@@ -182,7 +184,10 @@ void ShowRunner::name_uncovered_cameras(const Plan& plan, Task& task) const {
 
 void ShowRunner::adopt(const Plan& plan) {
   std::vector<Task> tasks = share_of(plan);
-  for (Task& task : tasks) name_uncovered_cameras(plan, task);
+  for (Task& task : tasks | std::views::filter(is_recording)) {
+    name_uncovered_cameras(plan, task);
+    task.words.insert(task.words.begin(), fmt::format("--hold={}", hold_id_of(task)));
+  }
   report_.roll = plan.roll();
   report_.digest = 0;
   for (const ShowPart& part : report_.roll.parts) {
@@ -191,6 +196,7 @@ void ShowRunner::adopt(const Plan& plan) {
   host_->log(tasks.empty() && !plan.tasks.empty() ? Severity::warning : Severity::info,
              fmt::format("this machine is called {}, and has {} {}{} in {}", options_.machine, tasks.size(),
                          block_name(options_.runner), tasks.size() == 1 ? "" : "s", options_.file.string()));
+  holds_.follow(tasks);
   supervisor_->follow(tasks);
   has_plan_ = true;
 }

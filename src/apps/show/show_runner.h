@@ -3,6 +3,7 @@
 #include <atomic>
 #include <thread>
 
+#include "apps/show/show_holds.h"
 #include "apps/show/supervisor.h"
 #include "cluster/links/view_follower.h"
 
@@ -51,6 +52,7 @@ class ShowRunner {
   std::unique_ptr<WatchHandle> hangups_;
   std::optional<Supervisor> supervisor_;
   std::optional<ViewFollower> follower_;  // from when there is a file
+  ShowHolds holds_{*host_};
   ShowReport report_;
   MachineTime began_ = host_->now();
   MachineTime next_report_{};

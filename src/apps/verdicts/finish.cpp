@@ -124,8 +124,10 @@ class Judge {
   void judge_holds() {
     std::set<std::string> checked;
     std::set<std::string> open;
+    std::set<std::string> spoken_for;
     for (const CatalogRecord* record : catalog_.records_of(RecordKind::hold)) {
       const Result<Hold> hold = hold_in(catalog_, record->key.author);
+      if (hold && hold->state != HoldState::released) spoken_for.insert(hold->name);
       if (!hold) {
         judge_damaged(*record, hold.error());
       } else if (hold->is_open() || hold->state == HoldState::complete) {
@@ -134,11 +136,28 @@ class Judge {
         judge(*hold);
       }
     }
+    judge_unheld(open, spoken_for);
     std::ranges::set_difference(terms_.recordings, open, std::inserter(unheard_, unheard_.end()));
     std::erase_if(unheard_, [this](const std::string& name) { return terms_.without.contains(name); });
     if (!unheard_.empty())
       await("the show file expects {}; start or mend each, or give it up with --without", fmt::join(unheard_, ", "));
     verdict_.recordings.assign(checked.begin(), checked.end());
+  }
+
+  // A replay has no hold, and nor has a recorder whose hold the nodes refused.
+  void judge_unheld(const std::set<std::string>& with_open_holds, const std::set<std::string>& with_any) {
+    for (const auto& [name, reached] : terms_.sightings.recorders) {
+      if (!with_open_holds.contains(name) && reached < evidence_.captured_by)
+        await("recorder {} is reading to the end", name);
+    }
+    for (const std::string& name : terms_.sightings.silent_recorders) {
+      if (with_any.contains(name)) continue;
+      if (terms_.without.contains(name)) {
+        verdict_.losses.push_back(fmt::format("Recorder {} stopped early.", name));
+      } else {
+        await("recorder {} went silent before the end; run it again, or give it up with --without", name);
+      }
+    }
   }
 
   void judge_damaged(const CatalogRecord& record, const std::string& error) {
@@ -153,6 +172,7 @@ class Judge {
     Tally lacked;
     std::map<Loss, Tally> lost;
     Tally given_up;  // with their machines
+    bool awaits_a_source = false;
   };
 
   bool is_given_up(SourceId source) const {
@@ -186,6 +206,7 @@ class Judge {
       }
       const RangeSet lacked = owed.without(set_of(run.listed.dropped));
       shortfall.lacked.add(camera, lacked.size());
+      shortfall.awaits_a_source |= !lacked.shared_with(run.to_come).empty();
       shortfall.lost[Loss::dropped].add(camera, owed.size() - lacked.size());
     }
     std::erase_if(shortfall.lost, [](const auto& each) { return each.second.empty(); });
@@ -201,7 +222,15 @@ class Judge {
   }
 
   void judge(const Hold& hold) {
-    const auto [lacked, lost, given_up] = shortfall_of(hold);
+    auto [lacked, lost, given_up, awaits_a_source] = shortfall_of(hold);
+    // The recorder would wait for ever for frames that only those nodes had.
+    if (!lacked.empty() && !awaits_a_source && has_given_up_each_silent_node() && is_connected(hold) &&
+        !nodes_keep_more_for(hold)) {
+      verdict_.losses.push_back(
+          fmt::format("Recording {} lacks {}, whose nodes were given up.", hold.name, lacked.text()));
+      has_unaccepted_losses_ |= !terms_.accepts_losses;
+      lacked = {};
+    }
     const bool lacks_some = !lacked.empty() || (hold.is_open() && nodes_keep_more_for(hold));
     const bool is_named = terms_.without.contains(hold.name);
     const bool has_stopped = !hold.is_open() || !is_connected(hold);
@@ -229,6 +258,13 @@ class Judge {
     } else {
       await("recorder {} is reading to the end", hold.name);
     }
+  }
+
+  bool has_given_up_each_silent_node() const {
+    const auto is_accounted_for = [this](const MemberEvidence& each) {
+      return each.report || terms_.without.contains(each.name);
+    };
+    return answering().size() < evidence_.members.size() && std::ranges::all_of(evidence_.members, is_accounted_for);
   }
 
   bool is_connected(const Hold& hold) const {
@@ -284,7 +320,7 @@ class Judge {
   const FinishEvidence& evidence_;
   const FinishTerms& terms_;
   FinishVerdict verdict_;
-  std::set<std::string> unheard_ = terms_.absent;  // of the show file's machines and recordings
+  std::set<std::string> unheard_ = terms_.sightings.absent;  // of the show file's machines and recordings
   std::vector<std::string> unconfirmed_;
   bool awaits_a_count_ = false;
   bool has_unaccepted_losses_ = false;

@@ -70,8 +70,8 @@ FinishInquiry::FinishInquiry(Host& host, std::vector<Address> nodes, FinishTerms
   look();
 }
 
-void FinishInquiry::expect_absent(std::set<std::string> machines) {
-  terms_.absent = std::move(machines);
+void FinishInquiry::note(Sightings sightings) {
+  terms_.sightings = std::move(sightings);
   look();
 }
 
@@ -82,8 +82,8 @@ void FinishInquiry::look() {
   for (const Member& member : witnesses_.members()) witnesses_.to(member).ask();
   witnesses_.maintain(evidence_.now);
   const ClusterTime now = gather_members();
-  if (evidence_.asked_at == ClusterTime{}) evidence_.asked_at = now;
-  watch_sources();
+  if (evidence_.asked_at == ClusterTime{}) evidence_.asked_at = evidence_.captured_by = now;
+  if (watch_sources()) evidence_.captured_by = std::max(evidence_.captured_by, now);
 
   std::vector<int> states;
   std::ranges::transform(evidence_.members, std::back_inserter(states), state_of);
@@ -106,15 +106,21 @@ ClusterTime FinishInquiry::gather_members() {
   return now;
 }
 
-void FinishInquiry::watch_sources() {
+// Returns whether any has listed further frames.
+bool FinishInquiry::watch_sources() {
+  bool some_grew = false;
   for (const auto& [id, source] : catalog_.sources()) {
     if (source.watermark.number == 0) continue;
     uint64_t entries = 0;
     for (const RunProgress& run : source.watermark.progress) entries += run.entries;
     Progress& progress = progress_.try_emplace(id, entries).first->second;
-    if (std::exchange(progress.entries, entries) != entries) progress.grew_at = evidence_.now;
+    if (std::exchange(progress.entries, entries) != entries) {
+      progress.grew_at = evidence_.now;
+      some_grew = true;
+    }
     if (progress.grew_at) evidence_.since_a_frame[id] = evidence_.now - *progress.grew_at;
   }
+  return some_grew;
 }
 
 void FinishInquiry::publish_closures() {
@@ -126,8 +132,7 @@ void FinishInquiry::publish_closures() {
 }
 
 bool FinishInquiry::closures_are_kept() const {
-  return std::all_of(witnesses_.begin(), witnesses_.end(),
-                     [](const auto& each) { return each.second->unkept.empty(); });
+  return std::ranges::all_of(witnesses_, [](const auto& each) { return each.second->unkept.empty(); });
 }
 
 }  // namespace framealign

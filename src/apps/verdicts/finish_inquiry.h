@@ -14,7 +14,7 @@ class FinishInquiry {
   FinishInquiry(Host& host, std::vector<Address> nodes, FinishTerms terms);
 
   const FinishVerdict& verdict() const { return verdict_; }
-  void expect_absent(std::set<std::string> machines);  // as in FinishTerms
+  void note(Sightings sightings);
 
   // Has the nodes keep the verdict's closures, so that a later inquiry need not be told. It takes an admin's key.
   void publish_closures();
@@ -46,7 +46,7 @@ class FinishInquiry {
 
   void look();
   ClusterTime gather_members();
-  void watch_sources();
+  bool watch_sources();
 
   Host& host_;
   FinishTerms terms_;

@@ -13,7 +13,8 @@ HoldId show_hold_id(std::string_view machine, std::string_view name) {
 }
 
 std::string_view name_of(Loss loss) {
-  return loss == Loss::dropped ? "dropped" : loss == Loss::expired ? "expired" : "lost";
+  if (loss == Loss::dropped) return "dropped";
+  return loss == Loss::expired ? "expired" : "lost";
 }
 
 RangeSet HeldCamera::settled() const {

@@ -1,0 +1,147 @@
+#include <fmt/ranges.h>
+
+#include "apps/cli/cluster_options.h"
+#include "apps/cli/media_subcommands.h"
+#include "apps/show/blocks.h"
+#include "apps/status/monitor.h"
+#include "apps/status/render.h"
+#include "apps/verdicts/finish_inquiry.h"
+
+namespace framealign::cli {
+namespace {
+
+// Even the shortest timeout waits for these.
+constexpr Duration kShortestLook = 2500ms;  // to tell whether cameras are sending
+constexpr Duration kLongestConfirmation = 10s;
+constexpr Duration kTimeToKeepClosures = 3s;
+
+struct FinishArguments {
+  ClusterOptions cluster;
+  double timeout_s = 600;
+  std::string show_file;
+  FinishTerms terms;
+};
+
+Result<> expect_show(const std::filesystem::path& file, FinishTerms& terms) {
+  return show::read_members(file).map([&](const std::vector<show::Member>& members) {
+    for (const show::Member& member : members) {
+      const auto run = member.values.find("run");
+      if (member.off) continue;
+      if (member.runner == Runner::agent) {
+        terms.machines.insert(member.fillings.machine.value_or(""));
+      } else if (run != member.values.end() && std::ranges::count(run->second.words, kRecordCommand.name) > 0) {
+        terms.recordings.insert(member.name());
+      }
+    }
+  });
+}
+
+Sightings sightings_in(const Overview& overview) {
+  Sightings sightings{.silent_recorders = overview.silent_recorders};
+  for (const OutputStatus& output : overview.outputs) {
+    if (output.online && output.report.complete)
+      sightings.recorders.emplace(output.report.name, output.report.last_instant);
+  }
+  for (const ShowPart& part : overview.roll.parts) {
+    const auto has_run_it = [&](const RunnerStatus& runner) {
+      return runner.report.runner == part.runner && runner.report.name == part.machine &&
+             (part.runner == Runner::agent || runner.report.digest == part.digest);
+    };
+    if (std::ranges::none_of(overview.runners, has_run_it)) sightings.absent.insert(part.machine);
+  }
+  return sightings;
+}
+
+bool is_worth_waiting(const FinishVerdict& verdict, const Overview& overview, Duration waited, Duration timeout) {
+  if (verdict.safety >= Safety::incomplete) return false;
+  if (waited < kShortestLook) return true;
+  if (verdict.safety == Safety::unknown && overview.now != ClusterTime{} && waited > 2 * kShortestLook) return false;
+  return waited < timeout + (verdict.safety == Safety::confirming ? kLongestConfirmation : 0s);
+}
+
+std::string_view conclusion_of(Safety safety) {
+  if (safety == Safety::safe) return "It is safe to pull the power.";
+  if (safety == Safety::incomplete)
+    return "NOT safe: a recording lacks frames for good, and waiting will not help. To go on, give --accept-losses.";
+  return safety == Safety::unknown ? "It is unknown whether the power may go:" : "NOT safe yet:";
+}
+
+void print_verdict(const FinishVerdict& verdict, const Overview& overview) {
+  fmt::print("{}\n", render_gaps(overview));
+  for (const std::string& loss : verdict.losses) fmt::print("{}\n", loss);
+  if (!verdict.machines.empty()) {
+    fmt::print("Machines checked: {}.\nRecordings checked: {}.\n", fmt::join(verdict.machines, ", "),
+               verdict.recordings.empty() ? "none" : fmt::format("{}", fmt::join(verdict.recordings, ", ")));
+  }
+  fmt::print("{}\n", conclusion_of(verdict.safety));
+  for (const std::string& reason : verdict.awaited) fmt::print("  {}\n", reason);
+}
+
+void close_for_good(RealHost& host, FinishInquiry& inquiry, const std::filesystem::path& key_file) {
+  const auto is_admins = [](const Key& key) { return key.grant.identity.may(Action::administer); };
+  if (!key_file.empty() && !Key::load(key_file).map(is_admins).value_or(false))
+    return fmt::print(stderr,
+                      "What you gave up counts only this time. With an admin's key it would be closed for good.\n");
+  inquiry.publish_closures();
+  host.run_until([&] { return inquiry.closures_are_kept(); }, host.now() + kTimeToKeepClosures);
+  if (!inquiry.closures_are_kept()) fmt::print(stderr, "Not every node has noted what you gave up.\n");
+}
+
+int finish(RealHost& host, const ClusterOptions::Resolved& setup, FinishTerms terms, Duration timeout) {
+  const MachineTime began = host.now();
+  Monitor monitor(host, setup.nodes);
+  Overview overview = monitor.look();
+  terms.sightings = sightings_in(overview);
+  FinishInquiry inquiry(host, setup.nodes, std::move(terms));
+  std::set<std::string> told;
+  do {
+    overview = monitor.look_afresh();
+    inquiry.note(sightings_in(overview));
+    for (const std::string& reason : inquiry.verdict().awaited) {
+      if (inquiry.verdict().safety != Safety::confirming && told.insert(reason).second)
+        fmt::print(stderr, "waiting: {}\n", reason);
+    }
+  } while (is_worth_waiting(inquiry.verdict(), overview, host.now() - began, timeout));
+  const FinishVerdict verdict = inquiry.verdict();
+  // Only a verdict that has heard every node knows who is truly silent.
+  if (verdict.safety >= Safety::incomplete && !verdict.closures.empty())
+    close_for_good(host, inquiry, setup.host.key_file);
+  print_verdict(verdict, overview);
+  return verdict.safety == Safety::safe ? kSuccess : kFailure;
+}
+
+Result<int> run_finish(const FinishArguments& arguments) {
+  auto setup = arguments.cluster.resolve();
+  if (!setup) return tl::unexpected(setup.error());
+  FinishTerms terms = arguments.terms;
+  if (!terms.without.empty() || terms.accepts_losses) arguments.cluster.prefer_admin_key(*setup);
+  const Result<> expected = arguments.show_file.empty() ? Result<>() : expect_show(arguments.show_file, terms);
+  return expected.and_then([&] { return RealHost::create(setup->host); })
+      .map([&](const std::unique_ptr<RealHost>& host) {
+        return finish(*host, *setup, terms, from_seconds(arguments.timeout_s));
+      });
+}
+
+Run configure_finish(CLI::App& app) {
+  auto arguments = std::make_shared<FinishArguments>();
+  app.add_option("--timeout", arguments->timeout_s, "Give up after this long, and exit 1")
+      ->type_name("SECONDS")
+      ->capture_default_str()
+      ->check(CLI::Range(0.0, kLongestSeconds).description(""));
+  app.add_option("--without", arguments->terms.without,
+                 "Give up these silent machines, recorders or nodes. An admin's key closes the first two for good")
+      ->type_name("NAME");
+  app.add_flag("--accept-losses", arguments->terms.accepts_losses,
+               "Say safe though a recording lacks frames that are dropped, expired or lost");
+  app.add_option("--show", arguments->show_file, "Also insist on each machine and recording of this show file")
+      ->type_name("FILE");
+  arguments->cluster.add_to(app, Role::viewer);
+  app.footer("Stop the encoders first, and leave agents and recorders running.");
+  return [arguments] { return run_finish(*arguments); };
+}
+
+const Subcommand kFinish("finish", "After a show, wait until it is safe to pull the power, and list every gap",
+                         configure_finish);
+
+}  // namespace
+}  // namespace framealign::cli
