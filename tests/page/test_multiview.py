@@ -151,6 +151,49 @@ class MultiviewTest(unittest.TestCase):
             self.desk.press(key)
             self.assert_pauses_at(number := number + step)
 
+    def test_a_step_back_that_was_taken_back_at_once_can_be_taken_again(self) -> None:
+        next_to_decode = self.browser.execute_async_script("""
+            import('./decoder.js').then(({Decoder}) => {
+              const frames = [0, 1, 2, 3].map((number) => ({number, time: 100 * (number + 1), key: number === 0}));
+              const decoder = new Decoder({frames, end: 4, keyFor: () => frames[0], numbered() {},
+                frameAfter: (time) => frames.find((frame) => frame.time > time)});
+              const decodeThrough = (frame) => Object.assign(decoder, {last: frame, next: 3, newest: frame.time});
+              decodeThrough(frames[2]);
+              decoder.want(200, 200);  // Left
+              decoder.want(301, 300);  // Right, before that picture has come
+              decodeThrough(frames[2]);
+              decoder.want(200, 200);
+              arguments[0](decoder.next);
+            })""")
+        self.assertEqual(next_to_decode, 0)
+
+    def test_a_new_camera_does_not_make_an_old_windows_layout_the_latest(self) -> None:
+        kept = self.browser.execute_async_script("""
+            import('./layout.js').then(({Layout}) => {
+              const [older, newer] = [new Layout('ben'), new Layout('ben')];
+              for (const layout of [older, newer]) layout.placeNewcomers(['a', 'b']);
+              newer.swap(0, 1);
+              newer.save();
+              older.placeNewcomers(['a', 'b', 'c']);
+              older.save();
+              sessionStorage.clear();
+              arguments[0](new Layout('ben').cameras.slice(0, 2));
+            })""")
+        self.assertEqual(kept, ["b", "a"])
+
+    def test_a_reload_keeps_the_zoom_and_the_selection_stays_on_a_wall_that_shrinks(self) -> None:
+        found = self.browser.execute_async_script("""
+            import('./layout.js').then(({Layout}) => {
+              const layout = new Layout('cleo');
+              layout.placeNewcomers(['a', 'b', 'c', 'd', 'e']);
+              Object.assign(layout, {selected: 4, zoomed: true});
+              layout.save();
+              const {selected, zoomed} = new Layout('cleo');
+              layout.choose(null);
+              arguments[0]([selected, zoomed, layout.size, layout.selected]);
+            })""")
+        self.assertEqual(found, [4, True, 4, 3])
+
     def test_a_window_keeps_its_own_layout_with_what_was_taken_off_it(self) -> None:
         before, after, size = self.browser.execute_async_script("""
             import('./layout.js').then(({Layout}) => {

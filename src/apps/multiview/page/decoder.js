@@ -107,11 +107,12 @@ export class Decoder {
     const first = this.feed.frameAfter(from - 1);
     this.wantedFrom = from;
     this.wantedUntil = until;
+    if (first?.time !== this.soughtLast) this.soughtLast = 0;
     if (!first || first.time > until) return;
     const key = this.feed.keyFor(first.time);
     const passed = !this.pictures.has(first.time) && (first.time <= this.newest || first.time < this.floor);
     const outOfReach = key && (key.number > this.next || (!this.last && !first.key && first.number >= this.next));
-    // A picture that the codec withholds is sought only once.
+    // A picture that the codec withholds is sought only once, for as long as it stays the one that is wanted.
     if (key && key.number > this.failedThrough && (outOfReach || passed) && this.soughtLast !== first.time) {
       if (passed) this.close();
       this.last = undefined;

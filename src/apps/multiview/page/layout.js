@@ -32,6 +32,8 @@ export class Layout {
       this.full = full.filter(Number.isInteger).slice(-MOST_AT_FULL_RATE);
       this.cameras = this.cameras.map((_, place) => (typeof cameras[place] === 'string' ? cameras[place] : null));
       this.chosenShape = SHAPES.includes(shape) ? shape : null;
+      const {selected = 0, zoomed = false} = JSON.parse(sessionStorage.getItem(`view ${this.user}`) ?? '{}');
+      Object.assign(this, {selected: Math.min(selected, this.size - 1), zoomed});
     } catch {
       // Nothing usable was kept.
     }
@@ -45,6 +47,7 @@ export class Layout {
     if (this.user === null) return;
     const text = this.text();
     sessionStorage.setItem(`layout ${this.user}`, text);
+    sessionStorage.setItem(`view ${this.user}`, JSON.stringify({selected: this.selected, zoomed: this.zoomed}));
     if (text !== this.saved) localStorage.setItem(`layout ${this.user}`, this.saved = text);
   }
 
@@ -69,6 +72,13 @@ export class Layout {
     const unplaced = names.filter((name) => !this.cameras.includes(name) && !this.placed.has(name));
     this.cameras = this.cameras.map((camera) => (camera === '' ? unplaced.shift() ?? '' : camera));
     for (const camera of this.cameras) if (camera) this.placed.add(camera);
+    this.saved = this.text(); // no operator changed it, so it does not become the latest
+  }
+
+  /** @param {string | null} camera for the selected tile; without the last one, the wall may shrink */
+  choose(camera) {
+    this.cameras[this.selected] = camera;
+    this.selected = Math.min(this.selected, this.size - 1);
   }
 
   /** @param {number} place */

@@ -1,7 +1,7 @@
 // The controls around the wall: keys, buttons and dialogs.
 import {byId, element, mark, write} from './dom.js';
 import {Layout, MOST_TILES, SHAPES} from './layout.js';
-import {Player} from './player.js';
+import {LIVE_LAG, Player} from './player.js';
 import {Tile} from './tile.js';
 
 const SPEEDS = [0.1, 0.25, 0.5, 1];
@@ -66,7 +66,7 @@ function arrange() {
 function listCameras() {
   const found = cameras.filter(({name}) => name.toLowerCase().includes(search.value.trim().toLowerCase()));
   const choose = (/** @type {string | null} */ name) => () => {
-    layout.cameras[layout.selected] = name;
+    layout.choose(name);
     picker.close();
     arrange();
   };
@@ -91,8 +91,10 @@ const select = (/** @type {number} */ place) => {
   if (place < layout.size) layout.selected = (place + layout.size) % layout.size;
 };
 const jump = (/** @type {number} */ seconds) => {
-  if (seconds < 0 || player.position + seconds * 1e6 < player.edge) player.cue(player.position + seconds * 1e6);
-  else if (!player.paused) player.goLive();
+  const time = player.position + seconds * 1e6;
+  if (seconds < 0 || time < player.edge) player.cue(time);
+  else if (player.paused) player.cue(Math.max(player.position, player.edge - LIVE_LAG));
+  else player.goLive();
 };
 const changeSpeed = (/** @type {number} */ step) => player.playAt(SPEEDS[SPEEDS.indexOf(player.speed) + step] ?? player.speed);
 

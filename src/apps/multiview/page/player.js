@@ -5,7 +5,7 @@ import {clockAfter, timeOfTimecode} from './timecode.js';
 /** @typedef {import('./tile.js').Tile} Tile */
 /** @typedef {{cameras: {name: string, online: boolean}[], oldest: number, user: string}} News */
 
-const LIVE_LAG = 200e3; // behind the newest group: for jitter, and for the frames that B-frames wait for
+export const LIVE_LAG = 200e3; // behind the newest group: for jitter, and for the frames that B-frames wait for
 const DECODE_AHEAD = 100e3;
 const MOST_WAIT = 300e3; // for a tile's decoder; then the wall goes on, and the tile is labelled
 const EXCUSED_MS = 3000;
