@@ -133,7 +133,9 @@ class SocketListener final : public Listener {
         board_.admit(std::move(*proven), accept_);
       } else {
         loop_.count("handshake_failed");
-        loop_.log(Severity::debug, fmt::format("turned away {}: {}", peer, proven.error()));
+        const std::string text = fmt::format("turned away {}: {}", peer, proven.error());
+        // Such a program cannot say so itself.
+        proven.error() == kNoCredential ? old_peer_.log(loop_, text) : loop_.log(Severity::debug, text);
       }
     };
     handshakes_[number] =
@@ -142,6 +144,7 @@ class SocketListener final : public Listener {
 
   ConnectionTable& board_;
   Loop& loop_;
+  OccasionalWarning old_peer_;
   Address at_;
   Accept accept_;
   Acceptor acceptor_;

@@ -27,7 +27,6 @@ constexpr std::string_view kSealedOffered = kAllOffered.substr(0, 1 + kSealed.si
 constexpr std::string_view kExporterLabel = "EXPORTER-framealign-ocb";
 // The number is from the range for private use.
 constexpr unsigned kCredentialExtension = 0xfffb;
-constexpr std::string_view kNoCredential = "the peer shows no credential, so it is of an earlier release; upgrade it";
 constexpr std::string_view kForeignKey = "the key was refused: it was altered, or belongs to another cluster";
 
 const uint8_t* as_octets(const void* data) { return static_cast<const uint8_t*>(data); }

@@ -14,6 +14,8 @@ namespace framealign::io {
 
 inline constexpr std::string_view kNoEncryption =
     "the node offers no encryption; set encrypt = true there, or on a closed network encrypt = false everywhere";
+inline constexpr std::string_view kNoCredential =
+    "the peer shows no credential, as programs of 272142c and before do; upgrade it";
 
 enum class Side : uint8_t { dialing, accepting };
 
