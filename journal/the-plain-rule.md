@@ -32,7 +32,22 @@ At 105df62f a `complete` output stood in for the recording. It saved its cursor 
 In 5 of the last 300, `finish` never came to an answer. Four had one cause. A crashed agent's run has no exact end, so its manifest overlapped a recording that began just afterwards.
 The reader ruled the run out by the stores' times, the copier so never mentioned it, and `finish`, which goes by manifests, awaited it for ever.
 Listing such runs would give ordered outputs gaps from before their start, so the listing names them apart, and the hold settles them.
-In the fifth, the only copies of six frames were on a node that died for good. `finish --without` that node still awaits them.
+In the fifth, the only copies of six frames were on a node that died for good. `finish --without` that node awaited them for ever, and now names them as a loss.
+
+The rule does catch new faults. A `finish` that ignores what a recorder lacks fails at seed 19, and a hold that claims a whole run as kept fails at seed 12.
+
+## Edges and blackouts
+
+With `--edges`, 150 of 150 shows kept the rule. With `--blackouts`, 51 of 200 failed at first, and 41 of those were the simulator's own mistakes.
+
+| Cause | Verdict |
+| --- | --- |
+| Its recorder rewound by plain subtraction, and so counted each era's jump as time | It now calls `rewound`, as `record` does |
+| Every disk was wiped and the agents restarted, so nothing knew of the frames, and `finish` said "safe" or "unknown" | No observer can know. That alone excuses a false "safe". |
+| The nodes lost a finished recorder's last word with their disks | The simulated operator runs it again, as `finish` tells them to |
+
+The other 10 are real, and all are at a recording's edges. Time picks where a recording begins and ends, and around a blackout that time is a guess.
+A rewind across several blackouts begins too late. And a machine whose clock is not locked dates its last frames after the stop, so they are left out. One blackout and one camera are enough for that.
 
 ## Wrong guesses
 

@@ -230,7 +230,7 @@ Span CameraAudit::time_at_source(const Fact& fact) const {
 }
 
 // A scenario that owes fewer frames does not make a false reason true.
-Duration CameraAudit::margin_for_reasons() const { return std::min(findings_.run.timely, kDefaultTimely); }
+Duration CameraAudit::margin_for_reasons() const { return std::min(findings_.run.timely + output_.info.transit, kDefaultTimely); }
 
 bool CameraAudit::is_timely(const Fact& fact) const {
   return !ledger_.clock_in_doubt(time_at_source(fact)) && left_in_time(fact);

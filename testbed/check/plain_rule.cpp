@@ -81,7 +81,8 @@ void PlainRule::judge_frame(uint32_t number, const Recording& recording, uint32_
   checking::tally(report.verdict.figures.kept, is_in_it);
   const auto& [told, first_had] = claims_[number];
   const auto safe = told.upper_bound(frame.handed);
-  if (safe != told.end() && (!first_had.contains(hash) || first_had.at(hash) > safe->second)) {
+  const bool left_no_trace = !is_in_it && frame.handed <= all_lost_;
+  if (safe != told.end() && !left_no_trace && (!first_had.contains(hash) || first_had.at(hash) > safe->second)) {
     report.add(Breach::unsafe, number, camera, frame,
                fmt::format("was not in it when it was called safe, at {:.3f} s", to_seconds(safe->second - start_)));
   }

@@ -33,6 +33,7 @@ class PlainRule {
 
   void take(const CaptureBatch& batch);
   void note_lost_disk(uint32_t node, TrueTime when) { last_loss_[node] = when; }
+  void note_all_disks_lost(TrueTime when) { all_lost_ = when; }  // each at or after this
   void note_full_disk(TrueTime when) { last_full_ = when; }
   // Somebody asked, and was told that this recording had all that the agents had been handed by then.
   void note_called_safe(uint32_t recording, TrueTime asked, TrueTime told, const std::vector<Kept>& frames);
@@ -64,6 +65,7 @@ class PlainRule {
   TrueTime start_;
   Duration history_;
   std::map<uint32_t, TrueTime> last_loss_;  // by node
+  TrueTime all_lost_ = TrueTime::min();
   TrueTime last_full_ = TrueTime::min();
   std::vector<Claims> claims_;  // by recording
 };

@@ -5,6 +5,7 @@
 
 #include "base/wire/manifest.h"
 #include "testbed/scenario/text_number.h"
+#include "time/clock/time_of_day.h"
 
 namespace framealign::sim {
 namespace {
@@ -77,8 +78,8 @@ void Recorder::begin() {
   if (planned_.start > 0s && options_.true_now() < options_.capture_start + planned_.start) return;
   if (state_.period.from == checking::kNever) {
     const std::optional<ClockReading> now = reader_->now();
-    if (!now) return;
-    state_.since = now->estimate - planned_.rewind;
+    if (!now || reader_->view().era == 0) return;
+    state_.since = rewound(reader_->view(), now->estimate, planned_.rewind);
     picked_start_ = options_.true_now() - planned_.rewind;
   }
   std::vector<Term> terms;

@@ -92,12 +92,17 @@ TEST_F(PlainRuleTest, SafeIsFalseIfAnEarlierFrameCameOnlyAfterwards) {
   EXPECT_THAT(breaches(), ElementsAre("unsafe"));
 }
 
-TEST_F(PlainRuleTest, NothingExcusesAFalseSafe) {
+TEST_F(PlainRuleTest, OnlyTheLossOfEveryDiskExcusesAFalseSafe) {
   lose(3);
   recording.has_healed = false;
   EXPECT_THAT(breaches(), IsEmpty());
   rule.note_called_safe(0, kStart + 20s, kStart + 21s, recording.frames);
+  rule.note_lost_disk(0, kStart + 5s);
+  rule.note_lost_disk(1, kStart + 5s);
+  rule.note_all_disks_lost(kStart + 2s);
   EXPECT_THAT(breaches(), ElementsAre("unsafe"));
+  rule.note_all_disks_lost(kStart + 5s);
+  EXPECT_THAT(breaches(), IsEmpty());
 }
 
 }  // namespace

@@ -20,7 +20,8 @@ foreach(first 1 101 201)
   set_tests_properties(explore.from_seed_${first} PROPERTIES LABELS explore PROCESSORS 2)
 endforeach()
 add_test(NAME explore.edges COMMAND framealign sim --explore 60 --edges --jobs 2 --no-shrink)
-set_tests_properties(explore.edges PROPERTIES LABELS explore PROCESSORS 2)
+add_test(NAME explore.recordings COMMAND framealign sim --explore 60 --recordings --jobs 2 --no-shrink)
+set_tests_properties(explore.edges explore.recordings PROPERTIES LABELS explore PROCESSORS 2)
 
 # scripts/planted-bugs needs a build of its own. This only checks that its patches still fit the sources.
 file(GLOB patches CONFIGURE_DEPENDS ../planted/*.patch)
