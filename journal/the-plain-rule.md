@@ -32,7 +32,8 @@ At 105df62f a `complete` output stood in for the recording. It saved its cursor 
 In 5 of the last 300, `finish` never came to an answer. Four had one cause. A crashed agent's run has no exact end, so its manifest overlapped a recording that began just afterwards.
 The reader ruled the run out by the stores' times, the copier so never mentioned it, and `finish`, which goes by manifests, awaited it for ever.
 Listing such runs would give ordered outputs gaps from before their start, so the listing names them apart, and the hold settles them.
-In the fifth, the only copies of six frames were on a node that died for good. `finish --without` that node awaited them for ever, and now names them as a loss.
+In the fifth, six frames were `unavailable` for ever. We first took the silent member for a dead node. It had been drained, and disks from before the drain had brought it back into the view.
+`finish --without` that node now names the frames as a loss, and the simulated operator gives up drained nodes too.
 
 The rule does catch new faults. A `finish` that ignores what a recorder lacks fails at seed 19, and a hold that claims a whole run as kept fails at seed 12.
 

@@ -65,6 +65,10 @@ bool RecordingCheck::wrap_up() {
   if (!std::exchange(has_given_them_up_, true)) {
     FinishTerms terms;
     for (const Party& party : gone_for_good_ | std::views::keys) terms.without.insert(stage_.computer_of(party).name());
+    // Disks from before a drain bring back a member that has left.
+    for (const NodePlan& node : plan_.nodes) {
+      if (stage_.standing(node.index).left) terms.without.insert(node.name);
+    }
     // The nodes may have lost a recorder's last word, and `finish` then asks for it to be run again.
     for (const RecordingPlan& planned : plan_.recordings)
       stage_.recording(planned.index).is_whole &= !has_lost_all_disks();
