@@ -345,6 +345,7 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
     case GapReason::awaiting_keyframe:
       return unless(debt.after_hole || fact.index != fact.name.seq || (camera.b_frames > 1 && !fact.key),
                     "it lacked no reference");
+    case GapReason::superseded:  // no scenario has two machines for one camera, so only a wrong time can do that
     case GapReason::unsynced:
       // An output that was out of touch may not yet have heard of a new era.
       return unless(
@@ -356,6 +357,8 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
       return unless(findings_.now - fact.captured > findings_.run.history, "it was still within the history");
     case GapReason::closed:
       return unless(!output_.live(), "it is no recorder");
+    case GapReason::unavailable:
+    case GapReason::missed:
     case GapReason::lost: {
       // An output that comes back can ask the stores, for as long as they have the frame.
       const bool found_no_store =
@@ -426,11 +429,13 @@ bool CameraAudit::beyond_reach(const Fact& fact, TrueTime until, Duration outage
 }
 
 bool CameraAudit::recorder_excused(const Fact& fact, const Debt& debt, const FrameRanges::Range* gap) const {
-  const Duration replays_limit = output_.info.rewind > 0s ? kSilenceLimit - kMachineRecovery : Duration::max();
-  const Duration patience = std::min(replays_limit, findings_.run.history);
+  const Duration patience = std::min(kDefaultPatience, findings_.run.history);
   const Span at_source{fact.captured, fact.handed + kTimeToSave};
   const bool saved_too_late = fact.saved_at - fact.captured > patience - kMachineRecovery;
-  if (beyond_reach(fact, debt.passed, findings_.run.history) || saved_too_late) return true;
+  const std::optional<Span> disks_full = faults_.cluster().cannot_save.first_overlap({fact.captured, debt.passed});
+  const bool outwaited = gap != nullptr && gap->reason == GapReason::late && disks_full &&
+                         Span{disks_full->from, std::min(disks_full->until, debt.passed)}.longer_than(kDefaultPatience - kMachineRecovery);
+  if (beyond_reach(fact, debt.passed, findings_.run.history) || saved_too_late || outwaited) return true;
   if (ledger_.bundle_may_be_broken(debt.place)) return true;
   if (gap == nullptr) return false;
   if (gap->reason == GapReason::expired) {

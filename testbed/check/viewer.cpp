@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
-#include "playout/barrier/barrier.h"
+#include "playout/complete/start_output.h"
 #include "testbed/plain/output_gateway.h"
 #include "testbed/plain/plain_client.h"
 #include "testbed/scenario/text_number.h"
@@ -73,7 +73,7 @@ class OutputViewer final : public Viewer {
     const auto on_ready = [this] { take_groups(); };
     auto output = planned_.through_gateway
                       ? start_plain_client(host_, subscription, {OutputGateway::socket_of(planned_.index)}, on_ready)
-                      : start_barrier(host_, subscription, on_ready);
+                      : start_output(host_, subscription, on_ready);
     if (!output) return failure("{} cannot subscribe: {}", subscription.name, output.error());
     output_ = std::move(*output);
     if (!options_.cursor.empty() && repicks_ > 0) {

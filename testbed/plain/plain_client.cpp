@@ -138,7 +138,7 @@ class PlainClient final : public Output, private Link::Handler {
     const Duration rewind = live() ? 0ns : options_.rewind + (host_.now() - began_);
     send(Watch{++attempt_, options_.cameras, !live(), options_.delay, options_.auto_delay, rewind,
                options_.start.value_or(ClusterTime{}), options_.patience, options_.decode_order,
-               options_.instant_picture, options_.keep_unaligned, std::string(text_of(options_.cursor))});
+               options_.instant_picture, options_.keep_unaligned, std::string(text_of(options_.cursor)), true});
     ChangeCameras change;
     for (const auto& [name, wanted] : changes_) (wanted ? change.add : change.drop).push_back(name);
     send(change);

@@ -1,6 +1,6 @@
 #include "fuzz/small_show.h"
 
-#include "playout/barrier/barrier.h"
+#include "playout/complete/start_output.h"
 
 namespace framealign::fuzz {
 namespace {
@@ -92,7 +92,7 @@ Result<> SmallShow::add_output(OutputOptions options) {
   const auto take_groups = [this, &slot, live = options.mode == OutputMode::live] {
     while (const Group* group = slot->next()) frames_seen_ += live ? group->frames.size() : 0;
   };
-  return start_barrier(outputs, options, take_groups).map([&](std::unique_ptr<Output> output) {
+  return start_output(outputs, options, take_groups).map([&](std::unique_ptr<Output> output) {
     slot = std::move(output);
   });
 }

@@ -131,6 +131,72 @@ TEST_F(Reader, FramesOfAbsentHoldersAreUnavailableAndNeverLost) {
   expect_exact(reading.fetch("camera", range), range);
 }
 
+TEST_F(Reader, AHungDiskDoesNotStallWhatTheOtherHolderHas) {
+  rig.world.run_for(10s);
+  reading.list({{"camera"}});
+  rig.seats[ranking()[0]].drive->read_latency = 1h;
+  const auto began = rig.world.now();
+  size_t got = 0;
+  for (uint64_t first = 0; first < 400; first += 100)
+    reading.reader->fetch("camera", {run(), first, first + 100}, [&](const auto& part) { got += part.size(); });
+  ASSERT_TRUE(rig.world.run_until([&] { return got == 400; }, 10s));
+  EXPECT_LT(rig.world.now() - began, 600ms);
+}
+
+TEST_F(Reader, ACutOffSourceIsPendingForAsLongAsItIsAway) {
+  reading.list({{"camera"}});
+  machine.computer.cut_off();
+  const ClusterTime cut_at = reading.now();
+  rig.world.run_for(50s);
+  const Position in_the_cut = std::prev(machine.taken.end(), 100)->first;
+  EXPECT_EQ(reading.standing_of("camera", in_the_cut), Standing::pending);
+  EXPECT_LT(reading.listing().through, cut_at);
+  EXPECT_GT(reading.listing().heard_through, cut_at + 40s);
+  EXPECT_FALSE(reading.listing().sources.at(listed().source).heard);
+
+  machine.computer.heal();
+  rig.world.run_for(15s);
+  EXPECT_EQ(reading.standing_of("camera", in_the_cut), Standing::held);
+  EXPECT_GT(reading.listing().through, reading.now() - 5s);
+  EXPECT_THAT(reading.ever_said, ElementsAre(Standing::held, Standing::pending));
+}
+
+TEST_F(Reader, FramesAreLostOnlyOnceEveryMemberHasSaidThatItLacksThem) {
+  rig.add_node("d");
+  rig.add_node("e");
+  rig.world.run_for(20s);
+  reading.list({{"camera"}});
+  const Position frame = machine.saved[machine.saved.size() - 150];
+  const std::vector<size_t> seats = ranking();
+  for (const size_t rank : {0, 1}) rig.seats[seats[rank]].computer->lose_power();
+  for (const size_t rank : {0, 1}) rig.seats[seats[rank]].drive->contents() = {};
+  rig.start_node(seats[0]);
+  rig.world.run_for(30s);
+  EXPECT_EQ(reading.standing_of("camera", frame), Standing::unavailable);
+  EXPECT_FALSE(reading.ever_said.contains(Standing::lost));
+  rig.start_node(seats[1]);
+  rig.world.run_for(30s);
+  EXPECT_EQ(reading.standing_of("camera", frame), Standing::lost);
+}
+
+TEST_F(Reader, AKeyListsAndFetchesOnlyItsOwnCameras) {
+  machine.add_camera("secret");
+  rig.world.run_for(5s);
+  const RunId secret_run = reading.list({{"secret"}}).runs.begin()->first.run;
+  Reading guest(rig, "guest", {"guest", Role::output, {"camera"}});
+  guest.list({{"*", "secret"}});
+  EXPECT_THAT(guest.listing().forbidden, ElementsAre("secret"));
+  EXPECT_THAT(guest.listing().known_cameras, ElementsAre("camera"));
+  ASSERT_FALSE(guest.listing().runs.empty());
+  for (const auto& [key, each] : guest.listing().runs) EXPECT_EQ(key.camera, "camera");
+
+  Caller caller(guest.computer.start_process("forger", {"guest", Role::output, {"camera"}}),
+                rig.seats[0].computer->address(), {.purpose = Purpose::ledger, .name = "forger"});
+  wire::send(*caller.link, FetchEntries{1, "secret", {secret_run, 0, 10}});
+  rig.world.run_for(1s);
+  EXPECT_EQ(caller.goodbye, "this key may not watch that camera");
+}
+
 class ReaderOfSmallRings : public Reader {
  protected:
   ReaderOfSmallRings() : Reader(kMinRingBytes) {}

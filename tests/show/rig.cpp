@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "playout/barrier/barrier.h"
+#include "playout/complete/start_output.h"
 
 namespace framealign::rig {
 namespace {
@@ -119,7 +119,7 @@ void Machine::on_message(Message& message) {
 
 Viewer::Viewer(sim::World& world, const std::string& name, OutputOptions options) : computer(world.add_computer(name)) {
   if (options.nodes.empty()) options.nodes = addresses();
-  output = start_barrier(computer.start_process(), options, [this] {
+  output = start_output(computer.start_process(), options, [this] {
              while (const Group* group = output->next()) groups.push_back(*group);
            }).value();
 }

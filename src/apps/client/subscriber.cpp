@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "apps/client/deadline.h"
-#include "playout/barrier/barrier.h"
+#include "playout/complete/start_output.h"
 
 namespace framealign {
 
@@ -11,7 +11,7 @@ Result<std::unique_ptr<Subscriber>> Subscriber::open(const OutputOptions& option
   auto host = RealHost::create(std::move(host_options));
   if (!host) return tl::unexpected(host.error());
   std::unique_ptr<Subscriber> self(new Subscriber(std::move(*host)));
-  auto output = start_barrier(*self->host_, options, [subscriber = self.get()] { subscriber->may_have_group_ = true; });
+  auto output = start_output(*self->host_, options, [subscriber = self.get()] { subscriber->may_have_group_ = true; });
   if (!output) return tl::unexpected(output.error());
   self->output_ = std::move(*output);
   return self;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "apps/multiview/timing.h"
-#include "playout/barrier/barrier.h"
+#include "playout/complete/start_output.h"
 
 namespace framealign::multiview {
 
@@ -13,7 +13,7 @@ LivePuller::LivePuller(RealHost& host, Shelf& shelf)
 Result<std::unique_ptr<LivePuller>> LivePuller::start(RealHost& host, OutputOptions options, Shelf& shelf) {
   std::unique_ptr<LivePuller> self(new LivePuller(host, shelf));
   options.instant_picture = true;
-  return start_barrier(host, options, [puller = self.get()] { puller->pull(); })
+  return start_output(host, options, [puller = self.get()] { puller->pull(); })
       .map([&](std::unique_ptr<Output>&& output) {
         self->output_ = std::move(output);
         return std::move(self);
@@ -76,7 +76,7 @@ void ReplayPuller::follow_shelf() {
     options.cameras = {reel->camera()};
     options.start = reel->replay_from();
     // If descriptors have run out, the next turn tries again.
-    if (auto output = start_barrier(host_, options, [this, reel] { pull(reel); })) outputs_[reel] = std::move(*output);
+    if (auto output = start_output(host_, options, [this, reel] { pull(reel); })) outputs_[reel] = std::move(*output);
   }
 }
 

@@ -12,6 +12,7 @@ namespace framealign {
 // Starts the subscription, or starts it over. The fields are those of OutputOptions.
 struct Watch {
   static constexpr auto kType = MessageType::watch;
+  static constexpr Duration kUsualPatience = Duration::max();
   uint32_t attempt = 0;  // echoed in each seal
   std::vector<std::string> cameras;
   bool complete = false;
@@ -24,8 +25,9 @@ struct Watch {
   bool instant_picture = false;
   bool keep_unaligned = false;
   std::string cursor;
+  bool knows_all_reasons = false;  // otherwise no gap's reason is above `shed`
   FRAMEALIGN_FIELDS(attempt, cameras, complete, delay, auto_delay, rewind, start, patience, decode_order,
-                    instant_picture, keep_unaligned, cursor)
+                    instant_picture, keep_unaligned, cursor, wire::kMayEnd, knows_all_reasons)
 };
 
 struct ChangeCameras {

@@ -67,8 +67,8 @@ struct RunHolding {
 
 enum class Coverage : uint8_t {
   whole = 0,    // what it does not list, it does not have
-  loading = 1,  // it is reading its disk to place some runs, which it leaves out meanwhile
-  partial = 2,  // it is starting, or its disk has failed or may have lost frames
+  loading = 1,  // it is reading its disk, to start or to place some runs, and leaves runs out meanwhile
+  partial = 2,  // its disk has failed, or may have lost frames
 };
 
 struct Inventory {
@@ -80,10 +80,12 @@ struct Inventory {
   ClusterTime horizon{};  // its ring has overwritten frames up to here
   ClusterTime at_risk{};  // and soon will up to here
   ClusterTime oldest{};
+  ClusterTime found_until{};  // the newest frame that was on its disk when it started
   std::vector<RunHolding> runs;
   std::vector<std::string> new_cameras;  // any that it has frames of and the key may watch, each told once a query
   std::vector<std::string> forbidden;    // the query's names that the key may not watch
-  FRAMEALIGN_FIELDS(number, is_last, coverage, draining, horizon, at_risk, oldest, runs, new_cameras, forbidden)
+  FRAMEALIGN_FIELDS(number, is_last, coverage, draining, horizon, at_risk, oldest, found_until, runs, new_cameras,
+                    forbidden)
 };
 
 inline constexpr size_t kMaxOpenEntryFetches = 8192;  // on one link

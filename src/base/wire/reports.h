@@ -117,8 +117,11 @@ enum class GapReason : uint8_t {
   lost = 7,
   shed = 8,
   closed = 9,  // only in the last group of a recorder, which a gateway never sends
+  unavailable = 10,
+  superseded = 11,
+  missed = 12,
 };
-inline constexpr size_t kGapReasons = 10;
+inline constexpr size_t kGapReasons = 13;
 std::string_view name_of(GapReason reason);
 
 struct GapTotal {

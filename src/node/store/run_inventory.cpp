@@ -77,7 +77,10 @@ std::vector<Inventory> RunInventory::answer(uint64_t number) {
     }
     if (told.selected && !add_changes(camera, told, runs)) summary.coverage = Coverage::loading;
   }
-  if (!store_.ring().recovered() || !store_.caught_up() || store_.ring_is_lost()) summary.coverage = Coverage::partial;
+  if (!store_.ring().recovered()) summary.coverage = Coverage::loading;
+  if (summary.coverage == Coverage::whole && (!store_.caught_up() || store_.ring_is_lost()))
+    summary.coverage = Coverage::partial;
+  summary.found_until = store_.found_until();
   summary.horizon = store_.ring().horizon();
   summary.at_risk = store_.ring().at_risk();
   summary.oldest = store_.ring().oldest();

@@ -20,7 +20,6 @@ constexpr uint64_t kTicksPerSparseCredit = 3;
 static_assert(2 * kTicksPerSparseCredit * kAdvanceInterval + kFetchBeforeDue < kCreditAhead);
 // A link is seen to lag only once the next credit has gone unanswered.
 constexpr Duration kTimeToNoticeALapse = (kTicksPerSparseCredit + 1) * kAdvanceInterval;
-constexpr size_t kMaxReportedGaps = 4096;
 constexpr uint64_t kTicksPerSecond = 1s / kAdvanceInterval;
 
 // A timer that only ever moves earlier until it fires.
@@ -365,6 +364,7 @@ class Barrier final : public Output, private Feeds::Observer {
     note_time_used();
     for (TrackState& state : cursor.tracks) {
       if (feeds_.find(state.camera) != nullptr) return failure("the cursor is damaged");
+      state.places.reset();
       Feed& feed = feeds_.add(std::move(state));
       feed.unheard_since = MachineTime::min();
       if (cursor.present_era != 0) feed.track.note_subscribed_by(cursor.present_era);
@@ -544,13 +544,7 @@ class Barrier final : public Output, private Feeds::Observer {
 
   void begin_group(ClusterTime instant, ClusterTime due, uint32_t era) {
     invariant(instant > rules_.sealed);
-    group_.number = next_group_++;
-    group_.instant = instant;
-    group_.due = due;
-    group_.era = era;
-    for (auto* frames : {&group_.frames, &group_.to_decode, &group_.unaligned}) frames->clear();
-    for (auto* cameras : {&group_.late, &group_.blind, &group_.added, &group_.dropped}) cameras->clear();
-    group_.gaps.clear();
+    group_.begin(next_group_++, instant, due, era);
   }
 
   void finish_group() {
@@ -558,16 +552,7 @@ class Barrier final : public Output, private Feeds::Observer {
     era_ = live() ? group_.era : std::max(era_, group_.era);
     if (!live() && !group_.frames.empty()) judge_again_if(rules_.order.note_released(group_.era, group_.instant));
     frames_released_ += group_.frames.size();
-    for (const Gap& gap : group_.gaps) {
-      invariant(gap.first_seq <= gap.last_seq);
-      if (gap.is_assumed) continue;
-      GapCount& count = feeds_.all()[gap.camera->number].gapped[static_cast<size_t>(gap.reason)];
-      const size_t kept = group_.kept_of(gap).size();
-      const bool open_ended = gap.last_seq == Gap::kToEndOfRun;
-      count.frames += open_ended ? kept : gap.last_seq - gap.first_seq + 1;
-      count.kept += kept;
-      count.open_ends += open_ended ? 1 : 0;
-    }
+    gaps_.count(group_);
     feeds_.retire_finished();
   }
 
@@ -585,13 +570,7 @@ class Barrier final : public Output, private Feeds::Observer {
                         written_.value_or(rules_.sealed),
                         static_cast<uint32_t>(feeds_.active().size()),
                         frames_released_};
-    for (const Feed& feed : feeds_.all()) {
-      for (size_t reason = 0; reason < kGapReasons && report.gaps.size() < kMaxReportedGaps; ++reason) {
-        const auto [frames, kept, open_ends] = feed.gapped[reason];
-        if (frames + open_ends == 0) continue;
-        report.gaps.push_back({feed.track.camera().name, static_cast<GapReason>(reason), frames, kept, open_ends});
-      }
-    }
+    report.gaps = gaps_.totals();
     for (const auto& [camera, frames] : holes_) report.holes.push_back({camera, frames});
     if (last_hole_at_) report.since_a_hole = host_.now() - *last_hole_at_;
     report.stream_latency = options_.stream_latency;
@@ -629,6 +608,7 @@ class Barrier final : public Output, private Feeds::Observer {
   std::optional<MachineTime> last_hole_at_;
   std::optional<ClusterTime> written_;
   uint64_t frames_released_ = 0;
+  GapTally gaps_;
   uint64_t ticks_ = 0;
   MachineTime last_tick_ = host_.now();
   bool started_ = false;

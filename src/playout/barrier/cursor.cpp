@@ -1,6 +1,7 @@
 #include "playout/barrier/cursor.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/core/limits.h"
 
@@ -27,6 +28,36 @@ struct Supplement {
   FRAMEALIGN_FIELDS(track, forgotten_before, lapse, wound_back_from)
 };
 using Supplements = wire::AppendedList<Supplement>;
+
+struct TrackPlaces {
+  uint32_t track = 0;
+  CameraPlaces places;
+  FRAMEALIGN_FIELDS(track, places)
+};
+
+struct Ledgered {
+  static constexpr auto kLayout = wire::Layout::growable;
+  std::vector<TrackPlaces> tracks;
+  FRAMEALIGN_FIELDS(tracks)
+};
+
+bool take_places(ByteView bytes, Cursor& cursor) {
+  std::optional<Ledgered> ledgered = wire::decode<Ledgered>(bytes);
+  if (!ledgered) return false;
+  for (auto& [number, places] : ledgered->tracks) {
+    if (number >= cursor.tracks.size()) return false;
+    cursor.tracks[number].places = std::move(places);
+  }
+  return true;
+}
+
+void append_places(std::vector<std::byte>& bytes, const Cursor& cursor) {
+  Ledgered ledgered;
+  for (uint32_t number = 0; number < cursor.tracks.size(); ++number) {
+    if (const auto& places = cursor.tracks[number].places) ledgered.tracks.push_back({number, *places});
+  }
+  if (!ledgered.tracks.empty()) wire::append(bytes, ledgered);
+}
 
 // Without a supplement, as in the first release, a full list of runs has forgotten those before it.
 RunId implied_forgotten_before(const TrackState& track) {
@@ -55,6 +86,7 @@ std::optional<Cursor> take_cursor(ByteView bytes) {
   if (!bytes.empty() && !wire::take(bytes, cursor.cluster)) return std::nullopt;
   if (!bytes.empty() && !wire::take(bytes, cursor.present_era)) return std::nullopt;
   if (!bytes.empty() && !wire::take(bytes, cursor.records)) return std::nullopt;
+  if (!bytes.empty() && !take_places(bytes, cursor)) return std::nullopt;
   for (TrackState& track : cursor.tracks) track.forgotten_before = implied_forgotten_before(track);
   for (const auto& [number, forgotten_before, lapse, wound_back_from] : supplements.items) {
     if (number >= cursor.tracks.size()) return std::nullopt;
@@ -65,19 +97,81 @@ std::optional<Cursor> take_cursor(ByteView bytes) {
   return cursor;
 }
 
+bool are_sound(const CameraPlaces& places) {
+  std::set<RunId> runs;
+  return plausible_time(places.forgotten_before) && std::ranges::all_of(places.runs, [&](const RunPlace& place) {
+           return place.run != 0 && runs.insert(place.run).second && place.bundle <= place.seq &&
+                  (!place.is_open || place.seq < uint64_t{1} << 62) && plausible_rate(place.rate) &&
+                  plausible_time(place.owed_from) && plausible_time(place.first_time) &&
+                  plausible_time(place.last_time);
+         });
+}
+
 bool sound(const TrackState& track) {
   const Progress& progress = track.progress;
   auto window_is_sound = [](const Window& window) {
     return plausible_time(window.from) && (window.open() || plausible_time(window.to));
   };
-  return check_name(track.camera) && std::max(track.runs.size(), track.strays.size()) <= kMostRuns &&
-         plausible_rate(progress.rate) && plausible_time(progress.last_time) && plausible_time(track.lapse.from) &&
+  return check_name(track.camera) && (!track.places || are_sound(*track.places)) &&
+         std::max(track.runs.size(), track.strays.size()) <= kMostRuns && plausible_rate(progress.rate) &&
+         plausible_time(progress.last_time) && plausible_time(track.lapse.from) &&
          (track.lapse.open() || plausible_time(track.lapse.through)) &&
          progress.seq - progress.bundle < kMaxBundleFrames && std::ranges::all_of(track.windows, window_is_sound) &&
          (!track.windows.empty() || (track.announced && !track.drop_wanted));
 }
 
 }  // namespace
+
+CameraPlaces places_from_progress(const TrackState& track) {
+  const Progress& progress = track.progress;
+  CameraPlaces places{.forgotten_before = progress.last_time};
+  std::set<RunId> finished(track.strays.begin(), track.strays.end());
+  finished.insert(track.runs.begin(), track.runs.end());
+  for (const RunId run : finished) {
+    if (run != 0 && run != progress.run)
+      places.runs.push_back(
+          {.run = run, .is_open = false, .named_before = UINT64_MAX, .last_time = progress.last_time});
+  }
+  if (progress.run == 0) return places;
+  const uint64_t wound_back_from = track.wound_back_from.run == progress.run ? track.wound_back_from.index : 0;
+  places.runs.push_back({.run = progress.run,
+                         .is_open = !progress.ended && progress.seq > 0,
+                         .bundle = progress.bundle,
+                         .seq = progress.seq,
+                         .broken_from = progress.broken_from,
+                         .decoded = progress.decoded,
+                         .named_before = progress.ended ? UINT64_MAX : std::max(progress.seq, wound_back_from),
+                         .has_ended = progress.ended,
+                         .last_time = progress.last_time,
+                         .rate = progress.rate});
+  places.decoding = progress.run;
+  if (progress.broken_from == Progress::kIntact && progress.bundle > 0)
+    places.decoder_at = {progress.run, progress.bundle - 1};
+  return places;
+}
+
+void set_progress_from_places(TrackState& track) {
+  if (!track.places) return;
+  const RunPlace* last = nullptr;
+  for (const RunPlace& place : track.places->runs) {
+    if (!place.on_air || (place.seq == 0 && !place.is_finished())) continue;
+    track.runs.push_back(place.run);
+    if (last == nullptr || place.run > last->run) last = &place;
+  }
+  std::ranges::sort(track.runs);
+  if (track.runs.size() > kKeptRuns) track.runs.erase(track.runs.begin(), track.runs.end() - kKeptRuns);
+  track.forgotten_before = implied_forgotten_before(track);
+  if (last == nullptr) return;
+  const uint64_t seq = last->is_open ? last->seq : last->is_finished() ? 0 : std::max(last->seq, last->named_before);
+  track.progress = {.run = last->run,
+                    .bundle = last->is_open ? last->bundle : seq,
+                    .seq = seq,
+                    .broken_from = last->run == track.places->decoding ? last->broken_from : 0,
+                    .decoded = last->decoded,
+                    .ended = last->is_finished(),
+                    .last_time = last->last_time,
+                    .rate = last->rate};
+}
 
 std::vector<std::byte> encode_cursor(const Cursor& cursor) {
   std::vector<std::byte> bytes = wire::encode(Seal{});
@@ -89,6 +183,7 @@ std::vector<std::byte> encode_cursor(const Cursor& cursor) {
   wire::append(bytes, cursor.cluster);
   wire::append(bytes, cursor.present_era);
   wire::append(bytes, cursor.records);
+  append_places(bytes, cursor);
   wire::encode_into(Seal{.checksum = hash_of(ByteView(bytes).subspan(seal_size))}, bytes.data());
   return bytes;
 }

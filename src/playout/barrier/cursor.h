@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -42,6 +43,38 @@ struct Lapse {
   bool open() const { return through == ClusterTime::max(); }
 };
 
+// A complete output's place in one run. Every frame before it was released, named in a gap, or not owed.
+struct RunPlace {
+  RunId run = 0;
+  bool on_air = true;
+  ClusterTime owed_from{};  // earlier frames may have been named, by a place that has since been forgotten
+  bool is_open = true;      // otherwise it is finished, or a later subscription begins it afresh
+  uint64_t bundle = 0;      // this and the next three are as in Progress
+  uint64_t seq = 0;
+  uint64_t broken_from = 0;
+  uint64_t decoded = 0;
+  uint64_t named_before = 0;    // no earlier frame is released or named again; the greatest number once it is finished
+  bool is_entered = false;      // the first subscription has been owed a frame of it
+  bool is_vouched_for = false;  // its last frame's time
+  bool has_ended = false;
+  ClusterTime first_time{};  // of its frames that were vouched for
+  ClusterTime last_time{};
+  FrameRate rate;
+  FRAMEALIGN_FIELDS(run, on_air, owed_from, is_open, bundle, seq, broken_from, decoded, named_before, is_entered,
+                    is_vouched_for, has_ended, first_time, last_time, rate)
+
+  bool is_finished() const { return named_before == UINT64_MAX; }
+};
+
+// A run that is not here is owed, whatever its id.
+struct CameraPlaces {
+  std::vector<RunPlace> runs;
+  ClusterTime forgotten_before{};  // finished runs that ended before this are left out
+  RunId decoding = 0;              // the run of the last frame that was released
+  Position decoder_at;             // the last entry of its last bundle, if the decoder has had all that it needs
+  FRAMEALIGN_FIELDS(runs, forgotten_before, decoding, decoder_at)
+};
+
 inline constexpr size_t kKeptRuns = 16;  // of a camera, however long ago they were passed
 
 struct TrackState {
@@ -58,9 +91,14 @@ struct TrackState {
   RunId forgotten_before = 0;  // `runs` no longer tells which earlier ones were named
   Lapse lapse;
   Position wound_back_from;  // by seq, for an instant picture: that run's earlier frames must not be named again
+  std::optional<CameraPlaces> places;  // a complete output's, which goes by them and not by `progress`
 
   bool has_lapse_ahead() const { return lapse.through > progress.last_time; }
 };
+
+// A cursor may pass between the two modes, and those of earlier releases have only one place for each camera.
+CameraPlaces places_from_progress(const TrackState& track);
+void set_progress_from_places(TrackState& track);
 
 // All the state that an output needs to carry on, in another process or at another gateway.
 struct Cursor {

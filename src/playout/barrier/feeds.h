@@ -17,12 +17,6 @@
 namespace framealign {
 
 // All that an output keeps for one camera.
-struct GapCount {  // as in GapTotal
-  uint64_t frames = 0;
-  uint64_t kept = 0;
-  uint64_t open_ends = 0;
-};
-
 struct Feed {
   Feed(Host& host, TrackState state, uint32_t number, const ReleaseRules& rules, bool both_holders)
       : track(std::move(state), number, rules), supply(host, track, both_holders, rules.instant_picture) {}
@@ -40,9 +34,8 @@ struct Feed {
   int importance = 0;
   GiveUpPolicy patience;
   SteadyAge age;
-  Duration to_spare{};      // of its latest frame, as that left the encoder
-  bool in_a_hurry = false;  // its frames leave the encoder soon before they are due
-  std::array<GapCount, kGapReasons> gapped{};
+  Duration to_spare{};                    // of its latest frame, as that left the encoder
+  bool in_a_hurry = false;                // its frames leave the encoder soon before they are due
   std::optional<MachineTime> wide_until;  // subscribed at every member, not only the likely ones
   uint64_t deliveries_a_second_ago = 0;
   std::optional<MachineTime> stores_forgot_at;  // two restarted unheard; until its track is told

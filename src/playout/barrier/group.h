@@ -57,6 +57,14 @@ struct Group {
   // With OutputOptions::keep_unaligned: the frames that `gaps` names and that exist, in each camera's capture order.
   std::vector<Frame> unaligned;
 
+  // Empties it, and keeps its memory.
+  void begin(uint64_t its_number, ClusterTime its_instant, ClusterTime its_due, uint32_t its_era) {
+    std::tie(number, instant, due, era) = std::tie(its_number, its_instant, its_due, its_era);
+    for (auto* each : {&frames, &to_decode, &unaligned}) each->clear();
+    for (auto* cameras : {&late, &blind, &added, &dropped}) cameras->clear();
+    gaps.clear();
+  }
+
   // The seqs of a gap's frames that are in `unaligned`, in order.
   std::vector<uint64_t> kept_of(const Gap& gap) const {
     std::vector<uint64_t> seqs;

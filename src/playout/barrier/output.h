@@ -26,11 +26,11 @@ struct OutputOptions {
   std::vector<std::string> cameras;
   OutputMode mode = OutputMode::live;
   Duration delay = kDefaultDelay;
-  bool auto_delay = false;                 // `delay` is then the most that it may be
-  Duration rewind{};                       // complete: start this long before now
-  std::optional<ClusterTime> start;        // complete: or start here
-  Duration patience = kWhileHistoryLasts;  // complete: how long to wait for a camera that makes no progress
-  Duration join_time = 150ms;              // live: for a new camera's first frames to get here
+  bool auto_delay = false;               // `delay` is then the most that it may be
+  Duration rewind{};                     // complete: start this long before now
+  std::optional<ClusterTime> start;      // complete: or start here
+  Duration patience = kDefaultPatience;  // complete: how long to wait for a machine or node that makes no progress
+  Duration join_time = 150ms;            // live: for a new camera's first frames to get here
   bool decode_order = false;
   bool instant_picture = false;  // implies decode_order
   bool keep_unaligned = false;   // a live output keeps only those of doubtful time that come when due

@@ -1,10 +1,12 @@
 #include "playout/barrier/output_report.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace framealign {
 namespace {
 
+constexpr size_t kMaxReportedGaps = 4096;
 constexpr size_t kMostWatchedBytes = size_t{128} << 10;
 
 Supply supply_of(const CameraFetcher& fetcher) {
@@ -20,15 +22,40 @@ std::vector<WatchedCamera> watched_by(const Feeds& feeds) {
   for (const Feed* feed : feeds.active()) {
     if (feed->track.subscribed()) watched.push_back({feed->track.camera().name, supply_of(feed->supply)});
   }
-  if (wire::nested_size(watched) <= kMostWatchedBytes) return watched;
-  std::ranges::stable_partition(watched, [](const WatchedCamera& camera) { return camera.supply != Supply::wanted; });
-  size_t bytes = 0;
-  std::erase_if(watched,
-                [&](const WatchedCamera& camera) { return (bytes += wire::nested_size(camera)) > kMostWatchedBytes; });
+  keep_what_fits(watched);
   return watched;
 }
 
 }  // namespace
+
+void GapTally::count(const Group& group) {
+  for (const Gap& gap : group.gaps) {
+    invariant(gap.first_seq <= gap.last_seq);
+    if (gap.is_assumed) continue;
+    GapTotal& total = totals_[{gap.camera->number, gap.reason}];
+    if (total.camera.empty()) total = {gap.camera->name, gap.reason};
+    const size_t kept = group.kept_of(gap).size();
+    const bool open_ended = gap.last_seq == Gap::kToEndOfRun;
+    total.frames += open_ended ? kept : gap.last_seq - gap.first_seq + 1;
+    total.kept += kept;
+    total.open_ends += open_ended ? 1 : 0;
+  }
+}
+
+std::vector<GapTotal> GapTally::totals() const {
+  std::vector<GapTotal> totals;
+  for (const GapTotal& total : totals_ | std::views::values | std::views::take(kMaxReportedGaps))
+    totals.push_back(total);
+  return totals;
+}
+
+void keep_what_fits(std::vector<WatchedCamera>& watched) {
+  if (wire::nested_size(watched) <= kMostWatchedBytes) return;
+  std::ranges::stable_partition(watched, [](const WatchedCamera& camera) { return camera.supply != Supply::wanted; });
+  size_t bytes = 0;
+  std::erase_if(watched,
+                [&](const WatchedCamera& camera) { return (bytes += wire::nested_size(camera)) > kMostWatchedBytes; });
+}
 
 void add_supply(OutputReport& report, const Feeds& feeds, std::optional<ClusterTime> due, MachineTime now) {
   report.watched = watched_by(feeds);

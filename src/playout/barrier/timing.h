@@ -31,6 +31,9 @@ inline constexpr Duration kEncoderAllowance = 4500ms;
 inline constexpr Duration kQuietWait = 5s;
 // For one store, which seldom holds an only copy.
 inline constexpr Duration kAbsenceWait = 10s;
+// For a machine or a node that makes no progress. A machine that is cut off for 60 s must lose nothing.
+inline constexpr Duration kDefaultPatience = 2min;
+static_assert(kDefaultPatience > kLeastHistory);
 // A recorder waits for a silent camera while the history lasts. After this long it moves on, if that loses nothing.
 inline constexpr Duration kWhileHistoryLasts = Duration::max();
 inline constexpr Duration kSilenceLimit = 5min;

@@ -1,1 +1,1 @@
-framealign_part(gateway fa_barrier)
+framealign_part(gateway fa_complete)

@@ -9,6 +9,12 @@
 namespace framealign {
 namespace {
 
+// As the first version of the protocol has them.
+GapReason among_first_reasons(GapReason reason) {
+  if (reason == GapReason::superseded) return GapReason::unsynced;
+  return reason == GapReason::unavailable || reason == GapReason::missed ? GapReason::lost : reason;
+}
+
 constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
 constexpr Duration kFullLinkPoll = 2ms;
 constexpr size_t kMaxCameras = 4096;  // a larger group would hold up the other clients' for over half a frame
@@ -193,7 +199,8 @@ Result<> ClientSession::handle(const Watch& request) {
   options_.auto_delay = request.auto_delay;
   options_.rewind = request.rewind;
   options_.start = request.start == ClusterTime{} ? std::nullopt : std::optional(request.start);
-  options_.patience = request.patience;
+  options_.patience = request.patience == Watch::kUsualPatience ? kDefaultPatience : request.patience;
+  knows_all_reasons_ = request.knows_all_reasons;
   options_.decode_order = request.decode_order;
   options_.instant_picture = request.instant_picture;
   options_.keep_unaligned = request.keep_unaligned;
@@ -327,7 +334,8 @@ void ClientSession::send(const Group& group, const ClockReading& now) {
                  .cursor = std::string(text_of(output_->cursor())),
                  .since_last_ns = {static_cast<uint64_t>((sent_at - std::exchange(last_sent_at_, sent_at)).count())}};
   for (const Gap& gap : group.gaps) {
-    seal.gaps.push_back({gap.camera->name, gap.run, gap.first_seq, gap.last_seq, gap.reason});
+    seal.gaps.push_back({gap.camera->name, gap.run, gap.first_seq, gap.last_seq,
+                         knows_all_reasons_ ? gap.reason : among_first_reasons(gap.reason)});
   }
   ready_times_.pop_front();
   unsent_seal_ = std::move(seal);

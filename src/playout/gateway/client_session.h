@@ -64,6 +64,7 @@ class ClientSession final : public Session {
   OutputOptions options_;  // while there is no output, its cursor is the client's place
   bool crowded_;
   std::optional<uint32_t> attempt_;        // of the last Watch
+  bool knows_all_reasons_ = false;
   std::set<std::string> admitted_;         // since then
   std::set<std::string> wanted_;           // of those, the ones that it has not dropped
   size_t drops_ = 0;                       // since dropped cameras were last forgotten

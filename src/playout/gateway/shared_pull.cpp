@@ -2,7 +2,7 @@
 
 #include "base/core/lifetime.h"
 #include "cluster/links/paired_link.h"
-#include "playout/barrier/barrier.h"
+#include "playout/complete/start_output.h"
 #include "playout/gateway/timing.h"
 
 namespace framealign {
@@ -193,8 +193,8 @@ class SharedPull::TappedHost final : public Host {
 };
 
 SharedPull::SharedPull(Host& host)
-    : live_host_(std::make_unique<TappedHost>(host, *this, true)),
-      complete_host_(std::make_unique<TappedHost>(host, *this, false)),
+    : host_(host),
+      live_host_(std::make_unique<TappedHost>(host, *this, true)),
       upkeep_(host, kLongestSharedWait, [this, &host] {
         std::erase_if(cameras_, [](const auto& camera) { return camera.second.unused(); });
         for (auto& [name, camera] : cameras_) camera.maintain(host.now());
@@ -203,7 +203,7 @@ SharedPull::SharedPull(Host& host)
 SharedPull::~SharedPull() = default;
 
 Result<std::unique_ptr<Output>> SharedPull::open_output(const OutputOptions& options, std::function<void()> on_ready) {
-  return start_barrier(options.mode == OutputMode::live ? *live_host_ : *complete_host_, options, std::move(on_ready));
+  return start_output(options.mode == OutputMode::live ? *live_host_ : host_, options, std::move(on_ready));
 }
 
 }  // namespace framealign

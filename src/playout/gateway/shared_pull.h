@@ -22,9 +22,9 @@ class SharedPull {
   class TappedHost;
   class TappedLink;
 
+  Host& host_;
   std::map<std::string, SharedCamera> cameras_;
   std::unique_ptr<Host> live_host_;
-  std::unique_ptr<Host> complete_host_;
   Ticker upkeep_;
 };
 

@@ -23,10 +23,19 @@ class LedgerLink final : public NodeLink {
   LedgerLink(Host& host, const Address& address, const Hello& hello, Observer& observer)
       : NodeLink(host, address, hello), observer_(observer) {}
 
+  LinkReport take_report(MachineTime now) {
+    LinkReport report;
+    add_path_to(report, now);
+    const Duration elapsed = std::max<Duration>(now - std::exchange(reported_at_, now), 1ms);
+    report.carried = static_cast<uint64_t>(static_cast<double>(std::exchange(bytes_, 0)) / to_seconds(elapsed));
+    return report;
+  }
+
  private:
   void on_up() override { observer_.on_up(*this); }
   void on_down() override { observer_.on_down(*this); }
   Result<> handle(Message& message) override {
+    bytes_ += message.payload.size();
     return wire::dispatch<FetchedEntry, FetchEnded, Inventory, CatalogNews>(message, [&]<class T>(T& body) {
       if constexpr (std::is_same_v<T, FetchedEntry>) {
         return observer_.handle(*this, body, std::move(message.payload));
@@ -37,6 +46,8 @@ class LedgerLink final : public NodeLink {
   }
 
   Observer& observer_;
+  uint64_t bytes_ = 0;  // of frames, since the last report
+  MachineTime reported_at_ = host().now();
 };
 
 using LedgerLinks = MemberLinks<LedgerLink>;

@@ -15,7 +15,7 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
   ClusterReader(Host& host, const LedgerOptions& options, std::unique_ptr<ClusterClock> clock,
                 std::function<void()> on_change)
       : host_(host),
-        hello_{.purpose = Purpose::ledger, .name = options.name, .instance = host.random()},
+        hello_{.purpose = Purpose::ledger, .name = options.name, .instance = options.instance != 0 ? options.instance : host.random()},
         on_change_(std::move(on_change)),
         clock_(std::move(clock)),
         follower_(host, options.nodes, hello_, [this] { on_view(); }),
@@ -37,6 +37,15 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
 
   void set_replay(bool replay) override { fetcher_.set_replay(replay); }
   void report(const OutputReport& report) override { follower_.report(report); }
+
+  void add_paths_to(OutputReport& report) override {
+    for (const auto& [name, store] : stores_) {
+      if (!stores_.departed(name)) report.process.links.push_back(store->take_report(host_.now()));
+    }
+    keep_worst_links(report.process.links);
+    report.depends_on_one_node = clock_->depends_on_one_node();
+  }
+
   std::optional<ClockReading> now() const override { return clock_->at(host_.now()); }
   std::optional<Skip> measure_skip() const override { return clock_->measure_skip(); }
   void note_used(uint32_t era, ClusterTime time) override { clock_->note_used(era, time); }

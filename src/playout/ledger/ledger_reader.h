@@ -18,6 +18,7 @@ struct LedgerOptions {
   std::vector<Address> nodes;  // any of them leads to the rest
   bool replay = false;         // its fetches give way to recorders' as well as to live frames
   ClockOptions clock{.coarse = true};
+  uint64_t instance = 0;  // by which status knows its reports; a random one by default
 };
 
 // Says what the cluster has, and fetches it by position. It decides nothing from silence, and gives nothing up.
@@ -40,7 +41,8 @@ class LedgerReader {
   virtual void fetch(const std::string& camera, Range entries, Fetched done) = 0;
 
   virtual void set_replay(bool replay) = 0;
-  virtual void report(const OutputReport& report) = 0;  // to status
+  virtual void report(const OutputReport& report) = 0;    // to status
+  virtual void add_paths_to(OutputReport& /*report*/) {}  // how its links have fared since the last call
 
   virtual std::optional<ClockReading> now() const = 0;
   // For whoever puts frames in order across jumps of the time. See ClusterClock.

@@ -1,6 +1,7 @@
 #include "playout/ledger/lister.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/core/limits.h"
 #include "cluster/links/placement.h"
@@ -26,7 +27,8 @@ bool is_well_formed(const RunHolding& run) {
 
 auto summary_of(Listing& listing) {
   return std::tie(listing.sources, listing.silent_members, listing.forbidden, listing.through, listing.heard_through,
-                  listing.unknown_through, listing.horizon, listing.at_risk, listing.oldest);
+                  listing.unknown_through, listing.horizon, listing.at_risk, listing.saved_before_restart,
+                  listing.oldest);
 }
 
 }  // namespace
@@ -81,7 +83,8 @@ void Lister::poll(std::optional<ClusterTime> cluster_now) {
 Result<> Lister::handle(LedgerLink& store, Inventory& inventory) {
   Dialogue& dialogue = dialogues_[&store];
   if (!dialogue.open || inventory.number != dialogue.open->number) return {};  // to an earlier query
-  if (!std::ranges::all_of(inventory.runs, is_well_formed) || !plausible_time(inventory.horizon))
+  if (!std::ranges::all_of(inventory.runs, is_well_formed) ||
+      !std::ranges::all_of(std::array{inventory.horizon, inventory.at_risk, inventory.found_until}, plausible_time))
     return failure("its inventory is malformed");
   for (RunHolding& run : std::exchange(inventory.runs, {})) {
     RunKey key{std::string(camera_of_log(run.log)), run.run};
@@ -146,6 +149,7 @@ bool Lister::has_heard_enough(const View& view, MachineTime now) {
 Circumstances Lister::survey_members(const View& view, MachineTime now, Listing& summary) {
   Circumstances found{.query = *query_, .next_round = round_.number + 1, .answered_round = round_.number};
   std::vector<ClusterTime> asked_at;
+  std::vector<ClusterTime> at_risk;
   for (const Member& member : view.members) {
     const auto entry = dialogues_.find(stores_.find(member.name));
     if (entry == dialogues_.end() || !has_answered(entry->second)) {
@@ -155,17 +159,20 @@ Circumstances Lister::survey_members(const View& view, MachineTime now, Listing&
     const Dialogue& dialogue = entry->second;
     summary.forbidden = dialogue.summary.forbidden;
     summary.horizon = std::max(summary.horizon, dialogue.summary.horizon);
-    summary.at_risk = std::max(summary.at_risk, dialogue.summary.at_risk);
+    summary.saved_before_restart = std::max(summary.saved_before_restart, dialogue.summary.found_until);
+    at_risk.push_back(dialogue.summary.at_risk);
     if (const ClusterTime oldest = dialogue.summary.oldest; oldest != ClusterTime{})
       summary.oldest = summary.oldest == ClusterTime{} ? oldest : std::min(summary.oldest, oldest);
-    if (dialogue.summary.coverage != Coverage::whole ||
-        (dialogue.open && now - dialogue.open->began > kAnswerOverdue)) {
+    const bool is_overdue = dialogue.open && now - dialogue.open->began > kAnswerOverdue;
+    if (!is_overdue && dialogue.summary.coverage != Coverage::loading)
+      asked_at.push_back(dialogue.answered.cluster_time);
+    if (is_overdue || dialogue.summary.coverage != Coverage::whole) {
       summary.silent_members.push_back(member.name);
     } else {
       found.answered_round = std::min(found.answered_round, dialogue.answered.number);
-      asked_at.push_back(dialogue.answered.cluster_time);
     }
   }
+  summary.at_risk = edge_of_history(std::move(at_risk), round_.cluster_time);
   found.silent_members = summary.silent_members.size();
   // Before an election the view has only the seats, and other members may hold frames.
   if (found.silent_members == view.members.size() || view.era == 0)
@@ -174,9 +181,9 @@ Circumstances Lister::survey_members(const View& view, MachineTime now, Listing&
   found.skips = view.skips.items;
   // Whatever is saved has two copies, so one member that is slow or silent hides nothing.
   std::ranges::sort(asked_at);
-  asked_at_ = found.silent_members >= kCopies
-                  ? ClusterTime{}
-                  : asked_at[std::min(kCopies - 1 - found.silent_members, asked_at.size() - 1)];
+  const size_t unheard = view.members.size() - asked_at.size();
+  const bool may_hide_a_source = unheard >= kCopies || asked_at.empty() || view.era == 0;
+  asked_at_ = may_hide_a_source ? ClusterTime{} : asked_at[std::min(kCopies - 1 - unheard, asked_at.size() - 1)];
   return found;
 }
 

@@ -115,6 +115,7 @@ struct Listing {
   std::vector<std::string> known_cameras;  // that this key may watch
   ClusterTime horizon{};                   // frames up to here may have been overwritten
   ClusterTime at_risk{};                   // and up to here they soon will be
+  ClusterTime saved_before_restart{};      // the newest frame that a member had on disk when it started
   ClusterTime oldest{};                    // the oldest frame that is held; zero if there is none
 };
 

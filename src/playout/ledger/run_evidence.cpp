@@ -199,7 +199,7 @@ std::optional<ListedRun> RunEvidence::review(const RunKey& key, const std::optio
       stretch.standing = Standing::dropped;
     } else if (to_come.contains(start)) {
       stretch.standing = Standing::pending;
-      if (stretch.first >= counted && may_grow) stretch.earliest = std::max(stretch.earliest, word->through);
+      if (stretch.first >= known_end && may_grow) stretch.earliest = std::max(stretch.earliest, word->through);
     } else {
       stretch.standing = standing_of_ruled_out(stretch, missing_.contains(start), now);
       // Nobody ever counted these, so they were never saved, and no ring has had them.

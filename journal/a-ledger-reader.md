@@ -1,0 +1,38 @@
+# Recordings ask what exists, and fetch it by position
+
+## The problem
+
+A complete output followed each camera's log through the barrier, and had to decide from silence that nothing more would come.
+A dead machine and a cut-off one are equally silent, so `GiveUpPolicy` had grown to 520 lines and 24 members, and each fix traded a loss for a stall.
+It also had one place in each camera, though two machines can have a camera at once, and it called frames `lost` after five minutes without any proof.
+
+## The reader
+
+`src/playout/ledger` puts one standing query to every member, and sets the answers against the sources' manifests and watermarks.
+
+| Choice | Options | Why |
+| --- | --- | --- |
+| How stores tell of new frames | A notice for each frame, as live outputs get; or a poll every 100 ms that lists only the runs that changed | A poll gives each answer a number, which the proof of a loss needs. It also needs no watcher on the store's hot path, and a stopped reader costs nothing. |
+| Whom to ask | A camera's likely holders, and everyone when in doubt; or always everyone | "When in doubt" was a second state machine, with its own timers. A store that lacks a camera says nothing of it. |
+| What is listed | Frames in memory too; or only those on disk | A frame that is only in memory can vanish again. The wait is one commit, and the fetch is still served from memory. |
+| A slow holder | A timeout; or a comparison | A request moves once it has waited 200 ms and twice the other holder's queue. The 200 ms doubles with each move, so a reader whose own link is the limit does not go to and fro. With a holder cut off, or its disk hung, 400 frames came within 600 ms. |
+
+**`lost` takes two rounds.** A store can answer just before it saves a frame, and the source's watermark can say just after that it is saved.
+The reader then holds a true "I lack it" and a true "I will never send it". So a range is only suspected at first, and is lost if every member still lacks it when asked afterwards.
+With a member silent it stays `unavailable`, for ever if need be. Frames past the rings' horizon are `expired` with one member silent, since another had the second copy.
+
+The options that were not chosen were rejected by reasoning, and have no figures.
+
+## The complete output
+
+`src/playout/complete` merges the reader's runs. Each run has a lane, which turns entries and holes into steps in capture order. An instant is sealed once every lane has reached it.
+
+- **A running camera does not wait for watermarks.** They trail by over 3 s. While a run gives aligned frames, any run of lower rank would be `superseded` anyway, so only idle cameras wait for them.
+- **Patience stands still while no member answers**, and starts again when a cluster comes back. Otherwise, after a blackout, it would give up on machines a second before they reconnect.
+- **It gives way to the history's end.** Two minutes of patience and two of history would let one dead machine cost the other cameras their frames.
+- **Overdue frames are named in groups 1 ns apart.** A bound that is only a guess is therefore kept 1 ms short, so that such groups cannot step over a frame.
+- **The cursor** has the old format, with the places appended. So cursors of earlier releases, and those of live outputs, still open.
+
+## Wrong guesses
+
+- The reader's link class had the same name as the agent's. Both compiled, the linker kept one, and the first test crashed inside the agent's code.

@@ -1,0 +1,1 @@
+framealign_part(complete fa_barrier fa_ledger)

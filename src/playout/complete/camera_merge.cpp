@@ -1,0 +1,420 @@
+#include "playout/complete/camera_merge.h"
+
+#include <algorithm>
+
+#include "base/core/limits.h"
+#include "playout/barrier/timing.h"
+
+namespace framealign {
+namespace {
+
+constexpr size_t kMaxWindows = 256;
+constexpr size_t kRunsAlwaysRemembered = 32;
+constexpr size_t kMostRunsRemembered = 1024;
+constexpr Duration kLongestBundle = 500ms;
+constexpr Duration kNextToOutput = 100ms;
+// Long enough for the stores to confirm that an entry at the history's end is gone.
+constexpr Duration kBelowFloorFor = 2s;
+
+bool has_counted_all(const Lane& lane) { return lane.obstacle.first >= lane.supply.listed().entries; }
+
+}  // namespace
+
+CameraMerge::CameraMerge(TrackState state, uint32_t number, const MergeRules& rules)
+    : camera_{state.camera, number},
+      rules_(rules),
+      windows_(std::move(state.windows)),
+      announced_(state.announced),
+      drop_wanted_(state.drop_wanted),
+      strays_(std::move(state.strays)) {
+  const CameraPlaces places = state.places ? std::move(*state.places) : places_from_progress(state);
+  forgotten_before_ = places.forgotten_before;
+  decoding_ = places.decoding;
+  decoder_at_ = places.decoder_at;
+  for (const RunPlace& place : places.runs) {
+    if (place.is_open && !owes_nothing()) {
+      lanes_.emplace_back(place);
+    } else {
+      remembered_[place.run] = place;
+    }
+  }
+  lanes_.sort([](const Lane& a, const Lane& b) { return a.rank() > b.rank(); });
+}
+
+TrackState CameraMerge::state() const {
+  CameraPlaces places{{}, forgotten_before_, decoding_, decoder_at_};
+  for (const auto& [run, place] : remembered_) places.runs.push_back(place);
+  for (const Lane& lane : lanes_) {
+    RunPlace& place = places.runs.emplace_back(lane.place);
+    if (announced_) continue;
+    // A lead-in that has yet to be given must be found again.
+    place.is_open = windows_.size() > 1;
+    place.broken_from = 0;
+  }
+  TrackState state{.camera = camera_.name,
+                   .windows = windows_,
+                   .announced = announced_,
+                   .drop_wanted = drop_wanted_,
+                   .strays = strays_,
+                   .places = std::move(places)};
+  set_progress_from_places(state);
+  return state;
+}
+
+void CameraMerge::subscribe(ClusterTime from) {
+  drop_wanted_ = false;
+  if (subscribed()) return;
+  if (owes_nothing()) began_by_era_ = UINT32_MAX;
+  if (!owes_nothing()) windows_.back().to = std::min(windows_.back().to, from);
+  if (windows_.size() == kMaxWindows) {
+    windows_[1].from = windows_[0].from;  // so it names a few frames that it need not
+    windows_.erase(windows_.begin());
+  }
+  windows_.push_back({from});
+  announced_ = false;
+}
+
+void CameraMerge::unsubscribe() {
+  if (!subscribed()) return;
+  drop_wanted_ = announced_;
+  if (std::exchange(announced_, true)) return;
+  windows_.pop_back();
+  lead_in_.clear();
+  decoding_ = 0;
+  decoder_at_ = {};
+  if (owes_nothing()) put_lanes_aside();
+}
+
+void CameraMerge::put_lanes_aside() {
+  for (const Lane& lane : lanes_) (remembered_[lane.place.run] = lane.place).is_open = false;
+  lanes_.clear();
+}
+
+void CameraMerge::add_to(LedgerQuery& query) const {
+  if (owes_nothing()) return;
+  query.cameras.push_back(camera_.name);
+  query.starts[camera_.name] = std::max(windows_.front().from, forgotten_before_);
+  for (const Lane& lane : lanes_) query.places[{camera_.name, lane.place.run}] = lane.supply.first_needed();
+}
+
+Lane* CameraMerge::lane_for(RunId run, const ListedRun& listed) {
+  const auto known = std::ranges::find_if(lanes_, [&](const Lane& lane) { return lane.place.run == run; });
+  if (known != lanes_.end()) return &*known;
+  RunPlace place{.run = run, .on_air = listed.on_air, .owed_from = forgotten_before_};
+  if (const auto remembered = remembered_.find(run); remembered != remembered_.end()) {
+    if (remembered->second.is_finished()) return nullptr;
+    place.named_before = remembered->second.named_before;
+    remembered_.erase(remembered);
+  } else if (listed.stretches.back().latest < forgotten_before_) {
+    return nullptr;
+  }
+  place.bundle = place.seq = listed.first();
+  const auto lower =
+      std::ranges::find_if(lanes_, [&](const Lane& lane) { return lane.rank() < std::pair(place.on_air, run); });
+  return &*lanes_.emplace(lower, place);
+}
+
+void CameraMerge::follow(const Listing& listing, const Patience& patience) {
+  if (owes_nothing()) return;
+  for (auto next = listing.runs.lower_bound({camera_.name});
+       next != listing.runs.end() && next->first.camera == camera_.name; ++next) {
+    if (Lane* lane = lane_for(next->first.run, next->second)) lane->supply.follow(next->second);
+  }
+  for (Lane& lane : lanes_) {
+    if (!listing.runs.contains({camera_.name, lane.place.run})) lane.supply.note_unlisted();
+    review_wait(lane, patience);
+  }
+}
+
+void CameraMerge::review_wait(Lane& lane, const Patience& patience) {
+  if (own_reach_of(lane) >= rules_.floor) lane.below_floor_since.reset();
+  if (own_reach_of(lane) < rules_.floor && !lane.below_floor_since) lane.below_floor_since = patience.mark();
+  lane.is_hurried = lane.below_floor_since && patience.mark() - *lane.below_floor_since >= kBelowFloorFor;
+  lane.excused_through = patience.excused_through(lane.supply.listed().source);
+  if (const std::vector<Stretch>& stretches = lane.supply.listed().stretches; !stretches.empty()) {
+    const uint64_t lacking = lane.supply.lacking();
+    const bool lacks_less = std::exchange(lane.lacking, lacking) > lacking;
+    const uint64_t last = stretches.back().first;
+    const bool has_grown = std::exchange(lane.held_until, last) != last;
+    const bool has_no_hole = lacking <= lane.supply.listed().entries - std::min(last, lane.supply.listed().entries);
+    if (lacks_less || (has_grown && has_no_hole) || !lane.progressed) lane.progressed = patience.mark();
+  }
+  for (;;) {
+    const Stretch* obstacle = lane.supply.obstacle();
+    lane.wait = Lane::Wait::fetching;
+    if (obstacle == nullptr) return;
+    lane.obstacle = *obstacle;
+    if (obstacle->standing == Standing::held) return;
+
+    // Whatever was acknowledged has two copies, so one silent member hides no such frame beyond those that are known.
+    const bool may_be_nothing =
+        obstacle->standing == Standing::unavailable && has_counted_all(lane) && !patience.may_lack_whole_sources();
+    const bool is_over = patience.has_run_out(lane.progressed.value_or(patience.mark()), obstacle->standing,
+                                              lane.supply.listed().source);
+    lane.wait = is_over || may_be_nothing ? Lane::Wait::passed : Lane::Wait::awaiting;
+
+    // An output that keeps unaligned frames still has a use for those whose time it has gone past.
+    const ClusterTime useful_from = rules_.keep_unaligned ? windows_.front().from : rules_.sealed;
+    const bool is_of_no_use = obstacle->latest < useful_from - kLongestBundle;
+    const bool is_next = lane.supply.steps().empty();
+    const bool is_forfeit = lane.is_hurried && obstacle->latest <= rules_.floor;
+    if (!is_of_no_use && !((is_over || is_forfeit) && is_next && !rules_.keep_unaligned)) return;
+    if (!lane.supply.give_up_obstacle(reason_to_go_without(*obstacle))) return;
+  }
+}
+
+GapReason CameraMerge::reason_to_go_without(const Stretch& stretch) {
+  return stretch.standing == Standing::unavailable ? GapReason::unavailable : GapReason::late;
+}
+
+bool CameraMerge::fetch(LedgerReader& reader, const RunSupply::Limits& limits,
+                        const std::function<void(uint32_t)>& on_fetched) {
+  bool has_asked = false;
+  for (Lane& lane : lanes_) {
+    if (const std::optional<Range> range = lane.supply.next_fetch(limits)) {
+      auto take = [&lane, &on_fetched, asked = *range](std::vector<Entry> entries) {
+        const uint32_t era = lane.place.on_air && !entries.empty() ? entries.back().header.era : 0;
+        lane.supply.note_fetched(asked, std::move(entries));
+        on_fetched(era);
+      };
+      reader.fetch(camera_.name, *range, lane.lifetime.guard(std::move(take)));
+      has_asked = true;
+    }
+  }
+  return has_asked;
+}
+
+// One that keeps unaligned frames loses nothing by passing an encoder that has stalled.
+ClusterTime CameraMerge::own_reach_of(const Lane& lane) const {
+  return rules_.keep_unaligned ? lane.supply.reach() : lane.supply.sure_reach();
+}
+
+// As far as the output is concerned.
+ClusterTime CameraMerge::reach_of(const Lane& lane) const {
+  if (lane.supply.is_used_up()) return ClusterTime::max();
+  const Stretch* obstacle = lane.supply.obstacle();
+  if (obstacle == nullptr || obstacle->standing == Standing::held) return lane.supply.reach();
+  if (lane.wait == Lane::Wait::passed && obstacle->first == lane.obstacle.first &&
+      (rules_.keep_unaligned || obstacle->end == Stretch::kToEndOfRun))
+    return ClusterTime::max();
+  // The frames behind a hole are held, and only one that keeps unaligned frames can afford to pass them.
+  const ClusterTime excused = std::max(lane.excused_through, lane.is_hurried ? rules_.floor : ClusterTime{});
+  return std::max(own_reach_of(lane), rules_.keep_unaligned ? excused : std::min(excused, obstacle->latest - 1ms));
+}
+
+// While a run gives aligned frames, those of any run of lower rank are superseded, so nothing waits for them.
+bool CameraMerge::covers(const Lane& lane) const {
+  return lane.place.is_vouched_for && (lane.wait != Lane::Wait::passed || !lane.supply.steps().empty());
+}
+
+// How far some run leaves no room for another that is unknown.
+ClusterTime CameraMerge::cover() const {
+  ClusterTime cover{};
+  for (const Lane& lane : lanes_) {
+    const std::deque<Step>& steps = lane.supply.steps();
+    const bool is_about_to = !steps.empty() && steps.front().entry != nullptr &&
+                             steps.front().entry->header.is_placed() &&
+                             steps.front().time <= rules_.sealed + kNextToOutput;
+    if (covers(lane) || is_about_to) cover = std::max(cover, lane.supply.reach());
+  }
+  return cover;
+}
+
+ClusterTime CameraMerge::watermark() const {
+  ClusterTime watermark = std::max(rules_.unknown_runs_after, cover());
+  ClusterTime covered{};
+  for (const Lane& lane : lanes_) {
+    watermark = std::min(watermark, std::max(reach_of(lane), covered));
+    if (covers(lane)) covered = std::max(covered, lane.supply.reach());
+  }
+  return watermark;
+}
+
+// Frames that have been released still need their references.
+bool CameraMerge::is_inside_bundle() const {
+  return std::ranges::any_of(lanes_, [&](const Lane& lane) {
+    return lane.place.run == decoding_ && lane.place.seq != lane.place.bundle && !lane.supply.steps().empty();
+  });
+}
+
+CameraMerge::Outlook CameraMerge::outlook() {
+  Outlook outlook{.wants_sweep = !strays_.empty()};
+  if (owes_nothing()) return outlook;
+  skip_unowed();
+  const bool can_drop = drop_wanted_ && !is_inside_bundle();
+  outlook.wants_sweep |= can_drop;
+  for (const Lane& lane : lanes_) {
+    const std::deque<Step>& steps = lane.supply.steps();
+    if (steps.empty() || claim_on(lane) != Claim::owed) continue;
+    outlook.wants_sweep |= is_due(lane, rules_.sealed);
+    const auto aligned = std::ranges::find_if(steps, [&](const Step& step) {
+      return step.entry != nullptr && step.entry->header.is_placed() && step.time > rules_.sealed;
+    });
+    outlook.event = std::min(outlook.event, aligned != steps.end() ? aligned->time : steps.back().time);
+  }
+  if (subscribed() && !can_drop) outlook.watermark = watermark();
+  if (!announced_) outlook.event = std::min(outlook.event, windows_.back().from);
+  return outlook;
+}
+
+void CameraMerge::seal(Group& group, const Patience& patience) {
+  const ClusterTime instant = group.instant;
+  for (const RunId run : std::exchange(strays_, {})) {
+    if (run != Gap::kLaterRuns) group.gaps.push_back({&camera_, run, 0, Gap::kToEndOfRun, GapReason::late});
+  }
+  if (owes_nothing()) return;
+  if (!announced_ && std::min(instant, watermark()) >= windows_.back().from) {
+    if (windows_.size() == 1) began_by_era_ = rules_.present_era;
+    announced_ = true;
+    group.added.push_back(&camera_);
+    trim_lead_in();
+    std::ranges::move(std::exchange(lead_in_, {}), std::back_inserter(group.to_decode));
+  }
+  if (drop_wanted_) {
+    account_through(instant - 1ns, group);
+    if (!is_inside_bundle()) {
+      windows_.back().to = rules_.order.true_place_of(instant);
+      drop_wanted_ = false;
+      dropped_in_era_ = group.era;
+      // Its decoder goes, so it needs a keyframe however soon it is added again.
+      decoding_ = 0;
+      decoder_at_ = {};
+      group.dropped.push_back(&camera_);
+    }
+  }
+  const size_t frames_before = group.frames.size();
+  account_through(instant, group);
+
+  const auto is_left_behind = [&](const Lane& lane) {
+    return lane.supply.reach() + kNextToOutput < instant && !lane.supply.is_used_up() &&
+           (lane.obstacle.standing == Standing::pending || !has_counted_all(lane) || patience.may_lack_whole_sources());
+  };
+  if (subscribed() && announced_ && group.frames.size() == frames_before && cover() < instant &&
+      std::ranges::any_of(lanes_, is_left_behind))
+    (patience.may_lack_whole_sources() ? group.blind : group.late).push_back(&camera_);
+  retire_lanes(patience);
+  retire_windows(patience);
+}
+
+void CameraMerge::retire_lanes(const Patience& patience) {
+  const size_t retired = std::erase_if(lanes_, [&](const Lane& lane) {
+    // A run that no manifest lists may yet go on, until another follows it.
+    const bool was_followed =
+        lane.supply.is_used_up() && lane.supply.steps().empty() && lane.place.last_time + kLeastHistory < rules_.sealed;
+    if (!lane.is_finished() && !was_followed) return false;
+    RunPlace& place = remembered_[lane.place.run] = lane.place;
+    place.is_open = false;
+    place.named_before = Gap::kToEndOfRun;
+    place.last_time = std::max(place.last_time, lane.supply.reach());
+    return true;
+  });
+  while (retired > 0 && remembered_.size() > kRunsAlwaysRemembered) {
+    const auto oldest =
+        std::ranges::min_element(remembered_, {}, [](const auto& each) { return each.second.last_time; });
+    const ClusterTime ended = std::min(oldest->second.last_time, rules_.sealed) + kLongestBundle;
+    // A run that turns up later is owed only from there on.
+    const bool may_turn_up = ended > std::min(patience.true_bound_on_unknown_runs(), rules_.sealed);
+    if (may_turn_up && remembered_.size() <= kMostRunsRemembered) break;
+    forgotten_before_ = std::max(forgotten_before_, std::min(ended, rules_.sealed));
+    remembered_.erase(oldest);
+  }
+}
+
+// A window that cannot be accounted for stays until the output closes. A gap to the end of the run would settle it, but
+// would also name frames that a later subscription releases.
+void CameraMerge::retire_windows(const Patience& patience) {
+  while (!owes_nothing() && !windows_.front().open()) {
+    const ClusterTime to = windows_.front().to;
+    const auto is_past_it = [&](const Lane& lane) {
+      // Only a header tells whether a later time is that of a later era, which may have stamped an earlier frame.
+      const std::deque<Step>& steps = lane.supply.steps();
+      if (steps.empty())
+        return lane.supply.is_used_up() ||
+               (own_reach_of(lane) >= to &&
+                (lane.place.is_vouched_for || lane.supply.first_needed() >= lane.supply.listed().entries));
+      const bool is_vouched_for = steps.front().entry != nullptr && rules_.vouch_for(steps.front().entry->header);
+      return steps.front().time >= to && (is_vouched_for || claim_on(lane) == Claim::beyond);
+    };
+    if (std::max(patience.true_bound_on_unknown_runs(), cover()) < to || !std::ranges::all_of(lanes_, is_past_it))
+      return;
+    windows_.erase(windows_.begin());
+    began_by_era_ = rules_.present_era;
+    for (Lane& lane : lanes_) lane.place.is_entered = false;
+  }
+  if (owes_nothing()) put_lanes_aside();
+}
+
+void CameraMerge::close(Group& group, Closing how, const Patience& patience) {
+  unsubscribe();
+  if (subscribed()) group.dropped.push_back(&camera_);
+  if (owes_nothing()) return;
+  account_through(group.instant - 1ns, group);
+  for (Lane& lane : lanes_) {
+    // Frames may have been waiting behind holes that the output has gone past.
+    for (const Stretch* hole = lane.supply.obstacle();
+         hole != nullptr && hole->latest < group.instant && lane.supply.give_up_obstacle(reason_to_go_without(*hole));
+         hole = lane.supply.obstacle())
+      account_through(group.instant - 1ns, group);
+  }
+  const ClusterTime end = std::min(windows_.back().to, rules_.sealed);
+  const bool may_lack_runs = std::max({patience.true_bound_on_unknown_runs(), cover(), covered_through_}) < end;
+  // An idle camera keeps an output this far behind the present, and lacks nothing for that.
+  const bool is_only_idle = lanes_.empty() && rules_.sealed >= rules_.now - kEncoderAllowance - 2 * kRecorderTrail;
+  for (Lane& lane : lanes_) name_the_rest(lane, subscribed() ? how : Closing::replay, patience, group);
+  if (subscribed() && how == Closing::behind && !is_only_idle) {
+    group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::closed});
+  } else if (may_lack_runs) {
+    const GapReason reason = patience.may_lack_whole_sources() ? GapReason::unavailable : GapReason::late;
+    group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, reason});
+  }
+  windows_.clear();
+  drop_wanted_ = false;
+  put_lanes_aside();
+}
+
+void CameraMerge::name_the_rest(Lane& lane, Closing how, const Patience& patience, Group& group) {
+  if (!rules_.decode_order) offer_pending_references(lane, group);
+  const std::deque<Step>& steps = lane.supply.steps();
+  if (steps.empty() && lane.supply.is_used_up()) return;
+  if (!steps.empty() && steps.front().entry != nullptr && steps.front().entry->header.kind == EntryKind::end) return;
+  const std::vector<Stretch>& stretches = lane.supply.listed().stretches;
+  const bool take_is_over = !stretches.empty() && lane.supply.listed().source != 0 &&
+                            (stretches.back().end != Stretch::kToEndOfRun || is_gone(stretches.back().standing));
+  const Stretch* obstacle = steps.empty() ? lane.supply.obstacle() : nullptr;
+  const bool is_awaited = obstacle != nullptr && obstacle->standing != Standing::held;
+  const ClusterTime end = std::min(windows_.back().to, rules_.sealed);
+  const bool is_overdue = steps.empty() && own_reach_of(lane) < end;
+  const bool was_wanted = how == Closing::behind || (how == Closing::recorder && take_is_over);
+  if (!is_overdue && !was_wanted) return;
+
+  GapReason reason = GapReason::closed;
+  if (is_awaited && lane.wait == Lane::Wait::passed) {
+    const bool may_be_nothing =
+        obstacle->standing == Standing::unavailable && has_counted_all(lane) && !patience.may_lack_whole_sources();
+    reason = may_be_nothing ? GapReason::source_ended : reason_to_go_without(*obstacle);
+  } else if (is_awaited && !was_wanted) {
+    reason = reason_to_go_without(*obstacle);
+  }
+  add_gap(lane, lane.place.seq, Step::kToEndOfRun, reason, group);
+}
+
+bool CameraMerge::is_stuck() const {
+  return subscribed() && watermark() < rules_.sealed + kNextToOutput &&
+         std::ranges::any_of(
+             lanes_,
+             [&](const Lane& lane) {
+               return lane.wait == Lane::Wait::awaiting && lane.supply.reach() < rules_.sealed + kNextToOutput;
+             });
+}
+
+bool CameraMerge::owes_frames_before(ClusterTime time, const Listing& listing) const {
+  return subscribed() && std::ranges::any_of(lanes_, [&](const Lane& lane) {
+           const auto source = listing.sources.find(lane.supply.listed().source);
+           const bool is_heard = source != listing.sources.end() && source->second.heard;
+           const bool can_come = lane.wait == Lane::Wait::fetching || (is_heard && !has_counted_all(lane));
+           if (!lane.supply.steps().empty()) return lane.supply.steps().front().time < time;
+           return !lane.supply.is_used_up() && can_come && lane.supply.reach() < time;
+         });
+}
+
+}  // namespace framealign

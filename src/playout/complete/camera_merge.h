@@ -1,0 +1,159 @@
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "base/core/lifetime.h"
+#include "playout/barrier/cursor.h"
+#include "playout/barrier/group.h"
+#include "playout/barrier/true_order.h"
+#include "playout/complete/patience.h"
+#include "playout/complete/run_supply.h"
+#include "playout/ledger/ledger_reader.h"
+
+namespace framealign {
+
+// What is the same for all of a complete output's cameras.
+struct MergeRules {
+  ClusterTime sealed{};  // nothing at or before this instant can be released any more
+  ClusterTime now{};
+  ClusterTime unknown_runs_after{};  // as far as the output waits for them
+  // The rings are about to overwrite frames up to here, so waiting any further back would lose more than it saves.
+  ClusterTime floor{};
+  TrueOrder order;
+  uint32_t present_era = 0;
+  uint32_t subscribing_era = 0;  // whose present the subscriptions start from, or 0 if they start at a given instant
+  bool decode_order = false;
+  bool instant_picture = false;
+  bool keep_unaligned = false;
+
+  bool vouch_for(const EntryHeader& frame) const { return frame.is_placed() && order.admits(frame); }
+};
+
+// One run on its way through the merge.
+struct Lane {
+  enum class Wait : uint8_t {
+    fetching,  // for entries that are held, or for none
+    awaiting,  // for entries that are not held, and the output waits too
+    passed,    // for those still, but the output has gone on
+  };
+
+  explicit Lane(const RunPlace& start) : place(start), supply(start.run, start.bundle, start.seq, start.last_time) {}
+
+  auto rank() const { return std::pair(place.on_air, place.run); }
+  bool is_finished() const { return supply.has_ended() && supply.steps().empty(); }
+
+  RunPlace place;  // just after its last step that was taken
+  RunSupply supply;
+  Wait wait = Wait::fetching;
+  Stretch obstacle;
+  uint64_t lacking = 0;     // as of the last listing
+  uint64_t held_until = 0;  // likewise: where its last stretch begins
+  std::optional<Patience::Mark> progressed;
+  ClusterTime excused_through{};
+  std::optional<Patience::Mark> below_floor_since;
+  bool is_hurried = false;  // it has been below the floor for a while
+  Lifetime lifetime;
+};
+
+// One camera at a complete output: merges its runs into groups, so that each frame leaves or is named once, in order.
+class CameraMerge {
+ public:
+  struct Outlook {
+    ClusterTime watermark = ClusterTime::max();  // it has every frame to release at or before this
+    ClusterTime event = ClusterTime::max();      // it needs a group at this instant
+    bool wants_sweep = false;                    // it has something for a group at any instant
+  };
+  enum class Closing : uint8_t {
+    replay,    // it ends wherever it is
+    recorder,  // a running camera just ends, but a take that is over is meant to be whole
+    behind,    // it has yet to reach frames that it is meant to have
+  };
+
+  CameraMerge(TrackState state, uint32_t number, const MergeRules& rules);
+
+  void subscribe(ClusterTime from);
+  void unsubscribe();
+  void note_subscribed_by(uint32_t era) { began_by_era_ = era; }  // after a restart from a cursor
+  bool subscribed() const { return !windows_.empty() && windows_.back().open(); }
+  bool owes_nothing() const { return windows_.empty(); }
+  ClusterTime earliest_new_start() const { return owes_nothing() ? ClusterTime(1ns) : windows_.back().to; }
+
+  void add_to(LedgerQuery& query) const;
+  void follow(const Listing& listing, const Patience& patience);
+  // Asks for a little of each run, and says whether there was any.
+  bool fetch(LedgerReader& reader, const RunSupply::Limits& limits,
+             const std::function<void(uint32_t era)>& on_fetched);
+
+  Outlook outlook();
+  void seal(Group& group, const Patience& patience);
+  void close(Group& group, Closing how, const Patience& patience);
+
+  bool is_stuck() const;  // on entries that are not held, just where the output is
+  bool owes_frames_before(ClusterTime time,
+                          const Listing& listing) const;  // that are saved, or that a source which is heard will save
+  bool has_runs() const { return !lanes_.empty() || !remembered_.empty(); }
+  Duration lag() const { return lag_; }  // how far behind the present it must stay to have its next frame
+  const Camera& camera() const { return camera_; }
+  TrackState state() const;
+
+ private:
+  // Where a step lies, as to the subscriptions.
+  enum class Claim : uint8_t { none, owed, beyond };
+
+  // camera_merge.cpp: which runs there are, and how far they let the output go.
+  Lane* lane_for(RunId run, const ListedRun& listed);
+  void review_wait(Lane& lane, const Patience& patience);
+  static GapReason reason_to_go_without(const Stretch& stretch);
+  void put_lanes_aside();
+  ClusterTime own_reach_of(const Lane& lane) const;
+  ClusterTime reach_of(const Lane& lane) const;
+  bool covers(const Lane& lane) const;
+  ClusterTime cover() const;
+  ClusterTime watermark() const;
+  bool is_inside_bundle() const;
+  void retire_lanes(const Patience& patience);
+  void retire_windows(const Patience& patience);
+  void name_the_rest(Lane& lane, Closing how, const Patience& patience, Group& group);
+
+  // camera_merge_steps.cpp: what becomes of each step.
+  Claim claim_on(const Lane& lane) const;  // its next step
+  bool is_of_another_era(const EntryHeader& header) const;
+  bool is_due(const Lane& lane, ClusterTime time) const;
+  void skip_unowed();
+  void account_through(ClusterTime time, Group& group);
+  void take_unowed(Lane& lane);
+  void take_owed(Lane& lane, Group& group);
+  void name_missing(Lane& lane, Group& group);
+  void begin_step(Lane& lane);
+  std::optional<GapReason> objection_to(const Lane& lane, const Group& group) const;
+  bool admits_era(const Lane& lane, const EntryHeader& header) const;
+  bool is_superseded(const Lane& lane) const;
+  bool is_outranked(const Lane& lane, ClusterTime first, ClusterTime last) const;
+  bool has_references(const Lane& lane, bool of_any_kind) const;
+  void feed_decoder(Lane& lane, std::vector<Frame>& frames);
+  void offer_pending_references(Lane& lane, Group& group) const;
+  void step_over(Lane& lane, bool given);
+  void trim_lead_in();
+  void add_gap(Lane& lane, uint64_t first, uint64_t end, GapReason reason, Group& group) const;
+
+  Camera camera_;
+  const MergeRules& rules_;
+  std::vector<Window> windows_;  // a closed one stays until all its frames are accounted for
+  bool announced_ = true;        // the last window's `added` has been given
+  bool drop_wanted_ = false;
+  std::list<Lane> lanes_;                 // from the highest rank
+  std::map<RunId, RunPlace> remembered_;  // runs that are finished, or that an earlier subscription had
+  ClusterTime forgotten_before_{};        // finished runs that ended before this are no longer remembered
+  std::vector<RunId> strays_;             // that a cursor of an earlier release still owed a gap
+  Position decoder_at_;                   // the last entry of the last whole bundle that the decoder was given
+  RunId decoding_ = 0;                    // the run of the last frame that it was given
+  ClusterTime given_at_{};
+  ClusterTime covered_through_{};       // by frames that were vouched for
+  std::vector<Frame> lead_in_;          // for an instant picture, until the camera is announced
+  uint32_t began_by_era_ = UINT32_MAX;  // the first window's start is no time of a later era
+  uint32_t dropped_in_era_ = 0;
+  Duration lag_{};
+};
+
+}  // namespace framealign

@@ -1,0 +1,89 @@
+#include "playout/complete/patience.h"
+
+#include <algorithm>
+
+#include "base/core/limits.h"
+#include "cluster/links/placement.h"
+#include "playout/barrier/timing.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kLongestStep = 1s;  // more than that between two looks is a pause of our own
+// A source that is heard tells of its progress only once a second, so even no patience gives it this long.
+constexpr Duration kLeastWhileHeard = 5s;
+// A watermark goes by capture times, and an instant may be earlier than that.
+constexpr Duration kInstantLead = kHalfWindow + 1ms;
+
+constexpr Duration kTimeToReconnect = 4s;
+constexpr Duration kLongestBundle = 200ms;
+// With the reader's own allowance, this covers a machine that is cut off for a moment just as it starts.
+constexpr Duration kNewSourceSlack = 1500ms;
+
+}  // namespace
+
+void Patience::follow(const Listing& listing, size_t members, MachineTime now) {
+  const Duration step = now - std::exchange(followed_at_, now).value_or(now);
+  if (listing.silent_members.size() < members) run_for_ += std::min(step, kLongestStep);
+  // Machines that could reach no node need as long to come back as any other.
+  if (may_lack_whole_sources() && listing.silent_members.size() < silent_members_.size()) members_returned_ = run_for_;
+  if (!std::ranges::all_of(listing.silent_members,
+                           [&](const std::string& name) { return std::ranges::count(silent_members_, name) > 0; }))
+    members_fell_silent_ = run_for_;
+  silent_members_ = listing.silent_members;
+  unknown_through_ = listing.unknown_through;
+  saved_before_restart_ = listing.saved_before_restart;
+
+  std::erase_if(sources_, [&](const auto& each) {
+    const auto listed = listing.sources.find(each.first);
+    return listed == listing.sources.end() || listed->second.closed;
+  });
+  bound_ = ClusterTime::max();
+  true_bound_ = unknown_through_;
+  for (const auto& [id, listed] : listing.sources) {
+    if (listed.closed) continue;
+    const Mark first_seen = run_for_ - (now - listed.silent_since.value_or(now));
+    Source& source =
+        sources_.try_emplace(id, Source{listed.through, listed.backlog, false, false, first_seen, first_seen})
+            .first->second;
+    if (listed.through != source.through || (listed.heard && !source.heard)) source.advanced = run_for_;
+    if (listed.backlog < source.backlog) source.saved_more = run_for_;
+    std::tie(source.through, source.backlog, source.heard) = std::tie(listed.through, listed.backlog, listed.heard);
+    source.is_forgotten = !listed.heard && !listed.silent_since;
+    true_bound_ = std::min(true_bound_, source.through);
+    if (!is_over(source.advanced, source.heard))
+      bound_ = std::min(bound_, std::max(source.through, excused_through(id)));
+  }
+}
+
+bool Patience::is_brisk() const {
+  return is_replay_ && run_for_ - std::max(members_returned_, Mark{}) >= kTimeToReconnect;
+}
+
+ClusterTime Patience::excused_through(uint64_t source) const {
+  const auto open = sources_.find(source);
+  if (!is_brisk() || open == sources_.end() || !open->second.is_forgotten) return {};
+  return saved_before_restart_ + kLongestBundle;
+}
+
+bool Patience::is_over(Mark since, bool heard) const {
+  return run_for_ - std::max(since, members_returned_) >= (heard ? std::max(limit_, kLeastWhileHeard) : limit_);
+}
+
+bool Patience::has_run_out(Mark since, Standing standing, uint64_t source) const {
+  if (standing == Standing::unavailable && !silent_members_.empty())
+    return is_over(std::min(since, members_fell_silent_), true);
+  const auto open = sources_.find(source);
+  if (standing != Standing::pending || open == sources_.end()) return is_over(since, true);
+  if (!open->second.heard) return is_over(open->second.advanced, false);
+  return is_over(std::max(since, open->second.saved_more), true);
+}
+
+ClusterTime Patience::bound_on_unknown_runs(ClusterTime now) const {
+  const bool goes_on_blind = unknown_through_ == ClusterTime{} && (is_brisk() || is_over(members_fell_silent_, true));
+  return std::min(bound_, goes_on_blind ? now - kEncoderAllowance : unknown_through_ - kNewSourceSlack) - kInstantLead;
+}
+
+bool Patience::may_lack_whole_sources() const { return silent_members_.size() >= kCopies; }
+
+}  // namespace framealign

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "playout/ledger/listing.h"
+
+namespace framealign {
+
+// A complete output's one timer. It orders frames, and never decides what is kept: whatever comes after it has run out
+// is still named, as late. It stands still while no member answers, since there is then nothing to move on to.
+class Patience {
+ public:
+  // How long it had run when something last made progress.
+  using Mark = Duration;
+
+  explicit Patience(Duration limit) : limit_(limit) {}
+
+  void follow(const Listing& listing, size_t members, MachineTime now);
+  // Somebody waits for a replay, so it does not wait for sources that nobody knows of. Nor is what was saved before the
+  // nodes restarted kept from it by a machine that they have not heard since.
+  void set_replay(bool replay) { is_replay_ = replay; }
+  ClusterTime excused_through(uint64_t source) const;
+
+  Mark mark() const { return run_for_; }
+  // For entries of that source that are not held, and of which nothing has changed since the mark.
+  bool has_run_out(Mark since, Standing standing, uint64_t source) const;
+  // No run that is still unknown, and that the output waits for, has a frame at or before this.
+  ClusterTime bound_on_unknown_runs(ClusterTime now) const;
+  ClusterTime true_bound_on_unknown_runs() const { return true_bound_; }  // whether or not it waits for them
+  bool may_lack_whole_sources() const;                                    // since so many members are silent
+
+ private:
+  struct Source {
+    ClusterTime through{};
+    uint64_t backlog = 0;
+    bool heard = false;
+    bool is_forgotten = false;  // no node has its watermark
+    Mark advanced{};
+    Mark saved_more{};
+  };
+
+  bool is_over(Mark since, bool heard) const;
+
+  bool is_brisk() const;
+
+  Duration limit_;
+  bool is_replay_ = false;
+  ClusterTime saved_before_restart_{};
+  Mark run_for_{};
+  std::optional<MachineTime> followed_at_;
+  std::map<uint64_t, Source> sources_;  // the open ones
+  std::vector<std::string> silent_members_;
+  Mark members_fell_silent_{};
+  Mark members_returned_ = Mark::min();
+  ClusterTime unknown_through_{};
+  ClusterTime bound_{};
+  ClusterTime true_bound_{};
+};
+
+}  // namespace framealign

@@ -1,0 +1,245 @@
+#include "playout/complete/run_supply.h"
+
+#include <algorithm>
+
+#include "base/core/limits.h"
+
+namespace framealign {
+namespace {
+
+constexpr uint64_t kFewestEntries = 8;  // that are read ahead; at first too, for a quick first frame
+constexpr uint64_t kMostEntries = 256;
+constexpr uint64_t kMostAtOnce = 64;
+constexpr uint64_t kBytesAtOnce = uint64_t{1} << 20;
+// Groups that only name overdue frames step on by 1 ns, so a reach that is a guess leaves them this much room.
+constexpr Duration kRoomForSweeps = 1ms;
+// A source's watermark goes by capture times, and an instant may be earlier than that.
+constexpr Duration kInstantLead = kHalfWindow;
+
+GapReason reason_of(Standing standing) {
+  if (standing == Standing::dropped) return GapReason::agent_overflow;
+  return standing == Standing::expired ? GapReason::expired : GapReason::lost;
+}
+
+}  // namespace
+
+void RunSupply::follow(const ListedRun& listed) {
+  listed_ = listed;
+  // The reader has found a later keyframe before the start.
+  if (listed.first() > next_) {
+    hand_.erase(hand_.begin(), hand_.lower_bound(listed.first()));
+    next_ = listed.first();
+    next_seq_ = std::max(next_seq_, next_);
+  }
+  // A run that no manifest lists seems to end with the last entry that is saved.
+  is_used_up_ = has_seen_end_;
+  make_steps();
+}
+
+void RunSupply::note_unlisted() {
+  if (listed_.stretches.empty() || hand_.empty()) is_used_up_ = true;
+}
+
+std::optional<Range> RunSupply::next_fetch(const Limits& limits) {
+  if (is_used_up_ || listed_.stretches.empty()) return std::nullopt;
+  const uint64_t by_size = limits.bytes / std::max<uint64_t>(listed_.usual_entry_bytes, 1);
+  uint64_t most = std::clamp(std::min(by_size, 2 * fetched_), kFewestEntries, kMostEntries);
+  const uint64_t at_once = std::clamp<uint64_t>(kBytesAtOnce / std::max<uint64_t>(listed_.usual_entry_bytes, 1), 1, kMostAtOnce);
+  const uint64_t window = most;
+  if (steps_.empty() && fetching_.empty()) most += std::min<uint64_t>(hand_.size(), kMaxBundleFrames);  // a long bundle
+
+  // Nothing behind a hole that may still fill is of use yet, and it must leave room for that hole's entries.
+  uint64_t taken = steps_.size();
+  bool follows_hole = false;
+  for (const Stretch& stretch : listed_.stretches) {
+    if (stretch.end <= next_) continue;
+    if (stretch.standing != Standing::held) {
+      if (!is_gone(stretch.standing) && stretch.end > given_up_before_) break;
+      follows_hole = true;
+      continue;
+    }
+    if (stretch.earliest > limits.until && !follows_hole) break;
+    const auto is_had = [&](uint64_t index) {
+      return hand_.contains(index) || fetching_.contains(Range::of({run_, index}));
+    };
+    uint64_t first = std::max(stretch.first, next_);
+    for (; first < stretch.end && is_had(first); ++first) ++taken;
+    if (taken + std::min(window / 4, at_once) > most) break;
+    uint64_t end = first;
+    while (end < stretch.end && end - first < std::min({most - taken, most / 2, at_once}) && !is_had(end)) ++end;
+    if (first == end) continue;
+    fetching_.add({run_, first, end});
+    return Range{run_, first, end};
+  }
+  return std::nullopt;
+}
+
+void RunSupply::note_fetched(Range asked, std::vector<Entry> entries) {
+  fetching_.remove(asked);
+  fetched_ += entries.size();
+  for (Entry& entry : entries) {
+    if (const uint64_t index = entry.header.index; index >= next_) hand_.emplace(index, std::move(entry));
+  }
+  make_steps();
+}
+
+uint64_t RunSupply::first_lacking() const {
+  uint64_t index = next_;
+  for (auto entry = hand_.begin();;) {
+    if (entry != hand_.end() && entry->first == index) {
+      ++entry;
+      ++index;
+      continue;
+    }
+    const Stretch* stretch = listed_.stretch_at(index);
+    if (stretch == nullptr || !reason_for(index)) return index;
+    index = std::min(is_gone(stretch->standing) ? stretch->end : given_up_before_,
+                     entry != hand_.end() ? entry->first : Stretch::kToEndOfRun);
+  }
+}
+
+const Stretch* RunSupply::obstacle() const {
+  if (is_used_up_ || listed_.stretches.empty()) return nullptr;
+  return listed_.stretch_at(first_lacking());
+}
+
+std::optional<GapReason> RunSupply::reason_for(uint64_t index) const {
+  const Stretch* stretch = listed_.stretch_at(index);
+  if (fetching_.contains(Range::of({run_, index}))) return std::nullopt;
+  if (stretch != nullptr && is_gone(stretch->standing)) return reason_of(stretch->standing);
+  return index < given_up_before_ ? std::optional(given_up_reason_) : std::nullopt;
+}
+
+bool RunSupply::give_up_obstacle(GapReason reason) {
+  const Stretch* stretch = obstacle();
+  if (stretch == nullptr || stretch->standing == Standing::held || stretch->end == Stretch::kToEndOfRun ||
+      stretch->end <= given_up_before_)
+    return false;
+  given_up_before_ = stretch->end;
+  given_up_reason_ = reason;
+  make_steps();
+  return true;
+}
+
+ClusterTime RunSupply::reach() const {
+  const Stretch* stretch = listed_.stretch_at(next_);
+  if (is_used_up_ || stretch == nullptr) return reach_;
+  if (const auto first = hand_.begin(); first != hand_.end() && first->second.header.bundle_first() <= next_)
+    return std::max(reach_, first->second.header.bundle_time - kRoomForSweeps);
+  const Duration lead = stretch->standing == Standing::pending ? kInstantLead : 0ns;
+  return std::max(reach_, stretch->earliest - lead - kRoomForSweeps);
+}
+
+ClusterTime RunSupply::sure_reach() const {
+  const Stretch* stretch = listed_.stretch_at(next_);
+  const bool awaits_encoder = stretch != nullptr && stretch->standing == Standing::pending &&
+                              stretch->first >= listed_.entries && reach_ != ClusterTime{};
+  return awaits_encoder ? reach_ : reach();
+}
+
+uint64_t RunSupply::lacking() const {
+  uint64_t count = 0;
+  for (const Stretch& stretch : listed_.stretches) {
+    if (stretch.standing != Standing::held && !is_gone(stretch.standing))
+      count += std::clamp(listed_.entries, stretch.first, stretch.end) - stretch.first;
+  }
+  return count;
+}
+
+void RunSupply::make_steps() {
+  while (!is_used_up_ && !listed_.stretches.empty()) {
+    if (hand_.empty() && next_ >= listed_.stretches.back().end) {
+      is_used_up_ = true;
+      return;
+    }
+    const EntryHeader* first = hand_.empty() ? nullptr : &hand_.begin()->second.header;
+    const bool begins_bundle = first != nullptr && first->bundle_first() <= next_;
+    if (!(begins_bundle ? make_steps_of_bundle(EntryHeader(*first)) : make_step_of_hole())) return;
+  }
+}
+
+// Any part of a bundle is of use once the rest will not come.
+bool RunSupply::make_steps_of_bundle(const EntryHeader& any) {
+  const uint64_t first = any.bundle_first();
+  const uint64_t end = any.bundle_end();
+  GapReason reason = GapReason::source_ended;  // of a run that no manifest lists, and that stops short
+  for (uint64_t index = next_; index < end; ++index) {
+    if (hand_.contains(index)) continue;
+    if (index >= listed_.stretches.back().end && listed_.source != 0) continue;
+    const std::optional<GapReason> why = reason_for(index);
+    if (!why && index < listed_.stretches.back().end) return false;
+    if (why && index < listed_.entries) reason = *why;
+  }
+  const auto bundle = std::make_shared<Bundle>(Bundle{first, std::vector<std::optional<Entry>>(end - first)});
+  std::vector<const Entry*> by_seq(end - first);
+  while (!hand_.empty() && hand_.begin()->first < end) {
+    Entry entry = std::move(hand_.extract(hand_.begin()).mapped());
+    const EntryHeader& header = entry.header;
+    if (header.bundle_first() != first || header.bundle_end() != end) continue;
+    by_seq[header.seq - first] = &bundle->entries[header.index - first].emplace(std::move(entry));
+  }
+  ClusterTime time = any.bundle_time - kRoomForSweeps;
+  reach_ = std::max(reach_, time);
+  for (uint64_t seq = std::max(first, next_seq_); seq < end; ++seq) {
+    const Entry* entry = by_seq[seq - first];
+    if (entry == nullptr) {
+      steps_.push_back(
+          {seq, seq + 1, time, bundle, nullptr, reason, time, time + any.bundle_size * any.rate.period(), any});
+      continue;
+    }
+    const EntryHeader& header = entry->header;
+    // A guessed instant does not rule out a later frame at that very instant.
+    time = header.instant - (header.is_placed() ? 0ns : kRoomForSweeps);
+    steps_.push_back({seq, seq + 1, time, bundle, entry});
+    reach_ = std::max(reach_, time);
+    has_seen_end_ |= header.kind == EntryKind::end;
+  }
+  next_ = end;
+  next_seq_ = std::max(next_seq_, end);
+  is_used_up_ = has_seen_end_;
+  return true;
+}
+
+// Whole bundles have the same seqs as indexes, and only the entry after a hole tells where the last whole one ends.
+bool RunSupply::make_step_of_hole() {
+  const std::optional<GapReason> reason = reason_for(next_);
+  const Stretch* stretch = listed_.stretch_at(next_);
+  if (!reason || stretch == nullptr) return false;
+  uint64_t end = is_gone(stretch->standing) ? stretch->end : std::min(stretch->end, given_up_before_);
+  const EntryHeader* after = hand_.empty() ? nullptr : &hand_.begin()->second.header;
+  if (after != nullptr && after->bundle_first() <= end) {
+    end = after->bundle_first();
+  } else if (const Stretch* next = listed_.stretch_at(end); next != nullptr && !reason_for(end)) {
+    if (next->standing == Standing::held) return false;
+    after = nullptr;
+  }
+  const ClusterTime earliest = std::max(stretch->earliest, reach_);
+  const ClusterTime latest = after != nullptr ? after->bundle_time : stretch->latest;
+  if (end < listed_.stretches.back().end || after != nullptr) {
+    add_missing(end, *reason, earliest, latest, after);
+  } else {
+    // A run's last entry is usually no frame, and nobody knows of any frame beyond those that were counted.
+    const uint64_t frames = end == Stretch::kToEndOfRun ? listed_.entries : end - 1;
+    add_missing(frames, *reason, earliest, latest, nullptr);
+    const bool may_have_been_saved = end == Stretch::kToEndOfRun && *reason == GapReason::expired;
+    add_missing(Step::kToEndOfRun, may_have_been_saved ? *reason : GapReason::source_ended, earliest, latest, nullptr);
+    is_used_up_ = has_seen_end_ = true;
+  }
+  next_ = end;
+  return true;
+}
+
+void RunSupply::add_missing(uint64_t end_seq, GapReason reason, ClusterTime earliest, ClusterTime latest,
+                            const EntryHeader* neighbour) {
+  if (end_seq <= next_seq_) return;
+  Step& step = steps_.emplace_back(Step{.first_seq = std::exchange(next_seq_, end_seq),
+                                        .end_seq = end_seq,
+                                        .time = (neighbour != nullptr ? latest : earliest) - kRoomForSweeps,
+                                        .reason = reason,
+                                        .earliest = earliest,
+                                        .latest = latest});
+  reach_ = std::max(reach_, step.time);
+  if (neighbour != nullptr) step.neighbour = *neighbour;
+}
+
+}  // namespace framealign

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "base/wire/reports.h"
+#include "playout/ledger/listing.h"
+
+namespace framealign {
+
+// The entries of one bundle that there are, by index from its first.
+struct Bundle {
+  uint64_t first = 0;
+  std::vector<std::optional<Entry>> entries;
+
+  uint64_t end() const { return first + entries.size(); }
+  const std::optional<Entry>& at(uint64_t index) const { return entries[index - first]; }
+};
+
+// What comes next in a run, in capture order: one entry, or some frames that will not be had.
+struct Step {
+  static constexpr uint64_t kToEndOfRun = Stretch::kToEndOfRun;
+
+  uint64_t first_seq = 0;
+  uint64_t end_seq = 0;
+  ClusterTime time{};                    // when it is due, which for an aligned frame is its instant
+  std::shared_ptr<const Bundle> bundle;  // null for frames of which no header is known
+  const Entry* entry = nullptr;          // in `bundle`
+
+  // Of frames that are missing.
+  GapReason reason = GapReason::lost;
+  ClusterTime earliest{};
+  ClusterTime latest{};
+  std::optional<EntryHeader> neighbour;  // the nearest entry after them, or in their bundle
+};
+
+// Turns one run's listing, and the entries that are fetched by it, into steps. It never waits by itself: it says what
+// is in its way, and its owner says when to go past that.
+class RunSupply {
+ public:
+  struct Limits {
+    uint64_t bytes = 0;
+    ClusterTime until{};  // no fetch begins at a later stretch
+  };
+
+  // From the bundle that begins at `index`, and in it from `seq`.
+  RunSupply(RunId run, uint64_t index, uint64_t seq, ClusterTime reached)
+      : run_(run), next_(index), next_seq_(seq), reach_(reached) {}
+
+  void follow(const ListedRun& listed);
+  void note_unlisted();  // the nodes know nothing of it from its place on
+  const ListedRun& listed() const { return listed_; }
+  uint64_t first_needed() const { return next_; }
+
+  std::optional<Range> next_fetch(const Limits& limits);  // call it until it gives none
+  void note_fetched(Range asked, std::vector<Entry> entries);
+
+  // The stretch that has the first entry which is neither in hand nor gone. Null once the run is used up.
+  const Stretch* obstacle() const;
+  bool is_used_up() const { return is_used_up_; }   // all that is listed is in steps
+  bool has_ended() const { return has_seen_end_; }  // and no more can be listed
+  // Makes steps of that stretch's frames, if it is known where they end. Returns whether it did.
+  bool give_up_obstacle(GapReason reason);
+
+  const std::deque<Step>& steps() const { return steps_; }
+  void pop_step() { steps_.pop_front(); }
+  // No further step will be an aligned frame at or before this.
+  ClusterTime reach() const;
+  // The same without its source's watermark, which passes an encoder that has stalled.
+  ClusterTime sure_reach() const;
+  uint64_t lacking() const;  // of the entries that are known to exist: how many are neither held nor gone
+
+ private:
+  void make_steps();
+  bool make_steps_of_bundle(const EntryHeader& any);
+  bool make_step_of_hole();
+  std::optional<GapReason> reason_for(uint64_t index) const;  // empty while it may still come
+  uint64_t first_lacking() const;
+  void add_missing(uint64_t end_seq, GapReason reason, ClusterTime earliest, ClusterTime latest,
+                   const EntryHeader* neighbour);
+
+  RunId run_;
+  ListedRun listed_;
+  uint64_t next_;      // the first index that is in no step
+  uint64_t next_seq_;  // and the first frame
+  std::map<uint64_t, Entry> hand_;
+  RangeSet fetching_;
+  uint64_t fetched_ = 0;
+  uint64_t given_up_before_ = 0;
+  GapReason given_up_reason_ = GapReason::late;
+  std::deque<Step> steps_;
+  ClusterTime reach_{};
+  bool is_used_up_ = false;
+  bool has_seen_end_ = false;
+};
+
+}  // namespace framealign

@@ -1,0 +1,175 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "playout/barrier/cursor.h"
+#include "show/encoder.h"
+
+namespace framealign::rig {
+namespace {
+
+using testing::Contains;
+
+class Merge : public testing::Test {
+ protected:
+  Merge() {
+    machine.spool.size_limit = uint64_t{4} << 30;
+    stage.begin_take();
+    rig.world.run_for(3s);
+  }
+
+  Viewer& record(OutputOptions options = {}) {
+    options.mode = OutputMode::complete;
+    options.cameras = {"healthy", "stage"};
+    Viewer& viewer = rig.add_viewer(std::move(options));
+    rig.world.run_for(2s);
+    return viewer;
+  }
+
+  bool keeps_up(const Viewer& viewer) const {
+    const auto frame = std::prev(healthy.taken.end(), 6 * Encoder::kFramesPerSecond);
+    return viewer.got(frame->first, frame->second);
+  }
+
+  // Those from `first` on that were taken some seconds ago.
+  std::vector<Position> settled(const Encoder& encoder, size_t first) {
+    const std::vector<Position> frames(encoder.taken.begin() + static_cast<ptrdiff_t>(first), encoder.taken.end());
+    rig.world.run_for(8s);
+    return frames;
+  }
+
+  Rig rig{uint64_t{8} << 30};
+  Machine& healthy = rig.on_air(rig.add_machine("healthy"));
+  Machine& machine = rig.on_air(rig.add_machine("neighbour"));
+  Encoder stage{machine, "stage"};
+};
+
+TEST_F(Merge, WaitsForASilentMachineForItsPatienceAndNamesWhatComesLaterOnce) {
+  const Viewer& recorder = record();
+  const Viewer& keeper = record({.keep_unaligned = true});
+  const size_t first = stage.taken.size();
+  machine.computer.cut_off();
+  rig.world.run_for(kDefaultPatience - 10s);
+  EXPECT_FALSE(keeps_up(recorder));
+  rig.world.run_for(20s);
+  EXPECT_TRUE(keeps_up(recorder));
+  EXPECT_TRUE(keeps_up(keeper));
+
+  machine.computer.heal();
+  rig.world.run_for(20s);
+  const std::vector<Position> frames = settled(stage, first);
+  for (const Viewer* each : {&recorder, &keeper}) {
+    const Fates fates(each->groups, frames);
+    EXPECT_EQ(fates.unmentioned + fates.repeated + fates.blanket_gaps, 0);
+    EXPECT_THAT(fates.reasons, Contains(GapReason::late));
+    EXPECT_FALSE(fates.reasons.contains(GapReason::lost));
+    EXPECT_GT(fates.released, 500);
+    EXPECT_TRUE(keeps_up(*each));
+  }
+  EXPECT_EQ(Fates(keeper.groups, frames).only_named, 0);
+}
+
+TEST_F(Merge, OneThatOpensLongAfterAMachineDiedDoesNotWaitForIt) {
+  machine.computer.cut_off();
+  rig.world.run_for(kDefaultPatience + 10s);
+  const Viewer& recorder = record();
+  rig.world.run_for(8s);
+  EXPECT_TRUE(keeps_up(recorder));
+}
+
+TEST_F(Merge, OfTwoMachinesWithOneCameraTheLaterIsGroupedAndTheOtherSuperseded) {
+  Encoder stand_in(healthy, "stage");
+  const Viewer& keeper = record({.keep_unaligned = true});
+  const size_t first = stage.taken.size();
+  machine.computer.cut_off();
+  rig.world.run_for(5s);
+  stand_in.begin_take();
+  rig.world.run_for(10s);
+  stage.end_take();
+  machine.computer.heal();
+  rig.world.run_for(10s);
+  const std::vector<Position> spares = settled(stand_in, 0);
+  const Fates displaced(keeper.groups, settled(stage, first));
+  EXPECT_EQ(Fates(keeper.groups, spares).released, spares.size());
+  EXPECT_GT(displaced.released, 200);
+  EXPECT_GT(displaced.unaligned, 400);
+  EXPECT_EQ(displaced.unmentioned + displaced.repeated + displaced.only_named, 0);
+  EXPECT_EQ(displaced.reasons, std::set{GapReason::superseded});
+}
+
+TEST_F(Merge, ItsCursorHasAPlaceInARunThatItHasPassedAndOneInTheSpares) {
+  Encoder stand_in(healthy, "stage");
+  Viewer& before = record({.patience = 10s, .keep_unaligned = true});
+  const size_t first = stage.taken.size();
+  machine.computer.cut_off();
+  rig.world.run_for(8s);
+  stage.end_take();
+  stand_in.begin_take();
+  rig.world.run_for(20s);
+  ASSERT_GT(Fates(before.groups, stand_in.taken).released, 500);
+  const std::vector<std::byte> cursor = before.output->cursor();
+  before.output.reset();
+
+  machine.computer.heal();
+  rig.world.run_for(10s);
+  const Viewer& after = record({.keep_unaligned = true, .cursor = cursor});
+  const std::vector<Position> spares = settled(stand_in, 0);
+  std::vector<Group> groups = before.groups;
+  groups.insert(groups.end(), after.groups.begin(), after.groups.end());
+  EXPECT_EQ(Fates(groups, spares).released, spares.size());
+  const Fates backlog(groups, {stage.taken.begin() + static_cast<ptrdiff_t>(first), stage.taken.end()});
+  EXPECT_GT(backlog.unaligned, 300);
+  EXPECT_EQ(backlog.unmentioned + backlog.repeated + backlog.only_named, 0);
+}
+
+// A live output's cursor has the one place for each camera that earlier releases kept.
+TEST_F(Merge, GoesOnFromACursorWithOnePlaceForEachCamera) {
+  Viewer& before = rig.add_viewer({.cameras = {"stage"}});
+  rig.world.run_for(3s);
+  const size_t first = stage.taken.size();
+  rig.world.run_for(3100ms);
+  const std::vector<std::byte> cursor = before.output->cursor();
+  ASSERT_FALSE(decode_cursor(cursor).value().tracks.front().places);
+  before.output.reset();
+  rig.world.run_for(2s);
+  stage.begin_run();
+  rig.world.run_for(5s);
+
+  const Viewer& after = record({.cursor = cursor});
+  const std::vector<Position> frames = settled(stage, first);
+  std::vector<Group> groups = before.groups;
+  groups.insert(groups.end(), after.groups.begin(), after.groups.end());
+  EXPECT_EQ(Fates(groups, frames).released, frames.size());
+}
+
+TEST_F(Merge, FramesOfAbsentHoldersAreUnavailableOnceItsPatienceIsOver) {
+  rig.add_node("d");
+  rig.add_node("e");
+  std::vector<std::unique_ptr<Encoder>> cameras;
+  std::vector<std::string> names;
+  rig.world.run_for(8s);
+  for (int number = 0; number < 30; ++number) {
+    cameras.push_back(std::make_unique<Encoder>(healthy, names.emplace_back(std::to_string(number))));
+    cameras.back()->begin_take();
+  }
+  rig.world.run_for(10s);
+  for (const size_t seat : {3, 4}) rig.seats[seat].computer->lose_power();
+  rig.world.run_for(5s);
+  const Viewer& replay =
+      rig.add_viewer({.cameras = names, .mode = OutputMode::complete, .rewind = 12s, .patience = 10s});
+  rig.world.run_for(30s);
+  EXPECT_GT(replay.gapped(GapReason::unavailable), 100);
+  EXPECT_EQ(replay.gapped(GapReason::lost), 0);
+  EXPECT_GT(replay.frames(), 30 * 1000);
+}
+
+TEST_F(Merge, AHungDiskWithOnlyAnOldTakeDoesNotHoldUpItsStart) {
+  stage.end_take();
+  rig.world.run_for(10s);
+  for (const Rig::Seat& seat : rig.seats) seat.drive->read_latency = 1h;
+  const Viewer& recorder = record();
+  rig.world.run_for(3500ms);
+  EXPECT_GT(recorder.frames(), 0);
+}
+
+}  // namespace
+}  // namespace framealign::rig
