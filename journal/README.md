@@ -46,6 +46,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 
 | Decision | What was chosen |
 | --- | --- |
+| [The ledger reader](a-ledger-reader.md) | Recordings ask what exists and fetch it by position, and a complete output has one timer |
 | [The barrier](watermark-and-barrier.md) | A camera's log is its own watermark, and live and complete outputs share one logic |
 | [Where groups are assembled](where-groups-are-assembled.md) | In the library |
 | [One way to deliver](one-way-to-deliver.md) | A gateway that uses the library, in place of barriers in nodes |

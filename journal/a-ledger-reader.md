@@ -36,3 +36,19 @@ The options that were not chosen were rejected by reasoning, and have no figures
 ## Wrong guesses
 
 - The reader's link class had the same name as the agent's. Both compiled, the linker kept one, and the first test crashed inside the agent's code.
+- The first merge read ahead past a hole. The entries behind it filled the lane's window, so the hole's own could never be fetched, and 20 of 150 scenarios stalled. It now fetches nothing behind a hole that may still fill.
+- It took an open run's watermark at its word. An agent moves that on after its encoder has been silent for 10 s, so a stall of a minute made every frame of it `late`. An open run now holds the output until its patience is over, unless the output keeps unaligned frames.
+- The reader dated a hole by the watermark if the hole lay beyond the watermark's count. A backlog's newest frames come first, so that made a minute-old hole look new. Only the tail beyond all known entries is dated that way.
+- Each camera asked for half its window at once, 8 MB at 200 Mbps. On a congested link the first camera's fetches kept the others waiting for 2.4 s. Cameras now take turns, with 1 MB each.
+- Giving up at the shortest ring's end made one small ring end everybody's wait. The reader uses `edge_of_history`, as the barrier did.
+- Just after all nodes restart, one of them with a wiped disk, the view can have a stand-in for the jumps of the time. A replay that judged frames by it called them all `unsynced`, so it waits up to 5 s for the other members.
+- Counting nodes that were catching up as silent stopped every idle camera when six nodes joined. They do pass on the catalog, so they hide no source.
+
+## What it costs
+
+| | Before | Now |
+| --- | --- | --- |
+| A dead machine holds up a recorder for | the history, or 75 s to 5 minutes by case | its patience |
+| Two nodes that have long been gone hold up a new recorder with an idle camera for | nothing, so one that was opened in a split passed frames | its patience |
+| A gateway's recorder and live client of one camera | one pull | two |
+| Frames that wait behind an open hole when an output with `keep_unaligned` closes | given | only named |

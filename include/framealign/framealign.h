@@ -118,6 +118,9 @@ fa_result fa_drop_camera(fa_subscriber* subscriber, const char* camera);
 /* Where a node's link is too small for all live outputs, those with a higher priority go first: -128 to 127, 0 at
  * first. */
 fa_result fa_set_priority(fa_subscriber* subscriber, int priority);
+/* How long a complete output waits for a machine or a node that makes no progress: 2 minutes at first, or INT64_MAX for
+ * ever. Frames that come afterwards are named in gaps whose reason is "late". */
+fa_result fa_set_patience(fa_subscriber* subscriber, int64_t patience_ns);
 /* Where a link is too small, the least important cameras are shed, as gaps whose reason is "shed". Among equals, those
  * that were added later go first. Each is 0 at first. */
 fa_result fa_set_importance(fa_subscriber* subscriber, const char* camera, int importance);

@@ -80,7 +80,7 @@ void CameraAudit::on_frame(uint64_t place) {
 
 void CameraAudit::on_gap(const OutputRow& row) {
   const bool later_runs = row.run == OutputRow::kLaterRuns;
-  if (later_runs && row.reason == GapReason::lost) {
+  if (later_runs && (row.reason == GapReason::lost || row.reason == GapReason::missed)) {
     lost_runs_named_at_ = output_.received;
     return;
   }
@@ -433,8 +433,9 @@ bool CameraAudit::recorder_excused(const Fact& fact, const Debt& debt, const Fra
   const Span at_source{fact.captured, fact.handed + kTimeToSave};
   const bool saved_too_late = fact.saved_at - fact.captured > patience - kMachineRecovery;
   const std::optional<Span> disks_full = faults_.cluster().cannot_save.first_overlap({fact.captured, debt.passed});
-  const bool outwaited = gap != nullptr && gap->reason == GapReason::late && disks_full &&
-                         Span{disks_full->from, std::min(disks_full->until, debt.passed)}.longer_than(kDefaultPatience - kMachineRecovery);
+  const bool outwaited =
+      gap != nullptr && gap->reason == GapReason::late && disks_full &&
+      Span{disks_full->from, std::min(disks_full->until, debt.passed)}.longer_than(kDefaultPatience - kMachineRecovery);
   if (beyond_reach(fact, debt.passed, findings_.run.history) || saved_too_late || outwaited) return true;
   if (ledger_.bundle_may_be_broken(debt.place)) return true;
   if (gap == nullptr) return false;

@@ -12,9 +12,9 @@ constexpr Duration kRowLag = 300ms;       // groups wait this long for news of t
 constexpr Duration kLongestRowLag = 30s;  // after this, a released frame that no generator knows was never captured
 constexpr Duration kSettleInterval = 500ms;
 constexpr Duration kKeptBehindOutputs = 4s;
-constexpr Duration kLongestWait = 10min;               // past the history, for a frame's fate
-constexpr Duration kHopelessLimit = 10s;               // with no news from behind a fault that never ends
-constexpr Duration kDrainLimit = kSilenceLimit + 15s;  // more than a recorder waits once the show is over
+constexpr Duration kLongestWait = 10min;      // past the history, for a frame's fate
+constexpr Duration kHopelessLimit = 10s;      // with no news from behind a fault that never ends
+constexpr Duration kDrainLimit = 5min + 15s;  // more than a recorder waits once the show is over
 
 }  // namespace
 

@@ -67,9 +67,9 @@ class LiveTrack {
   void without_decode_order() { rules_.decode_order = false; }
   void set_delay(Duration delay) { rules_.due_at_age = rules_.oldest_in_time = delay; }
 
-  void close(bool recorder = false) {
+  void close() {
     Group group{.instant = rules_.sealed + 1ns};
-    track_->close(group, kRun, recorder);
+    track_->close(group, kRun);
     note(group);
   }
 
@@ -86,10 +86,7 @@ class LiveTrack {
   std::vector<uint64_t> late;
 
  private:
-  void start(TrackState state) {
-    track_ = std::make_unique<CameraRelease>(std::move(state), 0, rules_);
-    track_->give_up_through(ClusterTime::max());
-  }
+  void start(TrackState state) { track_ = std::make_unique<CameraRelease>(std::move(state), 0, rules_); }
 
   void note(const Group& group) {
     for (const Gap& gap : group.gaps) {
@@ -126,7 +123,7 @@ TEST(CameraRelease, ACloseInsideABundleGivesTheReferenceOfItsBFrames) {
     live.without_decode_order();
     live.give(0, 7);
     live.seal_before(frames);
-    live.close(true);
+    live.close();
     EXPECT_EQ(live.decoded, references) << frames;
   }
 }
@@ -298,29 +295,6 @@ TEST(CameraRelease, ARunWithNoKeyframeGoesOnFromTheLastOnlyIfTheDecoderHadAllOfT
   EXPECT_TRUE(story_across_a_still(kRun + 2, 4, nothing).ends_with("awaiting_keyframe] "));
 }
 
-TEST(CameraRelease, ALeadInThatBeganInAnEarlierEraIsKeptWhole) {
-  const ReleaseRules rules{.sealed = instant_of(7) - 1ns,
-                           .subscribing_era = 2,
-                           .present_era = 2,
-                           .decode_order = true,
-                           .instant_picture = true,
-                           .keep_unaligned = true};
-  CameraRelease track({.camera = "camera"}, 0, rules);
-  track.subscribe(instant_of(7));
-  for (uint64_t index = 0; index < kGop; ++index) {
-    EntryHeader header = header_at(index);
-    header.era = index < 4 ? 1 : 2;
-    track.accept({header}, std::nullopt);
-  }
-  Group group{.instant = instant_of(7)};
-  track.seal(group, kRun);
-  std::vector<uint64_t> kept;
-  kept.reserve(group.unaligned.size());
-  for (const Frame& frame : group.unaligned) kept.push_back(frame.header.seq);
-  EXPECT_EQ(kept, (std::vector<uint64_t>{0, 1, 2, 3, 4, 5, 6, 7}));
-  EXPECT_TRUE(group.to_decode.empty());
-}
-
 TEST(CameraRelease, ALapseStandsForWhatTheStoresHaveOverwritten) {
   LiveTrack live;
   live.give(0, 4);
@@ -341,14 +315,6 @@ TEST(CameraRelease, OnlyThePartOfAHoleThatTheAgentDroppedIsAnOverflow) {
   live.give(30, 31);
   live.seal_before(31);
   EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] [10-19 agent_overflow] [20-29 late] 30 ");
-}
-
-TEST(CameraRelease, ASubscriptionWhoseStartHasExpiredNamesTheRunsBeforeTheFirstThatItSees) {
-  LiveTrack live;
-  live.track().give_up_before({kRun + 2, 10}, GapReason::expired);
-  live.give(10, 11, kRun + 2, 50);
-  live.seal_before(61);
-  EXPECT_EQ(live.story, "[0-end expired] [0-end expired] [0-9 expired] 10 ");
 }
 
 TEST(CameraRelease, AGuessedFrameIsNamedIfItMayBeInsideTheSubscription) {
@@ -532,15 +498,13 @@ TEST(CameraRelease, FramesFromBeforeADropAreNamedThoughTheirAgentWasInALaterEra)
   }
 }
 
-TEST(CameraRelease, ARecorderThatStoodStillOwesNothingPastItsLastGroup) {
-  for (const bool recorder : {true, false}) {
-    LiveTrack live;
-    live.give(0, 4);
-    live.seal_before(4);
-    live.track().begin_lapse(instant_of(3));
-    live.close(recorder);
-    EXPECT_EQ(live.story, recorder ? "0 1 2 3 " : "0 1 2 3 [4-end slow_output] [0-end slow_output] ");
-  }
+TEST(CameraRelease, AnOutputThatClosesInALapseNamesWhatFellDueInIt) {
+  LiveTrack live;
+  live.give(0, 4);
+  live.seal_before(4);
+  live.track().begin_lapse(instant_of(3));
+  live.close();
+  EXPECT_EQ(live.story, "0 1 2 3 [4-end slow_output] [0-end slow_output] ");
 }
 
 TEST(CameraRelease, ADroppedCameraStillOwesTheRunsThatAnEarlierAgentMayHaveSpooled) {
@@ -552,7 +516,7 @@ TEST(CameraRelease, ADroppedCameraStillOwesTheRunsThatAnEarlierAgentMayHaveSpool
   live.seal_before(26);
   ASSERT_TRUE(live.track().owes_nothing());
   EXPECT_EQ(live.gaps.back().run, Gap::kLaterRuns);
-  EXPECT_EQ(live.gaps.back().reason, GapReason::lost);
+  EXPECT_EQ(live.gaps.back().reason, GapReason::missed);
 }
 
 TEST(CameraRelease, ASlowEncodersFramesAreLateThroughALapse) {

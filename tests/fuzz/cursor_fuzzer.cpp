@@ -11,6 +11,8 @@ ClusterTime near(ClusterTime time, Input& input) {
 
 void change(TrackState& track, ClusterTime time, Input& input) {
   const RunId run = track.progress.run + input.below(5) - 2;
+  if (track.places && input.below(2) == 0) return void(track.places = input.edited(*track.places));
+  if (input.below(2) == 0) track.places.reset();
   switch (input.below(10)) {
     case 0:
       return track.strays.push_back(input.below(4) == 0 ? input.edited(run) : run);

@@ -1,3 +1,4 @@
+#include "base/wire/ledger_messages.h"
 #include "base/wire/store_messages.h"
 #include "fuzz/small_show.h"
 
@@ -14,6 +15,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   first.add_sample(Tap::Side::accepted, Survey{{SmallShow::kCamera}});
   first.add_sample(Tap::Side::accepted, Dropped{});
   first.add_sample(Tap::Side::accepted, Fetch{});
+  first.add_sample(Tap::Side::accepted, CancelFetch{});
   first.add_sample(Tap::Side::accepted, StatusRequest{});
   first.add_sample(Tap::Side::accepted, Command{});
   first.add_sample(Tap::Side::accepted, ListCameras{});

@@ -30,6 +30,12 @@ class Merge : public testing::Test {
     return viewer.got(frame->first, frame->second);
   }
 
+  void restart_nodes() {
+    for (const Rig::Seat& seat : rig.seats) seat.computer->lose_power();
+    for (size_t seat = 0; seat < rig.seats.size(); ++seat) rig.start_node(seat);
+    rig.world.run_for(8s);
+  }
+
   // Those from `first` on that were taken some seconds ago.
   std::vector<Position> settled(const Encoder& encoder, size_t first) {
     const std::vector<Position> frames(encoder.taken.begin() + static_cast<ptrdiff_t>(first), encoder.taken.end());
@@ -55,7 +61,8 @@ TEST_F(Merge, WaitsForASilentMachineForItsPatienceAndNamesWhatComesLaterOnce) {
   EXPECT_TRUE(keeps_up(keeper));
 
   machine.computer.heal();
-  rig.world.run_for(20s);
+  ASSERT_TRUE(rig.world.run_until([&] { return stage.saved + 50 > stage.taken.size(); }, 3min));
+  rig.world.run_for(15s);
   const std::vector<Position> frames = settled(stage, first);
   for (const Viewer* each : {&recorder, &keeper}) {
     const Fates fates(each->groups, frames);
@@ -160,6 +167,67 @@ TEST_F(Merge, FramesOfAbsentHoldersAreUnavailableOnceItsPatienceIsOver) {
   EXPECT_GT(replay.gapped(GapReason::unavailable), 100);
   EXPECT_EQ(replay.gapped(GapReason::lost), 0);
   EXPECT_GT(replay.frames(), 30 * 1000);
+}
+
+TEST_F(Merge, AReplayHasABacklogThoughTheNodesRestartBeforeAndAfterItIsSaved) {
+  machine.computer.cut_off();
+  rig.world.run_for(10s);
+  restart_nodes();
+  const size_t first = stage.taken.size();
+  rig.world.run_for(10s);
+  machine.computer.heal();
+  rig.world.run_for(15s);
+  const std::vector<Position> frames = settled(stage, first);
+  restart_nodes();
+  const Viewer& replay = record({.rewind = 50s, .keep_unaligned = true});
+  rig.world.run_for(15s);
+  const Fates fates(replay.groups, frames);
+  EXPECT_EQ(fates.released + fates.unaligned, frames.size());
+}
+
+TEST_F(Merge, ARestartOfAllNodesGivesNoOutputAGapOfRunZeroOrALostOne) {
+  const Viewer& recorder = record();
+  const Viewer& live = rig.add_viewer({.cameras = {"healthy", "stage"}});
+  rig.world.run_for(3s);
+  stage.end_take();
+  rig.world.run_for(3s);
+  restart_nodes();
+  stage.begin_take();
+  rig.world.run_for(15s);
+  for (const Viewer* each : {&recorder, &live}) {
+    EXPECT_TRUE(keeps_up(*each));
+    EXPECT_EQ(Fates(each->groups, {}).blanket_gaps, 0);
+    EXPECT_EQ(each->gapped(GapReason::lost), 0);
+  }
+}
+
+TEST_F(Merge, ALiveOutputNamesARunThatRestartedStoresNoLongerHave) {
+  stage.end_take();
+  Viewer& live = rig.add_viewer({.cameras = {"stage"}});
+  rig.world.run_for(3s);
+  live.computer.cut_off();
+  stage.taken.clear();
+  stage.begin_take();
+  rig.world.run_for(3s);
+  stage.end_take();
+  const std::vector<Position> passed = stage.taken;
+  rig.world.run_for(5s);
+  // As when the rings have turned: the nodes have their catalog, and none of the take.
+  for (const Rig::Seat& seat : rig.seats) {
+    seat.computer->lose_power();
+    auto side_files = seat.drive->contents().side_files;
+    seat.drive->contents() = {};
+    seat.drive->contents().side_files = std::move(side_files);
+  }
+  restart_nodes();
+  live.computer.heal();
+  rig.world.run_for(5s);
+  stage.begin_take();
+  rig.world.run_for(5s);
+  const Fates fates(live.groups, passed);
+  EXPECT_EQ(fates.only_named, passed.size());
+  EXPECT_FALSE(fates.reasons.contains(GapReason::lost));
+  EXPECT_EQ(fates.blanket_gaps, 0);
 }
 
 TEST_F(Merge, AHungDiskWithOnlyAnOldTakeDoesNotHoldUpItsStart) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/wire/ledger_messages.h"
 #include "cluster/links/placement.h"
 #include "ledger/reading.h"
 
@@ -155,7 +156,8 @@ TEST_F(Reader, ACutOffSourceIsPendingForAsLongAsItIsAway) {
   EXPECT_FALSE(reading.listing().sources.at(listed().source).heard);
 
   machine.computer.heal();
-  rig.world.run_for(15s);
+  ASSERT_TRUE(rig.world.run_until([&] { return machine.saved.size() + 50 > machine.taken.size(); }, 1min));
+  rig.world.run_for(2s);
   EXPECT_EQ(reading.standing_of("camera", in_the_cut), Standing::held);
   EXPECT_GT(reading.listing().through, reading.now() - 5s);
   EXPECT_THAT(reading.ever_said, ElementsAre(Standing::held, Standing::pending));

@@ -47,7 +47,7 @@ class AbsentHolders : public testing::Test {
     encoder->begin_take();
     rig.world.run_for(3s);
     recorder.computer.heal();
-    rig.world.run_for(kSilenceLimit + 1min);
+    rig.world.run_for(5min + 1min);
     switch_holders_on();
     EXPECT_GT(frames.size(), 400);
     const Fates fates(recorder.groups, frames);
@@ -61,11 +61,11 @@ class AbsentHolders : public testing::Test {
 };
 
 TEST_F(AbsentHolders, ARecorderWaitsForThemThoughTheAgentHasBeenReplaced) {
-  EXPECT_EQ(withheld_after_a_long_absence({.cameras = {camera}, .mode = OutputMode::complete}), 0);
+  EXPECT_EQ(withheld_after_a_long_absence({.cameras = {camera}, .mode = OutputMode::complete, .patience = 10min}), 0);
 }
 
 // A known issue. These are the options of `record`.
-TEST_F(AbsentHolders, DISABLED_SoDoesOneThatKeepsUnalignedFrames) {
+TEST_F(AbsentHolders, SoDoesOneThatKeepsUnalignedFrames) {
   EXPECT_EQ(withheld_after_a_long_absence({.cameras = {camera}, .mode = OutputMode::complete, .keep_unaligned = true}),
             0);
 }
@@ -112,7 +112,7 @@ TEST(SplitCluster, ARecorderWaitsForAMachineThatStartsOnTheOtherSide) {
 }
 
 // A known issue.
-TEST(SplitCluster, DISABLED_SoDoesOneThatIsOpenedInsideTheSplit) {
+TEST(SplitCluster, SoDoesOneThatIsOpenedInsideTheSplit) {
   Rig rig(uint64_t{4} << 30);
   rig.add_node("d");
   rig.world.run_for(23s);

@@ -55,14 +55,17 @@ TEST_F(BetweenTakes, TakesThatHaveLeftTheHistoryAreCalledExpired) {
   EXPECT_EQ(fates.blanket_gaps, 0);
 }
 
-TEST_F(BetweenTakes, ThoseThatRestartedStoresHaveForgottenGetAGapOfRunZero) {
-  expire_a_take();
+TEST_F(BetweenTakes, ThoseThatRestartedStoresHaveForgottenAreStillNamed) {
+  const std::vector<Position> expired = expire_a_take();
   for (size_t seat = 0; seat < rig.seats.size(); ++seat) {
     rig.seats[seat].computer->lose_power();
     rig.start_node(seat);
     rig.world.run_for(5s);
   }
-  EXPECT_GT(Fates(replay_everything().groups, {}).blanket_gaps, 0);
+  const Fates fates(replay_everything().groups, expired);
+  EXPECT_EQ(fates.only_named, expired.size());
+  EXPECT_EQ(fates.reasons, std::set{GapReason::expired});
+  EXPECT_EQ(fates.blanket_gaps, 0);
 }
 
 TEST_F(BetweenTakes, ACameraThatIsDroppedWhileADelayIsChosenStaysDropped) {

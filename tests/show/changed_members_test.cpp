@@ -95,7 +95,7 @@ TEST_F(ChangedMembers, AReplayAsksTheOldHoldersWhileNewOnesCatchUp) {
   expect_every_frame(replays);
 }
 
-TEST_F(ChangedMembers, ThoseThatWereGoneBeforehandHoldUpNobody) {
+TEST_F(ChangedMembers, ThoseThatWereGoneBeforehandHoldUpARecorderOnlyForItsPatienceAndAClipNotAtAll) {
   for (const char* name : {"d", "e"}) add_node(name);
   rig.world.run_for(8s);
   for (Joiner& joiner : joiners) joiner.computer.lose_power();
@@ -104,7 +104,7 @@ TEST_F(ChangedMembers, ThoseThatWereGoneBeforehandHoldUpNobody) {
   const auto recorders = replay_each_camera(0s);
   rig.world.run_for(2s);
   take();
-  rig.world.run_for(5s);
+  rig.world.run_for(kDefaultPatience);
   expect_every_frame(recorders);
 
   // Tracks of sound that do not exist must not stop a clip.
@@ -131,7 +131,7 @@ TEST(OnlyCopy, ARecorderWaitsForItsNodeWhileTheHistoryLasts) {
   rig.start_node(2);
   rig.world.run_for(5s);
   recorder.computer.heal();
-  rig.world.run_for(kSilenceLimit + 1min);
+  rig.world.run_for(5min + 1min);
   rig.start_node(1);
   rig.world.run_for(30s);
   EXPECT_EQ(recorder.gapped(GapReason::lost), 0);

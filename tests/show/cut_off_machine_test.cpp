@@ -137,7 +137,7 @@ TEST_F(ShortHistory, ACutThatIsLongerThanTheHistoryIsKept) {
   EXPECT_FALSE(Fates(recorder.groups, stage.taken).reasons.contains(GapReason::expired));
 }
 
-TEST_F(ShortHistory, TheLastGroupGivesTheFramesThatWaitedBehindAHole) {
+TEST_F(ShortHistory, TheLastGroupNamesTheFramesThatWaitedBehindAHole) {
   fill_rings();
   Viewer& recorder = watch({.mode = kComplete, .keep_unaligned = true});
   stage.begin_take();
@@ -152,26 +152,7 @@ TEST_F(ShortHistory, TheLastGroupGivesTheFramesThatWaitedBehindAHole) {
   const std::vector<Position> live_again = stage.taken;
   rig.world.run_for(45s);
   ASSERT_EQ(Fates(recorder.groups, live_again).unmentioned, live_again.size());
-  EXPECT_EQ(Fates({*recorder.output->close()}, live_again).unaligned, live_again.size());
-}
-
-TEST_F(ShortHistory, ARecorderIsToldOfFramesThatWaitBehindAHole) {
-  fill_rings();
-  const Viewer& recorder = watch({.mode = kComplete, .keep_unaligned = true});
-  stage.begin_take();
-  rig.world.run_for(5s);
-  machine.computer.cut_off();
-  rig.world.run_for(60s);
-  machine.computer.set_link_mbps(23);
-  machine.computer.heal();
-  rig.world.run_for(7s);
-  const ClusterTime end = recorder.output->now().value_or(ClockReading{}).estimate;
-  rig.world.run_for(45s);
-  ASSERT_GT(recorder.groups.back().instant, end);
-  EXPECT_TRUE(recorder.output->owes_frames_before(end));
-  machine.computer.set_link_mbps(1000);
-  rig.world.run_for(60s);
-  EXPECT_FALSE(recorder.output->owes_frames_before(end));
+  EXPECT_EQ(Fates({*recorder.output->close()}, live_again).only_named, live_again.size());
 }
 
 TEST_F(ShortHistory, TheExpiredEndOfACameraIsNamed) {
@@ -351,9 +332,8 @@ TEST_F(CutOffMachine, AnIdleCameraOfADeadMachineHoldsUpARecorderOnlyForAWhile) {
   const Viewer& keeper = watch({.mode = kComplete, .keep_unaligned = true});
   earlier_take();
   machine.computer.lose_power();
-  rig.world.run_for(kLeastHistory + 15s);
+  rig.world.run_for(kDefaultPatience + 5s);
   EXPECT_LT(lag_of(keeper), 6s);
-  rig.world.run_for(kSilenceLimit - kLeastHistory);
   EXPECT_LT(lag_of(recorder), 6s);
 }
 

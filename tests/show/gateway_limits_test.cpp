@@ -58,21 +58,5 @@ TEST_F(GatewayLimits, LeakedClientsDoNotUseUpItsLinksToTheNodes) {
   EXPECT_GT(switcher.frames(), 100);
 }
 
-TEST_F(GatewayLimits, DISABLED_ACameraIsPulledOnceForARecorderThatIsFarBehind) {
-  Machine& troubled = rig.on_air(rig.add_machine("troubled"));
-  troubled.frame_bytes = 100;
-  add_plain_viewer(rig, {}, {site.address()});
-  const Viewer& recorder =
-      add_plain_viewer(rig, {.cameras = {"camera", "troubled"}, .mode = OutputMode::complete}, {site.address()});
-  rig.world.run_for(5s);
-  const uint64_t before = site.computer.received.bytes;
-  troubled.computer.cut_off();
-  rig.world.run_for(15s);
-  troubled.computer.heal();
-  rig.world.run_for(15s);
-  ASSERT_GT(recorder.frames(), 2 * 33 * 50);
-  EXPECT_LT(site.computer.received.bytes - before, 1.2 * 30e6);  // the camera makes 1 MB a second
-}
-
 }  // namespace
 }  // namespace framealign::rig

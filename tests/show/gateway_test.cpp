@@ -187,9 +187,8 @@ TEST_F(GatewayTest, AClientIsToldWhyNothingComes) {
   EXPECT_THAT(viewer.output->problem(), testing::AllOf(HasSubstr("gateway at"), HasSubstr("does not answer")));
 }
 
-TEST_F(GatewayTest, PullsACameraOnceForAllItsClientsAndItsOwnProcess) {
-  std::vector<const Viewer*> viewers{&watch({.mode = OutputMode::complete}), &watch({.auto_delay = true}),
-                                     &watch({.instant_picture = true})};
+TEST_F(GatewayTest, PullsACameraOnceForAllItsLiveClientsAndItsOwnProcess) {
+  std::vector<const Viewer*> viewers{&watch({.auto_delay = true}), &watch({.instant_picture = true})};
   for (int viewer = 0; viewer < 21; ++viewer) {
     viewers.push_back(&watch({.delay = kDefaultDelay - viewer / 2 * 100ms}));
     rig_.world.run_for(17ms);

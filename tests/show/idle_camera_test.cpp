@@ -271,7 +271,7 @@ TEST_F(IdleCamera, AnotherMachinesDeathDoesNotShortenTheWait) {
   Machine& unrelated = rig.on_air(rig.add_machine("unrelated"));
   const Viewer& recorder = record();
   unrelated.computer.lose_power();
-  rig.world.run_for(62s);
+  rig.world.run_for(kDefaultPatience - 13s);
   take_inside_a_cut();
   expect_all_released(recorder);
 }
@@ -426,10 +426,10 @@ TEST_F(Spare, ARecorderGetsWhatTheFirstMachineHadSpooled) {
   }
 }
 
-TEST_F(Spare, AMachineThatStaysAwayHoldsUpNoReplayAndCostsARecorderNoFrameOfTheSpares) {
+TEST_F(Spare, AMachineThatStaysAwayHoldsUpNoImpatientReplayAndCostsARecorderNoFrameOfTheSpares) {
   const Viewer& recorder = record();
   fail_over();
-  EXPECT_TRUE(keeps_up(record({.rewind = 32s})));
+  EXPECT_TRUE(keeps_up(record({.rewind = 32s, .patience = 0s})));
   const std::vector<Position> frames = stand_in.taken;
   rig.world.run_for(310s);
   EXPECT_TRUE(keeps_up(recorder));

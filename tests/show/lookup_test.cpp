@@ -12,7 +12,7 @@ class Asker : public Link::Handler {
  public:
   Asker(Host& host, const Address& to, Purpose purpose) : link(host.connect(to, *this)) {
     wire::send(*link, Hello{.purpose = purpose, .name = "asker"});
-    if (purpose == Purpose::watch) wire::send(*link, Watch{.delay = kDefaultDelay, .patience = kWhileHistoryLasts});
+    if (purpose == Purpose::watch) wire::send(*link, Watch{.delay = kDefaultDelay, .patience = Watch::kUsualPatience});
   }
 
   std::unique_ptr<Link> link;

@@ -87,7 +87,8 @@ class LongHistory : public RecorderWait {
   }
 };
 
-TEST_F(LongHistory, ItWaitsOutACutOfSixMinutes) {
+TEST_F(LongHistory, WithThePatienceItWaitsOutACutOfSixMinutes) {
+  recorder.output->set_patience(10min);
   cut_off_for(6min);
   expect_the_cut_recorded();
   EXPECT_TRUE(keeps_up());
@@ -243,7 +244,7 @@ TEST(OnlyCopy, ARecorderWaitsForItsNodeThoughTheAgentHasBeenReplaced) {
   for (Encoder& encoder : encoders) encoder.begin_take();
   rig.world.run_for(3s);
   recorder.computer.heal();
-  rig.world.run_for(kSilenceLimit + 1min);
+  rig.world.run_for(5min + 1min);
   rig.start_node(1);
   rig.world.run_for(30s);
   EXPECT_EQ(recorder.gapped(GapReason::lost), 0);

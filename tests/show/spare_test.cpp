@@ -189,6 +189,7 @@ class NotedAgent : public Successor {
 
 TEST_F(NotedAgent, AMachineThatIsBackUnderANewAddressWithNothingHoldsUpNobody) {
   crash();
+  spare.spool.contents().side_files = machine.spool.contents().side_files;
   start_there();
   move_to_spare();
   rig.world.run_for(12s);
@@ -215,7 +216,7 @@ TEST_F(NotedAgent, ASnapshotOfItDoesNotAnswerForItEvenAfterACutOfBoth) {
   expect_the_backlog_recorded();
 }
 
-// Its next take may have begun unheard, so they wait for that as long as its clock could coast, and no longer.
+// Its next take may have begun unheard, so they wait for that until their patience is over.
 class MissedRelease : public Successor {
  protected:
   void end_take_and_switch_off() {
@@ -229,7 +230,7 @@ class MissedRelease : public Successor {
     rig.world.run_for(5s);
     move_to_spare();
     const std::vector<Position> next_take = stand_in.taken;
-    rig.world.run_for(kLeastHistory + 10s);
+    rig.world.run_for(kDefaultPatience);
     for (const Viewer* each : {recorder, keeper}) EXPECT_EQ(Fates(each->groups, next_take).released, next_take.size());
   }
 };
@@ -266,7 +267,7 @@ TEST_F(Successor, NorDoesOneThatRestartedInACutJustAfterATake) {
   expect_both_to_keep_up();
 }
 
-TEST_F(Successor, TheFramesOfAMachineThatWentOnBesideItsSpareAreUnsynced) {
+TEST_F(Successor, TheFramesOfAMachineThatWentOnBesideItsSpareAreSuperseded) {
   machine.computer.cut_off();
   rig.world.run_for(6s);
   move_to_spare();
@@ -276,100 +277,17 @@ TEST_F(Successor, TheFramesOfAMachineThatWentOnBesideItsSpareAreUnsynced) {
   rig.world.run_for(20s);
   for (const Viewer* each : {recorder, keeper}) {
     const Fates fates(each->groups, firsts);
-    EXPECT_EQ(fates.reasons, std::set{GapReason::unsynced});
+    EXPECT_EQ(fates.reasons, std::set{GapReason::superseded});
     EXPECT_EQ(fates.unmentioned + fates.repeated, 0);
     EXPECT_GT(fates.released, 5 * Encoder::kFramesPerSecond);
     EXPECT_EQ(Fates(each->groups, spares).released, spares.size());
   }
 }
 
-TEST_F(Successor, ARecorderThatIsToEndGoesOnToTheSpareAndCallsTheBacklogLate) {
-  die_with_a_backlog();
-  move_to_spare();
-  const std::vector<Position> spares = stand_in.taken;
-  keeper->output->stop_waiting_for_machines();
-  rig.world.run_for(3s);
-  EXPECT_EQ(Fates(keeper->groups, spares).released, spares.size());
-  EXPECT_EQ(Fates(keeper->groups, stage.taken).reasons, std::set{GapReason::late});
-  EXPECT_FALSE(keeper->output->has_passed_silent_machine(ClusterTime::max()));
-}
-
-TEST_F(Successor, ACameraThatIsToBeDroppedHoldsUpNoOther) {
-  crash();
-  keeper->output->stop_waiting_for_machine_of("stage");
-  rig.world.run_for(10s);
-  EXPECT_TRUE(keeps_up(*keeper));
-  keeper->output->drop_camera("stage");
-  rig.world.run_for(1s);
-  EXPECT_FALSE(keeper->output->has_passed_silent_machine(ClusterTime::max()));
-}
-
-TEST_F(Successor, ARecordingThatEndsAsAMachineIsSilentNamesNoTrackThatNeverExisted) {
-  Viewer& recording = rig.add_viewer({.cameras = {"healthy", "healthy.audio"},
-                                      .mode = OutputMode::complete,
-                                      .keep_unaligned = true,
-                                      .knows_its_end = true});
-  rig.world.run_for(8s);
-  crash();
-  rig.world.run_for(10s);
-  EXPECT_TRUE(recording.output->close()->gaps.empty());
-}
-
-class PassedMachine : public Successor {
- protected:
-  // Returns the moment at which the recording is to end.
-  ClusterTime end_in_a_cut() {
-    machine.computer.cut_off();
-    rig.world.run_for(4s);
-    return keeper->output->now()->estimate;
-  }
-
-  void expect_it_lacking_only_until_it_returns(ClusterTime end) {
-    rig.world.run_for(10s);
-    keeper->output->stop_waiting_for_machines();
-    rig.world.run_for(3s);
-    ASSERT_TRUE(keeper->output->has_passed_silent_machine(end));
-    machine.computer.heal();
-    ASSERT_TRUE(rig.world.run_until([&] { return !keeper->output->has_passed_silent_machine(end); }, 10s));
-  }
-
-  size_t given(const std::vector<Position>& frames) const {
-    const Fates fates(keeper->groups, frames);
-    return fates.released + fates.unaligned;
-  }
-};
-
-TEST_F(PassedMachine, IsNoLongerLackingOnceItsFramesHaveCome) {
-  const ClusterTime end = end_in_a_cut();
-  const std::vector<Position> before_the_end = stage.taken;
-  expect_it_lacking_only_until_it_returns(end);
-  EXPECT_EQ(given(before_the_end), before_the_end.size());
-}
-
-TEST_F(PassedMachine, NorIfItsTakeEndedInTheCut) {
-  end_in_a_cut();
-  stage.end_take();
-  expect_it_lacking_only_until_it_returns(end_in_a_cut());
-  EXPECT_EQ(given(stage.taken), stage.taken.size());
-}
-
-TEST_F(PassedMachine, ButItIsUntilATakeThatBeganInTheCutHasComeToo) {
-  end_in_a_cut();
-  stage.end_take();
-  end_in_a_cut();
-  stage.begin_take();
-  const ClusterTime end = end_in_a_cut();
-  const std::vector<Position> before_the_end = stage.taken;
-  expect_it_lacking_only_until_it_returns(end);
-  EXPECT_EQ(given(before_the_end), before_the_end.size());
-}
-
 TEST_F(Successor, WithNoSpareItPassesTheMachineAndCanStillGetItsBacklog) {
   die_with_a_backlog();
-  keeper->output->stop_waiting_for_machines();
-  rig.world.run_for(3s);
+  rig.world.run_for(kDefaultPatience);
   EXPECT_TRUE(keeps_up(*keeper));
-  EXPECT_TRUE(keeper->output->has_passed_silent_machine(ClusterTime::max()));
   keeper->computer.lose_power();
   come_back();
   const Viewer& resumed =

@@ -13,7 +13,7 @@ class Dawdler : public Link::Handler {
     wire::send(*link, Hello{.purpose = Purpose::watch, .name = "dawdler"});
     wire::send(
         *link,
-        Watch{.cameras = {"camera"}, .complete = complete, .delay = kDefaultDelay, .patience = kWhileHistoryLasts});
+        Watch{.cameras = {"camera"}, .complete = complete, .delay = kDefaultDelay, .patience = Watch::kUsualPatience});
   }
 
   void take_groups(bool wanted) {

@@ -101,7 +101,8 @@ class ReaderSessionTest : public testing::Test {
   Store store_{process_, process_.open(computer_.add_drive(8 * kSegmentBytes)), size_t{64} << 20,
                [](const Result<>& /*recovered*/) {}};
   HeldLink link_;
-  ReaderSession session_{process_, store_, link_};
+  Catalog catalog_;
+  ReaderSession session_{process_, store_, catalog_, link_};
 };
 
 TEST_F(ReaderSessionTest, AFullLinkIsGivenNoMoreAndThenGetsFramesByDeadline) {

@@ -75,6 +75,7 @@ SIGNATURES: dict[str, list[Any]] = {
     "fa_add_camera": [c_int, c_void_p, c_char_p],
     "fa_drop_camera": [c_int, c_void_p, c_char_p],
     "fa_set_priority": [c_int, c_void_p, c_int],
+    "fa_set_patience": [c_int, c_void_p, c_int64],
     "fa_set_importance": [c_int, c_void_p, c_char_p, c_int],
     "fa_cursor": [c_void_p, c_void_p, POINTER(c_size_t)],
     "fa_subscriber_problem": [c_char_p, c_void_p],

@@ -154,6 +154,10 @@ class Subscriber(_c.Owner):
         """On a full node link, live outputs with a higher one go first."""
         self._call(library.fa_set_priority, to_int(priority))
 
+    def set_patience(self, seconds: float) -> None:
+        """How long a complete output waits for a machine or a node that makes no progress. It may be math.inf."""
+        self._call(library.fa_set_patience, int(max(-1, min(seconds * 1e9, 2**63 - 1))))
+
     def set_importance(self, name: str, importance: int) -> None:
         """On a link that is too small, the least important cameras are shed first."""
         self._call(library.fa_set_importance, encode(name), to_int(importance))

@@ -173,6 +173,14 @@ fa_result fa_set_priority(fa_subscriber* subscriber, int priority) {
   });
 }
 
+fa_result fa_set_patience(fa_subscriber* subscriber, int64_t patience_ns) {
+  return guarded(FA_ERROR, [&]() -> Result<fa_result> {
+    if (patience_ns < 0) return failure("the patience cannot be negative");
+    subscriber->inner->output().set_patience(Duration(patience_ns));
+    return FA_YES;
+  });
+}
+
 fa_result fa_set_importance(fa_subscriber* subscriber, const char* camera, int importance) {
   return guarded(FA_ERROR,
                  [&] { return subscriber->inner->output().set_importance(text_of(camera), importance).map(yes); });

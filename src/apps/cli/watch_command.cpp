@@ -18,6 +18,7 @@ struct WatchArguments {
   std::string delay;
   bool complete = false;
   double rewind_s = 0;
+  double patience_s = to_seconds(kDefaultPatience);
   std::string cursor_file;
   bool json = false;
   bool heartbeats = false;
@@ -29,6 +30,7 @@ Result<OutputOptions> output_options(const WatchArguments& arguments) {
   OutputOptions options = arguments.output;
   if (arguments.complete || arguments.rewind_s > 0) options.mode = OutputMode::complete;
   options.rewind = from_seconds(arguments.rewind_s);
+  options.patience = from_seconds(arguments.patience_s);
   options.auto_delay = arguments.delay == "auto";
   if (!arguments.delay.empty() && !options.auto_delay) options.delay = from_ms(std::stod(arguments.delay));
   if (!arguments.cursor_file.empty()) {
@@ -114,6 +116,10 @@ Run configure_watch(CLI::App& app) {
       ->check((CLI::Range(to_ms(kMinDelay), to_ms(kMaxDelay)) | CLI::IsMember({"auto"})).description(""));
   app.add_flag("--complete", arguments->complete, "Wait for every saved frame, late ones too, as a recorder does");
   app.add_option("--rewind", arguments->rewind_s, "Start this far in the past; implies --complete")
+      ->type_name("SECONDS")
+      ->check(seconds);
+  app.add_option("--patience", arguments->patience_s,
+                 "With --complete, how long to wait for a silent machine. Default: 120")
       ->type_name("SECONDS")
       ->check(seconds);
   app.add_option("--cursor", arguments->cursor_file,

@@ -211,7 +211,8 @@ class ClusterNode final : public Node {
     return admit(link.peer(), hello.purpose).map([&]() -> std::unique_ptr<Session> {
       if (hello.purpose == Purpose::conduct) return std::make_unique<ConductSession>(*conductor_, link, hello);
       wire::send(link, welcome(hello));
-      if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, link);
+      if (hello.purpose == Purpose::read)
+        return std::make_unique<ReaderSession>(host_, store_, catalog_.catalog(), link);
       if (hello.purpose == Purpose::ledger) return std::make_unique<LedgerSession>(host_, store_, catalog_, link);
       if (hello.purpose == Purpose::control) {
         return std::make_unique<ControlSession>(*this, *conductor_, repair_, board_, holds_, link, hello);

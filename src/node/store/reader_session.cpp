@@ -31,9 +31,10 @@ constexpr Duration kLongestTrailing = 5min;  // as long as a recorder waits for 
 
 }  // namespace
 
-ReaderSession::ReaderSession(Host& host, Store& store, Link& link)
+ReaderSession::ReaderSession(Host& host, Store& store, const Catalog& catalog, Link& link)
     : host_(host),
       store_(store),
+      catalog_(catalog),
       link_(link),
       notice_timer_(host.make_timer([this] { send_notices(); })),
       fetch_timer_(host.make_timer([this] { serve_fetches(); })),

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/core/lifetime.h"
+#include "base/wire/catalog.h"
 #include "cluster/links/lookup_line.h"
 #include "cluster/links/session.h"
 #include "node/sending/overrun.h"
@@ -16,7 +17,7 @@ namespace framealign {
 // soon costs nothing. Live frames that the link has no room for wait here, and leave by their deadlines.
 class ReaderSession : public Session {
  public:
-  ReaderSession(Host& host, Store& store, Link& link);
+  ReaderSession(Host& host, Store& store, const Catalog& catalog, Link& link);
 
   Result<> on_message(Message& message) override;
   size_t streams_served() const override { return sources_; }
@@ -154,6 +155,7 @@ class ReaderSession : public Session {
 
   Host& host_;
   Store& store_;
+  const Catalog& catalog_;
   Link& link_;
   Advance credit_;
   Notices notices_;

@@ -65,6 +65,13 @@ void ReaderSession::Subscription::tell_of_earlier_runs() {
   for (const auto& [run, end] : camera.run_ends) {
     if (run != from_.run && end >= from_time_) tell_of_run(run);
   }
+  // A store that has restarted knows only the runs that its ring still has, but their agents have listed them all.
+  for (const RunStanding& standing : session_.catalog_.runs_of(camera.name)) {
+    const ManifestRun& run = standing.listed;
+    if (run.on_air && run.run != from_.run && standing.entries > 0 && !camera.run_ends.contains(run.run) &&
+        std::max(run.earliest, run.latest) >= from_time_)
+      tell_of_run(run.run);
+  }
 }
 
 // With no later entry to leave a hole before it, a reader could not tell that it has missed anything.

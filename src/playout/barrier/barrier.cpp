@@ -20,16 +20,10 @@ constexpr uint64_t kTicksPerSparseCredit = 3;
 static_assert(2 * kTicksPerSparseCredit * kAdvanceInterval + kFetchBeforeDue < kCreditAhead);
 // A link is seen to lag only once the next credit has gone unanswered.
 constexpr Duration kTimeToNoticeALapse = (kTicksPerSparseCredit + 1) * kAdvanceInterval;
+constexpr size_t kFetchLimit = 4096;
 constexpr uint64_t kTicksPerSecond = 1s / kAdvanceInterval;
 
 // A timer that only ever moves earlier until it fires.
-// Its machine has been heard for a while, and the camera's last run has been given to its end.
-bool has_all_of_idle_camera(const Feed& feed, MachineTime now) {
-  const Progress& given = feed.track.state().progress;
-  return !feed.supply.silence(now) && feed.supply.agent() > AgentState::silent && given.ended &&
-         given.run >= feed.supply.newest_run();
-}
-
 class Alarm {
  public:
   Alarm(Host& host, std::function<void()> ring)
@@ -47,10 +41,6 @@ class Alarm {
   MachineTime when_ = MachineTime::max();
 };
 
-std::unique_ptr<Schedule> make_schedule(const Schedule::Parts& parts) {
-  return parts.options.mode == OutputMode::complete ? Schedule::complete(parts) : Schedule::live(parts);
-}
-
 class Barrier final : public Output, private Feeds::Observer {
  public:
   Barrier(Host& host, OutputOptions options, std::unique_ptr<ClusterClock> clock, std::function<void()> on_ready)
@@ -61,11 +51,10 @@ class Barrier final : public Output, private Feeds::Observer {
         follower_(host, options_.nodes, hello_, [this] { on_view(); }),
         rules_{.decode_order = options_.decode_order || options_.instant_picture,
                .instant_picture = options_.instant_picture,
-               .keep_unaligned = options_.keep_unaligned && options_.mode != OutputMode::live,
-               .keep_doubtful = options_.keep_unaligned && options_.mode == OutputMode::live},
+               .keep_doubtful = options_.keep_unaligned},
         delay_(options_.delay),
         feeds_(host, hello_, follower_.view(), rules_, options_, *this),
-        schedule_(make_schedule({options_, follower_.view(), feeds_, rules_, delay_, follower_, host.now()})),
+        schedule_(Schedule::live({options_, follower_.view(), feeds_, rules_, delay_, follower_, host.now()})),
         ready_(host, std::move(on_ready)),
         fetch_(host, [this] { with_time([this](const Now& now) { fetch_missing(now); }); }),
         tick_(host, [this] { tick(); }) {
@@ -84,17 +73,14 @@ class Barrier final : public Output, private Feeds::Observer {
 
   const Group* next() override {
     const auto now = read_time();
-    if (!now || !started_ || closed_ || !follow_eras(*now)) return nullptr;
-    if (!live() && !to_add_.empty()) {
-      add_waiting_cameras(*now);
-      advance(*now);
-    }
+    if (!now || !started_ || closed_) return nullptr;
+    rules_.present_era = rules_.subscribing_era = now->cluster.era;
     const Schedule::Next next = schedule_->next(*now);
     if (next.retry) ready_.set_no_later_than(*next.retry);
     if (!next.seal) return nullptr;
 
-    begin_group(next.seal->instant, next.seal->due, live() ? next.seal->era : std::max(era_, next.seal->era));
-    const bool was_away = live() && group_.instant > rules_.sealed + kTimeToNoticeALapse;
+    begin_group(next.seal->instant, next.seal->due, next.seal->era);
+    const bool was_away = group_.instant > rules_.sealed + kTimeToNoticeALapse;
     // A jump of the time looks like an absence, unless the last group was well before it.
     if (was_away && (group_.era == era_ ||
                      rules_.order.precedes_jumps(era_, rules_.sealed + kTimeToNoticeALapse, rules_.jumped_era)))
@@ -112,31 +98,15 @@ class Barrier final : public Output, private Feeds::Observer {
       }
     }
     finish_group();
-    if (schedule_->wants_more_credit(*now)) advance(*now);
     return &group_;
   }
 
   const Group* close() override {
     if (std::exchange(closed_, true) || !started_) return nullptr;
-    // A recorder ends just past a camera that it is still waiting for, so that a gap names what did not come.
-    const auto now = read_time();
-    const bool is_cut_short = now && schedule_->is_cut_short(*now);
-    const auto is_awaited = [&](const Feed* feed) { return feed->patience.has_long_waited(host_.now()); };
-    const bool records = is_meant_to_reach_the_present();
-    const bool is_behind = is_cut_short || (records && now && !keeps_up(*now));
-    if (is_behind || std::ranges::any_of(feeds_.active(), is_awaited)) rules_.sealed += 1ns;
     begin_group(rules_.sealed + 1ns, rules_.sealed + 1ns + delay_, era_);
     for (Feed* feed : feeds_.active()) {
-      CameraRelease& track = feed->track;
       follow_lapse(*feed, false, host_.now());
-      note_unheard_at_close(*feed, is_cut_short, records);
-      // A running camera is bound to have later frames, but a take that is over is meant to be whole.
-      if ((is_behind && has_more_to_give(*feed)) || (records && lacks_end_of_take(*feed))) {
-        track.close_short(group_, feed->supply.newest_run());
-        continue;
-      }
-      if (is_cut_short && track.missing_end()) track.give_up_end(GapReason::lost, false);
-      track.close(group_, feed->supply.newest_run(), !live());
+      feed->track.close(group_, feed->supply.newest_run());
     }
     finish_group();
     say_goodbye();
@@ -149,45 +119,31 @@ class Barrier final : public Output, private Feeds::Observer {
     send_report();
   }
 
-  void note_hole(const std::string& camera, uint64_t frames) override {
-    holes_[camera] += frames;
-    last_hole_at_ = host_.now();
-  }
-  void note_written() override { written_ = rules_.sealed; }
-
   std::vector<std::byte> cursor() const override {
     if (!started_) return {};
     cursor_ = {next_group_, rules_.sealed, era_, delay_, std::move(cursor_.tracks)};
-    const auto [released_era, released] = rules_.order.last_released();
-    std::tie(cursor_.released_era, cursor_.released) =
-        live() ? std::tie(era_, rules_.sealed) : std::tie(released_era, released);
+    std::tie(cursor_.released_era, cursor_.released) = std::tie(era_, rules_.sealed);
     cursor_.cluster = cluster_;
-    cursor_.records = !live() && !schedule_->is_replay();
     cursor_.present_era = std::max(rules_.present_era, rules_.coming_era);
     cursor_.tracks.resize(feeds_.all().size());
     for (const Feed& feed : feeds_.all()) cursor_.tracks[feed.track.camera().number] = feed.track.state();
-    for (const auto& [feed, since] : to_add_) {
+    for (const Feed* feed : to_add_) {
       CameraRelease added(feed->track.state(), feed->track.camera().number, rules_);
-      added.subscribe(start_of(added, rules_.sealed + 1ns, since));
+      added.subscribe(rules_.sealed + 1ns);
       cursor_.tracks[added.camera().number] = added.state();
     }
     return encode_cursor(cursor_);
   }
 
-  Result<> add_camera(const std::string& name) override { return add_camera_since(name, ClusterTime::max()); }
-
-  Result<> add_camera_since(const std::string& name, ClusterTime since) override {
+  Result<> add_camera(const std::string& name) override {
     if (auto valid = check_name(name); !valid) return failure("the camera's name: {}", valid.error());
     Feed* feed = feeds_.find(name);
     if (feed == nullptr) {
       if (feeds_.all().size() >= kMaxCamerasPerOutput)
         return failure("an output has at most {} cameras", kMaxCamerasPerOutput);
       feed = &feeds_.add({.camera = name});
-      schedule_->prepare(feed->track);
     }
-    feed->patience.wait_for_machines();
-    if (std::ranges::find(to_add_, feed, &Addition::feed) == to_add_.end())
-      to_add_.push_back({feed, live() ? ClusterTime::max() : since});
+    if (std::ranges::find(to_add_, feed) == to_add_.end()) to_add_.push_back(feed);
     tick_.set_no_later_than(host_.now());
     return {};
   }
@@ -195,7 +151,7 @@ class Barrier final : public Output, private Feeds::Observer {
   void drop_camera(const std::string& name) override {
     Feed* feed = feeds_.find(name);
     if (feed == nullptr) return;
-    std::erase_if(to_add_, [&](const Addition& each) { return each.feed == feed; });
+    std::erase(to_add_, feed);
     feed->track.unsubscribe();
   }
 
@@ -215,36 +171,6 @@ class Barrier final : public Output, private Feeds::Observer {
     feeds_.find_frame(camera, run, seq, std::move(done));
   }
 
-  bool owes_frames_before(ClusterTime time) override {
-    return std::ranges::any_of(feeds_.active(), [&](Feed* feed) {
-      CameraRelease& track = feed->track;
-      const ClusterTime reached = track.state().progress.last_time;
-      const std::optional<CameraRelease::Hole>& hole = track.outlook().hole;
-      const bool has_some = track.reach_of_hand() > reached && (!hole || hole->followed);
-      const auto expects_some = [&](const CameraFetcher::Holder& holder) {
-        return holder.presence && holder.presence->agent == AgentState::alive &&
-               holder.presence->outstanding.lists_any(track.state().progress.next(), {UINT64_MAX, 0});
-      };
-      return track.subscribed() && reached < time &&
-             (has_some || std::ranges::any_of(feed->supply.holders(), expects_some));
-    });
-  }
-
-  void stop_waiting_for_machines() override {
-    for (Feed* feed : feeds_.active()) feed->patience.stop_waiting_for_machines();
-  }
-
-  void stop_waiting_for_machine_of(const std::string& camera) override {
-    if (Feed* feed = feeds_.find(camera)) feed->patience.stop_waiting_for_machines();
-  }
-
-  bool has_passed_silent_machine(ClusterTime time) const override {
-    return std::ranges::any_of(feeds_.active(), [&](Feed* feed) {
-      return feed->track.subscribed() && feed->patience.has_passed_silent_machine() &&
-             feed->track.state().progress.last_time < time && !has_all_of_idle_camera(*feed, host_.now());
-    });
-  }
-
   std::optional<ClockReading> now() const override {
     const auto behind = schedule_->time_behind(host_.now());
     return behind ? behind : clock_->at(host_.now());
@@ -261,14 +187,7 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
  private:
-  struct Addition {
-    Feed* feed = nullptr;
-    ClusterTime since;
-  };
-
   enum class Origin : uint8_t { this_cluster, unknown, another_cluster };  // of the cursor
-
-  bool live() const { return options_.mode == OutputMode::live; }
 
   // Another cluster's cursor would pass over this one's frames, and its times would push this one into a new era.
   void check_origin() {
@@ -284,81 +203,13 @@ class Barrier final : public Output, private Feeds::Observer {
     if (origin_ == Origin::this_cluster) clock_->note_used(era_, rules_.sealed);
   }
 
-  static ClusterTime start_of(const CameraRelease& track, ClusterTime usual, ClusterTime since) {
-    const ClusterTime earliest = track.owes_nothing() ? ClusterTime(1ns) : track.state().windows.back().to;
-    return std::min(usual, std::max(since, earliest));
-  }
-
-  bool is_meant_to_reach_the_present() const { return !live() && !schedule_->is_replay() && !options_.knows_its_end; }
-
-  // As near the present as its slowest encoder lets a recorder be.
-  bool keeps_up(const Now& now) const {
-    Duration lag{};
-    for (const Feed* feed : feeds_.active()) lag = std::max(lag, feed->track.lag());
-    return rules_.sealed >=
-           rewound(view(), now.cluster.estimate, std::min(lag, kEncoderAllowance) + 2 * kRecorderTrail);
-  }
-
-  bool lacks_end_of_take(Feed& feed) const {
-    const auto has_its_end = [&](const CameraFetcher::Holder& holder) {
-      return holder.presence && holder.presence->ended_run.value >= std::max<RunId>(feed.track.state().progress.run, 1);
-    };
-    if (feed.supply.agent() != AgentState::released && std::ranges::none_of(feed.supply.holders(), has_its_end))
-      return false;
-    const Progress& stop = feed.track.outlook().stop;
-    return (stop.run != 0 && !stop.ended) || has_more_to_give(feed);
-  }
-
-  void note_unheard_at_close(Feed& feed, bool is_cut_short, bool records) const {
-    CameraRelease& track = feed.track;
-    // It has stopped just short of where a silent machine may have begun a run.
-    if (const auto silence = feed.supply.silence(host_.now()); silence && is_cut_short)
-      track.note_unheard_from(rules_.sealed, silence->of_its_own);
-    if (records && feed.supply.may_be_on_a_missing_machine()) track.note_unheard_from(rules_.sealed, false);
-    // That one asks for tracks that may not exist, and finds out for itself whether it may lack a camera.
-    if (options_.knows_its_end && feed.supply.newest_run() == 0) track.note_unheard_from(ClusterTime::max(), false);
-  }
-
-  bool has_more_to_give(Feed& feed) const {
-    return feed.track.reach_of_hand() > rules_.sealed || feed.supply.first_on_offer() ||
-           feed.supply.newest_run() > feed.track.state().progress.run;
-  }
-
-  // Says whether frames can be judged yet.
-  bool follow_eras(const Now& now) {
-    if (!live()) {
-      if (view().era < std::max(now.cluster.era, newest_era_)) return false;  // only its view tells its skip
-      judge_again_if(rules_.order.note_present(now.cluster.era, now.cluster.estimate));
-    }
-    rules_.present_era = now.cluster.era;
-    rules_.subscribing_era = subscribing_era(now.cluster.era);
-    return true;
-  }
-
-  // A recorder that has rewound past a jump goes by the time before it.
-  uint32_t subscribing_era(uint32_t present) const {
-    if (options_.start) return 0;
-    if (live()) return present;
-    uint32_t reached = 0;
-    for (const Skip& skip : view().skips.items) {
-      if (rules_.sealed < skip.to) return is_stand_in(skip) ? skip.era : reached;  // the rewind may have fallen short
-      reached = skip.era;
-    }
-    return present;
-  }
-
   Result<> resume(Cursor cursor) {
     next_group_ = cursor.next_group;
     rules_.sealed = cursor.last_instant;
     era_ = cursor.era;
-    if (live()) {
-      rules_.era = era_;
-    } else {
-      rules_.order.note_released(cursor.released_era, cursor.released);
-    }
+    rules_.era = era_;
     delay_ = options_.auto_delay ? std::min(cursor.delay, options_.delay) : cursor.delay;
     cluster_ = cursor.cluster;
-    if (cursor.records) options_.rewind = 0ns;
     rules_.present_era = cursor.present_era;
     if (cluster_ != 0) origin_ = Origin::unknown;
     note_time_used();
@@ -366,9 +217,7 @@ class Barrier final : public Output, private Feeds::Observer {
       if (feeds_.find(state.camera) != nullptr) return failure("the cursor is damaged");
       state.places.reset();
       Feed& feed = feeds_.add(std::move(state));
-      feed.unheard_since = MachineTime::min();
       if (cursor.present_era != 0) feed.track.note_subscribed_by(cursor.present_era);
-      schedule_->prepare(feed.track);
       if (!feed.track.owes_nothing()) feeds_.activate(feed);
     }
     started_ = true;
@@ -391,7 +240,7 @@ class Barrier final : public Output, private Feeds::Observer {
     check_origin();
     clock_->follow(follower_.view());
     feeds_.on_view();
-    for (const Addition& addition : to_add_) feeds_.connect_ahead(*addition.feed);
+    for (const Feed* feed : to_add_) feeds_.connect_ahead(*feed);
     for (const auto& store : feeds_.links()) {
       if (store->up() && store->asked() == 0) on_store_up(*store);  // it came up before there was a view
     }
@@ -433,12 +282,12 @@ class Barrier final : public Output, private Feeds::Observer {
       add_waiting_cameras(now);
       schedule_->tick(now);
       if (renew_credit) {
-        if (live()) shedding_.review(host_, feeds_, delay_, now.machine);
+        shedding_.review(host_, feeds_, delay_, now.machine);
         advance(now);
       } else {
         fetch_missing(now);
       }
-      if (!std::exchange(woken_, true) || !live()) ready_.set_no_later_than(now.machine);
+      if (!std::exchange(woken_, true)) ready_.set_no_later_than(now.machine);
     });
     if (started_ && ticks_ % kTicksPerSecond == 0) {
       feeds_.review_placement(machine);
@@ -450,8 +299,7 @@ class Barrier final : public Output, private Feeds::Observer {
   // Each credit costs every store a turn, so an output that gets little from each of them asks less often.
   // On a lossy path, though, each credit is also what reveals that the last request was lost.
   uint64_t ticks_per_credit() const {
-    if (live() && std::ranges::any_of(feeds_.links(), [](const auto& link) { return link->figures().lossy(); }))
-      return 1;
+    if (std::ranges::any_of(feeds_.links(), [](const auto& link) { return link->figures().lossy(); })) return 1;
     if (shedding_.watchful()) return 1;
     const size_t cameras = std::max<size_t>(feeds_.active().size(), 1);
     return std::clamp<uint64_t>(kStreamsWorthACredit * view().members.size() / cameras, 1, kTicksPerSparseCredit);
@@ -459,12 +307,10 @@ class Barrier final : public Output, private Feeds::Observer {
 
   void add_waiting_cameras(const Now& now) {
     if (started_ && to_add_.empty()) return;
-    if (!started_ && !live() && !options_.start && view().era < now.cluster.era)
-      return;  // only its view tells its skip
     const ClusterTime start = schedule_->start_for_camera(now, !started_);
     if (!std::exchange(started_, true)) rules_.sealed = start - 1ns;
-    for (const auto& [feed, since] : std::exchange(to_add_, {})) {
-      feed->track.subscribe(start_of(feed->track, start, since));
+    for (Feed* feed : std::exchange(to_add_, {})) {
+      feed->track.subscribe(start);
       feeds_.activate(*feed);
     }
   }
@@ -475,13 +321,12 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   Advance credit(const Now& now) {
-    rules_.oldest_in_time = live() ? oldest_in_time(delay_) : kMaxLiveAge;
+    rules_.oldest_in_time = oldest_in_time(delay_);
     const auto [since, until] = schedule_->credit(now);
     return {.since = since,
             .until = until,
             .in_time_below = arrival_age(rules_.oldest_in_time),
-            .priority = options_.priority,
-            .replay = schedule_->is_replay()};
+            .priority = options_.priority};
   }
 
   void fetch_missing(const Now& now) {
@@ -489,14 +334,13 @@ class Barrier final : public Output, private Feeds::Observer {
       const auto missing = feed->supply.first_on_offer();
       if (!missing) continue;
       const MachineTime needed_by = schedule_->needed_by(feed->track.time_before(*missing), now);
-      const auto again = feed->supply.fetch_missing(now.machine, needed_by, schedule_->fetch_limit());
+      const auto again = feed->supply.fetch_missing(now.machine, needed_by, kFetchLimit);
       // The next tick looks anyway.
       if (again && *again < now.machine + kAdvanceInterval) fetch_.set_no_later_than(*again);
     }
   }
 
   void on_entry(const Entry& entry) override {
-    newest_era_ = std::max(newest_era_, entry.header.era);
     // Reading the clock for each frame is costly, and a recent reading tells due times just as well.
     if (!recent_) return;
     if (const auto ready = schedule_->ready_time(entry.header, *recent_)) ready_.set_no_later_than(*ready);
@@ -506,7 +350,6 @@ class Barrier final : public Output, private Feeds::Observer {
     with_time([this](const Now& now) {
       recent_ = now;
       fetch_missing(now);
-      if (schedule_->on_notices(now)) ready_.set_no_later_than(now.machine);
     });
   }
 
@@ -521,18 +364,16 @@ class Barrier final : public Output, private Feeds::Observer {
 
   void follow_lapse(Feed& feed, bool was_away, MachineTime now) const {
     CameraRelease& track = feed.track;
-    if (const auto at = std::exchange(feed.stores_forgot_at, std::nullopt))
-      track.note_forgetful_stores(cluster_time_of(*at, now));
     const auto silence = feed.supply.silence(now);
     track.note_unheard_from(silence ? cluster_time_of(silence->since, now) - kEncoderAllowance : ClusterTime::max(),
                             silence && silence->of_its_own);
-    const ClusterTime instant = live() ? group_.instant : ClusterTime{};
+    const ClusterTime instant = group_.instant;
     const bool just_woke = now - last_tick_ > kTimeToNoticeALapse;  // so its links only seem to keep up
     if (was_away || just_woke) {
       track.begin_lapse(rules_.sealed);
     } else if (track.misses_next_frame() && feed.supply.seems_cut_off(instant, now)) {
       // The stores had spoken of the frames that fell due a little after they were last heard.
-      const Duration unnoticed = kTimeToNoticeALapse - (live() ? delay_ - rules_.oldest_in_time : 0ns);
+      const Duration unnoticed = kTimeToNoticeALapse - (delay_ - rules_.oldest_in_time);
       track.begin_lapse(std::max(rules_.sealed - unnoticed, ClusterTime{}));
     }
     if (!track.in_lapse() || just_woke || feed.supply.unheard_at(instant, now, follower_.in_touch())) return;
@@ -549,8 +390,7 @@ class Barrier final : public Output, private Feeds::Observer {
 
   void finish_group() {
     rules_.sealed = group_.instant;
-    era_ = live() ? group_.era : std::max(era_, group_.era);
-    if (!live() && !group_.frames.empty()) judge_again_if(rules_.order.note_released(group_.era, group_.instant));
+    era_ = group_.era;
     frames_released_ += group_.frames.size();
     gaps_.count(group_);
     feeds_.retire_finished();
@@ -565,21 +405,18 @@ class Barrier final : public Output, private Feeds::Observer {
     OutputReport report{options_.name,
                         hello_.instance,
                         ticks_,
-                        !live(),
+                        false,
                         delay_,
-                        written_.value_or(rules_.sealed),
+                        rules_.sealed,
                         static_cast<uint32_t>(feeds_.active().size()),
                         frames_released_};
     report.gaps = gaps_.totals();
-    for (const auto& [camera, frames] : holes_) report.holes.push_back({camera, frames});
-    if (last_hole_at_) report.since_a_hole = host_.now() - *last_hole_at_;
     report.stream_latency = options_.stream_latency;
     report.priority = options_.priority;
     report.depends_on_one_node = clock_->depends_on_one_node();
-    report.replay = schedule_->is_replay() && !options_.knows_its_end;
     const MachineTime machine = host_.now();
     report.process = {machine - began_, said_goodbye_, host_.kernel_lacks()};
-    const auto time = live() ? now() : std::nullopt;
+    const auto time = now();
     add_supply(report, feeds_, time ? std::optional(time->estimate - delay_) : std::nullopt, machine);
     return report;
   }
@@ -594,7 +431,7 @@ class Barrier final : public Output, private Feeds::Observer {
   Feeds feeds_;
   std::unique_ptr<Schedule> schedule_;
   Shedding shedding_;
-  std::vector<Addition> to_add_;
+  std::vector<Feed*> to_add_;
   std::optional<Now> recent_;
   Group group_;
   mutable Cursor cursor_;     // kept only for its memory: a gateway asks for a cursor with every group
@@ -603,10 +440,6 @@ class Barrier final : public Output, private Feeds::Observer {
   Origin origin_ = Origin::this_cluster;
   uint64_t next_group_ = 0;
   uint32_t era_ = 0;
-  uint32_t newest_era_ = 0;  // of any frame that has come
-  std::map<std::string, uint64_t> holes_;
-  std::optional<MachineTime> last_hole_at_;
-  std::optional<ClusterTime> written_;
   uint64_t frames_released_ = 0;
   GapTally gaps_;
   uint64_t ticks_ = 0;
@@ -625,6 +458,7 @@ class Barrier final : public Output, private Feeds::Observer {
 
 Result<std::unique_ptr<Output>> start_barrier(Host& host, const OutputOptions& options,
                                               std::function<void()> on_ready) {
+  invariant(options.mode == OutputMode::live);
   return check_options(options)
       .and_then([&] { return ClusterClock::start(host, options.clock); })
       .and_then([&](std::unique_ptr<ClusterClock> clock) {

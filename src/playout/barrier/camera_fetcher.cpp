@@ -186,7 +186,6 @@ void CameraFetcher::on_gone(const ReaderLink& store, Range range) {
 
 void CameraFetcher::on_presence(const ReaderLink& store, const Presence& presence) {
   if (Holder* holder = holder_at(&store)) {
-    if (holder->presence && holder->presence->outstanding != presence.outstanding) last_agent_progress_ = host_.now();
     holder->presence = presence;
     if (const Duration listening(presence.listening_ns.value); listening > 0ns && listening < kLongAgo)
       holder->listening_since = host_.now() - listening;
@@ -259,13 +258,6 @@ std::optional<CameraFetcher::Silence> CameraFetcher::present_silence() const {
 
 std::optional<CameraFetcher::Silence> CameraFetcher::silence(MachineTime now) const {
   return now < silence_counts_until_ ? silence_ : std::nullopt;
-}
-
-bool CameraFetcher::may_be_on_a_missing_machine() const {
-  const auto misses_one = [](const Holder& holder) {
-    return holder.presence && holder.presence->lacks_a_machine.value != 0;
-  };
-  return agent_ == AgentState::unknown && std::cmp_greater_equal(std::ranges::count_if(holders_, misses_one), kCopies);
 }
 
 std::optional<Position> CameraFetcher::first_on_offer() {
@@ -470,27 +462,6 @@ ClusterTime CameraFetcher::horizon() const {
   ClusterTime horizon{};
   for (const Holder& holder : holders_) horizon = std::max(horizon, holder.store->horizon());
   return horizon;
-}
-
-ClusterTime CameraFetcher::history_edge(ClusterTime (ReaderLink::*edge)() const, MachineTime now,
-                                        ClusterTime cluster_now) const {
-  // For longer than a restart takes.
-  const auto lacks_its_copies = [&](const Holder& holder) {
-    const ReaderLink& store = *holder.store;
-    const bool is_out = !holder.presence || holder.presence->catching_up.value != 0;
-    return (is_out ? now - store.changed_at() : store.lag(now)) > kAbsenceWait;
-  };
-  std::vector<ClusterTime> edges;
-  edges.reserve(holders_.size());
-  for (const Holder& holder : holders_) edges.push_back((holder.store->*edge)());
-  return std::ranges::any_of(holders_, lacks_its_copies) ? std::ranges::max(edges)
-                                                         : edge_of_history(edges, cluster_now);
-}
-
-size_t CameraFetcher::told_where_to_start() const {
-  return static_cast<size_t>(std::ranges::count_if(holders_, [](const Holder& holder) {
-    return holder.presence && holder.store->answered() > holder.asked_before;
-  }));
 }
 
 bool CameraFetcher::heard_enough() const {

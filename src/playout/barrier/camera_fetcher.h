@@ -64,14 +64,10 @@ class CameraFetcher {
   ReaderLink* source() const { return source_; }
   AgentState agent() const { return agent_; }
   std::optional<Silence> silence(MachineTime now) const;  // it lasts until the machine has had time to tell of its runs
-  bool may_be_on_a_missing_machine() const;  // nobody knows where it is, and some machine has not come back
   RunId newest_run() const { return newest_run_; }
   uint64_t spread() const { return spread_; }
   uint64_t deliveries() const { return deliveries_; }
   ClusterTime horizon() const;  // some store has overwritten frames up to here
-  // By the stores' `horizon` or `at_risk`. One short ring does not end the history.
-  ClusterTime history_edge(ClusterTime (ReaderLink::*edge)() const, MachineTime now, ClusterTime cluster_now) const;
-  MachineTime last_agent_progress() const { return last_agent_progress_; }  // it took a frame, or saved one
   bool blind(MachineTime now) const;
   // For a live output, which owes late marks through any outage that an ordinary network has.
   bool blind_to(ClusterTime instant) const;
@@ -80,8 +76,7 @@ class CameraFetcher {
   bool seems_cut_off(ClusterTime instant, MachineTime now) const;
   // So many stores lag that both its holders may. Unless the view is current, one may be a member that it lacks.
   bool unheard_at(ClusterTime instant, MachineTime now, bool view_is_current = true) const;
-  bool heard_enough() const;           // so many stores have answered that one of them must hold the camera
-  size_t told_where_to_start() const;  // how many stores have answered a credit since they were asked for the camera
+  bool heard_enough() const;  // so many stores have answered that one of them must hold the camera
 
  private:
   Holder* holder_at(const ReaderLink* store);
@@ -125,7 +120,6 @@ class CameraFetcher {
   AgentState agent_ = AgentState::unknown;
   std::optional<Silence> silence_;
   MachineTime silence_counts_until_;
-  MachineTime last_agent_progress_ = host_.now();
   RunId newest_run_ = 0;
   uint64_t spread_ = 0;
 };

@@ -12,7 +12,6 @@ namespace framealign {
 namespace {
 
 constexpr size_t kMaxEntriesInHand = 65536;
-constexpr size_t kPileOfEntries = 64;
 constexpr size_t kMaxWindows = 256;
 
 Duration longest_step(const Progress& progress) { return progress.rate.period() * 3 / 2; }
@@ -28,16 +27,6 @@ ClusterTime latest_time_of(const EntryHeader& frame) {
 // An agent that never had the camera's name dates its frames as if the slowest encoder had buffered them.
 bool is_of_orphans(const EntryHeader& entry) { return entry.age_us == UINT32_MAX; }
 
-// It was also captured before any later frame of its run.
-ClusterTime latest_time_among(auto in_hand, const EntryHeader& frame) {
-  for (const auto& item : in_hand | std::views::take(kPileOfEntries)) {
-    const EntryHeader& later = item.entry.header;
-    if (later.is_placed() && later.run == frame.run && later.era == frame.era && later.seq > frame.seq)
-      return std::min(latest_time_of(frame), later.instant);
-  }
-  return latest_time_of(frame);
-}
-
 }  // namespace
 
 CameraRelease::CameraRelease(TrackState state, uint32_t number, const ReleaseRules& rules)
@@ -48,8 +37,7 @@ void CameraRelease::subscribe(ClusterTime from) {
   if (subscribed()) return;
   if (owes_nothing()) {
     state_.lapse = {};
-    lead_in_from_ = log_reaches_ = {};
-    lost_end_ = {};
+    lead_in_from_ = {};
     began_by_era_ = UINT32_MAX;
   }
   if (!owes_nothing() && state_.windows.back().to > from) {
@@ -80,15 +68,6 @@ void CameraRelease::unsubscribe() {
 
 std::optional<ClusterTime> CameraRelease::unannounced_start() const {
   return state_.announced ? std::nullopt : std::optional(state_.windows.back().from);
-}
-
-// Inside a bundle, frames already released still need their references.
-std::optional<ClusterTime> CameraRelease::drop_possible_at() {
-  if (!state_.drop_wanted) return std::nullopt;
-  if (!state_.progress.inside_bundle() || hand_.empty()) return rules_.sealed + 1ns;
-  const Outlook& ahead = outlook();
-  if (ahead.release || ahead.stop.inside_bundle()) return std::nullopt;
-  return std::max(rules_.sealed, ahead.stop.last_time + 1ns) + 1ns;
 }
 
 // A store with holes in its log, or one that is being repaired, also offers frames from long before that keyframe.
@@ -135,13 +114,8 @@ size_t CameraRelease::read_ahead_before(Position position) {
     return std::min(before, static_cast<size_t>(std::ranges::partition_point(hand_, is_by_then) - hand_.begin()));
   };
   if (const auto start = unannounced_start()) return before - through(*start);
-  const std::optional<Hole> hole = rules_.keep_unaligned ? outlook().hole : std::nullopt;
-  if (!hole) return before;
-  const size_t overtaken = through(rules_.sealed);
-  return before - (overtaken - std::min(overtaken, in_hand_before(hole->resume)));
+  return before;
 }
-
-bool CameraRelease::hand_is_filling_up() const { return hand_.size() > kMaxEntriesInHand / 4; }
 
 bool CameraRelease::has_hole_in_hand() const {
   const Position next = state_.progress.next();
@@ -154,34 +128,6 @@ ClusterTime CameraRelease::time_before(Position position) const {
   const size_t before = is_newest ? hand_.size() : in_hand_before(position);
   return before == 0 ? state_.progress.last_time : hand_[before - 1].entry.header.bundle_time;
 }
-
-void CameraRelease::give_up_before(Position position, GapReason reason) {
-  given_up_before_ = position;
-  given_up_reason_ = reason;
-  outlook_.reset();
-}
-
-void CameraRelease::give_up_through(ClusterTime time) {
-  given_up_through_ = std::max(given_up_through_, time);
-  outlook_.reset();
-}
-
-void CameraRelease::wait_again() {
-  given_up_through_ = std::min(given_up_through_, rules_.sealed);
-  outlook_.reset();
-}
-
-void CameraRelease::note_gone(Range range) {
-  if (range.first < range.end) log_reaches_ = std::max(log_reaches_, range.limit());
-}
-
-std::optional<Position> CameraRelease::missing_end() {
-  const Outlook& ahead = outlook();
-  if (ahead.release || ahead.hole || log_reaches_ <= std::max(ahead.stop.next(), lost_end_.limit)) return std::nullopt;
-  return log_reaches_;
-}
-
-void CameraRelease::give_up_end(GapReason reason, bool run_is_over) { lost_end_ = {log_reaches_, reason, run_is_over}; }
 
 // A machine may have entered the era before we did, so frames from before the last drop can have any instant up to now.
 void CameraRelease::enter_era(ClusterTime present) {
@@ -287,14 +233,9 @@ const Window* CameraRelease::first_window_in(ClusterTime after, ClusterTime befo
 
 bool CameraRelease::may_pass(const Progress& progress, const Hole& hole) const {
   // Nothing waits for a live output's hole until a later entry comes, and by then the store has said whose fault it is.
-  // An output that keeps unaligned frames still has a use for those whose time it has gone past.
-  const bool is_too_late = hole.due <= given_up_through_ && (live() ? hole.followed : !rules_.keep_unaligned);
-  if (is_too_late || hole.resume <= given_up_before_) return true;
+  if (hole.followed) return true;
   // Frames before the window are not owed, but an instant picture needs those since its keyframe that may yet arrive.
-  const size_t next = in_hand_before(hole.resume);
-  const bool keyframe_follows = hole.resume <= lead_in_from_ || (hole.followed && hand_[next].entry.header.key);
-  const bool may_arrive = !hole.followed || (!live() && !state_.announced && agent_is_alive_ && !keyframe_follows);
-  const bool leads_in = rules_.instant_picture && subscribed() && may_arrive;
+  const bool leads_in = rules_.instant_picture && subscribed();
   return !leads_in && first_window_in(progress.last_time, hole.reach) == nullptr;
 }
 
@@ -330,7 +271,7 @@ bool CameraRelease::admits_era(const Walk& walk, const EntryHeader& header) cons
   });
 }
 
-bool CameraRelease::references_are_given(const Walk& walk, const EntryHeader& header, bool unaligned_too) const {
+bool CameraRelease::references_are_given(const Walk& walk, const EntryHeader& header) const {
   if (header.key) return true;
   if (walk.progress.ended && walk.progress.broken_from != Progress::kIntact) return false;
   if (header.index >= walk.progress.broken_from) return false;
@@ -339,7 +280,7 @@ bool CameraRelease::references_are_given(const Walk& walk, const EntryHeader& he
     const EntryHeader& reference = hand_[at].entry.header;
     const bool keeps_its_place = reference.era == header.era || !rules_.order.may_be_overtaken(reference, header.era);
     const bool aligned = reference.is_placed() && keeps_its_place && admits_era(walk, reference);
-    const bool given = (unaligned_too || aligned) && hand_[at].has_payload;
+    const bool given = aligned && hand_[at].has_payload;
     if (reference.seq > header.seq && !given) return false;
   }
   return true;
@@ -355,28 +296,22 @@ CameraRelease::Verdict CameraRelease::judge_outside_windows(const Walk& walk, co
     return {Fate::gap, GapReason::unsynced};
   const bool leads_in = rules_.instant_picture && subscribed() && header.instant < state_.windows.back().from &&
                         header.position() >= lead_in_from_;
-  const bool decodes = leads_in && item.has_payload && references_are_given(walk, header, rules_.keep_unaligned);
+  const bool decodes = leads_in && item.has_payload && references_are_given(walk, header);
   return {decodes ? Fate::decode_only : Fate::ignore};
 }
 
 CameraRelease::Verdict CameraRelease::judge(const Walk& walk, const InHand& item) const {
   const EntryHeader& header = item.entry.header;
   if (header.kind == EntryKind::end) return {Fate::ignore};
-  // A gap for a frame that only may be owed would end the lead-in of an output that has a use for it.
-  const bool may_lead_in = rules_.instant_picture && rules_.keep_unaligned && is_guessed(header) && subscribed() &&
-                           header.instant < state_.windows.back().from;
-  const ClusterTime latest =
-      may_lead_in ? latest_time_among(hand_ | std::views::drop(walk.at), header) : latest_time_of(header);
+  const ClusterTime latest = latest_time_of(header);
   const Window* window = first_window_in(header.instant - 1ns, latest + 1ns);
   if (window == nullptr) return judge_outside_windows(walk, item);
   if (is_guessed(header)) return {Fate::gap, GapReason::unsynced};
   // By this era's clock, the frames of an earlier one look late even when they are not.
   if (rules_.outlived_its_era(header.era, header.instant) && !admits_era(walk, header))
     return {Fate::gap, GapReason::unsynced};
-  // Two machines had the camera at once, and the other's frames have already gone past this one.
-  if (!live() && header.instant <= walk.progress.last_time) return {Fate::gap, GapReason::unsynced};
   if (item.shed) return {Fate::gap, reason_for_shed(header, item.came_late)};
-  if ((!window->open() || !live()) && !admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
+  if (!window->open() && !admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
   if (item.came_late || !window->open()) return {Fate::gap, reason_for_missing(header)};
   if (!admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
   if (header.instant <= rules_.sealed) return {Fate::gap, reason_for_missing(header)};
@@ -407,14 +342,6 @@ void CameraRelease::step_over(Walk& walk, const EntryHeader& header, Fate fate) 
   }
 }
 
-bool CameraRelease::holds_overtaken_entries() {
-  if (unannounced_start() > rules_.sealed) return false;  // a frame may be at the very start
-  const Outlook& ahead = outlook();
-  if (ahead.release || ahead.stop.next() == state_.progress.next()) return false;
-  // Guessed instants can pile up on one moment.
-  return ahead.stop.last_time < rules_.sealed || in_hand_before(ahead.stop.next()) >= kPileOfEntries;
-}
-
 const CameraRelease::Outlook& CameraRelease::outlook() {
   if (outlook_) return *outlook_;
   Walk walk{state_.progress};
@@ -423,13 +350,12 @@ const CameraRelease::Outlook& CameraRelease::outlook() {
     if (const InHand* item = next_entry(walk, hole)) {
       const EntryHeader& header = item->entry.header;
       const Fate fate = judge(walk, *item).fate;
-      if (fate == Fate::release) return outlook_.emplace(Outlook{header.instant, header.instant});
+      if (fate == Fate::release) return outlook_.emplace(Outlook{header.instant});
       step_over(walk, header, fate);
     } else if (hole && may_pass(walk.progress, *hole)) {
       pass(walk, *hole);
     } else {
-      const ClusterTime watermark = std::max(walk.progress.last_time, given_up_through_);
-      return outlook_.emplace(Outlook{std::nullopt, watermark, walk.progress, hole});
+      return outlook_.emplace(Outlook{std::nullopt, walk.progress, hole});
     }
   }
 }

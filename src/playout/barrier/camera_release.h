@@ -26,8 +26,7 @@ struct ReleaseRules {
   uint32_t present_era = 0;      // of a group's `due`
   bool decode_order = false;
   bool instant_picture = false;
-  bool keep_unaligned = false;
-  bool keep_doubtful = false;  // live: only those of them that have a true bound, and are in time
+  bool keep_doubtful = false;  // unaligned frames that have a true bound, and are in time
 
   bool vouch_for(const EntryHeader& frame) const { return frame.is_placed() && admit_era_of(frame); }
   bool admit_era_of(const EntryHeader& frame) const {
@@ -64,7 +63,6 @@ class CameraRelease {
   };
   struct Outlook {
     std::optional<ClusterTime> release;  // the instant of the next frame that will be released
-    ClusterTime watermark{};             // no other frame will be released at or before this
     // Without a `release`: where the entries in hand run out, and the hole there, if there is one.
     Progress stop;
     std::optional<Hole> hole;
@@ -76,21 +74,16 @@ class CameraRelease {
   void unsubscribe();
   bool subscribed() const { return !state_.windows.empty() && state_.windows.back().open(); }
   bool has_closed_window() const { return !state_.windows.empty() && !state_.windows.front().open(); }
-  bool keeps_unaligned() const { return rules_.keep_unaligned; }
   bool owes_nothing() const { return state_.windows.empty(); }
   std::optional<ClusterTime> unannounced_start() const;
-  // The first instant at which a wanted drop can take effect, unless that depends on frames still to be released.
-  std::optional<ClusterTime> drop_possible_at();
 
   void accept(Entry entry, std::optional<LeftOut> left_out);
   // Some store holds entries of it. It is `owed` if they are known to reach into the subscription.
   void note_run(RunId run, bool owed = false);
   void note_held(Range range, ClusterTime listening_by);  // by a store that has run without a break since then
   void note_forgotten_runs();                             // there may have been some that no store can tell of
-  void note_gone(Range range);                            // a store had these entries
   void note_agent(AgentState agent, RunId newest_run);
   void note_displaced(std::vector<RunId> runs) { displaced_ = std::move(runs); }  // as in Presence
-  void note_overlap(Position from) { overlap_ = from; }  // the rest of that tenure is left out for a spare's frames
   // A silent machine may have captured runs from then on. It is `its_own` if the camera was last there.
   void note_unheard_from(ClusterTime time, bool its_own) {
     unheard_from_ = time;
@@ -98,17 +91,7 @@ class CameraRelease {
   }
   // Call for each second in which enough stores are heard. Runs that were passed long before are then forgotten.
   void note_second_in_touch();
-  // Two stores restarted unheard, so all word of a run from before then may be gone.
-  void note_forgetful_stores(ClusterTime restarted) { forgotten_until_ = std::max(forgotten_until_, restarted); }
   void note_dropped(Range range) { dropped_.add(range); }
-  // Stops waiting for missing entries: those before a place, or those up to a time.
-  void give_up_before(Position position, GapReason reason);
-  void give_up_through(ClusterTime time);
-  void wait_again();  // for whatever has not been sealed
-  // Where the log is known to reach, if no store offers the entries up to there and they have not been given up.
-  std::optional<Position> missing_end();
-  void give_up_end(GapReason reason, bool run_is_over);
-  void note_forfeited_through(ClusterTime time, bool expired);  // to keep ahead of the history's end
   void enter_era(ClusterTime present);
   void note_subscribed_by(uint32_t era) { began_by_era_ = era; }  // after a restart from a cursor
   void judge_again() { outlook_.reset(); }                        // the rules have changed
@@ -118,7 +101,6 @@ class CameraRelease {
   // A frame that is missed is late, unless a store says that it came in time, or the stores could not be heard.
   void note_arrival(const EntryHeader& header, ArrivalAge age);
   void note_in_time(Range range) { in_time_.add(range); }
-  void note_unsaved(Range range) { unpromised_.add(range); }  // by its agent, so one copy in time was not enough
   void begin_lapse(ClusterTime from);
   void end_lapse(ClusterTime horizon);  // the stores have now spoken of all that they have not overwritten
   void note_store_began(Duration ago);
@@ -126,28 +108,19 @@ class CameraRelease {
   bool came_in_time(ClusterTime instant) const;  // the frame of this instant, by some store's word
   bool encoder_is_slow() const { return past_due_.lasts(); }
   bool sends_in_time() const { return !past_promise_.lasts(); }
-  Duration lag() const { return lag_; }  // how far behind the present a recorder must stay to have its next frame
 
   const Outlook& outlook();
-  // The output has gone past all that it can judge here, so the next group would name those frames and make room.
-  bool holds_overtaken_entries();
   // Adds this camera's part to the group. Returns whether the group leaves without it because it is behind.
   // While `blind`, no store is heard, so `newest_run` may be out of date.
   bool seal(Group& group, RunId newest_run, bool blind = false);
   // Ends the subscription with this group, and names whatever may still be unaccounted for.
-  // At a recorder, no frames fall due while it stands still.
-  void close(Group& group, RunId newest_run, bool recorder = false);
-  // The same for a recorder that has yet to reach frames which it is meant to have.
-  void close_short(Group& group, RunId newest_run);
+  void close(Group& group, RunId newest_run);
 
   const Camera& camera() const { return camera_; }
   const TrackState& state() const { return state_; }
-  const RangeSet& dropped() const { return dropped_; }
   Position first_needed() const { return std::max(state_.progress.next(), lead_in_from_); }
-  bool has_first_keyframe() const { return lead_in_from_ != Position{}; }
   size_t in_hand_before(Position position) const;
-  size_t read_ahead_before(Position position);  // of those, the ones that groups can take without further entries
-  bool hand_is_filling_up() const;
+  size_t read_ahead_before(Position position);       // of those, the ones that groups can take without further entries
   bool has_hole_in_hand() const;                     // in the run that it has reached
   ClusterTime time_before(Position position) const;  // of the last entry in hand before it
   ClusterTime reach_of_hand() const;                 // the latest instant of its last bundle
@@ -163,11 +136,6 @@ class CameraRelease {
     Progress progress;
     size_t at = 0;  // the current bundle's place in `hand_`
   };
-  struct LostEnd {
-    Position limit;
-    GapReason reason = GapReason::lost;
-    bool run_is_over = false;
-  };
   enum class Fate : uint8_t { ignore, decode_only, gap, release };
   struct Verdict {
     Fate fate = Fate::ignore;
@@ -177,14 +145,13 @@ class CameraRelease {
   // The next entry in capture order, or else the hole in its way, or else nothing.
   const InHand* next_entry(const Walk& walk, std::optional<Hole>& hole) const;
   Hole hole_at(const EntryHeader& head, Position resume, ClusterTime due, ClusterTime reach) const;
-  bool live() const { return given_up_through_ == ClusterTime::max(); }
   bool sent_late(const EntryHeader& frame) const { return std::chrono::microseconds(frame.age_us) > rules_.due_at_age; }
   bool may_pass(const Progress& progress, const Hole& hole) const;
   void pass(Walk& walk, const Hole& hole) const;
   Verdict judge(const Walk& walk, const InHand& item) const;
   Verdict judge_outside_windows(const Walk& walk, const InHand& item) const;
   bool admits_era(const Walk& walk, const EntryHeader& header) const;
-  bool references_are_given(const Walk& walk, const EntryHeader& header, bool unaligned_too = false) const;
+  bool references_are_given(const Walk& walk, const EntryHeader& header) const;
   static void step_over(Walk& walk, const EntryHeader& header, Fate fate);
 
   void account_through(ClusterTime time, Group& group);
@@ -193,10 +160,8 @@ class CameraRelease {
   void carry_out(Walk& walk, const InHand& item, Verdict verdict, Group& group);
   uint64_t first_owed(const Progress& progress, const Hole& hole, const Window& window);
   void name_hole(const Progress& progress, const Hole& hole, Group& group);
-  uint64_t name_broken_bundle(const Hole& hole, uint64_t first, uint64_t end, Group& group) const;
   void name_with_frame(const InHand& item, GapReason reason, Group& group) const;
   void give_beside_group(const InHand& item, Group& group) const;
-  void name_lost_end(Progress& progress, Group& group);
   void name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group& group) const;
   void name_rest_of_run(const Progress& progress, GapReason reason, Group& group) const;
   void name_runs_before(RunId end, RunId after, GapReason reason, Group& group);
@@ -204,20 +169,17 @@ class CameraRelease {
   uint64_t references_end(const Walk& walk) const;
   void offer_pending_references(Walk& walk, Group& group) const;
   bool is_useful_lead_in(const EntryHeader& header) const;
-  bool leads_on_from_kept_frame(const InHand& item, const Group& group) const;
   bool next_frame_is_beyond(ClusterTime time) const;
   void wind_up(Group& group);
   void name_the_rest(Group& group, RunId newest_run);
   void name_later_runs(RunId newest_run, GapReason reason, Group& group);
   void forget_subscription(Group& group);
   void name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
-  void name_dropped_apart(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void name_by_arrival(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void note_any_new_agent(const Progress& progress, const Hole& hole, Group& group);
   bool was_released(RunId run) const;
   void name_unheard_runs(Group& group);
-  bool may_have_missed_a_run_after(const Progress& progress);  // true only once for each cause
   void remember_run(RunId run);
   void forget_runs_before(RunId run);
   const Window* first_window_in(ClusterTime after, ClusterTime before) const;
@@ -228,13 +190,11 @@ class CameraRelease {
   void note_keyframe(const EntryHeader& header);
   void follow_encoder(const EntryHeader& header);
   Lapse blamed_lapse() const;
-  GapReason lateness_at(ClusterTime time) const;
-  GapReason reason_if_in_time() const;
   GapReason reason_for_missing(const EntryHeader& header) const;
   GapReason reason_for_shed(const EntryHeader& header, bool came_late) const;
   GapReason reason_for_unseen(GapReason reason, ClusterTime from, ClusterTime through) const;
   GapReason reason_for_later_runs() const;
-  GapReason reason_for_displaced(RunId run, GapReason reason) const;
+  GapReason reason_for_displaced(RunId run) const;
   bool knows_next_frame(RunId newest_run) const;
   bool may_have_unheard_runs() const;
   void retire_windows(Group& group, RunId newest_run, bool blind);
@@ -249,19 +209,11 @@ class CameraRelease {
   RangeSet in_time_;       // seqs, by some store's word
   RangeSet unpromised_;    // came with less than the promised margin, while this output kept up
   Position lead_in_from_;  // the last keyframe before the subscription, for an instant picture
-  Position given_up_before_;
-  GapReason given_up_reason_ = GapReason::late;
-  ClusterTime given_up_through_{};
-  Position log_reaches_;
-  LostEnd lost_end_;
   bool agent_is_alive_ = false;
   std::vector<RunId> released_runs_;  // each is the last of its tenure; from the one that has been reached
   std::vector<RunId> displaced_;
-  Position overlap_;
   ClusterTime unheard_from_ = ClusterTime::max();
   bool own_machine_is_unheard_ = false;
-  ClusterTime expired_through_{};
-  ClusterTime forfeited_through_{};
   ClusterTime ages_forgotten_through_{};
   ClusterTime entered_era_at_{};
   std::optional<uint32_t> last_era_;  // of the entry before `progress`
@@ -272,8 +224,6 @@ class CameraRelease {
   uint32_t seconds_in_touch_ = 0;
   RunId next_forgetting_ = 0;
   uint32_t runs_may_turn_up_until_ = 0;  // by `seconds_in_touch_`
-  ClusterTime forgotten_until_{};
-  Duration lag_{};
   EncoderLag past_due_;
   EncoderLag past_promise_;  // beyond `oldest_in_time`
   ClusterTime marked_late_at_{};

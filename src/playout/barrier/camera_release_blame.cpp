@@ -24,7 +24,7 @@ void CameraRelease::begin_lapse(ClusterTime from) {
 
 // A store that has restarted no longer knows which of its frames came in time, and the other holder may answer last.
 void CameraRelease::note_store_began(Duration ago) {
-  if (!live() || !in_lapse()) return;
+  if (!in_lapse()) return;
   ages_forgotten_through_ = std::max(ages_forgotten_through_, rules_.sealed - std::max(ago - kMaxLiveAge, 0ns));
 }
 
@@ -34,7 +34,6 @@ void CameraRelease::end_lapse(ClusterTime horizon) {
 }
 
 void CameraRelease::follow_encoder(const EntryHeader& header) {
-  lag_ = std::chrono::microseconds(header.age_us) + header.bundle_size * header.rate.period();
   past_due_.follow(header, rules_.due_at_age);
   past_promise_.follow(header, rules_.oldest_in_time);
 }
@@ -54,24 +53,10 @@ bool CameraRelease::came_in_time(ClusterTime instant) const {
   return in_time_.contains(Range::of({progress.run, progress.seq + skipped}));
 }
 
-void CameraRelease::note_forfeited_through(ClusterTime time, bool expired) {
-  forfeited_through_ = time;
-  if (expired) expired_through_ = time;
-}
-
-// A recorder that a backlog has kept waiting until the history ran out was not slow.
-GapReason CameraRelease::reason_if_in_time() const {
-  return state_.progress.last_time < forfeited_through_ ? GapReason::expired : GapReason::slow_output;
-}
-
-GapReason CameraRelease::lateness_at(ClusterTime time) const {
-  return time <= expired_through_ ? GapReason::expired : GapReason::late;
-}
-
 GapReason CameraRelease::reason_for_missing(const EntryHeader& header) const {
-  const GapReason reason = lateness_at(header.instant);
+  const GapReason reason = GapReason::late;
   const bool in_time = in_time_.contains(Range::of({header.run, header.seq}));
-  if (in_time) return reason == GapReason::late ? reason_if_in_time() : reason;
+  if (in_time) return GapReason::slow_output;
   // The store that we heard got it late or has forgotten when, but in a lapse we would have missed it anyway.
   const bool left_in_time = std::chrono::microseconds(header.age_us) < rules_.oldest_in_time;
   return left_in_time ? reason_for_unseen(reason, header.instant, header.instant) : reason;
@@ -87,27 +72,27 @@ GapReason CameraRelease::reason_for_unseen(GapReason reason, ClusterTime from, C
   const Lapse lapse = blamed_lapse();
   if (reason != GapReason::late || through < lapse.from || from >= lapse.through) return reason;
   const bool takes_it_all = lapse.from <= from + state_.progress.rate.period() && through < lapse.through;
-  return takes_it_all ? GapReason::slow_output : GapReason::lost;
+  return takes_it_all ? GapReason::slow_output : GapReason::missed;
 }
 
 // If the camera was behind before the lapse, a run that we have not seen may have begun with late frames.
 GapReason CameraRelease::reason_for_later_runs() const {
   const bool kept_up =
       blamed_lapse().open() && state_.lapse.from <= state_.progress.last_time + state_.progress.rate.period();
-  return kept_up ? GapReason::slow_output : GapReason::lost;
+  return kept_up ? GapReason::slow_output : GapReason::missed;
 }
 
 void CameraRelease::note_held(Range range, ClusterTime listening_by) {
   note_run(range.run);
-  if (!live() || range.run <= state_.progress.run || owes_nothing()) return;
+  if (range.run <= state_.progress.run || owes_nothing()) return;
   const ClusterTime unseen_from = std::max(state_.progress.last_time, state_.windows.front().from);
   if (listening_by <= unseen_from) held_ahead_.add(range);
 }
 
-// What a store offers is not lost. It was late, unless a store has said that it came in time.
+// What a store offers did exist. It was late, unless a store has said that it came in time.
 void CameraRelease::name_whole_run(RunId run, GapReason reason, Group& group) const {
   uint64_t first = 0;
-  while (reason == GapReason::lost) {
+  while (reason == GapReason::missed) {
     const auto held = held_ahead_.first_from({run, first});
     if (!held || held->run != run) break;
     if (held->first > first) name_unseen(group, run, first, held->first - 1, reason);
@@ -118,11 +103,11 @@ void CameraRelease::name_whole_run(RunId run, GapReason reason, Group& group) co
 }
 
 void CameraRelease::name_by_arrival(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {
-  while (reason == GapReason::late || reason == GapReason::source_ended || (reason == GapReason::lost && live())) {
+  while (reason == GapReason::late || reason == GapReason::source_ended || reason == GapReason::missed) {
     const auto in_time = in_time_.first_from({run, first});
     if (!in_time || in_time->run != run || in_time->first > last) break;
     if (in_time->first > first) add_gap(group, run, first, in_time->first - 1, reason);
-    add_gap(group, run, in_time->first, std::min(in_time->end - 1, last), reason_if_in_time());
+    add_gap(group, run, in_time->first, std::min(in_time->end - 1, last), GapReason::slow_output);
     if (in_time->end > last) return;
     first = in_time->end;
   }

@@ -38,7 +38,7 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
   if (const auto start = unannounced_start()) {
     if (instant < *start && state_.windows.size() == 1) return false;
     if (instant >= *start) {
-      if (live()) state_.windows.back().from = instant;
+      state_.windows.back().from = instant;
       if (state_.windows.size() == 1) began_by_era_ = std::max(rules_.present_era, rules_.coming_era);
       state_.announced = true;
       group.added.push_back(&camera_);
@@ -46,7 +46,7 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
     }
   }
   for (const RunId run : std::exchange(state_.strays, {}))
-    name_by_arrival(group, run, 0, Gap::kToEndOfRun, run == Gap::kLaterRuns ? GapReason::lost : GapReason::late);
+    name_by_arrival(group, run, 0, Gap::kToEndOfRun, run == Gap::kLaterRuns ? GapReason::missed : GapReason::late);
   latest_missed_ = {};
   if (state_.drop_wanted) {
     account_through(instant - 1ns, group);
@@ -69,43 +69,23 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
   if (!subscribed() || !state_.announced || group.frames.size() > frames_before) return false;
   const Progress& progress = state_.progress;
   const Duration period = progress.rate.period();
-  // Behind a hole that will never be filled, as after an agent's restart, the camera has nothing to be late with.
-  const bool behind = progress.last_time + period - std::min(period / 2, kEarliestMark) <= instant &&
-                      progress.next() >= given_up_before_ && !knows_next_frame(newest_run);
+  const bool behind =
+      progress.last_time + period - std::min(period / 2, kEarliestMark) <= instant && !knows_next_frame(newest_run);
   // A frame can miss its instant and still arrive before the next group. That group must then bear the mark.
   const bool unmarked = marked_late_at_ < latest_missed_;
   if (behind || unmarked) marked_late_at_ = instant;
   return behind || unmarked;
 }
 
-void CameraRelease::close(Group& group, RunId newest_run, bool recorder) {
+void CameraRelease::close(Group& group, RunId newest_run) {
   wind_up(group);
-  if (recorder && (state_.progress.last_time >= rules_.sealed || knows_next_frame(newest_run))) state_.lapse = {};
   name_the_rest(group, newest_run);
-  forget_subscription(group);
-}
-
-void CameraRelease::close_short(Group& group, RunId newest_run) {
-  wind_up(group);
-  state_.lapse = {};
-  if (!owes_nothing()) {
-    name_rest_of_run(state_.progress, GapReason::closed, group);
-    name_later_runs(newest_run, GapReason::closed, group);
-    add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::closed);
-  }
   forget_subscription(group);
 }
 
 void CameraRelease::wind_up(Group& group) {
   unsubscribe();
   account_through(group.instant - 1ns, group);
-  // Frames may have been waiting behind holes that the output has gone past.
-  for (auto hole = outlook().hole; rules_.keep_unaligned && hole && hole->due < group.instant; hole = outlook().hole) {
-    give_up_before(hole->resume, GapReason::late);
-    const Position before = state_.progress.next();
-    account_through(group.instant - 1ns, group);
-    if (state_.progress.next() == before) break;
-  }
   if (subscribed()) group.dropped.push_back(&camera_);
   if (Walk walk{state_.progress}; !rules_.decode_order) offer_pending_references(walk, group);
 }
@@ -135,23 +115,13 @@ void CameraRelease::offer_pending_references(Walk& walk, Group& group) const {
 
 // A decoder is made when its camera is added, and a live one has no use for a run that was over by then.
 bool CameraRelease::is_useful_lead_in(const EntryHeader& header) const {
-  if (!state_.announced || !live()) return state_.announced;
+  if (!state_.announced) return false;
   const ClusterTime start = state_.windows.back().from;
   const size_t run_end = in_hand_before({header.run + 1, 0});
   const EntryHeader& last = hand_[run_end - 1].entry.header;
   if (last.instant >= start) return true;
   if (last.kind == EntryKind::end || run_end < hand_.size()) return false;
   return agent_is_alive_ || last.instant + kMaxLiveAge > start;
-}
-
-// A lead-in that began in gaps, as an earlier era's frames are, must go on in them: it is of no use with a hole.
-bool CameraRelease::leads_on_from_kept_frame(const InHand& item, const Group& group) const {
-  if (!rules_.instant_picture || !subscribed() || group.unaligned.empty()) return false;
-  const EntryHeader& header = item.entry.header;
-  const Frame& kept = group.unaligned.back();
-  return kept.camera == &camera_ && kept.header.run == header.run && kept.header.seq + 1 == header.seq &&
-         item.has_payload && header.kind != EntryKind::end && header.position() >= lead_in_from_ &&
-         state_.windows.size() == 1;
 }
 
 bool CameraRelease::next_frame_is_beyond(ClusterTime time) const {
@@ -186,7 +156,7 @@ bool CameraRelease::knows_next_frame(RunId newest_run) const {
 // A run can begin on a machine that is cut off, or inside an encoder that is too slow for a live output.
 bool CameraRelease::may_have_unheard_runs() const {
   const bool is_behind = reach_of_hand() + state_.progress.rate.period() < rules_.sealed;
-  return is_behind && (unheard_from_ <= rules_.sealed || (live() && agent_is_alive_));
+  return is_behind && (unheard_from_ <= rules_.sealed || agent_is_alive_);
 }
 
 // A window that cannot be accounted for stays until the output closes. A gap to the end of the run would settle it, but
@@ -225,9 +195,9 @@ void CameraRelease::name_the_rest(Group& group, RunId newest_run) {
   const bool stretched = stretched_from_ && has_closed_window();
   if (lapsed || stretched || (may_owe && !knows_next_frame(newest_run))) {
     const ClusterTime from = std::max(progress.last_time, state_.windows.front().from);
-    GapReason reason = reason_for_unseen(lateness_at(from), from, group.instant);
+    GapReason reason = reason_for_unseen(GapReason::late, from, group.instant);
     if (lapsed && reason == GapReason::slow_output) reason = reason_for_later_runs();
-    name_rest_of_run(progress, lateness_at(from), group);
+    name_rest_of_run(progress, GapReason::late, group);
     name_later_runs(newest_run, reason, group);
   }
   if (lapsed || (may_owe && may_have_unheard_runs()))
@@ -263,8 +233,6 @@ void CameraRelease::account_through(ClusterTime time, Group& group) {
       name_hole(walk.progress, *hole, group);
       note_any_new_agent(walk.progress, *hole, group);
       pass(walk, *hole);
-    } else if (!hole && walk.progress.next() < lost_end_.limit) {
-      name_lost_end(walk.progress, group);
     } else {
       break;
     }
@@ -297,8 +265,6 @@ CameraRelease::Verdict CameraRelease::verdict_in(const Group& group, const InHan
   if (verdict.fate == Fate::release && !group.frames.empty() && header.era != group.era) {
     verdict = {Fate::gap, GapReason::unsynced};
   }
-  if (verdict.fate == Fate::ignore && leads_on_from_kept_frame(item, group))
-    verdict = {Fate::gap, GapReason::awaiting_keyframe};
   if (verdict.fate == Fate::decode_only && !is_useful_lead_in(header)) verdict = {Fate::ignore};
   return verdict;
 }
@@ -312,9 +278,6 @@ void CameraRelease::carry_out(Walk& walk, const InHand& item, Verdict verdict, G
   if (verdict.fate == Fate::ignore) return;
   if (verdict.fate == Fate::gap) {
     if (Position{header.run, header.seq} < state_.wound_back_from) return;
-    // It waited for a backlog until the history ran out, but here it is.
-    if (verdict.reason == GapReason::expired && rules_.keep_unaligned && item.has_payload)
-      verdict.reason = GapReason::late;
     name_with_frame(item, verdict.reason, group);
     if (verdict.reason == GapReason::late) latest_missed_ = header.instant;
     return;
@@ -358,12 +321,11 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
   if (window == nullptr && is_below) window = &state_.windows.front();
   if (window == nullptr) return name_hole_of_earlier_era(progress, hole, group);
   const bool same_run = hole.resume.run == progress.run;
-  const GapReason reason =
-      hole.resume <= given_up_before_ ? given_up_reason_ : lateness_at(std::max(progress.last_time, window->from));
+  const GapReason reason = GapReason::late;
 
   if (!same_run) {
     const bool displaced = tenure_of(progress.run) < tenure_of(hole.resume.run);
-    name_rest_of_run(progress, displaced ? reason_for_displaced(progress.run, reason) : reason, group);
+    name_rest_of_run(progress, displaced ? reason_for_displaced(progress.run) : reason, group);
     name_runs_before(hole.resume.run, progress.run, reason_for_unseen(reason, progress.last_time, hole.reach), group);
   }
 
@@ -374,10 +336,8 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
     const uint64_t at_last_time = hole.first_in_hand == progress.seq ? 1 : 0;
     end = std::min(end, progress.seq + at_last_time + most_frames_in(to - progress.last_time, hole.rate));
   }
-  if (reason == GapReason::lost && !live()) first = name_broken_bundle(hole, first, end, group);
   if (first >= end) return;
   if (is_below) return name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
-  if (reason != GapReason::late) return name_unseen(group, hole.resume.run, first, end - 1, reason);
   // Guessed instants err early, so a frame between two of them is given up before it is due.
   const bool guessed = hole.of_orphans || (last_was_unsynced_ && !hole.vouched_for && !hole.ends_run);
   if (guessed || rules_.outlived_its_era(hole.era, hole.due)) {
@@ -388,28 +348,11 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
   if (ends_late) latest_missed_ = hole.due - hole.rate.period();
 }
 
-// The frames that were saved of a bundle that will never be whole are not lost. Returns the seq after the last of them.
-uint64_t CameraRelease::name_broken_bundle(const Hole& hole, uint64_t first, uint64_t end, Group& group) const {
-  const RunId run = hole.resume.run;
-  std::vector<const InHand*> saved;
-  for (size_t at = in_hand_before({run, hole.first_in_hand}); at < in_hand_before(hole.resume); ++at)
-    saved.push_back(&hand_[at]);
-  std::ranges::sort(saved, {}, [](const InHand* item) { return item->entry.header.seq; });
-  for (const InHand* item : saved) {
-    const EntryHeader& header = item->entry.header;
-    if (header.seq < first || header.seq >= end) continue;
-    if (first < header.seq) name_unseen(group, run, first, header.seq - 1, GapReason::lost);
-    name_with_frame(*item, GapReason::awaiting_keyframe, group);
-    first = header.seq + 1;
-  }
-  return first;
-}
-
 void CameraRelease::name_with_frame(const InHand& item, GapReason reason, Group& group) const {
   const EntryHeader& header = item.entry.header;
   add_gap(group, header.run, header.seq, header.seq, reason);
   const bool is_doubtful = header.basis != Basis::none && !header.is_placed() && header.instant > rules_.sealed;
-  if (item.has_payload && (rules_.keep_unaligned || (rules_.keep_doubtful && is_doubtful)))
+  if (item.has_payload && rules_.keep_doubtful && is_doubtful)
     group.unaligned.push_back({&camera_, header, item.entry.payload});
 }
 
@@ -417,24 +360,7 @@ void CameraRelease::name_with_frame(const InHand& item, GapReason reason, Group&
 void CameraRelease::give_beside_group(const InHand& item, Group& group) const {
   const EntryHeader& header = item.entry.header;
   group.gaps.push_back({&camera_, header.run, header.seq, header.seq, GapReason::unsynced, true});
-  if (rules_.keep_unaligned || rules_.keep_doubtful) group.unaligned.push_back({&camera_, header, item.entry.payload});
-}
-
-// Nothing tells these frames' instants, so it names them all.
-void CameraRelease::name_lost_end(Progress& progress, Group& group) {
-  const auto [limit, reason, run_is_over] = std::exchange(lost_end_, {});
-  const bool same_run = limit.run == progress.run;
-  if (!same_run) {
-    name_rest_of_run(progress, reason, group);
-    name_runs_before(limit.run, progress.run, reason, group);
-  }
-  name_unseen(group, limit.run, same_run ? progress.seq : 0, run_is_over ? Gap::kToEndOfRun : limit.index - 1, reason);
-  progress = {.run = limit.run,
-              .bundle = limit.index,
-              .seq = limit.index,
-              .ended = run_is_over,
-              .last_time = progress.last_time,
-              .rate = progress.rate};
+  if (rules_.keep_doubtful) group.unaligned.push_back({&camera_, header, item.entry.payload});
 }
 
 // An earlier era's instants do not tell which frames the subscription covers, only that it has lasted so long.
@@ -473,11 +399,11 @@ void CameraRelease::name_late_part(const Hole& hole, uint64_t first, uint64_t en
   };
   if (const Lapse lapse = blamed_lapse(); lapse.through > state_.progress.last_time) {
     // A backlog whose times are guessed may have fallen due long before the lapse.
-    const GapReason reason = hole.sent_late && !hole.vouched_for ? GapReason::lost : GapReason::slow_output;
+    const GapReason reason = hole.sent_late && !hole.vouched_for ? GapReason::missed : GapReason::slow_output;
     name_until(first_since(lapse.from, most_frames_in), GapReason::late);
     name_until(first_since(lapse.through, least_frames_in), reason);
   }
-  if (live() && hole.doubt > 0ns) {
+  if (hole.doubt > 0ns) {
     name_until(first_since(hole.due - hole.doubt, most_frames_in), GapReason::late);
     name_until(end, GapReason::unsynced);
   }
@@ -491,7 +417,7 @@ void CameraRelease::name_rest_of_run(const Progress& progress, GapReason reason,
     const uint64_t end = progress.seq + least_frames_in(time - progress.last_time, progress.rate);
     if (first < end) name_unseen(group, progress.run, std::exchange(first, end), end - 1, part_reason);
   };
-  if (const Lapse lapse = blamed_lapse(); reason != GapReason::expired && lapse.through > progress.last_time) {
+  if (const Lapse lapse = blamed_lapse(); lapse.through > progress.last_time) {
     name_until(lapse.from, reason);
     if (lapse.open()) {
       reason = GapReason::slow_output;
@@ -499,7 +425,7 @@ void CameraRelease::name_rest_of_run(const Progress& progress, GapReason reason,
       // Across a jump of the time, its length does not tell how many frames fell due in it.
       const bool counts_frames = entered_era_at_ <= progress.last_time;
       name_until(lapse.through + 2 * kHalfWindow + progress.rate.period(),
-                 counts_frames ? GapReason::slow_output : GapReason::lost);
+                 counts_frames ? GapReason::slow_output : GapReason::missed);
     }
   }
   name_unseen(group, progress.run, first, Gap::kToEndOfRun, reason);
@@ -508,8 +434,8 @@ void CameraRelease::name_rest_of_run(const Progress& progress, GapReason reason,
 // A tenure numbers its runs without holes, so each run that we have heard of vouches for those before it.
 void CameraRelease::name_runs_before(RunId end, RunId after, GapReason reason, Group& group) {
   const auto name = [&](RunId known, RunId known_end) {
-    // Runs before the first that we saw were over before the subscription began, unless its start has expired.
-    const bool first_seen = after == 0 && reason != GapReason::expired;
+    // Runs before the first that we saw were over before the subscription began.
+    const bool first_seen = after == 0;
     for (RunId run = first_seen ? known : std::max(after + 1, first_run_of(tenure_of(known))); run < known_end; ++run) {
       name_whole_run(run, reason, group);
       remember_run(run);
@@ -523,23 +449,13 @@ void CameraRelease::name_runs_before(RunId end, RunId after, GapReason reason, G
 }
 
 // A spare does not end the run of a machine that may still have frames of it.
-GapReason CameraRelease::reason_for_displaced(RunId run, GapReason reason) const {
-  if (reason == GapReason::expired) return reason;
+GapReason CameraRelease::reason_for_displaced(RunId run) const {
   const bool may_go_on = std::ranges::count(displaced_, tenure_of(run), tenure_of) > 0;
   return may_go_on ? GapReason::late : GapReason::source_ended;
 }
 
-// Where two machines had the camera at once, the one that is left out would break the order.
-void CameraRelease::name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {
-  if (overlap_.run == 0 || tenure_of(run) != tenure_of(overlap_.run) || Position{run, last} < overlap_)
-    return name_dropped_apart(group, run, first, last, reason);
-  if (Position{run, first} < overlap_)
-    name_dropped_apart(group, run, std::exchange(first, overlap_.index), overlap_.index - 1, reason);
-  name_dropped_apart(group, run, first, last, GapReason::unsynced);
-}
-
 // Frames that the agent dropped get their own reason. It drops by GOP, so its indexes serve as seqs.
-void CameraRelease::name_dropped_apart(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {
+void CameraRelease::name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {
   while (const auto dropped = dropped_.first_from({run, first})) {
     if (dropped->run != run || dropped->first > last) break;
     if (dropped->first > first) name_by_arrival(group, run, first, dropped->first - 1, reason);
@@ -564,14 +480,12 @@ void CameraRelease::add_gap(Group& group, RunId run, uint64_t first, uint64_t la
   group.gaps.push_back({&camera_, run, first, last, reason});
 }
 
-// The agent before may have had runs that we never heard of. A recorder has waited for word of them.
+// The agent before may have had runs that we never heard of.
 void CameraRelease::note_any_new_agent(const Progress& progress, const Hole& hole, Group& group) {
   if (tenure_of(hole.resume.run) == tenure_of(progress.run)) return;
   // Stores do not tell of runs that seem to have ended before the subscription.
-  if (may_have_missed_a_run_after(progress) || is_below_its_start(hole.era, hole.due))
-    add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost);
-  if (last_era_ && hole.resume > given_up_before_ && !was_released(progress.run))
-    runs_may_turn_up_until_ = seconds_in_touch_ + kSecondsToTurnUp;
+  if (is_below_its_start(hole.era, hole.due)) add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::missed);
+  if (last_era_ && !was_released(progress.run)) runs_may_turn_up_until_ = seconds_in_touch_ + kSecondsToTurnUp;
 }
 
 void CameraRelease::note_agent(AgentState agent, RunId newest_run) {
@@ -589,8 +503,7 @@ void CameraRelease::name_unheard_runs(Group& group) {
   const bool new_agent_ahead = last_era_ && !hand_.empty() && !was_released(state_.progress.run) &&
                                tenure_of(hand_.front().entry.header.run) != tenure_of(state_.progress.run);
   const bool may_turn_up = std::exchange(runs_may_turn_up_until_, 0) > seconds_in_touch_ || new_agent_ahead;
-  if (may_have_missed_a_run_after(state_.progress) || may_turn_up)
-    add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost);
+  if (may_turn_up) add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::missed);
 }
 
 void CameraRelease::remember_run(RunId run) {
@@ -603,12 +516,6 @@ void CameraRelease::remember_run(RunId run) {
 void CameraRelease::forget_runs_before(RunId run) {
   std::erase_if(state_.runs, [&](RunId each) { return each < run; });
   state_.forgotten_before = std::max(state_.forgotten_before, run);
-}
-
-// An agent that went on past the stores' restart had no successor for them to forget.
-bool CameraRelease::may_have_missed_a_run_after(const Progress& progress) {
-  const ClusterTime from = owes_nothing() ? ClusterTime{} : state_.windows.front().from;
-  return std::exchange(forgotten_until_, {}) > std::max(progress.last_time, from);
 }
 
 void CameraRelease::note_second_in_touch() {

@@ -9,23 +9,12 @@ namespace framealign {
 namespace {
 
 constexpr Duration kWideTime = 10s;
-constexpr Duration kTimeToFindOut = 2s;   // that stores are not heard
 constexpr Duration kLiveSilence = 400ms;  // beyond a few frames' time
 constexpr Duration kAmpleTime = 600ms;    // for two retransmission timeouts, or to spread a burst of keyframes
 constexpr int kFramesOfSilence = 4;
 constexpr Duration kTimeToLookElsewhere = kPromisedMargin + 3 * kAdvanceInterval;  // credits can be that far apart
 // A store that new members push down a camera's ranking still holds frames that are not yet due.
 constexpr Duration kOldHolderTime = 3s;
-
-void note_restarts(Feed& feed) {
-  std::vector<MachineTime> restarts;
-  for (const CameraFetcher::Holder& holder : feed.supply.holders()) {
-    if (holder.listening_since > feed.unheard_since) restarts.push_back(holder.listening_since.value_or(MachineTime{}));
-  }
-  if (restarts.size() < kCopies) return;
-  std::ranges::sort(restarts, std::greater());
-  feed.stores_forgot_at = restarts[kCopies - 1];
-}
 
 }  // namespace
 
@@ -43,7 +32,7 @@ Feeds::Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rule
             }),
       search_timer_(host.make_timer([this] { pursue_searches(); })) {
   hello_.purpose = Purpose::read;
-  if (options.mode == OutputMode::live) sets_.first().connect_early(options.nodes);
+  sets_.first().connect_early(options.nodes);
 }
 
 Feed* Feeds::find(const std::string& camera) {
@@ -158,15 +147,7 @@ void Feeds::review_placement(MachineTime now) {
   }
   for (Feed* feed : active_) {
     CameraFetcher& supply = feed->supply;
-    if (!supply.blind(now)) {
-      feed->track.note_second_in_touch();
-      // The last store to answer, or to be listed again, may be the second that has restarted.
-      const auto has_answered = [](const CameraFetcher::Holder& holder) { return holder.presence.has_value(); };
-      if (supply.holders().size() >= kCopies && std::ranges::all_of(supply.holders(), has_answered))
-        feed->unheard_since.reset();
-    } else if (!feed->unheard_since) {
-      feed->unheard_since = now - kTimeToFindOut;
-    }
+    if (!supply.blind(now)) feed->track.note_second_in_touch();
     const bool starved = std::exchange(feed->deliveries_a_second_ago, supply.deliveries()) == supply.deliveries();
     // Its agent may be able to reach only stores far down the ranking.
     if (starved && supply.agent() <= AgentState::silent) widen(*feed, now);
@@ -264,10 +245,6 @@ Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& 
     return {};
   }
   if (!feed.supply.on_delivered(store, entry.header.position())) return {};
-  if (feed.patience.would_displace_spare(entry.header)) {
-    feed.track.note_run(entry.header.run);
-    return {};
-  }
   feed.balance.note_delivered(entry.payload.size());
   const bool could_be_live = std::chrono::microseconds(entry.header.age_us) < kMaxLiveAge;
   feed.rate.note_frame(left_out && could_be_live ? delivery.payload_bytes : entry.payload.size(), entry.header.rate);
@@ -290,7 +267,6 @@ Result<> Feeds::on_received(ReaderLink& store, const Notices& notices, Bytes& /*
   for (const auto& [slot, range] : notices.gone) {
     CameraRelease& track = feeds_[slot].track;
     feeds_[slot].supply.on_gone(store, range);
-    track.note_gone(range);
     range.run == Gap::kLaterRuns ? track.note_forgotten_runs() : track.note_run(range.run, range.end == 0);
   }
   for (const auto& [slot, range] : notices.held) feeds_[slot].supply.on_held(store, range, now);
@@ -303,10 +279,8 @@ Result<> Feeds::on_received(ReaderLink& store, const Notices& notices, Bytes& /*
 }
 
 Result<> Feeds::on_received(ReaderLink& store, const Presence& presence, Bytes& /*payload*/) {
-  const ClusterTime found_until(Duration(static_cast<int64_t>(presence.found_until_ns.value)));
-  if (presence.slot >= feeds_.size() || presence.newest_run >= uint64_t{1} << 63 || !plausible_time(found_until))
+  if (presence.slot >= feeds_.size() || presence.newest_run >= uint64_t{1} << 63)
     return failure("its news is malformed");
-  if (presence.silence_ns() != 0) saved_before_restart_ = std::max(saved_before_restart_, found_until);
   Feed& feed = feeds_[presence.slot];
   const size_t newcomers = newcomers_for(feed);
   // A run that is open while we watch is owed a gap, even if we get none of it before a later one takes its place.
@@ -318,7 +292,6 @@ Result<> Feeds::on_received(ReaderLink& store, const Presence& presence, Bytes& 
   feed.supply.on_presence(store, presence);
   if (const Duration listening(presence.listening_ns.value); listening > 0ns) feed.track.note_store_began(listening);
   if (presence.sole.value != 0) feed.track.note_store_began(0ns);  // it speaks for no earlier frame
-  if (feed.unheard_since) note_restarts(feed);
   if (newcomers_for(feed) > newcomers && !at_every_member(feed)) {
     keep_holders_until_ = host_.now() + kOldHolderTime;
     place(feed);

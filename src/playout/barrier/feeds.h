@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <deque>
 #include <map>
 #include <string>
@@ -10,7 +9,6 @@
 #include "playout/barrier/camera_fetcher.h"
 #include "playout/barrier/connection_sets.h"
 #include "playout/barrier/frame_finder.h"
-#include "playout/barrier/give_up_policy.h"
 #include "playout/barrier/load_balance.h"
 #include "playout/barrier/output.h"
 
@@ -32,15 +30,12 @@ struct Feed {
   MachineTime last_delivery = MachineTime::min();
   uint64_t deliveries_then = 0;
   int importance = 0;
-  GiveUpPolicy patience;
   SteadyAge age;
   Duration to_spare{};                    // of its latest frame, as that left the encoder
   bool in_a_hurry = false;                // its frames leave the encoder soon before they are due
   std::optional<MachineTime> wide_until;  // subscribed at every member, not only the likely ones
   uint64_t deliveries_a_second_ago = 0;
-  std::optional<MachineTime> stores_forgot_at;  // two restarted unheard; until its track is told
-  std::optional<MachineTime> unheard_since;     // until a review finds its stores heard again
-  uint64_t spread = 0;                          // as of its last placing
+  uint64_t spread = 0;  // as of its last placing
 };
 
 // An output's cameras, and its links to the stores that hold them.
@@ -69,8 +64,6 @@ class Feeds : private ReaderLink::Observer {
   void widen(Feed& feed, MachineTime now);
   bool at_every_member(const Feed& feed) const { return feed.supply.holders().size() >= view_.members.size(); }
   void advance(const Advance& credit, MachineTime now);
-  // The newest frame that a store had on disk when it started, if it has not heard some machine since.
-  ClusterTime saved_before_restart() const { return saved_before_restart_; }
   bool both_holders() const { return both_holders_; }
   auto links() const { return sets_.links(); }
   void maintain_links(MachineTime now);
@@ -105,7 +98,6 @@ class Feeds : private ReaderLink::Observer {
   size_t newcomers_ = 0;                 // until then, a camera that is added looks this much further down its ranking
   std::optional<Address> out_of_reach_;  // the one node that has lately been silent
   MachineTime out_of_reach_until_;
-  ClusterTime saved_before_restart_{};
   ConnectionSets sets_;
   std::deque<Feed> feeds_;  // by Camera::number, which is also the slot
   std::map<std::string, Feed*> by_name_;

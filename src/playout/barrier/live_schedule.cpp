@@ -18,7 +18,6 @@ constexpr Duration kSweepSlack = 50ms;
 constexpr Duration kFirstFetchTime = 25ms;
 constexpr Duration kConnectingTime = 400ms;  // the longest that the first group waits for the stores to answer
 constexpr Duration kConnectingPoll = 1ms;
-constexpr size_t kFetchLimit = 4096;
 
 // Seals each instant at its due time, whatever has arrived.
 class LiveSchedule final : public Schedule {
@@ -36,26 +35,20 @@ class LiveSchedule final : public Schedule {
     return start_after(std::max(earliest, parts_.rules.sealed + kInstantGrain));
   }
 
-  void prepare(CameraRelease& track) override { track.give_up_through(ClusterTime::max()); }
-
   Credit credit(const Now& now) override {
     // A store takes `since` to be falling due now, but a new output's first instant is still some way off.
     const ClusterTime since = std::min(parts_.rules.sealed, now.cluster.estimate - parts_.delay);
     return {std::max(since, now.cluster.estimate - kMaxLiveAge), now.cluster.estimate + now.skip + kCreditAhead};
   }
-  bool wants_more_credit(const Now& /*now*/) override { return false; }
 
   MachineTime needed_by(ClusterTime instant, const Now& now) const override {
     return now.when(instant + parts_.delay - kFetchBeforeDue);
   }
-  size_t fetch_limit() const override { return kFetchLimit; }
 
   void tick(const Now& now) override {
     still_connecting(now.machine);
     if (parts_.options.auto_delay) follow_cameras(now);
   }
-
-  bool on_notices(const Now& /*now*/) override { return false; }
 
   std::optional<MachineTime> ready_time(const EntryHeader& header, const Now& now) const override {
     if (header.instant <= parts_.rules.sealed && header.bundle_size == 1) return std::nullopt;

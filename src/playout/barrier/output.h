@@ -44,8 +44,7 @@ struct OutputOptions {
   // From Output::cursor(). It replaces `cameras`, `delay` and the starting point.
   std::vector<std::byte> cursor;
   ClockOptions clock{.coarse = true};
-  Duration stream_latency{};   // that its owner adds after `delay`; status quotes the sum, which is what the user set
-  bool knows_its_end = false;  // complete: it is closed once past all that it wants, however far behind it is then
+  Duration stream_latency{};  // that its owner adds after `delay`; status quotes the sum, which is what the user set
 };
 
 // A subscription to some cameras: the barrier and its cursor.
@@ -64,32 +63,16 @@ class Output {
   virtual std::vector<std::byte> cursor() const = 0;           // the place just after the last group given
 
   virtual Result<> add_camera(const std::string& name) = 0;
-  // For a recorder that finds a camera late. Its frames from `since` that the output has passed come in gaps.
+  // For a replay that finds a camera late. Its frames from `since` that the output has passed come in gaps.
   virtual Result<> add_camera_since(const std::string& name, ClusterTime /*since*/) { return add_camera(name); }
   virtual void drop_camera(const std::string& name) = 0;
   // Where its links are too small, a live output sheds its least important cameras. Among equals, the later go first.
   virtual Result<> set_importance(const std::string& /*camera*/, int /*importance*/) { return {}; }
   virtual void set_priority(int8_t /*priority*/) {}
+  virtual void set_patience(Duration /*patience*/) {}
   virtual void set_join_time(Duration /*time*/) {}  // for cameras that have yet to start
   // One saved frame of a subscribed camera, by number, whatever its kind.
   virtual void fetch(const std::string& camera, RunId run, uint64_t seq, std::function<void(Result<Frame>)> done) = 0;
-
-  // For a recorder: its file has no picture for so many periods. The cluster cannot know of frames that were never
-  // made.
-  virtual void note_hole(const std::string& /*camera*/, uint64_t /*frames*/) {}
-  // Every group so far is in its files. From the first call on, status is told only how far it has written.
-  virtual void note_written() {}
-
-  // With `keep_unaligned`, groups go on past a hole that a backlog may fill. Saved frames wait behind it, so an output
-  // that is to end at `time` must go on while this holds.
-  virtual bool owes_frames_before(ClusterTime /*time*/) { return false; }
-
-  // For a recorder that is about to end. It goes on to a spare's frames, and names what the machine before may have.
-  // With `keep_unaligned`, it also passes a silent machine, whose frames its cursor can still get.
-  virtual void stop_waiting_for_machines() {}
-  virtual void stop_waiting_for_machine_of(const std::string& /*camera*/) {}  // one that it is about to drop
-  // For that reason, a camera that it still has may lack frames from before `time`.
-  virtual bool has_passed_silent_machine(ClusterTime /*time*/) const { return false; }
 
   virtual std::optional<ClockReading> now() const = 0;
   virtual const View& view() const = 0;

@@ -21,7 +21,7 @@ struct Now {
   }
 };
 
-// What differs between a live output and a complete one: when to ask for frames, and when to seal an instant.
+// When a live output asks for frames, and when it seals an instant.
 class Schedule {
  public:
   struct Parts {
@@ -50,32 +50,22 @@ class Schedule {
   };
 
   static std::unique_ptr<Schedule> live(const Parts& parts);
-  static std::unique_ptr<Schedule> complete(const Parts& parts);
   virtual ~Schedule() = default;
 
   // The time that the other calls are to go by.
-  virtual Now follow(const Now& present) { return present; }
+  virtual Now follow(const Now& present) = 0;
   // Its time, if it has yet to leave an era that the clock has left.
-  virtual std::optional<ClockReading> time_behind(MachineTime /*now*/) const { return {}; }
+  virtual std::optional<ClockReading> time_behind(MachineTime now) const = 0;
   // The first instant of a camera that is added now. `first`: the output is starting, with no cursor.
   virtual ClusterTime start_for_camera(const Now& now, bool first) = 0;
-  virtual void prepare(CameraRelease& track) = 0;
   virtual Credit credit(const Now& now) = 0;
-  virtual bool wants_more_credit(const Now& now) = 0;  // before the next regular Advance
   virtual MachineTime needed_by(ClusterTime instant, const Now& now) const = 0;
-  virtual size_t fetch_limit() const = 0;
 
   virtual void tick(const Now& now) = 0;
-  virtual bool on_notices(const Now& now) = 0;  // whether a group may have become ready
   // When next() could first give a group because of this entry.
   virtual std::optional<MachineTime> ready_time(const EntryHeader& header, const Now& now) const = 0;
   virtual Next next(const Now& now) = 0;
-  virtual bool is_replay() const { return false; }
-  // Whether closing it now would leave it without saved frames that it is meant to have.
-  virtual bool is_cut_short(const Now& /*now*/) const { return false; }
-  virtual bool blind(const Feed& feed, ClusterTime /*instant*/, MachineTime now) const {
-    return feed.supply.blind(now);
-  }
+  virtual bool blind(const Feed& feed, ClusterTime instant, MachineTime now) const = 0;
 };
 
 }  // namespace framealign

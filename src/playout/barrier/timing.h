@@ -23,21 +23,15 @@ static_assert(kFetchBeforeDue < kPromisedMargin);
 // A very short delay leaves no frame that much time.
 constexpr Duration oldest_in_time(Duration delay) { return delay - std::min(kPromisedMargin, delay / 3); }
 
-// Staying this far behind the present lets stores send a recorder batches, and not frame by frame.
+// A complete output stays this far behind the present. By then a jump of the time has been measured.
 inline constexpr Duration kRecorderTrail = 450ms;
 // A camera with no open run may still produce frames this old: 2 s in an encoder, and 2 s until a cut is noticed.
 inline constexpr Duration kEncoderAllowance = 4500ms;
 // Agents reconnect, and tell of their runs, sooner than this.
 inline constexpr Duration kQuietWait = 5s;
-// For one store, which seldom holds an only copy.
-inline constexpr Duration kAbsenceWait = 10s;
 // For a machine or a node that makes no progress. A machine that is cut off for 60 s must lose nothing.
 inline constexpr Duration kDefaultPatience = 2min;
 static_assert(kDefaultPatience > kLeastHistory);
-// A recorder waits for a silent camera while the history lasts. After this long it moves on, if that loses nothing.
-inline constexpr Duration kWhileHistoryLasts = Duration::max();
-inline constexpr Duration kSilenceLimit = 5min;
-static_assert(kSilenceLimit > 2 * kDefaultHistory);
 
 // Frames at or before this instant might be past the age limit by the time that an application has them.
 constexpr ClusterTime too_old_at(const ClockReading& now) {

@@ -407,14 +407,4 @@ bool CameraMerge::is_stuck() const {
              });
 }
 
-bool CameraMerge::owes_frames_before(ClusterTime time, const Listing& listing) const {
-  return subscribed() && std::ranges::any_of(lanes_, [&](const Lane& lane) {
-           const auto source = listing.sources.find(lane.supply.listed().source);
-           const bool is_heard = source != listing.sources.end() && source->second.heard;
-           const bool can_come = lane.wait == Lane::Wait::fetching || (is_heard && !has_counted_all(lane));
-           if (!lane.supply.steps().empty()) return lane.supply.steps().front().time < time;
-           return !lane.supply.is_used_up() && can_come && lane.supply.reach() < time;
-         });
-}
-
 }  // namespace framealign

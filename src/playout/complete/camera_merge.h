@@ -90,8 +90,6 @@ class CameraMerge {
   void close(Group& group, Closing how, const Patience& patience);
 
   bool is_stuck() const;  // on entries that are not held, just where the output is
-  bool owes_frames_before(ClusterTime time,
-                          const Listing& listing) const;  // that are saved, or that a source which is heard will save
   bool has_runs() const { return !lanes_.empty() || !remembered_.empty(); }
   Duration lag() const { return lag_; }  // how far behind the present it must stay to have its next frame
   const Camera& camera() const { return camera_; }

@@ -89,13 +89,12 @@ class CompleteOutput final : public Output {
                         .number = ++reports_,
                         .complete = true,
                         .delay = options_.delay,
-                        .last_instant = written_.value_or(rules_.sealed),
+                        .last_instant = rules_.sealed,
                         .cameras = static_cast<uint32_t>(active_.size()),
                         .frames = frames_released_,
                         .gaps = gaps_.totals()};
-    for (const auto& [camera, frames] : holes_) report.holes.push_back({camera, frames});
     report.priority = options_.priority;
-    report.replay = is_replay() && !options_.knows_its_end;
+    report.replay = is_replay();
     for (const CameraMerge* camera : active_) {
       if (camera->subscribed()) report.watched.push_back({camera->camera().name, supply_of(*camera)});
     }
@@ -146,20 +145,13 @@ class CompleteOutput final : public Output {
     if (find(camera) != nullptr) return {};
     return failure("{} is given an importance, but is not among the output's cameras", camera);
   }
+  void set_patience(Duration patience) override { patience_.set_limit(patience); }
   void set_priority(int8_t priority) override { options_.priority = priority; }
 
   void fetch(const std::string& name, RunId run, uint64_t seq, std::function<void(Result<Frame>)> done) override {
     const CameraMerge* camera = find(name);
     if (!lookup_) lookup_.emplace(host_, options_.name, reader_->view());
     lookup_->find(camera != nullptr ? &camera->camera() : nullptr, run, seq, std::move(done));
-  }
-
-  void note_hole(const std::string& camera, uint64_t frames) override { holes_[camera] += frames; }
-  void note_written() override { written_ = rules_.sealed; }
-
-  bool owes_frames_before(ClusterTime time) override {
-    return std::ranges::any_of(
-        active_, [&](const CameraMerge* camera) { return camera->owes_frames_before(time, reader_->listing()); });
   }
 
   std::optional<ClockReading> now() const override { return reader_->now(); }
@@ -332,7 +324,9 @@ class CompleteOutput final : public Output {
     const ClusterTime reached = std::clamp(watermark_, rules_.sealed, std::max(rules_.sealed, rules_.now));
     // They take turns, since a group needs all of them and the stores serve fetches in order.
     for (std::vector<CameraMerge*> hungry = active_; !hungry.empty();)
-      std::erase_if(hungry, [&](CameraMerge* camera) { return !camera->fetch(*reader_, {share, reached + kReadAhead}, on_fetched_); });
+      std::erase_if(hungry, [&](CameraMerge* camera) {
+        return !camera->fetch(*reader_, {share, reached + kReadAhead}, on_fetched_);
+      });
   }
 
   // A conductor that has lost the list of jumps publishes a stand-in, by which no earlier frame is in order. The other
@@ -381,7 +375,7 @@ class CompleteOutput final : public Output {
   CameraMerge::Closing manner_of_closing() {
     using enum CameraMerge::Closing;
     const bool has_time = read_time();
-    if (options_.knows_its_end || options_.start) return replay;
+    if (options_.start) return replay;
     if (is_replay()) return std::ranges::any_of(active_, &CameraMerge::is_stuck) ? behind : replay;
     Duration lag{};
     for (const CameraMerge* camera : active_) lag = std::max(lag, camera->lag());
@@ -445,8 +439,6 @@ class CompleteOutput final : public Output {
 
   // For status.
   GapTally gaps_;
-  std::map<std::string, uint64_t> holes_;
-  std::optional<ClusterTime> written_;
   uint64_t frames_released_ = 0;
   uint64_t reports_ = 0;
   bool said_goodbye_ = false;

@@ -15,6 +15,7 @@ class Patience {
 
   explicit Patience(Duration limit) : limit_(limit) {}
 
+  void set_limit(Duration limit) { limit_ = limit; }
   void follow(const Listing& listing, size_t members, MachineTime now);
   // Somebody waits for a replay, so it does not wait for sources that nobody knows of. Nor is what was saved before the
   // nodes restarted kept from it by a machine that they have not heard since.
