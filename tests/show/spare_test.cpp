@@ -189,6 +189,8 @@ class NotedAgent : public Successor {
 
 TEST_F(NotedAgent, AMachineThatIsBackUnderANewAddressWithNothingHoldsUpNobody) {
   crash();
+  spare.agent->finish([] {});
+  rig.world.run_for(2s);
   spare.spool.contents().side_files = machine.spool.contents().side_files;
   start_there();
   move_to_spare();

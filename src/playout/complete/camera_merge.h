@@ -52,6 +52,7 @@ struct Lane {
   std::optional<Patience::Mark> progressed;
   ClusterTime excused_through{};
   std::optional<Patience::Mark> below_floor_since;
+  uint32_t era = 0;         // of its last step that was taken
   bool is_hurried = false;  // it has been below the floor for a while
   Lifetime lifetime;
 };
@@ -126,6 +127,7 @@ class CameraMerge {
   void begin_step(Lane& lane);
   std::optional<GapReason> objection_to(const Lane& lane, const Group& group) const;
   bool admits_era(const Lane& lane, const EntryHeader& header) const;
+  bool is_of_an_overtaken_era(const Lane& lane, const EntryHeader& header) const;
   bool is_superseded(const Lane& lane) const;
   bool is_outranked(const Lane& lane, ClusterTime first, ClusterTime last) const;
   bool has_references(const Lane& lane, bool of_any_kind) const;

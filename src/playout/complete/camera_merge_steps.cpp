@@ -217,7 +217,8 @@ void CameraMerge::name_missing(Lane& lane, Group& group) {
 
 std::optional<GapReason> CameraMerge::objection_to(const Lane& lane, const Group& group) const {
   const EntryHeader& header = lane.supply.steps().front().entry->header;
-  if (!header.is_placed() || !admits_era(lane, header)) return GapReason::unsynced;
+  if (!header.is_placed() || !admits_era(lane, header) || is_of_an_overtaken_era(lane, header))
+    return GapReason::unsynced;
   if (header.instant < windows_.front().from)
     return is_of_another_era(header) ? GapReason::unsynced : GapReason::awaiting_keyframe;
   if (is_superseded(lane) || (header.instant == group.instant && given_at_ == group.instant))
@@ -241,6 +242,16 @@ bool CameraMerge::admits_era(const Lane& lane, const EntryHeader& header) const 
   if (place.seq == place.bundle || place.run != decoding_) return false;
   if (place.broken_from >= header.bundle_end() && !rules_.order.reaches_back(header)) return true;
   return header.index < references_end(*lane.supply.steps().front().bundle, place);
+}
+
+// Nodes that come back on old disks can begin an era below the times of the last, so two runs that only seem to overlap
+// were captured one after the other.
+bool CameraMerge::is_of_an_overtaken_era(const Lane& lane, const EntryHeader& header) const {
+  const uint32_t released = rules_.order.last_released().era;
+  return lane.place.seq == lane.place.bundle && std::ranges::any_of(lanes_, [&](const Lane& other) {
+           const bool was_reached = released == 0 ? header.era < rules_.subscribing_era : released > header.era;
+           return other.rank() > lane.rank() && other.era > header.era && was_reached;
+         });
 }
 
 // Where two runs overlap, the one on air is grouped, and of two on air the later. A bundle goes or stays whole.
@@ -326,6 +337,7 @@ void CameraMerge::step_over(Lane& lane, bool given) {
     place.last_time = std::max(place.last_time, step.time);
     if (place.is_vouched_for) covered_through_ = std::max(covered_through_, step.time);
     place.rate = header->rate;
+    lane.era = header->era;
     if (place.run == decoding_ && place.bundle == place.seq)
       decoder_at_ = place.broken_from == Progress::kIntact ? Position{place.run, place.seq - 1} : Position{};
   } else {

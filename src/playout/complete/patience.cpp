@@ -32,6 +32,8 @@ void Patience::follow(const Listing& listing, size_t members, MachineTime now) {
     members_fell_silent_ = run_for_;
   silent_members_ = listing.silent_members;
   unknown_through_ = listing.unknown_through;
+  goes_on_blind_ = unknown_through_ == ClusterTime{} && listing.silent_members.size() < members &&
+                   (goes_on_blind_ || is_brisk() || is_over(members_fell_silent_, true));
   saved_before_restart_ = listing.saved_before_restart;
 
   std::erase_if(sources_, [&](const auto& each) {
@@ -80,8 +82,7 @@ bool Patience::has_run_out(Mark since, Standing standing, uint64_t source) const
 }
 
 ClusterTime Patience::bound_on_unknown_runs(ClusterTime now) const {
-  const bool goes_on_blind = unknown_through_ == ClusterTime{} && (is_brisk() || is_over(members_fell_silent_, true));
-  return std::min(bound_, goes_on_blind ? now - kEncoderAllowance : unknown_through_ - kNewSourceSlack) - kInstantLead;
+  return std::min(bound_, goes_on_blind_ ? now - kEncoderAllowance : unknown_through_ - kNewSourceSlack) - kInstantLead;
 }
 
 bool Patience::may_lack_whole_sources() const { return silent_members_.size() >= kCopies; }

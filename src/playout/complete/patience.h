@@ -46,6 +46,7 @@ class Patience {
 
   Duration limit_;
   bool is_replay_ = false;
+  bool goes_on_blind_ = false;  // without the silent members, until enough of them are back
   ClusterTime saved_before_restart_{};
   Mark run_for_{};
   std::optional<MachineTime> followed_at_;

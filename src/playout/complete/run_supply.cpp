@@ -44,7 +44,8 @@ std::optional<Range> RunSupply::next_fetch(const Limits& limits) {
   if (is_used_up_ || listed_.stretches.empty()) return std::nullopt;
   const uint64_t by_size = limits.bytes / std::max<uint64_t>(listed_.usual_entry_bytes, 1);
   uint64_t most = std::clamp(std::min(by_size, 2 * fetched_), kFewestEntries, kMostEntries);
-  const uint64_t at_once = std::clamp<uint64_t>(kBytesAtOnce / std::max<uint64_t>(listed_.usual_entry_bytes, 1), 1, kMostAtOnce);
+  const uint64_t at_once =
+      std::clamp<uint64_t>(kBytesAtOnce / std::max<uint64_t>(listed_.usual_entry_bytes, 1), 1, kMostAtOnce);
   const uint64_t window = most;
   if (steps_.empty() && fetching_.empty()) most += std::min<uint64_t>(hand_.size(), kMaxBundleFrames);  // a long bundle
 
