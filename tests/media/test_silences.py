@@ -197,6 +197,14 @@ class SilencesTest(unittest.TestCase):
         ingest.wait(PATIENCE)
         self.assertIn("150 of 150 frames are saved", self.log_of("door"))
 
+    def test_a_picture_of_several_slices_does_not_wait_out_a_still_over_rtsp(self) -> None:
+        _, ingest, encoder = self.rtsp_camera(4)
+        self.assertEqual(self.studio.shell(encoder.replace("-g 200", "-g 200 -slices 3")).wait(4 + PATIENCE), 0)
+        time.sleep(1)
+        ingest.terminate()
+        ingest.wait(PATIENCE)
+        self.assertIn("120 of 120 frames are saved", self.log_of("door"))
+
     def test_an_rtsp_camera_may_be_slow_over_each_answer(self) -> None:
         camera = self.enterContext(closing(RtspCamera([free_port()], RTSP_DESCRIPTION, "a:b")))
         camera.answers_after = 1.5

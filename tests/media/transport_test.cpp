@@ -431,6 +431,35 @@ TEST(Transport, WhatAFullSocketDropsIsALossWhateverTheCountersSay) {
   for (const Packet& picture : out.pictures) EXPECT_LT(picture.payload.size(), 1'000'000);
 }
 
+TEST(Transport, AGroupTakesManyReadersAndAnyOtherAddressOne) {
+  const auto host = must(RealHost::create());
+  const Address own = free_address();
+  const Descriptor first = must(listen_udp(own, *host));
+  EXPECT_FALSE(listen_udp(own, *host));
+  const Address group{"239.255.77.1", free_address().port};
+  const Result<Descriptor> member = listen_udp(group, *host);
+  if (!member) GTEST_SKIP() << "this machine has no route for multicast: " << member.error();
+  EXPECT_TRUE(listen_udp(group, *host));
+}
+
+// So a picture that lost so many packets passes as good, unless its length is stated.
+TEST(Twins, APictureThatLostSixteenPacketsOfBareUdpAndAShorterPicture) {
+  constexpr ptrdiff_t kPayloadBytes = kTsPacketBytes - 4;
+  const auto stream_of = [](size_t size, bool has_length) {
+    made::Frame frame = sources()[0].frames[0];
+    frame.bytes.resize(frame.bytes.size() + size, std::byte{'x'});
+    std::vector<Pes> packets = one_pes_each({frame, sources()[0].frames[1]});
+    for (Pes& pes : packets) pes.has_length = has_length;
+    return transport_stream(Codec::h264, packets);
+  };
+  for (const bool has_length : {false, true}) {
+    Buffer damaged = stream_of(60 * kPayloadBytes, has_length);
+    const auto within = std::ranges::search_n(damaged, kPayloadBytes, std::byte{'x'}).end();
+    damaged.erase(within, within + 16 * kTsPacketBytes);
+    EXPECT_EQ(damaged == stream_of(44 * kPayloadBytes, has_length), !has_length);
+  }
+}
+
 TEST(Transport, AReadErrorIsNotTheEndOfTheInput) {
   const auto host = must(RealHost::create());
   Collector out;
@@ -463,9 +492,8 @@ TEST(Endpoint, KeepsPasswordsAndKeysOutOfItsName) {
   EXPECT_EQ(camera.login, "admin:p%40ss%2Fword");
   EXPECT_EQ(camera.path, "/main?x=1");
   EXPECT_EQ(must(Endpoint::parse("rtsp://admin@[::1]:8554", {.passphrase = "a:% "})).login, "admin:a:%25%20");
-  const std::string longest(121, 'p');
+  const std::string longest(500, 'p');
   EXPECT_EQ(must(Endpoint::parse("rtsp://admin@[::1]", {.passphrase = longest})).login, "admin:" + longest);
-  EXPECT_FALSE(Endpoint::parse("rtsp://admin@[::1]", {.passphrase = longest + 'p'}));
   EXPECT_EQ(must(Endpoint::parse("rtmp://127.0.0.1/live/key", {})).url(), "rtmp://127.0.0.1:1935");
 }
 

@@ -22,7 +22,7 @@ constexpr int kDatagramBytes = 7 * 188;
 constexpr int kSocketBufferBytes = 8 << 20;  // a keyframe comes as one burst; the system caps this
 constexpr int kLeastReceiveBufferBytes = 2 << 20;
 
-// Only what an address cannot hold, since libavformat has little room for a login.
+// Only what an address cannot hold.
 std::string escaped(char letter) {
   const auto byte = static_cast<unsigned char>(letter);
   const bool plain = byte > ' ' && byte <= '~' && std::string_view("%/?#@").find(letter) == std::string_view::npos;
@@ -76,12 +76,7 @@ Result<> read_with_path(Endpoint& endpoint, std::string_view text) {
     endpoint.login += ':';
     for (const char letter : std::exchange(endpoint.srt.passphrase, {})) endpoint.login += escaped(letter);
   }
-  constexpr size_t kLongestLogin = 127;  // libavformat cuts off the rest
-  if (endpoint.login.size() <= kLongestLogin) return {};
-  return failure(
-      "the user and password can have {} characters in all; a space, any of %/?#@ or a byte beyond ASCII counts as "
-      "three",
-      kLongestLogin - 1);
+  return {};
 }
 
 Result<> check_passphrase(const Endpoint& endpoint) {
@@ -157,7 +152,10 @@ Result<Owned<AVIOContext>> Endpoint::open_to_write(const KeepWaiting& keep_waiti
 Result<Descriptor> listen_udp(const Address& numeric, Host& host) try {
   const asio::ip::udp::endpoint at(asio::ip::make_address(numeric.host), numeric.port);
   asio::io_context context;
-  asio::ip::udp::socket socket(context, at);
+  asio::ip::udp::socket socket(context, at.protocol());
+  // Each reader of a group gets every datagram. Readers of any other address would take them from each other.
+  socket.set_option(asio::socket_base::reuse_address(at.address().is_multicast()));
+  socket.bind(at);
   socket.set_option(asio::socket_base::receive_buffer_size(kSocketBufferBytes));
   asio::socket_base::receive_buffer_size granted;
   socket.get_option(granted);

@@ -173,6 +173,11 @@ std::optional<SoundHead> read_sound_head(uint32_t format, ByteView bytes) {
   return codec == Codec::opus ? read_opus(bytes) : std::nullopt;
 }
 
+bool is_one_adts_frame(ByteView bytes) {
+  const std::optional<SoundHead> head = read_adts(bytes);
+  return head && head->size == bytes.size();
+}
+
 std::vector<std::byte> sound_setup(uint32_t format, ByteView frame) {
   const std::optional<Codec> codec = codec_of(format);
   if (codec == Codec::aac) return unwrap_adts(frame).config;

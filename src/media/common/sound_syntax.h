@@ -17,6 +17,7 @@ struct SoundHead {
 };
 // Of the frame at the start of `bytes`. An Opus packet is all of them.
 std::optional<SoundHead> read_sound_head(uint32_t format, ByteView bytes);
+bool is_one_adts_frame(ByteView bytes);
 
 // What a decoder must be told: an AudioSpecificConfig or an OpusHead. Of the others, it is their layer and channels.
 std::vector<std::byte> sound_setup(uint32_t format, ByteView frame);

@@ -17,9 +17,15 @@ void SoundFramer::add(const Piece& piece, std::deque<Packet>& out) {
 
   ptrdiff_t at = 0;
   while (const size_t used = take_at(at, piece.arrival, out)) at += static_cast<ptrdiff_t>(used);
+  pieces_skipped_ = in_step_ ? 0 : pieces_skipped_ + 1;
   held_.erase(held_.begin(), held_.begin() + at);
   for (auto& [start, timing] : stamps_) start -= at;
   while (stamps_.size() > 1 && stamps_[1].first <= 0) stamps_.pop_front();
+}
+
+bool SoundFramer::is_unreadable() const {
+  constexpr size_t kMostSkipped = 16;
+  return pieces_skipped_ > kMostSkipped;
 }
 
 // Gives how many bytes it has used, which is none if it needs more.

@@ -15,6 +15,7 @@ class SoundFramer {
   void add(const Piece& piece, std::deque<Packet>& out);
 
   uint32_t format() const { return format_; }
+  bool is_unreadable() const;  // many pieces have come, and no frame
   bool lacks_channel_list() const { return lacks_channel_list_; }
 
  private:
@@ -28,6 +29,7 @@ class SoundFramer {
   bool in_step_ = false;  // `held_` starts with a frame
   std::vector<std::byte> channel_list_;
   bool lacks_channel_list_ = false;
+  size_t pieces_skipped_ = 0;  // in a row
 };
 
 }  // namespace framealign::media

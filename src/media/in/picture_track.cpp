@@ -57,12 +57,12 @@ Result<> PictureTrack::refuse(const std::string& cause) {
 
 Result<> PictureTrack::tend(MachineTime now) {
   if (!framer_ || now - last_piece_ < kPausedAfter) return {};
-  if (now - last_heard_ > kEncoderGoneAfter) return note_silence();
+  if (now - last_heard_ > kLongSilence) return note_silence();
   framer_->pause(framed_);
   if (auto taken = take_framed(); !taken) return taken;
   if (!has_started()) return {};
   // The still itself must not wait for the pictures after it.
-  if (now - last_piece_ > kEncoderGoneAfter) return flush();
+  if (now - last_piece_ > kLongSilence) return flush();
   retimer_->pause(now - last_piece_);
   return send_timed();
 }

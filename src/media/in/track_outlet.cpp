@@ -51,7 +51,7 @@ Result<> TrackOutlet::refuse(const std::string& cause) {
 }
 
 void TrackOutlet::tend(MachineTime now) {
-  if (now - last_used_ > kEncoderGoneAfter && (refused() || !is_picture_)) end_run();
+  if (now - last_used_ > kLongSilence && (refused() || !is_picture_)) end_run();
   const auto [severity, text] = describe(now);
   if (text == std::exchange(reported_, text) || text.empty()) return;
   std::string detail;

@@ -4,51 +4,22 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
-#include <sstream>
 #include <utility>
 
 #include "media/transport/inputs.h"
 #include "media/transport/rtp_stream.h"
+#include "media/transport/sdp.h"
 
 namespace framealign::media {
 namespace {
 
 constexpr int kDatagramsAtOnce = 64;
 
-// A port to listen at, and what the sender says comes there.
-struct Medium {
-  Address address;
-  std::string description;
-  bool is_picture = true;
-};
-
-// The picture comes first. libavformat reads the rest of each description.
 Result<std::vector<Medium>> read_sdp(const std::string& path) {
   const Result<std::string> text = read_file(path);
   if (!text) return tl::unexpected(text.error());
-  std::vector<Medium> media(1);  // the first holds what the session says of them all
-  std::istringstream lines(*text);
-  for (std::string line; std::getline(lines, line);) {
-    std::istringstream words(line);
-    std::string first;
-    words >> first;
-    if (first.starts_with("m=")) {
-      media.push_back({.address = media.front().address, .is_picture = first == "m=video"});
-      words >> media.back().address.port;
-    }
-    if (std::string& host = media.back().address.host; first == "c=IN" && words >> first >> host) {
-      host.resize(std::min(host.find('/'), host.size()));
-    } else {
-      media.back().description += line + '\n';
-    }
-  }
-  media.erase(media.begin());
-  std::erase_if(media,
-                [](const Medium& medium) { return !medium.is_picture && !medium.description.starts_with("m=audio"); });
-  const auto sounds = std::ranges::stable_partition(media, &Medium::is_picture);
-  if (sounds.begin() != media.begin()) media.erase(media.begin() + 1, sounds.begin());
+  std::vector<Medium> media = SessionDescription::parse(*text).media;
   if (media.empty()) return failure("{} describes no picture or sound", path);
-  media.resize(std::min(media.size(), media.front().is_picture ? kMaxTracks : kMaxSoundTracks));
   return media;
 }
 

@@ -19,26 +19,15 @@ Result<> Demuxer::open(const char* format, Read read, const Dictionary::Entries&
   io_.reset(avio_alloc_context(static_cast<uint8_t*>(av_malloc(kLargestDatagram)), kLargestDatagram, 0, this, call_read,
                                {}, {}));
   invariant(io_ != nullptr);
-  return check(open_with(format, nullptr, options, {}), std::string("read ") + format);
-}
-
-int Demuxer::open_url(const char* format, const std::string& url, const Dictionary::Entries& options,
-                      const KeepWaiting& keep_waiting) {
-  return open_with(format, url.c_str(), options, interrupt_from(keep_waiting));
-}
-
-int Demuxer::open_with(const char* format, const char* url, const Dictionary::Entries& options,
-                       AVIOInterruptCB interrupt) {
   AVFormatContext* context = avformat_alloc_context();
   invariant(context != nullptr && packet_);
   context->pb = io_.get();
-  context->interrupt_callback = interrupt;
   context->flags |= AVFMT_FLAG_NOPARSE | AVFMT_FLAG_NOFILLIN;
   context->correct_ts_overflow = 0;
   context->max_probe_packets = 1;  // every stream waits while one is probed
-  const int code = avformat_open_input(&context, url, av_find_input_format(format), Dictionary(options).get());
+  const int code = avformat_open_input(&context, nullptr, av_find_input_format(format), Dictionary(options).get());
   context_.reset(context);
-  return code;
+  return check(code, std::string("read ") + format);
 }
 
 // libavformat reads a two-way context without buffering. What it writes, its receiver reports, goes nowhere.
@@ -49,10 +38,7 @@ void Demuxer::read_datagrams() {
   io_->eof_reached = 0;
 }
 
-bool Demuxer::await_next() { return has_next_ = next() != nullptr; }
-
 const AVPacket* Demuxer::next() {
-  if (std::exchange(has_next_, false)) return packet_.get();
   av_packet_unref(packet_.get());
   return av_read_frame(context_.get(), packet_.get()) < 0 ? nullptr : packet_.get();
 }

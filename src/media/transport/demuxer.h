@@ -17,13 +17,9 @@ class Demuxer {
   Demuxer& operator=(const Demuxer&) = delete;
 
   Result<> open(const char* format, Read read, const Dictionary::Entries& options);
-  // Gives libav's code. `keep_waiting` must outlive this.
-  int open_url(const char* format, const std::string& url, const Dictionary::Entries& options,
-               const KeepWaiting& keep_waiting);
   void read_datagrams();  // from now on, each read is one packet of the format, and an end means only "none yet"
 
   const AVPacket* next();  // valid until the next call; null at an end or an error
-  bool await_next();       // whether next() has one to give
   const AVFormatContext& context() const { return *context_; }
 
  private:
@@ -32,13 +28,10 @@ class Demuxer {
     void operator()(AVIOContext* io) const;
   };
 
-  int open_with(const char* format, const char* url, const Dictionary::Entries& options, AVIOInterruptCB interrupt);
-
   Read read_;
   std::unique_ptr<AVIOContext, Close> io_;
   std::unique_ptr<AVFormatContext, Close> context_;
   Owned<AVPacket> packet_{av_packet_alloc()};
-  bool has_next_ = false;
 };
 
 }  // namespace framealign::media

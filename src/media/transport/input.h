@@ -12,8 +12,10 @@ namespace framealign::media {
 
 inline constexpr int kLargestDatagram = 1 << 16;
 inline constexpr Duration kInputPollInterval = 50ms;
-inline constexpr Duration kEncoderGoneAfter = 10s;
+inline constexpr Duration kLongSilence = 10s;
 inline constexpr Duration kReconnectInterval = 250ms;
+inline constexpr std::string_view kNoCaptureTimes =
+    "RTSP and RTMP cannot show when a frame was captured; declare the encoder's delay with --declared-delay-ms";
 
 // Takes what an input finds.
 class PieceSink {

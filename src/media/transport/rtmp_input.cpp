@@ -4,22 +4,58 @@
 #include <array>
 #include <asio/ip/tcp.hpp>
 #include <atomic>
+#include <cstdarg>
 #include <future>
+#include <mutex>
 #include <thread>
 #include <utility>
 
+#include "media/transport/flv_reader.h"
 #include "media/transport/inputs.h"
-#include "media/transport/session_reader.h"
 
 namespace framealign::media {
 namespace {
 
 // A new caller replaces one that has been silent this long, and is turned away if the old one goes on.
 constexpr Duration kReplacedAfter = 1s;
+constexpr Duration kSessionSilentAfter = 5s;
 
 // libavformat's RTMP listener takes any caller, and logs the path that it gave only where that differs from its own.
 // So it listens at a path that is nobody's.
 constexpr std::string_view kNobodysPath = "/\x01/\x01";
+
+struct CallersPath {
+  std::optional<std::string> application;
+  std::optional<std::string> stream_key;
+};
+
+thread_local CallersPath heard_path;
+
+void watch_log_for_paths() {
+  static std::once_flag once;
+  std::call_once(once, av_log_set_callback, [](void* source, int level, const char* format, va_list arguments) {
+    if (std::string_view(format).starts_with("Unexpected stream %s")) {
+      heard_path.stream_key = va_arg(arguments, const char*);
+    } else if (std::string_view(format).starts_with("App field don't match up: %s")) {
+      heard_path.application = va_arg(arguments, const char*);
+    } else {
+      av_log_default_callback(source, level, format, arguments);
+    }
+  });
+}
+
+// False at the stream's end.
+bool read_more(AVIOContext& stream, size_t size, std::vector<std::byte>& onto) {
+  onto.resize(onto.size() + size);
+  const auto wanted = static_cast<int>(size);
+  return avio_read(&stream, reinterpret_cast<unsigned char*>(onto.data() + onto.size() - size), wanted) == wanted;
+}
+
+bool read_tag(AVIOContext& stream, std::vector<std::byte>& tag) {
+  tag.clear();
+  return read_more(stream, FlvReader::kTagHeaderBytes, tag) &&
+         read_more(stream, FlvReader::size_of_tag(tag) - tag.size(), tag);
+}
 
 // libavformat does not say which socket it has accepted.
 std::optional<int> connection_at(const Address& ours, int other_than = -1) {
@@ -56,7 +92,7 @@ void probe_while_silent(int connection) {
 class RtmpInput final : public Input {
  public:
   RtmpInput(Endpoint from, PieceSink& sink, Host& host) : from_(std::move(from)), sink_(sink), host_(host) {
-    watch_session_log();
+    watch_log_for_paths();
   }
 
   ~RtmpInput() override { stopping_ = true; }
@@ -75,7 +111,7 @@ class RtmpInput final : public Input {
  private:
   struct Call {
     KeepWaiting keep_waiting;
-    Demuxer demuxer;
+    Owned<AVIOContext> stream;  // of FLV
     int code = 0;
     CallersPath path;
 
@@ -95,9 +131,12 @@ class RtmpInput final : public Input {
       // Nothing listens during a handshake, and an encoder whose stream has just ended will call again.
       return !stopping_ && now - alone_at < (came_second && connection_ < 0 ? kReplacedAfter : kSessionSilentAfter);
     };
-    call->code = call->demuxer.open_url("flv", from_.url() + std::string(kNobodysPath),
-                                        {{"rtmp_listen", "1"}, {"protocol_whitelist", "rtmp,tcp"}}, call->keep_waiting);
-    call->path = take_callers_path();
+    const AVIOInterruptCB interrupt = interrupt_from(call->keep_waiting);
+    AVIOContext* stream = nullptr;
+    call->code = avio_open2(&stream, (from_.url() + std::string(kNobodysPath)).c_str(), AVIO_FLAG_READ, &interrupt,
+                            Dictionary({{"rtmp_listen", "1"}, {"protocol_whitelist", "rtmp,tcp"}}).get());
+    call->stream.reset(stream);
+    call->path = std::exchange(heard_path, {});
     if (call->code < 0) std::this_thread::sleep_for(kInputPollInterval);
     return call;
   }
@@ -132,12 +171,17 @@ class RtmpInput final : public Input {
       answer(0s);
       return keep_waiting() && !(has_rival() && host_.now() - heard_at > kReplacedAfter);
     };
-    read_session(call.demuxer, call.keep_waiting, sink_, host_, [&] {
+    FlvReader reader(sink_);
+    std::vector<std::byte> tag;
+    const bool has_header = read_more(*call.stream, FlvReader::kFileHeaderBytes, tag);
+    while (has_header && call.keep_waiting() && read_tag(*call.stream, tag)) {
       heard_at = host_.now();
-      if (!has_rival() || heard_at - called_at_ < kReplacedAfter) return;
+      reader.add(tag, heard_at);
+      if (!has_rival() || heard_at - called_at_ < kReplacedAfter) continue;
       sink_.remark("a second encoder called while the first was sending, and was turned away");
       caller_.reset();
-    });
+    }
+    sink_.end_of_stream();
     call.keep_waiting = [] { return false; };
   }
 

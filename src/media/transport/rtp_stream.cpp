@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "media/common/bit_reader.h"
+#include "media/common/sound_syntax.h"
 
 namespace framealign::media {
 namespace {
@@ -14,6 +15,8 @@ constexpr int64_t kSecondsFrom1900To1970 = 2'208'988'800;
 constexpr Duration kFirstReportWithin = 7s;  // GStreamer's can take 3 s, and then they come about every 5 s
 constexpr size_t kMaxWaitingPackets = 1 << 16;
 constexpr Duration kSilentAfter = 250ms;
+constexpr int kMostUnreadablePackets = 32;
+constexpr Duration kMostSlew = 20us;  // for each packet
 constexpr std::string_view kNoReports =
     "no RTCP sender reports come on the next port up; send them there, or declare the encoder's delay";
 
@@ -61,11 +64,13 @@ struct RtpStream::Source {
   std::optional<TrackReader> reader;
   ByteView unread;  // by the depacketiser
   bool lost = false;
+  int unreadable_packets = 0;  // in a row
 
   std::optional<TickCounter> counter;
   // When the PTS was zero: by the packets' arrival, and by the sender's clock.
   MachineTime zero_arrived{};
   std::optional<Duration> zero_read;
+  std::optional<Duration> reported_offset;  // from the leader
 };
 
 RtpStream::RtpStream(Options options, PieceSink& sink, TsReader& transport_stream)
@@ -132,11 +137,22 @@ void RtpStream::pass(const RtpPacket& packet) {
               .arrival = {packet.arrival},
               .end = header.marker ? Piece::End::of_sending : Piece::End::unknown,
               .with_pictures = options_.with_pictures};
+  // Some cameras send AAC as they would write it to a file, whatever they describe.
+  if (stream.codecpar->codec_id == AV_CODEC_ID_AAC && is_one_adts_frame(header.payload)) {
+    piece.bytes = header.payload;
+    piece.after_loss = std::exchange(source.lost, false);
+    return source.reader->pass(*stream.codecpar, {}, piece, sink_);
+  }
+  ++source.unreadable_packets;
   while (const AVPacket* unpacked = source.depacketiser->next()) {
+    source.unreadable_packets = 0;
     piece.after_loss = std::exchange(source.lost, false);
     source.reader->pass(stream, *unpacked, piece, sink_);
     piece.timing.reset();
   }
+  source.unreadable_packets = std::min(source.unreadable_packets, kMostUnreadablePackets);
+  if (piece.track > 0 && source.unreadable_packets == kMostUnreadablePackets)
+    sink_.refuse(piece.track, "the sound is not packed in RTP as its description says; --no-audio ignores it");
 }
 
 bool RtpStream::open_depacketiser(const RtpHeader& header) {
@@ -180,15 +196,26 @@ Timing RtpStream::timing_of(uint32_t ticks, MachineTime arrival) {
   if (report_ && reported()) {
     timing.stamp = report_->stamp;
     timing.stamp.reading += source.counter->between(report_->ticks, ticks);
-    if (!source.zero_read) source.zero_read = timing.stamp.reading - timing.pts.time_since_epoch();
+    source.zero_read = timing.stamp.reading - timing.pts.time_since_epoch();
   }
-  const Source* leader = options_.leader == nullptr ? nullptr : options_.leader->source_.get();
-  if (leader != nullptr && leader->zero_read && source.zero_read) {
-    timing.pts += *source.zero_read - *leader->zero_read;
-  } else if (leader != nullptr && leader->counter) {
-    timing.pts += source.zero_arrived - leader->zero_arrived;
-  }
+  if (!options_.fault.empty()) timing.stamp = {.fault = options_.fault};
+  timing.pts += offset_from_leader();
   return timing;
+}
+
+// Each track has a clock of its own, which the reports follow. A step of the sender's time of day shows in one track's
+// reports before another's, so the offset only slews.
+Duration RtpStream::offset_from_leader() {
+  Source& source = *source_;
+  const Source* leader = options_.leader == nullptr ? nullptr : options_.leader->source_.get();
+  if (leader == nullptr || !leader->counter) return 0ns;
+  if (!leader->zero_read || !source.zero_read) {
+    source.reported_offset.reset();
+    return source.zero_arrived - leader->zero_arrived;
+  }
+  const Duration offset = *source.zero_read - *leader->zero_read;
+  const Duration last = source.reported_offset.value_or(offset);
+  return source.reported_offset.emplace(std::clamp(offset, last - kMostSlew, last + kMostSlew));
 }
 
 }  // namespace framealign::media

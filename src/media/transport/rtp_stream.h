@@ -17,6 +17,7 @@ class RtpStream {
     bool expect_reports = true;
     const RtpStream* leader = nullptr;  // of the same sender, whose timeline this one takes
     bool with_pictures = false;
+    std::string_view fault;  // if its reports cannot give capture times
   };
 
   RtpStream(Options options, PieceSink& sink, TsReader& transport_stream);
@@ -37,6 +38,7 @@ class RtpStream {
   bool reported() const;
   void pass(const RtpPacket& packet);
   bool open_depacketiser(const RtpHeader& header);
+  Duration offset_from_leader();
   Timing timing_of(uint32_t ticks, MachineTime arrival);
 
   Options options_;

@@ -1,114 +1,147 @@
-#include <atomic>
-#include <future>
-#include <thread>
+#include <poll.h>
+
+#include <algorithm>
+#include <array>
 #include <utility>
 
 #include "media/transport/inputs.h"
-#include "media/transport/session_reader.h"
+#include "media/transport/rtp_stream.h"
+#include "media/transport/rtsp_call.h"
 
 namespace framealign::media {
 namespace {
 
 constexpr Duration kCallAgainAfter = 1s;
-// libavformat keeps a session alive only as packets come, and this is how long RTSP's servers then keep it.
-constexpr Duration kLongestStill = 60s;
-constexpr Duration kLongestCall = 20s;
+constexpr Duration kSilentAfter = 5s;
+constexpr Duration kLongestPatience = 20s;
+constexpr Duration kDeadAfter = 60s;
+constexpr Duration kConnectingPoll = 5ms;
 
-// A camera that we call. Silence may be a still picture or a dead session, so a second call is made beside the first,
-// on another thread. It takes over only if it brings packets that the first does not.
+bool has_packets(RtspCall& call) {
+  return !std::ranges::all_of(call.session().datagrams(), &RtspSession::Datagram::is_report);
+}
+
+// A camera that we call. Silence may be a still picture or a session that hangs, so a second call is made beside the
+// first. It takes over only if it brings packets that the first does not.
 class RtspInput final : public Input {
  public:
-  RtspInput(Endpoint from, PieceSink& sink, Host& host) : from_(std::move(from)), sink_(sink), host_(host) {
-    watch_session_log();
-  }
-
-  ~RtspInput() override { stopping_ = true; }
+  RtspInput(const InputOptions& options, PieceSink& sink, Host& host)
+      : from_(options.from), sink_(sink), host_(host), transport_stream_(options.program, sink, host) {}
 
   Result<> run(const KeepWaiting& keep_waiting) override {
-    while (keep_waiting()) {
-      if (const std::unique_ptr<Call> call = std::exchange(answered_, {})) {
-        read(*call, keep_waiting);
-      } else if (const int code = dial(kInputPollInterval); code < 0) {
-        sink_.refuse(0, check(code, "play " + from_.url()).error());
+    transport_stream_.run([&] {
+      await_bytes();
+      if (playing_) read();
+      if (!playing_ || host_.now() - packet_at_ > kSilentAfter) {
+        dial();
+      } else {
+        dialling_.reset();
+        was_turned_away_ = false;
       }
-    }
+      const bool going_on = keep_waiting();
+      for (RtpStream& stream : streams_) stream.tend(going_on ? host_.now() : MachineTime::max());
+      return going_on;
+    });
     return {};
   }
 
  private:
-  struct Call {
-    KeepWaiting keep_waiting;
-    Demuxer demuxer;
-    int code = 0;
-    bool has_packet = false;
-  };
-
-  // Even over TCP, a camera or a relay may leave packets out. Only the queue for reordering notices.
-  std::unique_ptr<Call> call_camera(Duration patience) const {
-    auto call = std::make_unique<Call>();
-    const auto wait_anew = [&] {
-      call->keep_waiting = [this, until = std::chrono::steady_clock::now() + patience] {
-        return !stopping_ && std::chrono::steady_clock::now() < until;
-      };
-    };
-    const std::string timeout = std::to_string(kLongestStill / 1us);
-    const std::string login = from_.login.empty() ? "" : from_.login + '@';
-    wait_anew();
-    call->code = call->demuxer.open_url(
-        "rtsp", "rtsp://" + login + from_.address.text() + from_.path,
-        {{"rtsp_transport", "tcp"}, {"reorder_queue_size", "8"}, {"timeout", timeout}, {"protocol_whitelist", "tcp"}},
-        call->keep_waiting);
-    if (call->code < 0 && !call->keep_waiting()) call->code = AVERROR(ETIMEDOUT);
-    wait_anew();
-    call->has_packet = call->code >= 0 && call->demuxer.await_next();
-    call->keep_waiting = [this] { return !stopping_; };
-    return call;
+  void await_bytes() const {
+    std::array<pollfd, 2> watched{{{.fd = playing_ ? playing_->handle() : -1, .events = POLLIN},
+                                   {.fd = dialling_ ? dialling_->handle() : -1, .events = POLLIN}}};
+    const bool is_connecting = dialling_ && dialling_->handle() < 0;
+    ::poll(watched.data(), watched.size(),
+           static_cast<int>((is_connecting ? kConnectingPoll : kInputPollInterval) / 1ms));
   }
 
-  // Gives libav's code for a call that has just ended.
-  int dial(Duration wait) {
-    if (!calling_.valid() && host_.now() < next_call_) {
-      std::this_thread::sleep_for(wait);
-      return 0;
+  void read() {
+    const Result<> advanced = playing_->advance();
+    for (const RtspSession::Datagram& datagram : std::exchange(playing_->session().datagrams(), {})) {
+      if (datagram.is_report && RtpHeader::parse(datagram.bytes)) continue;
+      streams_[datagram.track].add(datagram.bytes, datagram.arrival);
+      if (!datagram.is_report) packet_at_ = datagram.arrival;
     }
-    if (!calling_.valid()) calling_ = std::async(std::launch::async, &RtspInput::call_camera, this, patience_);
-    if (calling_.wait_for(wait) != std::future_status::ready) return 0;
-    std::unique_ptr<Call> call = calling_.get();
-    next_call_ = host_.now() + kCallAgainAfter;
-    const int code = call->code;
-    // A relay may be slow to start its source, but a short call finds a camera that has restarted sooner.
-    if (code == AVERROR(ETIMEDOUT)) patience_ = patience_ < kLongestCall ? 2 * patience_ : kSessionSilentAfter;
-    if (call->has_packet) answered_ = std::move(call);
-    return code;
+    // Some cameras never answer while they play. Hanging up on those helps only if they take one session at a time.
+    const bool should_answer = playing_->session().has_answered_keep_alive() || was_turned_away_;
+    if (!advanced || (should_answer && host_.now() - playing_->heard_at() > kDeadAfter)) stop_playing();
   }
 
-  void read(Call& call, const KeepWaiting& keep_waiting) {
-    MachineTime heard_at = host_.now();
-    call.keep_waiting = [&] {
-      const bool is_silent = host_.now() - heard_at > kSessionSilentAfter;
-      if (!answered_ && (is_silent || calling_.valid())) dial(0s);
-      if (!is_silent) answered_.reset();
-      return keep_waiting() && (!answered_ || host_.now() < next_call_);
-    };
-    read_session(call.demuxer, call.keep_waiting, sink_, host_, [&] { heard_at = host_.now(); });
-    call.keep_waiting = keep_waiting;
+  void stop_playing() {
+    for (RtpStream& stream : streams_) stream.tend(MachineTime::max());
+    streams_.clear();
+    playing_.reset();
+    transport_stream_.note_loss();
+    sink_.end_of_stream();
     next_call_ = host_.now() + kCallAgainAfter;
+  }
+
+  void dial() {
+    const MachineTime now = host_.now();
+    if (!dialling_ && now < next_call_) return;
+    if (!dialling_) {
+      dialling_ = std::make_unique<RtspCall>(from_, host_);
+      dialled_at_ = now;
+    }
+    if (const Result<> advanced = dialling_->advance(); !advanced) {
+      was_turned_away_ = true;
+      return give_up_call(advanced.error());
+    }
+    if (has_packets(*dialling_)) {
+      if (!playing_ || now > dialling_->session().datagrams().front().arrival + kCallAgainAfter) start_playing();
+    } else if (dialling_->session().state() == RtspSession::State::playing) {
+      was_turned_away_ = false;
+      if (!playing_) return start_playing();
+      dialling_->session().datagrams().clear();
+      if (now > dialled_at_ + patience_ + kSilentAfter) give_up_call("it sends nothing");
+    } else if (now > dialling_->heard_at() + patience_) {
+      // A relay may be slow to start its source, but a short call finds a camera that has restarted sooner.
+      patience_ = patience_ < kLongestPatience ? 2 * patience_ : kSilentAfter;
+      give_up_call("it does not answer");
+    }
+  }
+
+  void give_up_call(const std::string& cause) {
+    if (!playing_) sink_.refuse(0, fmt::format("cannot play {}: {}", from_.url(), cause));
+    dialling_.reset();
+    next_call_ = host_.now() + kCallAgainAfter;
+  }
+
+  void start_playing() {
+    if (playing_) stop_playing();
+    playing_ = std::move(dialling_);
+    packet_at_ = host_.now();
+    const std::vector<RtspSession::Track>& tracks = playing_->session().tracks();
+    const bool with_pictures = tracks.front().medium.is_picture;
+    for (const auto& [medium, channel] : tracks) {
+      if (!channel) sink_.remark("the camera refused a track of its sound, so that is left out");
+      streams_.emplace_back(RtpStream::Options{.track = streams_.size() + (with_pictures ? 0 : 1),
+                                               .description = medium.description,
+                                               .expect_reports = false,
+                                               .leader = streams_.empty() ? nullptr : &streams_.front(),
+                                               .with_pictures = with_pictures && !medium.is_picture,
+                                               .fault = kNoCaptureTimes},
+                            sink_, transport_stream_);
+    }
   }
 
   Endpoint from_;
   PieceSink& sink_;
   Host& host_;
-  std::atomic<bool> stopping_ = false;
+  TsReader transport_stream_;
+  std::unique_ptr<RtspCall> playing_;
+  std::deque<RtpStream> streams_;  // one for each of its tracks
+  MachineTime packet_at_{};
+  std::unique_ptr<RtspCall> dialling_;
+  MachineTime dialled_at_{};
   MachineTime next_call_{};
-  Duration patience_ = kSessionSilentAfter;  // for all of a call's answers
-  std::unique_ptr<Call> answered_;
-  std::future<std::unique_ptr<Call>> calling_;
+  Duration patience_ = kSilentAfter;  // for each answer
+  bool was_turned_away_ = false;      // the last call that was made
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Input>> open_rtsp(const InputOptions& options, PieceSink& sink, Host& host) {
-  return std::make_unique<RtspInput>(options.from, sink, host);
+  return std::make_unique<RtspInput>(options, sink, host);
 }
 
 }  // namespace framealign::media

@@ -88,8 +88,8 @@ class TrackReader::AdtsWrapper {
 TrackReader::TrackReader() = default;
 TrackReader::~TrackReader() = default;
 
-bool can_carry_picture(const AVStream& stream) {
-  const std::optional<Codec> codec = codec_of(stream.codecpar->codec_id);
+bool can_carry_picture(const AVCodecParameters& parameters) {
+  const std::optional<Codec> codec = codec_of(parameters.codec_id);
   return codec && is_video(*codec);
 }
 
@@ -121,19 +121,23 @@ void TrackReader::set_up(const AVCodecParameters& parameters, ByteView setup) {
 }
 
 void TrackReader::pass(const AVStream& stream, const AVPacket& packet, Piece piece, PieceSink& sink) {
-  const AVCodecParameters& parameters = *stream.codecpar;
-  const ByteView new_setup = side_data_of(packet, AV_PKT_DATA_NEW_EXTRADATA);
+  piece.bytes = view_of(packet);
+  pass(*stream.codecpar, side_data_of(packet, AV_PKT_DATA_NEW_EXTRADATA), piece, sink);
+}
+
+void TrackReader::pass(const AVCodecParameters& parameters, ByteView new_setup, Piece piece, PieceSink& sink) {
   if (codec_ != parameters.codec_id || !new_setup.empty()) {
     set_up(parameters, new_setup.empty() ? extradata_of(parameters) : new_setup);
   }
   if (!format_) return sink.refuse(piece.track, refusal_of(parameters));
   piece.format = *format_;
-  piece.bytes = view_of(packet);
   if (std::exchange(lost_, false)) piece.after_loss = true;
-  if (can_carry_picture(stream)) return pass_picture(piece, sink);
+  if (can_carry_picture(parameters)) return pass_picture(piece, sink);
   if (codec_ == AV_CODEC_ID_OPUS) return pass_opus(piece, sink);
-  const std::vector<std::byte> wrapped = to_adts_ ? to_adts_->wrap(piece.bytes) : std::vector<std::byte>();
-  if (to_adts_) piece.bytes = wrapped;
+  // Some cameras leave each frame's header on.
+  const bool needs_header = to_adts_ && !is_one_adts_frame(piece.bytes);
+  const std::vector<std::byte> wrapped = needs_header ? to_adts_->wrap(piece.bytes) : std::vector<std::byte>();
+  if (needs_header) piece.bytes = wrapped;
   sink.add(piece);
 }
 
@@ -144,7 +148,6 @@ void TrackReader::pass_picture(Piece piece, PieceSink& sink) {
     lost_ = !converted;
     if (!converted) return;
     piece.bytes = *converted;
-    piece.end = Piece::End::of_frame;
   }
   if (std::exchange(has_new_sets_, false)) piece.parameter_sets = parameter_sets_;
   sink.add(piece);

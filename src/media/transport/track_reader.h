@@ -7,7 +7,7 @@
 
 namespace framealign::media {
 
-// Passes one of libavformat's streams to a sink in the form that entries have, or refuses it by name.
+// Passes one stream, as libavformat describes it, to a sink in the form that entries have, or refuses it by name.
 class TrackReader {
  public:
   TrackReader();
@@ -17,6 +17,8 @@ class TrackReader {
 
   // `piece` has all that the transport knows: its track, timing, arrival and losses.
   void pass(const AVStream& stream, const AVPacket& packet, Piece piece, PieceSink& sink);
+  // The same with its bytes too, and any setup that replaces the last.
+  void pass(const AVCodecParameters& parameters, ByteView new_setup, Piece piece, PieceSink& sink);
 
  private:
   class AdtsWrapper;
@@ -34,6 +36,6 @@ class TrackReader {
   bool lost_ = false;
 };
 
-bool can_carry_picture(const AVStream& stream);
+bool can_carry_picture(const AVCodecParameters& parameters);
 
 }  // namespace framealign::media

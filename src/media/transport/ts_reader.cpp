@@ -12,7 +12,7 @@ constexpr Duration kTablesWithin = 1s;  // the standard has them at least twice 
 constexpr Duration kProgramWithin = 3s;
 constexpr size_t kBytesToRecognise = 2048;
 constexpr Duration kPausedAfter = 100ms;
-constexpr Duration kStreamEndsAfter = kEncoderGoneAfter - 2s;
+constexpr Duration kSilentAfter = kLongSilence - 2s;
 // A muxer that runs each DTS ahead of the PCR may have added twice as much to every stamp, as ffmpeg does by default.
 constexpr Duration kHarmlessMuxDelay = 250us;
 constexpr Duration kMuxDelayShowsWithin = 3s;
@@ -33,7 +33,7 @@ const AVStream* picture_of(const AVFormatContext& demuxer, const AVProgram& prog
   const AVStream* first = nullptr;
   for (const unsigned index : streams_of(program)) {
     const AVStream* stream = demuxer.streams[index];
-    if (can_carry_picture(*stream)) return stream;
+    if (can_carry_picture(*stream->codecpar)) return stream;
     if (first == nullptr && stream->codecpar->codec_type == AVMEDIA_TYPE_VIDEO) first = stream;
   }
   return first;
@@ -83,7 +83,7 @@ int TsReader::read(std::span<std::byte> into, const Pump& pump) {
     ended_ = !pump();
     cleaner_.push_out_packets(host_.now() - kPausedAfter);
     const Duration silence = host_.now() - std::max(heard, last_connected_);
-    const bool is_silent = first_heard_ && last_heard_ == heard && silence > kStreamEndsAfter;
+    const bool is_silent = first_heard_ && last_heard_ == heard && silence > kSilentAfter;
     // The demuxer would hand over the start of that picture as a whole one.
     fell_silent_ = is_silent && !cleaner_.may_be_inside_pes(tracks_[0].pid);
     if (!std::exchange(is_silent_, is_silent) && is_silent && !fell_silent_) sink_.note_silence();
@@ -188,7 +188,7 @@ void TsReader::pass(const AVFormatContext& demuxer, const AVPacket& packet) {
               .may_hide_loss = is_bare_udp_,
               .near_loss = notes->near_loss,
               .tables_came = notes->tables_came,
-              .with_pictures = picture != nullptr && can_carry_picture(*picture)};
+              .with_pictures = picture != nullptr && can_carry_picture(*picture->codecpar)};
   if (packet.pts != AV_NOPTS_VALUE) piece.timing = timing_of(packet, *notes);
   if (track.reader) track.reader->pass(stream, packet, piece, sink_);
 }
