@@ -79,6 +79,9 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [Stock encoders' stamps](pacing-stock-stamps.md) | A stamp can be late but never early, so take the sooner of it and one period after the last frame |
 | [One port for many readers](one-port-for-many-readers.md) | Several libsrt listeners share a UDP port, and a reader's passphrase comes from its key |
 | [What libsrt lets in](what-libsrt-lets-in.md) | Refuse its old handshake, and filter its port in the kernel |
+| [What silence ends](what-silence-ends.md) | Only the hold on a camera's name. The timeline and the GOP go on. |
+| [What `ingest` cannot decide](what-ingest-cannot-decide.md) | A safe default and a true label for each pair of twins |
+| [RTSP and FLV](reading-rtsp-and-flv-ourselves.md) | Our own readers, since libavformat hides too much |
 | [Cutting without decoding](cutting-without-decoding.md) | At the new camera's keyframe, after the old one's last B-frames |
 | [Tests on a busy machine](tests-on-a-busy-machine.md) | Made-up cameras run in real time, and tests claim their ports |
 | [Recordings](files-that-survive-a-kill.md) | Fragmented MP4 that a restarted recorder appends to |

@@ -82,6 +82,60 @@ TEST_F(PublisherTest, ALargeFrameLeavesWithoutAnotherCall) {
       run_until({host.get()}, [&] { return !received.empty() && received.back().payload.size() == kMaxFrameBytes; }));
 }
 
+class ContinuingPublisherTest : public PublisherTest {
+ protected:
+  ContinuingPublisherTest() {
+    publisher = Publisher::open({.agent = agent.address, .continues_after_restarts = true}).value();
+    camera = publisher->add_camera({.name = "cam"}).value();
+    await_connection(2);
+    EXPECT_TRUE(send(0, true));
+    answer(FrameTaken{.slot = camera, .tag = 1, .run = 7, .index = 41});
+    answer(FramesSaved{.slot = camera, .end = 1});
+    EXPECT_TRUE(run_until({host.get(), &publisher->host()}, [&] { return publisher->counts().saved == 1; }));
+  }
+
+  void restart_agent() {
+    agent.peers.back().link.reset();
+    const size_t before = agent.peers.size();
+    ASSERT_TRUE(run_until({host.get(), &publisher->host()}, [&] { return agent.peers.size() > before; }));
+  }
+
+  // Of the camera that is opened next.
+  Position follows() {
+    std::optional<OpenCamera> opened;
+    EXPECT_TRUE(run_until({host.get(), &publisher->host()}, [&] {
+      for (const auto& message : agent.peers.back().received) {
+        if (message.type == static_cast<uint8_t>(OpenCamera::kType))
+          opened = wire::decode<OpenCamera>(bytes_of(message.body));
+      }
+      return opened && opened->slot == camera;
+    }));
+    return opened.value_or(OpenCamera{}).follows;
+  }
+};
+
+TEST_F(ContinuingPublisherTest, AGopThatLostNothingGoesOnWithTheNextAgent) {
+  restart_agent();
+  EXPECT_EQ(follows(), (Position{7, 41}));
+  EXPECT_TRUE(send(1, false));
+}
+
+TEST_F(ContinuingPublisherTest, SoDoesOneWhoseCameraWasClosedMeanwhile) {
+  must(publisher->close_camera(camera));
+  must(publisher->add_camera({.name = "other"}));
+  restart_agent();
+  camera = publisher->add_camera({.name = "cam", .continues = true}).value();
+  EXPECT_EQ(follows(), (Position{7, 41}));
+  EXPECT_TRUE(send(1, false));
+}
+
+TEST_F(ContinuingPublisherTest, OneWithAFrameThatWasNotConfirmedDoesNot) {
+  ASSERT_TRUE(send(1, false));
+  restart_agent();
+  EXPECT_EQ(follows(), Position{});
+  EXPECT_FALSE(send(2, false));
+}
+
 TEST_F(PublisherTest, OneThatWasIdleWhileItsAgentRestartedLosesNothing) {
   agent.peers.front().link.reset();
   host->run_until(host->now() + 200ms);

@@ -21,21 +21,23 @@ struct Sent {
   double stamp = 0;
   double lateness = 0;  // beyond the declared delay
   bool reads_clock = false;
+  size_t sound_tracks = 0;
 };
 
 struct Verdict {
   FrameRate rate;
   double live_share = 0;
+  double played_share = 0;  // by streams, which also take assumed times
   double worst_live_ms = 0;
   double worst_guess_ms = 0;
   double longest_hold_ms = 0;  // after the first two seconds
   std::string last_doubt;
 };
 
-Verdict with_declared_delay(int frames, const std::function<Sent(int)>& sent_as) {
+Verdict with_declared_delay(int frames, const std::function<Sent(int)>& sent_as, bool hidden_drops = false) {
   const auto host = must(RealHost::create());
   StampReader stamps(*host, false);
-  Retimer retimer(stamps, {.declared_delay = kDelay});
+  Retimer retimer(stamps, {.declared_delay = kDelay, .hidden_drops = hidden_drops});
   retimer.start_run(0);
   const MachineTime origin(1h);
   Verdict verdict;
@@ -44,9 +46,11 @@ Verdict with_declared_delay(int frames, const std::function<Sent(int)>& sent_as)
   const auto judge = [&] {
     for (; const std::optional<TimedBundle> bundle = retimer.take(); captures.pop_front()) {
       const Captured& time = bundle->times.front();
-      double& worst = time.doubt.empty() ? verdict.worst_live_ms : verdict.worst_guess_ms;
+      const bool is_live = time.doubt.empty() && time.assumption.empty();
+      verdict.played_share += time.doubt.empty() ? 1.0 / frames : 0;
+      double& worst = is_live ? verdict.worst_live_ms : verdict.worst_guess_ms;
       worst = std::max(worst, std::abs(to_ms(time.time - captures.front())));
-      verdict.live_share += time.doubt.empty() ? 1.0 / frames : 0;
+      verdict.live_share += is_live ? 1.0 / frames : 0;
       if (!time.doubt.empty() && captures.size() > 1) verdict.last_doubt = time.doubt;
       const double hold = now > origin + 2s ? to_ms(now - bundle->frames.front().arrival.time) : 0;
       verdict.longest_hold_ms = std::max(verdict.longest_hold_ms, hold);
@@ -56,6 +60,7 @@ Verdict with_declared_delay(int frames, const std::function<Sent(int)>& sent_as)
     const Sent sent = sent_as(frame);
     now = std::max(now,
                    captures.emplace_back(origin + from_seconds(sent.capture)) + kDelay + from_seconds(sent.lateness));
+    retimer.note_sound(sent.sound_tracks);
     const Stamp stamp{.reading = sent.reads_clock ? read_clock(SenderClock::wall) : 0ns};
     retimer.add({.timing = {.pts = TimelineTime(from_seconds(sent.stamp)), .stamp = stamp},
                  .arrival = {now},
@@ -67,6 +72,10 @@ Verdict with_declared_delay(int frames, const std::function<Sent(int)>& sent_as)
   EXPECT_TRUE(captures.empty());
   verdict.rate = retimer.rate();
   return verdict;
+}
+
+Verdict with_hidden_drops(int frames, const std::function<Sent(int)>& sent_as) {
+  return with_declared_delay(frames, sent_as, true);
 }
 
 TEST(DeclaredDelay, EveryFrameIsLiveFromTheFirstAtItsMeasuredRate) {
@@ -163,7 +172,7 @@ TEST(DeclaredDelay, StampsThatCountAnotherRateAreNeverLiveAndAreRecordedInTrueTi
 
 TEST(DeclaredDelay, ADropThatTheStampsHideAndAQueueOnThePathAreGapsAndHeal) {
   const Verdict drop =
-      with_declared_delay(1800, [](int frame) { return Sent{(frame + (frame > 300 ? 1 : 0)) / 60.0, frame / 60.0}; });
+      with_hidden_drops(1800, [](int frame) { return Sent{(frame + (frame > 300 ? 1 : 0)) / 60.0, frame / 60.0}; });
   const Verdict queue = with_declared_delay(
       1800, [](int frame) { return Sent{frame / 60.0, frame / 60.0, frame / 300 == 1 ? 0.05 : 0}; });
   for (const Verdict& verdict : {drop, queue}) {
@@ -197,7 +206,7 @@ TEST(DeclaredDelay, ADropInTheFirstTwoSecondsAndTheDriftOfALongOutageHeal) {
   for (uint64_t seed = 0; seed < 30; ++seed) {
     std::mt19937_64 random(seed);
     std::exponential_distribution<double> jitter(1 / 0.001);
-    const Verdict drop = with_declared_delay(3000, [&](int frame) {
+    const Verdict drop = with_hidden_drops(3000, [&](int frame) {
       return Sent{(frame + (frame > 20 + static_cast<int>(seed) ? 1 : 0)) / 30.0, frame / 30.0, jitter(random)};
     });
     EXPECT_GT(drop.live_share, 0.85) << seed;
@@ -264,6 +273,17 @@ TEST(DeclaredDelay, ASlideBetweenLongStillsIsVouchedForOrSoonGuessed) {
   }
 }
 
+TEST(DeclaredDelay, APictureThatWasHeldThroughAStillKeepsItsTime) {
+  for (const double still : {9.0, 30.0, 600.0}) {
+    const Verdict verdict = with_declared_delay(900, [&](int frame) {
+      const double capture = frame / 30.0 + (frame > 450 ? still : 0);
+      return Sent{capture, capture, frame == 450 ? still : 0};
+    });
+    EXPECT_GT(verdict.live_share, 0.9995) << still;
+    EXPECT_LT(verdict.worst_live_ms, 1) << still;
+  }
+}
+
 TEST(DeclaredDelay, AQuietStretchOnAJitteryPathIsNoSlowerPath) {
   for (uint64_t seed = 0; seed < 200; ++seed) {
     std::mt19937_64 random(seed);
@@ -317,11 +337,29 @@ TEST(DeclaredDelay, AQueueThatDrainsSlowlyEndsTheGap) {
 
 // Both give the same stamps at the same moments, so one of them is wrong, or else the other is off air for good.
 TEST(Twins, APathThatSlowsByWholePeriodsAndADropThatTheStampsHide) {
-  const auto step = [](int frame) { return frame >= 600 ? 0.05 : 0; };
-  const Verdict drop = with_declared_delay(1800, [&](int at) { return Sent{at / 60.0 + step(at), at / 60.0}; });
-  const Verdict path = with_declared_delay(1800, [&](int at) { return Sent{at / 60.0, at / 60.0, step(at)}; });
-  EXPECT_EQ(drop.live_share, path.live_share);
-  EXPECT_NEAR(path.worst_live_ms - drop.worst_live_ms, 50, 1);
+  for (const double size : {0.05, 1.0, 2.37}) {
+    const auto step = [&](int frame) { return frame >= 600 ? size : 0; };
+    const auto drop = [&](int at) { return Sent{at / 60.0 + step(at), at / 60.0}; };
+    const auto path = [&](int at) { return Sent{at / 60.0, at / 60.0, step(at)}; };
+    for (const Verdict& verdict : {with_declared_delay(1800, drop), with_declared_delay(1800, path)}) {
+      EXPECT_NEAR(verdict.live_share, 1 / 3.0, 1e-6) << size;
+      EXPECT_LT(verdict.worst_live_ms, 1) << size;
+      EXPECT_THAT(verdict.last_doubt, HasSubstr("--hidden-drops"));
+    }
+    EXPECT_EQ(with_hidden_drops(1800, drop).live_share, with_hidden_drops(1800, path).live_share);
+    EXPECT_NEAR(with_hidden_drops(1800, path).worst_live_ms - with_hidden_drops(1800, drop).worst_live_ms, size * 1e3,
+                1);
+  }
+}
+
+TEST(DeclaredDelay, ASlowCameraOnAJitteryPathHealsAfterAHiddenDrop) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    std::mt19937_64 random(seed);
+    std::uniform_real_distribution jitter(0.0, 0.015);
+    const Verdict verdict = with_hidden_drops(
+        1200, [&](int frame) { return Sent{(frame + (frame >= 120 ? 1 : 0)) / 10.0, frame / 10.0, jitter(random)}; });
+    EXPECT_GT(verdict.live_share, 0.3) << seed;  // a tenth came before the drop
+  }
 }
 
 TEST(DeclaredDelay, JitterStallsAndAVariableRateDoNoHarm) {
@@ -348,24 +386,69 @@ double wait_for_sound(double capture, std::span<const double> sound_periods, uin
   return wait;
 }
 
-TEST(DeclaredDelay, PicturesThatWaitForManyTracksOfSoundStayLive) {
+TEST(DeclaredDelay, PicturesThatWaitForManyTracksOfSoundPlayOnAndAreNeverAlignedWrongly) {
   constexpr std::array kSoundPeriods{1024 / 48e3, 1152 / 48e3, 1536 / 48e3, 960 / 48e3};
   for (uint64_t seed = 0; seed < 10; ++seed) {
     std::mt19937_64 random(seed);
     std::uniform_real_distribution polling(0.0, 0.01);
+    double least_wait = 1;
     const Verdict verdict = with_declared_delay(3600, [&](int frame) {
       const double capture = frame / 30.0;
-      return Sent{capture, capture, wait_for_sound(capture * (1 + 50e-6), kSoundPeriods, seed) + polling(random)};
+      const double wait = wait_for_sound(capture * (1 + 50e-6), kSoundPeriods, seed);
+      least_wait = std::min(least_wait, wait);
+      return Sent{capture, capture, wait + polling(random), false, kSoundPeriods.size()};
     });
-    EXPECT_GT(verdict.live_share, 0.98) << seed;
+    EXPECT_LT(verdict.worst_live_ms, 4 + least_wait * 1e3) << seed;
+    EXPECT_GT(verdict.played_share, 0.98) << seed;
+  }
+}
+
+TEST(DeclaredDelay, PicturesThatWaitForSoundAreAlignedOnlyOnceTheQuickestHaveShown) {
+  constexpr std::array kSoundPeriods{1024 / 48e3, 1152 / 48e3, 1536 / 48e3, 960 / 48e3};
+  for (size_t tracks = 1; tracks <= kSoundPeriods.size(); ++tracks) {
+    for (const double fps : {25.0, 30.0, 30 / 1.001, 60.0}) {
+      for (uint64_t seed = 0; seed < 2; ++seed) {
+        std::mt19937_64 random(seed);
+        std::array<double, kSoundPeriods.size()> phases{};
+        for (double& phase : phases) phase = std::uniform_real_distribution(0.0, 1.0)(random);
+        std::vector<double> waits(4000);
+        for (int frame = 0; double& wait : waits) {
+          for (size_t track = 0; track < tracks; ++track)
+            wait = std::max(wait, wait_for_sound(frame / fps + phases[track], {&kSoundPeriods[track], 1}, 0));
+          ++frame;
+        }
+        const double least = std::ranges::min(waits);  // which the declared delay includes
+        const Verdict verdict = with_declared_delay(4000, [&](int frame) {
+          return Sent{frame / fps, frame / fps,
+                      waits[frame] - least + std::uniform_real_distribution(0.0, 0.0003)(random), false, tracks};
+        });
+        EXPECT_LT(verdict.worst_live_ms, 4) << tracks << " " << fps << " " << seed;
+        const double seconds_off_air = (1 - verdict.live_share) * 4000 / fps;
+        EXPECT_TRUE(tracks == 4 || seconds_off_air < (tracks == 1 ? 5 : 60)) << tracks << " " << fps;
+      }
+    }
+  }
+}
+
+// As from ffmpeg -re, which polls every 10 ms.
+TEST(DeclaredDelay, DISABLED_PicturesThatWaitForOneTrackOfSoundOnAJitteryPathAreAlignedTruly) {
+  constexpr std::array kSoundPeriods{1024 / 48e3};
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    std::mt19937_64 random(seed);
+    std::uniform_real_distribution polling(0.0, 0.01);
+    const Verdict verdict = with_declared_delay(900, [&](int frame) {
+      return Sent{frame / 30.0, frame / 30.0, wait_for_sound(frame / 30.0, kSoundPeriods, seed) + polling(random),
+                  false, 1};
+    });
+    ASSERT_LT(verdict.worst_live_ms, to_ms(kHalfWindow)) << seed;
   }
 }
 
 TEST(DeclaredDelay, ADropThatTheStampsHideShowsThoughPicturesWaitForSound) {
   constexpr std::array kSoundPeriods{1024 / 48e3};
-  const Verdict verdict = with_declared_delay(3600, [&](int frame) {
+  const Verdict verdict = with_hidden_drops(3600, [&](int frame) {
     const double capture = (frame + (frame > 1200 ? 1 : 0)) / 60.0;
-    return Sent{capture, frame / 60.0, wait_for_sound(capture, kSoundPeriods, 0)};
+    return Sent{capture, frame / 60.0, wait_for_sound(capture, kSoundPeriods, 0), false, 1};
   });
   EXPECT_LT(verdict.worst_live_ms, 4);
   EXPECT_GT(verdict.live_share, 0.8);
@@ -431,6 +514,33 @@ TEST(Retimer, FramesThatAStarvedEncoderStampsInBurstsKeepTheirTimes) {
     EXPECT_LT(with_a_starved_encoder(seed, true).worst_live_ms, 4) << seed;
   }
   EXPECT_GT(live_share, 0.99);
+}
+
+TEST(Retimer, AnEncoderThatIsStarvedFromItsFirstFrameKeepsItsRate) {
+  const auto host = must(RealHost::create());
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    StampReader stamps(*host, true);
+    Retimer retimer(stamps, {});
+    retimer.start_run(0);
+    const MachineTime origin = host->now();
+    const Duration time_of_day = read_clock(SenderClock::wall);
+    std::mt19937_64 random(seed);
+    const std::optional<FrameRate> stated = seed % 2 == 0 ? std::optional(FrameRate{30, 1}) : std::nullopt;
+    Duration stamp{};
+    Duration runs_until{};
+    for (int frame = 0; frame < 300; ++frame) {
+      stamp = std::max<Duration>(stamp + 1ms + random() % 6000 * 1us, from_seconds(frame / 30.0));
+      while (stamp > runs_until) {
+        runs_until += 100ms + random() % 150'000 * 1us;
+        stamp = std::max(stamp, runs_until - 40ms);
+      }
+      retimer.add({.timing = {.pts = TimelineTime(stamp), .stamp = {.reading = time_of_day + stamp}},
+                   .arrival = {origin + stamp + 5ms},
+                   .stated_rate = stated});
+      ASSERT_FALSE(retimer.needs_new_rate()) << seed;
+    }
+    EXPECT_NEAR(1 / to_seconds(retimer.rate().period()), 30, stated ? 0.01 : 7) << seed;
+  }
 }
 
 void expect_a_step_of_phase_to_be_followed(Duration period, Duration step) {

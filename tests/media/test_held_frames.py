@@ -4,6 +4,8 @@ import socket
 import subprocess
 import time
 import unittest
+from collections.abc import Callable
+from pathlib import Path
 
 from cluster import PATIENCE, Cluster, wait_until
 from small_show import groups_in
@@ -11,8 +13,18 @@ from studio import FFMPEG, TS_MUXER, Studio, free_port
 
 SOURCE = f"{shlex.join(FFMPEG)} -v error -f lavfi -i testsrc2=s=64x36:r=30"
 X264 = "-fps_mode passthrough -c:v libx264 -threads 1 -sc_threshold 0 -tune zerolatency -g 300"
+B_FRAMES = ("-fps_mode passthrough -c:v libx264 -threads 1 -sc_threshold 0 -g 300 "
+            "-x264-params fps=30:force-cfr=1:rc-lookahead=0:b-adapt=0")
+NOISE = "-f lavfi -i anoisesrc=r=48000:d=18 -c:a mp2 -b:a 32k -max_interleave_delta 0"
 PICTURE_START = b"\x47\x41\x00"
 SOUND_START = b"\x47\x41\x01"
+
+
+def stamps_in(file: Path, stream: str) -> list[float]:
+    """Each frame's PTS, in decode order."""
+    listing = subprocess.check_output(["ffprobe", "-v", "fatal", "-select_streams", stream, "-show_entries",
+                                       "packet=pts_time", "-of", "default=nw=1:nk=1", file], text=True)
+    return [float(line) for line in listing.split()]
 
 
 class HeldFramesTest(unittest.TestCase):
@@ -50,6 +62,60 @@ class HeldFramesTest(unittest.TestCase):
         ingest.terminate()
         self.assertEqual(ingest.wait(PATIENCE), 0)
         wait_until(lambda: self.saved("cam.audio") > 12 * 48000 / 1152, "the still's sound is saved")
+
+    def record_a_still(self, options: str, in_hand: int, in_the_still: Callable[[], None] = lambda: None,
+                       declared: str = "--declared-delay-ms 5") -> None:
+        """Of 11 s, from an encoder that always has so many pictures in hand. The files are sent.ts and take/cam.mp4."""
+        port = free_port()
+        ingest = self.studio.shell(
+            f"exec framealign ingest cam --from udp://127.0.0.1:{port} {declared} 2>{self.studio.log_file('cam')}")
+        recorder = self.studio.shell("exec framealign record cam --to take")
+        wait_until(lambda: self.cluster.status()["outputs"] and self.studio.log_of("cam"), "both are ready")
+        began = time.time() + 3
+        # They are the time of day, with a clock's jitter.
+        stamps = f"settb=AVTB,setpts=PTS+{round(began * 1e6)}+200*random(0)"
+        self.studio.shell(
+            f"{SOURCE}:d=18,select=\"'not(between(n,90,419))'\"{'' if declared else f',{shlex.quote(stamps)}'} "
+            f"{options} -copyts -enc_time_base:v 1:90000 {TS_MUXER} sent.ts").wait(PATIENCE)
+        stream = (self.cluster.folder / "sent.ts").read_bytes()
+        starts = [0, *[at for at in range(0, len(stream), 188) if stream.startswith(PICTURE_START, at)][1:]]
+        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+            for newest, (start, end) in enumerate(zip(starts, [*starts[1:], len(stream)]), in_hand):
+                if newest == 90:
+                    time.sleep(3)
+                    in_the_still()
+                time.sleep(max(began + (newest + (330 if newest >= 90 else 0)) / 30 + 0.005 - time.time(), 0))
+                for at in range(start, end, 1316):
+                    sender.sendto(stream[at:min(at + 1316, end)], ("127.0.0.1", port))
+        for process in (ingest, recorder):
+            time.sleep(1)
+            process.terminate()
+            process.wait(PATIENCE)
+
+    def assert_recorded_in_place(self, stream: str) -> None:
+        sent, recorded = (stamps_in(self.cluster.folder / file, stream) for file in ("sent.ts", "take/cam.mp4"))
+        shifts = [saved - when for when, saved in zip(sent, recorded)]
+        self.assertGreaterEqual(len(recorded), len(sent) - 1, self.studio.log_of("cam"))
+        self.assertLess(max(shifts) - min(shifts), 0.5, self.studio.log_of("cam"))
+
+    def restart_agent(self) -> None:
+        self.cluster.agent.terminate()
+        self.cluster.agent.wait(PATIENCE)
+        self.cluster.start(self.cluster.program, "agent", "--name", "stage")
+
+    def test_b_frames_that_an_encoder_holds_through_a_still_are_recorded_in_place(self) -> None:
+        self.record_a_still(B_FRAMES, in_hand=4, declared="")
+        self.assert_recorded_in_place("v")
+
+    def test_so_is_the_sound_that_a_muxer_holds(self) -> None:
+        self.record_a_still(f"{NOISE} {X264}", in_hand=1)
+        self.assert_recorded_in_place("a")
+
+    def test_an_agent_that_restarts_in_a_still_costs_no_sound(self) -> None:
+        self.record_a_still(f"{NOISE} {B_FRAMES}", in_hand=4, in_the_still=self.restart_agent)
+        parts = list(self.cluster.folder.glob("take/cam*.mp4"))
+        recorded = sum(len(stamps_in(part, "a")) for part in parts)
+        self.assertGreaterEqual(recorded, len(stamps_in(self.cluster.folder / "sent.ts", "a")) - 1)
 
     def test_pictures_that_wait_out_srts_latency_when_the_encoder_hangs_up_are_saved(self) -> None:
         source = f"srt://127.0.0.1:{free_port()}"

@@ -90,7 +90,7 @@ class PausesTest(unittest.TestCase):
     def test_a_reader_gets_silence_for_sound_that_its_key_does_not_cover(self) -> None:
         self.studio.roll([Camera("stage", audio=True), Camera("crane", audio=True)])
         for name in ("stage", "crane"):
-            wait_until(lambda: f"{name}.audio: aligned" in self.studio.log_of(name), f"{name} has sound")
+            wait_until(lambda: f"{name}.audio: assumed" in self.studio.log_of(name), f"{name} has sound")
         router = Router(self.studio, "--destination program=stage")
         key = self.cluster.run("key", "issue", "desk", "--role", "output", "--cameras", "stage,stage.audio,crane")
         self.studio.shell(f"exec {shlex.join(FFMPEG)} -v error -analyzeduration 300000 "
@@ -121,7 +121,7 @@ class PausesTest(unittest.TestCase):
     def test_a_reader_of_serve_plays_on_when_sound_changes_its_codec(self) -> None:
         camera = Camera("stage", audio=True, mistakes={"-c:a aac": "-c:a aac -ac 2"})  # and then to fewer channels
         self.studio.roll([camera])
-        wait_until(lambda: "stage.audio: aligned" in self.studio.log_of("stage"), "it has sound")
+        wait_until(lambda: "stage.audio: assumed" in self.studio.log_of("stage"), "it has sound")
         reader = self.studio.shell(
             "framealign serve stage | tee served.ts | gst-launch-1.0 -q fdsrc ! tsdemux name=d "
             "d. ! queue ! h264parse ! fakesink d. ! queue ! aacparse ! filesink location=heard buffer-mode=unbuffered")
@@ -144,7 +144,7 @@ class PausesTest(unittest.TestCase):
     def test_a_route_to_another_codec_of_sound_gives_silence_to_old_readers_only(self) -> None:
         self.studio.roll([Camera("stage", audio=True), Camera("crane", audio=True, mistakes={"-c:a aac": "-c:a mp2"})])
         for name in ("stage", "crane"):
-            wait_until(lambda: f"{name}.audio: aligned" in self.studio.log_of(name), f"{name} has sound")
+            wait_until(lambda: f"{name}.audio: assumed" in self.studio.log_of(name), f"{name} has sound")
         router = Router(self.studio, "--destination program=stage")
 
         def read(name: str) -> Path:

@@ -44,7 +44,8 @@ class ShowTest(unittest.TestCase):
                        "the cameras are on air")
 
         write_show("one", ["player-*", "wide"],
-                   player_1="", player_2="offset_ms = 30", player_3="declared_delay_ms = 200", wide="")
+                   player_1="", player_2="offset_ms = 30\nlocked_sound = true",
+                   player_3="declared_delay_ms = 200", wide="")
         wait_until_on_air("player-1", "player-2", "player-3", "wide")
         gateway = cluster.start(cluster.program, "gateway", "--name", "truck", "--listen", f"unix:{cluster.folder}/g")
         wait_until((cluster.folder / "iso/wide.mp4").exists, "it records")
@@ -67,7 +68,8 @@ class ShowTest(unittest.TestCase):
         wait_until(lambda: len(frames) == 4 and min(map(len, frames.values())) > FPS, "all are watched")
         reloaded_at = studio.number_now()
         write_show("two", ["player-*"],
-                   player_1="", player_2="offset_ms = 130", player_3="declared_delay_ms = 150", player_4="")
+                   player_1="", player_2="offset_ms = 130\nlocked_sound = true",
+                   player_3="declared_delay_ms = 150", player_4="")
         gateway.send_signal(signal.SIGHUP)
         wait_until_on_air("player-4")
         time.sleep(3)

@@ -74,6 +74,48 @@ TEST(StampSmoother, ABusySpellIsNoNewPhaseAndASlowerRateIsFollowed) {
   }
 }
 
+// At 10 fps: by how much the worst time that is not doubted is further off than it says, and how many say much.
+std::pair<Duration, size_t> unstated_error(const std::function<Duration(int)>& captured,
+                                           const std::function<Duration(int)>& lateness) {
+  StampSmoother smoother(100ms);
+  std::deque<Captured> out;
+  for (int frame = 0; frame < 600; ++frame) smoother.add({MachineTime(1h + captured(frame) + lateness(frame))}, out);
+  Duration worst{};
+  size_t unsure = 0;
+  for (int frame = 0; const Captured& time : out) {
+    const Duration error = std::chrono::abs(time.time - MachineTime(1h + captured(frame++)));
+    if (time.doubt.empty()) worst = std::max(worst, error - time.error);
+    unsure += !time.doubt.empty() || time.error > 1ms ? 1 : 0;
+  }
+  return {worst, unsure};
+}
+
+TEST(StampSmoother, DozensOfLateStampsOfASlowCameraWidenItsError) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    std::mt19937_64 random(seed);
+    const int first = 20 + static_cast<int>(random() % 300);
+    const int last = first + 24 + static_cast<int>(random() % 100);
+    const auto least = static_cast<int>(2000 + random() % 5000);
+    const auto [worst, unsure] = unstated_error(
+        [](int frame) { return frame * 100ms; },
+        [&](int frame) {
+          return (frame >= first && frame < last ? least + random() % (14'000 - least) : random() % 200) * 1us;
+        });
+    EXPECT_LT(worst, 2ms) << seed;
+    EXPECT_LE(unsure, last - first) << seed;
+  }
+}
+
+// Both give the same stamps, so the second is placed late. Only stamps that are late by so steady an amount hide it.
+TEST(Twins, ACameraThatRunsSlowAndStampsWhoseLatenessGrowsAsSteadily) {
+  const auto creep = [](int frame) { return frame * 100us; };
+  const auto slow = unstated_error([&](int frame) { return frame * 100ms + creep(frame); }, [](int) { return 0ns; });
+  const auto late = unstated_error([](int frame) { return frame * 100ms; }, creep);
+  EXPECT_EQ(slow, std::pair(Duration{}, size_t{0}));
+  EXPECT_EQ(late.second, slow.second);
+  EXPECT_GT(late.first, 4ms);
+}
+
 TEST(ClockHistory, ReadsStampsFromBothSidesOfAStep) {
   for (const Duration step : {Duration(-500ms), Duration(1h)}) {
     const auto reading = [&](int frame) { return 9h + frame * kPeriod + (frame >= 300 ? step : 0ns); };

@@ -168,6 +168,14 @@ TEST(Preshow, AsksForADeclarationWhereTheGuessIsInDoubt) {
   EXPECT_THAT(show.step().problems, IsEmpty());
 }
 
+TEST(Preshow, NamesCamerasThatMayHideALossAndPasses) {
+  MadeUpShow show;
+  show.agents[0].cameras[1].may_hide_loss = true;
+  EXPECT_THAT(reasons_against(show), IsEmpty());
+  EXPECT_THAT(check_preshow(show.step(), {}),
+              Contains(::testing::Field(&Finding::summary, HasSubstr("can hide lost packets of stage-1,"))));
+}
+
 TEST(Preshow, AContradictedDeclarationFailsAndIsAProblem) {
   MadeUpShow show;
   show.agents[0].cameras[1].genlock = Genlock::genlocked;

@@ -45,6 +45,8 @@ void check(Property property) {
 
 template <class T>
 class Codec : public testing::Test {};
+constexpr size_t kOptionalInOpenCamera = 3 + sizeof(Position);
+
 using Messages = testing::Types<Hello, View, PhaseReport, NodeReport, OpenCamera, EncodedFrame, Put, Receipt, Holdings,
                                 Subscribe, Notices, TimeReply, Cursor>;
 TYPED_TEST_SUITE(Codec, Messages);
@@ -63,7 +65,8 @@ TYPED_TEST(Codec, DecodesWhatItEncodedAndIgnoresFieldsAddedLater) {
 template <class T>
 bool is_of_an_earlier_release(const std::vector<std::byte>& encoded, size_t size) {
   bool of_an_earlier_release = false;
-  if constexpr (std::is_same_v<T, OpenCamera>) of_an_earlier_release = size + 2 >= encoded.size();
+  if constexpr (std::is_same_v<T, OpenCamera>)
+    of_an_earlier_release = size + kOptionalInOpenCamera >= encoded.size() && size + sizeof(Position) < encoded.size();
   if constexpr (std::is_same_v<T, EncodedFrame>)
     of_an_earlier_release = size + sizeof(Basis) + sizeof(Duration) == encoded.size();
   if constexpr (std::is_same_v<T, TimeReply>) of_an_earlier_release = size + sizeof(wire::Appended) == encoded.size();
@@ -89,8 +92,9 @@ TYPED_TEST(Codec, AChangedByteIsRefusedOrMeansExactlyWhatItSays) {
     bytes[draw_place(bytes.size())] = std::byte{*rc::gen::arbitrary<uint8_t>()};
     if (const auto decoded = wire::decode<TypeParam>(bytes)) {
       auto again = wire::encode(*decoded);
-      // A longer name can take the place of the last two fields, which may be left off.
-      if (std::is_same_v<TypeParam, OpenCamera> && again.size() > bytes.size() && again.size() <= bytes.size() + 2)
+      // A longer name can take the place of the last fields, which may be left off.
+      if (std::is_same_v<TypeParam, OpenCamera> && again.size() > bytes.size() &&
+          again.size() <= bytes.size() + kOptionalInOpenCamera)
         again.resize(bytes.size());
       RC_ASSERT(again.size() <= bytes.size());
       // A shorter name or list, or a greater length, leaves bytes in a nested struct that pass for a later release's.

@@ -40,7 +40,11 @@ EncoderSession::EncoderSession(IntakeContext& context, const OpenCamera& camera,
       bundler_(period_, camera.continues ? Bundler::First::may_have_leaders : Bundler::First::alone),
       opened_(context.host.now()),
       awaiting_key_(!camera.continues),
-      report_{.name = camera.name, .rate = camera.rate, .genlock = camera.genlock, .format = camera.format} {}
+      report_{.name = camera.name,
+              .rate = camera.rate,
+              .genlock = camera.genlock,
+              .format = camera.format,
+              .may_hide_loss = camera.may_hide_loss} {}
 
 EncoderSession::~EncoderSession() {
   while (!ready_.empty()) pop_ready();

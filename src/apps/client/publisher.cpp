@@ -35,21 +35,46 @@ Result<std::unique_ptr<Publisher>> Publisher::open(PublisherOptions options, Hos
 
 Result<Publisher::Slot> Publisher::add_camera(OpenCamera camera) {
   if (auto valid = check(camera); !valid) return failure("cannot open the camera: {}", valid.error());
-  // finish() still waits for a closed camera's last frames.
-  std::erase_if(sources_, [](const auto& entry) { return entry.second.closed && entry.second.unanswered_tag == 0; });
+  forget_closed_sources();
   if (std::ranges::count_if(sources_, [](const auto& entry) { return !entry.second.closed; }) == kMaxCamerasPerAgent) {
     return failure("an agent takes {} cameras at most", kMaxCamerasPerAgent);
   }
 
   const Slot slot = camera.slot = next_slot_++;
-  announce(sources_[slot] = Source{.setup = std::move(camera)});
+  Source source{.setup = std::move(camera)};
+  take_over_gop(source);
+  announce(sources_[slot] = std::move(source));
   push();
   return slot;
+}
+
+// finish() still waits for a closed camera's last frames.
+void Publisher::forget_closed_sources() {
+  std::erase_if(sources_, [this](const auto& entry) {
+    const Source& source = entry.second;
+    if (!source.closed || source.unanswered_tag != 0) return false;
+    if (source.gop_is_whole && whole_gops_.size() < kMaxCamerasPerAgent)
+      whole_gops_[source.setup.name] = source.last_taken;
+    return true;
+  });
+}
+
+void Publisher::take_over_gop(Source& source) {
+  if (const auto ended = whole_gops_.extract(source.setup.name)) {
+    source.gop_is_whole = true;
+    source.last_taken = ended.mapped();
+  }
+  for (auto& [slot, earlier] : sources_) {
+    if (earlier.closed && earlier.setup.name == source.setup.name)
+      source.gop_is_whole |= std::exchange(earlier.gop_is_whole, false);
+  }
+  source.gop_is_whole &= source.setup.continues;
 }
 
 Result<> Publisher::restart_timeline(Slot slot) {
   return find(slot).map([&](Source* source) {
     source->last_anchor.reset();
+    source->gop_is_whole = false;
     announce(*source);
     push();
   });
@@ -92,6 +117,7 @@ Result<bool> Publisher::send(Slot slot, FrameTiming timing, Bytes payload) {
     const uint64_t connection = connections_;
     const bool usable = link_ && (timing.key || !source->awaits_keyframe);
     frames_lost_ |= !usable && (!link_ || source->cut_off);
+    source->gop_is_whole = usable && (timing.key || source->gop_is_whole);
     if (usable) {
       source->note_sent(tag, timing);
       const EncodedFrame frame{slot,         tag,         timing.pts, timing.dts, timing.key, hash_of(payload.view()),
@@ -156,8 +182,10 @@ void Publisher::connect() {
 }
 
 void Publisher::announce(Source& source) {
-  const OpenCamera setup = source.setup;
-  source.awaits_keyframe = !std::exchange(source.setup.continues, false);
+  OpenCamera& setup = source.setup;
+  setup.continues = source.gop_is_whole;
+  setup.follows = setup.continues ? source.last_taken : Position{};
+  source.awaits_keyframe = !setup.continues;
   source.state = CameraState{.slot = source.setup.slot};
   if (!link_) return;
   wire::send(*link_, setup);
@@ -187,12 +215,14 @@ void Publisher::on_message(Message& message) {
 }
 
 void Publisher::on_closed(const std::string& reason) {
-  frames_lost_ |= !all_answered();
-  counts_.breaks += all_answered() ? 0 : 1;
+  const bool may_have_lost_frames = !all_answered();
+  frames_lost_ |= may_have_lost_frames;
+  if (may_have_lost_frames) whole_gops_.clear();
   problem_ = fmt::format("no agent at {}: {}", options_.agent.text(), reason);
   in_flight_ = 0;
   for (auto& [slot, source] : sources_) {
     source.unanswered_tag = source.untaken = 0;
+    source.gop_is_whole &= !may_have_lost_frames && options_.continues_after_restarts;
     source.cut_off |= !source.awaits_keyframe;
   }
   link_.reset();
@@ -204,7 +234,12 @@ void Publisher::on(const Welcome& /*welcome*/) { problem_.clear(); }
 void Publisher::on(const Goodbye& goodbye) { on_closed(goodbye.reason); }
 
 void Publisher::on(const CameraState& state) {
-  if (const auto found = sources_.find(state.slot); found != sources_.end()) found->second.state = state;
+  const auto found = sources_.find(state.slot);
+  if (found == sources_.end()) return;
+  // The agent keeps nothing of a camera while it refuses it.
+  const auto is_refused = [](const CameraState& either) { return either.condition == CameraCondition::refused; };
+  if (is_refused(state) || is_refused(found->second.state)) found->second.gop_is_whole = false;
+  found->second.state = state;
 }
 
 void Publisher::on(const FrameTaken& taken) {
@@ -213,6 +248,7 @@ void Publisher::on(const FrameTaken& taken) {
   const auto found = sources_.find(taken.slot);
   if (found == sources_.end()) return;
   Source& source = found->second;
+  source.last_taken = {taken.run, taken.index};
   source.untaken -= std::min<uint64_t>(source.untaken, 1);
   if (source.unanswered_tag != taken.tag) return;
   source.unanswered_tag = 0;

@@ -15,6 +15,8 @@ struct PublisherOptions {
   std::string name = "encoder";
   // An agent that leaves this much unread is given up, and every camera starts a new run.
   size_t max_queued_bytes = size_t{256} << 20;
+  // A camera that has lost no frame when its agent restarts, as in a still, then goes on without a keyframe.
+  bool continues_after_restarts = false;
 };
 
 struct FrameTiming {
@@ -29,7 +31,6 @@ struct PublisherCounts {
   uint64_t offered = 0;  // given to send()
   uint64_t taken = 0;    // numbered by the agent
   uint64_t saved = 0;    // on two nodes' disks
-  uint64_t breaks = 0;   // of links with frames that the agent had not confirmed
 };
 
 // An encoder's end of the agent's socket. It reconnects by itself, and each camera then resumes at its next keyframe.
@@ -41,8 +42,10 @@ class Publisher final : private Link::Handler {
   // Waits a moment for the agent, but succeeds without it: see problem().
   static Result<std::unique_ptr<Publisher>> open(PublisherOptions options, HostOptions host_options = {});
 
-  Result<Slot> add_camera(OpenCamera camera);  // `camera.slot` is chosen here
-  Result<> restart_timeline(Slot slot);        // after the encoder restarted, or its timestamps jumped
+  // `camera.slot` and `follows` are chosen here. It `continues` only if the last camera of its name has lost no frame
+  // since its keyframe.
+  Result<Slot> add_camera(OpenCamera camera);
+  Result<> restart_timeline(Slot slot);  // after the encoder restarted, or its timestamps jumped
   Result<> close_camera(Slot slot);
   // Whether the cameras that are closed from now on were stopped on purpose, as is assumed. Status misses the others.
   void plan_closings(bool planned) { closings_are_planned_ = planned; }
@@ -78,12 +81,16 @@ class Publisher final : private Link::Handler {
     uint64_t untaken = 0;  // up to that one. The agent takes frames in order, and says nothing of those that it drops.
     std::optional<uint64_t> first_key;  // its PTS, until a frame that is shown later has been sent
     bool closed = false;
+    bool gop_is_whole = false;  // no frame since the last keyframe is known to be lost
+    Position last_taken;
 
     void note_sent(uint64_t tag, FrameTiming timing);
   };
 
   Publisher(PublisherOptions options, std::unique_ptr<RealHost> host);
   Result<Source*> find(Slot slot);
+  void forget_closed_sources();
+  void take_over_gop(Source& source);
   void connect();
   void announce(Source& source);
   void push();
@@ -105,6 +112,7 @@ class Publisher final : private Link::Handler {
   uint64_t connections_ = 0;
   MachineTime next_connection_at_;
   std::map<Slot, Source> sources_;
+  std::map<std::string, Position> whole_gops_;  // where those of forgotten sources ended
   Slot next_slot_ = 0;
   PublisherCounts counts_;
   uint64_t in_flight_ = 0;  // taken on this link, and not yet saved

@@ -23,7 +23,9 @@ struct Arguments {
   bool genlocked = false;
   bool free_running = false;
   bool no_audio = false;
+  bool locked_sound = false;
   bool no_hold = false;
+  bool hidden_drops = false;
   std::string codec = "h264";
   double offset_ms = 0;
   std::optional<double> declared_delay_ms;
@@ -47,6 +49,8 @@ void declare(CLI::App& app, Arguments& arguments) {
   app.add_option("--program", arguments.program, "Of an MPEG-TS that has several. Default: the first with a picture")
       ->check(CLI::Range(1, UINT16_MAX));
   app.add_flag("--no-audio", arguments.no_audio, "Leave out the sound");
+  app.add_flag("--locked-sound", arguments.locked_sound,
+               "The sound's clock is locked to the one that stamps the pictures, so the sound may join groups");
   auto* genlocked = app.add_flag("--genlocked", arguments.genlocked, "The camera is locked to the house reference");
   app.add_flag("--free-running", arguments.free_running, "It is not")->excludes(genlocked);
   app.add_flag("--no-hold", arguments.no_hold,
@@ -60,6 +64,8 @@ void declare(CLI::App& app, Arguments& arguments) {
                             "For an encoder that cannot stamp by this machine's clock: the least time from capture "
                             "until a frame is here"))
       ->check(CLI::Range(0.0, kMaxDeclaredDelayMs));
+  app.add_flag("--hidden-drops", arguments.hidden_drops,
+               "With a declared delay: the path never slows, so frames that stay later follow dropped ones");
   app.add_option("--print-command", arguments.print_command,
                  "Print an encoder command that suits these options, and exit")
       ->check(CLI::IsMember({"ffmpeg", "gstreamer"}));
@@ -83,6 +89,8 @@ Result<media::IngestOptions> resolve(const Arguments& arguments) {
                                .trust_habit = arguments.no_hold};
   if (!arguments.fps.empty()) options.timing.rate = parse_frame_rate(arguments.fps).value();
   options.timing.declared_delay = arguments.declared_delay();
+  options.timing.hidden_drops = arguments.hidden_drops;
+  options.timing.locked_sound = arguments.locked_sound;
   if (arguments.genlocked) options.genlock = Genlock::genlocked;
   if (arguments.free_running) options.genlock = Genlock::free_running;
   return options;
@@ -111,7 +119,8 @@ Result<int> run(const Arguments& arguments) {
   prepare_libav(settings->log_level);
 
   const Address agent = arguments.socket.empty() ? agent_socket(*settings) : Address{arguments.socket};
-  const auto opened = Publisher::open({.agent = agent, .name = "ingest"}, {.logger = make_logger(settings->log_level)});
+  const auto opened = Publisher::open({.agent = agent, .name = "ingest", .continues_after_restarts = true},
+                                      {.logger = make_logger(settings->log_level)});
   if (!opened) return tl::unexpected(opened.error());
   Publisher& publisher = **opened;
   bool stopping = false;

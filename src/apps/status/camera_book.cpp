@@ -151,6 +151,7 @@ CameraStatus CameraBook::status_of(const Memory& memory, MachineTime now) {
       camera.state = CameraAirState::starting;
       camera.reason = "waiting for its first frame";
     }
+    camera.may_hide_loss = report.may_hide_loss;
     camera.genlock = report.genlock;
     camera.genlock_finding = report.genlock_finding;
     camera.holders = report.holders;

@@ -61,6 +61,7 @@ struct CameraStatus {
   std::string reason;
   Genlock genlock = Genlock::undeclared;
   GenlockFinding genlock_finding = GenlockFinding::none;
+  bool may_hide_loss = false;
   FrameRate rate;
   uint32_t format = 0;
   double bytes_per_second = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <ranges>
 
 #include "apps/status/paths.h"
@@ -46,12 +47,26 @@ Finding check_machines(const Overview& overview) {
   return finding;
 }
 
+// Empty if there is none.
+std::string names_of(const Overview& overview, const std::function<bool(const CameraStatus&)>& is_chosen) {
+  constexpr size_t kMostNamed = 8;
+  std::string names;
+  size_t chosen = 0;
+  for (const CameraStatus& camera : overview.cameras) {
+    if (is_chosen(camera) && ++chosen <= kMostNamed) names += (names.empty() ? "" : ", ") + camera.name;
+  }
+  return chosen > kMostNamed ? fmt::format("{} and {} more", names, chosen - kMostNamed) : names;
+}
+
 Finding check_cameras(const Overview& overview, size_t wanted) {
   const size_t on_air = overview.count(CameraAirState::on_air);
   Duration slowest{};
   for (const CameraStatus& camera : overview.cameras) slowest = std::max(slowest, camera.age.value_or(0ns));
   Finding finding{"cameras", fmt::format("{} of {} anchored and on air; the slowest buffers {}", on_air,
                                          overview.cameras_expected(), describe(slowest))};
+  if (const std::string names = names_of(overview, &CameraStatus::may_hide_loss); !names.empty()) {
+    finding.summary += fmt::format("; bare UDP can hide lost packets of {}, where RTP or SRT would show them", names);
+  }
   add_problems(finding, overview, {Subject::camera});
   std::set<std::string> sources;  // a camera's sound is no further camera
   for (const CameraStatus& camera : overview.cameras) {
@@ -65,21 +80,15 @@ Finding check_cameras(const Overview& overview, size_t wanted) {
 
 // Only here, and not among the problems of a running show: the guess is mostly right.
 Finding check_genlock(const Overview& overview) {
-  constexpr size_t kMostNamed = 8;
   const auto count = [&](Genlock genlock) {
     return std::ranges::count(overview.cameras, genlock, &CameraStatus::genlock);
   };
   Finding finding{"genlock",
                   fmt::format("{} declared genlocked, {} free-running, {} undeclared", count(Genlock::genlocked),
                               count(Genlock::free_running), count(Genlock::undeclared))};
-  std::string names;
-  size_t in_doubt = 0;
-  for (const CameraStatus& camera : overview.cameras) {
-    if (camera.genlock_finding != GenlockFinding::in_doubt || ++in_doubt > kMostNamed) continue;
-    names += (names.empty() ? "" : ", ") + camera.name;
-  }
-  if (in_doubt > kMostNamed) names += fmt::format(" and {} more", in_doubt - kMostNamed);
-  if (in_doubt > 0) {
+  const std::string names =
+      names_of(overview, [](const CameraStatus& camera) { return camera.genlock_finding == GenlockFinding::in_doubt; });
+  if (!names.empty()) {
     finding.reasons.push_back(fmt::format(
         "the stamps leave genlock in doubt for {}; declare each, as with `ingest --genlocked` or `--free-running`",
         names));

@@ -21,9 +21,11 @@ struct OpenCamera {
   Duration offset{};            // from the sensor to the anchor's stamp
   Duration declared_delay{-1};  // for an encoder that cannot anchor: from capture to hand-over
   Genlock genlock = Genlock::undeclared;
-  bool continues = false;  // its first frame may be no keyframe, but the next after the camera's last run
+  bool continues = false;      // its first frame may be no keyframe, but the next after the camera's last run
+  Position follows;            // if it continues: the last frame of that run, unless the agent has yet to name it
+  bool may_hide_loss = false;  // its frames reach the encoder's program in a way that cannot show every lost packet
   FRAMEALIGN_FIELDS(slot, name, rate, format, ticks_per_second, wrap_bits, offset, declared_delay, wire::kMayEnd,
-                    genlock, wire::kMayEnd, continues)
+                    genlock, wire::kMayEnd, continues, wire::kMayEnd, follows, may_hide_loss)
 };
 
 // One exposure's PTS and the machine's clock at that exposure, taken before the encoder. May precede the first frame.

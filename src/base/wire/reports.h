@@ -71,8 +71,9 @@ struct CameraReport {
   uint32_t format = 0;
   bool shed = false;  // saved later and not live, since the uplink is too small
   std::vector<std::string> holders;
+  bool may_hide_loss = false;  // as in OpenCamera
   FRAMEALIGN_FIELDS(name, rate, condition, reason, frames, bytes, worst_age, genlock, genlock_finding, usual_age,
-                    format, shed, holders)
+                    format, shed, holders, wire::kPeersOnly, may_hide_loss)
 };
 
 struct UplinkReport {

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kAnchorSpacing = 250ms;
 constexpr Duration kStampError = 300us;
-constexpr Duration kMaxLag = 8s;
+constexpr Duration kOldestGuess = 8s;  // for a frame with no time at all
 constexpr Duration kTracksApart = 3s;  // at most, as they arrive
 constexpr int kFallBehind = 500;       // by one part in this many
 constexpr Duration kMaxDecodeLead = 5s;
@@ -19,14 +19,20 @@ uint64_t ticks_of(auto time) { return static_cast<uint64_t>(to_ns(time)); }
 
 }  // namespace
 
-Result<std::unique_ptr<CameraRun>> CameraRun::open(Publisher& publisher, OpenCamera camera, int reorder_depth) {
+Result<std::unique_ptr<CameraRun>> CameraRun::open(Publisher& publisher, OpenCamera camera, int reorder_depth,
+                                                   Basis basis) {
   camera.ticks_per_second = 1s / 1ns;
   return publisher.add_camera(camera).map(
-      [&](Publisher::Slot slot) { return std::make_unique<CameraRun>(publisher, slot, camera, reorder_depth); });
+      [&](Publisher::Slot slot) { return std::make_unique<CameraRun>(publisher, slot, camera, reorder_depth, basis); });
 }
 
-CameraRun::CameraRun(Publisher& publisher, Publisher::Slot slot, const OpenCamera& camera, int reorder_depth)
-    : publisher_(publisher), slot_(slot), camera_(camera), decode_clock_(reorder_depth, camera.rate.period()) {}
+CameraRun::CameraRun(Publisher& publisher, Publisher::Slot slot, const OpenCamera& camera, int reorder_depth,
+                     Basis basis)
+    : publisher_(publisher),
+      slot_(slot),
+      camera_(camera),
+      basis_(basis),
+      decode_clock_(reorder_depth, camera.rate.period()) {}
 
 CameraRun::~CameraRun() { invariant(publisher_.close_camera(slot_).has_value()); }
 
@@ -37,19 +43,21 @@ void CameraRun::place(Captured& captured, MachineTime arrival) {
   if (captured.time <= last) {
     if (captured.doubt.empty()) captured.doubt = kOutOfOrder;
     const Duration period = camera_.rate.period();
-    const Duration step = captured.time == MachineTime{} ? period - period / kFallBehind : period / 2;
-    captured.time = std::max(std::clamp(last + step, arrival - kMaxLag, arrival), last + 1ns);
+    const MachineTime next = captured.time == MachineTime{}
+                                 ? std::max(last + period - period / kFallBehind, arrival - kOldestGuess)
+                                 : last + period / 2;
+    captured.time = std::max(std::min(next, arrival), last + 1ns);
   }
   last_ = captured.time;
 }
 
-Result<> CameraRun::send(TimedBundle bundle, const CameraRun* picture) {
+Result<> CameraRun::send(TimedBundle bundle, const CameraRun* picture, MachineTime silence_ended) {
   const MachineTime arrival = bundle.frames.front().arrival.time;
   const Duration stamp = bundle.frames.front().timing.pts.time_since_epoch();
   MachineTime& first = bundle.times[bundle.ranks.front()].time;
   if (first == MachineTime{} && picture != nullptr && picture->timeline_lead_) {
     const MachineTime guess(stamp + *picture->timeline_lead_);
-    if (guess <= arrival && guess > arrival - kMaxLag - kTracksApart) first = guess;
+    if (guess <= arrival && guess > arrival - kOldestGuess - kTracksApart) first = guess;
   }
   const bool is_guessed = first == MachineTime{};
   for (Captured& captured : bundle.times) place(captured, arrival);
@@ -62,7 +70,11 @@ Result<> CameraRun::send(TimedBundle bundle, const CameraRun* picture) {
   for (size_t i = 0; i < bundle.frames.size(); ++i) {
     const Captured& captured = bundle.times[bundle.ranks[i]];
     doubt_ = captured.doubt;
-    Result<> told = publisher_.doubt(slot_, doubt_);
+    assumption_ = captured.assumption;
+    // The agent would move a doubted frame that is so old up to its arrival. With a guess's error, it stays in place.
+    const bool was_held = !doubt_.empty() && !is_guessed && captured.time < std::min(silence_ended, earliest);
+    const bool is_assumed = doubt_.empty() && !assumption_.empty();
+    Result<> told = publisher_.doubt(slot_, was_held ? "" : doubt_);
     if (told && captured.time >= next_anchor_) {
       next_anchor_ = captured.time + kAnchorSpacing;
       told = publisher_.anchor(slot_, ticks_of(captured.time), captured.time, kStampError);
@@ -70,10 +82,13 @@ Result<> CameraRun::send(TimedBundle bundle, const CameraRun* picture) {
     const TimelineTime pts(captured.time.time_since_epoch());
     const TimelineTime dts = std::max(decode_clock_.next(pts), pts - kMaxDecodeLead);
     Packet& packet = bundle.frames[i];
-    const Result<bool> sent = told.and_then(
-        [&] { return publisher_.send(slot_, {ticks_of(pts), ticks_of(dts), packet.key}, std::move(packet.payload)); });
+    const FrameTiming timing{.pts = ticks_of(pts),
+                             .dts = ticks_of(dts),
+                             .key = packet.key,
+                             .basis = is_assumed ? Basis::assumed : basis_,
+                             .error = was_held ? kLongestBuffering : captured.error};
+    const Result<bool> sent = told.and_then([&] { return publisher_.send(slot_, timing, std::move(packet.payload)); });
     if (!sent) return tl::unexpected(sent.error());
-    whole_as_of_ = *sent ? std::optional(publisher_.counts().breaks) : std::nullopt;
   }
   return {};
 }

@@ -14,25 +14,23 @@ namespace framealign::media {
 class CameraRun {
  public:
   // `camera` needs its name, rate and format.
-  static Result<std::unique_ptr<CameraRun>> open(Publisher& publisher, OpenCamera camera, int reorder_depth);
-  CameraRun(Publisher& publisher, Publisher::Slot slot, const OpenCamera& camera, int reorder_depth);
+  static Result<std::unique_ptr<CameraRun>> open(Publisher& publisher, OpenCamera camera, int reorder_depth,
+                                                 Basis basis);
+  CameraRun(Publisher& publisher, Publisher::Slot slot, const OpenCamera& camera, int reorder_depth, Basis basis);
   ~CameraRun();
   CameraRun(const CameraRun&) = delete;
   CameraRun& operator=(const CameraRun&) = delete;
 
   // A frame with no time keeps its distance on the timeline from the last frame of its `picture`, if it has one.
-  Result<> send(TimedBundle bundle, const CameraRun* picture);
+  // Frames from before `silence_ended` may have been held through that silence.
+  Result<> send(TimedBundle bundle, const CameraRun* picture, MachineTime silence_ended);
   Result<> refuse(std::string_view cause) { return publisher_.doubt(slot_, cause); }  // for a run with no frames
 
-  // The agent has been given every frame since the last keyframe. They are saved unless the publisher's count of
-  // `breaks` goes past this.
-  std::optional<uint64_t> whole_as_of() const {
-    return state().condition == CameraCondition::refused ? std::nullopt : whole_as_of_;
-  }
   const OpenCamera& camera() const { return camera_; }
   CameraState state() const { return publisher_.state(slot_).value(); }
   std::string_view doubt() const { return doubt_; }  // of the last frame
-  Duration delay() const { return delay_; }          // the last bundle's quickest frame's, from capture to us
+  std::string_view assumption() const { return assumption_; }
+  Duration delay() const { return delay_; }  // the last bundle's quickest frame's, from capture to us
 
  private:
   void place(Captured& captured, MachineTime arrival);
@@ -40,13 +38,14 @@ class CameraRun {
   Publisher& publisher_;
   Publisher::Slot slot_;
   OpenCamera camera_;
+  Basis basis_;  // of times that need no assumption
   DecodeClock decode_clock_;
   std::optional<MachineTime> last_;
   std::optional<Duration> timeline_lead_;  // the time of the last frame minus its PTS
   MachineTime next_anchor_{};
   std::string_view doubt_;
+  std::string_view assumption_;
   Duration delay_{};
-  std::optional<uint64_t> whole_as_of_;
 };
 
 }  // namespace framealign::media

@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kTendInterval = kInputPollInterval / 2;
 constexpr Duration kReportInterval = 1s;
-// Sound starts with the picture's first keyframe. It goes alone if its program has no picture, or none comes.
+// Sound shares the picture's timeline. It goes alone if its program has no picture, or none comes.
 constexpr Duration kPictureShowsWithin = 3s;
 constexpr size_t kMaxRemarks = 64;
 
@@ -60,6 +60,7 @@ void Ingest::note(Result<> result) {
 void Ingest::add(const Piece& piece) {
   if (!outcome_) return;
   if (piece.with_pictures) pictures_.note_encoder_alive();
+  pictures_.note_sound(piece.track);
   if (piece.track == 0) {
     sound_since_.reset();
     if (sound_timer_ && piece.timing) sound_timer_->note_picture(piece.timing->dts(), piece.arrival.time);
@@ -86,14 +87,17 @@ void Ingest::add_sound(const Piece& piece, SoundTrack& track) {
                   "the sound is AAC whose layout of channels was given only at its start; start the encoder after "
                   "ingest, or use a standard layout such as 5.1");
   }
+  if (track.framer->is_unreadable()) {
+    return refuse(piece.track,
+                  "the sound cannot be read; AAC over RTP needs `config` in its description, and over RTMP a sequence "
+                  "header; --no-audio ignores it");
+  }
   if (!sound_since_) sound_since_ = piece.arrival.time;
   // RTMP does not say what it has until it sends it.
   const bool may_be_unannounced = options_.input.from.kind == Endpoint::Kind::rtmp;
   const bool none_comes = piece.arrival.time - *sound_since_ > kPictureShowsWithin;
   const bool none_expected = pictures_.outlet().refused() || (!piece.with_pictures && !may_be_unannounced);
   sound_is_alone_ = none_comes || ((none_expected || sound_is_alone_) && !pictures_.has_started());
-  // A muxer may hold the sound of a still until the next picture.
-  if (!sound_is_alone_ && !pictures_.may_go_on()) return;
   if (!sound_timer_) sound_timer_.emplace(stamps_, options_.timing);
   for (Packet& frame : frames) sound_timer_->add(piece.track, std::move(frame), sound_is_alone_);
 }
@@ -128,7 +132,7 @@ void Ingest::remark(const std::string& text) {
 
 void Ingest::note_silence() {
   note(pictures_.note_silence());
-  end_sound();
+  close_sound();
 }
 
 void Ingest::end_of_stream() {
@@ -137,12 +141,16 @@ void Ingest::end_of_stream() {
 }
 
 void Ingest::end_sound() {
-  send_sound(MachineTime::max());
+  close_sound();
   sound_timer_.reset();
+  for (SoundTrack& track : sounds_) track.framer.reset();
+}
+
+void Ingest::close_sound() {
+  send_sound(MachineTime::max());
   sound_since_.reset();
   sound_is_alone_ = false;
   for (SoundTrack& track : sounds_) {
-    track.framer.reset();
     if (!track.outlet.refused()) track.outlet.end_run();
   }
 }

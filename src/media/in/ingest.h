@@ -39,6 +39,7 @@ class Ingest final : private PieceSink {
   void add_sound(const Piece& piece, SoundTrack& track);
   void send_sound(MachineTime now);
   void end_sound();
+  void close_sound();  // its timeline may go on
   void tend();
   void advise();
   void note(Result<> result);

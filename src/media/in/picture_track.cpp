@@ -21,7 +21,6 @@ constexpr Duration kKeyframeWithin = 15s;
 
 PictureTrack::PictureTrack(Publisher& publisher, const IngestOptions& options, StampReader& stamps, Remark remark)
     : options_(options),
-      counts_(publisher.counts()),
       host_(publisher.host()),
       stamps_(stamps),
       remark_(std::move(remark)),
@@ -40,6 +39,7 @@ Result<> PictureTrack::add(const Piece& piece) {
   // Time in which no pictures came does not count as a wait for a keyframe.
   last_usable_ += std::max<Duration>(now - last_piece_ - kStillAfter, 0ns);
   last_heard_ = last_piece_ = now;
+  outlet_.note_transport(piece.may_hide_loss);
   framer_->add(piece, framed_);
   if (auto taken = take_framed(); !taken) return taken;
   if (!framer_->has_parameter_sets() && now - last_usable_ > kParameterSetsWithin) {
@@ -53,6 +53,10 @@ Result<> PictureTrack::add(const Piece& piece) {
 
 Result<> PictureTrack::refuse(const std::string& cause) {
   return end_timeline().and_then([&] { return outlet_.refuse(cause); });
+}
+
+void PictureTrack::note_sound(size_t track) {
+  if (retimer_) retimer_->note_sound(track);
 }
 
 Result<> PictureTrack::tend(MachineTime now) {
@@ -77,7 +81,6 @@ Result<> PictureTrack::note_silence() {
   if (framer_) framer_->pause(framed_);
   if (auto sent = take_framed().and_then([this] { return flush(); }); !sent || !has_started()) return sent;
   may_continue_ = !broken_;
-  whole_as_of_ = outlet_.run() != nullptr ? outlet_.run()->whole_as_of() : std::nullopt;
   broken_ = is_silent_ = true;
   outlet_.end_run();
   return {};
@@ -113,7 +116,7 @@ Result<> PictureTrack::add_frame(Packet picture) {
   // A keyframe is shown after every frame before it. Any other may step back only as far as frames are reordered.
   const bool jumped = stamps_jumped(last_, picture, has_dts ? kDtsMayStepBack : kReorderSpan) ||
                       (picture.key && picture.timing.pts <= greatest_pts_);
-  const bool continues = std::exchange(may_continue_, false) && whole_as_of_ == counts_.breaks && !jumped;
+  const bool continues = std::exchange(may_continue_, false) && !jumped;
   if (starts_timeline(picture, jumped, continues)) {
     if (auto ended = end_timeline(); !ended) return ended;
   }
@@ -122,7 +125,7 @@ Result<> PictureTrack::add_frame(Packet picture) {
   if (broken_ && !picture.key && !continues) return {};
 
   if (retimer_ && jumped) retimer_->note_jump();
-  if (std::exchange(broken_, false)) start_run(picture);
+  if (std::exchange(broken_, false)) start_run(picture, continues);
   if (!retimer_) return {};
   if (picture.timing.pts - last_key_ > kLongGop) {
     remark_("keyframes are more than 2 s apart, and an output that joins or misses a frame waits that long");
@@ -138,7 +141,7 @@ Result<> PictureTrack::add_frame(Packet picture) {
   return send_timed();
 }
 
-void PictureTrack::start_run(const Packet& first) {
+void PictureTrack::start_run(const Packet& first, bool continues) {
   if (!retimer_) {
     retimer_.emplace(stamps_, options_.timing, last_rate_);
     stamps_.start_timeline();
@@ -147,14 +150,16 @@ void PictureTrack::start_run(const Packet& first) {
   if (first.key) depth_ = reorder_depth(static_cast<Codec>(first.format), first.payload.view());
   // Not every stream states its depth. Of one that does not, the transport's DTS may tell.
   if (depth_ == 0 && first.timing.decode_lead > 0ns) depth_ = kUsualDepth;
-  retimer_->start_run(depth_);
+  retimer_->start_run(depth_, continues);
 }
 
 Result<> PictureTrack::send_timed() {
   while (std::optional<TimedBundle> bundle = retimer_ ? retimer_->take() : std::nullopt) {
     if (bundle->starts_run) {
       const Packet& first = bundle->frames.front();
-      if (auto started = outlet_.start_run(first.format, retimer_->rate(), *bundle->starts_run, !first.key); !started)
+      const bool needs_last_run = !first.key || bundle->ranks.front() > 0;
+      if (auto started = outlet_.start_run(first.format, retimer_->rate(), *bundle->starts_run, needs_last_run);
+          !started)
         return started;
     }
     tie_ = retimer_->tie();

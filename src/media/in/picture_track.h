@@ -18,14 +18,15 @@ class PictureTrack {
   Result<> add(const Piece& piece);
   Result<> refuse(const std::string& cause);
   void note_encoder_alive() { last_heard_ = host_.now(); }  // so a pause is a still picture, however long
+  void note_sound(size_t track);
   Result<> tend(MachineTime now);
   Result<> end_of_stream();
-  // A dead encoder, or a still picture. The run ends, so that no output waits, but the next may go on in the same GOP.
+  // A dead encoder, or a still picture. All that is held is sent, and the camera is closed, so that a spare can have
+  // its name. The timeline and the GOP go on, in a run that follows this one.
   Result<> note_silence();
 
   TrackOutlet& outlet() { return outlet_; }
   bool has_started() const { return retimer_ && !is_silent_; }
-  bool may_go_on() const { return retimer_.has_value(); }                      // even if it is silent
   std::optional<Tie> take_tie() { return std::exchange(tie_, std::nullopt); }  // if it is new
 
  private:
@@ -33,13 +34,12 @@ class PictureTrack {
   void note_loss_before(const Packet& picture);
   bool starts_timeline(const Packet& picture, bool jumped, bool continues) const;
   Result<> add_frame(Packet picture);
-  void start_run(const Packet& first);
+  void start_run(const Packet& first, bool continues);
   Result<> send_timed();
   Result<> flush();
   Result<> end_timeline();
 
   const IngestOptions& options_;
-  const PublisherCounts& counts_;
   Host& host_;
   StampReader& stamps_;
   Remark remark_;
@@ -53,11 +53,10 @@ class PictureTrack {
   Packet last_;  // without its payload
   TimelineTime greatest_pts_{};
   TimelineTime last_key_{};
-  bool broken_ = true;                   // since the last keyframe
-  bool is_silent_ = false;               // the run has ended, but its timeline may go on
-  bool may_continue_ = false;            // only silence has broken it
-  std::optional<uint64_t> whole_as_of_;  // of the run that silence ended
-  int depth_ = 0;                        // of reordering
+  bool broken_ = true;         // since the last keyframe
+  bool is_silent_ = false;     // the run has ended, but its timeline may go on
+  bool may_continue_ = false;  // only silence has broken it
+  int depth_ = 0;              // of reordering
   MachineTime last_piece_{};
   MachineTime last_heard_{};  // on any track
   MachineTime last_usable_{};

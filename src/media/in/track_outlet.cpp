@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "agent/capture/stamper.h"
+
 namespace framealign::media {
 namespace {
 constexpr Duration kSilentAfter = 3s;
@@ -12,6 +14,8 @@ TrackOutlet::TrackOutlet(Publisher& publisher, const IngestOptions& options, siz
       trim_(options.trim),
       camera_{.name = track_name(options.camera, track)},
       is_picture_(track == 0),
+      basis_(options.timing.declared_delay || (track > 0 && options.timing.locked_sound) ? Basis::declared
+                                                                                         : Basis::measured),
       source_(options.input.from.url()) {
   camera_.genlock = is_picture_ ? options.genlock : Genlock::free_running;
 }
@@ -21,18 +25,20 @@ Result<> TrackOutlet::start_run(uint32_t format, FrameRate rate, int reorder_dep
   camera_.format = format;
   camera_.rate = rate;
   camera_.continues = continues;
-  return CameraRun::open(publisher_, camera_, reorder_depth).map([&](std::unique_ptr<CameraRun>&& run) {
+  return CameraRun::open(publisher_, camera_, reorder_depth, basis_).map([&](std::unique_ptr<CameraRun>&& run) {
     run_ = std::move(run);
   });
 }
 
 Result<> TrackOutlet::send(TimedBundle bundle, const CameraRun* picture) {
   invariant(run() != nullptr);
-  last_used_ = publisher_.now();
+  const MachineTime now = publisher_.now();
+  if (const MachineTime last = std::exchange(last_used_, now); last != MachineTime{} && now - last > kLongestBuffering)
+    silence_ended_ = now;
   for (Captured& captured : bundle.times) {
     if (captured.time != MachineTime{}) captured.time -= trim_.at(captured.time);
   }
-  return run_->send(std::move(bundle), picture);
+  return run_->send(std::move(bundle), picture, silence_ended_);
 }
 
 void TrackOutlet::end_run() {
@@ -69,6 +75,8 @@ std::pair<Severity, std::string> TrackOutlet::describe(MachineTime now) const {
   if (!run_->doubt().empty()) return {Severity::warning, fmt::format("not aligned: {}", run_->doubt())};
   const CameraState state = run_->state();
   if (state.condition == CameraCondition::aligned) return {Severity::info, "aligned"};
+  if (state.condition == CameraCondition::assumed)
+    return {is_picture_ ? Severity::warning : Severity::info, fmt::format("assumed: {}", run_->assumption())};
   if (state.condition == CameraCondition::starting) return {Severity::info, "starting: " + state.reason};
   return {Severity::warning, "not aligned: " + state.reason};
 }

@@ -16,6 +16,7 @@ class TrackOutlet {
 
   Result<> start_run(uint32_t format, FrameRate rate, int reorder_depth, bool continues = false);
   Result<> send(TimedBundle bundle, const CameraRun* picture = nullptr);
+  void note_transport(bool may_hide_loss) { camera_.may_hide_loss = may_hide_loss; }  // for the next run
   void end_run();
   Result<> refuse(const std::string& cause);  // ends any run
   void tend(MachineTime now);                 // about once a second
@@ -30,10 +31,12 @@ class TrackOutlet {
   const Trim& trim_;
   OpenCamera camera_;
   bool is_picture_;
+  Basis basis_;
   std::string source_;
   std::unique_ptr<CameraRun> run_;
   std::string refusal_;
   MachineTime last_used_{};
+  MachineTime silence_ended_{};
   std::string reported_;
 };
 

@@ -6,6 +6,7 @@
 namespace framealign::media {
 namespace {
 
+constexpr Duration kLongestUsualBundle = 4s;
 constexpr Duration kHysteresis = 500us;
 
 int64_t nearest_multiple(Duration span, Duration period) { return std::llround(to_seconds(span) / to_seconds(period)); }
@@ -49,7 +50,12 @@ Sample TrackClock::next(const EntryHeader& header, Bytes payload, int64_t pts, i
   // Between guessed times, the stated lead can be too short for the frames that follow this one and are shown before
   // it.
   const int64_t least_lead = header.bundle_size > 1 ? static_cast<int64_t>(rank) + 1 - header.bundle_offset : 0;
-  const int64_t lead = std::max(nearest_multiple(header.decode_lead_us * 1us, header.rate.period()), least_lead);
+  // So can any stated lead, in a bundle that spans a still.
+  const Duration into_bundle = header.bundle_size > 1 ? header.instant - header.bundle_time : 0ns;
+  const Duration stated_lead = into_bundle > kLongestUsualBundle
+                                   ? into_bundle + header.bundle_size * header.rate.period()
+                                   : header.decode_lead_us * 1us;
+  const int64_t lead = std::max(nearest_multiple(stated_lead, header.rate.period()), least_lead);
   const int64_t dts = pts - duration * lead;
   pts = fit_among_neighbours(pts, static_cast<int64_t>(rank));
   last_dts = std::max(std::min(dts, pts), last_dts + 1);

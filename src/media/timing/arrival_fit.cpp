@@ -20,6 +20,12 @@ constexpr double kMaxDrift = 1500e-6;  // 59.94 frames counted as 60, and two cr
 // A line is proved by so many quick frames, over so long.
 constexpr int kProof = 4;
 constexpr Duration kNear = 3ms;
+// Where most frames wait, as for tracks of sound, the quickest so far may have waited too. Arrivals then thin out
+// toward it, where they would crowd against the least delay itself.
+constexpr int64_t kProofAmongSlowFrames = 12;
+constexpr int64_t kQuickOneIn = 6;  // at least, on a path that jitters
+// Several tracks beat against the pictures, so that even the quickest rise and fall over as long as this.
+constexpr Duration kLongestBeat = 30s;
 constexpr Duration kMostSpread = 6ms;  // among the quickest, when they are few
 constexpr Duration kShortestProof = 400ms;
 constexpr Duration kLongestProof = 1400ms;
@@ -41,14 +47,17 @@ constexpr size_t kMaxFrames = 4096;
 constexpr std::string_view kMeasuring = "finding the encoder's quickest frames, which the declared delay describes";
 constexpr std::string_view kUneven =
     "frames arrive too unevenly to show the encoder's quickest, which the declared delay describes";
+constexpr std::string_view kFewQuick =
+    "too few frames come quickly to show the least delay, as when a muxer holds pictures for their sound; if this "
+    "lasts, send fewer tracks of sound, or give ffmpeg -max_interleave_delta 1";
 constexpr std::string_view kWrongRate =
     "the timestamps count frames at another rate than they come; set the encoder to the camera's true frame rate";
 constexpr std::string_view kLater =
     "frames come later than they did: the path is slower, or the camera dropped frames that its timestamps do not "
-    "show; the declared delay is measured afresh after 10 s";
+    "show";
 constexpr std::string_view kSlower =
-    "frames keep coming later than they did, and not as if the camera had dropped some; if the path or the encoder "
-    "stays this slow, measure the delay again and restart the encoder";
+    "frames keep coming later than they did; if the path or the encoder stays this slow, measure the delay again and "
+    "restart the encoder; if only the camera's dropped frames can cause it, give --hidden-drops";
 
 }  // namespace
 
@@ -106,7 +115,7 @@ void ArrivalFit::flush(std::deque<Captured>& out) {
 void ArrivalFit::follow(const Line& line, const Point& point, std::deque<Captured>& out) {
   const Duration lateness = line.lateness(point);
   // Too early to be one of an uneven stream's rare quick frames. It is left out, since its stamp may be a stray.
-  if (lateness < -std::max(kTooEarly, tolerance_ / 2))
+  if (line.is_quickest && lateness < -std::max(kTooEarly, tolerance_ / 2))
     return measure_afresh(slower_by_ > 0ns && !held_.back().stamps_jumped);
   if (lateness > tolerance_) return hold_late_frame(line, point, out);
   // After a stall, the frames that were late say nothing of the usual lateness.
@@ -120,6 +129,10 @@ void ArrivalFit::follow(const Line& line, const Point& point, std::deque<Capture
   // A queue drains in steps that are too small to be measured afresh, and those would tilt the line.
   if (slower_by_ > 0ns && quick_line_ && quick_line_->lateness(point) < kOnLine + quick_doubt_)
     return measure_as_quick_again();
+  // The step was first judged by a line through few frames.
+  if (slower_by_ > 0ns && quick_line_ && refits &&
+      passes_for_drops(fitted.at(point.stamp) - quick_line_->at(point.stamp), quick_doubt_))
+    slower_by_ = {};
   late_since_.reset();
   while (!held_.empty()) release(fitted.at(held_.front().stamp.time), "", out);
 }
@@ -155,20 +168,19 @@ void ArrivalFit::measure(const Point& point, std::deque<Captured>& out) {
   };
   const auto first_near = std::ranges::find_if(points_, is_near);
   const Duration usual = nth_lateness(line, first_near, (points_.end() - first_near) * 3 / 4);
-  const bool watched = point.stamp - first_near->stamp >= kShortestProof &&
-                       point.stamp - points_.front().stamp >= std::min(usual * kProofSpanPerLateness, kLongestProof);
+  const Duration proof = shows_quickest(line) ? std::min(usual * kProofSpanPerLateness, kLongestProof) : kLongestProof;
+  const bool watched =
+      point.stamp - first_near->stamp >= kShortestProof && point.stamp - points_.front().stamp >= proof;
   if (!watched || points_.size() < kProof || line.spread > kMostSpread || !is_near(point)) {
     while (held_.size() >= kProof && has_waited(kHoldWhileMeasuring, point.arrival))
       release(guess(), why_no_line(), out);
     return;
   }
-  following_ = true;
   late_since_.reset();
   points_.erase(points_.begin(), first_near);
-  if (compares_lines_ && line_)
-    judge_step(line.at(point.stamp) - line_->at(point.stamp), doubt_of(*line_, point.stamp),
-               held_.back().may_hide_drops);
+  following_ = compares_lines_ && matches_last_line(line, point, out);
   adopt(line, point);
+  following_ = true;
   // A drop among the frames held would have made those before it early, and not late.
   while (!held_.empty()) {
     const Frame& frame = held_.front();
@@ -179,10 +191,29 @@ void ArrivalFit::measure(const Point& point, std::deque<Captured>& out) {
   }
 }
 
-// Whole periods are taken for dropped frames, though a path that slows by just so much looks the same.
-void ArrivalFit::judge_step(Duration step, Duration doubt, bool may_hide_drops) {
+bool ArrivalFit::matches_last_line(const Line& line, const Point& point, std::deque<Captured>& out) {
+  if (!line_) return false;
+  const Line last = *line_;
+  const Duration step = line.at(point.stamp) - last.at(point.stamp);
+  const Duration doubt = doubt_of(last, point.stamp);
+  judge_step(step, doubt);
+  if (std::chrono::abs(step) > std::min(std::max(kNear, doubt), period() / 2)) return false;
+  // Nothing was dropped, so the last line still holds for frames that were kept through a still.
+  while (!held_.empty() && held_.front().stamp.time < last.last_stamp + kShortestStill &&
+         doubt_of(last, held_.front().stamp.time) < kOnLine) {
+    release(last.at(held_.front().stamp.time), "", out);
+  }
+  return step < kNear;
+}
+
+// A path that slows by just so much looks the same, so it takes the operator's word.
+bool ArrivalFit::passes_for_drops(Duration step, Duration doubt) const {
   const bool is_whole = std::chrono::abs((step + period() / 2) % period() - period() / 2) < std::max(kNear, doubt);
-  if (step > 0ns && may_hide_drops && (is_whole || step > kLongestPath)) return;
+  return steps_are_drops_ && held_.back().may_hide_drops && step > 0ns && (is_whole || step > kLongestPath);
+}
+
+void ArrivalFit::judge_step(Duration step, Duration doubt) {
+  if (passes_for_drops(step, doubt)) return;
   if (slower_by_ == 0ns) quick_line_ = line_;
   quick_doubt_ = slower_by_ == 0ns ? doubt : quick_doubt_ + doubt;
   slower_by_ += step;
@@ -201,9 +232,12 @@ Duration ArrivalFit::period() const {
 }
 
 void ArrivalFit::adopt(const Line& line, const Point& point) {
-  if (line_ && line.at(point.stamp) < line_->at(point.stamp) - kTooEarly - doubt_of(*line_, point.stamp))
+  if (line_ && line_->is_quickest &&
+      line.at(point.stamp) < line_->at(point.stamp) - kTooEarly - doubt_of(*line_, point.stamp))
     moved_earlier_ = true;
+  const bool is_quickest = (following_ && line_ && line_->is_quickest) || shows_quickest(line);
   line_ = line;
+  line_->is_quickest = is_quickest;
   silence_ = {};
   fitted_at_ = point.arrival;
   const auto count = std::ssize(points_);
@@ -259,6 +293,20 @@ Duration ArrivalFit::nth_lateness(const Line& line, const std::deque<Point>::con
   return all[rank];
 }
 
+bool ArrivalFit::shows_quickest(const Line& line) const {
+  const Duration quickest = std::min(line.spread, kMostSpread);
+  const int64_t quick =
+      std::ranges::count_if(points_, [&](const Point& point) { return line.lateness(point) <= quickest + kNear; });
+  const int64_t all = std::ssize(points_);
+  if (2 * quick > all) return true;
+  const size_t sounds = held_.back().sound_tracks;
+  if (sounds == 1) return quick >= kProof;  // one track's waits are spread evenly
+  const bool may_beat = sounds > 1 || kQuickOneIn * quick < all;
+  const bool has_seen_beat =
+      points_.back().stamp - points_.front().stamp > kLongestBeat || points_.size() == kMaxFrames;
+  return may_beat ? has_seen_beat && quick >= 2 * kProofAmongSlowFrames : quick >= kProofAmongSlowFrames;
+}
+
 bool ArrivalFit::catching_up(const Line& line) const {
   std::array least{Duration::max(), Duration::max()};  // in each half of the frames held
   for (size_t i = 0; i < held_.size(); ++i) {
@@ -296,7 +344,11 @@ std::string_view ArrivalFit::why_no_line() const {
 
 void ArrivalFit::release(MachineTime time, std::string_view doubt, std::deque<Captured>& out) {
   if (slower_by_ > 0ns && doubt.empty()) doubt = kSlower;
-  out.push_back({time, doubt.empty() ? held_.front().stamp.doubt : doubt});
+  Captured& captured = out.emplace_back(Captured{time, doubt.empty() ? held_.front().stamp.doubt : doubt});
+  if (captured.doubt.empty() && line_ && !line_->is_quickest) {
+    captured.assumption = kFewQuick;
+    captured.error = usual_lateness_;
+  }
   held_.pop_front();
 }
 

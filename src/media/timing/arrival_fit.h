@@ -18,8 +18,12 @@ class ArrivalFit {
     std::optional<MachineTime> arrival;  // if it says anything of the delay
     bool stamps_jumped = false;          // since the last frame, so a new delay is no surprise
     bool may_hide_drops = true;          // the stamps may count frames
+    size_t sound_tracks = 0;             // for which a muxer may have held it
     bool ends_a_still = false;           // add() finds this out
   };
+
+  // With `steps_are_drops`, frames that stay later by whole periods, or by seconds, follow a drop and no slower path.
+  explicit ArrivalFit(bool steps_are_drops = false) : steps_are_drops_(steps_are_drops) {}
 
   // In capture order. Each frame comes out once, in the same order.
   void add(const Frame& frame, std::deque<Captured>& out);
@@ -39,7 +43,8 @@ class ArrivalFit {
     Duration spread{};  // of the few quickest frames
     MachineTime last_stamp{};
     double drift_doubt = 0;
-    double wander = 0;  // how much of its drift may be that of the encoder's delay, which does not last
+    double wander = 0;         // how much of its drift may be that of the encoder's delay, which does not last
+    bool is_quickest = false;  // enough frames show that none can come much sooner
 
     MachineTime at(MachineTime stamp) const;
     Duration lateness(const Point& point) const { return point.arrival - at(point.stamp); }
@@ -51,19 +56,23 @@ class ArrivalFit {
   void measure_as_quick_again();
   void measure(const Point& point, std::deque<Captured>& out);
   void measure_afresh(bool same_stamps);
-  void judge_step(Duration step, Duration doubt, bool may_hide_drops);
+  bool matches_last_line(const Line& line, const Point& point, std::deque<Captured>& out);
+  bool passes_for_drops(Duration step, Duration doubt) const;
+  void judge_step(Duration step, Duration doubt);
   Duration doubt_of(const Line& line, MachineTime stamp) const;  // beyond the frames that it was fitted to
   Duration period() const;
   void adopt(const Line& line, const Point& point);
   void remember(const Point& point);
   Line fit() const;
   Duration nth_lateness(const Line& line, const std::deque<Point>::const_iterator& from, int64_t rank) const;
+  bool shows_quickest(const Line& line) const;
   bool catching_up(const Line& line) const;
   bool has_waited(Duration span, MachineTime now) const;
   MachineTime guess() const;
   std::string_view why_no_line() const;
   void release(MachineTime time, std::string_view doubt, std::deque<Captured>& out);
 
+  bool steps_are_drops_;
   std::deque<Frame> held_;
   std::deque<Point> points_;
   std::optional<Line> line_;  // the last that was proved

@@ -168,6 +168,17 @@ bool Cadence::comes_in_bursts(Duration period, size_t frames) const {
   return bursts * 3 > frames && stamps_.back() - stamps_[first] > period * static_cast<int64_t>(frames / 2);
 }
 
+// A screen that moves between stills has short intervals too, but those are its period.
+std::optional<Duration> Cadence::period_despite_bursts() const {
+  constexpr Duration kShortestUsualPeriod = 8ms;
+  if (stamps_.size() < 2) return std::nullopt;
+  const size_t intervals = stamps_.size() - 1;
+  const Duration mean = (stamps_.back() - stamps_.front()) / static_cast<int64_t>(intervals);
+  const std::optional<Reading> reading = read(stamps_.size(), 0ns);
+  if (mean < kShortestPeriod || (reading && reading->steady && reading->period > kShortestUsualPeriod)) return {};
+  return comes_in_bursts(mean, intervals) ? std::optional(mean) : std::nullopt;
+}
+
 Cadence::Floor Cadence::floor_at(Duration period, size_t frames) const {
   frames = std::min(frames, stamps_.size());
   std::array earliest{TimelineTime::max(), TimelineTime::max(), TimelineTime::max()};  // in each third

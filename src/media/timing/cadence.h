@@ -30,6 +30,8 @@ class Cadence {
   // However late most stamps are, the earliest show whether the camera has this period.
   bool keeps_to(Duration period, size_t frames) const { return floor_at(period, frames).level; }
   bool comes_in_bursts(Duration period, size_t frames) const;  // so its intervals say nothing of the camera
+  // If the stamps so far come in such bursts, their mean interval.
+  std::optional<Duration> period_despite_bursts() const;
   // So many are as early as those that a rate which varies about this period is ruled out too.
   bool proves(Duration period, size_t frames) const { return floor_at(period, frames).firm; }
 

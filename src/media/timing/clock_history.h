@@ -11,13 +11,15 @@ namespace framealign::media {
 // encoder's buffer, and the clock may have slewed or stepped since.
 class ClockHistory {
  public:
-  static constexpr Duration kLength = 15s;
+  static constexpr Duration kLength = 20min;  // an encoder holds frames through a still
 
   void add(MachineTime time, Duration reading);
   // When the clock read this. After a step back there can be two answers, and it gives the one nearer `expected`. Empty
   // for a reading from right around a step. Needs one add() first.
   std::optional<MachineTime> when(Duration reading, MachineTime expected) const;
-  bool has_stepped() const { return stretches_.size() > 1; }
+  bool has_stepped_since(MachineTime time) const {
+    return stretches_.size() > 1 && stretches_.back().front().time > time;
+  }
 
  private:
   struct Sample {

@@ -57,19 +57,20 @@ void drop_leading_frames(TimedBundle& bundle) {
 
 }  // namespace
 
-void Retimer::start_run(int reorder_depth) {
+void Retimer::start_run(int reorder_depth, bool continues) {
   bundler_.flush(settled_);
   bundle_settled(false);
   bundler_ = new_bundler();
   decode_clock_.reset();
   starts_run_ = depth_ = reorder_depth;
+  continues_ = continues;
 }
 
 void Retimer::note_jump() {
   flush();
   bundler_ = new_bundler();
   decode_clock_.reset();
-  fit_ = {};
+  fit_ = ArrivalFit(options_.hidden_drops);
   cadence_ = {};
   evidence_.skip();
   last_pts_.reset();
@@ -113,7 +114,8 @@ void Retimer::flush() {
 
 void Retimer::bundle_settled(bool whole) {
   while (!settled_.empty()) {
-    TimedBundle& bundle = bundles_.emplace_back(TimedBundle{.starts_run = std::exchange(starts_run_, std::nullopt)});
+    TimedBundle& bundle = bundles_.emplace_back(
+        TimedBundle{.starts_run = std::exchange(starts_run_, std::nullopt), .continues = continues_});
     const size_t size = settled_.front().bundle_size;
     std::vector<size_t> by_rank(size);
     for (size_t i = 0; i < size; ++i, settled_.pop_front(), unbundled_.pop_front()) {
@@ -136,7 +138,8 @@ void Retimer::bundle_settled(bool whole) {
 
 bool Retimer::find_rate(bool must) {
   if (rate_) return true;
-  const std::optional<Cadence::Reading> reading = cadence_.read(kFirstFrames, kFirstSpan);
+  std::optional<Cadence::Reading> reading = cadence_.read(kFirstFrames, kFirstSpan);
+  if (const auto period = software_stamps_ ? cadence_.period_despite_bursts() : std::nullopt) reading = {*period};
   const bool waited =
       unjudged_.size() >= kLeastFrames && last_arrival_ - since_.value_or(last_arrival_) > kRateShowsWithin;
   must = must || waited || unjudged_.size() >= kMostFirstFrames;
@@ -182,8 +185,8 @@ void Retimer::follow_cadence(const Turn& turn) {
                          (reading_.steady ? cadence_.keeps_to(reading_.period, 3 * kLaterFrames)
                                           : reading->full && cadence_.proves(reading_.period, 3 * kLaterFrames));
   if (only_busy) reading_.steady = true;
-  const bool is_starved =
-      reading && software_stamps_ && reading_.steady && cadence_.comes_in_bursts(reading_.period, kLaterFrames);
+  const bool is_starved = reading && software_stamps_ &&
+                          cadence_.comes_in_bursts(reading_.steady ? reading_.period : rate().period(), kLaterFrames);
   if (reading && reading->full && !only_busy && !is_starved) {
     if (reading->steady) reading_.period = period_after(reading->period);
     reading_.steady = reading->steady;
@@ -239,7 +242,7 @@ void Retimer::pass_smoothed() {
     Captured time = smoothed_.front();
     const Turn& turn = smoothing_.front();
     if (options_.declared_delay) {
-      fit_.add({time, turn.arrival, turn.stamps_jumped, !software_stamps_}, fitted_);
+      fit_.add({time, turn.arrival, turn.stamps_jumped, !software_stamps_, sound_tracks_}, fitted_);
       continue;
     }
     // Stamps that count would fail other tests too, but that is not what is wrong with them.
@@ -271,12 +274,12 @@ std::optional<TimedBundle> Retimer::take() {
   TimedBundle bundle = std::move(bundles_.front());
   bundles_.pop_front();
   for (size_t i = 0; i < bundle.frames.size(); ++i, times_.pop_front()) bundle.times.push_back(times_.front());
-  if (bundle.starts_run && bundle.frames.front().key) drop_leading_frames(bundle);
+  if (bundle.starts_run && !bundle.continues && bundle.frames.front().key) drop_leading_frames(bundle);
   const Captured& time = bundle.times[bundle.ranks.front()];
   const Packet& picture = bundle.frames.front();
   const MachineTime since = since_.value_or(MachineTime::max());
   tie_ = {picture.timing.pts, time.time, options_.declared_delay ? time.doubt : timeline_fault(),
-          picture.arrival.time >= since ? since : tie_.value_or(Tie{}).since};
+          picture.arrival.time >= since ? since : tie_.value_or(Tie{}).since, time.assumption};
   return bundle;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <vector>
 
@@ -15,6 +16,14 @@ namespace framealign::media {
 struct TimingOptions {
   std::optional<FrameRate> rate;           // as the user states it
   std::optional<Duration> declared_delay;  // replaces the stamps, except for their spacing
+  // --hidden-drops: with a declared delay, a camera comes back on air 10 s after it drops frames that its stamps do not
+  // show. It is off because a path that slows by whole periods looks the same, and would be aligned wrongly. Turn it on
+  // where the path's delay cannot change. See journal/what-ingest-cannot-decide.md.
+  bool hidden_drops = false;
+  // --locked-sound: sound beside a picture joins groups. It is off because nothing in a stream shows whether such sound
+  // keeps time. Turn it on where the sound's clock is locked to the one that stamps the pictures.
+  // See journal/what-ingest-cannot-decide.md.
+  bool locked_sound = false;
 };
 
 // Frames in decode order, and their capture times in capture order.
@@ -23,6 +32,7 @@ struct TimedBundle {
   std::vector<uint8_t> ranks;  // of each frame in `times`
   std::vector<Captured> times;
   std::optional<int> starts_run;  // with this reorder depth
+  bool continues = false;         // the run that it starts
 };
 
 // How a timeline last stood against this machine's clock.
@@ -31,6 +41,7 @@ struct Tie {
   MachineTime time{};
   std::string_view doubt;  // about the timeline, and not about that one frame
   MachineTime since{};     // when the timeline's first frame arrived
+  std::string_view assumption;
 };
 
 // Finds the rate and the capture times of one encoder's pictures. Their stamps can be judged only in capture order, so
@@ -40,8 +51,10 @@ class Retimer {
   Retimer(StampReader& stamps, const TimingOptions& options, std::optional<FrameRate> last_measured = {})
       : stamps_(stamps), options_(options), last_measured_(last_measured) {}
 
-  void start_run(int reorder_depth);  // before the first picture, and after a loss
-  void note_jump();                   // the stamps that follow have nothing to do with the last
+  // Before the first picture, and after a loss. One that `continues` has lost nothing.
+  void start_run(int reorder_depth, bool continues = false);
+  void note_jump();  // the stamps that follow have nothing to do with the last
+  void note_sound(size_t track) { sound_tracks_ = std::max(sound_tracks_, track); }
   void add(Packet picture);
   void pause(Duration so_far);  // no picture has come for so long
   void flush();
@@ -81,6 +94,7 @@ class Retimer {
 
   int depth_ = 0;
   std::optional<int> starts_run_;
+  bool continues_ = false;
   std::optional<DecodeClock> decode_clock_;
   Bundler bundler_ = new_bundler();
   std::deque<Packet> unbundled_;
@@ -94,6 +108,7 @@ class Retimer {
   std::optional<FrameRate> stated_rate_;
   SenderClock clock_ = SenderClock::wall;
   bool software_stamps_ = true;
+  size_t sound_tracks_ = 0;
 
   Cadence cadence_;
   std::optional<FrameRate> rate_;
@@ -108,7 +123,7 @@ class Retimer {
   std::optional<StampSmoother> smoother_;
   std::deque<Turn> smoothing_;
   std::deque<Captured> smoothed_;
-  ArrivalFit fit_;
+  ArrivalFit fit_{options_.hidden_drops};
   std::deque<Captured> fitted_;
   std::deque<Captured> times_;
   std::optional<Tie> tie_;

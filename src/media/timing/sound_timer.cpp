@@ -12,9 +12,13 @@ constexpr Duration kRestartTakes = 200ms;
 constexpr Duration kTracksJumpWithin = 2s;  // of each other
 constexpr Duration kWaitForPictures = 450ms;
 constexpr Duration kWaitForTie = 1800ms;
-constexpr Duration kMostMuxing = 10s;
+constexpr Duration kMostMuxing = 10s;  // unless the frame before leads to this one
 
 constexpr std::string_view kNoTie = "the sound's timestamps are not on the picture's timeline";
+constexpr std::string_view kNoPictureYet = "the picture, whose timeline the sound shares, has not begun";
+constexpr std::string_view kKeepsTime =
+    "nothing shows that this sound keeps time, so it goes with its picture but joins no group; if its clock is locked "
+    "to the picture's, give --locked-sound";
 constexpr std::string_view kFallingBehind =
     "the timestamps count samples, and have fallen behind their arrival; have them follow the time of day, or declare "
     "the encoder's delay";
@@ -45,6 +49,16 @@ void SoundTimer::add(size_t track_number, Packet frame, bool alone) {
   if (alone && leader_.value_or(track_number) == track_number) lead(track.waiting.back(), jumped);
 }
 
+void SoundTimer::follow(const Tie& pictures) {
+  tie_ = pictures;
+  has_pictures_ = true;
+  before_still_ = pictures.doubt.empty() ? tie_ : std::nullopt;
+  held_for_.reset();
+  if (!std::exchange(leader_, std::nullopt)) return;
+  fit_ = ArrivalFit(options_.hidden_drops);
+  fitting_.clear();
+}
+
 void SoundTimer::note_picture(TimelineTime dts, MachineTime arrival) {
   for (Track& track : tracks_) track.drift.note_picture(dts, arrival);
 }
@@ -67,7 +81,10 @@ void SoundTimer::lead(const Waiting& frame, bool jumped) {
   if (jumped) {
     fit_.flush(fitted_);
     take_fitted();
-    fit_ = {};
+    fit_ = ArrivalFit(options_.hidden_drops);
+    has_pictures_ = false;
+    before_still_.reset();
+    held_for_.reset();
   }
   const Tie tie{.pts = packet.timing.pts, .since = frame.since};
   if (options_.declared_delay) {
@@ -79,11 +96,20 @@ void SoundTimer::lead(const Waiting& frame, bool jumped) {
   tie_->doubt = tracks_[*leader_].drift.has_fallen_behind() ? kFallingBehind : "";
 }
 
+// The declared delay is the picture's. In a still, a muxer may hold the sound for seconds longer, so its arrivals show
+// only how the timeline drifts from where the pictures left it.
 void SoundTimer::take_fitted() {
   for (; !fitted_.empty(); fitted_.pop_front(), fitting_.pop_front()) {
-    Tie& tie = tie_.emplace(fitting_.front());
+    Tie tie = fitting_.front();
     tie.time = fitted_.front().time - options_.declared_delay.value_or(0ns);
     tie.doubt = fitted_.front().doubt;
+    tie.assumption = fitted_.front().assumption;
+    if (before_still_) {
+      const MachineTime by_pictures = before_still_->time + (tie.pts - before_still_->pts);
+      if (!held_for_ && tie.doubt.empty()) held_for_ = tie.time - by_pictures;
+      tie.time = held_for_ ? tie.time - *held_for_ : by_pictures;
+    }
+    tie_ = tie;
   }
 }
 
@@ -98,17 +124,22 @@ bool SoundTimer::has_verdict(const Waiting& frame, MachineTime now) const {
   return !frame.alone && tie_->doubt.empty() && now > packet.arrival.time + kWaitForPictures;
 }
 
-Captured SoundTimer::time_of(const Waiting& frame) const {
+Captured SoundTimer::time_of(const Waiting& frame, Track& track) const {
   const Packet& packet = frame.timed.frame;
   Captured time = frame.timed.time;
   if (options_.declared_delay) {
-    if (!tie_) return {.doubt = kNoTie};
+    if (!tie_) return {.doubt = kNoPictureYet};
     time.time = tie_->time + (packet.timing.pts - tie_->pts);
     const Duration beyond_declared = packet.arrival.at_machine() - time.time - *options_.declared_delay;
-    if (std::chrono::abs(beyond_declared) > kMostMuxing || time.time > packet.arrival.time + kJump)
+    const bool follows_last = track.last_placed && std::chrono::abs(time.time - *track.last_placed) < kJump;
+    if ((std::chrono::abs(beyond_declared) > kMostMuxing && !follows_last) || time.time > packet.arrival.time + kJump)
       return {.doubt = kNoTie};
+    track.last_placed = time.time;
   }
-  if (time.doubt.empty()) time.doubt = tie_ ? tie_->doubt : kNoTie;
+  if (time.doubt.empty()) time.doubt = tie_ ? tie_->doubt : kNoPictureYet;
+  // Its stamps count samples, and a muxer that holds it for another track hides their drift.
+  const bool is_checked = frame.alone && !has_pictures_ && (!options_.declared_delay || frame.timed.track == leader_);
+  if (tie_) time.assumption = is_checked || options_.locked_sound ? tie_->assumption : kKeepsTime;
   return time;
 }
 
@@ -120,7 +151,7 @@ std::vector<SoundTimer::Timed> SoundTimer::take(MachineTime now) {
   std::vector<Timed> ready;
   for (Track& track : tracks_) {
     for (; !track.waiting.empty() && has_verdict(track.waiting.front(), now); track.waiting.pop_front()) {
-      track.waiting.front().timed.time = time_of(track.waiting.front());
+      track.waiting.front().timed.time = time_of(track.waiting.front(), track);
       ready.push_back(std::move(track.waiting.front().timed));
     }
   }

@@ -22,7 +22,7 @@ class SoundTimer {
 
   void add(size_t track, Packet frame, bool alone);
   void note_picture(TimelineTime dts, MachineTime arrival);
-  void follow(const Tie& pictures) { tie_ = pictures; }
+  void follow(const Tie& pictures);
   // Whatever has a verdict, or has waited long enough for one. MachineTime::max() gives all.
   std::vector<Timed> take(MachineTime now);
 
@@ -36,6 +36,7 @@ class SoundTimer {
     std::optional<Packet> last;  // without its payload
     MachineTime since{};
     std::deque<Waiting> waiting;
+    std::optional<MachineTime> last_placed;  // by a declared delay
     ReservoirWatch reservoir;
     Holding held;
     SoundDrift drift;
@@ -45,15 +46,19 @@ class SoundTimer {
   void lead(const Waiting& frame, bool jumped);
   void take_fitted();
   bool has_verdict(const Waiting& frame, MachineTime now) const;
-  Captured time_of(const Waiting& frame) const;
+  Captured time_of(const Waiting& frame, Track& track) const;
 
   StampReader& stamps_;
   TimingOptions options_;
   std::array<Track, kMaxTracks> tracks_;
   std::optional<Tie> tie_;
 
+  bool has_pictures_ = false;         // on this timeline
+  std::optional<Tie> before_still_;   // the pictures' last, if it was vouched for
+  std::optional<Duration> held_for_;  // by the muxer, in this still
+
   std::optional<size_t> leader_;
-  ArrivalFit fit_;
+  ArrivalFit fit_{options_.hidden_drops};
   std::deque<Tie> fitting_;
   std::deque<Captured> fitted_;
 };

@@ -14,18 +14,26 @@ class StampReader {
  public:
   StampReader(Host& host, bool on_this_machine);
 
-  void watch_clocks();  // many times a second
-  void start_timeline() { distrust_until_ = {}; }
+  void watch_clocks();    // many times a second
+  void start_timeline();  // of the pictures
   Captured read(const Packet& packet, bool is_picture);
 
   // Then software took the stamp, on whatever machine, and may have been late.
   static bool reads_time_of_day(const Stamp& stamp);
 
  private:
+  struct Believed {
+    MachineTime capture{};
+    MachineTime arrival{};
+
+    bool leads_to(MachineTime next) const;
+  };
+
   Host& host_;
   bool on_this_machine_;
   std::array<ClockHistory, 2> clocks_;  // by SenderClock
-  Duration last_age_{};
+  Believed last_picture_;
+  Believed last_sound_;
   MachineTime distrust_until_{};
 };
 

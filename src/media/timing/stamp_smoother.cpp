@@ -12,6 +12,9 @@ constexpr Duration kOnTime = 2ms;
 // One part in this many: how much longer than declared the period may be, and how much longer than measured.
 constexpr int kSlackOfDeclared = 700;
 constexpr int kSlackOfMeasured = 3500;
+constexpr int kCrystalError = 10'000;
+constexpr Duration kPrompt = 500us;
+constexpr size_t kProofOfPromptness = 8;
 constexpr Duration kLeastStep = 3ms;
 constexpr int64_t kFramesToMeasure = 180;
 // How many frames must keep a new distance. A busy machine can stamp many in a row a little late, but hardly all of
@@ -62,7 +65,7 @@ void StampSmoother::pause(Duration so_far, std::deque<Captured>& out) {
     return;
   }
   for (const MachineTime stamp : held_) out.push_back({start + slot_of(stamp)});
-  last_ = measured_from_ = out.back().time;
+  earliest_ = last_ = measured_from_ = out.back().time;
   measured_frames_ = 0;
   held_.clear();
 }
@@ -88,23 +91,41 @@ bool StampSmoother::release_caught_up(std::deque<Captured>& out) {
   // late ones do not.
   std::vector<MachineTime> latest(held_.begin(), std::next(on_time));
   size_t steady = 0;
+  size_t prompt = 0;
   for (size_t frame = latest.size() - 1; frame-- > 0;) {
     latest[frame] = std::min(latest[frame], latest[frame + 1] - likely_period_);
     steady += held_[frame] < latest[frame] + kOnTime / 2 ? 1 : 0;
+    prompt += held_[frame] < latest[frame] + kPrompt ? 1 : 0;
   }
   const bool may_have_stepped = latest.front() > *last_ + longest_period_ + kLeastStep;
   const bool has_stepped = may_have_stepped && 2 * steady >= latest.size();
+  if (has_stepped) start_phase(4 * prompt >= 3 * (latest.size() - 1));
   for (const MachineTime bound : latest) {
     last_ = has_stepped ? bound : std::min(held_.front(), *last_ + longest_period_);
-    out.push_back({*last_, bound > *last_ + kLeastStep ? kStampedLate : ""});
+    out.push_back({*last_, bound > *last_ + kLeastStep ? kStampedLate : "", error_of(*last_, held_.front())});
     held_.pop_front();
     measure_period();
   }
   return true;
 }
 
+void StampSmoother::start_phase(bool by_prompt_stamps) {
+  prompt_stamps_ = 0;
+  if (by_prompt_stamps) earliest_.reset();
+}
+
+// The slack lets times creep after stamps that stay late, since a slow camera's stamps do the same. But late stamps
+// scatter, so the creep counts as error until some in a row keep to their times.
+Duration StampSmoother::error_of(MachineTime time, MachineTime stamp) {
+  prompt_stamps_ = stamp < time + kPrompt ? prompt_stamps_ + 1 : 0;
+  if (!earliest_ || prompt_stamps_ >= kProofOfPromptness || time - *earliest_ > kPhaseHoldsFor) earliest_ = time;
+  const Duration period = likely_period_ + likely_period_ / kCrystalError;
+  earliest_ = std::min(time, *earliest_ + period * std::max<int64_t>((time + kOnTime - *earliest_) / period, 1));
+  return time - *earliest_;
+}
+
 void StampSmoother::measure_period() {
-  if (++measured_frames_ < kFramesToMeasure) return;
+  if (++measured_frames_ < kFramesToMeasure || *last_ - earliest_.value_or(*last_) > kPrompt) return;
   const Duration slack = period_ / kSlackOfDeclared;
   likely_period_ =
       std::clamp((*last_ - measured_from_) / measured_frames_, period_ - period_ / kSlackOfMeasured, period_ + slack);
@@ -131,9 +152,12 @@ bool StampSmoother::release_steady(std::deque<Captured>& out) {
   if (held_.size() - first < proof_needed(start)) return false;
   if (!shows_its_phase(first, start)) return give_up_on_first(start, out);
 
+  size_t prompt = 0;
+  for (size_t frame = first; frame < held_.size(); ++frame) prompt += start_by(frame) < start + kOnTime / 2 ? 1 : 0;
+  start_phase(2 * prompt > held_.size() - first);
   for (size_t frame = 0; frame <= first; ++frame) {
     last_ = start + period_ * static_cast<int64_t>(frame);
-    out.push_back({*last_, frame < first ? kStampedLate : ""});
+    out.push_back({*last_, frame < first ? kStampedLate : "", error_of(*last_, held_.front())});
     held_.pop_front();
   }
   measured_from_ = *last_;
@@ -188,7 +212,7 @@ bool StampSmoother::release_sparse(std::deque<Captured>& out) {
   for (size_t frame = 1; frame < held_.size(); ++frame) {
     if (held_[frame] - period_ * static_cast<int64_t>(frame) < time - kOnTime) return false;
   }
-  last_ = measured_from_ = time;
+  earliest_ = last_ = measured_from_ = time;
   measured_frames_ = 0;
   out.push_back({*last_, on_time ? "" : kStampedLate});
   held_.pop_front();

@@ -12,6 +12,9 @@ namespace framealign::media {
 struct Captured {
   MachineTime time{};
   std::string_view doubt;  // a literal
+  Duration error{};        // how much earlier it may have been, beyond any stamp's error
+  std::string_view
+      assumption;  // a literal; if there is one, the time is good for streams and files, but not for groups
 };
 
 // Takes the scheduling delay out of the stamps of a camera with a fixed rate. A stamp can be late but never early, so a
@@ -35,6 +38,8 @@ class StampSmoother {
   bool shows_its_phase(size_t first, MachineTime start) const;
   bool give_up_on_first(MachineTime start, std::deque<Captured>& out);
   bool release_sparse(std::deque<Captured>& out);
+  void start_phase(bool by_prompt_stamps);
+  Duration error_of(MachineTime time, MachineTime stamp);
   size_t proof_needed(MachineTime start) const;
   void measure_period();
 
@@ -42,6 +47,8 @@ class StampSmoother {
   Duration likely_period_;   // as measured, or else as declared
   Duration longest_period_;  // a little more than the camera's own, so that the times keep up with it
   std::optional<MachineTime> last_;
+  std::optional<MachineTime> earliest_;  // that the last frame may have been captured, if the latest stamps are late
+  size_t prompt_stamps_ = 0;             // in a row
   MachineTime measured_from_{};
   int64_t measured_frames_ = 0;
   std::deque<MachineTime> held_;
