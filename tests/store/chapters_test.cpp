@@ -54,13 +54,14 @@ class ChaptersTest : public StoreTest {
 
   template <class T>
   void ask(const T& request) {
-    if (!session_) session_.emplace(*process_, *store_, reader_);
+    if (!session_) session_.emplace(*process_, *store_, catalog_, reader_);
     const std::vector<std::byte> body = wire::encode(request);
     Message message{static_cast<uint8_t>(T::kType), body, {}};
     ASSERT_TRUE(session_->on_message(message));
   }
 
   Reader reader_;
+  Catalog catalog_;
   std::optional<ReaderSession> session_;
 };
 

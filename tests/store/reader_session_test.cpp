@@ -214,7 +214,7 @@ TEST_F(ReaderSessionTest, ARecordersFetchesAreServedOldestFirst) {
 
 TEST_F(ReaderSessionTest, ALiveReaderIsToldOfTheLoadOfLiveReadersOnly) {
   HeldLink recorders_link;
-  ReaderSession recorder(process_, store_, recorders_link);
+  ReaderSession recorder(process_, store_, catalog_, recorders_link);
   const std::vector<std::byte> body = wire::encode(Subscribe{.camera = "0", .source = true});
   Message subscribe{static_cast<uint8_t>(Subscribe::kType), body, {}};
   ASSERT_TRUE(recorder.on_message(subscribe));
