@@ -9,6 +9,9 @@ tests:
       - {series: 'framealign_node_up{instance="a", node="c"}', values: 0x20}
       - {series: 'framealign_node_up{instance="b", node="c"}', values: 1x20}
       - {series: 'framealign_output_gap_frames_total{output="desk", reason="late"}', values: 0+60x20}
+      - {series: 'framealign_last_event_age_seconds{cause="expired"}', values: 3600+15x20}
+      - {series: 'framealign_hold_time_left_seconds{output="iso"}', values: 600x20}
+      - {series: 'framealign_hold_lacked_seconds{output="iso"}', values: 2x20}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 4m, exp_samples: []}
   - name: everything wrong at once
@@ -26,7 +29,10 @@ tests:
       - {series: 'framealign_history_capacity_seconds', values: 120x20}
       - {series: 'framealign_output_behind_seconds{output="iso"}', values: 40x20}
       - {series: 'framealign_output_yielding{output="iso"}', values: 1x20}
+      - {series: 'framealign_last_event_age_seconds{cause="expired"}', values: 60x20}
+      - {series: 'framealign_hold_time_left_seconds{output="iso"}', values: 600x20}
+      - {series: 'framealign_hold_lacked_seconds{output="iso"}', values: 40x20}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 4m
-        exp_samples: [{labels: '{}', value: 11}]
+        exp_samples: [{labels: '{}', value: 13}]

@@ -35,6 +35,7 @@ void add_troubles(MadeUpShow& show) {
   }
   for (LinkReport& link : show.agents[12].process.links) link = {link.node, 60ms, 140ms, 520ms, 12'000, link.carried};
   add_outputs(show);
+  show.nodes[0].holds = {{1, "recorder-0", HoldState::recording, 120, {}, 2s, 3h, true}};
 }
 
 void run_for_two_minutes(MadeUpShow& show) {

@@ -88,6 +88,17 @@ TEST_F(Holds, ARecordingNeedsTheKeyframeBeforeItsStart) {
   EXPECT_EQ(standing().lacked_entries, 50);
 }
 
+TEST_F(Holds, ItSaysHowMuchIsLackedThoughThatIsAllInOneSegment) {
+  hold({{kRun, 0, 20}});
+  capture(51);
+  world_.run_for(1s);
+  EXPECT_EQ(standing().lacked_for, 300s);
+  restart();
+  hold({{kRun, 0, 30}});
+  world_.run_for(1s);
+  EXPECT_EQ(standing().lacked_for, 200s);
+}
+
 TEST_F(Holds, AHoldThatComesJustBeforeItsFramesWouldGoSavesThem) {
   drive_.size_limit = 200 * kSegmentBytes;
   capture(5000);

@@ -27,7 +27,8 @@ void diagnose_holds(const Overview& overview, ProblemList& problems) {
     // A ring of a few seconds is overtaken before a recorder can be far behind.
     if (hold.lacked_entries == 0 || hold.lacked_for < std::min(kMoreThanUsual, std::max(hold.time_left, kOfflineAfter)))
       continue;
-    if (!is_urgent && (hold.author_is_heard || overview.is_dismissed(hold.name, hold.lacked_for))) continue;
+    const Duration began_ago = overview.now - std::min(hold.oldest_lacked, overview.now);
+    if (!is_urgent && (hold.author_is_heard || overview.is_dismissed(hold.name, began_ago))) continue;
     problems.about(Subject::output, hold.name);
     Problem& problem = problems.add_alike(
         {}, is_urgent ? Severity::error : Severity::warning, is_urgent ? "hold_running_out" : "hold_growing",

@@ -83,6 +83,7 @@ std::optional<ClusterTime> Retention::review(Honoured& honoured) {
   standing.lacked_entries = 0;
   standing.oldest_lacked = {};
   ClusterTime lowest = ClusterTime::max();
+  ClusterTime first_saved_at = ring_.newest();
   for (StoredCamera& log : cameras_) {
     const RangeSet lacked = honoured.lacked_in(log);
     for (const Range& range : lacked.ranges()) {
@@ -93,11 +94,13 @@ std::optional<ClusterTime> Retention::review(Honoured& honoured) {
           piece != nullptr ? chapters_.first_beside(piece->segment) : first->offset / kSegmentBytes;
       const ClusterTime time = piece != nullptr ? piece->oldest : first->time;
       lowest = std::min(lowest, ring_.segment(segment).rank);
+      first_saved_at =
+          std::min(first_saved_at, std::max(time, ring_.segment(segment).first_rank));  // it may be a backlog
       standing.oldest_lacked = standing.lacked_entries == 0 ? time : std::min(standing.oldest_lacked, time);
       standing.lacked_entries += range.size();
     }
   }
-  standing.lacked_for = standing.lacked_entries > 0 ? std::max(ring_.newest() - lowest, 0ns) : 0ns;
+  standing.lacked_for = ring_.newest() - first_saved_at;
   standing.time_left = kNoEndInSight;
   if (standing.lacked_entries == 0) return std::nullopt;
   const double seconds = static_cast<double>(ring_.room_before(lowest)) / std::max(bytes_per_second_, 1e-9);

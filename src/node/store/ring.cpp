@@ -54,6 +54,7 @@ void Ring::on_chapter(const ChapterDigest& digest) {
   for (const auto& [number, sequence, oldest, newest, rank] : digest.segments) {
     segments_[number] = {
         .sequence = sequence, .used = kSegmentBytes, .oldest = oldest, .newest = newest, .rank = rank, .shelved = true};
+    segments_[number].first_rank = rank;
     last_sequence_ = std::max(last_sequence_, sequence);
     add_to_order(number);
   }
@@ -64,6 +65,7 @@ void Ring::on_segment(uint64_t number, const std::vector<SegmentReader::Batch>& 
   Segment& segment = segments_[number];
   for (const auto& [start, index] : batches) {
     note_batch(index);
+    if (segment.used == 0) segment.first_rank = index.header.newest;
     segment.sequence = index.header.sequence;
     segment.used += index.header.total_bytes;
     segment.last_checksum = index.header.checksum;
@@ -335,6 +337,7 @@ bool Ring::write_batch(WriteQueue& lane) {
                    .skips = {skips_},
                    .digests = std::move(digests)};
   std::vector<Bytes> pieces = lay_out(*commit, index);
+  if (segment.used == 0) segment.first_rank = index.header.newest;
   raise_rank(number, index.header.newest);
   commit->bytes = index.header.total_bytes;
   segment.used += index.header.total_bytes;

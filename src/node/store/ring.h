@@ -49,7 +49,8 @@ class Ring : private RingScan::Observer {
     ClusterTime rank{};  // the highest `newest` in its batches' headers
     uint64_t entries = 0;
     std::vector<Stretch> stretches;
-    bool shelved = false;  // so those two are empty
+    bool shelved = false;      // so those two are empty
+    ClusterTime first_rank{};  // `newest` in its first batch's header; on a shelf since the start, its rank
   };
 
   struct Observer {
