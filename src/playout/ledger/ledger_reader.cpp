@@ -15,7 +15,9 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
   ClusterReader(Host& host, const LedgerOptions& options, std::unique_ptr<ClusterClock> clock,
                 std::function<void()> on_change)
       : host_(host),
-        hello_{.purpose = Purpose::ledger, .name = options.name, .instance = options.instance != 0 ? options.instance : host.random()},
+        hello_{.purpose = Purpose::ledger,
+               .name = options.name,
+               .instance = options.instance != 0 ? options.instance : host.random()},
         on_change_(std::move(on_change)),
         clock_(std::move(clock)),
         follower_(host, options.nodes, hello_, [this] { on_view(); }),

@@ -251,9 +251,10 @@ bool Lister::review(const View& view) {
   }
 
   Listing summary;
-  const Circumstances circumstances = survey_members(view, now, summary);
+  Circumstances circumstances = survey_members(view, now, summary);
   follow_catalog();
   survey_sources(now, summary);
+  circumstances.manifests_through = std::max(summary.heard_through, round_.cluster_time - kDefaultHistory);
   if (std::exchange(review_all_, false) || summary.silent_members != listing_.silent_members) {
     for (const auto& [key, evidence] : runs_) to_review_.insert(key);
   }

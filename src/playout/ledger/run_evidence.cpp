@@ -12,6 +12,8 @@ constexpr uint64_t kNone = RunPlaces::kNone;
 constexpr uint64_t kLongestLeadIn = 1200;  // entries
 // Without its `end` entry, a run's last bundle may have frames this much later than the bundle's own time.
 constexpr Duration kLongestBundle = 500ms;
+// A manifest may wait behind the frames that it lists, on a link that is catching up.
+constexpr Duration kManifestMayTrail = 10s;
 
 void raise(std::optional<uint64_t>& known, uint64_t index) {
   if (index != kNone) known = std::max(known.value_or(0), index);
@@ -66,6 +68,11 @@ void RunEvidence::forget_refusals() {
 bool RunEvidence::may_be_misdated(const Circumstances& now) const {
   return std::ranges::any_of(
       now.skips, [&](const Skip& skip) { return !skip.measured && last_time_ < skip.to && skip.to <= from_; });
+}
+
+// Otherwise a run that no manifest lists is from an earlier release, and ends with the last entry that is held.
+bool RunEvidence::awaits_manifest(const Circumstances& now) const {
+  return last_time_ + kManifestMayTrail > now.manifests_through;
 }
 
 bool RunEvidence::is_taken_in(const std::optional<SourceWord>& word, const Circumstances& now) const {
@@ -151,13 +158,13 @@ std::optional<ListedRun> RunEvidence::review(const RunKey& key, const std::optio
   const RunId run = key.run;
   from_ = now.query.start_of(key.camera);
   const auto place = now.query.places.find(key);
-  const bool may_grow = word && word->standing.may_grow;
-  is_settled_ = !word || word->standing.is_final();
+  const bool may_grow = word ? word->standing.may_grow : reach_ > 0 && awaits_manifest(now);
+  is_settled_ = word ? word->standing.is_final() : !may_grow;
   needs_earlier_run_ = false;
   if (place == now.query.places.end() && !is_taken_in(word, now)) return std::nullopt;
 
   const uint64_t first = place != now.query.places.end() ? place->second : find_first(word, now);
-  const uint64_t counted = word ? word->standing.entries : reach_;
+  const uint64_t counted = word ? word->standing.entries : 0;
   const uint64_t known_end = std::max({counted, reach_, first});
   const bool has_unknown_end = may_grow || (word && word->standing.listed.cut_short);
   const uint64_t end = std::min(first_beyond_, has_unknown_end ? Stretch::kToEndOfRun : known_end);
@@ -175,8 +182,8 @@ std::optional<ListedRun> RunEvidence::review(const RunKey& key, const std::optio
   if (word) {
     for (const Range& range : word->standing.listed.dropped) dropped.add(range);
     to_come = word->standing.to_come;
-    if (may_grow) to_come.add({run, counted, Stretch::kToEndOfRun});
   }
+  if (may_grow) to_come.add({run, counted, Stretch::kToEndOfRun});
   RangeSet ruled_out;
   ruled_out.add({run, first, end});
   for (const RangeSet* set : {&listed, &dropped, &to_come}) ruled_out.remove(*set);
@@ -199,7 +206,7 @@ std::optional<ListedRun> RunEvidence::review(const RunKey& key, const std::optio
       stretch.standing = Standing::dropped;
     } else if (to_come.contains(start)) {
       stretch.standing = Standing::pending;
-      if (stretch.first >= known_end && may_grow) stretch.earliest = std::max(stretch.earliest, word->through);
+      if (stretch.first >= known_end && may_grow && word) stretch.earliest = std::max(stretch.earliest, word->through);
     } else {
       stretch.standing = standing_of_ruled_out(stretch, missing_.contains(start), now);
       // Nobody ever counted these, so they were never saved, and no ring has had them.

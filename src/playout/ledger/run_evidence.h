@@ -21,6 +21,7 @@ struct Circumstances {
   size_t silent_members = 0;
   ClusterTime horizon{};
   std::span<const Skip> skips;
+  ClusterTime manifests_through{};  // any run from before this that has a manifest is known by it
 };
 
 // All that the stores have said of one run, and what follows from that and its source's word.
@@ -58,6 +59,7 @@ class RunEvidence {
   void follow_doubts(const RangeSet& ruled_out, const Circumstances& now);
   Standing standing_of_ruled_out(const Stretch& stretch, bool is_confirmed, const Circumstances& now) const;
   void date(Stretch& stretch, const std::optional<SourceWord>& word) const;
+  bool awaits_manifest(const Circumstances& now) const;
   uint64_t usual_entry_bytes() const;
 
   ClusterTime from_{};  // the query's, for this camera
