@@ -42,6 +42,8 @@ The options that were not chosen were rejected by reasoning, and have no figures
 - Each camera asked for half its window at once, 8 MB at 200 Mbps. On a congested link the first camera's fetches kept the others waiting for 2.4 s. Cameras now take turns, with 1 MB each.
 - Giving up at the shortest ring's end made one small ring end everybody's wait. The reader uses `edge_of_history`, as the barrier did.
 - Just after all nodes restart, one of them with a wiped disk, the view can have a stand-in for the jumps of the time. A replay that judged frames by it called them all `unsynced`, so it waits up to 5 s for the other members.
+- A run with no manifest was taken for one of an old ring. A far machine's manifest can wait behind its newest frames, so one explored show in 430 called a backlog `lost`. A run of the last few seconds now waits for its manifest.
+- Old disks can begin an era below the last one's times. With a lane for each run, the earlier era's frames were released among the later one's, 3.3 s out of true order. They are now `unsynced`.
 - Counting nodes that were catching up as silent stopped every idle camera when six nodes joined. They do pass on the catalog, so they hide no source.
 
 ## What it costs
@@ -52,3 +54,12 @@ The options that were not chosen were rejected by reasoning, and have no figures
 | Two nodes that have long been gone hold up a new recorder with an idle camera for | nothing, so one that was opened in a split passed frames | its patience |
 | A gateway's recorder and live client of one camera | one pull | two |
 | Frames that wait behind an open hole when an output with `keep_unaligned` closes | given | only named |
+
+In the simulator, with 240 cameras at 2 Gbps and one complete output, each version gave every frame. These are single runs, and nothing was measured with real processes.
+
+| Nodes | Messages a second from each node, before | Now | Mbit/s from each node, before | Now |
+| --- | --- | --- | --- | --- |
+| 3 | 18,027 | 19,499 | 653 | 662 |
+| 12 | 5,919 | 6,289 | 164 | 167 |
+
+The barrier went from 6,880 lines to 5648. The reader has 1373, and the complete output 1975.
