@@ -48,7 +48,12 @@ With `--edges`, 150 of 150 shows kept the rule. With `--blackouts`, 51 of 200 fa
 | The nodes lost a finished recorder's last word with their disks | The simulated operator runs it again, as `finish` tells them to |
 
 The other 10 are real, and all are at a recording's edges. Time picks where a recording begins and ends, and around a blackout that time is a guess.
-A rewind across several blackouts begins too late. And a machine whose clock is not locked dates its last frames after the stop, so they are left out. One blackout and one camera are enough for that.
+A rewind across several blackouts begins too late, and a machine that is cut off in an old era dates its first frames before the start. Those are open.
+
+At the end, one blackout and one camera were enough. We blamed the guessed times of a clock that was not locked, and were wrong. The stop was read in the last moment of an era, and frames that were still in the encoder got times of the next.
+The copier now carries its end over any jump that follows within 10 s. Reading the clock again would also have worked, but only in a recorder that lives through the jump.
+
+With `--scale`, 498 of 500 shows kept the rule. In one, every disk was wiped while the recorder was stopped, which took its hold too. The other was the simulator's miscount of wiped disks after a node had joined.
 
 ## Wrong guesses
 

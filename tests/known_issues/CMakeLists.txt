@@ -55,7 +55,6 @@ known_issue(small_link_freezes_kept_camera 10 framealign sim ${CMAKE_CURRENT_SOU
 known_issue(spool_ahead_costs_a_first_second 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=LateSpool.DISABLED_*)
 known_issue(start_on_a_tiny_link 5 framealign sim tests/scenarios/throttled-output-has-one-silent-link.toml --explore 20 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(status_blames_absent_live_outputs 80)
-known_issue(stop_after_a_blackout_omits_frames 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/stop_after_a_blackout_omits_frames.toml)
 known_issue(streams_disagree_on_pts 50)
 known_issue(timely_frame_called_expired 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/timely_frame_called_expired.toml)
 known_issue(two_agents_hold_one_name 50)

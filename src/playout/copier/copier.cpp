@@ -16,6 +16,17 @@ constexpr size_t kMostBytesHeld = size_t{256} << 20;
 constexpr size_t kLeastFetchBytes = size_t{256} << 10;
 constexpr size_t kMostFetchBytes = size_t{4} << 20;
 
+// An end may have been read from an era that was about to end. Earlier frames that were still in their encoders then
+// get times in the next one.
+ClusterTime past_the_jumps(const View& view, ClusterTime end) {
+  constexpr Duration kLongestInAnEncoder = 10s;
+  for (const Skip& skip : view.skips.items) {
+    const Duration length = skip.measured ? skip.length : std::max(skip.length, skip.longest);
+    if (end < skip.to && end > skip.to - length - kLongestInAnEncoder) end = std::max(end + skip.length, skip.to);
+  }
+  return end;
+}
+
 void settle_whole_run(std::vector<HeldCamera>& progress, const RunKey& key) {
   auto camera = std::ranges::lower_bound(progress, key.camera, {}, &HeldCamera::name);
   if (camera == progress.end() || camera->name != key.camera) camera = progress.insert(camera, {key.camera});
@@ -47,8 +58,13 @@ void Copier::set_terms(std::vector<Term> terms) {
 }
 
 void Copier::end_at(ClusterTime end) {
-  scope_.end_at(end);
+  asked_end_ = end;
   is_pausing_ = false;
+  move_end_to(past_the_jumps(reader_.view(), end));
+}
+
+void Copier::move_end_to(ClusterTime end) {
+  scope_.end_at(end_ = end);
   for (auto& [name, camera] : cameras_) camera.period = scope_.period_of(name);
   outlook_ = Outlook::copying;
   if (query_has_an_end_) ask_query();
@@ -89,6 +105,7 @@ void Copier::take_up(const std::string& camera) {
 
 void Copier::tick() {
   if (keeper_ != nullptr) keeper_->maintain(reader_.view());
+  if (const ClusterTime end = past_the_jumps(reader_.view(), asked_end_); end > end_) move_end_to(end);
   if (!reader_.listing().ready || reader_.listing().heard_through != ClusterTime{}) last_saw_ = context_.host.now();
   if (!is_listed()) return;
   look();

@@ -64,6 +64,7 @@ class Copier {
   };
   using Cameras = std::map<std::string, Camera>;
 
+  void move_end_to(ClusterTime end);
   void ask_query();
   bool is_listed();
 
@@ -83,6 +84,8 @@ class Copier {
   Scope scope_;
   CameraCopy::Context context_;
   std::map<std::string, ClusterTime> starts_;  // of the logs that begin after the recording does
+  ClusterTime asked_end_ = ClusterTime::max();
+  ClusterTime end_ = ClusterTime::max();  // that, or later if cluster time has jumped since
   bool query_has_an_end_ = false;
   bool is_pausing_ = false;
   Cameras cameras_;
