@@ -205,3 +205,25 @@ Testing on real processes found about a hundred bugs that exploring had missed. 
 on the disks when a node that lost its own says that it is ready.
 
 30 of the first 1,700 seeds failed. Three kinds were the checker's own: it did not know that a drop ends a decoder, that nobody can mark a take of which no word has come, or that an output says nothing overnight.
+
+## At scale
+
+Nearly all exploring had used three nodes, a LAN and a delay of 1,400 ms. `--scale` draws 3 to 12 nodes, cameras of up to 250 Mbps, mixed priorities, and outputs 10 to 150 ms away on clean paths.
+Half of its shows have fast encoders, delays of 40 to 200 ms and `timely_ms = 32`. A far output gets at least 40 ms plus four round trips.
+
+At bdb0c3fd, 52 of the first 400 seeds failed. None repeated, reordered, misaligned or silently lost a frame.
+
+| The gravest breach | At a far output | At a near one |
+| --- | --- | --- |
+| Timely frames withheld within 2.5 s of the output's start | 24 | 8, all at short delays |
+| Withheld later | 5 | 4, all at short delays |
+| A false reason, nearly always `late` | 7 | 2, both at short delays |
+| A subscription began over 1 s late | 1 | 0 |
+| A group came 14.7 ms early | 0 | 1 |
+
+So the node count is not the trouble. Far outputs and short delays are, and most of all as they start. We have not traced these. The likely cause is that a new link has yet to reach the rate of heavy cameras, which the first keyframes need at once.
+The draws stay behind a flag, since one failure in eight would hide new ones. They should become the default once it is near zero.
+
+A first sweep gave 79 of 600. In 17 of those the checker called a far output's `late` false, if the frame was saved 32 ms before it was due. No news crosses such a path that fast, so that margin now adds the output's path, up to the 120 ms that it had always been.
+
+With a random stream for each part, all eight planted bugs are still caught, by seed 231 at the latest. A ninth drops frames only at delays of 100 ms or less, and `--scale` catches it at seed 1.

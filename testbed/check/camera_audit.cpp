@@ -1,6 +1,7 @@
 #include "testbed/check/camera_audit.h"
 
 #include "base/core/limits.h"
+#include "cluster/links/placement.h"
 #include "playout/barrier/timing.h"
 
 namespace framealign::checking {
@@ -82,6 +83,7 @@ void CameraAudit::on_gap(const OutputRow& row) {
   const bool later_runs = row.run == OutputRow::kLaterRuns;
   if (later_runs && (row.reason == GapReason::lost || row.reason == GapReason::missed)) {
     lost_runs_named_at_ = output_.received;
+    unheard_runs_.reason = row.reason;
     return;
   }
   const FrameRanges::Range gap{
@@ -230,7 +232,9 @@ Span CameraAudit::time_at_source(const Fact& fact) const {
 }
 
 // A scenario that owes fewer frames does not make a false reason true.
-Duration CameraAudit::margin_for_reasons() const { return std::min(findings_.run.timely + output_.info.transit, kDefaultTimely); }
+Duration CameraAudit::margin_for_reasons() const {
+  return std::min(findings_.run.timely + output_.info.transit, kDefaultTimely);
+}
 
 bool CameraAudit::is_timely(const Fact& fact) const {
   return !ledger_.clock_in_doubt(time_at_source(fact)) && left_in_time(fact);
@@ -357,9 +361,13 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
       return unless(findings_.now - fact.captured > findings_.run.history, "it was still within the history");
     case GapReason::closed:
       return unless(!output_.live(), "it is no recorder");
+    case GapReason::lost:
+      // It needs proof, which neither an outage nor a silent node gives.
+      return unless(!saved_whole || faults_.cluster().disks_lost_since(fact.captured) >= kCopies,
+                    "it was saved, and two disks were not lost");
     case GapReason::unavailable:
-    case GapReason::missed:
-    case GapReason::lost: {
+    case GapReason::missed: {
+      if (output_.live() != (reason == GapReason::missed)) return "that reason is for the other kind of output";
       // An output that comes back can ask the stores, for as long as they have the frame.
       const bool found_no_store =
           output_.faults.stoppages.overlaps({kNever, kNever}) || until_named.longer_than(findings_.run.history);
@@ -453,7 +461,6 @@ bool CameraAudit::recorder_excused(const Fact& fact, const Debt& debt, const Fra
 }
 
 const FrameRanges::Range* CameraAudit::gap_of(const Fact& fact) const {
-  static constexpr FrameRanges::Range kLostRun{.reason = GapReason::lost};
   if (const FrameRanges::Range* gap = gaps_.find(fact.name)) return gap;
   const FrameName first{fact.name.run, 0};
   const FrameName last{fact.name.run, UINT64_MAX};
@@ -466,7 +473,7 @@ const FrameRanges::Range* CameraAudit::gap_of(const Fact& fact) const {
                                 faults_.cluster().copies_lost.overlaps(until_named) ||
                                 faults_.cluster().trouble.overlaps({lost_runs_named_at_, lost_runs_named_at_}) ||
                                 output_.faults.stoppages.overlaps({kNever, kNever});
-  return may_be_forgotten ? &kLostRun : nullptr;
+  return may_be_forgotten ? &unheard_runs_ : nullptr;
 }
 
 std::string CameraAudit::describe(const Fact& fact) const {

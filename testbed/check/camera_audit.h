@@ -107,6 +107,7 @@ class CameraAudit {
   FrameRanges released_;
   FrameRanges gaps_;
   TrueTime lost_runs_named_at_ = TrueTime::min();  // by a gap for those that the output never heard of
+  FrameRanges::Range unheard_runs_;                // that gap
   std::deque<Debt> debts_;
   uint64_t last_missing_ = UINT64_MAX - 1;
   Spans late_marks_;

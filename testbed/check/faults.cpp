@@ -169,6 +169,11 @@ Duration ClusterFaults::hold_up(Span span) const {
   return 2 * longest;
 }
 
+size_t ClusterFaults::disks_lost_since(TrueTime time) const {
+  return static_cast<size_t>(
+      std::ranges::count_if(disk_lost_at, [&](const auto& each) { return each.second >= time; }));
+}
+
 Faults::Faults(const RunInfo& run)
     : run_(run), machines_(run.machines()), cameras_(run.cameras.size()), outputs_(run.outputs.size()) {
   for (uint32_t machine = 0; machine < machines_.size(); ++machine) rebuild_machine(machine);
@@ -291,6 +296,7 @@ void Faults::rebuild_cluster() {
     const Event& event = info.event;
     if (event.target.kind != TargetKind::node) continue;
     if (const std::optional<Span> span = nodes.add(info)) cluster_.one_node.add(*span);
+    if (event.disk != DiskFate::kept) cluster_.disk_lost_at[event.target.first] = info.from;
     if (NarrowLink::is_ordinary(event))
       cluster_.queues[event.target.first].add(info, {.round_trip = longest_round_trip(run_)}, 0s);
   }

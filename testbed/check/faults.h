@@ -59,8 +59,10 @@ struct ClusterFaults {
   Spans unsettled;    // the same, until beats have settled
   Spans cannot_save;  // the same, with bad disks counted too
   Spans copies_lost;  // two nodes lost their disks with no time for repair in between
-  std::map<uint32_t, NarrowLink> queues;  // the ordinary ones, by node
+  std::map<uint32_t, NarrowLink> queues;      // the ordinary ones, by node
+  std::map<uint32_t, TrueTime> disk_lost_at;  // the last time, by node
 
+  size_t disks_lost_since(TrueTime time) const;
   Duration hold_up(Span span) const;  // on the way in to a node and out of it, where no node need be clear
 };
 

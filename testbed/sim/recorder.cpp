@@ -83,6 +83,7 @@ void Recorder::begin() {
     picked_start_ = options_.true_now() - planned_.rewind;
   }
   std::vector<Term> terms;
+  terms.reserve(planned_.cameras.size());
   for (const uint32_t camera : planned_.cameras) terms.push_back({plan_.cameras[camera].name, state_.since.value()});
   if (planned_.by_pattern) terms = {{"camera-*", state_.since.value()}};
   copier_.emplace(host_, *reader_, &keeper_.value(), state_.folder, state_.folder,

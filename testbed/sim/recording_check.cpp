@@ -34,11 +34,14 @@ RecordingCheck::RecordingCheck(const Plan& plan, SimStage& stage, TrueTime captu
 void RecordingCheck::note_event(const EventInfo& info) {
   const Party party{info.event.target.kind, info.event.target.first};
   const bool is_for_good = info.until == checking::kNever && cuts_off(info.event.kind);
+  if (info.event.kind == EventKind::add_node) ++nodes_;
   if (is_for_good) gone_for_good_.emplace(party, info.from);
   if (party.kind != TargetKind::node || (!is_for_good && info.event.disk == DiskFate::kept)) return;
   rule_.note_lost_disk(party.index, info.from);
   disk_lost_at_[party.index] = info.from;
-  if (has_lost_all_disks()) rule_.note_all_disks_lost(std::ranges::min(disk_lost_at_ | std::views::values));
+  if (disk_lost_at_.size() < nodes_) return;
+  has_lost_all_disks_ = true;
+  rule_.note_all_disks_lost(std::ranges::min(disk_lost_at_ | std::views::values));
 }
 
 void RecordingCheck::look() {
@@ -71,7 +74,7 @@ bool RecordingCheck::wrap_up() {
     }
     // The nodes may have lost a recorder's last word, and `finish` then asks for it to be run again.
     for (const RecordingPlan& planned : plan_.recordings)
-      stage_.recording(planned.index).is_whole &= !has_lost_all_disks();
+      stage_.recording(planned.index).is_whole &= !has_lost_all_disks_;
     operator_.ask_for_the_last_time(std::move(terms));
   }
   if (!operator_.has_last_answer()) {
@@ -80,7 +83,7 @@ bool RecordingCheck::wrap_up() {
     return true;
   }
   if (!has_waited_too_long()) return false;
-  if (has_lost_all_disks() && operator_.verdict().machines.empty()) return true;  // "unknown" is all that it can say
+  if (has_lost_all_disks_ && operator_.verdict().machines.empty()) return true;  // "unknown" is all that it can say
   report(Breach::unfinished, operator_.has_last_answer() ? "a recorder was told to stop, and never ended"
                                                          : fmt::format("`finish` still says: {}",
                                                                        fmt::join(operator_.verdict().awaited, "; ")));

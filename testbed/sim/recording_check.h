@@ -25,7 +25,6 @@ class RecordingCheck {
   bool stop_recorders();  // says whether all have ended
   bool is_to_be_finished(const RecordingPlan& planned);
   void report(Breach breach, std::string what) { found_.push_back({breach, stage_.now() - start_, std::move(what)}); }
-  bool has_lost_all_disks() const { return disk_lost_at_.size() == plan_.nodes.size(); }
   bool has_waited_too_long();
   std::map<std::string, RangeSet> entries_on_disks();  // by camera
 
@@ -36,6 +35,8 @@ class RecordingCheck {
   Operator operator_;
   std::map<Party, TrueTime> gone_for_good_;    // since then
   std::map<uint32_t, TrueTime> disk_lost_at_;  // by node
+  size_t nodes_ = plan_.first_nodes;           // so far
+  bool has_lost_all_disks_ = false;
   bool has_given_them_up_ = false;
   TrueTime next_repeat_{};
   uint64_t entries_fetched_ = 0;

@@ -282,14 +282,29 @@ TEST(Checker, AGapsReasonMustBeTrue) {
   }
 }
 
-TEST(Checker, AnOutputsOwnOutageMakesLostTrueOnlyIfItNeverEnds) {
-  const auto accepts_lost = [](const std::string& events) {
-    IdealShow show = show_with(events, ", buffer_jitter_ms = 0, buffer_ms = 1300");
-    show.replace_with_gap(kLive, 0, 600, 659, GapReason::lost);
+TEST(Checker, LostNeedsTwoLostDisksAndUnavailableTwoAbsentNodes) {
+  const auto is_true = [](GapReason reason, const std::string& events) {
+    IdealShow show = show_with(events);
+    show.replace_with_gap(kRecorder, 0, 600, 659, reason);
     return show.judge().count(Breach::mismarked) == 0;
   };
-  EXPECT_TRUE(accepts_lost(R"({do = "partition", target = "output:0", at_s = 11})"));
-  EXPECT_FALSE(accepts_lost(event("partition", "output:0", 11)));
+  const std::string away = event("kill", "node:0-1", 11);
+  EXPECT_TRUE(is_true(GapReason::unavailable, away));
+  EXPECT_FALSE(is_true(GapReason::unavailable, event("kill", "node:0", 11)));
+  EXPECT_FALSE(is_true(GapReason::missed, away));
+  EXPECT_FALSE(is_true(GapReason::superseded, ""));
+  EXPECT_FALSE(is_true(GapReason::lost, away));
+  EXPECT_TRUE(is_true(GapReason::lost, event("kill", "node:0-1", 11, R"(for_s = 1, disk = "empty")")));
+}
+
+TEST(Checker, AnOutputsOwnOutageMakesMissedTrueOnlyIfItNeverEnds) {
+  const auto accepts_missed = [](const std::string& events) {
+    IdealShow show = show_with(events, ", buffer_jitter_ms = 0, buffer_ms = 1300");
+    show.replace_with_gap(kLive, 0, 600, 659, GapReason::missed);
+    return show.judge().count(Breach::mismarked) == 0;
+  };
+  EXPECT_TRUE(accepts_missed(R"({do = "partition", target = "output:0", at_s = 11})"));
+  EXPECT_FALSE(accepts_missed(event("partition", "output:0", 11)));
 }
 
 TEST(Checker, ACameraThatIsAddedAgainAwaitsOnlyItsNextKeyframe) {
