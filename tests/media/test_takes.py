@@ -223,7 +223,9 @@ class TakesTest(unittest.TestCase):
         start = subprocess.check_output(["ffprobe", "-v", "fatal", "-select_streams", "v", "-show_entries",
                                          "stream_tags=timecode", "-of", "csv=p=0", self.take / "cam-late.mp4"])
         rows = [row.split(",") for row in (self.take / "gaps.csv").read_text().splitlines()]
-        self.assertEqual([row[1] for row in rows if row[0] == '"cam-late"'][0], start.decode().strip(",\n"))
+        # Any frames whose times had to be guessed are its first, and none is missing.
+        self.assertIn([row[1:2] + row[3:5] for row in rows if row[0] == '"cam-late"'],
+                      ([], [[start.decode().strip(",\n"), "yes", "unsynced"]]))
 
     def test_a_take_that_waits_for_a_silent_machine_does_not_run_on(self) -> None:
         booth = self.studio.shell("exec framealign agent --name booth --socket booth.sock")

@@ -238,7 +238,8 @@ class Studio:
 
     def wait_until_aligned(self, names: Sequence[str]) -> None:
         def is_aligned(name: str) -> bool:
-            return ": aligned" in self.log_of(name).rstrip().rpartition("\n")[2]
+            lines = [line for line in self.log_of(name).splitlines() if ": assumed: " not in line]  # of its sound
+            return bool(lines) and ": aligned" in lines[-1]
         try:
             wait_until(lambda: all(map(is_aligned, names)), "every camera is aligned")
         except TimeoutError as error:
