@@ -50,6 +50,26 @@ Sound needs no frame before it, so it now goes wherever the pictures of its time
 It had a row for each `unsynced` frame, since each group named its own. Rows are now merged by run and `seq`, so adding one again changes nothing, and the file is replaced only when a row has changed.
 The file itself is the store of those rows. Keeping them in `record.state` would have needed two saves a second, since a row must be durable before the frames that it speaks of.
 
+## Where a recording ends
+
+At first a run ended at its first frame whose time was past the stop. The simulator showed a silent loss: after a blackout, frames captured before the stop carried times after it, and were left out while `finish` said safe.
+Those were `unsynced`, and timed by a new era. A guess now ends nothing. Such a run is owed up to the count that its source listed when its `through` passed the stop, or up to its first well-timed frame past the stop, if that comes sooner. An `unsynced` camera's file therefore runs about 4 s over.
+
+## Cost
+
+24 real H.264 cameras of 8 Mbps were recorded by pattern, with three nodes and the recorder on three cores of a busy machine. Each figure is of 20 s, and the builds took turns.
+
+| | 272142c | The copier |
+| --- | --- | --- |
+| The recorder's cores | 0.082, 0.146, 0.094 | 0.105, 0.105, 0.096 |
+| The three nodes' cores | 0.193, 0.202, 0.207 | 0.175, 0.170, 0.163 |
+| Bytes to the disk for each byte of the files | 1.006 in all three | 1.005 in all three, with no chunk |
+| Peak memory, MB | 194, 199, 195 | 407, 375, 360 |
+| A clip of 16 cameras up to now, s | 1.0, 2.3, 1.1 | 4.5, 4.3, 4.5 |
+
+The last two rows were faults. Every file's first write waited until all sources had listed that time, about 4 s, and it now waits 2 s at most.
+A clip was meant to end once each camera had a picture past its end, but its query stopped at that end, so it never saw one.
+
 ## A mistake on the way
 
 The copier first found the start of a camera that a reload had added by asking a second query and pinning each run's index. The reader then gained a start for each camera, and that code went.

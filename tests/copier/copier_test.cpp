@@ -220,6 +220,21 @@ TEST_F(Copying, ItBeginsAtAKeyframeAndLeavesOutTheLastGopOfACameraThatHadStopped
   EXPECT_THAT(reels_of("cam-still"), ElementsAre("1:20-25 +2:0-5"));
 }
 
+TEST_F(Copying, FramesWhoseGuessedTimesArePastTheEndAreOwedIfTheirSourceHadThemByThen) {
+  for (const auto& [log, kind] : {std::pair("cam-guessed", EntryKind::unsynced), {"cam-placed", EntryKind::aligned}})
+    add_run(log, 1, 0, {.start = 1s, .kind = kind});
+  copier->end_at(kStart + 2s);
+  run_for(3s);
+  for (const char* log : {"cam-guessed", "cam-placed"}) ledger.runs[{log, 1}].set(0, 30, held);
+  ledger.sources[1].through = kStart + 2s;
+  run_for(1s);
+  for (const char* log : {"cam-guessed", "cam-placed"}) ledger.runs[{log, 1}].set(0, 60, held);
+  run_for(1s);
+  EXPECT_EQ(copier->outlook(), Outlook::whole);
+  EXPECT_THAT(reels_of("cam-guessed"), ElementsAre("1:0-30"));
+  EXPECT_THAT(reels_of("cam-placed"), ElementsAre("1:0-11"));
+}
+
 TEST_F(Copying, OneThatOnlyPausesStillHoldsWhatComesLater) {
   add_run("cam", 1, 100);
   copier->pause_at(kStart + 2s);

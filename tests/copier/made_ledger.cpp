@@ -56,7 +56,7 @@ const Listing& Ledger::listing() const {
     const auto takes_it = [&camera = key.camera](const std::string& each) { return selects(each, camera); };
     if (std::ranges::none_of(query_.cameras, takes_it) && std::ranges::none_of(query_.companions, takes_it)) continue;
     const std::vector<Stretch> stretches = stretches_of(key, run, present);
-    if (!stretches.empty()) listing_.runs[key] = {run.source, true, run.follows, stretches, 8};
+    if (!stretches.empty()) listing_.runs[key] = {run.source, true, run.follows, stretches, 8, run.entries.size()};
   }
   return listing_;
 }
@@ -70,6 +70,7 @@ void Ledger::fetch(const std::string& camera, Range entries, Fetched done) {
       const ClusterTime time = time_of(run, index);
       const Bytes payload = Bytes::adopt(wire::encode(index));
       EntryHeader header{key.run, index, index, time, time, time, time, hash_of(payload.view()), 1};
+      header.kind = run.kind;
       header.key = is_key(key, run, index);
       found.push_back({header, payload});
     }

@@ -21,6 +21,7 @@ class Ledger : public LedgerReader {
     Position follows;
     uint64_t first_key = 0;
     bool has_ended = false;
+    EntryKind kind = EntryKind::aligned;
     std::vector<Standing> entries;  // none is the run's end
 
     void set(uint64_t first, uint64_t end, Standing standing);

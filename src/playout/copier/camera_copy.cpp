@@ -10,7 +10,7 @@ constexpr size_t kMostOpenFetches = 4;
 constexpr size_t kMostEntriesInFetch = 512;
 constexpr Duration kSlice = 2s;  // that one log may be handed ahead of the camera's others
 // A sink waits for a camera's other tracks before it begins a file. It is not left to hold more than this meanwhile.
-constexpr Duration kLongestLookAhead = 10s;
+constexpr Duration kLongestLookAhead = 2s;
 
 Loss loss_of(Standing standing) {
   if (standing == Standing::dropped) return Loss::dropped;
@@ -33,17 +33,41 @@ void CameraCopy::add_chunk(const ChunkHead& head) {
   log.stock.add_chunk(head, log.handed);
 }
 
-void CameraCopy::advance(const Listing& listing, Period period, size_t most_bytes) {
-  period_ = period;
+void CameraCopy::advance(const Listing& listing, const Period& period, size_t most_bytes) {
+  for (Log& log : logs_ | std::views::values) {
+    if (log.period.since == period.since && log.period.until == period.until) continue;
+    log.period = period;
+    log.surely_later.clear();
+  }
+  if (period.until != ClusterTime::max() && !context_.passes_holes) note_doubts(listing);
   do {
     survey(listing);
   } while (context_.bytes_in_sink < most_bytes && hand_on_some());
 }
 
+// Whatever a source had captured by the end is among the entries that it lists when its `through` passes that.
+void CameraCopy::note_doubts(const Listing& listing) {
+  const std::set<uint64_t> before = std::exchange(sources_before_the_end_, {});
+  for (auto& [name, log] : logs_) {
+    for (auto each = listing.runs.lower_bound({name}); each != listing.runs.end() && each->first.camera == name;
+         ++each) {
+      const auto& [key, run] = *each;
+      const auto source = listing.sources.find(run.source);
+      if (source == listing.sources.end()) continue;
+      if (!source->second.closed && source->second.through < log.period.until)
+        sources_before_the_end_.insert(run.source);
+      if (before.contains(run.source) || sources_before_the_end_.contains(run.source))
+        log.period.doubted[key.run] = run.entries;
+    }
+    for (const auto& [run, index] : log.surely_later)
+      log.period.doubted[run] = std::min(log.period.doubted_in(run), index);
+  }
+}
+
 void CameraCopy::survey(const Listing& listing) {
   pieces_.clear();
   for (auto& [name, log] : logs_) {
-    LogSurvey found = survey_log(name, listing, period_, record_, log.handed, log.stock);
+    LogSurvey found = survey_log(name, listing, log.period, record_, log.handed, log.stock);
     time_holes(log, found.pieces);
     log.outside = std::move(found.outside);
     log.later = std::move(found.later);
@@ -66,11 +90,12 @@ void CameraCopy::time_holes(Log& log, std::vector<Piece>& pieces) const {
 
 std::optional<Position> CameraCopy::start_of(const Piece& piece, const ReelPlan& plan) const {
   if (!piece.is_here()) return std::nullopt;
-  const Stock& stock = logs_.at(*piece.log).stock;
+  const Log& log = logs_.at(*piece.log);
+  const Stock& stock = log.stock;
   const std::optional<Position> start = plan.is_picture(piece) && plan.is_behind_a_hole(piece)
                                             ? stock.first_that_may_begin(piece.entries)
                                             : piece.entries.start();
-  return start && stock.time_of(*start) <= period_.until ? start : std::nullopt;
+  return start && !log.period.is_over_at(*start, stock.time_of(*start)) ? start : std::nullopt;
 }
 
 // One slice of the piece that is furthest behind. Pictures lead, since their sound goes where they went.
@@ -88,7 +113,7 @@ bool CameraCopy::hand_on_some() {
     const ClusterTime first = logs_.at(*piece.log).stock.time_of(*from);
     const std::optional<ClusterTime> through = plan.may_go_through(piece, first);
     const ClusterTime rank = plan.is_picture(piece) ? first : first + kSlice;
-    if (through && rank < best.rank) best = {rank, &piece, *from, std::min({*through, first + kSlice, period_.until})};
+    if (through && rank < best.rank) best = {rank, &piece, *from, std::min(*through, first + kSlice)};
   }
   if (best.piece != nullptr) hand_on(*best.piece, best.from, best.through, plan);
   return best.piece != nullptr;
@@ -100,6 +125,7 @@ void CameraCopy::hand_on(const Piece& piece, Position from, ClusterTime through,
   handed.opens_run = piece.opens_run && from == piece.entries.start();
   size_t reel = plan.reel_for_picture(piece, log.stock.time_of(from));
   for (Position next = from; next != piece.entries.limit() && log.stock.time_of(next) <= through; ++next.index) {
+    if (log.period.is_over_at(next, log.stock.time_of(next))) return;
     Result<Entry> entry = log.stock.take(next, context_.store);
     if (!entry) {
       context_.host.count("damaged chunk");
@@ -153,6 +179,11 @@ void CameraCopy::take(const Fetch& fetch, std::vector<Entry> entries) {
   log.asked.remove(fetch.entries);
   --open_fetches_;
   for (Entry& entry : entries) {
+    const EntryHeader& header = entry.header;
+    if (header.is_placed() && header.bundle_time > log.period.until) {
+      uint64_t& first = log.surely_later.try_emplace(header.run, header.index).first->second;
+      first = std::min(first, header.index);
+    }
     if (!log.handed.contains(Range::of(entry.header.position()))) log.stock.add(std::move(entry), context_.host.now());
   }
 }
@@ -160,7 +191,7 @@ void CameraCopy::take(const Fetch& fetch, std::vector<Entry> entries) {
 std::vector<Chunk> CameraCopy::chunks_to_write(MachineTime came_by) const {
   std::vector<Chunk> all;
   for (const auto& [name, log] : logs_)
-    std::ranges::move(log.stock.chunks_to_write(name, period_.until, came_by), std::back_inserter(all));
+    std::ranges::move(log.stock.chunks_to_write(name, log.period, came_by), std::back_inserter(all));
   return all;
 }
 

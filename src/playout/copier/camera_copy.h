@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,7 +34,7 @@ class CameraCopy {
   void add_chunk(const ChunkHead& head);
 
   // Hands on what may go, until the sink has `most_bytes`. The calls below go by what it saw.
-  void advance(const Listing& listing, Period period, size_t most_bytes);
+  void advance(const Listing& listing, const Period& period, size_t most_bytes);
   std::optional<Fetch> next_fetch(size_t most_bytes);
   void take(const Fetch& fetch, std::vector<Entry> entries);
 
@@ -56,6 +57,8 @@ class CameraCopy {
     bool operator==(const Sighting&) const = default;
   };
   struct Log {
+    Period period;
+    std::map<RunId, uint64_t> surely_later;  // each run's first entry that is known to be from after the period
     RangeSet written;
     RangeSet handed;  // those and what waits in the sink
     ClusterTime in_sink_since = ClusterTime::max();
@@ -67,6 +70,7 @@ class CameraCopy {
   };
 
   void survey(const Listing& listing);
+  void note_doubts(const Listing& listing);
   void time_holes(Log& log, std::vector<Piece>& pieces) const;
   ReelPlan plan() const { return {camera_, record_.reels, pieces_, context_.passes_holes}; }
   std::optional<Position> start_of(const Piece& piece, const ReelPlan& plan) const;
@@ -76,7 +80,7 @@ class CameraCopy {
   std::string camera_;
   CameraRecord record_;  // its reels have all that was handed
   Context& context_;
-  Period period_;
+  std::set<uint64_t> sources_before_the_end_;  // that had not yet listed all that they captured in the period
   std::map<std::string, Log> logs_;
   std::vector<Piece> pieces_;
   size_t open_fetches_ = 0;

@@ -10,6 +10,8 @@ constexpr Duration kTick = 200ms;
 // The tracks of a camera wait a little for each other, and should not cost a write for that.
 constexpr Duration kLongestWaitInMemory = 10s;
 constexpr Duration kRetryAfter = 10s;
+constexpr Duration kLookPastTheEnd =
+    2s;  // a camera's next picture shows sooner than any source can that it has no more
 constexpr Duration kLongestBlindWait = 5s;  // for members that may only be slow
 constexpr size_t kMostBytesAsked = size_t{64} << 20;
 constexpr size_t kMostBytesHeld = size_t{256} << 20;
@@ -79,6 +81,7 @@ void Copier::ask_query() {
   LedgerQuery query = scope_.query();
   query.starts = starts_;
   query_has_an_end_ = query.to != ClusterTime::max();
+  if (query_has_an_end_) query.to += kLookPastTheEnd;
   outlook_ = Outlook::copying;
   reader_.list(std::move(query));
 }

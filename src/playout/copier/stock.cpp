@@ -92,10 +92,11 @@ Result<> Stock::load_chunk_with(Position position, ChunkStore& store) {
   return tl::unexpected(damaged_chunk_text(name, chunk.error()));
 }
 
-std::vector<Chunk> Stock::chunks_to_write(const std::string& log, ClusterTime until, MachineTime came_by) const {
+std::vector<Chunk> Stock::chunks_to_write(const std::string& log, const Period& period, MachineTime came_by) const {
   std::vector<const Fetched*> unkept;
   for (const auto& [position, fetched] : in_memory_) {
-    if (!items_.at(position).is_in_chunk && fetched.entry.header.bundle_time <= until) unkept.push_back(&fetched);
+    if (!items_.at(position).is_in_chunk && !period.is_over_at(position, fetched.entry.header.bundle_time))
+      unkept.push_back(&fetched);
   }
   if (std::ranges::none_of(unkept, [&](const Fetched* each) { return each->came_at <= came_by; })) return {};
   std::vector<Chunk> chunks;

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "playout/copier/chunk.h"
+#include "playout/copier/period.h"
 
 namespace framealign {
 
@@ -23,8 +24,8 @@ class Stock {
   // If its chunk is damaged, that is set aside, and the stock no longer has any of it.
   Result<Entry> take(Position position, ChunkStore& store);
 
-  // All up to `until` that are only in memory, if any of them came by `came_by`. They count as kept after add_chunk().
-  std::vector<Chunk> chunks_to_write(const std::string& log, ClusterTime until, MachineTime came_by) const;
+  // All of the period that are only in memory, if any of them came by `came_by`. They count as kept after add_chunk().
+  std::vector<Chunk> chunks_to_write(const std::string& log, const Period& period, MachineTime came_by) const;
   void free_memory();  // of those that are in chunks
   void remove_chunks_within(const RangeSet& written, ChunkStore& store);
 

@@ -16,7 +16,7 @@ std::optional<Range> next_in_run(const RangeSet& set, Position from) {
 
 class Surveyor {
  public:
-  Surveyor(const std::string& log, const Listing& listing, Period period, const CameraRecord& record,
+  Surveyor(const std::string& log, const Listing& listing, const Period& period, const CameraRecord& record,
            const RangeSet& handed, const Stock& stock)
       : log_(log), listing_(listing), period_(period), record_(record), handed_(handed), stock_(stock) {}
 
@@ -128,7 +128,10 @@ class Surveyor {
     Position at{run, 0};
     while (std::optional<Piece> piece = next_piece(at, stretches)) {
       if (!piece->is_here()) piece->time = std::max(piece->time, reached);
-      if (piece->time > period_.until) return survey_.later.add({run, piece->entries.first, kNoEnd});
+      if (piece->time > period_.until && piece->standing == Standing::held)
+        piece->entries.end = std::clamp(period_.doubted_in(run), piece->entries.first, piece->entries.end);
+      if (period_.is_over_at(piece->entries.start(), piece->time))
+        return survey_.later.add({run, piece->entries.first, kNoEnd});
       at = piece->entries.limit();
       reached = piece->is_here() ? stock_.time_of({run, at.index - 1}) : piece->time;
       if (listed != nullptr) describe(*piece, *listed);
@@ -142,7 +145,7 @@ class Surveyor {
 
   const std::string& log_;
   const Listing& listing_;
-  Period period_;
+  const Period& period_;
   const CameraRecord& record_;
   const RangeSet& handed_;
   const Stock& stock_;
@@ -153,7 +156,7 @@ class Surveyor {
 
 }  // namespace
 
-LogSurvey survey_log(const std::string& log, const Listing& listing, Period period, const CameraRecord& record,
+LogSurvey survey_log(const std::string& log, const Listing& listing, const Period& period, const CameraRecord& record,
                      const RangeSet& handed, const Stock& stock) {
   return Surveyor(log, listing, period, record, handed, stock).run();
 }

@@ -26,11 +26,6 @@ struct Piece {
   bool is_gone() const { return standing && framealign::is_gone(*standing); }
 };
 
-struct Period {
-  ClusterTime since{};
-  ClusterTime until = ClusterTime::max();
-};
-
 // What is left of one log.
 struct LogSurvey {
   std::vector<Piece> pieces;  // each run's together, in order
@@ -39,7 +34,7 @@ struct LogSurvey {
 };
 
 // Sets a log's listing against what the copier has of it.
-LogSurvey survey_log(const std::string& log, const Listing& listing, Period period, const CameraRecord& record,
+LogSurvey survey_log(const std::string& log, const Listing& listing, const Period& period, const CameraRecord& record,
                      const RangeSet& handed, const Stock& stock);
 
 }  // namespace framealign
