@@ -84,6 +84,20 @@ TEST(RecordedFile, EachOfSeveralReelsGoesOnInItsOwnPart) {
     EXPECT_EQ(wire::encode(take.recovered(checkpoint)), wire::encode(take.camera));
 }
 
+TEST(RecordedFile, OneThatHasLostItsEndGoesBackToItsLastWholeWrite) {
+  Take take;
+  take.write(1);
+  const CameraState whole = take.camera;
+  take.write(1);
+  take.write(1);
+  fs::resize_file(take.file(1), bytes_in(whole) + 50);
+  EXPECT_EQ(wire::encode(take.recovered(take.camera)), wire::encode(whole));
+  EXPECT_EQ(fs::file_size(take.file(1)), bytes_in(whole));
+  fs::resize_file(take.file(1), 50);
+  take.recovered(take.camera);
+  EXPECT_THAT(take.stuck, ::testing::ElementsAre(0));
+}
+
 TEST(RecordedFile, AMarkThatReachedTheDiskBeforeItsPicturesIsNotTrusted) {
   Take take;
   take.write(1);

@@ -61,7 +61,6 @@ class CameraFileWriter {
   const State& state() const { return state_; }  // as of the last cut that gave anything
   // Whether this is the first of that log's frames that state() does not cover.
   bool waits_with(const Camera& log, Position position) const;
-  std::string timecode_at(ClusterTime time) const;
   // With intra refresh: how much earlier a clip's frames must start, for its first picture to be whole.
   Duration lead_needed() const { return lead_needed_; }
   bool missed_its_pictures() const { return has_pictures_ && !shows_pictures_; }  // for a clip: none is in its bounds
@@ -79,6 +78,7 @@ class CameraFileWriter {
   static Duration refresh_time(const Frame& keyframe);
   Duration steps_until(ClusterTime time) const;
   WallTime time_of_day_at(ClusterTime time) const;
+  std::string timecode_at(ClusterTime time) const;
   Bounds bounds_in(uint32_t era) const;
   bool ready_to_start(ClusterTime now, bool last);
   bool is_shown(const EntryHeader& picture) const;

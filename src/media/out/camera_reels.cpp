@@ -1,5 +1,8 @@
 #include "media/out/camera_reels.h"
 
+#include "media/out/timecode.h"
+#include "time/clock/time_of_day.h"
+
 namespace framealign::media {
 
 SoundNames sound_names(bool is_wanted) {
@@ -50,10 +53,12 @@ std::vector<Reel> CameraReels::written() const {
 }
 
 std::string CameraReels::rows_of(std::span<const Lack> lacks) const {
-  const CameraFileWriter none({}, {}, view_, gaps_);
-  const CameraFileWriter& writer = reels_.empty() ? none : reels_.front().writer;
+  const FrameRate rate = reels_.empty() ? FrameRate{} : reels_.front().writer.state().layout.rate();
   std::string rows;
-  for (const Lack& lack : lacks) rows += GapIndex::row_of(lack, writer.timecode_at(lack.time));
+  for (const Lack& lack : lacks) {
+    const WallTime time = time_of_day(view_, lack.time).value_or(WallTime{});
+    rows += GapIndex::row_of(lack, timecode_of(frame_number_at(time, rate), rate));
+  }
   return rows;
 }
 

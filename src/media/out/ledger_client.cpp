@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/core/name_pattern.h"
+#include "media/common/codec.h"
 
 namespace framealign::media {
 namespace {
@@ -33,14 +34,20 @@ std::vector<GapTotal> totals_of(const std::vector<Lack>& lacks) {
   return {all.begin(), all.end()};
 }
 
-std::vector<WatchedCamera> watched_in(const Listing& listing, const std::vector<std::string>& cameras) {
+std::vector<WatchedCamera> watched_in(const Listing& listing, const std::vector<std::string>& cameras,
+                                      const std::optional<Identity>& sound_key) {
   std::map<std::string, Supply> supplies;
   for (const std::string& name : cameras) {
-    if (!is_pattern(name)) supplies[name] = Supply::unknown;
+    if (is_pattern(name)) continue;
+    supplies[name] = Supply::unknown;
+    // Nodes do not tell of sound that a key may not watch. Status knows whether there is any.
+    if (const std::string sound = track_name(name, 1); sound_key && !sound_key->may(Action::watch, sound))
+      supplies[sound] = Supply::forbidden;
   }
   for (const RunKey& key : listing.runs | std::views::keys) supplies[key.camera] = Supply::wanted;
   for (const std::string& name : listing.forbidden) supplies[name] = Supply::forbidden;
   std::vector<WatchedCamera> watched;
+  watched.reserve(supplies.size());
   for (const auto& [name, supply] : supplies) watched.push_back({name, listing.ready ? supply : Supply::wanted});
   std::ranges::stable_partition(watched, [](const WatchedCamera& camera) { return camera.supply != Supply::wanted; });
   return watched;
@@ -60,6 +67,7 @@ Result<std::unique_ptr<LedgerClient>> LedgerClient::open(const Selection& select
   client->signals_ = client->host_->watch_signals({SIGINT, SIGTERM},
                                                   [self = client.get()](int /*signal*/) { ++self->signals_caught_; });
   client->identity_ = {.name = output.name, .instance = client->host_->random(), .complete = true, .replay = is_replay};
+  if (selection.with_sound) client->sound_key_ = selection.identity();
   client->began_ = client->host_->now();
   return client;
 }
@@ -93,7 +101,7 @@ void LedgerClient::report(const std::vector<std::string>& cameras, const Progres
   report.last_instant = progress.written_through;
   report.frames = progress.frames;
   report.gaps = totals_of(progress.lacks);
-  if (!progress.says_goodbye) report.watched = watched_in(listing(), cameras);
+  if (!progress.says_goodbye) report.watched = watched_in(listing(), cameras, sound_key_);
   report.cameras = static_cast<uint32_t>(report.watched.size());
   if (progress.gaps != nullptr) {
     if (std::exchange(newly_missing_, progress.gaps->newly_missing) != progress.gaps->newly_missing)

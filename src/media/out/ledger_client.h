@@ -40,6 +40,7 @@ class LedgerClient {
   int signals_caught_ = 0;
   std::string logged_problem_;
   OutputReport identity_;
+  std::optional<Identity> sound_key_;  // if it takes sound
   MachineTime began_;
   uint64_t newly_missing_ = 0;
   MachineTime last_hole_at_;

@@ -139,6 +139,7 @@ class Recovery {
  private:
   Result<> recover_part(const fs::path& path, std::optional<size_t> reel) {
     const uint64_t known = reel ? camera_.reels[*reel].file.bytes : 0;
+    if (std::error_code error; reel && fs::file_size(path, error) < known) return recover_short_part(path, *reel);
     const Result<Descriptor> file = Descriptor::open(path, O_RDONLY);
     const Result<Tail> tail = file.and_then([&](const Descriptor& open) { return read_tail(open, known); });
     if (!tail) return tl::unexpected(tail.error());
@@ -158,6 +159,24 @@ class Recovery {
     return Descriptor::open(path, O_WRONLY).and_then([&](const Descriptor& open) {
       return open.cut_to(camera_.reels[*reel].file.bytes);
     });
+  }
+
+  // It has lost its end, as in a bad copy. What followed its last whole write is then fetched again.
+  Result<> recover_short_part(const fs::path& path, size_t reel) {
+    const Result<Descriptor> file = Descriptor::open(path, O_RDWR);
+    const Result<Tail> tail = file.and_then([](const Descriptor& open) { return read_tail(open, 0); });
+    if (!tail) return tl::unexpected(tail.error());
+    if (!tail->mark || tail->mark->latest.spans.empty() || tail->mark->reel != reel) {
+      stuck_.insert(reel);
+      return {};
+    }
+    const Mark& mark = *tail->mark;
+    std::erase_if(camera_.reels[reel].written.spans, [&](const Span& span) {
+      const Span* last = mark.latest.current(span.log);
+      return span.first_time > (last != nullptr ? last->last_time : mark.latest.spans.front().first_time);
+    });
+    take(mark);
+    return file->cut_to(mark.file.bytes);
   }
 
   void take(const Mark& mark) {
