@@ -17,6 +17,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [Jitter or a queue](jitter-or-a-queue.md) | Put the doubt that jitter leaves into the bound, and refuse only what looks like a one-way queue |
 | [Busy hosts](clocks-on-busy-hosts.md) | Certify any hard bound that fits a window, and let needy clocks share the conductor's spare answers |
 | [Elections](elections-off-the-frame-path.md) | A lease with no disk, and a conductor that decides nothing about any frame |
+| [Blank disks](a-blank-disk-does-not-vote.md) | They vote once a majority has admitted them, or while every seat is present |
 | [Handovers](eras-and-handovers.md) | Continue the time with an announced allowance, and branch when that grows too large |
 | [Order across eras](true-order-across-eras.md) | Change era by capture time, after a notice, and let clocks measure the skip |
 | [Beats](grouping-and-beats.md) | Segments of ticks, published ahead, from which every agent computes the same integer |

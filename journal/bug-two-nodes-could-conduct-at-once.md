@@ -22,5 +22,5 @@ Counting the new address at once was weighed on paper. The conductor can miss th
 
 ## Cost
 A replacement at a new address votes 2 s later, and not at all until a majority has admitted it, unless the settings name that address.
-Nodes that have all forgotten still cannot know better. That takes a wiped seat beside the namesake, or beside a retired node that was wiped too. To those two it looks just like one seat wiped and one down, so the only cure would make that case need `promote`.
+A wiped seat beside the namesake or a retired node still made a second majority, until [blank disks lost their vote](a-blank-disk-does-not-vote.md).
 A seat that goes back to an address which it has left votes only once a majority has admitted it again.

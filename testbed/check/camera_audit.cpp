@@ -277,8 +277,11 @@ bool CameraAudit::left_in_time(const Fact& fact) const {
   const Duration transit = camera.transit + output_.info.transit +
                            from_seconds(to_seconds(camera.burst_transit) * share) +
                            (speeds_up ? kRoundTripsToResend * camera.round_trip : 0ns);
-  const Duration hold_up = machine.link.hold_up(at_source) + output_.faults.link.hold_up(at_source) + *short_by +
-                           *short_at_source + cluster.hold_up(at_source);
+  const bool awaits_beat =
+      into_run < kWaitForFirstBeat && faults_.may_lack_a_beat(ledger_.camera(), fact.gop_start - into_run);
+  const Duration hold_up = (awaits_beat ? kWaitForFirstBeat - into_run : 0ns) + machine.link.hold_up(at_source) +
+                           output_.faults.link.hold_up(at_source) + *short_by + *short_at_source +
+                           cluster.hold_up(at_source);
   return fact.worst_lag + findings_.run.timely + transit + hold_up + findings_.reference_error <= delay;
 }
 

@@ -1,5 +1,8 @@
 #include "testbed/check/faults.h"
 
+#include <cmath>
+#include <ranges>
+
 #include "cluster/links/placement.h"
 
 namespace framealign::checking {
@@ -137,6 +140,26 @@ Spans with_fewer_members(const RunInfo& run, uint32_t enough) {
   return result;
 }
 
+// A wiped seat has no vote until a majority admits it, or every seat is there. So it and an absent one are two faults.
+void add_waits_for_admission(const RunInfo& run, const SpansByNode& down, Spans& leaderless) {
+  const uint32_t seats = seats_for(run.nodes);
+  for (const auto& [absent, spans] : down) {
+    for (const Span& away : spans.all()) {
+      std::map<uint32_t, TrueTime> wiped;
+      for (const EventInfo& info : run.events) {
+        const Target& target = info.event.target;
+        const bool is_other_seat = target.kind == TargetKind::node && target.first != absent && target.first < seats;
+        if (is_other_seat && is_death(info.event.kind) && info.event.disk == DiskFate::empty &&
+            info.from < away.until && later_by(info.until, kNodeRecovery) > away.from)
+          wiped.emplace(target.first, info.from);
+      }
+      if (absent >= seats || wiped.empty() || wiped.size() < seats / 2) continue;
+      const TrueTime last_wipe = std::ranges::max(wiped | std::views::values);
+      leaderless.add({std::max(away.from, last_wipe), later_by(away.until, kClusterRecovery)});
+    }
+  }
+}
+
 // One node's fault can leave no conductor if there is a single seat, or if it began with too few members to fill them.
 Spans without_a_majority(const RunInfo& run, const SpansByNode& down) {
   const uint32_t seats = seats_for(run.nodes);
@@ -157,6 +180,7 @@ Spans without_a_majority(const RunInfo& run, const SpansByNode& down) {
       }
     }
   }
+  add_waits_for_admission(run, down, result);
   return result;
 }
 
@@ -348,6 +372,24 @@ bool Faults::must_coast(uint32_t camera, TrueTime time, TrueTime until) const {
       coasts = false;
   });
   return coasts;
+}
+
+bool Faults::may_lack_a_beat(uint32_t camera, TrueTime take_began) const {
+  const std::optional<Span> shaken = cluster_.trouble.last_overlap({run_.start, take_began});
+  if (!shaken) return false;
+  const Span since{std::min(shaken->until, take_began - kWaitForFirstBeat), take_began - kWaitForFirstBeat};
+  const auto covers = [&](const Spans& spans) {
+    const std::optional<Span> span = spans.last_overlap(since);
+    return span && span->from <= since.from && span->until >= since.until;
+  };
+  for (uint32_t other = 0; other < run_.cameras.size(); ++other) {
+    const double octaves =
+        std::log2(to_seconds(run_.cameras[other].rate.period()) / to_seconds(run_.cameras[camera].rate.period()));
+    const bool shares_its_beat = std::abs(std::remainder(octaves, 1)) < 1e-4;
+    if (shares_its_beat && !covers(cameras_[other].silences) && !covers(machines_[run_.cameras[other].machine].trouble))
+      return false;
+  }
+  return true;
 }
 
 bool Faults::cut_off_too_long(uint32_t camera, Span span, Duration limit) const {

@@ -17,6 +17,7 @@ inline constexpr Duration kTimeToResume = 2s;     // as promised, for a machine 
 inline constexpr Duration kNodeRecovery = 3s;     // until a node that has returned can stand in for another
 inline constexpr Duration kClusterRecovery = 2s;  // the promise for resuming, once enough nodes are ready again
 inline constexpr Duration kBeatRecovery = 10s;    // for a new era's beats to settle
+inline constexpr Duration kWaitForFirstBeat = 1200ms;
 
 // A machine that is cut off for this long loses nothing.
 inline constexpr Duration kSurvivableCut = 60s;
@@ -78,6 +79,8 @@ class Faults {
 
   // Whether, at some point of `span`, this camera's frames had been unable to be saved for longer than `limit`.
   bool cut_off_too_long(uint32_t camera, Span span, Duration limit) const;
+  // Whether the era may be new, and no camera of that family of rates had run in it before this take.
+  bool may_lack_a_beat(uint32_t camera, TrueTime take_began) const;
   // Whether a queue on the camera's machine has hidden the time for longer than its clock could coast.
   bool coasted_too_long(uint32_t camera, Span span) const;
   // Whether nothing but cuts had befallen the camera's clock by `until`, and it had learnt enough to coast to `time`.

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "agent/capture/intake.h"
+#include "time/beat/grid.h"
 
 // An intake between a scripted encoder and a log that keeps what it is given.
 namespace framealign::test {
@@ -64,6 +65,9 @@ class ManualHost final : public Host {
   MachineTime now_{5h};
   std::vector<ManualTimer*> timers_;
 };
+
+// Frames of 60 fps have no first beat to wait for, and keep to the nominal grid.
+inline View view_with_a_beat() { return {.era = 1, .beats = {{.family = beat::tempo_of({60, 1}).family}}}; }
 
 struct ScriptedClock final : ClusterClock {
   static ClusterTime truth(MachineTime time) { return ClusterTime(time.time_since_epoch() + 100h); }

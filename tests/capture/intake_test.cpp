@@ -102,7 +102,7 @@ class IntakeTest : public ::testing::Test {
 
   ManualHost host;
   ScriptedClock clock;
-  View view{.era = 1};
+  View view = view_with_a_beat();
   KeptLogs logs;
   std::deque<ScriptedEncoder> encoders;
   ScriptedEncoder* encoder = nullptr;
@@ -164,7 +164,7 @@ TEST_F(IntakeTest, AFrameThatIsHeldForHalfAnHourIsStillBelieved) {
   buffering = 30min;
   anchored = false;
   host.run_until(captured(sent) + buffering);
-  encoder->send(Anchor{0, ticks(2 * kGop), captured(2 * kGop)});
+  encoder->send(Anchor{0, ticks(int64_t{2} * kGop), captured(int64_t{2} * kGop)});
   play(kGop);
   EXPECT_EQ(count(EntryKind::aligned), 2 * kGop);
 }
@@ -173,6 +173,31 @@ TEST_F(IntakeTest, AnUnknownBasisEndsTheLink) {
   start_granted();
   play(1, [](EncodedFrame& frame) { frame.basis = std::bit_cast<Basis>(uint8_t{4}); });
   EXPECT_THAT(encoder->heard<Goodbye>().at(0).reason, HasSubstr("basis"));
+}
+
+TEST_F(IntakeTest, TheFirstFramesOfARateWaitForItsBeat) {
+  view.beats.clear();
+  start_granted();
+  play(4 * kGop);
+  EXPECT_THAT(logs.entries, testing::IsEmpty());
+  view = view_with_a_beat();
+  play(kGop);
+  EXPECT_EQ(count(EntryKind::aligned), 5 * kGop);
+}
+
+TEST_F(IntakeTest, TheyGoOnWithoutABeatThatDoesNotCome) {
+  view.beats.clear();
+  start_granted();
+  play(16 * kGop);
+  EXPECT_EQ(count(EntryKind::aligned), 16 * kGop);
+}
+
+TEST_F(IntakeTest, AFreeRunningCameraWaitsForNoBeat) {
+  view.beats.clear();
+  camera.genlock = Genlock::free_running;
+  start_granted();
+  play(kGop);
+  EXPECT_EQ(count(EntryKind::aligned), kGop);
 }
 
 TEST_F(IntakeTest, ARunStartsAtAKeyframe) {

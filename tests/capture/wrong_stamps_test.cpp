@@ -62,7 +62,7 @@ class WrongStamps : public ::testing::Test {
 
   ManualHost host;
   ScriptedClock clock;
-  View view{.era = 1};
+  View view = view_with_a_beat();
   KeptLogs logs;
   OpenCamera camera{.name = "wide"};
   MachineTime origin = host.now() + 10ms;

@@ -32,6 +32,7 @@ void TestNode::start(const std::vector<Member>& seats, Identity identity) {
   options.declared_asymmetry = declared_asymmetry;
   options.succession = succession;
   options.members = members;
+  options.enrolment = enrolment;
   options.replaced_seats = replaced_seats;
   conductor = Conductor::start(*process, options, [this](const View&) { ++views_seen; }).value();
   conductor->note_stored(stored_era, stored_time);
@@ -55,8 +56,21 @@ void TestNode::lose_power() {
   forget();
 }
 
+void TestNode::wipe() {
+  succession = {};
+  replaced_seats = members = {};
+  enrolment = {};
+}
+
+void TestNode::keep_enrolment() {
+  if (keeps_nothing) return;
+  enrolment = conductor->enrolment();
+  conductor->note_enrolment_kept(enrolment.charter.version);
+}
+
 void TestNode::forget() {
   if (conductor) {
+    keep_enrolment();
     succession = conductor->succession();
     replaced_seats = conductor->replaced_seats();
   }
@@ -99,8 +113,9 @@ void Cluster::check() {
   std::vector<ClockReading> readings{witness_reading()};
   if (!readings[0].certified) witness_uncertified += kCheckInterval;
   int leaders = 0;
-  for (const TestNode& node : nodes) {
+  for (TestNode& node : nodes) {
     if (!node.conductor) continue;
+    node.keep_enrolment();
     leaders += node->leading() ? 1 : 0;
     if (!node.running()) continue;
     if (const auto reading = node->now()) readings.push_back(*reading);

@@ -18,6 +18,8 @@ class TestNode {
   void start(const std::vector<Member>& seats, Identity identity = {});
   void kill();
   void lose_power();
+  void wipe();  // while it is down
+  void keep_enrolment();
   bool running() const { return conductor && process->state() == sim::RunState::running; }
   Conductor* operator->() const { return conductor.get(); }
 
@@ -31,6 +33,8 @@ class TestNode {
   std::optional<Address> advertise;  // instead of its own
   conductor::Succession succession;
   std::vector<Member> replaced_seats;
+  conductor::Enrolment enrolment;
+  bool keeps_nothing = false;   // its disk refuses writes
   std::vector<Member> members;  // as its disk remembers them
   int views_seen = 0;
   bool refuses_links = false;  // so that it is heard, but gives nobody its view

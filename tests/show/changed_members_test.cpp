@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "show/encoder.h"
+#include "show/promote.h"
 
 // Complete outputs while one member is away and another has lost its disk.
 namespace framealign::rig {
@@ -130,6 +131,7 @@ TEST(OnlyCopy, ARecorderWaitsForItsNodeWhileTheHistoryLasts) {
   rig.seats[2].drive->contents() = {};
   rig.start_node(2);
   rig.world.run_for(5s);
+  promote(rig, 0);  // the wiped seat has no vote
   recorder.computer.heal();
   rig.world.run_for(5min + 1min);
   rig.start_node(1);

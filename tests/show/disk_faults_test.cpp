@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "node/store/ring_format.h"
+#include "show/promote.h"
 #include "show/rig.h"
 #include "testbed/sim/ring_contents.h"
 
@@ -186,6 +187,8 @@ TEST_F(DiskFaultsTest, SuchNodesCarryAShowMeanwhileAndAreReadyOnceThatOneIsRepla
   for (const Seat& seat : seats) seat.computer->lose_power();
   wipe(first_);
   wipe(third_);
+  world.run_for(5s);
+  promote(*this, first_);  // neither has a vote
   const Machine& machine = on_air(add_machine("other"));
   const Viewer& recorder = add_viewer({.cameras = {"other"}, .mode = OutputMode::complete});
   world.run_for(10s);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "show/encoder.h"
+#include "show/promote.h"
 
 namespace framealign::rig {
 namespace {
@@ -239,6 +240,7 @@ TEST(OnlyCopy, ARecorderWaitsForItsNodeThoughTheAgentHasBeenReplaced) {
   rig.seats[2].drive->contents() = {};
   rig.start_node(2);
   rig.world.run_for(5s);
+  promote(rig, 0);  // the wiped seat has no vote
   for (Encoder& encoder : encoders) encoder.end_take();
   rig.world.run_for(3s);
   for (Encoder& encoder : encoders) encoder.begin_take();

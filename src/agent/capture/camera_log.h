@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "agent/capture/timeline.h"
 #include "base/wire/range_set.h"
 
 namespace framealign {
@@ -31,6 +32,9 @@ class CameraLog {
   // In `index` order, a whole bundle in one turn. `arrived`: from the encoder. `drafted_as`: its take, if it was a
   // draft.
   virtual void append(Entry entry, MachineTime arrived, std::optional<RunId> drafted_as) = 0;
+  // Before its bundle is appended. If the machine is cut off, the frame may be stamped again before it leaves.
+  virtual void note_unplaced(const EntryHeader& /*header*/, const CaptureTime& /*capture*/) {}
+  virtual ClusterTime restamped_until() const { return {}; }  // later entries must not come before this
 
   // A frame that has to wait for the name is given here first, so that it survives the agent. Its header has no times,
   // and its `run` only tells its take from others. Each is then appended or dropped, oldest first.

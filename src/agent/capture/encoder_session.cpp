@@ -127,6 +127,7 @@ void EncoderSession::forget(const Link& link) {
 
 void EncoderSession::write(CameraLog& log, Stamper& stamper, MachineTime now) {
   if (finished()) return;
+  stamper.keep_after(log.restamped_until());
   if (!run_open_) {
     run_before_ = log.last_run();
     run_ = log.begin_run();
@@ -142,6 +143,8 @@ void EncoderSession::write(CameraLog& log, Stamper& stamper, MachineTime now) {
     written_ += frames;
     saved_ += frames;
   }
+  if (!phase_known_since_ && latest_exposure(now) && context_.clock.at(now).value_or(ClockReading{}).certified)
+    phase_known_since_ = now;
   while (!ready_.empty() && context_.clock_answered && !worth_waiting(ready_.front(), now)) {
     write_bundle(log, stamper, now);
   }
@@ -155,11 +158,21 @@ bool EncoderSession::expects_beat(const ClockReading& reading, MachineTime now) 
   return context_.view.era != reading.era || !has_beat(context_.view, camera_.rate);
 }
 
+// So would it for the first cameras of a rate. A cluster with no conductor may fit none, so only a take's start waits.
+bool EncoderSession::awaits_first_beat(const RawFrame& frame, MachineTime now) const {
+  if (!open_ || camera_.genlock == Genlock::free_running || frame.doubted || frame.basis == Basis::assumed)
+    return false;
+  if (!phase_known_since_ || now >= *phase_known_since_ + kFirstBeatWithin) return false;
+  return now < frame.arrival + kLongestWait && !has_beat(context_.view, camera_.rate) &&
+         !context_.waiting_limit.exceeded_by(context_.waiting_bytes, now - frame.arrival);
+}
+
 // Sent now, the frame would be unsynced or misplaced for good. It waits until it would be late, or as long again if it
 // came late.
 bool EncoderSession::worth_waiting(const RawFrame& frame, MachineTime now) const {
   const bool expect_believed = open_ && written_ == 0 && now < frame.arrival + kBurstComesWithin;
   if (expect_believed && std::ranges::all_of(ready_, &RawFrame::doubted)) return true;
+  if (awaits_first_beat(frame, now)) return true;
   const bool expect_anchor = open_ && !timeline_.tied() && now - opened_ < kFirstAnchorWithin;
   const ClockReading reading = context_.clock.at(now).value_or(ClockReading{});
   const bool expect_lock = !context_.closing && !reading.certified && context_.clock.expects_lock();
@@ -231,6 +244,7 @@ void EncoderSession::write_bundle(CameraLog& log, Stamper& stamper, MachineTime 
     header = untimed_header(frame, run_, written_, offset);
     const CaptureTime capture = capture_of(frame);
     stamper.stamp(header, capture, frame.arrival, now);
+    if (!header.is_placed()) log.note_unplaced(header, capture);
     header.bundle_time = headers_[by_rank[0]].instant;
     frame_problem_ = frame.doubted ? "" : capture.problem;
     if (header.basis != Basis::none && !header.is_placed() && frame.error > header.bound_us * 1us / 2)

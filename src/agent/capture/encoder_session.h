@@ -63,6 +63,7 @@ class EncoderSession {
   void tame(RawFrame& frame);
   void doubt_held_frames(TimelineTime from);
   bool expects_beat(const ClockReading& reading, MachineTime now) const;
+  bool awaits_first_beat(const RawFrame& frame, MachineTime now) const;
   bool worth_waiting(const RawFrame& frame, MachineTime now) const;
   CaptureTime capture_of(const RawFrame& frame) const;
   std::optional<MachineTime> latest_capture(MachineTime hint) const;
@@ -94,6 +95,7 @@ class EncoderSession {
 
   bool open_ = true;
   MachineTime opened_;
+  std::optional<MachineTime> phase_known_since_;
   std::string doubt_;
   std::string_view frame_problem_;  // the last frame's
   Basis basis_ = Basis::none;       // of the last one whose time was known

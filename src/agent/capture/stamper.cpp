@@ -93,6 +93,17 @@ void Stamper::stamp(EntryHeader& header, const CaptureTime& capture, MachineTime
   last_capture_ = captured;
 }
 
+void Stamper::stamp_again(EntryHeader& header, const CaptureTime* capture, ClusterTime ceiling) {
+  if (const auto reading = capture != nullptr ? clock_.at(capture->moment.time) : std::nullopt) {
+    EntryHeader again = header;
+    stamp_by(*reading, again, *capture);
+    if (again.is_placed() && again.era == header.era && again.instant < ceiling) header = again;
+  }
+  if (header.instant < last_instant_) header.instant = header.tick = last_instant_;
+  if (header.kind == EntryKind::end) header.capture = header.instant;
+  last_instant_ = header.instant;
+}
+
 void Stamper::stamp_end(EntryHeader& header, MachineTime opened, MachineTime now) const {
   header.kind = EntryKind::end;
   header.era = last_era_;

@@ -22,6 +22,10 @@ class Stamper {
   void start_run() { last_capture_.reset(); }
   // Fills in the kind and the times, except `bundle_time`. The header has its rate, and the clock has a reading.
   void stamp(EntryHeader& header, const CaptureTime& capture, MachineTime arrival, MachineTime now);
+  void keep_after(ClusterTime instant) { last_instant_ = std::max(last_instant_, instant); }
+  // For an entry that no store has seen, in capture order. It is placed if the clock can now vouch for `capture`, and
+  // there is an instant before `ceiling`. Otherwise it only keeps its order.
+  void stamp_again(EntryHeader& header, const CaptureTime* capture, ClusterTime ceiling);
   void stamp_end(EntryHeader& header, MachineTime opened, MachineTime now) const;
 
  private:

@@ -81,6 +81,7 @@ class CaptureAgent final : public Agent {
 
   void maintain() {
     follower_.maintain(host_.now());
+    uplink_.note_view_is_fresh(follower_.in_touch());
     ++ticks_;
     if (intake_ && ticks_ % kTicksPerPhaseReport == 0) follower_.report(intake_->phases());
     if (closed_intake_ && !closed_intake_->awaits_names()) closed_intake_.reset();

@@ -38,7 +38,7 @@ void Outbox::route_to(Route route, MachineTime now) {
   auto young = waiting_.end();
   while (young != waiting_.begin() && std::prev(young)->arrived + kMaxLiveAge > now) --young;
   if (young != waiting_.end()) next_live_ = std::min(next_live_, young->position());
-  const RangeSet free_to_go = unsaved_.without(held_);
+  const RangeSet free_to_go = unsaved_.without(held_).without(provisional_);
   to_save_ = free_to_go.without(backlog_);
   to_save_.remove_before(young != waiting_.end() ? young->position() : end_);
   backlog_ = free_to_go.without(to_save_);
@@ -70,7 +70,10 @@ void Outbox::append(Entry entry, MachineTime left_encoder, MachineTime now) {
   unspooled_.add(Range::of(entry.header.position()));
   Waiting& waiting = take_in({std::move(entry), now, live_until, std::nullopt, payload_bytes});
   waiting.at_risk_since = std::max(left_encoder, now - uplink::kSpoolAfter + uplink::kUsualTimeToSave);
-  if (live_until > now) {
+  if (is_provisional(waiting.position())) {
+    waiting.live_until = std::min(live_until, now);
+    backlog_.remove(Range::of(waiting.position()));
+  } else if (live_until > now) {
     last_live_until_ = now + kMaxLiveAge;
   } else if (live_until + uplink::kSlowEncoderGrace > now) {
     const Range range = Range::of(waiting.position());
@@ -106,6 +109,15 @@ void Outbox::let_go(Position position, std::optional<uint64_t> spooled_at, Machi
   }
   if (spooled_at && !note_spooled(position, *spooled_at, now)) spool_->release(*spooled_at);
 }
+
+std::vector<Outbox::Waiting*> Outbox::provisional_and_later() {
+  std::vector<Waiting*> entries;
+  const auto first = has_provisional() ? first_at(provisional_.ranges().front().start()) : waiting_.end();
+  for (Waiting& waiting : std::ranges::subrange(first, waiting_.end())) entries.push_back(&waiting);
+  return entries;
+}
+
+void Outbox::end_provisional() { backlog_.add(unsaved_.shared_with(std::exchange(provisional_, {}))); }
 
 Outbox::Waiting* Outbox::next(Urgency urgency, MachineTime now) {
   if (urgency == Urgency::live) return next_live(now);

@@ -46,6 +46,13 @@ class Outbox {
   // Takes an entry that may go to no store until let_go(). It can be without its payload, if the spool has that.
   void hold(Entry entry, uint32_t payload_bytes);
   void let_go(Position position, std::optional<uint64_t> spooled_at, MachineTime now);
+  // Entries that are about to be appended. They are spooled, but go to no store until end_provisional().
+  void make_provisional(Range entries) { provisional_.add(entries); }
+  bool has_provisional() const { return !provisional_.empty(); }
+  // From the first provisional entry on, all of them. Only the times of provisional ones may be changed.
+  std::vector<Waiting*> provisional_and_later();
+  bool is_provisional(Position position) const { return provisional_.contains(Range::of(position)); }
+  void end_provisional();
   // Returns what now has two copies on disk for the first time.
   RangeSet on_saved(const StoreLink& store, Range range, MachineTime now);
   void on_unsaved(const StoreLink& store, Range range);
@@ -116,6 +123,7 @@ class Outbox {
   RangeSet backlog_;
   RangeSet to_save_;
   RangeSet unspooled_;
+  RangeSet provisional_;
   Position end_;
   Position next_live_;     // those before it have had their chance to go as live frames
   Position past_due_;      // those before it are kept in memory only for want of a disk

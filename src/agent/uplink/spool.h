@@ -46,6 +46,9 @@ class Spool {
   // These are as in SpoolFile.
   bool can_write() const { return own() != nullptr && own()->can_write(); }
   void write(const std::vector<Item>& items, const SpoolFile::Written& done);
+  void correct(const std::vector<Item>& corrections, const std::function<void(size_t)>& done) {
+    own()->correct(corrections, done);
+  }
   void number(const std::string& camera, uint64_t draft_at, const EntryHeader& header);
   bool write_numbers(const SpoolFile::Numbered& done);  // false if there are none that it can write now
   void read(std::vector<Disk::Extent> payloads, SpoolReader::Done done);  // from one file

@@ -41,6 +41,7 @@ void SpoolFile::on_scanned(SpoolScan::Findings findings) {
                                              name_, damaged));
   }
   segments_.resize((disk_.size() + kSpoolSegmentBytes - 1) / kSpoolSegmentBytes);
+  apply_corrections(findings);
   for (SpoolScan::Found& found : findings.entries) {
     Segment& segment = segments_[found.offset / kSpoolSegmentBytes];
     ++segment.entries;
@@ -54,6 +55,39 @@ void SpoolFile::on_scanned(SpoolScan::Findings findings) {
     segments_[number].used = std::min(tail.used, kSpoolSegmentBytes);
     segments_[number].lap = tail.lap;
   }
+}
+
+void SpoolFile::apply_corrections(SpoolScan::Findings& findings) {
+  std::map<std::pair<std::string_view, Position>, const SpoolScan::Found*> corrections;
+  for (const SpoolScan::Found& found : findings.corrections)
+    corrections[{found.record.camera, found.record.header.position()}] = &found;
+  for (SpoolScan::Found& found : findings.entries) {
+    const auto correction = corrections.find({found.record.camera, found.record.header.position()});
+    if (correction == corrections.end() || correction->second->record.header.hash != found.record.header.hash) continue;
+    found.record.header = correction->second->record.header;
+    const size_t segment = correction->second->offset / kSpoolSegmentBytes;
+    if (with_corrections_.insert(segment).second) ++segments_[segment].entries;
+  }
+}
+
+void SpoolFile::correct(const std::vector<Item>& corrections, const std::function<void(size_t)>& done) {
+  write(corrections, [this, done](const std::vector<uint64_t>& offsets) {
+    if (!offsets.empty()) {
+      const size_t segment = offsets.front() / kSpoolSegmentBytes;
+      segments_[segment].entries -= offsets.size() - (with_corrections_.insert(segment).second ? 1 : 0);
+      release_corrections_if_unused();
+    }
+    done(offsets.size());
+  });
+}
+
+// An entry that is no longer needed is still found after a crash, until its whole segment is free.
+void SpoolFile::release_corrections_if_unused() {
+  if (with_corrections_.empty()) return;
+  uint64_t needed = 0;
+  for (const Segment& segment : segments_) needed += segment.entries - segment.untaken;
+  if (needed > with_corrections_.size()) return;
+  for (const size_t segment : std::exchange(with_corrections_, {})) release(segment * kSpoolSegmentBytes);
 }
 
 std::vector<SpoolScan::Found> SpoolFile::join(uint64_t cluster, const std::vector<uint64_t>& former) {
@@ -133,7 +167,8 @@ void SpoolFile::write(const std::vector<Item>& items, const Written& done) {
   std::vector<SpoolRecord> records;
   std::vector<Bytes> payloads;
   for (const Item& item : std::span(items).first(count_that_fit(items, segment))) {
-    records.push_back({item.camera, item.entry.header, static_cast<uint32_t>(item.entry.payload.size())});
+    records.push_back({item.camera, item.entry.header, static_cast<uint32_t>(item.entry.payload.size()),
+                       item.is_correction ? kCorrection : 0});
     if (!item.entry.payload.empty()) payloads.push_back(item.entry.payload);
   }
   write_batch(segment, std::move(records), std::move(payloads),
@@ -215,6 +250,7 @@ void SpoolFile::release(uint64_t offset) {
   invariant(segments_.at(segment).entries > 0);
   --segments_[segment].entries;
   free_if_finished(segment);
+  release_corrections_if_unused();
 }
 
 void SpoolFile::free_if_finished(size_t segment) {

@@ -25,6 +25,7 @@ class SpoolFile {
   struct Item {
     std::string camera;
     Entry entry;
+    bool is_correction = false;
   };
   // Gets the payload's offset for each of the first items. There are none if the write failed.
   using Written = std::function<void(const std::vector<uint64_t>&)>;
@@ -44,6 +45,8 @@ class SpoolFile {
   // Drafts or, once joined, entries. Writes as many as fit in one batch. If there is no room just now, `done` is not
   // called.
   void write(const std::vector<Item>& items, const Written& done);
+  // Writes new headers for entries, as write() would. `done` gets how many. They last while any entry is needed.
+  void correct(const std::vector<Item>& corrections, const std::function<void(size_t)>& done);
   // A draft's number is written in the draft's own segment, so no agent can find the draft without it.
   void number(const std::string& camera, uint64_t draft_at, const EntryHeader& header);
   bool has_numbers() const { return !numbers_.empty(); }
@@ -74,6 +77,8 @@ class SpoolFile {
   };
 
   void on_scanned(SpoolScan::Findings findings);
+  void apply_corrections(SpoolScan::Findings& findings);
+  void release_corrections_if_unused();
   size_t count_that_fit(const std::vector<Item>& items, size_t segment) const;
   bool open_segment(std::optional<size_t>& current);
   using BatchWritten = std::function<void(const SpoolIndex&, std::optional<uint64_t> offset)>;
@@ -97,6 +102,7 @@ class SpoolFile {
   std::map<size_t, std::vector<SpoolRecord>> numbers_;  // by segment, until they are written
   std::map<size_t, std::vector<SpoolRecord>> refused_numbers_;
   std::set<size_t> refused_marks_;
+  std::set<size_t> with_corrections_;  // segments, each of which counts one entry for them
   MachineTime next_retry_;
   std::map<uint64_t, std::vector<SpoolScan::Found>> left_behind_;  // by cluster
   std::optional<uint64_t> cluster_;

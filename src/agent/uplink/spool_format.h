@@ -33,6 +33,9 @@ struct SpoolRecord {
   FRAMEALIGN_FIELDS(camera, header, payload_bytes, draft_at)
 };
 
+// As a record's `draft_at`: it has no payload, and replaces the header of the entry at its position, in any segment.
+inline constexpr uint64_t kCorrection = UINT64_MAX;
+
 // A frame that had no number yet. Its `capture` is the machine's time of day when it arrived.
 inline bool is_draft(const EntryHeader& header) {
   return header.kind == EntryKind::unsynced && header.instant == ClusterTime{};

@@ -84,7 +84,9 @@ void SpoolScan::on_index(Cursor cursor, const SpoolHead& head, ByteView bytes) {
 
 void SpoolScan::take(Found found) {
   const SpoolRecord& record = found.record;
-  if (record.draft_at == 0) {
+  if (record.draft_at == kCorrection) {
+    findings_.corrections.push_back(std::move(found));
+  } else if (record.draft_at == 0) {
     if (is_draft(record.header)) drafts_.emplace(std::pair(found.offset, record.camera), findings_.entries.size());
     findings_.entries.push_back(std::move(found));
   } else if (const auto [draft, end] = drafts_.equal_range({record.draft_at, record.camera}); draft != end) {

@@ -25,6 +25,7 @@ class SpoolScan {
   };
   struct Findings {
     std::vector<Found> entries;
+    std::vector<Found> corrections;
     std::map<size_t, Tail> tails;  // by segment: where its next batch would go
     size_t damaged_batches = 0;
     size_t own_segments = 0;  // these two: by how each begins

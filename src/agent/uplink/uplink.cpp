@@ -45,6 +45,10 @@ class Uplink::Log : public CameraLog {
   void append(Entry entry, MachineTime arrived, std::optional<RunId> drafted_as) override {
     uplink_.append(camera_, std::move(entry), arrived, drafted_as);
   }
+  void note_unplaced(const EntryHeader& header, const CaptureTime& capture) override {
+    uplink_.restamper_.note_unplaced(camera_.name, header, capture);
+  }
+  ClusterTime restamped_until() const override { return uplink_.restamper_.restamped_until(camera_.name); }
   void add_draft(Entry draft, MachineTime arrived) override { camera_.drafts.add(std::move(draft), arrived); }
   bool note_dropped(RunId take, Cause cause) override {
     const bool kept = camera_.drafts.note_dropped(take, cause);
@@ -206,6 +210,7 @@ void Uplink::append(CameraUplink& camera, Entry entry, MachineTime arrived, std:
     if (now - arrived < kMaxLiveAge) tell_new_numberings(camera);
   } else {
     sender_.note_input(entry.payload.size());
+    if (entry.header.kind == EntryKind::end) restamper_.note_end(camera.name, entry.header);
     camera.outbox.append(std::move(entry), arrived, now);
   }
   sender_.on_append(camera.outbox);
@@ -348,6 +353,7 @@ void Uplink::tick() {
   maintain_cameras(now);
   announcer_.maintain(outlook(now), now);
   answer_for_earlier_agents();
+  restamper_.maintain(std::ranges::any_of(stores_, [](const auto& item) { return item.second->up(); }));
   keeper_.maintain(view_.members.size() < kCopies);
   sender_.review(std::max(lag_of_best_stores(now) - distance(now), 0ns));
 }

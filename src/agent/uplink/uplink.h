@@ -7,6 +7,7 @@
 #include "agent/uplink/announcer.h"
 #include "agent/uplink/backlog_keeper.h"
 #include "agent/uplink/camera_name_lease.h"
+#include "agent/uplink/restamper.h"
 #include "agent/uplink/sender.h"
 #include "cluster/links/member_links.h"
 #include "time/clock/cluster_clock.h"
@@ -22,6 +23,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
 
   Result<std::unique_ptr<CameraLog>> open(const std::string& name, CameraLog::Observer& observer) override;
   void on_view();
+  void note_view_is_fresh(bool is_fresh) { restamper_.note_view_is_fresh(is_fresh); }
   void say_goodbye();  // or else the stores take the machine to be cut off
   bool idle() const {
     return cameras_.empty() && (spool_ == nullptr || (!spool_->may_have_more() && spool_->left_behind().empty()));
@@ -99,6 +101,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   DraftsByCamera drafts_;
   Sender sender_{host_, clock_, stores_, outboxes_};
   BacklogKeeper keeper_;
+  Restamper restamper_{host_, clock_, view_, spool_, outboxes_};
   size_t opened_here_ = 0;
   uint32_t last_slot_ = 0;
   uint64_t dropped_frames_ = 0;

@@ -28,6 +28,11 @@ void diagnose_election(const Overview& overview, ProblemList& problems) {
                  fmt::format("{}there is no conductor, since only {} of {} seats answer ({})", countdown,
                              answering.size(), overview.seats(), some_of(answering)),
                  "start the others, or if they are gone for good, run `framealign promote` on a survivor");
+  } else if (!overview.majority_can_vote()) {
+    problems.add(Severity::error, "no_majority",
+                 fmt::format("{}there is no conductor, and {} has a new disk, which cannot vote while a seat is down",
+                             countdown, some_of(overview.blank_seats())),
+                 "start the other seats, or if they are off for good, run `framealign promote` on a survivor");
   } else if (left && *left < kShortCoast) {
     problems.add(Severity::error, "no_conductor", countdown + "the seats answer, but have chosen no conductor",
                  "check the network between them");

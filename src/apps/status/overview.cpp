@@ -70,6 +70,15 @@ uint64_t Overview::single_copy_frames() const {
   return frames;
 }
 
+std::vector<std::string> Overview::blank_seats() const {
+  std::vector<std::string> names;
+  for (const NodeStatus& node : nodes) {
+    if (node.seat && node.state != NodeState::down && node.votes.awaits_admission && seats_answering() < seats())
+      names.push_back(node.name);
+  }
+  return names;
+}
+
 std::string_view name_of(NodeState state) {
   constexpr std::array<std::string_view, 6> kNames{"up", "catching_up", "ring_lost", "starting", "draining", "down"};
   return kNames.at(static_cast<size_t>(state));

@@ -198,6 +198,8 @@ struct Overview {
   size_t nodes_answering() const;
   size_t seats() const;
   size_t seats_answering() const;
+  std::vector<std::string> blank_seats() const;  // that answer, but cannot vote while another seat is down
+  bool majority_can_vote() const { return 2 * (seats_answering() - blank_seats().size()) > seats(); }
   bool majority_answers() const { return 2 * seats_answering() > seats(); }
   // With no conductor: until the first machine's cameras go off air. Empty if none is on air.
   std::optional<Duration> time_to_blackout() const;

@@ -11,7 +11,6 @@
 #include "cluster/conductor/timekeeper.h"
 #include "cluster/conductor/view_links.h"
 #include "time/beat/fitter.h"
-#include "time/beat/instants.h"
 #include "time/clock/day_map.h"
 #include "time/clock/probe_server.h"
 
@@ -76,10 +75,13 @@ class NodeConductor final : public Conductor {
               .members = members_at_start(options)},
         peers_(host, options.name),
         election_(host, peers_, options.name, options.seats, options.succession,
-                  {options.seats, {options.name, options.advertise}, {options.members, options.replaced_seats}}),
+                  {options.seats, {options.name, options.advertise}, {options.members, options.replaced_seats}},
+                  options.enrolment),
         time_(host, std::move(clock)),
         links_(host, {.purpose = Purpose::conduct, .name = options.name, .instance = peers_.instance()}, view_,
+               enrolment().charter,
                {.on_view = [this](View view) { adopt_view(std::move(view)); },
+                .on_charter = [this](Charter charter) { adopt_charter(std::move(charter)); },
                 .on_phases = [this](const PhaseRelay& relay) { take_relay(relay); }}),
         timer_(host.make_timer([this] { tick(); })) {
     if (options_.advertise.host.empty()) options_.advertise = options_.listen;
@@ -155,14 +157,17 @@ class NodeConductor final : public Conductor {
     return holders;
   }
   Votes votes() const override {
-    return {static_cast<uint32_t>(election_.seats().count()), election_.voters(status())};
+    return {static_cast<uint32_t>(election_.seats().count()), election_.voters(status()), !enrolment().is_admitted};
   }
   std::vector<Member> namesakes() const override { return peers_.namesakes(); }
   Succession succession() const override { return election_.seats().succession(); }
   const std::vector<Member>& replaced_seats() const override { return election_.admissions().replaced(); }
+  const Enrolment& enrolment() const override { return election_.franchise().enrolment(); }
+  void note_enrolment_kept(uint64_t charter_version) override { election_.franchise().note_kept(charter_version); }
   bool could_take_over() const override {
     if (view_.era == 0 || member_index() == view_.members.size() || !now()) return false;
-    return misfit().empty() && (!election_.is_seat() || (election_.counts_vote_of(status()) && time_.grade() > 0));
+    const bool can_vote = enrolment().is_admitted && election_.counts_vote_of(status());
+    return misfit().empty() && (!election_.is_seat() || (can_vote && time_.grade() > 0));
   }
   bool leading() const override { return in_office() && election_.won(); }
   std::optional<ClockReading> now() const override { return time_.now(leading()); }
@@ -195,6 +200,8 @@ class NodeConductor final : public Conductor {
           "give every machine the same seats",
           leader->status.name);
     }
+    if (const uint16_t protocol = enrolment().charter.protocol; protocol > kNewestVersion)
+      return fmt::format("the cluster speaks protocol {}, which this release cannot; upgrade this node", protocol);
     if (is_ignored()) {
       return fmt::format("another node named {} answers at {}; stop that one, or give this one another name",
                          options_.name, options_.advertise.text());
@@ -206,7 +213,9 @@ class NodeConductor final : public Conductor {
   }
 
   void warn_of_misfit() {
-    const std::string problem = misfit();
+    std::string problem = misfit();
+    if (problem.empty() && election_.is_seat() && !election_.franchise().counts(status()) && view_.conductor.empty())
+      problem = "this node's disk is new, so it votes only once every seat is up, or a conductor has admitted it";
     if (problem.empty()) {
       next_warning_ = host_.now() + kMisfitPatience;
     } else if (host_.now() >= next_warning_) {
@@ -241,6 +250,7 @@ class NodeConductor final : public Conductor {
         .day_error = day_error_.value_or(0ns),
         .holders_hash = election_.seats().holders_hash(),
         .ignores = peers_.ignored_instances()};
+    election_.franchise().describe(own);
     const bool resting = host_.now() < rest_until_;
     // The seats wait for a peer that knows the time, so it must be able to conduct or else to teach them.
     const bool can_teach = member_index() < view_.members.size() && time_.can_be_followed();  // clocks probe members
@@ -248,7 +258,8 @@ class NodeConductor final : public Conductor {
     own.time_grade = resting || !is_of_use ? 0 : time_.grade();
     if (!own.has_time() && (time_.awaits_confirmation() || time_.is_learning_a_promoted_time())) own.may_vote = false;
     if (is_ignored() || (!has_voted_ && knows_less_than_its_peers())) own.may_vote = false;
-    if (own.may_vote && !resting && election_.hears_majority(own) && better_informed_peer() == nullptr) {
+    if (!election_.franchise().counts(own)) own.may_vote = false;
+    if (own.may_vote && !resting && election_.could_win(own) && better_informed_peer() == nullptr) {
       own.fitness = would_rather_follow() ? Fitness::departing : Fitness::fit;
       if (!own.has_time()) own.fitness = Fitness::timeless;
     }
@@ -460,7 +471,11 @@ class NodeConductor final : public Conductor {
     time_.revise_skips(next);
     day_.revise(next, cluster_now, host_.wall_now(), other_clocks());
 
-    if (next.epoch == view_.epoch && next.members == view_.members && next.beats == view_.beats &&
+    // A new view goes with it, since a follower notices only a view that it has missed.
+    const bool has_new_charter = election_.franchise().revise(status(), next.members, cluster_now, leads_by_order_);
+    if (has_new_charter) links_.pass_charter_down();
+
+    if (!has_new_charter && next.epoch == view_.epoch && next.members == view_.members && next.beats == view_.beats &&
         next.sharing.items == view_.sharing.items && day_map_of(next) == day_map_of(view_) &&
         next.skips.items == view_.skips.items) {
       return;
@@ -488,7 +503,8 @@ class NodeConductor final : public Conductor {
     fitter_ = {};
     for (const beat::PhaseBatch& batch : to_relay_.taken_lately()) fitter_.hear(batch, line.at(host_.now()));
     if (!continued || era_before != next.era) {
-      start_beats(next, line);
+      next.beats.clear();
+      next.sharing = {};
       if (!continued && next.era != 0 && next.era < highest) DayKeeper::disown_fresh_start(next);
       DayKeeper::begin_line(next, line.lineage.era, line.cluster, host_.wall_now() - (host_.now() - line.machine),
                             highest != 0 ? std::optional(last_used) : std::nullopt);
@@ -510,13 +526,6 @@ class NodeConductor final : public Conductor {
     time_.begin_era(next, era);
     next.allowance = allowance_out_of_touch(least_round_trip_);
     next.handovers = {};
-  }
-
-  void start_beats(View& next, const Timebase& line) {
-    const ClusterTime present = line.at(host_.now());
-    if (line.lineage.era > 1) fitter_.reach_back_until(present + kFirstBeatWithin);
-    next.beats.clear();
-    next.sharing = {};
   }
 
   void resign_if_lapsed() {
@@ -541,6 +550,10 @@ class NodeConductor final : public Conductor {
     if (!view.newer_than(view_)) return;
     if (in_office()) resign("a later conductor has led");
     publish(std::move(view));
+  }
+
+  void adopt_charter(Charter charter) {
+    if (election_.franchise().adopt(std::move(charter))) links_.pass_charter_down();
   }
 
   void publish(View view) {

@@ -25,6 +25,7 @@ struct ConductorOptions {
   ClusterTime members_as_of{};
   conductor::Succession succession;    // from this node's disk
   std::vector<Member> replaced_seats;  // the same
+  conductor::Enrolment enrolment;      // the same
 };
 
 // Every node's part in the lease, the timebase, the member list and the beats. It also answers clock probes.
@@ -55,6 +56,8 @@ class Conductor {
   virtual std::vector<Member> namesakes() const = 0;  // nodes that run under the name of another
   virtual conductor::Succession succession() const = 0;
   virtual const std::vector<Member>& replaced_seats() const = 0;  // at the addresses that they have moved from
+  virtual const conductor::Enrolment& enrolment() const = 0;
+  virtual void note_enrolment_kept(uint64_t charter_version) = 0;  // it is on this node's disk
   // It is a member, with the view and the time, and agrees on the seats. If it has a seat, it can also vote, and
   // continue that time.
   virtual bool could_take_over() const = 0;

@@ -18,12 +18,13 @@ bool is_current(const Status& caller, const Status& own) {
 }  // namespace
 
 Election::Election(Host& host, Peers& peers, std::string own_name, const std::vector<Member>& seats,
-                   const Succession& remembered, Admissions admissions)
+                   const Succession& remembered, Admissions admissions, Enrolment enrolment)
     : host_(host),
       peers_(peers),
       own_name_(std::move(own_name)),
       seats_(seats, remembered),
       admissions_(std::move(admissions)),
+      franchise_(host, peers, seats_, own_name_, std::move(enrolment)),
       own_seat_(seats_.seat_of(own_name_)),
       vote_(host.now()) {}
 
@@ -44,7 +45,8 @@ void Election::find_own_seat() {
 }
 
 std::optional<size_t> Election::voting_seat_of(const Status& status) const {
-  const bool counts = status.may_vote && status.seats_hash == seats_.hash() && admissions_.admits(status);
+  const bool counts =
+      status.may_vote && status.seats_hash == seats_.hash() && admissions_.admits(status) && franchise_.counts(status);
   return counts ? seats_.seat_of(status.name) : std::nullopt;
 }
 
@@ -56,6 +58,13 @@ std::vector<std::string> Election::voters(const Status& own) const {
       names.push_back(seat);
   }
   return names;
+}
+
+bool Election::could_win(const Status& own) const {
+  const auto backers = std::ranges::count_if(voters(own), [&](const std::string& name) {
+    return name == own_name_ || peers_.find(name)->status.charter <= own.charter;
+  });
+  return franchise_.may_back(own.charter) && static_cast<size_t>(backers) > seats_.count() / 2;
 }
 
 const Peer* Election::live_leader() const {
@@ -99,6 +108,7 @@ bool Election::should_stand(const Status& own) {
 void Election::campaign(const Status& own) {
   const MachineTime now = host_.now();
   const Peer* leader = live_leader();
+  franchise_.look_for_admission();
   if (leader != nullptr ? own.edition >= leader->status.edition.first_of_epoch() : won()) admissions_.confirm(now);
   if (office_ == Office::standing && now - claim_->started() > kLongestCandidacy) {
     host_.count("conductor_candidacy_failed");
@@ -133,7 +143,7 @@ bool Election::hear(const Peers::Heard& heard, const Status& own) {
   }
   return beacon.status.office != Office::none && beacon.status.seats_hash == seats_.hash() &&
          admissions_.admits(beacon.status) && voting_seat_of(own) && is_current(beacon.status, own) &&
-         vote_.grant(beacon.stamp.instance, host_.now());
+         franchise_.may_back(beacon.status.charter) && vote_.grant(beacon.stamp.instance, host_.now());
 }
 
 void Election::count(size_t seat, MachineTime asked) {

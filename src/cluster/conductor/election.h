@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/conductor/admissions.h"
+#include "cluster/conductor/franchise.h"
 #include "cluster/conductor/lease.h"
 #include "cluster/conductor/peers.h"
 #include "cluster/conductor/seats.h"
@@ -18,14 +19,17 @@ namespace framealign::conductor {
 class Election {
  public:
   Election(Host& host, Peers& peers, std::string own_name, const std::vector<Member>& seats,
-           const Succession& remembered, Admissions admissions);
+           const Succession& remembered, Admissions admissions, Enrolment enrolment);
 
   const Seats& seats() const { return seats_; }
   const Admissions& admissions() const { return admissions_; }
+  Franchise& franchise() { return franchise_; }
+  const Franchise& franchise() const { return franchise_; }
   bool is_seat() const { return own_seat_.has_value(); }
   bool waited_out_a_lease() const { return vote_.usable(host_.now()); }
   std::vector<std::string> voters(const Status& own) const;  // the seats whose votes it could count now
   bool hears_majority(const Status& own) const { return voters(own).size() > seats_.count() / 2; }
+  bool could_win(const Status& own) const;  // a majority would also accept its charter
   const Peer* live_leader() const;
   bool counts_vote_of(const Status& status) const { return voting_seat_of(status).has_value(); }
   // Whether some seat that stays could continue the time.
@@ -57,6 +61,7 @@ class Election {
   std::string own_name_;
   Seats seats_;
   Admissions admissions_;
+  Franchise franchise_;
   std::optional<size_t> own_seat_;
   Vote vote_;
   std::optional<Candidacy> claim_;

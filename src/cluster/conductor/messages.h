@@ -60,6 +60,32 @@ struct Succession {
   FRAMEALIGN_FIELDS(settings_hash, seats_hash, holders, heirs)
 };
 
+struct AdmittedDisk {
+  std::string member;
+  uint64_t disk = 0;
+  FRAMEALIGN_FIELDS(member, disk)
+  bool operator==(const AdmittedDisk&) const = default;
+};
+
+// Who the cluster is. Only a conductor writes it, every node keeps it on disk, and the highest version wins.
+struct Charter {
+  static constexpr auto kType = static_cast<MessageType>(176);
+  uint64_t version = 0;
+  uint16_t protocol = kOldestVersion;  // in use between the nodes
+  std::vector<AdmittedDisk> disks;     // of the members, by name
+  std::vector<std::string> seats;      // who holds them
+  bool is_founding = false;            // no majority of admitted seats was there to witness it, so it needs none
+  FRAMEALIGN_FIELDS(version, protocol, disks, seats, is_founding)
+};
+
+// A node's own place in the cluster, for its disk.
+struct Enrolment {
+  uint64_t disk = 0;  // random, and new whenever the disk has lost this record
+  bool is_admitted = false;
+  Charter charter;
+  FRAMEALIGN_FIELDS(disk, is_admitted, charter)
+};
+
 struct Status {
   std::string name;
   Address address;
@@ -82,9 +108,13 @@ struct Status {
   Duration day_error{};                                     // of its wall clock, against the published time of day
   uint64_t holders_hash = 0;                                // of the names that hold the seats now
   std::vector<uint64_t> ignores;                            // instances that claim another node's name and address
+  uint64_t disk = 0;
+  bool is_admitted = false;
+  uint64_t charter = 0;       // the version that it has
+  uint64_t charter_kept = 0;  // and that is on its disk
   FRAMEALIGN_FIELDS(name, address, seats_hash, edition, high_water, office, fitness, intent, disk_read, may_vote,
                     time_grade, heirs, skip, has_clear_link, jumped_era, highest_era_used_until, horizon,
-                    knows_day_error, day_error, holders_hash, ignores)
+                    knows_day_error, day_error, holders_hash, ignores, disk, is_admitted, charter, charter_kept)
 
   bool has_time() const { return time_grade > 0; }
 };

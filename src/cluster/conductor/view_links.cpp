@@ -24,8 +24,13 @@ struct ViewLinks::End final : Link::Handler {
   std::unique_ptr<Link> link;
 };
 
-ViewLinks::ViewLinks(Host& host, Hello hello, const View& view, Handlers handlers)
-    : host_(host), hello_(std::move(hello)), view_(view), handlers_(std::move(handlers)), patience_(kLeastPatience) {}
+ViewLinks::ViewLinks(Host& host, Hello hello, const View& view, const Charter& charter, Handlers handlers)
+    : host_(host),
+      hello_(std::move(hello)),
+      view_(view),
+      charter_(charter),
+      handlers_(std::move(handlers)),
+      patience_(kLeastPatience) {}
 
 ViewLinks::~ViewLinks() = default;
 
@@ -38,6 +43,7 @@ Link::Handler* ViewLinks::adopt(std::unique_ptr<Link> link, const Hello& hello) 
   }
   End& end = followers_.emplace_back(*this, hello.name);
   end.link = std::move(link);
+  wire::send(*end.link, charter_);
   wire::send(*end.link, view_);
   return &end;
 }
@@ -69,6 +75,10 @@ void ViewLinks::pass_view_down() {
   for (End& end : followers_) end.link->send(static_cast<uint8_t>(View::kType), body, {});
 }
 
+void ViewLinks::pass_charter_down() {
+  for (End& end : followers_) wire::send(*end.link, charter_);
+}
+
 void ViewLinks::pass_phases_up(const PhaseRelay& relay) {
   if (upstream_ && upstream_->link->queued_bytes() < kMaxQueuedBytes) wire::send(*upstream_->link, relay);
 }
@@ -83,11 +93,13 @@ void ViewLinks::on_message(End& end, const Message& message) {
     wire::send(*end.link, Goodbye{handled.error()});
     return drop(end);
   }
-  const auto handled = wire::dispatch<View, Welcome, Heartbeat, Goodbye>(message, [&]<class T>(T& decoded) -> Result<> {
-    if constexpr (std::is_same_v<T, Goodbye>) return failure("{}", decoded.reason);
-    if constexpr (std::is_same_v<T, View>) handlers_.on_view(std::move(decoded));
-    return {};
-  });
+  const auto handled =
+      wire::dispatch<View, Charter, Welcome, Heartbeat, Goodbye>(message, [&]<class T>(T& decoded) -> Result<> {
+        if constexpr (std::is_same_v<T, Goodbye>) return failure("{}", decoded.reason);
+        if constexpr (std::is_same_v<T, View>) handlers_.on_view(std::move(decoded));
+        if constexpr (std::is_same_v<T, Charter>) handlers_.on_charter(std::move(decoded));
+        return {};
+      });
   if (handled) return;
   host_.log(Severity::warning, fmt::format("cannot follow node {}: {}", end.name, handled.error()));
   next_attempt_ = host_.now() + kRestAfterRefusal;

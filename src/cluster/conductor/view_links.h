@@ -14,11 +14,12 @@ class ViewLinks {
  public:
   struct Handlers {
     std::function<void(View)> on_view;
+    std::function<void(Charter)> on_charter;
     std::function<void(const PhaseRelay&)> on_phases;
   };
 
   // `view` is the node's current one, and outlives this.
-  ViewLinks(Host& host, Hello hello, const View& view, Handlers handlers);
+  ViewLinks(Host& host, Hello hello, const View& view, const Charter& charter, Handlers handlers);
   ViewLinks(const ViewLinks&) = delete;
   ViewLinks& operator=(const ViewLinks&) = delete;
   ~ViewLinks();
@@ -27,6 +28,7 @@ class ViewLinks {
   // Call often with the peer to follow, or null for none.
   void keep_following(const Peer* source);
   void pass_view_down();
+  void pass_charter_down();
   void pass_phases_up(const PhaseRelay& relay);
 
  private:
@@ -38,6 +40,7 @@ class ViewLinks {
   Host& host_;
   Hello hello_;
   const View& view_;
+  const Charter& charter_;
   Handlers handlers_;
   std::list<End> followers_;
   std::unique_ptr<End> upstream_;

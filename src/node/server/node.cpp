@@ -50,7 +50,8 @@ class ClusterNode final : public Node {
                                       .members = facts_.get().members,
                                       .members_as_of = facts_.get().members_as_of,
                                       .succession = facts_.get().succession,
-                                      .replaced_seats = facts_.get().replaced_seats};
+                                      .replaced_seats = facts_.get().replaced_seats,
+                                      .enrolment = facts_.get().enrolment};
     store_.note_skips(facts_.get().skips);
     store_.agents().read_from(facts_.get(), host_.now());
     recall_numbered_drafts();
@@ -244,6 +245,7 @@ class ClusterNode final : public Node {
     conductor_->note_horizon(store_.ring().horizon());
     const bool is_adopting = options_.ring_owner.adopts && !facts_.are_saved();
     if (catch_up_ && !is_adopting && conductor_->could_take_over() && catch_up_->try_to_finish()) catch_up_.reset();
+    remember_enrolment();
     remember_members();
     if (repair_) remember_numbered_drafts();
     board_.forget_old();
@@ -259,6 +261,12 @@ class ClusterNode final : public Node {
       store_.agents().write_to(facts);
       facts.tenants = store_.tenants();
     });
+  }
+
+  void remember_enrolment() {
+    if (wire::encode(conductor_->enrolment()) != wire::encode(facts_.get().enrolment))
+      facts_.change([&](Facts& facts) { facts.enrolment = conductor_->enrolment(); });
+    conductor_->note_enrolment_kept(facts_.charter_on_disk());
   }
 
   void remember_members() {

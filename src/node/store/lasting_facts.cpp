@@ -52,6 +52,9 @@ LastingFacts::LastingFacts(Host& host, Disk& disk, const RingOwner& owner)
     if (!owner.adopts && !went_back && !has_only_changed_seats(facts_, owner)) facts_ = {};
   }
   facts_.knows_no_past |= were_missing_;
+  // Earlier releases admitted no disks, so one that remembers the members has been one of them.
+  facts_.enrolment.is_admitted |= facts_.enrolment.disk == 0 && !facts_.members.empty();
+  charter_on_disk_ = facts_.enrolment.charter.version;
   facts_.cluster = owner.cluster;
   facts_.is_keyless = !owner.known_by_seats.empty();
 }
@@ -69,11 +72,12 @@ void LastingFacts::save() {
   std::vector<std::byte> file = wire::encode(FactsHeader{.hash = hash_of(body)});
   file.insert(file.end(), body.begin(), body.end());
   writing_ = true;
-  auto finish = [this, body = std::move(body)](const Result<>& written) {
+  auto finish = [this, body = std::move(body), charter = facts_.enrolment.charter.version](const Result<>& written) {
     writing_ = false;
     const bool was_failing = std::exchange(failing_, !written);
     if (written) {
       saved_ = body;
+      charter_on_disk_ = charter;
       return save();
     }
     saved_.clear();  // either may be on the disk

@@ -58,11 +58,13 @@ struct Facts {
 
   std::vector<Member> replaced_seats;
   std::vector<CameraNumberings> numbered_drafts;
+
+  conductor::Enrolment enrolment;
   FRAMEALIGN_FIELDS(day, wire::kMayEnd, cluster, former_clusters, wire::kMayEnd, day_lines, skips, wire::kMayEnd,
                     is_keyless, members, members_as_of, member_disks, has_lost_history, found_until, wire::kMayEnd,
                     agents, wire::kMayEnd, succession, wire::kMayEnd, agent_instances, departed_agents, wire::kMayEnd,
                     knows_no_past, wire::kMayEnd, tenants, wire::kMayEnd, replaced_seats, numbered_drafts,
-                    wire::kMayEnd)
+                    wire::kMayEnd, enrolment, wire::kMayEnd)
 };
 
 // Keeps the facts in the disk's side file. Each change is written in the background, and again until that succeeds.
@@ -79,7 +81,8 @@ class LastingFacts {
     save();
   }
   bool are_saved() const { return !writing_ && wire::encode(facts_) == saved_; }
-  bool were_damaged() const { return were_damaged_; }  // so it began without them
+  uint64_t charter_on_disk() const { return charter_on_disk_; }  // its version
+  bool were_damaged() const { return were_damaged_; }            // so it began without them
   bool were_missing() const { return were_missing_; }
 
  private:
@@ -89,6 +92,7 @@ class LastingFacts {
   Disk& disk_;
   Facts facts_;
   std::vector<std::byte> saved_;
+  uint64_t charter_on_disk_ = 0;
   bool may_write_ = false;
   bool writing_ = false;
   bool failing_ = false;

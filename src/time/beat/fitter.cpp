@@ -163,7 +163,6 @@ void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
     revise_sharing(view, party.fit, is_settled(*party.beat), now);
     revise_most_allowance(view, party.fit);
     revise_beat(*party.beat, party.fit, leader ? &*leader : nullptr, now);
-    if (now < reach_back_until_) party.beat->since = {};
   }
 }
 

@@ -11,8 +11,6 @@ namespace framealign::beat {
 // The conductor's side of the beats: hears cameras' phases, and keeps the published beats on them.
 class Fitter {
  public:
-  // In an era that has just replaced another, frames wait for their first beat, so it also covers the past.
-  void reach_back_until(ClusterTime time) { reach_back_until_ = time; }
   void hear(const PhaseBatch& batch, ClusterTime now);
   // Call several times a second. Mostly it changes nothing.
   // `allowance`: what recent handovers make every clock add.
@@ -26,7 +24,6 @@ class Fitter {
   Houses houses_;
   size_t fixed_places_ = 0;  // of the beats that an earlier conductor left
   ClusterTime started_{};
-  ClusterTime reach_back_until_{};
   ClusterTime last_fit_{};
   ClusterTime expecting_more_until_{};
 };

@@ -6,7 +6,7 @@
 
 namespace framealign {
 
-// For this long into any era but the first, frames wait for their family's beat while they can still be on time.
+// For this long into an era or a take, frames wait for their family's first beat, which then reaches back to them.
 inline constexpr Duration kFirstBeatWithin = 3s;
 
 struct ChosenInstant {

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/core/limits.h"
+#include "time/clock/timebase.h"
 
 namespace framealign::beat {
 namespace {
@@ -24,7 +25,7 @@ constexpr Duration kFitLag = 300us;
 constexpr Duration kLeaderTolerance = 250us;
 constexpr Duration kTightestRoom = 100us;  // none at all would mark a beat that may be chance
 constexpr double kSureDeviations = 3;
-constexpr Duration kKeptBehind = 10min;
+constexpr Duration kKeptBehind = kLongestBridge + 1min;  // for the frames of a cut, which are stamped again
 constexpr size_t kMaxSegments = 64;
 
 // How much later than the fitted exposures a segment's ticks are, around `time`.
@@ -81,7 +82,6 @@ void write(Beat& beat, const Fit& fit, const Line& line, ClusterTime from) {
   next.origin = time_at(next, nearest_step(next, old_tick, fit.slowest));
 
   std::erase_if(beat.segments, [&](const BeatSegment& planned) { return planned.start > next.start - kSameMoment; });
-  if (beat.segments.empty()) beat.since = std::min(next.start, beat.since);
   beat.segments.push_back(next);
 }
 
@@ -232,7 +232,6 @@ void revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime n
     from = leader != nullptr ? when_apart(beat, fit, *leader, now) : when_off(beat, fit, now);
   }
   if (!from) return;
-  if (beat.segments.empty()) beat.since = ClusterTime::max();
   leader != nullptr ? follow(beat, fit, *leader, *from) : lead(beat, fit, *from);
   trim(beat, now);
 }
@@ -276,7 +275,7 @@ void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTim
   } else {
     return;
   }
-  const ClusterTime oldest_needed = sharing_at(view, fit.family, now - kLeastHistory).start;
+  const ClusterTime oldest_needed = sharing_at(view, fit.family, now - kKeptBehind).start;
   std::erase_if(entries, [&](const Sharing& entry) {
     if (entry.family != fit.family) return find_beat(view, entry.family) == nullptr;
     return entry.start >= wanted.start || entry.start < oldest_needed;

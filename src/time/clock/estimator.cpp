@@ -19,7 +19,7 @@ constexpr double kLargestBound = 1e6;
 constexpr double kQueueMemory = 5;
 constexpr double kHopelessDelay = 2 * kWidestLooseBound;
 
-constexpr double kLongestBridge = 15;
+constexpr double kLongestWitnessWait = 15;
 constexpr double kUnprovenDisagreement = 2 * kMs;
 
 Cone cone_around(const OffsetRange& range, double offset, double rate) {
@@ -127,6 +127,7 @@ void Estimator::note_round_trip(double round_trip) {
 void Estimator::restart_after_step(double since) {
   ++counts_.clock_steps;
   history_.withdraw_since(since, measured_.now());
+  bridges_.forget_last_pier();
   measured_ = OffsetRange(measured_.now());
   idle_round_trip_ = idle_round_trip_.unlearned();
   drop_witnesses();
@@ -153,7 +154,7 @@ void Estimator::reset_witnesses() {
 Known Estimator::known() const {
   const double now = witnessed_.now();
   Known known{now, witnessed_.offset(), history_.current().rate};
-  if (now < holdover_.anchored_at() + kLongestBridge) known.offset = holdover_.within_reach(known.offset, now);
+  if (now < holdover_.anchored_at() + kLongestWitnessWait) known.offset = holdover_.within_reach(known.offset, now);
   return known;
 }
 
@@ -234,6 +235,7 @@ void Estimator::allow_for_handover(Duration jump, double rate_jump, double stead
   measured_.loosen(since_then, rate_jump);
   witnessed_.loosen(since_then, rate_jump);
   holdover_.allow_for_handover(to_seconds(jump), steady_rate_jump);
+  bridges_.allow_for_handover(to_seconds(jump), steady_rate_jump);
   path_.allow_for_jump(to_seconds(jump));
 }
 
@@ -248,6 +250,10 @@ Estimator Estimator::parted_at(MachineTime now) const {
 void Estimator::publish() {
   if (narrowed_since_anchor_[up] && narrowed_since_anchor_[down] && witnessed_.offset().half_width() < kWidestBound) {
     holdover_.anchor(witnessed_);
+    // The holdover leans toward its old line, which must have no say in the test of that line.
+    const Span offset = witnessed_.offset();
+    const double growth = holdover_.error_at(witnessed_.now()).growth;
+    bridges_.add({witnessed_.now(), offset.middle(), holdover_.rate(), {offset.half_width(), growth}});
     silent_until_ = witnessed_.now() + kLongestSilence;
     narrowed_since_anchor_ = {};
   }
@@ -291,7 +297,8 @@ ClusterTime Estimator::cluster_time(MachineTime time, double offset) const {
 }
 
 Estimate Estimator::at(MachineTime time) const {
-  const Fix::Value value = history_.at(seconds_at(time));
+  Fix::Value value = history_.at(seconds_at(time));
+  if (!value.certified) value = bridges_.at(seconds_at(time)).value_or(value);
   return {.time = cluster_time(time, value.offset),
           .bound = from_seconds(std::min(value.bound, kLargestBound)),
           .steady_bound = from_seconds(std::min(value.steady_bound, kLargestBound)),

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/core/time.h"
+#include "time/clock/bridges.h"
 #include "time/clock/fix.h"
 #include "time/clock/holdover.h"
 #include "time/clock/idle_round_trip.h"
@@ -110,6 +111,7 @@ class Estimator {
   bool tight_when_heard_ = false;
   std::array<double, 2> last_queued_{kNever, kNever};
   FixHistory history_{{}};
+  Bridges bridges_;
 
   Path path_;
   FloorWitness floors_;

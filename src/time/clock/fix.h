@@ -16,6 +16,9 @@ inline constexpr double kWidestBound = 2.4 * kMs;
 // one nearly always fits its tick, since each side of the range is just one direction's delay.
 inline constexpr double kWidestLooseBound = 3.4 * kMs;
 
+// While nothing can be measured, the rate is assumed to stay this close to the last minute's.
+inline constexpr double kRateWander = 5 * kPpm;
+
 // An error that grows with the distance from the moment at which it was stated.
 struct Cone {
   double error = std::numeric_limits<double>::infinity();

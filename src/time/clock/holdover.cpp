@@ -8,7 +8,6 @@ constexpr double kAnchorSpacing = 1;
 constexpr double kMuchWider = 1.5;
 constexpr double kSettlingSeconds = 0.3;
 constexpr double kNoticeablyTighter = 30 * kUs;
-constexpr double kRateWander = 5 * kPpm;
 // A range's middle is steadier than its width suggests, since a path's asymmetry is the same at both ends of a
 // baseline.
 constexpr double kMiddleNoise = 300 * kUs;

@@ -14,6 +14,8 @@ inline constexpr Duration kMostOutOfTouch = 1500us;
 inline constexpr Duration kOutOfTouchAfter = 2s;
 // A machine may be cut off for a minute and lose nothing.
 inline constexpr Duration kLongestCoast = 75s;
+// The longest silence whose middle can be vouched for afterwards, from the fixes on both sides.
+inline constexpr Duration kLongestBridge = 10min + 15s;
 // A frame can still be timed this long after its capture.
 inline constexpr Duration kLongestHindsight = 20min;
 inline Duration out_of_touch_allowance_of(const View& view) {

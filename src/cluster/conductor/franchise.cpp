@@ -1,0 +1,98 @@
+#include "cluster/conductor/franchise.h"
+
+#include <algorithm>
+
+namespace framealign::conductor {
+namespace {
+
+std::optional<uint64_t> disk_of(const Charter& charter, std::string_view member) {
+  const auto found = std::ranges::find(charter.disks, member, &AdmittedDisk::member);
+  return found == charter.disks.end() ? std::nullopt : std::optional(found->disk);
+}
+
+}  // namespace
+
+Franchise::Franchise(Host& host, const Peers& peers, const Seats& seats, std::string own_name, Enrolment remembered)
+    : host_(host), peers_(peers), seats_(seats), own_name_(std::move(own_name)), own_(std::move(remembered)) {
+  if (own_.disk == 0) own_.disk = peers.instance();
+}
+
+void Franchise::describe(Status& own) const {
+  own.disk = own_.disk;
+  own.is_admitted = own_.is_admitted;
+  own.charter = own_.charter.version;
+  own.charter_kept = kept_;
+}
+
+const Peer* Franchise::seated_peer(const std::string& holder) const {
+  const Peer* peer = peers_.find_live(holder);
+  return peer != nullptr && peer->status.seats_hash == seats_.hash() ? peer : nullptr;
+}
+
+bool Franchise::every_seat_is_present() const {
+  return std::ranges::all_of(seats_.holders(),
+                             [&](const std::string& holder) { return holder == own_name_ || seated_peer(holder); });
+}
+
+bool Franchise::counts(const Status& voter) const {
+  if (!voter.is_admitted) return every_seat_is_present();
+  return voter.charter > charter().version || disk_of(charter(), voter.name).value_or(voter.disk) == voter.disk;
+}
+
+bool Franchise::may_back(uint64_t candidates_charter) const {
+  if (candidates_charter < charter().version) return false;
+  // A blank disk goes by what the other seats remember.
+  return own_.is_admitted || std::ranges::none_of(seats_.holders(), [&](const std::string& holder) {
+           const Peer* peer = seated_peer(holder);
+           return peer != nullptr && peer->status.charter > candidates_charter;
+         });
+}
+
+bool Franchise::adopt(Charter charter) {
+  if (charter.version <= own_.charter.version) return false;
+  own_.charter = std::move(charter);
+  if (disk_of(own_.charter, own_name_).value_or(own_.disk) != own_.disk) own_.is_admitted = false;
+  look_for_admission();
+  return true;
+}
+
+bool Franchise::has_admitted_majority() const {
+  const auto admitted = std::ranges::count_if(seats_.holders(), [&](const std::string& holder) {
+    const Peer* peer = seated_peer(holder);
+    return holder == own_name_ ? own_.is_admitted : peer != nullptr && peer->status.is_admitted && counts(peer->status);
+  });
+  return 2 * static_cast<size_t>(admitted) > seats_.count();
+}
+
+bool Franchise::revise(const Status& own, std::span<const Member> members, ClusterTime now, bool leads_by_order) {
+  Charter next{.protocol = charter().protocol, .seats = seats_.holders()};
+  for (const Member& member : members) {
+    const Peer* peer = peers_.find_live(member.name);
+    const Status* heard = member.name == own_name_ ? &own : peer != nullptr ? &peer->status : nullptr;
+    const auto disk = heard != nullptr ? heard->disk : disk_of(charter(), member.name);
+    if (disk) next.disks.push_back({member.name, *disk});
+  }
+  // A conductor that failed may have given its last charter to only some nodes.
+  uint64_t highest = charter().version;
+  for (const Peer& peer : peers_.live()) highest = std::max(highest, peer.status.charter);
+  const bool lacks_witnesses = !has_admitted_majority() && (leads_by_order || every_seat_is_present());
+  const bool is_news = next.disks != charter().disks || next.seats != charter().seats;
+  if (highest == charter().version && !is_news && (charter().is_founding || !lacks_witnesses)) return false;
+  next.is_founding = lacks_witnesses;
+  // By the time, so that two conductors who do not know of each other never give two charters one version.
+  next.version = std::max(highest + 1, static_cast<uint64_t>(to_ns(now)));
+  return adopt(std::move(next));
+}
+
+void Franchise::look_for_admission() {
+  if (own_.is_admitted || disk_of(charter(), own_name_) != own_.disk) return;
+  const auto witnesses = std::ranges::count_if(charter().seats, [&](const std::string& holder) {
+    const Peer* peer = seated_peer(holder);
+    return peer != nullptr && peer->status.charter_kept >= charter().version;
+  });
+  if (!charter().is_founding && 2 * static_cast<size_t>(witnesses) <= charter().seats.size()) return;
+  own_.is_admitted = true;
+  host_.count("conductor_disk_admitted");
+}
+
+}  // namespace framealign::conductor

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "cluster/conductor/peers.h"
+#include "cluster/conductor/seats.h"
+
+namespace framealign::conductor {
+
+// Which disks may vote. A blank disk has forgotten who was replaced or retired, so it could make a second majority with
+// them. It votes once a majority of the other seats have a charter on disk that lists it. Until then it votes only
+// while every seat is present, since no second majority is left then. That is also how a new cluster forms.
+class Franchise {
+ public:
+  Franchise(Host& host, const Peers& peers, const Seats& seats, std::string own_name, Enrolment remembered);
+
+  const Enrolment& enrolment() const { return own_; }
+  const Charter& charter() const { return own_.charter; }
+  void describe(Status& own) const;
+  void note_kept(uint64_t version) { kept_ = version; }
+
+  bool counts(const Status& voter) const;
+  // A candidate with an older charter might count a disk that has been replaced.
+  bool may_back(uint64_t candidates_charter) const;
+
+  // Both say whether the charter has changed.
+  bool adopt(Charter charter);
+  bool revise(const Status& own, std::span<const Member> members, ClusterTime now, bool leads_by_order);
+  void look_for_admission();  // call often
+
+ private:
+  const Peer* seated_peer(const std::string& holder) const;
+  bool every_seat_is_present() const;
+  bool has_admitted_majority() const;
+
+  Host& host_;
+  const Peers& peers_;
+  const Seats& seats_;
+  std::string own_name_;
+  Enrolment own_;
+  uint64_t kept_ = own_.charter.version;
+};
+
+}  // namespace framealign::conductor

@@ -1,0 +1,130 @@
+// A blank disk does not vote until a majority has admitted it. The fixture checks that no two nodes lead.
+#include "conductor/cluster.h"
+
+namespace framealign::test {
+namespace {
+
+class BlankDisks : public Cluster {
+ protected:
+  void SetUp() override {
+    start(3);
+    run_for(5s);
+  }
+
+  void restart_wiped(TestNode& node) {
+    if (node.conductor) node.kill();
+    node.wipe();
+    node.start(seats);
+  }
+
+  static void part(std::array<TestNode*, 2> near, std::array<TestNode*, 2> far) {
+    for (TestNode* one : near) {
+      for (const TestNode* other : far) one->computer.cut_off_from(other->computer);
+    }
+  }
+
+  TestNode& replace(TestNode& old) {
+    old.kill();
+    TestNode& replacement = add_node(old.name);
+    replacement.start(seats);
+    run_for(8s);
+    return replacement;
+  }
+};
+
+TEST_P(BlankDisks, AWipedSeatMakesNoSecondMajorityWithAReplacedOne) {
+  TestNode& replacement = replace(nodes[2]);
+  part({&nodes[0], &nodes[2]}, {&nodes[1], &replacement});
+  restart_wiped(nodes[0]);
+  if (GetParam() % 2 == 0) nodes[2].wipe();
+  nodes[2].start(seats);
+  run_for(15s);
+  EXPECT_TRUE(leader() == &nodes[1] || leader() == &replacement);
+}
+
+TEST_P(BlankDisks, AWipedSeatMakesNoSecondMajorityWithARetiredOne) {
+  TestNode& heir = join();
+  run_for(3s);
+  nodes[0]->leave();
+  run_for(4s);
+  part({&nodes[0], &nodes[1]}, {&nodes[2], &heir});
+  restart_wiped(nodes[0]);
+  restart_wiped(nodes[1]);
+  run_for(15s);
+  EXPECT_TRUE(leader() == &nodes[2] || leader() == &heir);
+}
+
+TEST_P(BlankDisks, AWipedSeatThatHearsEverySeatStillDoesNotBackAReplacedOne) {
+  TestNode& replacement = replace(nodes[2]);
+  if (leader() != &replacement && GetParam() % 2 == 0) {
+    (*leader())->begin_draining();
+    run_for(3s);
+  }
+  for (TestNode* near : {&nodes[0], &nodes[2]}) near->computer.cut_off_from(replacement.computer);
+  nodes[2].computer.cut_off_from(nodes[1].computer);
+  nodes[1].refuses_links = true;
+  restart_wiped(nodes[0]);
+  nodes[2].start(seats);
+  run_for(15s);
+  EXPECT_TRUE(leader() == &nodes[1] || leader() == &replacement);
+}
+
+TEST_P(BlankDisks, AWipedSeatIsAdmittedAndThenVotes) {
+  for (size_t turn = 0; turn < 3; ++turn) {
+    restart_wiped(nodes[turn]);
+    ASSERT_TRUE(run_until([&] { return nodes[turn]->could_take_over(); }, 6s));
+    TestNode& other = nodes[(turn + 1) % 3];
+    other.lose_power();
+    run_for(3s);
+    ASSERT_NE(leader(), nullptr);
+    other.start(seats);
+    run_for(6s);
+  }
+}
+
+TEST_P(BlankDisks, OneIsNotAdmittedUntilBothOthersHaveThatOnDisk) {
+  TestNode& wiped = follower();
+  TestNode& failing = follower(1);
+  failing.keeps_nothing = true;
+  restart_wiped(wiped);
+  run_for(10s);
+  EXPECT_FALSE(wiped->could_take_over());
+  failing.keeps_nothing = false;
+  EXPECT_TRUE(run_until([&] { return wiped->could_take_over(); }, 1s));
+}
+
+TEST_P(BlankDisks, TwoThatAreWipedTogetherNeedNoOrderWhileEverySeatIsUp) {
+  restart_wiped(nodes[GetParam() % 3]);
+  restart_wiped(nodes[(GetParam() + 1) % 3]);
+  run_for(10s);
+  for (const TestNode& node : nodes) EXPECT_TRUE(node->could_take_over()) << node.name;
+}
+
+TEST_P(BlankDisks, OneThatIsWipedWhileAnotherIsDownNeedsAnOrder) {
+  nodes[0].lose_power();
+  restart_wiped(nodes[1]);
+  run_for(10s);
+  EXPECT_EQ(leader(), nullptr);
+  EXPECT_TRUE(nodes[1]->votes().awaits_admission);
+  ASSERT_TRUE(nodes[2]->promote());
+  run_for(10s);
+  EXPECT_TRUE(nodes[1]->could_take_over());
+  nodes[2].kill();
+  nodes[2].start(seats);
+  EXPECT_TRUE(await_leader(10s));
+}
+
+TEST_P(BlankDisks, DisksOfAnEarlierReleaseVoteAtOnce) {
+  for (TestNode& node : nodes) {
+    node.kill();
+    node.enrolment = {.is_admitted = true};
+  }
+  nodes[0].start(seats);
+  nodes[1].start(seats);
+  EXPECT_TRUE(await_leader(10s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BlankDisks, testing::Range<uint64_t>(1, 11));
+
+}  // namespace
+}  // namespace framealign::test

@@ -1,0 +1,100 @@
+// A machine's frames from a cut that outlasts its clock's coasting are stamped again before they leave it.
+#include "show/encoder.h"
+#include "show/spool_fixtures.h"
+
+namespace framealign::rig {
+namespace {
+
+class LongCut : public testing::Test, protected Rig {
+ protected:
+  LongCut() : Rig(uint64_t{4} << 30) {
+    machine.spool.size_limit = kRoom;
+    on_air(machine);
+    world.run_for(10s);
+    take.begin_take();
+    world.run_for(2s);
+  }
+
+  void cut_for(Duration length) {
+    machine.computer.cut_off();
+    world.run_for(length);
+  }
+
+  Fates replayed() {
+    const Viewer& replay = add_viewer({.cameras = {"stage"}, .mode = OutputMode::complete, .rewind = 1h});
+    world.run_for(60s);
+    return {replay.groups, take.taken};
+  }
+
+  void come_back_and_end_take() {
+    machine.computer.heal();
+    world.run_for(40s);
+    take.end_take();
+    for (int second = 0; second < 300 && take.saved < take.taken.size(); ++second) world.run_for(1s);
+    ASSERT_EQ(take.saved, take.taken.size());
+  }
+
+  Machine& machine = add_machine();
+  Encoder take{machine, "stage", {.b_frames = 2, .frame_bytes = 500}};
+};
+
+TEST_F(LongCut, EveryFrameOfFiveMinutesIsAligned) {
+  cut_for(5min);
+  come_back_and_end_take();
+  const Fates fates = replayed();
+  EXPECT_EQ(fates.released, take.taken.size());
+  EXPECT_EQ(fates.reasons, std::set<GapReason>{});
+}
+
+TEST_F(LongCut, SoIsATakeThatEndsInside) {
+  cut_for(100s);
+  take.end_take();
+  world.run_for(10s);
+  machine.computer.heal();
+  world.run_for(40s);
+  EXPECT_EQ(replayed().released, take.taken.size());
+}
+
+TEST_F(LongCut, AChangeOfConductorInsideCostsNothing) {
+  cut_for(90s);
+  const auto conductor = std::ranges::find_if(seats, [](const Seat& seat) { return seat.node->leading(); });
+  conductor->computer->cut_off();
+  world.run_for(5s);
+  conductor->computer->heal();
+  world.run_for(20s);
+  come_back_and_end_take();
+  EXPECT_EQ(replayed().released, take.taken.size());
+}
+
+TEST_F(LongCut, AClockThatWanderedVouchesForNothingAfterItsCoasting) {
+  cut_for(100s);
+  const MachineTime start = machine.computer.clock.now();
+  const double second = to_seconds(machine.computer.clock.at(world.now() + 1s) - start);
+  machine.computer.clock.follow([from = world.now(), start, second](TrueTime time) {
+    return start + from_seconds(to_seconds(time - from) * (second + 40e-6));
+  });
+  world.run_for(100s);
+  come_back_and_end_take();
+  const Fates fates = replayed();
+  EXPECT_GT(fates.only_named, 100 * Encoder::kFramesPerSecond);
+  EXPECT_EQ(fates.released + fates.only_named, take.taken.size());
+}
+
+TEST_F(LongCut, TheNextAgentSendsTheNewTimes) {
+  cut_for(110s);
+  take.end_take();
+  world.run_for(5s);
+  machine.computer.set_link_mbps(2);  // so that the backlog is still there
+  machine.computer.heal();
+  world.run_for(12s);
+  ASSERT_LT(take.saved, take.taken.size() - 30 * Encoder::kFramesPerSecond);
+  machine.kill_agent();
+  machine.computer.set_link_mbps(1000);
+  machine.start_agent();
+  world.run_for(40s);
+  EXPECT_EQ(replayed().released, take.taken.size());
+  EXPECT_TRUE(machine.agent->spool_is_empty());
+}
+
+}  // namespace
+}  // namespace framealign::rig
