@@ -103,7 +103,7 @@ TEST_F(Reader, EitherHolderMayBeCutOffWithoutStallingAFetch) {
     const auto began = rig.world.now();
     std::map<uint64_t, std::vector<Entry>> got;
     for (uint64_t first = 0; first < 400; first += 100)
-      reading.reader->fetch("camera", {run(), first, first + 100}, [&, first](auto part) { got[first] = part; });
+      reading.reader->fetch("camera", {run(), first, first + 100}, [&, first](const auto& part) { got[first] = part; });
     ASSERT_TRUE(rig.world.run_until([&] { return got.size() == 4; }, 10s));
     EXPECT_LT(rig.world.now() - began, 600ms);
     for (const auto& [first, entries] : got) expect_exact(entries, {run(), first, first + 100});

@@ -162,7 +162,8 @@ void set_progress_from_places(TrackState& track) {
   if (track.runs.size() > kKeptRuns) track.runs.erase(track.runs.begin(), track.runs.end() - kKeptRuns);
   track.forgotten_before = implied_forgotten_before(track);
   if (last == nullptr) return;
-  const uint64_t seq = last->is_open ? last->seq : last->is_finished() ? 0 : std::max(last->seq, last->named_before);
+  const uint64_t aside = last->is_finished() ? 0 : std::max(last->seq, last->named_before);
+  const uint64_t seq = last->is_open ? last->seq : aside;
   track.progress = {.run = last->run,
                     .bundle = last->is_open ? last->bundle : seq,
                     .seq = seq,

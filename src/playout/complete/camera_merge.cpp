@@ -126,7 +126,7 @@ void CameraMerge::follow(const Listing& listing, const Patience& patience) {
   }
 }
 
-void CameraMerge::review_wait(Lane& lane, const Patience& patience) {
+void CameraMerge::follow_progress(Lane& lane, const Patience& patience) const {
   if (own_reach_of(lane) >= rules_.floor) lane.below_floor_since.reset();
   if (own_reach_of(lane) < rules_.floor && !lane.below_floor_since) lane.below_floor_since = patience.mark();
   lane.is_hurried = lane.below_floor_since && patience.mark() - *lane.below_floor_since >= kBelowFloorFor;
@@ -139,6 +139,10 @@ void CameraMerge::review_wait(Lane& lane, const Patience& patience) {
     const bool has_no_hole = lacking <= lane.supply.listed().entries - std::min(last, lane.supply.listed().entries);
     if (lacks_less || (has_grown && has_no_hole) || !lane.progressed) lane.progressed = patience.mark();
   }
+}
+
+void CameraMerge::review_wait(Lane& lane, const Patience& patience) {
+  follow_progress(lane, patience);
   for (;;) {
     const Stretch* obstacle = lane.supply.obstacle();
     lane.wait = Lane::Wait::fetching;
@@ -203,7 +207,7 @@ ClusterTime CameraMerge::reach_of(const Lane& lane) const {
 }
 
 // While a run gives aligned frames, those of any run of lower rank are superseded, so nothing waits for them.
-bool CameraMerge::covers(const Lane& lane) const {
+bool CameraMerge::covers(const Lane& lane) {
   return lane.place.is_vouched_for && (lane.wait != Lane::Wait::passed || !lane.supply.steps().empty());
 }
 

@@ -102,12 +102,13 @@ class CameraMerge {
 
   // camera_merge.cpp: which runs there are, and how far they let the output go.
   Lane* lane_for(RunId run, const ListedRun& listed);
+  void follow_progress(Lane& lane, const Patience& patience) const;
   void review_wait(Lane& lane, const Patience& patience);
   static GapReason reason_to_go_without(const Stretch& stretch);
   void put_lanes_aside();
   ClusterTime own_reach_of(const Lane& lane) const;
   ClusterTime reach_of(const Lane& lane) const;
-  bool covers(const Lane& lane) const;
+  static bool covers(const Lane& lane);
   ClusterTime cover() const;
   ClusterTime watermark() const;
   bool is_inside_bundle() const;
@@ -117,6 +118,7 @@ class CameraMerge {
 
   // camera_merge_steps.cpp: what becomes of each step.
   Claim claim_on(const Lane& lane) const;  // its next step
+  bool is_of_a_newer_era(const EntryHeader& header) const;
   bool is_of_another_era(const EntryHeader& header) const;
   bool is_due(const Lane& lane, ClusterTime time) const;
   void skip_unowed();
@@ -134,6 +136,7 @@ class CameraMerge {
   void feed_decoder(Lane& lane, std::vector<Frame>& frames);
   void offer_pending_references(Lane& lane, Group& group) const;
   void step_over(Lane& lane, bool given);
+  void note_frame_taken(Lane& lane, const EntryHeader& header, bool given);
   void trim_lead_in();
   void add_gap(Lane& lane, uint64_t first, uint64_t end, GapReason reason, Group& group) const;
 

@@ -28,6 +28,18 @@ ClusterTime latest_time_of(const EntryHeader& frame, const std::deque<Step>& ste
   return latest;
 }
 
+// Of frames that are missing.
+uint64_t first_absent(const Step& step) {
+  if (step.bundle == nullptr) return step.first_seq;
+  const auto absent = std::ranges::find_if(step.bundle->entries, [](const auto& entry) { return !entry; });
+  return step.bundle->first + static_cast<uint64_t>(absent - step.bundle->entries.begin());
+}
+
+const EntryHeader* nearest_header(const Step& step) {
+  if (step.entry != nullptr) return &step.entry->header;
+  return step.neighbour ? &*step.neighbour : nullptr;
+}
+
 bool was_given(const EntryHeader& frame, const RunPlace& place) {
   return frame.seq < place.seq && frame.index < place.broken_from;
 }
@@ -43,15 +55,21 @@ uint64_t references_end(const Bundle& bundle, const RunPlace& place) {
 
 }  // namespace
 
+// Than the subscription. After nodes were restored from a backup, its number may be lower.
+bool CameraMerge::is_of_a_newer_era(const EntryHeader& header) const {
+  if (began_by_era_ == UINT32_MAX) return false;
+  return header.era > began_by_era_ || (header.era == rules_.present_era && header.era != began_by_era_);
+}
+
 // A machine that has not heard of a new era stamps its frames before every subscription that began in it. And an era
 // that nobody told of our times may have begun below them.
 bool CameraMerge::is_of_another_era(const EntryHeader& header) const {
-  return header.era < rules_.subscribing_era || header.era > began_by_era_;
+  return header.era < rules_.subscribing_era || is_of_a_newer_era(header);
 }
 
 CameraMerge::Claim CameraMerge::claim_on(const Lane& lane) const {
   const Step& step = lane.supply.steps().front();
-  const EntryHeader* header = step.entry != nullptr ? &step.entry->header : step.neighbour ? &*step.neighbour : nullptr;
+  const EntryHeader* header = nearest_header(step);
   if (step.end_seq <= lane.place.named_before || (step.entry != nullptr && header->kind == EntryKind::end))
     return Claim::none;
   const ClusterTime earliest = step.entry != nullptr ? header->instant : step.earliest;
@@ -146,7 +164,7 @@ void CameraMerge::trim_lead_in() {
   const auto is_usable_key = [&](const Frame& frame) {
     return frame.header.key && frame.header.instant < windows_.back().from;
   };
-  const auto key = std::find_if(lead_in_.rbegin(), lead_in_.rend(), is_usable_key);
+  const auto key = std::ranges::find_if(lead_in_.rbegin(), lead_in_.rend(), is_usable_key);
   if (key == lead_in_.rend()) return;
   // In an open GOP, the rest of the keyframe's bundle needs the GOP that goes.
   const EntryHeader start = key->header;
@@ -159,6 +177,10 @@ void CameraMerge::trim_lead_in() {
 }
 
 void CameraMerge::take_owed(Lane& lane, Group& group) {
+  // The reader goes by time, and so leaves out the start of a run whose era began below the subscription.
+  const Step& next = lane.supply.steps().front();
+  if (next.entry != nullptr && next.time < windows_.front().from && is_of_a_newer_era(next.entry->header))
+    add_gap(lane, 0, next.first_seq, GapReason::unsynced, group);
   begin_step(lane);
   const Step& step = lane.supply.steps().front();
   if (step.entry == nullptr) {
@@ -218,6 +240,9 @@ void CameraMerge::name_missing(Lane& lane, Group& group) {
 std::optional<GapReason> CameraMerge::objection_to(const Lane& lane, const Group& group) const {
   const EntryHeader& header = lane.supply.steps().front().entry->header;
   if (!header.is_placed() || !admits_era(lane, header) || is_of_an_overtaken_era(lane, header))
+    return GapReason::unsynced;
+  const UsedTime released = rules_.order.last_released();
+  if (is_of_a_newer_era(header) && header.era != released.era && header.instant <= released.time)
     return GapReason::unsynced;
   if (header.instant < windows_.front().from)
     return is_of_another_era(header) ? GapReason::unsynced : GapReason::awaiting_keyframe;
@@ -320,30 +345,33 @@ void CameraMerge::offer_pending_references(Lane& lane, Group& group) const {
   place.decoded = std::max(place.decoded, end);
 }
 
+void CameraMerge::note_frame_taken(Lane& lane, const EntryHeader& header, bool given) {
+  RunPlace& place = lane.place;
+  const ClusterTime time = lane.supply.steps().front().time;
+  if (header.key) place.broken_from = Progress::kIntact;
+  if (!given) place.broken_from = std::min(place.broken_from, header.index);
+  if (given) decoding_ = place.run;
+  place.is_vouched_for = rules_.vouch_for(header);
+  if (place.is_vouched_for && place.first_time == ClusterTime{}) place.first_time = header.instant;
+  place.last_time = std::max(place.last_time, time);
+  if (place.is_vouched_for) covered_through_ = std::max(covered_through_, time);
+  place.rate = header.rate;
+  lane.era = header.era;
+  if (place.run == decoding_ && place.bundle == place.seq)
+    decoder_at_ = place.broken_from == Progress::kIntact ? Position{place.run, place.seq - 1} : Position{};
+}
+
 void CameraMerge::step_over(Lane& lane, bool given) {
   RunPlace& place = lane.place;
   const Step& step = lane.supply.steps().front();
-  const EntryHeader* header = step.entry != nullptr ? &step.entry->header : nullptr;
   place.seq = step.end_seq;
   if (step.bundle == nullptr || step.end_seq == step.bundle->end()) place.bundle = place.seq;
-  if (header != nullptr && header->kind == EntryKind::end) {
+  if (step.entry == nullptr) {
+    place.broken_from = std::min(place.broken_from, first_absent(step));
+  } else if (step.entry->header.kind == EntryKind::end) {
     place.has_ended = true;
-  } else if (header != nullptr) {
-    if (header->key) place.broken_from = Progress::kIntact;
-    if (!given) place.broken_from = std::min(place.broken_from, header->index);
-    if (given) decoding_ = place.run;
-    place.is_vouched_for = rules_.vouch_for(*header);
-    if (place.is_vouched_for && place.first_time == ClusterTime{}) place.first_time = header->instant;
-    place.last_time = std::max(place.last_time, step.time);
-    if (place.is_vouched_for) covered_through_ = std::max(covered_through_, step.time);
-    place.rate = header->rate;
-    lane.era = header->era;
-    if (place.run == decoding_ && place.bundle == place.seq)
-      decoder_at_ = place.broken_from == Progress::kIntact ? Position{place.run, place.seq - 1} : Position{};
   } else {
-    uint64_t first_absent = step.bundle != nullptr ? step.bundle->first : step.first_seq;
-    while (step.bundle != nullptr && first_absent < step.bundle->end() && step.bundle->at(first_absent)) ++first_absent;
-    place.broken_from = std::min(place.broken_from, first_absent);
+    note_frame_taken(lane, step.entry->header, given);
   }
   lane.supply.pop_step();
 }

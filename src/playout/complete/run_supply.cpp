@@ -1,6 +1,7 @@
 #include "playout/complete/run_supply.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/core/limits.h"
 
@@ -40,6 +41,10 @@ void RunSupply::note_unlisted() {
   if (listed_.stretches.empty() || hand_.empty()) is_used_up_ = true;
 }
 
+bool RunSupply::is_had(uint64_t index) const {
+  return hand_.contains(index) || fetching_.contains(Range::of({run_, index}));
+}
+
 std::optional<Range> RunSupply::next_fetch(const Limits& limits) {
   if (is_used_up_ || listed_.stretches.empty()) return std::nullopt;
   const uint64_t by_size = limits.bytes / std::max<uint64_t>(listed_.usual_entry_bytes, 1);
@@ -52,17 +57,14 @@ std::optional<Range> RunSupply::next_fetch(const Limits& limits) {
   // Nothing behind a hole that may still fill is of use yet, and it must leave room for that hole's entries.
   uint64_t taken = steps_.size();
   bool follows_hole = false;
-  for (const Stretch& stretch : listed_.stretches) {
-    if (stretch.end <= next_) continue;
+  const auto is_behind = [&](const Stretch& stretch) { return stretch.end <= next_; };
+  for (const Stretch& stretch : listed_.stretches | std::views::drop_while(is_behind)) {
     if (stretch.standing != Standing::held) {
       if (!is_gone(stretch.standing) && stretch.end > given_up_before_) break;
       follows_hole = true;
       continue;
     }
     if (stretch.earliest > limits.until && !follows_hole) break;
-    const auto is_had = [&](uint64_t index) {
-      return hand_.contains(index) || fetching_.contains(Range::of({run_, index}));
-    };
     uint64_t first = std::max(stretch.first, next_);
     for (; first < stretch.end && is_had(first); ++first) ++taken;
     if (taken + std::min(window / 4, at_once) > most) break;

@@ -73,6 +73,7 @@ class RunSupply {
   uint64_t lacking() const;  // of the entries that are known to exist: how many are neither held nor gone
 
  private:
+  bool is_had(uint64_t index) const;  // or being fetched
   void make_steps();
   bool make_steps_of_bundle(const EntryHeader& any);
   bool make_step_of_hole();

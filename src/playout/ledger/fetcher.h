@@ -61,7 +61,7 @@ class Fetcher {
 
   std::optional<Offer> best_offer(const Job& job, Range entries, const LedgerLink* except, MachineTime now);
   void ask(uint64_t job, Range entries, uint32_t moves);
-  void close(Requests::iterator request, uint32_t moves);  // and asks elsewhere for what it has not brought
+  void close(Requests::iterator place, uint32_t moves);  // and asks elsewhere for what it has not brought
   void refuse_rest(const Request& request);
   void finish_if_done(uint64_t job);
   Duration queue_at(const LedgerLink& store, MachineTime now);

@@ -126,7 +126,7 @@ bool Lister::is_draining(const LedgerLink& store) const {
   return found != dialogues_.end() && found->second.summary.draining;
 }
 
-bool Lister::has_answered(const Dialogue& dialogue) const {
+bool Lister::has_answered(const Dialogue& dialogue) {
   return dialogue.answered.number != 0 && dialogue.has_sent_catalog;
 }
 

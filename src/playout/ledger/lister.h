@@ -47,7 +47,7 @@ class Lister {
   };
 
   void ask_afresh(LedgerLink& store);
-  bool has_answered(const Dialogue& dialogue) const;
+  static bool has_answered(const Dialogue& dialogue);
   bool has_heard_enough(const View& view, MachineTime now);
   Circumstances survey_members(const View& view, MachineTime now, Listing& summary);
   void survey_sources(MachineTime now, Listing& summary) const;

@@ -153,82 +153,101 @@ uint64_t RunEvidence::usual_entry_bytes() const {
   return most;
 }
 
-std::optional<ListedRun> RunEvidence::review(const RunKey& key, const std::optional<SourceWord>& word,
-                                             const Circumstances& now) {
-  const RunId run = key.run;
-  from_ = now.query.start_of(key.camera);
-  const auto place = now.query.places.find(key);
-  const bool may_grow = word ? word->standing.may_grow : reach_ > 0 && awaits_manifest(now);
-  is_settled_ = word ? word->standing.is_final() : !may_grow;
-  needs_earlier_run_ = false;
-  if (place == now.query.places.end() && !is_taken_in(word, now)) return std::nullopt;
-
-  const uint64_t first = place != now.query.places.end() ? place->second : find_first(word, now);
+RunEvidence::Accounts RunEvidence::accounts_of(RunId run, const std::optional<SourceWord>& word, bool may_grow,
+                                               uint64_t first) const {
   const uint64_t counted = word ? word->standing.entries : 0;
-  const uint64_t known_end = std::max({counted, reach_, first});
-  const bool has_unknown_end = may_grow || (word && word->standing.listed.cut_short);
-  const uint64_t end = std::min(first_beyond_, has_unknown_end ? Stretch::kToEndOfRun : known_end);
-
-  RangeSet listed;
-  RangeSet held;
+  Accounts accounts{.known_end = std::max({counted, reach_, first})};
   for (const Copy& copy : copies_) {
     if (!copy.is_current) continue;
     const RangeSet saved = set_of(run, copy.holding.saved);
-    listed.add(saved);
-    held.add(saved.without(copy.refused));
+    accounts.listed.add(saved);
+    accounts.held.add(saved.without(copy.refused));
   }
-  RangeSet dropped;
-  RangeSet to_come;
   if (word) {
-    for (const Range& range : word->standing.listed.dropped) dropped.add(range);
-    to_come = word->standing.to_come;
+    for (const Range& range : word->standing.listed.dropped) accounts.dropped.add(range);
+    accounts.to_come = word->standing.to_come;
   }
-  if (may_grow) to_come.add({run, counted, Stretch::kToEndOfRun});
-  RangeSet ruled_out;
-  ruled_out.add({run, first, end});
-  for (const RangeSet* set : {&listed, &dropped, &to_come}) ruled_out.remove(*set);
-  follow_doubts(ruled_out, now);
+  if (may_grow) accounts.to_come.add({run, counted, Stretch::kToEndOfRun});
+  return accounts;
+}
 
-  std::set<uint64_t> edges{first, end, known_end};
-  for (const RangeSet* set : {&held, &listed, &dropped, &to_come, &missing_}) {
+// The entries are all in the same accounts.
+Stretch RunEvidence::describe(Range entries, const Accounts& accounts, const std::optional<SourceWord>& word,
+                              const Circumstances& now) const {
+  Stretch stretch{entries.first, entries.end};
+  date(stretch, word);
+  const bool is_uncounted = entries.first >= accounts.known_end;
+  const Range start = Range::of(entries.start());
+  if (accounts.held.contains(start)) {
+    stretch.standing = Standing::held;
+  } else if (accounts.listed.contains(start)) {
+    stretch.standing = Standing::unavailable;
+  } else if (accounts.dropped.contains(start)) {
+    stretch.standing = Standing::dropped;
+  } else if (accounts.to_come.contains(start)) {
+    stretch.standing = Standing::pending;
+    if (is_uncounted && word && word->standing.may_grow) stretch.earliest = std::max(stretch.earliest, word->through);
+  } else {
+    stretch.standing = standing_of_ruled_out(stretch, missing_.contains(start), now);
+    // They follow a frame that is still within the history.
+    if (is_uncounted && stretch.standing == Standing::expired && last_time_ > now.horizon)
+      stretch.standing = Standing::lost;
+  }
+  return stretch;
+}
+
+std::vector<Stretch> RunEvidence::stretches_of(Range wanted, const Accounts& accounts,
+                                               const std::optional<SourceWord>& word, bool has_place,
+                                               const Circumstances& now) const {
+  std::set<uint64_t> edges{wanted.first, wanted.end, accounts.known_end};
+  for (const RangeSet* set : {&accounts.held, &accounts.listed, &accounts.dropped, &accounts.to_come, &missing_}) {
     for (const Range& range : set->ranges()) edges.insert({range.first, range.end});
   }
-  ListedRun result{.usual_entry_bytes = static_cast<uint32_t>(usual_entry_bytes()), .entries = known_end};
-  for (auto edge = edges.find(first); *edge < end; ++edge) {
-    Stretch stretch{*edge, *std::next(edge)};
-    date(stretch, word);
-    const Range start = Range::of({run, stretch.first});
-    if (held.contains(start)) {
-      stretch.standing = Standing::held;
-    } else if (listed.contains(start)) {
-      stretch.standing = Standing::unavailable;
-    } else if (dropped.contains(start)) {
-      stretch.standing = Standing::dropped;
-    } else if (to_come.contains(start)) {
-      stretch.standing = Standing::pending;
-      if (stretch.first >= known_end && may_grow && word) stretch.earliest = std::max(stretch.earliest, word->through);
-    } else {
-      stretch.standing = standing_of_ruled_out(stretch, missing_.contains(start), now);
-      // Nobody ever counted these, so they were never saved, and no ring has had them.
-      if (stretch.first >= known_end && stretch.standing == Standing::expired && last_time_ > now.horizon)
-        stretch.standing = Standing::lost;
-    }
-    if (stretch.standing != Standing::held) {
-      if (stretch.earliest >= now.query.to) break;
-      const bool is_before_query = stretch.standing == Standing::expired && now.horizon + kLongestBundle < from_;
-      if (is_before_query && result.stretches.empty() && place == now.query.places.end()) continue;
-      is_settled_ &= is_gone(stretch.standing);
-    }
-    append(result.stretches, stretch);
+  const bool expired_is_before_query = !has_place && now.horizon + kLongestBundle < from_;
+  std::vector<Stretch> stretches;
+  for (auto edge = edges.find(wanted.first); *edge < wanted.end; ++edge) {
+    const Stretch stretch = describe({wanted.run, *edge, *std::next(edge)}, accounts, word, now);
+    if (stretch.standing != Standing::held && stretch.earliest >= now.query.to) break;
+    if (stretch.standing == Standing::expired && expired_is_before_query && stretches.empty()) continue;
+    append(stretches, stretch);
   }
+  return stretches;
+}
+
+std::optional<ListedRun> RunEvidence::review(const RunKey& key, const std::optional<SourceWord>& word,
+                                             const Circumstances& now) {
+  from_ = now.query.start_of(key.camera);
+  const auto place = now.query.places.find(key);
+  const bool has_place = place != now.query.places.end();
+  const bool may_grow = word ? word->standing.may_grow : reach_ > 0 && awaits_manifest(now);
+  is_settled_ = word ? word->standing.is_final() : !may_grow;
+  needs_earlier_run_ = false;
+  if (!has_place && !is_taken_in(word, now)) return std::nullopt;
+
+  const uint64_t first = has_place ? place->second : find_first(word, now);
+  const Accounts accounts = accounts_of(key.run, word, may_grow, first);
+  const bool has_unknown_end = may_grow || (word && word->standing.listed.cut_short);
+  const Range wanted{key.run, first,
+                     std::min(first_beyond_, has_unknown_end ? Stretch::kToEndOfRun : accounts.known_end)};
+  RangeSet ruled_out;
+  ruled_out.add(wanted);
+  for (const RangeSet* set : {&accounts.listed, &accounts.dropped, &accounts.to_come}) ruled_out.remove(*set);
+  follow_doubts(ruled_out, now);
+
+  ListedRun result{.stretches = stretches_of(wanted, accounts, word, has_place, now),
+                   .usual_entry_bytes = static_cast<uint32_t>(usual_entry_bytes()),
+                   .entries = accounts.known_end};
   if (result.stretches.empty()) return std::nullopt;
+  is_settled_ &= std::ranges::all_of(result.stretches, [](const Stretch& stretch) {
+    return stretch.standing == Standing::held || is_gone(stretch.standing);
+  });
   if (word) {
     const ManifestRun& manifest = word->standing.listed;
     std::tie(result.source, result.on_air, result.follows) =
         std::tie(word->standing.source, manifest.on_air, manifest.follows);
   }
   needs_earlier_run_ =
-      now.query.from_keyframe && result.first() == 0 && !keyframe_before_ && place == now.query.places.end() &&
+      now.query.from_keyframe && result.first() == 0 && !keyframe_before_ && !has_place &&
       std::ranges::any_of(copies_, [](const Copy& copy) { return copy.holding.opens_without_keyframe; });
   return result;
 }

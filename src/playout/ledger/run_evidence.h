@@ -53,6 +53,20 @@ class RunEvidence {
   bool needs_earlier_run() const { return needs_earlier_run_; }
 
  private:
+  // What is said of each of the run's entries.
+  struct Accounts {
+    RangeSet listed;  // by a store that answers
+    RangeSet held;    // and it does not refuse them
+    RangeSet dropped;
+    RangeSet to_come;
+    uint64_t known_end = 0;
+  };
+
+  Accounts accounts_of(RunId run, const std::optional<SourceWord>& word, bool may_grow, uint64_t first) const;
+  Stretch describe(Range entries, const Accounts& accounts, const std::optional<SourceWord>& word,
+                   const Circumstances& now) const;
+  std::vector<Stretch> stretches_of(Range wanted, const Accounts& accounts, const std::optional<SourceWord>& word,
+                                    bool has_place, const Circumstances& now) const;
   bool is_taken_in(const std::optional<SourceWord>& word, const Circumstances& now) const;
   bool may_be_misdated(const Circumstances& now) const;
   uint64_t find_first(const std::optional<SourceWord>& word, const Circumstances& now);
