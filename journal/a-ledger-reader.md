@@ -44,6 +44,7 @@ The options that were not chosen were rejected by reasoning, and have no figures
 - Just after all nodes restart, one of them with a wiped disk, the view can have a stand-in for the jumps of the time. A replay that judged frames by it called them all `unsynced`, so it waits up to 5 s for the other members.
 - A run with no manifest was taken for one of an old ring. A far machine's manifest can wait behind its newest frames, so one explored show in 430 called a backlog `lost`. A run of the last few seconds now waits for its manifest.
 - Old disks can begin an era below the last one's times. With a lane for each run, the earlier era's frames were released among the later one's, 3.3 s out of true order. They are now `unsynced`.
+- Moving on 3 s before the rings' risky end seemed a cheap margin. A backlog turns the rings faster as it comes in, so that margin overtook it: a cut of 70 s with 25 s of history cost 6,320 frames, against 2,106 with 1 s and 1,882 with none.
 - Counting nodes that were catching up as silent stopped every idle camera when six nodes joined. They do pass on the catalog, so they hide no source.
 
 ## What it costs

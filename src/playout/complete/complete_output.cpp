@@ -20,7 +20,6 @@ constexpr Duration kRoomBeforeStart = 1ms;  // for groups that only name frames
 constexpr Duration kReadAhead = 2s;
 constexpr uint64_t kBytesReadAhead = uint64_t{96} << 20;
 constexpr uint64_t kMostBytesOfOneCamera = uint64_t{16} << 20;
-constexpr Duration kAboveHistorysEnd = 3s;
 
 // A merge over the ledger reader. It seals an instant once every camera has all its frames up to there, or has run out
 // of patience for them.
@@ -308,7 +307,7 @@ class CompleteOutput final : public Output {
     reader_->set_replay(is_replay());
     patience_.set_replay(is_replay());
     patience_.follow(listing, view().members.size(), followed_at_);
-    rules_.floor = listing.at_risk == ClusterTime{} ? ClusterTime{} : listing.at_risk + kAboveHistorysEnd;
+    rules_.floor = listing.at_risk;
     const bool may_hurry = !patience_.may_lack_whole_sources() || listing.silent_members.size() < view().members.size();
     rules_.unknown_runs_after =
         std::max(patience_.bound_on_unknown_runs(rules_.now),
