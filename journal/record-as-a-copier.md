@@ -69,6 +69,7 @@ Those were `unsynced`, and timed by a new era. A guess now ends nothing. Such a 
 
 The last two rows were faults. Every file's first write waited until all sources had listed that time, about 4 s, and it now waits 2 s at most.
 A clip was meant to end once each camera had a picture past its end, but its query stopped at that end, so it never saw one.
+With both mended, three more runs gave peaks of 262, 298 and 265 MB, clips of 1.2, 1.2 and 1.1 s, and 0.07 cores, on a machine that was less busy by then. The whole of Kestrel has not been measured.
 
 ## A mistake on the way
 
