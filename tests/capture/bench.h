@@ -101,8 +101,16 @@ struct KeptLogs final : CameraLogs {
     Log(KeptLogs& logs, std::string name) : logs(logs), name(std::move(name)) {}
     ~Log() override { logs.observers.erase(name); }
     RunId last_run() const override { return logs.last_run; }
-    RunId begin_run() override { return ++logs.last_run; }
-    void append(Entry entry, MachineTime /*arrived*/, std::optional<RunId> /*drafted_as*/) override {
+    RunId reserve_run() override { return ++logs.last_given; }
+    BegunRun begin_run(const RunPlan& plan) override {
+      logs.last_given = std::max(logs.last_given, logs.last_run);
+      const RunId run = plan.reserved != 0 ? plan.reserved : reserve_run();
+      logs.follows[run] = plan.follows;
+      if (logs.has_name && plan.may_be_on_air) return {logs.last_run = run, true};
+      logs.off_air.insert(run);
+      return {run, false};
+    }
+    void append(Entry entry, MachineTime /*arrived*/, bool /*was_draft*/) override {
       logs.entries.push_back(entry.header);
     }
     void add_draft(Entry /*draft*/, MachineTime /*arrived*/) override {}
@@ -123,6 +131,10 @@ struct KeptLogs final : CameraLogs {
   std::vector<EntryHeader> entries;
   RangeSet overflowed;
   RunId last_run = 0;
+  RunId last_given = 0;
+  bool has_name = true;
+  std::set<RunId> off_air;
+  std::map<RunId, Position> follows;
 };
 
 class ScriptedEncoder {

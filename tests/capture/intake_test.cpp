@@ -72,7 +72,7 @@ class IntakeTest : public ::testing::Test {
       const bool follows_on = entry.index > 0 && !logs.overflowed.contains(Range::of(expected));
       while (logs.overflowed.contains(Range::of(expected))) ++expected.index;
       ASSERT_EQ(entry.position(), expected);
-      ASSERT_TRUE(follows_on || entry.key || entry.kind == EntryKind::end);
+      ASSERT_TRUE(follows_on || entry.key || entry.kind == EntryKind::end || logs.off_air.contains(entry.run));
       ASSERT_TRUE(entry.index == 0 || entry.bundle_time >= bundle_time);
       ASSERT_TRUE(by_seq.emplace(Position{entry.run, entry.seq}, entry).second);
       bundle_time = entry.bundle_time;
@@ -431,7 +431,8 @@ TEST_F(IntakeTest, AStillDoesNotGoOnFromAnotherEncodersRun) {
   encoder->send(camera);
   next_anchor = 0;
   play(2 * kGop - 5);
-  const auto first = std::ranges::find(logs.entries, RunId{3}, &EntryHeader::run);
+  EXPECT_EQ(logs.off_air, std::set<RunId>{3});
+  const auto first = std::ranges::find(logs.entries, RunId{4}, &EntryHeader::run);
   ASSERT_NE(first, logs.entries.end());
   EXPECT_TRUE(first->key);
 }
@@ -462,7 +463,23 @@ TEST_F(IntakeTest, ADeclarationReachesTheConductorAndItsContradictionReachesStat
 TEST_F(IntakeTest, ALostNameEndsTheRunAndANewGrantStartsAnother) {
   start_granted();
   play(kGop + 5);
+  logs.has_name = false;
   claim(ClaimState::refused);
+  play(2 * kGop);
+  EXPECT_EQ(state().condition, CameraCondition::refused);
+  logs.has_name = true;
+  claim(ClaimState::granted);
+  play(7 + kGop);
+  EXPECT_EQ(logs.entries.back().position(), (Position{3, kGop - 1}));
+  EXPECT_EQ(logs.off_air, std::set<RunId>{2});
+  EXPECT_EQ(logs.follows[2], (Position{1, kGop + 4}));
+  EXPECT_EQ(logs.follows[3], (Position{2, 2 * kGop + 6}));
+}
+
+TEST_F(IntakeTest, ACameraThatTheKeyDoesNotCoverKeepsNothing) {
+  start_granted();
+  play(kGop + 5);
+  claim(ClaimState::forbidden);
   play(2 * kGop);
   EXPECT_EQ(state().condition, CameraCondition::refused);
   claim(ClaimState::granted);

@@ -5,8 +5,8 @@
 namespace framealign::rig {
 namespace {
 
-// A known issue. The spool calls for another era, and until that takes over, its machine has no time that is in order.
-TEST(LateSpool, DISABLED_ARecorderGetsTheFirstFramesOfAMachineWhoseSpoolIsAheadOfTheCluster) {
+// Were the spool to call for another era, its machine would have no time that is in order until that took over.
+TEST(LateSpool, ARecorderGetsTheFirstFramesOfAMachineWhoseSpoolIsAheadOfTheCluster) {
   Rig rig(uint64_t{1} << 30);
   Machine& machine = rig.add_machine();
   machine.spool.size_limit = uint64_t{4} << 30;

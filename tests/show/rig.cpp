@@ -101,6 +101,22 @@ void Machine::hand_over() {
   timer_->set(exposure + kRate.period() + kBuffering);
 }
 
+void Machine::note(const FrameTaken& frame) {
+  if (frame.on_air) {
+    taken[{frame.run, frame.seq}] = hash_of(payload_of(frame.tag).view());
+  } else {
+    off_air_runs.insert(frame.run);
+  }
+}
+
+void Machine::note(const FramesSaved& frames) {
+  if (off_air_runs.contains(frames.run)) {
+    saved_off_air += frames.end - frames.first;
+  } else {
+    for (uint64_t index = frames.first; index < frames.end; ++index) saved.push_back({frames.run, index});
+  }
+}
+
 void Machine::on_message(Message& message) {
   const auto understood =
       wire::dispatch<Welcome, CameraState, FrameTaken, FramesSaved>(message, [this]<class T>(const T& body) {
@@ -108,10 +124,7 @@ void Machine::on_message(Message& message) {
           if (body.slot != 0) return Result<>();
         }
         if constexpr (std::is_same_v<T, CameraState>) state = body;
-        if constexpr (std::is_same_v<T, FrameTaken>) taken[{body.run, body.seq}] = hash_of(payload_of(body.tag).view());
-        if constexpr (std::is_same_v<T, FramesSaved>) {
-          for (uint64_t index = body.first; index < body.end; ++index) saved.push_back({body.run, index});
-        }
+        if constexpr (std::is_same_v<T, FrameTaken> || std::is_same_v<T, FramesSaved>) note(body);
         return Result<>();
       });
   invariant(understood.has_value());

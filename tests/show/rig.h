@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -53,12 +54,16 @@ class Machine : private Link::Handler {
   size_t frame_bytes = 20'000;
   std::unique_ptr<Agent> agent;
   CameraState state;
-  std::map<Position, uint64_t> taken;  // the hash of each
-  std::vector<Position> saved;
+  std::map<Position, uint64_t> taken;  // the hash of each that is on the air
+  std::vector<Position> saved;         // of those
+  std::set<RunId> off_air_runs;
+  uint64_t saved_off_air = 0;
 
  private:
   void on_message(Message& message) override;
   void on_closed(const std::string& /*reason*/) override {}
+  void note(const FrameTaken& frame);
+  void note(const FramesSaved& frames);
   void hand_over();
   Bytes payload_of(uint64_t frame) const;
 

@@ -360,8 +360,8 @@ TEST_P(CrashWhileTheDiskRefuses, AndTheNodesAreStillReadingTheirRings) {
   expect_each_once_after_a_restart_of_the_nodes(300ms, /*only_holders_answer=*/true);
 }
 
-// A known issue: the third node grants the name before either holder has answered.
-TEST_P(CrashWhileTheDiskRefuses, DISABLED_AndNeitherHolderAnswersAtFirst) {
+// The third node grants the name before either holder has answered.
+TEST_P(CrashWhileTheDiskRefuses, AndNeitherHolderAnswersAtFirst) {
   expect_each_once_after_a_restart_of_the_nodes(300ms);
 }
 
@@ -412,7 +412,7 @@ TEST_F(SpoolTest, SoIsWhatTheSpoolKeptForAWhileThoughItsTimeIsGuessedEarly) {
   rig.world.run_for(20s);
   const uint64_t dropped = machine.agent->uplink_report().dropped_frames;
   ASSERT_GT(dropped, 10 * kFramesPerSecond);
-  const RunId first_run = machine.taken.begin()->first.run - 1;
+  const RunId first_run = machine.taken.begin()->first.run;
   for (uint64_t seq = 0; seq < 10 * kFramesPerSecond; ++seq) ASSERT_EQ(viewer.mentions({first_run, seq}), 1) << seq;
   EXPECT_EQ(viewer.gapped(GapReason::late), 0);
 }

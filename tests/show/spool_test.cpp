@@ -345,7 +345,15 @@ TEST_F(SpareOfANamelessAgent, NorIfThatAgentLivesToBeRefused) {
   rig.world.run_for(20s);
   expect_both_in_a_replay(old, spare, end);
   first = overlap;
-  EXPECT_EQ(times_given(old, old.frames_handed()).rbegin()->first, 0);
+  end = overlap + 25 * kFramesPerSecond;
+  EXPECT_EQ(times_given(old, end), (std::map<int, uint64_t>{{1, end - first}}));
+  bool had_spare = false;
+  for (const Group& group : keeper->groups) {
+    for (const Frame& frame : group.frames) {
+      if (frame.header.run == spare.taken.begin()->first.run) had_spare = true;
+      ASSERT_FALSE(had_spare && old.off_air_runs.contains(frame.header.run));
+    }
+  }
 }
 
 }  // namespace

@@ -9,6 +9,7 @@ namespace framealign {
 namespace {
 
 constexpr Duration kRetryInterval = 10ms;
+constexpr Duration kDraftAfter = 900ms;  // just before a frame is due in the spool
 constexpr size_t kMaxTakes = 256;
 
 }  // namespace
@@ -47,28 +48,31 @@ void CameraFeed::forget(const Link& link) {
 }
 
 void CameraFeed::pump(MachineTime now) {
-  if (std::exchange(revoked_, false) || claim_ == ClaimState::refused) {
-    // Another agent speaks for this camera, so these frames would contradict its own.
-    for (const auto& take : takes_) {
-      take->end_run(*log_, stamper_, now);
-      take->discard(*log_);
-    }
+  const bool was_revoked = std::exchange(revoked_, false);
+  for (const auto& take : takes_) {
+    if (claim_ == ClaimState::forbidden || (was_revoked && take->is_on_air())) take->end_run(*log_, stamper_, now);
+    if (claim_ == ClaimState::forbidden) take->discard(*log_);
   }
   if (!context_.clock_answered) context_.clock_answered = context_.clock.at(now).has_value();
   while (!takes_.empty()) {
     EncoderSession& take = *takes_.front();
-    if (claim_ == ClaimState::granted) take.write(*log_, stamper_, now);
+    if (can_write()) take.write(*log_, stamper_, last_frame_, claim_ == ClaimState::granted, now);
     if (!take.finished()) break;
     if (take.owes_acknowledgements(*log_)) written_.push_back(std::move(takes_.front()));
     takes_.pop_front();
     last_busy_ = now;
   }
   if (std::ranges::none_of(takes_, &EncoderSession::has_waiting_frames)) return;
-  for (const auto& take : takes_) {
-    if (claim_ == ClaimState::pending) take->draft_waiting_frames(*log_);
-    take->shed_overflow(*log_, now);
-  }
+  if (!can_write()) draft_waiting_frames(now);
+  for (const auto& take : takes_) take->shed_overflow(*log_, now);
   retry_->set(now + kRetryInterval);
+}
+
+// A name usually comes at once, and the run then takes its id from the grant.
+void CameraFeed::draft_waiting_frames(MachineTime now) {
+  const bool is_due = context_.closing || now - waiting_since().value_or(now) >= kDraftAfter;
+  if (!is_due && !takes_.front()->has_drafts()) return;
+  for (const auto& take : takes_) take->draft_waiting_frames(*log_);
 }
 
 void CameraFeed::tick(MachineTime now) {
@@ -91,14 +95,13 @@ size_t CameraFeed::unlogged_frames() const {
 void CameraFeed::on_claim(ClaimState state, const std::string& reason) {
   claim_ = state;
   refusal_ = reason;
-  revoked_ = revoked_ || state == ClaimState::refused;
+  revoked_ = revoked_ || is_refused();
   retry_->set(context_.host.now());
 }
 
 void CameraFeed::on_saved(RunId run, uint64_t first, uint64_t end) {
-  if (!takes_.empty() && takes_.front()->run() == run) return takes_.front()->note_saved(first, end);
-  const auto take = std::ranges::lower_bound(written_, run, {}, &EncoderSession::run);
-  if (take != written_.end() && (*take)->run() == run) (*take)->note_saved(first, end);
+  if (!takes_.empty()) takes_.front()->note_saved(run, first, end);
+  for (const auto& take : written_) take->note_saved(run, first, end);
 }
 
 std::optional<MachineTime> CameraFeed::waiting_since() const {
@@ -108,7 +111,7 @@ std::optional<MachineTime> CameraFeed::waiting_since() const {
 
 void CameraFeed::update_condition(EncoderSession& take, MachineTime now) {
   using enum CameraCondition;
-  if (claim_ == ClaimState::refused) return take.announce(refused, refusal_);
+  if (is_refused()) return take.announce(refused, refusal_);
   if (const auto problem = take.timing_problem(now); !problem.empty()) return take.announce(unanchored, problem);
   if (claim_ == ClaimState::pending) return take.announce(starting, "waiting for the cluster to grant the name");
   if (!take.latest_exposure(now)) return take.announce(starting, "waiting for the first anchor");
@@ -128,7 +131,7 @@ void CameraFeed::update_condition(EncoderSession& take, MachineTime now) {
 
 std::optional<CameraPhase> CameraFeed::phase(MachineTime now) const {
   const EncoderSession* take = open_take();
-  if (take == nullptr || claim_ == ClaimState::refused) return std::nullopt;
+  if (take == nullptr || is_refused()) return std::nullopt;
   const std::optional<Moment> exposure = take->latest_exposure(now);
   const auto reading = exposure ? context_.clock.at(exposure->time) : std::nullopt;
   if (!reading || !reading->certified) return std::nullopt;

@@ -23,21 +23,27 @@ class CameraFeed final : CameraLog::Observer {
 
   EncoderSession* open_take() const { return !takes_.empty() && takes_.back()->open() ? takes_.back().get() : nullptr; }
   bool has_takes() const { return !takes_.empty(); }
-  bool awaits_name() const { return has_takes() && claim_ == ClaimState::pending; }
+  bool awaits_name() const { return has_takes() && !can_write(); }
   std::optional<CameraPhase> phase(MachineTime now) const;
   size_t unlogged_frames() const;
   // How long nothing has used the name. Until then the feed remembers the last instant, for the next run to follow.
   Duration idle_for(MachineTime now) const { return log_ ? 0ns : now - last_busy_; }
 
  private:
+  bool can_write() const {
+    return claim_ == ClaimState::granted || (claim_ == ClaimState::refused && context_.clock_answered);
+  }
   void on_claim(ClaimState state, const std::string& reason) override;
   void on_saved(RunId run, uint64_t first, uint64_t end) override;
   std::optional<MachineTime> waiting_since() const override;
+  void draft_waiting_frames(MachineTime now);
+  bool is_refused() const { return claim_ == ClaimState::refused || claim_ == ClaimState::forbidden; }
   void update_condition(EncoderSession& take, MachineTime now);
 
   IntakeContext& context_;
   std::string name_;
   Stamper stamper_;
+  LastFrame last_frame_;
   std::deque<std::unique_ptr<EncoderSession>> takes_;  // oldest first; only the last may be open
   std::deque<std::unique_ptr<EncoderSession>>
       written_;  // finished, but their encoders still wait to hear that all is saved

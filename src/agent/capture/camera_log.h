@@ -9,7 +9,19 @@
 
 namespace framealign {
 
-enum class ClaimState : uint8_t { pending, granted, refused };
+// While it is `refused`, another agent has the name, and frames are saved off air. While `forbidden`, none is kept.
+enum class ClaimState : uint8_t { pending, granted, refused, forbidden };
+
+struct RunPlan {
+  RunId reserved = 0;
+  Position follows;
+  bool may_be_on_air = true;  // live outputs could decode it from its first frame
+};
+
+struct BegunRun {
+  RunId id = 0;
+  bool on_air = true;  // live outputs follow it
+};
 
 // Where a camera's finished entries go. It keeps trying for the name while it lives. After it is destroyed, what was
 // appended is still saved, and then the name is given up.
@@ -25,22 +37,23 @@ class CameraLog {
   };
 
   virtual ~CameraLog() = default;
-  // Only while granted; it needs no network. Call it as soon as a timeline opens, so that recorders wait for it, and
-  // close each run with an `end` entry, even one with no frames.
-  virtual RunId begin_run() = 0;
-  virtual RunId last_run() const = 0;  // of this name, by any agent, as far as the stores have said
-  // In `index` order, a whole bundle in one turn. `arrived`: from the encoder. `drafted_as`: its take, if it was a
-  // draft.
-  virtual void append(Entry entry, MachineTime arrived, std::optional<RunId> drafted_as) = 0;
+  // While granted or refused; it needs no network. Call it as soon as a timeline opens, so that recorders wait for it,
+  // and close each run with an `end` entry, even one with no frames.
+  virtual BegunRun begin_run(const RunPlan& plan) = 0;
+  virtual RunId last_run() const = 0;  // in the camera's log, by any agent, as far as the stores have said
+  // To the open run, in `index` order, a whole bundle in one turn. `arrived`: from the encoder.
+  virtual void append(Entry entry, MachineTime arrived, bool was_draft) = 0;
   // Before its bundle is appended. If the machine is cut off, the frame may be stamped again before it leaves.
   virtual void note_unplaced(const EntryHeader& /*header*/, const CaptureTime& /*capture*/) {}
   virtual ClusterTime restamped_until() const { return {}; }  // later entries must not come before this
 
-  // A frame that has to wait for the name is given here first, so that it survives the agent. Its header has no times,
-  // and its `run` only tells its take from others. Each is then appended or dropped, oldest first.
+  // A frame that has to wait for the name or for a clock is given here first, so that it survives the agent. It has its
+  // place in a reserved run for good, but no times yet. Each is then appended or dropped, oldest first, and reserved
+  // runs begin in the order of their ids.
+  virtual RunId reserve_run() = 0;
   virtual void add_draft(Entry draft, MachineTime arrived) = 0;
-  enum class Cause : uint8_t { no_room, refused };
-  virtual bool note_dropped(RunId take, Cause cause) = 0;  // true if it will still be saved, from the spool
+  enum class Cause : uint8_t { no_room, forbidden };
+  virtual bool note_dropped(RunId run, Cause cause) = 0;  // true if it will still be saved, from the spool
 
   // These numbers of the open run are those of frames that there was no room for.
   virtual void note_overflow(Range frames) = 0;

@@ -38,6 +38,7 @@ EncoderSession::EncoderSession(IntakeContext& context, const OpenCamera& camera,
       period_(camera.rate.period()),
       timeline_(camera, context.host.now()),
       bundler_(period_, camera.continues ? Bundler::First::may_have_leaders : Bundler::First::alone),
+      goes_on_(camera.continues),
       opened_(context.host.now()),
       awaiting_key_(!camera.continues),
       report_{.name = camera.name,
@@ -125,30 +126,56 @@ void EncoderSession::forget(const Link& link) {
   if (link_ == &link) link_ = nullptr;
 }
 
-void EncoderSession::write(CameraLog& log, Stamper& stamper, MachineTime now) {
-  if (finished()) return;
+void EncoderSession::write(CameraLog& log, Stamper& stamper, LastFrame& last, bool has_name, MachineTime now) {
   stamper.keep_after(log.restamped_until());
-  if (!run_open_) {
-    run_before_ = log.last_run();
-    run_ = log.begin_run();
-    run_open_ = true;
-    written_ = saved_ = 0;
-    stamper.start_run();
-  }
-  if (const auto own = std::exchange(goes_on_from_, std::nullopt)) lacks_references_ = run_before_ > *own;
-  drop_until_keyframe(log);
-  shed_until_keyframe(log);
-  if (const uint64_t frames = std::exchange(overflowed_, 0); frames > 0) {
-    log.note_overflow({run_, written_, written_ + frames});
-    written_ += frames;
-    saved_ += frames;
-  }
   if (!phase_known_since_ && latest_exposure(now) && context_.clock.at(now).value_or(ClockReading{}).certified)
     phase_known_since_ = now;
-  while (!ready_.empty() && context_.clock_answered && !worth_waiting(ready_.front(), now)) {
-    write_bundle(log, stamper, now);
+  while (!finished()) {
+    if (!run_open_) {
+      if (!begin_run(log, last, has_name)) return;
+      stamper.start_run();
+    }
+    shed_until_keyframe(log);
+    for (const Range& shed : overflowed_.ranges()) log.note_overflow({run_, shed.first, shed.end});
+    overflowed_.clear();
+    while (!ready_.empty() && !can_go_on_air(has_name) && context_.clock_answered &&
+           !worth_waiting(ready_.front(), now)) {
+      write_bundle(log, stamper, now);
+      last = {{run_, written_ - 1}, on_air_};
+      goes_on_ = true;
+    }
+    if (!can_go_on_air(has_name) && (open_ || !ready_.empty())) return;
+    end_run(log, stamper, now);
   }
-  if (!open_ && ready_.empty()) end_run(log, stamper, now);
+}
+
+// One that cannot be live begins only when it has a frame.
+bool EncoderSession::begin_run(CameraLog& log, const LastFrame& last, bool has_name) {
+  RunPlan plan{.reserved = reserved_};
+  const bool is_first = run_ == 0;
+  const bool starts_at_key = ready_.empty() ? awaiting_key_ : ready_.front().key;
+  if (goes_on_ && is_first) {
+    const bool is_known = !goes_on_from_ || *goes_on_from_ == last.position.run;
+    plan.follows = camera_.follows.run == 0 && is_known ? last.position : camera_.follows;
+    // Live outputs take it to go on from the last run in the camera's log.
+    const RunId own = plan.follows.run != 0 ? plan.follows.run : goes_on_from_.value_or(log.last_run());
+    plan.may_be_on_air = starts_at_key || (log.last_run() <= own && (last.was_on_air || last.position.run != own));
+  } else if (goes_on_) {
+    plan.follows = last.position;
+    plan.may_be_on_air = starts_at_key;
+  }
+  if (!(has_name && plan.may_be_on_air) && ready_.empty() && overflowed_.empty() && reserved_ == 0) return false;
+  const BegunRun begun = log.begin_run(plan);
+  run_ = begun.id;
+  on_air_ = begun.on_air;
+  reserved_ = 0;
+  run_open_ = true;
+  return true;
+}
+
+// Live outputs can begin only at a keyframe.
+bool EncoderSession::can_go_on_air(bool has_name) const {
+  return has_name && !on_air_ && written_ > 0 && drafted_ == 0 && !ready_.empty() && ready_.front().key;
 }
 
 // A new era has no beats at first, and the nominal grid would split genlocked exposures.
@@ -217,17 +244,15 @@ EntryHeader EncoderSession::untimed_header(const RawFrame& frame, RunId run, uin
 }
 
 void EncoderSession::draft_waiting_frames(CameraLog& log) {
-  // By the time of day, so that later agents' takes sort after ours.
-  if (take_ == 0)
-    take_ = context_.last_take =
-        std::max(static_cast<RunId>(std::max<int64_t>(to_ns(context_.host.wall_now()), 0)), context_.last_take + 1);
+  if (run_open_) return;
+  if (reserved_ == 0) reserved_ = log.reserve_run();
   while (drafted_ < ready_.size()) {
+    const uint64_t first = written_ + drafted_;
     const uint8_t size = ready_[drafted_].bundle_size;
     for (uint8_t offset = 0; offset < size; ++offset) {
       const RawFrame& frame = ready_[drafted_++];
-      log.add_draft({untimed_header(frame, take_, drafts_made_, offset), frame.payload}, frame.arrival);
+      log.add_draft({untimed_header(frame, reserved_, first, offset), frame.payload}, frame.arrival);
     }
-    drafts_made_ += size;
   }
 }
 
@@ -258,10 +283,12 @@ void EncoderSession::write_bundle(CameraLog& log, Stamper& stamper, MachineTime 
     ++report_.frames;
     report_.bytes += frame.payload.size();
     report_.worst_age = std::max<Duration>(report_.worst_age, std::chrono::microseconds(header.age_us));
-    if (link_ != nullptr) wire::send(*link_, FrameTaken{camera_.slot, frame.tag, run_, header.seq, header.index});
+    if (link_ != nullptr)
+      wire::send(*link_, FrameTaken{camera_.slot, frame.tag, run_, header.seq, header.index, on_air_});
+    unacknowledged_.add(Range::of(header.position()));
     Entry entry{header, frame.payload};
     const MachineTime arrived = frame.arrival;
-    log.append(std::move(entry), arrived, pop_ready() ? std::optional(take_) : std::nullopt);
+    log.append(std::move(entry), arrived, pop_ready());
   }
   written_ += size;
 }
@@ -276,11 +303,11 @@ void EncoderSession::end_run(CameraLog& log, const Stamper& stamper, MachineTime
                      .format = camera_.format};
   // If the agent was paused, the take was opened long before it heard so.
   stamper.stamp_end(header, std::max(context_.began, last_shed_), now);
-  log.append({header, {}}, now, std::nullopt);
+  log.append({header, {}}, now, false);
+  written_ = 0;
 }
 
-// Drops the oldest whole GOPs. Those that the spool does not have take the run's first numbers, so that a gap names
-// them.
+// Drops the oldest whole GOPs. They keep their numbers, so that a gap names those that the spool does not have.
 void EncoderSession::shed_overflow(CameraLog& log, MachineTime now) {
   shed_until_keyframe(log);
   while (!ready_.empty() && context_.waiting_limit.exceeded_by(context_.waiting_bytes, now - ready_.front().arrival)) {
@@ -291,15 +318,6 @@ void EncoderSession::shed_overflow(CameraLog& log, MachineTime now) {
   }
 }
 
-void EncoderSession::drop_until_keyframe(CameraLog& log) {
-  while (lacks_references_ && !ready_.empty() && !ready_.front().key) {
-    for (size_t left = ready_.front().bundle_size; left > 0; --left) {
-      if (pop_ready()) log.note_dropped(take_, CameraLog::Cause::refused);
-    }
-  }
-  lacks_references_ &= ready_.empty();
-}
-
 void EncoderSession::shed_until_keyframe(CameraLog& log) {
   while (gop_is_shed_ && !ready_.empty() && !ready_.front().key) shed_bundle(log);
   gop_is_shed_ &= ready_.empty();
@@ -308,19 +326,22 @@ void EncoderSession::shed_until_keyframe(CameraLog& log) {
 void EncoderSession::shed_bundle(CameraLog& log) {
   last_shed_ = ready_.front().arrival;
   for (size_t left = ready_.front().bundle_size; left > 0; --left) {
-    const bool kept = pop_ready() && log.note_dropped(take_, CameraLog::Cause::no_room);
-    overflowed_ += kept ? 0 : 1;
+    const bool kept = pop_ready() && log.note_dropped(run_open_ ? run_ : reserved_, CameraLog::Cause::no_room);
+    if (!kept) overflowed_.add({0, written_, written_ + 1});
+    ++written_;
   }
 }
 
 void EncoderSession::discard(CameraLog& log) {
   while (!ready_.empty()) {
-    if (pop_ready()) log.note_dropped(take_, CameraLog::Cause::refused);
+    if (pop_ready()) log.note_dropped(reserved_ != 0 ? reserved_ : run_, CameraLog::Cause::forbidden);
   }
   bundler_ = Bundler(period_);
   awaiting_key_ = true;
   gop_is_shed_ = false;
-  overflowed_ = 0;
+  overflowed_.clear();
+  reserved_ = written_ = 0;
+  goes_on_ = false;
 }
 
 void EncoderSession::count_waiting(size_t from) {
@@ -334,14 +355,17 @@ bool EncoderSession::pop_ready() {
 }
 
 bool EncoderSession::owes_acknowledgements(const CameraLog& log) const {
-  return link_ != nullptr && saved_ < written_ && log.has_yet_to_save({run_, 0, written_});
+  return link_ != nullptr && std::ranges::any_of(unacknowledged_.ranges(),
+                                                 [&](const Range& frames) { return log.has_yet_to_save(frames); });
 }
 
-void EncoderSession::note_saved(uint64_t first, uint64_t end) {
-  end = std::min(end, written_);  // the `end` entry is no frame
-  if (first >= end) return;
-  saved_ += end - first;
-  if (link_ != nullptr) wire::send(*link_, FramesSaved{camera_.slot, run_, first, end});
+void EncoderSession::note_saved(RunId run, uint64_t first, uint64_t end) {
+  for (auto own = unacknowledged_.first_from({run, first}); own && own->start() < Position{run, end};
+       own = unacknowledged_.first_from(own->limit())) {
+    own->end = std::min(own->end, end);
+    unacknowledged_.remove(*own);
+    if (link_ != nullptr) wire::send(*link_, FramesSaved{camera_.slot, run, own->first, own->end});
+  }
 }
 
 void EncoderSession::announce(CameraCondition condition, std::string_view reason) {

@@ -13,8 +13,14 @@
 
 namespace framealign {
 
-// What a camera's encoder sends from one OpenCamera to its close, and the run that it becomes. It outlives the
-// encoder's link for as long as its frames wait.
+// Where a camera's last run at this agent ended.
+struct LastFrame {
+  Position position;
+  bool was_on_air = false;
+};
+
+// What a camera's encoder sends from one OpenCamera to its close. That becomes one run, and another each time that it
+// goes on or off the air. It outlives the encoder's link for as long as its frames wait.
 class EncoderSession {
  public:
   EncoderSession(IntakeContext& context, const OpenCamera& camera, Link& link);
@@ -24,7 +30,7 @@ class EncoderSession {
 
   // From the encoder.
   void follow(const Timeline& restarted) { timeline_.follow(restarted); }
-  // If another has come since, the frames up to its first keyframe are dropped.
+  // If another has come since, the frames up to its first keyframe are saved off air.
   void go_on_only_from(RunId run) { goes_on_from_ = run; }
   void add_anchor(const Anchor& anchor);
   void add_frame(const EncodedFrame& frame, Bytes payload, MachineTime now);
@@ -32,13 +38,15 @@ class EncoderSession {
   void close();
   void forget(const Link& link);
 
-  // Toward the log, while the camera's name is granted.
-  void write(CameraLog& log, Stamper& stamper, MachineTime now);
+  // Toward the log, once the camera's name is granted or refused. It keeps `last` current.
+  void write(CameraLog& log, Stamper& stamper, LastFrame& last, bool has_name, MachineTime now);
+  bool is_on_air() const { return run_open_ && on_air_; }
   void end_run(CameraLog& log, const Stamper& stamper, MachineTime now);
-  void draft_waiting_frames(CameraLog& log);  // while it is not
+  void draft_waiting_frames(CameraLog& log);  // until then
+  bool has_drafts() const { return reserved_ != 0; }
   void shed_overflow(CameraLog& log, MachineTime now);
   void discard(CameraLog& log);  // everything held; the next run starts at a keyframe
-  void note_saved(uint64_t first, uint64_t end);
+  void note_saved(RunId run, uint64_t first, uint64_t end);
 
   // Tells the encoder, if it is news.
   void announce(CameraCondition condition, std::string_view reason);
@@ -54,7 +62,7 @@ class EncoderSession {
   bool open() const { return open_; }
   bool has_waiting_frames() const { return !ready_.empty(); }
   MachineTime waiting_since() const { return ready_.front().arrival; }  // if it has any
-  bool finished() const { return !open_ && ready_.empty() && !run_open_ && overflowed_ == 0; }
+  bool finished() const { return !open_ && ready_.empty() && !run_open_ && overflowed_.empty() && reserved_ == 0; }
   size_t unlogged_frames() const { return ready_.size() - drafted_; }
   bool owes_acknowledgements(const CameraLog& log) const;
 
@@ -67,8 +75,9 @@ class EncoderSession {
   bool worth_waiting(const RawFrame& frame, MachineTime now) const;
   CaptureTime capture_of(const RawFrame& frame) const;
   std::optional<MachineTime> latest_capture(MachineTime hint) const;
+  bool begin_run(CameraLog& log, const LastFrame& last, bool has_name);
+  bool can_go_on_air(bool has_name) const;
   void write_bundle(CameraLog& log, Stamper& stamper, MachineTime now);
-  void drop_until_keyframe(CameraLog& log);
   void shed_until_keyframe(CameraLog& log);
   void shed_bundle(CameraLog& log);
   void count_waiting(size_t from);
@@ -83,15 +92,13 @@ class EncoderSession {
   Bundler bundler_;
   std::deque<RawFrame> ready_;  // whole bundles
   std::vector<EntryHeader> headers_;
-  RunId take_ = 0;      // its drafts' run
-  size_t drafted_ = 0;  // at the front of `ready_`
-  uint64_t drafts_made_ = 0;
-  uint64_t overflowed_ = 0;  // frames that were shed, and have yet to be numbered
+  RunId reserved_ = 0;   // for its drafts, until that run begins
+  size_t drafted_ = 0;   // at the front of `ready_`
+  RangeSet overflowed_;  // with run 0: the indexes of frames that were shed, until the log has been told
   MachineTime last_shed_ = MachineTime::min();
   bool gop_is_shed_ = false;
   std::optional<RunId> goes_on_from_;
-  RunId run_before_ = 0;
-  bool lacks_references_ = false;
+  bool goes_on_;  // its next run follows the camera's last frame
 
   bool open_ = true;
   MachineTime opened_;
@@ -106,8 +113,9 @@ class EncoderSession {
 
   RunId run_ = 0;
   bool run_open_ = false;
-  uint64_t written_ = 0;
-  uint64_t saved_ = 0;
+  bool on_air_ = true;
+  uint64_t written_ = 0;  // or shed: the index of the first in `ready_`
+  RangeSet unacknowledged_;
   bool announced_ = false;
   GenlockWatch genlock_watch_;
   CameraReport report_;

@@ -9,6 +9,7 @@ namespace {
 
 // A long manifest that keeps changing must not take a thin uplink from the frames.
 constexpr double kManifestBytesPerSecond = 16 << 10;
+constexpr Duration kBurst = 500ms;  // of that rate
 constexpr size_t kMostOutlived = 1024;
 
 }  // namespace
@@ -20,7 +21,7 @@ void Announcer::maintain(const Outlook& outlook, MachineTime now) {
   if (outlook.lineage != nullptr && closing_version_ != 0 && kept_version_ >= closing_version_)
     outlook.lineage->note_predecessors_closed();
   const bool is_due = now >= next_watermark_;
-  if (!is_due && now < next_revision_) return;
+  if (!is_due && now + kBurst < next_revision_) return;
   const std::vector<StoreLink*> stores = listeners();
   if (stores.empty()) return;
   revise(outlook, now);
@@ -72,7 +73,8 @@ void Announcer::revise(const Outlook& outlook, MachineTime now) {
   ++manifest_.version;
   if (manifest_.predecessors_listed && closing_version_ == 0) closing_version_ = manifest_.version;
   record_ = record_of(manifest_);
-  next_revision_ = now + from_seconds(static_cast<double>(record_.body.size()) / kManifestBytesPerSecond);
+  next_revision_ = std::clamp(next_revision_, now, now + kBurst) +
+                   from_seconds(static_cast<double>(record_.body.size()) / kManifestBytesPerSecond);
 }
 
 // Those that are slow to answer come last, but are better than none.

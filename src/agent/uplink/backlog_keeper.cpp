@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agent/uplink/timing.h"
+#include "time/clock/time_of_day.h"
 
 namespace framealign {
 namespace {
@@ -20,7 +21,7 @@ void BacklogKeeper::maintain(bool one_disk_is_all) {
 void BacklogKeeper::fill_spool() {
   if (spool_ == nullptr) return;
   if (spool_->can_write()) {
-    for (const auto& [camera, drafts] : drafts_) drafts->note_no_write_is_under_way(*outboxes_.at(camera));
+    for (const auto& [camera, drafts] : drafts_) drafts->note_no_write_is_under_way(outboxes_);
   }
   const auto numbered = [this](const std::vector<SpoolRecord>& records) { on_numbers_written(records); };
   if (spool_->write_numbers(lifetime_.guard(numbered)) || !spool_->can_write()) return;
@@ -33,6 +34,8 @@ void BacklogKeeper::fill_spool() {
     if (spool_->joined()) more |= outbox->offer_to_spool(camera, arrived_by, one_disk_is_all_, room, items);
     more |= drafts_.at(camera)->offer_to_spool(arrived_by, room, drafts);
   }
+  for (Spool::Item& item : items)
+    item.time_of_day = time_of_day(view_, item.entry.header.instant, item.entry.header.era).value_or(WallTime{});
   // A batch has only one kind, so they take turns.
   more |= !items.empty() && !drafts.empty();
   drafts_went_last_ = !drafts.empty() && (items.empty() || !drafts_went_last_);

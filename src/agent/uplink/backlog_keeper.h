@@ -13,10 +13,16 @@ class BacklogKeeper {
  public:
   using Dropped = std::function<void(const Outbox&, const RangeSet&)>;
 
-  // `spool` may be null. `outboxes` and `drafts` are kept current by the caller.
-  BacklogKeeper(Host& host, Spool* spool, BacklogLimit limit, const Outboxes& outboxes, const DraftsByCamera& drafts,
-                Dropped dropped)
-      : host_(host), spool_(spool), limit_(limit), outboxes_(outboxes), drafts_(drafts), dropped_(std::move(dropped)) {}
+  // `spool` may be null. `view`, `outboxes` and `drafts` are kept current by the caller.
+  BacklogKeeper(Host& host, Spool* spool, BacklogLimit limit, const View& view, const Outboxes& outboxes,
+                const DraftsByCamera& drafts, Dropped dropped)
+      : host_(host),
+        spool_(spool),
+        limit_(limit),
+        view_(view),
+        outboxes_(outboxes),
+        drafts_(drafts),
+        dropped_(std::move(dropped)) {}
 
   // A cluster of one node acknowledges nothing, and what that node has saved would only fill the spool.
   void maintain(bool one_disk_is_all);
@@ -33,6 +39,7 @@ class BacklogKeeper {
   Host& host_;
   Spool* spool_;
   BacklogLimit limit_;
+  const View& view_;
   const Outboxes& outboxes_;
   const DraftsByCamera& drafts_;
   Dropped dropped_;

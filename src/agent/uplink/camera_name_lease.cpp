@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "time/clock/timebase.h"
+#include "agent/uplink/run_ids.h"
 
 namespace framealign {
 namespace {
@@ -11,19 +11,8 @@ constexpr Duration kAskAgain = 250ms;  // and up to as much again, so that two r
 constexpr Duration kWaitForOthers = 700ms;
 constexpr Duration kAnswerWithin = 40ms;
 constexpr Duration kDeadAgentsHold = 2500ms;  // stores notice its silence sooner
-constexpr int kRandomBits = 10;  // so that two agents that cannot hear of each other pick different tenures
-
-// A run id has room for milliseconds only until 2039. From 2035 on it counts longer steps, which outlast cluster time.
-constexpr uint64_t moment_of(ClusterTime time) {
-  constexpr uint64_t kLastFineMoment = (uint64_t{1} << 41) - (uint64_t{1} << 37);
-  constexpr uint64_t kCoarseStep = 32;
-  const auto milliseconds = static_cast<uint64_t>(time.time_since_epoch() / 1ms);
-  const uint64_t fine = std::min(milliseconds, kLastFineMoment);
-  return fine + (milliseconds - fine) / kCoarseStep;
-}
-static_assert(moment_of(kLatestClusterTime) < uint64_t{1} << (63 - kRunCountBits - kRandomBits));
-
-constexpr uint64_t moment_of(RunId run) { return tenure_of(run) >> kRandomBits; }
+// A tenure from a wrong time of day would outrank those of agents that cannot hear of it.
+constexpr Duration kFurthestAhead = 10min;
 
 }  // namespace
 
@@ -31,9 +20,8 @@ void CameraNameLease::ask_for_name() {
   if (!std::exchange(asks_, true)) claim_everywhere();
 }
 
-void CameraNameLease::inherit(RunId run, ClusterTime until) {
+void CameraNameLease::inherit(RunId run) {
   inherited_run_ = std::max(inherited_run_, run);
-  earlier_frames_until_ = std::max(earlier_frames_until_, until);
   newest_known_ = std::max(newest_known_, run);
   for (const Standing& standing : standings_) {
     if (standing.current()) tell_of_inherited_run(*standing.store);
@@ -80,32 +68,30 @@ void CameraNameLease::on_answer(StoreLink& store, const ClaimAnswer& answer) {
   const auto standing = std::ranges::find(standings_, &store, &Standing::store);
   if (standing == standings_.end()) return;
   standing->may_publish = answer.verdict != ClaimVerdict::forbidden;
-  for (const Range& drafts : answer.saved_drafts.items) saved_drafts_.add(drafts);
   if (tenure_of(answer.run) != tenure_of(run_)) return;
   standing->verdict = answer.verdict;
   newest_known_ = std::max(newest_known_, answer.newest_run);
-  const ClusterTime newest(Duration(static_cast<int64_t>(answer.newest_ns.value)));
-  if (run_ == 0 && plausible_time(newest)) earlier_frames_until_ = std::max(earlier_frames_until_, newest);
   const MachineTime now = host_.now();
   if (answer.verdict == ClaimVerdict::granted) {
     if (!first_grant_) first_grant_ = now;
     return;
   }
-  if (answer.verdict != ClaimVerdict::too_soon) rival_run_ = std::max(rival_run_, answer.newest_run);
-  // A refusal costs the frames that wait, and this rival is most likely our own predecessor, dead without a word.
+  // A refusal takes the frames that wait off the air, and this rival is most likely our own predecessor, dead without a
+  // word.
   if (answer.namesake.value != 0 && !namesake_since_) namesake_since_ = now;
   const bool may_be_dead = answer.namesake.value != 0 && now - namesake_since_.value_or(now) < kDeadAgentsHold;
-  if (answer.verdict != ClaimVerdict::too_soon && !may_be_dead) refuse(answer.reason);
+  if (answer.verdict != ClaimVerdict::too_soon && !may_be_dead)
+    refuse(answer.reason, answer.verdict == ClaimVerdict::forbidden ? ClaimState::forbidden : ClaimState::refused);
   if (!ask_again_at_) ask_again_at_ = now + kAskAgain + Duration(host_.random() % kAskAgain.count());
 }
 
-void CameraNameLease::refuse(const std::string& reason) {
+void CameraNameLease::refuse(const std::string& reason, ClaimState state) {
   if (run_ != 0) {
     host_.count("camera_superseded");
     for (Standing& standing : standings_) standing.verdict.reset();
   }
   newest_known_ = std::max(newest_known_, std::exchange(run_, 0));
-  changed_ |= std::exchange(state_, ClaimState::refused) != ClaimState::refused || reason_ != reason;
+  changed_ |= std::exchange(state_, state) != state || reason_ != reason;
   reason_ = reason;
 }
 
@@ -128,15 +114,11 @@ bool CameraNameLease::all_agree(MachineTime now) const {
 bool CameraNameLease::update(MachineTime now, std::optional<ClusterTime> cluster_now) {
   if (run_ != 0 && inherited_run_ > run_) {
     // The stores had forgotten that run when they granted the name, and outputs would end this one at its first frame.
-    refuse("its spool holds a later run of this camera, so it asks for the name again");
+    refuse("its spool holds a later run of this camera, so it asks for the name again", ClaimState::refused);
     ask_again_at_ = now;
   } else if (run_ == 0 && cluster_now && all_agree(now)) {
-    const uint64_t moment = std::max(moment_of(*cluster_now), moment_of(newest_known_) + 1);
-    // It is odd, which keeps the one below for earlier runs.
-    const uint64_t tenure = (moment << kRandomBits) | (host_.random() % (1U << kRandomBits)) | 1;
-    run_ = first_run_of(tenure) - 1;
+    run_ = first_run_of(take_tenure(*cluster_now)) - 1;
     newest_at_grant_ = newest_known_;
-    next_earlier_run_ = first_run_of(tenure - 1);
     state_ = ClaimState::granted;
     ever_granted_ = true;
     reason_.clear();
@@ -153,24 +135,30 @@ bool CameraNameLease::update(MachineTime now, std::optional<ClusterTime> cluster
   return std::exchange(changed_, false);
 }
 
-RunId CameraNameLease::begin_run() {
-  invariant(state_ == ClaimState::granted);
-  ++run_;
-  if (run_ < first_run_of(tenure_of(run_))) ++run_;
+// Frames that were numbered while they waited stay on the air, if no other agent has had the name meanwhile.
+uint64_t CameraNameLease::take_tenure(ClusterTime now) {
+  const RunId reserved = std::exchange(last_reserved_, 0);
+  const uint64_t furthest = std::max(moment_of(now + kFurthestAhead), moment_of(newest_known_) + 1);
+  const bool is_usable = tenure_of(reserved) > tenure_of(newest_known_) && moment_of(reserved) <= furthest;
+  const uint64_t moment = std::max(moment_of(now), moment_of(newest_known_) + 1);
+  last_given_ = is_usable ? reserved : first_run_at(moment, host_.random()) - 1;
+  return tenure_of(last_given_);
+}
+
+RunId CameraNameLease::reserve_run(ClusterTime now, RunId above) {
+  const uint64_t moment = std::max(moment_of(now), moment_of(std::max(above, newest_known_)) + 1);
+  return last_reserved_ = last_reserved_ != 0 ? run_after(last_reserved_) : first_run_at(moment, host_.random());
+}
+
+RunId CameraNameLease::begin_run(RunId reserved) {
+  invariant(state_ == ClaimState::granted && (reserved == 0 || reserved > run_));
+  run_ = reserved != 0 ? reserved : last_given_ = run_after(last_given_);
   claim_everywhere();
   return run_;
 }
 
-RunId CameraNameLease::begin_earlier_run() { return has_earlier_runs() ? next_earlier_run_++ : 0; }
-
-bool CameraNameLease::precedes_rival(ClusterTime time) const {
-  return moment_of(std::max(time, ClusterTime{})) < moment_of(rival_run_);
-}
-
-RunId CameraNameLease::run_before_rival(ClusterTime began) {
-  const uint64_t earliest = std::max(moment_of(std::max(began, ClusterTime{})), moment_of(inherited_run_) + 1);
-  const uint64_t moment = std::min(earliest, moment_of(rival_run_) - 1);
-  return first_run_of((moment << kRandomBits) | (host_.random() % (1U << kRandomBits)) | 1);
+RunId CameraNameLease::next_off_air_run(ClusterTime now) {
+  return last_off_air_ = last_off_air_ != 0 ? run_after(last_off_air_) : first_run_at(moment_of(now), host_.random());
 }
 
 void CameraNameLease::claim_everywhere() {

@@ -18,7 +18,7 @@ class CameraNameLease {
 
   // Until then it only binds the slot, so that saving what an earlier agent left takes the name from nobody.
   void ask_for_name();
-  void inherit(RunId run, ClusterTime until);  // the last run and time that an earlier agent left in the spool
+  void inherit(RunId run);  // the last that it is to save of an earlier agent's, or of an off-air log
   // Binds the slot at this store, if its present connection does not have it yet. True if it did so.
   bool introduce_to(StoreLink& store);
   // Tells a store when it becomes the only one that answers, and when it no longer is.
@@ -27,21 +27,18 @@ class CameraNameLease {
   void on_answer(StoreLink& store, const ClaimAnswer& answer);
   // Returns whether the state or its reason changed.
   bool update(MachineTime now, std::optional<ClusterTime> cluster_now);
-  RunId begin_run();
-  // Once it has begun a run: one that comes before all of those, in a tenure of its own. 0 if it has no more.
-  RunId begin_earlier_run();
-  // These two are about the agent that it was last refused for. Nothing precedes one whose tenure is not known.
-  bool precedes_rival(ClusterTime time) const;
-  RunId run_before_rival(ClusterTime began);  // the first of a tenure that began then; it takes the name from nobody
-  void release();                             // once all of its frames are saved
+  // An id for frames that wait. `now` may be this machine's time of day. `above`: the last that its spool has known.
+  RunId reserve_run(ClusterTime now, RunId above);
+  bool has_tenure_of(RunId run) const { return run_ != 0 && tenure_of(run) == tenure_of(run_); }
+  void give_up_reserved_tenure() { last_reserved_ = 0; }  // a run of it has begun
+  RunId begin_run(RunId reserved);                        // on the air; 0 for the next id
+  RunId next_off_air_run(ClusterTime now);
+  void release();  // once all of its frames are saved
 
   ClaimState state() const { return state_; }
   const std::string& reason() const { return reason_; }
   RunId run() const { return run_; }
   RunId last_run() const { return is_begun(run_) ? run_ : newest_at_grant_; }
-  bool has_earlier_runs() const { return is_begun(run_) && is_begun(next_earlier_run_); }
-  ClusterTime earlier_frames_until() const { return earlier_frames_until_; }  // of other tenures
-  const RangeSet& saved_drafts() const { return saved_drafts_; }              // by earlier agents, as the stores say
 
  private:
   struct Standing {
@@ -57,7 +54,8 @@ class CameraNameLease {
   void claim_everywhere();
   void let_go();
   void tell_of_inherited_run(StoreLink& store) const;
-  void refuse(const std::string& reason);
+  uint64_t take_tenure(ClusterTime now);
+  void refuse(const std::string& reason, ClaimState state);
   bool all_agree(MachineTime now) const;
 
   Host& host_;
@@ -71,11 +69,10 @@ class CameraNameLease {
   RunId run_ = 0;  // as in Claim
   RunId newest_known_ = 0;
   RunId newest_at_grant_ = 0;
-  RunId rival_run_ = 0;
   RunId inherited_run_ = 0;
-  RunId next_earlier_run_ = 0;
-  ClusterTime earlier_frames_until_{};
-  RangeSet saved_drafts_;
+  RunId last_reserved_ = 0;  // in the tenure that it hopes to have
+  RunId last_given_ = 0;     // in the one that it has, reserved or begun
+  RunId last_off_air_ = 0;
   bool asks_ = false;
   bool ever_granted_ = false;
   std::optional<MachineTime> first_grant_;

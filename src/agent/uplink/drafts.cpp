@@ -16,11 +16,16 @@ void Drafts::add(Entry draft, MachineTime arrived) {
   waiting_.push_back({std::move(draft), arrived, payload_bytes});
 }
 
-void Drafts::recover(const std::vector<SpoolScan::Found>& left_behind, MachineTime agent_began) {
+void Drafts::recover(const std::vector<SpoolScan::Found>& left_behind, MachineTime agent_began,
+                     ClusterTime timed_until) {
+  timed_until_ = std::max(timed_until_, timed_until);
   agent_began_ = agent_began;
-  for (const auto& [record, offset, cluster, key] : left_behind)
-    orphans_.push_front({{record.header}, {}, record.payload_bytes, offset, /*offered=*/true, /*recovered=*/true});
+  for (const SpoolScan::Found& found : left_behind) {
+    orphans_.push_front(
+        {{found.record.header}, {}, found.record.payload_bytes, found.offset, /*offered=*/true, /*recovered=*/true});
+  }
   std::ranges::sort(recovered(), {}, [](const Draft& draft) { return draft.entry.header.position(); });
+  date_recovered(uplink::kLongestOrphanPause);
 }
 
 std::ranges::subrange<std::deque<Drafts::Draft>::iterator> Drafts::recovered() {
@@ -39,56 +44,42 @@ void Drafts::date_recovered(Duration longest_pause) {
   }
 }
 
-std::optional<Drafts::Draft> Drafts::take_oldest(RunId take) {
-  const auto found = std::ranges::find(waiting_, take, [](const Draft& draft) { return draft.entry.header.run; });
+std::optional<Drafts::Draft> Drafts::take_oldest(RunId run) {
+  const auto found = std::ranges::find(waiting_, run, [](const Draft& draft) { return draft.entry.header.run; });
   if (found == waiting_.end()) return std::nullopt;
   Draft draft = std::move(*found);
   waiting_.erase(found);
   return draft;
 }
 
-void Drafts::number(RunId take, const EntryHeader& header, Outbox& outbox) {
-  std::optional<Draft> draft = take_oldest(take);
-  invariant(draft.has_value());
+void Drafts::give_times(const EntryHeader& header, Home home) {
+  std::optional<Draft> draft = take_oldest(header.run);
+  invariant(draft && draft->entry.header.position() == header.position());
   if (!draft) return;
   if (header.bundle_offset == 0) bundle_may_be_live_ = host_.now() - draft->arrived < kMaxLiveAge;
-  hand_over(std::move(*draft), header, outbox, bundle_may_be_live_);
+  hand_over(std::move(*draft), header, home, bundle_may_be_live_);
 }
 
-void Drafts::hand_over(Draft draft, const EntryHeader& header, Outbox& outbox, bool may_be_live) {
-  if (draft.offered) note_numbering(draft.entry.header.position(), header.position());
+void Drafts::hand_over(Draft draft, const EntryHeader& header, Home home, bool may_be_live) {
   if (draft.spooled_at) {
-    spool_->number(camera_, *draft.spooled_at, header);
+    spool_->number(home.log, *draft.spooled_at, header);
   } else if (draft.offered) {
-    numbered_[draft.entry.header.position()] = header;
+    timed_[header.position()] = {header, home.log};
   }
   if (may_be_live || !draft.offered) {
-    outbox.append({header, std::move(draft.entry.payload)}, draft.arrived, host_.now());
+    home.outbox.append({header, std::move(draft.entry.payload)}, draft.arrived, host_.now());
   } else {
-    outbox.hold({header, draft.spooled_at ? Bytes() : std::move(draft.entry.payload)}, draft.payload_bytes);
+    home.outbox.hold({header, draft.spooled_at ? Bytes() : std::move(draft.entry.payload)}, draft.payload_bytes);
   }
 }
 
-void Drafts::note_numbering(Position draft, Position entry) {
-  if (!numberings_.empty() && numberings_.back().drafts.limit() == draft &&
-      numberings_.back().entries().limit() == entry) {
-    ++numberings_.back().drafts.end;
-    new_numberings_ = std::max<size_t>(new_numberings_, 1);
-    return;
-  }
-  if (numberings_.size() == Numbering::kMostKept) numberings_.erase(numberings_.begin());
-  numberings_.push_back({Range::of(draft), entry});
-  new_numberings_ = std::min(new_numberings_ + 1, numberings_.size());
-}
-
-std::span<const Numbering> Drafts::take_new_numberings() {
-  return numberings().last(std::exchange(new_numberings_, 0));
-}
-
-bool Drafts::note_dropped(RunId take, CameraLog::Cause cause) {
-  std::optional<Draft> draft = take_oldest(take);
+bool Drafts::note_dropped(RunId run, CameraLog::Cause cause) {
+  std::optional<Draft> draft = take_oldest(run);
   if (!draft || !draft->spooled_at) return false;
-  draft->refused = cause == CameraLog::Cause::refused;
+  if (cause == CameraLog::Cause::forbidden) {
+    release(*draft);
+    return false;
+  }
   draft->entry.payload = {};
   orphans_.push_back(std::move(*draft));
   return true;
@@ -96,36 +87,12 @@ bool Drafts::note_dropped(RunId take, CameraLog::Cause cause) {
 
 void Drafts::orphan_all() { std::ranges::move(std::exchange(waiting_, {}), std::back_inserter(orphans_)); }
 
+void Drafts::drop_own_orphans() {
+  for (; !orphans_.empty() && !orphans_.back().recovered; orphans_.pop_back()) release(orphans_.back());
+}
+
 ClusterTime Drafts::arrival_of(const Draft& draft, const ClockReading& now) const {
   return now.estimate - (host_.now() - draft.arrived);
-}
-
-uint64_t Drafts::drop_orphans_if(const std::function<bool(const Draft&)>& is_unwanted) {
-  for (const Draft& draft : orphans_ | std::views::filter(std::cref(is_unwanted))) release(draft);
-  return std::erase_if(orphans_, is_unwanted);
-}
-
-// No output is given half a bundle, so one that is only partly there is saved again.
-void Drafts::forget_saved(const RangeSet& saved) {
-  if (saved.empty()) return;
-  drop_orphans_if([&](const Draft& draft) {
-    const EntryHeader& header = draft.entry.header;
-    return saved.contains({header.run, header.bundle_first(), header.bundle_end()});
-  });
-}
-
-void Drafts::sift_refused(const ClockReading& now, const IsWanted& is_wanted) {
-  drop_orphans_if([&](const Draft& draft) { return draft.refused && !is_wanted(arrival_of(draft, now)); });
-}
-
-uint64_t Drafts::sift_orphans(const ClockReading& now, const IsWanted& is_wanted) {
-  date_recovered(Duration::max());
-  return drop_orphans_if([&](const Draft& draft) { return !is_wanted(arrival_of(draft, now)); });
-}
-
-void Drafts::date_orphans(const ClockReading& now, ClusterTime after) {
-  date_recovered(uplink::kLongestOrphanPause);
-  if (first_orphan_arrived(now) < after - uplink::kOrphanSlack) date_recovered(uplink::kShortOrphanPause);
 }
 
 void Drafts::release(const Draft& draft) {
@@ -140,57 +107,47 @@ size_t Drafts::whole_bundle_at(size_t place) const {
   return whole ? first.bundle_size : 0;
 }
 
-void Drafts::save_orphans(Outbox& outbox, const ClockReading& now, const std::function<RunId()>& begin_run) {
-  const MachineTime machine = host_.now();
-  ClusterTime instant(1ns);
+// The run gets no `end` entry: its own agent may have gone on with it, on a disk that took no note of that.
+std::optional<DayAnchor> Drafts::save_first_orphan_run(Home home, const ClockReading& now) {
+  const Draft& oldest = orphans_.front();
+  const RunId run = oldest.entry.header.run;
+  std::optional<DayAnchor> day;
+  ClusterTime& instant = last_orphan_instant_;
+  if (oldest.recovered && arrival_of(oldest, now) < timed_until_ - uplink::kOrphanSlack)
+    date_recovered(uplink::kShortOrphanPause);
+  // Its earlier frames may have had their true times, and those never go back.
+  if (oldest.entry.header.index > 0 && oldest.recovered)
+    instant = std::max(instant, std::min(timed_until_, arrival_of(oldest, now)));
   size_t place = 0;
-  while (place < orphans_.size()) {
-    const EntryHeader first = orphans_[place].entry.header;
+  while (place < orphans_.size() && orphans_[place].entry.header.run == run) {
     if (whole_bundle_at(place) == 0) {
       release(orphans_[place++]);
       continue;
     }
-    const RunId run = begin_run();
-    if (run == 0) break;
-    uint64_t written = 0;
-    while (place < orphans_.size() && whole_bundle_at(place) > 0 &&
-           orphans_[place].entry.header.position() == Position{first.run, first.index + written}) {
-      // Frames come in bursts, so the rate spaces them for as long as that agrees with their arrival.
-      const ClusterTime guess = arrival_of(orphans_[place], now) - uplink::kOrphanCaution;
-      const Duration period = first.rate.period();
-      const ClusterTime start =
-          std::max(instant, std::clamp(instant + period, guess - uplink::kOrphanSlack, guess + uplink::kOrphanSlack));
-      for (size_t left = whole_bundle_at(place); left > 0; --left, ++written) {
-        Draft& draft = orphans_[place++];
-        EntryHeader header = draft.entry.header;
-        const auto rank = static_cast<int64_t>(header.seq - header.bundle_first());
-        header.run = run;
-        header.index -= first.index;
-        header.seq -= first.index;
-        header.bundle_time = start;
-        header.instant = header.tick = header.capture = start + rank * period;
-        header.era = now.era;
-        header.bound_us = header.age_us = UINT32_MAX;
-        instant = std::max(instant, header.instant);
-        hand_over(std::move(draft), header, outbox);
+    // Frames come in bursts, so the rate spaces them for as long as that agrees with their arrival.
+    const ClusterTime guess = arrival_of(orphans_[place], now) - uplink::kOrphanCaution;
+    const Duration period = orphans_[place].entry.header.rate.period();
+    const ClusterTime start =
+        std::max(instant, std::clamp(instant + period, guess - uplink::kOrphanSlack, guess + uplink::kOrphanSlack));
+    if (!day) day = {start, WallTime(orphans_[place].entry.header.capture.time_since_epoch())};
+    for (size_t left = whole_bundle_at(place); left > 0; --left) {
+      Draft& draft = orphans_[place++];
+      EntryHeader header = draft.entry.header;
+      header.bundle_time = start;
+      header.instant = header.tick = header.capture =
+          start + static_cast<int64_t>(header.seq - header.bundle_first()) * period;
+      header.era = now.era;
+      header.bound_us = header.age_us = UINT32_MAX;
+      instant = std::max(instant, header.instant);
+      if (home.outbox.has(header.position())) {
+        release(draft);  // a copy of its spool had it too
+      } else {
+        hand_over(std::move(draft), header, home);
       }
     }
-    outbox.append({{.run = run,
-                    .index = written,
-                    .seq = written,
-                    .bundle_time = instant,
-                    .instant = instant,
-                    .tick = instant,
-                    .capture = instant,
-                    .hash = hash_of({}),
-                    .era = now.era,
-                    .age_us = UINT32_MAX,
-                    .rate = first.rate,
-                    .format = first.format,
-                    .kind = EntryKind::end}},
-                  machine, machine);
   }
   orphans_.erase(orphans_.begin(), orphans_.begin() + static_cast<ptrdiff_t>(place));
+  return day;
 }
 
 bool Drafts::offer_to_spool(MachineTime arrived_by, size_t room, std::vector<Spool::Item>& items) {
@@ -211,8 +168,8 @@ bool Drafts::offer_to_spool(MachineTime arrived_by, size_t room, std::vector<Spo
 }
 
 bool Drafts::note_spooled(Position position, uint64_t offset) {
-  if (const auto numbered = numbered_.extract(position)) {
-    spool_->number(camera_, offset, numbered.mapped());
+  if (const auto timed = timed_.extract(position)) {
+    spool_->number(timed.mapped().log, offset, timed.mapped().header);
     return true;
   }
   for (std::deque<Draft>* drafts : {&waiting_, &orphans_}) {
@@ -226,13 +183,16 @@ bool Drafts::note_spooled(Position position, uint64_t offset) {
   return false;
 }
 
-void Drafts::note_no_write_is_under_way(Outbox& outbox) {
-  for (const auto& [draft, header] : std::exchange(numbered_, {})) outbox.let_go(header.position(), {}, host_.now());
+void Drafts::note_no_write_is_under_way(const Outboxes& outboxes) {
+  for (const auto& [position, timed] : std::exchange(timed_, {})) {
+    if (const auto home = outboxes.find(timed.log); home != outboxes.end())
+      home->second->let_go(position, {}, host_.now());
+  }
 }
 
 uint64_t Drafts::unspooled() const {
   const auto in_memory = [](const Draft& draft) { return !draft.spooled_at; };
-  return numbered_.size() +
+  return timed_.size() +
          static_cast<uint64_t>(std::ranges::count_if(orphans_, in_memory) + std::ranges::count_if(waiting_, in_memory));
 }
 

@@ -1,55 +1,55 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <map>
 #include <optional>
 #include <ranges>
-#include <span>
 
 #include "agent/capture/camera_log.h"
 #include "agent/uplink/outbox.h"
-#include "base/wire/store_messages.h"
+#include "base/wire/manifest.h"
 #include "time/clock/cluster_clock.h"
 
 namespace framealign {
 
-// One camera's frames that wait for its name, and so have neither numbers nor cluster times. They go to the spool like
-// any others. One that outlives its take is an orphan: nobody can vouch for its time, so it is saved as unsynced.
-// The next agent must not number a spooled draft again. So it goes to no store before its number is in the spool too,
-// unless it can be live or the disk refuses. For those cases the stores are told the numbers as well.
+// One camera's frames that wait for its name or for a clock. They have their places in a run, so whoever saves them
+// saves the same entries, but no cluster times. They go to the spool like any others. One that outlives its take is an
+// orphan: nobody can vouch for its time, so it is saved as unsynced. A spooled draft that has been given its times
+// goes to no store before they are in the spool too, unless it can be live or the disk refuses.
 class Drafts {
  public:
   // `spool` may be null.
   Drafts(Host& host, Spool* spool, std::string camera) : host_(host), spool_(spool), camera_(std::move(camera)) {}
 
   void add(Entry draft, MachineTime arrived);
-  void recover(const std::vector<SpoolScan::Found>& left_behind, MachineTime agent_began);
-  // These two are about the oldest draft of that take.
-  void number(RunId take, const EntryHeader& header, Outbox& outbox);
-  bool note_dropped(RunId take, CameraLog::Cause cause);  // as in CameraLog
+  // `timed_until`: the last instant in the spool, of frames that were not drafts.
+  void recover(const std::vector<SpoolScan::Found>& left_behind, MachineTime agent_began, ClusterTime timed_until);
+  // Where a run's entries go.
+  struct Home {
+    const std::string& log;
+    Outbox& outbox;
+  };
+  // These two are about the oldest draft of that run.
+  void give_times(const EntryHeader& header, Home home);
+  bool note_dropped(RunId run, CameraLog::Cause cause);  // as in CameraLog
   void orphan_all();
-  std::span<const Numbering> numberings() const { return numberings_; }
-  std::span<const Numbering> take_new_numberings();
+  void drop_own_orphans();
 
-  using IsWanted = std::function<bool(ClusterTime arrived)>;
-  void forget_saved(const RangeSet& saved);  // orphans that the stores have under an earlier agent's numbers
-  void sift_refused(const ClockReading& now, const IsWanted& is_wanted);
-  // For when another agent keeps the name. It believes any pause, and returns how many it gave up.
-  uint64_t sift_orphans(const ClockReading& now, const IsWanted& is_wanted);
-  // Otherwise. `after`: the camera's earlier frames.
-  void date_orphans(const ClockReading& now, ClusterTime after);
-  ClusterTime first_orphan_arrived(const ClockReading& now) const { return arrival_of(orphans_.front(), now); }
-  // Gives each stretch of orphans a run of its own, until `begin_run` has none.
-  void save_orphans(Outbox& outbox, const ClockReading& now, const std::function<RunId()>& begin_run);
+  struct OrphanRun {
+    RunId run = 0;
+    bool is_inherited = false;
+  };
+  OrphanRun first_orphan_run() const { return {orphans_.front().entry.header.run, orphans_.front().recovered}; }
+  // Returns the time of day of the first that it saves, if any was in a whole bundle.
+  std::optional<DayAnchor> save_first_orphan_run(Home home, const ClockReading& now);
 
   // As in Outbox.
   bool offer_to_spool(MachineTime arrived_by, size_t room, std::vector<Spool::Item>& items);
   bool note_spooled(Position position, uint64_t offset);
-  void note_no_write_is_under_way(Outbox& outbox);
+  void note_no_write_is_under_way(const Outboxes& outboxes);
 
   bool has_orphans() const { return !orphans_.empty(); }
-  bool empty() const { return size() == 0 && numbered_.empty(); }
+  bool empty() const { return size() == 0 && timed_.empty(); }
   uint64_t size() const { return orphans_.size() + waiting_.size(); }
   uint64_t unspooled() const;
 
@@ -61,16 +61,17 @@ class Drafts {
     std::optional<uint64_t> spooled_at;
     bool offered = false;    // so it may be on its way to the spool
     bool recovered = false;  // from an earlier agent, so `arrived` is a guess
-    bool refused = false;    // the name was, so it is kept only if it came before the other agent
+  };
+  struct Timed {
+    EntryHeader header;
+    std::string log;
   };
 
   std::ranges::subrange<std::deque<Draft>::iterator> recovered();  // the first of the orphans
   void date_recovered(Duration longest_pause);
-  std::optional<Draft> take_oldest(RunId take);
+  std::optional<Draft> take_oldest(RunId run);
   ClusterTime arrival_of(const Draft& draft, const ClockReading& now) const;
-  uint64_t drop_orphans_if(const std::function<bool(const Draft&)>& is_unwanted);
-  void hand_over(Draft draft, const EntryHeader& header, Outbox& outbox, bool may_be_live = false);
-  void note_numbering(Position draft, Position entry);
+  void hand_over(Draft draft, const EntryHeader& header, Home home, bool may_be_live = false);
   size_t whole_bundle_at(size_t place) const;  // its size, or 0
   void release(const Draft& draft);
 
@@ -78,11 +79,11 @@ class Drafts {
   Spool* spool_;
   std::string camera_;
   MachineTime agent_began_;
+  ClusterTime timed_until_{};
   std::deque<Draft> orphans_;  // these two: oldest first
   std::deque<Draft> waiting_;
-  std::map<Position, EntryHeader> numbered_;  // while they were on their way to the spool
-  std::vector<Numbering> numberings_;
-  size_t new_numberings_ = 0;  // at their end
+  std::map<Position, Timed> timed_;  // while they were on their way to the spool
+  ClusterTime last_orphan_instant_{1ns};
   bool bundle_may_be_live_ = false;
 };
 

@@ -65,7 +65,8 @@ Outbox::Waiting& Outbox::take_in(Waiting added) {
 }
 
 void Outbox::append(Entry entry, MachineTime left_encoder, MachineTime now) {
-  const MachineTime live_until = now + kMaxLiveAge - std::chrono::microseconds(entry.header.age_us);
+  const Duration time_left = kMaxLiveAge - std::chrono::microseconds(entry.header.age_us);
+  const MachineTime live_until = now + (is_off_air_ ? std::min(time_left, 0ns) : time_left);
   const auto payload_bytes = static_cast<uint32_t>(entry.payload.size());
   unspooled_.add(Range::of(entry.header.position()));
   Waiting& waiting = take_in({std::move(entry), now, live_until, std::nullopt, payload_bytes});
@@ -84,7 +85,7 @@ void Outbox::append(Entry entry, MachineTime left_encoder, MachineTime now) {
 
 void Outbox::recover(std::vector<SpoolScan::Found> left_behind) {
   std::ranges::sort(left_behind, {}, [](const SpoolScan::Found& found) { return found.record.header.position(); });
-  for (const auto& [record, offset, cluster, key] : left_behind) {
+  for (const auto& [record, offset, cluster, key, time_of_day] : left_behind) {
     if (find(record.header.position()) != nullptr) {
       spool_->release(offset);
       continue;

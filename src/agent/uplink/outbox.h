@@ -77,6 +77,8 @@ class Outbox {
                       std::vector<Spool::Item>& items);
   bool note_spooled(Position position, uint64_t offset, MachineTime now);  // false if it is no longer needed
 
+  void keep_off_air() { is_off_air_ = true; }  // so that its frames never take the room of live ones
+  bool has(Position position) { return find(position) != nullptr; }
   uint32_t slot() const { return slot_; }
   const Route& route() const { return route_; }
   bool left_out() const { return left_out_; }
@@ -130,6 +132,7 @@ class Outbox {
   Position backlog_from_;  // those before it go last
   Position on_a_disk_before_;
   std::deque<Relayed> relayed_;
+  bool is_off_air_ = false;
   bool left_out_ = false;
   bool awaits_keyframe_ = false;  // a live frame was not sent, so the rest of its GOP cannot be shown
   bool loading_ = false;
@@ -143,6 +146,6 @@ class Outbox {
   Lifetime lifetime_;
 };
 
-using Outboxes = std::map<std::string, Outbox*>;  // by camera
+using Outboxes = std::map<std::string, Outbox*>;  // by log
 
 }  // namespace framealign

@@ -46,7 +46,8 @@ RunBook::Tally& RunBook::tally_of(const std::string& log, RunId run) {
 void RunBook::begin(const std::string& log, RunId run, Position follows, ClusterTime not_before, MachineTime now) {
   Tally& tally = tally_of(log, run);
   tally.listed.follows = follows;
-  tally.listed.earliest = tally.last_instant = not_before;
+  if (!tally.first_timed) tally.listed.earliest = tally.last_instant = not_before;
+  ++edition_;
   tally.last_entry_at = now;
 }
 
@@ -91,6 +92,18 @@ void RunBook::cut_short_if_open(const std::string& log, RunId run, ClusterTime u
   tally.listed.cut_short = true;
   tally.listed.latest = std::max(tally.latest, until);
   ++edition_;
+}
+
+void RunBook::note_day(const std::string& log, RunId run, DayAnchor day, const View& view) {
+  if (day.wall <= WallTime{}) return;
+  ManifestRun& listed = tally_of(log, run).listed;
+  listed.day = day;
+  ++edition_;
+  // So that it is found by its true time of day too.
+  const std::optional<ClusterTime> by_day = cluster_time_of(view, day.wall);
+  if (!by_day || !plausible_time(*by_day)) return;
+  listed.earliest = std::clamp(listed.earliest + (*by_day - day.instant), ClusterTime(1ns),
+                               std::max(listed.earliest, ClusterTime(1ns)));
 }
 
 void RunBook::note_dropped(const std::string& log, Range entries) {

@@ -19,6 +19,8 @@ class RunBook {
   void note_entry(const std::string& log, const EntryHeader& header, const View& view, MachineTime now);
   // For a run of an earlier agent, once all that the spool has of it has been noted. That agent was gone by `until`.
   void cut_short_if_open(const std::string& log, RunId run, ClusterTime until);
+  // The spool's word on a run's time of day outweighs the view's, which may have forgotten that time.
+  void note_day(const std::string& log, RunId run, DayAnchor day, const View& view);
   void note_dropped(const std::string& log, Range entries);
   void note_unsaved(const std::string& log, const RangeSet& unsaved);  // all that the log has yet to save
 

@@ -64,6 +64,8 @@ void SpoolFile::apply_corrections(SpoolScan::Findings& findings) {
   for (SpoolScan::Found& found : findings.entries) {
     const auto correction = corrections.find({found.record.camera, found.record.header.position()});
     if (correction == corrections.end() || correction->second->record.header.hash != found.record.header.hash) continue;
+    if (found.time_of_day != WallTime{})
+      found.time_of_day += correction->second->record.header.instant - found.record.header.instant;
     found.record.header = correction->second->record.header;
     const size_t segment = correction->second->offset / kSpoolSegmentBytes;
     if (with_corrections_.insert(segment).second) ++segments_[segment].entries;
@@ -119,7 +121,8 @@ size_t SpoolFile::count_that_fit(const std::vector<Item>& items, size_t segment)
   if (drafts) end += segments_[segment].kept_for_numbers + kNumbersPadding;
   size_t count = 0;
   for (const Item& item : items) {
-    end += (drafts ? 2 : 1) * wire::encoded_size(SpoolRecord{item.camera}) + item.entry.payload.size();
+    end += (drafts ? 2 : 1) * wire::encoded_size(SpoolRecord{item.camera}) + sizeof item.time_of_day +
+           item.entry.payload.size();
     if (end >= kSpoolSegmentBytes) break;
     ++count;
   }
@@ -165,13 +168,15 @@ void SpoolFile::write(const std::vector<Item>& items, const Written& done) {
   if ((!current || count_that_fit(items, *current) == 0) && !open_segment(current)) return;
   const size_t segment = current.value_or(0);
   std::vector<SpoolRecord> records;
+  std::vector<WallTime> times_of_day;
   std::vector<Bytes> payloads;
   for (const Item& item : std::span(items).first(count_that_fit(items, segment))) {
     records.push_back({item.camera, item.entry.header, static_cast<uint32_t>(item.entry.payload.size()),
                        item.is_correction ? kCorrection : 0});
+    times_of_day.push_back(item.time_of_day);
     if (!item.entry.payload.empty()) payloads.push_back(item.entry.payload);
   }
-  write_batch(segment, std::move(records), std::move(payloads),
+  write_batch(segment, std::move(records), std::move(times_of_day), std::move(payloads),
               [this, segment, drafts, done](const SpoolIndex& index, std::optional<uint64_t> start) {
                 std::vector<uint64_t> offsets;
                 if (start) {
@@ -204,7 +209,8 @@ void SpoolFile::append_numbers(size_t segment, std::vector<SpoolRecord> records,
   };
   const uint64_t end = segments_[segment].used + wire::encoded_size(SpoolIndex{{}, records});
   if (end > kSpoolSegmentBytes) return done(std::move(records));
-  if (segment * kSpoolSegmentBytes + end <= disk_.size()) return write_batch(segment, std::move(records), {}, finish);
+  if (segment * kSpoolSegmentBytes + end <= disk_.size())
+    return write_batch(segment, std::move(records), {}, {}, finish);
   disk_.grow_by(kSpoolSegmentBytes);  // the file was cut short
   finish({{}, std::move(records)}, std::nullopt);
 }
@@ -221,12 +227,13 @@ void SpoolFile::retry_failed_writes() {
                  });
 }
 
-void SpoolFile::write_batch(size_t segment, std::vector<SpoolRecord> records, std::vector<Bytes> pieces,
-                            const BatchWritten& done) {
+void SpoolFile::write_batch(size_t segment, std::vector<SpoolRecord> records, std::vector<WallTime> times_of_day,
+                            std::vector<Bytes> pieces, const BatchWritten& done) {
   invariant(can_write());
   SpoolIndex index{{.lap = segments_[segment].lap, .cluster = cluster_.value_or(owner_.destination)},
                    std::move(records),
-                   {owner_.key}};
+                   {owner_.key},
+                   {std::move(times_of_day)}};
   pieces.insert(pieces.begin(), Bytes::adopt(index.seal()));
   const uint64_t offset = segment * kSpoolSegmentBytes + segments_[segment].used;
   writing_to_ = segment;

@@ -26,6 +26,7 @@ class SpoolFile {
     std::string camera;
     Entry entry;
     bool is_correction = false;
+    WallTime time_of_day{};
   };
   // Gets the payload's offset for each of the first items. There are none if the write failed.
   using Written = std::function<void(const std::vector<uint64_t>&)>;
@@ -47,12 +48,12 @@ class SpoolFile {
   void write(const std::vector<Item>& items, const Written& done);
   // Writes new headers for entries, as write() would. `done` gets how many. They last while any entry is needed.
   void correct(const std::vector<Item>& corrections, const std::function<void(size_t)>& done);
-  // A draft's number is written in the draft's own segment, so no agent can find the draft without it.
+  // A draft's timed header is written in the draft's own segment, so no agent can find the draft without it.
   void number(const std::string& camera, uint64_t draft_at, const EntryHeader& header);
   bool has_numbers() const { return !numbers_.empty(); }
   // Writes those of one segment. `done` gets them even if that fails: a bad disk must not keep frames from the stores.
   void write_numbers(const Numbered& done);
-  // Without the numbers and the marks that the disk refused, the next agent would save drafts a second time.
+  // Without the numbers and the marks that the disk refused, the next agent would only guess those drafts' times.
   void retry_failed_writes();
   void read(std::vector<Disk::Extent> payloads, SpoolReader::Done done) {
     reader_.read(std::move(payloads), std::move(done));
@@ -82,8 +83,8 @@ class SpoolFile {
   size_t count_that_fit(const std::vector<Item>& items, size_t segment) const;
   bool open_segment(std::optional<size_t>& current);
   using BatchWritten = std::function<void(const SpoolIndex&, std::optional<uint64_t> offset)>;
-  void write_batch(size_t segment, std::vector<SpoolRecord> records, std::vector<Bytes> pieces,
-                   const BatchWritten& done);
+  void write_batch(size_t segment, std::vector<SpoolRecord> records, std::vector<WallTime> times_of_day,
+                   std::vector<Bytes> pieces, const BatchWritten& done);
   void append_numbers(size_t segment, std::vector<SpoolRecord> records, const Numbered& done);
   void note_write_problem(std::string problem);
   void free_if_finished(size_t segment);

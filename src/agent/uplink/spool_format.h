@@ -26,7 +26,7 @@ struct SpoolHead {
 };
 
 struct SpoolRecord {
-  std::string camera;
+  std::string camera;  // its log's name
   EntryHeader header;
   uint32_t payload_bytes = 0;
   uint64_t draft_at = 0;  // or else it has no payload, and replaces the header of the draft whose payload is there
@@ -36,7 +36,7 @@ struct SpoolRecord {
 // As a record's `draft_at`: it has no payload, and replaces the header of the entry at its position, in any segment.
 inline constexpr uint64_t kCorrection = UINT64_MAX;
 
-// A frame that had no number yet. Its `capture` is the machine's time of day when it arrived.
+// A frame that had no times yet. Its `capture` is the machine's time of day when it arrived.
 inline bool is_draft(const EntryHeader& header) {
   return header.kind == EntryKind::unsynced && header.instant == ClusterTime{};
 }
@@ -45,7 +45,9 @@ struct SpoolIndex {
   SpoolHead head;
   std::vector<SpoolRecord> records;
   wire::Appended key;  // stands for the agent's, if it has one
-  FRAMEALIGN_FIELDS(head, records, key)
+  // Of each record's instant, or zero. A batch without any is of a release whose drafts had no places yet.
+  wire::AppendedList<WallTime> times_of_day;
+  FRAMEALIGN_FIELDS(head, records, key, times_of_day)
 
   std::vector<std::byte> seal();       // fills in the sizes and the checksum
   static bool intact(ByteView bytes);  // the first `index_bytes` of a batch

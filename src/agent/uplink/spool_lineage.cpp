@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "agent/uplink/run_ids.h"
+
 namespace framealign {
 namespace {
 
@@ -52,6 +54,8 @@ void SpoolLineage::add_sources_of(const Disk& spool, const std::string& spool_na
     const std::set<SourceId> known(sources.begin(), sources.end());
     std::ranges::copy_if(found->sources, std::back_inserter(sources), [&](SourceId id) { return !known.contains(id); });
     keep_last(sources, SpoolSources::kMost);
+    if (last_tenure_ == 0 && found->last_tenure <= first_run_at(moment_of(kLatestClusterTime), 0))
+      last_tenure_ = found->last_tenure;
     predecessors_.generation = std::max(predecessors_.generation, found->generation);
   } else {
     host_.count("spool_sources_damaged");
@@ -69,9 +73,11 @@ void SpoolLineage::note_predecessors_closed() {
              predecessors_.sources.size() > kKeptOnceClosed;
 }
 
+void SpoolLineage::note_tenure(RunId run) { is_due_ |= tenure_of(std::exchange(last_tenure_, run)) != tenure_of(run); }
+
 void SpoolLineage::maintain() {
   if (!is_due_ || is_writing_ || host_.now() < retry_at_) return;
-  SpoolSources all{predecessors_.generation + 1, predecessors_.sources};
+  SpoolSources all{predecessors_.generation + 1, predecessors_.sources, last_tenure_};
   keep_last(all.sources, kept_in_file_);
   all.sources.push_back(own_);
   is_due_ = false;

@@ -14,7 +14,8 @@ struct SpoolSources {
   static constexpr size_t kMost = 16384;
   uint64_t generation = 0;  // how many there have been
   std::vector<SourceId> sources;
-  FRAMEALIGN_FIELDS(generation, sources)
+  RunId last_tenure = 0;  // a run of it, for an agent that must number frames before it has reached any node
+  FRAMEALIGN_FIELDS(generation, sources, wire::kMayEnd, last_tenure)
 
   static Result<SpoolSources> from_file(ByteView file);  // none if it is empty
   Bytes file() const;
@@ -28,6 +29,8 @@ class SpoolLineage {
   void add_sources_of(const Disk& spool, const std::string& spool_name);  // a stray, whose frames this agent saves
   // The nodes have this source's word that they are closed, so the next agent needs to repeat only the latest.
   void note_predecessors_closed();
+  void note_tenure(RunId run);
+  RunId last_tenure() const { return last_tenure_; }
   void maintain();  // writes the file until that succeeds
 
   const SpoolSources& predecessors() const { return predecessors_; }
@@ -38,6 +41,7 @@ class SpoolLineage {
   Disk& spool_;
   SourceId own_;
   SpoolSources predecessors_;
+  RunId last_tenure_ = 0;
   size_t kept_in_file_ = SpoolSources::kMost;
   bool is_due_ = true;
   bool is_writing_ = false;

@@ -2,7 +2,16 @@
 
 #include <algorithm>
 
+#include "agent/uplink/run_ids.h"
+#include "base/wire/manifest.h"
+
 namespace framealign {
+namespace {
+
+// Earlier releases told one take's drafts from another's by the time of day, in nanoseconds.
+RunId run_of_take(uint64_t take) { return first_run_at(moment_of(ClusterTime(Duration(take))), take); }
+
+}  // namespace
 
 SpoolScan::SpoolScan(SpoolReader& reader, uint64_t file_bytes, std::function<void(Findings)> done)
     : reader_(reader), done_(std::move(done)) {
@@ -65,10 +74,17 @@ void SpoolScan::on_index(Cursor cursor, const SpoolHead& head, ByteView bytes) {
     return;
   } else {
     uint64_t offset = cursor.offset + head.index_bytes;
+    std::vector<WallTime>& times_of_day = index->times_of_day.items;
+    const bool drafts_have_places = !times_of_day.empty();
+    times_of_day.resize(index->records.size());
+    auto time_of_day = times_of_day.begin();
     for (SpoolRecord& record : index->records) {
+      const WallTime wall = *time_of_day++;
       const uint64_t start = std::exchange(offset, offset + record.payload_bytes);
-      if (offset <= cursor.end && record.header.well_formed() && check_name(record.camera)) {
-        take({std::move(record), std::min(start, cursor.end - 1), head.cluster, index->key.value});
+      if (offset <= cursor.end && record.header.well_formed() && check_log_name(record.camera) &&
+          plausible_time(ClusterTime(wall.time_since_epoch()))) {
+        if (is_draft(record.header) && !drafts_have_places) record.header.run = run_of_take(record.header.run);
+        take({std::move(record), std::min(start, cursor.end - 1), head.cluster, index->key.value, wall});
       } else {
         ++findings_.damaged_batches;
       }
@@ -89,7 +105,10 @@ void SpoolScan::take(Found found) {
   } else if (record.draft_at == 0) {
     if (is_draft(record.header)) drafts_.emplace(std::pair(found.offset, record.camera), findings_.entries.size());
     findings_.entries.push_back(std::move(found));
-  } else if (const auto [draft, end] = drafts_.equal_range({record.draft_at, record.camera}); draft != end) {
+  } else if (const auto [draft, end] =
+                 drafts_.equal_range({record.draft_at, std::string(camera_of_log(record.camera))});
+             draft != end) {
+    findings_.entries[draft->second].record.camera = record.camera;
     findings_.entries[draft->second].record.header = record.header;
     findings_.entries[draft->second].cluster = found.cluster;
     drafts_.erase(draft);

@@ -18,6 +18,7 @@ class SpoolScan {
     uint64_t offset = 0;
     uint64_t cluster = 0;
     uint64_t key = 0;
+    WallTime time_of_day{};  // of its instant, if that was known
   };
   struct Tail {
     uint64_t used = 0;

@@ -60,12 +60,8 @@ inline constexpr Duration kHeadStart = 3s;
 inline constexpr Duration kOrphanCaution = 3500ms;
 inline constexpr Duration kOrphanSlack = 250ms;
 // The time of day dates them, and it may have been set since. A longer pause than the first of these is not believed,
-// for no recorder would still be waiting. Nor is one over the second, if it puts them before the camera's earlier
-// frames.
+// since it could put them outside the history. Nor is one over the second, if it puts them before the spool's others.
 inline constexpr Duration kLongestOrphanPause = kDefaultHistory;
 inline constexpr Duration kShortOrphanPause = 2500ms;
-// Once another agent has had the camera's name for this long, only those from before its time are saved. A dead one's
-// hold ends sooner.
-inline constexpr Duration kRefusalIsFinal = 5s;
 
 }  // namespace framealign::uplink

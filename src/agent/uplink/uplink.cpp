@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
 
+#include "agent/uplink/forgotten_time.h"
 #include "agent/uplink/timing.h"
 #include "cluster/links/placement.h"
 
@@ -36,34 +36,45 @@ class Uplink::Log : public CameraLog {
   Log(const Log&) = delete;
   Log& operator=(const Log&) = delete;
   ~Log() override {
-    camera_.observer = nullptr;
+    for (CameraUplink* log : logs_) log->observer = nullptr;
     camera_.drafts.orphan_all();
   }
 
-  RunId begin_run() override { return uplink_.begin_run(camera_); }
+  BegunRun begin_run(const RunPlan& plan) override {
+    const BegunRun run = uplink_.begin_run(camera_, plan);
+    open_ = &uplink_.log_for(camera_, run);
+    open_->observer = camera_.observer;
+    if (std::ranges::find(logs_, open_) == logs_.end()) logs_.push_back(open_);
+    return run;
+  }
   RunId last_run() const override { return camera_.lease.last_run(); }
-  void append(Entry entry, MachineTime arrived, std::optional<RunId> drafted_as) override {
-    uplink_.append(camera_, std::move(entry), arrived, drafted_as);
+  void append(Entry entry, MachineTime arrived, bool was_draft) override {
+    uplink_.append(camera_, *open_, std::move(entry), arrived, was_draft);
   }
+  RunId reserve_run() override { return uplink_.reserve_run(camera_); }
   void note_unplaced(const EntryHeader& header, const CaptureTime& capture) override {
-    uplink_.restamper_.note_unplaced(camera_.name, header, capture);
+    uplink_.restamper_.note_unplaced(open_->name, header, capture);
   }
-  ClusterTime restamped_until() const override { return uplink_.restamper_.restamped_until(camera_.name); }
+  ClusterTime restamped_until() const override { return uplink_.restamper_.restamped_until(open_->name); }
   void add_draft(Entry draft, MachineTime arrived) override { camera_.drafts.add(std::move(draft), arrived); }
-  bool note_dropped(RunId take, Cause cause) override {
-    const bool kept = camera_.drafts.note_dropped(take, cause);
+  bool note_dropped(RunId run, Cause cause) override {
+    const bool kept = camera_.drafts.note_dropped(run, cause);
     uplink_.dropped_frames_ += !kept && cause == Cause::no_room ? 1 : 0;
     return kept;
   }
-  void note_overflow(Range frames) override { uplink_.tell_dropped(camera_, frames); }
+  void note_overflow(Range frames) override { uplink_.tell_dropped(*open_, frames); }
   bool has_yet_to_save(Range frames) const override {
-    const std::optional<Range> unsaved = camera_.outbox.unsaved().first_from(frames.start());
-    return unsaved && unsaved->start() < frames.limit();
+    return std::ranges::any_of(logs_, [&](const CameraUplink* log) {
+      const std::optional<Range> unsaved = log->outbox.unsaved().first_from(frames.start());
+      return unsaved && unsaved->start() < frames.limit();
+    });
   }
 
  private:
   Uplink& uplink_;
   CameraUplink& camera_;
+  std::vector<CameraUplink*> logs_{&camera_};  // that it has written to
+  CameraUplink* open_ = &camera_;              // the open run's
 };
 
 Uplink::Uplink(Host& host, Hello hello, SourceId source, const View& view, ClusterClock& clock, BacklogLimit backlog,
@@ -77,7 +88,7 @@ Uplink::Uplink(Host& host, Hello hello, SourceId source, const View& view, Clust
         return std::make_unique<StoreLink>(host_, address, hello_, *observer);
       }),
       announcer_(source, hello_.name, book_, view, stores_),
-      keeper_(host, spool, backlog, outboxes_, drafts_, std::bind_front(&Uplink::on_dropped, this)),
+      keeper_(host, spool, backlog, view, outboxes_, drafts_, std::bind_front(&Uplink::on_dropped, this)),
       last_saved_(host.now()),
       timer_(host.make_timer([this] { tick(); })) {
   hello_.purpose = Purpose::publish;
@@ -89,14 +100,13 @@ Uplink::CameraUplink& Uplink::camera_named(const std::string& name) {
   const uint32_t slot = ++last_slot_;
   const auto on_entry = [this, name](const EntryHeader& header) { book_.note_entry(name, header, view_, host_.now()); };
   const auto on_loaded = [this] { sender_.send_all(); };
-  CameraUplink& camera = cameras_
-                             .emplace(slot, CameraUplink{name,
-                                                         nullptr,
-                                                         {host_, slot, name},
-                                                         {slot, spool_, on_entry, on_loaded},
-                                                         {host_, spool_, name},
-                                                         host_.now()})
-                             .first->second;
+  CameraUplink& camera =
+      cameras_
+          .emplace(slot,
+                   CameraUplink{
+                       name, nullptr, {host_, slot, name}, {slot, spool_, on_entry, on_loaded}, {host_, spool_, name}})
+          .first->second;
+  if (is_off_air_log(name)) camera.outbox.keep_off_air();
   outboxes_[name] = &camera.outbox;
   drafts_[name] = &camera.drafts;
   sender_.on_cameras();
@@ -120,33 +130,50 @@ std::optional<Spool::Cluster> Uplink::cluster_in_reach() const {
 void Uplink::take_over_spool() {
   if (spool_ == nullptr) return;
   spool_->maintain(cluster_in_reach());
+  if (spool_->left_behind().empty()) return;
+  const MachineTime now = host_.now();
+  std::optional<ClockReading> reading = clock_.at(now);
+  // The first reading, which is a moment away, tells whether the cluster has forgotten the spool's times.
+  if (!reading && view_.era != 0 && clock_.expects_lock()) return;
+  if (reading) {
+    reading->era = std::max(reading->era, view_.era);
+    spools_lead_ = std::max(spools_lead_, lead_of(spool_->left_behind(), *reading, now - began_));
+  }
   // A link has room for as many of these again as an agent may open. The others wait for a slot.
   for (auto next = spool_->left_behind().begin(); next != spool_->left_behind().end();) {
     const std::string name = (next++)->first;
-    if (outboxes_.contains(name) || cameras_.size() - opened_here_ < kMaxCamerasPerAgent)
-      recover(camera_named(name), spool_->take(name));
+    if (!outboxes_.contains(name) && cameras_.size() - opened_here_ >= kMaxCamerasPerAgent) continue;
+    Spool::Entries entries = spool_->take(name);
+    if (reading) {
+      for (auto& [log, ahead] : take_runs_ahead(entries, *reading, spools_lead_)) {
+        host_.count("spool_ahead_saved_off_air");
+        recover(camera_named(log), std::move(ahead));
+      }
+    }
+    if (!entries.empty()) recover(camera_named(name), std::move(entries));
   }
 }
 
 void Uplink::recover(CameraUplink& camera, Spool::Entries entries) {
   const auto drafts = std::ranges::partition(entries, [](const auto& found) { return !is_draft(found.record.header); });
-  camera.drafts.recover({drafts.begin(), drafts.end()}, began_);
+  const Spool::Entries orphans(drafts.begin(), drafts.end());
   entries.erase(drafts.begin(), drafts.end());
-  RunId last_run = 0;
   ClusterTime last_time{};
-  std::set<RunId> runs;
+  std::map<RunId, DayAnchor> runs;
   for (const SpoolScan::Found& found : entries) {
     const EntryHeader& header = found.record.header;
-    runs.insert(header.run);
-    last_run = std::max(last_run, header.run);
+    if (DayAnchor& day = runs[header.run]; day.wall == WallTime{}) day = {header.instant, found.time_of_day};
     last_time = std::max(last_time, header.instant);
-    // Stores refuse a later era than their own, so a cluster that has forgotten it must be told.
+    // A cluster that has no time yet then begins above them.
     clock_.note_used(header.era, header.instant);
   }
-  camera.lease.inherit(last_run, last_time);
+  camera.lease.inherit(runs.empty() ? 0 : runs.rbegin()->first);
+  camera.drafts.recover(orphans, began_, last_time);
   camera.outbox.recover(std::move(entries));
-  for (const RunId run : runs) book_.cut_short_if_open(camera.name, run, began_by(host_.now()));
-  if (camera.drafts.has_orphans()) camera.lease.ask_for_name();
+  for (const auto& [run, day] : runs) {
+    book_.cut_short_if_open(camera.name, run, began_by(host_.now()));
+    book_.note_day(camera.name, run, day, view_);
+  }
   last_saved_ = host_.now();
 }
 
@@ -165,11 +192,54 @@ Result<std::unique_ptr<CameraLog>> Uplink::open(const std::string& name, CameraL
   return std::make_unique<Log>(*this, camera);
 }
 
-RunId Uplink::begin_run(CameraUplink& camera) {
-  camera.run_is_open = true;
-  const RunId run = camera.lease.begin_run();
-  book_.begin(camera.name, run, {}, through(host_.now()), host_.now());
+ClusterTime Uplink::best_time() const {
+  const std::optional<ClockReading> reading = clock_.at(host_.now());
+  return reading ? reading->estimate : ClusterTime(host_.wall_now().time_since_epoch());
+}
+
+void Uplink::note_tenure(RunId run) {
+  if (spool_ != nullptr && spool_->lineage() != nullptr) spool_->lineage()->note_tenure(run);
+}
+
+RunId Uplink::reserve_run(CameraUplink& camera) {
+  const SpoolLineage* lineage = spool_ != nullptr ? spool_->lineage() : nullptr;
+  const RunId run = camera.lease.reserve_run(best_time(), lineage != nullptr ? lineage->last_tenure() : 0);
+  note_tenure(run);
   return run;
+}
+
+// All of a run goes to one log, whether its take or the spool has it.
+bool Uplink::goes_on_air(CameraUplink& camera, RunId run) {
+  const bool has_tenure = camera.lease.has_tenure_of(run);
+  return camera.reserved_on_air.try_emplace(run, has_tenure).first->second && has_tenure;
+}
+
+BegunRun Uplink::begin_run(CameraUplink& camera, const RunPlan& plan) {
+  CameraNameLease& lease = camera.lease;
+  BegunRun run{plan.reserved, plan.may_be_on_air && lease.state() == ClaimState::granted};
+  if (plan.reserved != 0) {
+    if (!run.on_air) camera.reserved_on_air.try_emplace(run.id, false);
+    run.on_air = goes_on_air(camera, run.id);
+    lease.give_up_reserved_tenure();
+  }
+  if (run.on_air) {
+    run.id = lease.begin_run(plan.reserved);
+    note_tenure(run.id);
+  } else {
+    if (run.id == 0) run.id = lease.next_off_air_run(best_time());
+    host_.count("run_off_air");
+  }
+  book_.begin(log_for(camera, run).name, run.id, plan.follows, through(host_.now()), host_.now());
+  // Its newest frames leave first. A reader that found those of an unlisted run would take the rest to be lost.
+  announce_soon_->set(host_.now());
+  return run;
+}
+
+Uplink::CameraUplink& Uplink::log_for(CameraUplink& camera, BegunRun run) {
+  if (run.on_air) return camera;
+  CameraUplink& log = camera_named(log_name(camera.name, run.id, false));
+  log.lease.inherit(run.id);
+  return log;
 }
 
 // Errs late, by more than any crystal drifts.
@@ -200,20 +270,22 @@ Announcer::Outlook Uplink::outlook(MachineTime now) const {
           .through = std::min(through(now), book_.open_runs_through(now))};
 }
 
-void Uplink::append(CameraUplink& camera, Entry entry, MachineTime arrived, std::optional<RunId> drafted_as) {
+void Uplink::announce(MachineTime now) {
+  for (const auto& [slot, log] : cameras_) book_.note_unsaved(log.name, log.outbox.unsaved());
+  announcer_.maintain(outlook(now), now);
+}
+
+void Uplink::append(CameraUplink& camera, CameraUplink& log, Entry entry, MachineTime arrived, bool was_draft) {
   const MachineTime now = host_.now();
-  if (camera.outbox.unsaved().empty()) last_saved_ = now;
-  camera.run_is_open = entry.header.kind != EntryKind::end;
-  if (drafted_as) {
-    camera.drafts.number(*drafted_as, entry.header, camera.outbox);
-    // Those that wait for the spool are told of together, at the next tick.
-    if (now - arrived < kMaxLiveAge) tell_new_numberings(camera);
+  if (log.outbox.unsaved().empty()) last_saved_ = now;
+  if (was_draft) {
+    camera.drafts.give_times(entry.header, {log.name, log.outbox});
   } else {
     sender_.note_input(entry.payload.size());
-    if (entry.header.kind == EntryKind::end) restamper_.note_end(camera.name, entry.header);
-    camera.outbox.append(std::move(entry), arrived, now);
+    if (entry.header.kind == EntryKind::end) restamper_.note_end(log.name, entry.header);
+    log.outbox.append(std::move(entry), arrived, now);
   }
-  sender_.on_append(camera.outbox);
+  sender_.on_append(log.outbox);
 }
 
 void Uplink::on_view() {
@@ -258,8 +330,6 @@ void Uplink::route(CameraUplink& camera, MachineTime now) {
 void Uplink::bring_up_to_date(CameraUplink& camera, StoreLink& store) {
   if (!camera.lease.may_write_to(store)) return;
   for (const Range& range : camera.dropped.ranges()) store.send(Dropped{{camera.outbox.slot(), range}});
-  if (const std::span<const Numbering> all = camera.drafts.numberings(); !all.empty())
-    store.send(Account{camera.outbox.slot(), camera.told, {{all.begin(), all.end()}}});
   camera.told = {};
 }
 
@@ -351,50 +421,28 @@ void Uplink::tick() {
   if (assess_stores(now)) route_all();
   take_over_spool();
   maintain_cameras(now);
-  announcer_.maintain(outlook(now), now);
+  announce(now);
   answer_for_earlier_agents();
   restamper_.maintain(std::ranges::any_of(stores_, [](const auto& item) { return item.second->up(); }));
   keeper_.maintain(view_.members.size() < kCopies);
   sender_.review(std::max(lag_of_best_stores(now) - distance(now), 0ns));
 }
 
-// Orphans come before the camera's own runs, though the spool may be read only after those have begun.
-void Uplink::maintain_drafts(CameraUplink& camera, const std::optional<ClockReading>& reading, MachineTime now) {
-  const ClaimState state = camera.lease.state();
-  if (state != ClaimState::refused) camera.last_unrefused = now;
-  if (!camera.drafts.has_orphans() || !reading || state == ClaimState::pending) return;
-  CameraNameLease& lease = camera.lease;
-  const ClockReading then = by_earliest_era(clock_, *reading, began_, now);
-  camera.drafts.forget_saved(lease.saved_drafts());
-  camera.drafts.sift_refused(then, std::bind_front(&CameraNameLease::precedes_rival, &lease));
-  if (!camera.drafts.has_orphans()) return;
-  const bool earlier = lease.has_earlier_runs();
-  if (state == ClaimState::granted && (earlier || !camera.run_is_open)) {
+// An earlier agent's need no name. Its own go where the rest of their run does, which the stores' answers decide.
+void Uplink::save_orphans(CameraUplink& camera, const ClockReading& reading, MachineTime now) {
+  while (camera.drafts.has_orphans()) {
+    const auto [run, is_inherited] = camera.drafts.first_orphan_run();
+    const bool has_take = !is_inherited && camera.observer != nullptr;
+    if (has_take && camera.lease.state() == ClaimState::pending) return;
+    CameraUplink& log = log_for(camera, {run, has_take && goes_on_air(camera, run)});
+    const std::optional<DayAnchor> day =
+        camera.drafts.save_first_orphan_run({log.name, log.outbox}, by_earliest_era(clock_, reading, began_, now));
     host_.count("spool_orphans_saved");
-    camera.drafts.date_orphans(then, lease.earlier_frames_until());
-    camera.drafts.save_orphans(camera.outbox, then,
-                               [&] { return earlier ? lease.begin_earlier_run() : lease.begin_run(); });
     last_saved_ = now;
-  } else if (now - camera.last_unrefused > uplink::kRefusalIsFinal) {
-    save_orphans_before_rival(camera, then);
+    if (!day || has_take) continue;
+    book_.cut_short_if_open(log.name, run, is_inherited ? began_by(now) : reading.latest());
+    book_.note_day(log.name, run, *day, view_);
   }
-}
-
-// The others came while another agent had the name, and would have been refused if this one had been in reach.
-void Uplink::save_orphans_before_rival(CameraUplink& camera, const ClockReading& now) {
-  CameraNameLease& lease = camera.lease;
-  const uint64_t dropped = camera.drafts.sift_orphans(now, std::bind_front(&CameraNameLease::precedes_rival, &lease));
-  dropped_frames_ += dropped;
-  if (dropped > 0) {
-    host_.log(Severity::warning, fmt::format("camera {}: {} frames that were waiting for its name are given up: {}",
-                                             camera.name, dropped, lease.reason()));
-  }
-  if (!camera.drafts.has_orphans()) return;
-  host_.count("spool_orphans_saved_before_rival");
-  RunId next = lease.run_before_rival(camera.drafts.first_orphan_arrived(now));
-  const uint64_t tenure = tenure_of(next);
-  camera.drafts.save_orphans(camera.outbox, now, [&] { return tenure_of(next) == tenure ? next++ : 0; });
-  last_saved_ = host_.now();
 }
 
 void Uplink::maintain_cameras(MachineTime now) {
@@ -412,19 +460,19 @@ void Uplink::maintain_cameras(MachineTime now) {
       camera.must_tell_state = true;
       route(camera, now);  // a grant opens the stores that have yet to answer too
     }
-    maintain_drafts(camera, reading, now);
+    if (camera.lease.state() == ClaimState::forbidden) camera.drafts.drop_own_orphans();
+    if (reading) save_orphans(camera, *reading, now);
     if (std::exchange(camera.must_tell_state, false) && camera.observer != nullptr) {
       camera.observer->on_claim(camera.lease.state(), camera.lease.reason());
     }
-    tell_new_numberings(camera);
     camera.outbox.maintain(now, at_risk);
-    book_.note_unsaved(camera.name, camera.outbox.unsaved());
     const bool finished = knows_all && camera.observer == nullptr && camera.outbox.empty() && camera.drafts.empty();
     if (knows_all) tell_outstanding(camera, now, finished);
     if (!finished) {
       ++next;
       continue;
     }
+    book_.note_unsaved(camera.name, {});
     camera.lease.release();
     opened_here_ -= camera.opened_here ? 1 : 0;
     outboxes_.erase(camera.name);
@@ -438,6 +486,7 @@ bool Uplink::holds_earlier_frames() const {
   if (spool_ != nullptr && (spool_->may_have_more() || spool_->untaken_frames() > 0)) return true;
   return std::ranges::any_of(cameras_ | std::views::values, [](const CameraUplink& camera) {
     const RangeSet& unsaved = camera.outbox.unsaved();
+    if (is_off_air_log(camera.name)) return false;
     return camera.drafts.has_orphans() ||
            (!unsaved.empty() && tenure_of(unsaved.ranges().front().run) != tenure_of(camera.lease.run()));
   });
@@ -455,11 +504,6 @@ void Uplink::tell_stores(const CameraUplink& camera, const T& message) {
   for (const auto& [name, store] : stores_) {
     if (camera.lease.may_write_to(*store)) store->send(message);
   }
-}
-
-void Uplink::tell_new_numberings(CameraUplink& camera) {
-  if (const std::span<const Numbering> news = camera.drafts.take_new_numberings(); !news.empty())
-    tell_stores(camera, Account{camera.outbox.slot(), camera.told, {{news.begin(), news.end()}}});
 }
 
 // An old word is still true, and only has recorders wait longer.

@@ -38,19 +38,19 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   uint64_t unspooled_frames() const;
 
  private:
+  // One log: a camera's own, or one of its off-air ones.
   struct CameraUplink {
     std::string name;
     CameraLog::Observer* observer = nullptr;  // null once the log is closed
     CameraNameLease lease;
     Outbox outbox;
     Drafts drafts;
-    MachineTime last_unrefused;
     RangeSet dropped;
     Outstanding told;
     MachineTime told_at;
     bool must_tell_state = false;
-    bool run_is_open = false;
-    bool opened_here = false;  // otherwise it is only in the spool
+    std::map<RunId, bool> reserved_on_air;  // for each reserved run, once that is decided
+    bool opened_here = false;               // otherwise it is off air, or only in the spool
   };
   class Log;
 
@@ -65,22 +65,26 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   void take_over_spool();
   void recover(CameraUplink& camera, Spool::Entries entries);
   static void bring_up_to_date(CameraUplink& camera, StoreLink& store);
-  void tell_new_numberings(CameraUplink& camera);
   void tell_outstanding(CameraUplink& camera, MachineTime now, bool at_once);
   template <class T>
   void tell_stores(const CameraUplink& camera, const T& message);
   void on_dropped(const Outbox& outbox, const RangeSet& dropped);
   void tell_dropped(CameraUplink& camera, Range frames);
-  void save_orphans_before_rival(CameraUplink& camera, const ClockReading& now);
-  void maintain_drafts(CameraUplink& camera, const std::optional<ClockReading>& reading, MachineTime now);
+  static bool goes_on_air(CameraUplink& camera, RunId run);
+  void save_orphans(CameraUplink& camera, const ClockReading& reading, MachineTime now);
   void maintain_cameras(MachineTime now);
   bool holds_earlier_frames() const;
   void answer_for_earlier_agents();
-  void append(CameraUplink& camera, Entry entry, MachineTime arrived, std::optional<RunId> drafted_as);
-  RunId begin_run(CameraUplink& camera);
+  void append(CameraUplink& camera, CameraUplink& log, Entry entry, MachineTime arrived, bool was_draft);
+  ClusterTime best_time() const;
+  void note_tenure(RunId run);
+  RunId reserve_run(CameraUplink& camera);
+  BegunRun begin_run(CameraUplink& camera, const RunPlan& plan);
+  CameraUplink& log_for(CameraUplink& camera, BegunRun run);
   ClusterTime began_by(MachineTime now) const;
   ClusterTime through(MachineTime now) const;
   Announcer::Outlook outlook(MachineTime now) const;
+  void announce(MachineTime now);
   Duration distance(MachineTime now);
   void tick();
   bool assess_stores(MachineTime now);
@@ -102,6 +106,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   Sender sender_{host_, clock_, stores_, outboxes_};
   BacklogKeeper keeper_;
   Restamper restamper_{host_, clock_, view_, spool_, outboxes_};
+  Duration spools_lead_{};  // over the cluster's time; one figure for all cameras keeps them together
   size_t opened_here_ = 0;
   uint32_t last_slot_ = 0;
   uint64_t dropped_frames_ = 0;
@@ -112,6 +117,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   Duration distance_{};
   MachineTime next_distance_check_;
   std::unique_ptr<Timer> timer_;
+  std::unique_ptr<Timer> announce_soon_ = host_.make_timer([this] { announce(host_.now()); });
 };
 
 }  // namespace framealign

@@ -19,11 +19,15 @@ void remove_from(Map& sets, SourceId source, uint64_t id) {
   if (found->second.empty()) sets.erase(found);
 }
 
-const RunProgress* progress_of(const KnownSource& source, const ManifestRun& run) {
-  const auto found = std::ranges::find_if(source.watermark.progress, [&](const RunProgress& progress) {
-    return progress.run == run.run && progress.camera == run.camera;
-  });
-  return found == source.watermark.progress.end() ? nullptr : &*found;
+// A source that saves one run in two logs tells of each.
+RunProgress progress_of(const KnownSource& source, const ManifestRun& run) {
+  RunProgress all;
+  for (const RunProgress& progress : source.watermark.progress) {
+    if (progress.run != run.run || progress.camera != run.camera) continue;
+    all.entries = std::max(all.entries, progress.entries);
+    all.unsaved.insert(all.unsaved.end(), progress.unsaved.begin(), progress.unsaved.end());
+  }
+  return all;
 }
 
 auto seniority(const Manifest& manifest) { return std::pair(manifest.generation, manifest.source); }
@@ -194,9 +198,8 @@ RunStanding Catalog::standing_of(const std::vector<Listing>& listings) const {
   const Listing* speaker = nullptr;
   for (const Listing& listing : listings) {
     const ManifestRun& run = *listing.run;
-    const RunProgress* progress = progress_of(*listing.source, run);
-    const uint64_t counted = progress != nullptr ? progress->entries : 0;
-    const uint64_t entries = run.open() ? counted : run.end;
+    const RunProgress progress = progress_of(*listing.source, run);
+    const uint64_t entries = run.open() ? progress.entries : run.end;
     standing.entries = std::max(standing.entries, entries);
     standing.logs.push_back(log_name(run));
     if (is_replaced(listing)) continue;
@@ -205,9 +208,8 @@ RunStanding Catalog::standing_of(const std::vector<Listing>& listings) const {
       speaker = &listing;
     if (run.saved || !is_open(listing.source->manifest.source)) continue;
     standing.may_grow |= run.open();
-    standing.to_come.add({run.run, counted, entries});
-    if (progress == nullptr) continue;
-    for (const Range& unsaved : progress->unsaved) standing.to_come.add(unsaved);
+    standing.to_come.add({run.run, progress.entries, entries});
+    for (const Range& unsaved : progress.unsaved) standing.to_come.add(unsaved);
   }
   invariant(speaker != nullptr);
   standing.listed = *speaker->run;

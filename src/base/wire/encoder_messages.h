@@ -97,8 +97,8 @@ struct CameraState {
   FRAMEALIGN_FIELDS(slot, condition, reason)
 };
 
-// The frame has its name. This leaves the agent before the frame does. A run starts at a keyframe; frames that the
-// agent does not take get no answer.
+// The frame has its name. This leaves the agent before the frame does. A camera starts at a keyframe; frames that
+// the agent does not take get no answer.
 struct FrameTaken {
   static constexpr auto kType = MessageType::frame_taken;
   uint32_t slot = 0;
@@ -106,7 +106,8 @@ struct FrameTaken {
   RunId run = 0;
   uint64_t seq = 0;
   uint64_t index = 0;
-  FRAMEALIGN_FIELDS(slot, tag, run, seq, index)
+  bool on_air = true;  // otherwise it is saved for recordings, and no live output hears of it
+  FRAMEALIGN_FIELDS(slot, tag, run, seq, index, wire::kMayEnd, on_air)
 };
 
 // Two nodes hold indexes [first, end) on disk. Ranges may come in any order.

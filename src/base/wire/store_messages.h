@@ -56,10 +56,8 @@ struct ClaimAnswer {
   ClaimVerdict verdict = ClaimVerdict::granted;
   RunId newest_run = 0;
   std::string reason;
-  wire::Appended namesake;                 // 1 if an agent of the asker's own name has taken it
-  wire::Appended newest_ns;                // the time of the camera's last frame at this store
-  wire::AppendedList<Range> saved_drafts;  // to one that only asks: those of Account's that it has had on disk
-  FRAMEALIGN_FIELDS(slot, run, verdict, newest_run, reason, namesake, newest_ns, saved_drafts)
+  wire::Appended namesake;  // 1 if an agent of the asker's own name has taken it
+  FRAMEALIGN_FIELDS(slot, run, verdict, newest_run, reason, namesake)
 };
 
 // Gives up the name and frees the slot.
@@ -98,23 +96,12 @@ struct Expect {
   FRAMEALIGN_FIELDS(slot, position)
 };
 
-// The places that spooled drafts were given in the log. A draft's `run` stands for its take.
-struct Numbering {
-  static constexpr size_t kMostKept = 256;  // of one camera
-  Range drafts;
-  Position first;
-  FRAMEALIGN_FIELDS(drafts, first)
-
-  Range entries() const { return {first.run, first.index, first.index + drafts.size()}; }
-};
-
 // About once a second.
 struct Account {
   static constexpr auto kType = MessageType::account;
   uint32_t slot = 0;
   Outstanding outstanding;
-  wire::AppendedList<Numbering> numbered;  // since the last one; the agent's own disk may never take note of them
-  FRAMEALIGN_FIELDS(slot, outstanding, numbered)
+  FRAMEALIGN_FIELDS(slot, outstanding)
 };
 
 // The agent's backlog overflowed, and these will never come.

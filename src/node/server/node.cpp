@@ -54,7 +54,6 @@ class ClusterNode final : public Node {
                                       .enrolment = facts_.get().enrolment};
     store_.note_skips(facts_.get().skips);
     store_.agents().read_from(facts_.get(), host_.now());
-    recall_numbered_drafts();
     store_.recall(facts_.get().tenants);
     return Conductor::start(host_, conducting, [this](const View& view) { on_view(view); })
         .and_then([this](std::unique_ptr<Conductor> conductor) {
@@ -93,7 +92,7 @@ class ClusterNode final : public Node {
   CameraList cameras_since(ClusterTime time) override {
     CameraList list;
     for (const StoredCamera& camera : store_.cameras()) {
-      if (camera.last_time() >= time) list.names.push_back(camera.name);
+      if (camera.last_time() >= time && !is_off_air_log(camera.name)) list.names.push_back(camera.name);
     }
     const MachineTime now = host_.now();
     store_.agents().edition(now);
@@ -151,7 +150,6 @@ class ClusterNode final : public Node {
     catalog_.take_over();
     conductor_->note_stored(store_.ring().era(), store_.ring().newest());
     conductor_->note_skips(store_.ring().skips());
-    for (StoredCamera& camera : store_.cameras()) camera.drafts.assume_saved({});
     scrub_.emplace(host_, store_);
     repair_.emplace(host_, store_, facts_, view_, options_.name);
     catch_up_.emplace(host_, store_, *repair_, facts_, view_, Hello{.name = options_.name, .instance = instance_});
@@ -247,7 +245,6 @@ class ClusterNode final : public Node {
     if (catch_up_ && !is_adopting && conductor_->could_take_over() && catch_up_->try_to_finish()) catch_up_.reset();
     remember_enrolment();
     remember_members();
-    if (repair_) remember_numbered_drafts();
     board_.forget_old();
     remember_agents();
     if (host_.now() - view_offered_at_ > kViewRenewal && conductor_->view_is_current()) offer_view();
@@ -280,28 +277,6 @@ class ClusterNode final : public Node {
       facts.members_as_of = now->estimate;
       facts.replaced_seats = conductor_->replaced_seats();
     });
-  }
-
-  void remember_numbered_drafts() {
-    std::vector<CameraNumberings> all;
-    for (const StoredCamera& camera : store_.cameras()) {
-      if (camera.saved.empty()) continue;
-      std::vector<Numbering> numberings = camera.drafts.numberings_from(camera.saved.ranges().front().run);
-      if (!numberings.empty())
-        all.push_back({camera.name, std::move(numberings), camera.drafts.ever_saved(camera.saved)});
-    }
-    if (wire::encode(all) != wire::encode(facts_.get().numbered_drafts))
-      facts_.change([&](Facts& facts) { facts.numbered_drafts = std::move(all); });
-  }
-
-  void recall_numbered_drafts() {
-    for (const auto& [name, numberings, saved] : facts_.get().numbered_drafts) {
-      const Result<StoredCamera*> camera = store_.open_camera(name, Store::Use::writing);
-      if (!camera) continue;
-      NumberedDrafts& drafts = (*camera)->drafts;
-      for (const Numbering& numbering : numberings) std::ignore = drafts.add(numbering);  // checked when it was told
-      drafts.assume_saved(saved);
-    }
   }
 
   bool enough_nodes_stay() const {

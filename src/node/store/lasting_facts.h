@@ -22,10 +22,11 @@ struct MemberDisk {
   bool operator==(const MemberDisk&) const = default;
 };
 
-struct CameraNumberings {
+// Earlier releases kept these, and nothing uses them now.
+struct UnusedNumberings {
   std::string camera;
-  std::vector<Numbering> numberings;
-  std::vector<Range> saved;  // of those drafts
+  std::vector<std::array<std::byte, 40>> numberings;
+  std::vector<Range> saved;
   FRAMEALIGN_FIELDS(camera, numberings, saved)
 };
 
@@ -57,14 +58,14 @@ struct Facts {
   std::vector<Tenant> tenants;
 
   std::vector<Member> replaced_seats;
-  std::vector<CameraNumberings> numbered_drafts;
+  std::vector<UnusedNumberings> unused;
 
   conductor::Enrolment enrolment;
   FRAMEALIGN_FIELDS(day, wire::kMayEnd, cluster, former_clusters, wire::kMayEnd, day_lines, skips, wire::kMayEnd,
                     is_keyless, members, members_as_of, member_disks, has_lost_history, found_until, wire::kMayEnd,
                     agents, wire::kMayEnd, succession, wire::kMayEnd, agent_instances, departed_agents, wire::kMayEnd,
-                    knows_no_past, wire::kMayEnd, tenants, wire::kMayEnd, replaced_seats, numbered_drafts,
-                    wire::kMayEnd, enrolment, wire::kMayEnd)
+                    knows_no_past, wire::kMayEnd, tenants, wire::kMayEnd, replaced_seats, unused, wire::kMayEnd,
+                    enrolment, wire::kMayEnd)
 };
 
 // Keeps the facts in the disk's side file. Each change is written in the background, and again until that succeeds.

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/core/limits.h"
+#include "base/wire/manifest.h"
 
 namespace framealign {
 namespace {
@@ -24,7 +25,8 @@ static_assert(kMaxFrameBytes + kMostDigestBytes + Disk::kBlockBytes <= kSegmentB
 
 // With its share of the batch's index.
 uint64_t cost_of(const Entry& entry) {
-  static const size_t kOverhead = kRecordHeaderBytes + wire::encoded_size(RecordSummary{}) + kMaxNameBytes;
+  static const size_t kOverhead = kRecordHeaderBytes + wire::encoded_size(RecordSummary{}) +
+                                  log_name(std::string(kMaxNameBytes, ' '), 1, false).size();
   return kOverhead + entry.payload.size();
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/core/limits.h"
+#include "base/wire/manifest.h"
 
 namespace framealign {
 namespace {
@@ -64,7 +65,7 @@ StoredCamera& Store::add_camera(const std::string& name) {
 Result<StoredCamera*> Store::open_camera(const std::string& name, Use use) {
   StoredCamera* camera = find_camera(name);
   if (camera == nullptr) {
-    if (auto valid = check_name(name); !valid) return failure("{}", valid.error());
+    if (auto valid = check_log_name(name); !valid) return failure("{}", valid.error());
     // The two kinds of name are counted apart, so that neither can crowd out the other.
     if (use == Use::reading_many && by_name_.size() - written_names_ >= kMaxCamerasPerNode)
       return failure("outputs already wait at this node for {} cameras that it does not know", kMaxCamerasPerNode);
@@ -440,7 +441,6 @@ void Store::on_declined(std::span<const Ring::Write> writes) {
 void Store::on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) {
   StoredCamera& camera = cameras_[camera_id];
   camera.forget_copies_in(segment, entries);
-  camera.drafts.note_overwriting(entries);
   unreadable_.erase(unreadable_.lower_bound({camera_id, entries.start()}),
                     unreadable_.lower_bound({camera_id, entries.limit()}));
   RangeSet gone;
@@ -564,7 +564,8 @@ StoreReport Store::report() const {
   report.commit_time = ring_.commit_time();
   report.oldest = ring_.oldest();
   report.horizon = ring_.horizon();
-  for (const StoredCamera& camera : cameras_) report.cameras += camera.last_time() ? 1 : 0;
+  for (const StoredCamera& camera : cameras_)
+    report.cameras += camera.last_time() && !is_off_air_log(camera.name) ? 1 : 0;
   return report;
 }
 

@@ -10,7 +10,6 @@
 #include "node/store/demand.h"
 #include "node/store/log_index.h"
 #include "node/store/name_claim.h"
-#include "node/store/numbered_drafts.h"
 #include "node/store/shelf.h"
 
 namespace framealign {
@@ -41,7 +40,6 @@ struct StoredCamera {
   // The offsets of entries that a start found more than once. Either may be the damaged one.
   std::multimap<Position, uint64_t> spare_copies;
   RangeSet dropped;
-  NumberedDrafts drafts;
   Outstanding outstanding;                // the word of the latest agent
   std::map<RunId, ClusterTime> run_ends;  // the last time of each of the latest runs, even once they are overwritten
   RunId ended_run = 0;                    // as in Presence

@@ -16,7 +16,11 @@ constexpr size_t kMaxDroppedRanges = 1024;
 constexpr Duration kExpectFor = 3s;  // by then the agent has sent it directly
 constexpr RunId kRunLimit = uint64_t{1} << 63;
 constexpr size_t kMostExpected = 16384;
-constexpr size_t kMaxAgentSlots = 2 * kMaxCamerasPerAgent;  // those that run, and those that its spool holds
+constexpr size_t kMaxAgentSlots = 4 * kMaxCamerasPerAgent;  // those that run and those in its spool, on and off air
+
+bool may_publish(const Link& link, const std::string& log) {
+  return link.peer().may(Action::publish, std::string(camera_of_log(log)));
+}
 
 std::string host_of(const Link& link) {
   const std::string peer = link.peer_address();
@@ -59,7 +63,7 @@ Result<WriterSession::Slot*> WriterSession::find_slot(uint32_t number) {
 }
 
 Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
-  if (from_agent_ && !link_.peer().may(Action::publish, claim.camera)) {
+  if (from_agent_ && !may_publish(link_, claim.camera)) {
     wire::send(link_, ClaimAnswer{claim.slot, claim.run, ClaimVerdict::forbidden, 0,
                                   fmt::format("this key may not publish the camera \"{}\"", claim.camera)});
     return {};
@@ -76,8 +80,6 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
   if (from_agent_) {
     if (!bound) store_.note_sender(camera, claimant_.writer, claim.slot);
     ClaimAnswer answer = camera.claim.decide(claim, claimant_, store_.listening_for() > kAgentSilence);
-    answer.newest_ns.value = static_cast<uint64_t>(camera.last_time().value_or(ClusterTime{}).time_since_epoch() / 1ns);
-    if (claim.run == 0) answer.saved_drafts.items = camera.drafts.ever_saved(camera.saved);
     wire::send(link_, answer);
     store_.note_tenants_changed();
     camera.tell_presence();
@@ -92,7 +94,7 @@ Result<> WriterSession::handle(const Release& release, Bytes& /*payload*/) {
     set_state(*(*bound)->camera, AgentState::released);
     store_.forget_sender(*(*bound)->camera, claimant_.writer, release.slot);
   }
-  if (from_agent_ && release.run != 0 && release.run < kRunLimit && link_.peer().may(Action::publish, release.camera)) {
+  if (from_agent_ && release.run != 0 && release.run < kRunLimit && may_publish(link_, release.camera)) {
     if (const Result<StoredCamera*> camera = store_.open_camera(release.camera, Store::Use::writing)) {
       (*camera)->claim.note_all_saved(claimant_, release.run);
       (*camera)->tell_presence();
@@ -111,7 +113,7 @@ void WriterSession::settle_earlier_agents(uint64_t predecessor) {
     if (!tenant.agent.shares_spool_with(claimant_) && !settled.contains(tenant.agent.instance)) continue;
     // One that is still heard is a clone behind the same address, unless its link has outlived it.
     const bool is_heard = !tenant.displaced && store_.find_camera(tenant.camera)->claim.state() == AgentState::alive;
-    if ((is_heard && tenant.agent.instance != predecessor) || !link_.peer().may(Action::publish, tenant.camera)) {
+    if ((is_heard && tenant.agent.instance != predecessor) || !may_publish(link_, tenant.camera)) {
       barred.insert(tenant.agent.instance);
     } else if (tenant.agent.instance != claimant_.instance) {
       settled.insert(tenant.agent.instance);
@@ -180,15 +182,10 @@ void WriterSession::confirm_expected() {
 
 // A displaced agent that comes back knows only of its own runs.
 Result<> WriterSession::handle(const Account& account, Bytes& /*payload*/) {
-  if (account.outstanding.ranges.size() > Outstanding::kMostRanges ||
-      account.numbered.items.size() > Numbering::kMostKept)
-    return failure("an account has too many ranges");
+  if (account.outstanding.ranges.size() > Outstanding::kMostRanges) return failure("an account has too many ranges");
   const Result<Slot*> slot = find_slot(account.slot);
   if (!slot) return tl::unexpected(slot.error());
   StoredCamera& camera = *(*slot)->camera;
-  for (const Numbering& numbering : account.numbered.items) {
-    if (auto added = camera.drafts.add(numbering); !added) return added;
-  }
   if (camera.claim.note_account(claimant_, account.outstanding)) store_.note_tenants_changed();
   if (tenure_of(account.outstanding.before.run) >= tenure_of(camera.outstanding.before.run))
     camera.outstanding = account.outstanding;

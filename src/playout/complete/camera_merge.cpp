@@ -254,7 +254,9 @@ CameraMerge::Outlook CameraMerge::outlook() {
     const auto aligned = std::ranges::find_if(steps, [&](const Step& step) {
       return step.entry != nullptr && step.entry->header.is_placed() && step.time > rules_.sealed;
     });
-    outlook.event = std::min(outlook.event, aligned != steps.end() ? aligned->time : steps.back().time);
+    // Times can fall along a run, where one agent timed a part of it and the next guessed the rest.
+    const ClusterTime last = std::max(steps.front().time, steps.back().time);
+    outlook.event = std::min(outlook.event, aligned != steps.end() ? aligned->time : last);
   }
   if (subscribed() && !can_drop) outlook.watermark = watermark();
   if (!announced_) outlook.event = std::min(outlook.event, windows_.back().from);
