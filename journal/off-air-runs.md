@@ -30,6 +30,13 @@ A run that cannot be on the air is saved in a log of its own, which is placed by
 | | The agent moves those frames back to before its own start, all by one amount, as `unsynced` | Kept. The spool has each frame's time of day, and the manifest gives it. |
 | The end of a crashed agent's waiting run | An `end` entry, as before | The agent may have gone on with that run, on a disk that took no note of it, so that index may be a frame. The manifest says `cut_short`. |
 
+## What the first version got wrong
+
+- A run was announced at the next tick, 50 ms after its newest frames had left. An agent that crashed in between left an unlisted run with a hole at its start, and a reader called the hole `lost`. It is now announced at once.
+- The agent no longer hears the stores' last time for the camera, so the rule that disbelieves a pause when the time of day has been set was removed. Two tests then lost 95% of their frames to a date before the recording.
+  The rule is back, and goes by the spool's other frames. With none there, a clock that is set forward by under 2 minutes in a crash dates the frames that much too early.
+- Where one agent timed a run's start and the next guessed the rest, times fall along the run. The complete output then made groups 1 ns apart for ever.
+
 ## What it costs
 
 A spare that runs beside the camera's owner is now saved and recorded all the time, so it takes as much room as the owner.

@@ -25,7 +25,7 @@ def check_acknowledged(ledger: Ledger, excuses: Excuses, verdict: Verdict) -> No
         for gop in gops:
             for frame in gop:
                 if frame.camera.spare and frame.sent.at < excuses.spare_may_start() - SECOND:
-                    verdict.expect("one owner", frame.taken is None, frame, "was taken from a second agent")
+                    verdict.expect("one owner", frame.taken is None, frame, "went on the air from a second agent")
                 elif frame.spooled:
                     recorders = [view for view in ledger.views if view.output.complete]
                     verdict.expect("spooled", any(frame in view.released or view.unsynced(frame) for view in recorders),

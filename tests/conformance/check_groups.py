@@ -23,7 +23,8 @@ def check_contents(ledger: Ledger, view: View, verdict: Verdict) -> None:
     for group in view.groups:
         for released in (*group.frames, *group.fed, *group.unaligned):
             frame = ledger.frames.get(released.hash)
-            sent_as = frame and frame.taken and (frame.camera.name, frame.taken.run, frame.taken.seq)
+            taken = frame and (frame.taken or (frame.off_air if view.output.complete else None))
+            sent_as = frame and taken and (frame.camera.name, taken.run, taken.seq)
             verdict.expect("exact", sent_as == released[:3], name, released, "was sent as", sent_as)
         for released in group.frames:
             if released.camera in group.late:

@@ -29,6 +29,7 @@ class Frame:
     camera: Camera
     machine: Machine
     taken: Taken | None = None
+    off_air: Taken | None = None  # In place of that, while another agent has the name.
     saved_at: int = NEVER
     ready_at: int = NEVER  # When the last frame of its bundle left the encoder.
     spooled: bool = False  # Its agent died, and left it on disk. Its encoder never hears that it is saved.
@@ -102,6 +103,9 @@ class Ledger:
         by_position = {}
         for taken in of_kind(Taken, rows):
             frame = self.frames[taken.hash]
+            if not taken.on_air:
+                frame.off_air = taken
+                continue
             frame.taken = taken
             by_position[frame.camera.name, taken.run, taken.position] = frame
         self.ack_times[machine.name] = sorted(saved.at for saved in of_kind(Saved, rows))

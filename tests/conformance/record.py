@@ -27,6 +27,7 @@ class Taken(NamedTuple):
     run: int
     seq: int
     position: int
+    on_air: int = 1
 
 
 class Saved(NamedTuple):

@@ -37,7 +37,7 @@ PROMISES = {
     "recorded": "{checked:,} saved frames at recorders, late and cut-off ones too",
     "no guess": "{checked:,} doubted frames kept out of groups",
     "subscriptions": "{checked:,} requests; slowest {worst}",
-    "one owner": "{checked:,} frames from a spare, refused while the first agent lived",
+    "one owner": "{checked:,} frames from a spare, kept off the air while the first agent lived",
     "auto delay": "{checked:,} steps, none sudden; it came to within {worst} of the slowest steady camera",
     "decode order": "{checked:,} checks of the decoder's feed",
     "instant picture": "{checked:,} cameras added in mid-GOP, each with a picture at once",

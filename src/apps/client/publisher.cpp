@@ -143,7 +143,7 @@ bool Publisher::finish(Duration timeout) {
   for (const auto& [slot, source] : sources_) {
     if (!source.closed) invariant(close_camera(slot).has_value());
   }
-  // The agent takes nothing of a camera that it has refused, and says no more about it once it is closed.
+  // The agent may take nothing of a camera that it has refused, and says no more about it once it is closed.
   const auto over = [this] {
     return in_flight_ == 0 && std::ranges::all_of(sources_ | std::views::values, [](const Source& source) {
              return source.unanswered_tag == 0 || source.state.condition == CameraCondition::refused;
@@ -236,7 +236,7 @@ void Publisher::on(const Goodbye& goodbye) { on_closed(goodbye.reason); }
 void Publisher::on(const CameraState& state) {
   const auto found = sources_.find(state.slot);
   if (found == sources_.end()) return;
-  // The agent keeps nothing of a camera while it refuses it.
+  // The agent keeps nothing of a camera while it refuses it for its key.
   const auto is_refused = [](const CameraState& either) { return either.condition == CameraCondition::refused; };
   if (is_refused(state) || is_refused(found->second.state)) found->second.gop_is_whole = false;
   found->second.state = state;
