@@ -198,6 +198,21 @@ TEST_F(NotedAgent, AMachineThatIsBackUnderANewAddressWithNothingHoldsUpNobody) {
   expect_both_to_keep_up();
 }
 
+TEST_F(NotedAgent, NorDoesOneWhoseFirstAgentThereReachedNoNode) {
+  crash();
+  spare.agent->finish([] {});
+  rig.world.run_for(2s);
+  spare.spool.contents().side_files = machine.spool.contents().side_files;
+  spare.computer.cut_off();
+  start_there();
+  spare.kill_agent();
+  spare.computer.heal();
+  spare.start_agent();
+  move_to_spare();
+  rig.world.run_for(12s);
+  expect_both_to_keep_up();
+}
+
 TEST_F(NotedAgent, NorDoesOneThatIsBackBeforeItsOldLinksHaveEnded) {
   machine.computer.cut_off();
   machine.kill_agent();
