@@ -129,7 +129,8 @@ void CameraMerge::follow(const Listing& listing, const Patience& patience) {
 void CameraMerge::follow_progress(Lane& lane, const Patience& patience) const {
   if (own_reach_of(lane) >= rules_.floor) lane.below_floor_since.reset();
   if (own_reach_of(lane) < rules_.floor && !lane.below_floor_since) lane.below_floor_since = patience.mark();
-  lane.is_hurried = lane.below_floor_since && patience.mark() - *lane.below_floor_since >= kBelowFloorFor;
+  lane.is_hurried = lane.below_floor_since && (own_reach_of(lane) > rules_.horizon ||
+                                               patience.mark() - *lane.below_floor_since >= kBelowFloorFor);
   lane.excused_through = patience.excused_through(lane.supply.listed().source);
   if (const std::vector<Stretch>& stretches = lane.supply.listed().stretches; !stretches.empty()) {
     const uint64_t lacking = lane.supply.lacking();

@@ -20,6 +20,7 @@ struct MergeRules {
   ClusterTime unknown_runs_after{};  // as far as the output waits for them
   // The rings are about to overwrite frames up to here, so waiting any further back would lose more than it saves.
   ClusterTime floor{};
+  ClusterTime horizon{};  // they have already overwritten frames up to here
   TrueOrder order;
   uint32_t present_era = 0;
   uint32_t subscribing_era = 0;  // whose present the subscriptions start from, or 0 if they start at a given instant
@@ -53,7 +54,7 @@ struct Lane {
   ClusterTime excused_through{};
   std::optional<Patience::Mark> below_floor_since;
   uint32_t era = 0;         // of its last step that was taken
-  bool is_hurried = false;  // it has been below the floor for a while
+  bool is_hurried = false;  // it is below the floor, and not merely waiting to hear that its entries have expired
   Lifetime lifetime;
 };
 

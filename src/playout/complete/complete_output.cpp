@@ -308,6 +308,7 @@ class CompleteOutput final : public Output {
     patience_.set_replay(is_replay());
     patience_.follow(listing, view().members.size(), followed_at_);
     rules_.floor = listing.at_risk;
+    rules_.horizon = listing.horizon;
     const bool may_hurry = !patience_.may_lack_whole_sources() || listing.silent_members.size() < view().members.size();
     rules_.unknown_runs_after =
         std::max(patience_.bound_on_unknown_runs(rules_.now),
