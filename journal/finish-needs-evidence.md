@@ -39,6 +39,8 @@ Closures are sent only with a final verdict. An early answer from one node that 
 
 Running agents and gateways report which machines their show file has. `finish` waits for any that has not run its part. That memory can only add to what is awaited. `--show FILE` asks the same of the file itself.
 
+A library's complete output has no hold yet, so `finish` knows of it only from that memory too, and the first of the three issues stays open for it.
+
 ## What it costs
 
 A watermark trails the present by 3 to 4 s, so `finish` takes about that much longer. A hold that nobody closes is awaited for ever.
