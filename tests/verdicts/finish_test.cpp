@@ -191,6 +191,15 @@ TEST_F(Finish, ALossFailsItUnlessTheOperatorAcceptsThat) {
   EXPECT_TRUE(is_safe());
 }
 
+TEST_F(Finish, SoDoesACameraThatARecordingNamesAndItsKeyDoesNotCover) {
+  Hold& hold = record(0);
+  hold.key_cameras = {"other*"};
+  EXPECT_TRUE(is_safe());
+  hold.cameras = {"cam"};
+  EXPECT_EQ(judge().safety, Safety::incomplete);
+  EXPECT_THAT(judge().losses, ElementsAre("Recording iso lacks all of cam, which its key does not cover."));
+}
+
 TEST_F(Finish, WaitsForWhatTheShowFileExpectsAndHasNeverRun) {
   record(0).state = HoldState::expected;
   terms_ = {.machines = {"booth", "stage"}, .recordings = {"iso", "spare"}, .sightings = {.absent = {"truck"}}};

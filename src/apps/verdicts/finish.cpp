@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/core/track_name.h"
 #include "cluster/links/placement.h"
 
 namespace framealign {
@@ -221,6 +222,18 @@ class Judge {
     });
   }
 
+  // Of those that it asks for by name. A pattern takes only what the key covers, and sound is asked for in case.
+  std::set<std::string> forbidden_to(const Hold& hold) const {
+    const auto is_forbidden = [&](const std::string& camera) {
+      return camera_of(camera) == camera && std::ranges::count(hold.cameras, camera) > 0 && !hold.covers(camera);
+    };
+    std::set<std::string> cameras;
+    for (const RunStanding& run : catalog_.runs(is_forbidden)) {
+      if (run.listed.may_overlap(hold.from, hold.to) && !frames_of(run).empty()) cameras.insert(run.listed.camera);
+    }
+    return cameras;
+  }
+
   void judge(const Hold& hold) {
     auto [lacked, lost, given_up, awaits_a_source] = shortfall_of(hold);
     // The recorder would wait for ever for frames that only those nodes had.
@@ -240,6 +253,11 @@ class Judge {
     if (!given_up.empty())
       verdict_.losses.push_back(
           fmt::format("Recording {} lacks {}, whose machine was given up.", hold.name, given_up.text()));
+    const std::set<std::string> forbidden = forbidden_to(hold);
+    if (!forbidden.empty())
+      verdict_.losses.push_back(fmt::format("Recording {} lacks all of {}, which its key does not cover.", hold.name,
+                                            fmt::join(forbidden, ", ")));
+    const bool has_losses = !lost.empty() || !forbidden.empty();
     const std::string what = lacked.empty() ? "some frames" : lacked.text();
     if (has_stopped && is_named) {
       if (lacks_some)
@@ -247,11 +265,11 @@ class Judge {
       verdict_.closures.push_back(closure_of(hold));
       return;
     }
-    has_unaccepted_losses_ |= !lost.empty() && !terms_.accepts_losses && !is_named;
+    has_unaccepted_losses_ |= has_losses && !terms_.accepts_losses && !is_named;
     if (hold.state == HoldState::expected) {
       unheard_.insert(hold.name);
     } else if (!lacks_some) {
-      if (!lost.empty() && terms_.accepts_losses && !hold.is_open()) verdict_.closures.push_back(closure_of(hold));
+      if (has_losses && terms_.accepts_losses && !hold.is_open()) verdict_.closures.push_back(closure_of(hold));
     } else if (has_stopped) {
       await("recorder {} {}, and lacks {}; run it again, or give it up with --without", hold.name,
             hold.is_open() ? "went silent before the end" : "has ended", what);
