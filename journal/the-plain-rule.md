@@ -60,3 +60,14 @@ With `--scale`, 498 of 500 shows kept the rule. In one, every disk was wiped whi
 - Four shows seemed to record frames that were never captured. They were frames that an agent had spooled, and died before naming. Generators now report those too.
 - Three shows of `--edges` had long been listed as possible repeats. None was. A recorder that was stopped overnight added a camera back where it stood, and got frames for the first time.
   The checker had forgotten them after 11 minutes, and called any forgotten frame a repeat. It now keeps frames for as long as a stopped output could ask for them.
+
+## Where it stands
+
+| Commit | Draws | Shows | Failed | How |
+| --- | --- | --- | --- | --- |
+| 75089a00 | `--recordings`, on new seeds | 800 | 0 | |
+| 75089a00 | `--recordings --blackouts` | 200 | 7 | Each lacks frames at a recording's start. Six of those shows rewind. |
+| 75089a00 | The usual ones, with outputs, on new seeds | 1,000 | 3 | One false `unsynced`. In two, a `complete` output calls a stalled encoder's frames `late`, which the old one did not. |
+| 522a46a8 | `--recordings` | 400 | 2 | No frame is missing. A seat was drained and others were wiped, so no conductor was elected, and `finish` never answered. |
+
+The simulated operator never promotes a node, and the simulator does not yet run a clip or check the rows of `gaps.csv`.

@@ -44,6 +44,7 @@ known_issue(replay_passes_a_paused_machine 3 framealign sim ${CMAKE_CURRENT_SOUR
 known_issue(restore_blames_healthy_recorder 90)
 known_issue(shallow_switch_sheds_cameras 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/shallow_switch_sheds_cameras.toml)
 known_issue(small_link_freezes_kept_camera 10 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/small_link_freezes_kept_camera.toml --explore 60 --seed 1 --no-shrink --stop-at-first --jobs 1)
+known_issue(stall_at_a_start_is_late_at_a_recorder 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/stall_at_a_start_is_late_at_a_recorder.toml)
 known_issue(start_on_a_tiny_link 5 framealign sim tests/scenarios/throttled-output-has-one-silent-link.toml --explore 20 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(status_blames_absent_live_outputs 80)
 known_issue(streams_disagree_on_pts 50)
