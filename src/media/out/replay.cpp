@@ -42,8 +42,14 @@ Result<> check_that_it_exists(LedgerClient& client, const Selection& selection, 
     if (its_first == ClusterTime::max() || its_first > span.end.value_or(its_first)) absent.push_back(camera);
     first = std::min(first, its_first);
   }
-  if (!absent.empty())
-    return failure("history has no pictures then from {}. {}", fmt::join(absent, ", "), what_exists(client));
+  if (!absent.empty()) {
+    const std::string text =
+        fmt::format("history has no pictures then from {}. {}", fmt::join(absent, ", "), what_exists(client));
+    // A camera may yet begin before an end that is still to come.
+    if (span.end.value_or(span.now) <= span.now) return tl::unexpected(text);
+    client.host().log(Severity::warning, text);
+    if (first == ClusterTime::max()) return {};
+  }
   if (first <= span.start + kMostLateStart) return {};
   const View& view = client.reader().view();
   const std::string text = fmt::format("history has no pictures at {}, and its next are at {}",
