@@ -19,7 +19,8 @@ void as_rtsp_camera(ByteView stream, size_t step) {
   RtspSession session({.kind = Endpoint::Kind::rtsp, .address = {"camera", 554}, .login = "a:b"}, 1);
   MachineTime now(1h);
   for (size_t at = 0; at < stream.size(); at += step) {
-    if (!session.add(stream.subspan(at, std::min(step, stream.size() - at)), now += 1s)) break;
+    now += 1s;
+    if (!session.add(stream.subspan(at, std::min(step, stream.size() - at)), now)) break;
     session.tend(now);
   }
   invariant(session.tracks().size() <= kMaxTracks);

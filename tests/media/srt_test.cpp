@@ -200,9 +200,9 @@ TEST_F(SrtTakes, WhatEndsAStillIsKeptThoughTheEncoderHangsUpAtOnceAndAnotherCall
   open(600ms);
   run_until(2 * frames_.size(), [&] {
     SrtSocket connection = must(SrtSocket::call(at_, kForever));
-    must(connection.send(ByteView(stream_).first(10 * 188), kForever));
+    must(connection.send(ByteView(stream_).first(size_t{10} * 188), kForever));
     std::this_thread::sleep_for(2s);
-    must(connection.send(ByteView(stream_).subspan(10 * 188), kForever));
+    must(connection.send(ByteView(stream_).subspan(size_t{10} * 188), kForever));
     hang_up(connection);
     connection = must(SrtSocket::call(at_, kForever));
     must(connection.send(stream_, kForever));
@@ -220,7 +220,7 @@ TEST_F(SrtTakes, ALongLatencyOfAFastCameraFitsTheBuffer) {
   run_until(frames_.size(), [&] {
     SrtSocket connection = must(SrtSocket::call(at_, kForever));
     for (ByteView rest = stream_; !rest.empty(); std::this_thread::sleep_for(5ms)) {
-      const ByteView some = rest.first(std::min<size_t>(rest.size(), 100 * 1316));
+      const ByteView some = rest.first(std::min<size_t>(rest.size(), size_t{100} * 1316));
       must(connection.send(some, kForever));
       rest = rest.subspan(some.size());
     }
