@@ -1,10 +1,12 @@
 """Frames that a muxer or SRT still holds when the picture stands still, or the take ends."""
 import shlex
+import signal
 import socket
 import subprocess
 import time
 import unittest
 from collections.abc import Callable
+from datetime import datetime
 from pathlib import Path
 
 from cluster import PATIENCE, Cluster, wait_until
@@ -64,8 +66,10 @@ class HeldFramesTest(unittest.TestCase):
         wait_until(lambda: self.saved("cam.audio") > 12 * 48000 / 1152, "the still's sound is saved")
 
     def record_a_still(self, options: str, in_hand: int, in_the_still: Callable[[], None] = lambda: None,
-                       declared: str = "--declared-delay-ms 5") -> None:
-        """Of 11 s, from an encoder that always has so many pictures in hand. The files are sent.ts and take/cam.mp4."""
+                       declared: str = "--declared-delay-ms 5") -> float:
+        """Of 11 s, from an encoder that always has so many pictures in hand. The files are sent.ts and take/cam.mp4.
+
+        It gives the time of day of the first picture."""
         port = free_port()
         ingest = self.studio.shell(
             f"exec framealign ingest cam --from udp://127.0.0.1:{port} {declared} 2>{self.studio.log_file('cam')}")
@@ -91,6 +95,7 @@ class HeldFramesTest(unittest.TestCase):
             time.sleep(1)
             process.terminate()
             process.wait(PATIENCE)
+        return began
 
     def assert_recorded_in_place(self, stream: str) -> None:
         sent, recorded = (stamps_in(self.cluster.folder / file, stream) for file in ("sent.ts", "take/cam.mp4"))
@@ -98,8 +103,8 @@ class HeldFramesTest(unittest.TestCase):
         self.assertGreaterEqual(len(recorded), len(sent) - 1, self.studio.log_of("cam"))
         self.assertLess(max(shifts) - min(shifts), 0.5, self.studio.log_of("cam"))
 
-    def restart_agent(self) -> None:
-        self.cluster.agent.terminate()
+    def restart_agent(self, stop: int = signal.SIGTERM) -> None:
+        self.cluster.agent.send_signal(stop)
         self.cluster.agent.wait(PATIENCE)
         self.cluster.start(self.cluster.program, "agent", "--name", "stage")
 
@@ -111,11 +116,20 @@ class HeldFramesTest(unittest.TestCase):
         self.record_a_still(f"{NOISE} {X264}", in_hand=1)
         self.assert_recorded_in_place("a")
 
-    def test_an_agent_that_restarts_in_a_still_costs_no_sound(self) -> None:
+    def test_a_clip_after_a_crash_in_a_still_has_its_pictures(self) -> None:
+        began = self.record_a_still(X264, in_hand=0, in_the_still=lambda: self.restart_agent(signal.SIGKILL))
+        start, end = (datetime.fromtimestamp(began + seconds).strftime("%H:%M:%S.%f") for seconds in (15, 17))
+        folder = self.cluster.folder / "clip"
+        clipped = self.cluster.run("clip", "cam", "--start", start, "--end", end, "--to", str(folder))
+        self.assertEqual(clipped.returncode, 0, clipped.stderr)
+        self.assertGreaterEqual(len(stamps_in(folder / "cam.mp4", "v")), 59)
+
+    def test_an_agent_that_restarts_in_a_still_costs_no_sound_or_picture(self) -> None:
         self.record_a_still(f"{NOISE} {B_FRAMES}", in_hand=4, in_the_still=self.restart_agent)
         parts = list(self.cluster.folder.glob("take/cam*.mp4"))
         recorded = sum(len(stamps_in(part, "a")) for part in parts)
         self.assertGreaterEqual(recorded, len(stamps_in(self.cluster.folder / "sent.ts", "a")) - 1)
+        self.assert_recorded_in_place("v")
 
     def test_pictures_that_wait_out_srts_latency_when_the_encoder_hangs_up_are_saved(self) -> None:
         source = f"srt://127.0.0.1:{free_port()}"
