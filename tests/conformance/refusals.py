@@ -5,7 +5,7 @@ from .plan import Output
 from .record import Trial, Writer
 from .tls import ROLES, Key
 from .watch_link import watch_body
-from .wire import ENVELOPE, MS, SECOND, Link, Purpose, Type, hello, message, now, pack
+from .wire import ENVELOPE, MS, SECOND, Link, Purpose, Type, hello, hello_as_a_node, message, now, pack
 
 TIME_LIMIT = 5 * SECOND
 MOST_PAYLOAD = 30 << 20
@@ -18,7 +18,7 @@ def watch(cameras: list[str], delay: int = 1400 * MS, cursor: bytes = b"") -> by
 
 
 BAD_AT_A_NODE = {
-    "a later version": hello(Purpose.WATCH, "bad", version=2),
+    "a later version": hello(Purpose.WATCH, "bad", version=3),
     "an unknown purpose": hello(99, "bad"),
     "no Hello": message(Type.READY),
     "an unknown type": hello(Purpose.READ, "bad") + message(200),
@@ -28,7 +28,7 @@ BAD_AT_A_NODE = {
     "a plain client at a node": watch(["x"]),
 }
 BAD_AT_A_GATEWAY = {
-    "a later version at a gateway": hello(Purpose.WATCH, "bad", version=2),
+    "a later version at a gateway": hello(Purpose.WATCH, "bad", version=3),
     "a reader at a gateway": hello(Purpose.READ, "bad"),
     "a Ready before a Watch": hello(Purpose.WATCH, "bad") + message(Type.READY),
     "65 Readies": watch(["x"]) + message(Type.READY) * 65,
@@ -64,7 +64,7 @@ def send_bad_input(folder: Path, node: str, gateway: str) -> None:
             rows.write(Trial(what, is_refused(address, key, data)))
     if key is None:
         return
-    rows.write(Trial("repairing as output", is_refused(node, key, hello(Purpose.REPAIR, "bad"))))
+    rows.write(Trial("repairing as output", is_refused(node, key, hello_as_a_node("bad"))))
     try_bad_keys(folder, key, node, hello(Purpose.READ, "bad"), rows)
     try_bad_keys(folder, key, gateway, watch(["x"]), rows)
 

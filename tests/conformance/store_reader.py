@@ -12,7 +12,8 @@ from .plan import Plan, nanoseconds
 from .record import Audit, Expelled, Holdings, Ready, Repaired, Saved, Sent, Taken, Writer, read_rows
 from .revocation import try_revoked_key
 from .tls import Key
-from .wire import MOST_OPEN_LOOKUPS, SECOND, Link, Message, Purpose, Type, now, pack, pack_names, pack_str
+from .wire import (MOST_OPEN_LOOKUPS, SECOND, Link, Message, Purpose, Type, hello_as_a_node, now, pack, pack_names,
+                   pack_str)
 
 COPIES = 2
 NEWEST_FRAMES = 300
@@ -43,11 +44,14 @@ def survey(address: str, key: Key | None, cameras: list[str]) -> Holdings:
     deadline = now() + TIME_LIMIT
     while True:
         try:
-            link = Link(address, key).greet(Purpose.REPAIR, "auditor")
-            link.send(Type.SURVEY, pack_names(cameras))
+            link = Link(address, key)
+            link.write(hello_as_a_node("auditor"))
+            link.send(Type.SURVEY, pack_names(cameras) + pack("IQI", 0, 0, 0))
             fields = next(answers(link, Type.HOLDINGS)).fields
             fields.numbers("q")
-            return dict(fields.many(lambda: (fields.text(), fields.many(lambda: fields.numbers("QQQ")))))
+            cameras_held = fields.many(lambda: (fields.numbers("I"), fields.text(),
+                                                fields.many(lambda: fields.numbers("QQQ"))))
+            return {camera: ranges for _length, camera, ranges in cameras_held}
         except OSError:
             if now() > deadline:
                 raise

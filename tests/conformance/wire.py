@@ -17,6 +17,7 @@ SECOND = 1_000_000_000
 REST_OF_RUN = 2**64 - 1
 MAGIC = 0x4E4C4146
 VERSION = 1
+PEERS_VERSION = 2
 ENVELOPE = struct.Struct("<II")
 HEADER = struct.Struct("<QQQ8xqq8xQI28x")
 MOST_OPEN_LOOKUPS = 16
@@ -93,6 +94,12 @@ def message(kind: int, body: bytes = b"", payload: bytes = b"") -> bytes:
 
 def hello(purpose: int, name: str, version: int = VERSION) -> bytes:
     return message(Type.HELLO, pack("IHB", MAGIC, version, purpose) + pack_str(name) + pack("Q", INSTANCE))
+
+
+def hello_as_a_node(name: str) -> bytes:
+    """Only framealign's own version may survey a store."""
+    return message(Type.HELLO, pack("IHB", MAGIC, PEERS_VERSION, Purpose.REPAIR) + pack_str(name)
+                   + pack("QH?", INSTANCE, PEERS_VERSION, False))
 
 
 class Header(NamedTuple):
