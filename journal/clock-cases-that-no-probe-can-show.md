@@ -64,3 +64,6 @@ A queue that stands through several handovers now ends in gaps, since the floors
 *A step of the machine's clock* is certified until a probe has shown it. On a clear path that is the next probe, since each is
 checked as it arrives. Under standing queues a step looks like one floor falling, until the other has been seen to rise, which
 takes three seconds of probes. Those moments are then withdrawn, for any frame that has not yet been timed.
+
+**A distant agent that starts behind a steady one-way queue** sees just what it would on a longer path. `Twins` builds that pair too: the stamps are equal, and a clock that learns its round trip is certified 6 ms wrong.
+One that is told its round trip does not lock. So `check` fails a distant machine with no `declared_round_trip_ms`. Status does not warn of it, since the learned figure is nearly always right.

@@ -124,3 +124,8 @@ Where queues leave a clock over 2 ms unsure, a frame may not fit its tick. It th
 
 `scripts/conformance clients --seed 59971` still splits about 40 exposures of a machine that is cut off, from soon after a spare takes over from another. Only two of every twelve ticks at 120 fps differ.
 So we suspect a Sharing entry at short notice, which lets those ticks join another family's. We have not confirmed it.
+
+## What no stamp can decide
+
+Three cameras keep step, and so does a pair 3 ms earlier. The stamps are the same whichever party is on the house signal. The guess follows the three, and splits the pair if that is the genlocked one. Declarations serve either (`Twins` in tests/beat).
+A wrong guess never widens a group. `check` says that undeclared cameras are kept together only by a guess, and fails where the stamps leave it in doubt. We did not make it fail every undeclared camera, which would fail most shows that work today.

@@ -29,6 +29,36 @@ TEST_F(Declared, TheGuessAloneFollowsALargerChancePartyAndSaysThatItIsInDoubt) {
   EXPECT_TRUE(sharing_of(k60).findings.in_doubt);
 }
 
+// Three cameras and a pair keep step, 3 ms apart. Their stamps are the same whichever party is on the house signal, and
+// the guess can serve only one.
+class Twins : public Declared, public testing::WithParamInterface<bool> {
+ protected:
+  void add_parties(bool declares) {
+    const bool pair_is_genlocked = GetParam();
+    const auto word = [&](bool on_house) {
+      const Genlock truth = on_house ? genlocked : free_running;
+      return declares ? truth : undeclared;
+    };
+    for (const uint64_t machine : {uint64_t{5}, uint64_t{6}, uint64_t{7}})
+      add({k60, machine, !pair_is_genlocked, word(!pair_is_genlocked), 3e-3});
+    for (const uint64_t machine : {uint64_t{1}, kDistantMachine})
+      add({k60, machine, pair_is_genlocked, word(pair_is_genlocked)});
+    settle();
+  }
+};
+
+TEST_P(Twins, WithoutDeclarationsTheGuessServesOnlyTheLargerParty) {
+  add_parties(false);
+  EXPECT_EQ(splits_within(10s) > 0, GetParam());
+}
+
+TEST_P(Twins, DeclarationsServeEither) {
+  add_parties(true);
+  EXPECT_EQ(splits_within(10s), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(PairIsGenlocked, Twins, testing::Bool());
+
 TEST_F(Declared, APairOutvotesALargerChancePartyUnderEveryConductor) {
   add_chance_party(undeclared);
   add_pair(genlocked);

@@ -17,6 +17,16 @@ inline constexpr uint64_t kDistantMachine = 4;
 // Cameras with exact stamps report to a fitter. Their rates meet ten times a second.
 class ExactCameras : public testing::Test {
  protected:
+  struct Source {
+    FrameRate rate;
+    uint64_t machine = 0;
+    bool genlocked = false;
+    Genlock declared{};
+    double phase = 0;
+    double drift = 0;
+  };
+
+  void add(const Source& camera) { cameras_.push_back(camera); }
   void add_genlocked(FrameRate rate, uint64_t machine, Genlock declared = {}) {
     cameras_.push_back({rate, machine, true, declared});
   }
@@ -39,7 +49,8 @@ class ExactCameras : public testing::Test {
         const Duration bound = allowance_ + (camera.machine == kDistantMachine ? 1750us : 250us);
         fitter_.hear({{{index, camera.machine, {camera.rate, last_exposure(camera), bound, camera.declared}}}}, now_);
         if (!camera.genlocked) continue;
-        instants.insert(choose_instant(view_, camera.rate, now_ - bound, now_ + bound, {}).value().instant);
+        const ClusterTime exposed = now_ + from_seconds(camera.phase);
+        instants.insert(choose_instant(view_, camera.rate, exposed - bound, exposed + bound, {}).value().instant);
       }
       fitter_.revise(view_, now_);
       splits += instants.size() > 1 ? 1 : 0;
@@ -48,15 +59,6 @@ class ExactCameras : public testing::Test {
   }
 
  private:
-  struct Source {
-    FrameRate rate;
-    uint64_t machine = 0;
-    bool genlocked = false;
-    Genlock declared{};
-    double phase = 0;
-    double drift = 0;
-  };
-
   ClusterTime last_exposure(const Source& camera) const {
     const double period = (1 + camera.drift) * camera.rate.seconds / camera.rate.frames;
     return kStart +

@@ -131,6 +131,18 @@ TEST_F(Clocks, AnOutputAlsoNoticesThatOnlyOneNodeAnswers) {
   EXPECT_FALSE(clock->depends_on_one_node());
 }
 
+TEST_F(Clocks, ADistantClockSaysSoIfItHadToLearnItsRoundTrip) {
+  machine.up.delay = machine.down.delay = 20ms;
+  start({.declared_asymmetry = 2ms});
+  world.run_for(10s);
+  EXPECT_TRUE(certified());
+  EXPECT_THAT(clock->report().problem, HasSubstr("set declared_round_trip_ms"));
+  start({.declared_asymmetry = 2ms, .declared_round_trip = 40ms});
+  world.run_for(10s);
+  EXPECT_TRUE(certified());
+  EXPECT_EQ(clock->report().problem, "");
+}
+
 TEST_F(Clocks, TimesMomentsLongPastAndBeforeTheFirstAnswer) {
   const MachineTime then = process.now();
   const ClusterTime truth_then = truth();

@@ -107,6 +107,31 @@ void expect_twins(const Condition& broken, Condition healthy, double change_ppm)
   EXPECT_GT(abs(one->true_time(3600) - other->true_time(3600)), 7ms);
 }
 
+// The cluster's time is an hour and `ahead` past the machine's.
+timing::RoundTrip trip_over(Duration time, Duration up, Duration down, Duration ahead) {
+  const ClusterTime answered(1h + time + ahead + up);
+  return {MachineTime(time), answered, answered, MachineTime(time + up + down)};
+}
+
+TEST(Twins, AOneWayQueueFromTheStartLooksLikeALongerPathUnlessTheRoundTripIsDeclared) {
+  const auto queued = [](Duration time) { return trip_over(time, 20ms + 12ms, 20ms, 0ms); };
+  const auto longer = [](Duration time) { return trip_over(time, 26ms, 26ms, 6ms); };
+  timing::Estimator learns(1ms, queued(0s));
+  timing::Estimator is_told(1ms, queued(0s), timing::IdleRoundTrip(40ms));
+  for (Duration time = 20ms; time < 20s; time += 20ms) {
+    ASSERT_EQ(queued(time).received, longer(time).received);
+    ASSERT_EQ(queued(time).returned, longer(time).returned);
+    for (timing::Estimator* estimator : {&learns, &is_told}) {
+      if (time % 1s == 0s) estimator->end_second(MachineTime(time + 40ms));
+      estimator->add(queued(time));
+    }
+  }
+  const timing::Estimate learned = learns.at(MachineTime(20s));
+  EXPECT_TRUE(learned.certified);
+  EXPECT_NEAR(to_ms(learned.time - ClusterTime(1h + 20s)), 6, 0.5) << "which is right on the longer path";
+  EXPECT_FALSE(is_told.at(MachineTime(20s)).certified);
+}
+
 TEST(Twins, OppositeCreepLooksLikeASmallChangeOfRate) {
   expect_twins(condition_named("both creep oppositely"), condition_named("both"), 2);
 }

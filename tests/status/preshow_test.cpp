@@ -5,6 +5,7 @@
 #include "apps/status/render.h"
 #include "cluster/links/placement.h"
 #include "status/made_up_show.h"
+#include "time/clock/assumed_round_trip.h"
 
 namespace framealign {
 namespace {
@@ -158,6 +159,12 @@ TEST(Preshow, AnOutputThatHearsOnlyOneNodeFails) {
   MadeUpShow show;
   show.add_output("switcher").depends_on_one_node = true;
   EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("only one node answers its clock probes")));
+}
+
+TEST(Preshow, ADistantMachineMustDeclareItsRoundTrip) {
+  MadeUpShow show;
+  show.agents[1].clock.problem = kRoundTripIsAssumed;
+  EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("set declared_round_trip_ms")));
 }
 
 TEST(Preshow, AsksForADeclarationWhereTheGuessIsInDoubt) {

@@ -5,6 +5,7 @@
 #include "apps/status/diagnosis.h"
 #include "apps/status/paths.h"
 #include "cluster/links/placement.h"
+#include "time/clock/assumed_round_trip.h"
 
 namespace framealign {
 namespace {
@@ -100,7 +101,8 @@ class MachineDiagnosis {
   void examine_clock(const MachineStatus& machine, const Cameras& cameras) {
     if (machine.clock.certified) {
       const std::string& risk = machine.clock.problem;
-      if (!risk.empty()) problems_.add_alike(risk, Severity::warning, "probes", machine.label + ": " + risk, {});
+      if (!risk.empty() && risk != kRoundTripIsAssumed)
+        problems_.add_alike(risk, Severity::warning, "probes", machine.label + ": " + risk, {});
       return;
     }
     const bool is_new = machine.clock.problem.empty();

@@ -7,6 +7,7 @@
 
 #include "apps/status/paths.h"
 #include "cluster/links/placement.h"
+#include "time/clock/assumed_round_trip.h"
 
 namespace framealign {
 namespace {
@@ -44,6 +45,10 @@ Finding check_machines(const Overview& overview) {
                                                     [](const auto& each) { return each.online || each.vanished; }),
                               describe(widest))};
   add_problems(finding, overview, {Subject::machine});
+  for (const MachineStatus& machine : overview.machines) {
+    if (machine.online && machine.clock.problem == kRoundTripIsAssumed)
+      finding.reasons.push_back(fmt::format("{}: {}", machine.label, kRoundTripIsAssumed));
+  }
   return finding;
 }
 
@@ -86,6 +91,8 @@ Finding check_genlock(const Overview& overview) {
   Finding finding{"genlock",
                   fmt::format("{} declared genlocked, {} free-running, {} undeclared", count(Genlock::genlocked),
                               count(Genlock::free_running), count(Genlock::undeclared))};
+  // Cameras that keep step by chance send just what genlocked ones do.
+  if (count(Genlock::undeclared) > 1) finding.summary += ", whose exposures are kept together only by a guess";
   const std::string names =
       names_of(overview, [](const CameraStatus& camera) { return camera.genlock_finding == GenlockFinding::in_doubt; });
   if (!names.empty()) {

@@ -296,8 +296,9 @@ class NodeConductor final : public Conductor {
     if (heard->believed && heard->beacon.type == BeaconType::answer) {
       note_round_trip(datagram.received - heard->beacon.echo.time);
     }
-    if (heard->believed && in_office() && theirs.has_time() && theirs.edition.era == view_.era)
-      last_followed_ = host_.now();
+    // One that is locked follows, even if it is too unsure of the rate to take over. It would begin a new era.
+    const bool is_locked = theirs.has_time() || theirs.knows_day_error;
+    if (heard->believed && in_office() && is_locked && theirs.edition.era == view_.era) last_followed_ = host_.now();
     if (heard->believed && in_office() && theirs.edition > Edition::of(view_)) resign("a later conductor has led");
 
     const Status own = status();
@@ -472,7 +473,7 @@ class NodeConductor final : public Conductor {
     day_.revise(next, cluster_now, host_.wall_now(), other_clocks());
 
     // A new view goes with it, since a follower notices only a view that it has missed.
-    const bool has_new_charter = election_.franchise().revise(status(), next.members, cluster_now, leads_by_order_);
+    const bool has_new_charter = election_.franchise().revise(next.members, cluster_now, leads_by_order_);
     if (has_new_charter) links_.pass_charter_down();
 
     if (!has_new_charter && next.epoch == view_.epoch && next.members == view_.members && next.beats == view_.beats &&

@@ -64,12 +64,12 @@ bool Franchise::has_admitted_majority() const {
   return 2 * static_cast<size_t>(admitted) > seats_.count();
 }
 
-bool Franchise::revise(const Status& own, std::span<const Member> members, ClusterTime now, bool leads_by_order) {
+bool Franchise::revise(std::span<const Member> members, ClusterTime now, bool leads_by_order) {
   Charter next{.protocol = charter().protocol, .seats = seats_.holders()};
   for (const Member& member : members) {
     const Peer* peer = peers_.find_live(member.name);
-    const Status* heard = member.name == own_name_ ? &own : peer != nullptr ? &peer->status : nullptr;
-    const auto disk = heard != nullptr ? heard->disk : disk_of(charter(), member.name);
+    std::optional<uint64_t> disk = peer != nullptr ? peer->status.disk : disk_of(charter(), member.name);
+    if (member.name == own_name_) disk = own_.disk;
     if (disk) next.disks.push_back({member.name, *disk});
   }
   // A conductor that failed may have given its last charter to only some nodes.

@@ -26,7 +26,7 @@ class Franchise {
 
   // Both say whether the charter has changed.
   bool adopt(Charter charter);
-  bool revise(const Status& own, std::span<const Member> members, ClusterTime now, bool leads_by_order);
+  bool revise(std::span<const Member> members, ClusterTime now, bool leads_by_order);
   void look_for_admission();  // call often
 
  private:

@@ -4,6 +4,7 @@
 #include <deque>
 #include <utility>
 
+#include "time/clock/assumed_round_trip.h"
 #include "time/clock/estimator.h"
 #include "time/clock/former_era.h"
 #include "time/clock/node_picker.h"
@@ -158,6 +159,8 @@ class ProbingClock final : public ClusterClock {
       report.problem = problem(now);
     } else if (depends_on_one_node()) {
       report.problem = kOnlyOneNodeAnswers;
+    } else if (has_learned_a_long_round_trip()) {
+      report.problem = kRoundTripIsAssumed;
     }
     return report;
   }
@@ -166,6 +169,13 @@ class ProbingClock final : public ClusterClock {
 
  private:
   bool is_certified(MachineTime now) const { return estimator_ && !has_slept() && estimator_->at(now).certified; }
+
+  // A steady one-way queue that was there from the start looks just like a longer path.
+  bool has_learned_a_long_round_trip() const {
+    const std::optional<double> idle = estimator_->idle_round_trip().value();
+    return options_.declared_asymmetry && !options_.declared_round_trip && options_.own_node.empty() &&
+           idle > 2 * timing::kWidestBound;
+  }
 
   const Skip& last_skip() const { return skips_.back(); }
 

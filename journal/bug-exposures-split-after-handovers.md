@@ -1,0 +1,32 @@
+# Genlocked exposures split after changes of conductor on cloud hosts
+
+This bug is open, but for one cause of its jumps.
+
+## How it shows
+`tests/scenarios/sweeps/conductor-cuts-in-a-cloud.toml` cuts off the conductor every 12 s. About one seed in seven splits exposures, for up to 2 s, whether or not the cameras are declared. About one in a hundred jumps to a new era.
+
+## Cause of the splits
+We printed every frame that missed its tick. The clock's bound was 2.5 to 3.1 ms, and the tick was 1.1 to 2.5 ms from the estimate, where the two may add up to 4.05. Each handover moves the line by the new conductor's error,
+and nobody knows which way until the beat has been fitted again. The true spread of every group was 0.05 ms.
+
+## What was tried
+
+| Way | Seeds that split, of 120 |
+| --- | --- |
+| As it is | 17 or 18 |
+| Correct a beat once it is 0.8 ms off, and not 2 | 21 |
+| Hurry an undeclared beat as a declared one is, after 3.8 s or after 2 | 18; 18 |
+| Branch sooner, at a bound of 2 ms | 23, and 5 jump |
+| Give every clock only the bound that holds if its rate is steady | 39. Our guess is that the beat and the handovers then take the room that seems to be free. |
+
+A declared camera could simply keep its tick while its interval contains that. This was only worked on paper. A frame is then no longer known to be within 4.15 ms of its instant, so a false declaration or a free-running neighbour could widen the group.
+The camera's own cadence proves nothing more, since it bounds the frame's distance from the house signal, and the tick's distance from that is the very thing in doubt.
+
+What could work is to move the proof to the output. It has each frame's interval, and can admit a held frame only if the union of the group's intervals is within 8.3 ms. The tick's error drops out of that test.
+But the promise about an instant would then hold only for the group, and a frame that is refused costs its GOP, where a split costs nothing more.
+
+## Causes of the jumps
+A conductor gave up when no seat had followed it for 2 s and no answer had been quick. But a seat that is locked says that it has no time if it is too unsure of the rate to take over. So the only line that could be continued was given up, and a new era began.
+A locked seat now counts as following. That cured seeds 1074 and 1075, and `busy-conductor-is-followed-by-unsure-seats` keeps the first. Waiting 15 s for any continued line cured them too, but failed `only-the-congested-conductor-knows-the-time`.
+
+On 300 new seeds, 3 jumped both before and after. In each, the conductor was cut off 12 s after a branch, and the elected seat could not continue the line. We suspect that its bound on the rate was over 160 ppm, but did not trace it.
