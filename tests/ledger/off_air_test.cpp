@@ -93,6 +93,24 @@ TEST_F(OffAir, ASpareGoesOnTheAirAtAKeyframeAndSaysWhatItFollows) {
   expect_each_once(spare, 0, spare.frames_handed() - 25);
 }
 
+TEST_F(OffAir, ASparesTakesShareOneLog) {
+  Encoder spare(rig.add_machine("another"), "camera");
+  for (int take = 0; take < 3; ++take) {
+    spare.begin_take();
+    rig.world.run_for(2s);
+    spare.end_take();
+    rig.world.run_for(5s);
+  }
+  const CatalogWatch watch(rig, 0);
+  rig.world.run_for(1s);
+  std::multiset<std::string> logs;
+  for (const RunStanding& run : watch.catalog.runs_of("camera")) {
+    if (!run.listed.on_air) logs.insert(run.logs.front());
+  }
+  ASSERT_EQ(logs.size(), 3U);
+  EXPECT_EQ(logs.count(*logs.begin()), 3U);
+}
+
 TEST_F(OffAir, WhatAMachineTookWithNoNameAndNoClockIsSavedThoughAnotherHadTheNameAllAlong) {
   Machine& spare = rig.add_machine();
   spare.spool.size_limit = uint64_t{4} << 30;

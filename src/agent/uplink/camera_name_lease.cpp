@@ -157,10 +157,6 @@ RunId CameraNameLease::begin_run(RunId reserved) {
   return run_;
 }
 
-RunId CameraNameLease::next_off_air_run(ClusterTime now) {
-  return last_off_air_ = last_off_air_ != 0 ? run_after(last_off_air_) : first_run_at(moment_of(now), host_.random());
-}
-
 void CameraNameLease::claim_everywhere() {
   for (const Standing& standing : standings_) {
     if (standing.current()) claim_at(*standing.store);

@@ -32,8 +32,7 @@ class CameraNameLease {
   bool has_tenure_of(RunId run) const { return run_ != 0 && tenure_of(run) == tenure_of(run_); }
   void give_up_reserved_tenure() { last_reserved_ = 0; }  // a run of it has begun
   RunId begin_run(RunId reserved);                        // on the air; 0 for the next id
-  RunId next_off_air_run(ClusterTime now);
-  void release();  // once all of its frames are saved
+  void release();                                         // once all of its frames are saved
 
   ClaimState state() const { return state_; }
   const std::string& reason() const { return reason_; }
@@ -72,7 +71,6 @@ class CameraNameLease {
   RunId inherited_run_ = 0;
   RunId last_reserved_ = 0;  // in the tenure that it hopes to have
   RunId last_given_ = 0;     // in the one that it has, reserved or begun
-  RunId last_off_air_ = 0;
   bool asks_ = false;
   bool ever_granted_ = false;
   std::optional<MachineTime> first_grant_;

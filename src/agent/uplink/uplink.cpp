@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "agent/uplink/forgotten_time.h"
+#include "agent/uplink/run_ids.h"
 #include "agent/uplink/timing.h"
 #include "cluster/links/placement.h"
 
@@ -208,6 +209,12 @@ RunId Uplink::reserve_run(CameraUplink& camera) {
   return run;
 }
 
+// One count for all takes, since each tenure's log uses up a name at the stores.
+RunId Uplink::next_off_air_run() {
+  RunId& last = last_off_air_run_;
+  return last = last != 0 ? run_after(last) : first_run_at(moment_of(best_time()), host_.random());
+}
+
 // All of a run goes to one log, whether its take or the spool has it.
 bool Uplink::goes_on_air(CameraUplink& camera, RunId run) {
   const bool has_tenure = camera.lease.has_tenure_of(run);
@@ -226,7 +233,7 @@ BegunRun Uplink::begin_run(CameraUplink& camera, const RunPlan& plan) {
     run.id = lease.begin_run(plan.reserved);
     note_tenure(run.id);
   } else {
-    if (run.id == 0) run.id = lease.next_off_air_run(best_time());
+    if (run.id == 0) run.id = next_off_air_run();
     host_.count("run_off_air");
   }
   book_.begin(log_for(camera, run).name, run.id, plan.follows, through(host_.now()), host_.now());

@@ -79,6 +79,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   ClusterTime best_time() const;
   void note_tenure(RunId run);
   RunId reserve_run(CameraUplink& camera);
+  RunId next_off_air_run();
   BegunRun begin_run(CameraUplink& camera, const RunPlan& plan);
   CameraUplink& log_for(CameraUplink& camera, BegunRun run);
   ClusterTime began_by(MachineTime now) const;
@@ -107,6 +108,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   BacklogKeeper keeper_;
   Restamper restamper_{host_, clock_, view_, spool_, outboxes_};
   Duration spools_lead_{};  // over the cluster's time; one figure for all cameras keeps them together
+  RunId last_off_air_run_ = 0;
   size_t opened_here_ = 0;
   uint32_t last_slot_ = 0;
   uint64_t dropped_frames_ = 0;
