@@ -16,7 +16,9 @@ Models that read public reports of other recorders, and then read our files as s
 | --- | --- |
 | Always write `avc3` and `hev1` | True, but many editors want `avc1` and `hvc1`, and nearly all files deserve those. |
 | A new part at every change | An encoder that rewrites its PPS as it goes would get a file for each GOP. |
-| **A new part where an encoder has restarted with other sets. Otherwise the header's type is changed in place.** | Each header is true, and only streams that vary pay for it. |
+| **A new part where an encoder has restarted with another SPS. Otherwise the header's type is changed in place.** | Each header is true, and only streams that vary pay for it. |
+
+At first any other set began a part. An older test showed that a restart with only another quality, which changes the PPS, had always stayed in one file, and it still does.
 
 **Sound.** A hole is filled with frames of silence in the track's own format, spread so that the next real frame keeps its time. Filling by a running count of samples would also have corrected drift, but with a click every few minutes, so only a hole is filled.
 Guessed times wander, so between those a hole must be 250 ms long.

@@ -98,6 +98,7 @@ class CameraFileWriter {
   void write_first_keyframe(const Pending& keyframe, const TrackFormat& format, bool old_part_takes_it);
   size_t leading_frames() const;
   bool follows_on(const Pending& picture) const;
+  static PictureHead without_picture_sets(const Frame& keyframe);
   bool header_has_sets_of(const PictureHead& head) const;
   void write_picture();
   void write_picture(const Pending& picture, ClusterTime slot);

@@ -22,9 +22,9 @@ bool CameraFileWriter::write_keyframe(ClusterTime now, bool last) {
   if (breaks_in && format->codec == Codec::hevc)
     keyframe.payload = Bytes::adopt(hevc_with_broken_link(keyframe.payload.view()));
   const bool misleads = breaks_in && !head_of(keyframe).instant_refresh && header.decode_lead_us > 0;
-  // An encoder that has restarted with other settings gets a file whose header has those. One that changes them as it
-  // goes would get a file for each GOP, so there the header says that they vary.
-  const bool is_set_anew = breaks_in && header.index == 0 && !header_has_sets_of(head_of(keyframe));
+  // An encoder that has restarted with another SPS gets a file whose header has that. Any smaller change could come
+  // with each GOP, so there the header says that the sets vary.
+  const bool is_set_anew = breaks_in && header.index == 0 && !header_has_sets_of(without_picture_sets(keyframe));
   const bool starts_part = fits && (!continues || misleads || is_set_anew || !goes_on_at(slot) || sound_has_changed());
 
   if (!last && now < header.instant + kOtherTracksShowWithin && awaits_more(header, starts_part)) return false;
@@ -88,6 +88,13 @@ bool CameraFileWriter::follows_on(const Pending& picture) const {
   const State::Track& before_restart = state_.tracks[0];
   return before_restart.clock.greatest_pts != TrackClock::kNever && before_restart.order.intact &&
          before_restart.order.next == picture.stands_at;
+}
+
+PictureHead CameraFileWriter::without_picture_sets(const Frame& keyframe) {
+  PictureHead head = head_of(keyframe);
+  const Codec codec = codec_of(keyframe.header.format).value_or(Codec::h264);
+  std::erase_if(head.parameter_sets, [&](ByteView set) { return is_picture_set(id_of_parameter_set(codec, set)); });
+  return head;
 }
 
 bool CameraFileWriter::header_has_sets_of(const PictureHead& head) const {
