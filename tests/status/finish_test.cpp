@@ -58,6 +58,15 @@ TEST(Finish, ASpareUnderASilentGatewaysNameDoesNotHaveItsRecordings) {
   }
 }
 
+TEST(Finish, WaitsForAMachineThatHasNeverRunAndAGatewayThatRunsAnOlderShowFile) {
+  MadeUpShow show(0);
+  show.runners.push_back({.name = "truck", .instance = 1, .runner = Runner::gateway, .digest = 7});
+  show.nodes[0].roll = {show.time_of_day(), {{"truck", Runner::gateway, 8}, {"stage", Runner::agent}}};
+  EXPECT_THAT(machines_that_have_not_run(show.step()), ElementsAre("stage", "truck"));
+  show.runners[0].digest = 8;
+  EXPECT_THAT(machines_that_have_not_run(show.step()), ElementsAre("stage"));
+}
+
 TEST(Finish, NamesACameraThatARecordersKeyDoesNotCover) {
   MadeUpShow show(1);
   show.add_output("iso").watched[1].supply = Supply::forbidden;

@@ -37,17 +37,10 @@ Result<> expect_show(const std::filesystem::path& file, FinishTerms& terms) {
 }
 
 Sightings sightings_in(const Overview& overview) {
-  Sightings sightings{.silent_recorders = overview.silent_recorders};
+  Sightings sightings{.absent = machines_that_have_not_run(overview), .silent_recorders = overview.silent_recorders};
   for (const OutputStatus& output : overview.outputs) {
     if (output.online && output.report.complete)
       sightings.recorders.emplace(output.report.name, output.report.last_instant);
-  }
-  for (const ShowPart& part : overview.roll.parts) {
-    const auto has_run_it = [&](const RunnerStatus& runner) {
-      return runner.report.runner == part.runner && runner.report.name == part.machine &&
-             (part.runner == Runner::agent || runner.report.digest == part.digest);
-    };
-    if (std::ranges::none_of(overview.runners, has_run_it)) sightings.absent.insert(part.machine);
   }
   return sightings;
 }

@@ -117,6 +117,18 @@ void ShowBook::add_to(Overview& overview, const std::vector<NodeAnswer>& answers
   std::erase_if(overview.blips, [&](const Problem& restart) { return has_its_cause_named(restart, overview); });
 }
 
+std::set<std::string> machines_that_have_not_run(const Overview& overview) {
+  std::set<std::string> absent;
+  for (const ShowPart& part : overview.roll.parts) {
+    const auto has_run_it = [&](const RunnerStatus& runner) {
+      return runner.report.runner == part.runner && runner.report.name == part.machine &&
+             (part.runner == Runner::agent || runner.report.digest == part.digest);
+    };
+    if (std::ranges::none_of(overview.runners, has_run_it)) absent.insert(part.machine);
+  }
+  return absent;
+}
+
 std::vector<Dismissal> dismissals_by_retiring(const Overview& overview) {
   std::map<std::pair<Runner, std::string>, WallTime> retired;
   for (const RunnerStatus& runner : overview.runners) {

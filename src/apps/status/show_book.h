@@ -31,4 +31,7 @@ inline std::string gateway_on(const std::string& machine) { return "the gateway 
 // Retiring something from the show dismisses it, if it was missing.
 std::vector<Dismissal> dismissals_by_retiring(const Overview& overview);
 
+// Their part of the show file. A gateway that runs another version of it may lack a recording.
+std::set<std::string> machines_that_have_not_run(const Overview& overview);
+
 }  // namespace framealign
