@@ -426,10 +426,10 @@ TEST_F(Spare, ARecorderGetsWhatTheFirstMachineHadSpooled) {
   }
 }
 
-TEST_F(Spare, AMachineThatStaysAwayHoldsUpNoImpatientReplayAndCostsARecorderNoFrameOfTheSpares) {
+TEST_F(Spare, AMachineThatStaysAwayHoldsUpNoReplayAndCostsARecorderNoFrameOfTheSpares) {
   const Viewer& recorder = record();
   fail_over();
-  EXPECT_TRUE(keeps_up(record({.rewind = 32s, .patience = 0s})));
+  EXPECT_TRUE(keeps_up(record({.rewind = 32s})));
   const std::vector<Position> frames = stand_in.taken;
   rig.world.run_for(310s);
   EXPECT_TRUE(keeps_up(recorder));

@@ -253,7 +253,7 @@ class CrashWhileNumbering : public NamelessAgent, public testing::WithParamInter
     machine.computer.lose_power();
     machine.spool.write_latency = 1ms;
     come_back(machine);
-    rig.world.run_for(kDefaultPatience);  // its successor may not know of the agent that crashed
+    rig.world.run_for(20s);
     expect_each_once(machine, end - kFramesPerSecond * 11 / 10);
     EXPECT_LE(times_given(machine, machine.frames_handed()).rbegin()->first, 1);
   }

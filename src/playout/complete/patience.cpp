@@ -20,6 +20,15 @@ constexpr Duration kLongestBundle = 200ms;
 // With the reader's own allowance, this covers a machine that is cut off for a moment just as it starts.
 constexpr Duration kNewSourceSlack = 1500ms;
 
+bool is_replaced(const ListedSource& source, const Listing& listing) {
+  const auto is_elsewhere = [&](const std::string& camera) {
+    return std::ranges::any_of(listing.sources, [&](const auto& other) {
+      return other.second.heard && !other.second.closed && std::ranges::binary_search(other.second.cameras, camera);
+    });
+  };
+  return !source.heard && !source.cameras.empty() && std::ranges::all_of(source.cameras, is_elsewhere);
+}
+
 }  // namespace
 
 void Patience::follow(const Listing& listing, size_t members, MachineTime now) {
@@ -46,15 +55,15 @@ void Patience::follow(const Listing& listing, size_t members, MachineTime now) {
     if (listed.closed) continue;
     const Mark first_seen = run_for_ - (now - listed.silent_since.value_or(now));
     Source& source =
-        sources_.try_emplace(id, Source{listed.through, listed.backlog, false, false, first_seen, first_seen})
+        sources_.try_emplace(id, Source{listed.through, listed.backlog, false, false, false, first_seen, first_seen})
             .first->second;
     if (listed.through != source.through || (listed.heard && !source.heard)) source.advanced = run_for_;
     if (listed.backlog < source.backlog) source.saved_more = run_for_;
     std::tie(source.through, source.backlog, source.heard) = std::tie(listed.through, listed.backlog, listed.heard);
+    source.is_replaced = is_replaced(listed, listing);
     source.is_forgotten = !listed.heard && !listed.silent_since;
     true_bound_ = std::min(true_bound_, source.through);
-    if (!is_over(source.advanced, source.heard))
-      bound_ = std::min(bound_, std::max(source.through, excused_through(id)));
+    if (!is_passed(source)) bound_ = std::min(bound_, std::max(source.through, excused_through(id)));
   }
 }
 
@@ -68,6 +77,10 @@ ClusterTime Patience::excused_through(uint64_t source) const {
   return saved_before_restart_ + kLongestBundle;
 }
 
+bool Patience::is_passed(const Source& source) const {
+  return (is_replay_ && source.is_replaced) || is_over(source.advanced, source.heard);
+}
+
 bool Patience::is_over(Mark since, bool heard) const {
   return run_for_ - std::max(since, members_returned_) >= (heard ? std::max(limit_, kLeastWhileHeard) : limit_);
 }
@@ -77,7 +90,7 @@ bool Patience::has_run_out(Mark since, Standing standing, uint64_t source) const
     return is_over(std::min(since, members_fell_silent_), true);
   const auto open = sources_.find(source);
   if (standing != Standing::pending || open == sources_.end()) return is_over(since, true);
-  if (!open->second.heard) return is_over(open->second.advanced, false);
+  if (!open->second.heard) return is_passed(open->second);
   return is_over(std::max(since, open->second.saved_more), true);
 }
 

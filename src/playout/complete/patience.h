@@ -35,12 +35,14 @@ class Patience {
     ClusterTime through{};
     uint64_t backlog = 0;
     bool heard = false;
+    bool is_replaced = false;   // it is silent, and machines that are heard have all its cameras
     bool is_forgotten = false;  // no node has its watermark
     Mark advanced{};
     Mark saved_more{};
   };
 
   bool is_over(Mark since, bool heard) const;
+  bool is_passed(const Source& source) const;
 
   bool is_brisk() const;
 
