@@ -10,6 +10,8 @@ Five known wrong answers had one form: two cases give `ingest` the same bytes at
 | Pictures that all waited for sound, and a slower encoder | Align them, up to 14 ms wrong | `assumed` until enough quick frames have come | None |
 | A picture that lost 16 packets of bare UDP, and a shorter one | Say nothing | `check` names the camera | Use RTP or SRT |
 
+A model that did not write this checked the twins. It passed those of sound, of the slower path and of bare UDP, which are now the manual's assumptions. It did not pass late stamps: a steady creep is still aligned with no label, so that stays a known issue.
+
 ## Sound
 We thought of calling only *held* sound assumed. But free sound beside a picture is allowed a whole frame of lateness before it is doubted, which is five times a group's half window. So all sound beside a picture is assumed. Sound alone is checked against its own arrival, and stays aligned.
 The cost: a program that takes sound from a group's frames must give `--locked-sound`, or read `to_decode`.

@@ -48,7 +48,6 @@ known_issue(start_on_a_tiny_link 5 framealign sim tests/scenarios/throttled-outp
 known_issue(status_blames_absent_live_outputs 80)
 known_issue(streams_disagree_on_pts 50)
 known_issue(timely_frame_called_expired 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/timely_frame_called_expired.toml)
-known_issue(udp_hides_loss_within_a_picture 40)
 known_issue(undeclared_exposure_splits_at_the_start 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/undeclared_exposure_splits_at_the_start.toml)
 known_issue(unheard_goodbye_holds_up_recorder 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=IdleCamera.DISABLED_*)
 known_issue(young_clock_widens_the_past 3 tests/clock/clock_tests --gtest_also_run_disabled_tests --gtest_filter=Clocks.DISABLED_AYoungClock*)
