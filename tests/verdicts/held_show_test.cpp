@@ -2,6 +2,7 @@
 
 #include "apps/show/show_holds.h"
 #include "apps/verdicts/finish_inquiry.h"
+#include "cluster/links/placement.h"
 #include "playout/copier/copier.h"
 #include "playout/copier/memory_folder.h"
 #include "show/rig.h"
@@ -165,6 +166,28 @@ TEST_F(HeldShow, ARecorderThatIsFarBehindOnATightLinkLosesNothingWhenANodeDies) 
   EXPECT_EQ(finish({}, 5min).safety, Safety::safe);
   EXPECT_GT(world.count_of("frame_repaired"), 0);
   EXPECT_EQ(saved_but_not_recorded(), 0);
+}
+
+// A known issue: repair stops at the horizon of the node that stands in, whose ring had no reason to grow.
+TEST_F(HeldShow, DISABLED_ANodeThatStandsInGetsCopiesOfAllThatARecordingLacks) {
+  let_rings_grow_to(uint64_t{1} << 40);
+  start_recorder();
+  start_cameras(1);
+  for (int camera = 0; camera < 12; ++camera) machine_->add_camera(fmt::format("unrecorded{}", camera));
+  world.run_for(5s);
+  kill_recorder();
+  world.run_for(3 * kDefaultHistory);
+  stop_cameras();
+  const View view = seats[0].node->report().view;
+  std::vector<size_t> ranked;
+  for (const Member* member : rank_members(view, "cam0")) {
+    const auto is_it = [&](const Seat& seat) { return seat.computer->name() == member->name; };
+    ranked.push_back(static_cast<size_t>(std::ranges::find_if(seats, is_it) - seats.begin()));
+  }
+  seats[ranked[0]].computer->lose_power();
+  world.run_for(2min);
+  ASSERT_EQ(seats[ranked[1]].node->report().store.single_copy_frames, 0);
+  EXPECT_EQ(standings(ranked[2]).at(0).lacked_entries, standings(ranked[1]).at(0).lacked_entries);
 }
 
 TEST_F(HeldShow, OnFullDisksTheLossIsForetoldAndThenFailsFinish) {
