@@ -376,7 +376,7 @@ bool Faults::must_coast(uint32_t camera, TrueTime time, TrueTime until) const {
 
 bool Faults::may_lack_a_beat(uint32_t camera, TrueTime take_began) const {
   const std::optional<Span> shaken = cluster_.trouble.last_overlap({run_.start, take_began});
-  if (!shaken) return false;
+  if (!shaken || run_.cameras[camera].declared_free) return false;
   const Span since{std::min(shaken->until, take_began - kWaitForFirstBeat), take_began - kWaitForFirstBeat};
   const auto covers = [&](const Spans& spans) {
     const std::optional<Span> span = spans.last_overlap(since);

@@ -50,7 +50,8 @@ void describe_machine(const Plan& plan, const MachinePlan& machine, std::vector<
                        .link_mbps = machine.link_mbps.value_or(0),
                        .slow_link = mbps > usable_mbps,
                        .can_lock = machine.can_lock,
-                       .well_locked = machine.uplink_delay + machine.downlink_delay <= kTightRoundTrip});
+                       .well_locked = machine.uplink_delay + machine.downlink_delay <= kTightRoundTrip,
+                       .declared_free = camera.declared == Genlock::free_running});
   }
 }
 

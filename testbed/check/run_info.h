@@ -29,6 +29,7 @@ struct CameraInfo {
   bool slow_link = false;    // its machine's link has less than half as much again as the machine's cameras need
   bool can_lock = true;      // round trips can vouch for its clock
   bool well_locked = true;   // and tightly so
+  bool declared_free = false;
 };
 
 struct OutputInfo {

@@ -51,7 +51,8 @@ Json json_of(const CameraInfo& camera, size_t index) {
           {"link_mbps", camera.link_mbps},
           {"slow_link", camera.slow_link},
           {"can_lock", camera.can_lock},
-          {"well_locked", camera.well_locked}};
+          {"well_locked", camera.well_locked},
+          {"declared_free", camera.declared_free}};
 }
 
 CameraInfo camera_in(const Json& json) {
@@ -68,7 +69,8 @@ CameraInfo camera_in(const Json& json) {
           .link_mbps = json.value("link_mbps", 0.0),
           .slow_link = json.value("slow_link", false),
           .can_lock = json.value("can_lock", true),
-          .well_locked = json.value("well_locked", true)};
+          .well_locked = json.value("well_locked", true),
+          .declared_free = json.value("declared_free", false)};
 }
 
 // Whole milliseconds are written as integers.

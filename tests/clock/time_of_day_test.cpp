@@ -47,6 +47,22 @@ TEST(TimeOfDay, AFrameThatCoastedIntoTheSkippedTimeKeepsItsOwnErasLine) {
   EXPECT_EQ(time_of_day(view, kStart + 68s), wall + 58s);
 }
 
+TEST(TimeOfDay, SoDoesOneThatCoastedPastTheNextErasStart) {
+  const WallTime wall(500'000h);
+  const View view{.day = {{kStart, wall}, {kStart + 71s, wall + 61s}, {kStart + 91s, wall + 71s}},
+                  .skips = {{{kStart + 70s, 10s, 1016, true}, {kStart + 90s, 10s, 1032, true}}},
+                  .day_lines = {{{kStart, kStart, kStart, 1, true},
+                                 {kStart + 71s, kStart + 65s, kStart, 1016},
+                                 {kStart + 91s, kStart + 85s, kStart, 1032}}}};
+  for (const Duration since : {80s, 88s, 120s}) {
+    EXPECT_EQ(time_of_day(view, kStart + since, 1), wall + since);
+    EXPECT_EQ(time_of_day(view, kStart + since, 2), wall + since);  // a branch of it
+    EXPECT_EQ(time_of_day(view, kStart + since, 1016), wall + since - 10s);
+  }
+  EXPECT_EQ(time_of_day(view, kStart + 120s, 1032), wall + 100s);
+  EXPECT_EQ(time_of_day(view, kStart + 120s), wall + 100s);
+}
+
 TEST(TimeOfDay, AnEraWhoseLineIsLostIsDatedFromTheJumpThatEndedIt) {
   const WallTime wall(500'000h);
   View view{.day = {{kStart, wall}, {kStart + 91s, wall + 71s}},

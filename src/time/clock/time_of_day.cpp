@@ -29,8 +29,27 @@ Duration likely_length(const View& view, const Skip& skip) {
   return step <= most_of(skip) ? step : skip.length;
 }
 
-// The start of the later line that reaches back to `time`, or else `time` itself.
-ClusterTime place_on_its_line(const std::vector<DayLine>& lines, ClusterTime time, uint32_t era) {
+// A machine that is cut off goes on with its era's line after later ones have begun. This is where that line ended.
+std::optional<ClusterTime> end_of_overtaken_line(const View& view, ClusterTime time, uint32_t era) {
+  const std::vector<DayLine>& lines = view.day_lines.items;
+  auto later = std::ranges::upper_bound(lines, time, {}, &DayLine::start);
+  while (era != 0 && later - lines.begin() > 1) {
+    --later;
+    if (later->era <= era || later->is_fresh_start) break;
+    const uint32_t began_as = std::prev(later)->era;
+    if (began_as > era) continue;
+    const auto jumped_since = [&](const Skip& skip) { return skip.era > began_as && skip.era <= era; };
+    const bool is_its_line =
+        began_as == era || (!is_begun_afresh(era) && std::ranges::none_of(view.skips.items, jumped_since));
+    return is_its_line ? std::optional(later->start - 1ns) : std::nullopt;
+  }
+  return std::nullopt;
+}
+
+// The nearest place to `time` on the line that its era belongs to.
+ClusterTime place_on_its_line(const View& view, ClusterTime time, uint32_t era) {
+  if (const auto end = end_of_overtaken_line(view, time, era)) return *end;
+  const std::vector<DayLine>& lines = view.day_lines.items;
   const auto next = std::ranges::upper_bound(lines, time, {}, &DayLine::start);
   const bool may_reach_back = era != 0 && (next == lines.begin() || std::prev(next)->era != era);
   // Past a fresh start, an era of the same number is another one.
@@ -60,7 +79,7 @@ const Skip* end_of_forgotten_line(const View& view, ClusterTime time, uint32_t e
 
 std::optional<WallTime> time_of_day(const View& view, ClusterTime time, uint32_t era) {
   if (view.day.empty()) return std::nullopt;
-  const ClusterTime place = place_on_its_line(view.day_lines.items, time, era);
+  const ClusterTime place = place_on_its_line(view, time, era);
   const auto segment =
       std::prev(std::ranges::upper_bound(view.day.begin() + 1, view.day.end(), place, {}, &DaySegment::start));
   const WallTime by_its_place = time_of_day_by(*segment, time);
