@@ -89,6 +89,20 @@ class LateFramesTest(unittest.TestCase):
         self.assertEqual(clipped.returncode, 0, clipped.stderr)
         self.assertIn("may have more of unrelated;", clipped.stderr)
 
+    def test_a_recording_that_lacks_a_whole_camera_fails(self) -> None:
+        key = self.cluster.run("key", "issue", "red", "--role", "output", "--cameras", "red*").stdout.strip()
+        self.cluster.start_cameras(1)
+        self.studio.roll([Camera("red"), Camera("blue")])
+        self.studio.wait_until_aligned(["red", "blue"])
+        recorders = {"take": self.record(f"red blue --key {key}"), "codec": self.record("red cam-0", "codec")}
+        self.wait_until_it_has("red.mp4", self.studio.number_now() + 2 * FPS)
+        for recorder in recorders.values():
+            recorder.terminate()
+        for name, complaint in (("take", "lack blue, which this key"), ("codec", "lack cam-0, whose frames no")):
+            self.assertEqual(recorders[name].wait(PATIENCE), 2, name)
+            self.assertIn(complaint, (self.cluster.folder / f"{name}.log").read_text())
+            self.assertGreater(len(numbers_in(self.cluster.folder / name / "red.mp4")), FPS)
+
     def test_a_replay_or_clip_of_what_does_not_exist_fails_and_says_what_does(self) -> None:
         self.studio.roll([Camera("cam")])
         self.studio.wait_until_aligned(["cam"])

@@ -188,7 +188,22 @@ class Recorder {
     report(state_.reached_end);
     const std::string what = what_it_lacks();
     if (!client_.stopping_at_once()) client_.wait([this] { return keeper_.is_stored(); }, kLastWordWithin);
-    return state_.reached_end ? Result<>() : shortfall(what);
+    if (!state_.reached_end) return shortfall(what);
+    // A gateway would only start it again, and status tells of these.
+    return options_.take_new_cameras ? Result<>() : check_for_missing_cameras();
+  }
+
+  Result<> check_for_missing_cameras() const {
+    if (const std::vector<std::string>& forbidden = client_.listing().forbidden; !forbidden.empty())
+      return failure("the files lack {}, which this key may not watch", fmt::join(forbidden, ", "));
+    std::vector<std::string> unwritten;
+    for (const CameraState& camera : state_.cameras) {
+      const auto has_pictures = [](const ReelState& each) { return each.file.reel.layout.format_of(0) != nullptr; };
+      if (camera.missing_pictures > 0 && std::ranges::none_of(camera.reels, has_pictures))
+        unwritten.push_back(camera.name);
+    }
+    if (unwritten.empty()) return {};
+    return failure("the files lack {}, whose frames no file can take; see gaps.csv", fmt::join(unwritten, ", "));
   }
 
   std::string what_it_lacks() const {
