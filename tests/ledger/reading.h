@@ -10,10 +10,12 @@ namespace framealign::rig {
 // A process with a ledger reader.
 class Reading {
  public:
-  Reading(Rig& rig, const std::string& name, Identity key = {}) : computer(rig.world.add_computer(name)), world_(rig.world) {
+  Reading(Rig& rig, const std::string& name, Identity key = {})
+      : computer(rig.world.add_computer(name)), world_(rig.world) {
     LedgerOptions options{name};
     for (const Rig::Seat& seat : rig.seats) options.nodes.push_back(seat.computer->address());
-    reader = LedgerReader::open(computer.start_process(name, std::move(key)), options, [this] { note_standings(); }).value();
+    reader =
+        LedgerReader::open(computer.start_process(name, std::move(key)), options, [this] { note_standings(); }).value();
     invariant(world_.run_until([this] { return reader->now().has_value(); }, 10s));
   }
 

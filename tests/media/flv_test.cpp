@@ -66,7 +66,8 @@ TEST(Flv, HevcInEitherFormKeepsItsSlicesAndStampsThroughAWrap) {
       const Packet& picture = out.pictures[at];
       EXPECT_EQ(picture.key, frames[at].key);
       EXPECT_TRUE(text_of(picture.payload.view()).ends_with(text_of(sent[at]))) << at;
-      EXPECT_NEAR(to_ms(picture.timing.pts - out.pictures[0].timing.pts), static_cast<double>(frames[at].pts - frames[0].pts) / 90, 1);
+      EXPECT_NEAR(to_ms(picture.timing.pts - out.pictures[0].timing.pts),
+                  static_cast<double>(frames[at].pts - frames[0].pts) / 90, 1);
     }
   }
 }

@@ -63,7 +63,7 @@ class ClientSession final : public Session {
   SharedPull& pull_;
   OutputOptions options_;  // while there is no output, its cursor is the client's place
   bool crowded_;
-  std::optional<uint32_t> attempt_;        // of the last Watch
+  std::optional<uint32_t> attempt_;  // of the last Watch
   bool knows_all_reasons_ = false;
   std::set<std::string> admitted_;         // since then
   std::set<std::string> wanted_;           // of those, the ones that it has not dropped
