@@ -71,3 +71,12 @@ With `--scale`, 498 of 500 shows kept the rule. In one, every disk was wiped whi
 | 522a46a8 | `--recordings` | 400 | 2 | No frame is missing. A seat was drained and others were wiped, so no conductor was elected, and `finish` never answered. |
 
 The simulated operator never promotes a node, and the simulator does not yet run a clip or check the rows of `gaps.csv`.
+
+## The start of a recording
+
+Two causes took the failures of `--blackouts` from 7 of 200 to 4. Each needs only a restart of all nodes.
+
+- The stores allowed for the jump, and listed a cut-off machine's run from the right frame. The copier then compared that run's old times with its own start, and dropped it. The listing now says that the run reaches the start.
+- The stores allowed only for jumps that a clock had measured, and an era that lasts a moment is never measured. They now use the conductor's guess too. A wrong guess starts a reader early, which loses nothing.
+
+In three of the four that remain, wiped disks took the list of jumps with them. The fourth is a rewind that begins 39 frames late across its cameras, and is not traced.

@@ -159,13 +159,14 @@ std::optional<ClusterTime> StoredCamera::last_time() const {
   return index.empty() ? std::nullopt : std::optional(index.last_time());
 }
 
+// A jump that nobody has measured counts by its guess, since a reader that starts too late loses frames unnoticed.
 ClusterTime StoredCamera::own_time_of(ClusterTime time, const std::vector<Skip>& skips) const {
   const std::vector<Skip> jumps = without_overlaps(skips);
   for (const auto& [era, end] : era_ends) {
     if (era == 0) continue;  // its machine had no clock
     ClusterTime own = time;
     for (const Skip& skip : jumps) {
-      if (skip.measured && skip.era > era && skip.to <= time) own -= std::max(skip.length, 0ns);
+      if (skip.era > era && skip.to <= time) own -= std::max(skip.length, 0ns);
     }
     if (own <= end) return own;
   }

@@ -50,9 +50,9 @@ class Surveyor {
   // which, so the frames back to its keyframe are left alone until then.
   bool reaches_the_period(RunId run, const ListedRun* listed) const {
     if (listed == nullptr || next_in_run(handed_, {run}) || next_in_run(stock_.entries(), {run})) return true;
-    return std::ranges::any_of(listed->stretches, [this](const Stretch& stretch) {
-      return stretch.standing == Standing::held && stretch.latest >= period_.since;
-    });
+    return listed->reaches_the_start || std::ranges::any_of(listed->stretches, [this](const Stretch& stretch) {
+             return stretch.standing == Standing::held && stretch.latest >= period_.since;
+           });
   }
 
   void wake(RunId run) {

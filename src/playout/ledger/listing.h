@@ -70,6 +70,8 @@ struct ListedRun {
   std::vector<Stretch> stretches;
   uint32_t usual_entry_bytes = 0;  // for sizing fetches
   uint64_t entries = 0;            // the run has, or had, at least this many
+  // Some held entry is from after the query's start. Its time need not show that, if it is of an earlier era.
+  bool reaches_the_start = false;
   bool operator==(const ListedRun&) const = default;
 
   uint64_t first() const { return stretches.front().first; }

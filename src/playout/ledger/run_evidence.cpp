@@ -238,6 +238,7 @@ std::optional<ListedRun> RunEvidence::review(const RunKey& key, const std::optio
                    .usual_entry_bytes = static_cast<uint32_t>(usual_entry_bytes()),
                    .entries = accounts.known_end};
   if (result.stretches.empty()) return std::nullopt;
+  result.reaches_the_start = reaches_query_;
   is_settled_ &= std::ranges::all_of(result.stretches, [](const Stretch& stretch) {
     return stretch.standing == Standing::held || is_gone(stretch.standing);
   });
