@@ -61,8 +61,8 @@ void planning::size_rings(Plan& plan) {
   const uint64_t segments = static_cast<uint64_t>(std::ceil(bytes / kSegmentBytes)) + kSpareSegments;
   const uint64_t size = std::max(kMinRingBytes, segments * kSegmentBytes);
   const std::optional<double> disk_gb = plan.scenario.cluster.disk_gb;
-  const uint64_t room =
-      disk_gb ? static_cast<uint64_t>(*disk_gb * 1e9) : (plan.recordings.empty() ? 0 : kAmpleDiskBytes);
+  const uint64_t usual_room = plan.recordings.empty() ? 0 : kAmpleDiskBytes;
+  const uint64_t room = disk_gb ? static_cast<uint64_t>(*disk_gb * 1e9) : usual_room;
   for (NodePlan& node : plan.nodes) {
     node.ring_bytes = std::max(size, room);
     // Like a node with no setting, unless the scenario asks for more history than that one would keep.

@@ -1,1 +1,1 @@
-framealign_part(show fa_cli)
+framealign_part(show fa_cli fa_cluster)
