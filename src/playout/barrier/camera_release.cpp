@@ -206,6 +206,7 @@ const CameraRelease::InHand* CameraRelease::next_entry(const Walk& walk, std::op
   // A bundle that is not whole is of no use, but it may become whole in time for a frame that is shown later.
   hole = hole_at(head, {head.run, head.bundle_end()}, head.instant,
                  head.bundle_time + head.bundle_size * head.rate.period());
+  hole->not_yet_due = head.seq + 1;
   return nullptr;
 }
 

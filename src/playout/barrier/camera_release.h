@@ -57,9 +57,10 @@ class CameraRelease {
     bool ends_run = false;
     bool of_orphans = false;
     bool vouched_for = true;
-    bool sent_late = false;  // that entry left its encoder after it was due
-    Duration doubt{};        // how much later than `due` it may have been captured
-    bool followed = true;    // by an entry in hand; the rest of a bundle may just be on its way
+    bool sent_late = false;             // that entry left its encoder after it was due
+    Duration doubt{};                   // how much later than `due` it may have been captured
+    bool followed = true;               // by an entry in hand; the rest of a bundle may just be on its way
+    uint64_t not_yet_due = UINT64_MAX;  // the first seq that is given up early, with the rest of its bundle
   };
   struct Outlook {
     std::optional<ClusterTime> release;  // the instant of the next frame that will be released

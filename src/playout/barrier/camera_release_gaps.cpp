@@ -407,7 +407,8 @@ void CameraRelease::name_late_part(const Hole& hole, uint64_t first, uint64_t en
     name_until(first_since(hole.due - hole.doubt, most_frames_in), GapReason::late);
     name_until(end, GapReason::unsynced);
   }
-  name_until(end, GapReason::late);
+  name_until(hole.not_yet_due, GapReason::late);
+  name_until(end, GapReason::awaiting_keyframe);  // they may yet reach a store in time
 }
 
 void CameraRelease::name_rest_of_run(const Progress& progress, GapReason reason, Group& group) const {
