@@ -201,7 +201,8 @@ void ReaderSession::offer(Subscription& subscription, uint32_t slot, const Held&
 bool ReaderSession::try_to_deliver(Subscription& subscription, const Held& held, MachineTime now) {
   const auto left_out = subscription.reason_to_leave_out(held.in_memory->header, now);
   if (!left_out && !may_send(now)) return false;
-  if (left_out == LeftOut::too_late && !queue_.empty()) overrun_.note_frame_too_late(now);
+  // A link that gives way to others waits in fits, and a lead would drop frames that its next turn would bring in time.
+  if (left_out == LeftOut::too_late && !queue_.empty() && !flow_.yielded_lately(now)) overrun_.note_frame_too_late(now);
   subscription.deliver(*held.in_memory, held.age, left_out, now);
   return true;
 }

@@ -34,7 +34,9 @@ double share_for_queue(const ReaderLink& source, const ReaderLink& other) {
   if (longer < kLongQueue) return 0;
   // A link that loses its share of a full wire collapses, and must be left before its queue is long enough to shed for.
   const bool has_refuge = other.figures().queue == 0ns && !other.figures().lossy();
-  const double haste = is_contended(source) && has_refuge ? to_seconds(longer) / to_seconds(kLongQueue) : 1;
+  // One that is held back for a higher priority has not collapsed, and would be held back at the other node too.
+  const bool has_collapsed = is_contended(source) && !source.figures().yielded;
+  const double haste = has_collapsed && has_refuge ? to_seconds(longer) / to_seconds(kLongQueue) : 1;
   return haste * to_seconds(longer) / to_seconds(kQueueToLeave);
 }
 
