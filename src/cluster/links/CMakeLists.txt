@@ -1,1 +1,1 @@
-framealign_part(cluster fa_wire)
+framealign_part(cluster fa_clock)
