@@ -141,6 +141,22 @@ struct HoleTotal {
   FRAMEALIGN_FIELDS(camera, frames)
 };
 
+// A time in which an output had no picture of a camera. Its ends are the times of day of capture.
+struct Freeze {
+  static constexpr Duration kReportedFor = 10s;  // after its end
+  static constexpr size_t kMostReported = 1024;
+  uint64_t number = 0;  // counts the output's freezes
+  std::string camera;
+  WallTime from{};
+  WallTime to{};                               // so far, if it goes on
+  uint64_t frames = 0;                         // that gaps named, or that a recording lacks
+  GapReason reason = GapReason::source_ended;  // of the first that it missed
+  FRAMEALIGN_FIELDS(number, camera, from, to, frames, reason)
+
+  bool nothing_was_sent() const { return reason == GapReason::source_ended; }
+  bool is_plausible() const { return WallTime{} <= from && from <= to && to < WallTime(Duration::max() / 2); }
+};
+
 enum class Supply : uint8_t {
   wanted = 0,
   unknown = 1,    // no store has heard of the camera
@@ -174,9 +190,10 @@ struct OutputReport {
   bool depends_on_one_node = false;         // no other answers its clock probes
   Duration since_a_hole = Duration::max();  // since `holes` last grew
   Duration stream_latency{};                // as in OutputOptions
+  std::vector<Freeze> freezes;
   FRAMEALIGN_FIELDS(name, instance, number, complete, delay, last_instant, cameras, frames, gaps, silence, holes,
                     priority, replay, watched, process, wire::kPeersOnly, depends_on_one_node, since_a_hole,
-                    stream_latency)
+                    stream_latency, freezes)
 };
 
 // From an agent or a gateway that has a show file.
