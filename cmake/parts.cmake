@@ -6,9 +6,9 @@ function(add_each_subdirectory parent)
   endforeach()
 endfunction()
 
-# Makes this folder the static library fa_NAME. The other arguments are what it depends on.
+# Makes this folder, with its subfolders, the static library fa_NAME. It depends on the other arguments.
 function(framealign_part name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.h)
   add_library(fa_${name} STATIC ${sources})
   set_target_properties(fa_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(fa_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})

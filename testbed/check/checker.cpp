@@ -1,7 +1,7 @@
 #include "testbed/check/checker.h"
 
 #include "base/core/limits.h"
-#include "playout/barrier/timing.h"
+#include "playout/output/timing.h"
 
 namespace framealign {
 namespace {

@@ -7,7 +7,7 @@
 #include <array>
 #include <system_error>
 
-#include "node/store/ring_format.h"
+#include "node/store/ring/ring_format.h"
 #include "testbed/scenario/random.h"
 
 namespace framealign::drill {

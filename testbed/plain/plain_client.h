@@ -1,6 +1,6 @@
 #pragma once
 
-#include "playout/barrier/output.h"
+#include "playout/output/output.h"
 
 namespace framealign {
 

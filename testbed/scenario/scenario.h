@@ -7,7 +7,7 @@
 
 #include "base/toml_reader/table_reader.h"
 #include "base/wire/genlock.h"
-#include "playout/barrier/output.h"
+#include "playout/output/output.h"
 #include "testbed/scenario/event.h"
 
 // A scenario file as written. Each field is the key of that name in scenarios/starter.toml, with its default.

@@ -4,8 +4,8 @@
 #include "io/harness.h"
 #include "node/server/node.h"
 #include "platform/io/revoker.h"
-#include "playout/barrier/cursor.h"
 #include "playout/gateway/gateway.h"
+#include "playout/output/cursor.h"
 
 namespace framealign::testing {
 namespace {

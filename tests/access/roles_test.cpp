@@ -9,7 +9,7 @@
 #include "io/harness.h"
 #include "node/server/node.h"
 #include "platform/access/revocations.h"
-#include "playout/barrier/cursor.h"
+#include "playout/output/cursor.h"
 
 // A real node, and each kind of key trying each thing that a peer can ask of it.
 namespace framealign::testing {

@@ -1,4 +1,4 @@
-#include "playout/barrier/auto_delay.h"
+#include "playout/barrier/live/auto_delay.h"
 
 #include <gtest/gtest.h>
 

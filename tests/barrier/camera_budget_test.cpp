@@ -1,4 +1,4 @@
-#include "playout/barrier/camera_budget.h"
+#include "playout/barrier/supply/camera_budget.h"
 
 #include <gtest/gtest.h>
 

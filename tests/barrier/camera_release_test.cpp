@@ -1,4 +1,4 @@
-#include "playout/barrier/camera_release.h"
+#include "playout/barrier/live/camera_release.h"
 
 #include <gtest/gtest.h>
 

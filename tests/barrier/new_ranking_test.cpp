@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "playout/barrier/camera_budget.h"
+#include "playout/barrier/supply/camera_budget.h"
 
 namespace framealign {
 namespace {

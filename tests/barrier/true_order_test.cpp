@@ -1,4 +1,4 @@
-#include "playout/barrier/true_order.h"
+#include "playout/output/true_order.h"
 
 #include <gtest/gtest.h>
 

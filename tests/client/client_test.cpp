@@ -10,7 +10,7 @@
 #include "apps/client/publisher.h"
 #include "apps/client/subscriber.h"
 #include "io/harness.h"
-#include "playout/barrier/cursor.h"
+#include "playout/output/cursor.h"
 
 namespace framealign {
 namespace {

@@ -1,5 +1,5 @@
 #include "fuzz/small_show.h"
-#include "playout/barrier/cursor.h"
+#include "playout/output/cursor.h"
 
 // Cursors with valid checksums and nearly real contents, and options to go with them, as a Watch can bring.
 namespace framealign::fuzz {

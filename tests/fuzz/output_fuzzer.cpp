@@ -1,5 +1,5 @@
 #include "fuzz/small_show.h"
-#include "playout/barrier/cursor.h"
+#include "playout/output/cursor.h"
 
 // What nodes send to an output, and the cursor that it restarts from.
 

@@ -1,5 +1,5 @@
 #include "fuzz/input.h"
-#include "node/store/ring_format.h"
+#include "node/store/ring/ring_format.h"
 #include "node/store/store.h"
 #include "testbed/world/world.h"
 

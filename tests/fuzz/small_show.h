@@ -7,7 +7,7 @@
 #include "agent/uplink/agent.h"
 #include "fuzz/tap.h"
 #include "node/server/node.h"
-#include "playout/barrier/output.h"
+#include "playout/output/output.h"
 #include "testbed/world/world.h"
 
 namespace framealign::fuzz {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "playout/barrier/cursor.h"
+#include "playout/output/cursor.h"
 #include "show/encoder.h"
 
 namespace framealign::rig {

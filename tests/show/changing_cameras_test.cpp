@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "playout/barrier/cursor.h"
+#include "playout/output/cursor.h"
 #include "show/encoder.h"
 
 namespace framealign::rig {

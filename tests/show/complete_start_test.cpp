@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "playout/barrier/cursor.h"
+#include "playout/output/cursor.h"
 #include "show/encoder.h"
 #include "show/gateways.h"
 

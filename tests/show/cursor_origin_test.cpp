@@ -3,7 +3,7 @@
 
 #include <numeric>
 
-#include "playout/barrier/cursor.h"
+#include "playout/output/cursor.h"
 #include "show/rig.h"
 
 namespace framealign::rig {

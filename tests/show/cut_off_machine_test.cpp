@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "playout/barrier/cursor.h"
+#include "playout/output/cursor.h"
 #include "show/encoder.h"
 
 // What outputs make of a machine's frames when they could not know that it was capturing any.

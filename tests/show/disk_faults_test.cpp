@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "node/store/ring_format.h"
+#include "node/store/ring/ring_format.h"
 #include "show/promote.h"
 #include "show/rig.h"
 #include "testbed/sim/ring_contents.h"

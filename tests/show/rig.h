@@ -9,7 +9,7 @@
 
 #include "agent/uplink/agent.h"
 #include "node/server/node.h"
-#include "playout/barrier/output.h"
+#include "playout/output/output.h"
 #include "testbed/world/world.h"
 
 // Three nodes in virtual time, for what scenario files cannot ask: rival agents, options and calls of the library.

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "node/store/reader_session.h"
-#include "node/store/scrub.h"
+#include "node/store/ring/scrub.h"
+#include "node/store/serve/reader_session.h"
 #include "store/store_fixture.h"
 
 namespace framealign {

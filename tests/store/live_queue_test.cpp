@@ -1,4 +1,4 @@
-#include "node/store/live_queue.h"
+#include "node/store/serve/live_queue.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "node/store/log_index.h"
+#include "node/store/index/log_index.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "node/store/peer_memory.h"
+#include "node/store/repair/peer_memory.h"
 
 #include "store/store_fixture.h"
 

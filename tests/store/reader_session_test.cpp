@@ -1,4 +1,4 @@
-#include "node/store/reader_session.h"
+#include "node/store/serve/reader_session.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -5,7 +5,7 @@
 
 #include "base/core/limits.h"
 #include "base/files/descriptor.h"
-#include "node/store/scrub.h"
+#include "node/store/ring/scrub.h"
 #include "store/store_fixture.h"
 
 namespace framealign {

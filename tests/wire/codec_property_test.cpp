@@ -5,7 +5,7 @@
 #include "base/wire/reports.h"
 #include "base/wire/store_messages.h"
 #include "base/wire/time_messages.h"
-#include "playout/barrier/cursor.h"
+#include "playout/output/cursor.h"
 
 namespace framealign {
 namespace {

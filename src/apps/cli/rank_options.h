@@ -1,7 +1,7 @@
 #pragma once
 
 #include "apps/cli/subcommand.h"
-#include "playout/barrier/output.h"
+#include "playout/output/output.h"
 
 namespace framealign::cli {
 

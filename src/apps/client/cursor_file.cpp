@@ -10,7 +10,7 @@
 
 #include "platform/access/files.h"
 #include "platform/io/real_host.h"
-#include "playout/barrier/cursor.h"
+#include "playout/output/cursor.h"
 
 namespace framealign {
 namespace {

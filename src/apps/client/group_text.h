@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "playout/barrier/group.h"
+#include "playout/output/group.h"
 
 namespace framealign {
 

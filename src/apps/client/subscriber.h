@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "platform/io/real_host.h"
-#include "playout/barrier/output.h"
+#include "playout/output/output.h"
 
 namespace framealign {
 

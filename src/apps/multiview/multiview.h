@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "platform/io/real_host.h"
-#include "playout/barrier/output.h"
+#include "playout/output/output.h"
 
 namespace framealign::multiview {
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "apps/multiview/records.h"
-#include "playout/barrier/group.h"
+#include "playout/output/group.h"
 
 namespace framealign::multiview {
 

@@ -12,7 +12,7 @@
 #include "media/out/decodability.h"
 #include "media/out/gap_index.h"
 #include "media/out/movie.h"
-#include "playout/barrier/group.h"
+#include "playout/output/group.h"
 
 namespace framealign::media {
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "playout/barrier/group.h"
+#include "playout/output/group.h"
 
 namespace framealign::media {
 

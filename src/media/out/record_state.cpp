@@ -5,7 +5,7 @@
 #include "base/files/descriptor.h"
 #include "base/files/durable.h"
 #include "media/out/destination.h"
-#include "playout/barrier/cursor.h"
+#include "playout/output/cursor.h"
 
 namespace framealign::media {
 namespace {

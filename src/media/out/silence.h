@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "media/common/codec.h"
-#include "playout/barrier/group.h"
+#include "playout/output/group.h"
 
 namespace framealign::media {
 

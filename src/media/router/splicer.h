@@ -9,7 +9,7 @@
 
 #include "media/common/codec.h"
 #include "media/out/silence.h"
-#include "playout/barrier/group.h"
+#include "playout/output/group.h"
 
 namespace framealign::media {
 

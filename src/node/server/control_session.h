@@ -6,7 +6,7 @@
 #include "node/server/hold_port.h"
 #include "node/server/node.h"
 #include "node/server/report_board.h"
-#include "node/store/repair.h"
+#include "node/store/repair/repair.h"
 
 namespace framealign {
 

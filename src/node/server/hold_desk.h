@@ -6,7 +6,7 @@
 
 #include "base/wire/hold.h"
 #include "node/catalog/node_catalog.h"
-#include "node/store/retention.h"
+#include "node/store/ring/retention.h"
 
 namespace framealign {
 

@@ -7,7 +7,7 @@
 
 #include "base/core/host.h"
 #include "base/wire/reports.h"
-#include "node/store/ring_owner.h"
+#include "node/store/ring/ring_owner.h"
 #include "time/clock/cluster_clock.h"
 
 namespace framealign {

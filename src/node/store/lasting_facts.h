@@ -9,7 +9,7 @@
 #include "base/wire/tenant.h"
 #include "base/wire/view.h"
 #include "cluster/conductor/messages.h"
-#include "node/store/ring_owner.h"
+#include "node/store/ring/ring_owner.h"
 
 namespace framealign {
 

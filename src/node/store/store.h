@@ -12,11 +12,11 @@
 #include "base/wire/reports.h"
 #include "node/sending/send_scheduler.h"
 #include "node/store/agent_roll.h"
-#include "node/store/chapters.h"
-#include "node/store/retention.h"
-#include "node/store/ring.h"
-#include "node/store/saving_line.h"
-#include "node/store/stored_camera.h"
+#include "node/store/index/chapters.h"
+#include "node/store/index/stored_camera.h"
+#include "node/store/ring/retention.h"
+#include "node/store/ring/ring.h"
+#include "node/store/ring/saving_line.h"
 #include "node/store/trailing_readers.h"
 
 namespace framealign {

@@ -1,1 +1,1 @@
-framealign_part(barrier fa_cluster fa_clock fa_beat)
+framealign_part(barrier fa_output fa_cluster fa_clock fa_beat)

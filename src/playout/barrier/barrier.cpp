@@ -4,9 +4,9 @@
 #include <map>
 
 #include "cluster/links/view_follower.h"
+#include "playout/barrier/live/schedule.h"
 #include "playout/barrier/output_report.h"
-#include "playout/barrier/schedule.h"
-#include "playout/barrier/shedding.h"
+#include "playout/barrier/supply/shedding.h"
 #include "time/beat/instants.h"
 #include "time/clock/day_map.h"
 #include "time/clock/time_of_day.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "playout/barrier/output.h"
+#include "playout/output/output.h"
 
 namespace framealign {
 
@@ -8,7 +8,5 @@ namespace framealign {
 // `on_ready` is called whenever next() may have become able to give a group, at each due time too.
 // A live output. start_output() opens either kind.
 Result<std::unique_ptr<Output>> start_barrier(Host& host, const OutputOptions& options, std::function<void()> on_ready);
-
-Result<> check_options(const OutputOptions& options);
 
 }  // namespace framealign

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "playout/barrier/feeds.h"
+#include "playout/barrier/supply/feeds.h"
 
 namespace framealign {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/core/limits.h"
-#include "playout/barrier/timing.h"
+#include "playout/output/timing.h"
 
 namespace framealign {
 namespace {

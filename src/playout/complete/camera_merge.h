@@ -4,12 +4,12 @@
 #include <map>
 
 #include "base/core/lifetime.h"
-#include "playout/barrier/cursor.h"
-#include "playout/barrier/group.h"
-#include "playout/barrier/true_order.h"
 #include "playout/complete/patience.h"
 #include "playout/complete/run_supply.h"
 #include "playout/ledger/ledger_reader.h"
+#include "playout/output/cursor.h"
+#include "playout/output/group.h"
+#include "playout/output/true_order.h"
 
 namespace framealign {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/links/member_links.h"
-#include "playout/barrier/frame_finder.h"
+#include "playout/output/frame_finder.h"
 
 namespace framealign {
 

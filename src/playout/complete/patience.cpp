@@ -4,7 +4,7 @@
 
 #include "base/core/limits.h"
 #include "cluster/links/placement.h"
-#include "playout/barrier/timing.h"
+#include "playout/output/timing.h"
 
 namespace framealign {
 namespace {

@@ -2,9 +2,9 @@
 
 #include "cluster/links/warm_up.h"
 #include "playout/barrier/barrier.h"
-#include "playout/barrier/cursor.h"
-#include "playout/barrier/frame_finder.h"
 #include "playout/gateway/timing.h"
+#include "playout/output/cursor.h"
+#include "playout/output/frame_finder.h"
 
 namespace framealign {
 namespace {

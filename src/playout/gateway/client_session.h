@@ -10,8 +10,8 @@
 #include "cluster/links/lookup_line.h"
 #include "cluster/links/session.h"
 #include "cluster/links/view_follower.h"
-#include "playout/barrier/cursor.h"
 #include "playout/gateway/shared_pull.h"
+#include "playout/output/cursor.h"
 
 namespace framealign {
 

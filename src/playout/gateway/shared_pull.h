@@ -4,8 +4,8 @@
 #include <memory>
 #include <string>
 
-#include "playout/barrier/output.h"
 #include "playout/gateway/shared_camera.h"
+#include "playout/output/output.h"
 
 namespace framealign {
 

@@ -2,7 +2,7 @@
 
 #include "base/core/limits.h"
 #include "cluster/links/sessions.h"
-#include "playout/barrier/timing.h"
+#include "playout/output/timing.h"
 
 namespace framealign {
 

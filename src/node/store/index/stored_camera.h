@@ -1,0 +1,84 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/wire/store_messages.h"
+#include "base/wire/view.h"
+#include "node/store/index/demand.h"
+#include "node/store/index/log_index.h"
+#include "node/store/index/name_claim.h"
+#include "node/store/index/shelf.h"
+
+namespace framealign {
+
+struct StoredCamera {
+  struct Item {
+    Position position;
+    Held held;
+  };
+  struct Start {
+    Position position;
+    std::optional<uint64_t> shelved_in;  // if set, the position is too early until that segment's chapter is loaded
+  };
+
+  struct Watcher {
+    virtual ~Watcher() = default;
+    virtual void on_entry(Position position, ClusterTime time) = 0;
+    virtual void on_dropped(Range range) = 0;
+    virtual void on_presence() = 0;
+    virtual bool in_a_hurry() const = 0;  // for the next entry
+  };
+
+  std::string name;
+  uint32_t id = 0;
+  LogIndex index;
+  Shelf shelf;
+  RangeSet saved;  // in the index, or on the shelf
+  // The offsets of entries that a start found more than once. Either may be the damaged one.
+  std::multimap<Position, uint64_t> spare_copies;
+  RangeSet dropped;
+  Outstanding outstanding;                // the word of the latest agent
+  std::map<RunId, ClusterTime> run_ends;  // the last time of each of the latest runs, even once they are overwritten
+  RunId ended_run = 0;                    // as in Presence
+  RunId last_forgotten_run = 0;           // of those before them
+  ClusterTime forgotten_runs_end{};
+  std::map<uint32_t, ClusterTime> era_ends;  // the last time of each of the latest eras, among entries that came
+  NameClaim claim;
+  Demand demand;
+  std::function<void(const Entry&)> mirror;  // set while it is hot
+  std::vector<Watcher*> watchers;
+  uint32_t watchers_at_end = 0;  // the others have stopped before an entry, so a newer one is no news to them
+  Position newest;               // of all that it ever held
+  bool written = false;          // otherwise only readers have named it
+
+  void note_entry(Position position, ClusterTime time);  // without telling watchers of it
+  void note_era(const EntryHeader& header);
+  void announce(Position position, ClusterTime time);              // of an entry that is new in the index
+  void add_copies(Position first, std::span<const Held> entries);  // that were found on the disk
+  void forget_copy(Position position, Held& held);
+  void forget_copies_in(uint64_t segment, Range entries);
+  void add_saved_in(uint64_t segment, Range entries, RangeSet& found);
+  void take_off_shelf(uint64_t segment);  // once that chapter is in the index
+
+  // These two say of one that is on the shelf: its chapter's last place and time, and its camera's usual size there.
+  std::optional<Held> about_saved(Position position);
+  std::optional<Item> first_from(Position position) const;
+  // The rest are as the index's. One that is on the shelf ends its stretch only where its piece does.
+  Position end_of_cold_stretch(Position from, ClusterTime time) const;
+  Start first_reaching(ClusterTime time) const;
+  Start last_before(ClusterTime time, bool keyframe, Position from) const;  // never before `from`
+  std::optional<ClusterTime> last_time() const;
+  // What its frames call that moment. It is earlier if their machine had yet to hear of a jump.
+  ClusterTime own_time_of(ClusterTime time, const std::vector<Skip>& skips) const;
+  bool awaited() const;
+  // Starts loading what a new entry touches, so that the cache misses of many cameras overlap.
+  void prefetch_ends() const;
+  void tell_presence() const {
+    for (Watcher* watcher : watchers) watcher->on_presence();
+  }
+};
+
+}  // namespace framealign

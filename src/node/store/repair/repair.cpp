@@ -1,0 +1,230 @@
+#include "node/store/repair/repair.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/core/limits.h"
+#include "cluster/links/placement.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kRoundInterval = 1s;
+constexpr Duration kUpkeepInterval = 200ms;
+constexpr size_t kSettlingRounds = 3;  // until then the agent sees to the second copy
+
+// Copying what is past the horizon would only push newer frames out.
+RangeSet entries_within(ClusterTime horizon, StoredCamera& camera, Chapters& chapters) {
+  RangeSet entries = camera.saved;
+  if (horizon == ClusterTime{}) return entries;
+  const auto [first, shelved_in] = camera.first_reaching(horizon + 1ns);
+  entries.remove_before(first);
+  // Later rounds need the chapter that the horizon is in.
+  if (shelved_in) chapters.load({*shelved_in}, [] {});
+  const Held* last_expired = camera.index.find({first.run, first.index - 1});
+  if (last_expired != nullptr && last_expired->saved()) chapters.note_use(last_expired->offset / kSegmentBytes);
+  return entries;
+}
+
+}  // namespace
+
+Repair::Repair(Host& host, Store& store, LastingFacts& facts, const View& view, std::string name)
+    : host_(host),
+      store_(store),
+      view_(view),
+      hello_{.purpose = Purpose::repair, .name = std::move(name), .instance = host.random()},
+      resending_ends_(host.now() + kMaxLiveAge),
+      memory_(host, facts),
+      links_([this](const Address& address) {
+        return std::make_unique<RepairLink>(host_, store_, memory_, address, hello_);
+      }),
+      rounds_(host, kRoundInterval, [this] { round(); }),
+      upkeep_(host, kUpkeepInterval, [this, &facts] {
+        links_.maintain(host_.now());
+        learn_former_clusters(facts);
+      }) {
+  for (const StoredCamera& camera : store.cameras())
+    saved_in_past_rounds_[camera.id].assign(kSettlingRounds, camera.saved);
+  round();
+}
+
+// A new disk is given the frames that others have adopted, so their cursors and spools are its own too.
+void Repair::learn_former_clusters(LastingFacts& facts) const {
+  for (const auto& [name, link] : links_) {
+    if (link->cluster() != facts.get().cluster) continue;
+    for (const uint64_t former : link->former_clusters()) {
+      if (former != Welcome::kAnyCluster && std::ranges::count(facts.get().former_clusters, former) == 0)
+        facts.change([&](Facts& changed) { changed.former_clusters.push_back(former); });
+    }
+  }
+}
+
+void Repair::begin_leaving() {
+  leaving_ = true;
+  census_.all_copied_at.reset();
+}
+
+std::vector<std::string> Repair::unreached() const {
+  std::vector<std::string> names;
+  for (const Member& member : view_.members) {
+    const RepairLink* link = links_.find(member.name);
+    if (member.state == MemberState::up && link != nullptr && !link->answering(host_.now()))
+      names.push_back(member.name);
+  }
+  return names;
+}
+
+CatchUpAnswer Repair::answer_newcomer(const std::string& name, uint64_t instance) {
+  RepairLink* link = links_.find(name);
+  const auto [place, is_new] = newcomers_.try_emplace(name);
+  Newcomer& newcomer = place->second;
+  const bool is_first_call = is_new || newcomer.instance != instance;
+  if (is_first_call && link != nullptr) link->forget_any_process_but(instance);
+  if (is_first_call || newcomer.asked_at < resending_ends_) {
+    Entries owed;
+    for (const StoredCamera& camera : store_.cameras()) {
+      if (!camera.saved.empty()) owed[camera.id] = camera.saved;
+    }
+    newcomer = {instance, host_.now(), owed.empty() ? std::nullopt : std::optional(std::move(owed))};
+  }
+  CatchUpAnswer answer = memory_.before(name, instance);
+  answer.all_copied = !newcomer.owed && newcomer.asked_at >= resending_ends_;
+  answer.knows_no_past = memory_.knows_no_past();
+  return answer;
+}
+
+// The camera's candidates, and one more for each of them whose ring is lost.
+std::vector<Repair::Peer> Repair::peers_for(const StoredCamera& camera) {
+  std::vector<Peer> peers;
+  size_t candidates = 0;
+  for (const Member* member : rank_members(view_, camera.name)) {
+    if (candidates == kCandidates) break;
+    RepairLink* link = member->name != hello_.name ? &links_.to(*member) : nullptr;
+    const bool has_ring = link != nullptr ? !link->has_lost_its_ring() : !store_.ring_is_lost();
+    candidates += member->state == MemberState::up && has_ring ? 1 : 0;
+    if (link != nullptr && !(leaving_ && member->state == MemberState::draining)) peers.push_back({member, link});
+  }
+  return peers;
+}
+
+// Its history is as long as that of the two rings where its frames belong now. Other rings have no say.
+ClusterTime Repair::horizon_for(const StoredCamera& camera) const {
+  ClusterTime horizon{};
+  size_t homes = 0;
+  for (const Member* member : rank_members(view_, camera.name)) {
+    const bool is_self = member->name == hello_.name;
+    const RepairLink* link = links_.find(member->name);
+    if (is_self ? counts_for_nothing() : link == nullptr || !link->takes_copies(host_.now())) continue;
+    horizon = std::max(horizon, is_self ? store_.ring().horizon() : memory_.horizon_of(member->name));
+    if (++homes == kCopies) break;
+  }
+  return horizon;
+}
+
+void Repair::round() {
+  links_.follow(view_);
+  // Also to those that share no camera, so that someone can tell a node what it had before it lost its disk.
+  for (const Member& member : view_.members) {
+    if (member.name != hello_.name) links_.to(member);
+  }
+  memory_.keep_for(view_);
+  for (const auto& [name, link] : links_) link->clear_jobs();
+  MachineTime as_of = counts_for_nothing() ? host_.now() : store_.disk().last_read();
+
+  std::map<std::string, std::vector<std::string>> surveys;
+  Entries short_of_copies;
+  census_ = {};
+  for (StoredCamera& camera : store_.cameras()) {
+    if (camera.saved.empty()) continue;
+    const std::vector<Peer> peers = peers_for(camera);
+    for (const Peer& peer : peers) surveys[peer.member->name].push_back(camera.name);
+    const RangeSet settled = settled_entries(camera);
+    RangeSet lacking = entries_within(horizon_for(camera), camera, store_.chapters())
+                           .without(confirmed_elsewhere(camera, peers, as_of));
+    if (lacking.empty()) continue;
+    RangeSet overdue = lacking.shared_with(settled);
+    census_.short_of_copies += overdue.size();
+    if (store_.disk().readable()) plan(camera, std::move(overdue), peers);
+    short_of_copies[camera.id] = std::move(lacking);
+  }
+  if (store_.is_checked() || store_.ring_is_lost()) {
+    if (short_of_copies.empty()) census_.all_copied_at = as_of;
+    release_newcomers(short_of_copies, as_of);
+  }
+  for (const auto& [name, link] : links_) {
+    link->survey(std::move(surveys[name]));
+    link->send_more();
+  }
+}
+
+RangeSet Repair::settled_entries(const StoredCamera& camera) {
+  std::deque<RangeSet>& past = saved_in_past_rounds_.try_emplace(camera.id, kSettlingRounds).first->second;
+  RangeSet entries = counts_for_nothing() ? camera.saved : past.front();
+  past.pop_front();
+  past.push_back(camera.saved);
+  return entries;
+}
+
+RangeSet Repair::held_elsewhere(const std::vector<const RangeSet*>& holdings) const {
+  RangeSet once;
+  RangeSet twice;
+  for (const RangeSet* held : holdings) {
+    twice.add(held->shared_with(once));
+    once.add(*held);
+  }
+  return counts_for_nothing() ? twice : once;
+}
+
+// Lowers `as_of` to when the holders that it goes by were asked.
+RangeSet Repair::confirmed_elsewhere(const StoredCamera& camera, const std::vector<Peer>& peers,
+                                     MachineTime& as_of) const {
+  std::set<uint64_t> disks{store_.ring().identity(hello_.name)};
+  std::vector<const RangeSet*> holdings;
+  for (const Peer& peer : peers) {
+    const RangeSet* held = peer.link->holdings(camera, host_.now());
+    const std::optional<MachineTime> asked = peer.link->confirmed_as_of();
+    if (held == nullptr || !asked || !disks.insert(peer.link->disk()).second) continue;
+    holdings.push_back(held);
+    as_of = std::min(as_of, *asked);
+  }
+  return held_elsewhere(holdings);
+}
+
+// This goes by what a peer that has just fallen silent last had, since it will most likely be back with it.
+void Repair::plan(StoredCamera& camera, RangeSet mine, const std::vector<Peer>& peers) {
+  const MachineTime now = host_.now();
+  std::vector<const RangeSet*> holdings;
+  for (const Peer& peer : peers) {
+    holdings.push_back(peer.link->holdings(camera, now));
+    if (holdings.back() == nullptr) return;
+  }
+  mine.remove(held_elsewhere(holdings));
+  const auto offer_rest_to = [&](size_t place) {
+    RangeSet share = mine.without(*holdings[place]);
+    mine.remove(share);
+    peers[place].link->copy(camera, std::move(share));
+  };
+  // A disk that is busy being refilled is worth waiting for: any other would give up history for these.
+  for (size_t place = 0; place < peers.size(); ++place) {
+    if (peers[place].link->takes_copies(now)) offer_rest_to(place);
+  }
+  for (size_t place = 0; place < peers.size(); ++place) {
+    const RepairLink& link = *peers[place].link;
+    if (link.answering(now) && link.saving() && !link.draining()) offer_rest_to(place);
+  }
+}
+
+void Repair::release_newcomers(const Entries& short_of_copies, MachineTime as_of) {
+  std::erase_if(newcomers_,
+                [this](const auto& item) { return std::ranges::count(view_.members, item.first, &Member::name) == 0; });
+  for (auto& [name, newcomer] : newcomers_) {
+    if (!newcomer.owed || as_of < newcomer.asked_at) continue;
+    const auto still_short = [&](const Entries::value_type& owed) {
+      const auto lacking = short_of_copies.find(owed.first);
+      return lacking != short_of_copies.end() && !lacking->second.shared_with(owed.second).empty();
+    };
+    if (std::ranges::none_of(*newcomer.owed, still_short)) newcomer.owed.reset();
+  }
+}
+
+}  // namespace framealign

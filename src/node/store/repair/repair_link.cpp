@@ -1,0 +1,178 @@
+#include "node/store/repair/repair_link.h"
+
+#include <algorithm>
+
+namespace framealign {
+namespace {
+
+constexpr Duration kAbsenceGrace = 5s;  // a restart is over sooner than a repair would be
+constexpr size_t kChunkBytes = size_t{512} << 10;
+constexpr size_t kLeastWindow = size_t{128} << 10;
+constexpr size_t kMaxWindow = size_t{4} << 20;
+constexpr double kMostBytesPerSecond = 300e6;  // more would cost the other store memory
+constexpr Duration kPaceBurst = 5ms;
+// Agents' frames share the queue that we make at the other store, which our own scheduler cannot see.
+constexpr Duration kQueueingLag = 12ms;
+
+}  // namespace
+
+RepairLink::RepairLink(Host& host, Store& store, PeerMemory& memory, const Address& address, const Hello& hello)
+    : WriterLink(host, address, hello),
+      store_(store),
+      memory_(memory),
+      last_answer_(host.now()),
+      jobs_(store.ring()),
+      window_(kLeastWindow),
+      pace_timer_(host.make_timer([this] { send_more(); })),
+      flow_(store.scheduler(), [this] { return facts(); }, [this] { send_more(); }) {}
+
+void RepairLink::on_up() {
+  start_afresh();
+  window_ = kLeastWindow;
+  has_lost_its_ring_ = has_disk_problem_ = false;
+  if (std::exchange(instance_, instance()) != instance()) holdings_.clear();
+}
+
+void RepairLink::forget_any_process_but(uint64_t instance) {
+  if (instance_ == instance) return;
+  holdings_.clear();
+  last_answer_ = host().now();  // it is back, so its frames are not to be copied elsewhere
+  time_out();
+}
+
+void RepairLink::on_down() {
+  confirmed_as_of_.reset();
+  open_surveys_.clear();
+  for (const Sent& sent : unconfirmed_) open_bytes_ -= sent.bytes;
+  unconfirmed_.clear();
+  bound_.clear();
+  copying_.clear();
+  jobs_.clear();
+}
+
+void RepairLink::survey(std::vector<std::string> cameras) {
+  if (up()) open_surveys_.push_back(host().now());
+  // It may have missed their goodbyes and releases.
+  std::vector<uint64_t> unheard = store_.agents().silent_instances();
+  std::vector<CameraTenure> tenures;
+  for (const Tenant& tenant : store_.unheard_tenants()) {
+    unheard.push_back(tenant.agent.instance);
+    tenures.push_back({tenant.camera, tenant.tenure});
+  }
+  std::ranges::sort(unheard);
+  unheard.erase(std::ranges::unique(unheard).begin(), unheard.end());
+  send(Survey{std::move(cameras), {std::move(unheard)}, {has_had_tenants_ ? 0U : 1U}, {std::move(tenures)}});
+}
+
+bool RepairLink::answering(MachineTime now) const { return up() && now - last_answer_ < kAbsenceGrace; }
+
+bool RepairLink::takes_copies(MachineTime now) const {
+  return answering(now) && !draining() && !has_lost_its_ring_ && !has_disk_problem_ &&
+         (saving() || now - had_room_at_ < kAbsenceGrace);
+}
+
+const RangeSet* RepairLink::holdings(const StoredCamera& camera, MachineTime now) const {
+  static const RangeSet kNothing;
+  if (now - last_answer_ > kAbsenceGrace) return &kNothing;
+  const auto found = holdings_.find(camera.id);
+  return found == holdings_.end() ? nullptr : &found->second;
+}
+
+Result<> RepairLink::handle(Message& message) {
+  return wire::dispatch<Receipt, Holdings>(message, [this](const auto& answer) -> Result<> {
+    take(answer);
+    return {};
+  });
+}
+
+void RepairLink::take(const Holdings& holdings) {
+  if (open_surveys_.empty()) return;
+  for (const uint64_t agent : holdings.departed_agents.items) store_.note_goodbye(agent);
+  for (const CameraTenure& tenure : holdings.saved_tenures.items) store_.note_saved(tenure);
+  if (!std::exchange(has_had_tenants_, true)) store_.learn_of_unheard_agents(holdings);
+  confirmed_as_of_ = open_surveys_.front() - std::clamp<Duration>(holdings.read_ago, 0ns, kAbsenceGrace);
+  open_surveys_.pop_front();
+  if (holdings.ring != RingState::checked) confirmed_as_of_.reset();
+  memory_.note(member(), instance(), disk(), holdings);
+  has_lost_its_ring_ = holdings.ring >= RingState::unreadable;
+  // A disk that fails gets the same time to come back as a node does.
+  if (holdings.ring == RingState::unreadable) return;
+  last_answer_ = host().now();
+  holdings_.clear();
+  for (const CameraHoldings& item : holdings.cameras) {
+    const StoredCamera* camera = store_.find_camera(item.camera);
+    if (camera == nullptr) continue;
+    RangeSet& held = holdings_[camera->id];
+    for (const Range& range : item.saved) held.add(range);
+  }
+}
+
+void RepairLink::take(const Receipt& receipt) {
+  if (confirmed_as_of_) last_answer_ = host().now();  // surveys alone would take up to a second off its grace
+  if (saving()) had_room_at_ = host().now();
+  note_receipt(receipt);
+  has_disk_problem_ = !receipt.problem.empty();
+  for (const auto& [slot, range] : receipt.saved) {
+    copying_[slot].remove(range);
+    if (const auto found = holdings_.find(slot); found != holdings_.end()) found->second.add(range);
+  }
+  for (const auto& [slot, range] : receipt.unsaved) copying_[slot].remove(range);
+  size_t arrived = 0;
+  for (; !unconfirmed_.empty() && unconfirmed_.front().message <= receipt.received; unconfirmed_.pop_front()) {
+    arrived += unconfirmed_.front().bytes;
+  }
+  open_bytes_ -= arrived;
+  // Each round trip, the window halves or grows by an eighth.
+  const bool in_the_way = extra_lag(host().now()) > kQueueingLag || !saving();
+  window_ = std::clamp(in_the_way ? window_ - std::min(window_, arrived / 2) : window_ + arrived / 8, kLeastWindow,
+                       kMaxWindow);
+  send_more();
+}
+
+void RepairLink::copy(StoredCamera& camera, RangeSet entries) {
+  if (const auto found = copying_.find(camera.id); found != copying_.end()) entries.remove(found->second);
+  jobs_.add(camera, std::move(entries));
+}
+
+void RepairLink::send_more() {
+  while (up() && saving() && open_bytes_ < window_ && !jobs_.done()) {
+    const MachineTime now = host().now();
+    if (paced_until_ > now + kPaceBurst) return pace_timer_->set(paced_until_);
+    if (!flow_.may_send(Precedence::repair, now)) return;
+    std::vector<Store::Wanted> wanted = jobs_.take(std::min(kChunkBytes, window_ / 2));
+    for (const auto& [camera, position] : wanted) copying_[camera->id].add(Range::of(position));
+    const size_t bytes = size_on_disk(wanted);
+    open_bytes_ += bytes;
+    paced_until_ = std::max(paced_until_, now) + from_seconds(static_cast<double>(bytes) / kMostBytesPerSecond);
+    auto done = [this, bytes, connection = connection(), wanted](const auto& entries) {
+      if (!up() || connection != this->connection()) {
+        open_bytes_ -= bytes;
+        return;
+      }
+      send_read(wanted, entries);
+      flow_.note_sent(bytes, host().now());
+      send(Heartbeat{});
+      unconfirmed_.push_back({sent(), bytes});
+    };
+    store_.read(std::move(wanted), lifetime_.guard(std::move(done)));
+  }
+}
+
+void RepairLink::send_read(const std::vector<Store::Wanted>& wanted, const std::vector<std::optional<Entry>>& entries) {
+  const MachineTime now = host().now();
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    StoredCamera& camera = *wanted[i].camera;
+    const std::optional<Entry>& entry = entries[i];
+    if (!entry) {
+      copying_[camera.id].remove(Range::of(wanted[i].position));
+      continue;
+    }
+    if (bound_.insert(camera.id).second) send(Claim{camera.id, camera.name});
+    const Held* held = camera.index.find(wanted[i].position);
+    put(camera.id, *entry, false, now, held != nullptr ? held->age : kNoAge);
+    store_.note_sent(entry->payload.size());
+    host().count("frame_repaired");
+  }
+}
+
+}  // namespace framealign

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "base/core/lifetime.h"
+#include "cluster/links/writer_link.h"
+#include "node/store/index/sweep.h"
+#include "node/store/repair/peer_memory.h"
+
+namespace framealign {
+
+// One store's link to another: learns what that one holds, and copies entries to it, newest first.
+class RepairLink : public WriterLink {
+ public:
+  RepairLink(Host& host, Store& store, PeerMemory& memory, const Address& address, const Hello& hello);
+
+  void survey(std::vector<std::string> cameras);
+  // What it last said that it holds, or nothing once it has long been silent. Null if we have yet to hear.
+  const RangeSet* holdings(const StoredCamera& camera, MachineTime now) const;
+  // When that was seen to be true. Empty unless it answered on this connection, for a disk that it has checked.
+  std::optional<MachineTime> confirmed_as_of() const { return confirmed_as_of_; }
+  // The node runs as this process now. One that lost power leaves its link open for a while.
+  void forget_any_process_but(uint64_t instance);
+  bool answering(MachineTime now) const;
+  bool has_lost_its_ring() const { return has_lost_its_ring_; }
+  bool takes_copies(MachineTime now) const;  // at once, or when its disk has a moment
+
+  void clear_jobs() { jobs_.clear(); }
+  void copy(StoredCamera& camera, RangeSet entries);
+  void send_more();
+
+ private:
+  struct Sent {
+    uint64_t message = 0;
+    size_t bytes = 0;
+  };
+
+  void on_up() override;
+  void on_down() override;
+  Result<> handle(Message& message) override;
+  void take(const Receipt& receipt);
+  void take(const Holdings& holdings);
+  void send_read(const std::vector<Store::Wanted>& wanted, const std::vector<std::optional<Entry>>& entries);
+
+  Store& store_;
+  PeerMemory& memory_;
+  std::map<uint32_t, RangeSet> holdings_;  // by our camera id, which is also the slot
+  std::map<uint32_t, RangeSet> copying_;
+  std::set<uint32_t> bound_;
+  uint64_t instance_ = 0;  // of the process that `holdings_` came from
+  bool has_had_tenants_ = false;
+  bool has_lost_its_ring_ = false;
+  bool has_disk_problem_ = false;
+  MachineTime had_room_at_;
+  std::deque<MachineTime> open_surveys_;
+  std::optional<MachineTime> confirmed_as_of_;
+  MachineTime last_answer_;
+  Sweep jobs_;
+  std::deque<Sent> unconfirmed_;
+  size_t open_bytes_ = 0;  // being read, or not yet confirmed
+  size_t window_;
+  MachineTime paced_until_;
+  std::unique_ptr<Timer> pace_timer_;
+  SendScheduler::Flow flow_;
+  Lifetime lifetime_;
+};
+
+}  // namespace framealign

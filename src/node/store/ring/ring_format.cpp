@@ -1,0 +1,68 @@
+#include "node/store/ring/ring_format.h"
+
+namespace framealign {
+namespace {
+
+constexpr size_t kChecksumBytes = sizeof(uint64_t);
+
+uint64_t total_bytes_of(const BatchIndex& index) {
+  uint64_t total = index.header.index_bytes;
+  for (const RecordSummary& record : index.records) total += kRecordHeaderBytes + record.payload_bytes;
+  return whole_blocks(total);
+}
+
+uint64_t record_checksum(ByteView header, std::string_view camera) {
+  return hash_of(header, hash_of(bytes_of(camera)));
+}
+
+}  // namespace
+
+std::vector<std::byte> encode_batch_index(BatchIndex& index, uint64_t previous_checksum) {
+  index.header.index_bytes = static_cast<uint32_t>(wire::encoded_size(index));
+  index.header.total_bytes = static_cast<uint32_t>(total_bytes_of(index));
+  std::vector<std::byte> bytes = wire::encode(index);
+  index.header.checksum = hash_of(ByteView(bytes).subspan(kChecksumBytes), previous_checksum);
+  wire::encode_into(index.header.checksum, bytes.data());
+  return bytes;
+}
+
+std::optional<BatchHeader> decode_batch_header(ByteView bytes, uint64_t room) {
+  auto header = wire::decode<BatchHeader>(bytes);
+  if (header &&
+      (header->magic != kRingMagic || header->index_bytes < kBatchHeaderBytes || header->index_bytes > room)) {
+    header.reset();
+  }
+  return header;
+}
+
+Result<std::optional<BatchIndex>> decode_batch_index(ByteView bytes, uint64_t previous_checksum) {
+  const auto header = wire::decode<BatchHeader>(bytes);
+  if (!header || header->checksum != hash_of(bytes.subspan(kChecksumBytes), previous_checksum)) return std::nullopt;
+  if (header->version != kRingVersion) {
+    return failure("the ring has format version {}, and this release reads version {}; upgrade, or use another folder",
+                   header->version, kRingVersion);
+  }
+  auto index = wire::decode<BatchIndex>(bytes);
+  if (index && index->header.total_bytes != total_bytes_of(*index)) index.reset();
+  return index;
+}
+
+void append_record_header(std::vector<std::byte>& out, std::string_view camera, const EntryHeader& header) {
+  const size_t start = out.size();
+  wire::append(out, header);
+  wire::append(out, record_checksum(ByteView(out).subspan(start), camera));
+}
+
+std::optional<Entry> decode_record(ByteView header_bytes, Bytes payload, std::string_view camera, Position position) {
+  Entry entry{.payload = std::move(payload)};
+  uint64_t checksum = 0;
+  ByteView rest = header_bytes;
+  if (!wire::take(rest, entry.header) || !wire::take(rest, checksum) ||
+      checksum != record_checksum(header_bytes.first(kRecordHeaderBytes - kChecksumBytes), camera) ||
+      entry.header.position() != position || !entry.header.well_formed() || !entry.intact()) {
+    return std::nullopt;
+  }
+  return entry;
+}
+
+}  // namespace framealign

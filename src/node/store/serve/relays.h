@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "cluster/links/member_links.h"
+#include "node/store/serve/passing_link.h"
+#include "node/store/store.h"
+
+namespace framealign {
+
+// Makes the second copy for agents whose uplinks have room for only one. It promises nothing: the agent hears from the
+// other store itself, and sends the frame there directly if it does not.
+class Relays {
+ public:
+  // `view` is kept current by the caller.
+  Relays(Host& host, const View& view, std::string name);
+
+  void pass_on(const StoredCamera& camera, const Entry& entry, bool live, const std::string& member);
+
+ private:
+  class RelayLink : public PassingLink {
+   public:
+    using PassingLink::PassingLink;
+    void pass_on(const StoredCamera& camera, const Entry& entry, bool live);
+
+   private:
+    struct Early {
+      const StoredCamera* camera = nullptr;
+      Entry entry;
+      bool live = false;
+    };
+
+    void on_up() override;
+
+    std::deque<Early> early_;  // what came while the link was first being opened
+  };
+
+  const View& view_;
+  Hello hello_;
+  MemberLinks<RelayLink> links_;
+  Ticker upkeep_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,193 @@
+#include "node/store/serve/run_inventory.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/core/limits.h"
+#include "base/wire/manifest.h"
+
+namespace framealign {
+namespace {
+
+constexpr uint64_t kNone = RunPlaces::kNone;
+constexpr size_t kBytesPerPart = size_t{256} << 10;
+constexpr uint64_t kEntriesSampledForSize = 16;
+
+struct Bounds {
+  ClusterTime earliest;
+  ClusterTime latest;
+  uint32_t bytes = 0;
+};
+
+// Of a saved entry. They are exact unless it is on the shelf.
+Bounds bounds_of(StoredCamera& camera, Position position) {
+  if (const Held* held = camera.index.find(position)) return {held->time, held->time, held->payload_bytes};
+  const Shelf::Piece* piece = camera.shelf.find(position);
+  invariant(piece != nullptr);
+  return {piece->oldest, piece->newest, piece->mean_payload_bytes};
+}
+
+uint32_t usual_bytes(StoredCamera& camera, const Range& range) {
+  const uint64_t count = std::min(range.size(), kEntriesSampledForSize);
+  uint64_t total = 0;
+  for (uint64_t index = range.end - count; index < range.end; ++index)
+    total += bounds_of(camera, {range.run, index}).bytes;
+  return static_cast<uint32_t>(total / count);
+}
+
+std::span<const Range> ranges_of(std::span<const Range> all, RunId run) {
+  return std::ranges::equal_range(all, run, {}, &Range::run);
+}
+
+// The last saved index below `limit`.
+std::optional<uint64_t> saved_before(const RunHolding& run, uint64_t limit) {
+  const auto after = std::ranges::lower_bound(run.saved, limit, {}, &SavedSpan::first);
+  if (after == run.saved.begin()) return std::nullopt;
+  return std::min(limit, std::prev(after)->end) - 1;
+}
+
+bool has_unbroken(const RunHolding& run, uint64_t first, uint64_t last) {
+  return std::ranges::any_of(run.saved, [&](const SavedSpan& span) { return span.first <= first && last < span.end; });
+}
+
+}  // namespace
+
+RunInventory::RunInventory(Store& store, const Identity& peer, ListRuns query)
+    : store_(store), peer_(peer), query_(std::move(query)), choice_(query_.cameras) {
+  for (const auto& [camera, from] : query_.starts) starts_[camera] = from;
+}
+
+std::vector<Inventory> RunInventory::answer(uint64_t number) {
+  Inventory summary{.number = number, .draining = store_.draining()};
+  if (number == query_.number) {
+    std::ranges::copy_if(choice_.names(), std::back_inserter(summary.forbidden),
+                         [&](const std::string& name) { return !peer_.may(Action::watch, name); });
+  }
+  std::vector<RunHolding> runs;
+  told_.resize(store_.cameras().size());
+  for (StoredCamera& camera : store_.cameras()) {
+    Told& told = told_[camera.id];
+    if (!told.examined && !camera.saved.empty()) {
+      const std::string name(camera_of_log(camera.name));
+      told.examined = true;
+      if (!peer_.may(Action::watch, name)) continue;
+      summary.new_cameras.push_back(name);
+      told.selected = choice_.includes(name);
+      told.from = starts_.try_emplace(name, query_.from).first->second;
+    }
+    if (told.selected && !add_changes(camera, told, runs)) summary.coverage = Coverage::loading;
+  }
+  if (!store_.ring().recovered()) summary.coverage = Coverage::loading;
+  if (summary.coverage == Coverage::whole && (!store_.caught_up() || store_.ring_is_lost()))
+    summary.coverage = Coverage::partial;
+  summary.found_until = store_.found_until();
+  summary.horizon = store_.ring().horizon();
+  summary.at_risk = store_.ring().at_risk();
+  summary.oldest = store_.ring().oldest();
+
+  std::vector<Inventory> parts;
+  size_t bytes = 0;
+  for (RunHolding& run : runs) {
+    bytes += wire::encoded_size(run);
+    summary.runs.push_back(std::move(run));
+    if (bytes < kBytesPerPart) continue;
+    parts.push_back({.number = number, .is_last = false, .runs = std::exchange(summary.runs, {})});
+    bytes = 0;
+  }
+  parts.push_back(std::move(summary));
+  return parts;
+}
+
+bool RunInventory::add_changes(StoredCamera& camera, Told& told, std::vector<RunHolding>& runs) {
+  const std::vector<Range>& saved = camera.saved.ranges();
+  if (saved == told.saved) return true;
+  for (std::span<const Range> rest = told.saved; !rest.empty();
+       rest = rest.subspan(ranges_of(rest, rest[0].run).size())) {
+    if (!ranges_of(saved, rest[0].run).empty()) continue;
+    runs.push_back({camera.name, rest[0].run});
+    told.starts.erase(rest[0].run);
+  }
+  bool is_placed = true;
+  std::vector<Range> now_told;
+  for (std::span<const Range> rest = saved; !rest.empty();) {
+    std::span<const Range> of_run = ranges_of(rest, rest[0].run);
+    rest = rest.subspan(of_run.size());
+    if (const auto before = ranges_of(told.saved, of_run[0].run); !std::ranges::equal(of_run, before)) {
+      if (std::optional<RunHolding> run = describe(camera, told, of_run)) {
+        runs.push_back(std::move(*run));
+      } else {
+        is_placed = false;
+        of_run = before;
+      }
+    }
+    now_told.insert(now_told.end(), of_run.begin(), of_run.end());
+  }
+  told.saved = std::move(now_told);
+  return is_placed;
+}
+
+std::optional<RunHolding> RunInventory::describe(StoredCamera& camera, Told& told, std::span<const Range> saved) {
+  RunHolding run{.log = camera.name, .run = saved[0].run, .usual_entry_bytes = usual_bytes(camera, saved.back())};
+  for (const Range& range : saved) {
+    run.saved.push_back({range.first, range.end, bounds_of(camera, range.start()).earliest,
+                         bounds_of(camera, {range.run, range.end - 1}).latest});
+  }
+  const Held* opening = camera.index.find({run.run, 0});
+  run.opens_without_keyframe = opening != nullptr && !opening->key;
+
+  const auto known = told.starts.find(run.run);
+  const std::optional<RunPlaces> start =
+      known != told.starts.end() ? known->second : find_start(camera, run, told.from);
+  const std::optional<uint64_t> beyond = first_reaching(camera, run, query_.to);
+  if (!start || !beyond) return std::nullopt;
+  run.places = *start;
+  run.places.first_beyond = *beyond;
+  if (start->first_within != kNone && has_unbroken(run, start->keyframe_before, start->first_within) &&
+      start->keyframe_before != kNone)
+    told.starts.emplace(run.run, *start);
+  return run;
+}
+
+std::optional<RunPlaces> RunInventory::find_start(StoredCamera& camera, const RunHolding& run, ClusterTime from) {
+  const auto within = first_reaching(camera, run, camera.own_time_of(from, store_.ring().skips()));
+  if (!within) return std::nullopt;
+  RunPlaces places{.first_within = *within};
+  std::optional<ClusterTime> last_time;
+  uint64_t last = 0;
+  for (auto index = saved_before(run, *within); index; index = saved_before(run, *index)) {
+    const Held* held = camera.index.find({run.run, *index});
+    if (held == nullptr) {
+      // An old take is not worth a read of the disk, which may hang.
+      if (*within != kNone) return load(camera.shelf.find({run.run, *index})->segment), std::nullopt;
+      if (!last_time) places.bundle_before = *index - std::min<uint64_t>(*index, kMaxBundleFrames - 1);
+      break;
+    }
+    if (!last_time) std::tie(last_time, last) = std::pair(held->time, *index);
+    const bool is_in_last_bundle = held->time == *last_time;
+    if (is_in_last_bundle) places.bundle_before = *index;
+    // In an open GOP, the rest of a keyframe's bundle is shown before it, and needs the GOP before.
+    const bool has_leading_frames = is_in_last_bundle && *index < last;
+    if (held->key && (!has_leading_frames || *index == 0)) places.keyframe_before = *index;
+    if (places.keyframe_before != kNone || last - *index >= LogIndex::kMaxKeyframeSearch) break;
+  }
+  return places;
+}
+
+std::optional<uint64_t> RunInventory::first_reaching(StoredCamera& camera, const RunHolding& run, ClusterTime time) {
+  const auto span = std::ranges::find_if(run.saved, [&](const SavedSpan& each) { return each.latest >= time; });
+  if (span == run.saved.end()) return kNone;
+  const auto is_before = [&](uint64_t index) { return bounds_of(camera, {run.run, index}).latest < time; };
+  const uint64_t index = *std::ranges::partition_point(std::views::iota(span->first, span->end - 1), is_before);
+  if (bounds_of(camera, {run.run, index}).earliest >= time) return index;
+  const Shelf::Piece* piece = camera.shelf.find({run.run, index});
+  if (piece == nullptr) return index;
+  load(piece->segment);
+  return std::nullopt;
+}
+
+void RunInventory::load(uint64_t segment) {
+  if (!loading_.insert(segment).second) return;
+  store_.chapters().load({segment}, lifetime_.guard([this, segment] { loading_.erase(segment); }));
+}
+
+}  // namespace framealign

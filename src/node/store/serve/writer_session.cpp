@@ -1,0 +1,306 @@
+#include "node/store/serve/writer_session.h"
+
+#include <algorithm>
+
+#include "base/core/limits.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kAgentSilence = 2s;
+constexpr Duration kCommitAllowance = 20ms;  // for the commit that would send a receipt anyway
+constexpr Duration kLongestStall = 2 * kMaxLiveAge;
+constexpr size_t kMostBytesLeftWaiting = size_t{640} << 10;  // within a socket's first receive window
+constexpr Duration kHurryTime = 200ms;
+constexpr size_t kMaxDroppedRanges = 1024;
+constexpr Duration kExpectFor = 3s;  // by then the agent has sent it directly
+constexpr RunId kRunLimit = uint64_t{1} << 63;
+constexpr size_t kMostExpected = 16384;
+constexpr size_t kMaxAgentSlots = 4 * kMaxCamerasPerAgent;  // those that run and those in its spool, on and off air
+
+bool may_publish(const Link& link, const std::string& log) {
+  return link.peer().may(Action::publish, std::string(camera_of_log(log)));
+}
+
+std::string host_of(const Link& link) {
+  const std::string peer = link.peer_address();
+  return Address::parse(peer).value_or(Address{peer}).host;
+}
+
+}  // namespace
+
+WriterSession::WriterSession(Host& host, Store& store, Relays& relays, NodeCatalog& catalog, Link& link,
+                             const Hello& hello, AgeOf age_of)
+    : host_(host),
+      store_(store),
+      relays_(relays),
+      link_(link),
+      catalog_(catalog, link),
+      from_agent_(hello.purpose == Purpose::publish),
+      age_of_(std::move(age_of)),
+      claimant_{{hello.instance, hello.name, host_of(link)}, store.add_writer(*this)},
+      last_heard_(host.now()) {
+  set_silent(false);
+}
+
+WriterSession::~WriterSession() {
+  set_silent(true);
+  store_.remove_writer(claimant_.writer);
+}
+
+Result<> WriterSession::on_message(Message& message) {
+  ++receipt_.received;
+  if (silent_) set_silent(false);
+  if (CatalogPort::handles(message)) return catalog_.on_message(message);
+  return wire::dispatch<Put, Relay, Expect, Account, Heartbeat, Claim, Release, Dropped, Survey, Padding, Goodbye>(
+      message, [&](const auto& body) { return handle(body, message.payload); });
+}
+
+Result<WriterSession::Slot*> WriterSession::find_slot(uint32_t number) {
+  const auto found = std::ranges::lower_bound(slots_, number, {}, &Slot::number);
+  if (found == slots_.end() || found->number != number) return failure("slot {} has no camera", number);
+  return &*found;
+}
+
+Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
+  if (from_agent_ && !may_publish(link_, claim.camera)) {
+    wire::send(link_, ClaimAnswer{claim.slot, claim.run, ClaimVerdict::forbidden, 0,
+                                  fmt::format("this key may not publish the camera \"{}\"", claim.camera)});
+    return {};
+  }
+  const Result<Slot*> bound = find_slot(claim.slot);
+  const size_t limit = from_agent_ ? kMaxAgentSlots : kMaxCamerasPerNode;
+  if (slots_.size() >= limit && !bound) return failure("a link has at most {} cameras", limit);
+  if (claim.run >= kRunLimit) return failure("a run id must be below 2^63");
+  const auto opened = store_.open_camera(claim.camera, Store::Use::writing);
+  if (!opened) return failure("{}", opened.error());
+  StoredCamera& camera = **opened;
+  if (bound && (*bound)->camera != &camera) return failure("slot {} already has another camera", claim.slot);
+  if (!bound) slots_.insert(std::ranges::lower_bound(slots_, claim.slot, {}, &Slot::number), {claim.slot, &camera});
+  if (from_agent_) {
+    if (!bound) store_.note_sender(camera, claimant_.writer, claim.slot);
+    ClaimAnswer answer = camera.claim.decide(claim, claimant_, store_.listening_for() > kAgentSilence);
+    wire::send(link_, answer);
+    store_.note_tenants_changed();
+    camera.tell_presence();
+  }
+  return {};
+}
+
+Result<> WriterSession::handle(const Release& release, Bytes& /*payload*/) {
+  if (from_agent_ && release.slot == kEarlierAgents) settle_earlier_agents(release.predecessor.value);
+  store_.note_tenants_changed();
+  if (const Result<Slot*> bound = find_slot(release.slot)) {
+    set_state(*(*bound)->camera, AgentState::released);
+    store_.forget_sender(*(*bound)->camera, claimant_.writer, release.slot);
+  }
+  if (from_agent_ && release.run != 0 && release.run < kRunLimit && may_publish(link_, release.camera)) {
+    if (const Result<StoredCamera*> camera = store_.open_camera(release.camera, Store::Use::writing)) {
+      (*camera)->claim.note_all_saved(claimant_, release.run);
+      (*camera)->tell_presence();
+    }
+  }
+  std::erase_if(slots_, [&](const Slot& slot) { return slot.number == release.slot; });
+  return {};
+}
+
+// That is a goodbye on their behalf, which other stores can then learn of.
+void WriterSession::settle_earlier_agents(uint64_t predecessor) {
+  std::set<uint64_t> settled;
+  std::set<uint64_t> barred;
+  if (predecessor != 0 && !store_.agents().is_heard_or_gone(predecessor)) settled.insert(predecessor);
+  for (const Tenant& tenant : store_.tenants()) {
+    if (!tenant.agent.shares_spool_with(claimant_) && !settled.contains(tenant.agent.instance)) continue;
+    // One that is still heard is a clone behind the same address, unless its link has outlived it.
+    const bool is_heard = !tenant.displaced && store_.find_camera(tenant.camera)->claim.state() == AgentState::alive;
+    if ((is_heard && tenant.agent.instance != predecessor) || !may_publish(link_, tenant.camera)) {
+      barred.insert(tenant.agent.instance);
+    } else if (tenant.agent.instance != claimant_.instance) {
+      settled.insert(tenant.agent.instance);
+    } else if (StoredCamera* camera = store_.find_camera(tenant.camera);
+               std::ranges::count(slots_, camera, &Slot::camera) == 0 && camera->claim.forget(claimant_.instance)) {
+      camera->tell_presence();
+    }
+  }
+  for (const uint64_t instance : settled) {
+    if (barred.contains(instance)) continue;
+    store_.note_goodbye(instance);
+    if (instance == predecessor) store_.agents().note_succeeded(claimant_.machine(), instance);
+  }
+}
+
+Result<> WriterSession::handle(const Put& put, Bytes& payload) { return take(put, payload, nullptr); }
+
+Result<> WriterSession::handle(const Relay& relay, Bytes& payload) { return take(relay.put, payload, &relay); }
+
+Result<> WriterSession::take(const Put& put, Bytes& payload, const Relay* relay) {
+  const auto slot = find_slot(put.slot);
+  if (!slot) return failure("{}", slot.error());
+  (*slot)->flowing_until = last_heard_ + kLongestStall;
+  if (bytes_since_tick_ == 0 && from_agent_) {
+    for (const Slot& each : slots_) each.camera->prefetch_ends();
+  }
+  bytes_since_tick_ += sizeof put + payload.size();
+  if (!put.live || bytes_since_tick_ > kMostBytesLeftWaiting) hurry_until_ = last_heard_ + kHurryTime;
+  Entry entry{put.header, std::move(payload)};
+  if (!entry.header.well_formed()) return failure("a frame's header is malformed");
+  if (!entry.intact()) return failure("a frame's payload does not match its checksum");
+  if (const std::optional<Duration> age = age_of_(entry.header); !age) {
+    host_.count("frame_from_the_future");
+    receipt_.problem = "a frame is stamped in the future";
+    on_outcome(put.slot, entry.header.position(), false);
+  } else if (from_agent_ || relay != nullptr) {
+    if (from_agent_ && relay != nullptr) relays_.pass_on(*(*slot)->camera, entry, put.live, relay->to);
+    store_.put(*(*slot)->camera, std::move(entry), put.live, claimant_.writer, put.slot,
+               put.live ? *age : std::max(*age, kMaxLiveAge));
+  } else if (put.live) {
+    store_.hold(*(*slot)->camera, std::move(entry), true, *age);
+  } else {
+    store_.put_copy(*(*slot)->camera, std::move(entry), claimant_.writer, put.slot, put.age);
+  }
+  return {};
+}
+
+Result<> WriterSession::handle(const Expect& expect, Bytes& /*payload*/) {
+  if (expected_.size() == kMostExpected) expected_.pop_front();
+  return find_slot(expect.slot).map([&](const Slot* /*slot*/) {
+    expected_.push_back({expect, host_.now() + kExpectFor});
+  });
+}
+
+void WriterSession::confirm_expected() {
+  const MachineTime now = host_.now();
+  std::erase_if(expected_, [&](const Expected& expected) {
+    const auto [number, position] = expected.entry;
+    const Result<Slot*> slot = find_slot(number);
+    const Held* held = slot ? (*slot)->camera->index.find(position) : nullptr;
+    const bool saved = held != nullptr && held->saved() && !held->recovered && !store_.ring_is_lost();
+    if (saved) on_outcome(number, position, true);
+    return saved || expected.until < now;
+  });
+}
+
+// A displaced agent that comes back knows only of its own runs.
+Result<> WriterSession::handle(const Account& account, Bytes& /*payload*/) {
+  if (account.outstanding.ranges.size() > Outstanding::kMostRanges) return failure("an account has too many ranges");
+  const Result<Slot*> slot = find_slot(account.slot);
+  if (!slot) return tl::unexpected(slot.error());
+  StoredCamera& camera = *(*slot)->camera;
+  if (camera.claim.note_account(claimant_, account.outstanding)) store_.note_tenants_changed();
+  if (tenure_of(account.outstanding.before.run) >= tenure_of(camera.outstanding.before.run))
+    camera.outstanding = account.outstanding;
+  camera.tell_presence();
+  return {};
+}
+
+Result<> WriterSession::handle(const Dropped& dropped, Bytes& /*payload*/) {
+  return find_slot(dropped.frames.slot).map([&](const Slot* slot) {
+    StoredCamera* camera = slot->camera;
+    camera->dropped.add(dropped.frames.range);
+    if (camera->dropped.ranges().size() > kMaxDroppedRanges) camera->dropped.remove(camera->dropped.ranges().front());
+    for (StoredCamera::Watcher* watcher : camera->watchers) watcher->on_dropped(dropped.frames.range);
+  });
+}
+
+Result<> WriterSession::handle(const Survey& survey, Bytes& /*payload*/) {
+  if (from_agent_) return failure("only a node may survey a store");
+  if (auto read = store_.require_history(); !read) return read;
+  Holdings holdings = store_.holdings(survey.cameras);
+  holdings.departed_agents.items = store_.agents().departed_among(survey.silent_agents.items);
+  holdings.saved_tenures.items = store_.saved_among(survey.open_tenures.items);
+  if (survey.wants_tenants.value != 0) {
+    holdings.tenants.items = store_.unheard_tenants();
+    holdings.silences.items = store_.agents().recent_silences(host_.now());
+  }
+  if (wire::encoded_size(holdings) > kMaxBodyBytes) return failure("the survey's answer is too large");
+  wire::send(link_, holdings);
+  return {};
+}
+
+// A repairing store times this answer, so it must not wait for a commit.
+Result<> WriterSession::handle(const Heartbeat& /*heartbeat*/, Bytes& /*payload*/) {
+  if (!from_agent_) send_receipt();
+  return {};
+}
+
+Result<> WriterSession::handle(const Goodbye& /*goodbye*/, Bytes& /*payload*/) {
+  if (!std::exchange(on_roll_, false)) return {};
+  store_.agents().note_left(claimant_.machine());
+  store_.note_goodbye(claimant_.instance);
+  return {};
+}
+
+void WriterSession::set_state(StoredCamera& camera, AgentState state) const {
+  camera.claim.set_state(claimant_.writer, state);
+  camera.tell_presence();
+}
+
+void WriterSession::set_silent(bool silent) {
+  silent_ = silent;
+  if (!from_agent_) return;
+  if (std::exchange(on_roll_, !silent) == silent) {
+    silent ? store_.agents().note_silent(claimant_.machine(), claimant_.instance, host_.now())
+           : store_.agents().note_heard(claimant_);
+  }
+  for (const Slot& slot : slots_) set_state(*slot.camera, silent ? AgentState::silent : AgentState::alive);
+  if (silent && store_.agents().is_succeeded(claimant_)) store_.note_goodbye(claimant_.instance);
+}
+
+void WriterSession::on_outcome(uint32_t slot, Position position, bool saved) {
+  append_range(saved ? receipt_.saved : receipt_.unsaved, slot, Range::of(position));
+}
+
+void WriterSession::on_forgotten(uint32_t slot, Range entries) { append_range(receipt_.forgotten, slot, entries); }
+
+void WriterSession::on_commit() {
+  if (!expected_.empty()) confirm_expected();
+  if (!receipt_.saved.empty()) send_receipt();
+}
+
+void WriterSession::on_tick(MachineTime now) {
+  if (std::exchange(received_at_last_tick_, receipt_.received) != receipt_.received) last_heard_ = now;
+  if (!silent_ && std::min(now - last_heard_, store_.listening_for()) > kAgentSilence) set_silent(true);
+  if (!expected_.empty()) on_commit();
+  const bool has_news = receipt_.received > confirmed_ || !receipt_.unsaved.empty() || !receipt_.forgotten.empty() ||
+                        receipt_.saving != wants_more() || receipt_.draining != store_.draining() ||
+                        (from_agent_ && (store_.saves_until() || receipt_.saves_after != store_.saves_after()));
+  if (has_news && now - last_receipt_ > store_.intake_interval() + kCommitAllowance) send_receipt();
+  bytes_since_tick_ = 0;
+  link_.read_every(can_wait_for_commit(now) ? store_.intake_interval() : 0ns);
+}
+
+// Frames usually arrive long before a live output asks for them. Reading them all at once, just before the commit,
+// costs much less than reading each as it comes.
+bool WriterSession::can_wait_for_commit(MachineTime now) const {
+  if (!from_agent_ || now < hurry_until_) return false;
+  bool flowing = false;
+  for (const Slot& slot : slots_) {
+    if (slot.flowing_until < now) continue;
+    if (slot.camera->awaited()) return false;
+    flowing = true;
+  }
+  return flowing;
+}
+
+bool WriterSession::wants_more() const { return from_agent_ ? store_.saving() : store_.disk_has_room_for_repair(); }
+
+void WriterSession::send_receipt() {
+  receipt_.saving = wants_more();
+  receipt_.draining = store_.draining();
+  receipt_.room_to_spare = store_.disk_has_room_for_backlog();
+  receipt_.saves_until = store_.saves_until().value_or(ClusterTime{});
+  receipt_.saves_after = store_.saves_after();
+  receipt_.at_risk = store_.ring().at_risk();
+  receipt_.knows_its_past = store_.ring().recovered();
+  receipt_.former_clusters = store_.ring().former_clusters();
+  if (receipt_.problem.empty()) receipt_.problem = store_.disk_problem();
+  wire::send(link_, receipt_);
+  confirmed_ = receipt_.received;
+  last_receipt_ = host_.now();
+  receipt_.saved.clear();
+  receipt_.unsaved.clear();
+  receipt_.forgotten.clear();
+  receipt_.problem.clear();
+}
+
+}  // namespace framealign

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "cluster/links/session.h"
+#include "node/catalog/catalog_port.h"
+#include "node/store/serve/relays.h"
+#include "node/store/store.h"
+
+namespace framealign {
+
+// A store's side of a link from an agent or a repairing store.
+class WriterSession : public Session, private Store::Writer {
+ public:
+  // How old an entry's bundle is now. Empty if its time cannot be real, so that a wild stamp cannot drag the horizon or
+  // the next era along.
+  using AgeOf = std::function<std::optional<Duration>(const EntryHeader&)>;
+
+  WriterSession(Host& host, Store& store, Relays& relays, NodeCatalog& catalog, Link& link, const Hello& hello,
+                AgeOf age_of);
+  WriterSession(const WriterSession&) = delete;
+  WriterSession& operator=(const WriterSession&) = delete;
+  ~WriterSession() override;
+
+  Result<> on_message(Message& message) override;
+
+ private:
+  struct Slot {
+    uint32_t number = 0;
+    StoredCamera* camera = nullptr;
+    MachineTime flowing_until;
+  };
+  struct Expected {
+    Expect entry;
+    MachineTime until;
+  };
+
+  void on_outcome(uint32_t slot, Position position, bool saved) override;
+  void on_forgotten(uint32_t slot, Range entries) override;
+  void on_commit() override;
+  void on_tick(MachineTime now) override;
+
+  Result<> handle(const Claim& claim, Bytes& payload);
+  Result<> handle(const Release& release, Bytes& payload);
+  Result<> handle(const Put& put, Bytes& payload);
+  Result<> handle(const Relay& relay, Bytes& payload);
+  Result<> handle(const Expect& expect, Bytes& payload);
+  Result<> handle(const Account& account, Bytes& payload);
+  Result<> handle(const Dropped& dropped, Bytes& payload);
+  Result<> handle(const Survey& survey, Bytes& payload);
+  Result<> handle(const Heartbeat& heartbeat, Bytes& payload);
+  Result<> handle(const Goodbye& goodbye, Bytes& payload);
+  static Result<> handle(const Padding& /*padding*/, Bytes& /*payload*/) { return {}; }
+
+  Result<> take(const Put& put, Bytes& payload, const Relay* relay);
+  void settle_earlier_agents(uint64_t predecessor);
+  void confirm_expected();
+  Result<Slot*> find_slot(uint32_t number);
+  bool can_wait_for_commit(MachineTime now) const;
+  void set_state(StoredCamera& camera, AgentState state) const;
+  void set_silent(bool silent);
+  bool wants_more() const;
+  void send_receipt();
+
+  Host& host_;
+  Store& store_;
+  Relays& relays_;
+  Link& link_;
+  CatalogPort catalog_;
+  bool from_agent_;
+  AgeOf age_of_;
+  NameClaim::Claimant claimant_;
+  std::vector<Slot> slots_;  // by number
+  std::deque<Expected> expected_;
+  Receipt receipt_;
+  uint64_t confirmed_ = 0;
+  uint64_t received_at_last_tick_ = 0;
+  size_t bytes_since_tick_ = 0;
+  MachineTime hurry_until_;
+  MachineTime last_heard_;
+  MachineTime last_receipt_;
+  bool silent_ = false;
+  bool on_roll_ = false;  // as heard
+};
+
+}  // namespace framealign

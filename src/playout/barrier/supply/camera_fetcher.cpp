@@ -1,0 +1,473 @@
+#include "playout/barrier/supply/camera_fetcher.h"
+
+#include <algorithm>
+
+#include "base/core/limits.h"
+#include "cluster/links/placement.h"
+#include "playout/output/timing.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kLeastGrace = 8ms;  // two stores never hear of a frame at quite the same moment
+constexpr Duration kUsualGrace = 100ms;
+// Stores that stall and recover, as overloaded ones do, get longer, until about one entry in twenty comes twice.
+constexpr Duration kWastePerDuplicate = 10ms;
+constexpr Duration kWasteForgivenPerEntry = kWastePerDuplicate / 20;
+constexpr Duration kFreeWaste = 200ms;  // what one pause of a store causes
+constexpr Duration kMostExtraGrace = 300ms;
+constexpr Duration kFetchTimeout = 30ms;
+constexpr Duration kUnhurriedFetchTimeout = 200ms;  // long enough for a store to say that it has a queue
+constexpr int kRoundTripsToFetch = 3;               // and to repair a loss each way
+constexpr Duration kPromptLag = 40ms;
+constexpr Duration kBlindLag = 500ms;
+constexpr Duration kHopelessQueue = 1s;
+constexpr Duration kYieldingWait = 500ms;
+constexpr Duration kStoppedSource = 300ms;
+constexpr Duration kLeastShun = 2s;
+constexpr Duration kMostShun = 30s;
+constexpr Duration kLongAgo = 24h;
+
+bool is_sole(const CameraFetcher::Holder& holder) { return holder.presence && holder.presence->sole.value != 0; }
+
+bool is_heard(const CameraFetcher::Holder& holder, ClusterTime instant, MachineTime now) {
+  return holder.presence && holder.store->answered_until() >= instant && holder.store->extra_lag(now) <= kPromptLag;
+}
+
+// One that has just restarted may have lost the frame, so its word counts for nothing.
+bool lags(const CameraFetcher::Holder& holder, ClusterTime instant, MachineTime now) {
+  return !is_heard(holder, instant, now) || (holder.listening_since && now - *holder.listening_since < kMaxLiveAge);
+}
+
+// They probably wait in a queue, or behind a lost packet. Asking another store for them all would fill the link.
+bool frames_are_on_their_way(const ReaderLink& source, bool live, MachineTime now) {
+  const bool queued = source.figures().queue > 0ns || source.extra_lag(now) >= 2 * kPromptLag;
+  return (live && queued && source.flowing(now)) || (source.far() && source.figures().lossy() && !source.silent(now));
+}
+
+// Any two stores may be the camera's holders.
+bool too_few(const std::vector<CameraFetcher::Holder>& holders, const auto& counts) {
+  const auto heard = static_cast<size_t>(std::ranges::count_if(holders, counts));
+  return heard == 0 || (heard < kCopies && holders.size() - heard >= kCopies);
+}
+
+}  // namespace
+
+CameraFetcher::Holder* CameraFetcher::holder_at(const ReaderLink* store) {
+  const auto found = std::ranges::find(holders_, store, &Holder::store);
+  return found == holders_.end() ? nullptr : &*found;
+}
+
+void CameraFetcher::place(const std::vector<ReaderLink*>& stores) {
+  if (std::ranges::find(stores, source_) == stores.end()) source_ = nullptr;
+  std::vector<Holder> placed;
+  for (ReaderLink* store : stores) {
+    Holder* known = holder_at(store);
+    placed.push_back(known != nullptr ? std::exchange(*known, {}) : Holder{store});
+    if (known == nullptr) ++store->subscriptions;
+  }
+  for (const Holder& left : holders_) {
+    if (left.store == nullptr) continue;
+    left.store->send(Unsubscribe{slot()});
+    --left.store->subscriptions;
+  }
+  holders_ = std::move(placed);
+  if (holders_.empty()) received_.clear();
+  if (source_ == nullptr && !holders_.empty()) choose_source(holders_.front().store);
+  for (Holder& holder : holders_) {
+    if (!holder.subscribed) subscribe(holder);
+  }
+  merge_presence();
+}
+
+void CameraFetcher::subscribe(Holder& holder) {
+  holder = {holder.store};
+  const TrackState& state = track_.state();
+  if (!holder.store->up() || state.windows.empty()) return;
+  // Between windows there is nothing to account for, so the store may skip ahead.
+  const ClusterTime from = state.windows.front().from;
+  const bool skip_ahead = state.progress.last_time < from;
+  holder.store->send(Subscribe{slot(), state.camera, state.progress.next(), from, skip_ahead && from_keyframe_,
+                               everyone_sends_ || holder.store == source_});
+  holder.subscribed = true;
+  holder.asked_before = holder.store->asked();
+  if (want_.shed) holder.store->send(want_);
+}
+
+void CameraFetcher::want(bool shed, Position broken_from) {
+  if (shed == want_.shed && broken_from == want_.broken_from) return;
+  want_ = {slot(), shed, broken_from};
+  for (const Holder& holder : holders_) {
+    if (holder.subscribed) holder.store->send(want_);
+  }
+}
+
+void CameraFetcher::send_from_all(bool all) {
+  if (std::exchange(everyone_sends_, all) == all) return;
+  for (const Holder& holder : holders_) {
+    if (holder.subscribed && holder.store != source_) holder.store->send(ChooseSource{slot(), all});
+  }
+}
+
+bool CameraFetcher::another_has_room(const Holder& holder, MachineTime now) const {
+  return std::ranges::any_of(holders_, [&](const Holder& other) {
+    return &other != &holder && (!other.offered.empty() || other.reached >= holder.reached) &&
+           !other.store->silent(now) && other.store->has_room(now);
+  });
+}
+
+void CameraFetcher::on_connection_change(ReaderLink& store) {
+  if (Holder* holder = holder_at(&store)) {
+    subscribe(*holder);
+    merge_presence();
+  }
+}
+
+void CameraFetcher::choose_source(ReaderLink* store) {
+  for (const Holder& holder : holders_) {
+    if (!everyone_sends_ && holder.subscribed && (holder.store == store || holder.store == source_)) {
+      holder.store->send(ChooseSource{slot(), holder.store == store});
+    }
+  }
+  source_ = store;
+  if (Holder* holder = holder_at(store)) holder->delivered_at = host_.now();
+}
+
+bool CameraFetcher::on_delivered(const ReaderLink& store, Position position) {
+  const Range range = Range::of(position);
+  if (Holder* holder = holder_at(&store)) {
+    holder->reached = std::max(holder->reached, range.limit());
+    holder->delivered_at = store.last_message();
+    if (!holder->asked.empty() && holder->asked.contains(range)) {
+      holder->asked.remove(range);
+      // A disk that makes progress gets more time. A queue's length is counted already, and a repeat is no progress.
+      const MachineTime now = host_.now();
+      if (store.lag(now) < kPromptLag && position >= first_missing_) holder->waiting_since = now;
+    }
+  }
+  if (holders_.empty()) return false;
+  if (received_.contains(range)) {
+    if (everyone_sends_ || want_.shed) return false;
+    host_.count("delivered_twice");
+    waste_ = std::min(waste_ + kWastePerDuplicate, kFreeWaste + kMostExtraGrace);
+    return false;
+  }
+  waste_ = std::max(waste_ - kWasteForgivenPerEntry, 0ns);
+  received_.add(range);
+  if (received_.ranges().size() > 1) received_.remove_before(track_.state().progress.next());
+  ++deliveries_;
+  return true;
+}
+
+void CameraFetcher::on_held(const ReaderLink& store, Range range, MachineTime now) {
+  Holder* holder = holder_at(&store);
+  if (holder == nullptr) return;
+  holder->reached = std::max(holder->reached, range.limit());
+  if (received_.contains(range)) return;
+  const Duration listening = now - holder->listening_since.value_or(now - kLongAgo);
+  track_.note_held(range, store.useful_from() + kMaxLiveAge - listening);
+  holder->offered.add(range);
+  has_offers_ = true;
+  last_notice_ = now;
+}
+
+void CameraFetcher::on_withheld(const ReaderLink& store, Position position) {
+  const Range range = Range::of(position);
+  if (Holder* holder = holder_at(&store)) holder->reached = std::max(holder->reached, range.limit());
+  on_gone(store, range);
+}
+
+void CameraFetcher::on_gone(const ReaderLink& store, Range range) {
+  if (Holder* holder = holder_at(&store)) {
+    holder->offered.remove(range);
+    holder->asked.remove(range);
+  }
+}
+
+void CameraFetcher::on_presence(const ReaderLink& store, const Presence& presence) {
+  if (Holder* holder = holder_at(&store)) {
+    holder->presence = presence;
+    if (const Duration listening(presence.listening_ns.value); listening > 0ns && listening < kLongAgo)
+      holder->listening_since = host_.now() - listening;
+    const Duration unheard(std::min<uint64_t>(presence.silence_ns(), kLongAgo.count()));
+    holder->unheard_since = unheard > 0ns ? std::optional(host_.now() - unheard) : std::nullopt;
+  }
+  merge_presence();
+}
+
+bool CameraFetcher::speaks_of_latest_tenure(const Presence& presence) const {
+  return tenure_of(presence.newest_run) == tenure_of(newest_run_);
+}
+
+void CameraFetcher::merge_presence() {
+  spread_ = 0;
+  std::vector<RunId> displaced;
+  for (const Holder& holder : holders_) {
+    if (!holder.presence) continue;
+    newest_run_ = std::max(newest_run_, holder.presence->newest_run);
+    // By the time that a recorder gets there, every disk that knew of this run may be gone.
+    if (const RunId run = track_.state().progress.run; run != 0 && newest_run_ > run) track_.note_run(newest_run_);
+    spread_ = std::max(spread_, holder.presence->spread.value);
+    std::ranges::copy(holder.presence->displaced, std::back_inserter(displaced));
+  }
+  track_.note_displaced(std::move(displaced));
+  agent_ = AgentState::unknown;
+  for (const Holder& holder : holders_) {
+    // A store that the next agent never called says `released` for good.
+    if (holder.presence &&
+        (holder.presence->agent != AgentState::released || speaks_of_latest_tenure(*holder.presence)))
+      agent_ = std::max(agent_, holder.presence->agent);
+  }
+  track_.note_agent(agent_, newest_run_);
+  if (auto silence = present_silence()) {
+    // A machine that comes and goes has not told of the runs from before either. And a store that has restarted,
+    // and answers first, dates the silence too late.
+    const auto earlier = this->silence(host_.now());
+    if (earlier && earlier->began_while_idle && (silence->of_its_own || host_.now() - earlier->since < kLeastHistory))
+      silence = Silence{silence->began_while_idle ? std::min(earlier->since, silence->since) : earlier->since,
+                        silence->of_its_own};
+    silence_ = silence;
+    silence_counts_until_ = MachineTime::max();
+  } else {
+    silence_counts_until_ = std::min(silence_counts_until_, host_.now() + kQuietWait);
+  }
+}
+
+// One store alone may be the one that is cut off. But one that has started since cannot speak against it.
+std::optional<CameraFetcher::Silence> CameraFetcher::present_silence() const {
+  if (agent_ == AgentState::silent) return Silence{host_.now() - kLongAgo, true, false};
+  const auto is_witness = [&](const Holder& holder) {
+    return holder.presence && holder.presence->agent == agent_ &&
+           (agent_ != AgentState::released || speaks_of_latest_tenure(*holder.presence));
+  };
+  std::vector<MachineTime> silences;
+  for (const Holder& holder : holders_) {
+    if (is_witness(holder) && holder.unheard_since) silences.push_back(*holder.unheard_since);
+  }
+  if (silences.empty()) return std::nullopt;
+  const MachineTime since = std::ranges::min(silences);
+  const auto hears_it = [&](const Holder& holder) {
+    return is_witness(holder) && !holder.unheard_since && holder.listening_since < since;
+  };
+  if (silences.size() < kCopies && std::ranges::any_of(holders_, hears_it)) return std::nullopt;
+  const auto misses_its_own = [&](const Holder& holder) {
+    return is_witness(holder) && holder.unheard_since && holder.presence->any_unheard_ns.value == 0;
+  };
+  return Silence{since, agent_ == AgentState::released && std::ranges::any_of(holders_, misses_its_own)};
+}
+
+std::optional<CameraFetcher::Silence> CameraFetcher::silence(MachineTime now) const {
+  return now < silence_counts_until_ ? silence_ : std::nullopt;
+}
+
+std::optional<Position> CameraFetcher::first_on_offer() {
+  if (!has_offers_) return std::nullopt;
+  std::optional<Position> first;
+  for (Holder& holder : holders_) {
+    if (holder.offered.empty()) continue;
+    holder.offered.remove_before(track_.first_needed());
+    holder.offered.remove(received_);
+    if (holder.offered.empty()) continue;
+    const Position start = holder.offered.ranges().front().start();
+    first = std::min(first.value_or(start), start);
+  }
+  has_offers_ = first.has_value();
+  return first;
+}
+
+Duration CameraFetcher::sources_grace() const { return kUsualGrace + std::max(waste_ - kFreeWaste, 0ns); }
+
+// The one rule for whatever a store owes: it gets its grace and its link's delay, but not past `needed_by`. A full link
+// is passed over only for one with room, or second copies would keep all queues full.
+MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, Duration grace, MachineTime needed_by,
+                                       MachineTime now) const {
+  const ReaderLink& store = *holder.store;
+  const bool silent = store.silent(now);
+  const bool live = needed_by != MachineTime::max();
+  const Duration batching = live && needed_by > since ? longest_batching(needed_by - since) : 0ns;
+  // A store that has answered a later credit without the frame does not have it, however far away it is.
+  const Duration until_it_says = store.extra_lag(now) + store.figures().queue + kAdvanceInterval;
+  const Duration usual = batching + std::min(store.usual_wait(), kHopelessQueue);
+  Duration if_heard = usual;
+  if (store.far() && holder.asked.empty())
+    if_heard = store.figures().lossy() ? until_it_says : std::min(usual, until_it_says);
+  const Duration delay = silent ? 0ns : if_heard;
+  const MachineTime end = std::clamp(needed_by, since + kLeastGrace, since + grace + delay);
+  const bool lacks_it = live && store.caught_up_to() > since;
+  // A new subscription's backlog seems overdue, but its start can still be put off.
+  const bool joining = track_.unannounced_start().has_value();
+  const bool yielding = live ? store.output_is_short || joining : !store.has_room(now) && every_wire_is_full(holder);
+  const bool worth_a_copy = silent || (yielding ? lacks_it || another_is_far_quicker(holder, now)
+                                                : store.has_room(now) || another_has_room(holder, now));
+  return worth_a_copy ? end : std::max(end, now + kFetchTimeout);
+}
+
+// One node's full wire is no shortage while another can send the frame. Nor does it explain a link with no queue.
+bool CameraFetcher::every_wire_is_full(const Holder& holder) const {
+  return std::ranges::all_of(holders_, [&](const Holder& each) {
+    return each.store->figures().wire_full || (&each != &holder && !each.offered.contains(Range::of(first_missing_)));
+  });
+}
+
+// In a shortage a frame waits wherever it is asked for, though an idle link shows no queue.
+bool CameraFetcher::another_is_far_quicker(const Holder& holder, MachineTime now) const {
+  const Position owed = holder.asked.empty() ? first_missing_ : holder.asked.ranges().front().start();
+  return std::ranges::any_of(holders_, [&](const Holder& other) {
+    return other.offered.contains(Range::of(owed)) && !other.store->silent(now) &&
+           4 * other.store->wait(now) + kYieldingWait < holder.store->wait(now);
+  });
+}
+
+std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, MachineTime needed_by, size_t limit) {
+  const auto first = first_on_offer();
+  if (!first) return std::nullopt;
+  if (std::exchange(first_missing_, *first) != *first) missing_since_ = last_notice_;
+  if (needed_by != MachineTime::max()) needed_by -= kRoundTripsToFetch * source_->distance();
+  if (want_.shed && now < needed_by) return std::nullopt;
+  // The source does not owe what it only noticed, or what lies behind its own place in the log.
+  const Holder& source = *holder_at(source_);
+  bool source_failed = source.reached <= *first;
+  if (source_failed && source.subscribed) {
+    const MachineTime end = chance_ends(source, missing_since_, sources_grace(), needed_by, now);
+    if (now < end) return std::min(end, now + kUsualGrace);
+    if (frames_are_on_their_way(*source_, needed_by != MachineTime::max(), now)) {
+      const auto overdue = static_cast<size_t>((now - end + kUsualGrace) / track_.state().progress.rate.period());
+      limit = std::min(limit, track_.read_ahead_before(*first) + overdue + 1);
+    }
+  }
+
+  RangeSet wanted = on_offer_from(*first, limit);
+  for (const Holder& holder : holders_) {
+    const bool unhurried =
+        needed_by == MachineTime::max() && holder.store->lag(now) < holder.store->usual_wait() + kPromptLag;
+    const Duration fetch_grace = unhurried ? kUnhurriedFetchTimeout : kFetchTimeout;
+    if (!holder.asked.empty() && now < chance_ends(holder, holder.waiting_since, fetch_grace, needed_by, now)) {
+      wanted.remove(holder.asked);
+    }
+  }
+  for (Holder* holder : best_first(now)) {
+    if (!ask(*holder, wanted, now) || holder == &source) continue;
+    host_.count("fetched_from_other_holder");
+    if (std::exchange(source_failed, false)) replace_source(*holder, now);
+  }
+  return now + kFetchTimeout;
+}
+
+RangeSet CameraFetcher::on_offer_from(Position first, size_t limit) const {
+  RangeSet offered;
+  for (const Holder& holder : holders_) offered.add(holder.offered);
+  RangeSet wanted;
+  uint64_t room = limit - std::min(limit, track_.read_ahead_before(first));
+  for (Range range : offered.ranges()) {
+    range.end = range.first + std::min(range.size(), room);
+    room -= range.size();
+    wanted.add(range);
+  }
+  return wanted;
+}
+
+// From far away, finding that a source has stopped getting the camera, and turning elsewhere, can take too long.
+bool CameraFetcher::is_far_stand_in(const Holder& holder) const {
+  return holder.store->far() && std::ranges::find(home_stores_, holder.store) == home_stores_.end();
+}
+
+std::vector<CameraFetcher::Holder*> CameraFetcher::best_first(MachineTime now) {
+  std::vector<Holder*> holders;
+  holders.reserve(holders_.size());
+  for (Holder& holder : holders_) holders.push_back(&holder);
+  std::ranges::stable_sort(holders, {}, [&](const Holder* holder) {
+    return std::tuple(holder->store->silent(now), !holder->store->takes_another_camera(now), is_far_stand_in(*holder),
+                      std::max(holder->store->wait(now), kPromptLag), holder->store != source_, holder->store->load());
+  });
+  return holders;
+}
+
+bool CameraFetcher::ask(Holder& holder, RangeSet& wanted, MachineTime now) {
+  if (wanted.empty() || holder.offered.empty()) return false;
+  const RangeSet share = wanted.shared_with(holder.offered).without(holder.asked);
+  if (share.empty()) return false;
+  if (holder.asked.empty()) holder.waiting_since = now;
+  for (const Range& range : share.ranges()) holder.store->send(Fetch{{slot(), range}});
+  holder.asked.add(share);
+  wanted.remove(share);
+  return true;
+}
+
+bool CameraFetcher::no_slower_than_source(const Holder& holder, MachineTime now) const {
+  if (holder.store->silent(now)) return false;
+  return source_->silent(now) || holder.store->wait(now) <= std::max(source_->wait(now), kPromptLag);
+}
+
+void CameraFetcher::replace_source(const Holder& holder, MachineTime now) {
+  // Before its first frame, a camera's deadline is unknown and taken to be now, so the source has had no fair chance.
+  if (holder.store->silent(now) || (deliveries_ == 0 && !source_->silent(now))) return;
+  // A source that is only queued keeps the camera. Otherwise outputs move together, and fill the next node's link.
+  const Duration queued =
+      source_->silent(now) ? 0ns : std::max(source_->usual_wait() - 3 * source_->distance(), source_->extra_lag(now));
+  const bool only_queued = !no_slower_than_source(holder, now) || (queued > kPromptLag && queued < kHopelessQueue);
+  // One that no longer gets the camera has an idle link, which only seems quick.
+  const bool has_stopped = source_->caught_up_to() > holder_at(source_)->delivered_at + kStoppedSource;
+  if (only_queued && !has_stopped) return;
+  shun_time_ = now > shunned_until_ + kMostShun ? kLeastShun : std::clamp(2 * shun_time_, kLeastShun, kMostShun);
+  shunned_until_ = now + shun_time_;
+  shunned_ = source_;
+  host_.count("source_changed");
+  choose_source(holder.store);
+}
+
+bool CameraFetcher::could_take_over(const Holder& holder, MachineTime now) const {
+  const auto source = std::ranges::find(holders_, source_, &Holder::store);
+  if (everyone_sends_ || holder.store == source_ || (holder.store == shunned_ && now < shunned_until_)) return false;
+  return holder.subscribed && !holder.store->draining() && !is_far_stand_in(holder) &&
+         holder.store->takes_another_camera(now) && no_slower_than_source(holder, now) &&
+         holder.reached >= source->reached;
+}
+
+bool CameraFetcher::blind(MachineTime now) const {
+  return too_few(holders_, [&](const Holder& holder) { return holder.presence && holder.store->lag(now) < kBlindLag; });
+}
+
+bool CameraFetcher::blind_to(ClusterTime instant) const {
+  const auto heard = [&](const Holder& holder) { return holder.presence && !holder.store->out_of_touch_at(instant); };
+  // Its agent's sole store has every new frame, whatever else is silent.
+  const auto suffices = [&](const Holder& holder) { return is_sole(holder) && heard(holder); };
+  return too_few(holders_, heard) && std::ranges::none_of(holders_, suffices);
+}
+
+bool CameraFetcher::sole_store_keeps_up(ClusterTime instant, MachineTime now) const {
+  const auto sole = std::ranges::find_if(holders_, is_sole);
+  return sole != holders_.end() && !lags(*sole, instant, now);
+}
+
+bool CameraFetcher::unheard_at(ClusterTime instant, MachineTime now, bool view_is_current) const {
+  const auto lagging = std::ranges::count_if(holders_, [&](const Holder& each) { return lags(each, instant, now); });
+  const size_t enough = std::min(view_is_current ? kCopies : kCopies - 1, holders_.size());
+  return std::cmp_greater_equal(lagging, enough) && !sole_store_keeps_up(instant, now);
+}
+
+bool CameraFetcher::seems_cut_off(ClusterTime instant, MachineTime now) const {
+  size_t absent = 0;
+  size_t behind = 0;
+  for (const Holder& holder : holders_) {
+    if (!holder.presence) {
+      ++absent;
+    } else if (holder.store->answered_until() < instant || holder.store->extra_lag(now) > kPromisedMargin) {
+      ++behind;
+    }
+  }
+  return absent + behind == holders_.size() || behind >= kCopies;
+}
+
+ClusterTime CameraFetcher::horizon() const {
+  ClusterTime horizon{};
+  for (const Holder& holder : holders_) horizon = std::max(horizon, holder.store->horizon());
+  return horizon;
+}
+
+bool CameraFetcher::heard_enough() const {
+  const auto answered = static_cast<size_t>(std::ranges::count_if(
+      holders_, [](const Holder& holder) { return holder.presence && holder.store->answered() > 0; }));
+  return answered > 0 && holders_.size() - answered < kCopies;
+}
+
+}  // namespace framealign

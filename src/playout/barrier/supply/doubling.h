@@ -1,0 +1,23 @@
+#pragma once
+
+#include "playout/barrier/supply/feeds.h"
+
+namespace framealign {
+
+// Has both holders send every frame, on a path where turning to the other one after a failure would take too long.
+// It is the first thing to go if the links are too small.
+class Doubling {
+ public:
+  void review(Host& host, Feeds& feeds, Duration delay, Duration long_queue, MachineTime now);
+  bool on() const { return share_ > 0; }
+  bool lately(MachineTime now) const;  // so the links' queues may be its doing
+
+ private:
+  double share_ = 0;  // of the cameras
+  double paths_loss_ = 0;
+  MachineTime last_on_ = MachineTime::min();
+  MachineTime needed_until_ = MachineTime::min();
+  MachineTime may_begin_at_ = MachineTime::min();
+};
+
+}  // namespace framealign

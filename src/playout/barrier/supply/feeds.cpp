@@ -1,0 +1,321 @@
+#include "playout/barrier/supply/feeds.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "cluster/links/placement.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kWideTime = 10s;
+constexpr Duration kLiveSilence = 400ms;  // beyond a few frames' time
+constexpr Duration kAmpleTime = 600ms;    // for two retransmission timeouts, or to spread a burst of keyframes
+constexpr int kFramesOfSilence = 4;
+constexpr Duration kTimeToLookElsewhere = kPromisedMargin + 3 * kAdvanceInterval;  // credits can be that far apart
+// A store that new members push down a camera's ranking still holds frames that are not yet due.
+constexpr Duration kOldHolderTime = 3s;
+
+}  // namespace
+
+Feeds::Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rules, const OutputOptions& options,
+             Observer& observer)
+    : host_(host),
+      hello_(std::move(hello)),
+      view_(view),
+      rules_(rules),
+      both_holders_(options.both_holders),
+      observer_(observer),
+      sets_(view, options.mode == OutputMode::live,
+            [this, listener = static_cast<ReaderLink::Observer*>(this)](const Address& address) {
+              return std::make_unique<ReaderLink>(host_, address, hello_, *listener);
+            }),
+      search_timer_(host.make_timer([this] { pursue_searches(); })) {
+  hello_.purpose = Purpose::read;
+  sets_.first().connect_early(options.nodes);
+}
+
+Feed* Feeds::find(const std::string& camera) {
+  const auto found = by_name_.find(camera);
+  return found == by_name_.end() ? nullptr : found->second;
+}
+
+Feed& Feeds::add(TrackState state) {
+  Feed& feed =
+      feeds_.emplace_back(host_, std::move(state), static_cast<uint32_t>(feeds_.size()), rules_, both_holders_);
+  feed.added_at = host_.now();
+  by_name_[feed.track.camera().name] = &feed;
+  return feed;
+}
+
+void Feeds::activate(Feed& feed) {
+  feed.start_put_off = {};
+  feed.activated_at = host_.now();
+  auto number = [](const Feed* each) { return each->track.camera().number; };
+  const auto place_in_order = std::ranges::lower_bound(active_, number(&feed), {}, number);
+  if (place_in_order == active_.end() || *place_in_order != &feed) active_.insert(place_in_order, &feed);
+  place(feed);
+}
+
+void Feeds::retire_finished() {
+  std::erase_if(active_, [](Feed* feed) {
+    if (!feed->track.owes_nothing()) return false;
+    feed->supply.place({});
+    if (ConnectionSets::ConnectionSet* lane = std::exchange(feed->lane, nullptr)) --lane->cameras;
+    return true;
+  });
+}
+
+bool Feeds::still_needed(const Feed& feed, const ReaderLink& store) const {
+  const std::vector<CameraFetcher::Holder>& holders = feed.supply.holders();
+  return &store == feed.supply.source() ||
+         (keep_holders_until_ && std::ranges::find(holders, &store, &CameraFetcher::Holder::store) != holders.end());
+}
+
+// Each output adds just one of a hot camera's mirrors to its usual stores.
+const Member* Feeds::mirror_for(const Feed& feed) const {
+  const std::string& camera = feed.track.camera().name;
+  const std::vector<const Member*> mirrors = mirrors_for(view_, camera, feed.spread);
+  const auto unusual = mirrors | std::views::drop(kCandidates - kCopies);
+  const auto draw = [&](const Member* member) { return hash_of(bytes_of(member->name), hello_.instance); };
+  return unusual.empty() ? nullptr : std::ranges::max(unusual, {}, draw);
+}
+
+// An output that has just started saw nobody join, but the stores say how long they have listened.
+size_t Feeds::newcomers_for(const Feed& feed) const {
+  const MachineTime lately = host_.now() - kOldHolderTime;
+  const auto is_new = [&](const CameraFetcher::Holder& holder) { return holder.listening_since > lately; };
+  const auto new_holders = static_cast<size_t>(std::ranges::count_if(feed.supply.holders(), is_new));
+  return std::min(std::max(newcomers_, new_holders), kCandidates);
+}
+
+void Feeds::place(Feed& feed) {
+  if (view_.members.empty()) return;
+  if (feed.lane == nullptr) {
+    feed.lane = &sets_.with_room();
+    ++feed.lane->cameras;
+  }
+  const std::string& camera = feed.track.camera().name;
+  const std::vector<const Member*> ranked = rank_members(view_, camera);
+  const size_t wanted = feed.wide_until ? ranked.size() : candidates_for(view_, camera).size() + newcomers_for(feed);
+  const Member* mirror = mirror_for(feed);
+  std::vector<ReaderLink*> stores;
+  std::vector<const ReaderLink*> home_stores;
+  std::vector<std::pair<uint64_t, size_t>> usual_holders;  // the turn of each, and its place in `stores`
+  for (size_t rank = 0; rank < ranked.size(); ++rank) {
+    const Member& member = *ranked[rank];
+    const ReaderLink* known = feed.lane->find(member.name);
+    if (rank >= wanted && &member != mirror && (known == nullptr || !still_needed(feed, *known))) continue;
+    if (member.state == MemberState::up && usual_holders.size() < kCopies) {
+      // Outputs take turns between a camera's two holders, so a popular camera does not fill one node's link.
+      const uint64_t turn = (hash_of(bytes_of(camera), hello_.instance) + usual_holders.size()) % kCopies;
+      usual_holders.emplace_back(turn, stores.size());
+    }
+    stores.push_back(&feed.lane->to(member));
+    if (rank < kCopies || &member == mirror) home_stores.push_back(stores.back());
+  }
+  if (!usual_holders.empty()) std::swap(stores.front(), stores[std::ranges::min(usual_holders).second]);
+  feed.supply.note_home_stores(std::move(home_stores));
+  feed.supply.place(stores);
+}
+
+void Feeds::connect_ahead(const Feed& feed) {
+  for (const Member* member : candidates_for(view_, feed.track.camera().name)) sets_.first().to(*member);
+}
+
+void Feeds::on_view() {
+  const size_t before = sets_.first().members().size();
+  if (!sets_.follow_view()) return;
+  if (before > 0 && view_.members.size() > before) {
+    newcomers_ = std::min(newcomers_ + view_.members.size() - before, kCandidates);
+  }
+  keep_holders_until_ = host_.now() + kOldHolderTime;
+  for (Feed* feed : active_) place(*feed);
+}
+
+void Feeds::widen(Feed& feed, MachineTime now) {
+  if (std::exchange(feed.wide_until, now + kWideTime) || at_every_member(feed)) return;
+  host_.count("asked_every_member");
+  place(feed);
+}
+
+void Feeds::review_placement(MachineTime now) {
+  if (keep_holders_until_ && now > *keep_holders_until_) {
+    keep_holders_until_.reset();
+    newcomers_ = 0;
+    for (Feed* feed : active_) place(*feed);
+  }
+  for (Feed* feed : active_) {
+    CameraFetcher& supply = feed->supply;
+    if (!supply.blind(now)) feed->track.note_second_in_touch();
+    const bool starved = std::exchange(feed->deliveries_a_second_ago, supply.deliveries()) == supply.deliveries();
+    // Its agent may be able to reach only stores far down the ranking.
+    if (starved && supply.agent() <= AgentState::silent) widen(*feed, now);
+    if (feed->wide_until && now > *feed->wide_until && !starved) {
+      feed->wide_until.reset();
+      place(*feed);
+    }
+  }
+}
+
+// An agent that wakes, or is let through again, sends first to the stores that owed it no answer. A live output looks
+// there after a long silence, or after a short one if the camera's next frame is nearly due.
+bool Feeds::may_be_elsewhere(const Feed& feed, ClusterTime falling_due, MachineTime now) const {
+  const Duration usual_gap = kFramesOfSilence * feed.track.state().progress.rate.period();
+  const bool has_begun = feed.last_delivery > feed.activated_at;
+  const Duration silence = now - std::max(feed.last_delivery, feed.activated_at) - usual_gap;
+  if (silence <= kAdvanceInterval || feed.track.owes_nothing()) return false;
+  const bool long_silent = silence > std::min(kLiveSilence, rules_.oldest_in_time / 2);
+  const ClusterTime reached =
+      std::max(feed.track.time_before({UINT64_MAX, 0}), feed.track.state().windows.front().from);
+  const bool nearly_due = reached < falling_due + kTimeToLookElsewhere && feed.track.sends_in_time();
+  return (has_begun ? long_silent || nearly_due : long_silent && nearly_due) && !feed.supply.seems_cut_off({}, now);
+}
+
+// A frame that came in time only to a node that was out of reach, while the others were not, is no fault of ours.
+void Feeds::note_lone_silence(MachineTime now) {
+  if (now > out_of_reach_until_) out_of_reach_.reset();
+  for (const auto& store : sets_.links()) {
+    if (store->subscriptions == 0 || !store->silent(now)) continue;
+    out_of_reach_ = store->address();
+    out_of_reach_until_ = now + kMaxLiveAge;
+  }
+  const auto also_lags = [&](const auto& store) {
+    return store->subscriptions > 0 && out_of_reach_ != store->address() &&
+           (store->silent(now) || store->extra_lag(now) > kPromisedMargin);
+  };
+  if (out_of_reach_ && std::ranges::any_of(sets_.links(), also_lags)) out_of_reach_.reset();
+}
+
+bool Feeds::takes_word_of(const ReaderLink& store, const Feed& feed) const {
+  return out_of_reach_ != store.address() || feed.track.in_lapse();
+}
+
+void Feeds::advance(const Advance& credit, MachineTime now) {
+  if (credit.since != ClusterTime{}) note_lone_silence(now);
+  for (Feed* feed : active_) {
+    if (credit.since != ClusterTime{} && may_be_elsewhere(*feed, credit.since, now)) widen(*feed, now);
+  }
+  for (const auto& store : sets_.links()) store->advance(credit, now);
+}
+
+void Feeds::maintain_links(MachineTime now) {
+  sets_.maintain(now);
+  for (Feed* feed : active_) {
+    if (std::exchange(feed->spread, feed->supply.spread()) != feed->supply.spread()) place(*feed);
+    feed->balance.review(feed->supply, host_, now);
+    const bool went_elsewhere = feed->track.has_hole_in_hand() && !feed->supply.first_on_offer();
+    if (went_elsewhere && !feed->supply.seems_cut_off({}, now)) widen(*feed, now);
+  }
+  pursue_searches();
+}
+
+void Feeds::find_frame(const std::string& camera, RunId run, uint64_t seq, FrameFinder::Done done) {
+  const Feed* feed = find(camera);
+  finder_.find(feed != nullptr ? &feed->track.camera() : nullptr, run, seq, std::move(done));
+  search_timer_->set(host_.now());
+}
+
+void Feeds::pursue_searches() {
+  if (!finder_.busy()) return;
+  std::vector<NodeLink*> stores;
+  stores.reserve(view_.members.size());
+  for (const Member& member : view_.members) stores.push_back(&sets_.first().to(member));
+  finder_.maintain(stores, host_.now());
+}
+
+void Feeds::on_connection_change(ReaderLink& store) {
+  for (Feed* feed : active_) feed->supply.on_connection_change(store);
+  if (store.up()) observer_.on_store_up(store);
+  observer_.on_notices();
+}
+
+Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& payload) {
+  Entry entry{delivery.header, std::move(payload)};
+  if (delivery.slot >= feeds_.size() || !entry.header.well_formed() || (delivery.with_payload && !entry.intact())) {
+    return failure("it sent a damaged frame");
+  }
+  Feed& feed = feeds_[delivery.slot];
+  if (takes_word_of(store, feed)) feed.track.note_arrival(entry.header, delivery.age);
+  const auto left_out = delivery.with_payload ? std::nullopt : std::optional(delivery.left_out);
+  if (left_out == LeftOut::too_late && entry.header.instant > std::max(rules_.sealed, store.useful_from())) {
+    feed.supply.on_withheld(store, entry.header.position());
+    // Without its header, the rest of its bundle could not be released.
+    if (entry.header.bundle_size > 1) feed.track.accept(std::move(entry), left_out);
+    return {};
+  }
+  if (!feed.supply.on_delivered(store, entry.header.position())) return {};
+  feed.balance.note_delivered(entry.payload.size());
+  const bool could_be_live = std::chrono::microseconds(entry.header.age_us) < kMaxLiveAge;
+  feed.rate.note_frame(left_out && could_be_live ? delivery.payload_bytes : entry.payload.size(), entry.header.rate);
+  feed.age.observe(entry.header);
+  feed.to_spare = rules_.due_at_age - std::chrono::microseconds(entry.header.age_us);
+  feed.in_a_hurry = store.useful_from() != ClusterTime{} && feed.to_spare > 0ns && feed.to_spare < kAmpleTime;
+  store.in_a_hurry |= feed.in_a_hurry;
+  observer_.on_entry(entry);
+  feed.track.accept(std::move(entry), left_out);
+  return {};
+}
+
+Result<> Feeds::on_received(ReaderLink& store, const Notices& notices, Bytes& /*payload*/) {
+  for (const auto* list : {&notices.held, &notices.gone, &notices.dropped, &notices.in_time}) {
+    if (std::ranges::any_of(*list, [&](const SlotRange& item) { return item.slot >= feeds_.size(); })) {
+      return failure("its notices are malformed");
+    }
+  }
+  const MachineTime now = host_.now();
+  for (const auto& [slot, range] : notices.gone) {
+    CameraRelease& track = feeds_[slot].track;
+    feeds_[slot].supply.on_gone(store, range);
+    range.run == Gap::kLaterRuns ? track.note_forgotten_runs() : track.note_run(range.run, range.end == 0);
+  }
+  for (const auto& [slot, range] : notices.held) feeds_[slot].supply.on_held(store, range, now);
+  for (const auto& [slot, range] : notices.dropped) feeds_[slot].track.note_dropped(range);
+  for (const auto& [slot, range] : notices.in_time) {
+    if (takes_word_of(store, feeds_[slot])) feeds_[slot].track.note_in_time(range);
+  }
+  observer_.on_notices();
+  return {};
+}
+
+Result<> Feeds::on_received(ReaderLink& store, const Presence& presence, Bytes& /*payload*/) {
+  if (presence.slot >= feeds_.size() || presence.newest_run >= uint64_t{1} << 63)
+    return failure("its news is malformed");
+  Feed& feed = feeds_[presence.slot];
+  const size_t newcomers = newcomers_for(feed);
+  // A run that is open while we watch is owed a gap, even if we get none of it before a later one takes its place.
+  const RunId reached = feed.track.state().progress.run;
+  const bool just_began =
+      (reached != 0 || feed.supply.heard_enough()) && presence.newest_run > feed.supply.newest_run();
+  if ((just_began || presence.agent == AgentState::alive) && presence.newest_run > reached)
+    feed.track.note_run(presence.newest_run);
+  feed.supply.on_presence(store, presence);
+  if (const Duration listening(presence.listening_ns.value); listening > 0ns) feed.track.note_store_began(listening);
+  if (presence.sole.value != 0) feed.track.note_store_began(0ns);  // it speaks for no earlier frame
+  if (newcomers_for(feed) > newcomers && !at_every_member(feed)) {
+    keep_holders_until_ = host_.now() + kOldHolderTime;
+    place(feed);
+  }
+  return {};
+}
+
+Result<> Feeds::on_received(ReaderLink& /*store*/, const Found& found, Bytes& payload) {
+  search_timer_->set(host_.now());
+  return finder_.on_found(found, payload);
+}
+
+std::string Feeds::problem() const {
+  for (const Feed* feed : active_) {
+    if (feed->supply.agent() == AgentState::forbidden) {
+      return fmt::format("this key may not watch the camera \"{}\"", feed->track.camera().name);
+    }
+  }
+  std::string problem;
+  for (const auto& [name, store] : sets_.first()) {
+    if (store->up()) return {};
+    if (problem.empty() && !sets_.first().departed(name)) problem = store->problem();
+  }
+  return problem;
+}
+
+}  // namespace framealign

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+
+#include "playout/barrier/live/auto_delay.h"
+#include "playout/barrier/supply/camera_budget.h"
+#include "playout/barrier/supply/camera_fetcher.h"
+#include "playout/barrier/supply/connection_sets.h"
+#include "playout/barrier/supply/load_balance.h"
+#include "playout/output/frame_finder.h"
+#include "playout/output/output.h"
+
+namespace framealign {
+
+// All that an output keeps for one camera.
+struct Feed {
+  Feed(Host& host, TrackState state, uint32_t number, const ReleaseRules& rules, bool both_holders)
+      : track(std::move(state), number, rules), supply(host, track, both_holders, rules.instant_picture) {}
+
+  CameraRelease track;
+  CameraFetcher supply;
+  ConnectionSets::ConnectionSet* lane = nullptr;  // while it is placed
+  LoadBalance balance;
+  CameraRate rate;
+  MachineTime added_at;
+  MachineTime activated_at;
+  Duration start_put_off{};  // live: while its first frames are still on their way
+  MachineTime last_delivery = MachineTime::min();
+  uint64_t deliveries_then = 0;
+  int importance = 0;
+  SteadyAge age;
+  Duration to_spare{};                    // of its latest frame, as that left the encoder
+  bool in_a_hurry = false;                // its frames leave the encoder soon before they are due
+  std::optional<MachineTime> wide_until;  // subscribed at every member, not only the likely ones
+  uint64_t deliveries_a_second_ago = 0;
+  uint64_t spread = 0;  // as of its last placing
+};
+
+// An output's cameras, and its links to the stores that hold them.
+class Feeds : private ReaderLink::Observer {
+ public:
+  struct Observer {
+    virtual ~Observer() = default;
+    virtual void on_entry(const Entry& entry) = 0;  // just before the track takes it
+    virtual void on_notices() = 0;
+    virtual void on_store_up(ReaderLink& store) = 0;
+  };
+
+  Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rules, const OutputOptions& options,
+        Observer& observer);
+
+  Feed* find(const std::string& camera);
+  Feed& add(TrackState state);
+  void activate(Feed& feed);  // after its track is subscribed
+  void retire_finished();
+  std::deque<Feed>& all() { return feeds_; }
+  const std::deque<Feed>& all() const { return feeds_; }
+  const std::vector<Feed*>& active() const { return active_; }
+
+  void on_view();
+  void connect_ahead(const Feed& feed);  // of its subscription, which waits for the clock
+  void widen(Feed& feed, MachineTime now);
+  bool at_every_member(const Feed& feed) const { return feed.supply.holders().size() >= view_.members.size(); }
+  void advance(const Advance& credit, MachineTime now);
+  bool both_holders() const { return both_holders_; }
+  auto links() const { return sets_.links(); }
+  void maintain_links(MachineTime now);
+  void review_placement(MachineTime now);  // once a second
+  void find_frame(const std::string& camera, RunId run, uint64_t seq, FrameFinder::Done done);
+
+  std::string problem() const;
+
+ private:
+  void on_connection_change(ReaderLink& store) override;
+  Result<> on_received(ReaderLink& store, const Delivery& delivery, Bytes& payload) override;
+  Result<> on_received(ReaderLink& store, const Notices& notices, Bytes& payload) override;
+  Result<> on_received(ReaderLink& store, const Presence& presence, Bytes& payload) override;
+  Result<> on_received(ReaderLink& store, const Found& found, Bytes& payload) override;
+
+  bool still_needed(const Feed& feed, const ReaderLink& store) const;
+  bool may_be_elsewhere(const Feed& feed, ClusterTime falling_due, MachineTime now) const;
+  void note_lone_silence(MachineTime now);
+  bool takes_word_of(const ReaderLink& store, const Feed& feed) const;  // that a frame came in time
+  const Member* mirror_for(const Feed& feed) const;
+  size_t newcomers_for(const Feed& feed) const;
+  void place(Feed& feed);
+  void pursue_searches();
+
+  Host& host_;
+  Hello hello_;
+  const View& view_;
+  const ReleaseRules& rules_;
+  bool both_holders_;
+  Observer& observer_;
+  std::optional<MachineTime> keep_holders_until_;
+  size_t newcomers_ = 0;                 // until then, a camera that is added looks this much further down its ranking
+  std::optional<Address> out_of_reach_;  // the one node that has lately been silent
+  MachineTime out_of_reach_until_;
+  ConnectionSets sets_;
+  std::deque<Feed> feeds_;  // by Camera::number, which is also the slot
+  std::map<std::string, Feed*> by_name_;
+  std::vector<Feed*> active_;
+  FrameFinder finder_;
+  std::unique_ptr<Timer> search_timer_;
+};
+
+}  // namespace framealign

@@ -1,0 +1,1 @@
+framealign_part(output fa_cluster fa_clock)

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/core/host.h"
+#include "base/core/limits.h"
+#include "playout/output/group.h"
+#include "playout/output/timing.h"
+#include "time/clock/cluster_clock.h"
+
+namespace framealign {
+
+enum class OutputMode : uint8_t {
+  live = 0,      // the deadline wins
+  complete = 1,  // waits for every saved frame
+};
+
+struct OutputOptions {
+  std::string name = "output";
+  std::vector<Address> nodes;  // any of them leads to the rest
+  std::vector<std::string> cameras;
+  OutputMode mode = OutputMode::live;
+  Duration delay = kDefaultDelay;
+  bool auto_delay = false;               // `delay` is then the most that it may be
+  Duration rewind{};                     // complete: start this long before now
+  std::optional<ClusterTime> start;      // complete: or start here
+  Duration patience = kDefaultPatience;  // complete: how long to wait for a machine or node that makes no progress
+  Duration join_time = 150ms;            // live: for a new camera's first frames to get here
+  bool decode_order = false;
+  bool instant_picture = false;  // implies decode_order
+  bool keep_unaligned = false;   // a live output keeps only those of doubtful time that come when due
+  // Both holders always send every frame, so a failure takes no round trip to hide. It is off because nodes then send
+  // 70% more for the same freeze, and Doubling does so by itself where a path needs it. Turn it on if links have
+  // that room and the delay leaves no time for a fetch. See journal/hiding-a-dead-node.md.
+  bool both_holders = false;
+  int8_t priority = 0;                    // live: where a node's link is too small for all outputs, the higher go first
+  std::map<std::string, int> importance;  // of its first cameras, as for Output::set_importance()
+  bool listed = true;                     // in the status
+  // From Output::cursor(). It replaces `cameras`, `delay` and the starting point.
+  std::vector<std::byte> cursor;
+  ClockOptions clock{.coarse = true};
+  Duration stream_latency{};  // that its owner adds after `delay`; status quotes the sum, which is what the user set
+};
+
+Result<> check_options(const OutputOptions& options);
+
+// A subscription to some cameras: the barrier and its cursor.
+class Output {
+ public:
+  virtual ~Output() = default;
+
+  // The hand-over. Call it until it gives null, or come back later: a live group that is left too long turns into gaps.
+  // The group is valid until the next call, and its payloads can be kept.
+  virtual const Group* next() = 0;
+  // Ends the subscription with one last group, which drops every camera and names what is still unaccounted for.
+  virtual const Group* close() = 0;
+  // Tells status that it is ending on purpose, as close() does. One that ends without either is missed.
+  virtual void say_goodbye() {}
+  virtual std::optional<OutputReport> report() { return {}; }  // what it would now tell status, if anything
+  virtual std::vector<std::byte> cursor() const = 0;           // the place just after the last group given
+
+  virtual Result<> add_camera(const std::string& name) = 0;
+  // For a replay that finds a camera late. Its frames from `since` that the output has passed come in gaps.
+  virtual Result<> add_camera_since(const std::string& name, ClusterTime /*since*/) { return add_camera(name); }
+  virtual void drop_camera(const std::string& name) = 0;
+  // Where its links are too small, a live output sheds its least important cameras. Among equals, the later go first.
+  virtual Result<> set_importance(const std::string& /*camera*/, int /*importance*/) { return {}; }
+  virtual void set_priority(int8_t /*priority*/) {}
+  virtual void set_patience(Duration /*patience*/) {}
+  virtual void set_join_time(Duration /*time*/) {}  // for cameras that have yet to start
+  // One saved frame of a subscribed camera, by number, whatever its kind.
+  virtual void fetch(const std::string& camera, RunId run, uint64_t seq, std::function<void(Result<Frame>)> done) = 0;
+
+  virtual std::optional<ClockReading> now() const = 0;
+  virtual const View& view() const = 0;
+  virtual std::string problem() const = 0;           // empty, or why no node can be used, such as a refused key
+  virtual bool is_refused() const { return false; }  // for good, so no group will come; problem() says why
+};
+
+}  // namespace framealign

@@ -1,0 +1,159 @@
+#include "playout/output/true_order.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/core/limits.h"
+#include "playout/output/timing.h"
+
+namespace framealign {
+namespace {
+
+// Until then a recorder has nothing that was captured after the jump, and the measurement may be on its way.
+constexpr bool awaits_measurement(const Skip& skip, ClusterTime present) {
+  if (present < skip.to) present += most_of(skip);  // its clock has yet to hear of the jump
+  return !skip.measured && present < takes_over_at(skip) + kRecorderTrail - 2 * kHalfWindow;
+}
+
+constexpr bool precedes(const Skip& skip, ClusterTime time) {
+  return time + most_of(skip) < takes_over_at(skip) + kHalfWindow;
+}
+
+// The frames of one exposure change era together, by their instant in the later era.
+constexpr bool follows(const Skip& skip, const EntryHeader& frame) {
+  const Duration overlap = std::max(-most_of(skip), 0ns);  // it began below a time that nobody had heard of
+  return frame.instant + kInstantGrain >= takes_over_at(skip) + overlap;
+}
+
+}  // namespace
+
+bool TrueOrder::learn(std::span<const Skip> published) { return merge_skips(published_, published) && combine(); }
+
+bool TrueOrder::learn_fresh_starts(std::vector<ClusterTime> starts) {
+  return std::exchange(fresh_starts_, std::move(starts)) != fresh_starts_;
+}
+
+// Frames have been judged by whichever measurement came first, so that one stands. Ours may also span two jumps.
+bool TrueOrder::note_measured(const Skip& skip) {
+  const auto covers_it = [&](const Skip& known) {
+    return known.measured && (known.era == skip.era || (known.era < skip.era && known.to > skip.to - skip.length));
+  };
+  return std::ranges::none_of(published_, covers_it) && merge_skips(measured_, {&skip, 1}) && combine();
+}
+
+bool TrueOrder::combine() {
+  std::vector<Skip> all = published_;
+  for (const Skip& own : measured_) {
+    const auto same = std::ranges::find(all, own.era, &Skip::era);
+    if (same == all.end()) {
+      merge_skips(all, {&own, 1});
+    } else if (!is_stand_in(*same) && std::chrono::abs(own.to - same->to) < kJumpNotice) {
+      // The published one may have come to stand for brief eras before it too.
+      const bool was_stretched = same->longest > same->length && (same->measured || all.size() == kMaxSkips);
+      const Duration longest = was_stretched && same + 1 != all.end() ? std::max(same->longest, own.length) : 0ns;
+      *same = own;
+      same->longest = longest;
+    }
+  }
+  if (all.size() == kMaxSkips) known_from_era_ = std::max(known_from_era_, all.front().era);
+  const std::vector<Skip> before = std::exchange(skips_, without_overlaps(std::move(all)));
+  return skips_ != before;
+}
+
+bool TrueOrder::note_present(uint32_t era, ClusterTime now) {
+  if (era > after_release_.era) after_release_ = {era, now};
+  const ClusterTime before = std::exchange(present_, std::max(present_, now));
+  return before == ClusterTime{} || std::ranges::any_of(skips_, [&](const Skip& skip) {
+           return awaits_measurement(skip, before) != awaits_measurement(skip, present_);
+         });
+}
+
+bool TrueOrder::note_released(uint32_t era, ClusterTime instant) {
+  released_era_ = era;
+  released_ = instant;
+  after_release_ = {};
+  return era < known_from_era_ ||
+         std::ranges::any_of(skips_, [&](const Skip& skip) { return !skip.measured && skip.era > era; });
+}
+
+bool TrueOrder::end_eras_before(uint32_t era, ClusterTime instant) {
+  constexpr Duration kLeastNews = 1ms;
+  if (era == coming_.era && std::chrono::abs(instant - coming_.time) < kLeastNews) return false;
+  coming_ = {era, instant};
+  return true;
+}
+
+bool TrueOrder::admits(const EntryHeader& frame) const {
+  if (frame.era < coming_.era && frame.instant > coming_.time) return false;
+  if (frame.era == entered_.era && frame.instant < entered_.time) return false;
+  if (released_era_ != 0 && frame.era != released_era_ && frame.era < known_from_era_) return false;
+  if (is_unlisted(frame.era)) return false;
+  return std::ranges::all_of(skips_, [&](const Skip& skip) {
+    if (is_of_another_history(skip, frame.instant)) return frame.era != skip.era;
+    return frame.era < skip.era ? is_before(skip, frame) : is_after(skip, frame);
+  });
+}
+
+// Across a fresh start, eras' numbers say nothing of their order. An old disk can bring both sides together.
+bool TrueOrder::is_of_another_history(const Skip& skip, ClusterTime time) const {
+  return std::ranges::any_of(fresh_starts_, [&](ClusterTime start) { return (skip.to < start) != (time < start); });
+}
+
+bool TrueOrder::reaches_back(const EntryHeader& frame) const {
+  return std::ranges::any_of(skips_, [&](const Skip& skip) { return skip.era <= frame.era && !follows(skip, frame); });
+}
+
+// A skip that is not measured may turn out to be part of a longer one, which lets the earlier era go on.
+bool TrueOrder::may_be_overtaken(const EntryHeader& frame, uint32_t earlier_era) const {
+  const auto is_unsure = [&](const Skip& skip) {
+    return skip.era > earlier_era && skip.era <= frame.era && !skip.measured;
+  };
+  return reaches_back(frame) || (present_ != ClusterTime{} && std::ranges::any_of(skips_, is_unsure));
+}
+
+// Only a recorder can tell, since it waits for the view of any era that it meets.
+bool TrueOrder::is_unlisted(uint32_t era) const {
+  if (present_ == ClusterTime{} || !is_begun_afresh(era) || era == released_era_ || era < known_from_era_) return false;
+  return std::ranges::find(skips_, era, &Skip::era) == skips_.end();
+}
+
+bool TrueOrder::precedes_jumps(uint32_t era, ClusterTime time, uint32_t jumped_era) const {
+  if (era < jumped_era && (skips_.empty() || skips_.back().era < jumped_era)) return false;
+  return std::ranges::all_of(skips_, [&](const Skip& skip) {
+    return skip.era <= era || precedes(skip, time) || is_of_another_history(skip, time);
+  });
+}
+
+ClusterTime TrueOrder::true_place_of(ClusterTime instant) const {
+  for (const Skip& skip : skips_) {
+    const bool was_crossed = skip.measured || (released_era_ != 0 && released_era_ < skip.era);
+    if (was_crossed && instant + most_of(skip) > takes_over_at(skip)) instant = std::max(instant, takes_over_at(skip));
+  }
+  return instant;
+}
+
+bool TrueOrder::is_before(const Skip& skip, const EntryHeader& frame) const {
+  const bool is_live = present_ == ClusterTime{};
+  return (is_live ? !skip.measured : awaits_measurement(skip, present_)) || precedes(skip, frame.capture);
+}
+
+bool TrueOrder::is_after(const Skip& skip, const EntryHeader& frame) const {
+  if (follows(skip, frame)) {
+    // A recorder that hears of a jump late has released frames from after it.
+    const bool may_have_overrun = released_era_ != 0 && released_era_ < skip.era && !is_stand_in(skip);
+    const bool is_captured_since = after_release_.era >= skip.era && frame.instant >= after_release_.time;
+    return !may_have_overrun || is_captured_since ||
+           frame.instant + kInstantGrain + 2 * kHalfWindow >= released_ + most_of(skip);
+  }
+  if (skip.measured) return false;
+  // As between two shows, nobody knew both times. The new era may reach back, but not past what has been released.
+  if (released_era_ == 0) return true;
+  ClusterTime earliest = frame.instant;
+  for (const Skip& between : skips_) {
+    if (between.era > released_era_ && between.era <= frame.era)
+      earliest = std::max(earliest - most_of(between), ClusterTime{});
+  }
+  return released_era_ >= skip.era || earliest >= released_;
+}
+
+}  // namespace framealign
