@@ -1,6 +1,7 @@
 #include "base/wire/hold.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/core/limits.h"
 #include "base/core/name_pattern.h"
@@ -13,8 +14,8 @@ HoldId show_hold_id(std::string_view machine, std::string_view name) {
 }
 
 std::string_view name_of(Loss loss) {
-  if (loss == Loss::dropped) return "dropped";
-  return loss == Loss::expired ? "expired" : "lost";
+  constexpr std::array<std::string_view, 5> kNames{"dropped", "expired", "lost", "unwritten", "forbidden"};
+  return kNames.at(static_cast<size_t>(loss));
 }
 
 RangeSet HeldCamera::settled() const {
@@ -35,10 +36,15 @@ const HeldCamera* Hold::progress_of(const std::string& camera) const {
   return found != progress.end() && found->name == camera ? &*found : nullptr;
 }
 
+ClusterTime Hold::start_of(const std::string& camera) const {
+  const HeldCamera* own = progress_of(camera);
+  return own != nullptr ? std::max(from, own->from) : from;
+}
+
 Result<> Hold::check() const {
   if (id == 0 || version == 0 || version >= uint64_t{1} << 63) return failure("a hold needs an id and a version");
   if (auto valid = check_name(name); !valid) return failure("the hold's name: {}", valid.error());
-  if (state > HoldState::released) return failure("hold {} has an unknown state", name);
+  if (state > HoldState::replaying) return failure("hold {} has an unknown state", name);
   if (!plausible_time(from) || (to != kOpenEnded && !plausible_time(to)))
     return failure("hold {} has an impossible time", name);
   if (std::max({cameras.size(), progress.size(), key_cameras.size()}) > kMaxCamerasPerOutput)
@@ -47,8 +53,9 @@ Result<> Hold::check() const {
     return failure("hold {} lists its cameras out of order", name);
   for (const HeldCamera& camera : progress) {
     if (auto valid = check_name(camera.name); !valid) return failure("a camera of hold {}: {}", name, valid.error());
+    if (!plausible_time(camera.from)) return failure("hold {} has an impossible time", name);
     const auto is_bad = [](const MissedRange& range) {
-      return range.loss > Loss::lost || range.entries.first > range.entries.end;
+      return range.loss > Loss::forbidden || range.entries.first > range.entries.end;
     };
     if (std::ranges::any_of(camera.missed, is_bad)) return failure("hold {} has an impossible loss", name);
   }

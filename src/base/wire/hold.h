@@ -20,12 +20,20 @@ HoldId show_hold_id(std::string_view machine, std::string_view name);
 enum class HoldState : uint8_t {
   expected = 0,  // a gateway has registered it, and its recorder has yet to speak
   recording = 1,
-  complete = 2,  // it has an end, and its recorder has all that will ever exist up to there
-  given_up = 3,  // by an operator; its recorder's next word overrules that
-  released = 4,  // its author wants nothing more, as when a library's output closes
+  complete = 2,   // it has an end, and its recorder has all that will ever exist up to there
+  given_up = 3,   // by an operator; its recorder's next word overrules that
+  released = 4,   // its author wants nothing more, as when a library's output closes
+  abandoned = 5,  // by a node's word: its author's process has died, and no other can go on from it
+  replaying = 6,  // its author has yet to catch up with the present; `finish` waits for it, but nodes keep nothing
 };
 
-enum class Loss : uint8_t { dropped = 0, expired = 1, lost = 2 };
+enum class Loss : uint8_t {
+  dropped = 0,
+  expired = 1,
+  lost = 2,
+  unwritten = 3,  // its chunk is kept, but no file can take it
+  forbidden = 4,  // to the recorder's key
+};
 std::string_view name_of(Loss loss);
 
 struct MissedRange {
@@ -39,7 +47,8 @@ struct HeldCamera {
   std::string name;
   std::vector<Range> kept;          // safe on the recorder's disk, or no part of the recording
   std::vector<MissedRange> missed;  // wanted, and gone for good
-  FRAMEALIGN_FIELDS(name, kept, missed)
+  ClusterTime from{};               // its own start, if that is later than the hold's
+  FRAMEALIGN_FIELDS(name, kept, missed, wire::kMayEnd, from)
   bool operator==(const HeldCamera&) const = default;
 
   RangeSet settled() const;  // both
@@ -58,16 +67,19 @@ struct Hold {
   ClusterTime to = kOpenEnded;
   HoldState state = HoldState::recording;
   std::vector<HeldCamera> progress;  // by name; a camera that is not here has kept nothing
-  // The node sets these two from the author's key, whatever the author says.
+  // The node sets these two from the author's key. Only a gateway may give its client's.
   std::string key_name;
   std::vector<std::string> key_cameras{"*"};
-  FRAMEALIGN_FIELDS(id, version, name, cameras, from, to, state, progress, key_name, key_cameras)
+  bool ends_with_author = false;  // no later process can take it up, so a node abandons it when that one dies
+  FRAMEALIGN_FIELDS(id, version, name, cameras, from, to, state, progress, key_name, key_cameras, wire::kMayEnd,
+                    ends_with_author)
   bool operator==(const Hold&) const = default;
 
   bool is_open() const { return state == HoldState::expected || state == HoldState::recording; }
   bool covers(const std::string& camera) const;
   bool overlaps(ClusterTime earliest, ClusterTime latest) const { return earliest <= to && from <= latest; }
   const HeldCamera* progress_of(const std::string& camera) const;
+  ClusterTime start_of(const std::string& camera) const;
   Result<> check() const;  // that it is well formed
 };
 
