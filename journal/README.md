@@ -43,7 +43,8 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [What counts as a copy](what-counts-as-a-copy.md) | Only what was just seen on a disk of another identity |
 | [After a node's death](no-resend-after-a-failure.md) | Stores repair at a pace, and agents do not send acknowledged frames again |
 | [Repair](repair-in-disk-order.md) | In the order of the disk, with large reads |
-| [A retired node's seat](seats-of-retired-nodes.md) | It passes to an heir. A silent seat never does. |
+| [A retired node's seat](seats-of-retired-nodes.md) | It passes to an heir |
+| [Seats that pass on](seats-that-pass-on.md) | A silent seat is made vacant and then filled, and a working one names its own heir |
 
 ## Delivering
 

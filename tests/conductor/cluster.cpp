@@ -32,6 +32,7 @@ void TestNode::start(const std::vector<Member>& seats, Identity identity) {
   options.declared_asymmetry = declared_asymmetry;
   options.succession = succession;
   options.members = members;
+  options.rack = rack;
   options.enrolment = enrolment;
   options.replaced_seats = replaced_seats;
   conductor = Conductor::start(*process, options, [this](const View&) { ++views_seen; }).value();

@@ -25,6 +25,7 @@ class TestNode {
 
   sim::Computer& computer;
   std::string name;
+  std::string rack;
   sim::Process* process = nullptr;
   std::unique_ptr<Conductor> conductor;
   uint32_t stored_era = 0;  // what its disk says at the next start

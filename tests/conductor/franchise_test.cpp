@@ -1,4 +1,5 @@
 // A blank disk does not vote until a majority has admitted it. The fixture checks that no two nodes lead.
+#include "cluster/conductor/seating.h"
 #include "conductor/cluster.h"
 
 namespace framealign::test {
@@ -112,6 +113,39 @@ TEST_P(BlankDisks, OneThatIsWipedWhileAnotherIsDownNeedsAnOrder) {
   nodes[2].kill();
   nodes[2].start(seats);
   EXPECT_TRUE(await_leader(10s));
+}
+
+TEST_P(BlankDisks, OneIsAdmittedBesideTheSeatOfARetiredNode) {
+  TestNode& retired = nodes[GetParam() % 3];
+  retired->leave();
+  run_for(3s);
+  retired.kill();
+  run_for(3s);
+  for (TestNode& node : nodes) {
+    if (&node == &retired) continue;
+    restart_wiped(node);
+    ASSERT_TRUE(run_until([&] { return leader() != nullptr && node->could_take_over(); }, 10s));
+    run_for(3s);
+  }
+}
+
+TEST_P(BlankDisks, OneMakesNoSecondMajorityWithASeatThatMissedTheEndOfAVacancy) {
+  TestNode& retired = follower();
+  retired->leave();
+  run_for(3s);
+  retired.kill();
+  TestNode& first = *leader();
+  TestNode& stale = follower();
+  // The conductor's lease lasts long enough for it to see two nodes join.
+  stale.lose_power();
+  TestNode& spare = join();
+  TestNode& other_spare = join();
+  run_for(conductor::kSeatGoneAfter + 10s);
+  part({&first, &stale}, {&spare, &other_spare});
+  restart_wiped(first);
+  stale.start(seats);
+  run_for(15s);
+  EXPECT_TRUE(leader() == &first || leader() == &stale);
 }
 
 TEST_P(BlankDisks, DisksOfAnEarlierReleaseVoteAtOnce) {

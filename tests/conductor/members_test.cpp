@@ -73,7 +73,8 @@ TEST_P(Members, AReplacementTakesOverASeatAtANewAddress) {
     add_node(nodes[seat].name).start(seats);
     run_for(8s);
     ASSERT_NE(leader(), nullptr);
-    EXPECT_EQ((*leader())->view().members[seat], (Member{nodes[seat].name, nodes.back().computer.address()}));
+    EXPECT_EQ((*leader())->view().members[seat],
+              (Member{nodes[seat].name, nodes.back().computer.address(), MemberState::up, "", true}));
   }
   // The two replacements are now the only majority, and neither was configured with the other's address.
   nodes[2].lose_power();

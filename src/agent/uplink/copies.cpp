@@ -6,9 +6,8 @@
 
 namespace framealign {
 
-Route::Route(std::vector<StoreLink*> ranked, std::vector<StoreLink*> staying)
-    : stores(std::move(ranked)), watched(std::move(staying)) {
-  watched.resize(std::min(watched.size(), kCandidates));
+Route::Route(std::vector<StoreLink*> ranked, std::vector<StoreLink*> subscribed_at, Separation needed)
+    : stores(std::move(ranked)), watched(std::move(subscribed_at)), apart(needed) {
   const auto silent = [](const StoreLink* store) { return !store->answers(); };
   std::erase_if(watched, silent);
   std::erase_if(stores, silent);
@@ -47,12 +46,32 @@ Copies::Copy* Copies::copy_at(const StoreLink& store) {
   return found == copies_.end() ? nullptr : found;
 }
 
+template <class Test>
+Separation Copies::widest_between(Test test) const {
+  Dispersal dispersal;
+  for (const Copy& copy : copies_) {
+    if (std::invoke(test, copy)) dispersal.add(copy.store->location());
+  }
+  return dispersal.widest();
+}
+
+// To every copy that counts, so that one there could not be the second.
+bool Copies::is_too_close(const StoreLink& store, Separation apart, bool live) const {
+  Separation furthest = Separation::none;
+  for (const Copy& copy : copies_) {
+    if (copy.counts(live)) furthest = std::max(furthest, separation(copy.store->location(), store.location()));
+  }
+  return furthest != Separation::none && furthest < apart;
+}
+
 // A store that has forgotten it has a short ring. Sending it there again is of use only as the second copy.
 StoreLink* Copies::forgetful_store_to_use(const Route& route, bool live) {
-  if (std::ranges::count_if(copies_, [&](const Copy& copy) { return copy.counts(live); }) != 1) return nullptr;
-  const auto found = std::ranges::find_if(route.stores, [this](const StoreLink* store) {
+  const auto counts = [&](const Copy& copy) { return copy.counts(live); };
+  if (std::ranges::none_of(copies_, counts) || widest_between(counts) >= route.apart) return nullptr;
+  const auto found = std::ranges::find_if(route.stores, [&](const StoreLink* store) {
     const Copy* copy = copy_at(*store);
-    return copy != nullptr && copy->forgotten && store->health() == StoreHealth::good;
+    return copy != nullptr && copy->forgotten && store->health() == StoreHealth::good &&
+           !is_too_close(*store, route.apart, live);
   });
   return found != route.stores.end() ? *found : nullptr;
 }
@@ -67,10 +86,10 @@ Copies::Targets Copies::missing(const Route& route, bool live) const {
   };
   const auto enough = static_cast<ptrdiff_t>(kCopies);
   for (StoreLink* store : route.stores) {
-    if (std::ranges::count_if(trial.copies_, [&](const Copy& copy) { return copy.counts(live); }) >= enough) break;
+    if (trial.widest_between([&](const Copy& copy) { return copy.counts(live); }) >= route.apart) break;
+    if (trial.is_too_close(*store, route.apart, live)) continue;
     const bool good = store->health() == StoreHealth::good;
-    const bool saves =
-        good || (store->behind() && std::ranges::count_if(trial.copies_, &Copy::saved_or_queued) < enough);
+    const bool saves = good || (store->behind() && trial.widest_between(&Copy::saved_or_queued) < route.apart);
     if (!saves && !(live ? std::ranges::count_if(trial.copies_, &Copy::serves) < enough : store->saves_as_it_drains()))
       continue;
     if (const Copy* copy = trial.copy_at(*store); copy == nullptr || (copy->refused && saves)) add(store);
@@ -101,15 +120,20 @@ void Copies::note_sent(const StoreLink& store, bool live, const StoreLink* via) 
   }) = {&store, via, store.connection(), via != nullptr ? via->connection() : 0};
 }
 
-bool Copies::note_saved(const StoreLink& store) {
+void Copies::note_saved(const StoreLink& store) {
   auto* const copy = std::ranges::find(copies_, &store, &Copy::store);
-  if (copy == copies_.end()) return false;
-  *copy = {.store = &store, .connection = store.connection(), .saved = true};
+  if (copy != copies_.end()) *copy = {.store = &store, .connection = store.connection(), .saved = true};
+}
+
+bool Copies::saved_twice(Separation apart) const {
   static_assert(kCopies == 2);
-  const auto on_another_disk = [&](const Copy& other) {
-    return other.saved && other.valid() && other.store->disk() != store.disk();
-  };
-  return std::ranges::any_of(copies_, on_another_disk);
+  const auto is_saved = [](const Copy& copy) { return copy.saved && copy.valid(); };
+  return std::ranges::any_of(copies_, [&](const Copy& one) {
+    return is_saved(one) && std::ranges::any_of(copies_, [&](const Copy& other) {
+             return is_saved(other) && other.store->disk() != one.store->disk() &&
+                    separation(one.store->location(), other.store->location()) >= apart;
+           });
+  });
 }
 
 bool Copies::note_refused(const StoreLink& store) {

@@ -13,13 +13,14 @@ class Copies;
 // The stores that answer for one camera.
 struct Route {
   Route() = default;
-  // Both are in the camera's order of preference. `staying` lacks those that the view lists as draining.
-  Route(std::vector<StoreLink*> ranked, std::vector<StoreLink*> staying);
+  // Both lists are in the camera's order of preference.
+  Route(std::vector<StoreLink*> ranked, std::vector<StoreLink*> subscribed_at, Separation needed);
 
   void defer_if_missing(Position position, const Copies& copies, bool live);
 
-  std::vector<StoreLink*> stores;   // best first
-  std::vector<StoreLink*> watched;  // those that outputs subscribe at, and that are not draining
+  std::vector<StoreLink*> stores;          // best first
+  std::vector<StoreLink*> watched;         // those that outputs subscribe at, and that are not draining
+  Separation apart = Separation::domains;  // that two copies must be
   // What each store whose disk is behind the show is to be sent once it is ready.
   std::vector<std::pair<const StoreLink*, RangeSet>> deferred;
 };
@@ -40,7 +41,7 @@ class Copies {
   Targets missing_and_ready(const Route& route, bool live, ClusterTime time) const;
   // `via`: the store that is to pass it on, if it does not go directly.
   void note_sent(const StoreLink& store, bool live, const StoreLink* via = nullptr);
-  bool note_saved(const StoreLink& store);  // whether another disk has it too
+  void note_saved(const StoreLink& store);
   bool note_refused(const StoreLink& store);
   bool note_forgotten(const StoreLink& store);  // whether that store had saved it
   bool forget_unconfirmed_relays();             // whether there were any
@@ -49,6 +50,7 @@ class Copies {
   bool refused_by(const StoreLink& store) const;
   bool served() const;  // some store that answers has it, or soon will
   bool saved_anywhere() const;
+  bool saved_twice(Separation apart) const;
 
  private:
   struct Copy {
@@ -66,6 +68,9 @@ class Copies {
     bool saved_or_queued() const;
   };
 
+  template <class Test>
+  Separation widest_between(Test test) const;
+  bool is_too_close(const StoreLink& store, Separation apart, bool live) const;
   Copy* copy_at(const StoreLink& store);
   StoreLink* forgetful_store_to_use(const Route& route, bool live);
 

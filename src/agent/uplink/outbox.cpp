@@ -244,14 +244,25 @@ void Outbox::shed_payload(Waiting& waiting, MachineTime now) {
   waiting.in_memory = false;
 }
 
+void Outbox::acknowledge_if_saved(Waiting& waiting, MachineTime now, RangeSet& frames) {
+  if (waiting.acknowledged || !waiting.copies.saved_twice(route_.apart)) return;
+  waiting.acknowledged = true;
+  settle(waiting);
+  shed_payload(waiting, now);
+  if (!is_end(waiting)) frames.add(Range::of(waiting.position()));
+}
+
+RangeSet Outbox::on_closer_copies_allowed(MachineTime now) {
+  RangeSet acknowledged;
+  for (Waiting& waiting : waiting_) acknowledge_if_saved(waiting, now, acknowledged);
+  return acknowledged;
+}
+
 RangeSet Outbox::on_saved(const StoreLink& store, Range range, MachineTime now) {
   RangeSet acknowledged;
   for (auto it = first_at(range.start()); it != waiting_.end() && it->position() < range.limit(); ++it) {
-    if (!it->copies.note_saved(store) || it->acknowledged) continue;
-    it->acknowledged = true;
-    settle(*it);
-    shed_payload(*it, now);
-    if (!is_end(*it)) acknowledged.add(Range::of(it->position()));
+    it->copies.note_saved(store);
+    acknowledge_if_saved(*it, now, acknowledged);
   }
   return acknowledged;
 }

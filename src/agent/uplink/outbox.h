@@ -55,6 +55,7 @@ class Outbox {
   void end_provisional();
   // Returns what now has two copies on disk for the first time.
   RangeSet on_saved(const StoreLink& store, Range range, MachineTime now);
+  RangeSet on_closer_copies_allowed(MachineTime now);
   void on_unsaved(const StoreLink& store, Range range);
   void on_forgotten(const StoreLink& store, Range range);
   // `at_risk`: recorders stop waiting for frames before this.
@@ -110,6 +111,7 @@ class Outbox {
   void skip_ahead_of_recorders(ClusterTime at_risk);
   bool is_wanted_from_spool(const Waiting& waiting) const;
   void on_loaded(const std::vector<Position>& positions, std::vector<Bytes> payloads);
+  void acknowledge_if_saved(Waiting& waiting, MachineTime now, RangeSet& frames);
   void settle(Waiting& waiting);
   void shed_payload(Waiting& waiting, MachineTime now);
   void erase(const Place& first, const Place& last);

@@ -190,7 +190,7 @@ Result<> StoreLink::handle(Message& message) {
         } else if constexpr (std::is_same_v<T, ClaimAnswer>) {
           observer_.on_answer(*this, answer);
         } else {
-          observer_.on_catalog(answer);
+          observer_.on_catalog(*this, answer);
         }
         return {};
       });

@@ -24,8 +24,8 @@ class StoreLink : public WriterLink {
     virtual void on_connection_change(StoreLink& store) = 0;
     virtual void on_answer(StoreLink& store, const ClaimAnswer& answer) = 0;
     virtual void on_receipt(StoreLink& store, const Receipt& receipt) = 0;
-    virtual void on_catalog(const CalledClosed& called) = 0;
-    virtual void on_catalog(const CatalogKept& kept) = 0;
+    virtual void on_catalog(StoreLink& store, const CalledClosed& called) = 0;
+    virtual void on_catalog(StoreLink& store, const CatalogKept& kept) = 0;
   };
 
   struct Flow {

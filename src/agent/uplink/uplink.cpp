@@ -297,6 +297,7 @@ void Uplink::append(CameraUplink& camera, CameraUplink& log, Entry entry, Machin
 
 void Uplink::on_view() {
   if (!stores_.follow(view_)) return;
+  review_spread(host_.now());
   route_all();
   // Stores that have never heard it could not tell recorders of its silence, nor tell it whose frames its spool holds.
   // Its next camera may belong at any of them.
@@ -314,24 +315,35 @@ void Uplink::route_all() {
   sender_.send_all();
 }
 
+void Uplink::review_spread(MachineTime now) {
+  if (!spread_.review(now)) return;
+  if (spread_.settles_for_less()) host_.count("uplink_saves_in_one_domain");
+  route_all();
+  for (auto& [slot, camera] : cameras_) tell_saved(camera, camera.outbox.on_closer_copies_allowed(now));
+}
+
 // Goes down the ranking until it has a spare for the two that it will use, however many stores are out.
 void Uplink::route(CameraUplink& camera, MachineTime now) {
   std::vector<StoreLink*> route;
   std::vector<StoreLink*> staying;
+  const size_t candidates = candidates_needed(view_);
   size_t promising = 0;
+  Dispersal reach;
   for (const Member* member : rank_members(view_, camera.name)) {
-    if (promising == kCandidates) break;
+    if (promising >= candidates && reach.widest() >= spread_.needed()) break;
     StoreLink& store = stores_.to(*member);
     if (camera.lease.introduce_to(store)) bring_up_to_date(camera, store);
     if (camera.lease.may_write_to(store)) {
       route.push_back(&store);
-      if (member->state != MemberState::draining) staying.push_back(&store);
+      if (member->state != MemberState::draining && staying.size() < candidates) staying.push_back(&store);
     }
     const bool connecting = store.connection() == 0 && now - store.changed_at() < 1s;
-    promising += connecting || store.health() == StoreHealth::good ? 1 : 0;
+    if (!connecting && store.health() != StoreHealth::good) continue;
+    ++promising;
+    reach.add(store.location());
   }
   camera.lease.note_route(route);
-  camera.outbox.route_to(Route(std::move(route), std::move(staying)), now);
+  camera.outbox.route_to(Route(std::move(route), std::move(staying), spread_.needed()), now);
 }
 
 void Uplink::bring_up_to_date(CameraUplink& camera, StoreLink& store) {
@@ -359,16 +371,24 @@ void Uplink::on_answer(StoreLink& store, const ClaimAnswer& answer) {
   if (answer.verdict > ClaimVerdict::too_soon) tick();
 }
 
+void Uplink::on_catalog(StoreLink& store, const CatalogKept& kept) {
+  announcer_.on_kept(kept);
+  if (!kept.records.empty()) spread_.note_manifest_kept(store);
+}
+
+void Uplink::tell_saved(CameraUplink& camera, const RangeSet& frames) {
+  for (const Range& saved : frames.ranges()) {
+    last_saved_ = host_.now();
+    if (camera.observer != nullptr) camera.observer->on_saved(saved.run, saved.first, saved.end);
+  }
+}
+
 void Uplink::on_receipt(StoreLink& store, const Receipt& receipt) {
   for (const auto& [slot, range] : receipt.saved) {
     const auto found = cameras_.find(slot);
     if (found == cameras_.end()) continue;
     CameraUplink& camera = found->second;
-    const RangeSet acknowledged = camera.outbox.on_saved(store, range, host_.now());
-    for (const Range& saved : acknowledged.ranges()) {
-      last_saved_ = host_.now();
-      if (camera.observer != nullptr) camera.observer->on_saved(saved.run, saved.first, saved.end);
-    }
+    tell_saved(camera, camera.outbox.on_saved(store, range, host_.now()));
   }
   for (const auto& [slot, range] : receipt.unsaved) {
     if (const auto found = cameras_.find(slot); found != cameras_.end()) found->second.outbox.on_unsaved(store, range);
@@ -426,6 +446,7 @@ void Uplink::tick() {
   const MachineTime now = host_.now();
   timer_->set(now + kTick);
   if (assess_stores(now)) route_all();
+  review_spread(now);
   take_over_spool();
   maintain_cameras(now);
   announce(now);
@@ -542,6 +563,8 @@ void Uplink::tell_dropped(CameraUplink& camera, Range frames) {
 
 std::string Uplink::warning() const {
   const std::string left_out = sender_.problem();
+  if (left_out.empty() && spread_.settles_for_less())
+    return "it can save on only one rack or host, so both copies of its frames are there; mend its links to the others";
   return left_out.empty() && spool_problem().empty() ? keeper_.shortfall(sender_.input_rate()) : left_out;
 }
 

@@ -9,6 +9,7 @@
 #include "agent/uplink/camera_name_lease.h"
 #include "agent/uplink/restamper.h"
 #include "agent/uplink/sender.h"
+#include "agent/uplink/spread_rule.h"
 #include "cluster/links/member_links.h"
 #include "time/clock/cluster_clock.h"
 
@@ -57,8 +58,8 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   void on_connection_change(StoreLink& store) override;
   void on_answer(StoreLink& store, const ClaimAnswer& answer) override;
   void on_receipt(StoreLink& store, const Receipt& receipt) override;
-  void on_catalog(const CalledClosed& called) override { announcer_.on_called_closed(called); }
-  void on_catalog(const CatalogKept& kept) override { announcer_.on_kept(kept); }
+  void on_catalog(StoreLink& /*store*/, const CalledClosed& called) override { announcer_.on_called_closed(called); }
+  void on_catalog(StoreLink& store, const CatalogKept& kept) override;
 
   CameraUplink& camera_named(const std::string& name);
   std::optional<Spool::Cluster> cluster_in_reach() const;
@@ -92,6 +93,8 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   Duration lag_of_best_stores(MachineTime now) const;
   void route(CameraUplink& camera, MachineTime now);
   void route_all();
+  void review_spread(MachineTime now);
+  void tell_saved(CameraUplink& camera, const RangeSet& frames);
 
   Host& host_;
   Hello hello_;
@@ -99,6 +102,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   ClusterClock& clock_;
   Spool* spool_;
   MemberLinks<StoreLink> stores_;
+  SpreadRule spread_{view_, stores_};
   RunBook book_;
   Announcer announcer_;
   std::map<uint32_t, CameraUplink> cameras_;  // by slot

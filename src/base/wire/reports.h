@@ -273,10 +273,11 @@ inline constexpr size_t kMaxDismissals = 4096;
 
 // The election, as one node sees it.
 struct Votes {
-  uint32_t seats = 0;                // those of retired nodes too; zero from an earlier release
-  std::vector<std::string> counted;  // the seats that it hears and whose votes count, its own too
-  bool awaits_admission = false;     // its disk is new, and no majority has admitted it
-  FRAMEALIGN_FIELDS(seats, counted, awaits_admission)
+  uint32_t seats = 0;                   // those of retired nodes too; zero from an earlier release
+  std::vector<std::string> counted;     // the seats that it hears and whose votes count, its own too
+  bool awaits_admission = false;        // its disk is new, and no majority has admitted it
+  std::vector<std::string> configured;  // the seats that its settings name, where new clients look for the cluster
+  FRAMEALIGN_FIELDS(seats, counted, awaits_admission, wire::kMayEnd, configured)
 };
 
 struct NodeReport {

@@ -18,7 +18,9 @@ struct Member {
   std::string name;  // placement hashes this, so it outlives restarts and changes of address
   Address address;
   MemberState state = MemberState::up;
-  FRAMEALIGN_FIELDS(name, address, state)
+  std::string rack;  // empty if none is declared
+  bool has_seat = false;
+  FRAMEALIGN_FIELDS(name, address, state, wire::kPeersOnly, rack, has_seat)
   bool operator==(const Member&) const = default;
 };
 

@@ -1,1 +1,1 @@
-framealign_part(conductor fa_clock fa_beat)
+framealign_part(conductor fa_cluster fa_clock fa_beat)

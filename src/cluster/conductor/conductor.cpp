@@ -48,6 +48,8 @@ Result<> check(const ConductorOptions& options) {
     if (auto valid = check_name(seat.name); !valid) return failure("a seat's name is wrong: {}", valid.error());
     if (!names.insert(seat.name).second) return failure("two seats are named {}", seat.name);
   }
+  if (const auto valid = check_name(options.rack); !valid && !options.rack.empty())
+    return failure("the rack's name is wrong: {}", valid.error());
   return check_name(options.name);
 }
 
@@ -59,7 +61,12 @@ std::vector<Member> members_at_start(const ConductorOptions& options) {
            std::ranges::count(options.members, seat.name, &Member::name) == 0;
   });
   for (const Member& member : options.members) {
-    if (std::ranges::count(options.seats, member.name, &Member::name) == 0) members.push_back(member);
+    const auto seat = std::ranges::find(members, member.name, &Member::name);
+    if (seat == members.end()) {
+      members.push_back(member);
+    } else if (seat->rack.empty()) {
+      seat->rack = member.rack;
+    }
   }
   return members;
 }
@@ -116,6 +123,7 @@ class NodeConductor final : public Conductor {
     return links_.adopt(std::move(link), hello);
   }
 
+  void move_to_rack(std::string rack) override { options_.rack = std::move(rack); }
   void begin_draining() override { announce(Intent::drain); }
   void leave() override {
     wants_to_leave_ = true;
@@ -150,14 +158,16 @@ class NodeConductor final : public Conductor {
       for (const auto* known : {&options_.seats, &view_.members}) {
         const auto found = std::ranges::find(*known, name, &Member::name);
         if (found == known->end()) continue;
-        holders.push_back(*found);
+        holders.push_back({name, found->address, found->state});
         break;
       }
     }
     return holders;
   }
   Votes votes() const override {
-    return {static_cast<uint32_t>(election_.seats().count()), election_.voters(status()), !enrolment().is_admitted};
+    Votes votes{static_cast<uint32_t>(election_.seats().count()), election_.voters(status()), !enrolment().is_admitted};
+    for (const Member& seat : options_.seats) votes.configured.push_back(seat.name);
+    return votes;
   }
   std::vector<Member> namesakes() const override { return peers_.namesakes(); }
   Succession succession() const override { return election_.seats().succession(); }
@@ -249,7 +259,9 @@ class NodeConductor final : public Conductor {
         .knows_day_error = day_error_.has_value(),
         .day_error = day_error_.value_or(0ns),
         .holders_hash = election_.seats().holders_hash(),
-        .ignores = peers_.ignored_instances()};
+        .ignores = peers_.ignored_instances(),
+        .rack = options_.rack,
+        .settings_hash = election_.seats().settings_hash()};
     election_.franchise().describe(own);
     const bool resting = host_.now() < rest_until_;
     // The seats wait for a peer that knows the time, so it must be able to conduct or else to teach them.
@@ -473,7 +485,7 @@ class NodeConductor final : public Conductor {
     day_.revise(next, cluster_now, host_.wall_now(), other_clocks());
 
     // A new view goes with it, since a follower notices only a view that it has missed.
-    const bool has_new_charter = election_.franchise().revise(next.members, cluster_now, leads_by_order_);
+    const bool has_new_charter = election_.revise_charter(next, cluster_now, leads_by_order_);
     if (has_new_charter) links_.pass_charter_down();
 
     if (!has_new_charter && next.epoch == view_.epoch && next.members == view_.members && next.beats == view_.beats &&
@@ -482,7 +494,6 @@ class NodeConductor final : public Conductor {
       return;
     }
     ++next.version;
-    election_.fill_vacant_seats(next);
     publish(std::move(next));
   }
 

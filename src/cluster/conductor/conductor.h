@@ -26,6 +26,7 @@ struct ConductorOptions {
   conductor::Succession succession;    // from this node's disk
   std::vector<Member> replaced_seats;  // the same
   conductor::Enrolment enrolment;      // the same
+  std::string rack;
 };
 
 // Every node's part in the lease, the timebase, the member list and the beats. It also answers clock probes.
@@ -43,6 +44,7 @@ class Conductor {
   // Takes over a link whose Hello said Purpose::conduct; its peer may act as a node. Null if the link was dropped.
   virtual Link::Handler* adopt(std::unique_ptr<Link> link, const Hello& hello) = 0;
 
+  virtual void move_to_rack(std::string rack) = 0;
   virtual void begin_draining() = 0;  // shows as draining, and hands the lease over if it has it
   virtual void leave() = 0;           // asks to be taken off the member list, once there is a conductor to do that
   virtual bool has_left() const = 0;

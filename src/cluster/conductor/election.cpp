@@ -30,8 +30,25 @@ Election::Election(Host& host, Peers& peers, std::string own_name, const std::ve
 
 void Election::follow(const View& view) { admissions_.follow(view, host_.now()); }
 
-void Election::fill_vacant_seats(const View& view) {
-  seats_.fill_vacancies(view);
+void Election::take_office() {
+  office_ = Office::leading;
+  seating_.emplace(host_, peers_, seats_, franchise_);
+}
+
+bool Election::revise_charter(View& next, ClusterTime now, bool leads_by_order) {
+  invariant(office_ == Office::leading && seating_);
+  seating_->revise(next, leads_by_order);
+  find_own_seat();
+  for (Member& member : next.members) member.has_seat = seats_.seat_of(member.name).has_value();
+  return franchise_.revise(next.members, seating_->plan(), now, leads_by_order);
+}
+
+// With the charter on its disk, it would do the same again after a restart, before it could vote.
+void Election::pass_seat_if_asked() {
+  for (const SeatMove& move : franchise_.charter().plan.moves) {
+    if (move.from == own_name_ && own_seat_ == move.to.seat && franchise_.has_kept_charter())
+      seats_.learn({&move.to, 1});
+  }
   find_own_seat();
 }
 
@@ -41,7 +58,7 @@ void Election::find_own_seat() {
   if (std::exchange(own_seat_, seat) == seat || !seat) return;
   vote_ = Vote(host_.now());
   host_.count("conductor_seat_inherited");
-  host_.log(Severity::info, "this node now holds the seat of one that left");
+  host_.log(Severity::info, "this node now holds a seat");
 }
 
 std::optional<size_t> Election::voting_seat_of(const Status& status) const {
@@ -109,6 +126,7 @@ void Election::campaign(const Status& own) {
   const MachineTime now = host_.now();
   const Peer* leader = live_leader();
   franchise_.look_for_admission();
+  pass_seat_if_asked();
   if (leader != nullptr ? own.edition >= leader->status.edition.first_of_epoch() : won()) admissions_.confirm(now);
   if (office_ == Office::standing && now - claim_->started() > kLongestCandidacy) {
     host_.count("conductor_candidacy_failed");
@@ -129,7 +147,7 @@ void Election::campaign(const Status& own) {
 bool Election::hear(const Peers::Heard& heard, const Status& own) {
   const Beacon& beacon = heard.beacon;
   if (!heard.believed) return false;
-  if (seats_.join_succession_of(beacon.status)) {
+  if (seats_.join_succession_of(beacon.status, franchise_.charter())) {
     own_seat_ = seats_.seat_of(own_name_);
     if (claim_) claim_.emplace(seats_.count(), peers_.stamp().time);  // it has counted votes by the old numbers
   }

@@ -8,6 +8,7 @@
 #include "cluster/conductor/franchise.h"
 #include "cluster/conductor/lease.h"
 #include "cluster/conductor/peers.h"
+#include "cluster/conductor/seating.h"
 #include "cluster/conductor/seats.h"
 
 namespace framealign::conductor {
@@ -44,13 +45,15 @@ class Election {
   // Returns whether the caller gets this seat's vote.
   bool hear(const Peers::Heard& heard, const Status& own);
   void follow(const View& view);
-  void fill_vacant_seats(const View& view);
-  void take_office() { office_ = Office::leading; }
+  // For the conductor. Marks the seats in the view, and returns whether the charter has changed.
+  bool revise_charter(View& next, ClusterTime now, bool leads_by_order);
+  void take_office();
   void promote();
   void give_up();
 
  private:
   void find_own_seat();
+  void pass_seat_if_asked();
   std::optional<size_t> voting_seat_of(const Status& status) const;
   bool should_stand(const Status& own);
   bool is_best_seat(const Status& own) const;
@@ -62,6 +65,7 @@ class Election {
   Seats seats_;
   Admissions admissions_;
   Franchise franchise_;
+  std::optional<Seating> seating_;  // of its latest time in office
   std::optional<size_t> own_seat_;
   Vote vote_;
   std::optional<Candidacy> claim_;

@@ -22,6 +22,7 @@ void Franchise::describe(Status& own) const {
   own.is_admitted = own_.is_admitted;
   own.charter = own_.charter.version;
   own.charter_kept = kept_;
+  own.vacancies_stay = charter().plan.vacancies_stay;
 }
 
 const Peer* Franchise::seated_peer(const std::string& holder) const {
@@ -29,9 +30,21 @@ const Peer* Franchise::seated_peer(const std::string& holder) const {
   return peer != nullptr && peer->status.seats_hash == seats_.hash() ? peer : nullptr;
 }
 
+// By the newest charter that an admitted seat has.
+bool Franchise::vacancies_stay() const {
+  std::pair<uint64_t, bool> newest;
+  if (own_.is_admitted) newest = {charter().version, charter().plan.vacancies_stay};
+  for (const std::string& holder : seats_.holders()) {
+    if (const Peer* peer = seated_peer(holder); peer != nullptr && peer->status.is_admitted)
+      newest = std::max(newest, {peer->status.charter, peer->status.vacancies_stay});
+  }
+  return newest.second;
+}
+
 bool Franchise::every_seat_is_present() const {
-  return std::ranges::all_of(seats_.holders(),
-                             [&](const std::string& holder) { return holder == own_name_ || seated_peer(holder); });
+  return std::ranges::all_of(seats_.holders(), [&](const std::string& holder) {
+    return holder.empty() ? vacancies_stay() : holder == own_name_ || seated_peer(holder) != nullptr;
+  });
 }
 
 bool Franchise::counts(const Status& voter) const {
@@ -64,8 +77,8 @@ bool Franchise::has_admitted_majority() const {
   return 2 * static_cast<size_t>(admitted) > seats_.count();
 }
 
-bool Franchise::revise(std::span<const Member> members, ClusterTime now, bool leads_by_order) {
-  Charter next{.protocol = charter().protocol, .seats = seats_.holders()};
+bool Franchise::revise(std::span<const Member> members, const SeatPlan& plan, ClusterTime now, bool leads_by_order) {
+  Charter next{.protocol = charter().protocol, .seats = seats_.holders(), .plan = plan};
   for (const Member& member : members) {
     const Peer* peer = peers_.find_live(member.name);
     std::optional<uint64_t> disk = peer != nullptr ? peer->status.disk : disk_of(charter(), member.name);
@@ -76,7 +89,7 @@ bool Franchise::revise(std::span<const Member> members, ClusterTime now, bool le
   uint64_t highest = charter().version;
   for (const Peer& peer : peers_.live()) highest = std::max(highest, peer.status.charter);
   const bool lacks_witnesses = !has_admitted_majority() && (leads_by_order || every_seat_is_present());
-  const bool is_news = next.disks != charter().disks || next.seats != charter().seats;
+  const bool is_news = next.disks != charter().disks || next.seats != charter().seats || plan != charter().plan;
   if (highest == charter().version && !is_news && (charter().is_founding || !lacks_witnesses)) return false;
   next.is_founding = lacks_witnesses;
   // By the time, so that two conductors who do not know of each other never give two charters one version.
@@ -84,13 +97,21 @@ bool Franchise::revise(std::span<const Member> members, ClusterTime now, bool le
   return adopt(std::move(next));
 }
 
-void Franchise::look_for_admission() {
-  if (own_.is_admitted || disk_of(charter(), own_name_) != own_.disk) return;
-  const auto witnesses = std::ranges::count_if(charter().seats, [&](const std::string& holder) {
+size_t Franchise::witnesses() const {
+  return static_cast<size_t>(std::ranges::count_if(charter().seats, [&](const std::string& holder) {
     const Peer* peer = seated_peer(holder);
     return peer != nullptr && peer->status.charter_kept >= charter().version;
-  });
-  if (!charter().is_founding && 2 * static_cast<size_t>(witnesses) <= charter().seats.size()) return;
+  }));
+}
+
+bool Franchise::majority_has_kept_charter() const {
+  const bool counts_itself = has_kept_charter() && seats_.seat_of(own_name_);
+  return 2 * (witnesses() + (counts_itself ? 1 : 0)) > seats_.count();
+}
+
+void Franchise::look_for_admission() {
+  if (own_.is_admitted || disk_of(charter(), own_name_) != own_.disk) return;
+  if (!charter().is_founding && 2 * witnesses() <= charter().seats.size()) return;
   own_.is_admitted = true;
   host_.count("conductor_disk_admitted");
 }

@@ -10,7 +10,8 @@ namespace framealign::conductor {
 
 // Which disks may vote. A blank disk has forgotten who was replaced or retired, so it could make a second majority with
 // them. It votes once a majority of the other seats have a charter on disk that lists it. Until then it votes only
-// while every seat is present, since no second majority is left then. That is also how a new cluster forms.
+// while every seat is present or sure to stay vacant, since no second majority is left then. That is also how a new
+// cluster forms.
 class Franchise {
  public:
   Franchise(Host& host, const Peers& peers, const Seats& seats, std::string own_name, Enrolment remembered);
@@ -19,6 +20,8 @@ class Franchise {
   const Charter& charter() const { return own_.charter; }
   void describe(Status& own) const;
   void note_kept(uint64_t version) { kept_ = version; }
+  bool has_kept_charter() const { return kept_ >= charter().version; }
+  bool majority_has_kept_charter() const;
 
   bool counts(const Status& voter) const;
   // A candidate with an older charter might count a disk that has been replaced.
@@ -26,11 +29,13 @@ class Franchise {
 
   // Both say whether the charter has changed.
   bool adopt(Charter charter);
-  bool revise(std::span<const Member> members, ClusterTime now, bool leads_by_order);
+  bool revise(std::span<const Member> members, const SeatPlan& plan, ClusterTime now, bool leads_by_order);
   void look_for_admission();  // call often
 
  private:
   const Peer* seated_peer(const std::string& holder) const;
+  size_t witnesses() const;  // the other seats that have this charter on disk
+  bool vacancies_stay() const;
   bool every_seat_is_present() const;
   bool has_admitted_majority() const;
 

@@ -3,6 +3,20 @@
 #include <map>
 
 namespace framealign::conductor {
+namespace {
+
+// Or a node with no rack would pass for being in another domain than its own host.
+void share_racks_by_host(std::vector<Member>& members) {
+  std::map<std::string, std::string> racks;
+  for (const Member& member : members) {
+    if (!member.rack.empty()) racks.try_emplace(member.address.host, member.rack);
+  }
+  for (Member& member : members) {
+    if (member.rack.empty()) member.rack = racks[member.address.host];
+  }
+}
+
+}  // namespace
 
 std::vector<Member> revise_members(const std::vector<Member>& members, const Status& own, const Peers& peers,
                                    MachineTime now, bool judge_silence) {
@@ -16,7 +30,7 @@ std::vector<Member> revise_members(const std::vector<Member>& members, const Sta
       by_name.erase(status.name);
     } else if (live && (by_name.size() < kMaxMembers || by_name.contains(status.name))) {
       const auto state = status.intent == Intent::drain ? MemberState::draining : MemberState::up;
-      by_name[status.name] = {status.name, status.address, state};
+      by_name[status.name] = {status.name, status.address, state, status.rack};
     }
   };
   take_word(own, true);
@@ -25,6 +39,7 @@ std::vector<Member> revise_members(const std::vector<Member>& members, const Sta
   std::vector<Member> revised;
   revised.reserve(by_name.size());
   for (auto& [name, member] : by_name) revised.push_back(std::move(member));
+  share_racks_by_host(revised);
   return revised;
 }
 

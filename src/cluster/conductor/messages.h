@@ -43,12 +43,13 @@ enum class Intent : uint8_t { stay = 0, drain = 1, leave = 2 };
 inline constexpr int kBestTimeGrade = 64;
 inline constexpr int kGoodTimeGrade = kBestTimeGrade - 2;
 
-// A node that has taken over the seat of one that left.
+// A node that has taken over a seat.
 struct Heir {
   uint8_t seat = 0;  // among the settings' seats, sorted by name
-  std::string name;
+  std::string name;  // empty: the seat is vacant
   Edition named_in;  // the later naming wins
   FRAMEALIGN_FIELDS(seat, name, named_in)
+  bool operator==(const Heir&) const = default;
 };
 
 // Who holds the seats, for a node's disk.
@@ -58,6 +59,22 @@ struct Succession {
   std::vector<std::string> holders;
   std::vector<Heir> heirs;
   FRAMEALIGN_FIELDS(settings_hash, seats_hash, holders, heirs)
+};
+
+struct SeatMove {
+  std::string from;
+  Heir to;
+  FRAMEALIGN_FIELDS(from, to)
+  bool operator==(const SeatMove&) const = default;
+};
+
+// What the conductor is doing about the seats.
+struct SeatPlan {
+  Edition last_naming;
+  bool vacancies_stay = false;  // there is no node to fill them, and none is named before a majority knows of one
+  std::vector<SeatMove> moves;  // that it asks of their holders
+  FRAMEALIGN_FIELDS(last_naming, vacancies_stay, moves)
+  bool operator==(const SeatPlan&) const = default;
 };
 
 struct AdmittedDisk {
@@ -75,7 +92,8 @@ struct Charter {
   std::vector<AdmittedDisk> disks;     // of the members, by name
   std::vector<std::string> seats;      // who holds them
   bool is_founding = false;            // no majority of admitted seats was there to witness it, so it needs none
-  FRAMEALIGN_FIELDS(version, protocol, disks, seats, is_founding)
+  SeatPlan plan;
+  FRAMEALIGN_FIELDS(version, protocol, disks, seats, is_founding, wire::kMayEnd, plan)
 };
 
 // A node's own place in the cluster, for its disk.
@@ -112,9 +130,13 @@ struct Status {
   bool is_admitted = false;
   uint64_t charter = 0;       // the version that it has
   uint64_t charter_kept = 0;  // and that is on its disk
+  std::string rack;
+  bool vacancies_stay = false;  // by its charter
+  uint64_t settings_hash = 0;   // of the seats that its settings name
   FRAMEALIGN_FIELDS(name, address, seats_hash, edition, high_water, office, fitness, intent, disk_read, may_vote,
                     time_grade, heirs, skip, has_clear_link, jumped_era, highest_era_used_until, horizon,
-                    knows_day_error, day_error, holders_hash, ignores, disk, is_admitted, charter, charter_kept)
+                    knows_day_error, day_error, holders_hash, ignores, disk, is_admitted, charter, charter_kept,
+                    wire::kMayEnd, rack, vacancies_stay, settings_hash)
 
   bool has_time() const { return time_grade > 0; }
 };

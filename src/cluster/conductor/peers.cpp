@@ -14,7 +14,8 @@ bool well_formed(const Beacon& beacon) {
   return (beacon.type == BeaconType::call || beacon.type == BeaconType::answer) &&
          speaks_any_of(beacon.version, beacon.newest_version) && status.office <= Office::leading &&
          status.fitness <= Fitness::fit && status.intent <= Intent::leave &&
-         status.address.host.size() <= kMaxHostBytes && !status.address.is_local_socket() && check_name(status.name);
+         status.address.host.size() <= kMaxHostBytes && !status.address.is_local_socket() && check_name(status.name) &&
+         (status.rack.empty() || check_name(status.rack));
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ uint64_t hash_of_names(std::vector<std::string> names) {
   return hash_of(wire::encode(names));
 }
 
-Edition last_naming(std::span<const Heir> heirs) {
+Edition last_naming_of(std::span<const Heir> heirs) {
   return heirs.empty() ? Edition{} : std::ranges::max(heirs, {}, &Heir::named_in).named_in;
 }
 
@@ -26,11 +26,12 @@ Seats::Seats(const std::vector<Member>& configured, const Succession& remembered
   holders_hash_ = hash_of_names(holders_);
 }
 
-bool Seats::join_succession_of(const Status& peer) {
-  if (peer.seats_hash == hash_ || last_naming(peer.heirs) <= last_naming(heirs_) || peer.holders_hash != holders_hash())
-    return false;
+bool Seats::join_succession_of(const Status& peer, const Charter& charter) {
+  if (peer.seats_hash == hash_ || last_naming_of(peer.heirs) <= last_naming()) return false;
+  const bool have_passed_on = peer.settings_hash == settings_hash_ && peer.holders_hash == hash_of_names(charter.seats);
+  if (peer.holders_hash != holders_hash() && !have_passed_on) return false;
   // The first holders who are left fill the other seats, in order.
-  std::vector<std::string> holders = holders_;
+  std::vector<std::string> holders = have_passed_on ? charter.seats : holders_;
   std::ranges::sort(holders);
   std::vector<Heir> heirs = peer.heirs;
   std::ranges::sort(heirs, {}, &Heir::seat);
@@ -42,6 +43,7 @@ bool Seats::join_succession_of(const Status& peer) {
     holders.insert(holders.begin() + heir.seat, heir.name);
   }
   std::tie(hash_, holders_, heirs_) = std::tie(peer.seats_hash, holders, heirs);
+  holders_hash_ = peer.holders_hash;
   return true;
 }
 
@@ -52,7 +54,7 @@ std::optional<size_t> Seats::seat_of(std::string_view name) const {
 
 void Seats::learn(std::span<const Heir> heirs) {
   for (const Heir& heir : heirs) {
-    if (heir.seat >= count() || !check_name(heir.name)) continue;
+    if (heir.seat >= count() || (!heir.name.empty() && !check_name(heir.name))) continue;
     auto known = std::ranges::find(heirs_, heir.seat, &Heir::seat);
     if (known == heirs_.end()) known = heirs_.insert(known, heir);
     if (heir.named_in > known->named_in) *known = heir;
@@ -60,15 +62,11 @@ void Seats::learn(std::span<const Heir> heirs) {
   }
 }
 
-void Seats::fill_vacancies(const View& view) {
-  for (size_t seat = 0; seat < count(); ++seat) {
-    if (std::ranges::find(view.members, holders_[seat], &Member::name) != view.members.end()) continue;
-    const auto spare = std::ranges::find_if(
-        view.members, [&](const Member& member) { return member.state == MemberState::up && !seat_of(member.name); });
-    if (spare == view.members.end()) return;
-    const Heir heir{static_cast<uint8_t>(seat), spare->name, Edition::of(view)};
-    learn({&heir, 1});
-  }
+Edition Seats::named_in(size_t seat) const {
+  const auto heir = std::ranges::find(heirs_, seat, &Heir::seat);
+  return heir == heirs_.end() ? Edition{} : heir->named_in;
 }
+
+Edition Seats::last_naming() const { return last_naming_of(heirs_); }
 
 }  // namespace framealign::conductor

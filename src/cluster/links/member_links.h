@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/wire/view.h"
+#include "cluster/links/domains.h"
 
 namespace framealign {
 
@@ -34,6 +35,7 @@ class MemberLinks {
       });
       link = early != early_.end() ? std::move(*early) : open_(member.address);
       link->expect(member.name);
+      link->locate(Location::of(member));
     }
     return *link;
   }
@@ -54,6 +56,7 @@ class MemberLinks {
         departed_.insert(name);
       } else {
         link->move_to(member->address);
+        link->locate(Location::of(*member));
       }
     }
     return true;

@@ -7,6 +7,7 @@
 
 #include "base/core/host.h"
 #include "base/wire/reports.h"
+#include "cluster/links/domains.h"
 #include "cluster/links/paired_link.h"
 
 namespace framealign {
@@ -26,6 +27,7 @@ class NodeLink : private Link::Handler {
   void move_to(const Address& address);
   // Any other node that answers at its address is hung up on.
   void expect(std::string name) { expected_name_ = std::move(name); }
+  void locate(Location location) { location_ = location; }
   bool renew_if_path_has_grown() { return up_ && link_->renew_if_path_has_grown(); }  // see PairedLink
 
   bool up() const { return up_; }
@@ -39,6 +41,7 @@ class NodeLink : private Link::Handler {
   MachineTime changed_at() const { return changed_at_; }  // when it last came up or went down
   MachineTime last_heard() const { return last_heard_; }  // as of the last call to maintain()
   const Address& address() const { return address_; }
+  Location location() const { return location_; }
   const std::string& problem() const { return problem_; }       // why it is down
   std::string describe(std::string_view reason) const;          // as problem() would
   void add_path_to(LinkReport& report, MachineTime now) const;  // its node, its round trip, and whether it is down
@@ -70,6 +73,7 @@ class NodeLink : private Link::Handler {
 
   Host& host_;
   Address address_;
+  Location location_;
   Hello hello_;
   std::string expected_name_;
   Welcome welcome_;

@@ -1,28 +1,67 @@
 #include "cluster/links/placement.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/core/limits.h"
 #include "base/wire/manifest.h"
 
 namespace framealign {
+namespace {
+
+struct Ranked {
+  uint64_t score = 0;
+  const Member* member = nullptr;
+  Location location;
+  size_t turn = 0;
+};
+
+// Keeps their order within each turn, so it changes nothing if all keys differ, or none do.
+void take_turns(std::vector<Ranked>& ranked, uint64_t Location::* key) {
+  for (auto each = ranked.begin(); each != ranked.end(); ++each) {
+    const auto is_beside = [&](const Ranked& other) {
+      return other.location.domain == each->location.domain && other.location.*key == each->location.*key;
+    };
+    each->turn = static_cast<size_t>(std::count_if(ranked.begin(), each, is_beside));
+  }
+  if (!std::ranges::is_sorted(ranked, {}, &Ranked::turn)) std::ranges::stable_sort(ranked, {}, &Ranked::turn);
+}
+
+}  // namespace
 
 std::vector<const Member*> rank_members(const View& view, std::string_view camera) {
   const uint64_t seed = hash_of(bytes_of(camera_of_log(camera)));
-  std::vector<std::pair<uint64_t, const Member*>> scored;
+  std::vector<Ranked> scored;
   scored.reserve(view.members.size());
-  for (const Member& member : view.members) scored.emplace_back(hash_of(bytes_of(member.name), seed), &member);
-  std::ranges::sort(scored, std::greater());
+  for (const Member& member : view.members)
+    scored.push_back({hash_of(bytes_of(member.name), seed), &member, Location::of(member)});
+  std::ranges::sort(scored, std::greater(), [](const Ranked& each) { return std::pair(each.score, each.member); });
+  take_turns(scored, &Location::host);
+  take_turns(scored, &Location::domain);
   std::vector<const Member*> ranked;
   ranked.reserve(scored.size());
-  for (const auto& [score, member] : scored) ranked.push_back(member);
+  for (const Ranked& each : scored) ranked.push_back(each.member);
   return ranked;
+}
+
+size_t candidates_needed(const View& view) {
+  std::set<uint64_t> domains;
+  std::set<uint64_t> hosts;
+  for (const Member& member : view.members) {
+    if (member.state != MemberState::up) continue;
+    const Location location = Location::of(member);
+    domains.insert(location.domain);
+    hosts.insert(location.host);
+    if (domains.size() > kCopies) break;
+  }
+  return (domains.size() > 1 ? domains : hosts).size() == kCopies ? 2 * kCopies : kCandidates;
 }
 
 std::vector<const Member*> candidates_for(const View& view, std::string_view camera) {
   std::vector<const Member*> ranked = rank_members(view, camera);
+  const size_t needed = candidates_needed(view);
   size_t kept = 0;
-  for (size_t up = 0; kept < ranked.size() && up < kCandidates; ++kept) {
+  for (size_t up = 0; kept < ranked.size() && up < needed; ++kept) {
     up += ranked[kept]->state == MemberState::up ? 1 : 0;
   }
   ranked.resize(kept);

@@ -4,16 +4,22 @@
 #include <vector>
 
 #include "base/wire/view.h"
+#include "cluster/links/domains.h"
 
 namespace framealign {
 
 inline constexpr size_t kCopies = 2;
 inline constexpr size_t kCandidates = kCopies + 1;
 
-// All members, in the order that this camera prefers them (rendezvous hashing), whatever their state.
+// All members, in the order that this camera prefers them (rendezvous hashing), whatever their state. Each domain has
+// a turn before any has another, and so has each host within its rack.
 std::vector<const Member*> rank_members(const View& view, std::string_view camera);
 
-// Where a camera's frames normally are: the head of the ranking, up to its kCandidates-th member that is up.
+// How many working members at the head of a ranking are enough for two copies well apart, when any of them fails.
+// That is kCandidates, or one more if they would be in only two places.
+size_t candidates_needed(const View& view);
+
+// Where a camera's frames normally are: the head of the ranking, until it has that many members that are up.
 std::vector<const Member*> candidates_for(const View& view, std::string_view camera);
 
 // The members that get a hot camera's live frames from its holders, so that `spread` stores serve it in all.

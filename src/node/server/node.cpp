@@ -47,11 +47,12 @@ class ClusterNode final : public Node {
                                       .probe_dscp = options_.probe_dscp,
                                       .declared_asymmetry = options_.declared_asymmetry,
                                       .day = {facts_.get().day, facts_.get().day_lines},
-                                      .members = facts_.get().members,
+                                      .members = facts_.get().members_with_racks(),
                                       .members_as_of = facts_.get().members_as_of,
                                       .succession = facts_.get().succession,
                                       .replaced_seats = facts_.get().replaced_seats,
-                                      .enrolment = facts_.get().enrolment};
+                                      .enrolment = facts_.get().enrolment,
+                                      .rack = options_.rack};
     store_.note_skips(facts_.get().skips);
     store_.agents().read_from(facts_.get(), host_.now());
     store_.recall(facts_.get().tenants);
@@ -63,6 +64,8 @@ class ClusterNode final : public Node {
         })
         .map([this](std::unique_ptr<Listener> listener) { listener_ = std::move(listener); });
   }
+
+  void move_to_rack(const std::string& rack) override { conductor_->move_to_rack(rack); }
 
   void drain(Departure departure) override {
     if (!departure_) {
@@ -269,11 +272,18 @@ class ClusterNode final : public Node {
   void remember_members() {
     const auto now = conductor_->now();
     if (!now || !conductor_->view_is_current()) return;
-    std::vector<Member> members = view_.members;
-    for (Member& member : members) member.state = MemberState::up;
-    if (members == facts_.get().members && conductor_->replaced_seats() == facts_.get().replaced_seats) return;
+    std::vector<Member> members;
+    std::vector<std::string> racks;
+    for (const Member& member : view_.members) {
+      members.push_back({member.name, member.address});
+      racks.push_back(member.rack);
+    }
+    const Facts& known = facts_.get();
+    if (members == known.members && racks == known.racks && conductor_->replaced_seats() == known.replaced_seats)
+      return;
     facts_.change([&](Facts& facts) {
       facts.members = std::move(members);
+      facts.racks = std::move(racks);
       facts.members_as_of = now->estimate;
       facts.replaced_seats = conductor_->replaced_seats();
     });

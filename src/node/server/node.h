@@ -26,6 +26,7 @@ struct NodeOptions {
   std::optional<Duration> declared_asymmetry;
   RingOwner ring_owner;
   Capacity capacity;  // only reported
+  std::string rack;
 };
 
 enum class Departure : uint8_t {
@@ -41,6 +42,7 @@ class Node {
                                              std::function<void(Result<>)> on_stop);
   virtual ~Node() = default;
 
+  virtual void move_to_rack(const std::string& rack) = 0;
   virtual void drain(Departure departure) = 0;
   virtual bool leading() const = 0;
   virtual std::optional<ClockReading> cluster_now() const = 0;

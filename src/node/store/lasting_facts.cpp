@@ -29,12 +29,20 @@ Result<Facts> decode_facts(const Bytes& file) {
 }
 
 bool has_only_changed_seats(const Facts& facts, const RingOwner& owner) {
-  const auto was_a_member = [&](const Member& seat) { return std::ranges::count(facts.members, seat) > 0; };
+  const auto was_a_member = [&](const Member& seat) {
+    return std::ranges::count(facts.members, Member{seat.name, seat.address}) > 0;
+  };
   return facts.is_keyless &&
          2 * std::ranges::count_if(owner.known_by_seats, was_a_member) > std::ssize(owner.known_by_seats);
 }
 
 }  // namespace
+
+std::vector<Member> Facts::members_with_racks() const {
+  std::vector<Member> located = members;
+  for (size_t each = 0; each < std::min(members.size(), racks.size()); ++each) located[each].rack = racks[each];
+  return located;
+}
 
 LastingFacts::LastingFacts(Host& host, Disk& disk, const RingOwner& owner)
     : host_(host), disk_(disk), retry_(host.make_timer([this] { save(); })) {

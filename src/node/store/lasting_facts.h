@@ -61,11 +61,15 @@ struct Facts {
   std::vector<UnusedNumberings> unused;
 
   conductor::Enrolment enrolment;
+
+  std::vector<std::string> racks;  // of `members`
   FRAMEALIGN_FIELDS(day, wire::kMayEnd, cluster, former_clusters, wire::kMayEnd, day_lines, skips, wire::kMayEnd,
                     is_keyless, members, members_as_of, member_disks, has_lost_history, found_until, wire::kMayEnd,
                     agents, wire::kMayEnd, succession, wire::kMayEnd, agent_instances, departed_agents, wire::kMayEnd,
                     knows_no_past, wire::kMayEnd, tenants, wire::kMayEnd, replaced_seats, unused, wire::kMayEnd,
-                    enrolment, wire::kMayEnd)
+                    enrolment, wire::kMayEnd, racks, wire::kMayEnd)
+
+  std::vector<Member> members_with_racks() const;
 };
 
 // Keeps the facts in the disk's side file. Each change is written in the background, and again until that succeeds.

@@ -93,12 +93,21 @@ CatchUpAnswer Repair::answer_newcomer(const std::string& name, uint64_t instance
   return answer;
 }
 
-// The camera's candidates, and one more for each of them whose ring is lost.
+bool Repair::is_a_home(const Member& member) const {
+  if (member.name == hello_.name) return !counts_for_nothing();
+  const RepairLink* link = links_.find(member.name);
+  return link != nullptr && member.state != MemberState::draining && link->may_soon_take_copies(host_.now());
+}
+
+// The camera's candidates, one more for each of them whose ring is lost, and any more that it takes to find two homes.
 std::vector<Repair::Peer> Repair::peers_for(const StoredCamera& camera) {
   std::vector<Peer> peers;
+  const size_t needed = candidates_needed(view_);
   size_t candidates = 0;
+  Dispersal homes;
   for (const Member* member : rank_members(view_, camera.name)) {
-    if (candidates == kCandidates) break;
+    if (candidates >= needed && homes.widest() >= apart_) break;
+    if (is_a_home(*member)) homes.add(Location::of(*member));
     RepairLink* link = member->name != hello_.name ? &links_.to(*member) : nullptr;
     const bool has_ring = link != nullptr ? !link->has_lost_its_ring() : !store_.ring_is_lost();
     candidates += member->state == MemberState::up && has_ring ? 1 : 0;
@@ -125,9 +134,14 @@ void Repair::round() {
   links_.follow(view_);
   // Also to those that share no camera, so that someone can tell a node what it had before it lost its disk.
   for (const Member& member : view_.members) {
-    if (member.name != hello_.name) links_.to(member);
+    if (member.name != hello_.name) {
+      links_.to(member);
+    } else {
+      here_ = Location::of(member);
+    }
   }
   memory_.keep_for(view_);
+  apart_ = std::max(widest_among(view_.members, std::bind_front(&Repair::is_a_home, this)), Separation::disks);
   for (const auto& [name, link] : links_) link->clear_jobs();
   MachineTime as_of = counts_for_nothing() ? host_.now() : store_.disk().last_read();
 
@@ -165,26 +179,39 @@ RangeSet Repair::settled_entries(const StoredCamera& camera) {
   return entries;
 }
 
-RangeSet Repair::held_elsewhere(const std::vector<const RangeSet*>& holdings) const {
-  RangeSet once;
-  RangeSet twice;
-  for (const RangeSet* held : holdings) {
-    twice.add(held->shared_with(once));
-    once.add(*held);
+RangeSet Repair::held_elsewhere(std::span<const Holding> holdings) const {
+  RangeSet held;
+  for (auto one = holdings.begin(); one != holdings.end(); ++one) {
+    if (!counts_for_nothing()) {
+      if (separation(here_, one->location) >= apart_) held.add(*one->entries);
+      continue;
+    }
+    for (auto other = holdings.begin(); other != one; ++other) {
+      if (separation(one->location, other->location) >= apart_) held.add(one->entries->shared_with(*other->entries));
+    }
   }
-  return counts_for_nothing() ? twice : once;
+  return held;
+}
+
+// Those that a copy there would bring no nearer to having two homes, if this store's own does not count.
+RangeSet Repair::held_too_near(Location location, std::span<const Holding> holdings) const {
+  RangeSet held;
+  for (const Holding& holding : holdings) {
+    if (separation(location, holding.location) < apart_) held.add(*holding.entries);
+  }
+  return held;
 }
 
 // Lowers `as_of` to when the holders that it goes by were asked.
 RangeSet Repair::confirmed_elsewhere(const StoredCamera& camera, const std::vector<Peer>& peers,
                                      MachineTime& as_of) const {
   std::set<uint64_t> disks{store_.ring().identity(hello_.name)};
-  std::vector<const RangeSet*> holdings;
+  std::vector<Holding> holdings;
   for (const Peer& peer : peers) {
     const RangeSet* held = peer.link->holdings(camera, host_.now());
     const std::optional<MachineTime> asked = peer.link->confirmed_as_of();
     if (held == nullptr || !asked || !disks.insert(peer.link->disk()).second) continue;
-    holdings.push_back(held);
+    holdings.push_back({peer.link->location(), held});
     as_of = std::min(as_of, *asked);
   }
   return held_elsewhere(holdings);
@@ -193,14 +220,17 @@ RangeSet Repair::confirmed_elsewhere(const StoredCamera& camera, const std::vect
 // This goes by what a peer that has just fallen silent last had, since it will most likely be back with it.
 void Repair::plan(StoredCamera& camera, RangeSet mine, const std::vector<Peer>& peers) {
   const MachineTime now = host_.now();
-  std::vector<const RangeSet*> holdings;
+  std::vector<Holding> holdings;
   for (const Peer& peer : peers) {
-    holdings.push_back(peer.link->holdings(camera, now));
-    if (holdings.back() == nullptr) return;
+    holdings.push_back({peer.link->location(), peer.link->holdings(camera, now)});
+    if (holdings.back().entries == nullptr) return;
   }
   mine.remove(held_elsewhere(holdings));
   const auto offer_rest_to = [&](size_t place) {
-    RangeSet share = mine.without(*holdings[place]);
+    const auto& [location, entries] = holdings[place];
+    if (!counts_for_nothing() && separation(here_, location) < apart_) return;
+    RangeSet share = mine.without(*entries);
+    if (counts_for_nothing()) share.remove(held_too_near(location, holdings));
     mine.remove(share);
     peers[place].link->copy(camera, std::move(share));
   };

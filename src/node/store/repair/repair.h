@@ -9,7 +9,8 @@
 
 namespace framealign {
 
-// Gives a second home to whatever this store alone holds, or two homes to everything before it leaves.
+// Gives a second home to whatever this store alone holds, or two homes to everything before it leaves. Two homes are
+// as far apart as the working nodes allow, so a copy in this store's own domain counts only while no other is left.
 class Repair {
  public:
   // A copy counts only if its holder has confirmed it, for a checked disk, over a link that is still up.
@@ -32,6 +33,10 @@ class Repair {
     const Member* member = nullptr;
     RepairLink* link = nullptr;
   };
+  struct Holding {
+    Location location;
+    const RangeSet* entries = nullptr;
+  };
   struct Newcomer {
     uint64_t instance = 0;
     MachineTime asked_at;
@@ -39,12 +44,14 @@ class Repair {
   };
 
   bool counts_for_nothing() const { return leaving_ || store_.ring_is_lost(); }
+  bool is_a_home(const Member& member) const;
   void round();
   void learn_former_clusters(LastingFacts& facts) const;
   std::vector<Peer> peers_for(const StoredCamera& camera);
   ClusterTime horizon_for(const StoredCamera& camera) const;
   RangeSet settled_entries(const StoredCamera& camera);
-  RangeSet held_elsewhere(const std::vector<const RangeSet*>& holdings) const;
+  RangeSet held_elsewhere(std::span<const Holding> holdings) const;
+  RangeSet held_too_near(Location location, std::span<const Holding> holdings) const;
   RangeSet confirmed_elsewhere(const StoredCamera& camera, const std::vector<Peer>& peers, MachineTime& as_of) const;
   void plan(StoredCamera& camera, RangeSet mine, const std::vector<Peer>& peers);
   void release_newcomers(const Entries& short_of_copies, MachineTime as_of);
@@ -56,6 +63,8 @@ class Repair {
   // Until then an agent may bring it the last copy of a frame that was acknowledged before it started.
   MachineTime resending_ends_;
   bool leaving_ = false;
+  Location here_;  // these two: as of this round
+  Separation apart_ = Separation::disks;
   Census census_;
   PeerMemory memory_;
   MemberLinks<RepairLink> links_;

@@ -71,6 +71,10 @@ bool RepairLink::takes_copies(MachineTime now) const {
          (saving() || now - had_room_at_ < kAbsenceGrace);
 }
 
+bool RepairLink::may_soon_take_copies(MachineTime now) const {
+  return now - last_answer_ < kAbsenceGrace && !has_disk_problem_;
+}
+
 const RangeSet* RepairLink::holdings(const StoredCamera& camera, MachineTime now) const {
   static const RangeSet kNothing;
   if (now - last_answer_ > kAbsenceGrace) return &kNothing;

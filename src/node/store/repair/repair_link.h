@@ -25,7 +25,8 @@ class RepairLink : public WriterLink {
   void forget_any_process_but(uint64_t instance);
   bool answering(MachineTime now) const;
   bool has_lost_its_ring() const { return has_lost_its_ring_; }
-  bool takes_copies(MachineTime now) const;  // at once, or when its disk has a moment
+  bool takes_copies(MachineTime now) const;          // at once, or when its disk has a moment
+  bool may_soon_take_copies(MachineTime now) const;  // or it has only just fallen silent
 
   void clear_jobs() { jobs_.clear(); }
   void copy(StoredCamera& camera, RangeSet entries);

@@ -1,0 +1,26 @@
+#include "agent/uplink/spread_rule.h"
+
+namespace framealign {
+namespace {
+
+// After a cut, links come back one by one. Frames wait in the spool meanwhile.
+constexpr Duration kWaitForAnotherDomain = 5s;
+
+}  // namespace
+
+bool SpreadRule::review(MachineTime now) {
+  listed_ = widest_among(view_.members, [](const Member& member) { return member.state == MemberState::up; });
+  const Separation in_reach = widest_among(view_.members, [this](const Member& member) {
+    const StoreLink* store = stores_.find(member.name);
+    return store != nullptr && (store->health() == StoreHealth::good || (store->answers() && store->behind()));
+  });
+  const bool is_short = in_reach != Separation::none && in_reach < listed_;
+  short_since_ = is_short ? std::optional(short_since_.value_or(now)) : std::nullopt;
+  // Readers take it that one silent domain hides no source, so this one must first be known in another.
+  const bool is_known_elsewhere = manifest_.widest() >= listed_;
+  const bool settles = is_short && is_known_elsewhere && now - *short_since_ >= kWaitForAnotherDomain;
+  const Separation needed = settles ? in_reach : std::max({listed_, in_reach, Separation::disks});
+  return std::exchange(needed_, needed) != needed;
+}
+
+}  // namespace framealign
