@@ -86,7 +86,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [What silence ends](what-silence-ends.md) | Only the hold on a camera's name. The timeline and the GOP go on. |
 | [What `ingest` cannot decide](what-ingest-cannot-decide.md) | A safe default and a true label for each pair of twins |
 | [RTSP and FLV](reading-rtsp-and-flv-ourselves.md) | Our own readers, since libavformat hides too much |
-| [Cutting without decoding](cutting-without-decoding.md) | At the new camera's keyframe, after the old one's last B-frames |
+| [Cutting without decoding](cutting-without-decoding.md) | At the new camera's keyframe, without the old one's bundle that reaches past it |
 | [Tests on a busy machine](tests-on-a-busy-machine.md) | Made-up cameras run in real time, and tests claim their ports |
 | [Recordings](files-that-survive-a-kill.md) | Fragmented MP4 that a restarted recorder appends to |
 | [`record`](record-as-a-copier.md) | A copier that waits for nothing, and a renderer. A file never passes a hole that may still be filled. |

@@ -9,9 +9,14 @@ the new camera's keyframe. By then the old camera has often sent a P-frame that 
 | Hold every bundle back while a route waits | Adds up to 50 ms of jitter to a stream that has 50 ms in hand. |
 | Wait for a keyframe that falls between bundles | May never come: two cameras with one GOP keep their phase. |
 | Start from the previous keyframe, squeezed | Instant, but every cut flashes up to a GOP of old pictures. |
-| Finish the old bundle, and squeeze the new camera's first frames in behind it | Chosen. At a steady rate, every period shows its own exposure. Without B-frames nothing is squeezed. |
+| Finish the old bundle, and squeeze the new camera's first frames in behind it | Chosen at first. At a steady rate, every period shows its own exposure. Without B-frames nothing is squeezed. |
 
-Only the last was built. It needed no new stamping code: the clock that keeps a track's DTS rising already puts such frames a tick apart.
+The last was built first, since it needed no new stamping code. But squeezed stamps are false: in 23 s of cuts, 35 of 1,541 pictures were up to 33 ms from their PTS at a direct reader.
+
+**The first two options, together.** We had thought that nothing could know of a keyframe before its group. In fact the output has most frames in hand a second early, so the router now asks it.
+A bundle that the keyframe falls in is dropped, and the others leave on time. Only if the new camera's frames come just in time is a bundle held until the groups show that it is safe. The same cuts now give 0 false stamps of 1,468.
+- Comparing instants is not enough. A stamp is a tick of the camera's own rate, so of two free-running pictures the earlier can have the later stamp. The splicer compares ticks.
+- A keyframe that falls in a bundle which has already left is passed over. To hold bundles from the moment of the route would save few of those, and would make every route jitter. So a cut can take one bundle longer than the figures below, which were not measured again.
 
 **What failed with stock ffmpeg.**
 - H.264 keyframes that are not IDRs. After another stream, an open GOP's pictures came out up to 12 frames out of order. With intra refresh, none came for 88 frames.

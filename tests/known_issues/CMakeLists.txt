@@ -47,7 +47,6 @@ known_issue(stall_at_a_start_is_late_at_a_recorder 3 framealign sim ${CMAKE_CURR
 known_issue(stand_in_lacks_held_frames 5 tests/verdicts/verdicts_tests --gtest_also_run_disabled_tests --gtest_filter=HeldShow.DISABLED_*)
 known_issue(start_on_a_tiny_link 5 framealign sim tests/scenarios/throttled-output-has-one-silent-link.toml --explore 20 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(status_blames_absent_live_outputs 80)
-known_issue(streams_disagree_on_pts 50)
 known_issue(timely_frame_called_expired 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/timely_frame_called_expired.toml)
 known_issue(undeclared_exposure_splits_at_the_start 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/undeclared_exposure_splits_at_the_start.toml)
 known_issue(unheard_goodbye_holds_up_recorder 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=IdleCamera.DISABLED_*)

@@ -56,10 +56,11 @@ struct Shown {
   std::string camera;
   int number = 0;
   Sample sample;
+  bool was_held_back = false;
 };
 
-// In decode order, as a destination sends it.
-std::vector<Shown> cut(const Encoder& from, const Encoder& to, int routed_at) {
+// In decode order, as a destination sends it. The output has the new camera's frames so many groups `ahead`.
+std::vector<Shown> cut(const Encoder& from, const Encoder& to, int routed_at, int ahead) {
   sim::World world;
   TsTimeline timeline;
   TsBatcher batcher(
@@ -72,13 +73,53 @@ std::vector<Shown> cut(const Encoder& from, const Encoder& to, int routed_at) {
     Group group{.instant = exposure(number)};
     from.add_to(group, number);
     to.add_to(group, number);
-    EXPECT_TRUE(splicer.take(group, true, [&](const std::string& camera, const Group& frames) {
-      for (const auto& [program, sample] : batcher.take(frames, {}).value_or(TsBatch()).samples)
-        shown.push_back({camera, std::stoi(std::string(text_of(sample.payload.view()).substr(camera.size()))), sample});
-    }));
+    Group later;
+    for (int step = 1; step <= ahead; ++step) to.add_to(later, number + step);
+    std::vector<EntryHeader> coming(later.to_decode.size());
+    std::ranges::transform(later.to_decode, coming.begin(), &Frame::header);
+    const auto emit = [&](const std::string& camera, const Group& frames) {
+      const bool was_held_back = std::ranges::any_of(frames.to_decode, [&](const Frame& frame) {
+        return frame.header.bundle_offset == 0 && !frame.header.key && frame.header.bundle_time < group.instant;
+      });
+      for (const auto& [program, sample] : batcher.take(frames, {}).value_or(TsBatch()).samples) {
+        const int its_number = std::stoi(std::string(text_of(sample.payload.view()).substr(camera.size())));
+        shown.push_back({camera, its_number, sample, was_held_back});
+      }
+    };
+    EXPECT_TRUE(splicer.take(group, true, emit, coming));
   }
   EXPECT_TRUE(splicer.settled());
   return shown;
+}
+
+// `first_usable` is the first exposure after those that readers were sent before the new camera showed itself.
+void expect_a_true_cut(const Encoder& from, const Encoder& to, int routed_at, int ahead) {
+  SCOPED_TRACE(fmt::format("GOPs of {} and {}, at {}, {} ahead", from.gop, to.gop, routed_at, ahead));
+  Group before_route;
+  for (int number = 0; number < routed_at + (ahead == 0 ? 1 : 0); ++number) from.add_to(before_route, number);
+  int first_usable = 0;
+  for (const Frame& frame : before_route.to_decode)
+    first_usable = std::max(first_usable, static_cast<int>(frame.header.seq) + 1);
+
+  const std::vector<Shown> shown = cut(from, to, routed_at, ahead);
+  const auto first_new = std::ranges::find(shown, "new", &Shown::camera);
+  ASSERT_NE(first_new, shown.end());
+  ASSERT_TRUE(first_new->sample.key);
+  ASSERT_LT(first_new->number, std::max(first_usable, routed_at + (to.open ? to.b_frames : 0)) + to.gop);
+  std::set<int> numbers;
+  for (auto each = shown.begin(); each != shown.end(); ++each) {
+    ASSERT_EQ(each->camera == "new", each >= first_new);
+    ASSERT_EQ(each->camera == "new", each->number >= first_new->number);
+    ASSERT_TRUE(each == shown.begin() || each->sample.dts > std::prev(each)->sample.dts);
+    ASSERT_LE(each->sample.dts, each->sample.pts);
+    ASSERT_EQ(each->sample.pts, 9'000'000 + each->number * kTicksPerFrame);
+    ASSERT_TRUE(numbers.insert(each->number).second);
+    ASSERT_FALSE(each->was_held_back && ahead > from.b_frames + 1);
+  }
+  for (int number = routed_at - 20; number < routed_at + 50; ++number) {
+    const bool may_be_left_out = number < first_new->number && number >= first_new->number - from.b_frames;
+    ASSERT_TRUE(numbers.contains(number) || may_be_left_out) << number;
+  }
 }
 
 TEST(Splicer, EveryCutIsAtTheNextKeyframeAndKeepsEachExposureInItsPlace) {
@@ -88,30 +129,47 @@ TEST(Splicer, EveryCutIsAtTheNextKeyframeAndKeepsEachExposureInItsPlace) {
     for (Encoder to : kinds) {
       from.camera.name = "old";
       to.camera.name = "new";
-      for (int routed_at = 100; routed_at < 200; ++routed_at) {
-        SCOPED_TRACE(fmt::format("GOPs of {} and {}, at {}", from.gop, to.gop, routed_at));
-        const std::vector<Shown> shown = cut(from, to, routed_at);
-        const auto first_new = std::ranges::find(shown, "new", &Shown::camera);
-        ASSERT_NE(first_new, shown.end());
-        ASSERT_TRUE(first_new->sample.key);
-        ASSERT_LT(first_new->number, routed_at + to.gop + (to.open ? to.b_frames : 0));
-        std::map<int64_t, const Shown*> by_pts;
-        for (auto each = shown.begin(); each != shown.end(); ++each) {
-          ASSERT_EQ(each->camera == "new", each >= first_new);
-          ASSERT_TRUE(each == shown.begin() || each->sample.dts > std::prev(each)->sample.dts);
-          ASSERT_LE(each->sample.dts, each->sample.pts);
-          ASSERT_TRUE(each < first_new || each->number >= first_new->number);
-          ASSERT_TRUE(by_pts.emplace(each->sample.pts, &*each).second);
-        }
-        // At a steady rate, a reader shows either the first or the last picture in each frame's time.
-        std::map<int64_t, std::vector<int>> slots;
-        for (const auto& [pts, each] : by_pts) slots[(pts - 9'000'000 + 1) / kTicksPerFrame].push_back(each->number);
-        for (int number = routed_at - 20; number < routed_at + 50; ++number) {
-          ASSERT_FALSE(slots[number].empty()) << number;
-          ASSERT_EQ(slots[number].front(), number);
-          ASSERT_EQ(slots[number].back(), number);
-        }
+      for (int routed_at = 100; routed_at < 200 && !HasFailure(); ++routed_at) {
+        for (const int ahead : {0, 2, 8}) expect_a_true_cut(from, to, routed_at, ahead);
       }
+    }
+  }
+}
+
+// A picture's stamp is a tick of its own rate, so the earlier of two pictures can have the later stamp.
+TEST(Splicer, ACutBetweenFreeRunningCamerasOfAnyRatesLeavesEachPictureItsTick) {
+  const Camera old{"old"};
+  const Camera wanted{"new"};
+  const auto frames_of = [](const Camera& camera, uint32_t fps, Duration phase) {
+    std::vector<Frame> frames;
+    for (uint64_t index = 0; index < 2 * uint64_t{fps}; ++index) {
+      const ClusterTime tick(100s + 1'000'000'000ns * static_cast<int64_t>(index) / fps);
+      EntryHeader header{1, index, index, tick + phase, tick + phase, tick, tick + phase};
+      header.rate = {fps, 1};
+      header.format = static_cast<uint32_t>(Codec::h264);
+      header.key = index % (fps / 5) == 0;
+      frames.push_back({&camera, header, Bytes::copy_of(bytes_of("\0\0\1\x65\x80"sv))});
+    }
+    return frames;
+  };
+  for (const auto& [from, to] : {std::pair(60U, 60U), {25, 60}, {60, 25}, {50, 25}}) {
+    for (int phases = 0; phases < 400; ++phases) {
+      std::vector<Frame> frames = frames_of(old, from, phases / 20 * 2ms);
+      std::ranges::move(frames_of(wanted, to, phases % 20 * 2ms + 1us), std::back_inserter(frames));
+      std::ranges::sort(frames, {}, [](const Frame& frame) { return frame.header.instant; });
+      Splicer splicer("old");
+      SlotPicker picker;
+      std::vector<ClusterTime> slots;
+      const auto emit = [&](const std::string& /*camera*/, const Group& passed) {
+        for (const Frame& frame : passed.to_decode) slots.push_back(picker.pick(frame.header));
+      };
+      for (const Frame& frame : frames) {
+        if (frame.header.instant > exposure(30)) splicer.point_at("new");
+        ASSERT_TRUE(splicer.take({.instant = frame.header.instant, .to_decode = {frame}}, true, emit));
+      }
+      ASSERT_EQ(splicer.on_air(), "new") << from << " " << to << " " << phases;
+      ASSERT_EQ(std::ranges::adjacent_find(slots, std::greater_equal()), slots.end())
+          << from << " " << to << " " << phases;
     }
   }
 }

@@ -45,21 +45,16 @@ class RouterTest(unittest.TestCase):
         return Path(self.cluster.run("key", "issue", name, *options).stdout.strip())
 
     def assert_unbroken(self, decoder: Decoder, stamps: dict[int, int]) -> None:
-        """Every exposure comes in turn, with the PTS that it has at other readers. At a cut, up to three pictures
-        whose time has passed may come within the same millisecond as the old camera's last."""
+        """Every exposure comes in turn, with the PTS that it has at other readers. A cut may leave out the old
+        camera's last B-frames."""
         self.assertEqual(decoder.log.read_text(), "")
+        b_frames = {self.marks[name]: camera.b_frames for name, camera in self.cameras.items()}
         pictures = decoder.stamped()
-        shown, passed = pictures[0], 0
         for last, picture in zip(pictures, pictures[1:]):
-            self.assertGreater(picture.pts, last.pts)
-            if picture.pts - shown.pts < 90 and picture.mark != shown.mark:
-                passed += 1
-                self.assertLessEqual(passed, 3)
-                continue
-            self.assertEqual(picture.number, shown.number + 1)
-            self.assertAlmostEqual(picture.pts - shown.pts, TICKS_PER_FRAME, delta=90)
+            step = picture.number - last.number
+            self.assertIn(step - 1, range(1 if picture.mark == last.mark else 1 + b_frames[last.mark]))
+            self.assertAlmostEqual(picture.pts - last.pts, step * TICKS_PER_FRAME, delta=90)
             self.assertEqual(stamps.setdefault(picture.number, picture.pts), picture.pts)
-            shown, passed = picture, 0
 
     def assert_routes_promptly(self, router: Router, destination: str, camera: str, decoder: Decoder) -> None:
         first, start = router.time_route(destination, camera, self.marks[camera], decoder)

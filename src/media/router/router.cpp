@@ -95,7 +95,9 @@ class Router {
         channel.take(camera, frames, feed_.output().view(), sent_at);
       }
     };
-    const Result<> taken = stream.splicer.take(stream.inbox, !stream.channels.empty(), emit);
+    std::vector<EntryHeader> coming;
+    if (!stream.splicer.settled()) coming = feed_.output().frames_in_hand(stream.splicer.wanted());
+    const Result<> taken = stream.splicer.take(stream.inbox, !stream.channels.empty(), emit, coming);
     stream.inbox.to_decode.clear();
     stream.inbox.gaps.clear();
     if (!taken) {

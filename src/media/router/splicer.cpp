@@ -9,6 +9,9 @@
 namespace framealign::media {
 namespace {
 constexpr Duration kSoundIsMissingAfter = 20ms;  // past its end
+constexpr Duration kSameSlot = 1ms;              // the beat may be revised between two cameras' frames
+
+ClusterTime slot_of_keyframe(const EntryHeader& keyframe) { return SlotPicker().pick(keyframe); }
 }  // namespace
 
 std::optional<size_t> track_of(const std::string& camera, const Camera& track) {
@@ -22,14 +25,16 @@ std::optional<size_t> track_of(const std::string& camera, const Camera& track) {
 void Splicer::point_at(const std::string& camera) {
   if (std::exchange(wanted_, camera) == camera) return;
   wanted_has_pictures_ = false;
+  missed_period_.reset();
   preview_.reset();
 }
 
 std::set<std::string> Splicer::cameras() const { return {on_air_, wanted_, cut_ ? cut_->camera : on_air_}; }
 
-Result<> Splicer::take(const Group& group, bool has_readers, const Emit& emit) {
+Result<> Splicer::take(const Group& group, bool has_readers, const Emit& emit, std::span<const EntryHeader> coming) {
   if (!format_ && !cut_ && wanted_ != on_air_) preview(group);
   Result<> looked = look_for_keyframe(group, has_readers);
+  outlook_ = look_ahead(group.instant, has_readers, coming);
   pass_on(group, emit);
   if (!cut_) return looked;
   hold_new_frames(group);
@@ -38,6 +43,8 @@ Result<> Splicer::take(const Group& group, bool has_readers, const Emit& emit) {
   Cut cut = *std::exchange(cut_, std::nullopt);
   on_air_ = cut.camera;
   first_keyframe_ = cut.keyframe;
+  waiting_.clear();
+  outlook_ = look_ahead(group.instant, has_readers, coming);
   for (SilenceFiller& sound : sounds_) sound.note_cut();
   cut.held.instant = group.instant;
   pass_on(cut.held, emit);
@@ -54,6 +61,21 @@ void Splicer::preview(const Group& group) {
   }
 }
 
+Splicer::Outlook Splicer::look_ahead(ClusterTime now, bool has_readers, std::span<const EntryHeader> coming) const {
+  if (cut_) return {.keyframe = slot_of_keyframe(cut_->keyframe)};
+  if (settled() || !has_readers || (!wanted_has_pictures_ && coming.empty())) return {};
+  Outlook outlook{.none_until = {}};
+  for (const EntryHeader* last = nullptr; const EntryHeader& frame : coming) {
+    const bool follows_hole = last != nullptr && frame.position() != Position{last->run, last->index + 1};
+    last = &frame;
+    if (frame.instant <= now) continue;
+    if (follows_hole) break;
+    if (frame.key && frame.is_placed()) return {.keyframe = slot_of_keyframe(frame)};
+    outlook.none_until = std::max(outlook.none_until, frame.instant);
+  }
+  return outlook;
+}
+
 Result<> Splicer::look_for_keyframe(const Group& group, bool has_readers) {
   for (const Gap& gap : group.gaps) {
     if (gap.camera->name == wanted_ && gap.reason == GapReason::awaiting_keyframe) wanted_has_pictures_ = true;
@@ -67,7 +89,12 @@ Result<> Splicer::look_for_keyframe(const Group& group, bool has_readers) {
     // A camera that was just added begins with frames whose time has passed.
     const bool awaits_sound =
         has_readers && !format_ && preview_ && group.instant < preview_->since + kSoundShowsWithin;
-    if (*cuts && !awaits_sound && frame.header.instant >= group.instant) cut_ = {wanted_, frame.header};
+    if (!*cuts || awaits_sound || frame.header.instant < group.instant) continue;
+    if (has_readers && slot_of_keyframe(frame.header) <= last_slot_ + kSameSlot) {
+      missed_period_ = frame.header.rate.period();
+    } else {
+      cut_ = {wanted_, frame.header};
+    }
   }
   return {};
 }
@@ -104,22 +131,43 @@ void Splicer::hold_new_frames(const Group& group) {
 
 void Splicer::pass_on(const Group& group, const Emit& emit) {
   Group passed{.instant = group.instant, .gaps = group.gaps};
+  pass_pictures(passed);
   for (const Frame& frame : group.to_decode) {
     const std::optional<size_t> track = track_of(on_air_, *frame.camera);
     const EntryHeader& header = frame.header;
     if (!track || !goes_on_air(*track, header)) continue;
-    if (track != 0) add_silence(*track, header.capture, passed);
-    passed.to_decode.push_back(frame);
     if (track == 0) {
-      format_ = header.format;
-      last_picture_ = std::max(last_picture_, header.instant);
+      waiting_.push_back(frame);
+      pass_pictures(passed);
     } else {
+      add_silence(*track, header.capture, passed);
+      passed.to_decode.push_back(frame);
       sounds_[*track].note(frame);
     }
   }
   for (size_t track = 1; !cut_ && track < kMaxTracks; ++track)
     add_silence(track, group.instant - kSoundIsMissingAfter, passed);
   if (!passed.to_decode.empty() || !passed.gaps.empty()) emit(on_air_, passed);
+}
+
+void Splicer::pass_pictures(Group& passed) {
+  for (; !waiting_.empty(); waiting_.pop_front()) {
+    const EntryHeader& header = waiting_.front().header;
+    SlotPicker slots = slots_;
+    const ClusterTime slot = slots.pick(header);
+    if (slot > last_slot_ && !precedes_cut(slot, header.instant, passed.instant)) return;
+    slots_ = slots;
+    format_ = header.format;
+    last_slot_ = std::max(last_slot_, slot);
+    last_picture_ = std::max(last_picture_, header.instant);
+    passed.to_decode.push_back(std::move(waiting_.front()));
+  }
+}
+
+// Where the wanted camera's frames come only just in time, a picture waits until the groups themselves show it.
+bool Splicer::precedes_cut(ClusterTime slot, ClusterTime instant, ClusterTime now) const {
+  if (outlook_.keyframe) return slot + kSameSlot < *outlook_.keyframe;
+  return (missed_period_ ? slot + *missed_period_ : instant) <= std::max(now, outlook_.none_until);
 }
 
 void Splicer::add_silence(size_t track, ClusterTime until, Group& group) {

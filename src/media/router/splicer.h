@@ -1,14 +1,17 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 
 #include "media/common/codec.h"
 #include "media/out/silence.h"
+#include "media/out/track_clock.h"
 #include "playout/output/group.h"
 
 namespace framealign::media {
@@ -17,7 +20,7 @@ namespace framealign::media {
 std::optional<size_t> track_of(const std::string& camera, const Camera& track);
 
 // Passes on one camera's frames in decode order, and cuts to another at that one's next keyframe. The old camera plays
-// until then. It also finishes a bundle of B-frames that it has begun, while the new one's first frames wait.
+// until then, but for a bundle of B-frames that reaches past that keyframe, so every picture keeps its own stamp.
 // It fills missing sound with silence, since readers hold their pictures until sound comes.
 class Splicer {
  public:
@@ -27,9 +30,11 @@ class Splicer {
 
   void point_at(const std::string& camera);
   // It fails for a wanted camera that running decoders could not follow, and stops wanting it.
-  Result<> take(const Group& group, bool has_readers, const Emit& emit);
+  // `coming` is what the output has in hand of that camera, in decode order.
+  Result<> take(const Group& group, bool has_readers, const Emit& emit, std::span<const EntryHeader> coming = {});
 
   const std::string& on_air() const { return on_air_; }
+  const std::string& wanted() const { return wanted_; }
   bool has_shown_a_picture() const { return format_.has_value(); }
   bool cutting() const { return cut_.has_value(); }
   bool settled() const { return !cut_ && wanted_ == on_air_; }
@@ -49,11 +54,20 @@ class Splicer {
     std::map<size_t, Frame> sounds;  // the last of each track
   };
 
+  // What is known of the next cut before its group.
+  struct Outlook {
+    std::optional<ClusterTime> keyframe;  // its slot
+    ClusterTime none_until = ClusterTime::max();
+  };
+
   void preview(const Group& group);
+  Outlook look_ahead(ClusterTime now, bool has_readers, std::span<const EntryHeader> coming) const;
   Result<> look_for_keyframe(const Group& group, bool has_readers);
   Result<bool> can_cut_to(const Frame& frame, bool has_readers) const;
   void hold_new_frames(const Group& group);
   void pass_on(const Group& group, const Emit& emit);
+  void pass_pictures(Group& passed);
+  bool precedes_cut(ClusterTime slot, ClusterTime instant, ClusterTime now) const;
   void add_silence(size_t track, ClusterTime until, Group& group);
   bool goes_on_air(size_t track, const EntryHeader& header) const;
 
@@ -64,6 +78,11 @@ class Splicer {
   std::optional<Preview> preview_;
   std::optional<EntryHeader> first_keyframe_;  // of the camera on air, if it was cut to
   std::optional<uint32_t> format_;
+  Outlook outlook_;
+  std::optional<Duration> missed_period_;  // of the wanted camera, once a keyframe of it has come unforeseen
+  std::deque<Frame> waiting_;              // pictures of the camera on air that the cut may come before
+  SlotPicker slots_;
+  ClusterTime last_slot_{};
   ClusterTime last_picture_{};
   std::array<SilenceFiller, kMaxTracks> sounds_;  // by track
   std::array<Camera, kMaxTracks> silent_tracks_;

@@ -167,6 +167,11 @@ class Barrier final : public Output, private Feeds::Observer {
   }
   void set_join_time(Duration time) override { options_.join_time = time; }
 
+  std::vector<EntryHeader> frames_in_hand(const std::string& camera) override {
+    const Feed* feed = feeds_.find(camera);
+    return feed != nullptr ? feed->track.frames_in_hand() : std::vector<EntryHeader>();
+  }
+
   void fetch(const std::string& camera, RunId run, uint64_t seq, std::function<void(Result<Frame>)> done) override {
     feeds_.find_frame(camera, run, seq, std::move(done));
   }

@@ -73,6 +73,8 @@ class Output {
   virtual void set_priority(int8_t /*priority*/) {}
   virtual void set_patience(Duration /*patience*/) {}
   virtual void set_join_time(Duration /*time*/) {}  // for cameras that have yet to start
+  // Live: a camera's frames that are in hand, in decode order. Most are not due yet, and any may still become a gap.
+  virtual std::vector<EntryHeader> frames_in_hand(const std::string& /*camera*/) { return {}; }
   // One saved frame of a subscribed camera, by number, whatever its kind.
   virtual void fetch(const std::string& camera, RunId run, uint64_t seq, std::function<void(Result<Frame>)> done) = 0;
 

@@ -125,6 +125,7 @@ class CameraRelease {
   bool has_hole_in_hand() const;                     // in the run that it has reached
   ClusterTime time_before(Position position) const;  // of the last entry in hand before it
   ClusterTime reach_of_hand() const;                 // the latest instant of its last bundle
+  std::vector<EntryHeader> frames_in_hand() const;
 
  private:
   struct InHand {

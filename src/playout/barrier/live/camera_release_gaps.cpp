@@ -138,6 +138,14 @@ ClusterTime CameraRelease::reach_of_hand() const {
   return reach;
 }
 
+std::vector<EntryHeader> CameraRelease::frames_in_hand() const {
+  std::vector<EntryHeader> frames;
+  for (const InHand& item : hand_) {
+    if (item.entry.header.kind != EntryKind::end) frames.push_back(item.entry.header);
+  }
+  return frames;
+}
+
 bool CameraRelease::knows_next_frame(RunId newest_run) const {
   const Progress& progress = state_.progress;
   if (rules_.era != 0 && !hand_.empty()) {
