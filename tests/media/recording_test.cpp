@@ -222,7 +222,7 @@ TEST(Feed, ThousandsOfCamerasFitOneOutput) {
 
 TEST(TsMuxer, OnlyANewPictureGivesTheTablesANewVersion) {
   std::vector<Program> programs{{"cam"}, {"late"}};
-  programs[0].tracks[0].format = TrackFormat{};
+  programs[0].tracks[0].variants = {{TrackFormat{}, 0x100}};
   TsMuxer muxer;
   int64_t pts = 0;
   const auto version = [&] {
@@ -235,15 +235,15 @@ TEST(TsMuxer, OnlyANewPictureGivesTheTablesANewVersion) {
     return byte_at(stream, table + 5) >> 1 & 0x1f;
   };
   EXPECT_EQ(version(), 0);
-  programs[0].tracks[1].format = opus_track();
+  programs[0].tracks[1].variants = {{opus_track(), 0x101}};
   EXPECT_EQ(version(), 0);
-  programs[1].tracks[0].format = TrackFormat{};
+  programs[1].tracks[0].variants = {{TrackFormat{}, 0x102}};
   EXPECT_EQ(version(), 1);
 }
 
 TEST(TsMuxer, NewTablesCostNoSound) {
   Program program{"cam"};
-  program.tracks[1].format = opus_track();
+  program.tracks[1].variants = {{opus_track(), 0x101}};
   TsMuxer muxer;
   const auto write = [&](std::vector<std::pair<size_t, Sample>> samples) {
     return must(muxer.write({std::make_shared<const std::vector<Program>>(1, program), std::move(samples)}));
@@ -255,8 +255,8 @@ TEST(TsMuxer, NewTablesCostNoSound) {
 
 TEST(TsMuxer, NothingInAProgramIsEarlierThanItsFirstKeyframe) {
   Program program{"cam"};
-  program.tracks[0].format = TrackFormat{};
-  program.tracks[1].format = opus_track();
+  program.tracks[0].variants = {{TrackFormat{}, 0x100}};
+  program.tracks[1].variants = {{opus_track(), 0x101}};
   const auto picture = [](int64_t pts, int64_t dts, bool key) {
     return std::pair(size_t{0}, Sample{keyframe(), pts, dts, 0, key});
   };

@@ -134,12 +134,13 @@ class PausesTest(unittest.TestCase):
                 self.assertIsNone(reader.poll())
 
         wait_until_it_plays()
-        self.studio.signal(self.studio.encoders["stage"], signal.SIGKILL)
-        self.studio.encoders["stage"].wait()
-        camera.mistakes = {"-c:a aac": "-c:a mp2"}
-        self.studio.start_encoder(camera)
-        wait_until(lambda: reader.poll() is not None or served.read_bytes().count(b"\x47\x49\x01") > 50, "MP2 comes")
-        wait_until_it_plays()
+        for codec, start_of_frame in (("mp2", b"\x47\x49\x01"), ("ac3", b"\0\0\1\xbd")):
+            self.studio.signal(self.studio.encoders["stage"], signal.SIGKILL)
+            self.studio.encoders["stage"].wait()
+            camera.mistakes = {"-c:a aac": f"-c:a {codec}"}
+            self.studio.start_encoder(camera)
+            wait_until(lambda: reader.poll() is not None or served.read_bytes().count(start_of_frame) > 50, codec)
+            wait_until_it_plays()
 
     def test_a_route_to_another_codec_of_sound_gives_silence_to_old_readers_only(self) -> None:
         self.studio.roll([Camera("stage", audio=True), Camera("crane", audio=True, mistakes={"-c:a aac": "-c:a mp2"})])

@@ -167,8 +167,8 @@ TEST(TsBatcher, MonoAndStereoOpusShareAPidAndSurroundHasAnother) {
     EXPECT_EQ(batcher.would_move({0, 1}, frame), channels == 6);
     batcher.take({.to_decode = {frame}}, {});
     const Program::Track track = batcher.take_kept({}).value_or(TsBatch()).programs->front().tracks[1];
-    EXPECT_EQ(track.other_pid, channels == 6);
-    EXPECT_EQ(track.format.value_or(TrackFormat()).setup, sound_setup(opus_format(channels), {}));
+    EXPECT_EQ(track.variants.at(track.current).pid, channels == 6 ? 0x901 : 0x101);
+    EXPECT_EQ(track.format().setup, sound_setup(opus_format(channels), {}));
   }
 }
 
@@ -194,8 +194,43 @@ TEST(TsBatcher, OnlyAStreamThatHadSoundsFormerCodecGoesOnWithItAsSilence) {
           batch, [&](const Sample& sample, const auto& /*packets*/) { tracks[muxer].insert(sample.track); }));
     }
   }
-  EXPECT_EQ(tracks[&running], (std::set<size_t>{1, former_track(1)}));
+  EXPECT_EQ(tracks[&running], (std::set<size_t>{1, former_track(1, 0)}));
   EXPECT_EQ(tracks[&joined], std::set<size_t>{1});
+}
+
+TEST(TsBatcher, EveryPidOfSoundGoesOnInOneVersionOfTheTableThroughAnyChangesOfCodec) {
+  const Camera camera{"camera"};
+  sim::World world;
+  TsTimeline timeline;
+  TsBatcher batcher(
+      {camera.name}, [](const Camera& /*camera*/) { return Selection::Place{}; }, timeline,
+      world.add_computer("output").start_process(), TsBatcher::Opening::kept);
+  TsMuxer muxer;
+  std::set<int> layouts;
+  std::set<uint32_t> versions;
+  uint64_t index = 0;
+  for (const int channels : {2, 6, 4, 2, 3, 5, 7, 8, 4}) {
+    layouts.insert(channels);
+    std::map<uint32_t, int> frames_by_pid;
+    for (int frame = 0; frame < 20; ++frame, ++index) {
+      EntryHeader header{.run = 1, .index = index, .seq = index, .rate = {50, 1}, .format = opus_format(channels)};
+      header.instant = header.capture = ClusterTime(100s + 20ms * index);
+      batcher.take({.to_decode = {{&camera, header, Bytes::copy_of(bytes_of("\xf8\xff\xfe"))}}}, {});
+      const std::vector<std::byte> packets = muxer.write(batcher.take_kept({}).value_or(TsBatch())).value();
+      for (size_t at = 0; at < packets.size(); at += 188) {
+        BitReader packet(ByteView(packets).subspan(at));
+        const bool starts_unit = packet.skip(9).bits(1) != 0;
+        const auto pid = static_cast<uint32_t>(packet.skip(1).bits(13));
+        const bool has_adaptation = (packet.bits(8) & 0x20) != 0;
+        if (has_adaptation) packet.skip(size_t{8} * packet.bits(8));
+        if (pid == 0x1000) versions.insert(packet.skip(50).bits(5));
+        if (pid > 0x100 && pid != 0x1000 && starts_unit) ++frames_by_pid[pid];
+      }
+    }
+    std::erase_if(frames_by_pid, [](const auto& each) { return each.second < 3; });
+    EXPECT_EQ(frames_by_pid.size(), layouts.size()) << index;
+  }
+  EXPECT_EQ(versions.size(), 1);
 }
 
 }  // namespace

@@ -19,6 +19,10 @@ Owned<AVCodecContext> open_encoder(const TrackFormat& format) {
   encoder->sample_rate = parameters->sample_rate;
   encoder->sample_fmt = codec->sample_fmts[0];
   av_channel_layout_default(&encoder->ch_layout, parameters->ch_layout.nb_channels);
+  // Opus has no layout like the usual ones of three and four channels.
+  const int channels = encoder->ch_layout.nb_channels;
+  if (format.codec == Codec::opus && (channels == 3 || channels == 4))
+    av_channel_layout_from_mask(&encoder->ch_layout, channels == 3 ? AV_CH_LAYOUT_SURROUND : AV_CH_LAYOUT_QUAD);
   // Neither option is every encoder's. They make each frame stand alone, and as long as the camera's.
   Dictionary options({{"reservoir", "0"}, {"frame_duration", std::to_string(to_ms(format.rate.period()))}});
   return avcodec_open2(encoder.get(), codec, options.get()) >= 0 ? std::move(encoder) : nullptr;

@@ -20,9 +20,7 @@ constexpr Duration kSameTick = 1ms;
 constexpr Duration kTicksKept = 3s;              // longer than any frame is given ahead of its time
 constexpr Duration kPictureShowsWithin = 700ms;  // of its sound, if there is one
 
-bool has_tracks(const Program& program) {
-  return std::ranges::any_of(program.tracks, [](const Program::Track& track) { return track.format.has_value(); });
-}
+bool has_tracks(const Program& program) { return std::ranges::any_of(program.tracks, &Program::Track::is_known); }
 
 // Any Opus decoder of one stream plays both mono and stereo.
 bool readers_can_follow(const TrackFormat& from, const TrackFormat& to) {
@@ -96,21 +94,32 @@ void TsBatcher::add(Selection::Place place, const Frame& frame, const View& view
   if (!learn_format(place, frame)) return;
   batch_.samples.emplace_back(place.camera, sample_of(place, frame, view));
   if (place.track == 0) return;
-  sources_[place.camera].fillers[place.track].note(frame);
-  if (programs_[place.camera].tracks[place.track].former) fill_former_track(place, frame, view);
+  sources_[place.camera].fillers[key_of(place)].note(frame);
+  fill_former_tracks(place, frame, view);
 }
 
-void TsBatcher::fill_former_track(Selection::Place place, const Frame& sound, const View& view) {
-  place.track = former_track(place.track);
-  Group silence;
+// Pictures keep one clock through a change of codec.
+size_t TsBatcher::key_of(Selection::Place place) const {
+  if (place.track == 0 || place.track >= kMaxTracks) return place.track;
+  return former_track(place.track, programs_[place.camera].tracks[place.track].current);
+}
+
+void TsBatcher::fill_former_tracks(Selection::Place place, const Frame& sound, const View& view) {
+  const Program::Track& track = programs_[place.camera].tracks[place.track];
   const ClusterTime until = sound.header.capture + sound.header.rate.period();
-  sources_[place.camera].fillers[place.track].fill(until, *sound.camera, silence);
-  for (const Frame& frame : silence.to_decode) batch_.samples.emplace_back(place.camera, sample_of(place, frame, view));
+  for (size_t variant = 0; variant < track.variants.size(); ++variant) {
+    if (variant == track.current) continue;
+    const Selection::Place former{place.camera, former_track(place.track, variant)};
+    Group silence;
+    sources_[place.camera].fillers[former.track].fill(until, *sound.camera, silence);
+    for (const Frame& frame : silence.to_decode)
+      batch_.samples.emplace_back(place.camera, sample_of(former, frame, view));
+  }
 }
 
 bool TsBatcher::awaits_picture(size_t camera, ClusterTime instant) const {
   const Source& source = sources_[camera];
-  if (programs_[camera].tracks[0].format) return false;
+  if (programs_[camera].tracks[0].is_known()) return false;
   return source.has_picture || !source.first_sound || instant < *source.first_sound + kPictureShowsWithin;
 }
 
@@ -149,12 +158,13 @@ bool TsBatcher::is_known_format(Selection::Place place, const Frame& frame) {
 }
 
 bool TsBatcher::would_move(Selection::Place place, const Frame& frame) const {
-  const std::optional<TrackFormat>& known = programs_[place.camera].tracks[place.track].format;
+  const Program::Track& track = programs_[place.camera].tracks[place.track];
   const std::optional<Codec> codec = codec_of(frame.header.format);
-  if (!has_begun_ || !known || !codec) return false;
-  if (codec != known->codec || codec != Codec::opus) return codec != known->codec;
+  if (!has_begun_ || !track.is_known() || !codec) return false;
+  const TrackFormat& known = track.format();
+  if (codec != known.codec || codec != Codec::opus) return codec != known.codec;
   const auto format = TrackFormat::of(frame.header.format, frame.header.rate, frame.payload.view());
-  return format && !readers_can_follow(*known, *format);
+  return format && !readers_can_follow(known, *format);
 }
 
 bool TsBatcher::learn_format(Selection::Place place, const Frame& frame) {
@@ -163,20 +173,24 @@ bool TsBatcher::learn_format(Selection::Place place, const Frame& frame) {
   const bool is_picture = place.track == 0;
   Program::Track& track = programs_[place.camera].tracks[place.track];
   const bool states_channels = codec == Codec::opus;  // the other formats' frames do that themselves
-  if (track.format && track.format->codec == *codec && !states_channels) return true;
+  if (track.is_known() && track.format().codec == *codec && !states_channels) return true;
   const std::optional<TrackFormat> format =
       is_picture ? TrackFormat{.codec = *codec}
                  : TrackFormat::of(frame.header.format, frame.header.rate, frame.payload.view());
-  if (!format || (track.format && format->continues(*track.format))) return format.has_value();
-  const bool moves = track.format && !readers_can_follow(*track.format, *format);
-  if (moves && track.format && !is_picture && has_begun_) {
-    Source& source = sources_[place.camera];
-    std::swap(source.clocks[place.track], source.clocks[former_track(place.track)]);
-    std::swap(source.fillers[place.track], source.fillers[former_track(place.track)]);
-    track.former = track.format;
+  if (!format || (track.is_known() && format->continues(track.format()))) return format.has_value();
+  const auto followed = std::ranges::find_if(
+      track.variants, [&](const Program::Variant& variant) { return readers_can_follow(variant.format, *format); });
+  const auto variant = static_cast<size_t>(followed - track.variants.begin());
+  if (followed != track.variants.end()) {
+    followed->format = *format;
+  } else if (const std::optional<int> pid = pids_.assign(place.camera, place.track, variant)) {
+    track.variants.push_back({*format, *pid});
+  } else {
+    if (!std::exchange(sources_[place.camera].warned, true))
+      host_.log(Severity::warning, frame.camera->name + " is left out, since the stream has no PID for another codec");
+    return false;
   }
-  track.format = format;
-  track.other_pid = track.other_pid != moves;
+  track.current = variant;
   announced_.reset();
   return true;
 }
@@ -200,9 +214,9 @@ Sample TsBatcher::sample_of(Selection::Place place, const Frame& frame, const Vi
     if (shown != header.tick) shown = next_tick(view, header.rate, shown - header.rate.period() / 2);
     shown = timeline_.as_first_given(shown, header.rate);
   }
-  Sample sample = source.clocks[place.track].next(header, std::move(payload),
-                                                  timeline_.pts_of(timeline_.without_skips(view, shown)),
-                                                  timeline_.length_of(header.rate.period()));
+  Sample sample = source.clocks[key_of(place)].next(header, std::move(payload),
+                                                    timeline_.pts_of(timeline_.without_skips(view, shown)),
+                                                    timeline_.length_of(header.rate.period()));
   sample.track = place.track;
   return sample;
 }

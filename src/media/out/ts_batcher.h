@@ -57,8 +57,8 @@ class TsBatcher {
   struct Source {
     SlotPicker slots;
     OrderMender order;
-    std::array<TrackClock, former_track(kMaxTracks)> clocks;
-    std::array<SilenceFiller, former_track(kMaxTracks)> fillers;
+    std::map<size_t, TrackClock> clocks;  // by former_track(), whether or not that codec is former yet
+    std::map<size_t, SilenceFiller> fillers;
     bool has_picture = false;  // though it may have shown only as gaps
     bool warned = false;
     std::optional<ClusterTime> first_sound;
@@ -68,7 +68,8 @@ class TsBatcher {
   };
 
   void add(Selection::Place place, const Frame& frame, const View& view);
-  void fill_former_track(Selection::Place place, const Frame& sound, const View& view);
+  size_t key_of(Selection::Place place) const;  // in `clocks` and `fillers`
+  void fill_former_tracks(Selection::Place place, const Frame& sound, const View& view);
   bool awaits_picture(size_t camera, ClusterTime instant) const;
   void add_early_sound(ClusterTime instant, const View& view);
   std::optional<TsBatch> take_batch();
@@ -83,6 +84,7 @@ class TsBatcher {
   Host& host_;
   Opening opening_;
   TsBatch batch_;
+  PidPlan pids_;
   std::vector<Program> programs_;
   std::shared_ptr<const std::vector<Program>> announced_;
   std::vector<Source> sources_;

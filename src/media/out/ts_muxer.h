@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -13,16 +14,32 @@ inline constexpr AVRational kTsTick{1, 90000};
 inline constexpr Duration kDecoderLead = 50ms;  // of each DTS over the PCR: B-frames make the stream this uneven
 inline constexpr size_t kMaxPrograms = 96;      // libavformat writes the table of services as a single section
 
-// A sample's track, if it is in that track's former codec.
-constexpr size_t former_track(size_t track) { return kMaxTracks + track; }
+// A sample's track, if it is silence in one of that track's former codecs.
+constexpr size_t former_track(size_t track, size_t variant) { return kMaxTracks * (1 + variant) + track; }
+
+// Program N has the same PIDs whatever the others hold, for each track's first two codecs. Further ones share a range.
+class PidPlan {
+ public:
+  std::optional<int> assign(size_t program, size_t track, size_t variant);  // empty once that range is used up
+
+ private:
+  int spares_used_ = 0;
+};
 
 // A camera as a stream announces it. A track is left out until its format is known.
 struct Program {
+  // Readers do not expect a PID to change its codec, so a track has one for each codec that it has had. Sound's former
+  // ones go on as silence, since readers wait for a track that stops.
+  struct Variant {
+    TrackFormat format;
+    int pid = 0;
+  };
   struct Track {
-    std::optional<TrackFormat> format;
-    bool other_pid = false;  // readers do not expect a PID to change its codec
-    // Sound's codec before that, which goes on as silence at its own PID, since readers wait for a track that stops.
-    std::optional<TrackFormat> former;
+    std::vector<Variant> variants;
+    size_t current = 0;
+
+    bool is_known() const { return !variants.empty(); }
+    const TrackFormat& format() const { return variants[current].format; }
   };
 
   std::string name;
@@ -58,7 +75,7 @@ class TsMuxer {
 
  private:
   struct Streams {
-    std::array<int, former_track(kMaxTracks)> indexes{};
+    std::map<int, int> indexes;  // by PID, of every variant that this stream has carried
     StartGate gate;
   };
 
@@ -67,8 +84,7 @@ class TsMuxer {
   void add_program(Muxer& muxer, size_t index, bool named);
 
   MemoryFile memory_;
-  std::shared_ptr<const std::vector<Program>> announced_;
-  std::vector<Program> programs_;  // as this stream has them
+  std::shared_ptr<const std::vector<Program>> programs_;
   std::optional<Muxer> muxer_;
   std::vector<Streams> streams_;
   int version_ = 0;
