@@ -158,6 +158,17 @@ TEST_F(IntakeTest, AFrameThatIsTooUnsureKeepsItsTimeAndItsRealBound) {
   EXPECT_EQ(count(EntryKind::aligned), kGop);
 }
 
+TEST_F(IntakeTest, AnErrorThatOnlyTheClockLeavesNoRoomForIsAssumedAway) {
+  clock.bound = 2ms;
+  start_granted();
+  play(5 * kGop, [](EncodedFrame& frame) { frame.error = 3ms; });
+  EXPECT_EQ(count(EntryKind::unsynced), 5 * kGop);
+  for (const EntryHeader& entry : logs.entries) {
+    EXPECT_EQ(entry.basis, Basis::assumed);
+    EXPECT_GE(entry.bound_us, 5'000);
+  }
+}
+
 TEST_F(IntakeTest, AFrameThatIsHeldForHalfAnHourIsStillBelieved) {
   start_granted();
   play(kGop);

@@ -24,6 +24,7 @@ constexpr std::string_view kTooUnsure = "the encoder cannot tell its frames' tim
 CaptureTime with_encoders_word(CaptureTime capture, const RawFrame& frame) {
   capture.basis = std::max(capture.basis, frame.basis);
   (capture.basis == Basis::assumed ? capture.assumed_away : capture.moment.error) += frame.error;
+  if (capture.basis != Basis::assumed) capture.encoders_error = frame.error;
   return capture;
 }
 

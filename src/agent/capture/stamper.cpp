@@ -40,12 +40,21 @@ std::optional<ChosenInstant> Stamper::instant_by(const ClockReading& reading, Fr
   return choose_instant(views_.of(reading.era), rate, reading.estimate - reach, reading.estimate + reach, after);
 }
 
-void Stamper::stamp_by(ClockReading reading, EntryHeader& header, const CaptureTime& capture) const {
+void Stamper::stamp_by(ClockReading reading, EntryHeader& header, CaptureTime capture) const {
   std::optional<ChosenInstant> chosen = instant_by(reading, header.rate, capture);
   // An estimate that a queue has drawn aside may miss its tick, though all that the round trips allow fits it.
   if (!is_on_tick(chosen) && reading.spare_before + reading.spare_after > 0ns) {
     const auto closer = instant_by(reading.narrowed(), header.rate, capture);
     if (is_on_tick(closer) || (closer && !chosen)) std::tie(reading, chosen) = std::pair(reading.narrowed(), closer);
+  }
+  // An encoder cannot know how much of the window the clock leaves it, and must not lose its streams by owning up.
+  if (!chosen && capture.encoders_error > 0ns && capture.encoders_error < kHalfWindow) {
+    CaptureTime assumed = capture;
+    assumed.basis = Basis::assumed;
+    assumed.assumed_away = capture.encoders_error;
+    assumed.moment.error -= capture.encoders_error;
+    chosen = instant_by(reading, header.rate, assumed);
+    if (chosen) capture = assumed;
   }
   const Duration bound = reading.bound + (capture.known() ? capture.moment.error : kLongestBuffering);
   header.era = reading.era;

@@ -32,7 +32,7 @@ class Stamper {
   MachineTime guess_capture(std::optional<MachineTime> hint, Duration period, MachineTime arrival);
   std::optional<ChosenInstant> instant_by(const ClockReading& reading, FrameRate rate,
                                           const CaptureTime& capture) const;
-  void stamp_by(ClockReading reading, EntryHeader& header, const CaptureTime& capture) const;
+  void stamp_by(ClockReading reading, EntryHeader& header, CaptureTime capture) const;
 
   const ClusterClock& clock_;
   const EraViews& views_;

@@ -20,6 +20,7 @@ struct CaptureTime {
   std::optional<MachineTime> hint;     // with a problem: the encoder's own guess
   Basis basis = Basis::none;           // of `moment`
   Duration assumed_away{};             // how much further off it may be, if the assumption is false
+  Duration encoders_error{};           // the part of `moment`'s that its encoder stated for this frame
 
   bool known() const { return problem.empty(); }
 };
