@@ -6,3 +6,6 @@ It forgot that seek only when the picture was shown, and here the picture came w
 Our first test pressed more keys in between, which sought other pictures and so passed on the old code. The second showed the bug with live encoders, but only while decoding takes longer than a paint. So the one that was kept hands the decoder made-up frames.
 
 **An old layout came back.** Any change to a window's layout made it the one that new windows start from, and placing a new camera counted as a change. Only an operator's changes count now.
+
+Two more came from taking the stream of records for the whole truth. An encoder that dies in mid-bundle has already sent a later reference, so its absence was dated before its last frame. The page never flushed that decoder, and the wall waited for it.
+And cluster time jumps by 10 s when all nodes restart, which a replay played as "No signal". The page is now told of each jump. It cannot simply leap at the jump's start, since cameras go on in the old era until they hear of the new one.

@@ -244,6 +244,21 @@ TEST_F(ViewerTest, ACameraThatOnlyTheStoresKnowIsOfferedAndPulledByItsTrueName) 
   EXPECT_EQ(page.frames[1], counting(0, 10));
 }
 
+TEST_F(ViewerTest, AnEncoderThatDiesInMidBundleEndsInAnAbsenceAfterItsLastFrame) {
+  Reel reel(camera.name, instant_of(0));
+  give(reel, 0);
+  reel.take({.instant = instant_of(1), .frames = {frame_at(1)}, .to_decode = {frame_at(8), frame_at(1)}}, {});
+  for (uint64_t number = 2; number < 20; ++number) reel.take({.instant = instant_of(number)}, {});
+  EXPECT_FALSE(reel.at(reel.end() - 1).frame);
+  EXPECT_GT(reel.at(reel.end() - 1).record.time(), instant_of(8));
+  EXPECT_LE(reel.end(), 5U);
+}
+
+TEST(DirectoryKeeper, APictureIsListedWhateverItsName) {
+  NodeReport report{.agents = {{.cameras = {{.name = "stage.audio", .format = 0x34363248}}}}};  // H264
+  EXPECT_TRUE(DirectoryKeeper().update({{.report = report}}, {}, {}).value().cameras.contains("stage.audio"));
+}
+
 TEST_F(ViewerTest, ReplaysOfOneMomentShareAReelAndOneThatPausesLosesNothing) {
   Page first({{1, "red-1", true, instant_of(30)}});
   Page second({{1, "red-1", true, instant_of(55)}});

@@ -1,12 +1,12 @@
-"""The multiview in a real browser, where the history runs out."""
+"""The multiview in a real browser, where the history runs out or has a break."""
 import unittest
 
 from browser import open_browser
-from cluster import PATIENCE, Cluster
+from cluster import PATIENCE, Cluster, wait_until
 from multiview import Desk, Multiview
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
-from studio import Camera, Studio
+from studio import FPS, Camera, Studio
 
 FULL = ["a", "b", "c", "d"]
 ALL_LOCKED = dict.fromkeys(FULL, "locked")
@@ -36,6 +36,30 @@ class HistoryTest(unittest.TestCase):
         self.desk.wait_for("paused", EXPIRED)
         self.assertEqual(self.desk.text(".tile .label").lower(), "no longer in history")
         self.assertLess((self.seconds_on_the_clock() - before) % 86400, 8)
+
+    def test_a_replay_across_a_restart_of_all_nodes_counts_only_time_that_passed(self) -> None:
+        def plays_past(number: int) -> None:
+            wait_until(lambda: self.desk.look().locked.get("a", 0) > number, f"picture {number} has been shown")
+        plays_past(self.studio.number_now() + FPS)
+        before = self.desk.wait_for("live", ALL_LOCKED).tiles["a"]
+        for node in self.cluster.nodes.values():
+            node.kill()
+            node.wait()
+        for name in self.cluster.ports:
+            self.cluster.start_node(name)
+        for name in self.cluster.ports:
+            self.cluster.wait_until_ready(name)
+        after = self.studio.number_now() + 3 * FPS
+        plays_past(after)
+
+        self.desk.press("g", before.timecode, Keys.ENTER)
+        self.assertEqual(self.desk.wait_for("paused", ALL_LOCKED).locked["a"], before.number)
+        self.desk.take_looks()
+        self.desk.press(" ")
+        plays_past(after)
+        looks = self.desk.take_looks()
+        dark_ms = sum(later.ms - look.ms for look, later in zip(looks, looks[1:]) if look.tiles["a"].state == "no_signal")
+        self.assertLess(dark_ms, 3000)
 
     def seconds_on_the_clock(self) -> int:
         clock = self.desk.browser.find_element(By.ID, "timecode").get_attribute("value")

@@ -23,19 +23,20 @@ bool is_named_as_sound(const std::string& name) {
 
 void DirectoryKeeper::note(const AgentReport& agent, MachineTime now) {
   const auto sent_at = [this](const std::string& name, MachineTime time) {
-    if (is_named_as_sound(name)) return;
     MachineTime& last = last_sent_.try_emplace(name, time).first->second;
     last = std::max(last, time);
   };
   for (const CameraReport& camera : agent.cameras) {
     const std::optional<media::Codec> codec = media::codec_of(camera.format);
-    if (!codec || media::is_video(*codec)) {
+    if (codec ? media::is_video(*codec) : !is_named_as_sound(camera.name)) {
       sent_at(camera.name, now - agent.silence);
     } else {
       sounds_.insert(camera.name);
     }
   }
-  for (const ClosedCamera& camera : agent.closed) sent_at(camera.name, now - agent.silence - camera.since);
+  for (const ClosedCamera& camera : agent.closed) {
+    if (!is_named_as_sound(camera.name)) sent_at(camera.name, now - agent.silence - camera.since);
+  }
 }
 
 std::optional<Directory> DirectoryKeeper::update(const std::vector<NodeAnswer>& answers,

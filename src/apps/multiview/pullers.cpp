@@ -4,8 +4,21 @@
 
 #include "apps/multiview/timing.h"
 #include "playout/complete/start_output.h"
+#include "time/clock/time_of_day.h"
 
 namespace framealign::multiview {
+namespace {
+
+std::map<ClusterTime, Duration> skips_in(const View& view) {
+  std::map<ClusterTime, Duration> skips;
+  for (const Skip& skip : view.skips.items) {
+    const Duration length = skip.to - 1ns - rewound(view, skip.to, 1ns);
+    if (length > 0ns) skips[skip.to] = length;
+  }
+  return skips;
+}
+
+}  // namespace
 
 LivePuller::LivePuller(RealHost& host, Shelf& shelf)
     : shelf_(shelf), ticker_(host, kPullInterval, [this] { follow_shelf(); }) {}
@@ -23,6 +36,7 @@ Result<std::unique_ptr<LivePuller>> LivePuller::start(RealHost& host, OutputOpti
 void LivePuller::follow_shelf() {
   const Duration now = raw_now();
   const std::scoped_lock held(shelf_.mutex);
+  shelf_.skips = skips_in(output_->view());
   shelf_.abandon_unwanted(now - kLinger);
   std::erase_if(subscriptions_, [this](const auto& entry) {
     if (entry.second.reel->abandoned) output_->drop_camera(entry.first);

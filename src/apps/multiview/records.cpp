@@ -35,8 +35,8 @@ Result<Plan> Plan::parse(std::string_view text) try {
     FeedRequest request{feed.at("id").get<uint32_t>(), feed.at("camera").get<std::string>(),
                         feed.at("full").get<bool>()};
     if (!feed.at("from").is_null()) request.from = time_in(feed.at("from"));
-    // A byte that is not text is shown as three.
-    if (request.camera.empty() || request.camera.size() > 3 * kMaxNameBytes) return failure("that is no camera's name");
+    // A byte that is not text is shown as four.
+    if (request.camera.empty() || request.camera.size() > 4 * kMaxNameBytes) return failure("that is no camera's name");
     if (!ids.insert(request.id).second) return failure("each feed needs an id of its own, above 0");
     plan.feeds.push_back(std::move(request));
   }

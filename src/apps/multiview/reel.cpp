@@ -14,6 +14,9 @@ namespace {
 constexpr Duration kGapExplains = 2s;  // a late camera's frames are named in bursts
 constexpr Duration kWithinReach = 1s;
 
+// A dying encoder's last frames can be `unsynced`, and a live one's are named as they fall due.
+Duration explains_for(GapReason reason) { return reason == GapReason::unsynced ? kPageLag : kGapExplains; }
+
 Record frame_record(const Frame& frame, const View& view) {
   const EntryHeader& header = frame.header;
   const WallTime time = time_of_day(view, header.tick, header.era).value_or(WallTime{});
@@ -84,13 +87,17 @@ void Reel::note(const Gap& gap, ClusterTime instant) {
 // One group of a replay can close a long absence, of which its gaps explain only the end.
 void Reel::note_absence(const Group& group, const View& view) {
   const auto enter = [&](std::string_view trouble, ClusterTime not_before) {
-    if (trouble == trouble_) return;
+    // A page flushes its decoder only for an absence after its last frame, and an encoder can die in mid-bundle.
+    const bool is_past_all_frames = group.instant > latest_frame_ + period_;
+    if (trouble == trouble_ && (trouble_from_ > latest_frame_ || !is_past_all_frames)) return;
+    if (is_past_all_frames) not_before = std::max(not_before, latest_frame_ + period_);
     const ClusterTime from = trouble_.empty() ? last_shown_ + (end() > 0 ? period_ : 0ns) : through_;
-    add({absence_record(std::max(from, not_before), trouble, view), through_});
+    trouble_from_ = std::max(from, not_before);
+    add({absence_record(trouble_from_, trouble, view), through_});
     trouble_ = trouble;
   };
   if (std::ranges::count(group.blind, camera_, &Camera::name) > 0) return enter("no_node", {});
-  if (!last_gap_ || group.instant >= last_gap_->named + kGapExplains) return enter("no_signal", {});
+  if (!last_gap_ || group.instant >= last_gap_->named + explains_for(last_gap_->reason)) return enter("no_signal", {});
   const bool explains_all = last_gap_->reason == GapReason::expired || !replay_from_ ||
                             last_gap_->began < std::max(through_, last_shown_) + kGapExplains;
   if (!explains_all) enter("no_signal", {});
@@ -99,6 +106,7 @@ void Reel::note_absence(const Group& group, const View& view) {
 
 void Reel::add(const Frame& frame, const View& view) {
   add({frame_record(frame, view), through_, frame.header.position(), frame.header.key});
+  latest_frame_ = std::max(latest_frame_, frame.header.instant);
   period_ = frame.header.rate.period();
   trouble_ = {};
 }

@@ -66,6 +66,8 @@ class Reel {
   ClusterTime start_{};
   ClusterTime through_{};
   ClusterTime last_shown_{};
+  ClusterTime latest_frame_{};  // B-frames' references come ahead of their time
+  ClusterTime trouble_from_{};
   Duration period_ = 100ms;  // until a frame tells
   std::string_view trouble_;
   std::optional<LastGap> last_gap_;

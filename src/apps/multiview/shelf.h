@@ -33,6 +33,7 @@ struct Shelf {
   std::map<std::string, std::shared_ptr<Reel>> live;
   std::list<std::shared_ptr<Reel>> replays;
   ClusterTime live_edge{};
+  std::map<ClusterTime, Duration> skips;  // cluster time that never passed, by where it ends
   // Null until a node has answered. Its first word is which keys are revoked, so nobody is sent anything before.
   std::shared_ptr<const Directory> directory;
   RevokedKeys revoked;

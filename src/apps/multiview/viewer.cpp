@@ -123,8 +123,11 @@ Record Viewer::news(const Shelf& shelf) const {
   for (const auto& [name, online] : told_->cameras) {
     if (may_see(name)) cameras.push_back({{"name", name}, {"online", online}});
   }
-  return {shelf.live_edge,
-          {{"cameras", cameras}, {"oldest", to_page_time(told_->oldest)}, {"user", identity_.key_name}}};
+  nlohmann::json skips = nlohmann::json::array();
+  for (const auto& [to, length] : shelf.skips) skips.push_back({{"to", to_page_time(to)}, {"length", length / 1us}});
+  return {
+      shelf.live_edge,
+      {{"cameras", cameras}, {"oldest", to_page_time(told_->oldest)}, {"skips", skips}, {"user", identity_.key_name}}};
 }
 
 }  // namespace framealign::multiview

@@ -91,7 +91,7 @@ const select = (/** @type {number} */ place) => {
   if (place < layout.size) layout.selected = (place + layout.size) % layout.size;
 };
 const jump = (/** @type {number} */ seconds) => {
-  const time = player.position + seconds * 1e6;
+  const time = player.timeline.after(player.position, seconds * 1e6);
   if (seconds < 0 || time < player.edge) player.cue(time);
   else if (player.paused) player.cue(Math.max(player.position, player.edge - LIVE_LAG));
   else player.goLive();
@@ -166,8 +166,8 @@ function drawTransport() {
   write(byId('mode', HTMLElement), stale ? 'stale' : mode);
   write(byId('stale', HTMLElement), stale);
   write(byId('play', HTMLElement), player.paused ? 'Play' : 'Pause');
-  write(byId('behind', HTMLElement), player.live ? '' : minutesOf(Math.max(player.edge - player.position, 0)));
-  write(byId('reach', HTMLElement), player.oldest > 0 ? minutesOf(Math.max(player.edge - player.oldest, 0)).slice(0, -2) : '');
+  write(byId('behind', HTMLElement), player.live ? '' : minutesOf(player.timeline.between(player.position, player.edge)));
+  write(byId('reach', HTMLElement), player.oldest > 0 ? minutesOf(player.timeline.between(player.oldest, player.edge)).slice(0, -2) : '');
   speedButtons.forEach((button, place) => mark(button, 'aria-pressed', SPEEDS[place] === player.speed));
   if (document.activeElement !== timecode) timecode.value = player.timecode(lead());
   const share = player.live ? 1 : (player.position - player.oldest) / (player.edge - player.oldest);

@@ -1,9 +1,10 @@
 // The wall's one clock. It decides which moment all tiles show, live or in replay, and changes them all in one paint.
 import {Link} from './link.js';
-import {clockAfter, timeOfTimecode} from './timecode.js';
+import {clockAfter, spanToTimecode} from './timecode.js';
+import {Timeline} from './timeline.js';
 
 /** @typedef {import('./tile.js').Tile} Tile */
-/** @typedef {{cameras: {name: string, online: boolean}[], oldest: number, user: string}} News */
+/** @typedef {{cameras: {name: string, online: boolean}[], oldest: number, skips: Timeline['skips'], user: string}} News */
 
 export const LIVE_LAG = 200e3; // behind the newest group: for jitter, and for the frames that B-frames wait for
 const DECODE_AHEAD = 100e3;
@@ -29,6 +30,7 @@ export class Player {
     this.shown = 0; // and where it is
     this.edge = 0; // the newest live group
     this.oldest = 0;
+    this.timeline = new Timeline([]);
     this.offset = -Infinity; // the edge's time minus this page's, when nothing delays it
     /** @type {number | null} since when it has waited for the pictures at a new place */
     this.cueing = null;
@@ -51,6 +53,7 @@ export class Player {
       this.tiles.find((tile) => tile.feed?.request.id === record.feed)?.feed?.take(record);
     } else if (record.head) {
       this.oldest = record.head.oldest;
+      this.timeline = new Timeline(record.head.skips);
       this.onNews(record.head);
     } else if (record.time !== this.edge && record.time > 0) { // a multiview that has just started has no edge
       this.edge = record.time;
@@ -98,14 +101,16 @@ export class Player {
     const beside = frame && (direction > 0 ? lead.feed?.frameAfter(frame.time) : lead.feed?.frameAt(frame.time - 1));
     const isNear = beside && Math.abs(beside.time - frame.time) < 1.6 * period;
     this.pause(true);
-    this.cue(isNear ? beside.time + period / 4 : (frame ? frame.time + period / 4 : from) + direction * period);
+    this.cue(isNear ? beside.time + period / 4 : this.timeline.after(frame ? frame.time + period / 4 : from, direction * period));
   }
 
   // False if that is no timecode, or not in history.
   /** @param {string} timecode @param {Tile} lead */
   seek(timecode, lead) {
-    const time = lead.lastShown && timeOfTimecode(timecode, lead.lastShown);
-    if (time === null || time < this.oldest || time > this.edge) return false;
+    const span = lead.lastShown && spanToTimecode(timecode, lead.lastShown);
+    if (!lead.lastShown || span === null) return false;
+    const time = this.timeline.after(lead.lastShown.time, span);
+    if (time < this.oldest || time > this.edge) return false;
     this.pause(true);
     this.cue(time);
     this.sought = timecode;
@@ -117,13 +122,14 @@ export class Player {
   timecode(lead) {
     if (lead.state === 'locked' || lead.state === 'keyframe') return lead.shown?.timecode ?? '';
     const absence = this.tiles.map(({feed}) => feed?.absenceAt(this.position)).find((each) => each?.clock);
-    return absence?.clock ? clockAfter(absence.clock, this.position - absence.time) : '';
+    return absence?.clock ? clockAfter(absence.clock, this.timeline.between(absence.time, this.position)) : '';
   }
 
   // `now` is the paint's own time. This script runs up to a frame after it, which would repeat and skip pictures.
   /** @param {{camera: string | null, full: boolean}[]} wishes one for each tile @param {Tile} lead @param {number} now */
   tick(wishes, lead, now) {
     this.advanceClock(now);
+    this.passSkippedTime();
     this.tiles.forEach((tile, place) => this.tune(tile, wishes[place].camera, wishes[place].full));
     const until = this.live ? 0 : this.clock + (this.paused ? PAUSED_AHEAD : PLAYING_AHEAD);
     this.link.want({feeds: this.tiles.flatMap((tile) => tile.feed?.request ?? []), until: Math.ceil(until / CREDIT_STEP) * CREDIT_STEP});
@@ -162,6 +168,15 @@ export class Player {
       const limit = feeds.length > 0 ? Math.max(this.clock, ...feeds.map((feed) => feed.through)) : this.edge;
       this.clock = Math.min(this.clock + Math.min(elapsed, MOST_WAIT) * this.speed, limit, this.edge);
     }
+  }
+
+  // A camera goes on into that time until it hears of the new era, so its pictures there come first.
+  passSkippedTime() {
+    const skip = this.timeline.skipAt(this.clock);
+    if (this.live || this.cueing !== null || !skip) return;
+    const hasMore = this.tiles.some(({feed}) => feed?.request.full &&
+      (feed.exposureAt(this.clock) || (feed.frameAfter(this.clock)?.time ?? Infinity) < skip.to));
+    if (!hasMore) this.cue(this.clock + skip.length);
   }
 
   /** @param {Tile} tile @param {string | null} camera @param {boolean} wantsFull */

@@ -23,13 +23,13 @@ export function clockAfter(hundredths, span) {
 }
 
 /**
- * The middle of that timecode's frame, on the day nearest to a known one; or null if it is no timecode.
+ * From a known frame to the middle of that timecode's, on the nearest day; or null if it is no timecode.
  * @param {string} text @param {import('./feed.js').Frame} known
  */
-export function timeOfTimecode(text, known) {
+export function spanToTimecode(text, known) {
   const [sought, here] = [partsOf(text), partsOf(known.timecode)];
   const rate = Math.round(1e6 / known.period);
   if (!sought || !here || sought[3] >= rate) return null;
   const [there, now, day] = [sought, here, [24, 0, 0, 0]].map((parts) => count(parts, rate, known.timecode.includes(';')));
-  return known.time + (((there - now + 1.5 * day) % day) - day / 2 + 0.5) * known.period;
+  return (((there - now + 1.5 * day) % day) - day / 2 + 0.5) * known.period;
 }
