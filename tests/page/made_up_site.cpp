@@ -43,7 +43,7 @@ void run_for_two_minutes(MadeUpShow& show) {
     show.agents[0].cameras[3].worst_age = show.agents[0].cameras[3].usual_age = 430ms + 10ms * second;
     show.agents[3].cameras[2].worst_age = second % 40 == 20 ? 2s : 200ms;
     show.dead_node = second >= 30 && second < 42 ? "node2" : "";
-    if (second == 31) show.outputs[3].gaps.push_back({"stage-1", GapReason::late, 42});
+    if (second == 31) show.miss(show.outputs[3], {"stage-1", GapReason::late, 42}, 700ms);
     if (second == 90) show.agents[9].silence = 1ms;
     if (second == 100) show.outputs[7].silence = 1ms;
     for (OutputReport& output : show.outputs) output.last_instant = show.cluster_now() - 400ms;

@@ -74,6 +74,7 @@ TEST(Causes, AFullNodeIsOneLineForAllThatItSheds) {
 TEST(Causes, ARecorderThatHasYieldedIsToldHowLongItHas) {
   MadeUpShow show(60);
   for (NodeReport& node : show.nodes) node.store.ring_bytes = 20'428'000'000;  // 2 minutes at the busiest
+  show.add_output("desk");
   OutputReport& recorder = show.add_output("iso");
   recorder.complete = recorder.process.links[0].yielded = true;
   recorder.last_instant = show.cluster_now();

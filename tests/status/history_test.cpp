@@ -24,8 +24,8 @@ class HistoryTest : public testing::Test {
 
 TEST_F(HistoryTest, AFreezeIsLaidAtTheNodeThatIsFoundDeadOnlyAfterwards) {
   const WallTime began = show.time_of_day();
-  show.outputs[0].gaps = {
-      {"stage-0", GapReason::late, 12}, {"stage-0", GapReason::awaiting_keyframe, 48}, {"stage-1", GapReason::late, 6}};
+  show.miss(show.outputs[0], {"stage-0", GapReason::late, 60}, 1s);
+  show.miss(show.outputs[0], {"stage-1", GapReason::late, 6}, 100ms);
   show.step(2);
   show.dead_node = "node2";
   show.step(20);
@@ -86,7 +86,7 @@ TEST_F(HistoryTest, ADeadMachineHitsThoseWhoWatchItsCameras) {
   show.agents[0].silence = 1ms;
   show.step(8);
   show.agents[0].silence = 0ns;
-  show.outputs[0].gaps = {{"stage-2", GapReason::late, 400}};
+  show.miss(show.outputs[0], {"stage-2", GapReason::late, 400}, 8s);
   const Overview overview = show.step(60);
   ASSERT_EQ(overview.incidents.size(), 1U);
   EXPECT_THAT(overview.incidents[0].what, HasSubstr("pc-0 has been silent for 8 s"));
@@ -105,7 +105,7 @@ TEST_F(HistoryTest, ASlowOutputKeepsItsLinksFiguresAndItsTrueLength) {
 }
 
 TEST_F(HistoryTest, FramesThatNothingExplainsAreStillRecorded) {
-  show.outputs[1].gaps = {{"stage-5", GapReason::late, 3}};
+  show.miss(show.outputs[1], {"stage-5", GapReason::late, 3}, 50ms);
   const Overview overview = show.step(60);
   ASSERT_EQ(overview.incidents.size(), 1U);
   EXPECT_EQ(overview.incidents[0].what, "frames of stage-5 were missed as late");
@@ -178,7 +178,8 @@ TEST_F(HistoryTest, AnObserverThatStartsInAnIncidentCountsOnFromTheOthersAndComp
   Tracker late;
   const auto miss_for = [&](int seconds, bool with_late) {
     while (seconds-- > 0) {
-      show.outputs[0].gaps[0].frames += 60;
+      show.outputs[0].freezes[0].frames += 60;
+      show.outputs[0].freezes[0].to += 1s;
       show.step();
       if (with_late) late.update(show.answers(), show.now);
     }
@@ -189,7 +190,7 @@ TEST_F(HistoryTest, AnObserverThatStartsInAnIncidentCountsOnFromTheOthersAndComp
     return late.update(answers, show.now);
   };
   show.agents[0].cameras[0].worst_age = show.agents[0].cameras[0].usual_age = 2s;
-  show.outputs[0].gaps = {{"stage-0", GapReason::late, 0}};
+  show.miss(show.outputs[0], {"stage-0", GapReason::late, 0}, 0s);
   miss_for(10, false);
   look_with_logbook();
   miss_for(10, true);
@@ -211,7 +212,7 @@ TEST_F(HistoryTest, AnObserverThatStartsInAnIncidentCountsOnFromTheOthersAndComp
 TEST_F(HistoryTest, TwoObserversAccountsOfOneEventAreOne) {
   Tracker other;
   show.dead_node = "node1";
-  show.outputs[0].gaps = {{"stage-0", GapReason::late, 12}};
+  show.miss(show.outputs[0], {"stage-0", GapReason::late, 12}, 200ms);
   for (int second = 0; second < 10; ++second) {
     show.step();
     other.update(show.answers(), show.now);

@@ -46,6 +46,7 @@ TEST(Lacks, WhatARecorderIsToldAsItResumesIsAnEventThatOutlastsIt) {
   show.step(5);
   OutputReport& take = show.add_output("iso");
   std::tie(take.complete, take.gaps) = std::pair(true, std::vector<GapTotal>{{"stage-0", GapReason::expired, 2700}});
+  take.freezes = {{1, "stage-0", show.time_of_day() - 5min, show.time_of_day() - 255s, 2700, GapReason::expired}};
   EXPECT_THAT(show.step().problems, ElementsAre(says("iso has just been told that 2700 frames are expired")));
   show.step(8);
   take.process.goodbye = true;

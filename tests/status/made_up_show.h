@@ -63,6 +63,13 @@ struct MadeUpShow {
     return outputs.emplace_back(std::move(output));
   }
 
+  // It has lacked these frames over the last `length`.
+  Freeze& miss(OutputReport& output, const GapTotal& gap, Duration length) const {
+    if (gap.frames > 0) output.gaps.push_back(gap);
+    return output.freezes.emplace_back(
+        Freeze{output.freezes.size() + 1, gap.camera, time_of_day() - length, time_of_day(), gap.frames, gap.reason});
+  }
+
   void dismiss(const std::vector<std::string>& names) {
     for (const std::string& name : names) nodes.back().dismissals.push_back({name, time_of_day()});
   }

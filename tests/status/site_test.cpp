@@ -54,11 +54,10 @@ TEST_F(SiteTest, NamesStayTextInJsonAndMetrics) {
   EXPECT_EQ(nlohmann::json::parse(get("/status.json").body)["cameras"][0]["name"], name);
   const std::string metrics = get("/metrics").body;
   EXPECT_THAT(metrics, HasSubstr(R"(framealign_camera_on_air{camera="a\"} 1\\ <b>é",machine="pc-0"} 1)"));
-  EXPECT_THAT(metrics, HasSubstr("camera=\"broken\uFFFD\""));
+  EXPECT_THAT(metrics, HasSubstr(R"(camera="broken\\xff")"));
 }
 
-// A known issue: each such byte becomes U+FFFD before the cameras are told apart.
-TEST(Printable, DISABLED_NamesThatDifferOnlyInBytesThatAreNotUtf8KeepARowEach) {
+TEST(Printable, NamesThatDifferOnlyInBytesThatAreNotUtf8KeepARowEach) {
   MadeUpShow show(1);
   show.agents[0].cameras[0].name = "caf\xe8";
   show.agents[0].cameras[1].name = "caf\xe9";
@@ -67,11 +66,11 @@ TEST(Printable, DISABLED_NamesThatDifferOnlyInBytesThatAreNotUtf8KeepARowEach) {
 }
 
 TEST(Printable, WhatPeersSayCannotSteerATerminal) {
-  NodeReport report{.agents = {MadeUpShow::made_up_agent(0)}, .outputs = {{.name = "é\u009b2J\xff"}}};
+  NodeReport report{.agents = {MadeUpShow::made_up_agent(0)}, .outputs = {{.name = "é\u009b2J\xff\xed\xa0\x80"}}};
   report.agents[0].cameras[0].reason = "a\033[2J\nNo problems.";
   make_printable(report);
   EXPECT_EQ(report.agents[0].cameras[0].reason, "a\uFFFD[2J\uFFFDNo problems.");
-  EXPECT_EQ(report.outputs[0].name, "é\uFFFD2J\uFFFD");
+  EXPECT_EQ(report.outputs[0].name, "é\uFFFD2J\\xff\\xed\\xa0\\x80");
 }
 
 TEST_F(SiteTest, ADrainingNodeIsHealthyButNotReady) {
@@ -130,7 +129,7 @@ TEST_F(SiteTest, OnlyAnAdminDismissesAndOnlyFromThePage) {
         .Post(where, {{"Authorization", "Bearer " + password}, {header, "1"}}, "", "")
         ->status;
   };
-  EXPECT_EQ(post(path, Role::viewer, "Framealign-Page"), 401);
+  EXPECT_EQ(post(path, Role::viewer, "Framealign-Page"), 403);
   EXPECT_EQ(post(path, Role::admin, "Other"), 403);
   EXPECT_EQ(post("/dismiss/0", Role::admin, "Framealign-Page"), 404);
   EXPECT_EQ(post("/metrics", Role::admin, "Framealign-Page"), 405);

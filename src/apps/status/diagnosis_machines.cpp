@@ -203,16 +203,17 @@ class MachineDiagnosis {
   }
 
   Problem& name_buffering(const CameraStatus& camera) {
-    const auto is_well = [](const CameraStatus* other) {
-      return other->state == CameraAirState::on_air && !is_behind(*other);
+    const Cameras& others = cameras_[camera.machine];
+    const auto is_well = [](const CameraStatus& other) {
+      return other.state == CameraAirState::on_air && !is_behind(other);
     };
-    const bool is_whole_machine = std::ranges::none_of(cameras_[camera.machine], is_well);
+    const bool is_most_of_machine = names_of(others, is_behind).size() > names_of(others, is_well).size();
     Problem& problem = problems_.add_alike(
         camera.machine, camera.state == CameraAirState::late ? Severity::error : Severity::warning, "buffering",
         fmt::format("{} buffers {}{}", camera.name, describe(*camera.age),
-                    is_whole_machine ? " on " + camera.machine : ""),
+                    is_most_of_machine ? " on " + camera.machine : ""),
         fmt::format("it needs under {}, so cut its encoder's look-ahead or B-frames", describe(kGuaranteedAge)));
-    if (is_whole_machine) problem.concerns.emplace(Subject::machine, camera.machine);
+    if (is_most_of_machine) problem.concerns.emplace(Subject::machine, camera.machine);
     return problem;
   }
 

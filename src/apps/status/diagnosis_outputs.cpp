@@ -237,7 +237,7 @@ class OutputDiagnosis {
     Duration slowest{};
     for (const WatchedCamera& watched : output.report.watched) {
       const auto camera = cameras_.find(watched.name);
-      if (camera == cameras_.end() || camera->second->age > kGuaranteedAge) continue;
+      if (camera == cameras_.end() || !camera->second->age || camera->second->age > kGuaranteedAge) continue;
       if (camera->second->usual_age < output.report.delay) continue;
       names.push_back(watched.name);
       slowest = std::max(slowest, camera->second->age.value_or(0ns));

@@ -1,17 +1,17 @@
 #pragma once
 
-#include <deque>
-#include <list>
 #include <map>
 #include <set>
+#include <span>
 
+#include "apps/status/episode.h"
 #include "apps/status/logbook.h"
 #include "apps/status/overview.h"
 
 namespace framealign {
 
-// Turns the problems of each moment into incidents with a beginning and an end, and lays each missed frame at the door
-// of one of them.
+// Turns the problems of each moment into incidents with a beginning and an end, and lays each freeze that an output
+// tells of at the door of one of them.
 class History {
  public:
   static constexpr size_t kMostIncidents = 300;
@@ -24,26 +24,23 @@ class History {
   const std::vector<MajoritySpell>& majority_spells() const { return majority_spells_; }  // the latest first
 
  private:
-  struct Entry {
-    Incident incident;
-    Subject subject = Subject::cluster;
-    std::set<std::pair<Subject, std::string>> concerns;  // these two are dropped once it can explain nothing more
-    std::set<std::string> off_air;
-    std::map<std::string, Hit> hits;
-    bool joined_late = false;
-  };
-  // The frames that one report added.
-  struct Missed {
-    WallTime at;
-    std::string output;
-    std::vector<std::pair<GapTotal, Duration>> gaps;  // with the time that they cover
+  using CamerasByName = std::map<std::string_view, const CameraStatus*>;
+  using FreezeId = std::pair<uint64_t, uint64_t>;  // its output's instance, and its own number
+  struct KnownFreeze {
+    WallTime first_heard;
+    std::shared_ptr<Episode> cause;
+    uint64_t frames_charged = 0;
   };
 
-  Entry& entry_for(const std::string& key, WallTime began, WallTime until);
-  void record(const Problem& problem, const Overview& overview,
-              const std::map<std::string_view, const CameraStatus*>& cameras);
-  Entry* cause_of(const Missed& missed, const GapTotal& gap, const std::vector<Entry*>& recent, bool last_chance);
-  void blame(WallTime now);
+  std::shared_ptr<Episode> find(const std::string& key, WallTime began, WallTime until) const;
+  std::shared_ptr<Episode> episode_for(const std::string& key, WallTime began, WallTime until);
+  std::vector<std::vector<Problem>> worth_recording(const Overview& overview, const CamerasByName& cameras) const;
+  bool is_part_of_a_silence(const Problem& problem, WallTime now) const;
+  void record(std::span<const Problem> alike, const Overview& overview, const CamerasByName& cameras);
+  void record_nodes_without_majority(const Overview& overview);
+  void note_expected_cameras(const Overview& overview);
+  std::shared_ptr<Episode> episode_of_its_own(const Freeze& freeze);
+  void blame(const Overview& overview);
   void forget_old(WallTime now);
   void note_majority(MajoritySpell spell);
   void drop_refuted_outages();
@@ -52,8 +49,9 @@ class History {
   WallTime counting_since_ = WallTime::max();
   std::optional<WallTime> majority_at_;  // if it answered at the last look
   std::vector<MajoritySpell> majority_spells_;
-  std::list<Entry> entries_;
-  std::deque<Missed> unexplained_;
+  Episodes episodes_;
+  std::map<FreezeId, KnownFreeze> freezes_;
+  std::map<std::string, WallTime> expected_since_;  // by camera: since it was last unknown, or stopped on purpose
 };
 
 }  // namespace framealign

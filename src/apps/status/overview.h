@@ -117,7 +117,6 @@ struct OutputStatus : ProcessStatus {
   std::optional<double> pace;
   uint64_t gap_frames = 0;
   std::vector<RecentGap> recent_gaps;
-  std::vector<GapTotal> new_gaps;  // since the last overview
 
   const RecentGap* recent(GapReason reason) const;
   std::vector<std::string> cameras_with(Supply supply) const;
@@ -137,8 +136,10 @@ struct Problem {
   std::string name;   // of the first, if it is about several
   std::string cause;  // a word for its kind
   std::string what;
-  std::string text;  // what is wrong, and what to do
-  std::string key;   // the same for as long as it lasts
+  std::string text;            // what is wrong, and what to do
+  std::string key;             // the same for as long as it lasts
+  std::string shared_key;      // of the line that it joins once a few are alike; empty if it joins none
+  std::vector<Problem> parts;  // if it is such a line
   std::set<std::pair<Subject, std::string>> concerns;
   std::set<std::string> off_air;     // the cameras whose picture it stops
   std::vector<std::string> dismiss;  // the names whose dismissal ends it; none if it cannot be dismissed
@@ -149,8 +150,8 @@ struct Problem {
 
 struct Hit {
   std::string output;
-  uint64_t frames = 0;  // that it has named in gaps
-  Duration freeze{};    // of its worst camera, by those frames
+  uint64_t frames = 0;  // that it has named in gaps, or that its recording lacks
+  Duration freeze{};    // the longest
   FRAMEALIGN_FIELDS(output, frames, freeze)
 };
 

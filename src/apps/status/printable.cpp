@@ -1,11 +1,26 @@
 #include "apps/status/printable.h"
 
+#include <openssl/asn1.h>
+
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <regex>
 
 namespace framealign {
 namespace {
+
+std::string with_stray_bytes_spelled_out(std::string_view text) {
+  constexpr unsigned long kLastCodePoint = 0x10FFFF;
+  std::string utf8;
+  while (!text.empty()) {
+    unsigned long letter = 0;
+    const int size =
+        UTF8_getc(reinterpret_cast<const unsigned char*>(text.data()), static_cast<int>(text.size()), &letter);
+    const bool is_letter = size > 0 && letter <= kLastCodePoint;
+    utf8 += is_letter ? std::string(text.substr(0, size)) : fmt::format("\\x{:02x}", static_cast<uint8_t>(text[0]));
+    text.remove_prefix(is_letter ? size : 1);
+  }
+  return utf8;
+}
 
 void clean(ProcessReport& process) {
   make_printable(process.host);
@@ -27,10 +42,8 @@ void clean(AgentReport& agent) {
 
 void make_printable(std::string& text) {
   if (std::ranges::all_of(text, [](unsigned char byte) { return byte >= ' ' && byte <= '~'; })) return;
-  using nlohmann::json;
   static const std::regex kControl("[[:cntrl:]]|\xc2[\x80-\x9f]", std::regex::ECMAScript);
-  const std::string utf8 = json::parse(json(text).dump(-1, ' ', false, json::error_handler_t::replace));
-  text = std::regex_replace(utf8, kControl, "\uFFFD");
+  text = std::regex_replace(with_stray_bytes_spelled_out(text), kControl, "\uFFFD");
 }
 
 void make_printable(NodeReport& report) {
@@ -54,6 +67,8 @@ void make_printable(NodeReport& report) {
     for (WatchedCamera& camera : output.watched) make_printable(camera.name);
     for (GapTotal& gap : output.gaps) make_printable(gap.camera);
     for (HoleTotal& hole : output.holes) make_printable(hole.camera);
+    for (Freeze& freeze : output.freezes) make_printable(freeze.camera);
+    std::erase_if(output.freezes, [](const Freeze& freeze) { return !freeze.is_plausible(); });
   }
 }
 

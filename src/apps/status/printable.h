@@ -4,7 +4,7 @@
 
 namespace framealign {
 
-// Puts U+FFFD for whatever is not UTF-8, or could steer a terminal.
+// Spells out a byte that is not UTF-8, as in "caf\xe9", and puts U+FFFD for whatever could steer a terminal.
 void make_printable(std::string& text);
 // Nodes pass on what encoders, agents and outputs say unchecked.
 void make_printable(NodeReport& report);

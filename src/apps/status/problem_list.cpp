@@ -2,16 +2,32 @@
 
 #include <algorithm>
 #include <map>
+#include <span>
+#include <utility>
 
 namespace framealign {
-namespace {
-constexpr size_t kFoldFrom = 3;
 
-std::string key_of(std::string_view cause, Subject subject, std::string_view name) {
+std::string problem_key(std::string_view cause, Subject subject, std::string_view name) {
   return fmt::format("{} {} {}", cause, name_of(subject), name);
 }
 
-}  // namespace
+Problem fold(std::vector<Problem> alike) {
+  Problem joint = alike.front();
+  if (alike.size() == 1) return joint;
+  std::vector<std::string> names;
+  for (const Problem& problem : std::span(alike).subspan(1)) {
+    names.push_back(problem.name);
+    joint.concerns.insert(problem.concerns.begin(), problem.concerns.end());
+    joint.off_air.insert(problem.off_air.begin(), problem.off_air.end());
+    joint.dismiss.insert(joint.dismiss.end(), problem.dismiss.begin(), problem.dismiss.end());
+    joint.began_ago = std::min(joint.began_ago, problem.began_ago);
+    joint.ended_ago = std::min(joint.ended_ago, problem.ended_ago);
+  }
+  joint.what += fmt::format(", and likewise {}", some_of(names));
+  joint.key = joint.shared_key;
+  joint.parts = std::move(alike);
+  return joint;
+}
 
 void ProblemList::about(Subject subject, std::string name) {
   subject_ = subject;
@@ -19,7 +35,7 @@ void ProblemList::about(Subject subject, std::string name) {
 }
 
 Problem& ProblemList::add(Severity severity, std::string cause, std::string what, const std::string& advice) {
-  std::string key = key_of(cause, subject_, name_);
+  std::string key = problem_key(cause, subject_, name_);
   Problem problem{.severity = severity,
                   .subject = subject_,
                   .name = name_,
@@ -33,29 +49,12 @@ Problem& ProblemList::add(Severity severity, std::string cause, std::string what
 Problem& ProblemList::add_alike(const std::string& group, Severity severity, std::string cause, std::string what,
                                 const std::string& advice) {
   Problem& problem = add(severity, std::move(cause), std::move(what), advice);
-  added_.back().shared_key = fmt::format("{} {}s {}", problem.cause, name_of(subject_), group);
+  problem.shared_key = fmt::format("{} {}s {}", problem.cause, name_of(subject_), group);
   return problem;
 }
 
 void ProblemList::leave_out(std::string_view cause, Subject subject, std::string_view name) {
-  left_out_.insert(key_of(cause, subject, name));
-}
-
-void ProblemList::fold(Added& first, const std::vector<Added*>& others) {
-  Problem& joint = first.problem;
-  std::vector<std::string> names;
-  for (Added* other : others) {
-    Problem& problem = other->problem;
-    names.push_back(problem.name);
-    joint.concerns.merge(problem.concerns);
-    joint.off_air.merge(problem.off_air);
-    joint.dismiss.insert(joint.dismiss.end(), problem.dismiss.begin(), problem.dismiss.end());
-    joint.began_ago = std::min(joint.began_ago, problem.began_ago);
-    joint.ended_ago = std::min(joint.ended_ago, problem.ended_ago);
-    problem.cause.clear();
-  }
-  joint.what += fmt::format(", and likewise {}", some_of(names));
-  joint.key = first.shared_key;
+  left_out_.insert(problem_key(cause, subject, name));
 }
 
 std::vector<Problem> ProblemList::take() {
@@ -63,13 +62,16 @@ std::vector<Problem> ProblemList::take() {
   std::ranges::stable_sort(added_, std::greater(), [](const Added& added) { return added.problem.severity; });
   std::map<std::string, std::vector<Added*>> alike;
   for (Added& added : added_) {
-    if (!added.shared_key.empty()) alike[added.shared_key].push_back(&added);
+    if (!added.problem.shared_key.empty()) alike[added.problem.shared_key].push_back(&added);
   }
   for (const auto& [key, group] : alike) {
-    if (group.size() >= kFoldFrom) fold(*group.front(), {group.begin() + 1, group.end()});
+    if (group.size() < kFoldFrom) continue;
+    std::vector<Problem> parts;
+    for (Added* added : group) parts.push_back(std::exchange(added->problem, {}));
+    group.front()->problem = fold(std::move(parts));
   }
   std::vector<Problem> problems;
-  for (auto& [problem, advice, shared_key] : added_) {
+  for (auto& [problem, advice] : added_) {
     if (problem.cause.empty()) continue;
     problem.text = advice.empty() ? problem.what : fmt::format("{}; {}", problem.what, advice);
     problems.push_back(std::move(problem));

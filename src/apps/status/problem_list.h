@@ -7,6 +7,11 @@
 
 namespace framealign {
 
+inline constexpr size_t kFoldFrom = 3;  // problems that are alike
+
+std::string problem_key(std::string_view cause, Subject subject, std::string_view name);
+Problem fold(std::vector<Problem> alike);  // into one, with the words of the first
+
 // Collects problems, and makes one line of those that are alike.
 class ProblemList {
  public:
@@ -23,9 +28,7 @@ class ProblemList {
   struct Added {
     Problem problem;
     std::string advice;
-    std::string shared_key;
   };
-  static void fold(Added& first, const std::vector<Added*>& others);
 
   Subject subject_ = Subject::cluster;
   std::string name_;

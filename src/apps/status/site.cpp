@@ -72,8 +72,11 @@ std::optional<WebResponse> Site::refusal_of(const WebRequest& request) const {
   const Action action = request.is_post ? Action::administer : Action::view_status;
   const std::optional<Grant> grant = grant_behind(request.password, lock_->authority);
   if (grant && grant->identity.may(action) && !lock_->is_revoked(grant->id())) return std::nullopt;
-  if (request.is_post) return WebResponse{401, "That takes an admin's password, or `framealign dismiss`.\n"};
-  // At a 401 the browser would hold the page's request for a prompt, and the page could not say why.
+  // At a 401 the browser would forget the password that it has, and hold the page's request for a prompt.
+  if (request.is_post) {
+    return WebResponse{grant && !lock_->is_revoked(grant->id()) ? 403 : 401,
+                       "That takes an admin's password, or `framealign dismiss`.\n"};
+  }
   return WebResponse{request.from_own_page ? 403 : 401,
                      "Give any user name, and the password that `framealign status --password` prints.\n"};
 }

@@ -113,6 +113,19 @@ std::vector<Report> outlines_of_the_gone(const Roster<Report>& roster, MachineTi
   return outlines;
 }
 
+// A node takes a recorder's narrow path for its own wire, if little else is on that.
+void drop_yielding_to_nobody(Overview& overview) {
+  std::map<std::string, uint64_t> live_bytes;  // a second, by node
+  for (const OutputStatus& output : overview.outputs) {
+    if (!output.online || output.report.complete) continue;
+    for (const LinkReport& link : output.links) live_bytes[link.node] += link.carried;
+  }
+  for (OutputStatus& output : overview.outputs) {
+    if (!output.report.complete) continue;
+    for (LinkReport& link : output.links) link.yielded &= live_bytes[link.node] >= std::max<uint64_t>(link.carried, 1);
+  }
+}
+
 void add_watchers(Overview& overview) {
   std::map<std::string_view, CameraStatus*> cameras;
   for (CameraStatus& camera : overview.cameras) cameras[camera.name] = &camera;
@@ -162,6 +175,7 @@ Overview Tracker::update(const std::vector<NodeAnswer>& answers, MachineTime now
   show_.add_to(overview, answers, now);
   for (const Dismissal& dismissal : dismissals_by_retiring(overview)) hear(dismissal);
   add_watchers(overview);
+  drop_yielding_to_nobody(overview);
   overview.history = history_of(overview);
   overview.holds = holds_in(answers);
   overview.problems = diagnose(overview);
@@ -326,11 +340,8 @@ void Tracker::hear(const OutputReport& report, MachineTime at, bool from_logbook
   // What a closing output names is only what it did not wait for.
   const auto* known = outputs_.find(report.instance);
   if (!from_logbook && !report.process.goodbye && (known == nullptr || !known->from_logbook)) {
-    GapMemory& gaps = gaps_[report.instance];
-    for (GapTotal& gap : known != nullptr ? gaps_added(known->report, report) : losses_at_start(report)) {
-      gaps.recent.push_back({at, gap.reason, gap.frames});
-      gaps.unshown.push_back(std::move(gap));
-    }
+    for (const GapTotal& gap : known != nullptr ? gaps_added(known->report, report) : losses_at_start(report))
+      gaps_[report.instance].push_back({at, gap.reason, gap.frames});
   }
   outputs_.hear(report, at, from_logbook);
   shortfalls_.hear(report, at);
@@ -369,9 +380,9 @@ void Tracker::review(MachineTime now, Overview& overview) {
   shortfalls_.forget_old(now);
   paces_.forget_old(now);
   for (auto& [instance, gaps] : gaps_) {
-    while (!gaps.recent.empty() && gaps.recent.front().at < now - kRecentGaps) gaps.recent.pop_front();
+    while (!gaps.empty() && gaps.front().at < now - kRecentGaps) gaps.pop_front();
   }
-  std::erase_if(gaps_, [](const auto& entry) { return entry.second.recent.empty(); });
+  std::erase_if(gaps_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 void Tracker::add_machines(MachineTime now, Overview& overview) const {
@@ -398,13 +409,12 @@ void Tracker::add_recent_gaps(MachineTime now, OutputStatus& output) {
   const auto gaps = gaps_.find(output.report.instance);
   if (gaps == gaps_.end()) return;
   std::map<GapReason, RecentGap> recent;
-  for (const auto& [at, reason, frames] : gaps->second.recent) {
+  for (const auto& [at, reason, frames] : gaps->second) {
     RecentGap& gap = recent.try_emplace(reason, RecentGap{reason, 0, now - at}).first->second;
     gap.frames += frames;
     gap.last_ago = now - at;
   }
   for (const auto& [reason, gap] : recent) output.recent_gaps.push_back(gap);
-  output.new_gaps = std::exchange(gaps->second.unshown, {});
 }
 
 void Tracker::add_outputs(MachineTime now, Overview& overview) {

@@ -40,10 +40,6 @@ class Tracker {
     GapReason reason;
     uint64_t frames;
   };
-  struct GapMemory {
-    std::deque<Increase> recent;
-    std::vector<GapTotal> unshown;
-  };
 
   void follow_cluster(const std::vector<NodeAnswer>& answers);
   void add_nodes(const std::vector<NodeAnswer>& answers, MachineTime now, Overview& overview);
@@ -66,7 +62,7 @@ class Tracker {
   std::map<std::string, NodeMemory> nodes_;
   Roster<AgentReport> agents_{kRememberAgents};
   Roster<OutputReport> outputs_{kRememberOffline};
-  std::map<uint64_t, GapMemory> gaps_;  // by output
+  std::map<uint64_t, std::deque<Increase>> gaps_;  // by output
   PaceBook paces_;
   CameraBook cameras_;
   ShortfallBook shortfalls_;

@@ -168,6 +168,8 @@ void CameraFileWriter::note_hole_before(int64_t number, int64_t slack) {
   const int64_t expected = layout.first_frame + filled;
   if (number - expected <= slack) return;
   gaps_.add_hole(state_.camera, timecode_of(expected, layout.rate()), number - expected);
+  gaps_.note_hole(state_.camera, time_of_frame(expected, layout.rate()), time_of_frame(number, layout.rate()),
+                  static_cast<uint64_t>(number - expected));
   count_missing(number - expected - left_out_);
 }
 

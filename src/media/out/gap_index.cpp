@@ -117,6 +117,12 @@ void GapIndex::add_hole(std::string_view camera, std::string_view timecode, int6
   add_plain(fmt::format("{},{},{},no,hole,,,\n", cell_of(camera), timecode, frames));
 }
 
+void GapIndex::note_hole(std::string camera, WallTime from, WallTime to, uint64_t pictures) {
+  const uint64_t number = recent_holes.empty() ? 1 : recent_holes.back().number + 1;
+  recent_holes.push_back({number, std::move(camera), from, to, pictures});
+  while (recent_holes.size() > Freeze::kMostReported) recent_holes.pop_front();
+}
+
 std::string GapIndex::row_of(const Lack& lack, std::string_view timecode) {
   const auto if_it_ends = [&](uint64_t number) { return lack.has_known_end() ? std::to_string(number) : ""; };
   return fmt::format("{},{},{},no,{},{},{},{}\n", cell_of(lack.log), timecode, if_it_ends(lack.entries.size()),

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/wire/reports.h"
 #include "playout/copier/sink.h"
 
 namespace framealign::media {
@@ -34,6 +36,8 @@ class GapIndex {
   std::map<std::string, uint64_t> missing_pictures;  // by camera
   uint64_t newly_missing = 0;                        // of those, since this process began
   std::map<std::string, uint64_t> unsynced_frames;   // by log
+  std::deque<Freeze> recent_holes;
+  void note_hole(std::string camera, WallTime from, WallTime to, uint64_t pictures);
 
  private:
   struct Kind {

@@ -100,7 +100,8 @@ void LedgerClient::report(const std::vector<std::string>& cameras, const Progres
   OutputReport report = identity_;
   report.last_instant = progress.written_through;
   report.frames = progress.frames;
-  report.gaps = totals_of(progress.lacks);
+  const std::vector<GapTotal> lacks = totals_of(progress.lacks);
+  report.gaps = lacks;
   if (!progress.says_goodbye) report.watched = watched_in(listing(), cameras, sound_key_);
   report.cameras = static_cast<uint32_t>(report.watched.size());
   if (progress.gaps != nullptr) {
@@ -111,6 +112,11 @@ void LedgerClient::report(const std::vector<std::string>& cameras, const Progres
       report.gaps.push_back({log, GapReason::unsynced, frames, frames});
     for (const auto& [camera, frames] : progress.gaps->missing_pictures) {
       if (frames > 0) report.holes.push_back({camera, frames});
+    }
+    for (Freeze hole : progress.gaps->recent_holes) {
+      const auto lack = std::ranges::find(lacks, hole.camera, &GapTotal::camera);
+      if (lack != lacks.end()) hole.reason = lack->reason;
+      report.freezes.push_back(std::move(hole));
     }
   }
   report.gaps.resize(std::min(report.gaps.size(), kMostReportedRows));

@@ -416,6 +416,7 @@ class Barrier final : public Output, private Feeds::Observer {
                         static_cast<uint32_t>(feeds_.active().size()),
                         frames_released_};
     report.gaps = gaps_.totals();
+    report.freezes = gaps_.freezes(view(), host_.now());
     report.stream_latency = options_.stream_latency;
     report.priority = options_.priority;
     report.depends_on_one_node = clock_->depends_on_one_node();

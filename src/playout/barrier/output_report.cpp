@@ -29,6 +29,7 @@ std::vector<WatchedCamera> watched_by(const Feeds& feeds) {
 }  // namespace
 
 void GapTally::count(const Group& group) {
+  freezes_.take(group);
   for (const Gap& gap : group.gaps) {
     invariant(gap.first_seq <= gap.last_seq);
     if (gap.is_assumed) continue;

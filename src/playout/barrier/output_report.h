@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "playout/barrier/freeze_log.h"
 #include "playout/barrier/supply/feeds.h"
 
 namespace framealign {
@@ -11,9 +12,11 @@ class GapTally {
  public:
   void count(const Group& group);
   std::vector<GapTotal> totals() const;
+  std::vector<Freeze> freezes(const View& view, MachineTime now) { return freezes_.report(view, now); }
 
  private:
   std::map<std::pair<uint32_t, GapReason>, GapTotal> totals_;  // by the camera's number
+  FreezeLog freezes_;
 };
 
 void keep_what_fits(std::vector<WatchedCamera>& watched);  // in a report, and those with trouble first

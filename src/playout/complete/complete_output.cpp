@@ -94,6 +94,7 @@ class CompleteOutput final : public Output {
                         .gaps = gaps_.totals()};
     report.priority = options_.priority;
     report.replay = is_replay();
+    report.freezes = gaps_.freezes(view(), host_.now());
     for (const CameraMerge* camera : active_) {
       if (camera->subscribed()) report.watched.push_back({camera->camera().name, supply_of(*camera)});
     }

@@ -5,6 +5,7 @@ const REFRESH_MS = 1000;
 const ANSWER_WITHIN_MS = 3000;
 const MOST_TILES = 400; // more cameras than this are drawn as squares
 const MOST_ROWS = 200;
+const MOST_HITS = 4; // of an event, until it is unfolded
 const LEAST_MARGIN_MS = -700;
 const FROZEN_AFTER_MS = 5000;
 const STATES = ['on_air', 'late', 'shed', 'unsynced', 'unanchored', 'refused', 'starting', 'offline', 'stopped'];
@@ -17,11 +18,13 @@ const LIST_IDS = /** @type {List[]} */ (Object.keys(LISTS));
 
 /**
  * @type {{status: Status | null, received: Date | null, stale: boolean, refused: boolean, state: string | null,
- *   chosen: {list: List, name: string} | null, current: Record<string, string>, tones: Map<string, string>}}
+ *   chosen: {list: List, name: string} | null, current: Record<string, string>, tones: Map<string, string>,
+ *   unfolded: Set<string>}}
  * `current`: by list, the name that Tab leads to.
  */
 const view = {
   status: null, received: null, stale: false, refused: false, state: null, chosen: null, current: {}, tones: new Map(),
+  unfolded: new Set(),
 };
 const byId = (/** @type {string} */ id) => /** @type {HTMLElement} */ (document.getElementById(id));
 const search = /** @type {HTMLInputElement} */ (byId('search'));
@@ -30,7 +33,9 @@ const latest = () => /** @type {Status} */ (view.status); // for what is drawn o
 /** @param {string} tag @param {object} properties @param {Cell[]} children */
 function element(tag, properties, ...children) {
   const made = Object.assign(document.createElement(tag), properties);
-  made.append(...children);
+  // A name could otherwise turn round the sentence that it stands in.
+  made.append(...children.map((child) => (typeof child === 'string' && tag !== 'bdi' ?
+    child.replace(/[\u202a-\u202e\u2066-\u2069]/g, '') : child)));
   return made;
 }
 
@@ -104,7 +109,8 @@ function drawFigures(status) {
   /** @type {<T>(list: T[], test: (item: T) => boolean) => string} */
   const share = (list, test) => `${count(list.filter(test).length)} of ${count(list.length)}`;
   const up = status.nodes.filter((node) => node.state !== 'down').length;
-  const capacity = status.history_capacity_ms === null ? '' : ` of ${span(status.history_capacity_ms)}`;
+  const room = status.history_capacity_ms ?? 0; // at the present bit rate, so a quieter past can be longer
+  const capacity = room === 0 ? '' : `${room < status.history_ms ? ', falling to' : ' of'} ${span(room)}`;
   let copies = status.nodes.every((node) => node.state === 'up') ? 'two' : 'none in repair';
   if (status.single_copy_frames > 0) copies = `repairing ${count(status.single_copy_frames)}`;
   const figures = {
@@ -324,17 +330,23 @@ function drawTables(status) {
 
 /** @param {Status} status */
 function drawHistory(status) {
-  const hit = (/** @type {Hit} */ {output, frames, freeze_ms: freeze}) =>
-    (frames === 0 ? output : `${output} (${count(frames)} frames${freeze > 0 ? `, ${span(freeze)}` : ''})`);
+  const hit = (/** @type {Hit} */ {output, frames, freeze_ms: freeze}) => {
+    const cost = [frames > 0 && `${count(frames)} frames`, freeze > 0 && span(freeze)].filter(Boolean).join(', ');
+    return cost ? `${output} (${cost})` : output;
+  };
   const today = new Date(status.time_of_day_ms).toDateString();
   const sought = status.events.filter((event) => isSought(event.text, ...event.names, ...event.hits.map((each) => each.output)));
   const rows = sought.map((event) => {
     const began = new Date(event.began_ms);
     const length = event.length_ms < 120e3 ? `${Math.max(1, Math.round(event.length_ms / 1e3))} s` : span(event.length_ms);
-    const hits = [...event.hits].sort((a, b) => Number(isSought(b.output)) - Number(isSought(a.output))).slice(0, 4).map(hit);
+    const hits = [...event.hits].sort((a, b) => Number(isSought(b.output)) - Number(isSought(a.output))).map(hit);
+    const id = `${event.cause} ${event.names[0]}`;
+    const isFolded = hits.length > MOST_HITS && !view.unfolded.has(id);
+    const cost = !isFolded ? someOf(hits, event.outputs_hit) || 'no output' : element('span', {}, hits.slice(0, MOST_HITS).join(', '),
+      element('button', {value: id}, `and ${count(event.outputs_hit - MOST_HITS)} more`));
     return [event.ongoing ? event.severity : 'ended',
       began.toDateString() === today ? began.toLocaleTimeString() : began.toLocaleString(),
-      event.ongoing ? `${length} so far` : length, event.text, someOf(hits, event.outputs_hit) || 'no output'];
+      event.ongoing ? `${length} so far` : length, event.text, cost];
   });
   replace(byId('events'), tableRows(['Began', 'Lasted', 'Cause', 'It hit'], rows));
 }
@@ -358,7 +370,7 @@ function drawStale() {
     .flatMap(({name, page}) => [new Text(' '), element('a', {href: page}, name)]);
   const since = view.received ? ` since ${view.received.toLocaleTimeString()}` : '';
   replace(byId('stale'), [
-    new Text(`This node has not answered${since}.${links.length > 0 ? ' These nodes serve this page too:' : ''}`), ...links]);
+    new Text(`This node has not answered${since}.${links.length > 0 ? ' These nodes were up then, and serve this page too:' : ''}`), ...links]);
 }
 
 function draw() {
@@ -460,6 +472,10 @@ onButton('states', (state) => {
 });
 onButton('chosen', () => choose(null));
 onButton('problems', dismiss);
+onButton('events', (id) => {
+  view.unfolded.add(id);
+  draw();
+});
 document.addEventListener('keydown', (event) => {
   if (event.key === 'Escape' && view.chosen) choose(null);
 });

@@ -1,0 +1,158 @@
+#include <gmock/gmock.h>
+
+#include "status/made_up_show.h"
+#include "status/says.h"
+
+namespace framealign {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class BlameTest : public testing::Test {
+ protected:
+  BlameTest() {
+    show.add_output("desk");
+    show.step(10);
+  }
+
+  OutputReport& desk() { return show.outputs[0]; }
+  CameraReport& camera() { return show.agents[0].cameras[0]; }
+
+  MadeUpShow show{3};
+};
+
+TEST_F(BlameTest, APausedIngestIsOneEventWithTheOutputsCount) {
+  for (const int seconds : {2, 3, 4, 5}) {
+    const size_t before = show.step().incidents.size();
+    camera().frames = 0;
+    show.step(seconds);
+    camera().frames = 60 * seconds;
+    camera().worst_age = 1s * seconds;
+    show.step();
+    camera() = MadeUpShow::made_up_agent(0).cameras[0];
+    show.miss(desk(), {"stage-0", GapReason::late, 111}, 1s * seconds + 900ms);
+    const Overview overview = show.step(60);
+    ASSERT_EQ(overview.incidents.size(), before + 1) << seconds;
+    EXPECT_THAT(overview.incidents[0].hits, ElementsAre(FieldsAre("desk", 111, 1s * seconds + 900ms)));
+  }
+}
+
+TEST_F(BlameTest, AnEncoderThatIsBackWithinOneReportStillHasAnEvent) {
+  const Freeze freeze = show.miss(desk(), {"stage-0", GapReason::source_ended}, 700ms);
+  const Overview overview = show.step(60);
+  ASSERT_EQ(overview.incidents.size(), 1U);
+  EXPECT_EQ(overview.incidents[0].what, "stage-0 sent no frames for a moment");
+  EXPECT_EQ(std::pair(overview.incidents[0].began, overview.incidents[0].until), std::pair(freeze.from, freeze.to));
+  EXPECT_THAT(overview.incidents[0].hits, ElementsAre(FieldsAre("desk", 0, 700ms)));
+}
+
+TEST_F(BlameTest, TheTimeBetweenTwoTakesIsNoEvent) {
+  const std::vector<CameraReport> cameras = show.agents[0].cameras;
+  show.agents[0].cameras.erase(show.agents[0].cameras.begin());
+  show.agents[0].closed = {{"stage-0", 0s, true}};
+  Freeze& freeze = show.miss(desk(), {"stage-0", GapReason::source_ended}, 0s);
+  show.step(20);
+  show.agents[0].cameras = cameras;
+  show.agents[0].closed.clear();
+  freeze.to = show.time_of_day();
+  EXPECT_THAT(show.step(60).incidents, IsEmpty());
+}
+
+TEST_F(BlameTest, MachinesThatFallSilentInTurnHaveAnEventEach) {
+  for (AgentReport& agent : show.agents) {
+    agent.silence = 1ms;
+    show.step(8);
+  }
+  EXPECT_EQ(show.step().problems.size(), 1U);
+  for (uint64_t place = 0; place < 3; ++place) {
+    show.agents[place].silence = 0ns;
+    show.miss(desk(), {show.agents[place].cameras[0].name, GapReason::late, 100 + place}, 25s - 8s * place);
+  }
+  const Overview overview = show.step(60);
+  ASSERT_EQ(overview.incidents.size(), 3U);
+  for (int place = 0; place < 3; ++place) {
+    const Incident& incident = overview.incidents[2 - place];
+    EXPECT_THAT(incident.what, HasSubstr(fmt::format("pc-{} has been silent", place)));
+    EXPECT_EQ(incident.until - incident.began, 25s - 8s * place);
+    EXPECT_THAT(incident.hits, ElementsAre(FieldsAre("desk", 100 + place, 25s - 8s * place)));
+  }
+}
+
+TEST_F(BlameTest, TheNodeThatCostsTheMajorityHasAnEventAndNeitherIsBlamedForALaterFreeze) {
+  show.dead_node = "node2";
+  show.step(18);
+  const std::vector<NodeReport> nodes = show.nodes;
+  show.nodes.pop_back();
+  show.nodes[0].view.conductor.clear();
+  show.step(20);
+  show.miss(desk(), {"stage-0", GapReason::late, 30}, 500ms);
+  show.step(10);
+  show.nodes = nodes;
+  show.dead_node.clear();
+  std::map<std::string, Incident> events;
+  for (const Incident& incident : show.step(60).incidents) events[incident.cause + incident.names.at(0)] = incident;
+  ASSERT_EQ(events.size(), 4U);
+  EXPECT_EQ(events["node_downnode2"].until - events["node_downnode2"].began, 48s);
+  EXPECT_EQ(events["node_downnode3"].until - events["node_downnode3"].began, 30s);
+  EXPECT_THAT(events["missed_framesstage-0"].hits, ElementsAre(FieldsAre("desk", 30, 500ms)));
+}
+
+TEST_F(BlameTest, ARecordingIsHitOnlyWhereItHasAHoleHoweverLateItLearnsOfIt) {
+  show.add_output("iso").complete = true;
+  const auto fall_silent = [&] {
+    show.agents[0].silence = 1ms;
+    show.step(8);
+    show.agents[0].silence = 0ns;
+  };
+  fall_silent();
+  const Freeze hole{1, "stage-1", show.time_of_day() - 8s, show.time_of_day(), 480};
+  show.step(60);
+  fall_silent();
+  show.outputs[1].gaps = {{"stage-1", GapReason::unsynced, 90, 90}};
+  show.outputs[1].freezes = {hole};
+  const Overview overview = show.step(60);
+  ASSERT_EQ(overview.incidents.size(), 2U);
+  EXPECT_THAT(overview.incidents[0].hits, ElementsAre(FieldsAre("desk", 0, 0s)));
+  EXPECT_THAT(overview.incidents[1].hits, ElementsAre(FieldsAre("iso", 480, 8s), FieldsAre("desk", 0, 0s)));
+}
+
+TEST_F(BlameTest, ACameraAndItsSoundShareAnEvent) {
+  show.agents[0].cameras.push_back(camera());
+  show.agents[0].cameras.back().name = "stage-0.audio";
+  show.step(5);
+  camera().frames = show.agents[0].cameras.back().frames = 0;
+  const Overview overview = show.step(10);
+  ASSERT_EQ(overview.incidents.size(), 1U);
+  EXPECT_THAT(overview.incidents[0].names, ElementsAre("stage-0", "stage-0.audio"));
+}
+
+TEST_F(BlameTest, AnEncoderThatBufferedAndHasStoppedDoesNotMakeTheDelayTooShort) {
+  camera().worst_age = camera().usual_age = 2s;
+  show.step(5);
+  show.miss(desk(), {"stage-0", GapReason::late, 300}, 5s);
+  show.agents[0].cameras.erase(show.agents[0].cameras.begin());
+  show.agents[0].closed = {{"stage-0", 0s, true}};
+  for (int second = 0; second < 12; ++second) EXPECT_THAT(show.step().problems, IsEmpty());
+}
+
+TEST_F(BlameTest, ARecorderGivesWayOnlyToLiveOutputsThatExist) {
+  OutputReport& recorder = show.add_output("iso");
+  recorder.complete = recorder.process.links[0].yielded = true;
+  recorder.last_instant = show.cluster_now() - 20s;
+  EXPECT_THAT(show.step().problems, ElementsAre(says("iso has given way to live outputs on node1")));
+  desk().process.goodbye = true;
+  EXPECT_THAT(show.step().problems, IsEmpty());
+}
+
+TEST_F(BlameTest, AMachineIsNamedIfMostOfItsEncodersBuffer) {
+  for (CameraReport& each : std::span(show.agents[0].cameras).first(3)) each.worst_age = each.usual_age = 2s;
+  const Overview overview = show.step(5);
+  ASSERT_THAT(overview.problems, ElementsAre(says("buffers 2 s on pc-0")));
+  EXPECT_TRUE(overview.problems[0].concerns.contains({Subject::machine, "pc-0"}));
+}
+
+}  // namespace
+}  // namespace framealign
