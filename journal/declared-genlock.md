@@ -125,6 +125,11 @@ Where queues leave a clock over 2 ms unsure, a frame may not fit its tick. It th
 `scripts/conformance clients --seed 59971` still splits about 40 exposures of a machine that is cut off, from soon after a spare takes over from another. Only two of every twelve ticks at 120 fps differ.
 So we suspect a Sharing entry at short notice, which lets those ticks join another family's. We have not confirmed it.
 
+## A loner that outvoted a pair
+
+A camera's credence was its odds of following the house, over the best odds in its family. Against a house at 25 fps, a camera at 120 fps can match only one phase in 1.7 ms, and one at 30 fps one in 6.7 ms.
+So a free-running 30 that matched by chance had better odds than a genlocked pair could reach, discredited it, and took its beat (`one-chance-match-outvotes-a-pair.toml`). A pair that meets the house now keeps its credence.
+
 ## What no stamp can decide
 
 Three cameras keep step, and so does a pair 3 ms earlier. The stamps are the same whichever party is on the house signal. The guess follows the three, and splits the pair if that is the genlocked one. Declarations serve either (`Twins` in tests/beat).

@@ -82,7 +82,9 @@ void weigh_by_house(std::vector<Camera>& cameras, std::span<const Camera> strang
   std::vector<Camera*> vouched;
   for (Camera& camera : cameras) (is_vouched_for(camera, cameras) ? vouched : loners).push_back(&camera);
   if (vouched.size() >= kPlainParty && best < kStrongOdds) return;
-  if (vouched.size() <= 2) loners.insert(loners.end(), vouched.begin(), vouched.end());
+  // A pair that meets the house is not discredited by a loner whose rate merely lets it match more sharply.
+  if (vouched.size() <= 2 && !std::ranges::any_of(vouched, &Camera::meets_house))
+    loners.insert(loners.end(), vouched.begin(), vouched.end());
   for (Camera* camera : loners) camera->credence = std::pow(camera->house_odds / best, 2);
 }
 
