@@ -16,6 +16,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [Two hops in a cloud](two-hops-in-a-cloud.md) | Ration probes to the conductor, and move the line only as far as coasting allows |
 | [Jitter or a queue](jitter-or-a-queue.md) | Put the doubt that jitter leaves into the bound, and refuse only what looks like a one-way queue |
 | [Busy hosts](clocks-on-busy-hosts.md) | Certify any hard bound that fits a window, and let needy clocks share the conductor's spare answers |
+| [Crystals](crystals.md) | Measure each node's own clock, so that handovers do not add up their doubts |
 | [Elections](elections-off-the-frame-path.md) | A lease with no disk, and a conductor that decides nothing about any frame |
 | [Blank disks](a-blank-disk-does-not-vote.md) | They vote once a majority has admitted them, or while every seat is present |
 | [Handovers](eras-and-handovers.md) | Continue the time with an announced allowance, and branch when that grows too large |

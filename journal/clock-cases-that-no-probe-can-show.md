@@ -67,3 +67,7 @@ takes three seconds of probes. Those moments are then withdrawn, for any frame t
 
 **A distant agent that starts behind a steady one-way queue** sees just what it would on a longer path. `Twins` builds that pair too: the stamps are equal, and a clock that learns its round trip is certified 6 ms wrong.
 One that is told its round trip does not lock. So `check` fails a distant machine with no `declared_round_trip_ms`. Status does not warn of it, since the learned figure is nearly always right.
+
+A review found three holes in that. Nodes ignored the setting, and `check` did not ask them for it. Such frames were called `measured`, and are now `declared`.
+And a near machine that shared a distant site's settings took its least round trip for the idle one at once, through any queue. It now drops a declaration that its round trips disprove.
+We did not refuse to lock without the setting, which would take every distant site that works today off the air at an upgrade.

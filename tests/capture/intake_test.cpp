@@ -134,6 +134,14 @@ TEST_F(IntakeTest, AnchoredFramesAreMeasuredUnlessTheirEncoderSaysLess) {
   EXPECT_EQ(logs.entries.back().basis, Basis::declared);
 }
 
+TEST_F(IntakeTest, FramesAreNotCalledMeasuredIfTheirClockRestsOnADeclaration) {
+  clock.is_declared = true;
+  start_granted();
+  play(kGop);
+  EXPECT_EQ(count(EntryKind::aligned), kGop);
+  EXPECT_EQ(logs.entries.back().basis, Basis::declared);
+}
+
 TEST_F(IntakeTest, ADeclaredDelayIsNeverCalledMeasured) {
   anchored = false;
   camera.declared_delay = buffering;

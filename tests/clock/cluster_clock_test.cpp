@@ -30,12 +30,14 @@ struct TimeNode {
   sim::Process& process;
   std::optional<Timebase> own;
   UsedTime used;
-  ProbeServer server{process};
+  ProbeServer server{process, process.random()};
   std::unique_ptr<ClusterClock> clock;
   std::unique_ptr<DatagramSocket> socket;
 };
 
 struct Clocks : testing::Test {
+  explicit Clocks(uint64_t seed = 1) : world(seed) {}
+
   void SetUp() override {
     for (const double drift : {-190.0, 40.0, 170.0}) add_node(drift);
     lead(0, Timebase::begin_era(1, 1, nodes[0].process.now(), kEraStart));
@@ -90,6 +92,11 @@ struct Clocks : testing::Test {
   std::unique_ptr<ClusterClock> clock;
 };
 
+struct SeededClocks : testing::WithParamInterface<uint64_t>, Clocks {
+  SeededClocks() : Clocks(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededClocks, testing::Range<uint64_t>(1, 21));
+
 TEST_F(Clocks, LocksOnTheFirstAnswerAndThenProbesSlowly) {
   start();
   EXPECT_FALSE(clock->at(process.now()));
@@ -141,6 +148,22 @@ TEST_F(Clocks, ADistantClockSaysSoIfItHadToLearnItsRoundTrip) {
   world.run_for(10s);
   EXPECT_TRUE(certified());
   EXPECT_EQ(clock->report().problem, "");
+}
+
+TEST_F(Clocks, AReadingSaysWhetherItRestsOnADeclaration) {
+  start({.declared_asymmetry = 2ms});
+  world.run_for(10s);
+  EXPECT_FALSE(clock->at(process.now())->is_declared);
+  machine.up.delay = machine.down.delay = 20ms;
+  start({.declared_asymmetry = 2ms});
+  world.run_for(10s);
+  EXPECT_TRUE(clock->at(process.now())->is_declared);
+}
+
+TEST_F(Clocks, AnotherSitesDeclaredRoundTripDoesNotMakeAQueuePassForDistance) {
+  machine.up.congestion = {.floor = 12ms, .queue = 20ms};
+  start({.declared_asymmetry = 1ms, .declared_round_trip = 60ms});
+  EXPECT_FALSE(world.run_until([&] { return certified(); }, 20s));
 }
 
 TEST_F(Clocks, TimesMomentsLongPastAndBeforeTheFirstAnswer) {
@@ -242,6 +265,31 @@ TEST_F(Clocks, StaysLockedThroughARoughBranchBehindAQueue) {
   world.run_for(2200ms);
   expect_locked_for(4s);
   EXPECT_EQ(clock->at(process.now())->era, 2U);
+}
+
+TEST_P(SeededClocks, HandoversDoNotAddUpTheDoubtAboutTheRate) {
+  for (TimeNode& node : nodes) node.computer.up.delay = node.computer.down.delay = 400us;
+  start();
+  world.run_for(60s);
+  const double settled = clock->timebase(process.now())->rate_bound;
+  for (int handover = 0; handover < 8; ++handover) {
+    TimeNode& old = nodes[leader];
+    hand_over_to((leader + 1) % nodes.size());
+    old.own.reset();
+    world.run_for(1s);
+    EXPECT_LT(clock->timebase(process.now())->rate_bound, 1.5 * settled);
+    expect_locked_for(5s);
+  }
+}
+
+TEST_F(Clocks, WhatWasKnownOfACrystalDoesNotOutliveAStepOfIt) {
+  start();
+  world.run_for(30s);
+  nodes[1].computer.clock.jump(5ms);
+  world.run_for(4s);
+  hand_over_to(1);
+  nodes[0].own.reset();
+  expect_locked_for(10s);
 }
 
 // Followers take the announcement for a hard limit, so an estimate of the doubt will not do.
@@ -393,7 +441,7 @@ TEST_F(Clocks, ADeclaredAsymmetryKeepsARemoteSiteLockedThroughAHandover) {
 }
 
 // A known issue: on over half of all seeds its bound passes the limit, after about five handovers.
-TEST_F(Clocks, DISABLED_ARemoteSiteStaysLockedThroughHandoversBetweenSeatsAMillisecondApart) {
+TEST_P(SeededClocks, ARemoteSiteStaysLockedThroughHandoversBetweenSeatsAMillisecondApart) {
   for (TimeNode& node : nodes) node.computer.up.delay = node.computer.down.delay = 400us;
   machine.up.delay = machine.down.delay = 20ms;
   start({.declared_asymmetry = 3ms});
@@ -751,7 +799,7 @@ TEST_F(Clocks, ADistantOutputDoesNotComplainOfItsRoundTrip) {
 }
 
 // A known issue: on one seed in seven the past is up to 0.04 ms wider than this allows.
-TEST_F(Clocks, DISABLED_AYoungClockTimesThePastAsTightlyAsThePresent) {
+TEST_P(SeededClocks, AYoungClockTimesThePastAsTightlyAsThePresent) {
   machine.up.delay = machine.down.delay = 20ms;
   start({.declared_asymmetry = 3ms});
   ASSERT_TRUE(world.run_until([&] { return certified(); }, 5s));

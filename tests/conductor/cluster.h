@@ -31,6 +31,7 @@ class TestNode {
   uint32_t stored_era = 0;  // what its disk says at the next start
   ClusterTime stored_time{};
   std::optional<Duration> declared_asymmetry;
+  std::optional<Duration> declared_round_trip;
   std::optional<Address> advertise;  // instead of its own
   conductor::Succession succession;
   std::vector<Member> replaced_seats;

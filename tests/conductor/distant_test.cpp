@@ -1,4 +1,5 @@
 #include "conductor/cluster.h"
+#include "time/clock/assumed_round_trip.h"
 
 namespace framealign::test {
 namespace {
@@ -42,6 +43,28 @@ TEST_P(DistantNodes, AllGetTheTimeInTheFirstEra) {
   start_with_distant({0, 1, 2});
   expect_restarts_in_turn_to_keep_the_time();
   EXPECT_TRUE((*leader())->view().skips.items.empty());
+}
+
+TEST_P(DistantNodes, BehindASteadyQueueOneSaysWhatItAssumesOrGoesByItsDeclaredRoundTrip) {
+  start_with_distant({});
+  ASSERT_TRUE(all_get_ready());
+  TestNode& far = follower();
+  far.computer.down.delay = 20ms;
+  far.computer.up.delay = 20ms + 12ms;
+  const auto report_after_restart = [&] {
+    far.kill();
+    far.start(seats);
+    world.run_for(15s);
+    return far->clock_report();
+  };
+  EXPECT_EQ(report_after_restart().problem, kRoundTripIsAssumed);
+
+  far.declared_round_trip = 40ms;
+  EXPECT_FALSE(report_after_restart().certified);
+  far.computer.up.delay = 20ms;
+  run_for(5s);
+  EXPECT_TRUE(far->clock_report().certified);
+  EXPECT_EQ(far->clock_report().problem, "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DistantNodes, testing::Range<uint64_t>(1, 19));

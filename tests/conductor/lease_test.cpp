@@ -60,7 +60,6 @@ class Lease : public Cluster {
     EXPECT_EQ((*leader())->view().era, era);
     EXPECT_EQ(witness_uncertified, 0s);
   }
-  void expect_no_jump_when_only_the_conductor_meets_a_promoted_node();
   void expect_three_eras_from_promotions_after(Duration cut);
 };
 
@@ -220,7 +219,7 @@ TEST_P(Lease, AMajorityDoesNotContinueAnEraThatAPromotedNodeMayStillLead) {
   EXPECT_EQ(eras.count(promoted->now()->era), 1U);
 }
 
-void Lease::expect_no_jump_when_only_the_conductor_meets_a_promoted_node() {
+TEST_P(Lease, SeatsThatOnlyHearOfAMistakenPromotionKeepTheirTime) {
   settle(5);
   witness_process->kill();
   TestNode& conductor = *leader();
@@ -237,15 +236,6 @@ void Lease::expect_no_jump_when_only_the_conductor_meets_a_promoted_node() {
   const ClusterTime before = promoted->now()->estimate;
   world.run_for(10s);
   for (const TestNode& node : nodes) EXPECT_LT(node->now()->estimate, before + 10s + 100ms) << node.name;
-}
-
-TEST_P(Lease, SeatsThatOnlyHearOfAMistakenPromotionKeepTheirTime) {
-  if (GetParam() == 21) GTEST_SKIP() << "a known issue, which the next test shows";
-  expect_no_jump_when_only_the_conductor_meets_a_promoted_node();
-}
-
-TEST_P(Lease, DISABLED_SeatsThatOnlyHearOfAMistakenPromotionKeepTheirTimeOnEverySeed) {
-  expect_no_jump_when_only_the_conductor_meets_a_promoted_node();
 }
 
 void Lease::expect_three_eras_from_promotions_after(Duration cut) {

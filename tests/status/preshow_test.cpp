@@ -167,6 +167,12 @@ TEST(Preshow, ADistantMachineMustDeclareItsRoundTrip) {
   EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("set declared_round_trip_ms")));
 }
 
+TEST(Preshow, ADistantNodeMustDeclareItsRoundTrip) {
+  MadeUpShow show;
+  show.nodes[1].clock.problem = kRoundTripIsAssumed;
+  EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("set declared_round_trip_ms")));
+}
+
 TEST(Preshow, AsksForADeclarationWhereTheGuessIsInDoubt) {
   MadeUpShow show;
   show.agents[0].cameras[1].genlock_finding = GenlockFinding::in_doubt;

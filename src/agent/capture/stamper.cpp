@@ -61,7 +61,8 @@ void Stamper::stamp_by(ClockReading reading, EntryHeader& header, CaptureTime ca
   header.capture = std::max({reading.estimate, capture.known() ? ClusterTime{} : last_instant_, ClusterTime(1ns)});
   header.bound_us = to_us(bound + capture.assumed_away);
   const bool is_assumed = capture.basis == Basis::assumed;
-  header.basis = reading.certified && (chosen || !is_assumed) ? capture.basis : Basis::none;
+  const Basis basis = reading.is_declared && capture.basis == Basis::measured ? Basis::declared : capture.basis;
+  header.basis = reading.certified && (chosen || !is_assumed) ? basis : Basis::none;
 
   if (chosen) {
     header.kind = is_assumed ? EntryKind::unsynced : EntryKind::aligned;

@@ -120,6 +120,7 @@ Result<NodeSetup> plan_node(const Settings& settings) {
   options.memory_bytes = node.memory_mb ? *node.memory_mb << kMegabyteBits : usable_memory_bytes() / 2;
   options.probe_dscp = settings.clock.probe_dscp;
   if (const auto declared = settings.clock.declared_asymmetry_ms) options.declared_asymmetry = from_ms(*declared);
+  if (const auto idle = settings.clock.declared_round_trip_ms) options.declared_round_trip = from_ms(*idle);
 
   plan.folder = (node.data.empty() ? state_folder() : node.data) / folder_name_for(options.name);
   plan.ring = ring_size(settings, options);

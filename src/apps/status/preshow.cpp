@@ -28,6 +28,10 @@ size_t nodes_up(const Overview& overview) {
 Finding check_nodes(const Overview& overview) {
   Finding finding{"nodes", fmt::format("{} of {} up", nodes_up(overview), overview.nodes.size())};
   add_problems(finding, overview, {Subject::cluster, Subject::node});
+  for (const NodeStatus& node : overview.nodes) {
+    if (node.clock.problem == kRoundTripIsAssumed)
+      finding.reasons.push_back(fmt::format("node {}: {}", node.name, kRoundTripIsAssumed));
+  }
   return finding;
 }
 

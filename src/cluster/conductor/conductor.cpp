@@ -591,7 +591,7 @@ class NodeConductor final : public Conductor {
   Peers peers_;
   Election election_;
   Timekeeper time_;
-  ProbeServer probe_server_{host_};
+  ProbeServer probe_server_{host_, peers_.instance()};
   ViewLinks links_;
   DayKeeper day_;
   DayMap known_day_;
@@ -630,6 +630,7 @@ Result<std::unique_ptr<Conductor>> Conductor::start(Host& host, const ConductorO
                                                     std::function<void(const View&)> on_view) {
   if (auto valid = conductor::check(options); !valid) return tl::unexpected(valid.error());
   auto clock = ClusterClock::start(host, {.declared_asymmetry = options.declared_asymmetry,
+                                          .declared_round_trip = options.declared_round_trip,
                                           .probes = {.dscp = options.probe_dscp},
                                           .own_node = options.name});
   if (!clock) return tl::unexpected(clock.error());

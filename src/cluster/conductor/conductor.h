@@ -20,8 +20,9 @@ struct ConductorOptions {
   std::vector<Member> seats;  // the 1, 3 or 5 voters; a node that is not among them just joins
   uint8_t probe_dscp = kProbeDscp;
   std::optional<Duration> declared_asymmetry;  // of its paths to other nodes
-  DayMap day;                                  // from this node's disk
-  std::vector<Member> members;                 // as its disk remembers them
+  std::optional<Duration> declared_round_trip;
+  DayMap day;                   // from this node's disk
+  std::vector<Member> members;  // as its disk remembers them
   ClusterTime members_as_of{};
   conductor::Succession succession;    // from this node's disk
   std::vector<Member> replaced_seats;  // the same

@@ -46,6 +46,7 @@ class ClusterNode final : public Node {
                                       .seats = options_.seats,
                                       .probe_dscp = options_.probe_dscp,
                                       .declared_asymmetry = options_.declared_asymmetry,
+                                      .declared_round_trip = options_.declared_round_trip,
                                       .day = {facts_.get().day, facts_.get().day_lines},
                                       .members = facts_.get().members_with_racks(),
                                       .members_as_of = facts_.get().members_as_of,

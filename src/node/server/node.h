@@ -24,6 +24,7 @@ struct NodeOptions {
   size_t memory_bytes = size_t{8} << 30;
   uint8_t probe_dscp = kProbeDscp;
   std::optional<Duration> declared_asymmetry;
+  std::optional<Duration> declared_round_trip;
   RingOwner ring_owner;
   Capacity capacity;  // only reported
   std::string rack;

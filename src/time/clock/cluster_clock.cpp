@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "time/clock/assumed_round_trip.h"
+#include "time/clock/crystals.h"
 #include "time/clock/estimator.h"
 #include "time/clock/former_era.h"
 #include "time/clock/node_picker.h"
@@ -19,7 +20,6 @@ using timing::RoundTrip;
 
 constexpr Duration kLongestRoundTrip = 5s;
 constexpr Duration kLongestNodeBound = 1s;
-constexpr Duration kStampError = 1ms;
 constexpr Duration kOverdue = 3s;
 constexpr Duration kSecondOpinion = 120ms;
 constexpr Duration kLockWithin = 15s;
@@ -88,6 +88,7 @@ class ProbingClock final : public ClusterClock {
     if (heeds_former_line()) reading = former_line_->sharpen(reading, allowance, time);
     if (former_) reading = former_->amend(reading, time);
     reading.certified &= time > woke_;
+    reading.is_declared = rests_on_declaration();
     return reading;
   }
 
@@ -95,7 +96,8 @@ class ProbingClock final : public ClusterClock {
     if (!former_ || has_slept() || time <= woke_) return {};
     const FormerEra* former = era == lineage_.era ? &*former_ : former_->earlier.get();
     if (former == nullptr || !former->change.jumps || former->change.former_era >= era) return {};
-    const ClockReading reading = former->at(time);
+    ClockReading reading = former->at(time);
+    reading.is_declared = rests_on_declaration();
     if (reading.certified) return reading;
     // An era that this clock never locked to may not yet have taken over from one that it did.
     return era == lineage_.era && time < former->earlier_ends() ? before_jump(reading.era, time) : std::nullopt;
@@ -172,10 +174,10 @@ class ProbingClock final : public ClusterClock {
 
   // A steady one-way queue that was there from the start looks just like a longer path.
   bool has_learned_a_long_round_trip() const {
-    const std::optional<double> idle = estimator_->idle_round_trip().value();
-    return options_.declared_asymmetry && !options_.declared_round_trip && options_.own_node.empty() &&
-           idle > 2 * timing::kWidestBound;
+    return rests_on_declaration() && !estimator_->idle_round_trip().is_declared();
   }
+
+  bool rests_on_declaration() const { return estimator_ && estimator_->least_delay() > 0; }
 
   const Skip& last_skip() const { return skips_.back(); }
 
@@ -222,6 +224,7 @@ class ProbingClock final : public ClusterClock {
     sent_.clear();
     used_ = newest_used();
     former_.reset();
+    crystals_.forget();
     drop_estimator();
   }
 
@@ -251,8 +254,8 @@ class ProbingClock final : public ClusterClock {
     const UsedTime used = newest_used();
     std::vector<std::byte> bytes = wire::encode(TimeProbe{
         .nonce = ++nonce_, .era = used.era, .used = used.time, .skip = skip_to_tell(), .jumped_era = jumped_era()});
-    // The reply is no longer than the probe, and its last field is of use only for a ration.
-    bytes.resize(wire::encoded_size(TimeReply{}) - (picker_.is_rationed(probe.node) ? 0 : sizeof TimeReply::load));
+    // The reply is no longer than the probe, and an output can do without crystals.
+    bytes.resize(wire::encoded_size(TimeReply{}) + (options_.coarse ? 0 : wire::encoded_size(CrystalStamps{})));
     probe.nonce = nonce_;
     probe.time = host_.now();
     socket_->send(probe.node, bytes);
@@ -285,8 +288,11 @@ class ProbingClock final : public ClusterClock {
     const uint64_t index = reply->nonce - sent_.front().nonce;
     if (index >= sent_.size() || std::exchange(sent_[index].answered, true)) return;
     picker_.on_any_reply(sent_[index].node);
-    if (sent_[index].is_roll_call || !is_plausible(*reply)) return;
     if (host_.now() - sent_[index].time > kLongestRoundTrip) return;  // it waited through a pause of ours
+    RoundTrip trip{sent_[index].time, reply->received, reply->sent, datagram.received, reply->bound};
+    if (trip.returned < trip.sent) return;
+    const std::optional<CrystalStamps> stamps = measure_crystal(datagram.bytes, trip);
+    if (sent_[index].is_roll_call || !is_plausible(*reply)) return;
 
     // Only a conductor with no memory of this era's start can be behind a view for so long. Its era must end.
     const bool behind_view = reply->lineage.era == view_era_ && reply->lineage.epoch < view_epoch_;
@@ -294,8 +300,7 @@ class ProbingClock final : public ClusterClock {
       end_era(view_era_);
     }
 
-    RoundTrip trip{sent_[index].time, reply->received, reply->sent, datagram.received, reply->bound};
-    if (trip.returned < trip.sent || trip.delay() < -kStampError) return;
+    if (trip.delay() < -timing::kStampError) return;
     if (refuses_second_beginning(reply->lineage, trip) || !adopt(reply->lineage, trip)) return;
     trip.on_usual_path = picker_.on_answer(sent_[index].node, trip.delay() + 2 * trip.node_bound, reply->bound == 0ns);
     // A node that is out of touch says so by its allowance.
@@ -308,10 +313,28 @@ class ProbingClock final : public ClusterClock {
     if (trip.on_usual_path) note_touch(reply->lineage);
     least_round_trip_ = std::min(least_round_trip_, trip.delay());
     if (estimator_ && reply->bound == 0ns) picker_.on_conductors_load(reply->load.value, estimator_->bound_to_mend());
-    if (estimator_) return estimator_->add(trip);
+    if (estimator_) {
+      if (stamps) recall_crystal(*stamps, trip);
+      return estimator_->add(trip);
+    }
     estimator_.emplace(options_.declared_asymmetry, trip, idle_round_trip_);
     if (first_answer_ == MachineTime::min()) first_answer_ = last_answer_;
     round_trip_ = trip.delay();
+  }
+
+  // A first lock that rested on memory alone would soon lapse, and only put off a conductor that should give way.
+  void recall_crystal(const CrystalStamps& stamps, const RoundTrip& trip) {
+    if (!has_locked_ && !is_certified(trip.returned)) return;
+    heed_changes_of_own_clock();
+    if (const auto inference = crystals_.infer(stamps, trip)) estimator_->narrow(*inference);
+  }
+
+  std::optional<CrystalStamps> measure_crystal(ByteView reply, const RoundTrip& trip) {
+    const size_t start = std::min(wire::encoded_size(TimeReply{}), reply.size());
+    const auto stamps = wire::decode<CrystalStamps>(reply.subspan(start));
+    if (!stamps || !timing::is_plausible(*stamps, trip)) return {};
+    crystals_.add(*stamps, trip, (estimator_ ? estimator_->idle_round_trip() : idle_round_trip_).value());
+    return *stamps;
   }
 
   // A seat with no memory may begin our era again, on a line that owes nothing to ours. An agent's probes end that era.
@@ -406,14 +429,24 @@ class ProbingClock final : public ClusterClock {
     const bool began_below = reading && reading->certified && reading->era > stamped_.era &&
                              stamped_.time > reading->latest() + timing::kNearBranch;
     if (began_below && !options_.coarse) end_era(reading->era);
+    heed_changes_of_own_clock();
     count_rare_paths();
     if (probing_) log_changes();
   }
 
-  void count_rare_paths() {
+  void heed_changes_of_own_clock() {
     const Estimator::Counts before = std::exchange(counted_, estimator_->counts());
-    if (counted_.clock_steps > before.clock_steps) host_.count("clock_step");
-    if (counted_.sudden_rate_changes > before.sudden_rate_changes) host_.count("clock_sudden_rate_change");
+    if (counted_.clock_steps > before.clock_steps) {
+      host_.count("clock_step");
+      crystals_.forget();
+    }
+    if (counted_.sudden_rate_changes > before.sudden_rate_changes) {
+      host_.count("clock_sudden_rate_change");
+      crystals_.allow_for_sudden_rate_change();
+    }
+  }
+
+  void count_rare_paths() {
     const Estimator::Support support = estimator_->support();
     if (support == std::exchange(support_, support)) return;
     if (support == Estimator::Support::steady_floors) host_.count("clock_on_steady_floors");
@@ -471,6 +504,7 @@ class ProbingClock final : public ClusterClock {
 
   Lineage lineage_;
   std::optional<Estimator> estimator_;
+  timing::Crystals crystals_{options_.declared_asymmetry};
   std::optional<timing::FormerLine> former_line_;
   std::optional<FormerEra> former_;
   Duration era_allowance_ = kMostOutOfTouch;                             // for being out of touch

@@ -14,7 +14,6 @@ namespace framealign {
 
 // Expedited forwarding, the class in which broadcast networks already carry their clocks.
 inline constexpr uint8_t kProbeDscp = 46;
-inline constexpr Duration kShortestSleep = 10ms;  // of a machine, that can be told from noise
 
 inline constexpr std::string_view kOnlyOneNodeAnswers =
     "only one node answers its clock probes, so that node's failure would take it off air; let UDP reach every node's "
@@ -38,13 +37,16 @@ struct ClockReading {
   Duration spare_before{};
   Duration spare_after{};
   Duration extra_allowance{};  // the part of `bound` that is owed to recent handovers, or to being out of touch
+  bool is_declared = false;    // `bound` holds only if what was declared of the path is true
 
   ClusterTime earliest() const { return estimate - bound + spare_before; }
   ClusterTime latest() const { return estimate + bound - spare_after; }
   // The least interval that holds the time. Its middle is a worse guess than `estimate` while one direction is queued.
   ClockReading narrowed() const {
     const Duration half = (latest() - earliest() + 1ns) / 2;
-    return {earliest() + half, half, era, certified, change};
+    ClockReading reading{earliest() + half, half, era, certified, change};
+    reading.is_declared = is_declared;
+    return reading;
   }
   uint32_t era_at(ClusterTime instant) const {
     return !change.jumps && instant < change.from ? change.former_era : era;

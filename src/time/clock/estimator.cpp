@@ -9,7 +9,7 @@ using Outcome = OffsetRange::Outcome;
 
 constexpr double kCleanRoundTrip = 2 * kMs;
 
-constexpr double kIdleSlack = 100 * kUs;
+constexpr double kLeastNews = 20 * kUs;
 constexpr double kComfortableExcess = 300 * kUs;
 
 constexpr double kLongestSilence = to_seconds(kLongestCoast);
@@ -75,6 +75,22 @@ void Estimator::add(const RoundTrip& trip) {
   tight_when_heard_ = history_.current().measured.error < kWidestBound;
 }
 
+// One that disagrees with this estimator's own answers is left out, and they decide.
+void Estimator::narrow(const Inference& inference) {
+  const double time = seconds_at(inference.machine);
+  advance(time);
+  const Span offset =
+      Span{}.shifted(to_seconds(inference.cluster - cluster_time(inference.machine, 0))).widened(inference.bound);
+  for (OffsetRange* range : {&measured_, &witnessed_}) {
+    if (!range->offset().meets(offset) || !range->rate().meets(inference.rate)) return;
+    range->narrow_rate(inference.rate);
+    for (const Direction direction : kDirections) {
+      if (offset.most[direction] < range->offset().most[direction] - kLeastNews)
+        range->narrow(direction, {time, offset.most[direction]});
+    }
+  }
+}
+
 // A distant site's bound starts near the limit, so it has no time to wait for a lucky probe.
 bool Estimator::calm() const {
   if (!declared_asymmetry_ || !idle_round_trip_.value()) return calm_;
@@ -107,11 +123,9 @@ bool Estimator::measure(const Sample& sample) {
   return true;
 }
 
-// What a declared asymmetry says that each direction takes at least.
 double Estimator::least_delay() const {
   const std::optional<double> idle = idle_round_trip_.value();
-  if (!idle || !declared_asymmetry_) return 0;
-  return std::max(0.0, (*idle - to_seconds(*declared_asymmetry_)) / 2 - kIdleSlack);
+  return idle ? least_delay_of(*idle, declared_asymmetry_) : 0;
 }
 
 // A round trip that is shorter than the idle one shows that every limit so far was tightened too much.

@@ -14,6 +14,8 @@
 
 namespace framealign::timing {
 
+inline constexpr Duration kStampError = 1ms;
+
 struct RoundTrip {
   MachineTime sent{};
   ClusterTime received{};
@@ -24,6 +26,14 @@ struct RoundTrip {
   bool in_touch = true;       // the node hears a conductor
 
   Duration delay() const { return (returned - sent) - (answered - received); }
+};
+
+// Hard limits on cluster time at one moment, from round trips that the estimator has not had.
+struct Inference {
+  MachineTime machine{};
+  ClusterTime cluster{};
+  double bound = 0;
+  Span rate;
 };
 
 struct Estimate {
@@ -55,6 +65,7 @@ class Estimator {
                              IdleRoundTrip idle_round_trip);
 
   void add(const RoundTrip& trip);
+  void narrow(const Inference& inference);
   void end_second(MachineTime now);  // call about once a second
   void allow_for_handover(Duration jump, double rate_jump, double steady_rate_jump);
 
@@ -72,6 +83,7 @@ class Estimator {
   // Whether a queue in the last second put off learning the idle round trip, which a distant site needs to lock.
   bool held_up() const { return held_up_; }
   const IdleRoundTrip& idle_round_trip() const { return idle_round_trip_; }
+  double least_delay() const;  // of each direction, by the declarations alone
   Support support() const { return support_; }
   const Counts& counts() const { return counts_; }
 
@@ -82,7 +94,6 @@ class Estimator {
   ClusterTime cluster_time(MachineTime time, double offset) const;
   void advance(double now);
   Known known() const;
-  double least_delay() const;
   bool learns_idle_round_trip() const { return declared_asymmetry_ && !idle_round_trip_.value(); }
   void note_round_trip(double round_trip);
   bool measure(const Sample& sample);

@@ -92,6 +92,11 @@ Fix::Value FixHistory::at(double moment) const {
     if (fix->withdrawn || fix->time > moment + kHindsightSeconds) break;
     consider(*fix);
   }
+  // The next fix may have learned nothing, and its bound has then grown on the way there and on the way back.
+  if (best.tight() && next != past_.begin()) {
+    const Fix::Value then = std::prev(next)->at(moment);
+    if (then.tight() && then.bound + std::abs(then.offset - best.offset) < best.bound) return then;
+  }
   // A paused process makes no fixes, so its last one coasts, unless the answers after the pause speak against it.
   if (!best.tight() && next != past_.begin() && !next->withdrawn && next->time - moment > kCoastsBack) {
     const Fix& before = *std::prev(next);

@@ -49,10 +49,11 @@ Holdover::Rate Holdover::measure_rate(const OffsetRange& range) {
 
   const Point start = earlier_.front().anchor;
   const double baseline = anchor_.time - start.time;
-  if (baseline < kAnchorSpacing) return {range.rate().middle(), range.rate().half_width()};
+  const Rate by_limits{range.rate().middle(), range.rate().half_width()};
+  if (baseline < kAnchorSpacing) return by_limits;
   if (baseline >= kRateBaseline) inherited_.reset();
-  return {(anchor_.value - start.value) / baseline,
-          std::min(range.rate().half_width(), std::min(half_width, kMiddleNoise) / baseline)};
+  const Rate slope{(anchor_.value - start.value) / baseline, std::min(half_width, kMiddleNoise) / baseline};
+  return slope.error < by_limits.error ? slope : by_limits;
 }
 
 // A slope across the jump would mistake it for a rate.

@@ -10,6 +10,7 @@ constexpr size_t kLeastIdleSeconds = 3;
 constexpr double kMostSpread = 3 * kMs;
 constexpr double kMostLopsided = 1 * kMs;
 constexpr double kMostFloorMove = 1 * kMs;
+constexpr double kMostRounding = 1 * kMs;
 
 // Only a queue in one direction makes a clock wrong, and its jitter is as lopsided as its depth.
 bool looks_idle(const Second& second) {
@@ -18,6 +19,11 @@ bool looks_idle(const Second& second) {
 }
 
 }  // namespace
+
+double least_delay_of(double idle_round_trip, std::optional<Duration> declared_asymmetry) {
+  if (!declared_asymmetry) return 0;
+  return std::max(0.0, (idle_round_trip - to_seconds(*declared_asymmetry)) / 2 - kIdleSlack);
+}
 
 void IdleRoundTrip::add(double round_trip) {
   least_.insert(std::ranges::upper_bound(least_, round_trip), round_trip);
@@ -42,8 +48,12 @@ bool IdleRoundTrip::end_second(const Second& second) {
   return false;
 }
 
+bool IdleRoundTrip::is_declared() const {
+  return declared_ && (least_.empty() || least_.front() > to_seconds(*declared_) - kMostRounding);
+}
+
 std::optional<double> IdleRoundTrip::value() const {
-  if (declared_) return std::min(to_seconds(*declared_), least_.empty() ? to_seconds(*declared_) : least_.front());
+  if (is_declared()) return std::min(to_seconds(*declared_), least_.empty() ? to_seconds(*declared_) : least_.front());
   if (!doubt_) return {};
   return least_.front() - *doubt_;
 }

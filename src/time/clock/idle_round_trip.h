@@ -9,6 +9,11 @@
 
 namespace framealign::timing {
 
+inline constexpr double kIdleSlack = 100 * kUs;
+
+// What a declared asymmetry says that each direction takes at least.
+double least_delay_of(double idle_round_trip, std::optional<Duration> declared_asymmetry);
+
 // What a round trip takes when it meets no queue. With a declared asymmetry, that gives each direction's least delay.
 //
 // Jitter only adds to a delay, so the least round trips close in on it, and their spacing shows how far they may still
@@ -26,6 +31,8 @@ class IdleRoundTrip {
 
   // Errs short. Unless it was declared, empty until the path has looked idle for a few seconds.
   std::optional<double> value() const;
+  // A declaration that round trips have disproved, such as another site's, counts for nothing.
+  bool is_declared() const;
 
  private:
   std::optional<Duration> declared_;

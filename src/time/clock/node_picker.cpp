@@ -18,7 +18,8 @@ constexpr int kTellings = 4;  // a node believes the second that it gets
 constexpr Duration kTellingInterval = 150ms;
 constexpr int kSecondsToLock = 5;  // a distant site needs four
 constexpr Duration kRollCallInterval = 1500ms;
-constexpr int kSecondsToFindASpare = 8;  // five roll calls
+constexpr uint64_t kProbesPerRollCall = 16;  // in haste
+constexpr int kSecondsToFindASpare = 8;      // five roll calls
 
 }  // namespace
 
@@ -90,10 +91,15 @@ std::optional<Address> NodePicker::next() {
 
 std::optional<Address> NodePicker::next_roll_call() {
   const bool is_content = !usual_is_silent() && usual_width() < kGoodWidth;
-  if (!own_node_.empty() || nodes_.size() < 2 || !is_content || host_.now() < next_roll_call_) return {};
+  const bool is_due = host_.now() >= next_roll_call_ || probes_ >= probes_at_roll_call_ + kProbesPerRollCall;
+  if (nodes_.size() < 2 || !is_content || !is_due) return {};
   next_roll_call_ = host_.now() + kRollCallInterval;
-  auto spare = std::exchange(spare_, std::nullopt);
-  if (spare && spare != usual_ && std::ranges::count(nodes_, *spare) > 0) return spare;
+  probes_at_roll_call_ = probes_;
+  // Several silent nodes in a row must not hide the one that answers.
+  if (!std::exchange(spare_has_replied_, false)) {
+    auto spare = std::exchange(spare_, std::nullopt);
+    if (spare && spare != usual_ && std::ranges::count(nodes_, *spare) > 0) return spare;
+  }
   if (nodes_[++next_called_ % nodes_.size()] == usual_) ++next_called_;
   return nodes_[next_called_ % nodes_.size()];
 }
@@ -101,6 +107,7 @@ std::optional<Address> NodePicker::next_roll_call() {
 void NodePicker::on_any_reply(const Address& node) {
   if (node == usual_) return;
   spare_ = node;
+  spare_has_replied_ = true;
   seconds_without_spare_ = 0;
 }
 
@@ -126,6 +133,8 @@ bool NodePicker::is_better(bool is_favoured, Duration width) const {
   if (!own_node_.empty()) return is_favoured;
   if (seconds_in_vain_ >= kSecondsToLock) return true;
   if (is_favoured && (has_locked_ || width < kGoodWidth)) return width - kAboutAsGood < usual_width();
+  // An answer that was on its way must not take the clock back from a node that it has just turned to.
+  if (has_locked_ && usual_width() == Duration::max()) return false;
   // On a long path a queue is a small part of the round trip, but still keeps a clock from its first lock.
   if (!has_locked_ && width < usual_width() - kGoodWidth) return true;
   return usual_width() > kGoodWidth && width < usual_width() / 2;

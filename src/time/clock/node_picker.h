@@ -24,14 +24,14 @@ class NodePicker {
   // Empty if there is nobody to ask.
   std::optional<Address> next();
   // A node to probe as well, now and then. A clock that is content with one node would not notice that no other can
-  // hear it. The answer is not for the time, which a node that has gone wrong could spoil.
+  // hear it, nor know the next conductor's crystal. The answer is not for the time, which a node that has gone wrong
+  // could spoil.
   std::optional<Address> next_roll_call();
   void on_any_reply(const Address& node);
   bool depends_on_one_node() const;
   // `width` is how much room the answer left for the offset. It shows who `conducts` a second before a view does,
   // if views came from the node that has failed. Returns whether the node is the usual one.
   bool on_answer(const Address& node, Duration width, bool conducts);
-  bool is_rationed(const Address& node) const { return node == rationed_; }
   void on_conductors_load(uint64_t load, Duration own_bound) { ration_.adjust(host_.now(), load, own_bound); }
   // The last conductor may still lead, and hears of an era that it did not elect only from probes.
   void note_rival_era();
@@ -71,8 +71,10 @@ class NodePicker {
   uint64_t probes_at_ration_ = 0;
   uint64_t next_scouted_ = 0;
   size_t members_up_ = 0;
-  std::optional<Address> spare_;  // it has replied since the last roll call, and is not the usual one
+  std::optional<Address> spare_;    // the last node to reply that is not the usual one
+  bool spare_has_replied_ = false;  // since the last roll call
   uint64_t next_called_ = 0;
+  uint64_t probes_at_roll_call_ = 0;
   MachineTime next_roll_call_ = host_.now() + 1s;
   int seconds_without_spare_ = 0;  // in which the usual node did answer
 };

@@ -37,6 +37,7 @@ struct Span {
   double half_width() const { return (most[up] + most[down]) / 2; }
   double reach_from(double centre) const { return half_width() + std::abs(centre - middle()); }
   double clamp(double value) const { return std::max(std::min(value, most[up]), -most[down]); }
+  bool meets(const Span& other) const { return overlap(other).half_width() >= 0; }
   Span widened(double amount) const { return {{most[up] + amount, most[down] + amount}}; }
   Span shifted(double amount) const { return {{most[up] + amount, most[down] - amount}}; }
   Span hull(const Span& other) const {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/wire/crystal_stamps.h"
+
 namespace framealign {
 namespace {
 
@@ -14,6 +16,14 @@ bool is_valid(const TimeProbe& probe) {
 
 }  // namespace
 
+uint64_t ProbeServer::crystal() {
+  if (const Duration suspended = host_.time_suspended(); suspended > suspended_ + kShortestSleep) {
+    suspended_ = suspended;
+    ++crystal_;
+  }
+  return crystal_;
+}
+
 std::optional<TimeProbe> ProbeServer::answer(const Datagram& datagram, const std::optional<Timebase>& timebase) {
   TimeReply reply;
   const size_t least_size = wire::encoded_size(reply) - sizeof reply.lineage.steady_rate_jumps - sizeof reply.load;
@@ -25,13 +35,17 @@ std::optional<TimeProbe> ProbeServer::answer(const Datagram& datagram, const std
   const MachineTime now = host_.now();
   load_.note(++answered_, now);
   reply.load.value = static_cast<uint64_t>(load_.per_second());
+  CrystalStamps stamps{crystal(), std::clamp(datagram.received, now - kOldestStamp, now), now};
   if (timebase) {
     reply.lineage = timebase->lineage;
-    reply.received = timebase->at(std::clamp(datagram.received, now - kOldestStamp, now));
+    reply.received = timebase->at(stamps.received);
     reply.sent = timebase->at(now);
     reply.bound = timebase->bound;
+    stamps.rate = timebase->rate;
+    stamps.rate_bound = timebase->rate_bound;
   }
   std::vector<std::byte> bytes = wire::encode(reply);
+  std::ranges::copy(wire::encode(stamps), std::back_inserter(bytes));
   // A shorter probe asks for fewer fields.
   bytes.resize(std::min(bytes.size(), datagram.bytes.size()));
   datagram.reply(bytes);

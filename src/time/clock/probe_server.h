@@ -18,7 +18,8 @@ struct UsedTime {
 
 class ProbeServer {
  public:
-  explicit ProbeServer(const Host& host) : host_(host) {}
+  // No other process has the same `instance`.
+  ProbeServer(const Host& host, uint64_t instance) : host_(host), crystal_(instance) {}
 
   // Answers a datagram for which `is_time_message` holds, and returns the probe, so that a new era can start above
   // what its sender has used. Without a timebase the reply says so, and the prober turns to another node. Returns
@@ -28,7 +29,11 @@ class ProbeServer {
   std::optional<TimeProbe> answer(const Datagram& datagram, const std::optional<Timebase>& timebase);
 
  private:
+  uint64_t crystal();
+
   const Host& host_;
+  uint64_t crystal_;
+  Duration suspended_ = host_.time_suspended();
   uint64_t answered_ = 0;
   RecentRate load_;
 };

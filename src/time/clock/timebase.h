@@ -12,6 +12,7 @@ namespace framealign {
 inline constexpr Duration kHandoverAllowance = 300us;
 inline constexpr Duration kMostOutOfTouch = 1500us;
 inline constexpr Duration kOutOfTouchAfter = 2s;
+inline constexpr Duration kShortestSleep = 10ms;  // of a machine, that can be told from noise
 // A machine may be cut off for a minute and lose nothing.
 inline constexpr Duration kLongestCoast = 75s;
 // The longest silence whose middle can be vouched for afterwards, from the fixes on both sides.

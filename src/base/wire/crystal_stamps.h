@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/wire/codec.h"
+
+namespace framealign {
+
+// Follows a TimeReply, if the probe was long enough. It gives the same two moments by the node's own clock.
+struct CrystalStamps {
+  uint64_t crystal = 0;  // changes whenever that clock may have stood still or begun again
+  MachineTime received{};
+  MachineTime sent{};
+  double rate = 0;  // cluster time runs at 1 + rate on that clock
+  double rate_bound = 0;
+  FRAMEALIGN_FIELDS(crystal, received, sent, rate, rate_bound)
+};
+
+}  // namespace framealign
