@@ -48,7 +48,7 @@ class Studio {
     ++steps_;
     fitter_.revise(view_, now());
     if (history_.empty() || history_.back().second.beats != view_.beats ||
-        history_.back().second.sharing.items != view_.sharing.items)
+        history_.back().second.sharing != view_.sharing)
       history_.emplace_back(now(), view_);
   }
 

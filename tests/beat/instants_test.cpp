@@ -139,7 +139,7 @@ class TwoBeats : public testing::Test {
  protected:
   ClusterTime instant(Duration apart) const {
     View view{.beats = {beat_for({60, 1}, kStart), beat_for(kDropFrame, kStart + apart)}};
-    view.sharing.items = {older, younger};
+    view.sharing = {older, younger};
     return choose(view, kDropFrame, kStart + apart).instant;
   }
 
@@ -173,7 +173,7 @@ TEST_F(TwoBeats, SpareATickWhoseDistantCamerasHaveLittleRoom) {
 TEST_F(TwoBeats, LeaveEveryInstantATickWithinAPeriod) {
   younger.doubt = 1h;
   View view{.beats = {beat_for({60, 1}, kStart), beat_for(kDropFrame, kStart + 1500us)}};
-  view.sharing.items = {older, younger};
+  view.sharing = {older, younger};
   for (ClusterTime capture = kStart; capture < kStart + 1s; capture += 137us) {
     const auto chosen = choose_instant(view, kDropFrame, capture - 4ms, capture + 4ms, {});
     if (!chosen) continue;
@@ -194,8 +194,7 @@ class NearTicks : public testing::Test {
  protected:
   void add(FrameRate rate, Duration late, Duration doubt, Duration room) {
     view_.beats.push_back(beat_for(rate, kStart + late));
-    view_.sharing.items.push_back(
-        {.family = beat::tempo_of(rate).family, .doubt = doubt, .earliest = -room, .latest = room});
+    view_.sharing.push_back({.family = beat::tempo_of(rate).family, .doubt = doubt, .earliest = -room, .latest = room});
     exposures_.emplace_back(rate, kStart + late);
   }
   Duration instant_of(size_t family) const {

@@ -17,7 +17,7 @@ class Watch : public testing::Test {
   Watch() {
     const uint64_t family = beat::tempo_of(kRate).family;
     view_.beats = {{.family = family, .segments = {{.origin = kTick, .period = family}}}};
-    view_.sharing.items = {{.family = family}};
+    view_.sharing = {{.family = family}};
   }
 
   GenlockFinding after(Duration span, Genlock declared, Duration lateness, Duration bound = 600us) {
@@ -27,7 +27,7 @@ class Watch : public testing::Test {
     }
     return finding;
   }
-  BeatFindings& findings() { return view_.sharing.items[0].findings; }
+  BeatFindings& findings() { return view_.sharing[0].findings; }
 
  private:
   View view_;

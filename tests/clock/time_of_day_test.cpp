@@ -32,7 +32,7 @@ TEST(TimeOfDay, APastTimeIsFoundBeforeAClockThatWasSlow) {
 TEST(TimeOfDay, ATimeToComeIsNotLookedForInASkip) {
   const ClusterTime start(1000h);
   const WallTime wall(500'000h);
-  const View view{.day = {{start, wall}, {start + 71s, wall + 61s}}, .skips = {{{start + 70s, 10s, 2, true}}}};
+  const View view{.day = {{start, wall}, {start + 71s, wall + 61s}}, .skips = {{start + 70s, 10s, 2, true}}};
   EXPECT_EQ(cluster_time_of(view, wall + 60s, start + 72s), start + 60s);
   EXPECT_EQ(cluster_time_of(view, wall + 65s, start + 72s), start + 75s);
 }
@@ -40,7 +40,7 @@ TEST(TimeOfDay, ATimeToComeIsNotLookedForInASkip) {
 TEST(TimeOfDay, AFrameThatCoastedIntoTheSkippedTimeKeepsItsOwnErasLine) {
   const WallTime wall(500'000h);
   const View view{.day = {{kStart, wall}, {kStart + 71s, wall + 61s}},
-                  .day_lines = {{{kStart, kStart, kStart, 1, true}, {kStart + 71s, kStart + 65s, kStart, 1016}}}};
+                  .day_lines = {{kStart, kStart, kStart, 1, true}, {kStart + 71s, kStart + 65s, kStart, 1016}}};
   EXPECT_EQ(time_of_day(view, kStart + 68s, 1), wall + 68s);
   EXPECT_EQ(time_of_day(view, kStart + 68s, 2), wall + 68s);  // a branch of it
   EXPECT_EQ(time_of_day(view, kStart + 68s, 1016), wall + 58s);
@@ -50,10 +50,10 @@ TEST(TimeOfDay, AFrameThatCoastedIntoTheSkippedTimeKeepsItsOwnErasLine) {
 TEST(TimeOfDay, SoDoesOneThatCoastedPastTheNextErasStart) {
   const WallTime wall(500'000h);
   const View view{.day = {{kStart, wall}, {kStart + 71s, wall + 61s}, {kStart + 91s, wall + 71s}},
-                  .skips = {{{kStart + 70s, 10s, 1016, true}, {kStart + 90s, 10s, 1032, true}}},
-                  .day_lines = {{{kStart, kStart, kStart, 1, true},
-                                 {kStart + 71s, kStart + 65s, kStart, 1016},
-                                 {kStart + 91s, kStart + 85s, kStart, 1032}}}};
+                  .skips = {{kStart + 70s, 10s, 1016, true}, {kStart + 90s, 10s, 1032, true}},
+                  .day_lines = {{kStart, kStart, kStart, 1, true},
+                                {kStart + 71s, kStart + 65s, kStart, 1016},
+                                {kStart + 91s, kStart + 85s, kStart, 1032}}};
   for (const Duration since : {80s, 88s, 120s}) {
     EXPECT_EQ(time_of_day(view, kStart + since, 1), wall + since);
     EXPECT_EQ(time_of_day(view, kStart + since, 2), wall + since);  // a branch of it
@@ -66,24 +66,24 @@ TEST(TimeOfDay, SoDoesOneThatCoastedPastTheNextErasStart) {
 TEST(TimeOfDay, AnEraWhoseLineIsLostIsDatedFromTheJumpThatEndedIt) {
   const WallTime wall(500'000h);
   View view{.day = {{kStart, wall}, {kStart + 91s, wall + 71s}},
-            .skips = {{stand_in_skip(1016, kStart + 60s, kStart + 80s), {kStart + 90s, 10s, 1032, true}}},
-            .day_lines = {{{kStart, kStart, kStart, 1, true}, {kStart + 91s, kStart + 85s, kStart, 1032}}}};
+            .skips = {stand_in_skip(1016, kStart + 60s, kStart + 80s), {kStart + 90s, 10s, 1032, true}},
+            .day_lines = {{kStart, kStart, kStart, 1, true}, {kStart + 91s, kStart + 85s, kStart, 1032}}};
   EXPECT_EQ(time_of_day(view, kStart + 80s, 1016), wall + 70s);
   EXPECT_EQ(time_of_day(view, kStart + 80s, 1017), wall + 70s);  // a branch of it
   EXPECT_EQ(time_of_day(view, kStart + 50s, 1), wall + 50s);
   EXPECT_EQ(time_of_day(view, kStart + 88s, 1032), wall + 68s);
 
   // After a night that no clock measured, the next line says nothing.
-  view.skips.items.back().measured = false;
+  view.skips.back().measured = false;
   EXPECT_EQ(time_of_day(view, kStart + 80s, 1016), wall + 70s);
   view.day.back().wall += 8h;
   EXPECT_LE(time_of_day(view, kStart + 80s, 1016), wall + 80s);
 }
 
 TEST(TimeOfDay, ARewindCountsASkipOnceThoughALaterMeasurementSpansIt) {
-  View view{.skips = {{{kStart + 28s, 10s, 2, true}, {kStart + 44s, 10s, 3, true}}}};
+  View view{.skips = {{kStart + 28s, 10s, 2, true}, {kStart + 44s, 10s, 3, true}}};
   EXPECT_EQ(rewound(view, kStart + 47s, 12s), kStart + 15s);
-  view.skips.items.back().length = 20s;
+  view.skips.back().length = 20s;
   EXPECT_EQ(rewound(view, kStart + 47s, 12s), kStart + 15s);
   EXPECT_EQ(rewound(view, kStart + 47s, 6s), kStart + 21s);
 }

@@ -22,7 +22,7 @@ class DistantNodes : public Cluster {
   void expect_restarts_in_turn_to_keep_the_time() {
     ASSERT_TRUE(all_get_ready());
     run_for(15s);
-    const std::vector<Skip> skips = (*leader())->view().skips.items;
+    const std::vector<Skip> skips = (*leader())->view().skips;
     for (TestNode& node : nodes) {
       node.lose_power();
       run_for(3s);
@@ -30,7 +30,7 @@ class DistantNodes : public Cluster {
       ASSERT_TRUE(all_get_ready()) << node.name;
       run_for(5s);
     }
-    EXPECT_EQ((*leader())->view().skips.items.size(), skips.size());
+    EXPECT_EQ((*leader())->view().skips.size(), skips.size());
   }
 };
 
@@ -42,7 +42,7 @@ TEST_P(DistantNodes, OneGetsTheTime) {
 TEST_P(DistantNodes, AllGetTheTimeInTheFirstEra) {
   start_with_distant({0, 1, 2});
   expect_restarts_in_turn_to_keep_the_time();
-  EXPECT_TRUE((*leader())->view().skips.items.empty());
+  EXPECT_TRUE((*leader())->view().skips.empty());
 }
 
 TEST_P(DistantNodes, BehindASteadyQueueOneSaysWhatItAssumesOrGoesByItsDeclaredRoundTrip) {

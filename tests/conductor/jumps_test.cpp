@@ -20,7 +20,7 @@ TEST_P(LostSkip, HasAStandInThoughOnlyACursorTellsOfItsEra) {
   witness->note_used(kFirstFreshEra, used);
   ASSERT_TRUE(await_leader(5s));
   run_for(5s);
-  const std::vector<Skip>& skips = (*leader())->view().skips.items;
+  const std::vector<Skip>& skips = (*leader())->view().skips;
   ASSERT_FALSE(skips.empty());
   EXPECT_EQ(skips.front().era, kFirstFreshEra);
   EXPECT_TRUE(is_stand_in(skips.front()));

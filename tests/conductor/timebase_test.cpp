@@ -155,7 +155,7 @@ TEST_P(Eras, AMemberRemindsSeatsOfASkipThatTheyForgot) {
   start_all();
   TestNode& joined = join();
   run_for(10s);
-  ASSERT_EQ(joined->view().skips.items.size(), 1U);
+  ASSERT_EQ(joined->view().skips.size(), 1U);
   joined.computer.cut_off();
   for (size_t seat = 0; seat < seats.size(); ++seat) {
     nodes[seat].kill();
@@ -164,7 +164,7 @@ TEST_P(Eras, AMemberRemindsSeatsOfASkipThatTheyForgot) {
   run_for(5s);
   joined.computer.heal();
   run_for(5s);
-  EXPECT_EQ((*leader())->view().skips.items.size(), 2U);
+  EXPECT_EQ((*leader())->view().skips.size(), 2U);
 }
 
 TEST_P(Eras, BeatsReportedToAFollowerOutliveTheConductor) {

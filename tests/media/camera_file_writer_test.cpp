@@ -256,7 +256,7 @@ TEST(CameraFileWriter, AStepOfTheTimeOfDayMovesNothingWithinAFile) {
 TEST(CameraFileWriter, ANewErasJumpStartsNoFile) {
   Shoot shoot;
   shoot.view.day.push_back({kStart + 13s, kNoon + 3s});
-  shoot.view.skips.items.push_back({.to = kStart + 13s, .length = 10s, .era = 2});
+  shoot.view.skips.push_back({.to = kStart + 13s, .length = 10s, .era = 2});
   shoot.play(0s, 3s, 0s);
   shoot.play(13s, 16s, 0s);
   shoot.cut(16s, true);
@@ -266,8 +266,8 @@ TEST(CameraFileWriter, ANewErasJumpStartsNoFile) {
 TEST(CameraFileWriter, FramesThatTheNextEraTimedFromFarBackHaveItsTimeOfDay) {
   Shoot shoot;
   shoot.view.day.push_back({kStart + 30s, kNoon + 20s});
-  shoot.view.day_lines.items = {{.start = kStart, .era = 1}, {kStart + 30s, kStart + 25s, kStart + 30s, 2}};
-  shoot.view.skips.items.push_back({.to = kStart + 29s, .length = 10s, .era = 2});
+  shoot.view.day_lines = {{.start = kStart, .era = 1}, {kStart + 30s, kStart + 25s, kStart + 30s, 2}};
+  shoot.view.skips.push_back({.to = kStart + 29s, .length = 10s, .era = 2});
   shoot.era = 2;
   shoot.play(14s, 32s, 0s);
   shoot.cut(32s, true);
@@ -279,8 +279,8 @@ TEST(CameraFileWriter, AClipFromAnOutageHasTheSameTimesOfDayInEitherEra) {
   for (const uint32_t era : {1, 2}) {
     Shoot shoot({{kStart + 8s, kStart + 10s}});
     shoot.view.day.push_back({kStart + 30s, kNoon + 20s});
-    shoot.view.day_lines.items = {{.start = kStart, .era = 1}, {kStart + 30s, kStart + 25s, kStart + 30s, 2}};
-    shoot.view.skips.items.push_back({.to = kStart + 29s, .length = 10s, .era = 2});
+    shoot.view.day_lines = {{.start = kStart, .era = 1}, {kStart + 30s, kStart + 25s, kStart + 30s, 2}};
+    shoot.view.skips.push_back({.to = kStart + 29s, .length = 10s, .era = 2});
     shoot.era = era;
     shoot.play(4s, 24s, 0s);
     shoot.cut(24s, true);

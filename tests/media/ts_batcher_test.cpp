@@ -54,7 +54,7 @@ TEST(TsTimeline, ATickDoesNotDependOnCamerasOfAnotherFamily) {
 
 TEST(TsTimeline, AReplayLeavesOutTheTimeThatANewEraSkipped) {
   View view;
-  view.skips.items = {{ClusterTime(50s), 10s, 2, true}, {ClusterTime(112s), 10s, 3, true}};
+  view.skips = {{ClusterTime(50s), 10s, 2, true}, {ClusterTime(112s), 10s, 3, true}};
   TsTimeline replay(ClusterTime(100s), 1);
   EXPECT_EQ(replay.without_skips(view, ClusterTime(102s)), ClusterTime(102s));
   EXPECT_EQ(replay.without_skips(view, ClusterTime(113s)), ClusterTime(103s));

@@ -51,10 +51,10 @@ TEST(Preshow, HeadroomAndHistoryAreJudgedWithOneNodeDown) {
 TEST(Preshow, ARingThatGrowsCountsForTwoMinutesIfItsDiskHasTheRoom) {
   MadeUpShow show(60);
   show.nodes[2].store.ring_bytes = 4'000'000'000;
-  show.nodes[2].ring_limit.value = 900'000'000'000;
+  show.nodes[2].ring_limit = 900'000'000'000;
   EXPECT_THAT(reasons_against(show), IsEmpty());
   EXPECT_THAT(reasons_against(show, {.history = 10min}), ElementsAre(HasSubstr("set ring_gb to 146 or more")));
-  show.nodes[2].ring_limit.value = 15'000'000'000;
+  show.nodes[2].ring_limit = 15'000'000'000;
   EXPECT_THAT(reasons_against(show), Contains(HasSubstr("give each node 30 GB of disk")));
 }
 

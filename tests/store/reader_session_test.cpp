@@ -221,8 +221,8 @@ TEST_F(ReaderSessionTest, ALiveReaderIsToldOfTheLoadOfLiveReadersOnly) {
   give_credit();
   world_.run_for(250ms);
   give_credit();
-  EXPECT_GT(link_.notices.back().load.value, 0);
-  EXPECT_NEAR(static_cast<double>(link_.notices.back().load.value), static_cast<double>(store_.load()) * 2 / 3, 2);
+  EXPECT_GT(link_.notices.back().load, 0);
+  EXPECT_NEAR(static_cast<double>(link_.notices.back().load), static_cast<double>(store_.load()) * 2 / 3, 2);
 }
 
 TEST_F(ReaderSessionTest, BadValuesAreRefusedOrChangeNothing) {

@@ -55,7 +55,7 @@ void CameraNameLease::note_route(const std::vector<StoreLink*>& route) {
 }
 
 void CameraNameLease::claim_at(StoreLink& store) const {
-  if (asks_) store.send(Claim{slot_, camera_, run_, {&store == sole_store_ ? 1U : 0U}});
+  if (asks_) store.send(Claim{slot_, camera_, run_, &store == sole_store_});
 }
 
 bool CameraNameLease::may_write_to(const StoreLink& store) const {
@@ -78,8 +78,8 @@ void CameraNameLease::on_answer(StoreLink& store, const ClaimAnswer& answer) {
   }
   // A refusal takes the frames that wait off the air, and this rival is most likely our own predecessor, dead without a
   // word.
-  if (answer.namesake.value != 0 && !namesake_since_) namesake_since_ = now;
-  const bool may_be_dead = answer.namesake.value != 0 && now - namesake_since_.value_or(now) < kDeadAgentsHold;
+  if (answer.namesake && !namesake_since_) namesake_since_ = now;
+  const bool may_be_dead = answer.namesake && now - namesake_since_.value_or(now) < kDeadAgentsHold;
   if (answer.verdict != ClaimVerdict::too_soon && !may_be_dead)
     refuse(answer.reason, answer.verdict == ClaimVerdict::forbidden ? ClaimState::forbidden : ClaimState::refused);
   if (!ask_again_at_) ask_again_at_ = now + kAskAgain + Duration(host_.random() % kAskAgain.count());

@@ -83,7 +83,7 @@ void StoreLink::release_earlier_agents(uint64_t predecessor) {
   if (!awaits_word_on_earlier_agents()) return;
   told_of_earlier_agents_ = true;
   // Only once: if this machine is a snapshot, that agent is still running, and may be silent by the next connection.
-  send(Release{.slot = kEarlierAgents, .predecessor = {std::exchange(named_predecessor_, true) ? 0 : predecessor}});
+  send(Release{.slot = kEarlierAgents, .predecessor = std::exchange(named_predecessor_, true) ? 0 : predecessor});
 }
 
 // The queue is at its shortest just before more joins it.

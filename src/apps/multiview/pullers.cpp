@@ -11,7 +11,7 @@ namespace {
 
 std::map<ClusterTime, Duration> skips_in(const View& view) {
   std::map<ClusterTime, Duration> skips;
-  for (const Skip& skip : view.skips.items) {
+  for (const Skip& skip : view.skips) {
     const Duration length = skip.to - 1ns - rewound(view, skip.to, 1ns);
     if (length > 0ns) skips[skip.to] = length;
   }

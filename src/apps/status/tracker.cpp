@@ -281,7 +281,7 @@ void Tracker::add_nodes(const std::vector<NodeAnswer>& answers, MachineTime now,
     node.unreached = report.unreached;
     node.store = report.store;
     node.capacity = report.capacity;
-    node.ring_limit = report.ring_limit.value;
+    node.ring_limit = report.ring_limit;
     measure_rates(answer, node);
     if (report.view.era == view_.era && report.now != ClusterTime{}) {
       overview.now = std::max(overview.now, report.now + (now - answer.received));

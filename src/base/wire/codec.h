@@ -45,7 +45,7 @@ constexpr Layout layout_of() {
   }
 }
 
-// A number at a packed struct's end that earlier releases did not write. It is zero in what they wrote.
+// A number at the end of a file's struct or a public message, which earlier releases did not write. It is then zero.
 struct Appended {
   static constexpr bool kNeverGrows = true;
   uint64_t value = 0;
@@ -254,7 +254,8 @@ template <Layout kLayout, class T>
     *value.high = static_cast<std::remove_pointer_t<decltype(value.high)>>(byte >> 4U);
     return true;
   } else if constexpr (std::is_same_v<T, Appended> || requires { []<class Item>(AppendedList<Item>&) {}(value); }) {
-    return (kLayout == Layout::packed && in.empty()) || take_fields<kLayout>(in, value);
+    static_assert(kLayout == Layout::packed, "messages between peers grow with kMayEnd");
+    return in.empty() || take_fields<kLayout>(in, value);
   } else if constexpr (Scalar<T>) {
     if (in.size() < sizeof value) return false;
     std::memcpy(static_cast<void*>(&value), in.data(), sizeof value);

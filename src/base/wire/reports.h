@@ -293,8 +293,8 @@ struct NodeReport {
   std::vector<OutputReport> outputs;
   std::vector<Member> seats;
   Capacity capacity;
-  wire::Appended ring_limit;  // the bytes that its ring could grow to
-  WallTime time_of_day{};     // the cluster's, or else its machine's
+  uint64_t ring_limit = 0;  // the bytes that its ring could grow to
+  WallTime time_of_day{};   // the cluster's, or else its machine's
   std::vector<KernelLack> kernel_lacks;
   std::string page;
   std::vector<Dismissal> dismissals;  // the last minute's, unless the logbook was asked for
@@ -305,7 +305,7 @@ struct NodeReport {
   std::vector<Member> namesakes;       // nodes that it ignores, since they run under the name of another
   std::vector<std::string> unreached;  // members that are up, and that it cannot send copies to
   std::vector<HoldStanding> holds;
-  // Nothing can be appended in the middle of a message, so the view goes without its appended lists.
+  // Status has no use for the view's last four lists.
   FRAMEALIGN_FIELDS(name, ready, draining, now, view.era, view.epoch, view.version, view.conductor, view.members,
                     view.beats, view.allowance, view.day, clock, store, agents, outputs, seats, capacity, ring_limit,
                     time_of_day, kernel_lacks, page, dismissals, logbook, shows, roll, votes, namesakes, unreached,

@@ -156,12 +156,12 @@ struct Hello {
 struct Welcome {
   static constexpr auto kType = MessageType::welcome;
   std::string name;
-  wire::Appended instance;  // from a node: random, for each process
-  wire::Appended disk;      // and the identity of its ring
-  wire::Appended cluster;   // and of its cluster
+  uint64_t instance = 0;  // from a node: random, for each process
+  uint64_t disk = 0;      // and the identity of its ring
+  uint64_t cluster = 0;   // and of its cluster
   // Those whose history it has adopted. While it is still reading a ring to adopt, that may be any.
   static constexpr uint64_t kAnyCluster = 0;
-  wire::AppendedList<uint64_t> former_clusters;
+  std::vector<uint64_t> former_clusters;
   uint16_t version = kNewestVersion;  // that the link speaks
   FRAMEALIGN_FIELDS(name, instance, disk, cluster, former_clusters, version)
 };

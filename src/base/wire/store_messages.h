@@ -36,8 +36,8 @@ struct Claim {
   static constexpr auto kType = MessageType::claim;
   uint32_t slot = 0;
   std::string camera;
-  RunId run = 0;        // the agent's latest; one below its tenure's first before it has any; 0 while it only asks
-  wire::Appended sole;  // 1 if no other store answers the agent
+  RunId run = 0;      // the agent's latest; one below its tenure's first before it has any; 0 while it only asks
+  bool sole = false;  // no other store answers the agent
   FRAMEALIGN_FIELDS(slot, camera, run, sole)
 };
 
@@ -56,7 +56,7 @@ struct ClaimAnswer {
   ClaimVerdict verdict = ClaimVerdict::granted;
   RunId newest_run = 0;
   std::string reason;
-  wire::Appended namesake;  // 1 if an agent of the asker's own name has taken it
+  bool namesake = false;  // an agent of the asker's own name has taken it
   FRAMEALIGN_FIELDS(slot, run, verdict, newest_run, reason, namesake)
 };
 
@@ -64,9 +64,9 @@ struct ClaimAnswer {
 struct Release {
   static constexpr auto kType = MessageType::release;
   uint32_t slot = 0;
-  std::string camera;          // with `run`, if it repeats one that an earlier connection may have lost
-  RunId run = 0;               // as in the last Claim
-  wire::Appended predecessor;  // with kEarlierAgents: the instance that last had this spool, at whatever address
+  std::string camera;        // with `run`, if it repeats one that an earlier connection may have lost
+  RunId run = 0;             // as in the last Claim
+  uint64_t predecessor = 0;  // with kEarlierAgents: the instance that last had this spool, at whatever address
   FRAMEALIGN_FIELDS(slot, camera, run, predecessor)
 };
 
@@ -133,9 +133,9 @@ struct Receipt {
 struct Survey {
   static constexpr auto kType = MessageType::survey;
   std::vector<std::string> cameras;
-  wire::AppendedList<uint64_t> silent_agents;     // by instance
-  wire::Appended wants_tenants;                   // 1 from a store that has just started
-  wire::AppendedList<CameraTenure> open_tenures;  // of agents that it does not hear
+  std::vector<uint64_t> silent_agents;     // by instance
+  uint64_t wants_tenants = 0;              // 1 from a store that has just started
+  std::vector<CameraTenure> open_tenures;  // of agents that it does not hear
   FRAMEALIGN_FIELDS(cameras, silent_agents, wants_tenants, open_tenures)
 };
 
@@ -156,10 +156,10 @@ struct Holdings {
   RingState ring = RingState::checked;
   Duration read_ago{};  // since its disk was last seen to work
   bool caught_up = true;
-  wire::AppendedList<uint64_t> departed_agents;    // those of the Survey's that said goodbye
-  wire::AppendedList<Tenant> tenants;              // if they are wanted: those that are displaced, or not heard
-  wire::AppendedList<SilentAgent> silences;        // likewise: the recent ones
-  wire::AppendedList<CameraTenure> saved_tenures;  // those of the Survey's that were released
+  std::vector<uint64_t> departed_agents;    // those of the Survey's that said goodbye
+  std::vector<Tenant> tenants;              // if they are wanted: those that are displaced, or not heard
+  std::vector<SilentAgent> silences;        // likewise: the recent ones
+  std::vector<CameraTenure> saved_tenures;  // those of the Survey's that were released
   FRAMEALIGN_FIELDS(horizon, cameras, saved_until, ring, read_ago, caught_up, departed_agents, tenants, silences,
                     saved_tenures)
 };
@@ -284,7 +284,7 @@ struct Notices {
   std::vector<SlotRange> gone;     // not here after all; another store may have them
   std::vector<SlotRange> dropped;  // by the agent
   std::vector<SlotRange> in_time;  // of those held or queued, the seqs that arrived in time for this reader
-  wire::Appended load;             // bytes a second that readers have it send; a live reader is told of live ones only
+  uint64_t load = 0;               // bytes a second that readers have it send; a live reader is told of live ones only
   SenderFigures link;
   FRAMEALIGN_FIELDS(answered, horizon, at_risk, draining, held, gone, dropped, load, in_time, link)
 };
@@ -298,23 +298,23 @@ struct Presence {
   uint32_t slot = 0;
   AgentState agent = AgentState::unknown;  // `forbidden`: the reader's key does not cover this camera
   RunId newest_run = 0;
-  wire::Appended spread;        // how many stores serve it, if it is too hot for two
-  wire::Appended sole;          // as in the agent's last Claim
-  wire::Appended listening_ns;  // since the store started or was last paused; at least 1
-  wire::Appended catching_up;   // 1 while a frame that the store lacks may be one that it has lost
-  Outstanding outstanding;      // for complete readers
+  uint32_t spread = 0;       // how many stores serve it, if it is too hot for two
+  bool sole = false;         // as in the agent's last Claim
+  Duration listening{};      // since the store started or was last paused
+  uint64_t catching_up = 0;  // 1 while a frame that the store lacks may be one that it has lost
+  Outstanding outstanding;   // for complete readers
   // Unless 0: how long the agent that released the name has been silent, or any agent if the state is `unknown`.
-  wire::Appended unheard_ns;
-  wire::Appended found_until_ns;   // the newest frame, of any camera, that was on its disk when it started
-  std::vector<RunId> displaced;    // of silent machines that lost the name to another, and may have more to save
-  wire::Appended lacks_a_machine;  // 1 if the state is `unknown` and some agent is silent, for however long
-  wire::Appended any_unheard_ns;   // if the state is `released`, and another's silence matters more than its own
-  wire::Appended asking;           // 1 while its agent has asked for the name, and has no tenure yet
-  wire::Appended ended_run;        // for complete readers: the newest run whose end an agent has sent here
-  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening_ns, catching_up, outstanding, unheard_ns,
+  uint64_t unheard_ns = 0;
+  uint64_t found_until_ns = 0;   // the newest frame, of any camera, that was on its disk when it started
+  std::vector<RunId> displaced;  // of silent machines that lost the name to another, and may have more to save
+  uint64_t lacks_a_machine = 0;  // 1 if the state is `unknown` and some agent is silent, for however long
+  uint64_t any_unheard_ns = 0;   // if the state is `released`, and another's silence matters more than its own
+  uint64_t asking = 0;           // 1 while its agent has asked for the name, and has no tenure yet
+  uint64_t ended_run = 0;        // for complete readers: the newest run whose end an agent has sent here
+  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening, catching_up, outstanding, unheard_ns,
                     found_until_ns, displaced, lacks_a_machine, any_unheard_ns, asking, ended_run)
   bool operator==(const Presence&) const = default;
-  uint64_t silence_ns() const { return any_unheard_ns.value != 0 ? any_unheard_ns.value : unheard_ns.value; }
+  uint64_t silence_ns() const { return any_unheard_ns != 0 ? any_unheard_ns : unheard_ns; }
 };
 
 inline constexpr size_t kMaxOpenLookups = 16;

@@ -31,8 +31,8 @@ struct TimeReply {
   ClusterTime received{};  // may be late, never early
   ClusterTime sent{};      // may be early, never late
   Duration bound{};        // the answering node's own, on both stamps
-  wire::Appended load;     // the probes that it gets a second
-  FRAMEALIGN_FIELDS(type, nonce, lineage, received, sent, bound, lineage.steady_rate_jumps, load)
+  uint64_t load = 0;       // the probes that it gets a second, if the probe was long enough to ask
+  FRAMEALIGN_FIELDS(type, nonce, lineage, received, sent, bound, lineage.steady_rate_jumps, wire::kMayEnd, load)
 };
 
 // How far an era's time lies above the time before it, by a clock that knows both. Era 0: nothing to tell.

@@ -125,14 +125,14 @@ struct View {
   uint64_t epoch = 0;    // one conductor's time in office
   uint64_t version = 0;  // within the epoch; before any, how recent the `day` from a node's disk is
   std::string conductor;
-  std::vector<Member> members;  // before any election, a node lists the seats that it was configured with
-  std::vector<Beat> beats;      // oldest first; where ticks nearly coincide, the older beat's wins
-  Duration allowance{};         // for handovers, in the bound of a clock that is out of touch; fixed for the era
-  std::vector<DaySegment> day;  // by start; the first also reaches back
-  wire::AppendedList<Handover> handovers;  // the recent ones, oldest first
-  wire::AppendedList<Sharing> sharing;     // each family's by start; its first also reaches back
-  wire::AppendedList<Skip> skips;          // the recent ones, oldest first
-  wire::AppendedList<DayLine> day_lines;   // by start
+  std::vector<Member> members;      // before any election, a node lists the seats that it was configured with
+  std::vector<Beat> beats;          // oldest first; where ticks nearly coincide, the older beat's wins
+  Duration allowance{};             // for handovers, in the bound of a clock that is out of touch; fixed for the era
+  std::vector<DaySegment> day;      // by start; the first also reaches back
+  std::vector<Handover> handovers;  // the recent ones, oldest first
+  std::vector<Sharing> sharing;     // each family's by start; its first also reaches back
+  std::vector<Skip> skips;          // the recent ones, oldest first
+  std::vector<DayLine> day_lines;   // by start
   FRAMEALIGN_FIELDS(era, epoch, version, conductor, members, beats, allowance, day, handovers, sharing, skips,
                     day_lines)
 

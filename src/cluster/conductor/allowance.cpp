@@ -15,7 +15,7 @@ constexpr size_t kMaxHandovers = 64;
 enum class Rate : uint8_t { any, steady };
 
 Duration jumps_since(const View& view, ClusterTime since, Rate rate) {
-  const auto& handovers = view.handovers.items;
+  const auto& handovers = view.handovers;
   auto first = std::ranges::find_if(handovers, [&](const Handover& handover) { return handover.at > since; });
   if (first == handovers.end()) return 0ns;
   Duration jumps = handovers.back().jumps_after - first->jumps_before;
@@ -38,7 +38,7 @@ Duration allowance_in_touch(const View& view, ClusterTime now) {
 
 Duration note_handover(View& view, const Timebase& estimate) {
   invariant(estimate.steady_bound <= estimate.bound);
-  auto& handovers = view.handovers.items;
+  auto& handovers = view.handovers;
   const Duration before = handovers.empty() ? estimate.lineage.jumps : handovers.back().jumps_after;
   const Duration after = std::max(before, estimate.lineage.jumps) + estimate.bound;
   std::erase_if(handovers, [&](const Handover& old) { return old.at <= estimate.cluster - kLongestOldTime; });

@@ -489,8 +489,7 @@ class NodeConductor final : public Conductor {
     if (has_new_charter) links_.pass_charter_down();
 
     if (!has_new_charter && next.epoch == view_.epoch && next.members == view_.members && next.beats == view_.beats &&
-        next.sharing.items == view_.sharing.items && day_map_of(next) == day_map_of(view_) &&
-        next.skips.items == view_.skips.items) {
+        next.sharing == view_.sharing && day_map_of(next) == day_map_of(view_) && next.skips == view_.skips) {
       return;
     }
     ++next.version;

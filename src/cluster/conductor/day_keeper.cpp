@@ -19,7 +19,7 @@ constexpr double kMaxWallRate = 1000e-6;
 constexpr Duration kFirstReach = 5s;  // for frames that waited in their encoders, or for the clock, as the time began
 
 void mark_revised(View& view, ClusterTime now) {
-  ClusterTime& revised = view.day_lines.items.back().revised;
+  ClusterTime& revised = view.day_lines.back().revised;
   revised = std::max(now, revised + 1ns);
 }
 
@@ -34,9 +34,9 @@ void add_line(View& view, const DayLine& line, ClusterTime now, WallTime wall) {
 
 // A clock that the conductor had not heard may show that the old time went on for longer.
 void leave_room_for_the_old_time(View& view) {
-  if (view.skips.items.empty()) return;
-  const Skip& skip = view.skips.items.back();
-  DayLine& line = view.day_lines.items.back();
+  if (view.skips.empty()) return;
+  const Skip& skip = view.skips.back();
+  DayLine& line = view.day_lines.back();
   if (!skip.measured || skip.era != line.era) return;
   const ClusterTime old_time_ends = takes_over_at(skip) - skip.length + kStep;
   line.reaches_back_to = std::max(line.reaches_back_to, std::min(old_time_ends, line.start));
@@ -53,7 +53,7 @@ void DayKeeper::begin_line(View& view, uint32_t era, ClusterTime now, WallTime w
 }
 
 void DayKeeper::disown_fresh_start(View& view) {
-  if (view.day_lines.items.empty() || !std::exchange(view.day_lines.items.back().is_fresh_start, false)) return;
+  if (view.day_lines.empty() || !std::exchange(view.day_lines.back().is_fresh_start, false)) return;
   mark_revised(view, {});
 }
 
@@ -73,7 +73,7 @@ bool DayKeeper::must_step(const OtherClocks& others) const {
 }
 
 void DayKeeper::revise(View& view, ClusterTime now, WallTime wall, const OtherClocks& others) {
-  const std::vector<DayLine>& lines = view.day_lines.items;
+  const std::vector<DayLine>& lines = view.day_lines;
   // A line that has turned up from some forgotten era must not time the present.
   if (lines.empty() || lines.back().start != line_.value_or(lines.back().start)) {
     const ClusterTime start = lines.empty() ? now : std::max(now, lines.back().start + 1ns);
@@ -89,7 +89,7 @@ void DayKeeper::revise(View& view, ClusterTime now, WallTime wall, const OtherCl
 
 void DayKeeper::follow_wall_clock(View& view, ClusterTime now, WallTime wall, const OtherClocks& others) {
   const Reading reading{now, wall.time_since_epoch() - now.time_since_epoch()};
-  const ClusterTime start = std::max(now + kNotice, view.day_lines.items.back().start + 1ns);
+  const ClusterTime start = std::max(now + kNotice, view.day_lines.back().start + 1ns);
   const Duration difference = wall + (start - now) - *time_of_day(view, start);
   const Duration moved = reading.lead - std::exchange(last_lead_, reading.lead);
   if (!reference_ || std::chrono::abs(moved) > kStep) {

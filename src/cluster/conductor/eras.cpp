@@ -34,7 +34,7 @@ uint32_t next_promoted_era(uint32_t highest_known, size_t member) {
 }
 
 bool may_be_led_by_order(uint32_t era, const View& view) {
-  return is_promoted_era(era) && (view.era != era || view.handovers.items.empty());
+  return is_promoted_era(era) && (view.era != era || view.handovers.empty());
 }
 
 }  // namespace framealign::conductor

@@ -105,14 +105,14 @@ void Timekeeper::note_skips(std::span<const Skip> skips) {
 }
 
 void Timekeeper::revise_skips(View& view) const {
-  auto& skips = view.skips.items;
+  auto& skips = view.skips;
   merge_skips(skips, skips_);
   if (skips.empty() || skips.back().era != skip_.era) return;
   merge_skips(skips, std::array{Skip{skips.back().to, skip_.length, skip_.era, true}});
 }
 
 std::vector<Skip> Timekeeper::skips_missing_from(const View& view) const {
-  std::vector<Skip> merged = view.skips.items;
+  std::vector<Skip> merged = view.skips;
   return merge_skips(merged, skips_) ? skips_ : std::vector<Skip>{};
 }
 
@@ -133,8 +133,8 @@ void Timekeeper::follow(const View& view) {
   view_ = {.allowance = view.allowance, .handovers = view.handovers};
   const std::vector<ClusterTime> starts = fresh_starts(view);
   fresh_start_ = starts.empty() ? ClusterTime{} : starts.back();
-  unmeasured_era_ = view.skips.items.empty() || view.skips.items.back().measured ? 0 : view.skips.items.back().era;
-  merge_skips(skips_, view.skips.items);
+  unmeasured_era_ = view.skips.empty() || view.skips.back().measured ? 0 : view.skips.back().era;
+  merge_skips(skips_, view.skips);
   clock_->follow(view);
 }
 
@@ -176,7 +176,7 @@ bool Timekeeper::leaves_frames_their_ticks(const View& view, const Timebase& lin
   // An agent's bound is about a node's, or under load what the view allows for a seat's doubt. A distant one's is
   // wider.
   Duration most = kWidestBoundWithAllowance - std::max(line.steady_bound, out_of_touch_allowance_of(view_));
-  for (const Sharing& family : view.sharing.items) {
+  for (const Sharing& family : view.sharing) {
     most = std::min(most, kHandoverAllowance + std::clamp(family.most_allowance, 0ns, kWidestBoundWithAllowance));
   }
   return allowance_in_touch(next, line.cluster) <= most;
@@ -243,7 +243,7 @@ bool Timekeeper::branch_era(const View& view, uint32_t era) {
 // Nothing is known of the order between this disk's last frame and the latest time in use.
 void Timekeeper::stand_in_for_lost_skips(View& view) const {
   revise_skips(view);
-  auto& skips = view.skips.items;
+  auto& skips = view.skips;
   const Skip last = skips.empty() ? Skip{.era = 1} : skips.back();
   if (jumped_era_ <= last.era) return;
   host_.count("conductor_skip_was_lost");
@@ -264,7 +264,7 @@ void Timekeeper::begin_era(View& view, uint32_t era) {
     const Duration guess = before ? std::max(start - before->estimate, kEraGap) : kEraGap;
     // The latest time in use may be that of a forgotten era, which ran ahead of the last one.
     const Duration longest = std::max(start - high_water_.time, guess) + kHighWaterError;
-    merge_skips(view.skips.items, std::array{Skip{start, guess, era, false, longest}});
+    merge_skips(view.skips, std::array{Skip{start, guess, era, false, longest}});
   }
   change_ = {};
   host_.count("conductor_new_era");

@@ -33,10 +33,10 @@ class NodeLink : private Link::Handler {
   bool up() const { return up_; }
   // Differs for each connection. Nothing that was said on an earlier one still holds.
   uint32_t connection() const { return connection_; }
-  uint64_t instance() const { return welcome_.instance.value; }  // this and `disk`: of the node's latest Welcome
-  uint64_t disk() const { return welcome_.disk.value; }
-  uint64_t cluster() const { return welcome_.cluster.value; }
-  const std::vector<uint64_t>& former_clusters() const { return welcome_.former_clusters.items; }
+  uint64_t instance() const { return welcome_.instance; }  // this and `disk`: of the node's latest Welcome
+  uint64_t disk() const { return welcome_.disk; }
+  uint64_t cluster() const { return welcome_.cluster; }
+  const std::vector<uint64_t>& former_clusters() const { return welcome_.former_clusters; }
   const std::string& member() const { return welcome_.name; }
   MachineTime changed_at() const { return changed_at_; }  // when it last came up or went down
   MachineTime last_heard() const { return last_heard_; }  // as of the last call to maintain()

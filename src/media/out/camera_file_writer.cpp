@@ -42,7 +42,7 @@ Duration CameraFileWriter::steps_until(ClusterTime time) const {
       return skip.to - skip.length <= segment.start && segment.start <= skip.to + kEraShowsWithin;
     };
     const Duration step = segment.wall - *time_of_day(view_, segment.start - 1ns);
-    if (std::chrono::abs(step) > kLeastStep && std::ranges::none_of(view_.skips.items, begins_era)) total += step;
+    if (std::chrono::abs(step) > kLeastStep && std::ranges::none_of(view_.skips, begins_era)) total += step;
   }
   return time < anchor_ ? -total : total;
 }

@@ -9,10 +9,10 @@ namespace framealign::media {
 namespace {
 
 ClusterTime in_terms_of(const View& view, uint32_t era, ClusterTime time) {
-  const auto line = std::ranges::find(view.day_lines.items, era, &DayLine::era);
-  if (line == view.day_lines.items.end() || line->start <= time) return time;
+  const auto line = std::ranges::find(view.day_lines, era, &DayLine::era);
+  if (line == view.day_lines.end() || line->start <= time) return time;
   Duration skipped{};  // at most: any more is a step of the time of day
-  for (const Skip& skip : view.skips.items) {
+  for (const Skip& skip : view.skips) {
     if (time < skip.to && skip.to <= line->start) skipped += std::max(skip.length, most_of(skip));
   }
   const Duration shift =
@@ -28,7 +28,7 @@ ClipBounds ClipBounds::in_era(const View& view, uint32_t era) const {
 
 ClusterTime ClipBounds::latest_end(const View& view) const {
   ClusterTime latest = end;
-  for (const DayLine& line : view.day_lines.items) latest = std::max(latest, in_terms_of(view, line.era, end));
+  for (const DayLine& line : view.day_lines) latest = std::max(latest, in_terms_of(view, line.era, end));
   return latest;
 }
 

@@ -41,7 +41,7 @@ ClusterTime TsTimeline::as_first_given(ClusterTime tick, FrameRate rate) {
 
 ClusterTime TsTimeline::without_skips(const View& view, ClusterTime time) {
   ClusterTime era_start{};
-  for (const Skip& skip : view.skips.items) {
+  for (const Skip& skip : view.skips) {
     if (origin_ < skip.to && skip.to - skip.length / 2 < time) era_start = std::max(era_start, skip.to);
   }
   if (origin_ == ClusterTime{} || era_start == ClusterTime{}) return time;

@@ -136,7 +136,7 @@ class ClusterNode final : public Node {
     report.namesakes = conductor_->namesakes();
     report.votes = conductor_->votes();
     report.capacity = options_.capacity;
-    report.ring_limit.value = store_.ring_limit();
+    report.ring_limit = store_.ring_limit();
     report.time_of_day = time_of_day();
     report.kernel_lacks = host_.kernel_lacks();
     report.holds = holds_.standings();
@@ -162,7 +162,7 @@ class ClusterNode final : public Node {
 
   void on_view(const View& view) {
     view_ = view;
-    store_.note_skips(view.skips.items);
+    store_.note_skips(view.skips);
     facts_.change([&](Facts& facts) {
       std::tie(facts.day, facts.day_lines) = conductor_->day().fields();
       facts.skips = store_.ring().skips();
@@ -203,10 +203,10 @@ class ClusterNode final : public Node {
   Welcome welcome(const Hello& hello) const {
     const bool has_yet_to_adopt = options_.ring_owner.adopts && !repair_;
     return {options_.name,
-            {instance_},
-            {store_.ring().identity(options_.name)},
-            {options_.ring_owner.cluster},
-            {has_yet_to_adopt ? std::vector{Welcome::kAnyCluster} : facts_.get().former_clusters},
+            instance_,
+            store_.ring().identity(options_.name),
+            options_.ring_owner.cluster,
+            has_yet_to_adopt ? std::vector{Welcome::kAnyCluster} : facts_.get().former_clusters,
             hello.agreed_version()};
   }
 

@@ -165,10 +165,10 @@ std::vector<Tenant> Store::unheard_tenants() const {
 }
 
 void Store::learn_of_unheard_agents(const Holdings& peers) {
-  std::vector<Tenant> tenants = peers.tenants.items;
+  std::vector<Tenant> tenants = peers.tenants;
   std::erase_if(tenants, [this](const Tenant& tenant) { return agents_.is_heard_or_gone(tenant.agent.instance); });
   recall(tenants);
-  for (const SilentAgent& agent : peers.silences.items) agents_.learn_of(agent, host_.now());
+  for (const SilentAgent& agent : peers.silences) agents_.learn_of(agent, host_.now());
 }
 
 void Store::tell_forgotten(const StoredCamera& camera, const RangeSet& entries) {

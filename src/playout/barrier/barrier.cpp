@@ -250,7 +250,7 @@ class Barrier final : public Output, private Feeds::Observer {
       if (store->up() && store->asked() == 0) on_store_up(*store);  // it came up before there was a view
     }
     judge_again_if(rules_.order.learn_fresh_starts(fresh_starts(view())));
-    judge_again_if(rules_.order.learn(view().skips.items));
+    judge_again_if(rules_.order.learn(view().skips));
   }
 
   void judge_again_if(bool rules_have_changed) {

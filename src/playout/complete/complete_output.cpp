@@ -241,7 +241,7 @@ class CompleteOutput final : public Output {
   uint32_t subscribing_era(uint32_t present) const {
     if (options_.start) return 0;
     uint32_t reached = 0;
-    for (const Skip& skip : view().skips.items) {
+    for (const Skip& skip : view().skips) {
       if (rules_.sealed < skip.to) return is_stand_in(skip) ? skip.era : reached;  // the rewind may have fallen short
       reached = skip.era;
     }
@@ -295,7 +295,7 @@ class CompleteOutput final : public Output {
     followed_at_ = host_.now();
     check_origin();
     rules_.order.learn_fresh_starts(fresh_starts(view()));
-    rules_.order.learn(view().skips.items);
+    rules_.order.learn(view().skips);
     if (closed_ || !read_time()) return;
     if (const auto skip = reader_->measure_skip()) rules_.order.note_measured(*skip);
     update_subscriptions();
@@ -334,7 +334,7 @@ class CompleteOutput final : public Output {
   // members may still have the list.
   bool may_yet_learn_of_jumps() const {
     return host_.now() - era_seen_at_ < kQuietWait && !reader_->listing().silent_members.empty() &&
-           std::ranges::any_of(view().skips.items, is_stand_in);
+           std::ranges::any_of(view().skips, is_stand_in);
   }
 
   std::optional<ClusterTime> next_instant() {

@@ -22,7 +22,7 @@ constexpr size_t kMostFetchBytes = size_t{4} << 20;
 // get times in the next one.
 ClusterTime past_the_jumps(const View& view, ClusterTime end) {
   constexpr Duration kLongestInAnEncoder = 10s;
-  for (const Skip& skip : view.skips.items) {
+  for (const Skip& skip : view.skips) {
     const Duration length = skip.measured ? skip.length : std::max(skip.length, skip.longest);
     if (end < skip.to && end > skip.to - length - kLongestInAnEncoder) end = std::max(end + skip.length, skip.to);
   }

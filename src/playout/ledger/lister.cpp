@@ -178,7 +178,7 @@ Circumstances Lister::survey_members(const View& view, MachineTime now, Listing&
   if (found.silent_members == view.members.size() || view.era == 0)
     found.silent_members = std::max(found.silent_members, kCopies);
   found.horizon = summary.horizon = std::max(summary.horizon, listing_.horizon);
-  found.skips = view.skips.items;
+  found.skips = view.skips;
   // Whatever is saved has two copies, so one member that is slow or silent hides nothing.
   std::ranges::sort(asked_at);
   const size_t unheard = view.members.size() - asked_at.size();

@@ -239,14 +239,14 @@ void revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime n
 void revise_most_allowance(View& view, const Fit& fit) {
   if (!fit.settled) return;
   const Duration most = fit.spare - kLeastTolerance - kDriftBetweenConductors;  // a tick can be that far off
-  for (Sharing& entry : view.sharing.items) {
+  for (Sharing& entry : view.sharing) {
     const bool is_news = entry.most_allowance < most - kLeaderTolerance || entry.most_allowance > most + kRoutineError;
     if (entry.family == fit.family && is_news) entry.most_allowance = most;
   }
 }
 
 void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTime now) {
-  std::vector<Sharing>& entries = view.sharing.items;
+  std::vector<Sharing>& entries = view.sharing;
   const bool is_new = std::ranges::count(entries, fit.family, &Sharing::family) == 0;
   const Sharing last = sharing_at(view, fit.family, ClusterTime::max());
   Sharing wanted = sharing_for(fit, last, beat_is_settled && !is_new);

@@ -206,7 +206,7 @@ class Meeting {
 
 Sharing sharing_at(const View& view, uint64_t family, ClusterTime time) {
   const Sharing* found = nullptr;
-  for (const Sharing& entry : view.sharing.items) {
+  for (const Sharing& entry : view.sharing) {
     if (entry.family == family && (found == nullptr || entry.start <= time)) found = &entry;
   }
   Sharing sharing = found != nullptr ? *found : Sharing{.family = family, .level = kUsualFinestLevel};

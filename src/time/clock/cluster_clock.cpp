@@ -70,7 +70,7 @@ class ProbingClock final : public ClusterClock {
     if (view.era > used_.era) used_ = {view.era, newest_used().time};
     view_allowance_ = out_of_touch_allowance_of(view);
     if (view.era == lineage_.era) era_allowance_ = view_allowance_;
-    if (!view.skips.items.empty()) skips_ = view.skips.items;
+    if (!view.skips.empty()) skips_ = view.skips;
     heed_last_skip();
     if (!std::exchange(probing_, true)) probe_timer_->set(host_.now());
   }
@@ -312,7 +312,7 @@ class ProbingClock final : public ClusterClock {
     last_answer_ = host_.now();
     if (trip.on_usual_path) note_touch(reply->lineage);
     least_round_trip_ = std::min(least_round_trip_, trip.delay());
-    if (estimator_ && reply->bound == 0ns) picker_.on_conductors_load(reply->load.value, estimator_->bound_to_mend());
+    if (estimator_ && reply->bound == 0ns) picker_.on_conductors_load(reply->load, estimator_->bound_to_mend());
     if (estimator_) {
       if (stamps) recall_crystal(*stamps, trip);
       return estimator_->add(trip);

@@ -47,11 +47,11 @@ DayMap joined(const Stretches& stretches) {
 
 }  // namespace
 
-DayMap day_map_of(const View& view) { return {view.day, view.day_lines.items}; }
+DayMap day_map_of(const View& view) { return {view.day, view.day_lines}; }
 
 void set_day_map(View& view, DayMap map) {
   view.day = std::move(map.segments);
-  view.day_lines.items = std::move(map.lines);
+  view.day_lines = std::move(map.lines);
 }
 
 DayMap merged(const DayMap& ours, const DayMap& theirs) {
@@ -81,11 +81,11 @@ DayMap trimmed(DayMap map, ClusterTime horizon) {
 }
 
 void keep_the_past(View& view, const View& earlier) {
-  const std::vector<DayLine>& lines = view.day_lines.items;
+  const std::vector<DayLine>& lines = view.day_lines;
   const auto is_lost = [&](const DayLine& line) {
     return line.start < lines.back().start && !std::ranges::binary_search(lines, line.start, {}, &DayLine::start);
   };
-  if (lines.empty() || std::ranges::none_of(earlier.day_lines.items, is_lost)) return;
+  if (lines.empty() || std::ranges::none_of(earlier.day_lines, is_lost)) return;
   DayMap past = day_map_of(earlier);
   std::erase_if(past.lines, [&](const DayLine& line) { return line.start >= lines.back().start; });
   std::erase_if(past.segments, [&](const DaySegment& segment) { return segment.start >= lines.back().start; });
@@ -94,7 +94,7 @@ void keep_the_past(View& view, const View& earlier) {
 
 std::vector<ClusterTime> fresh_starts(const View& view) {
   std::vector<ClusterTime> starts;
-  for (const DayLine& line : view.day_lines.items) {
+  for (const DayLine& line : view.day_lines) {
     if (line.is_fresh_start) starts.push_back(line.reaches_back_to);
   }
   return starts;

@@ -34,7 +34,7 @@ std::optional<TimeProbe> ProbeServer::answer(const Datagram& datagram, const std
   reply.nonce = probe->nonce;
   const MachineTime now = host_.now();
   load_.note(++answered_, now);
-  reply.load.value = static_cast<uint64_t>(load_.per_second());
+  reply.load = static_cast<uint64_t>(load_.per_second());
   CrystalStamps stamps{crystal(), std::clamp(datagram.received, now - kOldestStamp, now), now};
   if (timebase) {
     reply.lineage = timebase->lineage;

@@ -17,8 +17,8 @@ WallTime time_of_day_by(const DaySegment& segment, ClusterTime time) {
 
 // If an era takes over at `start`, the time that it skipped never passed.
 ClusterTime last_time_before(const View& view, ClusterTime start) {
-  const auto skip = std::ranges::find(view.skips.items, start, takes_over_at);
-  return skip == view.skips.items.end() ? start : start - std::max(most_of(*skip), 0ns);
+  const auto skip = std::ranges::find(view.skips, start, takes_over_at);
+  return skip == view.skips.end() ? start : start - std::max(most_of(*skip), 0ns);
 }
 
 // Where no clock measured a skip, the times of day on its two sides tell its length, unless they cannot be right.
@@ -31,7 +31,7 @@ Duration likely_length(const View& view, const Skip& skip) {
 
 // A machine that is cut off goes on with its era's line after later ones have begun. This is where that line ended.
 std::optional<ClusterTime> end_of_overtaken_line(const View& view, ClusterTime time, uint32_t era) {
-  const std::vector<DayLine>& lines = view.day_lines.items;
+  const std::vector<DayLine>& lines = view.day_lines;
   auto later = std::ranges::upper_bound(lines, time, {}, &DayLine::start);
   while (era != 0 && later - lines.begin() > 1) {
     --later;
@@ -40,7 +40,7 @@ std::optional<ClusterTime> end_of_overtaken_line(const View& view, ClusterTime t
     if (began_as > era) continue;
     const auto jumped_since = [&](const Skip& skip) { return skip.era > began_as && skip.era <= era; };
     const bool is_its_line =
-        began_as == era || (!is_begun_afresh(era) && std::ranges::none_of(view.skips.items, jumped_since));
+        began_as == era || (!is_begun_afresh(era) && std::ranges::none_of(view.skips, jumped_since));
     return is_its_line ? std::optional(later->start - 1ns) : std::nullopt;
   }
   return std::nullopt;
@@ -49,7 +49,7 @@ std::optional<ClusterTime> end_of_overtaken_line(const View& view, ClusterTime t
 // The nearest place to `time` on the line that its era belongs to.
 ClusterTime place_on_its_line(const View& view, ClusterTime time, uint32_t era) {
   if (const auto end = end_of_overtaken_line(view, time, era)) return *end;
-  const std::vector<DayLine>& lines = view.day_lines.items;
+  const std::vector<DayLine>& lines = view.day_lines;
   const auto next = std::ranges::upper_bound(lines, time, {}, &DayLine::start);
   const bool may_reach_back = era != 0 && (next == lines.begin() || std::prev(next)->era != era);
   // Past a fresh start, an era of the same number is another one.
@@ -65,8 +65,8 @@ ClusterTime place_on_its_line(const View& view, ClusterTime time, uint32_t era) 
 
 // The jump that ended `era`'s time, if no node has kept that time's line.
 const Skip* end_of_forgotten_line(const View& view, ClusterTime time, uint32_t era) {
-  const std::vector<Skip>& skips = view.skips.items;
-  const std::vector<DayLine>& lines = view.day_lines.items;
+  const std::vector<Skip>& skips = view.skips;
+  const std::vector<DayLine>& lines = view.day_lines;
   const auto end = std::ranges::upper_bound(skips, era, {}, &Skip::era);
   if (end == skips.begin() || end == skips.end() || time >= takes_over_at(*end)) return nullptr;
   const bool is_kept = std::ranges::any_of(lines, [&](const DayLine& line) {
@@ -109,7 +109,7 @@ std::optional<ClusterTime> cluster_time_of(const View& view, WallTime time_of_da
 
 ClusterTime rewound(const View& view, ClusterTime now, Duration span) {
   ClusterTime start = now - span;
-  const std::vector<Skip> skips = without_overlaps(view.skips.items);
+  const std::vector<Skip> skips = without_overlaps(view.skips);
   ClusterTime counted_from = now;  // a clock that missed an era has measured two skips as one
   for (const Skip& skip : skips | std::views::reverse) {
     if (start >= skip.to || skip.to > counted_from) continue;

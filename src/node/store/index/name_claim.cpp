@@ -17,7 +17,7 @@ ClaimAnswer NameClaim::decide(const Claim& claim, const Claimant& claimant, bool
   const bool rival_alive = state_ == AgentState::alive && owner_.instance != claimant.instance;
   if (asking && rival_alive) {
     answer.verdict = ClaimVerdict::taken;
-    answer.namesake.value = owner_.name == claimant.name ? 1 : 0;
+    answer.namesake = owner_.name == claimant.name;
     answer.reason = fmt::format(R"(agent "{}" already has the camera name "{}")", owner_.name, claim.camera);
   } else if (asking && !listened_long_enough) {
     answer.verdict = ClaimVerdict::too_soon;
@@ -28,7 +28,7 @@ ClaimAnswer NameClaim::decide(const Claim& claim, const Claimant& claimant, bool
     hand_to(claimant, claim.run);
     state_ = AgentState::alive;
     owner_only_asks_ = asking;
-    sole_store_ = claim.sole.value != 0;
+    sole_store_ = claim.sole;
     note_run(claim.run);
   }
   return answer;

@@ -61,7 +61,7 @@ void RepairLink::survey(std::vector<std::string> cameras) {
   }
   std::ranges::sort(unheard);
   unheard.erase(std::ranges::unique(unheard).begin(), unheard.end());
-  send(Survey{std::move(cameras), {std::move(unheard)}, {has_had_tenants_ ? 0U : 1U}, {std::move(tenures)}});
+  send(Survey{std::move(cameras), {std::move(unheard)}, has_had_tenants_ ? 0U : 1U, {std::move(tenures)}});
 }
 
 bool RepairLink::answering(MachineTime now) const { return up() && now - last_answer_ < kAbsenceGrace; }
@@ -91,8 +91,8 @@ Result<> RepairLink::handle(Message& message) {
 
 void RepairLink::take(const Holdings& holdings) {
   if (open_surveys_.empty()) return;
-  for (const uint64_t agent : holdings.departed_agents.items) store_.note_goodbye(agent);
-  for (const CameraTenure& tenure : holdings.saved_tenures.items) store_.note_saved(tenure);
+  for (const uint64_t agent : holdings.departed_agents) store_.note_goodbye(agent);
+  for (const CameraTenure& tenure : holdings.saved_tenures) store_.note_saved(tenure);
   if (!std::exchange(has_had_tenants_, true)) store_.learn_of_unheard_agents(holdings);
   confirmed_as_of_ = open_surveys_.front() - std::clamp<Duration>(holdings.read_ago, 0ns, kAbsenceGrace);
   open_surveys_.pop_front();

@@ -420,7 +420,7 @@ void ReaderSession::send_notices_so_far() {
   notices_.horizon = store_.ring().horizon();
   notices_.at_risk = store_.ring().at_risk();
   // Other readers give way to live ones, which would otherwise crowd onto the store that those have had to leave.
-  notices_.load.value = live() ? store_.live_load() : store_.load();
+  notices_.load = live() ? store_.live_load() : store_.load();
   notices_.draining = store_.draining();
   const MachineTime now = host_.now();
   notices_.link = figures(now);

@@ -317,18 +317,14 @@ ReaderSession::Subscription::Silences ReaderSession::Subscription::silences_whil
 }
 
 void ReaderSession::Subscription::on_presence() {
-  Presence presence{slot_,
-                    camera.claim.state(),
-                    camera.claim.newest_run(),
-                    {camera.demand.spread()},
-                    {camera.claim.sole_store() ? 1U : 0U}};
-  presence.catching_up.value = session_.store_.caught_up() ? 0 : 1;
-  presence.lacks_a_machine.value =
-      presence.agent == AgentState::unknown && session_.store_.agents().any_silent() ? 1 : 0;
+  Presence presence{slot_, camera.claim.state(), camera.claim.newest_run(), camera.demand.spread(),
+                    camera.claim.sole_store()};
+  presence.catching_up = session_.store_.caught_up() ? 0 : 1;
+  presence.lacks_a_machine = presence.agent == AgentState::unknown && session_.store_.agents().any_silent() ? 1 : 0;
   if (session_.credit_.since == ClusterTime{}) {
     presence.outstanding = camera.outstanding;
-    presence.ended_run.value = camera.ended_run;
-    presence.asking.value = camera.claim.is_only_asked_for() ? 1 : 0;
+    presence.ended_run = camera.ended_run;
+    presence.asking = camera.claim.is_only_asked_for() ? 1 : 0;
     presence.displaced = camera.claim.displaced_runs();
   }
   const Silences silences = silences_while_idle();
@@ -338,10 +334,10 @@ void ReaderSession::Subscription::on_presence() {
   const auto length_of = [now = session_.host_.now()](std::optional<MachineTime> since) {
     return since ? static_cast<uint64_t>(std::max(now - *since, 1ns).count()) : 0;
   };
-  presence.unheard_ns.value = length_of(silences.unheard);
-  presence.any_unheard_ns.value = length_of(silences.any_unheard);
-  presence.found_until_ns.value = static_cast<uint64_t>(session_.store_.found_until().time_since_epoch() / 1ns);
-  presence.listening_ns.value = static_cast<uint64_t>(std::max(session_.store_.listening_for(), 1ns).count());
+  presence.unheard_ns = length_of(silences.unheard);
+  presence.any_unheard_ns = length_of(silences.any_unheard);
+  presence.found_until_ns = static_cast<uint64_t>(session_.store_.found_until().time_since_epoch() / 1ns);
+  presence.listening = session_.store_.listening_for();
   session_.send(presence, session_.host_.now());
 }
 

@@ -88,7 +88,7 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
 }
 
 Result<> WriterSession::handle(const Release& release, Bytes& /*payload*/) {
-  if (from_agent_ && release.slot == kEarlierAgents) settle_earlier_agents(release.predecessor.value);
+  if (from_agent_ && release.slot == kEarlierAgents) settle_earlier_agents(release.predecessor);
   store_.note_tenants_changed();
   if (const Result<Slot*> bound = find_slot(release.slot)) {
     set_state(*(*bound)->camera, AgentState::released);
@@ -206,11 +206,11 @@ Result<> WriterSession::handle(const Survey& survey, Bytes& /*payload*/) {
   if (from_agent_) return failure("only a node may survey a store");
   if (auto read = store_.require_history(); !read) return read;
   Holdings holdings = store_.holdings(survey.cameras);
-  holdings.departed_agents.items = store_.agents().departed_among(survey.silent_agents.items);
-  holdings.saved_tenures.items = store_.saved_among(survey.open_tenures.items);
-  if (survey.wants_tenants.value != 0) {
-    holdings.tenants.items = store_.unheard_tenants();
-    holdings.silences.items = store_.agents().recent_silences(host_.now());
+  holdings.departed_agents = store_.agents().departed_among(survey.silent_agents);
+  holdings.saved_tenures = store_.saved_among(survey.open_tenures);
+  if (survey.wants_tenants != 0) {
+    holdings.tenants = store_.unheard_tenants();
+    holdings.silences = store_.agents().recent_silences(host_.now());
   }
   if (wire::encoded_size(holdings) > kMaxBodyBytes) return failure("the survey's answer is too large");
   wire::send(link_, holdings);

@@ -28,7 +28,7 @@ constexpr Duration kLeastShun = 2s;
 constexpr Duration kMostShun = 30s;
 constexpr Duration kLongAgo = 24h;
 
-bool is_sole(const CameraFetcher::Holder& holder) { return holder.presence && holder.presence->sole.value != 0; }
+bool is_sole(const CameraFetcher::Holder& holder) { return holder.presence && holder.presence->sole; }
 
 bool is_heard(const CameraFetcher::Holder& holder, ClusterTime instant, MachineTime now) {
   return holder.presence && holder.store->answered_until() >= instant && holder.store->extra_lag(now) <= kPromptLag;
@@ -187,8 +187,7 @@ void CameraFetcher::on_gone(const ReaderLink& store, Range range) {
 void CameraFetcher::on_presence(const ReaderLink& store, const Presence& presence) {
   if (Holder* holder = holder_at(&store)) {
     holder->presence = presence;
-    if (const Duration listening(presence.listening_ns.value); listening > 0ns && listening < kLongAgo)
-      holder->listening_since = host_.now() - listening;
+    holder->listening_since = host_.now() - std::clamp(presence.listening, 0ns, kLongAgo);
     const Duration unheard(std::min<uint64_t>(presence.silence_ns(), kLongAgo.count()));
     holder->unheard_since = unheard > 0ns ? std::optional(host_.now() - unheard) : std::nullopt;
   }
@@ -207,7 +206,7 @@ void CameraFetcher::merge_presence() {
     newest_run_ = std::max(newest_run_, holder.presence->newest_run);
     // By the time that a recorder gets there, every disk that knew of this run may be gone.
     if (const RunId run = track_.state().progress.run; run != 0 && newest_run_ > run) track_.note_run(newest_run_);
-    spread_ = std::max(spread_, holder.presence->spread.value);
+    spread_ = std::max<uint64_t>(spread_, holder.presence->spread);
     std::ranges::copy(holder.presence->displaced, std::back_inserter(displaced));
   }
   track_.note_displaced(std::move(displaced));
@@ -251,7 +250,7 @@ std::optional<CameraFetcher::Silence> CameraFetcher::present_silence() const {
   };
   if (silences.size() < kCopies && std::ranges::any_of(holders_, hears_it)) return std::nullopt;
   const auto misses_its_own = [&](const Holder& holder) {
-    return is_witness(holder) && holder.unheard_since && holder.presence->any_unheard_ns.value == 0;
+    return is_witness(holder) && holder.unheard_since && holder.presence->any_unheard_ns == 0;
   };
   return Silence{since, agent_ == AgentState::released && std::ranges::any_of(holders_, misses_its_own)};
 }

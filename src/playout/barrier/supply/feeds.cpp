@@ -290,8 +290,8 @@ Result<> Feeds::on_received(ReaderLink& store, const Presence& presence, Bytes& 
   if ((just_began || presence.agent == AgentState::alive) && presence.newest_run > reached)
     feed.track.note_run(presence.newest_run);
   feed.supply.on_presence(store, presence);
-  if (const Duration listening(presence.listening_ns.value); listening > 0ns) feed.track.note_store_began(listening);
-  if (presence.sole.value != 0) feed.track.note_store_began(0ns);  // it speaks for no earlier frame
+  feed.track.note_store_began(presence.listening);
+  if (presence.sole) feed.track.note_store_began(0ns);  // it speaks for no earlier frame
   if (newcomers_for(feed) > newcomers && !at_every_member(feed)) {
     keep_holders_until_ = host_.now() + kOldHolderTime;
     place(feed);

@@ -158,7 +158,7 @@ Result<> ReaderLink::handle(Message& message) {
       horizon_ = body.horizon;
       at_risk_ = body.at_risk;
       draining_ = body.draining;
-      load_ = body.load.value;
+      load_ = body.load;
       take_figures(body.link);
     }
     if (!message.payload.empty()) last_progress_ = last_message_;
