@@ -24,18 +24,6 @@ std::vector<Address> addresses() {
   return all;
 }
 
-class NotedSpool final : public SpoolSource {
- public:
-  NotedSpool(std::shared_ptr<SpoolSource> spool, uint64_t& note) : spool_(std::move(spool)), note_(note) {}
-  std::string name() const override { return spool_->name(); }
-  Result<Disk*> open() override { return spool_->open(); }
-  uint64_t pass_to(uint64_t instance) override { return std::exchange(note_, instance); }
-
- private:
-  std::shared_ptr<SpoolSource> spool_;
-  uint64_t& note_;
-};
-
 }  // namespace
 
 Caller::Caller(Host& host, const Address& to, const Hello& hello) : link(host.connect(to, *this)) {
@@ -70,7 +58,6 @@ void Machine::start_agent() {
   process_ = &computer.start_process();
   AgentOptions options{agent_name, addresses(), {"agent.sock"}, backlog_};
   options.spools = {SpoolSource::of(process_->open(spool))};
-  if (last_agent != nullptr) options.spools = {std::make_shared<NotedSpool>(options.spools.front(), *last_agent)};
   if (stray_spool != nullptr) options.spools.push_back(SpoolSource::of(process_->open(*stray_spool)));
   if (stray_source) options.spools.push_back(stray_source);
   agent = Agent::start(*process_, options).value();

@@ -46,8 +46,7 @@ class Machine : private Link::Handler {
 
   sim::Computer& computer;
   std::string agent_name = computer.name();
-  sim::Drive& spool;               // with no room, unless a test gives it some
-  uint64_t* last_agent = nullptr;  // the note beside its spool, if it keeps one
+  sim::Drive& spool;  // with no room, unless a test gives it some
   sim::Drive* stray_spool = nullptr;
   std::shared_ptr<SpoolSource> stray_source;
   FrameRate declared_rate{50, 1};

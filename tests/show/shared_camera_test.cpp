@@ -14,10 +14,9 @@ constexpr RunId kRun = 1;
 constexpr MachineTime kNow{10s};
 
 struct FakeTap final : CameraTap {
-  FakeTap(SharedCamera& camera, uint64_t output, bool live = true) : output_(output), live_(live) { camera.add(*this); }
+  FakeTap(SharedCamera& camera, uint64_t output) : output_(output) { camera.add(*this); }
 
   uint64_t output() const override { return output_; }
-  bool live() const override { return live_; }
   const Advance& credit() const override { return last_credit; }
   MachineTime last_answer() const override { return answered_at; }
   void allow_pushing(bool allowed) override { may_push = allowed; }
@@ -32,7 +31,6 @@ struct FakeTap final : CameraTap {
 
  private:
   uint64_t output_;
-  bool live_;
 };
 
 class SharedCameraTest : public testing::Test {
@@ -65,13 +63,6 @@ TEST_F(SharedCameraTest, ARequestWaitsForAnotherUntilThatFails) {
   EXPECT_THAT(third.asked, ElementsAre(frames(5, 6)));
 }
 
-TEST_F(SharedCameraTest, ALiveRequestDoesNotWaitForARecorders) {
-  FakeTap recorder(camera_, 3, false);
-  fetch(recorder);
-  fetch(first_);
-  EXPECT_THAT(first_.asked, ElementsAre(frames(5, 6)));
-}
-
 TEST_F(SharedCameraTest, ASecondTryWaitsOnlyForALinkThatStillAnswers) {
   FakeTap elsewhere(camera_, 2);
   fetch(first_, frames(5, 7));
@@ -97,18 +88,19 @@ TEST_F(SharedCameraTest, NobodyWaitsLongForALinkThatHasStoppedAnswering) {
 TEST_F(SharedCameraTest, OthersGetWhatTheOutputWithTheShortestDelayIsSentOrSheds) {
   first_.last_credit = {.number = 1, .in_time_below = 1300};
   second_.last_credit = {.number = 1, .in_time_below = 400};
-  FakeTap recorder(camera_, 3, false);
+  FakeTap urgent(camera_, 3);
+  urgent.last_credit = {.number = 1, .in_time_below = 1300, .priority = 1};
   EXPECT_TRUE(second_.may_push);
   EXPECT_FALSE(first_.may_push);
   deliver(second_, 4);
   fetch(first_, frames(5, 8));
-  fetch(recorder, frames(5, 8));
+  fetch(urgent, frames(5, 8));
   deliver(second_, 5);
   camera_.on_left_out(second_, {.header = {.run = kRun, .index = 6}, .left_out = LeftOut::shed});
   EXPECT_THAT(first_.given, ElementsAre(5, 6));
   EXPECT_THAT(first_.asked, IsEmpty());
-  EXPECT_THAT(recorder.given, ElementsAre(5));
-  EXPECT_THAT(recorder.asked, ElementsAre(frames(6, 7)));
+  EXPECT_THAT(urgent.given, ElementsAre(5));
+  EXPECT_THAT(urgent.asked, ElementsAre(frames(6, 7)));
   camera_.on_left_out(second_, {.header = {.run = kRun, .index = 7}, .left_out = LeftOut::too_late});
   EXPECT_THAT(first_.asked, ElementsAre(frames(7, 8)));
 }
@@ -123,24 +115,6 @@ TEST_F(SharedCameraTest, AnOutputForWhichEveryFrameIsOverdueDoesNotLead) {
   camera_.on_delivered(first_, {{.header = {.run = kRun, .index = 2, .age_us = 20'000}}}, kNow);
   camera_.maintain(kNow);
   EXPECT_TRUE(second_.may_push);
-}
-
-TEST_F(SharedCameraTest, FramesWaitForARecorderThatTrailsButNotForAReplayFarBehind) {
-  FakeTap recorder(camera_, 3, false);
-  recorder.last_credit.until = ClusterTime(100s);
-  const auto play = [&](uint64_t first, uint64_t end) {
-    for (uint64_t second = first; second < end; ++second) {
-      const EntryHeader header{.run = kRun, .index = second, .instant = ClusterTime(100s + second * 1s)};
-      camera_.on_delivered(first_, {{.header = header}}, kNow + second * 1s);
-      camera_.maintain(kNow + second * 1s);
-    }
-  };
-  play(0, 6);
-  fetch(recorder, frames(0, 2));
-  EXPECT_THAT(recorder.given, ElementsAre(0, 1));
-  play(6, 12);
-  fetch(recorder, frames(2, 10));
-  EXPECT_THAT(recorder.asked, ElementsAre(frames(2, 10)));
 }
 
 TEST_F(SharedCameraTest, HistoryPassesInOnePieceAndRecentFramesComeFromMemory) {

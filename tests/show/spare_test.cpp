@@ -163,13 +163,12 @@ TEST_F(Successor, NorDoesItAtANodeThatWasDownWhileItCalled) {
 }
 
 // The spare stands for the same disk, or a snapshot of the machine, at another address.
-class NotedAgent : public Successor {
+class MovedAgent : public Successor {
  protected:
-  NotedAgent() {
+  MovedAgent() {
     stage.end_take();
     rig.world.run_for(2s);
     machine.kill_agent();
-    machine.last_agent = spare.last_agent = &note;
     machine.start_agent();
     rig.world.run_for(5s);
     stage.begin_take();
@@ -183,11 +182,9 @@ class NotedAgent : public Successor {
     spare.start_agent();
     rig.world.run_for(3s);
   }
-
-  uint64_t note = 0;
 };
 
-TEST_F(NotedAgent, AMachineThatIsBackUnderANewAddressWithNothingHoldsUpNobody) {
+TEST_F(MovedAgent, AMachineThatIsBackUnderANewAddressWithNothingHoldsUpNobody) {
   crash();
   spare.agent->finish([] {});
   rig.world.run_for(2s);
@@ -198,7 +195,7 @@ TEST_F(NotedAgent, AMachineThatIsBackUnderANewAddressWithNothingHoldsUpNobody) {
   expect_both_to_keep_up();
 }
 
-TEST_F(NotedAgent, NorDoesOneWhoseFirstAgentThereReachedNoNode) {
+TEST_F(MovedAgent, NorDoesOneWhoseFirstAgentThereReachedNoNode) {
   crash();
   spare.agent->finish([] {});
   rig.world.run_for(2s);
@@ -213,7 +210,7 @@ TEST_F(NotedAgent, NorDoesOneWhoseFirstAgentThereReachedNoNode) {
   expect_both_to_keep_up();
 }
 
-TEST_F(NotedAgent, NorDoesOneThatIsBackBeforeItsOldLinksHaveEnded) {
+TEST_F(MovedAgent, NorDoesOneThatIsBackBeforeItsOldLinksHaveEnded) {
   machine.computer.cut_off();
   machine.kill_agent();
   stage.hang();
@@ -222,7 +219,7 @@ TEST_F(NotedAgent, NorDoesOneThatIsBackBeforeItsOldLinksHaveEnded) {
   expect_both_to_keep_up();
 }
 
-TEST_F(NotedAgent, ASnapshotOfItDoesNotAnswerForItEvenAfterACutOfBoth) {
+TEST_F(MovedAgent, ASnapshotOfItDoesNotAnswerForItEvenAfterACutOfBoth) {
   start_there();
   spare.computer.cut_off();
   die_with_a_backlog();

@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "node/store/ring/scrub.h"
+#include "node/store/serve/entry_server.h"
 #include "node/store/serve/reader_session.h"
+#include "node/store/serve/run_inventory.h"
 #include "store/store_fixture.h"
 
 namespace framealign {
@@ -17,7 +19,7 @@ struct Reader : Link {
   void send(uint8_t type, ByteView body, Bytes payload) override {
     Message message{type, body, std::move(payload)};
     const auto take = [&]<class T>(const T& sent) -> Result<> {
-      if constexpr (std::is_same_v<T, Delivery>) delivered.add(Range::of(sent.header.position()));
+      if constexpr (std::is_same_v<T, FetchedEntry>) delivered.add(Range::of(sent.header.position()));
       if constexpr (std::is_same_v<T, Found>) found = sent;
       if constexpr (std::is_same_v<T, Notices>) {
         answered = sent.answered;
@@ -27,7 +29,7 @@ struct Reader : Link {
       }
       return {};
     };
-    EXPECT_TRUE((wire::dispatch<Delivery, Notices, Presence, Found>(message, take)));
+    EXPECT_TRUE((wire::dispatch<Delivery, Notices, Presence, Found, FetchedEntry, FetchEnded>(message, take)));
   }
   size_t queued_bytes() const override { return 0; }
   const Identity& peer() const override { return identity; }
@@ -54,7 +56,7 @@ class ChaptersTest : public StoreTest {
 
   template <class T>
   void ask(const T& request) {
-    if (!session_) session_.emplace(*process_, *store_, catalog_, reader_);
+    if (!session_) session_.emplace(*process_, *store_, sources_, reader_);
     const std::vector<std::byte> body = wire::encode(request);
     Message message{static_cast<uint8_t>(T::kType), body, {}};
     ASSERT_TRUE(session_->on_message(message));
@@ -62,6 +64,7 @@ class ChaptersTest : public StoreTest {
 
   Reader reader_;
   Catalog catalog_;
+  SilentSources sources_{catalog_};
   std::optional<ReaderSession> session_;
 };
 
@@ -119,15 +122,16 @@ TEST_F(ChaptersTest, AFrameThatWasSavedTwiceOutlivesItsFirstCopy) {
 }
 
 TEST_F(ChaptersTest, ARewindStartsAtItsTimeAndIsNotAnsweredBeforeThat) {
-  ask(Subscribe{.camera = "camera", .from_time = time_of(kOld)});
-  ask(Advance{.number = 1, .until = time_of(kOld + 100)});
-  ASSERT_TRUE(world_.run_until([this] { return reader_.answered == 1; }, 1s));
-  EXPECT_EQ(reader_.held.ranges().at(0).first, kOld - 1);
-  EXPECT_TRUE(reader_.held.contains({kRun, kOld, kOld + 100}));
+  RunInventory inventory(*store_, reader_.identity, {.number = 1, .cameras = {"camera"}, .from = time_of(kOld)});
+  EXPECT_EQ(inventory.answer(1).back().coverage, Coverage::loading);
+  world_.run_for(1s);
+  const RunHolding run = inventory.answer(2).back().runs.at(0);
+  EXPECT_EQ(run.places.bundle_before, kOld - 1);
+  EXPECT_EQ(run.places.first_within, kOld);
+  EXPECT_EQ(run.saved.at(0).end, kFrames);
 
-  ask(Advance{.number = 2, .until = time_of(kFrames)});
-  EXPECT_EQ(reader_.held.ranges(), (std::vector<Range>{{kRun, kOld - 1, kFrames}}));
-  ask(Fetch{{0, {kRun, kOld, 3 * kOld}}});
+  EntryServer server(*process_, *store_, reader_);
+  ASSERT_TRUE(server.open({.ticket = 1, .log = "camera", .entries = {kRun, kOld, 3 * kOld}}));
   world_.run_for(1min);
   EXPECT_EQ(reader_.delivered.ranges(), (std::vector<Range>{{kRun, kOld, 3 * kOld}}));
 }

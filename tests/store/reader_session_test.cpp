@@ -102,7 +102,8 @@ class ReaderSessionTest : public testing::Test {
                [](const Result<>& /*recovered*/) {}};
   HeldLink link_;
   Catalog catalog_;
-  ReaderSession session_{process_, store_, catalog_, link_};
+  SilentSources sources_{catalog_};
+  ReaderSession session_{process_, store_, sources_, link_};
 };
 
 TEST_F(ReaderSessionTest, AFullLinkIsGivenNoMoreAndThenGetsFramesByDeadline) {
@@ -116,17 +117,54 @@ TEST_F(ReaderSessionTest, AFullLinkIsGivenNoMoreAndThenGetsFramesByDeadline) {
   EXPECT_TRUE(sent_oldest_first());
 }
 
-// Earlier releases take `unheard_ns` of a released camera for its own machine's, and wait 5 minutes.
-TEST_F(ReaderSessionTest, AnotherMachinesSilenceIsNotToldAsThatOfACamerasOwn) {
-  StoredCamera& camera = *store_.find_camera("0");
-  camera.claim.note_all_saved({{1, "own", "here"}}, kRun);
-  const AgentIdentity other{2, "other", "there"};
-  store_.agents().note_heard(other);
-  store_.agents().note_silent(other.machine(), other.instance, process_.now() - 1s);
-  camera.tell_presence();
+class SilenceTest : public ReaderSessionTest {
+ protected:
+  static constexpr SourceId kOwn = 1;
+  static constexpr SourceId kOther = 2;
+
+  SilenceTest() {
+    camera_.claim.note_release({kOwn, "own"}, kRun);
+    EXPECT_TRUE(
+        catalog_.merge(record_of(Manifest{.source = kOwn, .version = 1, .machine = "own", .runs = {{"0", kRun}}})));
+    EXPECT_TRUE(catalog_.merge(record_of(Manifest{.source = kOther, .version = 1, .machine = "other"})));
+    hear(kOwn, kFirstFrame);
+    hear(kOther, kFirstFrame);
+    world_.run_for(10s);
+  }
+
+  void hear(SourceId source, ClusterTime through) {
+    EXPECT_TRUE(catalog_.merge(Watermark{source, 1, ++watermarks_, through}, process_.now()));
+  }
+
+  UnlistedRuns told() {
+    if (sources_.review(process_.now(), kFirstFrame + 10s)) camera_.tell_presence();
+    return link_.presence.unlisted;
+  }
+
+  StoredCamera& camera_ = *store_.find_camera("0");
+  uint64_t watermarks_ = 0;
+};
+
+TEST_F(SilenceTest, AnotherMachinesSilenceIsNotToldAsThatOfACamerasOwn) {
+  hear(kOwn, kFirstFrame + 7s);
+  EXPECT_EQ(told(), (UnlistedRuns{kFirstFrame, false}));
   EXPECT_EQ(link_.presence.agent, AgentState::released);
-  EXPECT_EQ(link_.presence.unheard_ns.value, 0);
-  EXPECT_EQ(Duration(link_.presence.silence_ns()), 1s);
+}
+
+TEST_F(SilenceTest, ItCountsUntilTheWatermarkCoversIt) {
+  hear(kOther, kFirstFrame + 7s);
+  EXPECT_EQ(told(), (UnlistedRuns{kFirstFrame, true}));
+  hear(kOwn, kFirstFrame + 7s);
+  EXPECT_EQ(told(), (UnlistedRuns{kFirstFrame, true}));
+  hear(kOwn, kFirstFrame + 11s);
+  EXPECT_FALSE(told().may_exist());
+}
+
+TEST_F(SilenceTest, ThatOfItsOwnSourceEndsByAClosureAndNotByTime) {
+  world_.run_for(10min);
+  EXPECT_EQ(told(), (UnlistedRuns{kFirstFrame, true}));
+  EXPECT_TRUE(catalog_.merge(record_of(SourceClosure{9, kOwn})));
+  EXPECT_FALSE(told().may_exist());
 }
 
 TEST_F(ReaderSessionTest, FramesThatFallDueInTheQueueGoWithoutTheirPayloads) {
@@ -200,29 +238,6 @@ TEST_F(ReaderSessionTest, EndlessPaddingTakesOnlyALinksWindow) {
   world_.run_for(100ms);
   EXPECT_GT(link_.padding, 0);
   EXPECT_LT(link_.padding, 2 * kFrameBytes);
-}
-
-TEST_F(ReaderSessionTest, ARecordersFetchesAreServedOldestFirst) {
-  ASSERT_TRUE(ask(Advance{.until = kFirstFrame + 2s, .padding = 1000}));
-  ASSERT_TRUE(ask(Fetch{{0, {kRun, 4, 6}}}));
-  ASSERT_TRUE(ask(Fetch{{1, {kRun, 1, 3}}}));
-  drain();
-  EXPECT_THAT(link_.frames, SizeIs(5));
-  EXPECT_TRUE(sent_oldest_first());
-  EXPECT_EQ(link_.padding, 0);
-}
-
-TEST_F(ReaderSessionTest, ALiveReaderIsToldOfTheLoadOfLiveReadersOnly) {
-  HeldLink recorders_link;
-  ReaderSession recorder(process_, store_, catalog_, recorders_link);
-  const std::vector<std::byte> body = wire::encode(Subscribe{.camera = "0", .source = true});
-  Message subscribe{static_cast<uint8_t>(Subscribe::kType), body, {}};
-  ASSERT_TRUE(recorder.on_message(subscribe));
-  give_credit();
-  world_.run_for(250ms);
-  give_credit();
-  EXPECT_GT(link_.notices.back().load, 0);
-  EXPECT_NEAR(static_cast<double>(link_.notices.back().load), static_cast<double>(store_.load()) * 2 / 3, 2);
 }
 
 TEST_F(ReaderSessionTest, BadValuesAreRefusedOrChangeNothing) {

@@ -3,7 +3,6 @@
 #include "agent/capture/intake.h"
 #include "agent/uplink/uplink.h"
 #include "base/core/limits.h"
-#include "base/wire/tenant.h"
 #include "cluster/links/view_follower.h"
 
 namespace framealign {
@@ -13,15 +12,11 @@ constexpr uint64_t kTicksPerPhaseReport = 2;
 constexpr uint64_t kTicksPerReport = 4;
 constexpr uint64_t kTicksBeforeComplaining = 16;
 
-std::unique_ptr<Spool> open_spool(Host& host, const AgentOptions& options, uint64_t instance, SourceId source) {
+std::unique_ptr<Spool> open_spool(Host& host, const AgentOptions& options, SourceId source) {
   if (options.spools.empty()) return nullptr;
   uint64_t destination = 0;
   for (const Address& node : options.nodes) destination += hash_of(wire::encode(node));
-  return std::make_unique<Spool>(host, options.spools, SpoolOwner{destination, options.key}, instance, source);
-}
-
-uint64_t spool_path_of(const AgentOptions& options) {
-  return options.spools.empty() ? 0 : hash_of(bytes_of(options.spools.front()->name()));
+  return std::make_unique<Spool>(host, options.spools, SpoolOwner{destination, options.key}, source);
 }
 
 class CaptureAgent final : public Agent {
@@ -29,10 +24,10 @@ class CaptureAgent final : public Agent {
   CaptureAgent(Host& host, const AgentOptions& options, std::unique_ptr<ClusterClock> clock)
       : host_(host),
         source_(std::max<SourceId>(host.random(), 1)),
-        hello_{.name = options.name, .instance = agent_instance(spool_path_of(options), source_)},
+        hello_{.name = options.name, .instance = source_},
         clock_(std::move(clock)),
         follower_(host, options.nodes, hello_, [this] { on_view(); }),
-        spool_(open_spool(host, options, hello_.instance, source_)),
+        spool_(open_spool(host, options, source_)),
         uplink_(host, hello_, source_, follower_.view(), *clock_, options.backlog, spool_.get()),
         upkeep_(host, kAgentTick, [this] { maintain(); }) {}
 

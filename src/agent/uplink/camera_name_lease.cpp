@@ -28,7 +28,7 @@ void CameraNameLease::inherit(RunId run) {
   }
 }
 
-// No store may have heard of that run, and recorders must wait for it.
+// No store may have heard of that run, and live outputs owe it a gap.
 void CameraNameLease::tell_of_inherited_run(StoreLink& store) const {
   if (inherited_run_ != 0 && !ever_granted_) store.send(Claim{slot_, camera_, inherited_run_});
 }

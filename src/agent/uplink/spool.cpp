@@ -14,9 +14,8 @@ constexpr Duration kStrayAfter = 5s;
 
 }  // namespace
 
-Spool::Spool(Host& host, const std::vector<std::shared_ptr<SpoolSource>>& sources, SpoolOwner owner, uint64_t instance,
-             SourceId source)
-    : host_(host), owner_(owner), instance_(instance), source_(source) {
+Spool::Spool(Host& host, const std::vector<std::shared_ptr<SpoolSource>>& sources, SpoolOwner owner, SourceId source)
+    : host_(host), owner_(owner), source_(source) {
   for (const auto& each : sources) parts_.push_back({.source = each, .open_at = host.now() + kStrayAfter});
   open(parts_.front());
 }
@@ -30,7 +29,6 @@ void Spool::open(Part& part) {
   if (disk && !part.done) part.file = std::make_unique<SpoolFile>(host_, **disk, part.source->name(), owner_);
   if (!part.file) return;
   if (&part == &parts_.front()) {
-    predecessor_ = part.source->pass_to(instance_);
     lineage_.emplace(host_, **disk, part.source->name(), source_);
   } else if (lineage_) {
     lineage_->add_sources_of(**disk, part.source->name());

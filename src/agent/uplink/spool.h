@@ -26,8 +26,7 @@ class Spool {
   };
 
   // The first of `sources` is its own.
-  Spool(Host& host, const std::vector<std::shared_ptr<SpoolSource>>& sources, SpoolOwner owner, uint64_t instance = 0,
-        SourceId source = 0);
+  Spool(Host& host, const std::vector<std::shared_ptr<SpoolSource>>& sources, SpoolOwner owner, SourceId source = 0);
 
   // Call it every tick, with the cluster if a store is in reach. Other clusters' entries stay where they are.
   void maintain(const std::optional<Cluster>& cluster);
@@ -41,7 +40,6 @@ class Spool {
 
   bool has_given_all() const;                                          // that earlier agents left for this cluster
   SpoolLineage* lineage() { return lineage_ ? &*lineage_ : nullptr; }  // once its own file is open
-  uint64_t predecessor() const { return predecessor_; }                // the instance that last had its own file, or 0
 
   // These are as in SpoolFile.
   bool can_write() const { return own() != nullptr && own()->can_write(); }
@@ -82,9 +80,7 @@ class Spool {
 
   Host& host_;
   SpoolOwner owner_;
-  uint64_t instance_;
   SourceId source_;
-  uint64_t predecessor_ = 0;
   std::vector<Part> parts_;
   std::optional<SpoolLineage> lineage_;
   bool has_unusable_stray_ = false;

@@ -16,8 +16,6 @@ class SpoolSource {
   virtual std::string name() const = 0;  // for messages
   // Locks it. It has at least a block. Null if it was another agent's, and that agent has come back for it.
   virtual Result<Disk*> open() = 0;
-  // Once it is locked. Notes that this agent has it now, and returns the instance that had it last, or 0 if unknown.
-  virtual uint64_t pass_to(uint64_t /*instance*/) { return 0; }
   virtual bool may_hold_frames() const { return true; }  // asked when it cannot be opened
   virtual void remove() {}
   virtual void close() {}

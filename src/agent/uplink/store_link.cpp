@@ -4,7 +4,6 @@
 
 #include "agent/uplink/timing.h"
 #include "base/core/pacing_ceiling.h"
-#include "base/wire/tenant.h"
 
 namespace framealign {
 namespace {
@@ -77,13 +76,6 @@ void StoreLink::release(const Release& release) {
   send(release);
   if (open_releases_.size() == kMaxCamerasPerAgent) open_releases_.pop_front();
   open_releases_.push_back({release, sent()});
-}
-
-void StoreLink::release_earlier_agents(uint64_t predecessor) {
-  if (!awaits_word_on_earlier_agents()) return;
-  told_of_earlier_agents_ = true;
-  // Only once: if this machine is a snapshot, that agent is still running, and may be silent by the next connection.
-  send(Release{.slot = kEarlierAgents, .predecessor = std::exchange(named_predecessor_, true) ? 0 : predecessor});
 }
 
 // The queue is at its shortest just before more joins it.
@@ -161,7 +153,6 @@ void StoreLink::on_up() {
   store_problem_.clear();
   former_clusters_.reset();
   room_to_spare_ = true;
-  told_of_earlier_agents_ = false;
   for (const OpenRelease& open : std::exchange(open_releases_, {})) release(open.release);
   observer_.on_connection_change(*this);
 }

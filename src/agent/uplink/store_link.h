@@ -65,8 +65,6 @@ class StoreLink : public WriterLink {
   void relay(uint32_t slot, const Entry& entry, bool live, StoreLink& other, MachineTime now);
   // Gives up a name for good. Each new connection repeats that, until the store has confirmed it.
   void release(const Release& release);
-  bool awaits_word_on_earlier_agents() const { return up() && !told_of_earlier_agents_; }
-  void release_earlier_agents(uint64_t predecessor);  // once on each connection
   size_t undelivered(MachineTime now);
   bool lost_packets_lately(MachineTime now) const;
   bool has_room_for_live(size_t bytes, MachineTime now);  // whether less is unsent, beyond what a backlog stretched
@@ -103,8 +101,6 @@ class StoreLink : public WriterLink {
   std::optional<std::vector<uint64_t>> former_clusters_;
   bool room_to_spare_ = true;
   bool was_behind_ = false;
-  bool told_of_earlier_agents_ = false;
-  bool named_predecessor_ = false;
   ClusterTime saves_until_{};
   ClusterTime saves_after_{};
   ClusterTime at_risk_{};

@@ -24,7 +24,6 @@ inline constexpr Duration kSpoolAfter = 1s;
 inline constexpr Duration kUsualTimeToSave = 100ms;
 // A copy that one store was to pass to another is sent directly if it has not been confirmed by then.
 inline constexpr Duration kRelayTimeout = 2s;
-inline constexpr Duration kTellOutstanding = 1s;
 
 // A watermark allows for a camera that has yet to open: 2.1 s in its encoder, and a guessed time that errs 1 s early.
 inline constexpr Duration kUnannouncedFrames = 3200ms;

@@ -299,15 +299,11 @@ void Uplink::on_view() {
   if (!stores_.follow(view_)) return;
   review_spread(host_.now());
   route_all();
-  // Stores that have never heard it could not tell recorders of its silence, nor tell it whose frames its spool holds.
-  // Its next camera may belong at any of them.
+  // Any store may know whose frames its spool holds, and its next camera may belong at any of them.
   for (const Member& member : view_.members) stores_.to(member);
 }
 
-void Uplink::say_goodbye() {
-  announcer_.say_goodbye(outlook(host_.now()), host_.now());
-  for (const auto& [name, store] : stores_) store->send(Goodbye{});
-}
+void Uplink::say_goodbye() { announcer_.say_goodbye(outlook(host_.now()), host_.now()); }
 
 void Uplink::route_all() {
   const MachineTime now = host_.now();
@@ -349,7 +345,6 @@ void Uplink::route(CameraUplink& camera, MachineTime now) {
 void Uplink::bring_up_to_date(CameraUplink& camera, StoreLink& store) {
   if (!camera.lease.may_write_to(store)) return;
   for (const Range& range : camera.dropped.ranges()) store.send(Dropped{{camera.outbox.slot(), range}});
-  camera.told = {};
 }
 
 void Uplink::on_connection_change(StoreLink& /*store*/) {
@@ -450,7 +445,6 @@ void Uplink::tick() {
   take_over_spool();
   maintain_cameras(now);
   announce(now);
-  answer_for_earlier_agents();
   restamper_.maintain(std::ranges::any_of(stores_, [](const auto& item) { return item.second->up(); }));
   keeper_.maintain(view_.members.size() < kCopies);
   sender_.review(std::max(lag_of_best_stores(now) - distance(now), 0ns));
@@ -475,7 +469,7 @@ void Uplink::save_orphans(CameraUplink& camera, const ClockReading& reading, Mac
 
 void Uplink::maintain_cameras(MachineTime now) {
   const auto reading = clock_.at(now);
-  // Recorders take an Account or a Release for proof that no other frames will come.
+  // Live outputs take a Release to mean that no other run will turn up.
   const bool knows_all = spool_ == nullptr || !spool_->more_is_expected();
   std::vector<ClusterTime> edges;
   for (const auto& [name, store] : stores_) {
@@ -495,7 +489,6 @@ void Uplink::maintain_cameras(MachineTime now) {
     }
     camera.outbox.maintain(now, at_risk);
     const bool finished = knows_all && camera.observer == nullptr && camera.outbox.empty() && camera.drafts.empty();
-    if (knows_all) tell_outstanding(camera, now, finished);
     if (!finished) {
       ++next;
       continue;
@@ -510,45 +503,6 @@ void Uplink::maintain_cameras(MachineTime now) {
   }
 }
 
-bool Uplink::holds_earlier_frames() const {
-  if (spool_ != nullptr && (spool_->may_have_more() || spool_->untaken_frames() > 0)) return true;
-  return std::ranges::any_of(cameras_ | std::views::values, [](const CameraUplink& camera) {
-    const RangeSet& unsaved = camera.outbox.unsaved();
-    if (is_off_air_log(camera.name)) return false;
-    return camera.drafts.has_orphans() ||
-           (!unsaved.empty() && tenure_of(unsaved.ranges().front().run) != tenure_of(camera.lease.run()));
-  });
-}
-
-// Recorders would otherwise wait for the cameras that those had, and this one has not.
-void Uplink::answer_for_earlier_agents() {
-  const auto is_untold = [](const auto& item) { return item.second->awaits_word_on_earlier_agents(); };
-  if (std::ranges::none_of(stores_, is_untold) || holds_earlier_frames()) return;
-  for (const auto& [name, store] : stores_) store->release_earlier_agents(spool_ ? spool_->predecessor() : 0);
-}
-
-template <class T>
-void Uplink::tell_stores(const CameraUplink& camera, const T& message) {
-  for (const auto& [name, store] : stores_) {
-    if (camera.lease.may_write_to(*store)) store->send(message);
-  }
-}
-
-// An old word is still true, and only has recorders wait longer.
-void Uplink::tell_outstanding(CameraUplink& camera, MachineTime now, bool at_once) {
-  const Position before = std::max(camera.outbox.end(), Position{camera.lease.run(), 0});
-  const bool due = at_once || before.run != camera.told.before.run || now - camera.told_at >= uplink::kTellOutstanding;
-  if (!due) return;
-  Outstanding outstanding{before, camera.outbox.unsaved().ranges()};
-  if (outstanding.ranges.size() > Outstanding::kMostRanges) {
-    outstanding.before = outstanding.ranges[Outstanding::kMostRanges].start();
-    outstanding.ranges.resize(Outstanding::kMostRanges);
-  }
-  camera.told_at = now;
-  if (std::exchange(camera.told, outstanding) != outstanding)
-    tell_stores(camera, Account{camera.outbox.slot(), outstanding});
-}
-
 void Uplink::on_dropped(const Outbox& outbox, const RangeSet& dropped) {
   CameraUplink& camera = cameras_.at(outbox.slot());
   dropped_frames_ += dropped.size();
@@ -558,7 +512,9 @@ void Uplink::on_dropped(const Outbox& outbox, const RangeSet& dropped) {
 void Uplink::tell_dropped(CameraUplink& camera, Range frames) {
   camera.dropped.add(frames);
   book_.note_dropped(camera.name, frames);
-  tell_stores(camera, Dropped{{camera.outbox.slot(), frames}});
+  for (const auto& [name, store] : stores_) {
+    if (camera.lease.may_write_to(*store)) store->send(Dropped{{camera.outbox.slot(), frames}});
+  }
 }
 
 std::string Uplink::warning() const {

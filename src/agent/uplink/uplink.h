@@ -25,7 +25,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   Result<std::unique_ptr<CameraLog>> open(const std::string& name, CameraLog::Observer& observer) override;
   void on_view();
   void note_view_is_fresh(bool is_fresh) { restamper_.note_view_is_fresh(is_fresh); }
-  void say_goodbye();  // or else the stores take the machine to be cut off
+  void say_goodbye();  // which closes its source
   bool idle() const {
     return cameras_.empty() && (spool_ == nullptr || (!spool_->may_have_more() && spool_->left_behind().empty()));
   }
@@ -47,8 +47,6 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
     Outbox outbox;
     Drafts drafts;
     RangeSet dropped;
-    Outstanding told;
-    MachineTime told_at;
     bool must_tell_state = false;
     std::map<RunId, bool> reserved_on_air;  // for each reserved run, once that is decided
     bool opened_here = false;               // otherwise it is off air, or only in the spool
@@ -66,16 +64,11 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   void take_over_spool();
   void recover(CameraUplink& camera, Spool::Entries entries);
   static void bring_up_to_date(CameraUplink& camera, StoreLink& store);
-  void tell_outstanding(CameraUplink& camera, MachineTime now, bool at_once);
-  template <class T>
-  void tell_stores(const CameraUplink& camera, const T& message);
   void on_dropped(const Outbox& outbox, const RangeSet& dropped);
   void tell_dropped(CameraUplink& camera, Range frames);
   static bool goes_on_air(CameraUplink& camera, RunId run);
   void save_orphans(CameraUplink& camera, const ClockReading& reading, MachineTime now);
   void maintain_cameras(MachineTime now);
-  bool holds_earlier_frames() const;
-  void answer_for_earlier_agents();
   void append(CameraUplink& camera, CameraUplink& log, Entry entry, MachineTime arrived, bool was_draft);
   ClusterTime best_time() const;
   void note_tenure(RunId run);

@@ -2,11 +2,8 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
-#include <charconv>
-#include <fstream>
 #include <regex>
 
 #include "apps/settings/resolve.h"
@@ -21,15 +18,6 @@ namespace fs = std::filesystem;
 bool is_unclaimed(const fs::path& file) {
   const Descriptor opened(open(file.c_str(), O_RDONLY | O_CLOEXEC));
   return opened ? flock(opened.get(), LOCK_SH | LOCK_NB) == 0 : errno != ENOENT;
-}
-
-// This file under this running kernel. A copy of it or of its disk has another, and knows nothing of the original.
-std::optional<std::string> place_of(const fs::path& file) {
-  std::string boot;
-  struct stat facts{};
-  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot) || stat(file.c_str(), &facts) != 0)
-    return std::nullopt;
-  return fmt::format(" {} {} {}\n", boot, facts.st_dev, facts.st_ino);
 }
 
 class SpoolOnDisk final : public SpoolSource {
@@ -47,17 +35,6 @@ class SpoolOnDisk final : public SpoolSource {
         .map([&](std::unique_ptr<Disk>&& disk) { return (disk_ = std::move(disk)).get(); });
   }
 
-  // Without the note, recorders only wait longer for an agent that has crashed.
-  uint64_t pass_to(uint64_t instance) override {
-    const std::optional<std::string> place = place_of(file_);
-    if (!place) return 0;
-    const std::string noted = read_private_file(agent_note()).value_or("");
-    uint64_t last = 0;
-    if (noted.ends_with(*place)) std::from_chars(noted.data(), noted.data() + noted.size(), last);
-    (void)write_private_file(agent_note(), fmt::format("{}{}", instance, *place), IfExists::replace);
-    return last;
-  }
-
   bool may_hold_frames() const override {
     std::error_code error;
     const uintmax_t bytes = fs::file_size(file_, error);
@@ -65,7 +42,7 @@ class SpoolOnDisk final : public SpoolSource {
   }
 
   void remove() override {
-    unlink(agent_note().c_str());
+    unlink(fs::path(file_).replace_extension(".agent").c_str());  // which earlier releases kept beside it
     unlink(file_.c_str());
     // An agent's own list stays, in case no node heard its goodbye. A stray's has been added to that.
     if (whose_ == Whose::stray) unlink(io::side_file_of(file_, SideFile::sources).c_str());
@@ -74,8 +51,6 @@ class SpoolOnDisk final : public SpoolSource {
   void close() override { disk_.reset(); }
 
  private:
-  fs::path agent_note() const { return fs::path(file_).replace_extension(".agent"); }
-
   RealHost& host_;
   fs::path file_;
   Whose whose_;

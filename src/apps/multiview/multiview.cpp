@@ -8,8 +8,8 @@
 #include "apps/multiview/site.h"
 #include "apps/web/certificate.h"
 #include "apps/web/loopback.h"
-#include "cluster/links/camera_directory.h"
 #include "platform/io/process_tuning.h"
+#include "playout/ledger/ledger_reader.h"
 
 namespace framealign::multiview {
 namespace {
@@ -39,19 +39,19 @@ void run_replays(RealHost& host, const Options& options, Shelf& shelf) {
   host.run();
 }
 
-void run_backstage(RealHost& host, const Options& options, Shelf& shelf) {
+void run_backstage(RealHost& host, const Options& options, LedgerReader& ledger, Shelf& shelf) {
   const ReplayPuller replays(host, options.output, shelf, false);
   StatusSurvey survey(host, options.output.nodes);
-  CameraDirectory stored(host, options.output.name);
   DirectoryKeeper keeper;
   int looks = 0;
   survey.ask();
+  ledger.list({});
   const Ticker look(host, kLookInterval, [&] {
     const int phase = looks++ % kLooksPerSurvey;
     if (phase == kLooksPerSurvey - 1) survey.ask();
-    stored.maintain(survey.view(), {});
+    const std::vector<std::string>& stored = ledger.listing().known_cameras;
     std::optional<Directory> directory =
-        phase == 0 ? keeper.update(survey.answers(), stored.names(), host.now()) : std::nullopt;
+        phase == 0 ? keeper.update(survey.answers(), {stored.begin(), stored.end()}, host.now()) : std::nullopt;
     RevokedKeys revoked = host.revoked_keys();
     const std::scoped_lock held(shelf.mutex);
     shelf.revoked.swap(revoked);
@@ -67,6 +67,8 @@ Result<> serve(const Options& options, Site::Rules rules, const Certificate& cer
   if (!host) return tl::unexpected(host.error());
   const auto backstage_host = RealHost::create(options.host);
   if (!backstage_host) return tl::unexpected(backstage_host.error());
+  const auto ledger = LedgerReader::open(**backstage_host, {options.output.name, options.output.nodes}, [] {});
+  if (!ledger) return tl::unexpected(ledger.error());
   const auto replay_host = RealHost::create(options.host);
   if (!replay_host) return tl::unexpected(replay_host.error());
   const auto signals = (*host)->watch_signals({SIGINT, SIGTERM}, [&](int /*signal*/) { (*host)->stop(); });
@@ -83,7 +85,7 @@ Result<> serve(const Options& options, Site::Rules rules, const Certificate& cer
     const std::string before = std::exchange(problem, (*live)->output().problem());
     if (problem != before && !problem.empty()) (*host)->log(Severity::warning, problem);
   });
-  const std::jthread backstage([&] { run_backstage(**backstage_host, options, shelf); });
+  const std::jthread backstage([&] { run_backstage(**backstage_host, options, **ledger, shelf); });
   const std::jthread replays([&] { run_replays(**replay_host, options, shelf); });
   (*host)->run();
   (*replay_host)->stop();

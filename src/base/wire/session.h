@@ -41,7 +41,6 @@ enum class MessageType : uint8_t {
   catch_up_answer = 25,
   relay = 26,
   expect = 27,
-  account = 28,
   // Reading from a store (store_messages.h).
   subscribe = 32,
   unsubscribe = 33,

@@ -25,11 +25,11 @@ struct MachineSilence {
 struct CameraList {
   static constexpr auto kType = MessageType::camera_list;
   std::vector<std::string> names;
-  wire::Appended unheard_ns;           // the longest of `silent`, which earlier releases do not send
+  Duration longest_silence{};          // of `silent`
   std::vector<MachineSilence> silent;  // they may have other cameras, unless another node hears them
   std::vector<uint64_t> heard;
-  wire::AppendedList<MachineSilence> long_silent;  // the others, for as long as the node runs
-  FRAMEALIGN_FIELDS(names, unheard_ns, wire::kMayEnd, silent, heard, long_silent)
+  std::vector<MachineSilence> long_silent;  // for longer than a clock can coast
+  FRAMEALIGN_FIELDS(names, longest_silence, silent, heard, long_silent)
 };
 
 enum class Runner : uint8_t { agent = 0, gateway = 1 };

@@ -4,9 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "base/wire/outstanding.h"
+#include "base/wire/range_set.h"
 #include "base/wire/session.h"
-#include "base/wire/tenant.h"
 
 // The client picks a `slot` for each camera. It stands for the camera's name on that link.
 namespace framealign {
@@ -64,10 +63,9 @@ struct ClaimAnswer {
 struct Release {
   static constexpr auto kType = MessageType::release;
   uint32_t slot = 0;
-  std::string camera;        // with `run`, if it repeats one that an earlier connection may have lost
-  RunId run = 0;             // as in the last Claim
-  uint64_t predecessor = 0;  // with kEarlierAgents: the instance that last had this spool, at whatever address
-  FRAMEALIGN_FIELDS(slot, camera, run, predecessor)
+  std::string camera;  // with `run`, if it repeats one that an earlier connection may have lost
+  RunId run = 0;       // as in the last Claim
+  FRAMEALIGN_FIELDS(slot, camera, run)
 };
 
 // With the frame as its payload.
@@ -96,14 +94,6 @@ struct Expect {
   FRAMEALIGN_FIELDS(slot, position)
 };
 
-// About once a second.
-struct Account {
-  static constexpr auto kType = MessageType::account;
-  uint32_t slot = 0;
-  Outstanding outstanding;
-  FRAMEALIGN_FIELDS(slot, outstanding)
-};
-
 // The agent's backlog overflowed, and these will never come.
 struct Dropped {
   static constexpr auto kType = MessageType::dropped;
@@ -119,7 +109,7 @@ struct Receipt {
   std::vector<SlotRange> saved;
   std::vector<SlotRange> unsaved;  // to be sent again, here or elsewhere
   std::string problem;
-  ClusterTime at_risk{};                  // as in Notices
+  ClusterTime at_risk{};                  // the ring will soon overwrite frames up to here
   bool room_to_spare = true;              // the disk could take more than live frames
   ClusterTime saves_until{};              // unless zero: the disk is behind the show, and takes only frames up to here
   bool knows_its_past = false;            // it has read its ring, so the next is complete
@@ -133,10 +123,7 @@ struct Receipt {
 struct Survey {
   static constexpr auto kType = MessageType::survey;
   std::vector<std::string> cameras;
-  std::vector<uint64_t> silent_agents;     // by instance
-  uint64_t wants_tenants = 0;              // 1 from a store that has just started
-  std::vector<CameraTenure> open_tenures;  // of agents that it does not hear
-  FRAMEALIGN_FIELDS(cameras, silent_agents, wants_tenants, open_tenures)
+  FRAMEALIGN_FIELDS(cameras)
 };
 
 struct CameraHoldings {
@@ -156,12 +143,7 @@ struct Holdings {
   RingState ring = RingState::checked;
   Duration read_ago{};  // since its disk was last seen to work
   bool caught_up = true;
-  std::vector<uint64_t> departed_agents;    // those of the Survey's that said goodbye
-  std::vector<Tenant> tenants;              // if they are wanted: those that are displaced, or not heard
-  std::vector<SilentAgent> silences;        // likewise: the recent ones
-  std::vector<CameraTenure> saved_tenures;  // those of the Survey's that were released
-  FRAMEALIGN_FIELDS(horizon, cameras, saved_until, ring, read_ago, caught_up, departed_agents, tenants, silences,
-                    saved_tenures)
+  FRAMEALIGN_FIELDS(horizon, cameras, saved_until, ring, read_ago, caught_up)
 };
 
 // From a node that has started to each other member, on a link opened with Purpose::control.
@@ -182,7 +164,7 @@ struct CatchUpAnswer {
   FRAMEALIGN_FIELDS(all_copied, had_saved_until, had_disk, had_horizon, has_read_its_ring, outlived, knows_no_past)
 };
 
-// Reading: barriers (Purpose::read). A store goes through each subscribed log in order, as far as the link's `until`
+// Reading: live outputs (Purpose::read). A store walks each subscribed log in order, as far as the link's `until`
 // and one bundle more. It delivers an entry if it is that camera's source and has it in memory, and otherwise notices
 // it. Entries that turn up behind that place are noticed too.
 
@@ -218,10 +200,9 @@ struct Advance {
   ClusterTime until{};
   ArrivalAge in_time_below = 0;
   int8_t priority = 0;   // among live readers, where the node's wire is too small for them all
-  bool replay = false;   // of history, so it gives way to recorders
   uint32_t padding = 0;  // bytes to send if there is room, in place of any asked for before
   uint64_t pace = 0;     // bytes a second: this link's part of a path that is too small, or 0 for no limit
-  FRAMEALIGN_FIELDS(number, since, until, in_time_below, priority, replay, padding, pace)
+  FRAMEALIGN_FIELDS(number, since, until, in_time_below, priority, padding, pace)
 };
 
 // With a payload of no meaning.
@@ -278,19 +259,28 @@ struct Notices {
   static constexpr auto kType = MessageType::notices;
   uint64_t answered = 0;  // the latest Advance
   ClusterTime horizon{};  // the ring has overwritten frames up to here
-  ClusterTime at_risk{};  // and will soon overwrite them up to here
   bool draining = false;
   std::vector<SlotRange> held;
   std::vector<SlotRange> gone;     // not here after all; another store may have them
   std::vector<SlotRange> dropped;  // by the agent
   std::vector<SlotRange> in_time;  // of those held or queued, the seqs that arrived in time for this reader
-  uint64_t load = 0;               // bytes a second that readers have it send; a live reader is told of live ones only
+  uint64_t load = 0;               // bytes a second that live outputs have it send
   SenderFigures link;
-  FRAMEALIGN_FIELDS(answered, horizon, at_risk, draining, held, gone, dropped, load, in_time, link)
+  FRAMEALIGN_FIELDS(answered, horizon, draining, held, gone, dropped, load, in_time, link)
 };
 
 // In the order in which one store's word outweighs another's.
 enum class AgentState : uint8_t { unknown = 0, silent = 1, released = 2, alive = 3, forbidden = 4 };
+
+// A source that is out of touch may have begun runs of a camera that no node knows of.
+struct UnlistedRuns {
+  ClusterTime from = ClusterTime::max();  // that source's watermark
+  bool of_its_own_source = false;         // the camera's newest run is that source's
+  FRAMEALIGN_FIELDS(from, of_its_own_source)
+  bool operator==(const UnlistedRuns&) const = default;
+
+  bool may_exist() const { return from != ClusterTime::max(); }
+};
 
 // Answers Subscribe, and follows each change.
 struct Presence {
@@ -298,23 +288,12 @@ struct Presence {
   uint32_t slot = 0;
   AgentState agent = AgentState::unknown;  // `forbidden`: the reader's key does not cover this camera
   RunId newest_run = 0;
-  uint32_t spread = 0;       // how many stores serve it, if it is too hot for two
-  bool sole = false;         // as in the agent's last Claim
-  Duration listening{};      // since the store started or was last paused
-  uint64_t catching_up = 0;  // 1 while a frame that the store lacks may be one that it has lost
-  Outstanding outstanding;   // for complete readers
-  // Unless 0: how long the agent that released the name has been silent, or any agent if the state is `unknown`.
-  uint64_t unheard_ns = 0;
-  uint64_t found_until_ns = 0;   // the newest frame, of any camera, that was on its disk when it started
-  std::vector<RunId> displaced;  // of silent machines that lost the name to another, and may have more to save
-  uint64_t lacks_a_machine = 0;  // 1 if the state is `unknown` and some agent is silent, for however long
-  uint64_t any_unheard_ns = 0;   // if the state is `released`, and another's silence matters more than its own
-  uint64_t asking = 0;           // 1 while its agent has asked for the name, and has no tenure yet
-  uint64_t ended_run = 0;        // for complete readers: the newest run whose end an agent has sent here
-  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening, catching_up, outstanding, unheard_ns,
-                    found_until_ns, displaced, lacks_a_machine, any_unheard_ns, asking, ended_run)
+  uint32_t spread = 0;   // how many stores serve it, if it is too hot for two
+  bool sole = false;     // as in the agent's last Claim
+  Duration listening{};  // since the store started or was last paused
+  UnlistedRuns unlisted;
+  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening, unlisted)
   bool operator==(const Presence&) const = default;
-  uint64_t silence_ns() const { return any_unheard_ns != 0 ? any_unheard_ns : unheard_ns; }
 };
 
 inline constexpr size_t kMaxOpenLookups = 16;

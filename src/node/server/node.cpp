@@ -6,6 +6,7 @@
 #include "cluster/links/sessions.h"
 #include "cluster/links/view_follower.h"
 #include "node/catalog/catalog_peers.h"
+#include "node/catalog/silent_sources.h"
 #include "node/server/conduct_session.h"
 #include "node/server/control_session.h"
 #include "node/store/lasting_facts.h"
@@ -55,8 +56,6 @@ class ClusterNode final : public Node {
                                       .enrolment = facts_.get().enrolment,
                                       .rack = options_.rack};
     store_.note_skips(facts_.get().skips);
-    store_.agents().read_from(facts_.get(), host_.now());
-    store_.recall(facts_.get().tenants);
     return Conductor::start(host_, conducting, [this](const View& view) { on_view(view); })
         .and_then([this](std::unique_ptr<Conductor> conductor) {
           conductor_ = std::move(conductor);
@@ -98,14 +97,7 @@ class ClusterNode final : public Node {
     for (const StoredCamera& camera : store_.cameras()) {
       if (camera.last_time() >= time && !is_off_air_log(camera.name)) list.names.push_back(camera.name);
     }
-    const MachineTime now = host_.now();
-    store_.agents().edition(now);
-    list.unheard_ns.value = (now - store_.agents().any_silent_since().value_or(now)).count();
-    for (const SilentAgent& agent : store_.agents().recent_silences(now))
-      list.silent.push_back({hash_of(bytes_of(agent.machine)), agent.silent_for});
-    for (const SilentAgent& agent : store_.agents().older_silences(now))
-      list.long_silent.items.push_back({hash_of(bytes_of(agent.machine)), agent.silent_for});
-    for (const std::string& agent : store_.agents().heard()) list.heard.push_back(hash_of(bytes_of(agent)));
+    add_machines(list, catalog_.catalog(), host_.now());
     return list;
   }
 
@@ -214,8 +206,7 @@ class ClusterNode final : public Node {
     return admit(link.peer(), hello.purpose).map([&]() -> std::unique_ptr<Session> {
       if (hello.purpose == Purpose::conduct) return std::make_unique<ConductSession>(*conductor_, link, hello);
       wire::send(link, welcome(hello));
-      if (hello.purpose == Purpose::read)
-        return std::make_unique<ReaderSession>(host_, store_, catalog_.catalog(), link);
+      if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, silent_sources_, link);
       if (hello.purpose == Purpose::ledger) return std::make_unique<LedgerSession>(host_, store_, catalog_, link);
       if (hello.purpose == Purpose::control) {
         return std::make_unique<ControlSession>(*this, *conductor_, repair_, board_, holds_, link, hello);
@@ -250,18 +241,16 @@ class ClusterNode final : public Node {
     remember_enrolment();
     remember_members();
     board_.forget_old();
-    remember_agents();
+    review_sources();
     if (host_.now() - view_offered_at_ > kViewRenewal && conductor_->view_is_current()) offer_view();
     if (departure_) continue_draining(host_.now());
   }
 
-  void remember_agents() {
-    const uint64_t edition = store_.agents().edition(host_.now()) + store_.tenants_edition();
-    if (std::exchange(roll_edition_, edition) == edition) return;
-    facts_.change([&](Facts& facts) {
-      store_.agents().write_to(facts);
-      facts.tenants = store_.tenants();
-    });
+  void review_sources() {
+    const bool changed = silent_sources_.review(host_.now(), cluster_now().value_or(ClockReading{}).estimate);
+    for (StoredCamera& camera : store_.cameras()) {
+      if (camera.claim.end_if_closed(catalog_.catalog()) || changed) camera.tell_presence();
+    }
   }
 
   void remember_enrolment() {
@@ -319,7 +308,6 @@ class ClusterNode final : public Node {
   uint64_t instance_ = host_.random();
   View view_;
   MachineTime view_offered_at_;
-  uint64_t roll_edition_ = 0;  // as in the facts
   std::optional<ClockReading> latest_;
   MachineTime latest_read_at_;
   std::optional<Departure> departure_;
@@ -328,6 +316,7 @@ class ClusterNode final : public Node {
   LastingFacts facts_;
   NodeCatalog catalog_;
   CatalogPeers catalog_peers_{host_, catalog_, view_, Hello{.name = options_.name, .instance = instance_}};
+  SilentSources silent_sources_{catalog_.catalog()};
   Store store_;
   HoldDesk holds_{catalog_, store_.retention(), [this] { return cluster_now().value_or(ClockReading{}).estimate; }};
   Mirrors mirrors_{host_, store_, view_, options_.name};

@@ -52,7 +52,7 @@ LastingFacts::LastingFacts(Host& host, Disk& disk, const RingOwner& owner)
   if (!found)
     host.log(Severity::warning, fmt::format("{}; this node learns them again from the others", found.error()));
   facts_ = found.value_or(Facts{});
-  facts_.unused.clear();
+  facts_.unused = {};
   saved_ = wire::encode(facts_);
   may_write_ = facts_.cluster == owner.cluster;
   if (!may_write_ && facts_.cluster != 0) {

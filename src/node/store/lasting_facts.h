@@ -6,7 +6,6 @@
 
 #include "base/core/lifetime.h"
 #include "base/wire/store_messages.h"
-#include "base/wire/tenant.h"
 #include "base/wire/view.h"
 #include "cluster/conductor/messages.h"
 #include "node/store/ring/ring_owner.h"
@@ -22,12 +21,28 @@ struct MemberDisk {
   bool operator==(const MemberDisk&) const = default;
 };
 
-// Earlier releases kept these, and nothing uses them now.
+// Earlier releases kept these. They are only read past, to reach the fields behind them.
+struct UnusedTenant {
+  std::string camera;
+  uint64_t instance = 0;
+  std::string agent;
+  std::string host;
+  uint64_t tenure = 0;
+  bool displaced = false;
+  FRAMEALIGN_FIELDS(camera, instance, agent, host, tenure, displaced)
+};
 struct UnusedNumberings {
   std::string camera;
   std::vector<std::array<std::byte, 40>> numberings;
   std::vector<Range> saved;
   FRAMEALIGN_FIELDS(camera, numberings, saved)
+};
+struct UnusedFacts {
+  std::vector<std::string> agents;
+  std::vector<uint64_t> instances;
+  std::vector<uint64_t> departed;
+  std::vector<UnusedTenant> tenants;
+  std::vector<UnusedNumberings> numberings;
 };
 
 // What a node must not forget in a restart. A new field goes at the end, after kMayEnd, and its default is "unknown".
@@ -45,29 +60,22 @@ struct Facts {
   bool has_lost_history = false;
   ClusterTime found_until = ClusterTime::max();  // at a start of which the others have yet to say what was missing
 
-  std::vector<std::string> agents;  // lately heard, and not gone with a goodbye
-
   conductor::Succession succession;
-
-  std::vector<uint64_t> agent_instances;  // of `agents`
-  std::vector<uint64_t> departed_agents;  // the latest instances to say goodbye
 
   // It began with no facts, and has yet to hear from every member, or from one that knows the past.
   bool knows_no_past = false;
 
-  std::vector<Tenant> tenants;
-
   std::vector<Member> replaced_seats;
-  std::vector<UnusedNumberings> unused;
+  UnusedFacts unused;
 
   conductor::Enrolment enrolment;
 
   std::vector<std::string> racks;  // of `members`
   FRAMEALIGN_FIELDS(day, wire::kMayEnd, cluster, former_clusters, wire::kMayEnd, day_lines, skips, wire::kMayEnd,
                     is_keyless, members, members_as_of, member_disks, has_lost_history, found_until, wire::kMayEnd,
-                    agents, wire::kMayEnd, succession, wire::kMayEnd, agent_instances, departed_agents, wire::kMayEnd,
-                    knows_no_past, wire::kMayEnd, tenants, wire::kMayEnd, replaced_seats, unused, wire::kMayEnd,
-                    enrolment, wire::kMayEnd, racks, wire::kMayEnd)
+                    unused.agents, wire::kMayEnd, succession, wire::kMayEnd, unused.instances, unused.departed,
+                    wire::kMayEnd, knows_no_past, wire::kMayEnd, unused.tenants, wire::kMayEnd, replaced_seats,
+                    unused.numberings, wire::kMayEnd, enrolment, wire::kMayEnd, racks, wire::kMayEnd)
 
   std::vector<Member> members_with_racks() const;
 };

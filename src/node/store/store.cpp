@@ -110,67 +110,6 @@ void Store::forget_sender(const StoredCamera& camera, uint64_t writer, uint32_t 
   senders_[camera.id].erase({writer, slot});
 }
 
-void Store::note_goodbye(uint64_t agent_instance) {
-  agents_.note_goodbye(agent_instance);
-  for (StoredCamera& camera : cameras_) {
-    if (camera.claim.note_goodbye(agent_instance)) camera.tell_presence();
-  }
-  note_tenants_changed();
-}
-
-std::vector<CameraTenure> Store::saved_among(std::vector<CameraTenure> tenures) {
-  std::erase_if(tenures, [this](const CameraTenure& each) {
-    const StoredCamera* camera = find_camera(each.camera);
-    return camera == nullptr || !camera->claim.has_saved(each.tenure);
-  });
-  return tenures;
-}
-
-void Store::note_saved(const CameraTenure& tenure) {
-  StoredCamera* camera = find_camera(tenure.camera);
-  if (camera == nullptr) return;
-  camera->claim.note_saved(tenure.tenure);
-  camera->tell_presence();
-  note_tenants_changed();
-}
-
-std::vector<Tenant> Store::tenants() const {
-  std::vector<Tenant> tenants;
-  for (const StoredCamera& camera : cameras_) {
-    const bool is_bygone = caught_up_ && camera.claim.state() == AgentState::unknown && !camera.last_time();
-    if (is_bygone) continue;
-    camera.claim.add_displaced_to(tenants, camera.name);
-    camera.claim.add_owner_to(tenants, camera.name);
-  }
-  return tenants;
-}
-
-void Store::recall(const std::vector<Tenant>& tenants) {
-  for (const Tenant& tenant : tenants) {
-    const Result<StoredCamera*> camera = open_camera(tenant.camera, Use::writing);
-    if (!camera) continue;
-    (*camera)->claim.recall(tenant);
-    (*camera)->tell_presence();
-    note_tenants_changed();
-  }
-}
-
-std::vector<Tenant> Store::unheard_tenants() const {
-  std::vector<Tenant> tenants;
-  for (const StoredCamera& camera : cameras_) {
-    camera.claim.add_displaced_to(tenants, camera.name);
-    if (camera.claim.state() != AgentState::alive) camera.claim.add_owner_to(tenants, camera.name);
-  }
-  return tenants;
-}
-
-void Store::learn_of_unheard_agents(const Holdings& peers) {
-  std::vector<Tenant> tenants = peers.tenants;
-  std::erase_if(tenants, [this](const Tenant& tenant) { return agents_.is_heard_or_gone(tenant.agent.instance); });
-  recall(tenants);
-  for (const SilentAgent& agent : peers.silences) agents_.learn_of(agent, host_.now());
-}
-
 void Store::tell_forgotten(const StoredCamera& camera, const RangeSet& entries) {
   for (const auto& [id, slot] : senders_[camera.id]) {
     const auto writer = writers_.find(id);
@@ -182,11 +121,7 @@ void Store::tell_forgotten(const StoredCamera& camera, const RangeSet& entries) 
 void Store::put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot, Duration age) {
   save(camera, entry, Ring::Origin::agent, writer, slot);
   if (live && camera.mirror) camera.mirror(entry);
-  const RunId ended_run = entry.header.kind == EntryKind::end ? entry.header.run : 0;
   hold(camera, std::move(entry), live, age);
-  if (ended_run <= camera.ended_run) return;
-  camera.ended_run = ended_run;
-  camera.tell_presence();
 }
 
 void Store::put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot, ArrivalAge age) {
@@ -321,23 +256,15 @@ void Store::review_disk(MachineTime now, Duration elapsed) {
   if (now - last_disk_problem_ > kDiskWellAgain) disk_problem_.clear();
 }
 
-void Store::note_caught_up() {
-  caught_up_ = true;
-  for (const StoredCamera& camera : cameras_) camera.tell_presence();
-}
-
 void Store::measure_demand(MachineTime now) {
   const Duration elapsed = now - std::exchange(last_measured_, now);
   double load = 0;
-  double live_load = 0;
   for (StoredCamera& camera : cameras_) {
     const uint32_t spread = camera.demand.spread();
     camera.demand.update(elapsed, camera.watchers.size());
     if (camera.demand.spread() != spread) camera.tell_presence();
     load += camera.demand.bytes_per_second();
-    live_load += camera.demand.live_bytes_per_second();
   }
-  live_load_ = static_cast<uint64_t>(live_load);
   load_ = static_cast<uint64_t>(load);
 }
 

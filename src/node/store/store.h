@@ -11,7 +11,6 @@
 #include "base/core/lifetime.h"
 #include "base/wire/reports.h"
 #include "node/sending/send_scheduler.h"
-#include "node/store/agent_roll.h"
 #include "node/store/index/chapters.h"
 #include "node/store/index/stored_camera.h"
 #include "node/store/ring/retention.h"
@@ -66,17 +65,6 @@ class Store : private Ring::Observer {
   Chapters& chapters() { return chapters_; }
   Retention& retention() { return retention_; }
   const Retention& retention() const { return retention_; }
-  AgentRoll& agents() { return agents_; }
-  void note_goodbye(uint64_t agent_instance);  // all of its frames are saved
-  std::vector<CameraTenure> saved_among(std::vector<CameraTenure> tenures);
-  void note_saved(const CameraTenure& tenure);  // by another store's word
-  // For the facts. `tenants_edition()` rises whenever they may have changed.
-  std::vector<Tenant> tenants() const;
-  void recall(const std::vector<Tenant>& tenants);
-  void note_tenants_changed() { ++tenants_edition_; }
-  uint64_t tenants_edition() const { return tenants_edition_; }
-  std::vector<Tenant> unheard_tenants() const;
-  void learn_of_unheard_agents(const Holdings& peers);  // its own disk may be new
   TrailingReaders& trailing_readers() { return trailing_readers_; }
 
   void begin_draining() { draining_ = true; }
@@ -101,14 +89,13 @@ class Store : private Ring::Observer {
   Result<> require_history() const;
   // Until then, a frame that it lacks may be one that it has lost.
   bool caught_up() const { return caught_up_; }
-  void note_caught_up();
+  void note_caught_up() { caught_up_ = true; }
   Duration listening_for() const;
   uint64_t ring_limit() const { return disk_.size_limit(); }
   void note_skips(std::span<const Skip> skips) { ring_.note_skips(skips); }
   void note_horizon(ClusterTime horizon) { ring_.note_horizon(horizon); }
   const Ring& ring() const { return ring_; }
-  uint64_t load() const { return load_; }  // bytes a second that readers have it send
-  uint64_t live_load() const { return live_load_; }
+  uint64_t load() const { return load_; }  // bytes a second that live outputs have it send
   void note_sent(size_t bytes) { sent_bytes_ += bytes; }
   SendScheduler& scheduler() { return scheduler_; }
   StoreReport report() const;
@@ -172,8 +159,6 @@ class Store : private Ring::Observer {
   uint64_t last_writer_ = 0;
   std::unordered_map<uint32_t, std::set<std::pair<uint64_t, uint32_t>>> senders_;  // by camera id: writer and slot
   std::map<std::pair<uint32_t, Position>, MachineTime> unreadable_;  // by camera id and position: since when
-  AgentRoll agents_;
-  uint64_t tenants_edition_ = 0;
   TrailingReaders trailing_readers_;
   std::deque<InMemory> live_;
   std::deque<InMemory> passing_;       // backlog and repair, kept only briefly
@@ -183,7 +168,6 @@ class Store : private Ring::Observer {
   uint64_t received_bytes_ = 0;
   uint64_t sent_bytes_ = 0;
   uint64_t load_ = 0;
-  uint64_t live_load_ = 0;
   bool draining_ = false;
   bool saving_ = true;
   bool caught_up_ = false;

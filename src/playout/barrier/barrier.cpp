@@ -363,15 +363,9 @@ class Barrier final : public Output, private Feeds::Observer {
     with_time([&](const Now& now) { store.advance(credit(now), now.machine); });
   }
 
-  ClusterTime cluster_time_of(MachineTime time, MachineTime now) const {
-    return clock_->at(now).value_or(ClockReading{}).estimate - (now - time);
-  }
-
   void follow_lapse(Feed& feed, bool was_away, MachineTime now) const {
     CameraRelease& track = feed.track;
-    const auto silence = feed.supply.silence(now);
-    track.note_unheard_from(silence ? cluster_time_of(silence->since, now) - kEncoderAllowance : ClusterTime::max(),
-                            silence && silence->of_its_own);
+    track.note_unheard_from(feed.supply.unlisted_runs().from, feed.supply.unlisted_runs().of_its_own_source);
     const ClusterTime instant = group_.instant;
     const bool just_woke = now - last_tick_ > kTimeToNoticeALapse;  // so its links only seem to keep up
     if (was_away || just_woke) {

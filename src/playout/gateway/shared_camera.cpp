@@ -12,7 +12,7 @@ namespace {
 auto claim_to_lead(const CameraTap* tap, Duration least_age) {
   const Advance& credit = tap->credit();
   const bool all_overdue = least_age > std::chrono::milliseconds(credit.in_time_below) + kPromisedMargin;
-  return std::tuple(!tap->live(), credit.number == 0, all_overdue, credit.in_time_below, -credit.priority);
+  return std::tuple(credit.number == 0, all_overdue, credit.in_time_below, -credit.priority);
 }
 
 }  // namespace
@@ -39,15 +39,6 @@ Duration SharedCamera::least_age() const {
   return least.value_or(0ns);
 }
 
-bool SharedCamera::recorder_is_coming_for(const Kept& kept) const {
-  const ClusterTime newest = kept_.rbegin()->second.instant();
-  return shared_ && std::ranges::any_of(taps_, [&](const CameraTap* tap) {
-           const ClusterTime reached = tap->credit().until;
-           return !tap->live() && reached > newest - kLongestSharedTrail &&
-                  kept.instant() > reached - kSharedFrameLife / 2;
-         });
-}
-
 void SharedCamera::review_sharing() {
   shared_ =
       std::ranges::any_of(taps_, [this](const CameraTap* tap) { return tap->output() != taps_.front()->output(); });
@@ -56,7 +47,7 @@ void SharedCamera::review_sharing() {
     const Duration age = shared_ ? least_age() : 0ns;
     const CameraTap* best = std::ranges::min(
         taps_, {}, [&](const CameraTap* tap) { return std::pair(claim_to_lead(tap, age), tap->output() != leader_); });
-    if (best->live() && best->credit().number > 0) leader = best->output();
+    if (best->credit().number > 0) leader = best->output();
   }
   for (CameraTap* tap : taps_) tap->allow_pushing(!shared_ || tap->output() == leader);
   if (std::exchange(leader_, leader) == leader) return;
@@ -72,9 +63,9 @@ void SharedCamera::note_leader_reached(Position position) {
     send_unsent(open->second, open->first);
 }
 
-// Where a new leader will begin is not known until it has something, and only live frames can be near there.
+// Where a new leader will begin is not known until it has something.
 bool SharedCamera::left_to_leader(const CameraTap& tap, Position position) const {
-  return leader_ && tap.output() != leader_ && (leader_reached_ ? position > *leader_reached_ : tap.live());
+  return leader_ && tap.output() != leader_ && (!leader_reached_ || position > *leader_reached_);
 }
 
 void SharedCamera::fetch(CameraTap& tap, const Fetch& request, MachineTime now) {
@@ -113,7 +104,7 @@ bool SharedCamera::must_send(const Asks& earlier, const CameraTap& tap, Position
   const auto own = std::ranges::find_if(
       earlier, [&](const Ask& ask) { return ask.tap != &tap && ask.tap->output() == tap.output(); });
   return std::ranges::none_of(earlier, [&](const Ask& ask) {
-    if (!ask.sent || (tap.live() && !ask.tap->live())) return false;  // a recorder's request may wait behind history
+    if (!ask.sent) return false;
     if (own == earlier.end()) return true;
     return ask.tap->output() != tap.output() && ask.tap->last_answer() > own->time;
   });
@@ -140,10 +131,8 @@ bool SharedCamera::on_delivered(const CameraTap& from, const DeliveredFrame& fra
   }
   if (from.output() == leader_) note_leader_reached(position);
   kept_.try_emplace(kept_.end(), position, Kept{frame, now});
-  // A replay reads much faster than time passes.
   const ClusterTime oldest = kept_.rbegin()->second.instant() - kSharedFrameLife;
-  while (kept_.begin()->second.instant() < oldest && !recorder_is_coming_for(kept_.begin()->second))
-    kept_.erase(kept_.begin());
+  while (kept_.begin()->second.instant() < oldest) kept_.erase(kept_.begin());
   return open && std::ranges::count(open.mapped(), &from, &Ask::tap) > 0;
 }
 
@@ -153,8 +142,8 @@ void SharedCamera::on_left_out(const CameraTap& from, const Delivery& header) {
   const auto open = open_.find(position);
   if (from.output() == leader_ && header.left_out == LeftOut::shed && open != open_.end()) {
     std::erase_if(open->second, [&](const Ask& ask) {
-      const bool follows = !ask.sent && ask.tap->live() && ask.tap->output() != leader_ &&
-                           ask.tap->credit().priority <= from.credit().priority;
+      const bool follows =
+          !ask.sent && ask.tap->output() != leader_ && ask.tap->credit().priority <= from.credit().priority;
       if (follows) ask.tap->give_output({header, {}});
       return follows;
     });
@@ -176,10 +165,7 @@ void SharedCamera::withdraw(const CameraTap& tap, Position from, Position to) {
 
 void SharedCamera::maintain(MachineTime now) {
   review_sharing();
-  const auto is_stale = [&](const Kept& kept) {
-    return now - kept.arrived > kSharedFrameLife + (recorder_is_coming_for(kept) ? kLongestSharedTrail : 0ns);
-  };
-  while (!kept_.empty() && is_stale(kept_.begin()->second)) kept_.erase(kept_.begin());
+  while (!kept_.empty() && now - kept_.begin()->second.arrived > kSharedFrameLife) kept_.erase(kept_.begin());
   const auto is_promising = [&](const Ask& ask) {
     return ask.sent && std::max(ask.time, ask.tap->last_answer()) > now - kLongestSharedWait;
   };

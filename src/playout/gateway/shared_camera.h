@@ -18,7 +18,6 @@ class CameraTap {
  public:
   virtual ~CameraTap() = default;
   virtual uint64_t output() const = 0;
-  virtual bool live() const = 0;
   virtual const Advance& credit() const = 0;    // the latest on its link
   virtual MachineTime last_answer() const = 0;  // to a request on its link; a store that cannot hear still pushes
 
@@ -27,9 +26,9 @@ class CameraTap {
   virtual void give_output(const DeliveredFrame& frame) = 0;
 };
 
-// Makes each frame of one camera cross the network once, however many outputs want it.
+// Makes each frame of one camera cross the network once, however many live outputs want it.
 //
-// One live output leads: the one with the shortest delay that the camera can meet, then the highest priority. It gets
+// One output leads: the one with the shortest delay that the camera can meet, then the highest priority. It gets
 // the camera just as if it were alone, so only one output judges the network and sheds. Stores only tell the others
 // what they have. Those then fetch every frame, and are answered here with what the leader, or the first of them to
 // ask, has been sent.
@@ -62,7 +61,6 @@ class SharedCamera {
 
   void review_sharing();
   Duration least_age() const;
-  bool recorder_is_coming_for(const Kept& kept) const;
   void note_leader_reached(Position position);
   bool left_to_leader(const CameraTap& tap, Position position) const;
   bool must_send(const Asks& earlier, const CameraTap& tap, Position position) const;

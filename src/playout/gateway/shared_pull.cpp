@@ -18,10 +18,9 @@ std::optional<T> decode_if(uint8_t type, ByteView body) {
 // An output's link to a node. It shows each SharedCamera what concerns it, and passes on everything else unread.
 class SharedPull::TappedLink final : public Link, private Link::Handler {
  public:
-  TappedLink(Host& host, SharedPull& pull, bool live, const Address& to, Link::Handler& output)
+  TappedLink(Host& host, SharedPull& pull, const Address& to, Link::Handler& output)
       : host_(host),
         pull_(pull),
-        live_(live),
         output_(output),
         link_(std::make_unique<PairedLink>(host, static_cast<Link::Handler&>(*this))),
         hand_over_(host.make_timer([this] { hand_over(); })) {
@@ -71,7 +70,6 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
     }
 
     uint64_t output() const override { return link_.instance_; }
-    bool live() const override { return link_.live_; }
     const Advance& credit() const override { return link_.credit_; }
     MachineTime last_answer() const override { return link_.last_answer_; }
     void ask_store(const Fetch& request) override { wire::send(*link_.link_, request); }
@@ -150,7 +148,6 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
 
   Host& host_;
   SharedPull& pull_;
-  bool live_;
   Link::Handler& output_;
   uint64_t instance_ = 0;
   Advance credit_;
@@ -164,10 +161,10 @@ class SharedPull::TappedLink final : public Link, private Link::Handler {
 
 class SharedPull::TappedHost final : public Host {
  public:
-  TappedHost(Host& host, SharedPull& pull, bool live) : host_(host), pull_(pull), live_(live) {}
+  TappedHost(Host& host, SharedPull& pull) : host_(host), pull_(pull) {}
 
   std::unique_ptr<Link> connect(const Address& to, Link::Handler& handler) override {
-    return std::make_unique<TappedLink>(host_, pull_, live_, to, handler);
+    return std::make_unique<TappedLink>(host_, pull_, to, handler);
   }
 
   MachineTime now() const override { return host_.now(); }
@@ -189,12 +186,11 @@ class SharedPull::TappedHost final : public Host {
  private:
   Host& host_;
   SharedPull& pull_;
-  bool live_;
 };
 
 SharedPull::SharedPull(Host& host)
     : host_(host),
-      live_host_(std::make_unique<TappedHost>(host, *this, true)),
+      live_host_(std::make_unique<TappedHost>(host, *this)),
       upkeep_(host, kLongestSharedWait, [this, &host] {
         std::erase_if(cameras_, [](const auto& camera) { return camera.second.unused(); });
         for (auto& [name, camera] : cameras_) camera.maintain(host.now());

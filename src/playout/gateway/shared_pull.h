@@ -9,7 +9,7 @@
 
 namespace framealign {
 
-// Opens outputs that pull each camera once between them. Each is an ordinary barrier with its own options, cursor and
+// Opens outputs, of which the live ones pull each camera once between them. Each has its own options, cursor and
 // links, so one that stalls or leaves costs the others nothing. It must outlive them.
 class SharedPull {
  public:

@@ -10,8 +10,6 @@ namespace framealign {
 inline constexpr Duration kLongestClientStall = 1s;
 // Frames stay at hand for as long as some live output could still ask for them.
 inline constexpr Duration kSharedFrameLife = kMaxLiveAge;
-// And for a recorder that trails by this much, as it does while it waits for a slow or absent camera.
-inline constexpr Duration kLongestSharedTrail = kEncoderAllowance + kRecorderTrail + kSharedFrameLife;
 // Outputs stop waiting for another's request once its link has answered none for this long. It is looked at this often.
 inline constexpr Duration kLongestSharedWait = 150ms;
 static_assert(2 * kLongestSharedWait + kFetchBeforeDue < kCreditAhead);

@@ -15,12 +15,10 @@ class Demand {
   void update(Duration elapsed, size_t readers);
 
   double bytes_per_second() const { return rate_ * (sources + mirrors); }  // that this store sends
-  double live_bytes_per_second() const { return rate_ * (live_sources + mirrors); }
   // How many stores should hold its live frames, so that none has too much of it to send.
   uint32_t spread() const { return spread_; }
 
   uint32_t sources = 0;  // readers that this store sends it to
-  uint32_t live_sources = 0;
   uint32_t mirrors = 0;  // stores that it passes the camera on to
 
  private:

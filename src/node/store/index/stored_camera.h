@@ -40,9 +40,7 @@ struct StoredCamera {
   // The offsets of entries that a start found more than once. Either may be the damaged one.
   std::multimap<Position, uint64_t> spare_copies;
   RangeSet dropped;
-  Outstanding outstanding;                // the word of the latest agent
   std::map<RunId, ClusterTime> run_ends;  // the last time of each of the latest runs, even once they are overwritten
-  RunId ended_run = 0;                    // as in Presence
   RunId last_forgotten_run = 0;           // of those before them
   ClusterTime forgotten_runs_end{};
   std::map<uint32_t, ClusterTime> era_ends;  // the last time of each of the latest eras, among entries that came

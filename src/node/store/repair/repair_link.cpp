@@ -52,16 +52,7 @@ void RepairLink::on_down() {
 
 void RepairLink::survey(std::vector<std::string> cameras) {
   if (up()) open_surveys_.push_back(host().now());
-  // It may have missed their goodbyes and releases.
-  std::vector<uint64_t> unheard = store_.agents().silent_instances();
-  std::vector<CameraTenure> tenures;
-  for (const Tenant& tenant : store_.unheard_tenants()) {
-    unheard.push_back(tenant.agent.instance);
-    tenures.push_back({tenant.camera, tenant.tenure});
-  }
-  std::ranges::sort(unheard);
-  unheard.erase(std::ranges::unique(unheard).begin(), unheard.end());
-  send(Survey{std::move(cameras), {std::move(unheard)}, has_had_tenants_ ? 0U : 1U, {std::move(tenures)}});
+  send(Survey{std::move(cameras)});
 }
 
 bool RepairLink::answering(MachineTime now) const { return up() && now - last_answer_ < kAbsenceGrace; }
@@ -91,9 +82,6 @@ Result<> RepairLink::handle(Message& message) {
 
 void RepairLink::take(const Holdings& holdings) {
   if (open_surveys_.empty()) return;
-  for (const uint64_t agent : holdings.departed_agents) store_.note_goodbye(agent);
-  for (const CameraTenure& tenure : holdings.saved_tenures) store_.note_saved(tenure);
-  if (!std::exchange(has_had_tenants_, true)) store_.learn_of_unheard_agents(holdings);
   confirmed_as_of_ = open_surveys_.front() - std::clamp<Duration>(holdings.read_ago, 0ns, kAbsenceGrace);
   open_surveys_.pop_front();
   if (holdings.ring != RingState::checked) confirmed_as_of_.reset();

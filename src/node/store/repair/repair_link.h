@@ -51,7 +51,6 @@ class RepairLink : public WriterLink {
   std::map<uint32_t, RangeSet> copying_;
   std::set<uint32_t> bound_;
   uint64_t instance_ = 0;  // of the process that `holdings_` came from
-  bool has_had_tenants_ = false;
   bool has_lost_its_ring_ = false;
   bool has_disk_problem_ = false;
   MachineTime had_room_at_;

@@ -22,11 +22,6 @@ bool may_publish(const Link& link, const std::string& log) {
   return link.peer().may(Action::publish, std::string(camera_of_log(log)));
 }
 
-std::string host_of(const Link& link) {
-  const std::string peer = link.peer_address();
-  return Address::parse(peer).value_or(Address{peer}).host;
-}
-
 }  // namespace
 
 WriterSession::WriterSession(Host& host, Store& store, Relays& relays, NodeCatalog& catalog, Link& link,
@@ -38,7 +33,7 @@ WriterSession::WriterSession(Host& host, Store& store, Relays& relays, NodeCatal
       catalog_(catalog, link),
       from_agent_(hello.purpose == Purpose::publish),
       age_of_(std::move(age_of)),
-      claimant_{{hello.instance, hello.name, host_of(link)}, store.add_writer(*this)},
+      claimant_{hello.instance, hello.name, store.add_writer(*this)},
       last_heard_(host.now()) {
   set_silent(false);
 }
@@ -52,7 +47,7 @@ Result<> WriterSession::on_message(Message& message) {
   ++receipt_.received;
   if (silent_) set_silent(false);
   if (CatalogPort::handles(message)) return catalog_.on_message(message);
-  return wire::dispatch<Put, Relay, Expect, Account, Heartbeat, Claim, Release, Dropped, Survey, Padding, Goodbye>(
+  return wire::dispatch<Put, Relay, Expect, Heartbeat, Claim, Release, Dropped, Survey, Padding>(
       message, [&](const auto& body) { return handle(body, message.payload); });
 }
 
@@ -81,52 +76,24 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
     if (!bound) store_.note_sender(camera, claimant_.writer, claim.slot);
     ClaimAnswer answer = camera.claim.decide(claim, claimant_, store_.listening_for() > kAgentSilence);
     wire::send(link_, answer);
-    store_.note_tenants_changed();
     camera.tell_presence();
   }
   return {};
 }
 
 Result<> WriterSession::handle(const Release& release, Bytes& /*payload*/) {
-  if (from_agent_ && release.slot == kEarlierAgents) settle_earlier_agents(release.predecessor);
-  store_.note_tenants_changed();
   if (const Result<Slot*> bound = find_slot(release.slot)) {
     set_state(*(*bound)->camera, AgentState::released);
     store_.forget_sender(*(*bound)->camera, claimant_.writer, release.slot);
   }
   if (from_agent_ && release.run != 0 && release.run < kRunLimit && may_publish(link_, release.camera)) {
     if (const Result<StoredCamera*> camera = store_.open_camera(release.camera, Store::Use::writing)) {
-      (*camera)->claim.note_all_saved(claimant_, release.run);
+      (*camera)->claim.note_release(claimant_, release.run);
       (*camera)->tell_presence();
     }
   }
   std::erase_if(slots_, [&](const Slot& slot) { return slot.number == release.slot; });
   return {};
-}
-
-// That is a goodbye on their behalf, which other stores can then learn of.
-void WriterSession::settle_earlier_agents(uint64_t predecessor) {
-  std::set<uint64_t> settled;
-  std::set<uint64_t> barred;
-  if (predecessor != 0 && !store_.agents().is_heard_or_gone(predecessor)) settled.insert(predecessor);
-  for (const Tenant& tenant : store_.tenants()) {
-    if (!tenant.agent.shares_spool_with(claimant_) && !settled.contains(tenant.agent.instance)) continue;
-    // One that is still heard is a clone behind the same address, unless its link has outlived it.
-    const bool is_heard = !tenant.displaced && store_.find_camera(tenant.camera)->claim.state() == AgentState::alive;
-    if ((is_heard && tenant.agent.instance != predecessor) || !may_publish(link_, tenant.camera)) {
-      barred.insert(tenant.agent.instance);
-    } else if (tenant.agent.instance != claimant_.instance) {
-      settled.insert(tenant.agent.instance);
-    } else if (StoredCamera* camera = store_.find_camera(tenant.camera);
-               std::ranges::count(slots_, camera, &Slot::camera) == 0 && camera->claim.forget(claimant_.instance)) {
-      camera->tell_presence();
-    }
-  }
-  for (const uint64_t instance : settled) {
-    if (barred.contains(instance)) continue;
-    store_.note_goodbye(instance);
-    if (instance == predecessor) store_.agents().note_succeeded(claimant_.machine(), instance);
-  }
 }
 
 Result<> WriterSession::handle(const Put& put, Bytes& payload) { return take(put, payload, nullptr); }
@@ -180,19 +147,6 @@ void WriterSession::confirm_expected() {
   });
 }
 
-// A displaced agent that comes back knows only of its own runs.
-Result<> WriterSession::handle(const Account& account, Bytes& /*payload*/) {
-  if (account.outstanding.ranges.size() > Outstanding::kMostRanges) return failure("an account has too many ranges");
-  const Result<Slot*> slot = find_slot(account.slot);
-  if (!slot) return tl::unexpected(slot.error());
-  StoredCamera& camera = *(*slot)->camera;
-  if (camera.claim.note_account(claimant_, account.outstanding)) store_.note_tenants_changed();
-  if (tenure_of(account.outstanding.before.run) >= tenure_of(camera.outstanding.before.run))
-    camera.outstanding = account.outstanding;
-  camera.tell_presence();
-  return {};
-}
-
 Result<> WriterSession::handle(const Dropped& dropped, Bytes& /*payload*/) {
   return find_slot(dropped.frames.slot).map([&](const Slot* slot) {
     StoredCamera* camera = slot->camera;
@@ -205,13 +159,7 @@ Result<> WriterSession::handle(const Dropped& dropped, Bytes& /*payload*/) {
 Result<> WriterSession::handle(const Survey& survey, Bytes& /*payload*/) {
   if (from_agent_) return failure("only a node may survey a store");
   if (auto read = store_.require_history(); !read) return read;
-  Holdings holdings = store_.holdings(survey.cameras);
-  holdings.departed_agents = store_.agents().departed_among(survey.silent_agents);
-  holdings.saved_tenures = store_.saved_among(survey.open_tenures);
-  if (survey.wants_tenants != 0) {
-    holdings.tenants = store_.unheard_tenants();
-    holdings.silences = store_.agents().recent_silences(host_.now());
-  }
+  const Holdings holdings = store_.holdings(survey.cameras);
   if (wire::encoded_size(holdings) > kMaxBodyBytes) return failure("the survey's answer is too large");
   wire::send(link_, holdings);
   return {};
@@ -223,13 +171,6 @@ Result<> WriterSession::handle(const Heartbeat& /*heartbeat*/, Bytes& /*payload*
   return {};
 }
 
-Result<> WriterSession::handle(const Goodbye& /*goodbye*/, Bytes& /*payload*/) {
-  if (!std::exchange(on_roll_, false)) return {};
-  store_.agents().note_left(claimant_.machine());
-  store_.note_goodbye(claimant_.instance);
-  return {};
-}
-
 void WriterSession::set_state(StoredCamera& camera, AgentState state) const {
   camera.claim.set_state(claimant_.writer, state);
   camera.tell_presence();
@@ -238,12 +179,7 @@ void WriterSession::set_state(StoredCamera& camera, AgentState state) const {
 void WriterSession::set_silent(bool silent) {
   silent_ = silent;
   if (!from_agent_) return;
-  if (std::exchange(on_roll_, !silent) == silent) {
-    silent ? store_.agents().note_silent(claimant_.machine(), claimant_.instance, host_.now())
-           : store_.agents().note_heard(claimant_);
-  }
   for (const Slot& slot : slots_) set_state(*slot.camera, silent ? AgentState::silent : AgentState::alive);
-  if (silent && store_.agents().is_succeeded(claimant_)) store_.note_goodbye(claimant_.instance);
 }
 
 void WriterSession::on_outcome(uint32_t slot, Position position, bool saved) {

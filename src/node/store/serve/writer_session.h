@@ -47,15 +47,12 @@ class WriterSession : public Session, private Store::Writer {
   Result<> handle(const Put& put, Bytes& payload);
   Result<> handle(const Relay& relay, Bytes& payload);
   Result<> handle(const Expect& expect, Bytes& payload);
-  Result<> handle(const Account& account, Bytes& payload);
   Result<> handle(const Dropped& dropped, Bytes& payload);
   Result<> handle(const Survey& survey, Bytes& payload);
   Result<> handle(const Heartbeat& heartbeat, Bytes& payload);
-  Result<> handle(const Goodbye& goodbye, Bytes& payload);
   static Result<> handle(const Padding& /*padding*/, Bytes& /*payload*/) { return {}; }
 
   Result<> take(const Put& put, Bytes& payload, const Relay* relay);
-  void settle_earlier_agents(uint64_t predecessor);
   void confirm_expected();
   Result<Slot*> find_slot(uint32_t number);
   bool can_wait_for_commit(MachineTime now) const;
@@ -82,7 +79,6 @@ class WriterSession : public Session, private Store::Writer {
   MachineTime last_heard_;
   MachineTime last_receipt_;
   bool silent_ = false;
-  bool on_roll_ = false;  // as heard
 };
 
 }  // namespace framealign

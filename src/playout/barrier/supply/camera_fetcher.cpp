@@ -17,8 +17,7 @@ constexpr Duration kWasteForgivenPerEntry = kWastePerDuplicate / 20;
 constexpr Duration kFreeWaste = 200ms;  // what one pause of a store causes
 constexpr Duration kMostExtraGrace = 300ms;
 constexpr Duration kFetchTimeout = 30ms;
-constexpr Duration kUnhurriedFetchTimeout = 200ms;  // long enough for a store to say that it has a queue
-constexpr int kRoundTripsToFetch = 3;               // and to repair a loss each way
+constexpr int kRoundTripsToFetch = 3;  // and to repair a loss each way
 constexpr Duration kPromptLag = 40ms;
 constexpr Duration kBlindLag = 500ms;
 constexpr Duration kHopelessQueue = 1s;
@@ -40,9 +39,9 @@ bool lags(const CameraFetcher::Holder& holder, ClusterTime instant, MachineTime 
 }
 
 // They probably wait in a queue, or behind a lost packet. Asking another store for them all would fill the link.
-bool frames_are_on_their_way(const ReaderLink& source, bool live, MachineTime now) {
+bool frames_are_on_their_way(const ReaderLink& source, MachineTime now) {
   const bool queued = source.figures().queue > 0ns || source.extra_lag(now) >= 2 * kPromptLag;
-  return (live && queued && source.flowing(now)) || (source.far() && source.figures().lossy() && !source.silent(now));
+  return (queued && source.flowing(now)) || (source.far() && source.figures().lossy() && !source.silent(now));
 }
 
 // Any two stores may be the camera's holders.
@@ -188,8 +187,6 @@ void CameraFetcher::on_presence(const ReaderLink& store, const Presence& presenc
   if (Holder* holder = holder_at(&store)) {
     holder->presence = presence;
     holder->listening_since = host_.now() - std::clamp(presence.listening, 0ns, kLongAgo);
-    const Duration unheard(std::min<uint64_t>(presence.silence_ns(), kLongAgo.count()));
-    holder->unheard_since = unheard > 0ns ? std::optional(host_.now() - unheard) : std::nullopt;
   }
   merge_presence();
 }
@@ -200,16 +197,13 @@ bool CameraFetcher::speaks_of_latest_tenure(const Presence& presence) const {
 
 void CameraFetcher::merge_presence() {
   spread_ = 0;
-  std::vector<RunId> displaced;
   for (const Holder& holder : holders_) {
     if (!holder.presence) continue;
     newest_run_ = std::max(newest_run_, holder.presence->newest_run);
     // By the time that a recorder gets there, every disk that knew of this run may be gone.
     if (const RunId run = track_.state().progress.run; run != 0 && newest_run_ > run) track_.note_run(newest_run_);
     spread_ = std::max<uint64_t>(spread_, holder.presence->spread);
-    std::ranges::copy(holder.presence->displaced, std::back_inserter(displaced));
   }
-  track_.note_displaced(std::move(displaced));
   agent_ = AgentState::unknown;
   for (const Holder& holder : holders_) {
     // A store that the next agent never called says `released` for good.
@@ -218,45 +212,23 @@ void CameraFetcher::merge_presence() {
       agent_ = std::max(agent_, holder.presence->agent);
   }
   track_.note_agent(agent_, newest_run_);
-  if (auto silence = present_silence()) {
-    // A machine that comes and goes has not told of the runs from before either. And a store that has restarted,
-    // and answers first, dates the silence too late.
-    const auto earlier = this->silence(host_.now());
-    if (earlier && earlier->began_while_idle && (silence->of_its_own || host_.now() - earlier->since < kLeastHistory))
-      silence = Silence{silence->began_while_idle ? std::min(earlier->since, silence->since) : earlier->since,
-                        silence->of_its_own};
-    silence_ = silence;
-    silence_counts_until_ = MachineTime::max();
-  } else {
-    silence_counts_until_ = std::min(silence_counts_until_, host_.now() + kQuietWait);
-  }
+  unlisted_ = merge_unlisted();
 }
 
-// One store alone may be the one that is cut off. But one that has started since cannot speak against it.
-std::optional<CameraFetcher::Silence> CameraFetcher::present_silence() const {
-  if (agent_ == AgentState::silent) return Silence{host_.now() - kLongAgo, true, false};
-  const auto is_witness = [&](const Holder& holder) {
-    return holder.presence && holder.presence->agent == agent_ &&
-           (agent_ != AgentState::released || speaks_of_latest_tenure(*holder.presence));
-  };
-  std::vector<MachineTime> silences;
+UnlistedRuns CameraFetcher::merge_unlisted() const {
+  if (agent_ == AgentState::silent) return {.from = {}, .of_its_own_source = true};
+  UnlistedRuns merged;
+  size_t answers = 0;
+  size_t doubts = 0;
   for (const Holder& holder : holders_) {
-    if (is_witness(holder) && holder.unheard_since) silences.push_back(*holder.unheard_since);
+    if (!holder.presence) continue;
+    const UnlistedRuns& unlisted = holder.presence->unlisted;
+    ++answers;
+    doubts += unlisted.may_exist() ? 1 : 0;
+    merged = {std::min(merged.from, unlisted.from), merged.of_its_own_source || unlisted.of_its_own_source};
   }
-  if (silences.empty()) return std::nullopt;
-  const MachineTime since = std::ranges::min(silences);
-  const auto hears_it = [&](const Holder& holder) {
-    return is_witness(holder) && !holder.unheard_since && holder.listening_since < since;
-  };
-  if (silences.size() < kCopies && std::ranges::any_of(holders_, hears_it)) return std::nullopt;
-  const auto misses_its_own = [&](const Holder& holder) {
-    return is_witness(holder) && holder.unheard_since && holder.presence->any_unheard_ns == 0;
-  };
-  return Silence{since, agent_ == AgentState::released && std::ranges::any_of(holders_, misses_its_own)};
-}
-
-std::optional<CameraFetcher::Silence> CameraFetcher::silence(MachineTime now) const {
-  return now < silence_counts_until_ ? silence_ : std::nullopt;
+  // One store alone may be the one that is cut off.
+  return doubts >= std::min(answers, kCopies) ? merged : UnlistedRuns{};
 }
 
 std::optional<Position> CameraFetcher::first_on_offer() {
@@ -282,8 +254,7 @@ MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, 
                                        MachineTime now) const {
   const ReaderLink& store = *holder.store;
   const bool silent = store.silent(now);
-  const bool live = needed_by != MachineTime::max();
-  const Duration batching = live && needed_by > since ? longest_batching(needed_by - since) : 0ns;
+  const Duration batching = needed_by > since ? longest_batching(needed_by - since) : 0ns;
   // A store that has answered a later credit without the frame does not have it, however far away it is.
   const Duration until_it_says = store.extra_lag(now) + store.figures().queue + kAdvanceInterval;
   const Duration usual = batching + std::min(store.usual_wait(), kHopelessQueue);
@@ -292,20 +263,13 @@ MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, 
     if_heard = store.figures().lossy() ? until_it_says : std::min(usual, until_it_says);
   const Duration delay = silent ? 0ns : if_heard;
   const MachineTime end = std::clamp(needed_by, since + kLeastGrace, since + grace + delay);
-  const bool lacks_it = live && store.caught_up_to() > since;
+  const bool lacks_it = store.caught_up_to() > since;
   // A new subscription's backlog seems overdue, but its start can still be put off.
   const bool joining = track_.unannounced_start().has_value();
-  const bool yielding = live ? store.output_is_short || joining : !store.has_room(now) && every_wire_is_full(holder);
+  const bool yielding = store.output_is_short || joining;
   const bool worth_a_copy = silent || (yielding ? lacks_it || another_is_far_quicker(holder, now)
                                                 : store.has_room(now) || another_has_room(holder, now));
   return worth_a_copy ? end : std::max(end, now + kFetchTimeout);
-}
-
-// One node's full wire is no shortage while another can send the frame. Nor does it explain a link with no queue.
-bool CameraFetcher::every_wire_is_full(const Holder& holder) const {
-  return std::ranges::all_of(holders_, [&](const Holder& each) {
-    return each.store->figures().wire_full || (&each != &holder && !each.offered.contains(Range::of(first_missing_)));
-  });
 }
 
 // In a shortage a frame waits wherever it is asked for, though an idle link shows no queue.
@@ -321,7 +285,7 @@ std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, Machine
   const auto first = first_on_offer();
   if (!first) return std::nullopt;
   if (std::exchange(first_missing_, *first) != *first) missing_since_ = last_notice_;
-  if (needed_by != MachineTime::max()) needed_by -= kRoundTripsToFetch * source_->distance();
+  needed_by -= kRoundTripsToFetch * source_->distance();
   if (want_.shed && now < needed_by) return std::nullopt;
   // The source does not owe what it only noticed, or what lies behind its own place in the log.
   const Holder& source = *holder_at(source_);
@@ -329,7 +293,7 @@ std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, Machine
   if (source_failed && source.subscribed) {
     const MachineTime end = chance_ends(source, missing_since_, sources_grace(), needed_by, now);
     if (now < end) return std::min(end, now + kUsualGrace);
-    if (frames_are_on_their_way(*source_, needed_by != MachineTime::max(), now)) {
+    if (frames_are_on_their_way(*source_, now)) {
       const auto overdue = static_cast<size_t>((now - end + kUsualGrace) / track_.state().progress.rate.period());
       limit = std::min(limit, track_.read_ahead_before(*first) + overdue + 1);
     }
@@ -337,10 +301,7 @@ std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, Machine
 
   RangeSet wanted = on_offer_from(*first, limit);
   for (const Holder& holder : holders_) {
-    const bool unhurried =
-        needed_by == MachineTime::max() && holder.store->lag(now) < holder.store->usual_wait() + kPromptLag;
-    const Duration fetch_grace = unhurried ? kUnhurriedFetchTimeout : kFetchTimeout;
-    if (!holder.asked.empty() && now < chance_ends(holder, holder.waiting_since, fetch_grace, needed_by, now)) {
+    if (!holder.asked.empty() && now < chance_ends(holder, holder.waiting_since, kFetchTimeout, needed_by, now)) {
       wanted.remove(holder.asked);
     }
   }

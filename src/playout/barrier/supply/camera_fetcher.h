@@ -14,9 +14,8 @@ class CameraFetcher {
  public:
   struct Holder {
     ReaderLink* store = nullptr;
-    std::optional<Presence> presence;            // once it has confirmed the subscription
-    std::optional<MachineTime> listening_since;  // earlier releases do not say
-    std::optional<MachineTime> unheard_since;    // the machine that its presence speaks of
+    std::optional<Presence> presence;  // once it has confirmed the subscription
+    std::optional<MachineTime> listening_since;
     bool subscribed = false;
     uint64_t asked_before = 0;  // the link's last credit before the subscription
     Position reached;           // it has delivered or noticed up to here
@@ -24,13 +23,6 @@ class CameraFetcher {
     RangeSet asked;
     MachineTime delivered_at;   // or became the source
     MachineTime waiting_since;  // for something that we asked it for
-  };
-
-  // The stores do not hear a machine that may be capturing the camera.
-  struct Silence {
-    MachineTime since;
-    bool of_its_own = false;       // the camera was last there; otherwise nobody knows where it is
-    bool began_while_idle = true;  // otherwise `since` is only long ago
   };
 
   CameraFetcher(Host& host, CameraRelease& track, bool everyone_sends, bool from_keyframe)
@@ -63,7 +55,7 @@ class CameraFetcher {
   const std::vector<Holder>& holders() const { return holders_; }
   ReaderLink* source() const { return source_; }
   AgentState agent() const { return agent_; }
-  std::optional<Silence> silence(MachineTime now) const;  // it lasts until the machine has had time to tell of its runs
+  const UnlistedRuns& unlisted_runs() const { return unlisted_; }
   RunId newest_run() const { return newest_run_; }
   uint64_t spread() const { return spread_; }
   uint64_t deliveries() const { return deliveries_; }
@@ -83,10 +75,9 @@ class CameraFetcher {
   void subscribe(Holder& holder);
   bool speaks_of_latest_tenure(const Presence& presence) const;
   void merge_presence();
-  std::optional<Silence> present_silence() const;
+  UnlistedRuns merge_unlisted() const;
   bool sole_store_keeps_up(ClusterTime instant, MachineTime now) const;
   bool another_has_room(const Holder& holder, MachineTime now) const;
-  bool every_wire_is_full(const Holder& holder) const;
   bool another_is_far_quicker(const Holder& holder, MachineTime now) const;
   bool is_far_stand_in(const Holder& holder) const;
   Duration sources_grace() const;
@@ -118,8 +109,7 @@ class CameraFetcher {
   MachineTime shunned_until_;
   Duration shun_time_{};
   AgentState agent_ = AgentState::unknown;
-  std::optional<Silence> silence_;
-  MachineTime silence_counts_until_;
+  UnlistedRuns unlisted_;
   RunId newest_run_ = 0;
   uint64_t spread_ = 0;
 };

@@ -11,15 +11,13 @@ constexpr size_t kMostLanes = 8;
 
 }  // namespace
 
-ConnectionSets::ConnectionSets(const View& view, bool live, ConnectionSet::Open open)
-    : view_(view), live_(live), open_(std::move(open)) {
+ConnectionSets::ConnectionSets(const View& view, ConnectionSet::Open open) : view_(view), open_(std::move(open)) {
   sets_.emplace_back(open_);
 }
 
 ConnectionSets::ConnectionSet& ConnectionSets::with_room() {
   ConnectionSet& emptiest = *std::ranges::min_element(sets_, {}, &ConnectionSet::cameras);
-  const size_t per_link =
-      live_ ? std::min(kCamerasPerLinkAndLane * sets_.size(), kMostCamerasPerLink) : kMostCamerasPerLink;
+  const size_t per_link = std::min(kCamerasPerLinkAndLane * sets_.size(), kMostCamerasPerLink);
   if (emptiest.cameras < per_link * view_.members.size() || sets_.size() == kMostLanes) return emptiest;
   sets_.emplace_back(open_).follow(view_);
   return sets_.back();

@@ -17,7 +17,7 @@ class ConnectionSets {
     size_t cameras = 0;
   };
 
-  ConnectionSets(const View& view, bool live, ConnectionSet::Open open);
+  ConnectionSets(const View& view, ConnectionSet::Open open);
 
   ConnectionSet& with_room();
   ConnectionSet& first() { return sets_.front(); }
@@ -29,7 +29,6 @@ class ConnectionSets {
 
  private:
   const View& view_;
-  bool live_;
   ConnectionSet::Open open_;
   std::deque<ConnectionSet> sets_;
 };

@@ -26,7 +26,7 @@ Feeds::Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rule
       rules_(rules),
       both_holders_(options.both_holders),
       observer_(observer),
-      sets_(view, options.mode == OutputMode::live,
+      sets_(view,
             [this, listener = static_cast<ReaderLink::Observer*>(this)](const Address& address) {
               return std::make_unique<ReaderLink>(host_, address, hello_, *listener);
             }),
@@ -192,9 +192,9 @@ bool Feeds::takes_word_of(const ReaderLink& store, const Feed& feed) const {
 }
 
 void Feeds::advance(const Advance& credit, MachineTime now) {
-  if (credit.since != ClusterTime{}) note_lone_silence(now);
+  note_lone_silence(now);
   for (Feed* feed : active_) {
-    if (credit.since != ClusterTime{} && may_be_elsewhere(*feed, credit.since, now)) widen(*feed, now);
+    if (may_be_elsewhere(*feed, credit.since, now)) widen(*feed, now);
   }
   for (const auto& store : sets_.links()) store->advance(credit, now);
 }

@@ -60,8 +60,7 @@ void ReaderLink::advance(Advance credit, MachineTime now) {
   credit.pace = static_cast<uint64_t>(pace);
   credit.number = ++asked_;
   send(credit);
-  asked_until_[asked_ % kMaxUnanswered] =
-      credit.since == ClusterTime{} ? credit.until : credit.since + kAnswerSpeaksFor;
+  asked_until_[asked_ % kMaxUnanswered] = credit.since + kAnswerSpeaksFor;
   lag_.asked(asked_, now);
 }
 
@@ -145,8 +144,7 @@ Result<> ReaderLink::handle(Message& message) {
   frame_bytes_ += message.payload.size();
   return wire::dispatch<Delivery, Notices, Presence, Found>(message, [&]<class T>(const T& body) -> Result<> {
     if constexpr (std::is_same_v<T, Notices>) {
-      if (body.answered > asked_ || !plausible_time(body.horizon) || !plausible_time(body.at_risk) ||
-          body.link.queue < 0ns || body.link.queue > 24h) {
+      if (body.answered > asked_ || !plausible_time(body.horizon) || body.link.queue < 0ns || body.link.queue > 24h) {
         return failure("its notices are malformed");
       }
       if (body.answered > answered_) {
@@ -156,7 +154,6 @@ Result<> ReaderLink::handle(Message& message) {
       answered_ = std::max(answered_, body.answered);
       lag_.answered(body.answered, host().now());
       horizon_ = body.horizon;
-      at_risk_ = body.at_risk;
       draining_ = body.draining;
       load_ = body.load;
       take_figures(body.link);

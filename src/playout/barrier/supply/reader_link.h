@@ -65,7 +65,6 @@ class ReaderLink : public NodeLink {
   ClusterTime answered_until() const { return answered_until_; }  // `until` of the last Advance that it answered
   bool out_of_touch_at(ClusterTime instant) const;  // when that fell due, for longer than an ordinary outage explains
   ClusterTime horizon() const { return horizon_; }
-  ClusterTime at_risk() const { return at_risk_; }
   bool draining() const { return draining_; }
   uint64_t load() const { return load_; }
 
@@ -115,7 +114,6 @@ class ReaderLink : public NodeLink {
   std::array<ClusterTime, kMaxUnanswered> asked_until_{};  // by number
   ClusterTime answered_until_{};
   ClusterTime horizon_{};
-  ClusterTime at_risk_{};
   bool draining_ = false;
   uint64_t load_ = 0;
 };

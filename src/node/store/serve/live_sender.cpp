@@ -1,0 +1,195 @@
+#include "node/store/serve/live_sender.h"
+
+#include <algorithm>
+
+#include "base/core/limits.h"
+#include "cluster/links/warm_up.h"
+#include "node/store/serve/subscription.h"
+
+namespace framealign {
+namespace {
+
+constexpr size_t kMaxQueuedEntries = size_t{1} << 18;
+constexpr size_t kPaddingBytes = size_t{32} << 10;
+constexpr Duration kNoticeDelay = 1ms;  // gathers the frames that arrive together
+// TCP notices a loss by the packets that follow it, or else only after a long timeout.
+constexpr Duration kPulseOnLossyLink = 15ms;
+constexpr Duration kLongestQueue = 150ms;  // of a link that is still moving
+// A reader sheds for a lasting queue of 100 ms, which others' delay on the path must not amount to.
+constexpr Duration kUntoldDelay = LinkMeter::kOthersQueue - 80ms;
+
+}  // namespace
+
+LiveSender::LiveSender(Host& host, Store& store, Link& link, Owner& owner)
+    : host_(host),
+      store_(store),
+      link_(link),
+      owner_(owner),
+      flow_(store.scheduler(), [this] { return link_.facts(); }, [this] { owner_.send_more(); }) {
+  if (link_.facts().least_round_trip >= kFarPath) warm_up_timer_->set(opened_at_);
+}
+
+// Until the reader says what it wants, or frames fill the link.
+void LiveSender::warm_up() {
+  const MachineTime now = host_.now();
+  const bool asked = credit_.number > 0 && (credit_.pace > 0 || !queue_.empty());
+  const std::optional<size_t> bytes = asked ? std::nullopt : padding_to_warm_up(link_.facts(), now - opened_at_);
+  if (bytes > 0) send(Padding{}, now, Bytes::copy_of(std::vector<std::byte>(*bytes)));
+  if (bytes) warm_up_timer_->set(now + kWarmUpInterval);
+}
+
+void LiveSender::take_credit(const Advance& request) {
+  if (request.pace != credit_.pace) {
+    link_.limit_rate(request.pace > 0 ? std::optional(static_cast<double>(request.pace)) : std::nullopt);
+    flow_.note_pace(static_cast<double>(request.pace));
+  }
+  if (request.padding > 0) warm_up_timer_->cancel();
+  credit_ = request;
+  credit_.priority = link_.peer().allowed_priority(request.priority);
+  credit_time_ = host_.now();
+}
+
+// On a link with a queue, a frame must also have time to get through it.
+ClusterTime LiveSender::too_late_before(MachineTime now) {
+  if (queue_.empty()) return credit_.since;
+  return falling_due(now) + std::min(flow_.meter().queue_time(), kLongestQueue) +
+         overrun_.lead(now - queue_.items().front().since, now);
+}
+
+bool LiveSender::batches(ClusterTime time) {
+  if (time >= batched_from_ && time - falling_due(catch_up_at_) > kUrgent) return true;
+  const MachineTime now = host_.now();
+  const Duration to_spare = time - falling_due(now);
+  if (to_spare <= kUrgent) return false;
+  batched_from_ = std::min(batched_from_, time);
+  catch_up_by(now + longest_batching(to_spare));
+  return true;
+}
+
+void LiveSender::catch_up_by(MachineTime time) {
+  if (time < catch_up_at_) catch_up_timer_->set(catch_up_at_ = time);
+}
+
+void LiveSender::begin_round(MachineTime now) {
+  if (std::exchange(catch_up_at_, MachineTime::max()) != MachineTime::max()) catch_up_timer_->cancel();
+  batched_from_ = ClusterTime::max();
+  flow_.measure(now);
+}
+
+void LiveSender::end_round(MachineTime now) {
+  send_queued(now);
+  send_notices();
+  send_padding(now);
+  if (notices_.link.lossy() && now - credit_time_ < kMaxLiveAge) catch_up_by(now + kPulseOnLossyLink);
+}
+
+bool LiveSender::may_send(MachineTime now) {
+  const Queued next = queue_.empty() ? Queued{.time = credit_.until, .since = now} : queue_.items().front();
+  return flow_.may_send(precedence_of_live(credit_.priority), now, {{now - next.since, next.time - falling_due(now)}});
+}
+
+void LiveSender::offer(Subscription& subscription, const Held& held, MachineTime now) {
+  // A new camera's backlog must not pass frames of the next camera that are due before it.
+  const bool in_turn = queue_.empty() && subscription.began();
+  if (in_turn && try_to_deliver(subscription, held, now)) return;
+  const Position position = held.in_memory->header.position();
+  if (queue_.size() == kMaxQueuedEntries) return subscription.notice(position, held);
+  queue_.insert({held.time, subscription.slot(), held.payload_bytes, position, now, &subscription});
+  subscription.tell_if_in_time(position, held);
+}
+
+bool LiveSender::try_to_deliver(Subscription& subscription, const Held& held, MachineTime now) {
+  const auto left_out = subscription.reason_to_leave_out(held.in_memory->header, now);
+  if (!left_out && !may_send(now)) return false;
+  // A link that gives way to others waits in fits, and a lead would drop frames that its next turn would bring in time.
+  if (left_out == LeftOut::too_late && !queue_.empty() && !flow_.yielded_lately(now)) overrun_.note_frame_too_late(now);
+  subscription.deliver(*held.in_memory, held.age, left_out, now);
+  return true;
+}
+
+std::vector<LiveSender::Queued> LiveSender::withdraw(uint32_t slot) {
+  std::vector<Queued> withdrawn;
+  queue_.erase_if([&](const Queued& item) {
+    if (item.slot == slot) withdrawn.push_back(item);
+    return item.slot == slot;
+  });
+  return withdrawn;
+}
+
+// Fetched frames join the queue, and so pass any that are due later.
+bool LiveSender::has_room_to_fetch(size_t reading_bytes, MachineTime now) {
+  return reading_bytes < flow_.window() &&
+         ((reading_bytes == 0 && flow_.meter().queue_time() < kLongestQueue) || may_send(now));
+}
+
+void LiveSender::deliver(const Delivery& delivery, Bytes payload, MachineTime now) {
+  if (notices_go_first_) send_notices_so_far();
+  store_.note_sent(payload.size());
+  send(delivery, now, std::move(payload));
+}
+
+void LiveSender::send_queued(MachineTime now) {
+  for (; !queue_.empty(); queue_.pop_front()) {
+    const Queued& first = queue_.items().front();
+    Subscription& subscription = *first.subscription;
+    const Held* held = subscription.camera.index.find(first.position);
+    if (held != nullptr && held->in_memory != nullptr) {
+      if (!try_to_deliver(subscription, *held, now)) return;
+    } else {
+      append_range(held != nullptr ? notices_.held : notices_.gone, first.slot, Range::of(first.position));
+    }
+  }
+}
+
+void LiveSender::send_padding(MachineTime now) {
+  static const Bytes zeros = Bytes::copy_of(std::vector<std::byte>(kPaddingBytes));
+  while (credit_.padding > 0 && queue_.empty() && flow_.may_send(precedence_of_padding(credit_.priority), now)) {
+    const Bytes padding = credit_.padding < kPaddingBytes ? Bytes::copy_of(zeros.view().first(credit_.padding)) : zeros;
+    credit_.padding -= static_cast<uint32_t>(padding.size());
+    send(Padding{}, now, padding);
+  }
+}
+
+SenderFigures LiveSender::figures(MachineTime now) {
+  const LinkMeter& meter = flow_.meter();
+  MachineTime oldest = owner_.next_fetch_asked_at().value_or(now);
+  uint64_t backlog = meter.facts().unsent_bytes + meter.held_on_path(kUntoldDelay);
+  for (const Queued& item : queue_.items()) {
+    oldest = std::min(oldest, item.since);
+    backlog += item.bytes;
+  }
+  const Duration on_path = std::max(meter.delay_on_path() - kUntoldDelay, 0ns);
+  return {std::max(now - oldest, meter.queue_time()) + on_path,
+          static_cast<uint64_t>(meter.rate()),
+          static_cast<uint32_t>(std::min(meter.loss(), 1.0) * 1e6),
+          meter.facts().speeding_up,
+          flow_.yielded_lately(now),
+          flow_.contested(now),
+          backlog};
+}
+
+void LiveSender::send_notices_soon() {
+  if (!std::exchange(notices_scheduled_, true)) notice_timer_->set(host_.now() + kNoticeDelay);
+}
+
+void LiveSender::send_notices() {
+  if (std::exchange(notices_scheduled_, false)) notice_timer_->cancel();
+  notices_.answered = credit_.number;
+  send_notices_so_far();
+}
+
+void LiveSender::send_notices_so_far() {
+  notices_go_first_ = false;
+  notices_.horizon = store_.ring().horizon();
+  notices_.load = store_.load();
+  notices_.draining = store_.draining();
+  const MachineTime now = host_.now();
+  notices_.link = figures(now);
+  send(notices_, now);
+  notices_.held.clear();
+  notices_.gone.clear();
+  notices_.dropped.clear();
+  notices_.in_time.clear();
+}
+
+}  // namespace framealign

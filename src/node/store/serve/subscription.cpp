@@ -1,0 +1,276 @@
+#include "node/store/serve/subscription.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/core/limits.h"
+
+namespace framealign {
+namespace {
+
+constexpr size_t kPrefetchedEntries = 10;
+constexpr size_t kNoticesPerMessage = 4096;
+// A shed camera's headers go as late as they safely can, so that it can return with the frames that are not yet due.
+constexpr Duration kShedHeaderLead = 250ms;
+
+// Across a jump in time, a frame's instant makes it look far from due, but its age does not.
+bool is_young(const Held& held, const Advance& credit) {
+  ArrivalAge age = held.age;
+  if (age == kNoAge && held.in_memory != nullptr)
+    age = arrival_age(std::chrono::microseconds(held.in_memory->header.age_us));
+  return std::chrono::milliseconds(credit.in_time_below - age) > LiveSender::kUrgent / 2;
+}
+
+}  // namespace
+
+Subscription::Subscription(const Context& context, StoredCamera& camera, const Subscribe& request)
+    : camera(camera),
+      context_(context),
+      sender_(context.sender),
+      slot_(request.slot),
+      from_(request.from),
+      from_time_(request.from_time),
+      from_keyframe_(request.from_keyframe),
+      next_(request.from) {
+  camera.watchers.push_back(this);
+  set_at_end(true);
+  set_source(request.source);
+  for (const Range& range : camera.dropped.ranges()) Subscription::on_dropped(range);
+  Subscription::on_presence();
+}
+
+Subscription::~Subscription() {
+  set_at_end(false);
+  set_source(false);
+  std::erase(camera.watchers, static_cast<Watcher*>(this));
+  context_.store.forget_if_unused(camera);
+}
+
+void Subscription::tell_of_run(RunId run) {
+  told_run_ = run;
+  sender_.notices().gone.push_back({slot_, {run, 0, 0}});
+  if (run < from_.run) tell_of_arrivals({run, 0, UINT64_MAX});
+}
+
+// A whole run can pass, or be overwritten, while a reader cannot hear its holders. It is owed a gap all the same.
+void Subscription::tell_of_earlier_runs() {
+  if (camera.last_forgotten_run > from_.run && camera.forgotten_runs_end >= from_time_)
+    sender_.notices().gone.push_back({slot_, {}});
+  for (const auto& [run, end] : camera.run_ends) {
+    if (run != from_.run && end >= from_time_) tell_of_run(run);
+  }
+  // A store that has restarted knows only the runs that its ring still has, but their agents have listed them all.
+  for (const RunStanding& standing : context_.sources.catalog().runs_of(camera.name)) {
+    const ManifestRun& run = standing.listed;
+    if (run.on_air && run.run != from_.run && standing.entries > 0 && !camera.run_ends.contains(run.run) &&
+        std::max(run.earliest, run.latest) >= from_time_)
+      tell_of_run(run.run);
+  }
+}
+
+void Subscription::set_source(bool is_source) {
+  if (std::exchange(is_source_, is_source) == is_source) return;
+  camera.demand.sources += is_source ? 1 : -1;
+}
+
+// A reader that turns to another store should not get the queued frames twice.
+void Subscription::choose_source(bool is_source) {
+  set_source(is_source);
+  if (is_source) return;
+  for (const LiveSender::Queued& item : sender_.withdraw(slot_)) {
+    if (const Held* held = camera.index.find(item.position)) notice(item.position, *held);
+  }
+  if (!sender_.notices().held.empty()) sender_.send_notices_soon();
+}
+
+void Subscription::prefetch_itself() const {
+  for (const void* field : std::initializer_list<const void*>{this, &next_, &keyframe_found_})
+    __builtin_prefetch(field);
+}
+
+LogIndex::Stretch Subscription::stretch_ahead() const {
+  return next_ > camera.newest ? LogIndex::Stretch{} : camera.index.stretch_from(next_);
+}
+
+LogIndex::Stretch Subscription::prefetch_index() const {
+  const LogIndex::Stretch ahead = stretch_ahead();
+  for (const Held& held : ahead.entries | std::views::take(kPrefetchedEntries)) __builtin_prefetch(&held);
+  return ahead;
+}
+
+void Subscription::prefetch_entries(const LogIndex::Stretch& ahead) const {
+  for (const Held& held : ahead.entries | std::views::take(kPrefetchedEntries)) {
+    if (held.in_memory == nullptr || held.time > sender_.credit().until) break;
+    __builtin_prefetch(&held.in_memory->header.bundle_size);
+    if (!is_source_) continue;
+    __builtin_prefetch(&held.in_memory->header);
+    __builtin_prefetch(&held.in_memory->payload);
+  }
+}
+
+void Subscription::want(const Want& request) {
+  if (!std::exchange(shed_, request.shed) && shed_) {
+    for (const LiveSender::Queued& item : sender_.withdraw(slot_)) {
+      if (item.position < next_) std::tie(next_, last_time_) = std::tie(item.position, item.time);
+    }
+  }
+  if (request.broken_from < broken_until_) return;
+  broken_from_ = broken_until_ = request.broken_from;
+  keyframe_found_ = false;
+}
+
+ClusterTime Subscription::limit(MachineTime now) const {
+  const ClusterTime until = sender_.credit().until;
+  if (!shed_) return until;
+  return std::min(until, sender_.falling_due(now) + kShedHeaderLead + 3 * sender_.round_trip());
+}
+
+void Subscription::catch_up(MachineTime now) {
+  const ClusterTime until = limit(now);
+  if (until == ClusterTime{}) return;
+  if (!began_) tell_of_earlier_runs();
+  walk_until(until, now);
+  began_ = true;
+}
+
+void Subscription::walk_until(ClusterTime until, MachineTime now) {
+  // It never waits for the disk, so it is told of some frames that are too old for it.
+  if (last_time_ < from_time_) next_ = camera.last_before(from_time_, from_keyframe_, next_).position;
+  while (next_ <= camera.newest) {
+    const LogIndex::Stretch stretch = stretch_ahead();
+    const Shelf::Piece* piece = camera.shelf.first_from(next_);
+    if (piece != nullptr && (stretch.entries.empty() || std::max(next_, piece->entries.start()) < stretch.start)) {
+      if (last_time_ > until && piece->oldest != last_time_) return set_at_end(false);
+      notice_cold_stretch(std::max(next_, piece->entries.start()));
+      continue;
+    }
+    if (stretch.entries.empty()) break;
+    Position position = stretch.start;
+    for (const Held& held : stretch.entries) {
+      if (last_time_ > until && held.time != last_time_) return set_at_end(false);
+      if (held.in_memory == nullptr) {
+        notice_cold_stretch(position);
+        break;
+      }
+      is_source_ ? sender_.offer(*this, held, now) : notice(position, held);
+      ++position.index;
+      next_ = position;
+      last_time_ = held.time;
+    }
+  }
+  set_at_end(true);
+}
+
+void Subscription::notice(Position position, const Held& held) {
+  append_range(sender_.notices().held, slot_, Range::of(position));
+  tell_if_in_time(position, held);
+}
+
+void Subscription::tell_if_in_time(Position position, const Held& held) {
+  if (held.age >= sender_.credit().in_time_below) return;
+  Range range = Range::of(position);
+  // The rest of its bundle may have been noticed before it was whole.
+  if (const Entry* entry = held.in_memory; entry != nullptr && entry->header.bundle_size > 1)
+    range = part_in_time(entry->header, held.age, sender_.credit().in_time_below);
+  if (range.end == position.index + 1) append_range(sender_.notices().in_time, slot_, range);
+}
+
+void Subscription::notice_cold_stretch(Position start) {
+  next_ = camera.end_of_cold_stretch(start, sender_.credit().until);
+  last_time_ = camera.first_from({next_.run, next_.index - 1}).value_or(StoredCamera::Item{}).held.time;
+  append_range(sender_.notices().held, slot_, {next_.run, start.index, next_.index});
+  tell_of_arrivals({next_.run, start.index, next_.index});
+  // A live reader names this whole run once it has a later one's frame, and must know by then which came in time.
+  const bool missed_whole_run = from_ <= Position{start.run, 0} && start.run < camera.newest.run;
+  if (missed_whole_run) sender_.send_notices_before_next_frame();
+}
+
+void Subscription::tell_of_arrivals(Range range) {
+  for (const Shelf::Piece* piece = camera.shelf.first_from(range.start());
+       piece != nullptr && piece->entries.start() < range.limit();
+       piece = camera.shelf.first_from(piece->entries.limit())) {
+    if (piece->worst_age < sender_.credit().in_time_below)
+      append_range(sender_.notices().in_time, slot_, piece->entries);
+  }
+  for (Position next = range.start(); next < range.limit();) {
+    const auto [start, entries] = camera.index.stretch_from(next);
+    if (entries.empty() || start >= range.limit()) return;
+    next = start;
+    for (const Held& held : entries) {
+      if (next == range.limit()) return;
+      if (held.age < sender_.credit().in_time_below) append_range(sender_.notices().in_time, slot_, Range::of(next));
+      ++next.index;
+    }
+  }
+}
+
+void Subscription::set_at_end(bool at_end) {
+  if (std::exchange(at_end_, at_end) != at_end) camera.watchers_at_end += at_end ? 1 : -1;
+}
+
+bool Subscription::in_a_hurry() const {
+  return at_end_ && sender_.has_credit() && last_time_ < sender_.credit().since + LiveSender::kUrgent;
+}
+
+bool Subscription::wants_payload_at(ClusterTime time) const {
+  return time >= sender_.credit().since || (from_keyframe_ && time < from_time_);
+}
+
+// An entry that is not here may be a keyframe, which the reader can get elsewhere.
+bool Subscription::undecodable(Position position) {
+  while (!keyframe_found_ && broken_until_ <= position) {
+    const Held* held = camera.index.find(broken_until_);
+    keyframe_found_ = held == nullptr || held->key;
+    if (!keyframe_found_) ++broken_until_.index;
+  }
+  return broken_from_ <= position && position < broken_until_;
+}
+
+std::optional<LeftOut> Subscription::reason_to_leave_out(const EntryHeader& header, MachineTime now) {
+  if (shed_) return LeftOut::shed;
+  if (from_keyframe_ && header.instant < from_time_) return std::nullopt;
+  if (undecodable(header.position())) return LeftOut::undecodable;
+  return header.instant < sender_.too_late_before(now) ? std::optional(LeftOut::too_late) : std::nullopt;
+}
+
+void Subscription::deliver(const Entry& entry, ArrivalAge age, std::optional<LeftOut> left_out, MachineTime now) {
+  const auto bytes = static_cast<uint32_t>(entry.payload.size());
+  sender_.deliver({slot_, !left_out, entry.header, age, left_out.value_or(LeftOut::too_late), bytes},
+                  left_out ? Bytes() : entry.payload, now);
+}
+
+void Subscription::on_entry(Position position, ClusterTime time) {
+  if (position >= next_) {
+    if (!at_end_ && position == camera.newest) return;  // it has stopped before an earlier one
+    if (last_time_ > sender_.credit().until && time != last_time_) return;
+    if (is_young(*camera.index.find(position), sender_.credit()) && sender_.batches(time)) return set_at_end(false);
+    catch_up(context_.host.now());
+  } else if (position >= from_ || time >= from_time_) {
+    notice(position, *camera.index.find(position));
+    // An older run can turn up after the reader has subscribed, from the disk or by repair.
+    if (position.run < next_.run && time >= from_time_ && position.run != told_run_) tell_of_run(position.run);
+  }
+  // News of frames that are too old for this reader can wait for its next Advance.
+  const size_t waiting = sender_.notices().held.size();
+  if ((waiting > 0 && time >= sender_.credit().since - 1s) || waiting > kNoticesPerMessage) sender_.send_notices_soon();
+}
+
+void Subscription::on_dropped(Range range) {
+  append_range(sender_.notices().dropped, slot_, range);
+  sender_.send_notices_soon();
+}
+
+void Subscription::on_presence() {
+  const NameClaim& claim = camera.claim;
+  Presence presence{.slot = slot_,
+                    .agent = claim.state(),
+                    .newest_run = claim.newest_run(),
+                    .spread = camera.demand.spread(),
+                    .sole = claim.sole_store(),
+                    .unlisted = context_.sources.unlisted_runs(camera.name, claim.newest_run(), claim.is_free())};
+  if (std::exchange(told_, presence) == presence) return;
+  presence.listening = context_.store.listening_for();
+  sender_.send(presence, context_.host.now());
+}
+
+}  // namespace framealign

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <optional>
+
+#include "node/catalog/silent_sources.h"
+#include "node/store/serve/live_sender.h"
+
+namespace framealign {
+
+// One live output's walk through one camera's log.
+class Subscription : private StoredCamera::Watcher {
+ public:
+  // What the subscriptions of one link share.
+  struct Context {
+    Host& host;
+    Store& store;
+    const SilentSources& sources;
+    LiveSender& sender;
+  };
+
+  Subscription(const Context& context, StoredCamera& camera, const Subscribe& request);
+  Subscription(const Subscription&) = delete;
+  Subscription& operator=(const Subscription&) = delete;
+  ~Subscription() override;
+
+  uint32_t slot() const { return slot_; }
+  bool is_source() const { return is_source_; }
+  void choose_source(bool is_source);
+  // These start loading what catch_up() will need, so that the cache misses of many subscriptions overlap.
+  void prefetch_itself() const;
+  LogIndex::Stretch prefetch_index() const;
+  void prefetch_entries(const LogIndex::Stretch& ahead) const;
+  void catch_up(MachineTime now);
+  bool began() const { return began_; }
+  bool wants_payload_at(ClusterTime time) const;
+  void want(const Want& request);
+  std::optional<LeftOut> reason_to_leave_out(const EntryHeader& header, MachineTime now);
+  void deliver(const Entry& entry, ArrivalAge age, std::optional<LeftOut> left_out, MachineTime now);
+  void notice(Position position, const Held& held);
+  void tell_if_in_time(Position position, const Held& held);
+
+  StoredCamera& camera;
+
+ private:
+  void on_entry(Position position, ClusterTime time) override;
+  void on_dropped(Range range) override;
+  bool in_a_hurry() const override;
+  void on_presence() override;
+
+  void set_source(bool is_source);
+  LogIndex::Stretch stretch_ahead() const;
+  void walk_until(ClusterTime until, MachineTime now);
+  void tell_of_run(RunId run);
+  void tell_of_earlier_runs();
+  void tell_of_arrivals(Range range);
+  ClusterTime limit(MachineTime now) const;
+  bool undecodable(Position position);
+  void notice_cold_stretch(Position start);
+  void set_at_end(bool at_end);
+
+  const Context& context_;
+  LiveSender& sender_;
+  uint32_t slot_;
+  Position from_;
+  ClusterTime from_time_;
+  bool from_keyframe_;
+  bool began_ = false;  // with the first credit
+  bool is_source_ = false;
+  bool at_end_ = false;
+  Position next_;
+  ClusterTime last_time_{};  // of the entry before `next_`
+  std::optional<Presence> told_;
+  RunId told_run_ = 0;
+  bool shed_ = false;
+  Position broken_from_;
+  Position broken_until_;
+  bool keyframe_found_ = true;  // at `broken_until_`
+};
+
+}  // namespace framealign
