@@ -29,6 +29,7 @@ struct Verdict {
   double live_share = 0;
   double played_share = 0;  // by streams, which also take assumed times
   double worst_live_ms = 0;
+  double worst_unstated_ms = 0;  // of a time that is played, beyond its own error
   double worst_guess_ms = 0;
   double longest_hold_ms = 0;  // after the first two seconds
   std::string last_doubt;
@@ -50,6 +51,10 @@ Verdict with_declared_delay(int frames, const std::function<Sent(int)>& sent_as,
       verdict.played_share += time.doubt.empty() ? 1.0 / frames : 0;
       double& worst = is_live ? verdict.worst_live_ms : verdict.worst_guess_ms;
       worst = std::max(worst, std::abs(to_ms(time.time - captures.front())));
+      if (time.doubt.empty()) {
+        const double unstated = std::abs(to_ms(time.time - captures.front())) - to_ms(time.error);
+        verdict.worst_unstated_ms = std::max(verdict.worst_unstated_ms, unstated);
+      }
       verdict.live_share += is_live ? 1.0 / frames : 0;
       if (!time.doubt.empty() && captures.size() > 1) verdict.last_doubt = time.doubt;
       const double hold = now > origin + 2s ? to_ms(now - bundle->frames.front().arrival.time) : 0;
@@ -210,7 +215,7 @@ TEST(DeclaredDelay, ADropInTheFirstTwoSecondsAndTheDriftOfALongOutageHeal) {
       return Sent{(frame + (frame > 20 + static_cast<int>(seed) ? 1 : 0)) / 30.0, frame / 30.0, jitter(random)};
     });
     EXPECT_GT(drop.live_share, 0.85) << seed;
-    const Verdict outage = with_declared_delay(3000, [&](int frame) {
+    const Verdict outage = with_hidden_drops(3000, [&](int frame) {
       const double stamp = frame / 30.0 + (frame > 600 ? 600 : 0);
       return Sent{stamp + (frame > 600 ? 0.012 : 0), stamp, jitter(random), true};
     });
@@ -256,7 +261,7 @@ TEST(DeclaredDelay, ASlowPictureBeforeAStillLeavesUnlessItMayFollowADrop) {
   }
 }
 
-TEST(DeclaredDelay, ASlideBetweenLongStillsIsVouchedForOrSoonGuessed) {
+TEST(DeclaredDelay, ASlideBetweenLongStillsIsVouchedForOrAssumedAtOnce) {
   for (const Duration still : {10s, 600s}) {
     ArrivalFit fit;
     std::deque<Captured> out;
@@ -265,9 +270,11 @@ TEST(DeclaredDelay, ASlideBetweenLongStillsIsVouchedForOrSoonGuessed) {
     for (size_t slides = 1; slides <= 3; ++slides) {
       fit.add({{stamp += still}, stamp + 60ms}, out);
       const bool is_soon = still == 10s && slides == 1;
-      fit.pause(is_soon ? 200ms : 1600ms, out);
+      fit.pause(200ms, out);
       ASSERT_EQ(out.size(), 300 + slides);
-      EXPECT_EQ(out.back().doubt.empty(), is_soon);
+      EXPECT_EQ(out.back().doubt, "");
+      EXPECT_EQ(out.back().assumption.empty(), is_soon);
+      EXPECT_GE(out.back().error, out.back().time - stamp);
       EXPECT_EQ(out.back().time, is_soon ? stamp : stamp + 60ms);
     }
   }
@@ -431,7 +438,7 @@ TEST(DeclaredDelay, PicturesThatWaitForSoundAreAlignedOnlyOnceTheQuickestHaveSho
 }
 
 // As from ffmpeg -re, which polls every 10 ms.
-TEST(DeclaredDelay, DISABLED_PicturesThatWaitForOneTrackOfSoundOnAJitteryPathAreAlignedTruly) {
+TEST(DeclaredDelay, PicturesThatWaitForOneTrackOfSoundOnAJitteryPathAreAlignedTruly) {
   constexpr std::array kSoundPeriods{1024 / 48e3};
   for (uint64_t seed = 0; seed < 100; ++seed) {
     std::mt19937_64 random(seed);
@@ -441,7 +448,84 @@ TEST(DeclaredDelay, DISABLED_PicturesThatWaitForOneTrackOfSoundOnAJitteryPathAre
                   false, 1};
     });
     ASSERT_LT(verdict.worst_live_ms, to_ms(kHalfWindow)) << seed;
+    ASSERT_GT(verdict.played_share, 0.9) << seed;
   }
+}
+
+TEST(DeclaredDelay, PicturesThatWaitForSoundAndThenForAPollAreAlignedTrulyInTheEnd) {
+  for (const auto& [fps, sound_period] : {std::pair(60.0, 1536 / 48e3), {29.97, 1024 / 48e3}, {25.0, 1152 / 48e3}}) {
+    for (uint64_t seed = 0; seed < 3; ++seed) {
+      std::vector<double> waits(5000);
+      for (int frame = 0; double& wait : waits) {
+        const double capture = frame++ / fps + 0.0037 * static_cast<double>(seed);
+        wait = wait_for_sound(capture, std::array{sound_period}, seed);
+        wait += wait_for_sound(capture + wait, std::array{0.010137}, 0);
+      }
+      const double least = std::ranges::min(waits);
+      const Verdict verdict = with_declared_delay(5000, [&waits, least, period = 1 / fps](int frame) {
+        return Sent{frame * period, frame * period, waits[frame] - least, false, 1};
+      });
+      EXPECT_LT(verdict.worst_live_ms, 4) << fps << " " << seed;
+      EXPECT_GT(verdict.live_share, 0.3) << fps << " " << seed;
+    }
+  }
+}
+
+// Thirty frames a second, from a clock that is `drift` slow, with an outage after `before` seconds. What comes after
+// that is later by `slower`, and by `wander` of the camera's own.
+std::function<Sent(int)> around_an_outage(int before, double outage, double drift, double slower, double wander = 0) {
+  return [=, random = std::mt19937_64(before)](int frame) mutable {
+    const bool is_after = frame >= 30 * before;
+    const double stamp = frame / 30.0 + (is_after ? outage : 0);
+    const double jitter = std::uniform_real_distribution(0.0, 0.001)(random);
+    return Sent{stamp * (1 + drift) + (is_after ? wander : 0), stamp, jitter + (is_after ? slower : 0)};
+  };
+}
+
+TEST(DeclaredDelay, APathThatReturnsFromAnOutageALittleSlowerIsNotAlignedWrongly) {
+  for (const int before : {10, 40}) {
+    for (const double outage : {3.0, 12.0, 60.0, 600.0}) {
+      for (const double drift : {-100e-6, 0.0, 40e-6, 1000e-6}) {
+        for (const double slower : {0.0, 0.003, 0.005, 0.012}) {
+          SCOPED_TRACE(fmt::format("{} s, out for {} s, drift {}, slower by {}", before, outage, drift, slower));
+          const Verdict verdict = with_declared_delay(3000, around_an_outage(before, outage, drift, slower));
+          EXPECT_LT(verdict.worst_live_ms, 4);
+          EXPECT_TRUE(slower > 0 || verdict.played_share > 0.99) << verdict.played_share;
+          EXPECT_TRUE(slower > 0 || verdict.live_share > (before == 10 ? 0.65 : 0.99)) << verdict.live_share;
+        }
+      }
+    }
+  }
+}
+
+TEST(DeclaredDelay, APathThatWasSlowerAfterAnOutageIsAlignedOnceItIsQuickAgain) {
+  const auto slower = around_an_outage(40, 600, 0, 0.012);
+  const auto quick = around_an_outage(40, 600, 0, 0);
+  const Verdict verdict = with_declared_delay(3000, [&](int frame) { return (frame < 2100 ? slower : quick)(frame); });
+  EXPECT_NEAR(verdict.live_share, 0.7, 0.01);
+  EXPECT_LT(verdict.worst_unstated_ms, 2);
+}
+
+// Both give the same stamps at the same moments.
+TEST(Twins, APathThatReturnsSlowerAndAClockThatWanderedInTheOutage) {
+  const auto path = around_an_outage(40, 600, 0, 0.012);
+  const auto clock = around_an_outage(40, 600, 0, 0, 0.012);
+  for (const Verdict& verdict : {with_declared_delay(3000, path), with_declared_delay(3000, clock)}) {
+    EXPECT_NEAR(verdict.live_share, 0.4, 1e-6);
+    EXPECT_NEAR(verdict.played_share, 1, 1e-6);
+    EXPECT_LT(verdict.worst_unstated_ms, 2);
+  }
+  EXPECT_NEAR(with_hidden_drops(3000, clock).live_share, 1, 1e-6);
+}
+
+// These give just what a healthy camera on a steady path does.
+TEST(Twins, APathThatSlowsOnlyAsAClockWouldAndAHealthyCamera) {
+  const Verdict healthy = with_declared_delay(3000, around_an_outage(40, 600, 0, 0));
+  const Verdict cancelled = with_declared_delay(3000, around_an_outage(40, 600, 0, 0.012, -0.012));
+  const Verdict drifting = with_declared_delay(3000, [](int at) { return Sent{at / 30.0 + at * 3e-6, at / 30.0}; });
+  const Verdict creeping = with_declared_delay(3000, [](int at) { return Sent{at / 30.0, at / 30.0, at * 3e-6}; });
+  for (const Verdict& verdict : {healthy, cancelled, drifting, creeping}) EXPECT_NEAR(verdict.live_share, 1, 1e-6);
+  for (const Verdict& verdict : {healthy, drifting}) EXPECT_LT(verdict.worst_live_ms, 1);
 }
 
 TEST(DeclaredDelay, ADropThatTheStampsHideShowsThoughPicturesWaitForSound) {
@@ -575,6 +659,110 @@ TEST(Retimer, NorDoesTheSlackOfItsPeriod) {
   expect_a_step_of_phase_to_be_followed(2000ms, 50ms);
 }
 
+// Ten minutes of stamps from the time of day. Both functions give seconds, from the frame's nominal time.
+Verdict with_stamps(uint32_t fps, const std::function<double(double)>& camera_is_behind,
+                    const std::function<double(double)>& stamp_is_late, bool prompt_stamps = false) {
+  const auto host = must(RealHost::create());
+  StampReader stamps(*host, true);
+  Retimer retimer(stamps, {.rate = FrameRate{fps, 1}, .prompt_stamps = prompt_stamps});
+  retimer.start_run(0);
+  const MachineTime origin = host->now();
+  const Duration time_of_day = read_clock(SenderClock::wall);
+  std::mt19937_64 random(fps);
+  std::deque<MachineTime> captures;
+  Verdict verdict;
+  const double frames = 600.0 * fps;
+  for (int frame = 0; frame < frames; ++frame) {
+    const double nominal = static_cast<double>(frame) / fps;
+    const Duration capture = from_seconds(nominal + camera_is_behind(nominal));
+    const Duration stamp = capture + from_seconds(stamp_is_late(nominal)) + random() % 200 * 1us;
+    captures.push_back(origin + capture);
+    retimer.add({.timing = {.pts = TimelineTime(stamp), .stamp = {.reading = time_of_day + stamp}},
+                 .arrival = {origin + stamp + 5ms}});
+    for (; const std::optional<TimedBundle> bundle = retimer.take(); captures.pop_front()) {
+      const Captured& time = bundle->times.front();
+      if (!time.doubt.empty()) continue;
+      const double off_ms = std::abs(to_ms(time.time - captures.front()));
+      verdict.played_share += 1 / frames;
+      verdict.worst_unstated_ms = std::max(verdict.worst_unstated_ms, off_ms - to_ms(time.error));
+      if (!time.assumption.empty()) continue;
+      verdict.live_share += 1 / frames;
+      verdict.worst_live_ms = std::max(verdict.worst_live_ms, off_ms);
+    }
+  }
+  return verdict;
+}
+
+double never(double /*time*/) { return 0; }
+
+// Each pair gives the same stamps at the same moments.
+TEST(Twins, ACameraThatFallsBehindItsPaceAndStampsThatBecomeLateAndStaySo) {
+  const std::map<std::string, std::function<double(double)>> lags{
+      {"a small step", [](double time) { return time > 60 ? 0.005 : 0; }},
+      {"a step", [](double time) { return time > 60 ? 0.012 : 0; }},
+      {"a ramp", [](double time) { return std::clamp((time - 60) * 1e-3, 0.0, 0.008); }},
+      {"a steep ramp", [](double time) { return std::clamp((time - 60) * 4e-3, 0.0, 0.012); }},
+      {"growth", [](double time) { return std::max((time - 60) * 300e-6, 0.0); }}};
+  for (const uint32_t fps : {2, 5, 10, 25, 60}) {
+    for (const auto& [name, lag] : lags) {
+      SCOPED_TRACE(fmt::format("{} at {} fps", name, fps));
+      for (const Verdict& verdict : {with_stamps(fps, lag, never), with_stamps(fps, never, lag)}) {
+        EXPECT_LT(verdict.worst_live_ms, 4);
+        EXPECT_LT(verdict.worst_unstated_ms, 2);
+        EXPECT_NEAR(verdict.live_share, 0.11, 0.02);
+        EXPECT_GT(verdict.played_share, 0.97);
+      }
+      EXPECT_GT(with_stamps(fps, lag, never, true).live_share, 0.97);
+    }
+  }
+}
+
+TEST(Twins, ACameraThatIsSlowerThanAnyCrystalAndStampsWhoseLatenessGrowsFromTheFirst) {
+  const auto lag = [](double time) { return time * 1e-3; };
+  for (const Verdict& verdict : {with_stamps(10, lag, never), with_stamps(10, never, lag)}) {
+    EXPECT_LT(verdict.worst_live_ms, 4);
+    EXPECT_LT(verdict.worst_unstated_ms, 2);
+    EXPECT_GT(verdict.played_share, 0.99);
+  }
+}
+
+// To doubt these would be to doubt every real camera, so the manual lists it as an assumption.
+TEST(Twins, ACameraWithAnOrdinaryCrystalAndStampsWhoseLatenessAlwaysGrewAsSlowly) {
+  const auto lag = [](double time) { return time * 100e-6; };
+  EXPECT_GT(with_stamps(10, lag, never).live_share, 0.999);
+  EXPECT_EQ(with_stamps(10, lag, never).live_share, with_stamps(10, never, lag).live_share);
+}
+
+TEST(Twins, ACameraThatDropsAFrameAndStampsThatStayAWholePeriodLate) {
+  const auto lag = [](double time) { return time > 60 ? 0.1 : 0; };
+  EXPECT_GT(with_stamps(10, lag, never).live_share, 0.999);
+  EXPECT_EQ(with_stamps(10, lag, never).live_share, with_stamps(10, never, lag).live_share);
+}
+
+TEST(Retimer, OrdinaryCamerasStayAlignedThroughDriftDropsAndBusySpells) {
+  for (const auto& [fps, drift] : {std::pair(10U, 300e-6), {25, -300e-6}, {30, 1100e-6}, {60, 0.0}, {60, 1200e-6}}) {
+    std::mt19937_64 random(1);
+    const auto behind = [period = 1.0 / fps, slow = drift](double time) {
+      return (time + std::floor(time / 47) * period) * (1 + slow) - time + 0.001 * std::sin(time / 100);
+    };
+    const auto busy = [&](double time) {
+      return std::fmod(time, 20) > 15 ? std::max(std::uniform_real_distribution(-0.004, 0.007)(random), 0.0) : 0;
+    };
+    const Verdict verdict = with_stamps(fps, behind, busy);
+    EXPECT_GT(verdict.live_share, std::max(0.95, with_stamps(fps, behind, busy, true).live_share - 0.02))
+        << fps << " " << drift;
+    EXPECT_LT(verdict.worst_live_ms, 2) << fps << " " << drift;
+  }
+}
+
+TEST(Retimer, StampsThatWereLateForAMinuteAreAlignedOnceTheyArePromptAgain) {
+  for (const uint32_t fps : {5, 10, 60}) {
+    const Verdict verdict = with_stamps(fps, never, [](double time) { return time > 60 && time < 120 ? 0.007 : 0; });
+    EXPECT_NEAR(verdict.live_share, 0.9, 0.02) << fps;
+    EXPECT_LT(verdict.worst_unstated_ms, 2) << fps;
+  }
+}
+
 TEST(Cadence, ABusyMachineIsNoVariableRate) {
   std::mt19937_64 random(1);
   const Duration period = FrameRate().period();
@@ -612,7 +800,7 @@ TEST(Cadence, UnevenFirstFramesDoNotOverruleAStatedRate) {
 }
 
 TEST(StampSmoother, AShortChangeLeavesInTheStillAfterItUnlessItsStampsAreLate) {
-  const auto doubted_of = [](const std::vector<Duration>& stamps) {
+  const auto doubted_of = [](const std::vector<Duration>& stamps, std::string_view Captured::* why = &Captured::doubt) {
     StampSmoother smoother(40ms);
     std::deque<Captured> out;
     const MachineTime origin(1h);
@@ -621,12 +809,31 @@ TEST(StampSmoother, AShortChangeLeavesInTheStillAfterItUnlessItsStampsAreLate) {
     for (const Duration stamp : stamps) smoother.add({origin + stamp}, out);
     smoother.pause(1600ms, out);
     EXPECT_EQ(out.size(), stamps.size());
-    return std::ranges::count_if(out, [](const Captured& time) { return !time.doubt.empty(); });
+    return std::ranges::count_if(out, [&](const Captured& time) { return !(time.*why).empty(); });
   };
   EXPECT_EQ(doubted_of({3000ms}), 0);
   EXPECT_EQ(doubted_of({3010ms, 3050ms, 3096ms, 3130ms}), 0);
-  EXPECT_EQ(doubted_of({3010ms}), 1);
+  EXPECT_EQ(doubted_of({3000ms}, &Captured::assumption), 0);
+  EXPECT_EQ(doubted_of({3010ms, 3050ms, 3096ms, 3130ms}, &Captured::assumption), 0);
+  EXPECT_EQ(doubted_of({3010ms}), 0);
+  EXPECT_EQ(doubted_of({3010ms}, &Captured::assumption), 1);
+  std::vector<Duration> waking{3005ms};
+  for (int frame = 1; frame < 20; ++frame) waking.emplace_back(3s + frame * 40ms);
+  EXPECT_EQ(doubted_of(waking), 0);
+  EXPECT_EQ(doubted_of(waking, &Captured::assumption), 1);
   EXPECT_EQ(doubted_of({3000ms, 3001ms, 3002ms}), 3);
+}
+
+TEST(StampSmoother, ALoneSlideOfASourceThatDriftsKeepsToItsMeasuredPeriod) {
+  StampSmoother smoother(40ms);
+  std::deque<Captured> out;
+  const auto exposure = [](int frame) { return MachineTime(1h + frame * 40'012us); };
+  for (int frame = 0; frame < 240; ++frame) smoother.add({exposure(frame)}, out);
+  smoother.add({exposure(600)}, out);
+  smoother.pause(200ms, out);
+  ASSERT_EQ(out.size(), 241);
+  EXPECT_EQ(out.back().time, exposure(600));
+  EXPECT_TRUE(out.back().doubt.empty() && out.back().assumption.empty());
 }
 
 TEST(StampSmoother, ACameraThatLeavesOutManyFramesIsFollowed) {

@@ -95,12 +95,13 @@ class StreamsTest(unittest.TestCase):
         self.assertGreater(len(served), len(sent) / 2, log)
         self.assertLessEqual({checksum for _, checksum in served}, {checksum for _, checksum in sent})
 
-    def aligned_frames(self, names: list[str], since: float) -> list[framealign.Frame]:
+    def aligned_frames(self, names: list[str], since: float, or_assumed: bool = False) -> list[framealign.Frame]:
         frames: list[framealign.Frame] = []
         end = time.time()
-        with framealign.Subscriber(names, settings=self.cluster.settings, complete=True, rewind=end - since) as replay:
+        with framealign.Subscriber(names, settings=self.cluster.settings, complete=True, rewind=end - since,
+                                   decode_order=or_assumed) as replay:
             while (group := replay.next(PATIENCE)) and group.time_of_day_ns < end * 1e9:
-                frames += group.frames
+                frames += group.to_decode if or_assumed else group.frames
         return frames
 
     def assert_spacing(self, name: str, frames: list[framealign.Frame]) -> None:
@@ -142,6 +143,12 @@ class StreamsTest(unittest.TestCase):
         self.senders.append(as_rtp(hevc, "unused.sdp", ports))
 
         ports = [free_port(), free_port()]
+        described(movie, "prompt.sdp", ports)
+        self.ingest("prompt", "prompt.sdp")
+        self.senders.append(as_rtp(movie, "unused.sdp", ports).replace(
+            " -sdp_file", f" -re -i {movie} -sdp_file").replace("-map 0:1", "-map 1:1"))
+
+        ports = [free_port(), free_port()]
         description = described(movie, "camera.sdp", ports)
         camera = self.enterContext(closing(RtspCamera(ports, description, "admin:pass word")))
         (self.folder / "password").write_text("pass word\n")
@@ -170,15 +177,18 @@ class StreamsTest(unittest.TestCase):
         self.senders.append(f"{play} {movie} -an -c copy -f rtp_mpegts {address}")
 
         start = time.time()
-        self.start("sdp", "rtsp", "rtmp", "ts-in-rtp", "lossy")
+        self.start("sdp", "prompt", "rtsp", "rtmp", "ts-in-rtp", "lossy")
         self.finish()
-        aligned = self.aligned_frames(["sdp", "rtsp", "rtmp", "ts-in-rtp"], start)
+        aligned = self.aligned_frames(["prompt", "rtmp", "ts-in-rtp"], start)
+        # From one input, ffmpeg holds these pictures for their sound and polls too, which hides their least delay.
+        aligned += self.aligned_frames(["sdp", "rtsp"], start, or_assumed=True)
         kept = {checksum for _, checksum in decoded(self.file_of("lossy"))}
         self.assertLess(kept, {checksum for _, checksum in decoded(movie)})
         self.assertGreater(len(kept), 30 * SECONDS - 3 * 17)
         usual = [("h264", 0), ("aac", 1)]
         for name, source, streams in (("sdp", hevc, [("hevc", 0), ("opus", 2)]), ("rtsp", movie, usual),
-                                      ("rtmp", movie, usual), ("ts-in-rtp", movie, [("h264", 0)])):
+                                      ("rtmp", movie, usual), ("ts-in-rtp", movie, [("h264", 0)]),
+                                      ("prompt", movie, usual)):
             with self.subTest(name):
                 self.assert_pictures(name, source)
                 self.assert_spacing(name, aligned)

@@ -106,16 +106,6 @@ TEST(StampSmoother, DozensOfLateStampsOfASlowCameraWidenItsError) {
   }
 }
 
-// Both give the same stamps, so the second is placed late. Only stamps that are late by so steady an amount hide it.
-TEST(Twins, ACameraThatRunsSlowAndStampsWhoseLatenessGrowsAsSteadily) {
-  const auto creep = [](int frame) { return frame * 100us; };
-  const auto slow = unstated_error([&](int frame) { return frame * 100ms + creep(frame); }, [](int) { return 0ns; });
-  const auto late = unstated_error([](int frame) { return frame * 100ms; }, creep);
-  EXPECT_EQ(slow, std::pair(Duration{}, size_t{0}));
-  EXPECT_EQ(late.second, slow.second);
-  EXPECT_GT(late.first, 4ms);
-}
-
 TEST(ClockHistory, ReadsStampsFromBothSidesOfAStep) {
   for (const Duration step : {Duration(-500ms), Duration(1h)}) {
     const auto reading = [&](int frame) { return 9h + frame * kPeriod + (frame >= 300 ? step : 0ns); };

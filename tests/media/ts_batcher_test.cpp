@@ -220,7 +220,7 @@ TEST(TsBatcher, EveryPidOfSoundGoesOnInOneVersionOfTheTableThroughAnyChangesOfCo
       for (size_t at = 0; at < packets.size(); at += 188) {
         BitReader packet(ByteView(packets).subspan(at));
         const bool starts_unit = packet.skip(9).bits(1) != 0;
-        const auto pid = static_cast<uint32_t>(packet.skip(1).bits(13));
+        const uint32_t pid = packet.skip(1).bits(13);
         const bool has_adaptation = (packet.bits(8) & 0x20) != 0;
         if (has_adaptation) packet.skip(size_t{8} * packet.bits(8));
         if (pid == 0x1000) versions.insert(packet.skip(50).bits(5));

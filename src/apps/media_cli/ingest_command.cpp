@@ -26,6 +26,7 @@ struct Arguments {
   bool locked_sound = false;
   bool no_hold = false;
   bool hidden_drops = false;
+  bool prompt_stamps = false;
   std::string codec = "h264";
   double offset_ms = 0;
   std::optional<double> declared_delay_ms;
@@ -66,6 +67,8 @@ void declare(CLI::App& app, Arguments& arguments) {
       ->check(CLI::Range(0.0, kMaxDeclaredDelayMs));
   app.add_flag("--hidden-drops", arguments.hidden_drops,
                "With a declared delay: the path never slows, so frames that stay later follow dropped ones");
+  app.add_flag("--prompt-stamps", arguments.prompt_stamps,
+               "Stamps never stay late, as a driver's do not, so those that fall behind follow the camera itself");
   app.add_option("--print-command", arguments.print_command,
                  "Print an encoder command that suits these options, and exit")
       ->check(CLI::IsMember({"ffmpeg", "gstreamer"}));
@@ -90,6 +93,7 @@ Result<media::IngestOptions> resolve(const Arguments& arguments) {
   if (!arguments.fps.empty()) options.timing.rate = parse_frame_rate(arguments.fps).value();
   options.timing.declared_delay = arguments.declared_delay();
   options.timing.hidden_drops = arguments.hidden_drops;
+  options.timing.prompt_stamps = arguments.prompt_stamps;
   options.timing.locked_sound = arguments.locked_sound;
   if (arguments.genlocked) options.genlock = Genlock::genlocked;
   if (arguments.free_running) options.genlock = Genlock::free_running;

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kAnchorSpacing = 250ms;
 constexpr Duration kStampError = 300us;
+constexpr Duration kMostError = 1h;    // that the protocol can state
 constexpr Duration kOldestGuess = 8s;  // for a frame with no time at all
 constexpr Duration kTracksApart = 3s;  // at most, as they arrive
 constexpr int kFallBehind = 500;       // by one part in this many
@@ -86,7 +87,7 @@ Result<> CameraRun::send(TimedBundle bundle, const CameraRun* picture, MachineTi
                              .dts = ticks_of(dts),
                              .key = packet.key,
                              .basis = is_assumed ? Basis::assumed : basis_,
-                             .error = was_held ? kLongestBuffering : captured.error};
+                             .error = was_held ? kLongestBuffering : std::min(captured.error, kMostError)};
     const Result<bool> sent = told.and_then([&] { return publisher_.send(slot_, timing, std::move(packet.payload)); });
     if (!sent) return tl::unexpected(sent.error());
   }

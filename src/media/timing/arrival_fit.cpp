@@ -43,6 +43,11 @@ constexpr Duration kLongSilence = 8s;
 constexpr Duration kUsualWander = 2ms;
 constexpr Duration kLeastWobble = 500us;  // of the quickest frames, which tilts a line through them
 constexpr size_t kMaxFrames = 4096;
+// These bound a line's error in models of muxers and paths. See journal/what-ingest-cannot-decide.md.
+constexpr int64_t kQuickFrames = 16;
+constexpr double kLeastErrorPerThinning = 5;
+constexpr double kMostErrorPerThinning = 7.5;
+constexpr Duration kLeastUsualWait = 10ms;  // where every picture waits for sound
 
 constexpr std::string_view kMeasuring = "finding the encoder's quickest frames, which the declared delay describes";
 constexpr std::string_view kUneven =
@@ -58,6 +63,10 @@ constexpr std::string_view kLater =
 constexpr std::string_view kSlower =
     "frames keep coming later than they did; if the path or the encoder stays this slow, measure the delay again and "
     "restart the encoder; if only the camera's dropped frames can cause it, give --hidden-drops";
+constexpr std::string_view kLaterAfterSilence =
+    "frames come later since a silence than the camera's clock explains; if this lasts, measure the delay again and "
+    "restart the encoder; if the path can never slow, give --hidden-drops";
+constexpr std::string_view kSlide = "too few pictures have come since a still to show the least delay";
 
 }  // namespace
 
@@ -76,7 +85,10 @@ void ArrivalFit::add(const Frame& frame, std::deque<Captured>& out) {
   if (held_.size() > kMaxFrames) release(guess(), kMeasuring, out);
   if (!frame.arrival) return;
   const Point point{frame.stamp.time, *frame.arrival};
-  if (line_ && point.arrival - last_.arrival > kShortestStill) silence_ += point.arrival - last_.arrival;
+  if (line_ && point.arrival - last_.arrival > kShortestStill) {
+    silence_ += point.arrival - last_.arrival;
+    if (!steps_are_drops_) silences_.note_silence();
+  }
   // Stamps that show a still do not merely count frames.
   if (following_ && held_.size() == 1 && point.stamp - last_.stamp > kShortestStill &&
       point.stamp - last_.stamp > 2 * period()) {
@@ -105,7 +117,21 @@ void ArrivalFit::pause(Duration so_far, std::deque<Captured>& out) {
     if (may_follow_a_drop || !late_since_ || *frame.arrival > *late_since_ + kHoldWhileFollowing) break;
     release(line_->at(frame.stamp.time), "", out);
   }
+  if (line_ && silence_ > 0ns) release_slides(*line_, out);
   while (so_far > kHoldWhileMeasuring && !held_.empty()) release(guess(), kMeasuring, out);
+}
+
+// The line no longer vouches for them, but they came about when it expects, and may be the only pictures for minutes.
+void ArrivalFit::release_slides(const Line& line, std::deque<Captured>& out) {
+  while (!held_.empty() && held_.front().arrival && held_.front().stamp.time > line.last_stamp + kShortestStill) {
+    const MachineTime stamp = held_.front().stamp.time;
+    const Duration off = std::chrono::abs(guess() - line.at(stamp));
+    const Duration doubt = doubt_of(line, stamp);
+    if (off > doubt + kHoldWhileFollowing) return;
+    release(guess(), "", out);
+    out.back().assumption = kSlide;
+    out.back().error += off + doubt;
+  }
 }
 
 void ArrivalFit::flush(std::deque<Captured>& out) {
@@ -179,6 +205,7 @@ void ArrivalFit::measure(const Point& point, std::deque<Captured>& out) {
   late_since_.reset();
   points_.erase(points_.begin(), first_near);
   following_ = compares_lines_ && matches_last_line(line, point, out);
+  if (!compares_lines_ && std::ranges::any_of(held_, &Frame::stamps_jumped)) silences_ = {};
   adopt(line, point);
   following_ = true;
   // A drop among the frames held would have made those before it early, and not late.
@@ -238,6 +265,9 @@ void ArrivalFit::adopt(const Line& line, const Point& point) {
   const bool is_quickest = (following_ && line_ && line_->is_quickest) || shows_quickest(line);
   line_ = line;
   line_->is_quickest = is_quickest;
+  line_->error = error_of(line);
+  if (slower_by_ > 0ns && !steps_are_drops_) silences_.note_silence();
+  if (slower_by_ == 0ns) silences_.follow({point.stamp, line.at(point.stamp)}, points_.front().stamp);
   silence_ = {};
   fitted_at_ = point.arrival;
   const auto count = std::ssize(points_);
@@ -307,6 +337,40 @@ bool ArrivalFit::shows_quickest(const Line& line) const {
   return may_beat ? has_seen_beat && quick >= 2 * kProofAmongSlowFrames : quick >= kProofAmongSlowFrames;
 }
 
+// Frames crowd against the least delay, so the quickest few show how far off it can be. Those that wait for one track
+// of sound are spread evenly instead, and jitter on top of that thins out the quickest.
+Duration ArrivalFit::error_of(const Line& line) const {
+  const int64_t count = std::ssize(points_);
+  const auto behind_quickest = [&](int64_t rank) {
+    return nth_lateness(line, points_.begin(), rank) - std::min(line.spread, kMostSpread);
+  };
+  const Duration quick_spread = behind_quickest(std::min(kQuickFrames - 1, count / 2));
+  const size_t sounds = held_.back().sound_tracks;
+  if (sounds == 0) return std::min(quick_spread, kOnLine);
+  const Duration usual = behind_quickest(count * 3 / 4);
+  if (sounds > 1 || usual < kLeastUsualWait) return quick_spread;
+  const double thinning = std::sqrt(to_seconds(jitter()) * to_seconds(usual) / static_cast<double>(count));
+  return std::max(line.spread, std::clamp(2 * quick_spread, from_seconds(kLeastErrorPerThinning * thinning),
+                                          from_seconds(kMostErrorPerThinning * thinning)));
+}
+
+// A wait for one track changes by one of two amounts from each frame to the next. The rest is the path's.
+Duration ArrivalFit::jitter() const {
+  constexpr size_t kStrayOneIn = 40;  // at each end
+  std::vector<Duration> changes;
+  for (size_t at = 1; at < points_.size(); ++at)
+    changes.push_back((points_[at].arrival - points_[at - 1].arrival) - (points_[at].stamp - points_[at - 1].stamp));
+  std::ranges::sort(changes);
+  if (changes.size() < kProof) return kLongestPath;
+  const size_t first = changes.size() / kStrayOneIn;
+  const size_t last = changes.size() - 1 - first;
+  size_t split = last;
+  for (size_t at = first + 1; at < last; ++at) {
+    if (changes[at] - changes[at - 1] > changes[split] - changes[split - 1]) split = at;
+  }
+  return std::max(changes[split - 1] - changes[first], changes[last] - changes[split]);
+}
+
 bool ArrivalFit::catching_up(const Line& line) const {
   std::array least{Duration::max(), Duration::max()};  // in each half of the frames held
   for (size_t i = 0; i < held_.size(); ++i) {
@@ -348,6 +412,10 @@ void ArrivalFit::release(MachineTime time, std::string_view doubt, std::deque<Ca
   if (captured.doubt.empty() && line_ && !line_->is_quickest) {
     captured.assumption = kFewQuick;
     captured.error = usual_lateness_;
+  }
+  if (captured.doubt.empty() && line_) {
+    captured.widen(line_->error, kFewQuick);
+    captured.widen(silences_.unexplained({held_.front().stamp.time, time}), kLaterAfterSilence);
   }
   held_.pop_front();
 }

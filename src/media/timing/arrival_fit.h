@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "media/timing/silence_watch.h"
 #include "media/timing/stamp_smoother.h"
 
 namespace framealign::media {
@@ -33,10 +34,7 @@ class ArrivalFit {
   bool has_moved_earlier() const { return moved_earlier_; }  // so frames that it vouched for were placed late
 
  private:
-  struct Point {
-    MachineTime stamp{};
-    MachineTime arrival{};
-  };
+  using Point = SilenceWatch::Point;
   struct Line {
     Point through;
     double drift = 0;
@@ -45,11 +43,13 @@ class ArrivalFit {
     double drift_doubt = 0;
     double wander = 0;         // how much of its drift may be that of the encoder's delay, which does not last
     bool is_quickest = false;  // enough frames show that none can come much sooner
+    Duration error{};          // how far from it the least delay may be
 
     MachineTime at(MachineTime stamp) const;
     Duration lateness(const Point& point) const { return point.arrival - at(point.stamp); }
   };
 
+  void release_slides(const Line& line, std::deque<Captured>& out);
   void follow(const Line& line, const Point& point, std::deque<Captured>& out);
   void hold_late_frame(const Line& line, const Point& point, std::deque<Captured>& out);
   bool is_outdated(const Line& line, const Point& point) const;
@@ -66,6 +66,8 @@ class ArrivalFit {
   Line fit() const;
   Duration nth_lateness(const Line& line, const std::deque<Point>::const_iterator& from, int64_t rank) const;
   bool shows_quickest(const Line& line) const;
+  Duration error_of(const Line& line) const;
+  Duration jitter() const;
   bool catching_up(const Line& line) const;
   bool has_waited(Duration span, MachineTime now) const;
   MachineTime guess() const;
@@ -84,6 +86,7 @@ class ArrivalFit {
   Duration usual_lateness_{};       // three frames in four are quicker
   Duration tolerance_{};
   Point last_;
+  SilenceWatch silences_;
   Duration silence_{};      // since the last line was fitted
   Duration quick_doubt_{};  // of the quick line, when it was last compared
   std::optional<MachineTime> late_since_;

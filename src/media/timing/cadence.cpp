@@ -29,8 +29,6 @@ Duration quantile(std::vector<Duration> values, size_t one_in) {
   return *chosen;
 }
 
-bool has_ntsc_form(uint32_t whole) { return whole % 24 == 0 || whole % 30 == 0; }
-
 bool are_coarse(std::span<const TimelineTime> stamps) {
   return std::ranges::all_of(
       stamps, [&](TimelineTime stamp) { return (stamp - stamps.front() + kTickError) % kCoarseTick < 2 * kTickError; });
@@ -113,6 +111,8 @@ bool is_whole_periods(Duration span, Duration period) {
   const int64_t periods = nearest_periods(span, period);
   return periods > 0 && std::chrono::abs(span - periods * period) < kUsualDelay;
 }
+
+bool has_ntsc_form(uint32_t whole) { return whole % 24 == 0 || whole % 30 == 0; }
 
 bool is_burst(Duration interval, Duration period) { return interval < period / 4; }
 

@@ -14,6 +14,8 @@ int64_t nearest_periods(Duration span, Duration period);
 // Frames whose stamps are this close were waiting for the encoder to run.
 bool is_burst(Duration interval, Duration period);
 
+bool has_ntsc_form(uint32_t whole);  // of so many frames a second
+
 // Measures a camera's frame rate from its stamps.
 class Cadence {
  public:

@@ -19,7 +19,9 @@ constexpr size_t kLaterFrames = 32;
 constexpr Duration kLaterSpan = 1500ms;
 constexpr int kSmootherFollows = 850;           // a period that differs by one part in this many
 constexpr size_t kFramesThatShowAPeriod = 192;  // one that the smoother could not follow
+constexpr Duration kCrystalsAgreeFor = 8s;
 constexpr int kSameRate = 200;
+constexpr int kAnotherRate = 10;
 constexpr Duration kWrongRateFor = 5s;
 
 constexpr std::string_view kCounted =
@@ -33,6 +35,9 @@ constexpr std::string_view kSlowerThanStated =
     "--fps out";
 constexpr std::string_view kFallingBehind =
     "the timestamps count frames, and have fallen behind their arrival; stamp each frame from a clock";
+constexpr std::string_view kBehindItsPace =
+    "the timestamps have fallen behind the camera's pace, so they may be late; if this lasts, restart the encoder; if "
+    "a driver stamps each frame at its capture, give --prompt-stamps";
 
 // A screen that sends only what changes may begin with a picture now and then, each on one of its stated rate's
 // periods.
@@ -197,7 +202,12 @@ void Retimer::follow_cadence(const Turn& turn) {
     smoother_->flush(smoothed_);
     smoother_.reset();
   }
-  if (smooths && !smoother_) smoother_.emplace(reading_.period);
+  if (!smooths || smoother_) return;
+  smoother_.emplace(reading_.period);
+  // Stamps that are falling behind read as a rate that is a little lower.
+  const Duration whole = rate().period() * nearest_periods(reading_.period, rate().period());
+  const bool has_another_rate = std::chrono::abs(reading_.period - whole) > whole / kAnotherRate;
+  lateness_.set_rate(has_another_rate ? nominal_rate(reading_, {}) : rate());
 }
 
 Duration Retimer::period_after(Duration measured) const {
@@ -205,6 +215,10 @@ Duration Retimer::period_after(Duration measured) const {
   for (const Duration period : {rate().period(), reading_.period}) {
     if (cadence_.keeps_to(period, kFramesThatShowAPeriod)) return period;
   }
+  // A slow camera takes so long over that many that its crystal shows.
+  const auto lately = static_cast<size_t>(kCrystalsAgreeFor / rate().period());
+  if (lately >= kLaterFrames && lately < kFramesThatShowAPeriod && cadence_.keeps_to(rate().period(), lately))
+    return rate().period();
   // A camera that leaves out frames keeps its period, and so does one that is nearly as it was.
   const Duration period = reading_.period;
   const Duration error = measured / std::max<int64_t>(nearest_periods(measured, period), 1) - period;
@@ -248,6 +262,7 @@ void Retimer::pass_smoothed() {
     // Stamps that count would fail other tests too, but that is not what is wrong with them.
     const std::string_view fault = timeline_fault();
     if (!fault.empty() && turn.stamp.doubt.empty()) time.doubt = fault;
+    if (!options_.prompt_stamps) count_lateness(time, turn);
     times_.push_back(time);
   }
   for (; !fitted_.empty(); fitted_.pop_front()) {
@@ -256,6 +271,11 @@ void Retimer::pass_smoothed() {
     if (time.time != MachineTime{})
       time.time -= options_.declared_delay.value_or(0ns) + greatest_lead_ * reading_.period;
   }
+}
+
+void Retimer::count_lateness(Captured& time, const Turn& turn) {
+  if (!time.doubt.empty() || !time.assumption.empty()) return lateness_.pass_over(turn.stamp.time);
+  time.widen(std::max(lateness_.add(time.time) - time.error, 0ns), kBehindItsPace);
 }
 
 std::string_view Retimer::timeline_fault() const {
@@ -278,8 +298,12 @@ std::optional<TimedBundle> Retimer::take() {
   const Captured& time = bundle.times[bundle.ranks.front()];
   const Packet& picture = bundle.frames.front();
   const MachineTime since = since_.value_or(MachineTime::max());
-  tie_ = {picture.timing.pts, time.time, options_.declared_delay ? time.doubt : timeline_fault(),
-          picture.arrival.time >= since ? since : tie_.value_or(Tie{}).since, time.assumption};
+  tie_ = {picture.timing.pts,
+          time.time,
+          options_.declared_delay ? time.doubt : timeline_fault(),
+          picture.arrival.time >= since ? since : tie_.value_or(Tie{}).since,
+          time.assumption,
+          time.error};
   return bundle;
 }
 

@@ -9,6 +9,7 @@
 #include "media/timing/cadence.h"
 #include "media/timing/clock_evidence.h"
 #include "media/timing/decode_clock.h"
+#include "media/timing/lateness_watch.h"
 #include "media/timing/stamp_reader.h"
 
 namespace framealign::media {
@@ -24,6 +25,10 @@ struct TimingOptions {
   // keeps time. Turn it on where the sound's clock is locked to the one that stamps the pictures.
   // See journal/what-ingest-cannot-decide.md.
   bool locked_sound = false;
+  // --prompt-stamps: a camera stays in groups after it moves its phase, or if it is slower than its rate. It is off
+  // because stamps that become late look the same. Turn it on where a driver stamps each frame at its capture.
+  // See journal/what-ingest-cannot-decide.md.
+  bool prompt_stamps = false;
 };
 
 // Frames in decode order, and their capture times in capture order.
@@ -42,6 +47,7 @@ struct Tie {
   std::string_view doubt;  // about the timeline, and not about that one frame
   MachineTime since{};     // when the timeline's first frame arrived
   std::string_view assumption;
+  Duration error{};
 };
 
 // Finds the rate and the capture times of one encoder's pictures. Their stamps can be judged only in capture order, so
@@ -86,6 +92,7 @@ class Retimer {
   Duration period_after(Duration measured) const;
   bool contradicts_rate(const Cadence::Reading& reading) const;
   void pass_smoothed();
+  void count_lateness(Captured& time, const Turn& turn);
   std::string_view timeline_fault() const;
 
   StampReader& stamps_;
@@ -121,6 +128,7 @@ class Retimer {
 
   std::deque<Turn> unjudged_;
   std::optional<StampSmoother> smoother_;
+  LatenessWatch lateness_;
   std::deque<Turn> smoothing_;
   std::deque<Captured> smoothed_;
   ArrivalFit fit_{options_.hidden_drops};

@@ -104,6 +104,7 @@ void SoundTimer::take_fitted() {
     tie.time = fitted_.front().time - options_.declared_delay.value_or(0ns);
     tie.doubt = fitted_.front().doubt;
     tie.assumption = fitted_.front().assumption;
+    tie.error = fitted_.front().error;
     if (before_still_) {
       const MachineTime by_pictures = before_still_->time + (tie.pts - before_still_->pts);
       if (!held_for_ && tie.doubt.empty()) held_for_ = tie.time - by_pictures;
@@ -130,6 +131,7 @@ Captured SoundTimer::time_of(const Waiting& frame, Track& track) const {
   if (options_.declared_delay) {
     if (!tie_) return {.doubt = kNoPictureYet};
     time.time = tie_->time + (packet.timing.pts - tie_->pts);
+    time.error = tie_->error;
     const Duration beyond_declared = packet.arrival.at_machine() - time.time - *options_.declared_delay;
     const bool follows_last = track.last_placed && std::chrono::abs(time.time - *track.last_placed) < kJump;
     if ((std::chrono::abs(beyond_declared) > kMostMuxing && !follows_last) || time.time > packet.arrival.time + kJump)

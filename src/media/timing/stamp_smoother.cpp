@@ -31,8 +31,21 @@ constexpr Duration kGuessWithin = 1500ms;  // the agent takes no guess that is m
 constexpr size_t kMaxHeldFrames = 300;
 constexpr std::string_view kStampedLate =
     "frames were stamped late, in a burst; the encoder is starting, stopping or overloaded";
+constexpr std::string_view kAfterStill =
+    "too few pictures have come since a still to show that they are stamped promptly";
+constexpr Duration kMostAlignedError = 3ms;  // the rest of a group's window is for the machine's clock
+
+// The encoder may as well have hung for the length of the still, with this frame waiting for it.
+Captured assumed_after_still(MachineTime time, MachineTime before_still) {
+  return {.time = time, .error = time - before_still, .assumption = kAfterStill};
+}
 
 }  // namespace
+
+void Captured::widen(Duration more, std::string_view why) {
+  error += more;
+  if (error > kMostAlignedError && assumption.empty()) assumption = why;
+}
 
 StampSmoother::StampSmoother(Duration period)
     : period_(period), likely_period_(period), longest_period_(period + period / kSlackOfDeclared) {}
@@ -58,10 +71,17 @@ void StampSmoother::pause(Duration so_far, std::deque<Captured>& out) {
   for (const MachineTime stamp : held_) start = std::min(start, stamp - slot_of(stamp));
   const auto is_on_time = [&](MachineTime stamp) { return stamp - slot_of(stamp) < start + kOnTime / 2; };
   const auto on_time = static_cast<size_t>(std::ranges::count_if(held_, is_on_time));
-  const bool keeps_last_periods = last_ && is_whole_periods(start - *last_, period_);
+  const bool keeps_last_periods =
+      last_ && (is_whole_periods(start - *last_, period_) || is_whole_periods(start - *last_, likely_period_));
   const bool has_bursts = std::ranges::adjacent_find(held_, {}, slot_of) != held_.end();
-  if (has_bursts || 2 * on_time <= held_.size() || (on_time == 1 && !keeps_last_periods)) {
+  const bool is_proved = 2 * on_time > held_.size() && (on_time > 1 || keeps_last_periods);
+  if (has_bursts || (!is_proved && !(ends_a_still && last_))) {
     if (ends_a_still && so_far > kGuessWithin) flush(out);
+    return;
+  }
+  if (!is_proved && last_) {
+    for (const MachineTime stamp : held_) out.push_back(assumed_after_still(start + slot_of(stamp), *last_));
+    held_.clear();
     return;
   }
   for (const MachineTime stamp : held_) out.push_back({start + slot_of(stamp)});
@@ -155,9 +175,13 @@ bool StampSmoother::release_steady(std::deque<Captured>& out) {
   size_t prompt = 0;
   for (size_t frame = first; frame < held_.size(); ++frame) prompt += start_by(frame) < start + kOnTime / 2 ? 1 : 0;
   start_phase(2 * prompt > held_.size() - first);
+  // An encoder is slow to wake from a still, but not by a whole period.
+  const MachineTime before = last_.value_or(start);
+  const bool was_waking = start > before + kShortestStill + period_ && held_.front() < start + period_;
   for (size_t frame = 0; frame <= first; ++frame) {
     last_ = start + period_ * static_cast<int64_t>(frame);
     out.push_back({*last_, frame < first ? kStampedLate : "", error_of(*last_, held_.front())});
+    if (frame < first && was_waking) out.back() = assumed_after_still(*last_, before);
     held_.pop_front();
   }
   measured_from_ = *last_;
@@ -215,6 +239,7 @@ bool StampSmoother::release_sparse(std::deque<Captured>& out) {
   earliest_ = last_ = measured_from_ = time;
   measured_frames_ = 0;
   out.push_back({*last_, on_time ? "" : kStampedLate});
+  if (!on_time && time > last + kShortestStill + period_) out.back() = assumed_after_still(time, last);
   held_.pop_front();
   return true;
 }

@@ -12,9 +12,12 @@ namespace framealign::media {
 struct Captured {
   MachineTime time{};
   std::string_view doubt;  // a literal
-  Duration error{};        // how much earlier it may have been, beyond any stamp's error
+  Duration error{};        // how far off it may be, beyond any stamp's error
   std::string_view
       assumption;  // a literal; if there is one, the time is good for streams and files, but not for groups
+
+  // Adds to the error. Once that is too much for a group, the time is only assumed.
+  void widen(Duration more, std::string_view why);
 };
 
 // Takes the scheduling delay out of the stamps of a camera with a fixed rate. A stamp can be late but never early, so a
