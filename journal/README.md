@@ -90,6 +90,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [Cutting without decoding](cutting-without-decoding.md) | At the new camera's keyframe, without the old one's bundle that reaches past it |
 | [Tests on a busy machine](tests-on-a-busy-machine.md) | Made-up cameras run in real time, and tests claim their ports |
 | [Recordings](files-that-survive-a-kill.md) | Fragmented MP4 that a restarted recorder appends to |
+| [One moment in every era](one-moment-in-every-era.md) | Each clock lists the jumps that it saw, and a recording's start and end are put into each run's own time |
 | [`record`](record-as-a-copier.md) | A copier that waits for nothing, and a renderer. A file never passes a hole that may still be filled. |
 
 ## Operating

@@ -44,3 +44,9 @@ A library's complete output has no hold yet, so `finish` knows of it only from t
 ## What it costs
 
 A watermark trails the present by 3 to 4 s, so `finish` takes about that much longer. A hold that nobody closes is awaited for ever.
+
+## Frames that leave no trace
+
+An agent counts its frames to the nodes once a second. If it dies within that second, and both disks that had its last frames then go back to before them, nothing that remains knows of those frames.
+A show in which the agent died a moment sooner, and the same nodes merely restarted, leaves the same disks and the same manifests. `finish` says safe in both, and `gaps.csv` has a `source_ended` row of unknown length in both.
+The plain rule called that unsafe, though it excuses two lost disks. It now allows it, only for that last second.

@@ -45,3 +45,18 @@ Status already allowed for them. The test now asks for half, and all 30 pass.
 
 A node reserved its whole ring again at each start. XFS wants as much free space as such a range is long, even where the file has it, so a ring that took over half of its disk never opened again. Holds would have made that the usual case.
 Now only the new part is reserved, and holes are filled in steps of 8 MiB. Spools are opened by the same code. No other file is preallocated.
+
+## When every disk is lost
+
+A recorder that is running tells new nodes of its hold again. One that was away did not, so frames that were saved after the loss were overwritten on disks with room. Gateways do not help, since a gateway usually shares its recorder's machine and fate.
+
+| Option | Verdict |
+| --- | --- |
+| Call it beyond any design | It is not: the agents live on, and theirs are the frames at stake. |
+| Nodes that meet an agent older than their disks keep everything until an operator says otherwise | Safe, but each wipe would fill the disks, in shows with no recording too. |
+| **Agents carry each open hold's terms** | Chosen. A node tells its agents when terms change, and they repeat them on each new link. |
+
+A node takes such a reminder as version 1, with no progress, so any word of the recorder or of another node replaces it. A key that covers only some cameras is told `*` in place of the cameras' names.
+If every agent restarts as well, nothing that runs has heard of the recording. `finish --show` still insists on it.
+
+A wiped node also called itself ready before it had the catalog, and could have overwritten held frames meanwhile. It now waits for the other members' answers.

@@ -4,6 +4,7 @@
 #include <set>
 #include <unordered_set>
 
+#include "base/wire/manifest.h"
 #include "cluster/links/placement.h"
 
 namespace framealign {
@@ -81,7 +82,7 @@ void PlainRule::judge_frame(uint32_t number, const Recording& recording, uint32_
   checking::tally(report.verdict.figures.kept, is_in_it);
   const auto& [told, first_had] = claims_[number];
   const auto safe = told.upper_bound(frame.handed);
-  const bool left_no_trace = !is_in_it && frame.handed <= all_lost_;
+  const bool left_no_trace = !is_in_it && has_left_no_trace(camera, frame, is_on_a_disk);
   if (safe != told.end() && !left_no_trace && (!first_had.contains(hash) || first_had.at(hash) > safe->second)) {
     report.add(Breach::unsafe, number, camera, frame,
                fmt::format("was not in it when it was called safe, at {:.3f} s", to_seconds(safe->second - start_)));
@@ -90,12 +91,23 @@ void PlainRule::judge_frame(uint32_t number, const Recording& recording, uint32_
     report.add(Breach::unrecorded, number, camera, frame, "was acknowledged, but is not in it");
 }
 
-bool PlainRule::is_excused(uint32_t camera, const Frame& frame, const IsOnADisk& is_on_a_disk) const {
+bool PlainRule::has_lost_its_disks(const Frame& frame) const {
   const auto is_later = [&](TrueTime loss) { return loss >= frame.handed; };
-  const bool lost_its_disks =
-      std::cmp_greater_equal(std::ranges::count_if(last_loss_ | std::views::values, is_later), kCopies);
+  return std::cmp_greater_equal(std::ranges::count_if(last_loss_ | std::views::values, is_later), kCopies);
+}
+
+// Only its agent and its two disks knew of a frame that no watermark had counted.
+bool PlainRule::has_left_no_trace(uint32_t camera, const Frame& frame, const IsOnADisk& is_on_a_disk) const {
+  if (frame.handed <= all_lost_) return true;
+  const std::set<TrueTime>& deaths = cameras_[camera].agent_deaths;
+  const auto death = deaths.lower_bound(frame.handed);
+  return death != deaths.end() && *death - frame.handed <= Watermark::kInterval && has_lost_its_disks(frame) &&
+         !is_on_a_disk(camera, frame.position);
+}
+
+bool PlainRule::is_excused(uint32_t camera, const Frame& frame, const IsOnADisk& is_on_a_disk) const {
   const bool may_be_overwritten = last_full_ >= frame.captured + history_;
-  return (lost_its_disks || may_be_overwritten) && !is_on_a_disk(camera, frame.position);
+  return (has_lost_its_disks(frame) || may_be_overwritten) && !is_on_a_disk(camera, frame.position);
 }
 
 }  // namespace framealign

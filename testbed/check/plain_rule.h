@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -34,6 +35,7 @@ class PlainRule {
   void take(const CaptureBatch& batch);
   void note_lost_disk(uint32_t node, TrueTime when) { last_loss_[node] = when; }
   void note_all_disks_lost(TrueTime when) { all_lost_ = when; }  // each at or after this
+  void note_agent_died(uint32_t camera, TrueTime when) { cameras_.at(camera).agent_deaths.insert(when); }
   void note_full_disk(TrueTime when) { last_full_ = when; }
   // Somebody asked, and was told that this recording had all that the agents had been handed by then.
   void note_called_safe(uint32_t recording, TrueTime asked, TrueTime told, const std::vector<Kept>& frames);
@@ -50,6 +52,7 @@ class PlainRule {
   struct Camera {
     std::map<Position, uint64_t> hashes;
     std::unordered_map<uint64_t, Frame> frames;  // by hash
+    std::set<TrueTime> agent_deaths;
   };
   struct Claims {
     std::map<TrueTime, TrueTime> told;                 // by when it was asked
@@ -59,6 +62,8 @@ class PlainRule {
 
   void judge_frame(uint32_t number, const Recording& recording, uint32_t camera, uint64_t hash, bool is_in_it,
                    const IsOnADisk& is_on_a_disk, Report& report) const;
+  bool has_lost_its_disks(const Frame& frame) const;
+  bool has_left_no_trace(uint32_t camera, const Frame& frame, const IsOnADisk& is_on_a_disk) const;
   bool is_excused(uint32_t camera, const Frame& frame, const IsOnADisk& is_on_a_disk) const;
 
   std::vector<Camera> cameras_;

@@ -80,16 +80,18 @@ void Recorder::begin() {
     const std::optional<ClockReading> now = reader_->now();
     if (!now || reader_->view().era == 0) return;
     state_.since = rewound(reader_->view(), now->estimate, planned_.rewind);
+    state_.start = occasion_before(reader_->view(), *now, planned_.rewind);
     picked_start_ = options_.true_now() - planned_.rewind;
   }
   std::vector<Term> terms;
   terms.reserve(planned_.cameras.size());
   for (const uint32_t camera : planned_.cameras) terms.push_back({plan_.cameras[camera].name, state_.since.value()});
   if (planned_.by_pattern) terms = {{"camera-*", state_.since.value()}};
+  for (Term& term : terms) term.start = state_.start;
   copier_.emplace(host_, *reader_, &keeper_.value(), state_.folder, state_.folder,
                   CopierOptions{.terms = std::move(terms)});
   for (const std::string& camera : state_.folder.records() | std::views::keys) copier_->take_up(camera);
-  if (state_.until) copier_->end_at(*state_.until);
+  if (state_.until) copier_->end_at(*state_.until, state_.era_of_end);
 }
 
 void Recorder::set_the_end() {
@@ -98,12 +100,14 @@ void Recorder::set_the_end() {
   const std::optional<ClockReading> now = reader_->now();
   if (state_.until || !is_due || !now || state_.period.from == checking::kNever) return;
   state_.until = now->estimate;
+  state_.era_of_end = now->era;
   state_.period.until = true_now - kEdgeDoubt;
-  copier_->end_at(*state_.until);
+  copier_->end_at(*state_.until, state_.era_of_end);
 }
 
 void Recorder::checkpoint(bool last) {
   next_checkpoint_ = host_.now() + kCheckpointInterval;
+  state_.start = copier_->terms().front().start;
   if (const Result<> written = copier_->checkpoint(last); !written) options_.fail(written.error());
   if (last && copier_->outlook() != Copier::Outlook::copying) last_word_ = copier_->outlook();
 }

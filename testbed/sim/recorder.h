@@ -16,6 +16,8 @@ struct RecordingState {
   HoldId hold = 0;
   std::optional<ClusterTime> since;
   std::optional<ClusterTime> until;
+  Occasion start;
+  uint32_t era_of_end = 0;
 
   checking::Span period{checking::kNever, checking::kNever};  // in true time, and certainly within those two
   TrueTime held_since = checking::kNever;                     // the nodes have known of it

@@ -36,6 +36,11 @@ void RecordingCheck::note_event(const EventInfo& info) {
   const bool is_for_good = info.until == checking::kNever && cuts_off(info.event.kind);
   if (info.event.kind == EventKind::add_node) ++nodes_;
   if (is_for_good) gone_for_good_.emplace(party, info.from);
+  const bool kills_an_agent = party.kind == TargetKind::machine &&
+                              (info.event.kind == EventKind::kill || info.event.kind == EventKind::power_loss);
+  for (const CameraPlan& camera : plan_.cameras) {
+    if (kills_an_agent && camera.machine == party.index) rule_.note_agent_died(camera.index, info.from);
+  }
   if (party.kind != TargetKind::node || (!is_for_good && info.event.disk == DiskFate::kept)) return;
   rule_.note_lost_disk(party.index, info.from);
   disk_lost_at_[party.index] = info.from;

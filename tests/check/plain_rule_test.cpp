@@ -105,5 +105,16 @@ TEST_F(PlainRuleTest, OnlyTheLossOfEveryDiskExcusesAFalseSafe) {
   EXPECT_THAT(breaches(), IsEmpty());
 }
 
+TEST_F(PlainRuleTest, SoDoesTheDeathOfAnAgentThatHadYetToCountAFrameWhoseDisksWereLost) {
+  lose(3);
+  rule.note_called_safe(0, kStart + 20s, kStart + 21s, recording.frames);
+  rule.note_lost_disk(0, kStart + 5s);
+  rule.note_lost_disk(1, kStart + 5s);
+  rule.note_agent_died(0, kStart + 4500ms);
+  EXPECT_THAT(breaches(), ElementsAre("unsafe"));
+  rule.note_agent_died(0, kStart + 3500ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace framealign

@@ -2,7 +2,7 @@
 
 #include "ledger/reading.h"
 #include "show/catalog_watch.h"
-#include "time/clock/time_of_day.h"
+#include "time/clock/era_map.h"
 
 namespace framealign::rig {
 namespace {
@@ -143,8 +143,15 @@ TEST_F(OffAir, FramesThatWaitedStayOnTheAirOnAMachineThatHasLostTheTimeOfDay) {
   expect_each_once(first, from, first.frames_handed() - 25);
 }
 
+WallTime dated_by(const Catalog& catalog, const View& view, const NodeReport& then) {
+  EraMap eras;
+  eras.follow(catalog, view);
+  return Calendar(view, &eras).time_of_day(then.now, then.view.era);
+}
+
 TEST_F(OffAir, ASpoolThatIsAheadOfTheClusterIsSavedWholeWithItsTimeOfDayAndCallsForNoEra) {
   const Position last_saved = first.saved.back();
+  const NodeReport then = rig.seats[0].node->report();
   const WallTime blackout = rig.seats[0].node->time_of_day();
   const uint64_t spooled = fill_the_spool_in_a_blackout();
   for (size_t node = 0; node < rig.seats.size(); ++node) {
@@ -158,13 +165,15 @@ TEST_F(OffAir, ASpoolThatIsAheadOfTheClusterIsSavedWholeWithItsTimeOfDayAndCalls
   rig.world.run_for(10s);
   EXPECT_EQ(rig.seats[0].node->report().view.era, era);
   EXPECT_TRUE(first.agent->spool_is_empty());
-  const RunStanding run = watch.catalog.run("camera", last_saved.run).value_or(RunStanding{});
-  EXPECT_LT(std::chrono::abs(run.listed.day.wall - blackout), 500ms);
+  EXPECT_TRUE(watch.catalog.run("camera", last_saved.run));
+  const View view = rig.seats[0].node->report().view;
+  EXPECT_LT(std::chrono::abs(dated_by(watch.catalog, view, then) - blackout), 500ms);
   expect_each_once(first, 0, spooled);
 }
 
 TEST_F(OffAir, ARunKeepsItsTimeOfDayThoughNoDiskRemembersItsEra) {
   const Position last_saved = first.saved.back();
+  const NodeReport then = rig.seats[0].node->report();
   const WallTime blackout = rig.seats[0].node->time_of_day();
   fill_the_spool_in_a_blackout();
   for (size_t node = 0; node < rig.seats.size(); ++node) {
@@ -177,9 +186,9 @@ TEST_F(OffAir, ARunKeepsItsTimeOfDayThoughNoDiskRemembersItsEra) {
   first.start_agent();
   rig.world.run_for(10s);
   const ManifestRun run = watch.catalog.run("camera", last_saved.run).value_or(RunStanding{}).listed;
-  EXPECT_LT(std::chrono::abs(run.day.wall - blackout), 500ms);
-  const ClusterTime by_day = cluster_time_of(rig.seats[0].node->report().view, blackout).value_or(ClusterTime{});
-  EXPECT_TRUE(run.may_overlap(by_day, by_day + 1s));
+  const View view = rig.seats[0].node->report().view;
+  EXPECT_LT(std::chrono::abs(dated_by(watch.catalog, view, then) - blackout), 500ms);
+  EXPECT_TRUE(run.may_overlap(then.now, then.now + 1s));
 }
 
 }  // namespace

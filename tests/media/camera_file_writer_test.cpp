@@ -5,6 +5,7 @@
 #include "io/harness.h"
 #include "made_streams.h"
 #include "media/common/sound_syntax.h"
+#include "media/out/camera_reels.h"
 #include "media/out/fragments.h"
 #include "media/out/timecode.h"
 
@@ -89,8 +90,10 @@ struct Shoot {
   Camera camera{"cam"};
   Camera sound{"cam.audio"};
   View view{.day = {{kStart, kNoon}}};
+  EraMap eras;
   GapIndex gaps;
-  std::optional<CameraFileWriter> writer{std::in_place, CameraFileWriter::State{.camera = "cam"}, bounds, view, gaps};
+  std::optional<CameraFileWriter> writer{std::in_place, CameraFileWriter::State{.camera = "cam"}, bounds,
+                                         Calendar(view, &eras), gaps};
   std::vector<CameraFileWriter::Passage> files;
   RunId run = 1;
   uint32_t era = 1;
@@ -290,6 +293,27 @@ TEST(CameraFileWriter, AClipFromAnOutageHasTheSameTimesOfDayInEitherEra) {
     EXPECT_EQ(shoot.files[0].samples[0].pts, 0) << era;
     EXPECT_THAT(shoot.gaps.rows(), IsEmpty()) << era;
   }
+}
+
+TEST(CameraFileWriter, AClipFindsAndDatesFramesOfAnEraThatOnlyTheirManifestRemembers) {
+  Shoot shoot({{kStart + 2s, kStart + 4s, kNoon + 2s, kNoon + 4s}});
+  Catalog catalog;
+  const ManifestRun run{.camera = "cam", .run = 1, .eras = {{2, {kStart + 10s, kNoon}}}};
+  ASSERT_TRUE(catalog.merge(record_of(Manifest{.source = 1, .version = 1, .machine = "stage", .runs = {run}})));
+  shoot.eras.follow(catalog, shoot.view);
+  shoot.era = 2;
+  shoot.play(10s, 20s, 0s);
+  shoot.cut(20s, true);
+  ASSERT_THAT(shoot.counts(0), ElementsAre(51));
+  EXPECT_EQ(shoot.files[0].layout.first_frame, frame_number_at(kNoon + 2s, shoot.rate));
+}
+
+TEST(CameraReels, ALackIsDatedByItsOwnEra) {
+  Shoot shoot;
+  shoot.view.day.push_back({kStart + 30s, kNoon + 20s});
+  shoot.view.day_lines = {{.start = kStart, .era = 1}, {kStart + 30s, kStart + 25s, kStart + 30s, 2}};
+  const std::array lacks{Lack{"cam", {1, 5, Stretch::kToEndOfRun}, Standing::lost, kStart + 31s, 1}};
+  EXPECT_THAT(CameraReels("cam", {}, shoot.view, shoot.gaps).rows_of(lacks), HasSubstr("12:00:31"));
 }
 
 TEST(CameraFileWriter, AFileEndsWhereItsTimecodeCouldNotCountOn) {

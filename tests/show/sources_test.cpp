@@ -33,7 +33,7 @@ TEST_F(Sources, AnAgentListsItsRunAndSaysHowFarItHasCome) {
   EXPECT_EQ(run.listed.run, machine.taken.begin()->first.run);
   EXPECT_TRUE(run.listed.on_air && run.may_grow);
   EXPECT_NEAR(run.entries, machine.taken.size(), kLastSecond);
-  EXPECT_NE(run.listed.day.wall, WallTime{});
+  EXPECT_NE(run.listed.eras.at(0).first.wall, WallTime{});
   EXPECT_GT(catalog().through(first), now() - 5s);
   EXPECT_EQ(catalog().sources().at(first).manifest.machine, "machine0");
 

@@ -18,10 +18,10 @@ using testing::HasSubstr;
 class HeldShow : public testing::Test, protected Rig {
  protected:
   struct Recorder {
-    Recorder(Host& host, std::vector<Address> nodes, MemoryFolder& folder, ClusterTime from, HoldId id)
+    Recorder(Host& host, std::vector<Address> nodes, MemoryFolder& folder, const Term& term, HoldId id)
         : reader(LedgerReader::open(host, {.name = "iso", .nodes = std::move(nodes)}, [] {}).value()),
           keeper(host, id, "iso"),
-          copier(host, *reader, &keeper, folder, folder, {.terms = {{"cam*", from}}}),
+          copier(host, *reader, &keeper, folder, folder, {.terms = {term}}),
           checkpoints(host, 1s, [this] { EXPECT_TRUE(copier.checkpoint(false)); }) {}
     std::unique_ptr<LedgerReader> reader;
     HoldKeeper keeper;
@@ -54,7 +54,8 @@ class HeldShow : public testing::Test, protected Rig {
   void stop_cameras() { machine_->stop_encoder(); }
   void start_recorder(HoldId id = 7) {
     truck_.restore_power();
-    recorder_.emplace(truck_.start_process(), nodes(), folder_, from_, id);
+    recorder_.emplace(truck_.start_process(), nodes(), folder_,
+                      Term{.cameras = "cam*", .since = from_, .start = start_}, id);
   }
   void kill_recorder() {
     truck_.lose_power();
@@ -96,6 +97,7 @@ class HeldShow : public testing::Test, protected Rig {
   }
 
   ClusterTime from_{1ns};
+  Occasion start_;
   Machine* machine_ = nullptr;
   sim::Computer& truck_ = world.add_computer("truck");
   sim::Computer& desk_ = world.add_computer("desk");
@@ -289,6 +291,58 @@ TEST_F(HeldShow, AGatewayThatStartsLeavesARecordersHoldAlone) {
   restarted.holds.follow({recording("disk")});
   world.run_for(3s);
   for (size_t node = 0; node < seats.size(); ++node) EXPECT_EQ(standings(node).at(0).state, HoldState::recording);
+}
+
+TEST_F(HeldShow, ARecordingHasSpooledFramesThatAStepOfTheTimeOfDayDatesTooEarly) {
+  machine_ = &add_machine("cam0");
+  machine_->spool.size_limit = uint64_t{1} << 30;
+  on_air(*machine_).computer.cut_off();
+  machine_->kill_agent();
+  machine_->start_agent();
+  machine_->start_encoder();
+  world.run_for(5s);
+  const NodeReport node = seats[0].node->report();
+  start_ = occasion_at(node.view, from_ = node.now);
+  start_recorder();
+  world.run_for(1s);
+  const uint64_t first = machine_->frames_handed();
+  world.run_for(10s);
+  const uint64_t end = machine_->frames_handed();
+  world.run_for(3s);
+  machine_->kill_agent();
+  machine_->computer.clock.step_wall(1min);
+  machine_->computer.heal();
+  machine_->start_agent();
+  ASSERT_EQ(finish().safety, Safety::safe);
+  std::set<uint64_t> recorded;
+  for (const auto& [log, file] : folder_.files()) {
+    for (const auto& frame : file) recorded.insert(frame.handed.entry.header.hash);
+  }
+  for (uint64_t frame = first; frame < end; ++frame) ASSERT_TRUE(recorded.contains(machine_->hash_of_frame(frame)));
+}
+
+TEST_F(HeldShow, AWipedNodeIsReadyOnlyOnceItHasTheHolds) {
+  start_recorder();
+  world.run_for(5s);
+  kill_recorder();
+  restart_node(1, true);
+  ASSERT_TRUE(world.run_until([&] { return seats[1].node->report().ready; }, 1min));
+  EXPECT_EQ(standings(1).size(), 1);
+}
+
+TEST_F(HeldShow, AnAgentCarriesOnlyTheOpenHoldsThroughTheLossOfEveryDisk) {
+  start_cameras(1);
+  stop_cameras();
+  for (const HoldId id : {7, 9}) {
+    start_recorder(id);
+    world.run_for(5s);
+    kill_recorder();
+    world.run_for(30s);
+    if (id == 7) finish({.without = {"iso"}});
+  }
+  for (size_t node = 0; node < seats.size(); ++node) restart_node(node, true);
+  wait_until_ready();
+  EXPECT_THAT(standings(), ElementsAre(testing::Field(&HoldStanding::id, 9)));
 }
 
 }  // namespace

@@ -23,7 +23,8 @@ class Desk : public StoreTest {
   uint64_t version_ = 0;
   sim::Drive& other_drive_ = computer_.add_drive(Disk::kBlockBytes);
   NodeCatalog catalog_{*process_, process_->open(other_drive_), 0};
-  HoldDesk desk_{catalog_, store_->retention(), [] { return ClusterTime(1h); }};
+  View view_;
+  HoldDesk desk_{catalog_, store_->retention(), view_, [] { return ClusterTime(1h); }};
 };
 
 TEST_F(Desk, AKeyHoldsOnlyTheCamerasThatItMayWatch) {

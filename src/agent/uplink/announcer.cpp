@@ -1,6 +1,7 @@
 #include "agent/uplink/announcer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/links/placement.h"
 
@@ -53,6 +54,23 @@ void Announcer::on_kept(const CatalogKept& kept) {
   for (const RecordVersion& record : kept.records) kept_version_ = std::max(kept_version_, record.version);
 }
 
+// An operator ends a hold without raising its version.
+void Announcer::on_reminders(const HoldReminders& reminders) {
+  const auto rank = [](const Hold& hold) { return std::pair(hold.version, !hold.is_open()); };
+  for (const Hold& hold : reminders.holds) {
+    if (holds_.size() == HoldReminders::kMost)
+      std::erase_if(holds_, [](const auto& each) { return !each.second.is_open(); });
+    if (holds_.size() == HoldReminders::kMost && !holds_.contains(hold.id)) continue;
+    if (Hold& known = holds_[hold.id]; rank(hold) > rank(known)) known = hold;
+  }
+}
+
+void Announcer::remind(StoreLink& store) const {
+  HoldReminders reminders;
+  std::ranges::copy_if(holds_ | std::views::values, std::back_inserter(reminders.holds), &Hold::is_open);
+  if (!reminders.holds.empty()) store.send(reminders);
+}
+
 void Announcer::revise(const Outlook& outlook, MachineTime now) {
   const auto set = [this]<class T>(T& field, const T& value) {
     if (field == value) return;
@@ -67,6 +85,7 @@ void Announcer::revise(const Outlook& outlook, MachineTime now) {
     set(manifest_.predecessors, outlook.lineage->predecessors().sources);
     set(manifest_.generation, outlook.lineage->predecessors().generation);
   }
+  set(manifest_.jumps, jumps_.jumps());
   set(manifest_.predecessors_listed, manifest_.predecessors_listed || (outlook.has_listed_the_spool && lists_all_));
   if (manifest_.began == ClusterTime{}) set(manifest_.began, outlook.began);
   if (!std::exchange(has_news_, false)) return;
@@ -98,6 +117,7 @@ void Announcer::tell(const std::vector<StoreLink*>& stores, ClusterTime through,
   for (StoreLink* store : stores) {
     const Told before = std::exchange(told_[store], {store->connection(), manifest_.version});
     const bool has_manifest = before.connection == store->connection() && before.version == manifest_.version;
+    if (before.connection != store->connection()) remind(*store);
     news.records.assign(has_manifest ? 0 : 1, record_);
     store->send(news);
   }

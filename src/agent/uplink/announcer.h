@@ -7,6 +7,7 @@
 #include "agent/uplink/spool_lineage.h"
 #include "agent/uplink/store_link.h"
 #include "cluster/links/member_links.h"
+#include "time/clock/jump_log.h"
 
 namespace framealign {
 
@@ -24,9 +25,11 @@ class Announcer {
             const MemberLinks<StoreLink>& stores)
       : book_(book), view_(view), stores_(stores), manifest_{.source = source, .machine = std::move(machine)} {}
 
+  void note_time(const ClockReading& reading, MachineTime now) { jumps_.note(reading, now); }
   void maintain(const Outlook& outlook, MachineTime now);  // each tick
   void say_goodbye(const Outlook& outlook, MachineTime now);
   void on_called_closed(const CalledClosed& called);
+  void on_reminders(const HoldReminders& reminders);
   void on_kept(const CatalogKept& kept);
 
  private:
@@ -37,6 +40,7 @@ class Announcer {
 
   void revise(const Outlook& outlook, MachineTime now);
   std::vector<StoreLink*> listeners() const;
+  void remind(StoreLink& store) const;
   void tell(const std::vector<StoreLink*>& stores, ClusterTime through, MachineTime now);
 
   const RunBook& book_;
@@ -44,6 +48,7 @@ class Announcer {
   const MemberLinks<StoreLink>& stores_;
   Manifest manifest_;  // as last published, except for what `has_news_` stands for
   CatalogRecord record_;
+  JumpLog jumps_;
   bool has_news_ = true;
   bool lists_all_ = true;
   uint64_t book_edition_ = 0;
@@ -51,6 +56,7 @@ class Announcer {
   uint64_t kept_version_ = 0;     // on some node's disk
   uint64_t watermarks_ = 0;
   std::map<const StoreLink*, Told> told_;
+  std::map<HoldId, Hold> holds_;
   MachineTime next_revision_;
   MachineTime next_watermark_;
 };

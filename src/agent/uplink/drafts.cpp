@@ -108,10 +108,10 @@ size_t Drafts::whole_bundle_at(size_t place) const {
 }
 
 // The run gets no `end` entry: its own agent may have gone on with it, on a disk that took no note of that.
-std::optional<DayAnchor> Drafts::save_first_orphan_run(Home home, const ClockReading& now) {
+bool Drafts::save_first_orphan_run(Home home, const ClockReading& now) {
   const Draft& oldest = orphans_.front();
   const RunId run = oldest.entry.header.run;
-  std::optional<DayAnchor> day;
+  bool has_saved_some = false;
   ClusterTime& instant = last_orphan_instant_;
   if (oldest.recovered && arrival_of(oldest, now) < timed_until_ - uplink::kOrphanSlack)
     date_recovered(uplink::kShortOrphanPause);
@@ -129,7 +129,7 @@ std::optional<DayAnchor> Drafts::save_first_orphan_run(Home home, const ClockRea
     const Duration period = orphans_[place].entry.header.rate.period();
     const ClusterTime start =
         std::max(instant, std::clamp(instant + period, guess - uplink::kOrphanSlack, guess + uplink::kOrphanSlack));
-    if (!day) day = {start, WallTime(orphans_[place].entry.header.capture.time_since_epoch())};
+    has_saved_some = true;
     for (size_t left = whole_bundle_at(place); left > 0; --left) {
       Draft& draft = orphans_[place++];
       EntryHeader header = draft.entry.header;
@@ -147,7 +147,7 @@ std::optional<DayAnchor> Drafts::save_first_orphan_run(Home home, const ClockRea
     }
   }
   orphans_.erase(orphans_.begin(), orphans_.begin() + static_cast<ptrdiff_t>(place));
-  return day;
+  return has_saved_some;
 }
 
 bool Drafts::offer_to_spool(MachineTime arrived_by, size_t room, std::vector<Spool::Item>& items) {

@@ -40,8 +40,8 @@ class Drafts {
     bool is_inherited = false;
   };
   OrphanRun first_orphan_run() const { return {orphans_.front().entry.header.run, orphans_.front().recovered}; }
-  // Returns the time of day of the first that it saves, if any was in a whole bundle.
-  std::optional<DayAnchor> save_first_orphan_run(Home home, const ClockReading& now);
+  // Returns whether any was in a whole bundle.
+  bool save_first_orphan_run(Home home, const ClockReading& now);
 
   // As in Outbox.
   bool offer_to_spool(MachineTime arrived_by, size_t room, std::vector<Spool::Item>& items);

@@ -56,22 +56,28 @@ void RunBook::note_entry(const std::string& log, const EntryHeader& header, cons
   ManifestRun& listed = tally.listed;
   tally.entries = std::max(tally.entries, header.index + 1);
   tally.last_entry_at = now;
-  note_times(tally, header, view);
+  note_times(tally, header);
+  note_era(tally, header, view);
   if (header.kind == EntryKind::end) {
     listed.cut_short = false;
   } else if (listed.open()) {
-    return;
+    return end_eras(tally);
   }
   const auto before = std::pair(listed.end, listed.latest);
   listed.end = tally.entries;
   listed.latest = std::max(listed.latest, tally.latest);
   edition_ += before != std::pair(listed.end, listed.latest) ? 1 : 0;
+  end_eras(tally);
 }
 
-void RunBook::note_times(Tally& tally, const EntryHeader& header, const View& view) {
+void RunBook::note_times(Tally& tally, const EntryHeader& header) {
   const Duration doubt = std::min<Duration>(std::chrono::microseconds(header.bound_us), kWidestDoubt);
   tally.last_instant = tally.first_timed ? std::max(tally.last_instant, header.instant) : header.instant;
   tally.latest = std::max({tally.latest, header.instant, header.capture + doubt});
+  ClusterTime& latest_in_era = tally.latest_by_era[header.era];
+  latest_in_era = std::max({latest_in_era, header.instant, header.capture + doubt});
+  if (header.bound_us == UINT32_MAX)
+    tally.orphans_end_by_rate = tally.orphans_end_by_rate.value_or(header.instant) + header.rate.period();
   if (tally.first_timed && header.index >= *tally.first_timed) return;
   tally.first_timed = header.index;
   // The frames before it were saved by an earlier agent, or were dropped.
@@ -80,9 +86,34 @@ void RunBook::note_times(Tally& tally, const EntryHeader& header, const View& vi
       std::min(header.bundle_time, header.capture - doubt - (header.instant - header.bundle_time));
   tally.listed.earliest =
       std::max(earliest - from_seconds(std::min(before_it, to_seconds(earliest.time_since_epoch()))), ClusterTime(1ns));
-  const std::optional<WallTime> wall = time_of_day(view, header.instant, header.era);
-  if (wall > WallTime{}) tally.listed.day = {header.instant, wall.value_or(WallTime{})};
   ++edition_;
+}
+
+void RunBook::note_era(Tally& tally, const EntryHeader& header, const View& view) {
+  std::vector<RunEra>& eras = tally.listed.eras;
+  auto era = std::ranges::find(eras, header.era, &RunEra::era);
+  if (era == eras.end()) {
+    if (eras.size() == ManifestRun::kMostEras) {
+      tally.latest_by_era.erase(eras.front().era);
+      eras.erase(eras.begin());
+    }
+    era = eras.insert(eras.end(), {header.era, {header.bundle_time}});
+    ++edition_;
+  }
+  // A clock hears of an era before the view does.
+  if (era->first.wall != WallTime{} || view.era < header.era) return;
+  era->first.wall = std::max(time_of_day(view, era->first.instant, era->era).value_or(WallTime{}), WallTime{});
+  edition_ += era->first.wall != WallTime{} ? 1 : 0;
+}
+
+// All but the one that an open run is still in.
+void RunBook::end_eras(Tally& tally) {
+  std::vector<RunEra>& eras = tally.listed.eras;
+  for (RunEra& era : eras) {
+    if ((tally.listed.open() && &era == &eras.back()) || era.latest >= tally.latest_by_era[era.era]) continue;
+    era.latest = tally.latest_by_era[era.era];
+    ++edition_;
+  }
 }
 
 void RunBook::cut_short_if_open(const std::string& log, RunId run, ClusterTime until) {
@@ -91,19 +122,22 @@ void RunBook::cut_short_if_open(const std::string& log, RunId run, ClusterTime u
   tally.listed.end = tally.entries;
   tally.listed.cut_short = true;
   tally.listed.latest = std::max(tally.latest, until);
+  end_eras(tally);
+  // What looks like a pause among such entries, or after them, may be a time of day that was set forward.
+  if (tally.orphans_end_by_rate) {
+    RunEra& era = tally.listed.eras.back();
+    era.latest = std::max(era.latest, until);
+    era.doubt = std::max(until - *tally.orphans_end_by_rate, 0ns);
+  }
   ++edition_;
 }
 
-void RunBook::note_day(const std::string& log, RunId run, DayAnchor day, const View& view) {
-  if (day.wall <= WallTime{}) return;
-  ManifestRun& listed = tally_of(log, run).listed;
-  listed.day = day;
+void RunBook::note_day(const std::string& log, RunId run, uint32_t era, DayAnchor day) {
+  std::vector<RunEra>& eras = tally_of(log, run).listed.eras;
+  const auto same = std::ranges::find(eras, era, &RunEra::era);
+  if (same == eras.end() || day.wall == WallTime{} || !Occasion{era, day.instant, day.wall}.well_formed()) return;
+  same->first = day;
   ++edition_;
-  // So that it is found by its true time of day too.
-  const std::optional<ClusterTime> by_day = cluster_time_of(view, day.wall);
-  if (!by_day || !plausible_time(*by_day)) return;
-  listed.earliest = std::clamp(listed.earliest + (*by_day - day.instant), ClusterTime(1ns),
-                               std::max(listed.earliest, ClusterTime(1ns)));
 }
 
 void RunBook::note_dropped(const std::string& log, Range entries) {

@@ -20,7 +20,7 @@ class RunBook {
   // For a run of an earlier agent, once all that the spool has of it has been noted. That agent was gone by `until`.
   void cut_short_if_open(const std::string& log, RunId run, ClusterTime until);
   // The spool's word on a run's time of day outweighs the view's, which may have forgotten that time.
-  void note_day(const std::string& log, RunId run, DayAnchor day, const View& view);
+  void note_day(const std::string& log, RunId run, uint32_t era, DayAnchor day);
   void note_dropped(const std::string& log, Range entries);
   void note_unsaved(const std::string& log, const RangeSet& unsaved);  // all that the log has yet to save
 
@@ -38,12 +38,17 @@ class RunBook {
     std::optional<uint64_t> first_timed;  // the least index that has been noted with its times
     ClusterTime last_instant{};
     ClusterTime latest{};
+    std::map<uint32_t, ClusterTime> latest_by_era;
+    // Of the entries that only the machine's time of day dates: the first one's instant, plus a period for each.
+    std::optional<ClusterTime> orphans_end_by_rate;
     MachineTime last_entry_at;
     std::vector<Range> unsaved;
   };
 
   Tally& tally_of(const std::string& log, RunId run);
-  void note_times(Tally& tally, const EntryHeader& header, const View& view);
+  void note_times(Tally& tally, const EntryHeader& header);
+  void note_era(Tally& tally, const EntryHeader& header, const View& view);
+  void end_eras(Tally& tally);
   void keep_saved(ManifestRun run);
 
   std::map<std::string, std::map<RunId, Tally>> unsaved_;  // by log

@@ -165,7 +165,7 @@ void StoreLink::on_down() {
 }
 
 Result<> StoreLink::handle(Message& message) {
-  return wire::dispatch<Receipt, ClaimAnswer, CalledClosed, CatalogKept>(
+  return wire::dispatch<Receipt, ClaimAnswer, CalledClosed, CatalogKept, HoldReminders>(
       message, [this]<class T>(const T& answer) -> Result<> {
         if constexpr (std::is_same_v<T, Receipt>) {
           note_receipt(answer);

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "base/wire/manifest.h"
+#include "base/wire/hold.h"
 #include "base/wire/view.h"
 #include "cluster/links/writer_link.h"
 
@@ -26,6 +26,7 @@ class StoreLink : public WriterLink {
     virtual void on_receipt(StoreLink& store, const Receipt& receipt) = 0;
     virtual void on_catalog(StoreLink& store, const CalledClosed& called) = 0;
     virtual void on_catalog(StoreLink& store, const CatalogKept& kept) = 0;
+    virtual void on_catalog(StoreLink& store, const HoldReminders& reminders) = 0;
   };
 
   struct Flow {

@@ -160,10 +160,11 @@ void Uplink::recover(CameraUplink& camera, Spool::Entries entries) {
   const Spool::Entries orphans(drafts.begin(), drafts.end());
   entries.erase(drafts.begin(), drafts.end());
   ClusterTime last_time{};
-  std::map<RunId, DayAnchor> runs;
+  std::map<RunId, std::map<uint32_t, DayAnchor>> runs;  // and their eras
   for (const SpoolScan::Found& found : entries) {
     const EntryHeader& header = found.record.header;
-    if (DayAnchor& day = runs[header.run]; day.wall == WallTime{}) day = {header.instant, found.time_of_day};
+    if (DayAnchor& day = runs[header.run][header.era]; day.wall == WallTime{})
+      day = {header.instant, found.time_of_day};
     last_time = std::max(last_time, header.instant);
     // A cluster that has no time yet then begins above them.
     clock_.note_used(header.era, header.instant);
@@ -171,9 +172,9 @@ void Uplink::recover(CameraUplink& camera, Spool::Entries entries) {
   camera.lease.inherit(runs.empty() ? 0 : runs.rbegin()->first);
   camera.drafts.recover(orphans, began_, last_time);
   camera.outbox.recover(std::move(entries));
-  for (const auto& [run, day] : runs) {
+  for (const auto& [run, days] : runs) {
     book_.cut_short_if_open(camera.name, run, began_by(host_.now()));
-    book_.note_day(camera.name, run, day, view_);
+    for (const auto& [era, day] : days) book_.note_day(camera.name, run, era, day);
   }
   last_saved_ = host_.now();
 }
@@ -279,6 +280,7 @@ Announcer::Outlook Uplink::outlook(MachineTime now) const {
 
 void Uplink::announce(MachineTime now) {
   for (const auto& [slot, log] : cameras_) book_.note_unsaved(log.name, log.outbox.unsaved());
+  if (const std::optional<ClockReading> reading = clock_.at(now)) announcer_.note_time(*reading, now);
   announcer_.maintain(outlook(now), now);
 }
 
@@ -457,13 +459,12 @@ void Uplink::save_orphans(CameraUplink& camera, const ClockReading& reading, Mac
     const bool has_take = !is_inherited && camera.observer != nullptr;
     if (has_take && camera.lease.state() == ClaimState::pending) return;
     CameraUplink& log = log_for(camera, {run, has_take && goes_on_air(camera, run)});
-    const std::optional<DayAnchor> day =
+    const bool has_saved_some =
         camera.drafts.save_first_orphan_run({log.name, log.outbox}, by_earliest_era(clock_, reading, began_, now));
     host_.count("spool_orphans_saved");
     last_saved_ = now;
-    if (!day || has_take) continue;
+    if (!has_saved_some || has_take) continue;
     book_.cut_short_if_open(log.name, run, is_inherited ? began_by(now) : reading.latest());
-    book_.note_day(log.name, run, *day, view_);
   }
 }
 

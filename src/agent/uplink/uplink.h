@@ -58,6 +58,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   void on_receipt(StoreLink& store, const Receipt& receipt) override;
   void on_catalog(StoreLink& /*store*/, const CalledClosed& called) override { announcer_.on_called_closed(called); }
   void on_catalog(StoreLink& store, const CatalogKept& kept) override;
+  void on_catalog(StoreLink& /*store*/, const HoldReminders& holds) override { announcer_.on_reminders(holds); }
 
   CameraUplink& camera_named(const std::string& name);
   std::optional<Spool::Cluster> cluster_in_reach() const;

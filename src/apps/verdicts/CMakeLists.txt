@@ -1,1 +1,1 @@
-framealign_part(verdicts fa_cluster)
+framealign_part(verdicts fa_cluster fa_clock)

@@ -191,13 +191,17 @@ class Judge {
     (went_with_its_machine ? shortfall.given_up : shortfall.lost[missed.loss]).add(camera, entries.size());
   }
 
+  bool may_be_in(const Hold& hold, const ManifestRun& run) const {
+    return run.may_overlap(hold.from, hold.to) || evidence_.eras.has_misdated_frames_for(hold, run.eras);
+  }
+
   Shortfall shortfall_of(const Hold& hold) const {
     Shortfall shortfall;
     for (const HeldCamera& camera : hold.progress) {
       for (const MissedRange& missed : camera.missed) count_missed(camera.name, missed, shortfall);
     }
     for (const RunStanding& run : catalog_.runs([&](const std::string& camera) { return hold.covers(camera); })) {
-      if (!run.listed.may_overlap(hold.from, hold.to)) continue;
+      if (!may_be_in(hold, run.listed)) continue;
       const std::string& camera = run.listed.camera;
       RangeSet owed = frames_of(run);
       if (const HeldCamera* progress = hold.progress_of(camera)) owed.remove(progress->settled());
@@ -229,7 +233,7 @@ class Judge {
     };
     std::set<std::string> cameras;
     for (const RunStanding& run : catalog_.runs(is_forbidden)) {
-      if (run.listed.may_overlap(hold.from, hold.to) && !frames_of(run).empty()) cameras.insert(run.listed.camera);
+      if (may_be_in(hold, run.listed) && !frames_of(run).empty()) cameras.insert(run.listed.camera);
     }
     return cameras;
   }
@@ -305,7 +309,10 @@ class Judge {
       const bool is_catching_up = !store.catching_up_with.empty();
       const bool serves = !store.recovering && node->now != ClusterTime{} && is_catching_up;
       if (!node->ready && !node->draining && !serves && store.ring_loss.empty())
-        await("node {} is starting", node->name);
+        await("node {} {}", node->name,
+              node->now == ClusterTime{} && !store.recovering
+                  ? "lacks the cluster's time; see whether status shows a conductor"
+                  : "is starting");
       may_have_lost_a_disk |= is_catching_up || !store.ring_loss.empty();
       single_copies += store.single_copy_frames;
       saving += store.saving ? 1 : 0;

@@ -9,6 +9,7 @@
 #include "base/wire/catalog.h"
 #include "base/wire/hold.h"
 #include "base/wire/reports.h"
+#include "time/clock/era_map.h"
 
 // Decides whether the power may go, from what sources, holds and nodes say now. Nothing here remembers or expires, so
 // forgetting can never give a yes.
@@ -45,6 +46,7 @@ struct FinishEvidence {
   ClusterTime all_saved_at{};  // a count of copies from before this may be out of date
   // Since each source was last seen to list a further frame. One that has not been seen to is not here.
   std::map<SourceId, Duration> since_a_frame;
+  EraMap eras;
 };
 
 enum class Safety : uint8_t {

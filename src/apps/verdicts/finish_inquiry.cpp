@@ -81,6 +81,7 @@ void FinishInquiry::look() {
   witnesses_.follow(follower_.view());
   for (const Member& member : witnesses_.members()) witnesses_.to(member).ask();
   witnesses_.maintain(evidence_.now);
+  evidence_.eras.follow(catalog_, follower_.view());
   const ClusterTime now = gather_members();
   if (evidence_.asked_at == ClusterTime{}) evidence_.asked_at = evidence_.captured_by = now;
   if (watch_sources()) evidence_.captured_by = std::max(evidence_.captured_by, now);

@@ -30,6 +30,19 @@ RunProgress progress_of(const KnownSource& source, const ManifestRun& run) {
   return all;
 }
 
+// The second word may be an old one, so it does not reopen an era.
+void merge_eras(std::vector<RunEra>& eras, const std::vector<RunEra>& others) {
+  for (const RunEra& other : others) {
+    const auto same = std::ranges::find(eras, other.era, &RunEra::era);
+    if (same == eras.end()) {
+      eras.push_back(other);
+    } else if (other.first.instant < same->first.instant && other.first.wall != WallTime{}) {
+      same->first = other.first;
+    }
+  }
+  std::ranges::stable_sort(eras, {}, [](const RunEra& era) { return era.first.instant; });
+}
+
 auto seniority(const Manifest& manifest) { return std::pair(manifest.generation, manifest.source); }
 
 }  // namespace
@@ -221,11 +234,15 @@ RunStanding Catalog::standing_of(const std::vector<Listing>& listings) const {
     const ManifestRun& other = *listing.run;
     ManifestRun& listed = standing.listed;
     listed.earliest = std::min(listed.earliest, other.earliest);
+    merge_eras(listed.eras, other.eras);
     listed.on_air |= other.on_air;
     listed.follows = std::max(listed.follows, other.follows);
     listed.dropped.insert(listed.dropped.end(), other.dropped.begin(), other.dropped.end());
   }
   if (standing.listed.open() && !standing.may_grow) cut_short(standing);
+  for (RunEra& era : standing.listed.eras) {
+    if (era.latest == ClusterTime{}) era.latest = standing.listed.latest;
+  }
   std::ranges::sort(standing.listed.dropped, {}, &Range::start);
   std::ranges::sort(standing.logs);
   standing.logs.erase(std::ranges::unique(standing.logs).begin(), standing.logs.end());

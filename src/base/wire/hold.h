@@ -3,14 +3,12 @@
 #include <string>
 #include <vector>
 
-#include "base/wire/range_set.h"
-#include "base/wire/session.h"
+#include "base/wire/manifest.h"
 
 // A hold tells the nodes what a recording still lacks. Its messages go on a link opened with Purpose::control.
 namespace framealign {
 
 class Catalog;
-struct CatalogRecord;
 
 using HoldId = uint64_t;  // 0 is none
 
@@ -71,11 +69,15 @@ struct Hold {
   std::string key_name;
   std::vector<std::string> key_cameras{"*"};
   bool ends_with_author = false;  // no later process can take it up, so a node abandons it when that one dies
+  Occasion start;                 // what `from` and `to` stand for, in runs that are timed by other eras
+  Occasion end;
   FRAMEALIGN_FIELDS(id, version, name, cameras, from, to, state, progress, key_name, key_cameras, wire::kMayEnd,
-                    ends_with_author)
+                    ends_with_author, start, end)
   bool operator==(const Hold&) const = default;
 
   bool is_open() const { return state == HoldState::expected || state == HoldState::recording; }
+  // A node has it only from an agent. Any word of its recorder has a higher version.
+  bool is_reminder() const { return version == 1 && state == HoldState::recording; }
   bool covers(const std::string& camera) const;
   bool overlaps(ClusterTime earliest, ClusterTime latest) const { return earliest <= to && from <= latest; }
   const HeldCamera* progress_of(const std::string& camera) const;
@@ -134,6 +136,15 @@ struct HoldReceipt {
   Duration time_left = kNoEndInSight;  // until this node's disk is full, and it overwrites what the hold lacks
   std::string refusal;                 // empty if it was taken
   FRAMEALIGN_FIELDS(id, version, version_on_disk, time_left, refusal)
+};
+
+// Agents carry holds through the loss of every node's disk, on their publish links. A node tells of each change to
+// their terms, and an agent repeats the open ones on each new link. None has any progress.
+struct HoldReminders {
+  static constexpr auto kType = MessageType::hold_reminders;
+  static constexpr size_t kMost = 2048;
+  std::vector<Hold> holds;
+  FRAMEALIGN_FIELDS(holds)
 };
 
 }  // namespace framealign

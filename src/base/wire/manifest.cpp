@@ -18,9 +18,14 @@ bool are_ranges_of(RunId run, const std::vector<Range>& ranges, size_t most) {
          });
 }
 
+bool is_plausible(const RunEra& era) {
+  return Occasion{era.era, era.first.instant, era.first.wall}.well_formed() && plausible_time(era.latest) &&
+         plausible_time(ClusterTime(era.doubt));
+}
+
 bool is_well_formed(const ManifestRun& run) {
   return check_name(run.camera) && is_run(run.run) && plausible_time(run.earliest) && plausible_time(run.latest) &&
-         plausible_time(run.day.instant) && plausible_time(ClusterTime(run.day.wall.time_since_epoch())) &&
+         run.eras.size() <= ManifestRun::kMostEras && std::ranges::all_of(run.eras, is_plausible) &&
          (run.open() ? !run.saved : run.end <= kMostEntries) && run.follows.index < kMostEntries &&
          are_ranges_of(run.run, run.dropped, ManifestRun::kMostDropped);
 }
@@ -28,8 +33,12 @@ bool is_well_formed(const ManifestRun& run) {
 }  // namespace
 
 bool Manifest::well_formed() const {
+  const auto is_possible = [](const Jump& jump) {
+    return -Jump::kLongest <= jump.length && jump.length <= Jump::kLongest;
+  };
   return source != 0 && version != 0 && check_name(machine) && plausible_time(began) &&
-         plausible_time(unlisted_until) && std::ranges::all_of(runs, is_well_formed);
+         plausible_time(unlisted_until) && std::ranges::all_of(runs, is_well_formed) && jumps.size() <= kMostJumps &&
+         std::ranges::all_of(jumps, is_possible);
 }
 
 bool Watermark::well_formed() const {

@@ -22,11 +22,45 @@ struct DayAnchor {
   WallTime wall{};  // zero if it is not known
   FRAMEALIGN_FIELDS(instant, wall)
   bool operator==(const DayAnchor&) const = default;
+
+  ClusterTime time_at(WallTime time_of_day) const { return instant + (time_of_day - wall); }
+};
+
+// A moment in terms that can be put into any era's time, by `EraMap`. One that is all zero says nothing.
+struct Occasion {
+  uint32_t era = 0;
+  ClusterTime time{};  // on that era's line, which may be drawn back to before the era began
+  WallTime day{};
+  FRAMEALIGN_FIELDS(era, time, day)
+  bool operator==(const Occasion&) const = default;
+
+  bool well_formed() const { return plausible_time(time) && plausible_time(ClusterTime(day.time_since_epoch())); }
+};
+
+// A source's clock went from one era to another, whose time was this far ahead.
+struct Jump {
+  static constexpr Duration kLongest{int64_t{1} << 60};
+  uint32_t from_era = 0;
+  uint32_t to_era = 0;
+  Duration length{};
+  FRAMEALIGN_FIELDS(from_era, to_era, length)
+  bool operator==(const Jump&) const = default;
+};
+
+// The entries of a run that have their times from one era.
+struct RunEra {
+  uint32_t era = 0;
+  DayAnchor first;
+  ClusterTime latest{};  // none was captured after this; zero while more may come
+  Duration doubt{};      // they may have been captured this much later than their headers say
+  FRAMEALIGN_FIELDS(era, first, latest, doubt)
+  bool operator==(const RunEra&) const = default;
 };
 
 struct ManifestRun {
   static constexpr uint64_t kOpen = UINT64_MAX;
   static constexpr size_t kMostDropped = 256;
+  static constexpr size_t kMostEras = 16;
 
   std::string camera;
   RunId run = 0;
@@ -34,13 +68,13 @@ struct ManifestRun {
   Position follows;    // the last frame of the run that this one goes on from without a break; run 0 if none
   // Each frame was captured between these. They are zero while the agent has no cluster time to say that in.
   ClusterTime earliest{};
-  ClusterTime latest{};  // also zero while the run is open
-  DayAnchor day;
+  ClusterTime latest{};        // also zero while the run is open
+  std::vector<RunEra> eras;    // the last kMostEras, in order
   uint64_t end = kOpen;        // how many entries it has, its `end` entry included
   bool cut_short = false;      // its source died, so it has no such entry, and stores may hold some beyond `end`
   bool saved = false;          // it has ended, and each entry has been acknowledged or dropped
   std::vector<Range> dropped;  // by the agent, so they will never come; the first kMostDropped ranges
-  FRAMEALIGN_FIELDS(camera, run, on_air, follows, earliest, latest, day, end, cut_short, saved, dropped)
+  FRAMEALIGN_FIELDS(camera, run, on_air, follows, earliest, latest, eras, end, cut_short, saved, dropped)
   bool operator==(const ManifestRun&) const = default;
 
   bool open() const { return end == kOpen; }
@@ -53,6 +87,7 @@ struct ManifestRun {
 struct Manifest {
   static constexpr auto kLayout = wire::Layout::growable;
   static constexpr size_t kMostSavedRuns = 1024;
+  static constexpr size_t kMostJumps = 64;
 
   SourceId source = 0;
   uint64_t version = 0;  // from 1
@@ -66,8 +101,9 @@ struct Manifest {
   ClusterTime began{};               // no frame of a predecessor is later; zero while it has no cluster time
   ClusterTime unlisted_until{};      // saved runs that ended by then may have been left out, to bound its size
   std::vector<ManifestRun> runs;
+  std::vector<Jump> jumps;  // the last kMostJumps
   FRAMEALIGN_FIELDS(source, version, machine, predecessors, generation, predecessors_listed, said_goodbye, outlived,
-                    began, unlisted_until, runs)
+                    began, unlisted_until, runs, jumps)
   bool operator==(const Manifest&) const = default;
 
   bool well_formed() const;

@@ -108,6 +108,7 @@ enum class MessageType : uint8_t {
   hold_answer = 161,
   put_hold = 162,
   hold_receipt = 163,
+  hold_reminders = 170,
   // 192 to 239 may be ignored (codec.h), and those from 240 are about keys (platform/access/revocations.h).
 };
 

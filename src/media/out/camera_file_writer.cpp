@@ -28,27 +28,29 @@ Duration CameraFileWriter::refresh_time(const Frame& keyframe) {
   return head_of(keyframe).recovers_after.value_or(0) * keyframe.header.rate.period();
 }
 
-CameraFileWriter::CameraFileWriter(State state, std::optional<Bounds> bounds, const View& view, GapIndex& gaps)
-    : state_(std::move(state)), bounds_(bounds), view_(view), gaps_(gaps), anchor_(state_.slots.known_tick) {
+CameraFileWriter::CameraFileWriter(State state, std::optional<Bounds> bounds, Calendar calendar, GapIndex& gaps)
+    : state_(std::move(state)), bounds_(bounds), calendar_(calendar), gaps_(gaps), anchor_(state_.slots.known_tick) {
   for (const State::Track& track : state_.tracks) orders_.push_back(track.order);
 }
 
 // How far clocks were set between the anchor and `time`. At a new era it is cluster time that jumps.
 Duration CameraFileWriter::steps_until(ClusterTime time) const {
+  if (calendar_.anchor_if_forgotten(era_)) return {};
+  const View& view = calendar_.view();
   Duration total{};
-  for (const DaySegment& segment : view_.day) {
+  for (const DaySegment& segment : view.day) {
     if (anchor_ == ClusterTime{} || (segment.start <= anchor_) == (segment.start <= time)) continue;
     const auto begins_era = [&](const Skip& skip) {
       return skip.to - skip.length <= segment.start && segment.start <= skip.to + kEraShowsWithin;
     };
-    const Duration step = segment.wall - *time_of_day(view_, segment.start - 1ns);
-    if (std::chrono::abs(step) > kLeastStep && std::ranges::none_of(view_.skips, begins_era)) total += step;
+    const Duration step = segment.wall - *time_of_day(view, segment.start - 1ns);
+    if (std::chrono::abs(step) > kLeastStep && std::ranges::none_of(view.skips, begins_era)) total += step;
   }
   return time < anchor_ ? -total : total;
 }
 
 WallTime CameraFileWriter::time_of_day_at(ClusterTime time) const {
-  return time_of_day(view_, time, era_).value_or(WallTime{}) - steps_until(time);
+  return calendar_.time_of_day(time, era_) - steps_until(time);
 }
 
 std::string CameraFileWriter::timecode_at(ClusterTime time) const {
@@ -64,7 +66,9 @@ void CameraFileWriter::add(const Frame& frame, size_t track, bool follows_on) {
   const Bounds bounds = bounds_in(header.era);
   if (bounds.is_past_end(header) || (header.capture < bounds.start && (track != 0 || !is_decodable))) return;
   if (is_decodable) return (track == 0 ? pictures_ : sounds_).push_back({frame, track, stands_at});
+  const uint32_t era_being_written = std::exchange(era_, header.era);
   gaps_.add_left_out(frame.camera->name, header, timecode_at(header.capture), "undecodable");
+  era_ = era_being_written;
 }
 
 bool CameraFileWriter::waits_with(const Camera& log, Position position) const {
@@ -121,7 +125,7 @@ void CameraFileWriter::count_missing(int64_t pictures) {
 }
 
 ClipBounds CameraFileWriter::bounds_in(uint32_t era) const {
-  return bounds_ ? bounds_->in_era(view_, era) : Bounds{{}, ClusterTime::max()};
+  return bounds_ ? bounds_->in_era(calendar_, era) : Bounds{{}, ClusterTime::max()};
 }
 
 bool CameraFileWriter::is_shown(const EntryHeader& picture) const {

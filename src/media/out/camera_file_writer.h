@@ -48,7 +48,7 @@ class CameraFileWriter {
   };
   using Bounds = ClipBounds;  // without them, a file starts at its first keyframe
 
-  CameraFileWriter(State state, std::optional<Bounds> bounds, const View& view, GapIndex& gaps);
+  CameraFileWriter(State state, std::optional<Bounds> bounds, Calendar calendar, GapIndex& gaps);
 
   // Each track's in decode order. It `follows_on` if nothing of its stream is missing since the last.
   void add(const Frame& frame, size_t track, bool follows_on);
@@ -118,7 +118,7 @@ class CameraFileWriter {
 
   State state_;
   std::optional<Bounds> bounds_;
-  const View& view_;
+  Calendar calendar_;
   GapIndex& gaps_;
   std::vector<Decodability> orders_;
   std::deque<Pending> pictures_;

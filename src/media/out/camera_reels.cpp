@@ -1,7 +1,6 @@
 #include "media/out/camera_reels.h"
 
 #include "media/out/timecode.h"
-#include "time/clock/time_of_day.h"
 
 namespace framealign::media {
 
@@ -12,7 +11,7 @@ SoundNames sound_names(bool is_wanted) {
 }
 
 CameraFileWriter& CameraReels::add(CameraFileWriter::State state, Reel written) {
-  reels_.push_back({{std::move(state), bounds_, view_, gaps_}, std::move(written)});
+  reels_.push_back({{std::move(state), bounds_, calendar_, gaps_}, std::move(written)});
   return reels_.back().writer;
 }
 
@@ -56,7 +55,7 @@ std::string CameraReels::rows_of(std::span<const Lack> lacks) const {
   const FrameRate rate = reels_.empty() ? FrameRate{} : reels_.front().writer.state().layout.rate();
   std::string rows;
   for (const Lack& lack : lacks) {
-    const WallTime time = time_of_day(view_, lack.time).value_or(WallTime{});
+    const WallTime time = calendar_.time_of_day(lack.time, lack.era);
     rows += GapIndex::row_of(lack, timecode_of(frame_number_at(time, rate), rate));
   }
   return rows;

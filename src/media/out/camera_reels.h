@@ -13,8 +13,8 @@ SoundNames sound_names(bool is_wanted);
 // Gives each of a camera's reels a writer, and knows which of the copier's entries those have dealt with.
 class CameraReels {
  public:
-  CameraReels(std::string camera, std::optional<ClipBounds> bounds, const View& view, GapIndex& gaps)
-      : camera_(std::move(camera)), bounds_(bounds), view_(view), gaps_(gaps) {}
+  CameraReels(std::string camera, std::optional<ClipBounds> bounds, Calendar calendar, GapIndex& gaps)
+      : camera_(std::move(camera)), bounds_(bounds), calendar_(calendar), gaps_(gaps) {}
 
   CameraFileWriter& add(CameraFileWriter::State state, Reel written);
   void take(size_t reel, const Handed& handed);
@@ -36,7 +36,7 @@ class CameraReels {
 
   std::string camera_;
   std::optional<ClipBounds> bounds_;
-  const View& view_;
+  Calendar calendar_;
   GapIndex& gaps_;
   std::map<std::string, Camera> logs_;
   std::deque<Strand> reels_;

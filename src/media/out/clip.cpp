@@ -24,10 +24,11 @@ constexpr size_t kMaxHeldBytes = size_t{256} << 20;
 // A file's tracks are fixed once it is begun, and sound may start at any time. So files are written at the end.
 class ClipFiles : public Sink {
  public:
-  ClipFiles(const Destination& to, ClipBounds bounds, const View& view) : to_(to), bounds_(bounds), view_(view) {}
+  ClipFiles(const Destination& to, ClipBounds bounds, Calendar calendar)
+      : to_(to), bounds_(bounds), calendar_(calendar) {}
 
   Result<CameraRecord> open(const std::string& camera) override {
-    cameras_.emplace(camera, Gathered{{camera, bounds_, view_, gaps_}});
+    cameras_.emplace(camera, Gathered{{camera, bounds_, calendar_, gaps_}});
     return {};
   }
 
@@ -124,26 +125,38 @@ class ClipFiles : public Sink {
 
   const Destination& to_;
   ClipBounds bounds_;
-  const View& view_;
+  Calendar calendar_;
   GapIndex gaps_;
   std::map<std::string, Gathered> cameras_;
   size_t bytes_ = 0;
   Duration lead_needed_{};
 };
 
+// The times under which frames within the bounds may lie.
+ClipBounds in_any_era(const ClipBounds& bounds, const LedgerClient& client) {
+  const Calendar calendar = client.calendar();
+  ClipBounds all{bounds.start, bounds.latest_end(calendar.view())};
+  for (const RunEra& era : client.listing().eras_of_runs | std::views::values | std::views::join) {
+    const ClipBounds own = bounds.in_era(calendar, era.era);
+    if (own.start > era.latest || own.end < era.first.instant) continue;
+    all = {std::clamp(own.start, ClusterTime(1ns), all.start), std::max(all.end, std::min(own.end, era.latest))};
+  }
+  return all;
+}
+
 class Clipper {
  public:
-  // With intra refresh, its frames must be read `from` some time before its start.
-  Clipper(LedgerClient& client, const Selection& selection, const Destination& to, ClipBounds bounds, ClusterTime from,
+  // With intra refresh, its frames must be `read` from some time before its start.
+  Clipper(LedgerClient& client, const Selection& selection, const Destination& to, ClipBounds bounds, ClipBounds read,
           Duration patience)
       : client_(client),
         selection_(selection),
-        end_(bounds.latest_end(client.reader().view())),
+        end_(read.end),
         patience_(patience),
-        files_(to, bounds, client.reader().view()),
+        files_(to, bounds, client.calendar()),
         chunks_(to.folder),
         copier_(client.host(), client.reader(), nullptr, chunks_, files_,
-                {terms_from(from), sound_names(selection.with_sound), patience, true}) {}
+                {terms_from(read.start), sound_names(selection.with_sound), patience, true}) {}
   Clipper(const Clipper&) = delete;
   Clipper& operator=(const Clipper&) = delete;
   ~Clipper() { chunks_.remove_all(); }
@@ -205,16 +218,17 @@ class Clipper {
 
 Result<> clip_within(LedgerClient& client, const Selection& selection, const Destination& to, ClipBounds bounds,
                      Duration patience) {
-  ClusterTime from = bounds.start;
+  if (auto listed = client.list({selection.cameras, bounds.start}); !listed) return listed;
+  ClipBounds read = in_any_era(bounds, client);
   for (bool first_try = true;; first_try = false) {
-    Clipper clipper(client, selection, to, bounds, from, patience);
+    Clipper clipper(client, selection, to, bounds, read, patience);
     Result<> clipped = clipper.run(first_try);
     if (!first_try || !clipped || clipper.lead_needed() == 0ns) {
       client.report(selection.cameras,
                     {.written_through = bounds.end, .frames = clipper.entries_fetched(), .says_goodbye = true});
       return clipped;
     }
-    from = std::max(bounds.start - std::min(clipper.lead_needed(), kLongestLead), ClusterTime(1ns));
+    read.start = std::max(read.start - std::min(clipper.lead_needed(), kLongestLead), ClusterTime(1ns));
   }
 }
 
@@ -227,7 +241,8 @@ Result<> clip(const Selection& named, const Destination& to, const ClipTimes& ti
   return LedgerClient::open(selection, true).and_then([&](const std::unique_ptr<LedgerClient>& client) {
     return find_span(*client, selection.cameras.front(), times.span).and_then([&](const PastSpan& span) {
       return to.create_empty().and_then([&] {
-        return clip_within(*client, selection, to, {span.start, span.end.value_or(span.now)}, times.patience);
+        return clip_within(*client, selection, to,
+                           {span.start, span.end.value_or(span.now), span.start_day, span.end_day}, times.patience);
       });
     });
   });

@@ -22,7 +22,10 @@ ClusterTime in_terms_of(const View& view, uint32_t era, ClusterTime time) {
 
 }  // namespace
 
-ClipBounds ClipBounds::in_era(const View& view, uint32_t era) const {
+ClipBounds ClipBounds::in_era(const Calendar& calendar, uint32_t era) const {
+  if (const std::optional<DayAnchor> anchor = calendar.anchor_if_forgotten(era))
+    return {anchor->time_at(start_day), anchor->time_at(end_day)};
+  const View& view = calendar.view();
   return {in_terms_of(view, era, start), in_terms_of(view, era, end)};
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/wire/entry.h"
-#include "base/wire/view.h"
+#include "time/clock/era_map.h"
 
 namespace framealign::media {
 
@@ -9,11 +9,14 @@ namespace framealign::media {
 struct ClipBounds {
   ClusterTime start{};
   ClusterTime end{};
+  // As they were asked for. The view may have no times for them.
+  WallTime start_day{};
+  WallTime end_day{};
 
   // The same times of day, for frames of this era. A machine that had no clock times its frames by the next era, so in
   // an outage they have later instants than those of a machine that kept the time.
-  ClipBounds in_era(const View& view, uint32_t era) const;
-  ClusterTime latest_end(const View& view) const;  // in any era
+  ClipBounds in_era(const Calendar& calendar, uint32_t era) const;
+  ClusterTime latest_end(const View& view) const;  // in any era that it knows
 
   bool is_before_start(const EntryHeader& frame) const { return frame.capture + frame.rate.period() <= start; }
   bool is_past_end(const EntryHeader& frame) const { return frame.bundle_time > end; }

@@ -16,6 +16,7 @@ class LedgerClient {
   RealHost& host() { return *host_; }
   LedgerReader& reader() { return *reader_; }
   const Listing& listing() const { return reader_->listing(); }
+  Calendar calendar() const { return {reader_->view(), &listing().eras}; }
   std::optional<ClusterTime> now() const;  // empty until it has the cluster's time and its view
 
   // A signal ends it too. It logs what keeps frames from coming, and returns whether `done()` held.

@@ -104,24 +104,30 @@ Result<PastSpan> find_span(LedgerClient& client, const std::string& first_camera
     return past > span.start ? past : *cluster_time_of(view, time);  // an end may be still to come
   };
   std::optional<FrameRate> rate;
-  const auto find = [&](const std::string& text, ClusterTime near, const auto& parse) {
+  const auto find = [&](const std::string& text, ClusterTime near, const auto& parse, WallTime& day) {
     const auto camera_rate = [&](WallTime about) -> Result<FrameRate> {
       if (rate) return *rate;
       return rate_at(client, first_camera, std::min(on_cluster(about), span.now)).map([&](FrameRate found) {
         return *(rate = found);
       });
     };
-    return parse(text, *time_of_day(view, near), camera_rate).map(on_cluster);
+    return parse(text, *time_of_day(view, near), camera_rate).map([&](WallTime time) {
+      return on_cluster(day = time);
+    });
   };
-  const Result<ClusterTime> start =
-      times.start.empty() ? rewound(view, span.now, times.ago) : find(times.start, span.now, parse_start);
+  span.end_day = *time_of_day(view, span.now);
+  span.start_day = span.end_day - times.ago;
+  const Result<ClusterTime> start = times.start.empty() ? rewound(view, span.now, times.ago)
+                                                        : find(times.start, span.now, parse_start, span.start_day);
   if (!start) return tl::unexpected(start.error());
   if (*start <= ClusterTime{}) return failure("that is before the cluster started");
   span.start = *start;
   if (times.end.empty()) return span;
-  const Result<ClusterTime> end = find(times.end, span.start, parse_time);
+  const Result<ClusterTime> end = find(times.end, span.start, parse_time, span.end_day);
   if (!end) return tl::unexpected(end.error());
-  if (*end <= span.start) return failure("it must start before it ends");
+  // Both have one time if the view has none for that part of the day.
+  if (*end < span.start || (*end == span.start && span.end_day <= span.start_day))
+    return failure("it must start before it ends");
   if (*end > span.now + kMaxWaitForEnd) return failure("it ends more than an hour from now");
   span.end = *end;
   return span;

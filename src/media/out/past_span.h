@@ -18,6 +18,8 @@ struct PastSpan {
   ClusterTime start{};
   std::optional<ClusterTime> end;
   ClusterTime now{};
+  WallTime start_day{};
+  WallTime end_day{};  // now, if it has no end
 };
 
 // It asks the cluster for the time, and for a timecode, for the camera's rate then.

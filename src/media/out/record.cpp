@@ -97,29 +97,35 @@ class Recorder {
     if (state_.cluster != 0 && client_.reader().continues(state_.cluster) == false)
       return failure("{} holds a recording from another cluster; choose a new folder", options_.to.folder.string());
     state_.cluster = client_.reader().cluster();
-    if (state_.start == ClusterTime{}) state_.start = find_start();
+    std::optional<Occasion> start;
+    if (state_.start == ClusterTime{}) std::tie(state_.start, start) = find_start();
     if (!options_.is_retired()) state_.end = {};
     state_.reached_end = false;
-    follow_selection(std::max(state_.start, state_.written_through));
-    recording_.emplace(host_, client_.reader().view(), options_.to, state_);
+    follow_selection(start);
+    recording_.emplace(host_, client_.calendar(), options_.to, state_);
     copier_.emplace(host_, client_.reader(), &keeper_, chunks_, *recording_,
                     CopierOptions{state_.terms, sound_names(selection_.with_sound)});
     for (const CameraState& camera : state_.cameras) copier_->take_up(camera.name);
-    if (state_.end != ClusterTime{}) copier_->end_at(state_.end);
+    if (state_.end != ClusterTime{}) copier_->end_at(state_.end, state_.era_of_end);
     return save().map(options_.on_begun);
   }
 
   // A gateway registers a show's recording before it starts it, in case the command cannot even make its folder.
-  ClusterTime find_start() const {
+  std::pair<ClusterTime, Occasion> find_start() const {
+    const View& view = client_.reader().view();
+    const ClockReading now = client_.reader().now().value_or(ClockReading{});
     const Duration ago = std::max(host_.wall_now() - state_.asked_from, Duration{});
-    const ClusterTime asked = rewound(client_.reader().view(), client_.now().value_or(ClusterTime{}), ago);
+    const ClusterTime asked = rewound(view, now.estimate, ago);
     const std::optional<Hold>& registered = keeper_.earlier_word();
     const bool was_expected = options_.hold != 0 && registered && registered->is_open();
-    return std::max(was_expected ? std::min(asked, registered->from) : asked, ClusterTime(1ns));
+    if (was_expected && registered->from < asked)
+      return {std::max(registered->from, ClusterTime(1ns)), occasion_at(view, registered->from)};
+    return {std::max(asked, ClusterTime(1ns)), occasion_before(view, now, ago)};
   }
 
   // A camera that is no longer selected is recorded up to the moment of that change.
-  void follow_selection(ClusterTime since) {
+  void follow_selection(std::optional<Occasion> start = {}) {
+    const ClusterTime since = std::max(state_.start, state_.written_through);
     warn_of_uncovered_patterns();
     const ClusterTime now = client_.now().value_or(since);
     for (Term& term : state_.terms) {
@@ -129,7 +135,8 @@ class Recorder {
     for (const std::string& cameras : selection_.cameras) {
       std::erase_if(state_.terms, [&](const Term& term) { return term.cameras == cameras && term.until <= now; });
       if (std::ranges::find(state_.terms, cameras, &Term::cameras) == state_.terms.end())
-        state_.terms.push_back({cameras, since});
+        state_.terms.push_back(
+            {cameras, since, ClusterTime::max(), start.value_or(occasion_at(client_.reader().view(), since))});
     }
   }
 
@@ -137,7 +144,7 @@ class Recorder {
     const std::optional<ClusterTime> now = client_.now();
     if (auto cameras = options_.take_new_cameras ? options_.take_new_cameras() : std::nullopt) {
       if (std::exchange(selection_.cameras, *cameras) != *cameras) {
-        follow_selection(std::max(state_.start, state_.written_through));
+        follow_selection();
         copier_->set_terms(state_.terms);
         if (auto saved = save(); !saved) return saved;
       }
@@ -152,10 +159,11 @@ class Recorder {
     const bool ends = client_.stopping() || options_.is_retired();
     if (ends == (state_.end != ClusterTime{}) || !now) return {};
     state_.end = ends ? *now : ClusterTime{};
+    state_.era_of_end = ends ? client_.reader().now().value_or(ClockReading{}).era : 0;
     if (options_.hold != 0 && ends && !options_.is_retired()) {
-      copier_->pause_at(*now);  // its gateway is stopping, and the show still wants the rest
+      copier_->pause_at(*now, state_.era_of_end);  // its gateway is stopping, and the show still wants the rest
     } else {
-      copier_->end_at(ends ? *now : ClusterTime::max());
+      copier_->end_at(ends ? *now : ClusterTime::max(), state_.era_of_end);
     }
     return save();
   }
@@ -260,6 +268,7 @@ class Recorder {
   }
 
   Result<> checkpoint(bool last) {
+    state_.terms = copier_->terms();
     const Result<> done = lock_.hold().and_then([&] { return copier_->checkpoint(last); });
     if (copier_->written_through() != ClusterTime{}) state_.written_through = copier_->written_through();
     if (const std::string refusal = keeper_.refusal(); std::exchange(refusal_, refusal) != refusal && !refusal.empty())

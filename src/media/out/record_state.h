@@ -53,8 +53,9 @@ struct Checkpoint {
   HoldId hold = 0;
   std::vector<Term> terms;
   std::vector<CameraState> cameras;
+  uint32_t era_of_end = 0;
   FRAMEALIGN_FIELDS(container, with_sound, asked_from, start, written_through, end, reached_end, cluster, hold, terms,
-                    cameras)
+                    cameras, era_of_end)
 };
 
 std::vector<std::byte> encode_checkpoint(const Checkpoint& checkpoint);

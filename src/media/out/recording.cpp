@@ -8,12 +8,12 @@ namespace framealign::media {
 
 namespace fs = std::filesystem;
 
-Recording::Recording(Host& host, const View& view, Destination to, Checkpoint& state)
-    : host_(host), view_(view), to_(std::move(to)), state_(state) {
+Recording::Recording(Host& host, Calendar calendar, Destination to, Checkpoint& state)
+    : host_(host), calendar_(calendar), to_(std::move(to)), state_(state) {
   std::vector<Lack> lacks;
   for (const CameraState& camera : state.cameras) {
     std::ranges::copy(camera.lacks, std::back_inserter(lacks));
-    lack_rows_[camera.name] = CameraReels(camera.name, {}, view_, gaps_).rows_of(camera.lacks);
+    lack_rows_[camera.name] = CameraReels(camera.name, {}, calendar_, gaps_).rows_of(camera.lacks);
   }
   std::ifstream file(to_.folder / GapIndex::kFileName, std::ios::binary);
   gaps_.add_file(std::string(std::istreambuf_iterator<char>(file), {}), lacks);
@@ -26,7 +26,8 @@ Result<CameraRecord> Recording::open(const std::string& camera) {
   if (place == state_.cameras.size()) state_.cameras.push_back({camera});
   CameraState& state = state_.cameras[place];
   return recover(to_, state).map([&](const std::set<size_t>& stuck) {
-    CameraReels& reels = cameras_.emplace(camera, OpenCamera{place, {camera, {}, view_, gaps_}}).first->second.reels;
+    CameraReels& reels =
+        cameras_.emplace(camera, OpenCamera{place, {camera, {}, calendar_, gaps_}}).first->second.reels;
     for (const ReelState& each : state.reels) reels.add(each.file.reel, each.written);
     for (const size_t reel : stuck) reels.writer(reel).end_part();
     gaps_.missing_pictures[camera] = state.missing_pictures;

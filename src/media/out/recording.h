@@ -10,7 +10,7 @@ namespace framealign::media {
 // Renders what a copier hands it into a recording's folder: the cameras' files, gaps.csv and the checkpoint.
 class Recording : public Sink {
  public:
-  Recording(Host& host, const View& view, Destination to, Checkpoint& state);
+  Recording(Host& host, Calendar calendar, Destination to, Checkpoint& state);
 
   // It goes on from the files, where those are ahead of the checkpoint.
   Result<CameraRecord> open(const std::string& camera) override;
@@ -29,7 +29,7 @@ class Recording : public Sink {
   Result<> write_gaps();
 
   Host& host_;
-  const View& view_;
+  Calendar calendar_;
   Destination to_;
   Checkpoint& state_;
   GapIndex gaps_;

@@ -15,6 +15,8 @@ class CatalogPeers {
   CatalogPeers(Host& host, NodeCatalog& catalog, const View& view, Hello self);
 
   void maintain();  // a few times a second
+  // The other members have told it what they know. Until then, a lost disk may have cost it a hold.
+  bool has_caught_up() const { return has_caught_up_; }
 
  private:
   class Peer : public NodeLink {
@@ -22,6 +24,7 @@ class CatalogPeers {
     Peer(Host& host, const Address& address, const Hello& hello, NodeCatalog& catalog)
         : NodeLink(host, address, hello), catalog_(catalog) {}
     void ask();  // unless it has yet to answer
+    bool has_answered() const { return has_answered_; }
 
    private:
     void on_up() override;
@@ -29,6 +32,7 @@ class CatalogPeers {
 
     NodeCatalog& catalog_;
     bool is_asked_ = false;
+    bool has_answered_ = false;
   };
 
   Host& host_;
@@ -36,6 +40,7 @@ class CatalogPeers {
   Hello hello_;
   MemberLinks<Peer> peers_;
   size_t turn_ = 0;
+  bool has_caught_up_ = false;
   MachineTime next_turn_;
 };
 

@@ -26,11 +26,12 @@ CatalogPort::~CatalogPort() {
 
 bool CatalogPort::handles(const Message& message) {
   const auto type = static_cast<MessageType>(message.type);
-  return type == CatalogNews::kType || type == FollowCatalog::kType;
+  return type == CatalogNews::kType || type == FollowCatalog::kType || type == HoldReminders::kType;
 }
 
 Result<> CatalogPort::on_message(const Message& message) {
-  Result<> outcome = wire::dispatch<CatalogNews, FollowCatalog>(message, [this](auto& body) { return handle(body); });
+  Result<> outcome =
+      wire::dispatch<CatalogNews, FollowCatalog, HoldReminders>(message, [this](auto& body) { return handle(body); });
   const bool has_more_to_say = has_answered_ || request_ || !unconfirmed_.empty();
   if (has_more_to_say && !std::exchange(is_watching_, true)) catalog_.add_watcher(*this);
   return outcome;
@@ -44,6 +45,17 @@ Result<> CatalogPort::handle(CatalogNews& news) {
     if (Result<> taken = take(watermark); !taken) return taken;
   }
   confirm_records();
+  return {};
+}
+
+Result<> CatalogPort::handle(HoldReminders& reminders) {
+  if (!link_.peer().may(Action::publish)) return failure("this key may not publish");
+  if (reminders.holds.size() > HoldReminders::kMost) return failure("it tells of too many holds");
+  for (Hold& hold : reminders.holds) {
+    const Result<CatalogRecord> record = record_of_reminder(std::move(hold), link_.peer());
+    if (!record) return tl::unexpected(record.error());
+    std::ignore = catalog_.take(*record);  // a full catalog must not keep an agent from saving frames
+  }
   return {};
 }
 
@@ -66,6 +78,9 @@ Result<> CatalogPort::take(const Watermark& watermark) {
   if (source_ == 0 || watermark.source != source_) return failure("a watermark must follow its source's manifest");
   return catalog_.take(watermark, From::author).map([this](bool /*is_news*/) {
     if (CalledClosed called{catalog_.catalog().closers_of(source_)}; !called.by.empty()) wire::send(link_, called);
+    const HoldTerms& terms = catalog_.hold_terms();
+    if (std::exchange(hold_terms_told_, terms.edition()) != terms.edition())
+      wire::send(link_, terms.reminders_for(link_.peer()));
   });
 }
 

@@ -26,6 +26,7 @@ class CatalogPort : private NodeCatalog::Watcher {
 
   Result<> handle(CatalogNews& news);
   Result<> handle(const FollowCatalog& request);
+  Result<> handle(HoldReminders& reminders);
   Result<> take(CatalogRecord& record);
   Result<> take(const Watermark& watermark);
   bool is_told(RecordKind kind, NodeCatalog::From from) const;
@@ -46,6 +47,7 @@ class CatalogPort : private NodeCatalog::Watcher {
   std::vector<RecordKind> kinds_;              // that are followed
   std::optional<FollowCatalog> request_;       // until the node has read its file
   uint64_t unanswered_ = 0;
+  uint64_t hold_terms_told_ = 0;  // their edition
   std::set<RecordKey> owed_records_;
   std::set<SourceId> owed_watermarks_;
 };

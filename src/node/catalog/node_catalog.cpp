@@ -13,6 +13,8 @@ constexpr Duration kReviewInterval = 1s;
 constexpr Duration kLeastRest = 200ms;
 constexpr double kWrittenBytesPerSecond = 2 << 20;
 
+bool is_of_a_hold(RecordKey key) { return key.kind == RecordKind::hold || key.kind == RecordKind::hold_closure; }
+
 }  // namespace
 
 NodeCatalog::NodeCatalog(Host& host, Disk& disk, uint64_t cluster)
@@ -72,6 +74,7 @@ Result<bool> NodeCatalog::take(const CatalogRecord& record, From from) {
   Result<bool> is_news = catalog_.merge(record);
   if (is_news != true) return is_news;
   bytes_ += record.body.size() - former_bytes;
+  if (is_of_a_hold(record.key)) hold_terms_.note(catalog_, record.key.author);
   for (Watcher* watcher : watchers_) watcher->on_record(record.key, from);
   flush_soon();
   return true;
@@ -89,6 +92,7 @@ void NodeCatalog::forget(RecordKey key) {
   if (const auto known = catalog_.records().find(key); known != catalog_.records().end())
     bytes_ -= known->second.body.size();
   catalog_.forget(key);
+  if (is_of_a_hold(key)) hold_terms_.note(catalog_, key.author);
 }
 
 uint64_t NodeCatalog::version_on_disk(RecordKey key) const {

@@ -6,6 +6,7 @@
 
 #include "base/core/lifetime.h"
 #include "base/wire/catalog.h"
+#include "node/catalog/hold_reminders.h"
 
 namespace framealign {
 
@@ -30,6 +31,7 @@ class NodeCatalog {
   bool has_read_its_file() const { return !unowned_; }
 
   const Catalog& catalog() const { return catalog_; }
+  const HoldTerms& hold_terms() const { return hold_terms_; }
   // These say whether it was news.
   Result<bool> take(const CatalogRecord& record, From from = From::author);
   Result<bool> take(const Watermark& watermark, From from);
@@ -54,6 +56,7 @@ class NodeCatalog {
   Disk& disk_;
   uint64_t cluster_;
   Catalog catalog_;
+  HoldTerms hold_terms_;
   size_t bytes_ = 0;                    // of the records' bodies
   std::optional<CatalogNews> unowned_;  // the contents of a file that is not known to be this cluster's
   std::vector<Watcher*> watchers_;

@@ -5,8 +5,8 @@
 
 namespace framealign {
 
-HoldDesk::HoldDesk(NodeCatalog& catalog, Retention& retention, Clock clock)
-    : catalog_(catalog), retention_(retention), clock_(std::move(clock)) {
+HoldDesk::HoldDesk(NodeCatalog& catalog, Retention& retention, const View& view, Clock clock)
+    : catalog_(catalog), retention_(retention), view_(view), clock_(std::move(clock)) {
   catalog.add_watcher(*this);
   for (const CatalogRecord* record : catalog.catalog().records_of(RecordKind::hold))
     HoldDesk::on_record(record->key, NodeCatalog::From::node);
@@ -14,12 +14,16 @@ HoldDesk::HoldDesk(NodeCatalog& catalog, Retention& retention, Clock clock)
 }
 
 void HoldDesk::on_record(RecordKey key, NodeCatalog::From /*from*/) {
+  must_date_runs_ |= key.kind == RecordKind::manifest;
   if (key.kind != RecordKind::hold && key.kind != RecordKind::hold_closure) return;
   Result<Hold> hold = hold_in(catalog_.catalog(), key.author);
   if (!hold || hold->version == 0) return;  // the last sound word stays in force
   has_changed_ = true;
   if (hold->is_open()) {
     ended_.erase(key.author);
+    const Hold& before = open_[key.author];
+    must_date_runs_ |=
+        std::tie(before.start, before.end, before.cameras) != std::tie(hold->start, hold->end, hold->cameras);
     open_[key.author] = std::move(*hold);
   } else {
     open_.erase(key.author);
@@ -27,7 +31,21 @@ void HoldDesk::on_record(RecordKey key, NodeCatalog::From /*from*/) {
   }
 }
 
+void HoldDesk::keep_misdated_runs() {
+  Retention::RunsByHold wanted;
+  if (!open_.empty()) eras_.follow(catalog_.catalog(), view_);
+  for (const auto& [id, hold] : open_) {
+    if (hold.start == Occasion{}) continue;
+    for (const RunStanding& run : catalog_.catalog().runs(std::bind_front(&Hold::covers, &hold))) {
+      if (eras_.has_misdated_frames_for(hold, run.listed.eras))
+        wanted[id][run.listed.camera].add({run.listed.run, 0, ManifestRun::kOpen});
+    }
+  }
+  retention_.also_keep(std::move(wanted));
+}
+
 void HoldDesk::flush() {
+  if (std::exchange(must_date_runs_, false)) keep_misdated_runs();
   if (!std::exchange(has_changed_, false)) return;
   const auto holds = open_ | std::views::values;
   retention_.follow({holds.begin(), holds.end()});
@@ -42,7 +60,7 @@ void HoldDesk::flush() {
 bool HoldDesk::may_take_over(HoldId id, const Identity& author) const {
   const auto found = open_.find(id);
   const auto may_record = [&](const std::string& camera) { return author.may(Action::watch, camera); };
-  return found == open_.end() || found->second.key_cameras == author.cameras ||
+  return found == open_.end() || found->second.is_reminder() || found->second.key_cameras == author.cameras ||
          std::ranges::all_of(found->second.key_cameras, may_record) ||
          (found->second.state == HoldState::expected && std::ranges::any_of(found->second.cameras, may_record)) ||
          std::ranges::all_of(found->second.cameras, may_record);

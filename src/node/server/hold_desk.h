@@ -7,6 +7,7 @@
 #include "base/wire/hold.h"
 #include "node/catalog/node_catalog.h"
 #include "node/store/ring/retention.h"
+#include "time/clock/era_map.h"
 
 namespace framealign {
 
@@ -17,7 +18,7 @@ class HoldDesk : private NodeCatalog::Watcher {
   static constexpr size_t kMostEnded = 1024;   // the others are forgotten, released ones first
   using Clock = std::function<ClusterTime()>;  // zero if the node has no cluster time
 
-  HoldDesk(NodeCatalog& catalog, Retention& retention, Clock clock);
+  HoldDesk(NodeCatalog& catalog, Retention& retention, const View& view, Clock clock);
   HoldDesk(const HoldDesk&) = delete;
   HoldDesk& operator=(const HoldDesk&) = delete;
   ~HoldDesk() override { catalog_.remove_watcher(*this); }
@@ -35,15 +36,19 @@ class HoldDesk : private NodeCatalog::Watcher {
   void on_record(RecordKey key, NodeCatalog::From from) override;
   void on_watermark(SourceId /*source*/, NodeCatalog::From /*from*/) override {}
   void flush() override;
+  void keep_misdated_runs();
   bool may_take_over(HoldId id, const Identity& author) const;
 
   NodeCatalog& catalog_;
   Retention& retention_;
+  const View& view_;
   Clock clock_;
+  EraMap eras_;
   std::map<HoldId, Hold> open_;
   std::map<HoldId, std::pair<bool, ClusterTime>> ended_;  // the lowest is forgotten first
   std::multiset<HoldId> authors_;
   bool has_changed_ = false;
+  bool must_date_runs_ = false;
 };
 
 }  // namespace framealign

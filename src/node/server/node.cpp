@@ -105,7 +105,8 @@ class ClusterNode final : public Node {
     const auto now = conductor_->now();
     NodeReport report;
     report.name = options_.name;
-    report.ready = repair_ && !catch_up_ && store_.is_checked() && now && !departure_ && !store_.ring_is_lost();
+    report.ready = repair_ && !catch_up_ && catalog_peers_.has_caught_up() && store_.is_checked() && now &&
+                   !departure_ && !store_.ring_is_lost();
     report.draining = departure_.has_value();
     report.now = now ? now->estimate : ClusterTime{};
     report.view = view_;
@@ -318,7 +319,8 @@ class ClusterNode final : public Node {
   CatalogPeers catalog_peers_{host_, catalog_, view_, Hello{.name = options_.name, .instance = instance_}};
   SilentSources silent_sources_{catalog_.catalog()};
   Store store_;
-  HoldDesk holds_{catalog_, store_.retention(), [this] { return cluster_now().value_or(ClockReading{}).estimate; }};
+  HoldDesk holds_{catalog_, store_.retention(), view_,
+                  [this] { return cluster_now().value_or(ClockReading{}).estimate; }};
   Mirrors mirrors_{host_, store_, view_, options_.name};
   Relays relays_{host_, view_, options_.name};
   std::optional<Scrub> scrub_;

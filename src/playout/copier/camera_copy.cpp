@@ -52,6 +52,7 @@ void CameraCopy::note_doubts(const Listing& listing) {
     for (auto each = listing.runs.lower_bound({name}); each != listing.runs.end() && each->first.camera == name;
          ++each) {
       const auto& [key, run] = *each;
+      note_later_end(log, key, listing);
       const auto source = listing.sources.find(run.source);
       if (source == listing.sources.end()) continue;
       if (!source->second.closed && source->second.through < log.period.until)
@@ -61,6 +62,15 @@ void CameraCopy::note_doubts(const Listing& listing) {
     }
     for (const auto& [run, index] : log.surely_later)
       log.period.doubted[run] = std::min(log.period.doubted_in(run), index);
+  }
+}
+
+void CameraCopy::note_later_end(Log& log, const RunKey& key, const Listing& listing) {
+  const auto eras = listing.eras_of_runs.find(key);
+  if (eras == listing.eras_of_runs.end()) return;
+  if (const auto end = listing.eras.later_end(eras->second, log.period.end, log.period.until_in(key.run))) {
+    log.period.later_ends[key.run] = *end;
+    log.surely_later.erase(key.run);
   }
 }
 
@@ -180,7 +190,7 @@ void CameraCopy::take(const Fetch& fetch, std::vector<Entry> entries) {
   --open_fetches_;
   for (Entry& entry : entries) {
     const EntryHeader& header = entry.header;
-    if (header.is_placed() && header.bundle_time > log.period.until) {
+    if (header.is_placed() && header.bundle_time > log.period.until_in(header.run)) {
       uint64_t& first = log.surely_later.try_emplace(header.run, header.index).first->second;
       first = std::min(first, header.index);
     }
@@ -204,7 +214,7 @@ Sink::Cut CameraCopy::cut(ClusterTime heard_through) {
   }
   for (const Piece& piece : pieces_) {
     if (piece.is_here() || piece.standing == Standing::held) continue;
-    const Lack lack{*piece.log, piece.entries, piece.standing.value_or(Standing::held), piece.time};
+    const Lack lack{*piece.log, piece.entries, piece.standing.value_or(Standing::held), piece.time, piece.era};
     // What a working camera has yet to capture is no lack.
     if (lack.has_known_end() || !ReelPlan::is_coming(piece)) cut.lacks.push_back(lack);
   }

@@ -71,6 +71,7 @@ class CameraCopy {
 
   void survey(const Listing& listing);
   void note_doubts(const Listing& listing);
+  static void note_later_end(Log& log, const RunKey& key, const Listing& listing);
   void time_holes(Log& log, std::vector<Piece>& pieces) const;
   ReelPlan plan() const { return {camera_, record_.reels, pieces_, context_.passes_holes}; }
   std::optional<Position> start_of(const Piece& piece, const ReelPlan& plan) const;

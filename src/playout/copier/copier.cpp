@@ -59,46 +59,62 @@ void Copier::set_terms(std::vector<Term> terms) {
   ask_query();
 }
 
-void Copier::end_at(ClusterTime end) {
-  asked_end_ = end;
+void Copier::end_at(ClusterTime end, uint32_t era) {
+  asked_end_ = {era, end};
   is_pausing_ = false;
   move_end_to(past_the_jumps(reader_.view(), end));
 }
 
 void Copier::move_end_to(ClusterTime end) {
-  scope_.end_at(end_ = end);
+  scope_.end_at(end_ = end, end_occasion());
   for (auto& [name, camera] : cameras_) camera.period = scope_.period_of(name);
   outlook_ = Outlook::copying;
-  if (query_has_an_end_) ask_query();
+  if (query_end_ != ClusterTime::max()) ask_query();
 }
 
-void Copier::pause_at(ClusterTime end) {
-  end_at(end);
+void Copier::pause_at(ClusterTime end, uint32_t era) {
+  end_at(end, era);
   is_pausing_ = true;
 }
 
 void Copier::ask_query() {
   LedgerQuery query = scope_.query();
   query.starts = starts_;
-  query_has_an_end_ = query.to != ClusterTime::max();
-  if (query_has_an_end_) query.to += kLookPastTheEnd;
+  query_end_ = latest_end_of_runs();
+  if (query_end_ != ClusterTime::max()) query.to = query_end_ + kLookPastTheEnd;
   outlook_ = Outlook::copying;
   reader_.list(std::move(query));
 }
 
-// A log that a later term takes in is asked for again, from that term's start.
+ClusterTime Copier::latest_end_of_runs() const {
+  ClusterTime end = scope_.end();
+  for (const std::vector<RunEra>& eras : reader_.listing().eras_of_runs | std::views::values)
+    end = reader_.listing().eras.later_end(eras, end_occasion(), end).value_or(end);
+  return end;
+}
+
+// A log whose period is not the query's is asked for again.
 bool Copier::is_listed() {
   if (!reader_.listing().ready) return false;
-  const size_t known = starts_.size();
   const ClusterTime start = scope_.start();
+  bool is_outdated = query_end_ != ClusterTime::max() && latest_end_of_runs() > query_end_;
+  const auto start_at = [&](const std::string& log, ClusterTime since) {
+    is_outdated |= since != start && std::exchange(starts_[log], since) != since;
+  };
+  if (scope_.reach_back(reader_.listing())) {
+    for (auto& [name, camera] : cameras_) camera.period = scope_.period_of(name);
+  }
+  for (const RunKey& key : reader_.listing().eras_of_runs | std::views::keys) {
+    if (const std::optional<ClusterTime> earlier = scope_.earlier_start_of(key.camera)) start_at(key.camera, *earlier);
+  }
   for (const RunKey& key : reader_.listing().runs | std::views::keys) {
     const std::optional<std::string>& camera = scope_.camera_of(key.camera);
     if (!camera) continue;
     take_up(*camera);
-    if (const ClusterTime since = cameras_.at(*camera).period.since; since > start) starts_.emplace(key.camera, since);
+    start_at(key.camera, cameras_.at(*camera).period.since);
   }
-  if (starts_.size() > known) ask_query();
-  return starts_.size() == known;
+  if (is_outdated) ask_query();
+  return !is_outdated;
 }
 
 void Copier::take_up(const std::string& camera) {
@@ -108,8 +124,9 @@ void Copier::take_up(const std::string& camera) {
 
 void Copier::tick() {
   if (keeper_ != nullptr) keeper_->maintain(reader_.view());
-  if (const ClusterTime end = past_the_jumps(reader_.view(), asked_end_); end > end_) move_end_to(end);
+  if (const ClusterTime end = past_the_jumps(reader_.view(), asked_end_.time); end > end_) move_end_to(end);
   if (!reader_.listing().ready || reader_.listing().heard_through != ClusterTime{}) last_saw_ = context_.host.now();
+  if (const std::optional<ClockReading> now = reader_.now()) scope_.restate_starts(reader_.listing().eras, now->era);
   if (!is_listed()) return;
   look();
   for (auto& camera : cameras_) enqueue(camera);
@@ -296,6 +313,8 @@ bool Copier::has_only_failures() const { return !cameras_.empty() && failures().
 Hold Copier::hold() {
   const LedgerQuery query = scope_.query();
   Hold hold{.cameras = query.cameras, .from = query.from, .to = is_pausing_ ? Hold::kOpenEnded : query.to};
+  hold.start = scope_.first_term().start;
+  if (hold.to == end_) hold.end = end_occasion();
   std::ranges::copy(query.companions, std::back_inserter(hold.cameras));
   for (const Camera& camera : cameras_ | std::views::values)
     std::ranges::copy(camera.progress, std::back_inserter(hold.progress));
@@ -308,7 +327,12 @@ Hold Copier::hold() {
   std::ranges::stable_sort(hold.progress, {}, &HeldCamera::name);
   hold.progress.erase(std::ranges::unique(hold.progress, {}, &HeldCamera::name).begin(), hold.progress.end());
   // `finish` goes by manifests, so it would await these for ever.
-  for (const RunKey& key : reader_.listing().passed_over) settle_whole_run(hold.progress, key);
+  const Listing& listing = reader_.listing();
+  for (const RunKey& key : listing.passed_over) settle_whole_run(hold.progress, key);
+  for (const auto& [key, eras] : listing.eras_of_runs) {
+    if (!listing.runs.contains(key) && listing.eras.has_misdated_frames_for(hold, eras))
+      settle_whole_run(hold.progress, key);
+  }
   return hold;
 }
 

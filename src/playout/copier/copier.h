@@ -38,8 +38,9 @@ class Copier {
 
   void take_up(const std::string& camera);  // of an earlier run, listed or not
   void set_terms(std::vector<Term> terms);
-  void end_at(ClusterTime end);    // of every term; the greatest time takes that back
-  void pause_at(ClusterTime end);  // the same, but its hold still wants what comes later
+  const std::vector<Term>& terms() const { return scope_.terms(); }  // to be kept, since it restates their starts
+  void end_at(ClusterTime end, uint32_t era = 0);                    // of every term; the greatest time takes that back
+  void pause_at(ClusterTime end, uint32_t era = 0);  // the same, but its hold still wants what comes later
   void set_patience(Duration patience) { context_.patience = patience; }
 
   // Makes all that it can durable, and tells the nodes. Call it about once a second, and when it is full.
@@ -66,6 +67,8 @@ class Copier {
 
   void move_end_to(ClusterTime end);
   void ask_query();
+  ClusterTime latest_end_of_runs() const;
+  Occasion end_occasion() const { return asked_end_.era == 0 ? Occasion{} : asked_end_; }
   bool is_listed();
 
   void tick();
@@ -83,10 +86,10 @@ class Copier {
   HoldKeeper* keeper_;
   Scope scope_;
   CameraCopy::Context context_;
-  std::map<std::string, ClusterTime> starts_;  // of the logs that begin after the recording does
-  ClusterTime asked_end_ = ClusterTime::max();
+  std::map<std::string, ClusterTime> starts_;  // of the logs that do not begin when the recording does
+  Occasion asked_end_{.time = ClusterTime::max()};
   ClusterTime end_ = ClusterTime::max();  // that, or later if cluster time has jumped since
-  bool query_has_an_end_ = false;
+  ClusterTime query_end_ = ClusterTime::max();
   bool is_pausing_ = false;
   Cameras cameras_;
   std::multimap<std::string, ChunkHead> unclaimed_chunks_;  // by camera, until that is opened

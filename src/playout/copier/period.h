@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "base/wire/entry.h"
+#include "base/wire/manifest.h"
 
 namespace framealign {
 
@@ -10,12 +10,16 @@ namespace framealign {
 struct Period {
   ClusterTime since{};
   ClusterTime until = ClusterTime::max();
+  Occasion start;  // what those two stand for, if that is known
+  Occasion end;
   // A guessed time can be later than the true one. So each run's entries before this index are owed whatever they say.
   std::map<RunId, uint64_t> doubted;
+  std::map<RunId, ClusterTime> later_ends;  // of runs that are timed by an era which is ahead
 
+  ClusterTime until_in(RunId run) const { return later_ends.contains(run) ? later_ends.at(run) : until; }
   uint64_t doubted_in(RunId run) const { return doubted.contains(run) ? doubted.at(run) : 0; }
   bool is_over_at(Position position, ClusterTime time) const {
-    return time > until && position.index >= doubted_in(position.run);
+    return time > until_in(position.run) && position.index >= doubted_in(position.run);
   }
 };
 

@@ -23,6 +23,7 @@ std::string as_pattern(const std::string& name_or_pattern) {
 void Scope::set_terms(std::vector<Term> terms) {
   terms_ = std::move(terms);
   cameras_of_logs_.clear();
+  earlier_starts_.clear();
 }
 
 bool Scope::selects(const std::string& camera) const {
@@ -48,13 +49,43 @@ std::optional<std::string> Scope::find_camera_of(const std::string& log) const {
 Period Scope::period_of(const std::string& camera) const {
   Period period{ClusterTime::max(), {}};
   for (const Term& term : terms_) {
-    if (framealign::selects(term.cameras, camera))
-      period = {std::min(period.since, term.since), std::max(period.until, std::min(term.until, end_))};
+    if (!framealign::selects(term.cameras, camera)) continue;
+    if (term.since < period.since) std::tie(period.since, period.start) = std::tie(term.since, term.start);
+    period.until = std::max(period.until, std::min(term.until, end_));
   }
+  if (period.until == end_) period.end = end_occasion_;
+  if (const auto earlier = earlier_starts_.find(camera); earlier != earlier_starts_.end())
+    period.since = std::min(period.since, earlier->second);
   return period;
 }
 
-ClusterTime Scope::start() const { return std::ranges::min_element(terms_, {}, &Term::since)->since; }
+bool Scope::reach_back(const Listing& listing) {
+  const uint32_t first_era = first_term().start.era;
+  const bool has_one_era = std::ranges::all_of(terms_, [&](const Term& term) { return term.start.era == first_era; });
+  const auto is_usual = [&](const RunEra& era) { return has_one_era && era.era == first_era && era.doubt == 0ns; };
+  std::map<std::string, Period> periods;
+  bool has_moved = false;
+  for (const auto& [key, eras] : listing.eras_of_runs) {
+    if (std::ranges::all_of(eras, is_usual)) continue;
+    const std::optional<std::string>& camera = camera_of(key.camera);
+    if (!camera) continue;
+    if (!periods.contains(*camera)) periods[*camera] = period_of(*camera);
+    Period& period = periods[*camera];
+    if (const std::optional<ClusterTime> start = listing.eras.earlier_start(eras, period.start, period.since)) {
+      earlier_starts_[*camera] = period.since = *start;
+      has_moved = true;
+    }
+  }
+  return has_moved;
+}
+
+std::optional<ClusterTime> Scope::earlier_start_of(const std::string& log) {
+  if (earlier_starts_.empty()) return std::nullopt;
+  const auto earlier = earlier_starts_.find(camera_of(log).value_or(""));
+  return earlier == earlier_starts_.end() ? std::nullopt : std::optional(earlier->second);
+}
+
+const Term& Scope::first_term() const { return *std::ranges::min_element(terms_, {}, &Term::since); }
 
 ClusterTime Scope::end() const { return std::min(end_, std::ranges::max_element(terms_, {}, &Term::until)->until); }
 

@@ -14,7 +14,8 @@ struct Term {
   std::string cameras;
   ClusterTime since{};
   ClusterTime until = ClusterTime::max();
-  FRAMEALIGN_FIELDS(cameras, since, until)
+  Occasion start;  // what `since` stands for, if that is known
+  FRAMEALIGN_FIELDS(cameras, since, until, start)
   bool operator==(const Term&) const = default;
 };
 
@@ -31,11 +32,18 @@ class Scope {
 
   void set_terms(std::vector<Term> terms);
   const std::vector<Term>& terms() const { return terms_; }
-  void end_at(ClusterTime end) { end_ = end; }
+  void end_at(ClusterTime end, Occasion occasion) { std::tie(end_, end_occasion_) = std::tie(end, occasion); }
+  // Moves back the start of each camera that has frames of its period under earlier times. True if it moved any.
+  bool reach_back(const Listing& listing);
+  void restate_starts(const EraMap& eras, uint32_t present) {
+    for (Term& term : terms_) term.start = eras.for_others(term.start, present);
+  }
 
   const std::optional<std::string>& camera_of(const std::string& log);  // empty if the recording does not take it
   Period period_of(const std::string& camera) const;
-  ClusterTime start() const;
+  std::optional<ClusterTime> earlier_start_of(const std::string& log);  // if reach_back() has moved its camera's
+  const Term& first_term() const;
+  ClusterTime start() const { return first_term().since; }
   ClusterTime end() const;
   LedgerQuery query() const;
 
@@ -46,6 +54,8 @@ class Scope {
   std::vector<Term> terms_;
   SoundNames sound_;
   ClusterTime end_ = ClusterTime::max();
+  Occasion end_occasion_;
+  std::map<std::string, ClusterTime> earlier_starts_;  // by camera
   std::map<std::string, std::optional<std::string>> cameras_of_logs_;
 };
 

@@ -15,7 +15,8 @@ struct Lack {
   Range entries;  // it may reach to Stretch::kToEndOfRun
   Standing standing = Standing::pending;
   ClusterTime time{};  // of the first, at the earliest
-  FRAMEALIGN_FIELDS(log, entries, standing, time)
+  uint32_t era = 0;    // of that time
+  FRAMEALIGN_FIELDS(log, entries, standing, time, era)
   bool operator==(const Lack&) const = default;
 
   bool has_known_end() const { return entries.end != Stretch::kToEndOfRun; }

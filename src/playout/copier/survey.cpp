@@ -122,19 +122,33 @@ class Surveyor {
     piece.is_heard = source != listing_.sources.end() && source->second.heard;
   }
 
+  uint32_t era_of(const Piece& piece) const {
+    const auto listed = listing_.eras_of_runs.find({log_, piece.entries.run});
+    if (listed == listing_.eras_of_runs.end()) {
+      const auto known = std::ranges::find(record_.lacks, piece.entries, &Lack::entries);
+      return known == record_.lacks.end() ? 0 : known->era;
+    }
+    uint32_t era = 0;
+    for (const RunEra& each : listed->second) {
+      if (era == 0 || each.first.instant <= piece.time) era = each.era;
+    }
+    return era;
+  }
+
   void walk(RunId run, const ListedRun* listed, std::span<const Stretch> stretches) {
     const bool is_awake = awake_.contains(run);
     ClusterTime reached = is_awake ? ClusterTime{} : period_.since;
     Position at{run, 0};
     while (std::optional<Piece> piece = next_piece(at, stretches)) {
       if (!piece->is_here()) piece->time = std::max(piece->time, reached);
-      if (piece->time > period_.until && piece->standing == Standing::held)
+      if (piece->time > period_.until_in(run) && piece->standing == Standing::held)
         piece->entries.end = std::clamp(period_.doubted_in(run), piece->entries.first, piece->entries.end);
       if (period_.is_over_at(piece->entries.start(), piece->time))
         return survey_.later.add({run, piece->entries.first, kNoEnd});
       at = piece->entries.limit();
       reached = piece->is_here() ? stock_.time_of({run, at.index - 1}) : piece->time;
       if (listed != nullptr) describe(*piece, *listed);
+      if (!piece->is_here()) piece->era = era_of(*piece);
       if (!piece->is_here() && stretches.front().latest < period_.since && (!is_awake || piece->is_gone())) {
         survey_.outside.add(piece->entries);
       } else {

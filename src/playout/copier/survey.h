@@ -18,6 +18,7 @@ struct Piece {
   bool opens_run = false;            // the run's earlier entries are no part of the recording
   Position follows;                  // as listed, if it starts its run
   uint32_t usual_entry_bytes = 0;
+  uint32_t era = 0;  // of its time, unless it is here
   uint64_t source = 0;
   bool is_heard = false;    // its source
   bool is_stalled = false;  // nothing about it has changed for as long as the copier's patience

@@ -82,6 +82,7 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
     const std::string latest_problem = problem();
     has_news_ |= std::exchange(problem_, latest_problem) != latest_problem;
     const std::optional<ClockReading> reading = now();
+    if (reading) lister_.note_time(*reading);
     has_news_ |= std::exchange(has_time_, reading.has_value()) != reading.has_value();
     is_stale_ = true;
     review();

@@ -41,7 +41,7 @@ void Lister::list(LedgerQuery query) {
   to_review_.clear();
   catalog_revision_.reset();
   first_answer_at_.reset();
-  listing_ = {};
+  listing_ = {.eras = std::move(listing_.eras)};
   round_ = {round_.number + 1, host_.now(), round_.cluster_time};
   for (const auto& [name, store] : stores_) {
     if (store->up()) ask_afresh(*store);
@@ -253,6 +253,7 @@ bool Lister::review(const View& view) {
   Listing summary;
   Circumstances circumstances = survey_members(view, now, summary);
   follow_catalog();
+  listing_.eras.follow(catalog_, view, jumps_.jumps());
   survey_sources(now, summary);
   circumstances.manifests_through = std::max(summary.heard_through, round_.cluster_time - kDefaultHistory);
   if (std::exchange(review_all_, false) || summary.silent_members != listing_.silent_members) {
@@ -287,7 +288,10 @@ bool Lister::review_run(const RunKey& key, const Circumstances& now) {
   RunEvidence& evidence = runs_[key];
   std::optional<ListedRun> run = evidence.review(key, word, now);
   listing_.passed_over.erase(key);
-  if (!run && word && word->standing.listed.may_overlap(now.query.from, now.query.to)) listing_.passed_over.insert(key);
+  if (!run && word &&
+      word->standing.listed.may_overlap(std::min(now.query.from, now.query.start_of(key.camera)), now.query.to))
+    listing_.passed_over.insert(key);
+  if (word) listing_.eras_of_runs[key] = evidence.ended_where_held(word->standing.listed.eras);
   if (!run) return listing_.runs.erase(key) > 0;
   if (evidence.needs_earlier_run()) take_in_earlier_run(key, *run);
   ListedRun& listed = listing_.runs[key];

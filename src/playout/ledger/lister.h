@@ -8,6 +8,7 @@
 #include "base/core/camera_choice.h"
 #include "playout/ledger/ledger_link.h"
 #include "playout/ledger/run_evidence.h"
+#include "time/clock/jump_log.h"
 
 namespace framealign {
 
@@ -18,6 +19,7 @@ class Lister {
 
   void list(LedgerQuery query);
   void poll(std::optional<ClusterTime> cluster_now);  // each store that has answered the last time
+  void note_time(const ClockReading& reading) { jumps_.note(reading, host_.now()); }
   void on_up(LedgerLink& store);
   void on_down(const LedgerLink& store);
   void on_members_changed() { review_all_ = true; }
@@ -66,6 +68,7 @@ class Lister {
   std::optional<MachineTime> first_answer_at_;
   ClusterTime asked_at_{};  // the answers take in all that was saved by then
   Catalog catalog_;
+  JumpLog jumps_;
   std::optional<uint64_t> catalog_revision_;
   std::map<SourceId, std::vector<std::string>> cameras_of_;
   std::map<RunKey, RunEvidence> runs_;

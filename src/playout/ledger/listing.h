@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/wire/range_set.h"
+#include "time/clock/era_map.h"
 
 namespace framealign {
 
@@ -112,6 +113,11 @@ struct Listing {
   ClusterTime through{};
   ClusterTime heard_through{};    // the same, were the silent sources closed
   ClusterTime unknown_through{};  // and were all the listed ones
+
+  // To find runs whose times put them outside the query, though they were captured within it.
+  std::map<RunKey, std::vector<RunEra>>
+      eras_of_runs;  // each of its cameras' that a manifest lists, as far as it is held
+  EraMap eras;
 
   // To tell a user what does exist, whatever the query.
   std::vector<std::string> known_cameras;  // that this key may watch

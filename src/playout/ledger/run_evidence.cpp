@@ -64,6 +64,13 @@ void RunEvidence::forget_refusals() {
   for (Copy& copy : copies_) copy.refused.clear();
 }
 
+std::vector<RunEra> RunEvidence::ended_where_held(std::vector<RunEra> eras) const {
+  for (RunEra& era : eras) {
+    if (era.latest == ClusterTime{}) era.latest = std::max(era.first.instant, last_time_) + kLongestBundle;
+  }
+  return eras;
+}
+
 // Its times are from before a jump that nobody measured, and the query's from after it.
 bool RunEvidence::may_be_misdated(const Circumstances& now) const {
   return std::ranges::any_of(

@@ -45,6 +45,7 @@ class RunEvidence {
   void note_query_began() { reach_at_start_ = reach_; }
   bool note_leads_in() { return !std::exchange(leads_in_, true); }  // to a run that the query takes in
   const std::vector<Copy>& copies() const { return copies_; }
+  std::vector<RunEra> ended_where_held(std::vector<RunEra> eras) const;
 
   // Empty if the query does not take the run in.
   std::optional<ListedRun> review(const RunKey& key, const std::optional<SourceWord>& word, const Circumstances& now);

@@ -19,22 +19,28 @@ Position start_of_interest(const StoredCamera& log, ClusterTime from) {
 
 }  // namespace
 
-RangeSet Retention::Honoured::lacked_in(const StoredCamera& log) {
+RangeSet Retention::lacked_in(Honoured& honoured, const StoredCamera& log) const {
+  const Hold& hold = honoured.hold;
   if (log.saved.empty()) return {};
   const auto camera = [&] { return std::string(camera_of_log(log.name)); };
-  const auto [is_covered, is_new] = covered.try_emplace(log.name);
+  const auto [is_covered, is_new] = honoured.covered.try_emplace(log.name);
   if (is_new) is_covered->second = hold.covers(camera());
   if (!is_covered->second) return {};
 
   RangeSet lacked = log.saved;
   if (const HeldCamera* progress = hold.progress_of(camera())) lacked.remove(progress->settled());
   if (lacked.empty()) return lacked;
+  RangeSet at_any_time;
+  if (const auto runs = wanted_at_any_time_.find(hold.id);
+      runs != wanted_at_any_time_.end() && runs->second.contains(camera()))
+    at_any_time = lacked.shared_with(runs->second.at(camera()));
   if (hold.to != Hold::kOpenEnded) {
     RangeSet later = lacked;
     later.remove_before(log.first_reaching(hold.to + 1ns).position);
     lacked.remove(later);
   }
   lacked.remove_before(start_of_interest(log, hold.from));
+  lacked.add(at_any_time);
   return lacked;
 }
 
@@ -85,7 +91,7 @@ std::optional<ClusterTime> Retention::review(Honoured& honoured) {
   ClusterTime lowest = ClusterTime::max();
   ClusterTime first_saved_at = ring_.newest();
   for (StoredCamera& log : cameras_) {
-    const RangeSet lacked = honoured.lacked_in(log);
+    const RangeSet lacked = lacked_in(honoured, log);
     for (const Range& range : lacked.ranges()) {
       const std::optional<Held> first = log.about_saved(range.start());
       if (!first) continue;
@@ -111,7 +117,7 @@ std::optional<ClusterTime> Retention::review(Honoured& honoured) {
 bool Retention::lacks_any_of(const Ring::Segment& segment) {
   for (Honoured& honoured : honoured_) {
     for (const auto& [camera_id, entries] : segment.stretches) {
-      const std::optional<Range> lacked = honoured.lacked_in(cameras_[camera_id]).first_from(entries.start());
+      const std::optional<Range> lacked = lacked_in(honoured, cameras_[camera_id]).first_from(entries.start());
       if (lacked && lacked->start() < entries.limit()) return true;
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -13,10 +14,13 @@ namespace framealign {
 // Works out which of a store's entries the open holds still lack, so that the ring keeps them.
 class Retention {
  public:
+  using RunsByHold = std::map<HoldId, std::map<std::string, RangeSet>>;  // and by camera
+
   Retention(Ring& ring, Chapters& chapters, std::deque<StoredCamera>& cameras)
       : ring_(ring), chapters_(chapters), cameras_(cameras) {}
 
-  void follow(std::vector<Hold> holds);  // all of them, after each change
+  void follow(std::vector<Hold> holds);                                       // all of them, after each change
+  void also_keep(RunsByHold runs) { wanted_at_any_time_ = std::move(runs); }  // whatever their times are
   void maintain(MachineTime now);
   bool lacks_any_of(const Ring::Segment& segment);
   std::vector<HoldStanding> standings() const;
@@ -27,10 +31,9 @@ class Retention {
     Hold hold;
     HoldStanding standing;
     std::unordered_map<std::string, bool> covered;  // by log, since matching patterns is slow
-
-    RangeSet lacked_in(const StoredCamera& log);
   };
 
+  RangeSet lacked_in(Honoured& honoured, const StoredCamera& log) const;
   void review();
   std::optional<ClusterTime> review(Honoured& honoured);
   void measure_writing(MachineTime now);
@@ -39,6 +42,7 @@ class Retention {
   Chapters& chapters_;
   std::deque<StoredCamera>& cameras_;
   std::vector<Honoured> honoured_;
+  RunsByHold wanted_at_any_time_;
   MachineTime next_review_{};
   std::deque<std::pair<MachineTime, uint64_t>> written_;  // the ring's count, at recent reviews
   double bytes_per_second_ = 0;

@@ -1,0 +1,56 @@
+#include "node/catalog/hold_reminders.h"
+
+#include <ranges>
+
+namespace framealign {
+namespace {
+
+Hold terms_of(Hold hold, uint64_t version) {
+  if (!hold.is_open()) return {.id = hold.id, .version = version, .state = hold.state};
+  return {.id = hold.id,
+          .version = version,
+          .name = std::move(hold.name),
+          .cameras = std::move(hold.cameras),
+          .from = hold.from,
+          .to = hold.to,
+          .start = hold.start,
+          .end = hold.end};
+}
+
+}  // namespace
+
+void HoldTerms::note(const Catalog& catalog, HoldId id) {
+  Result<Hold> hold = hold_in(catalog, id);
+  if (!hold || hold->ends_with_author) return;
+  if (hold->version == 0) {
+    terms_.erase(id);
+    return;
+  }
+  Hold& known = terms_[id];
+  const uint64_t version = hold->version;
+  Hold terms = terms_of(std::move(*hold), known.version);
+  if (terms == known) return;
+  known = std::move(terms);
+  known.version = version;
+  ++edition_;
+}
+
+HoldReminders HoldTerms::reminders_for(const Identity& agent) const {
+  HoldReminders reminders;
+  for (const Hold& terms : terms_ | std::views::values | std::views::take(HoldReminders::kMost)) {
+    Hold& hold = reminders.holds.emplace_back(terms);
+    // Its key must not learn of other cameras, and a hold on too many only makes a node keep more.
+    if (hold.is_open() && !agent.may(Action::publish, "*")) hold.cameras = {"*"};
+  }
+  return reminders;
+}
+
+Result<CatalogRecord> record_of_reminder(Hold hold, const Identity& agent) {
+  hold.state = HoldState::recording;
+  hold = terms_of(std::move(hold), 1);
+  hold.key_name = agent.key_name;
+  invariant(hold.is_reminder());
+  return hold.check().map([&] { return record_of(hold); });
+}
+
+}  // namespace framealign

@@ -1,0 +1,128 @@
+#include "time/clock/era_map.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "time/clock/cluster_clock.h"
+#include "time/clock/time_of_day.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kSameTime = 20ms;        // two clocks measure one jump this well, or an era that does not jump
+constexpr Duration kSameTimeOfDay = 250ms;  // a conductor slews by less
+
+}  // namespace
+
+Occasion occasion_before(const View& view, const ClockReading& now, Duration span) {
+  const WallTime day = time_of_day(view, now.estimate, now.era).value_or(WallTime{});
+  return {now.era, std::max(now.estimate - span, ClusterTime{}), std::max(day - span, WallTime{})};
+}
+
+Occasion occasion_at(const View& view, ClusterTime time) {
+  const std::vector<DayLine>& lines = view.day_lines;
+  const auto next = std::ranges::upper_bound(lines, time, {}, &DayLine::start);
+  const uint32_t era = next == lines.end() ? view.era : (next == lines.begin() ? next : std::prev(next))->era;
+  return {era, time, std::max(time_of_day(view, time).value_or(WallTime{}), WallTime{})};
+}
+
+void EraMap::follow(const Catalog& catalog, const View& view, const std::vector<Jump>& own_jumps) {
+  const bool has_news =
+      std::exchange(catalog_revision_, catalog.revision()) != catalog.revision() || own_jumps_ != own_jumps;
+  own_jumps_ = own_jumps;
+  if (has_news) place_eras(catalog);
+  const std::pair version(view.epoch, view.version);
+  if (std::exchange(view_version_, version) != version || has_news) find_forgotten(view);
+}
+
+void EraMap::join(const Jump& jump) {
+  const Place from = places_.try_emplace(jump.from_era, Place{jump.from_era}).first->second;
+  const Place to = places_.try_emplace(jump.to_era, Place{jump.to_era}).first->second;
+  if (from.root == to.root) return;
+  const Duration shift = from.lead + jump.length - to.lead;
+  for (Place& place : places_ | std::views::values) {
+    if (place.root == to.root) place = {from.root, std::clamp(place.lead + shift, -Jump::kLongest, Jump::kLongest)};
+  }
+}
+
+// A cluster that has forgotten everything uses an era's number again, so the latest jumps count first.
+void EraMap::place_eras(const Catalog& catalog) {
+  places_.clear();
+  anchors_.clear();
+  eras_of_sources_.clear();
+  for (const Jump& jump : own_jumps_ | std::views::reverse) join(jump);
+  for (const KnownSource& source : catalog.sources() | std::views::values) {
+    for (const Jump& jump : source.manifest.jumps | std::views::reverse) {
+      join(jump);
+      eras_of_sources_.insert({jump.from_era, jump.to_era});
+    }
+    for (const ManifestRun& run : source.manifest.runs) {
+      for (const RunEra& era : run.eras) {
+        if (era.first.wall == WallTime{}) continue;
+        DayAnchor& anchor = anchors_.try_emplace(era.era, era.first).first->second;
+        if (era.first.instant < anchor.instant) anchor = era.first;
+      }
+    }
+  }
+}
+
+void EraMap::find_forgotten(const View& view) {
+  forgotten_.clear();
+  for (const auto& [era, anchor] : anchors_) {
+    const std::optional<WallTime> by_view = time_of_day(view, anchor.instant, era);
+    if (era != 0 && by_view && std::chrono::abs(*by_view - anchor.wall) > kSameTimeOfDay &&
+        std::ranges::count(view.day_lines, era, &DayLine::era) == 0)
+      forgotten_.emplace(era, anchor);
+  }
+}
+
+std::optional<ClusterTime> EraMap::in_era(const Occasion& occasion, uint32_t era) const {
+  if (era == occasion.era) return era == 0 ? std::nullopt : std::optional(occasion.time);
+  const auto from = places_.find(occasion.era);
+  const auto to = places_.find(era);
+  if (from != places_.end() && to != places_.end() && from->second.root == to->second.root)
+    return occasion.time + (to->second.lead - from->second.lead);
+  const auto anchor = forgotten_.find(era);
+  if (anchor == forgotten_.end() || occasion.day == WallTime{}) return std::nullopt;
+  return anchor->second.time_at(occasion.day);
+}
+
+Occasion EraMap::for_others(const Occasion& occasion, uint32_t present) const {
+  const std::optional<ClusterTime> time = in_era(occasion, present);
+  if (eras_of_sources_.contains(occasion.era) || !time || !plausible_time(*time)) return occasion;
+  return {present, *time, occasion.day};
+}
+
+std::optional<ClusterTime> EraMap::earlier_start(std::span<const RunEra> eras, const Occasion& start,
+                                                 ClusterTime usual) const {
+  if (start == Occasion{}) return std::nullopt;
+  ClusterTime earliest = usual;
+  for (const RunEra& era : eras) {
+    const ClusterTime own = in_era(start, era.era).value_or(start.time);
+    if (era.latest == ClusterTime{} || own <= era.latest) earliest = std::min(earliest, own - era.doubt);
+  }
+  earliest = std::max(earliest, ClusterTime(1ns));
+  return earliest < usual - kSameTime ? std::optional(earliest) : std::nullopt;
+}
+
+std::optional<ClusterTime> EraMap::later_end(std::span<const RunEra> eras, const Occasion& end,
+                                             ClusterTime usual) const {
+  ClusterTime latest = usual;
+  for (const RunEra& era : eras) {
+    const ClusterTime own = in_era(end, era.era).value_or(usual);
+    if (era.first.instant <= own) latest = std::max(latest, own);
+  }
+  return latest - kSameTime > usual ? std::optional(latest) : std::nullopt;
+}
+
+std::optional<DayAnchor> Calendar::anchor_if_forgotten(uint32_t era) const {
+  if (eras_ == nullptr || !eras_->forgotten().contains(era)) return std::nullopt;
+  return eras_->forgotten().at(era);
+}
+
+WallTime Calendar::time_of_day(ClusterTime time, uint32_t era) const {
+  if (const std::optional<DayAnchor> anchor = anchor_if_forgotten(era)) return anchor->wall + (time - anchor->instant);
+  return framealign::time_of_day(*view_, time, era).value_or(WallTime{});
+}
+
+}  // namespace framealign
