@@ -9,3 +9,4 @@ Our first test pressed more keys in between, which sought other pictures and so 
 
 Two more came from taking the stream of records for the whole truth. An encoder that dies in mid-bundle has already sent a later reference, so its absence was dated before its last frame. The page never flushed that decoder, and the wall waited for it.
 And cluster time jumps by 10 s when all nodes restart, which a replay played as "No signal". The page is now told of each jump. It cannot simply leap at the jump's start, since cameras go on in the old era until they hear of the new one.
+Three kills of ffmpeg in a browser did not show that wait on the build before, so its fix rests on reading, and on a test of the records.

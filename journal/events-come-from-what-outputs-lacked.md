@@ -24,3 +24,12 @@ Its ends are times of day, since cluster time jumps when all nodes restart, and 
 
 ## Limits
 A page that starts in the middle of a long event knows only the last 10 s of short freezes. It shows the larger of its own count and the other pages', and asks them again when the event is over.
+
+## On real processes
+One run each, with ffmpeg cameras at 60 fps, a `watch` and a `record`.
+
+| Fault | Before | After |
+| --- | --- | --- |
+| `ingest` paused for 3 s | Two events | One, with 133 frames and 2.2 s |
+| ffmpeg paused for 4 s | Three events, and the recorder is listed though it kept every picture | One, with 279 frames and 4.65 s |
+| An encoder killed, and back in 0.3 s | None | One, with the recording's 17 pictures |

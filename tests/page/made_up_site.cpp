@@ -26,6 +26,7 @@ void add_troubles(MadeUpShow& show) {
   }
   show.agents[2].cameras[0].name = "<img src=x onerror=alert(1)>";
   show.agents[2].cameras[0].worst_age = show.agents[2].cameras[0].usual_age = 1330ms;
+  show.agents[5].cameras[1].name += {'\xe2', '\x80', '\xae'};  // U+202E turns round the text after it
   show.agents[5].cameras[1].condition = CameraCondition::unanchored;
   show.agents[5].cameras[1].reason = "its timestamps are not the time of day";
   show.agents[7].clock = {.problem = "its round trip is 12 ms; declare the path's asymmetry"};

@@ -84,6 +84,14 @@ class PageTest(BrowserTest):
         self.browser.find_element(By.ID, "search").send_keys("stage-38")
         self.assertIn("pc-9 has been silent", self.text("#events"))
 
+    def test_an_event_unfolds_its_outputs_and_no_name_turns_a_line_round(self) -> None:
+        self.open(240)
+        self.assertIn("stage-21 is unanchored", self.text("#problems"))
+        self.browser.find_element(By.ID, "search").send_keys("stage-3 buffers")
+        self.assertEqual(self.text("#events").count("operator-"), 4)
+        self.click("#events button")
+        self.assertEqual(self.text("#events").count("operator-"), 24)
+
     def test_an_answer_that_stands_still_is_stale(self) -> None:
         self.open(240)
         print(file=self.site.stdin, flush=True)
@@ -125,6 +133,13 @@ class PageTest(BrowserTest):
             for selector in ("#chosen", f"{tile} bdi", tile))
         self.assertTrue(0 <= panel["top"] < panel["bottom"] <= 800, panel)
         self.assertTrue(name["left"] < frame["left"] < name["right"] <= frame["right"], (name, frame))
+        self.assertEqual(self.browser.execute_script("""return [...document.querySelectorAll('#outputs tr > :last-child')]
+            .filter((cell) => cell.scrollWidth > cell.clientWidth || cell.getBoundingClientRect().right > 390)"""), [])
+
+        self.browser.execute_script("scrollTo(0, 2000)")
+        self.site.terminate()
+        self.wait_until(lambda: self.text("#verdict") == "No answer")
+        self.assertEqual(self.browser.execute_script("return stale.getBoundingClientRect().top"), 0)
 
     def test_2400_cameras_fit_one_screen_and_can_be_narrowed(self) -> None:
         self.open(2400)
@@ -186,6 +201,13 @@ class RealNodeTest(BrowserTest):
         self.browser = self.enterContext(open_browser())
         self.browser.get(cluster.page("node1").replace("http://", f"https://guest:{password}@"))
         self.wait_until(lambda: self.count("#nodes button") == 3)
+        cluster.agent.kill()
+        self.wait_until(lambda: self.count("#problems button") == 1)
+        self.click("#problems button")
+        self.wait_until(lambda: "takes an admin" in self.text("#refusal"))
+        refused_at = self.text("#problems")
+        self.wait_until(lambda: self.text("#problems") != refused_at)
+        self.assertEqual(self.text("#verdict"), "1 problem")
         self.assertEqual(cluster.run("key", "revoke", "guest").returncode, 0)
         self.wait_until(lambda: self.text("#verdict") == "Signed out")
         self.assertEqual(self.text("main"), "")
