@@ -23,7 +23,8 @@ find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 
 add_custom_target(programs)  # what scripts/build builds, and what is installed
-foreach(area base platform time cluster agent node playout media apps)
+add_custom_target(plugins)  # the same, for OBS and GStreamer
+foreach(area base platform time cluster agent node playout media apps switcher)
   add_each_subdirectory(src/${area})
 endforeach()
 add_each_subdirectory(testbed)

@@ -15,6 +15,18 @@ function(framealign_part name)
   target_link_libraries(fa_${name} PUBLIC ${ARGN})
 endfunction()
 
+# Makes this folder the module framealign_NAME, in the build's folder NAME, for another program to load. It exports only
+# what exports.map lists, and brings no library that it does not use: OBS has a libsrt of its own.
+function(framealign_plugin name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
+  add_library(framealign_${name} MODULE ${sources})
+  set_target_properties(framealign_${name} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/${name})
+  target_link_libraries(framealign_${name} PRIVATE ${ARGN})
+  target_link_options(framealign_${name} PRIVATE
+    LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map LINKER:--no-undefined LINKER:--as-needed)
+  add_dependencies(plugins framealign_${name})
+endfunction()
+
 # Compiles the folder `page` into fa_NAME as the function NAME_page(), so that a program needs nothing beside itself.
 function(framealign_page name)
   file(GLOB files CONFIGURE_DEPENDS page/*.html page/*.css page/*.js)

@@ -1,0 +1,1 @@
+framealign_part(lockstep fa_media_common)
