@@ -1,0 +1,23 @@
+#pragma once
+
+#include "switcher/gstreamer/elements.h"
+#include "switcher/lockstep/lane.h"
+#include "switcher/receiver/sound_decoder.h"
+
+namespace framealign::switcher::gstreamer {
+
+inline constexpr const char* kPictureCaps =
+    "video/x-raw, format={I420, Y42B, Y444, I420_10LE, I422_10LE}, width=[1, max], height=[1, max], "
+    "framerate=[1/1, 1000/1]";
+inline constexpr const char* kSoundCaps =
+    "audio/x-raw, format=F32LE, layout=interleaved, rate=48000, channels={1, 2, 6, 8}";
+
+struct Described {
+  Held<GstBuffer> buffer;  // with no time yet
+  Held<GstCaps> caps;
+};
+
+Described copy_of(const AVFrame& picture, FrameRate rate);
+Described copy_of(const Sound& sound);
+
+}  // namespace framealign::switcher::gstreamer

@@ -1,0 +1,231 @@
+// framealignsrc
+#include <gst/base/gstpushsrc.h>
+
+#include "apps/settings/resolve.h"
+#include "switcher/gstreamer/streams.h"
+
+namespace framealign::switcher::gstreamer {
+namespace {
+
+// A buffer leaves at its own running time. This is for it to get through the pipeline, on a machine that is busy.
+constexpr Duration kLatency = 50ms;
+
+enum class Property : uint8_t { camera = 1, delay_ms, settings, key, output_name, keep_last_picture, problem };
+
+struct Choices {
+  std::string camera;
+  Connection connection;
+  bool keeps_last_picture = false;
+};
+
+class Source {
+ public:
+  explicit Source(GstBaseSrc* base) : base_(base), element_(GST_ELEMENT_CAST(base)) {}
+
+  void set(Property property, const GValue* value) {
+    const std::scoped_lock lock(mutex_);
+    if (property == Property::camera) choices_.camera = text_in(value);
+    if (property == Property::delay_ms) choices_.connection.delay = g_value_get_int(value) * 1ms;
+    if (property == Property::settings) choices_.connection.settings = text_in(value);
+    if (property == Property::key) choices_.connection.key_file = text_in(value);
+    if (property == Property::output_name) choices_.connection.name = text_in(value);
+    if (property == Property::keep_last_picture) choices_.keeps_last_picture = g_value_get_boolean(value);
+  }
+
+  void get(Property property, GValue* value) const {
+    const Choices now = choices();
+    if (property == Property::camera) g_value_set_string(value, now.camera.c_str());
+    if (property == Property::delay_ms) g_value_set_int(value, static_cast<int>(now.connection.delay / 1ms));
+    if (property == Property::settings) g_value_set_string(value, now.connection.settings.c_str());
+    if (property == Property::key) g_value_set_string(value, now.connection.key_file.c_str());
+    if (property == Property::output_name) g_value_set_string(value, now.connection.name.c_str());
+    if (property == Property::keep_last_picture) g_value_set_boolean(value, now.keeps_last_picture);
+    if (property == Property::problem) g_value_set_string(value, problem_.get().c_str());
+  }
+
+  GstFlowReturn create(GstBuffer** buffer) {
+    while (true) {
+      if (const GstFlowReturn flow = gst_base_src_wait_playing(base_); flow != GST_FLOW_OK) return flow;
+      if (const Result<> opened = follow_clock(); !opened) return post_error(element_, opened.error());
+      const SwitcherTime base_time = base_time_of(element_);
+      const SwitcherTime now = time_on(clock_.get());
+      std::optional<Described> next = stream_->next(base_time, now);
+      problem_.set(element_, camera_, stream_->problem());
+      if (next) {
+        if (!gst_base_src_set_caps(base_, next->caps.get())) return GST_FLOW_NOT_NEGOTIATED;
+        *buffer = next->buffer.release();
+        return GST_FLOW_OK;
+      }
+      if (!sleep_until(stream_->next_look(base_time, now))) return GST_FLOW_FLUSHING;
+    }
+  }
+
+  void set_flushing(bool flushing) {
+    const std::scoped_lock lock(mutex_);
+    flushing_ = flushing;
+    if (flushing && alarm_ != nullptr) gst_clock_id_unschedule(alarm_);
+  }
+
+  void stop() {
+    stream_.reset();
+    clock_.reset();
+  }
+
+ private:
+  Choices choices() const {
+    const std::scoped_lock lock(mutex_);
+    return choices_;
+  }
+
+  // The pipeline has a clock only once it plays, and may choose another after a pause.
+  Result<> follow_clock() {
+    Held<GstClock> clock(gst_element_get_clock(element_));
+    if (stream_ && clock == clock_) return {};
+    stop();
+    clock_ = std::move(clock);
+    return open(choices());
+  }
+
+  Held<GstCaps> wanted_of(const char* offered) const {
+    const Held<GstCaps> filter(gst_caps_from_string(offered));
+    Held<GstCaps> wanted(gst_caps_make_writable(gst_pad_peer_query_caps(GST_BASE_SRC_PAD(base_), filter.get())));
+    return gst_caps_is_empty(wanted.get()) ? nullptr : std::move(wanted);
+  }
+
+  static FrameRate rate_in(GstCaps* wanted) {
+    GstStructure* first = gst_caps_get_structure(wanted, 0);
+    int frames = static_cast<int>(FrameRate{}.frames);
+    int seconds = 1;
+    gst_structure_fixate_field_nearest_fraction(first, "framerate", frames, seconds);
+    gst_structure_get_fraction(first, "framerate", &frames, &seconds);
+    return {static_cast<uint32_t>(frames), static_cast<uint32_t>(seconds)};
+  }
+
+  Result<> open(Choices chosen) {
+    if (const Result<> named = check_name(chosen.camera); !named) return failure("camera=NAME: {}", named.error());
+    camera_ = chosen.camera;
+    if (chosen.connection.name.empty()) chosen.connection.name = "gstreamer-" + machine_name();
+    const Held<GstCaps> pictures = wanted_of(kPictureCaps);
+    const bool is_sound = !pictures || (wanted_of(kSoundCaps) && media::camera_of(camera_) != camera_);
+    return Feed::open(element_, chosen.connection, camera_, is_sound ? Feed::Kind::sound : Feed::Kind::pictures)
+        .map([&](std::unique_ptr<Feed>&& feed) {
+          stream_ = is_sound ? sound_stream(std::move(feed))
+                             : picture_stream(std::move(feed), rate_in(pictures.get()), chosen.keeps_last_picture);
+        });
+  }
+
+  bool sleep_until(SwitcherTime time) {
+    std::unique_lock lock(mutex_);
+    if (flushing_) return false;
+    alarm_ = gst_clock_new_single_shot_id(clock_.get(), to_gst(time.time_since_epoch()));
+    lock.unlock();
+    gst_clock_id_wait(alarm_, nullptr);
+    lock.lock();
+    gst_clock_id_unref(std::exchange(alarm_, nullptr));
+    return !flushing_;
+  }
+
+  GstBaseSrc* base_;
+  GstElement* element_;
+  Problem problem_;
+
+  mutable std::mutex mutex_;  // of these three
+  Choices choices_;
+  bool flushing_ = false;
+  GstClockID alarm_ = nullptr;
+
+  std::string camera_;
+  Held<GstClock> clock_;
+  std::unique_ptr<Stream> stream_;
+};
+
+struct Instance {
+  GstPushSrc base;
+  Source* source;
+};
+
+Source*& source_of(void* instance) { return static_cast<Instance*>(instance)->source; }
+
+gboolean answer(GstBaseSrc* base, GstQuery* query) {
+  if (GST_QUERY_TYPE(query) != GST_QUERY_LATENCY)
+    return static_cast<GstBaseSrcClass*>(g_type_class_peek(GST_TYPE_PUSH_SRC))->query(base, query);
+  gst_query_set_latency(query, TRUE, to_gst(kLatency), to_gst(kLongestBacklog));
+  return TRUE;
+}
+
+void describe_properties(GObjectClass* kind) {
+  kind->set_property = [](GObject* self, guint id, const GValue* value, GParamSpec* /*about*/) {
+    source_of(self)->set(static_cast<Property>(id), value);
+  };
+  kind->get_property = [](GObject* self, guint id, GValue* value, GParamSpec* /*about*/) {
+    source_of(self)->get(static_cast<Property>(id), value);
+  };
+  kind->finalize = [](GObject* self) {
+    delete source_of(self);
+    static_cast<GObjectClass*>(g_type_class_peek(GST_TYPE_PUSH_SRC))->finalize(self);
+  };
+  const auto add = [kind](Property id, GParamSpec* about) {
+    g_object_class_install_property(kind, static_cast<guint>(id), about);
+  };
+  add(Property::camera, camera_property());
+  add(Property::delay_ms, g_param_spec_int("delay-ms", "Delay", "From capture to decoding", kMinDelay / 1ms,
+                                           kMaxDelay / 1ms, kDefaultDelay / 1ms, kSetting));
+  add(Property::settings, settings_property());
+  add(Property::key, g_param_spec_string("key", "Key file", "In place of the settings' output key", "", kSetting));
+  add(Property::output_name, g_param_spec_string("output-name", "Output's name",
+                                                 "What status calls it. Default: gstreamer-HOST", "", kSetting));
+  add(Property::keep_last_picture,
+      g_param_spec_boolean("keep-last-picture", "Keep the last picture",
+                           "Show that while the camera is absent, and not the reason", FALSE, kSetting));
+  add(Property::problem,
+      g_param_spec_string("problem", "Problem", "Why the camera is absent, or empty", "", kReadOnly));
+}
+
+void describe(void* kind, void* /*data*/) {
+  describe_properties(static_cast<GObjectClass*>(kind));
+
+  auto* element = static_cast<GstElementClass*>(kind);
+  gst_element_class_set_static_metadata(element, "framealign source", "Source/Video/Audio/Network",
+                                        "Gives a decoded camera, aligned with the pipeline's other cameras",
+                                        "The framealign project");
+  add_pad(element, GST_PAD_SRC, fmt::format("{}; {}", kPictureCaps, kSoundCaps).c_str());
+  // A sound card's clock would stand still until it got sound, which is timed by the clock.
+  element->provide_clock = [](GstElement* /*self*/) { return gst_system_clock_obtain(); };
+
+  auto* base = static_cast<GstBaseSrcClass*>(kind);
+  base->query = answer;
+  base->negotiate = [](GstBaseSrc* /*self*/) -> gboolean { return TRUE; };  // the caps come with each buffer
+  base->unlock = [](GstBaseSrc* self) -> gboolean {
+    source_of(self)->set_flushing(true);
+    return TRUE;
+  };
+  base->unlock_stop = [](GstBaseSrc* self) -> gboolean {
+    source_of(self)->set_flushing(false);
+    return TRUE;
+  };
+  base->stop = [](GstBaseSrc* self) -> gboolean {
+    source_of(self)->stop();
+    return TRUE;
+  };
+  static_cast<GstPushSrcClass*>(kind)->create = [](GstPushSrc* self, GstBuffer** buffer) {
+    return source_of(self)->create(buffer);
+  };
+}
+
+void construct(GTypeInstance* instance, void* /*kind*/) {
+  auto* base = GST_BASE_SRC_CAST(instance);
+  source_of(instance) = new Source(base);
+  gst_base_src_set_live(base, TRUE);
+  gst_base_src_set_format(base, GST_FORMAT_TIME);
+  GST_OBJECT_FLAG_SET(base, GST_ELEMENT_FLAG_PROVIDE_CLOCK | GST_ELEMENT_FLAG_REQUIRE_CLOCK);
+}
+
+}  // namespace
+
+GType source_type() {
+  static const GType kType = g_type_register_static_simple(GST_TYPE_PUSH_SRC, "FramealignSrc", sizeof(GstPushSrcClass),
+                                                           describe, sizeof(Instance), construct, GTypeFlags{});
+  return kType;
+}
+
+}  // namespace framealign::switcher::gstreamer
