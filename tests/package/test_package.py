@@ -1,4 +1,4 @@
-"""The Debian package, unpacked into a folder. Nothing is installed."""
+"""The Debian packages, unpacked into folders. Nothing is installed."""
 import re
 import shutil
 import signal
@@ -10,6 +10,7 @@ import urllib.request
 from pathlib import Path
 
 from cluster import BUILD, PATIENCE, Cluster, free_node_port, wait_until
+from gallery import Looped, Obs, Stage, framealign_source
 from ports import claim_port
 from studio import FPS, Camera, Studio, numbers_in
 
@@ -100,6 +101,26 @@ class PackageTest(unittest.TestCase):
             numbers = numbers_in(cluster.folder / file)
             self.assertGreater(len(numbers), 2 * FPS, file)
             self.assertEqual(numbers, list(range(numbers[0], numbers[-1] + 1)), file)
+
+    def test_gstreamer_finds_its_elements_where_it_looks_for_plugins(self) -> None:
+        folder = output_of("pkg-config", "--variable=pluginsdir", "gstreamer-1.0").strip()
+        environment = {"GST_PLUGIN_SYSTEM_PATH": f"{self.root}{folder}", "GST_REGISTRY": str(self.folder / "registry")}
+        for element in ["framealignsrc", "framealignsink"]:
+            self.assertIn("camera", output_of("gst-inspect-1.0", element, environment=environment))
+
+    def test_the_plugin_for_obs_is_a_package_of_its_own_with_its_licence(self) -> None:
+        self.assertNotIn("obs", output_of("dpkg-deb", "--field", self.package, "Depends"))
+        package, = self.folder.glob("framealign-obs_*.deb")
+        self.assertIn("libobs", output_of("dpkg-deb", "--field", package, "Depends"))
+        root = self.folder / "obs"
+        output_of("dpkg-deb", "--raw-extract", package, root)
+        self.assertFalse((root / "DEBIAN/postinst").exists())
+        self.assertIn("General Public License", (root / "usr/share/doc/framealign-obs/copyright").read_text())
+        plugin, = root.glob("usr/lib/*/obs-plugins/*")
+        self.assertTrue(("/" / plugin.relative_to(root)).with_name("obs-ffmpeg.so").exists())
+        cluster = self.enterContext(Cluster(self.root / "usr/bin/framealign"))
+        Stage(cluster, ppm=0).roll([Looped("quick", 20), Looped("slow", 800)])
+        Obs(cluster, [framealign_source("quick"), framealign_source("slow")], plugin).wait_until_aligned([0, 1])
 
     def test_systemd_finds_nothing_wrong_with_its_units(self) -> None:
         machine = self.folder / "machine"

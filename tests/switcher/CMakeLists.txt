@@ -1,0 +1,15 @@
+framealign_tests(switcher fa_receiver)
+
+add_library(mix_reader STATIC probes/mix_reader.cpp)
+target_include_directories(mix_reader PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+add_executable(gstreamer_probe probes/gstreamer_probe.cpp)
+target_link_libraries(gstreamer_probe PRIVATE mix_reader PkgConfig::GSTREAMER)
+if(TARGET framealign_obs)
+  add_library(obs_probe MODULE probes/obs_probe.cpp)
+  target_link_libraries(obs_probe PRIVATE mix_reader PkgConfig::LIBOBS)
+endif()
+
+framealign_python_tests(switcher)
+# OBS draws with the CPU here.
+get_property(shows DIRECTORY PROPERTY TESTS)
+set_tests_properties(${shows} PROPERTIES PROCESSORS 2 COST 2)
