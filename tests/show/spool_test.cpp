@@ -356,5 +356,54 @@ TEST_F(SpareOfANamelessAgent, NorIfThatAgentLivesToBeRefused) {
   }
 }
 
+TEST(RivalThatKeepsStarting, ItsOverwrittenLogsAreForgottenAndItsLastIsRepairedAndReplayed) {
+  constexpr uint64_t kStarts = 5;
+  Rig rig;
+  Machine& holder = rig.on_air(rig.add_machine());
+  Machine& rival = rig.add_machine();
+  rival.frame_bytes = 2000;
+  rig.add_viewer({.cameras = {"camera"}, .mode = OutputMode::complete, .patience = 1s});
+  const auto start_again = [&] {
+    rival.kill_agent();
+    rival.start_agent();
+    rival.start_encoder();
+    rig.world.run_for(8s);
+  };
+  const auto replace_each_disk = [&] {
+    for (size_t index = 0; index < rig.seats.size(); ++index) {
+      Rig::Seat& seat = rig.seats[index];
+      seat.computer->lose_power();
+      seat.node.reset();
+      seat.drive->contents() = {};
+      seat.computer->restore_power();
+      rig.start_node(index);
+      ASSERT_TRUE(rig.world.run_until([&] { return seat.node->report().ready; }, 1min));
+    }
+  };
+  for (uint64_t start = 0; start < kStarts; ++start) start_again();
+  replace_each_disk();  // so that links between the nodes have slots for those logs
+  start_again();
+  const uint64_t forgotten = rig.world.count_of("spent_log_forgotten");
+  holder.frame_bytes = 200'000;
+  rig.world.run_for(2min);
+  holder.frame_bytes = 2000;
+  EXPECT_GE(rig.world.count_of("spent_log_forgotten") - forgotten, 2 * kStarts);
+
+  rival.off_air_runs.clear();
+  rival.saved_off_air = 0;
+  start_again();
+  const uint64_t saved = rival.saved_off_air;
+  ASSERT_GT(saved, 200);
+  replace_each_disk();
+  const Viewer& replay = rig.add_viewer(
+      {.cameras = {"camera"}, .mode = OutputMode::complete, .rewind = 90s, .patience = 1s, .keep_unaligned = true});
+  rig.world.run_for(30s);
+  RangeSet given;
+  for (const Group& group : replay.groups) {
+    for (const Frame& frame : group.unaligned) given.add(Range::of(frame.header.position()));
+  }
+  EXPECT_TRUE(given.contains({*rival.off_air_runs.begin(), 0, saved}));
+}
+
 }  // namespace
 }  // namespace framealign::rig

@@ -33,7 +33,7 @@ class Holds : public StoreTest {
     late_ = store_->open_camera("late", Store::Use::writing).value();
     for (int waits = 0; from < end && waits < 100; world_.run_for(10ms)) {
       const Entry entry = make_entry(from, kFrameBytes);
-      waits = entry.header.bundle_time <= store_->saves_after() ? waits + 1 : 0;
+      waits = entry.header.bundle_time <= store_->gate().saves_after() ? waits + 1 : 0;
       if (waits == 0) store_->put(*late_, make_entry(from++, kFrameBytes), false, 0, 0);
     }
     world_.run_for(100ms);
@@ -130,7 +130,7 @@ TEST_F(Holds, OnAFullDiskRepairWaitsForTheRecording) {
   hold();
   capture(3200);
   world_.run_for(1s);
-  EXPECT_FALSE(store_->disk_has_room_for_repair());
+  EXPECT_FALSE(store_->gate().has_room_for_repair());
   StoredCamera& other = *store_->open_camera("other", Store::Use::writing).value();
   for (uint64_t index = 3000; index < 3250; ++index) store_->put_copy(other, entry_at(index), 0, 0);
   world_.run_for(1s);
@@ -139,7 +139,7 @@ TEST_F(Holds, OnAFullDiskRepairWaitsForTheRecording) {
   hold({{kRun, 0, next_index_}});
   world_.run_for(1s);
   EXPECT_EQ(other.saved.size(), 250);
-  EXPECT_TRUE(store_->disk_has_room_for_repair());
+  EXPECT_TRUE(store_->gate().has_room_for_repair());
 }
 
 TEST_F(Holds, ABacklogOlderThanTheHistoryOverwritesItselfAndNotYoungerFrames) {

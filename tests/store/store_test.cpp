@@ -52,15 +52,16 @@ TEST_F(StoreTest, ADiskThatIsBehindSavesOlderFramesBeforeNewOnes) {
   ASSERT_FALSE(refused_.empty());
   const uint64_t first_refused = refused_.ranges().front().first;
   EXPECT_EQ(refused_.ranges(), (std::vector<Range>{{kRun, first_refused, 300}}));
-  ASSERT_TRUE(world_.run_until([this] { return store_->saves_until() > make_entry(250, 8).header.bundle_time; }, 5s));
+  ASSERT_TRUE(
+      world_.run_until([this] { return store_->gate().saves_until() > make_entry(250, 8).header.bundle_time; }, 5s));
   store_->put(*camera_, make_entry(first_refused, 8), false, writer_, 0);
   put(1);
   world_.run_for(100ms);
   EXPECT_EQ(confirmed_.ranges(), (std::vector<Range>{{kRun, 0, first_refused + 1}}));
 
   world_.run_for(2s);
-  EXPECT_FALSE(store_->saves_until());
-  EXPECT_TRUE(store_->saving());
+  EXPECT_FALSE(store_->gate().saves_until());
+  EXPECT_TRUE(store_->gate().saving());
 }
 
 TEST_F(StoreTest, OverwritesTheOldestAndRemembersItsHorizon) {
@@ -115,13 +116,13 @@ TEST_F(StoreTest, AFloodOfRepairNeitherRefusesNorHoldsUpAnAgentsFrames) {
   for (uint64_t index = 0; index < 200; ++index) {
     store_->put_copy(*camera_, make_entry(index, size_t{1} << 20), writer_, 0);
   }
-  EXPECT_FALSE(store_->disk_has_room_for_repair());
+  EXPECT_FALSE(store_->gate().has_room_for_repair());
   world_.run_for(Store::kCommitInterval);
   next_index_ = 1000;
   put(1);
   world_.run_for(2 * drive_.write_latency + Store::kCommitInterval);
   EXPECT_TRUE(confirmed_.contains({kRun, 1000, 1001}));
-  EXPECT_TRUE(store_->saving());
+  EXPECT_TRUE(store_->gate().saving());
 }
 
 TEST_F(StoreTest, ARingThatMayGrowHoldsTheDefaultHistoryAndLittleMore) {
@@ -243,14 +244,14 @@ TEST_F(StoreTest, AFullDiskConfirmsNothingButStillOffersTheFrames) {
   world_.run_for(100ms);
   EXPECT_TRUE(confirmed_.empty());
   EXPECT_EQ(refused_.size(), 10);
-  EXPECT_FALSE(store_->saving());
+  EXPECT_FALSE(store_->gate().saving());
   EXPECT_NE(camera_->index.find({kRun, 9}), nullptr);
 
   drive_.full = false;
   put(1);
   world_.run_for(2s);
   EXPECT_EQ(readable().ranges(), (std::vector<Range>{{kRun, 10, 11}}));
-  EXPECT_TRUE(store_->saving());
+  EXPECT_TRUE(store_->gate().saving());
 }
 
 TEST_F(StoreTest, RefusesARingFromALaterRelease) {

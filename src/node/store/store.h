@@ -11,11 +11,13 @@
 #include "base/core/lifetime.h"
 #include "base/wire/reports.h"
 #include "node/sending/send_scheduler.h"
+#include "node/store/index/camera_table.h"
 #include "node/store/index/chapters.h"
-#include "node/store/index/stored_camera.h"
+#include "node/store/index/frame_memory.h"
+#include "node/store/ring/record_reader.h"
 #include "node/store/ring/retention.h"
 #include "node/store/ring/ring.h"
-#include "node/store/ring/saving_line.h"
+#include "node/store/ring/write_gate.h"
 #include "node/store/trailing_readers.h"
 
 namespace framealign {
@@ -33,21 +35,15 @@ class Store : private Ring::Observer {
     virtual void on_commit() = 0;
     virtual void on_tick(MachineTime now) = 0;
   };
-  struct Wanted {
-    StoredCamera* camera = nullptr;
-    Position position;
-  };
-  // Only a reader of many cameras is ever refused one that is unknown.
-  enum class Use : uint8_t { reading, reading_many, writing };
-  using ReadDone = std::function<void(std::vector<std::optional<Entry>>)>;
+  using Use = CameraTable::Use;
+  using Wanted = RecordReader::Wanted;
 
   Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Result<>)> on_recovered, RingOwner owner = {});
 
-  // Fails for a bad name, or past the limit. A camera stays in place once it is opened for writing, or while watched.
-  Result<StoredCamera*> open_camera(const std::string& name, Use use);
-  void forget_if_unused(StoredCamera& camera);
-  StoredCamera* find_camera(const std::string& name);
-  std::deque<StoredCamera>& cameras() { return cameras_; }
+  Result<StoredCamera*> open_camera(const std::string& name, Use use) { return cameras_.open(name, use); }
+  void forget_if_unused(StoredCamera& camera) { cameras_.forget_if_unused(camera); }
+  StoredCamera* find_camera(const std::string& name) { return cameras_.find(name); }
+  std::deque<StoredCamera>& cameras() { return cameras_.all(); }
 
   uint64_t add_writer(Writer& writer);
   Duration intake_interval() const;  // how often it reads an agent whose frames nobody waits for
@@ -58,9 +54,11 @@ class Store : private Ring::Observer {
   void put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot, Duration age = {});
   // From a repairing store, with the age at which that one got it.
   void put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot, ArrivalAge age = kNoAge);
-  void hold(StoredCamera& camera, Entry entry, bool live, Duration age);  // in memory only
-  // Reads saved entries from disk. One that is damaged is forgotten, so that repair replaces it.
-  void read(std::vector<Wanted> wanted, ReadDone done);
+  // In memory only.
+  void hold(StoredCamera& camera, Entry entry, bool live, Duration age) {
+    memory_.hold(camera, std::move(entry), live, age, host_.now());
+  }
+  void read(std::vector<Wanted> wanted, RecordReader::Done done) { reader_.read(std::move(wanted), std::move(done)); }
   Holdings holdings(const std::vector<std::string>& cameras);
   Chapters& chapters() { return chapters_; }
   Retention& retention() { return retention_; }
@@ -69,13 +67,8 @@ class Store : private Ring::Observer {
 
   void begin_draining() { draining_ = true; }
   bool draining() const { return draining_; }
-  bool saving() const { return saving_; }
-  bool disk_has_room_for_repair() const;  // so that repair never pushes live frames' commits into a backlog
-  bool disk_has_room_for_backlog() const;
-  std::optional<ClusterTime> saves_until() const { return line_.until(); }  // set while the disk is behind the show
-  // Unless zero: frames up to here are older than the history, and had better stay in their spools for now.
-  ClusterTime saves_after() const { return ring_.old_backlog_must_wait() ? ring_.end_of_old() : ClusterTime{}; }
-  const std::string& disk_problem() const { return disk_problem_; }
+  const WriteGate& gate() const { return gate_; }
+  bool disk_has_room_for_repair() const;
   const DiskWatch& disk() const { return watch_; }
   void when_readable(std::function<void()> retry) { watch_.when_readable(std::move(retry)); }
   // Its file is gone, or its disk has failed. It still serves what it can read, but none of that counts as a copy.
@@ -83,7 +76,7 @@ class Store : private Ring::Observer {
   // All that it lists has been written or read back since it started, and since its disk last failed.
   bool is_checked() const { return checked_after_ == watch_.outages(); }
   void note_checked() { checked_after_ = watch_.outages(); }
-  bool found_damage() const { return found_damage_ || ring_.has_gaps() || !unreadable_.empty(); }
+  bool found_damage() const { return reader_.found_damage() || ring_.has_gaps(); }
   ClusterTime found_until() const { return found_until_; }  // the newest frame that was on disk when it started
   // It takes frames, and sends them live, before it has read its ring. Whoever would count on what it lacks must wait.
   Result<> require_history() const;
@@ -101,12 +94,6 @@ class Store : private Ring::Observer {
   StoreReport report() const;
 
  private:
-  struct InMemory {
-    Entry entry;
-    StoredCamera* camera = nullptr;
-    MachineTime arrived;
-  };
-
   struct Duplicate {
     StoredCamera* camera = nullptr;
     Entry entry;
@@ -114,7 +101,7 @@ class Store : private Ring::Observer {
     uint32_t slot = 0;
   };
 
-  uint32_t id_of_found(const std::string& camera) override;
+  uint32_t id_of_found(const std::string& camera) override { return cameras_.open_found(camera).id; }
   void on_found(uint32_t camera_id, Position first, std::span<const Held> entries) override;
   void on_found_again(uint32_t camera_id, Position first, std::span<const Held> entries) override;
   void on_found_shelved(const ChapterDigest& digest) override;
@@ -127,71 +114,45 @@ class Store : private Ring::Observer {
   bool is_lacked(const Ring::Segment& segment) override { return retention_.lacks_any_of(segment); }
 
   void note_found(StoredCamera& camera, Range entries, ClusterTime newest);
-  StoredCamera& add_camera(const std::string& name);
-  void note_written(StoredCamera& camera);
   void save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot);
   void write(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot);
   void confirm_duplicates();
-  bool admit(const Entry& entry, Ring::Origin origin);
-  void review_disk(MachineTime now, Duration elapsed);
-  void read_again(const std::vector<Wanted>& wanted, const std::vector<size_t>& places,
-                  std::vector<std::optional<Entry>> entries, const ReadDone& done);
   void tick();
-  void measure_demand(MachineTime now);
-  void evict_before(MachineTime time, std::deque<InMemory>& queue);
-  void evict_oldest(std::deque<InMemory>& queue);
-  bool turn_to_another_copy(const Wanted& wanted, uint64_t offset, bool was_read);
-  bool may_be_read_later(const StoredCamera& camera, Position position, Held& held);
-  void forget_damaged(StoredCamera& camera, Position position, Held& held);
+  void review_cameras(MachineTime now);
   void tell_forgotten(const StoredCamera& camera, const RangeSet& entries);
-  void note_disk_problem(std::string problem);
   void tell_writer(uint64_t writer, uint32_t slot, Position position, bool saved);
 
   Host& host_;
   Disk& disk_;
-  size_t memory_limit_;
   std::function<void(Result<>)> on_recovered_;
-  std::deque<StoredCamera> cameras_;
-  std::unordered_map<std::string, StoredCamera*> by_name_;
-  std::vector<uint32_t> free_ids_;
-  size_t written_names_ = 0;
+  CameraTable cameras_;
   std::map<uint64_t, Writer*> writers_;
   uint64_t last_writer_ = 0;
   std::unordered_map<uint32_t, std::set<std::pair<uint64_t, uint32_t>>> senders_;  // by camera id: writer and slot
-  std::map<std::pair<uint32_t, Position>, MachineTime> unreadable_;  // by camera id and position: since when
   TrailingReaders trailing_readers_;
-  std::deque<InMemory> live_;
-  std::deque<InMemory> passing_;       // backlog and repair, kept only briefly
+  FrameMemory memory_;
   std::vector<Duplicate> duplicates_;  // of copies from before the start, which have yet to be read back
   uint64_t duplicate_bytes_ = 0;       // with those that are being read
-  size_t memory_bytes_ = 0;
-  uint64_t received_bytes_ = 0;
   uint64_t sent_bytes_ = 0;
   uint64_t load_ = 0;
   bool draining_ = false;
-  bool saving_ = true;
   bool caught_up_ = false;
   bool ring_was_lost_ = false;
-  bool found_damage_ = false;
   std::optional<uint64_t> checked_after_;  // so many outages of the disk
   ClusterTime saved_until_{};
   ClusterTime found_until_{};
-  std::string disk_problem_;
-  MachineTime last_disk_problem_;
   MachineTime last_tick_;
   MachineTime last_measured_;
   MachineTime listening_since_;
   SendScheduler scheduler_{host_};
-  SavingLine line_;
   DiskWatch watch_{host_, disk_};
   Ring ring_;
-  Chapters chapters_{host_, ring_, cameras_};
-  Retention retention_{ring_, chapters_, cameras_};
+  WriteGate gate_;
+  Chapters chapters_{host_, ring_, cameras_.all()};
+  RecordReader reader_{host_, disk_, watch_, ring_, chapters_, std::bind_front(&Store::tell_forgotten, this)};
+  Retention retention_{ring_, chapters_, cameras_.all()};
   std::unique_ptr<Timer> tick_timer_;
   Lifetime lifetime_;
 };
-
-// An estimate for those that are on a shelf.
-size_t size_on_disk(const std::vector<Store::Wanted>& entries);
 
 }  // namespace framealign

@@ -51,7 +51,9 @@ struct StoredCamera {
   uint32_t watchers_at_end = 0;  // the others have stopped before an entry, so a newer one is no news to them
   Position newest;               // of all that it ever held
   bool written = false;          // otherwise only readers have named it
+  uint32_t pins = 0;
 
+  bool holds_nothing() const { return saved.empty() && index.empty() && shelf.empty(); }
   void note_entry(Position position, ClusterTime time);  // without telling watchers of it
   void note_era(const EntryHeader& header);
   void announce(Position position, ClusterTime time);              // of an entry that is new in the index
@@ -77,6 +79,24 @@ struct StoredCamera {
   void tell_presence() const {
     for (Watcher* watcher : watchers) watcher->on_presence();
   }
+};
+
+// While a log is pinned, its place and id are not given to another.
+class PinnedCamera {
+ public:
+  explicit PinnedCamera(StoredCamera& camera) : camera_(&camera) { ++camera.pins; }
+  PinnedCamera(const PinnedCamera& other) : PinnedCamera(*other) {}
+  PinnedCamera& operator=(PinnedCamera other) {
+    std::swap(camera_, other.camera_);
+    return *this;
+  }
+  ~PinnedCamera() { --camera_->pins; }
+
+  StoredCamera& operator*() const { return *camera_; }
+  StoredCamera* operator->() const { return camera_; }
+
+ private:
+  StoredCamera* camera_;
 };
 
 }  // namespace framealign

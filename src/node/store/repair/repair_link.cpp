@@ -52,6 +52,7 @@ void RepairLink::on_down() {
 
 void RepairLink::survey(std::vector<std::string> cameras) {
   if (up()) open_surveys_.push_back(host().now());
+  bound_.release_spent(*this);
   send(Survey{std::move(cameras)});
 }
 
@@ -159,7 +160,7 @@ void RepairLink::send_read(const std::vector<Store::Wanted>& wanted, const std::
       copying_[camera.id].remove(Range::of(wanted[i].position));
       continue;
     }
-    if (bound_.insert(camera.id).second) send(Claim{camera.id, camera.name});
+    bound_.bind(*this, camera);
     const Held* held = camera.index.find(wanted[i].position);
     put(camera.id, *entry, false, now, held != nullptr ? held->age : kNoAge);
     store_.note_sent(entry->payload.size());

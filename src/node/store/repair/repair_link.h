@@ -2,10 +2,10 @@
 
 #include <deque>
 #include <map>
-#include <set>
 
 #include "base/core/lifetime.h"
 #include "cluster/links/writer_link.h"
+#include "node/store/index/bound_slots.h"
 #include "node/store/index/sweep.h"
 #include "node/store/repair/peer_memory.h"
 
@@ -49,7 +49,7 @@ class RepairLink : public WriterLink {
   PeerMemory& memory_;
   std::map<uint32_t, RangeSet> holdings_;  // by our camera id, which is also the slot
   std::map<uint32_t, RangeSet> copying_;
-  std::set<uint32_t> bound_;
+  BoundSlots bound_;
   uint64_t instance_ = 0;  // of the process that `holdings_` came from
   bool has_lost_its_ring_ = false;
   bool has_disk_problem_ = false;

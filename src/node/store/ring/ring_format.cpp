@@ -1,5 +1,7 @@
 #include "node/store/ring/ring_format.h"
 
+#include "base/wire/manifest.h"
+
 namespace framealign {
 namespace {
 
@@ -11,13 +13,33 @@ uint64_t total_bytes_of(const BatchIndex& index) {
   return whole_blocks(total);
 }
 
-uint64_t record_checksum(ByteView header, std::string_view camera) {
-  return hash_of(header, hash_of(bytes_of(camera)));
+uint64_t record_checksum(ByteView header, std::string_view log) {
+  return hash_of(header, hash_of(bytes_of(camera_of_log(log))));
+}
+
+// Programs that read a ring know a frame by its camera, and need not know of logs.
+void name_cameras(BatchIndex& index) {
+  for (uint32_t place = 0; place < index.records.size(); ++place) {
+    std::string& name = index.records[place].camera;
+    if (!is_off_air_log(name)) continue;
+    name.resize(camera_of_log(name).size());
+    index.off_air.items.push_back(place);
+  }
+}
+
+bool name_logs(BatchIndex& index) {
+  for (const uint32_t place : std::exchange(index.off_air.items, {})) {
+    if (place >= index.records.size() || is_off_air_log(index.records[place].camera)) return false;
+    RecordSummary& record = index.records[place];
+    record.camera = log_name(record.camera, record.position.run, false);
+  }
+  return true;
 }
 
 }  // namespace
 
 std::vector<std::byte> encode_batch_index(BatchIndex& index, uint64_t previous_checksum) {
+  name_cameras(index);
   index.header.index_bytes = static_cast<uint32_t>(wire::encoded_size(index));
   index.header.total_bytes = static_cast<uint32_t>(total_bytes_of(index));
   std::vector<std::byte> bytes = wire::encode(index);
@@ -43,7 +65,7 @@ Result<std::optional<BatchIndex>> decode_batch_index(ByteView bytes, uint64_t pr
                    header->version, kRingVersion);
   }
   auto index = wire::decode<BatchIndex>(bytes);
-  if (index && index->header.total_bytes != total_bytes_of(*index)) index.reset();
+  if (index && (index->header.total_bytes != total_bytes_of(*index) || !name_logs(*index))) index.reset();
   return index;
 }
 

@@ -9,7 +9,7 @@
 // The ring is a file of segments, reused by the age of their frames. A segment holds batches, each from a block
 // boundary:
 //
-//   BatchHeader, a list of RecordSummary, RingLabel, a list of Skip, a list of ChapterDigest,
+//   BatchHeader, a list of RecordSummary, RingLabel, a list of Skip, a list of ChapterDigest, the off-air records,
 //   and for each record its EntryHeader, its checksum, the payload.
 //
 // A batch's checksum is seeded with the one before it, so nothing left from an earlier lap can pass as its successor.
@@ -35,7 +35,7 @@ struct BatchHeader {
 };
 
 struct RecordSummary {
-  std::string camera;
+  std::string camera;  // on the disk; before encoding and after decoding, its log's name
   Position position;
   ClusterTime bundle_time{};
   uint32_t payload_bytes = 0;
@@ -88,7 +88,8 @@ struct BatchIndex {
   RingLabel label;
   wire::AppendedList<Skip> skips;  // of cluster time, without which a replay could not order two eras' frames
   wire::AppendedList<ChapterDigest> digests;  // only in a segment's first batch
-  FRAMEALIGN_FIELDS(header, records, label, skips, digests)
+  wire::AppendedList<uint32_t> off_air;       // places in `records`
+  FRAMEALIGN_FIELDS(header, records, label, skips, digests, off_air)
 };
 
 inline const size_t kBatchHeaderBytes = wire::encoded_size(BatchHeader{});

@@ -26,10 +26,10 @@ Result<> EntryServer::open(const FetchEntries& request) {
   if (fetches_.size() >= kMaxOpenEntryFetches)
     return failure("a link has at most {} open fetches", kMaxOpenEntryFetches);
   StoredCamera* camera = store_.find_camera(request.log);
-  // Only a camera that has been written stays in place.
-  if (camera == nullptr || !camera->written || !store_.ring().recovered()) {
+  if (camera == nullptr || !store_.ring().recovered()) {
     send(FetchEnded{request.ticket});
-  } else if (fetches_.try_emplace(request.ticket, OpenFetch{camera, request.entries, request.replay}).second) {
+  } else if (fetches_.try_emplace(request.ticket, OpenFetch{PinnedCamera(*camera), request.entries, request.replay})
+                 .second) {
     serve_timer_->set(host_.now());  // once for all the requests that came together
   }
   return {};
@@ -69,7 +69,7 @@ EntryServer::Obstacle EntryServer::serve(uint64_t ticket, OpenFetch& fetch, Mach
       store_.note_sent(entry->payload.size());
       rest.first = item->position.index + 1;
     } else {
-      wanted.push_back({fetch.camera, item->position});
+      wanted.push_back({&*fetch.camera, item->position});
       wanted_bytes += kRecordHeaderBytes + item->held.payload_bytes;
       rest.first = item->position.index + 1;
       if (wanted.size() == kEntriesPerRead)

@@ -28,7 +28,7 @@ class EntryServer {
 
  private:
   struct OpenFetch {
-    StoredCamera* camera = nullptr;
+    PinnedCamera camera;
     Range rest;  // that has been neither sent nor asked of the disk
     bool replay = false;
     size_t reads = 0;

@@ -9,7 +9,7 @@ constexpr Duration kReviewInterval = 100ms;
 
 }  // namespace
 
-void Mirrors::MirrorLink::pass_on(const StoredCamera& camera, const Entry& entry) {
+void Mirrors::MirrorLink::pass_on(StoredCamera& camera, const Entry& entry) {
   if (!ready_for(camera)) return;  // its readers then go to the holders
   put(camera.id, entry, true, host().now());
   host().count("frame_mirrored");

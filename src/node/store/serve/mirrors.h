@@ -22,7 +22,7 @@ class Mirrors {
   class MirrorLink : public PassingLink {
    public:
     using PassingLink::PassingLink;
-    void pass_on(const StoredCamera& camera, const Entry& entry);
+    void pass_on(StoredCamera& camera, const Entry& entry);
   };
 
   void review();

@@ -7,9 +7,9 @@ constexpr Duration kMostLag = 1s;
 
 }  // namespace
 
-bool PassingLink::ready_for(const StoredCamera& camera) {
+bool PassingLink::ready_for(StoredCamera& camera) {
   if (!up() || lag(host().now()) > kMostLag) return false;
-  if (bound_.insert(camera.id).second) send(Claim{camera.id, camera.name});
+  bound_.bind(*this, camera);
   return true;
 }
 

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <set>
-
 #include "cluster/links/writer_link.h"
-#include "node/store/index/stored_camera.h"
+#include "node/store/index/bound_slots.h"
 
 namespace framealign {
 
@@ -12,15 +10,17 @@ class PassingLink : public WriterLink {
  public:
   using WriterLink::WriterLink;
 
+  void release_spent_logs() { bound_.release_spent(*this); }
+
  protected:
   // Makes the camera's id a slot. False if the link is down, or so far behind that more would only lengthen its queue.
-  bool ready_for(const StoredCamera& camera);
+  bool ready_for(StoredCamera& camera);
   void on_up() override;
 
  private:
   Result<> handle(Message& message) override;
 
-  std::set<uint32_t> bound_;
+  BoundSlots bound_;
 };
 
 }  // namespace framealign

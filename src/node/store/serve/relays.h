@@ -16,17 +16,17 @@ class Relays {
   // `view` is kept current by the caller.
   Relays(Host& host, const View& view, std::string name);
 
-  void pass_on(const StoredCamera& camera, const Entry& entry, bool live, const std::string& member);
+  void pass_on(StoredCamera& camera, const Entry& entry, bool live, const std::string& member);
 
  private:
   class RelayLink : public PassingLink {
    public:
     using PassingLink::PassingLink;
-    void pass_on(const StoredCamera& camera, const Entry& entry, bool live);
+    void pass_on(StoredCamera& camera, const Entry& entry, bool live);
 
    private:
     struct Early {
-      const StoredCamera* camera = nullptr;
+      PinnedCamera camera;
       Entry entry;
       bool live = false;
     };

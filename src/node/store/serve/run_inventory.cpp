@@ -67,15 +67,16 @@ std::vector<Inventory> RunInventory::answer(uint64_t number) {
   told_.resize(store_.cameras().size());
   for (StoredCamera& camera : store_.cameras()) {
     Told& told = told_[camera.id];
-    if (!told.examined && !camera.saved.empty()) {
+    if (!told.log && !camera.saved.empty()) {
       const std::string name(camera_of_log(camera.name));
-      told.examined = true;
+      told.log.emplace(camera);
       if (!peer_.may(Action::watch, name)) continue;
       summary.new_cameras.push_back(name);
       told.selected = choice_.includes(name);
       told.from = starts_.try_emplace(name, query_.from).first->second;
     }
     if (told.selected && !add_changes(camera, told, runs)) summary.coverage = Coverage::loading;
+    if (told.log && camera.saved.empty()) told = {};
   }
   if (!store_.ring().recovered()) summary.coverage = Coverage::loading;
   if (summary.coverage == Coverage::whole && (!store_.caught_up() || store_.ring_is_lost()))

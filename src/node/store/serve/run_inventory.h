@@ -21,8 +21,8 @@ class RunInventory {
 
  private:
   struct Told {
-    bool examined = false;  // whether the key may watch it, and whether the query takes it in
-    bool selected = false;
+    std::optional<PinnedCamera> log;  // until the reader has been told that it holds nothing
+    bool selected = false;            // the key may watch it, and the query takes it in
     ClusterTime from{};
     std::vector<Range> saved;
     std::map<RunId, RunPlaces> starts;  // that no further entry can move, so that their chapters may be shelved again

@@ -70,8 +70,9 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
   const auto opened = store_.open_camera(claim.camera, Store::Use::writing);
   if (!opened) return failure("{}", opened.error());
   StoredCamera& camera = **opened;
-  if (bound && (*bound)->camera != &camera) return failure("slot {} already has another camera", claim.slot);
-  if (!bound) slots_.insert(std::ranges::lower_bound(slots_, claim.slot, {}, &Slot::number), {claim.slot, &camera});
+  if (bound && (*bound)->camera->id != camera.id) return failure("slot {} already has another camera", claim.slot);
+  if (!bound)
+    slots_.insert(std::ranges::lower_bound(slots_, claim.slot, {}, &Slot::number), {claim.slot, PinnedCamera(camera)});
   if (from_agent_) {
     if (!bound) store_.note_sender(camera, claimant_.writer, claim.slot);
     ClaimAnswer answer = camera.claim.decide(claim, claimant_, store_.listening_for() > kAgentSilence);
@@ -149,7 +150,7 @@ void WriterSession::confirm_expected() {
 
 Result<> WriterSession::handle(const Dropped& dropped, Bytes& /*payload*/) {
   return find_slot(dropped.frames.slot).map([&](const Slot* slot) {
-    StoredCamera* camera = slot->camera;
+    const PinnedCamera& camera = slot->camera;
     camera->dropped.add(dropped.frames.range);
     if (camera->dropped.ranges().size() > kMaxDroppedRanges) camera->dropped.remove(camera->dropped.ranges().front());
     for (StoredCamera::Watcher* watcher : camera->watchers) watcher->on_dropped(dropped.frames.range);
@@ -197,9 +198,10 @@ void WriterSession::on_tick(MachineTime now) {
   if (std::exchange(received_at_last_tick_, receipt_.received) != receipt_.received) last_heard_ = now;
   if (!silent_ && std::min(now - last_heard_, store_.listening_for()) > kAgentSilence) set_silent(true);
   if (!expected_.empty()) on_commit();
-  const bool has_news = receipt_.received > confirmed_ || !receipt_.unsaved.empty() || !receipt_.forgotten.empty() ||
-                        receipt_.saving != wants_more() || receipt_.draining != store_.draining() ||
-                        (from_agent_ && (store_.saves_until() || receipt_.saves_after != store_.saves_after()));
+  const bool has_news =
+      receipt_.received > confirmed_ || !receipt_.unsaved.empty() || !receipt_.forgotten.empty() ||
+      receipt_.saving != wants_more() || receipt_.draining != store_.draining() ||
+      (from_agent_ && (store_.gate().saves_until() || receipt_.saves_after != store_.gate().saves_after()));
   if (has_news && now - last_receipt_ > store_.intake_interval() + kCommitAllowance) send_receipt();
   bytes_since_tick_ = 0;
   link_.read_every(can_wait_for_commit(now) ? store_.intake_interval() : 0ns);
@@ -218,18 +220,20 @@ bool WriterSession::can_wait_for_commit(MachineTime now) const {
   return flowing;
 }
 
-bool WriterSession::wants_more() const { return from_agent_ ? store_.saving() : store_.disk_has_room_for_repair(); }
+bool WriterSession::wants_more() const {
+  return from_agent_ ? store_.gate().saving() : store_.disk_has_room_for_repair();
+}
 
 void WriterSession::send_receipt() {
   receipt_.saving = wants_more();
   receipt_.draining = store_.draining();
-  receipt_.room_to_spare = store_.disk_has_room_for_backlog();
-  receipt_.saves_until = store_.saves_until().value_or(ClusterTime{});
-  receipt_.saves_after = store_.saves_after();
+  receipt_.room_to_spare = store_.gate().has_room_for_backlog();
+  receipt_.saves_until = store_.gate().saves_until().value_or(ClusterTime{});
+  receipt_.saves_after = store_.gate().saves_after();
   receipt_.at_risk = store_.ring().at_risk();
   receipt_.knows_its_past = store_.ring().recovered();
   receipt_.former_clusters = store_.ring().former_clusters();
-  if (receipt_.problem.empty()) receipt_.problem = store_.disk_problem();
+  if (receipt_.problem.empty()) receipt_.problem = store_.gate().problem();
   wire::send(link_, receipt_);
   confirmed_ = receipt_.received;
   last_receipt_ = host_.now();

@@ -29,7 +29,7 @@ class WriterSession : public Session, private Store::Writer {
  private:
   struct Slot {
     uint32_t number = 0;
-    StoredCamera* camera = nullptr;
+    PinnedCamera camera;
     MachineTime flowing_until;
   };
   struct Expected {

@@ -1,0 +1,61 @@
+#include "node/store/index/frame_memory.h"
+
+#include "base/core/limits.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kPassingHold = 100ms;
+
+}  // namespace
+
+Held describe(const Entry& entry) {
+  return {.time = entry.header.bundle_time,
+          .payload_bytes = static_cast<uint32_t>(entry.payload.size()),
+          .key = entry.header.key};
+}
+
+void FrameMemory::hold(StoredCamera& camera, Entry entry, bool live, Duration age, MachineTime now) {
+  const Position position = entry.header.position();
+  received_bytes_ += entry.payload.size();
+  Held* held = camera.index.find(position);
+  const bool is_new = held == nullptr;
+  if (is_new) {
+    held = &camera.index.insert(position, describe(entry));
+    camera.index.note_arrival(entry.header, age);
+    camera.note_era(entry.header);
+  }
+  if (is_new && live) camera.demand.note_frame(entry.payload.size());
+  if (held->in_memory != nullptr) return;
+
+  bytes_ += sizeof(InMemory) + entry.payload.size();
+  held->in_memory = &(live ? live_ : passing_).emplace_back(InMemory{std::move(entry), &camera, now}).entry;
+  if (is_new) camera.announce(position, held->time);
+  while (bytes_ > limit_) evict_oldest(passing_.empty() ? live_ : passing_);
+}
+
+void FrameMemory::evict_old(MachineTime now) {
+  evict_before(now - kMaxLiveAge, live_);
+  evict_before(now - kPassingHold, passing_);
+}
+
+void FrameMemory::evict_before(MachineTime time, std::deque<InMemory>& queue) {
+  size_t count = 0;
+  for (auto next = queue.begin(); next != queue.end() && next->arrived < time; ++next, ++count) {
+    __builtin_prefetch(next->camera->index.find(next->entry.header.position()));
+  }
+  while (count-- > 0) evict_oldest(queue);
+}
+
+void FrameMemory::evict_oldest(std::deque<InMemory>& queue) {
+  const InMemory& oldest = queue.front();
+  const Position position = oldest.entry.header.position();
+  Held* held = oldest.camera->index.find(position);
+  invariant(held != nullptr && held->in_memory == &oldest.entry);
+  held->in_memory = nullptr;
+  if (!held->saved()) oldest.camera->index.erase(position);
+  bytes_ -= sizeof(InMemory) + oldest.entry.payload.size();
+  queue.pop_front();
+}
+
+}  // namespace framealign

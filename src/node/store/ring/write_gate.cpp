@@ -1,0 +1,61 @@
+#include "node/store/ring/write_gate.h"
+
+#include "base/core/limits.h"
+
+namespace framealign {
+namespace {
+
+constexpr Duration kBusyDisk = 150ms;
+constexpr Duration kSlowDisk = 500ms;
+constexpr Duration kDiskRest = 1s;        // before it asks for frames again
+constexpr Duration kDiskWellAgain = 10s;  // before the problem is no longer reported
+constexpr Duration kLongestQueue = 1s;
+constexpr uint64_t kRepairQueueBytes = uint64_t{48} << 20;
+constexpr std::string_view kTooSlow = "the disk is too slow for the show";
+static_assert(kLongestQueue < kMaxLiveAge && kMaxFrameBytes < kRepairQueueBytes);
+
+}  // namespace
+
+bool WriteGate::admit(const Entry& entry, Ring::Origin origin) {
+  const uint64_t bytes = ring_.queued_bytes(origin) + entry.payload.size();
+  if (origin == Ring::Origin::repair) return bytes <= kRepairQueueBytes;
+  if (ring_.is_older_than_history(entry.header.bundle_time) && ring_.queued_old_backlog() > kQueueBytes) return false;
+  const bool fits =
+      bytes <= kQueueBytes || (bytes <= memory_limit_ && ring_.oldest_wait(host_.now(), origin) < kLongestQueue);
+  if (!fits) note_problem(std::string(kTooSlow));
+  return line_.admit(entry.header.bundle_time, fits);
+}
+
+void WriteGate::review(MachineTime now, Duration elapsed, MachineTime listening_since) {
+  const Duration wait = ring_.oldest_wait(now, Ring::Origin::agent);
+  const bool was_behind = line_.until().has_value();
+  line_.advance(elapsed, wait);
+  if (line_.until() || (wait > kSlowDisk && now - listening_since > kSlowDisk)) {
+    note_problem(std::string(kTooSlow));
+  } else if (was_behind || now - last_problem_ > kDiskRest) {
+    saving_ = true;
+  }
+  if (ring_is_lost()) note_problem(watch_.problem());
+  if (now - last_problem_ > kDiskWellAgain) problem_.clear();
+}
+
+void WriteGate::note_problem(std::string problem) {
+  if (problem_.empty() && !ring_is_lost()) host_.log(Severity::warning, problem);
+  if (saving_) host_.count("store_stopped_saving");
+  saving_ = false;
+  problem_ = std::move(problem);
+  last_problem_ = host_.now();
+}
+
+bool WriteGate::has_room_for_repair() const {
+  return !ring_.is_pressed() && !line_.until() && has_room_for_backlog() &&
+         ring_.oldest_wait(host_.now(), Ring::Origin::repair) < kBusyDisk &&
+         ring_.queued_bytes(Ring::Origin::repair) <= kRepairQueueBytes / 2;
+}
+
+bool WriteGate::has_room_for_backlog() const {
+  const Duration wait = ring_.oldest_wait(host_.now(), Ring::Origin::agent);
+  return line_.until() ? wait < kSlowDisk && !ring_is_lost() : saving_ && wait < kBusyDisk;
+}
+
+}  // namespace framealign
