@@ -102,3 +102,26 @@ a frame of which it has no word and no sign of its own is `lost`: on no node tha
 
 We considered asking for two stores' word before blaming an output that saw no trouble. That would cure most of [what is left](what-exploring-found.md#what-still-fails), but only by calling a frame `late`
 that did reach a node in time, and so would hide a miss of ours.
+
+## Blame needs a fact
+
+With short delays, far outputs and heavy cameras in the explorer, 10 of 400 shows had a false `late`, and most of the 27 that withheld frames blamed a healthy output for it.
+The checker had not even looked at the reason of a frame that it counted as withheld. Both reasons were still defaults: `slow_output` was whatever a store had in time, and `late` was the rest.
+Each patch had moved some frames from one to the other. "Under 100 ms counts only in a lapse" and "a node that alone was silent is no witness" both cured a false `slow_output` with a false `late`. They are deleted.
+
+| Reason | Its fact |
+| --- | --- |
+| `late` | The frame left its encoder too late, or all stores but one have spoken past it and none had it 25 ms before it was due. A store has spoken if it has told of a later frame, has answered a later credit, or answers at once. |
+| `slow_output` | The frame is not late, and while it was on its way the output took its groups late, or all its links were full, or it failed to hear a store that says it was running. |
+| `missed` | Neither. So an output that is still cut off blames nobody, since every node may be down. |
+
+The margin fell from 100 ms to 25, because a frame with 30 ms to spare reaches every healthy output, and its camera is not what an engineer should look at.
+
+| Tried or considered | Result |
+| --- | --- |
+| Stores stamp each notice with the time that it speaks for | Not built. The source sends only frames, and an idle store speaks every 150 ms, so the end of most holes would have stayed unproven. |
+| Blame the output for a hole if it was hindered since the hole began | 4 of 10 shrunk shows blamed it for frames captured long after its pause. The blame now goes to the frames that stores had told of by then. |
+| "It took a group late" as the sign of a short restart | 3 of 600 seeds said `missed`: an output that comes back skips to the present, so its first group is on time. The step between two groups shows it. |
+| Send `missed` to first-version plain clients as `lost`, as before | That was defined as on no node. Their `slow_output` was defined as any frame that came in time, so they get that. |
+
+One false `slow_output` was true in its way: the output's links were full, because [we had paced them](needless-resends-are-no-loss.md).

@@ -303,8 +303,7 @@ void CameraAudit::check_late_mark(const Fact& fact) {
 
 void CameraAudit::check_reason(const Fact& fact, const Debt& debt, GapReason reason) {
   const std::string_view objection = objection_to(reason, fact, debt);
-  const bool counted_as_withheld = output_.live() && is_timely(fact);
-  if (objection.empty() || counted_as_withheld) return;
+  if (objection.empty()) return;
   findings_.report(Breach::mismarked, due_time(fact), "{} got {}, but {}", describe(fact), describe_gap(fact),
                    objection);
 }
@@ -316,6 +315,17 @@ bool CameraAudit::link_was_small(Span span) const {
          output_.faults.link.queues().overlaps(span) ||
          (cluster.trouble.overlaps(span) &&
           (findings_.run.capped_nodes || cluster.narrow_node.overlaps({span.from - kClusterRecovery, span.until})));
+}
+
+// It can see its process stop. But a link's trouble takes time to show, as does the queue of a stall's burst.
+bool CameraAudit::output_knew_of_its_trouble(const Fact& fact) const {
+  const OutputFaults& faults = output_.faults;
+  const Span on_its_way{fact.captured, due_time(fact)};
+  const TrueTime earlier = fact.handed - kLapseDoubt;
+  const bool in_a_burst = faults_.camera(ledger_.camera()).stalls.overlaps(on_its_way);
+  return faults.pause_starts.overlaps(on_its_way) || faults.restarts.overlaps(on_its_way) ||
+         faults.stoppages.overlaps({fact.handed, fact.handed}) ||
+         (!in_a_burst && faults.trouble.overlaps({earlier, earlier}));
 }
 
 // What shows a gap's reason to be false, if anything does.
@@ -340,8 +350,11 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
     }
     case GapReason::slow_output: {
       // A machine in trouble may reach only the slow node in time, whose cable is then one of the output's links.
+      // Two slow nodes look just like its own slow link, which is to blame for any frame that was not late.
+      const Duration margin =
+          faults_.cluster().crowded.overlaps({fact.handed, due}) ? kUsualMargin : margin_for_reasons();
       const bool at_a_slow_node =
-          fact.handed + margin_for_reasons() <= due && faults_.cluster().narrow_node.overlaps({fact.handed, due});
+          fact.handed + margin <= due && faults_.cluster().narrow_node.overlaps({fact.handed, due});
       // With two nodes out of reach, an output cannot tell their fault from its own link's.
       return unless(output_.faults.link.slowed(until_missed) || (output_.info.transit > 0ns && fact.handed < due) ||
                         output_.faults.trouble.overlaps(until_missed) || nodes_were_out || at_a_slow_node,
@@ -371,6 +384,13 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
     case GapReason::unavailable:
     case GapReason::missed: {
       if (output_.live() != (reason == GapReason::missed)) return "that reason is for the other kind of output";
+      if (output_.live() && !nodes_were_out && !output_knew_of_its_trouble(fact)) {
+        // It blames nobody, so it is false only where the output must have known better.
+        const bool heard_promptly = !output_was_out && output_.info.transit == 0ns &&
+                                    !output_.faults.link.slowed(until_named) &&
+                                    !faults_.cluster().one_node.overlaps(until_named);
+        return unless(fact.handed <= due || !heard_promptly || !fact.saved, "it left its encoder after it was due");
+      }
       // An output that comes back can ask the stores, for as long as they have the frame.
       const bool found_no_store =
           output_.faults.stoppages.overlaps({kNever, kNever}) || until_named.longer_than(findings_.run.history);

@@ -19,6 +19,7 @@ class ImpairedLink : public Link {
   size_t queued_bytes() const override { return stream_->queued_bytes(); }
   LinkFacts facts() const override { return stream_->facts(); }
   void limit_rate(std::optional<double> bytes_per_second) override { stream_->limit_rate(bytes_per_second); }
+  void read_promptly() override { stream_->read_promptly(); }
   void read_every(Duration period) override { stream_->read_every(period); }
   const Identity& peer() const override { return stream_->peer(); }
   std::string peer_address() const override { return stream_->peer_address(); }

@@ -25,6 +25,9 @@ class ImpairedStream : public Link::Handler {
   void limit_rate(std::optional<double> bytes_per_second) {
     if (socket_) socket_->limit_rate(bytes_per_second);
   }
+  void read_promptly() {
+    if (socket_) socket_->read_promptly();
+  }
   void read_every(Duration period) {
     if (socket_) socket_->read_every(period);
   }

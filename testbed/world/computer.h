@@ -118,6 +118,7 @@ class Computer {
 
   Crystal clock;
   Duration read_gap{};  // how long its program sleeps between reads. Here that delays only acknowledgements
+  std::shared_ptr<const void> prompt_readers = std::make_shared<char>();  // it does not while a link shares this
   LinkDirection up;
   LinkDirection down;
   Traffic sent;  // these two leave out local sockets

@@ -22,6 +22,9 @@ class Connection::Handle final : public Link {
   size_t queued_bytes() const override { return end_.peer->incoming.queued_bytes(); }
   LinkFacts facts() const override { return end_.peer->incoming.facts(); }
   void limit_rate(std::optional<double> bytes_per_second) override { end_.peer->incoming.limit_rate(bytes_per_second); }
+  void read_promptly() override {
+    if (end_.process != nullptr) no_gathering_ = end_.process->computer().prompt_readers;
+  }
   void read_every(Duration period) override { end_.read_period = period; }
   const Identity& peer() const override {
     static const Identity unknown;
@@ -34,6 +37,7 @@ class Connection::Handle final : public Link {
  private:
   std::shared_ptr<Connection> connection_;
   End& end_;
+  std::shared_ptr<const void> no_gathering_;
 };
 
 Connection::End::End(Connection& whole, Computer& here, Computer& there, const Random& random)

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kPacketBytes = 1448;
 constexpr size_t kSendBufferBytes = size_t{256} << 10;
+constexpr size_t kLargeMessageBytes = size_t{192} << 10;
 constexpr size_t kWindowBytes = size_t{4} << 20;
 constexpr double kFastestFarMbps = 2000;
 constexpr Duration kLocalDelay = 20us;
@@ -193,6 +194,9 @@ void Stream::on_packets(uint64_t in_order_end) {
   if (std::exchange(arrived_, in_order_end) < in_order_end) reader_.on_readable();
 }
 
+// The reader may have slept through the first window of it.
+bool Stream::is_amid_a_large_message() const { return arrived_ >= last_message_end_ + kLargeMessageBytes; }
+
 bool Stream::read(Message& message) {
   if (next_envelope_ == reading_.envelopes.size()) {
     reading_.envelopes.clear();
@@ -208,6 +212,7 @@ bool Stream::read(Message& message) {
     return false;
   }
   Envelope& envelope = reading_.envelopes[next_envelope_++];
+  last_message_end_ = envelope.end;
   message.type = envelope.type;
   message.body = ByteView(reading_.bodies).subspan(next_body_, envelope.body_size);
   message.payload = std::move(envelope.payload);

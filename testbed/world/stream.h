@@ -86,6 +86,7 @@ class Stream : private TcpFlow::Ends {
   uint64_t sendable_end() const override;
   void on_sent(uint64_t end) override;
   bool has_unread() const override { return consumed_ < arrived_; }
+  bool is_amid_a_large_message() const override;
   void on_packets(uint64_t in_order_end) override;
 
   bool path_is_clean() const;
@@ -117,6 +118,7 @@ class Stream : private TcpFlow::Ends {
   uint64_t flushed_ = 0;
   uint64_t transmitted_ = 0;  // the close counts as one more byte, as in TCP
   uint64_t arrived_ = 0;
+  uint64_t last_message_end_ = 0;  // of those that have been read
   uint64_t consumed_ = 0;
   TrueTime last_arrival_{};
   TrueTime last_heard_{};

@@ -67,7 +67,7 @@ void TcpFlow::add_to(LinkFacts& facts) const {
   facts.repairing = state_.recovering;
   facts.kernel_silence = std::min(facts.silence, scheduler_.now() - last_ack_at_);
   facts.packets_sent += packets_sent_;
-  facts.packets_resent += packets_resent_;
+  facts.packets_resent += packets_lost_;
   facts.speeding_up = facts.unsent_bytes > 0 && control_->starting_up();
   facts.round_trip = state_.round_trip;
   facts.least_round_trip = state_.least_round_trip;
@@ -143,6 +143,7 @@ uint64_t TcpFlow::launch(ByteRange bytes) {
   packets_sent_ += packets_for(bytes.size());
   from_.sent.bytes += bytes.size();
   if (bytes.begin < sent_end_) packets_resent_ += packets_for(bytes.size());
+  packets_lost_ = std::max(packets_lost_, packets_resent_ - last_ack_.duplicates);
   sent_end_ = std::max(sent_end_, bytes.end);
   if (!arrive_.scheduled()) await_arrival();
   ends_.on_sent(sent_end_);
@@ -213,6 +214,7 @@ void TcpFlow::arrive() {
   await_arrival();
   to_.received.bytes += bytes.size();
   unacknowledged_bytes_ += bytes.size();
+  if (bytes.end <= in_order_end_) duplicates_ += packets_for(bytes.size());
   const bool in_order = bytes.begin == in_order_end_ && past_holes_.empty();
   if (in_order) {
     in_order_end_ = bytes.end;
@@ -225,7 +227,8 @@ void TcpFlow::arrive() {
   const TrueTime now = last_arrived_at_ = scheduler_.now();
   if (!delayed_ack_.scheduled()) ack_due_ = now + from_.world().tcp.longest_ack_delay;
   if (unacknowledged_bytes_ > kPacketBytes && !ends_.has_unread()) {
-    ack_due_ = std::min(ack_due_, to_.read_gap > 0ns ? next_multiple(now, to_.read_gap) : now);
+    const bool sleeps = to_.read_gap > 0ns && to_.prompt_readers.use_count() == 1 && !ends_.is_amid_a_large_message();
+    ack_due_ = std::min(ack_due_, sleeps ? next_multiple(now, to_.read_gap) : now);
   }
   if (!in_order || ack_due_ <= now) {
     acknowledge();
@@ -253,7 +256,7 @@ void TcpFlow::acknowledge() {
   }
   const Passage passage{to_.up.pass(now, 0), from_.down.pass(now, 0),
                         to_.up.draw_delay(random_, false) + from_.down.draw_delay(random_, false)};
-  acks_.push_back({last_arrived_, in_order_end_, past_holes_.bytes(), passage});
+  acks_.push_back({last_arrived_, in_order_end_, past_holes_.bytes(), duplicates_, passage});
   if (!take_ack_.scheduled()) take_ack_.schedule(acks_.front().passage.end());
 }
 

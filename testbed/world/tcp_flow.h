@@ -20,6 +20,7 @@ class TcpFlow {
     virtual uint64_t sendable_end() const = 0;
     virtual void on_sent(uint64_t end) = 0;
     virtual bool has_unread() const = 0;
+    virtual bool is_amid_a_large_message() const = 0;  // so the real driver would not sleep
     virtual void on_packets(uint64_t in_order_end) = 0;
   };
 
@@ -61,6 +62,7 @@ class TcpFlow {
     uint64_t burst = 0;
     uint64_t in_order_end = 0;
     uint64_t past_holes = 0;
+    uint64_t duplicates = 0;
     Passage passage;
   };
 
@@ -110,6 +112,8 @@ class TcpFlow {
   TrueTime next_send_{};
   uint64_t packets_sent_ = 0;
   uint64_t packets_resent_ = 0;
+  uint64_t packets_lost_ = 0;  // those, less the ones that the receiver says came twice
+  uint64_t duplicates_ = 0;    // at the receiver
 
   // The path.
   uint64_t next_to_arrive_ = 0;

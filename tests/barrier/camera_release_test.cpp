@@ -64,6 +64,7 @@ class LiveTrack {
   }
 
   void stall_until(uint64_t frame) { rules_.sealed = instant_of(next_frame_ = frame) - 1ns; }
+  void hinder() { track_->note_output_hindered(instant_of(next_frame_)); }
   void without_decode_order() { rules_.decode_order = false; }
   void set_delay(Duration delay) { rules_.due_at_age = rules_.oldest_in_time = delay; }
 
@@ -189,9 +190,40 @@ TEST(CameraRelease, OnlyThePartOfAHoleThatAStoreHadInTimeIsTheOutputsFault) {
   live.give(0, 4);
   live.seal_before(20);
   live.track().note_in_time({kRun, 10, 17});
+  live.hinder();
   live.give(30, 31);
   live.seal_before(31);
   EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] [10-16 slow_output] [17-29 late] 30 ");
+}
+
+TEST(CameraRelease, AnOutputIsBlamedOnlyForFramesThatWereOnTheirWayWhileItWasHindered) {
+  LiveTrack live;
+  live.hinder();
+  live.give(0, 4);
+  live.seal_before(20);
+  live.track().note_in_time({kRun, 10, 17});
+  live.give(30, 31);
+  live.seal_before(31);
+  EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] [10-16 missed] [17-29 late] 30 ");
+}
+
+TEST(CameraRelease, AFrameIsLateOnlyOnceTheStoresWouldHaveSpokenOfIt) {
+  LiveTrack live;
+  live.give(0, 4);
+  live.seal_before(20);
+  live.track().note_spoken_through(instant_of(12));
+  live.give(30, 31);
+  live.seal_before(31);
+  EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-29 missed] 30 ");
+}
+
+TEST(CameraRelease, TheSilenceOfAllNodesBlamesNobody) {
+  LiveTrack live;
+  live.give(0, 4);
+  live.seal_before(4);
+  live.track().begin_lapse(instant_of(3));
+  live.close();
+  EXPECT_EQ(live.story, "0 1 2 3 [4-end missed] [0-end missed] ");
 }
 
 TEST(CameraRelease, AFrameThatOneStoreWithheldMayStillComeFromAnother) {
@@ -222,6 +254,7 @@ TEST(CameraRelease, AHoleIsTheOutputsFaultFromWhereItStoppedHearingTheStores) {
   live.seal_before(20);
   live.track().begin_lapse(instant_of(12));
   live.restart_from_cursor();
+  live.hinder();
   live.give(30, 31);
   live.seal_before(31);
   EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-29 slow_output] 30 ");
@@ -233,6 +266,7 @@ TEST(CameraRelease, AStallsBacklogThatFallsDueInALapseIsNotCalledLost) {
   live.give(0, 4);
   live.seal_before(32);
   live.track().begin_lapse(instant_of(12));
+  live.hinder();
   EntryHeader first_of_burst = header_at(30);
   first_of_burst.age_us = 110'000;
   live.give(first_of_burst);
@@ -245,6 +279,7 @@ TEST(CameraRelease, ALapseTakesTheFirstFrameOfAHoleThatEndsItsRun) {
   live.give(0, 4);
   live.seal_before(4);
   live.track().begin_lapse(instant_of(3) + 1ms);
+  live.hinder();
   EntryHeader end{kRun, 10, 10, instant_of(9), instant_of(9)};
   end.rate = kRate;
   end.kind = EntryKind::end;
@@ -303,6 +338,7 @@ TEST(CameraRelease, ALapseStandsForWhatTheStoresHaveOverwritten) {
   live.track().begin_lapse(instant_of(14));
   live.track().end_lapse(instant_of(20));
   live.restart_from_cursor();
+  live.hinder();
   live.give(30, 31);
   live.seal_before(31);
   EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-20 slow_output] [21-29 late] 30 ");
@@ -503,6 +539,7 @@ TEST(CameraRelease, AnOutputThatClosesInALapseNamesWhatFellDueInIt) {
   live.give(0, 4);
   live.seal_before(4);
   live.track().begin_lapse(instant_of(3));
+  live.hinder();
   live.close();
   EXPECT_EQ(live.story, "0 1 2 3 [4-end slow_output] [0-end slow_output] ");
 }
@@ -532,6 +569,7 @@ TEST(CameraRelease, ASlowEncodersFramesAreLateThroughALapse) {
     for (uint64_t index = 0; index < 40; ++index) give(index);
     live.seal_before(40);
     live.track().begin_lapse(instant_of(39));
+    live.hinder();
     live.seal_before(50);
     live.close();
     EXPECT_EQ(live.gaps.front().reason, stalled ? GapReason::slow_output : GapReason::late);

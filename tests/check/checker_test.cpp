@@ -159,7 +159,7 @@ TEST(Checker, CatchesAWithheldFrameWhateverItsGapSays) {
   for (const GapReason reason : {GapReason::late, GapReason::unsynced, GapReason::slow_output, GapReason::lost}) {
     IdealShow show = show_with();
     show.replace_with_gap(kLive, 0, 630, 659, reason);
-    EXPECT_THAT(breaches_of(show), ElementsAre("withheld"));
+    EXPECT_THAT(breaches_of(show), UnorderedElementsAre("withheld", "mismarked"));
     const Figures figures = show.judge().figures;
     EXPECT_NEAR(to_ms(figures.picture_freeze), 500, 1);
     EXPECT_EQ(figures.gap_frames.at(std::string(name_of(reason))), 30U);
@@ -169,7 +169,7 @@ TEST(Checker, CatchesAWithheldFrameWhateverItsGapSays) {
 TEST(Checker, AFreezeOfMoreThanTwoSecondsBreaksFailover) {
   IdealShow show = show_with(event("power_loss", "node:1", 10));
   show.replace_with_gap(kLive, 0, 590, 719, GapReason::late);
-  EXPECT_THAT(breaches_of(show), UnorderedElementsAre("frozen", "withheld"));
+  EXPECT_THAT(breaches_of(show), UnorderedElementsAre("frozen", "withheld", "mismarked"));
 }
 
 TEST(Checker, ExcusesWithholdingOnlyForOwnFaultsOrTwoNodes) {
@@ -305,6 +305,18 @@ TEST(Checker, AnOutputsOwnOutageMakesMissedTrueOnlyIfItNeverEnds) {
   };
   EXPECT_TRUE(accepts_missed(R"({do = "partition", target = "output:0", at_s = 11})"));
   EXPECT_FALSE(accepts_missed(event("partition", "output:0", 11)));
+}
+
+TEST(Checker, AHealthyOutputMaySayMissedButNotOfALateCamera) {
+  const auto accepts_missed = [](int buffer_ms) {
+    IdealShow show = show_with("", ", buffer_jitter_ms = 0, buffer_ms = 1300");
+    show.replace_with_gap(kLive, 0, 600, 659, GapReason::missed);
+    auto& last = show.captured(0, 659).row;
+    last.handed = last.captured + std::chrono::milliseconds(buffer_ms);
+    return show.judge().count(Breach::mismarked) == 0;
+  };
+  EXPECT_TRUE(accepts_missed(1300));
+  EXPECT_FALSE(accepts_missed(1402));
 }
 
 TEST(Checker, ACameraThatIsAddedAgainAwaitsOnlyItsNextKeyframe) {

@@ -110,6 +110,14 @@ TEST(Tracker, WithNoAnswerItSaysSoForEachAddress) {
   EXPECT_THAT(show.step().problems, ElementsAre(says("no node answers"), says(":7401"), says(":7402"), says(":7403")));
 }
 
+TEST(Tracker, FramesThatAreNobodysFaultAreStillAProblem) {
+  MadeUpShow show;
+  show.outputs.push_back({.name = "switcher", .instance = 1, .gaps = {{"stage-0", GapReason::missed, 500}}});
+  show.step();
+  show.outputs[0].gaps[0].frames += 30;
+  EXPECT_THAT(show.step().problems, ElementsAre(says("switcher has just missed 30 frames, and cannot tell why")));
+}
+
 TEST(Tracker, ASlowOutputIsAProblemOnlyWhileItsGapsGrow) {
   MadeUpShow show;
   show.outputs.push_back({.name = "switcher", .instance = 1, .gaps = {{"stage-0", GapReason::slow_output, 500}}});

@@ -169,6 +169,7 @@ Result<> StoreLink::handle(Message& message) {
       message, [this]<class T>(const T& answer) -> Result<> {
         if constexpr (std::is_same_v<T, Receipt>) {
           note_receipt(answer);
+          if (answer.in_haste) read_promptly();
           std::erase_if(open_releases_, [&](const OpenRelease& open) { return open.message <= answer.received; });
           store_problem_ = answer.problem;
           if (answer.knows_its_past) former_clusters_ = answer.former_clusters;

@@ -122,6 +122,12 @@ class OutputDiagnosis {
                                               slow->frames, worst_link_of(output)),
                                   "check its CPU and link, or take fewer cameras"),
               *slow);
+    } else if (const RecentGap* missed = output.recent(GapReason::missed)) {
+      date_by(problems_.add_alike({}, Severity::error, "missed",
+                                  fmt::format("{} has just missed {} frames, and cannot tell why{}", output.label,
+                                              missed->frames, worst_link_of(output)),
+                                  "check the nodes and its links, or give it a longer delay"),
+              *missed);
     }
     for (const GapReason reason : {GapReason::expired, GapReason::lost}) {
       const RecentGap* gap = output.recent(reason);

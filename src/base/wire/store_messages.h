@@ -116,8 +116,9 @@ struct Receipt {
   std::vector<uint64_t> former_clusters;  // those that its ring was adopted from
   std::vector<SlotRange> forgotten;       // saved before, and since overwritten or lost
   ClusterTime saves_after{};  // unless zero: frames up to here are older than the history, and must wait for room
+  bool in_haste = false;      // some reader is, so frames should not wait to be sent together
   FRAMEALIGN_FIELDS(received, saving, draining, saved, unsaved, problem, at_risk, room_to_spare, saves_until,
-                    knows_its_past, former_clusters, forgotten, saves_after)
+                    knows_its_past, former_clusters, forgotten, saves_after, in_haste)
 };
 
 struct Survey {
@@ -203,6 +204,9 @@ struct Advance {
   uint32_t padding = 0;  // bytes to send if there is room, in place of any asked for before
   uint64_t pace = 0;     // bytes a second: this link's part of a path that is too small, or 0 for no limit
   FRAMEALIGN_FIELDS(number, since, until, in_time_below, priority, padding, pace)
+
+  // Each process on a frame's way lets input gather for some milliseconds, which so short a delay cannot afford.
+  bool in_haste() const { return in_time_below <= arrival_age(100ms); }
 };
 
 // With a payload of no meaning.

@@ -61,6 +61,7 @@ class NodeLink : private Link::Handler {
 
   void time_out();  // and connects again at once
   void note_lossy_path();
+  void read_promptly() { link_->read_promptly(); }  // for as long as this connection lasts
   LinkFacts facts() const { return link_ ? link_->facts() : LinkFacts{}; }
   Host& host() const { return host_; }
   uint64_t sent() const { return sent_; }  // messages since the Hello

@@ -67,7 +67,9 @@ class SendScheduler {
 
   explicit SendScheduler(Host& host);
 
-  double allowance() const { return wire_.rate(); }  // bytes a second
+  double allowance() const { return wire_.rate(); }                        // bytes a second
+  void note_reader_in_haste(MachineTime now) { haste_until_ = now + 1s; }  // it asks several times a second
+  bool has_reader_in_haste(MachineTime now) const { return now < haste_until_; }
   bool wire_is_full(MachineTime now) const { return wire_.full_lately(now); }
 
  private:
@@ -84,6 +86,7 @@ class SendScheduler {
 
   Host& host_;
   WireEstimate wire_;
+  MachineTime haste_until_ = MachineTime::min();
   MachineTime wire_free_at_;  // if it carried just the allowance
   MachineTime trickle_free_at_;
   double on_wire_ = 0;  // bytes that all links were given, beyond what their paths hold without a queue

@@ -18,6 +18,7 @@ constexpr size_t kMessagesPerTurn = 1024;
 
 constexpr size_t kScratchBytes = size_t{128} << 10;
 constexpr size_t kHalfALocalSocket = size_t{104} << 10;
+constexpr size_t kLargeMessageBytes = size_t{192} << 10;
 constexpr Duration kLinger = 1s;
 constexpr Duration kPinTime = 400ms;
 
@@ -156,6 +157,9 @@ size_t Connection::weigh(size_t bytes) const { return transport_ ? bytes * trans
 size_t Connection::write_weight() const { return weigh(std::min(queue_.size(), may_write_)); }
 
 bool Connection::read_much() const { return last_read_bytes_ >= kHalfALocalSocket || !reader_.between_messages(); }
+
+// More than a near sender's window, which moves on only as this side reads.
+bool Connection::is_amid_a_large_message() const { return reader_.size_of_next() >= kLargeMessageBytes; }
 
 bool Connection::held_up_its_sender() const {
   return local_ && last_read_bytes_ >= kHalfALocalSocket && !reader_.between_messages();

@@ -61,6 +61,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t read_weight() const { return weigh(last_read_bytes_); }
   size_t write_weight() const;
   bool read_much() const;
+  bool is_amid_a_large_message() const;
   bool held_up_its_sender() const;  // a local one, whose message did not fit in the socket
   bool read_by_the_clock() const { return read_by_the_clock_; }
 

@@ -143,7 +143,8 @@ void ConnectionTable::read_all() {
     connection->finish_reading();
   }
   // A pause would hold up a sender that has little room, as on a local socket.
-  const bool heavy = !punctual_ && std::ranges::any_of(in_step_, &Connection::read_much);
+  const bool heavy =
+      std::ranges::any_of(in_step_, punctual_ ? &Connection::is_amid_a_large_message : &Connection::read_much);
   if (std::ranges::any_of(in_step_, &Connection::held_up_its_sender)) prompt_until_ = loop_.turn_began() + kPromptTime;
   if (!by_the_clock && !heavy && loop_.turn_began() >= prompt_until_) loop_.note_traffic();
   in_step_.clear();

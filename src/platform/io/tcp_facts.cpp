@@ -53,6 +53,8 @@ const LinkFacts& TcpFacts::read(int socket, MachineTime now) {
   const Duration kernel_silence = std::min<Duration>(since_data, std::chrono::milliseconds(info.tcpi_last_ack_recv));
   if (std::exchange(out_of_order_, info.tcpi_rcv_ooopack) != info.tcpi_rcv_ooopack)
     out_of_order_at_ = now - kernel_silence;
+  // On a quiet LAN the kernel probes for every acknowledgement that is put off. The peer says which came twice.
+  const uint64_t lost = info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups);
   read_at_ = now;
   latest_ = {.unsent_bytes = info.tcpi_notsent_bytes,
              .in_flight_bytes = bytes_in_flight(info),
@@ -60,7 +62,7 @@ const LinkFacts& TcpFacts::read(int socket, MachineTime now) {
              .delivered_bytes = bytes_delivered(info),
              .window_bytes = size_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss,
              .packets_sent = info.tcpi_data_segs_out,
-             .packets_resent = info.tcpi_total_retrans,
+             .packets_resent = std::max(latest_.packets_resent, lost),
              .round_trip = std::chrono::microseconds(info.tcpi_rtt),
              .least_round_trip = std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
              .repairing = info.tcpi_ca_state >= TCP_CA_Recovery,

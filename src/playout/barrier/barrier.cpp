@@ -7,6 +7,7 @@
 #include "playout/barrier/live/schedule.h"
 #include "playout/barrier/output_report.h"
 #include "playout/barrier/supply/shedding.h"
+#include "playout/barrier/supply/testimony.h"
 #include "time/beat/instants.h"
 #include "time/clock/day_map.h"
 #include "time/clock/time_of_day.h"
@@ -20,6 +21,7 @@ constexpr uint64_t kTicksPerSparseCredit = 3;
 static_assert(2 * kTicksPerSparseCredit * kAdvanceInterval + kFetchBeforeDue < kCreditAhead);
 // A link is seen to lag only once the next credit has gone unanswered.
 constexpr Duration kTimeToNoticeALapse = (kTicksPerSparseCredit + 1) * kAdvanceInterval;
+constexpr Duration kLongestStep = kAdvanceInterval * 3 / 2;  // between the groups of an output that keeps up
 constexpr size_t kFetchLimit = 4096;
 constexpr uint64_t kTicksPerSecond = 1s / kAdvanceInterval;
 
@@ -85,7 +87,9 @@ class Barrier final : public Output, private Feeds::Observer {
     if (was_away && (group_.era == era_ ||
                      rules_.order.precedes_jumps(era_, rules_.sealed + kTimeToNoticeALapse, rules_.jumped_era)))
       away_until_ = now->cluster.estimate - delay_;
-    for (Feed* feed : feeds_.active()) follow_lapse(*feed, was_away, now->machine);
+    const bool is_behind = now->cluster.estimate > group_.due + kUsualMargin ||
+                           (group_.era == era_ && group_.instant > rules_.sealed + kLongestStep);
+    for (Feed* feed : feeds_.active()) follow_lapse(*feed, was_away, is_behind, now->machine);
     if (next.seal->too_old) rules_.sealed = group_.instant;
     for (Feed* feed : feeds_.active()) {
       const bool blind_to_its_debts =
@@ -105,7 +109,7 @@ class Barrier final : public Output, private Feeds::Observer {
     if (std::exchange(closed_, true) || !started_) return nullptr;
     begin_group(rules_.sealed + 1ns, rules_.sealed + 1ns + delay_, era_);
     for (Feed* feed : feeds_.active()) {
-      follow_lapse(*feed, false, host_.now());
+      follow_lapse(*feed, false, false, host_.now());
       feed->track.close(group_, feed->supply.newest_run());
     }
     finish_group();
@@ -363,7 +367,7 @@ class Barrier final : public Output, private Feeds::Observer {
     with_time([&](const Now& now) { store.advance(credit(now), now.machine); });
   }
 
-  void follow_lapse(Feed& feed, bool was_away, MachineTime now) const {
+  void follow_lapse(Feed& feed, bool was_away, bool is_behind, MachineTime now) const {
     CameraRelease& track = feed.track;
     track.note_unheard_from(feed.supply.unlisted_runs().from, feed.supply.unlisted_runs().of_its_own_source);
     const ClusterTime instant = group_.instant;
@@ -375,11 +379,22 @@ class Barrier final : public Output, private Feeds::Observer {
       const Duration unnoticed = kTimeToNoticeALapse - (delay_ - rules_.oldest_in_time);
       track.begin_lapse(std::max(rules_.sealed - unnoticed, ClusterTime{}));
     }
+    gather_testimony(feed, was_away || just_woke || is_behind, now);
     if (!track.in_lapse() || just_woke || feed.supply.unheard_at(instant, now, follower_.in_touch())) return;
     // A horizon is the time of a bundle's first frame.
     const Duration longest_bundle = track.state().progress.rate.period() * static_cast<int64_t>(kMaxBundleFrames);
     const ClusterTime horizon = feed.supply.horizon();
     track.end_lapse(std::max(horizon == ClusterTime{} ? horizon : horizon + longest_bundle, away_until_));
+  }
+
+  void gather_testimony(Feed& feed, bool stood_still, MachineTime now) const {
+    CameraRelease& track = feed.track;
+    const ClusterTime instant = group_.instant;
+    if (stood_still || shedding_.links_are_full()) track.note_output_hindered(std::max(instant, away_until_));
+    if (!closed_ && !track.in_lapse() && !track.misses_next_frame()) return;
+    track.note_spoken_through(spoken_through(feed.supply, track.last_in_hand_by(instant), now));
+    if (track.in_lapse() && missed_a_running_store(feed.supply, now - (instant - track.state().lapse.from), now))
+      track.note_output_hindered(instant);
   }
 
   void begin_group(ClusterTime instant, ClusterTime due, uint32_t era) {

@@ -9,8 +9,10 @@
 namespace framealign {
 namespace {
 
-// As the first version of the protocol has them.
-GapReason among_first_reasons(GapReason reason) {
+// As the first version of the protocol has them. Its `slow_output` is any live frame that is not known to be late.
+GapReason among_first_reasons(const Gap& gap) {
+  const GapReason reason = gap.reason;
+  if (reason == GapReason::missed && gap.last_seq != Gap::kToEndOfRun) return GapReason::slow_output;
   if (reason == GapReason::superseded) return GapReason::unsynced;
   return reason == GapReason::unavailable || reason == GapReason::missed ? GapReason::lost : reason;
 }
@@ -335,7 +337,7 @@ void ClientSession::send(const Group& group, const ClockReading& now) {
                  .since_last_ns = {static_cast<uint64_t>((sent_at - std::exchange(last_sent_at_, sent_at)).count())}};
   for (const Gap& gap : group.gaps) {
     seal.gaps.push_back({gap.camera->name, gap.run, gap.first_seq, gap.last_seq,
-                         knows_all_reasons_ ? gap.reason : among_first_reasons(gap.reason)});
+                         knows_all_reasons_ ? gap.reason : among_first_reasons(gap)});
   }
   ready_times_.pop_front();
   unsent_seal_ = std::move(seal);

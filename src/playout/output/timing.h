@@ -17,11 +17,13 @@ inline constexpr Duration kFetchBeforeDue = 90ms;
 // For a new link to open and reach a show's rate, on a path that loses packets.
 inline constexpr int kRoundTripsToWarmUp = 20;
 
-// A frame that reaches a node this long before it is due is promised, so it is never called late.
+// A frame that reaches a node this long before it is due is promised.
 inline constexpr Duration kPromisedMargin = 100ms;
 static_assert(kFetchBeforeDue < kPromisedMargin);
+// One with this much to spare gets through if nothing fails, so it is never called late.
+inline constexpr Duration kUsualMargin = 25ms;
 // A very short delay leaves no frame that much time.
-constexpr Duration oldest_in_time(Duration delay) { return delay - std::min(kPromisedMargin, delay / 3); }
+constexpr Duration oldest_in_time(Duration delay) { return delay - std::min(kUsualMargin, delay / 3); }
 
 // A complete output stays this far behind the present. By then a jump of the time has been measured.
 inline constexpr Duration kRecorderTrail = 450ms;

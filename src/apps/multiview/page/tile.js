@@ -17,6 +17,7 @@ const LABELS = {
   awaiting_keyframe: 'Waiting for a keyframe',
   unsynced: 'Not in sync',
   slow_output: 'The gateway is behind',
+  missed: 'Did not arrive in time',
   shed: 'Left out: the link is full',
   expired: 'No longer in history',
   busy: 'Too many replays at once',

@@ -210,7 +210,7 @@ void WriterSession::on_tick(MachineTime now) {
 // Frames usually arrive long before a live output asks for them. Reading them all at once, just before the commit,
 // costs much less than reading each as it comes.
 bool WriterSession::can_wait_for_commit(MachineTime now) const {
-  if (!from_agent_ || now < hurry_until_) return false;
+  if (!from_agent_ || now < hurry_until_ || receipt_.in_haste) return false;
   bool flowing = false;
   for (const Slot& slot : slots_) {
     if (slot.flowing_until < now) continue;
@@ -226,6 +226,7 @@ bool WriterSession::wants_more() const {
 
 void WriterSession::send_receipt() {
   receipt_.saving = wants_more();
+  receipt_.in_haste = store_.scheduler().has_reader_in_haste(host_.now());
   receipt_.draining = store_.draining();
   receipt_.room_to_spare = store_.gate().has_room_for_backlog();
   receipt_.saves_until = store_.gate().saves_until().value_or(ClusterTime{});

@@ -129,6 +129,14 @@ ClusterTime CameraRelease::time_before(Position position) const {
   return before == 0 ? state_.progress.last_time : hand_[before - 1].entry.header.bundle_time;
 }
 
+Position CameraRelease::last_in_hand_by(ClusterTime time) const {
+  const auto is_by_then = [&](const InHand& item) { return item.entry.header.bundle_time <= time; };
+  const auto end = std::ranges::partition_point(hand_, is_by_then);
+  if (end == hand_.begin()) return state_.progress.next();
+  const EntryHeader& last = std::prev(end)->entry.header;
+  return {last.run, last.bundle_end() - 1};
+}
+
 // A machine may have entered the era before we did, so frames from before the last drop can have any instant up to now.
 void CameraRelease::enter_era(ClusterTime present) {
   std::vector<Window>& windows = state_.windows;

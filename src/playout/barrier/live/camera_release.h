@@ -99,9 +99,11 @@ class CameraRelease {
 
   bool misses_next_frame();
 
-  // A frame that is missed is late, unless a store says that it came in time, or the stores could not be heard.
+  // The facts that say whose fault a missing frame is. Without one, it is only `missed`.
   void note_arrival(const EntryHeader& header, ArrivalAge age);
   void note_in_time(Range range) { in_time_.add(range); }
+  void note_spoken_through(ClusterTime time) { spoken_through_ = time; }  // stores have said which came in time
+  void note_output_hindered(ClusterTime falling_due) { hindered_at_ = falling_due; }  // by its process or its links
   void begin_lapse(ClusterTime from);
   void end_lapse(ClusterTime horizon);  // the stores have now spoken of all that they have not overwritten
   void note_store_began(Duration ago);
@@ -124,6 +126,7 @@ class CameraRelease {
   size_t read_ahead_before(Position position);       // of those, the ones that groups can take without further entries
   bool has_hole_in_hand() const;                     // in the run that it has reached
   ClusterTime time_before(Position position) const;  // of the last entry in hand before it
+  Position last_in_hand_by(ClusterTime time) const;  // its bundle's end, or the next that it needs
   ClusterTime reach_of_hand() const;                 // the latest instant of its last bundle
   std::vector<EntryHeader> frames_in_hand() const;
 
@@ -192,6 +195,10 @@ class CameraRelease {
   void note_keyframe(const EntryHeader& header);
   void follow_encoder(const EntryHeader& header);
   Lapse blamed_lapse() const;
+  ClusterTime proven_late_through() const;
+  bool lapse_is_our_own() const { return hindered_at_ && *hindered_at_ >= state_.lapse.from; }
+  void take_blame_if_hindered(ClusterTime falling_due);
+  GapReason reason_in_lapse() const { return lapse_is_our_own() ? GapReason::slow_output : GapReason::missed; }
   GapReason reason_for_missing(const EntryHeader& header) const;
   GapReason reason_for_shed(const EntryHeader& header, bool came_late) const;
   GapReason reason_for_unseen(GapReason reason, ClusterTime from, ClusterTime through) const;
@@ -209,7 +216,6 @@ class CameraRelease {
   RangeSet dropped_;
   RangeSet held_ahead_;    // of `runs_ahead_`, by stores that know when they came
   RangeSet in_time_;       // seqs, by some store's word
-  RangeSet unpromised_;    // came with less than the promised margin, while this output kept up
   Position lead_in_from_;  // the last keyframe before the subscription, for an instant picture
   bool agent_is_alive_ = false;
   std::vector<RunId> released_runs_;  // each is the last of its tenure; from the one that has been reached
@@ -217,6 +223,9 @@ class CameraRelease {
   ClusterTime unheard_from_ = ClusterTime::max();
   bool own_machine_is_unheard_ = false;
   ClusterTime ages_forgotten_through_{};
+  ClusterTime spoken_through_ = ClusterTime::max();
+  std::optional<ClusterTime> hindered_at_;
+  Position hindered_before_;  // by seq: those that came in time were on their way while the output was hindered
   ClusterTime entered_era_at_{};
   std::optional<uint32_t> last_era_;  // of the entry before `progress`
   bool last_was_unsynced_ = false;

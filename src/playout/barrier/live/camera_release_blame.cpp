@@ -4,16 +4,11 @@
 #include "playout/barrier/live/camera_release.h"
 #include "playout/output/timing.h"
 
-// Whose fault it is that a frame was missed: its source's, or this output's.
+// Whose fault it is that a frame was missed: its source's, this output's, or nobody's that it can prove.
 namespace framealign {
 
 void CameraRelease::note_arrival(const EntryHeader& header, ArrivalAge age) {
   in_time_.add(part_in_time(header, age, arrival_age(rules_.oldest_in_time)));
-  // Under a very short delay, "in time" is less than was promised, and a healthy output can miss such a frame.
-  const Duration oldest_promised = rules_.due_at_age - kPromisedMargin;
-  if (oldest_promised >= oldest_in_time(rules_.due_at_age) || age == kNoAge || in_lapse()) return;
-  const Range promised = part_in_time(header, age, arrival_age(oldest_promised));
-  unpromised_.add({header.run, header.bundle_first(), promised.first});
 }
 
 // The stores have had time to speak of a lapse that is long over, and what fell due since is no fault of ours.
@@ -44,6 +39,18 @@ Lapse CameraRelease::blamed_lapse() const {
   return encoder_is_slow() || (in_lapse() && !sends_in_time()) ? Lapse{} : state_.lapse;
 }
 
+// The stores' silence about a frame proves something only once they would have spoken of it.
+ClusterTime CameraRelease::proven_late_through() const {
+  return sends_in_time() ? spoken_through_ : ClusterTime::max();
+}
+
+// The stores' word is held up too, so it may come a little after the hindrance, or as late as the lapse's end.
+void CameraRelease::take_blame_if_hindered(ClusterTime falling_due) {
+  if (in_lapse() && lapse_is_our_own()) hindered_at_ = std::max(hindered_at_, std::optional(falling_due));
+  if (hindered_at_ && falling_due <= *hindered_at_ + kPromisedMargin && !in_time_.empty())
+    hindered_before_ = in_time_.ranges().back().limit();
+}
+
 bool CameraRelease::came_in_time(ClusterTime instant) const {
   if (latest_missed_ != ClusterTime{}) return false;
   const Progress& progress = state_.progress;
@@ -56,7 +63,7 @@ bool CameraRelease::came_in_time(ClusterTime instant) const {
 GapReason CameraRelease::reason_for_missing(const EntryHeader& header) const {
   const GapReason reason = GapReason::late;
   const bool in_time = in_time_.contains(Range::of({header.run, header.seq}));
-  if (in_time) return GapReason::slow_output;
+  if (in_time) return Position{header.run, header.seq} < hindered_before_ ? GapReason::slow_output : GapReason::missed;
   // The store that we heard got it late or has forgotten when, but in a lapse we would have missed it anyway.
   const bool left_in_time = std::chrono::microseconds(header.age_us) < rules_.oldest_in_time;
   return left_in_time ? reason_for_unseen(reason, header.instant, header.instant) : reason;
@@ -64,22 +71,24 @@ GapReason CameraRelease::reason_for_missing(const EntryHeader& header) const {
 
 GapReason CameraRelease::reason_for_shed(const EntryHeader& header, bool came_late) const {
   const GapReason reason = reason_for_missing(header);
-  return reason == GapReason::slow_output || !came_late ? GapReason::shed : reason;
+  return reason != GapReason::late || !came_late ? GapReason::shed : reason;
 }
 
 // Frames of unknown instants may have fallen due in a lapse that takes only part of that time, or outside it.
 GapReason CameraRelease::reason_for_unseen(GapReason reason, ClusterTime from, ClusterTime through) const {
   const Lapse lapse = blamed_lapse();
-  if (reason != GapReason::late || through < lapse.from || from >= lapse.through) return reason;
+  if (reason != GapReason::late) return reason;
+  if (through < lapse.from || from >= lapse.through)
+    return through <= proven_late_through() ? reason : GapReason::missed;
   const bool takes_it_all = lapse.from <= from + state_.progress.rate.period() && through < lapse.through;
-  return takes_it_all ? GapReason::slow_output : GapReason::missed;
+  return takes_it_all ? reason_in_lapse() : GapReason::missed;
 }
 
 // If the camera was behind before the lapse, a run that we have not seen may have begun with late frames.
 GapReason CameraRelease::reason_for_later_runs() const {
   const bool kept_up =
       blamed_lapse().open() && state_.lapse.from <= state_.progress.last_time + state_.progress.rate.period();
-  return kept_up ? GapReason::slow_output : GapReason::missed;
+  return kept_up ? reason_in_lapse() : GapReason::missed;
 }
 
 void CameraRelease::note_held(Range range, ClusterTime listening_by) {
@@ -107,7 +116,10 @@ void CameraRelease::name_by_arrival(Group& group, RunId run, uint64_t first, uin
     const auto in_time = in_time_.first_from({run, first});
     if (!in_time || in_time->run != run || in_time->first > last) break;
     if (in_time->first > first) add_gap(group, run, first, in_time->first - 1, reason);
-    add_gap(group, run, in_time->first, std::min(in_time->end - 1, last), GapReason::slow_output);
+    const uint64_t end = std::min(in_time->end - 1, last) + 1;
+    const uint64_t ours = std::clamp(hindered_before_, in_time->start(), Position{run, end}).index;
+    if (ours > in_time->first) add_gap(group, run, in_time->first, ours - 1, GapReason::slow_output);
+    if (ours < end) add_gap(group, run, ours, end - 1, GapReason::missed);
     if (in_time->end > last) return;
     first = in_time->end;
   }

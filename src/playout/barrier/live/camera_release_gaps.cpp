@@ -35,6 +35,7 @@ bool was_given(const EntryHeader& frame, const Progress& progress) {
 bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
   const ClusterTime instant = group.instant;
   invariant(instant >= rules_.sealed);
+  take_blame_if_hindered(instant);
   if (const auto start = unannounced_start()) {
     if (instant < *start && state_.windows.size() == 1) return false;
     if (instant >= *start) {
@@ -78,6 +79,7 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
 }
 
 void CameraRelease::close(Group& group, RunId newest_run) {
+  take_blame_if_hindered(group.instant);
   wind_up(group);
   name_the_rest(group, newest_run);
   forget_subscription(group);
@@ -189,7 +191,6 @@ void CameraRelease::retire_windows(Group& group, RunId newest_run, bool blind) {
     hand_.clear();
     held_ahead_.clear();
     in_time_.clear();
-    unpromised_.clear();
     runs_ahead_.clear();
     last_era_.reset();
   }
@@ -208,8 +209,12 @@ void CameraRelease::name_the_rest(Group& group, RunId newest_run) {
     name_rest_of_run(progress, GapReason::late, group);
     name_later_runs(newest_run, reason, group);
   }
-  if (lapsed || (may_owe && may_have_unheard_runs()))
+  if (lapsed || (may_owe && may_have_unheard_runs())) {
     add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, lapsed ? reason_for_later_runs() : GapReason::late);
+  } else if (may_owe && state_.has_lapse_ahead() && hand_.empty()) {
+    // The stores that could not speak for that time may have lost whole runs of it.
+    add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::missed);
+  }
 }
 
 void CameraRelease::name_later_runs(RunId newest_run, GapReason reason, Group& group) {
@@ -226,7 +231,6 @@ void CameraRelease::forget_subscription(Group& group) {
 }
 
 void CameraRelease::account_through(ClusterTime time, Group& group) {
-  in_time_.remove(unpromised_);
   Walk walk{state_.progress};
   std::optional<Hole> hole;
   for (;;) {
@@ -256,7 +260,6 @@ void CameraRelease::account_through(ClusterTime time, Group& group) {
   for (; walk.at > 0; --walk.at) hand_.pop_front();
   if (!dropped_.empty()) dropped_.remove_before(state_.progress.next());
   in_time_.remove_before(state_.progress.next());
-  unpromised_.remove_before(state_.progress.next());
 }
 
 void CameraRelease::note_last_entry(const EntryHeader& header) {
@@ -352,7 +355,8 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
     return name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
   }
   name_late_part(hole, first, end, group);
-  const bool ends_late = !group.gaps.empty() && group.gaps.back().reason != GapReason::slow_output;
+  const bool ends_late = !group.gaps.empty() && group.gaps.back().reason != GapReason::slow_output &&
+                         !in_time_.contains(Range::of({hole.resume.run, end - 1}));
   if (ends_late) latest_missed_ = hole.due - hole.rate.period();
 }
 
@@ -405,17 +409,21 @@ void CameraRelease::name_late_part(const Hole& hole, uint64_t first, uint64_t en
     if (time >= after_hole) return end;
     return hole.first_in_hand - std::min(hole.first_in_hand, frames_in(after_hole - time, hole.rate));
   };
+  const auto name_late_until = [&](uint64_t until) {
+    name_until(std::min(until, first_since(proven_late_through(), most_frames_in)), GapReason::late);
+    name_until(until, GapReason::missed);
+  };
   if (const Lapse lapse = blamed_lapse(); lapse.through > state_.progress.last_time) {
     // A backlog whose times are guessed may have fallen due long before the lapse.
-    const GapReason reason = hole.sent_late && !hole.vouched_for ? GapReason::missed : GapReason::slow_output;
-    name_until(first_since(lapse.from, most_frames_in), GapReason::late);
+    const GapReason reason = hole.sent_late && !hole.vouched_for ? GapReason::missed : reason_in_lapse();
+    name_late_until(first_since(lapse.from, most_frames_in));
     name_until(first_since(lapse.through, least_frames_in), reason);
   }
   if (hole.doubt > 0ns) {
-    name_until(first_since(hole.due - hole.doubt, most_frames_in), GapReason::late);
+    name_late_until(first_since(hole.due - hole.doubt, most_frames_in));
     name_until(end, GapReason::unsynced);
   }
-  name_until(hole.not_yet_due, GapReason::late);
+  name_late_until(hole.not_yet_due);
   name_until(end, GapReason::awaiting_keyframe);  // they may yet reach a store in time
 }
 
@@ -429,13 +437,17 @@ void CameraRelease::name_rest_of_run(const Progress& progress, GapReason reason,
   if (const Lapse lapse = blamed_lapse(); lapse.through > progress.last_time) {
     name_until(lapse.from, reason);
     if (lapse.open()) {
-      reason = GapReason::slow_output;
+      reason = reason_in_lapse();
     } else {
       // Across a jump of the time, its length does not tell how many frames fell due in it.
       const bool counts_frames = entered_era_at_ <= progress.last_time;
       name_until(lapse.through + 2 * kHalfWindow + progress.rate.period(),
-                 counts_frames ? GapReason::slow_output : GapReason::missed);
+                 counts_frames ? reason_in_lapse() : GapReason::missed);
     }
+  }
+  if (reason == GapReason::late && proven_late_through() < group.instant) {
+    name_until(proven_late_through(), reason);
+    reason = GapReason::missed;
   }
   name_unseen(group, progress.run, first, Gap::kToEndOfRun, reason);
 }

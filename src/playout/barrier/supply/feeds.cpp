@@ -172,27 +172,7 @@ bool Feeds::may_be_elsewhere(const Feed& feed, ClusterTime falling_due, MachineT
   return (has_begun ? long_silent || nearly_due : long_silent && nearly_due) && !feed.supply.seems_cut_off({}, now);
 }
 
-// A frame that came in time only to a node that was out of reach, while the others were not, is no fault of ours.
-void Feeds::note_lone_silence(MachineTime now) {
-  if (now > out_of_reach_until_) out_of_reach_.reset();
-  for (const auto& store : sets_.links()) {
-    if (store->subscriptions == 0 || !store->silent(now)) continue;
-    out_of_reach_ = store->address();
-    out_of_reach_until_ = now + kMaxLiveAge;
-  }
-  const auto also_lags = [&](const auto& store) {
-    return store->subscriptions > 0 && out_of_reach_ != store->address() &&
-           (store->silent(now) || store->extra_lag(now) > kPromisedMargin);
-  };
-  if (out_of_reach_ && std::ranges::any_of(sets_.links(), also_lags)) out_of_reach_.reset();
-}
-
-bool Feeds::takes_word_of(const ReaderLink& store, const Feed& feed) const {
-  return out_of_reach_ != store.address() || feed.track.in_lapse();
-}
-
 void Feeds::advance(const Advance& credit, MachineTime now) {
-  note_lone_silence(now);
   for (Feed* feed : active_) {
     if (may_be_elsewhere(*feed, credit.since, now)) widen(*feed, now);
   }
@@ -236,7 +216,7 @@ Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& 
     return failure("it sent a damaged frame");
   }
   Feed& feed = feeds_[delivery.slot];
-  if (takes_word_of(store, feed)) feed.track.note_arrival(entry.header, delivery.age);
+  feed.track.note_arrival(entry.header, delivery.age);
   const auto left_out = delivery.with_payload ? std::nullopt : std::optional(delivery.left_out);
   if (left_out == LeftOut::too_late && entry.header.instant > std::max(rules_.sealed, store.useful_from())) {
     feed.supply.on_withheld(store, entry.header.position());
@@ -271,9 +251,7 @@ Result<> Feeds::on_received(ReaderLink& store, const Notices& notices, Bytes& /*
   }
   for (const auto& [slot, range] : notices.held) feeds_[slot].supply.on_held(store, range, now);
   for (const auto& [slot, range] : notices.dropped) feeds_[slot].track.note_dropped(range);
-  for (const auto& [slot, range] : notices.in_time) {
-    if (takes_word_of(store, feeds_[slot])) feeds_[slot].track.note_in_time(range);
-  }
+  for (const auto& [slot, range] : notices.in_time) feeds_[slot].track.note_in_time(range);
   observer_.on_notices();
   return {};
 }

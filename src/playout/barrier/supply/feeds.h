@@ -81,8 +81,6 @@ class Feeds : private ReaderLink::Observer {
 
   bool still_needed(const Feed& feed, const ReaderLink& store) const;
   bool may_be_elsewhere(const Feed& feed, ClusterTime falling_due, MachineTime now) const;
-  void note_lone_silence(MachineTime now);
-  bool takes_word_of(const ReaderLink& store, const Feed& feed) const;  // that a frame came in time
   const Member* mirror_for(const Feed& feed) const;
   size_t newcomers_for(const Feed& feed) const;
   void place(Feed& feed);
@@ -95,9 +93,7 @@ class Feeds : private ReaderLink::Observer {
   bool both_holders_;
   Observer& observer_;
   std::optional<MachineTime> keep_holders_until_;
-  size_t newcomers_ = 0;                 // until then, a camera that is added looks this much further down its ranking
-  std::optional<Address> out_of_reach_;  // the one node that has lately been silent
-  MachineTime out_of_reach_until_;
+  size_t newcomers_ = 0;  // until then, a camera that is added looks this much further down its ranking
   ConnectionSets sets_;
   std::deque<Feed> feeds_;  // by Camera::number, which is also the slot
   std::map<std::string, Feed*> by_name_;

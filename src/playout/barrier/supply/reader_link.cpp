@@ -53,6 +53,7 @@ void ReaderLink::check_way_out(MachineTime now) {
 void ReaderLink::advance(Advance credit, MachineTime now) {
   if (up() && subscriptions > 0) check_way_out(now);
   if (!up() || subscriptions == 0 || asked_ - answered_ >= kMaxUnanswered) return;
+  if (credit.in_haste()) read_promptly();
   useful_from_ = credit.since;
   if (silent(now)) last_room_ = last_outage_ = now;
   const Duration elapsed = std::min(now - std::exchange(last_asked_, now), kMostPadding);
@@ -78,9 +79,10 @@ bool ReaderLink::silent(MachineTime now) const {
   return now - last_packet_ >= longest;
 }
 
+ClusterTime ReaderLink::due_when_last_asked() const { return answered_until_ - kAnswerSpeaksFor; }
+
 bool ReaderLink::out_of_touch_at(ClusterTime instant) const {
-  const ClusterTime due_when_asked = answered_until_ - kAnswerSpeaksFor;
-  return instant > due_when_asked + kOrdinarySilence + kRoundTripsToRecover * distance();
+  return instant > due_when_last_asked() + kOrdinarySilence + kRoundTripsToRecover * distance();
 }
 
 void ReaderLink::renew(MachineTime now) {

@@ -63,6 +63,8 @@ class ReaderLink : public NodeLink {
   uint64_t answered() const { return answered_; }
   ClusterTime useful_from() const { return useful_from_; }        // `since`, had the link no queue
   ClusterTime answered_until() const { return answered_until_; }  // `until` of the last Advance that it answered
+  ClusterTime due_when_last_asked() const;                        // of that Advance
+  MachineTime last_interrupted() const { return std::max(last_outage_, changed_at()); }
   bool out_of_touch_at(ClusterTime instant) const;  // when that fell due, for longer than an ordinary outage explains
   ClusterTime horizon() const { return horizon_; }
   bool draining() const { return draining_; }

@@ -185,7 +185,7 @@ CameraBudget::Links Shedding::measure_links(Feeds& feeds, MachineTime now) {
     // An output that is alone on a node makes its wire look full, wherever the shortage is.
     links.contended |= link->figures().wire_full && static_cast<double>(link->load()) > kOthersLoad * need;
   }
-  links.crowded = all_links_lag(feeds, now);
+  links.crowded = crowded_ = all_links_lag(feeds, now);
   allow_for_distance(feeds, links, now);
   if (!flowing) stood_still_at_ = now;
   links.interrupted |= now > std::exchange(reviewed_at_, now) + kOwnPause || doubling_.lately(now) ||

@@ -16,6 +16,7 @@ class Shedding {
   void note_new_ranking() { reranked_ = true; }
   void note_new_priority() { budget_.forget_relapses(); }
   bool watchful() const { return budget_.is_short() || budget_.on_trial(); }  // so it wants a review at each tick
+  bool links_are_full() const { return budget_.is_short() || crowded_; }
 
  private:
   void rank_cameras(Feeds& feeds, MachineTime now);
@@ -30,6 +31,7 @@ class Shedding {
   MachineTime reviewed_at_;
   MachineTime stood_still_at_ = MachineTime::min();  // TCP then needs some round trips to speed up again
   bool reranked_ = false;
+  bool crowded_ = false;
   std::vector<Feed*> ranked_;
   std::vector<CameraBudget::Camera> cameras_;
 };

@@ -1,0 +1,24 @@
+# When input may not gather
+
+## Problem
+
+A busy loop [sleeps between reads](cpu-for-a-show.md): an agent for 10 ms, a node for 4 and an output for 5. That saves much CPU, and costs nothing at a delay of 1.4 s. It cost frames in two cases.
+
+**A short delay.** When a source dies, its frame passes the agent (10 ms) and the other holder (4), is noticed (1), read (5), given its grace (8), fetched (4) and read again (5). That is up to 37 ms, and a delay of 40 ms leaves 33.
+The simulator does not delay reads, so it never showed this.
+
+**A large frame.** The kernel puts off acknowledgements while data lies unread, and on a LAN BBR's window is about 195 kB. A sleeping output therefore took 195 kB in 5 ms, or 310 Mbps on any wire, until BBR had learnt better.
+First keyframes of 6 MB took 60 to 85 ms to be acknowledged, and 77 of 100 seeds of one scenario failed. We had blamed cold links, and planned to warm them with padding.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Never sleep | Not tried again. Every show would pay for what few need. |
+| Hurry whenever some frame has under 100 ms to spare | Rejected: one slow encoder at the default delay would keep every node awake, and a camera's first frame would not be covered. |
+| Hurry for outputs whose delay is 125 ms or less | Chosen. The output and its stores know that from its credit, and stores tell their agents in receipts. An agent stays so until its link is renewed. In one drill of 240 cameras each way, the 60 agents went from 1.6 to 2.0 cores, and nodes and outputs did not rise. |
+| Warm LAN links with padding | Not needed. |
+| An output does not sleep in the middle of a message of 192 kB or more | Chosen. Nodes already stayed awake in the middle of any. |
+
+The simulator had every reader sleep always, so for nodes it was harsher than the real driver, and part of the 77 failures were its own. It now follows both rules.
+With them that scenario withholds nothing in 100 seeds, and seven shrunk shows with cameras of up to 250 Mbps, at delays of 40 to 100 ms, all pass. We did not measure the two rules apart there.

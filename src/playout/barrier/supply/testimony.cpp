@@ -1,0 +1,42 @@
+#include "playout/barrier/supply/testimony.h"
+
+#include <algorithm>
+
+#include "cluster/links/placement.h"
+
+namespace framealign {
+namespace {
+
+// Agents send live frames in order, so a store that has told of a later one has passed over these.
+ClusterTime spoken_through(const CameraFetcher::Holder& holder, Position position, MachineTime now) {
+  const ReaderLink& store = *holder.store;
+  if (!holder.presence) return {};
+  if (holder.reached > position || store.wait(now) < kUsualMargin) return ClusterTime::max();
+  return std::max(store.due_when_last_asked(), ClusterTime{});
+}
+
+}  // namespace
+
+ClusterTime spoken_through(const CameraFetcher& supply, Position position, MachineTime now) {
+  static_assert(kCopies == 2);
+  ClusterTime least = ClusterTime::max();
+  ClusterTime next = ClusterTime::max();
+  for (const CameraFetcher::Holder& holder : supply.holders()) {
+    next = std::min(next, spoken_through(holder, position, now));
+    if (next < least) std::swap(least, next);
+  }
+  return supply.holders().size() < kCopies ? least : next;
+}
+
+bool missed_a_running_store(const CameraFetcher& supply, MachineTime lost_touch_at, MachineTime now) {
+  return std::ranges::any_of(supply.holders(), [&](const CameraFetcher::Holder& holder) {
+    const ReaderLink& store = *holder.store;
+    if (!holder.listening_since || store.silent(now)) return false;
+    // One that has started since gets some time to be found.
+    const MachineTime began = *holder.listening_since;
+    const MachineTime audible_from = began < lost_touch_at ? lost_touch_at : began + kQuietWait;
+    return (store.extra_lag(now) > kPromisedMargin ? now : store.last_interrupted()) > audible_from;
+  });
+}
+
+}  // namespace framealign
