@@ -65,9 +65,8 @@ struct NodeSpans {
   SpansByNode emptied;
 
   // Says for how long the event counts as the node's fault, if it does.
-  std::optional<Span> add(const EventInfo& info) {
+  std::optional<Span> add(const EventInfo& info, uint32_t node) {
     const Event& event = info.event;
-    const uint32_t node = event.target.first;
     const bool drains = event.kind == EventKind::drain_node;
     const Span span = span_of(info, drains ? 0s : kNodeRecovery);
     if (is_bad_disk(event.kind)) {
@@ -148,12 +147,13 @@ void add_waits_for_admission(const RunInfo& run, const SpansByNode& down, Spans&
       std::map<uint32_t, TrueTime> wiped;
       for (const EventInfo& info : run.events) {
         const Target& target = info.event.target;
-        const bool is_other_seat = target.kind == TargetKind::node && target.first != absent && target.first < seats;
+        const uint32_t unit = domain_of(target.first, run.racks);
+        const bool is_other_seat = target.kind == TargetKind::node && unit != absent && unit < seats;
         if (is_other_seat && is_death(info.event.kind) && info.event.disk == DiskFate::empty &&
             info.from < away.until && later_by(info.until, kNodeRecovery) > away.from)
-          wiped.emplace(target.first, info.from);
+          wiped.emplace(unit, info.from);
       }
-      if (absent >= seats || wiped.empty() || wiped.size() < seats / 2) continue;
+      if (absent >= seats || wiped.empty() || (wiped.size() < seats / 2 && run.racks <= 1U)) continue;
       const TrueTime last_wipe = std::ranges::max(wiped | std::views::values);
       leaderless.add({std::max(away.from, last_wipe), later_by(away.until, kClusterRecovery)});
     }
@@ -186,6 +186,16 @@ Spans without_a_majority(const RunInfo& run, const SpansByNode& down) {
 
 }  // namespace
 
+Spans with_two_racks_at_fault(std::span<const EventInfo> events, std::optional<uint32_t> racks) {
+  if (racks <= 1U) return {};
+  NodeSpans nodes;
+  for (EventInfo info : events) {
+    info.from -= from_seconds(info.event.notice_s);
+    if (info.event.target.kind == TargetKind::node) nodes.add(info, domain_of(info.event.target.first, racks));
+  }
+  return too_many(nodes.not_saving, {}, kRepairTime);
+}
+
 Duration ClusterFaults::hold_up(Span span) const {
   Duration longest{};
   if (!crowded.overlaps(span)) return longest;
@@ -194,8 +204,8 @@ Duration ClusterFaults::hold_up(Span span) const {
 }
 
 size_t ClusterFaults::disks_lost_since(TrueTime time) const {
-  return static_cast<size_t>(
-      std::ranges::count_if(disk_lost_at, [&](const auto& each) { return each.second >= time; }));
+  const auto& losses = fewer_racks.overlaps({time, kNever}) ? disk_lost_at : rack_lost_disk_at;
+  return static_cast<size_t>(std::ranges::count_if(losses, [&](const auto& each) { return each.second >= time; }));
 }
 
 Faults::Faults(const RunInfo& run)
@@ -319,8 +329,10 @@ void Faults::rebuild_cluster() {
   for (const EventInfo& info : run_.events) {
     const Event& event = info.event;
     if (event.target.kind != TargetKind::node) continue;
-    if (const std::optional<Span> span = nodes.add(info)) cluster_.one_node.add(*span);
-    if (event.disk != DiskFate::kept) cluster_.disk_lost_at[event.target.first] = info.from;
+    const uint32_t unit = domain_of(event.target.first, run_.racks);
+    if (const std::optional<Span> span = nodes.add(info, unit)) cluster_.one_node.add(*span);
+    if (event.disk != DiskFate::kept)
+      cluster_.disk_lost_at[event.target.first] = cluster_.rack_lost_disk_at[unit] = info.from;
     if (NarrowLink::is_ordinary(event))
       cluster_.queues[event.target.first].add(info, {.round_trip = longest_round_trip(run_)}, 0s);
   }
@@ -339,7 +351,8 @@ void Faults::rebuild_cluster() {
     cluster_.unsettled.add({span.from, later_by(span.until, kBeatRecovery - kClusterRecovery)});
     cluster_.cannot_save.add(span);
   }
-  cluster_.copies_lost = too_many(emptied, {}, 0s);
+  cluster_.fewer_racks = with_two_racks_at_fault(run_.events, run_.racks);
+  cluster_.copies_lost = too_many(emptied, cluster_.fewer_racks, 0s);
   if (run_.nodes < kCopies) cluster_.cannot_save.add(fragile.all().front());
 }
 

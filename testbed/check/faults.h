@@ -52,6 +52,7 @@ struct OutputFaults {
   TrueTime dead_from = kNever;  // killed, with no restart
 };
 
+// Where there are several racks, all the nodes of one count as one node here.
 struct ClusterFaults {
   Spans one_node;     // excuses nothing; it is when failover is measured
   Spans narrow_node;  // a node's link was congested or throttled; it too excuses no frame
@@ -62,10 +63,15 @@ struct ClusterFaults {
   Spans copies_lost;  // two nodes lost their disks with no time for repair in between
   std::map<uint32_t, NarrowLink> queues;      // the ordinary ones, by node
   std::map<uint32_t, TrueTime> disk_lost_at;  // the last time, by node
+  std::map<uint32_t, TrueTime> rack_lost_disk_at;
+  Spans fewer_racks;  // two were at fault, so a frame may have had both copies in a third
 
   size_t disks_lost_since(TrueTime time) const;
   Duration hold_up(Span span) const;  // on the way in to a node and out of it, where no node need be clear
 };
+
+// And until repair has had time to spread the copies again.
+Spans with_two_racks_at_fault(std::span<const EventInfo> events, std::optional<uint32_t> racks);
 
 class Faults {
  public:

@@ -8,7 +8,6 @@
 namespace framealign {
 namespace {
 
-constexpr size_t kLabelBytes = 20;
 constexpr size_t kNoiseBytes = 65521;  // a prime, so that no block size hides bytes that were moved
 
 }  // namespace

@@ -8,6 +8,8 @@
 
 namespace framealign {
 
+inline constexpr size_t kLabelBytes = 20;  // which are all that exists of a stand-in
+
 // The front of every generated payload. It makes each one unique, and is the only place where true time travels.
 struct PayloadLabel {
   TrueTime captured{};

@@ -58,6 +58,7 @@ struct RunInfo {
   TrueTime start{};
   TrueTime end{};
   uint32_t nodes = 3;
+  std::optional<uint32_t> racks;
   uint32_t recordings = 0;
   Duration history = 60s;
   Duration timely = kDefaultTimely;

@@ -187,6 +187,7 @@ std::string to_json(const RunInfo& run) {
                   {"end_ns", to_ns(run.end)},
                   {"finished_ns", run.finished ? to_ns(*run.finished) : kUnused},
                   {"nodes", run.nodes},
+                  {"racks", run.racks.value_or(0)},
                   {"recordings", run.recordings},
                   {"history_ms", milliseconds(run.history)},
                   {"timely_ms", milliseconds(run.timely)},
@@ -218,6 +219,7 @@ Result<RunInfo> parse_run_json(std::string_view text) {
                 .events = list_in(json.at("events"), event_in),
                 .processes = list_in(json.at("processes"), process_in),
                 .failures = json.value("failures", std::vector<std::string>())};
+    if (const uint32_t racks = json.value("racks", 0U); racks > 0) run.racks = racks;
     if (json.value("finished_ns", kUnused) != kUnused) run.finished = time_in(json.at("finished_ns"));
     return check_references(run).map([&] { return run; });
   } catch (const std::exception& error) {

@@ -179,8 +179,16 @@ void Director::run_cues() {
 }
 
 void Director::fire(const PlannedEvent& planned) {
+  const std::optional<uint32_t> index = resolve(planned.event.target);
+  if (!index || !planned.event.target.by_rack) return fire_at(index, planned);
+  for (const NodePlan& node : plan_.nodes) {
+    if (node.rack == plan_.nodes[*index].rack && parties_.contains({TargetKind::node, node.index}))
+      fire_at(resolve({.first = node.index}), planned);
+  }
+}
+
+void Director::fire_at(std::optional<uint32_t> index, const PlannedEvent& planned) {
   const Event& event = planned.event;
-  const std::optional<uint32_t> index = resolve(event.target);
   if (!index || (event.gateway && !plan_.outputs[*index].through_gateway)) {
     tell(fmt::format("{} finds no {}{}", name_of(event.kind), event.gateway ? "gateway at " : "", event.target.text()));
     return;

@@ -55,6 +55,7 @@ class Director {
   void schedule_disk_copies();
   void run_cues();
   void fire(const PlannedEvent& planned);
+  void fire_at(std::optional<uint32_t> index, const PlannedEvent& planned);
   std::optional<uint32_t> resolve(const Target& target) const;
   void begin_outage(Party party, const PlannedEvent& planned);
   void begin_condition(Party party, const PlannedEvent& planned);

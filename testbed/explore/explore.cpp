@@ -6,6 +6,7 @@
 #include "testbed/explore/draw.h"
 #include "testbed/explore/draw_blackouts.h"
 #include "testbed/explore/draw_edges.h"
+#include "testbed/explore/draw_racks.h"
 #include "testbed/explore/draw_recordings.h"
 #include "testbed/explore/draw_scale.h"
 #include "testbed/explore/shrink.h"
@@ -69,6 +70,7 @@ Result<bool> explore(const ExploreOptions& options) {
     if (options.edges) draw_edges(scenario);
     if (options.scale) draw_scale(scenario);
     if (options.recordings) draw_recordings(scenario);
+    if (options.racks) draw_racks(scenario);
     return scenario;
   };
   Tally tally;

@@ -17,6 +17,7 @@ struct ExploreOptions {
   bool edges = false;
   bool scale = false;
   bool recordings = false;
+  bool racks = false;
   bool shrink = true;
   bool stop_at_first = false;
   std::optional<std::filesystem::path> keep;  // a folder for every failing seed's scenario, as drawn

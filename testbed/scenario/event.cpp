@@ -8,16 +8,17 @@ namespace framealign {
 namespace {
 
 constexpr auto kSelectionNames = std::to_array<std::string_view>({"", "any", "all", "timebase", "busiest"});
+constexpr std::string_view kRack = "rack";
 
 }  // namespace
 
 Result<Target> Target::parse(std::string_view text) {
   const auto [kind, which] = split_at(text, ':');
-  const auto* kind_name = std::ranges::find(kTargetKindNames, kind);
+  const auto* kind_name = std::ranges::find(kTargetKindNames, kind == kRack ? name_of(TargetKind::node) : kind);
   if (kind_name == kTargetKindNames.end() || which.empty()) {
-    return failure(R"(must be like "node:2", "machine:0-9", "camera:any" or "output:all")");
+    return failure(R"(must be like "node:2", "rack:0", "machine:0-9", "camera:any" or "output:all")");
   }
-  Target target{.kind = static_cast<TargetKind>(kind_name - kTargetKindNames.begin())};
+  Target target{.kind = static_cast<TargetKind>(kind_name - kTargetKindNames.begin()), .by_rack = kind == kRack};
   if (const auto* word = std::ranges::find(kSelectionNames, which); word != kSelectionNames.end()) {
     target.selection = static_cast<Selection>(word - kSelectionNames.begin());
     if (target.selection > Selection::all && target.kind != TargetKind::node) {
@@ -36,12 +37,13 @@ Result<Target> Target::parse(std::string_view text) {
   return target;
 }
 
+std::string_view Target::noun() const { return by_rack ? kRack : name_of(kind); }
+
 std::string Target::text() const {
   if (selection != Selection::numbers) {
-    return fmt::format("{}:{}", name_of(kind), kSelectionNames.at(static_cast<size_t>(selection)));
+    return fmt::format("{}:{}", noun(), kSelectionNames.at(static_cast<size_t>(selection)));
   }
-  return first == last ? fmt::format("{}:{}", name_of(kind), first)
-                       : fmt::format("{}:{}-{}", name_of(kind), first, last);
+  return first == last ? fmt::format("{}:{}", noun(), first) : fmt::format("{}:{}-{}", noun(), first, last);
 }
 
 bool can_target(EventKind event, TargetKind target) {

@@ -52,8 +52,10 @@ struct Target {
   Selection selection = Selection::numbers;
   uint32_t first = 0;
   uint32_t last = 0;
+  bool by_rack = false;  // "rack:1" selects a rack, and stands for all its nodes
 
   static Result<Target> parse(std::string_view text);
+  std::string_view noun() const;
   std::string text() const;
   bool operator==(const Target&) const = default;
 };

@@ -37,6 +37,7 @@ void list(Keys& keys, CableKeys& cable) {
 template <class Keys>
 void list(Keys& keys, ClusterBlock& block) {
   keys.read("nodes", block.nodes, 1, kMaxNodes);
+  keys.read("racks", block.racks, 1, kMaxNodes);
   keys.read("drift_ppm", block.drift_ppm, -kMaxPpm, kMaxPpm);
   keys.read("link_mbps", block.link_mbps, kLeastMbps, kMaxMbps);
   list(keys, block.cable);

@@ -20,9 +20,10 @@ std::vector<Address> known_nodes(const Plan& plan, std::span<const Address> node
 }
 
 NodeOptions node_options(const Plan& plan, uint32_t node, std::span<const Address> nodes) {
-  NodeOptions options{.name = plan.nodes[node].name, .listen = nodes[node], .advertise = nodes[node]};
+  NodeOptions options{
+      .name = plan.nodes[node].name, .listen = nodes[node], .advertise = nodes[node], .rack = plan.nodes[node].rack};
   for (uint32_t seat = 0; seat < seats_for(plan.first_nodes); ++seat) {
-    options.seats.push_back({.name = plan.nodes[seat].name, .address = nodes[seat]});
+    options.seats.push_back({.name = plan.nodes[seat].name, .address = nodes[seat], .rack = plan.nodes[seat].rack});
   }
   return options;
 }

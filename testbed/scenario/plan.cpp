@@ -163,6 +163,7 @@ void draw_nodes(Plan& plan) {
     plan.nodes.push_back({.index = index,
                           .name = fmt::format("node-{}", index),
                           .clock = draw_clock(random, cluster.drift_ppm, MachineBlock().wander_ppm),
+                          .rack = cluster.racks ? fmt::format("rack-{}", index % *cluster.racks) : "",
                           .link_mbps = cluster.link_mbps});
   }
   planning::size_rings(plan);

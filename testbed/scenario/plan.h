@@ -17,6 +17,7 @@ struct NodePlan {
   uint32_t index = 0;
   std::string name;
   ClockPlan clock;
+  std::string rack;  // empty if the scenario has none
   uint64_t first_ring_bytes = 0;
   uint64_t ring_bytes = 0;  // what it may grow to
   std::optional<double> link_mbps;

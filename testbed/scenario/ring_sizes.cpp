@@ -19,11 +19,12 @@ double stored_bytes_per_second(const CameraPlan& camera) {
   return (camera.mbps * kBytesPerMegabit) + (kRecordOverheadBytes / to_seconds(camera.rate.period()));
 }
 
-// The most that any of the first nodes stores each second, whichever other one is down.
+// The most that any of the first nodes stores each second, whichever other node or rack is down.
 double heaviest_load(const Plan& plan) {
   const size_t nodes = plan.first_nodes;
   View view;
-  for (size_t node = 0; node < nodes; ++node) view.members.push_back({.name = plan.nodes[node].name});
+  for (size_t node = 0; node < nodes; ++node)
+    view.members.push_back({.name = plan.nodes[node].name, .rack = plan.nodes[node].rack});
   std::vector<double> usual(nodes);
   std::vector<std::vector<double>> taken_over(nodes, usual);
   for (const CameraPlan& camera : plan.cameras) {
@@ -31,7 +32,9 @@ double heaviest_load(const Plan& plan) {
     const auto node_at = [&](size_t rank) { return static_cast<size_t>(ranking[rank] - view.members.data()); };
     for (size_t rank = 0; rank < std::min(kCopies, nodes); ++rank) {
       usual[node_at(rank)] += stored_bytes_per_second(camera);
-      if (nodes > kCopies) taken_over[node_at(kCopies)][node_at(rank)] += stored_bytes_per_second(camera);
+      const uint32_t domain = domain_of(static_cast<uint32_t>(node_at(rank)), plan.scenario.cluster.racks);
+      for (size_t heir = kCopies; heir < std::min(candidates_needed(view), nodes); ++heir)
+        taken_over[node_at(heir)][domain] += stored_bytes_per_second(camera);
     }
   }
   double heaviest = 0;

@@ -104,7 +104,7 @@ void read_target(TableReader& table, Event& event) {
   table.require("target");
   table.read_parsed("target", event.target, Target::parse);
   if (!can_target(event.kind, event.target.kind)) {
-    table.reject("target", fmt::format("{} cannot act on a {}", name_of(event.kind), name_of(event.target.kind)));
+    table.reject("target", fmt::format("{} cannot act on a {}", name_of(event.kind), event.target.noun()));
   }
 }
 
@@ -134,9 +134,11 @@ void check_event_fits(TableReader& table, const Event& event, const Scenario& sc
     const bool adds = other.kind == EventKind::add_node && event.target.kind == TargetKind::node;
     if (adds && other.at_s <= event.at_s) available += firings_of(other, scenario);
   }
+  if (event.target.by_rack && !scenario.cluster.racks) return table.reject("target", "[cluster] has no `racks`");
+  if (event.target.by_rack) available = *scenario.cluster.racks;
   if (event.target.last >= available) {
     table.reject("target", fmt::format("there is no {} {}: the show has {} by then, numbered from 0",
-                                       name_of(event.target.kind), event.target.last, available));
+                                       event.target.noun(), event.target.last, available));
   }
   const double targets = event.target.selection == Selection::all ? available : event.target.last - event.target.first;
   const double most = event.kind == EventKind::add_node ? scenario_keys::kMaxNodes : kMaxFirings;
@@ -148,7 +150,10 @@ void check_event_fits(TableReader& table, const Event& event, const Scenario& sc
 void read_scenario(TableReader& top, Scenario& scenario) {
   scenario_keys::list(top, scenario);
   check_name_key(top, scenario.name);
-  top.table("cluster", [&](TableReader& table) { scenario_keys::list(table, scenario.cluster); });
+  top.table("cluster", [&](TableReader& table) {
+    scenario_keys::list(table, scenario.cluster);
+    if (scenario.cluster.racks > scenario.cluster.nodes) table.reject("racks", "there are more racks than nodes");
+  });
   top.tables("machines", [&](TableReader& table) { read_machines(table, scenario); });
   if (scenario.count_of(TargetKind::camera) == 0) top.reject("machines", "a show needs a [[machines]] block");
   top.tables("outputs", [&](TableReader& table) { read_outputs(table, scenario); });

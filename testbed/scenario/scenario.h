@@ -32,6 +32,9 @@ struct CableKeys {
   bool operator==(const CableKeys&) const = default;
 };
 
+// Without several racks, each node is a domain of its own.
+constexpr uint32_t domain_of(uint32_t node, std::optional<uint32_t> racks) { return racks > 1U ? node % *racks : node; }
+
 struct ClusterBlock {
   uint32_t nodes = 3;
   NumberRange drift_ppm{-200, 200};
@@ -45,6 +48,7 @@ struct ClusterBlock {
   NumberRange cloud_wait_ms;
   bool inspect = false;
   std::optional<double> disk_gb;
+  std::optional<uint32_t> racks;
   bool operator==(const ClusterBlock&) const = default;
 };
 

@@ -24,7 +24,7 @@ std::vector<PlannedEvent> firings_in(const Scenario& scenario) {
 class TargetResolver {
  public:
   explicit TargetResolver(const Scenario& scenario)
-      : random_(scenario.seed, "targets"), next_node_(scenario.cluster.nodes) {
+      : random_(scenario.seed, "targets"), next_node_(scenario.cluster.nodes), racks_(scenario.cluster.racks) {
     for (size_t kind = 0; kind < members_.size(); ++kind) {
       members_.at(kind).resize(scenario.count_of(static_cast<TargetKind>(kind)));
       std::iota(members_.at(kind).begin(), members_.at(kind).end(), 0U);
@@ -37,6 +37,8 @@ class TargetResolver {
     std::vector<uint32_t> chosen;
     if (event.target.selection == Selection::all) {
       chosen = members;
+    } else if (event.target.by_rack) {
+      chosen = nodes_in(event.target);
     } else if (event.target.selection == Selection::any) {
       if (!members.empty()) chosen = {members[random_.below(members.size())]};
     } else {
@@ -52,8 +54,18 @@ class TargetResolver {
  private:
   std::vector<uint32_t>& members_of(TargetKind kind) { return members_.at(static_cast<size_t>(kind)); }
 
+  std::vector<uint32_t> nodes_in(Target racks) {
+    if (racks.selection == Selection::any) racks.first = racks.last = static_cast<uint32_t>(random_.below(*racks_));
+    std::vector<uint32_t> nodes;
+    for (uint32_t node = 0; node < next_node_; ++node) {
+      if (const uint32_t rack = node % *racks_; rack >= racks.first && rack <= racks.last) nodes.push_back(node);
+    }
+    return nodes;
+  }
+
   Random random_;
   uint32_t next_node_;
+  std::optional<uint32_t> racks_;
   std::array<std::vector<uint32_t>, kTargetKindNames.size()> members_;
 };
 

@@ -21,9 +21,11 @@ void CopiesCheck::look() {
 }
 
 void CopiesCheck::count_copies(uint32_t ready_node, TrueTime saved_before) {
-  std::vector<std::map<std::string, RangeSet>> disks;
-  disks.reserve(plan_.nodes.size());
-  for (const NodePlan& node : plan_.nodes) disks.push_back(intact_entries_on(stage_.drive_of(node.index)));
+  std::vector<std::map<std::string, RangeSet>> disks(plan_.nodes.size());
+  for (const NodePlan& node : plan_.nodes) {
+    auto& domain = disks[domain_of(node.index, plan_.scenario.cluster.racks)];
+    for (const auto& [camera, entries] : intact_entries_on(stage_.drive_of(node.index))) domain[camera].add(entries);
+  }
   const TrueTime oldest = stage_.now() - from_seconds(plan_.scenario.cluster.history_s);
   for (const CameraPlan& camera : plan_.cameras) {
     for (const auto& [name, frame] : frames_.of(camera.index)) {

@@ -10,7 +10,7 @@
 namespace framealign::sim {
 
 // When a node that has lost its disk says that it is ready, the next may be wiped. So this reads every disk then: no
-// frame of the history that was saved before the loss may be on only one.
+// frame of the history that was saved before the loss may be on only one, or in only one rack.
 class CopiesCheck {
  public:
   CopiesCheck(const Plan& plan, SampledFrames& frames, SimStage& stage)

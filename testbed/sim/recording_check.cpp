@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/wire/manifest.h"
+#include "testbed/check/faults.h"
 #include "testbed/sim/ring_contents.h"
 
 namespace framealign::sim {
@@ -41,8 +42,11 @@ void RecordingCheck::note_event(const EventInfo& info) {
   for (const CameraPlan& camera : plan_.cameras) {
     if (kills_an_agent && camera.machine == party.index) rule_.note_agent_died(camera.index, info.from);
   }
+  events_.push_back(info);
   if (party.kind != TargetKind::node || (!is_for_good && info.event.disk == DiskFate::kept)) return;
-  rule_.note_lost_disk(party.index, info.from);
+  const std::optional<uint32_t> racks = plan_.scenario.cluster.racks;
+  const bool may_have_both_copies = checking::with_two_racks_at_fault(events_, racks).overlaps({info.from, info.from});
+  rule_.note_lost_disk(may_have_both_copies ? party.index : domain_of(party.index, racks), info.from);
   disk_lost_at_[party.index] = info.from;
   if (disk_lost_at_.size() < nodes_) return;
   has_lost_all_disks_ = true;

@@ -33,7 +33,8 @@ class RecordingCheck {
   TrueTime start_;
   PlainRule rule_;
   Operator operator_;
-  std::map<Party, TrueTime> gone_for_good_;    // since then
+  std::map<Party, TrueTime> gone_for_good_;  // since then
+  std::vector<EventInfo> events_;
   std::map<uint32_t, TrueTime> disk_lost_at_;  // by node
   size_t nodes_ = plan_.first_nodes;           // so far
   bool has_lost_all_disks_ = false;

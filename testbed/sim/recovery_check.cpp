@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 namespace framealign::sim {
 namespace {
@@ -12,9 +13,10 @@ constexpr double kLargestDriftChangePpm = 100;  // past this a clock may rightly
 constexpr double kAmpleNodeMbps = 25000;
 constexpr size_t kMostReported = 5;
 
-// A fault that never ends is allowed only as the loss of one node among three or more.
+// A fault that never ends is allowed only as the loss of one node among three or more, or of one rack.
 bool calm_at_the_end(const Plan& plan) {
   size_t nodes_lost = 0;
+  std::set<uint32_t> domains_lost;
   for (const auto& [at, length, event] : plan.events) {
     if (at + length.value_or(0ns) + RecoveryCheck::kRecoveryTime > plan.duration) return false;
     if (std::abs(event.ppm) > kLargestDriftChangePpm) return false;
@@ -22,7 +24,9 @@ bool calm_at_the_end(const Plan& plan) {
                         event.kind == EventKind::change_drift;
     if (passes && event.kind != EventKind::drain_node) continue;
     if (event.target.kind != TargetKind::node) return false;
-    ++nodes_lost;
+    const bool is_named = event.target.selection == Selection::numbers;
+    if (!is_named || domains_lost.insert(domain_of(event.target.first, plan.scenario.cluster.racks)).second)
+      ++nodes_lost;
   }
   const auto capped = [](const auto& party) { return party.link_mbps.has_value(); };
   const auto has_room = [&](const MachinePlan& machine) {

@@ -6,6 +6,7 @@
 #include "testbed/sim/copies_check.h"
 #include "testbed/sim/day_check.h"
 #include "testbed/sim/huge_pages.h"
+#include "testbed/sim/racks_check.h"
 #include "testbed/sim/recording_check.h"
 #include "testbed/sim/recovery_check.h"
 
@@ -44,7 +45,7 @@ class Simulation final : RowSink {
     outcome_.verdict = *director_.verdict();
     if (recordings_) recordings_->judge(outcome_.verdict);
     if (recovery_) std::ranges::move(recovery_->failures(), std::back_inserter(outcome_.verdict.failures));
-    for (const std::optional<std::string>& failure : {day_.failure(), copies_.failure()}) {
+    for (const std::optional<std::string>& failure : {day_.failure(), copies_.failure(), racks_.failure()}) {
       if (failure) outcome_.verdict.failures.push_back(*failure);
     }
     outcome_.rare_paths = world_.counts();
@@ -59,6 +60,7 @@ class Simulation final : RowSink {
   void take(CaptureBatch batch) override {
     if (inspects()) samples_.take(batch);
     if (recordings_) recordings_->take(batch);
+    racks_.take(batch);
     pass_on(std::move(batch));
   }
   void take(OutputBatch batch) override {
@@ -75,10 +77,11 @@ class Simulation final : RowSink {
   void watch_capture() {
     const TrueTime start = director_.capture_start();
     recovery_.emplace(plan_, start);
-    if (!plan_.recordings.empty()) {
-      recordings_.emplace(plan_, stage_, start);
-      director_.on_event = [this](const EventInfo& info) { recordings_->note_event(info); };
-    }
+    if (!plan_.recordings.empty()) recordings_.emplace(plan_, stage_, start);
+    director_.on_event = [this](const EventInfo& info) {
+      racks_.note_event(info);
+      if (recordings_) recordings_->note_event(info);
+    };
     world_.at(start, [this] {
       meter_.emplace(plan_, stage_);
       sample_clocks();
@@ -99,6 +102,7 @@ class Simulation final : RowSink {
   SampledFrames samples_{plan_.cameras.size(), 2 * from_seconds(plan_.scenario.cluster.history_s)};
   DayCheck day_{plan_, samples_};
   CopiesCheck copies_{plan_, samples_, stage_};
+  RacksCheck racks_{plan_, stage_};
   std::optional<RecoveryCheck> recovery_;
   std::optional<RecordingCheck> recordings_;
   std::optional<LoadMeter> meter_;

@@ -223,6 +223,7 @@ void Drive::finish_write() {
     return;
   }
   contents_.apply(write.writing, write.writing->offset, write.writing->end);
+  if (on_written) on_written(write.writing->pieces);
   write.finished({});
 }
 

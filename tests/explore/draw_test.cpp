@@ -6,6 +6,7 @@
 
 #include "testbed/explore/draw_blackouts.h"
 #include "testbed/explore/draw_edges.h"
+#include "testbed/explore/draw_racks.h"
 #include "testbed/explore/draw_recordings.h"
 #include "testbed/explore/draw_scale.h"
 
@@ -77,6 +78,20 @@ TEST(Draw, AShowAtScaleIsValidAndReachesItsLimits) {
   }
   for (const char* line : {"\nnodes = 12\n", "\ndelay_ms = 40\n", "\nmbps = 250\n", "\npriority = 30\n"})
     EXPECT_NE(all.find(line), std::string::npos) << line;
+}
+
+TEST(Draw, AShowWithRacksIsValidAndLosesWholeRacks) {
+  std::string all;
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    Scenario drawn = draw_scenario(seed);
+    draw_racks(drawn);
+    const Result<Scenario> parsed = parse_scenario(to_toml(drawn), "drawn");
+    ASSERT_TRUE(parsed) << parsed.error() << "\n" << to_toml(drawn);
+    ASSERT_TRUE(*parsed == drawn) << to_toml(drawn);
+    all += to_toml(drawn);
+  }
+  for (const char* text : {"\nracks = 3\n", "rack:2", "rack:any", "rack:timebase"})
+    EXPECT_NE(all.find(text), std::string::npos) << text;
 }
 
 TEST(Draw, EveryEventMeetsEveryKindOfTargetThatItCan) {

@@ -5,8 +5,10 @@ foreach(scenario IN LISTS scenarios)
   add_test(NAME scenario.${name} COMMAND framealign sim ${scenario})
   set_tests_properties(scenario.${name} PROPERTIES LABELS scenarios)
 endforeach()
-add_test(NAME scenario.gateways COMMAND framealign sim ${PROJECT_SOURCE_DIR}/scenarios/failures/gateways.toml)
-set_tests_properties(scenario.gateways PROPERTIES LABELS scenarios)
+foreach(name gateways rack-loses-power)
+  add_test(NAME scenario.${name} COMMAND framealign sim ${PROJECT_SOURCE_DIR}/scenarios/failures/${name}.toml)
+  set_tests_properties(scenario.${name} PROPERTIES LABELS scenarios)
+endforeach()
 
 foreach(name distant-cameras distant-output distant-output-joins half-second-outages lossy-lan-failover
              distant-cameras-on-a-tight-link distant-output-on-a-tight-link distant-output-with-heavy-loss
@@ -21,7 +23,8 @@ foreach(first 1 101 201)
 endforeach()
 add_test(NAME explore.edges COMMAND framealign sim --explore 60 --edges --jobs 2 --no-shrink)
 add_test(NAME explore.recordings COMMAND framealign sim --explore 60 --recordings --jobs 2 --no-shrink)
-set_tests_properties(explore.edges explore.recordings PROPERTIES LABELS explore PROCESSORS 2)
+add_test(NAME explore.racks COMMAND framealign sim --explore 20 --racks --jobs 2 --no-shrink)
+set_tests_properties(explore.edges explore.racks explore.recordings PROPERTIES LABELS explore PROCESSORS 2)
 
 # scripts/planted-bugs needs a build of its own. This only checks that its patches still fit the sources.
 file(GLOB patches CONFIGURE_DEPENDS ../planted/*.patch)

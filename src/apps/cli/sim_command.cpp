@@ -22,6 +22,7 @@ struct SimArguments {
   bool edges = false;
   bool scale = false;
   bool recordings = false;
+  bool racks = false;
   bool no_shrink = false;
   bool stop_at_first = false;
 };
@@ -59,6 +60,7 @@ Result<int> run_sim(const SimArguments& arguments) {
                        .edges = arguments.edges,
                        .scale = arguments.scale,
                        .recordings = arguments.recordings,
+                       .racks = arguments.racks,
                        .shrink = !arguments.no_shrink,
                        .stop_at_first = arguments.stop_at_first,
                        .keep = arguments.keep})
@@ -96,6 +98,7 @@ Run configure(CLI::App& app) {
   app.add_flag("--recordings", arguments->recordings,
                "Draw recordings in place of outputs, with long stops and dead machines")
       ->needs(explore);
+  app.add_flag("--racks", arguments->racks, "Draw nodes in racks, and faults that hit a whole rack")->needs(explore);
   app.add_flag("--no-shrink", arguments->no_shrink, "Print the first failure as it was drawn")->needs(explore);
   app.add_flag("--stop-at-first", arguments->stop_at_first, "Stop at the first failure")->needs(explore);
   return [arguments] { return run_sim(*arguments); };

@@ -1,0 +1,65 @@
+#include "testbed/sim/racks_check.h"
+
+#include <algorithm>
+
+#include "cluster/links/placement.h"
+#include "testbed/check/faults.h"
+#include "testbed/check/payloads.h"
+
+namespace framealign::sim {
+
+RacksCheck::RacksCheck(const Plan& plan, SimStage& stage)
+    : plan_(plan), unacknowledged_(plan.cameras.size()), faults_(plan.nodes.size()) {
+  if (!applies()) return;
+  for (const NodePlan& node : plan.nodes) {
+    const uint32_t rack = domain_of(node.index, plan.scenario.cluster.racks);
+    stage.drive_of(node.index).on_written = [this, rack](const std::vector<Bytes>& pieces) {
+      for (const Bytes& piece : pieces) {
+        if (piece.view().size() == kLabelBytes) racks_by_payload_[hash_of(piece.view())].insert(rack);
+      }
+    };
+  }
+}
+
+void RacksCheck::note_event(const EventInfo& info) {
+  const EventKind kind = info.event.kind;
+  if (info.event.target.kind != TargetKind::node || kind == EventKind::step_clock || kind == EventKind::change_drift)
+    return;
+  faults_[info.event.target.first].add(
+      {kind == EventKind::add_node ? TrueTime{} : info.from - from_seconds(info.event.notice_s),
+       checking::later_by(info.until, checking::kNodeRecovery)});
+}
+
+bool RacksCheck::was_alone(uint32_t rack, TrueTime time) const {
+  return std::ranges::all_of(plan_.nodes, [&](const NodePlan& node) {
+    const checking::Spans& faults = faults_[node.index];
+    const bool has_yet_to_join = node.index >= plan_.first_nodes && faults.all().empty();
+    return domain_of(node.index, plan_.scenario.cluster.racks) == rack || has_yet_to_join ||
+           faults.overlaps({time, time});
+  });
+}
+
+void RacksCheck::take(const CaptureBatch& batch) {
+  if (!applies()) return;
+  for (const TakenRow& row : batch.taken) unacknowledged_[row.camera][{row.run, row.index}] = row.hash;
+  for (const SavedRow& row : batch.saved) {
+    std::map<Position, uint64_t>& frames = unacknowledged_[row.camera];
+    const auto end = frames.lower_bound({row.run, row.end});
+    for (auto frame = frames.lower_bound({row.run, row.first}); frame != end; frame = frames.erase(frame)) {
+      const std::set<uint32_t> racks = std::move(racks_by_payload_[frame->second]);
+      racks_by_payload_.erase(frame->second);
+      if (racks.size() < kCopies) suspects_.push_back({row, racks});
+    }
+  }
+}
+
+std::optional<std::string> RacksCheck::failure() const {
+  for (const auto& [saved, racks] : suspects_) {
+    if (!racks.empty() && was_alone(*racks.begin(), saved.heard)) continue;
+    return fmt::format("camera {} run {}: a frame from index {} on was acknowledged with copies in {} of the racks",
+                       saved.camera, saved.run, saved.first, racks.size());
+  }
+  return std::nullopt;
+}
+
+}  // namespace framealign::sim
