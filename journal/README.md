@@ -45,6 +45,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [After a node's death](no-resend-after-a-failure.md) | Stores repair at a pace, and agents do not send acknowledged frames again |
 | [Repair](repair-in-disk-order.md) | In the order of the disk, with large reads |
 | [A retired node's seat](seats-of-retired-nodes.md) | It passes to an heir |
+| [Racks](racks.md) | Domains take turns in the ranking, and two copies are as far apart as the working nodes allow |
 | [Seats that pass on](seats-that-pass-on.md) | A silent seat is made vacant and then filled, and a working one names its own heir |
 
 ## Delivering

@@ -92,7 +92,7 @@ class ReadingTest(unittest.TestCase):
                 (CAMERA.replace('"a"', '"a{1,2}"') + 'from = "udp://127.0.0.1:1"', 4, "a1 on pc has udp://127.0.0.1:1"),
                 (CAMERA + '[[camera]]\nname = "b"\noffset_ms = 1', 5, 'no camera above is "b"'),
                 (CAMERA + '[[camera]]\nname = "a"\noffset_ms = true', 6, "needs a value"),
-                (CAMERA.replace("camera", "cameras"), 1, "the keys here are camera, output"),
+                (CAMERA.replace("camera", "cameras"), 1, "the keys here are camera, node, output"),
                 (OUTPUT + 'run = "clip"', 4, "must be one of"),
                 (OUTPUT + 'run = "record"\ncameras = ["a"]', 1, "to is required"),
                 (OUTPUT + 'run = "serve"\ncameras = ["a"]', 1, "to: is missing"),

@@ -108,7 +108,8 @@ class Rig {
     sim::Computer* computer = nullptr;
     sim::Drive* drive = nullptr;
     std::unique_ptr<Node> node;
-    RingOwner ring_owner;  // for its next start
+    RingOwner ring_owner;  // these two: for its next start
+    std::string rack;
   };
   std::vector<Seat> seats;
 

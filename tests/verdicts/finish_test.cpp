@@ -18,6 +18,7 @@ class Finish : public testing::Test {
  protected:
   Finish() {
     for (const char* name : {"a", "b", "c"}) {
+      evidence_.layout.push_back({name, {name, 1}});
       evidence_.members.push_back({name, NodeReport{.name = name, .ready = true, .now = kEnd + 20s}});
       evidence_.members.back().report->store = {.recovering = false, .saving = true, .all_copied_at = kEnd + 19s};
     }
@@ -234,6 +235,16 @@ TEST_F(Finish, WhatOnlyANodeThatIsGivenUpHadIsALoss) {
   EXPECT_THAT(judge().losses, ElementsAre("Recording iso lacks 6 frames of cam, whose nodes were given up."));
   node(1).holds[0].lacked_entries = 1;
   EXPECT_THAT(awaited(), ElementsAre("recorder iso is reading to the end"));
+}
+
+TEST_F(Finish, OneAbsentRackHidesNothing) {
+  for (Member& seat : evidence_.layout) seat = {seat.name, seat.address, MemberState::up, seat.name, true};
+  evidence_.layout.push_back({"d", {"d", 1}, MemberState::absent, "a"});
+  evidence_.members.push_back({"d"});
+  evidence_.members[0].report.reset();
+  EXPECT_TRUE(is_safe());
+  evidence_.layout.back().rack = "b";
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("a, d may hold only copies")));
 }
 
 TEST_F(Finish, OneAbsentNodeHidesNothingUnlessAnotherMayHaveLostItsDisk) {

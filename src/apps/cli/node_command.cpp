@@ -1,6 +1,8 @@
 #include <csignal>
 
 #include "apps/cli/cluster_options.h"
+#include "apps/show/rack_source.h"
+#include "apps/show/show_option.h"
 #include "apps/status/capacity.h"
 #include "apps/status/status_server.h"
 #include "platform/access/crypto.h"
@@ -13,6 +15,8 @@ namespace {
 struct NodeArguments {
   ClusterOptions cluster;
   std::string name;
+  std::string rack;
+  std::string show;
   std::string listen;
   std::string advertise;
   std::string data;
@@ -23,6 +27,7 @@ struct NodeArguments {
   Result<NodeSetup> apply_to(Settings settings) const {
     NodeSettings& node = settings.node;
     if (!name.empty()) node.name = name;
+    if (!rack.empty()) node.rack = rack;
     if (!data.empty()) node.data = data;
     if (ring_gb > 0) node.ring_gb = ring_gb;
     const auto set = [](std::optional<Address>& address, const std::string& text) -> Result<> {
@@ -55,7 +60,25 @@ Result<uint64_t> cluster_identity(const HostOptions& host, const std::vector<Mem
   });
 }
 
-Result<int> serve(RealHost& host, const HostOptions& host_options, Disk& ring, const NodeSetup& plan) {
+std::string rack_of(RealHost& host, const NodeArguments& arguments, const NodeSetup& plan) {
+  if (!plan.options.rack.empty()) return plan.options.rack;
+  const std::filesystem::path usual = show::usual_show_file(arguments.cluster.settings_file());
+  return show::RackSource{plan.options.name, arguments.show.empty() ? usual : arguments.show.c_str(),
+                          plan.folder / "rack"}
+      .read(host);
+}
+
+void reload_rack(RealHost& host, const NodeArguments& arguments, Node& node) {
+  const auto plan =
+      arguments.cluster.resolve().and_then([&](const auto& setup) { return arguments.apply_to(setup.settings); });
+  if (!plan) return host.log(Severity::warning, fmt::format("{}; this node's rack stays as it was", plan.error()));
+  const std::string rack = rack_of(host, arguments, *plan);
+  host.log(Severity::info, rack.empty() ? "this node has no rack" : "this node is in rack " + rack);
+  node.move_to_rack(rack);
+}
+
+Result<int> serve(RealHost& host, const NodeArguments& arguments, const HostOptions& host_options, Disk& ring,
+                  const NodeSetup& plan) {
   std::optional<Result<>> outcome;
   const auto node = Node::start(host, ring, plan.options, [&](const Result<>& result) { outcome = result; });
   if (!node) return tl::unexpected(node.error());
@@ -66,7 +89,8 @@ Result<int> serve(RealHost& host, const HostOptions& host_options, Disk& ring, c
                        plan.options.listen.text(), plan.folder.string(), (*page)->description()));
 
   bool draining = false;
-  const auto signals = host.watch_signals({SIGTERM, SIGINT}, [&](int /*signal*/) {
+  const auto signals = host.watch_signals({SIGTERM, SIGINT, SIGHUP}, [&](int signal) {
+    if (signal == SIGHUP) return reload_rack(host, arguments, **node);
     if (std::exchange(draining, true)) return void(outcome = failure("stopped before the drain was over"));
     (*node)->drain(Departure::restart);
   });
@@ -93,12 +117,20 @@ Result<int> run_node(const NodeArguments& arguments) {
   const auto ring = (*host)->open_disk(plan->folder / "ring", plan->ring);
   if (!ring) return tl::unexpected(ring.error());
   plan->options.capacity = capacity_of(setup->settings.node, *plan);
-  return serve(**host, setup->host, **ring, *plan);
+  plan->options.rack = rack_of(**host, arguments, *plan);
+  return serve(**host, arguments, setup->host, **ring, *plan);
 }
 
 Run configure_node(CLI::App& app) {
   auto arguments = std::make_shared<NodeArguments>();
   app.add_option("--name", arguments->name, "This node's seat, or a new name to join without one")->type_name("NAME");
+  app.add_option("--rack", arguments->rack, "The rack that it stands in. Default: from the settings, or the show file")
+      ->type_name("NAME");
+  app.add_option("--show", arguments->show, "The show file. Default: show.toml beside the settings")
+      ->type_name("FILE")
+      ->check(CLI::Validator(CLI::ExistingFile).description(""));
+  // A reload that comes before the node has started needs nothing, since the files are yet to be read.
+  app.preparse_callback([](size_t /*words*/) { std::signal(SIGHUP, SIG_IGN); });
   app.add_option("--listen", arguments->listen, "Default: its seat's address")->type_name("HOST:PORT");
   app.add_option("--advertise", arguments->advertise, "Where others reach it, if that differs")->type_name("HOST:PORT");
   app.add_option("--data", arguments->data, "Where to keep its files, in a subfolder with its name")
@@ -113,7 +145,7 @@ Run configure_node(CLI::App& app) {
   arguments->cluster.add_to(app, Role::node);
   app.footer(
       "With no settings it is a cluster of one, on 127.0.0.1:7400. SIGTERM or Ctrl-C hands its work over first; a "
-      "second stops it at once.");
+      "second stops it at once. SIGHUP reads its rack again.");
   return [arguments] { return run_node(*arguments); };
 }
 

@@ -144,8 +144,10 @@ Result<int> check(const ClusterOptions::Resolved& setup, const CheckArguments& a
   }
   bool fit = true;
   for (const Finding& finding : findings) {
-    fmt::print("{:6}{:17}{}\n", finding.reasons.empty() ? "ok" : "FAIL", finding.topic, finding.summary);
+    const std::string_view passed = finding.warnings.empty() ? "ok" : "warn";
+    fmt::print("{:6}{:17}{}\n", finding.reasons.empty() ? passed : "FAIL", finding.topic, finding.summary);
     for (const std::string& reason : finding.reasons) fmt::print("        {}\n", reason);
+    for (const std::string& warning : finding.warnings) fmt::print("        {}\n", warning);
     fit = fit && finding.reasons.empty();
   }
   fmt::print("\n{}\n", fit ? "Ready for the show." : "Not ready for the show.");
@@ -166,7 +168,8 @@ Run configure_check(CLI::App& app) {
   };
 }
 
-const Subcommand kCheck("check", "Test before a show: clocks, anchors, paths, headroom, history, and one node down",
+const Subcommand kCheck("check",
+                        "Test before a show: clocks, anchors, paths, headroom, history, racks, and one node down",
                         configure_check);
 
 }  // namespace

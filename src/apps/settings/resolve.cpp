@@ -116,7 +116,11 @@ Result<NodeSetup> plan_node(const Settings& settings) {
   if (!advertise) return tl::unexpected(advertise.error());
   options.advertise = *advertise;
   options.listen = node.listen.value_or(*advertise);
-  for (const Seat& seat : settings.seats) options.seats.push_back({seat.name, seat.address});
+  options.rack = node.rack;
+  for (const Seat& seat : settings.seats) {
+    options.seats.push_back({.name = seat.name, .address = seat.address, .rack = seat.rack});
+    if (seat.name == options.name && node.rack.empty()) options.rack = seat.rack;
+  }
   options.memory_bytes = node.memory_mb ? *node.memory_mb << kMegabyteBits : usable_memory_bytes() / 2;
   options.probe_dscp = settings.clock.probe_dscp;
   if (const auto declared = settings.clock.declared_asymmetry_ms) options.declared_asymmetry = from_ms(*declared);

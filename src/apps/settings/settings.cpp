@@ -50,6 +50,7 @@ class SettingsReader {
       table.require("address");
       table.read_parsed("name", seat.name, parse_name);
       table.read_parsed("address", seat.address, parse_network_address);
+      table.read_parsed("rack", seat.rack, parse_optional_name);
       for (const Seat& other : seats) {
         if (other.name == seat.name) table.reject("name", "another seat has this name");
         if (other.address == seat.address) table.reject("address", "another seat has this address");
@@ -75,6 +76,7 @@ class SettingsReader {
 
   void read(TableReader& table, NodeSettings& node) const {
     table.read_parsed("name", node.name, parse_optional_name);
+    table.read_parsed("rack", node.rack, parse_optional_name);
     table.read_parsed("listen", node.listen, parse_optional_address);
     table.read_parsed("advertise", node.advertise, parse_optional_address);
     read_path(table, "data", node.data);

@@ -14,6 +14,7 @@ namespace framealign {
 struct Seat {
   std::string name;
   Address address;
+  std::string rack;
   bool operator==(const Seat&) const = default;
 };
 
@@ -30,6 +31,7 @@ struct KeySettings {
 
 struct NodeSettings {
   std::string name;
+  std::string rack;
   std::optional<Address> listen;
   std::optional<Address> advertise;
   std::filesystem::path data;

@@ -3,6 +3,7 @@
 #include "base/core/identity.h"
 #include "base/core/limits.h"
 #include "base/core/name_pattern.h"
+#include "base/files/descriptor.h"
 
 namespace framealign::show {
 namespace {
@@ -87,18 +88,58 @@ class BlockReader {
   std::map<std::string, size_t> places_;  // of the last with each name
 };
 
-}  // namespace
+using Racks = std::map<std::string, std::string>;
 
-Result<std::vector<Member>> read_members(const std::filesystem::path& file) {
-  std::vector<Member> members;
-  const auto read_all = [&](TableReader& top) {
+void read_node_block(TableReader& table, Racks& racks) {
+  std::vector<Spelling> spellings;
+  std::string written;
+  table.require("name");
+  table.require("rack");
+  table.read_parsed("name", spellings, spell_out);
+  table.read("rack", written);
+  for (const Spelling& spelling : spellings) {
+    if (auto valid = check_name(spelling.name); !valid) return table.reject("name", valid.error());
+    if (is_pattern(spelling.name)) return table.reject("name", "to name many, use braces, such as {1..8}");
+    const Result<std::string> rack = fill_in(written, {spelling});
+    const Result<> valid = rack.and_then([](const std::string& name) { return check_name(name); });
+    if (!valid) return table.reject("rack", valid.error());
+    if (const auto [earlier, is_new] = racks.try_emplace(spelling.name, *rack); !is_new)
+      return table.reject("name", fmt::format("{} is in rack {} already", spelling.name, earlier->second));
+  }
+}
+
+bool is_blank(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\uFEFF";
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  return text.find_first_not_of(" \t\r\n") == std::string_view::npos;
+}
+
+Result<> read_blocks(const std::filesystem::path& file, std::vector<Member>& members, Racks& racks) {
+  // A failed copy, a full disk or an unset variable leaves this, and it would retire every camera.
+  if (read_file(file).map(is_blank).value_or(false))
+    return failure("{}:1: the file is empty; for a show of nothing, leave a comment in it", file.string());
+  return read_toml_file(file, [&](TableReader& top) {
+    top.tables("node", [&](TableReader& table) { read_node_block(table, racks); });
     for (const Runner runner : {Runner::agent, Runner::gateway}) {
       BlockReader reader(runner);
       top.tables(block_name(runner), [&](TableReader& table) { reader.read(table); });
       members.insert(members.end(), reader.members().begin(), reader.members().end());
     }
-  };
-  return read_toml_file(file, read_all).map([&] { return std::move(members); });
+  });
+}
+
+}  // namespace
+
+Result<std::vector<Member>> read_members(const std::filesystem::path& file) {
+  std::vector<Member> members;
+  Racks racks;
+  return read_blocks(file, members, racks).map([&] { return std::move(members); });
+}
+
+Result<Racks> read_racks(const std::filesystem::path& file) {
+  std::vector<Member> members;
+  Racks racks;
+  return read_blocks(file, members, racks).map([&] { return std::move(racks); });
 }
 
 }  // namespace framealign::show

@@ -22,5 +22,7 @@ struct Member {
 
 // In the file's order.
 Result<std::vector<Member>> read_members(const std::filesystem::path& file);
+// The rack of each node that the file names.
+Result<std::map<std::string, std::string>> read_racks(const std::filesystem::path& file);
 
 }  // namespace framealign::show

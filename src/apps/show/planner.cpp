@@ -221,12 +221,6 @@ class TaskPlanner {
   std::optional<std::pair<std::string, std::string>> claim_;
 };
 
-bool is_blank(std::string_view text) {
-  constexpr std::string_view kByteOrderMark = "\uFEFF";
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  return text.find_first_not_of(" \t\r\n") == std::string_view::npos;
-}
-
 WallTime last_changed(const std::filesystem::path& file) {
   std::error_code reported_by_reading;
   const auto time = std::filesystem::last_write_time(file, reported_by_reading);
@@ -237,9 +231,6 @@ WallTime last_changed(const std::filesystem::path& file) {
 
 Result<Plan> make_plan(const std::filesystem::path& file) {
   Plan plan{last_changed(file)};
-  // A failed copy, a full disk or an unset variable leaves this, and it would retire every camera.
-  if (read_file(file).map(is_blank).value_or(false))
-    return failure("{}:1: the file is empty; for a show of nothing, leave a comment in it", file.string());
   const Result<std::vector<Member>> members = read_members(file);
   if (!members) return tl::unexpected(members.error());
   std::set<std::string> cameras;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "apps/status/racks.h"
 #include "cluster/links/placement.h"
 
 namespace framealign {
@@ -51,16 +52,16 @@ void diagnose_copies(const Overview& overview, ProblemList& problems) {
              "only one node is running, so nothing has two copies and its failure ends the show", "run three")
         .is_routine = true;
   } else if (overview.single_copy_frames() > 0 && std::ranges::none_of(overview.nodes, is_away)) {
-    problems.add(
-        Severity::warning, "single_copies",
-        fmt::format("{} frames have no second copy yet, and are being repaired", overview.single_copy_frames()),
-        "keep the nodes running");
+    problems.add(Severity::warning, "single_copies",
+                 fmt::format("{} frames have no second copy{} yet, and are being repaired",
+                             overview.single_copy_frames(), overview.has_racks() ? " in another rack" : ""),
+                 "keep the nodes running");
   }
   if (const auto history = overview.history_capacity(1); history && *history < kLeastHistory) {
     problems.add(Severity::error, "short_history",
-                 fmt::format("recorders would lose frames if a machine were cut off for a minute: with one node down, "
+                 fmt::format("recorders would lose frames if a machine were cut off for a minute: with one {} down, "
                              "the rings hold only {} of this show",
-                             describe(*history)),
+                             overview.unit_of_failure(), describe(*history)),
                  fmt::format("give each node {:.0f} GB of disk, and remove or raise ring_gb",
                              std::ceil(overview.ring_bytes_for(kDefaultHistory) / 1e9)));
   }
@@ -134,6 +135,7 @@ void diagnose_cluster(const Overview& overview, ProblemList& problems) {
   } else {
     if (overview.conductor.empty()) diagnose_election(overview, problems);
     diagnose_copies(overview, problems);
+    diagnose_racks(overview, problems);
   }
   for (const NodeStatus& node : overview.nodes) {
     problems.about(Subject::node, node.name);

@@ -31,26 +31,48 @@ double watched_rate(const CameraStatus& camera) {
 // A camera goes whole to two nodes, so some carry far more than the mean.
 struct Placement {
   Loads loads;
-  std::map<std::string, Loads> inherited;  // by the heir, and the node that is down
+  std::map<std::pair<std::string, std::string>, Loads> inherited;  // by the heir and what is down, and by the holder
 
   // Each gets the failure that is worst for it.
-  Loads with_one_down() && {
-    for (const auto& [heir, shares] : inherited) loads[heir] += std::ranges::max(shares | std::views::values);
-    return std::move(loads);
+  Loads with_one_down() const {
+    Loads worst = loads;
+    for (const auto& [failure, shares] : inherited) {
+      const auto usual = loads.find(failure.first);
+      double load = usual != loads.end() ? usual->second : 0;
+      for (const double share : shares | std::views::values) load += share;
+      worst[failure.first] = std::max(worst[failure.first], load);
+    }
+    return worst;
   }
 };
+
+// Of those that are left, the first that is as far as any from the camera's other holder.
+const Member* heir_beside(const Member& survivor, std::span<const Member* const> left) {
+  const auto distance = [&](const Member* member) { return separation(Location::of(survivor), Location::of(*member)); };
+  return left.empty() ? nullptr : std::ranges::max(left, {}, distance);
+}
 
 Placement place(const Overview& overview, double (*rate_of)(const CameraStatus&)) {
   View serving;
   for (const NodeStatus& node : overview.nodes) {
-    if (node.serving()) serving.members.push_back({node.name});
+    if (node.serving()) serving.members.push_back({.name = node.name, .address = node.address, .rack = node.rack});
   }
+  const auto unit_of = [by_rack = overview.has_racks()](const Member* member) {
+    return by_rack && !member->rack.empty() ? "rack " + member->rack : "node " + member->name;
+  };
   Placement placed;
   for (const CameraStatus& camera : overview.cameras) {
     const std::vector<const Member*> ranked = rank_members(serving, camera.name);
-    for (const Member* holder : ranked | std::views::take(kCopies)) {
-      placed.loads[holder->name] += rate_of(camera);
-      if (ranked.size() > kCopies) placed.inherited[ranked[kCopies]->name][holder->name] += rate_of(camera);
+    for (size_t rank = 0; rank < std::min(ranked.size(), kCopies); ++rank) {
+      placed.loads[ranked[rank]->name] += rate_of(camera);
+      if (ranked.size() <= kCopies) continue;
+      const std::string down = unit_of(ranked[rank]);
+      std::vector<const Member*> left;
+      for (const Member* member : ranked | std::views::drop(kCopies) | std::views::take(kCandidates)) {
+        if (unit_of(member) != down) left.push_back(member);
+      }
+      if (const Member* heir = heir_beside(*ranked[1 - rank], left))
+        placed.inherited[{heir->name, down}][ranked[rank]->name] += rate_of(camera);
     }
   }
   return placed;
@@ -58,10 +80,14 @@ Placement place(const Overview& overview, double (*rate_of)(const CameraStatus&)
 
 Loads loads_of(const Overview& overview, bool with_one_down, double (*rate_of)(const CameraStatus&)) {
   Placement placed = place(overview, rate_of);
-  return with_one_down ? std::move(placed).with_one_down() : std::move(placed.loads);
+  return with_one_down ? placed.with_one_down() : std::move(placed.loads);
 }
 
 }  // namespace
+
+bool Overview::has_racks() const {
+  return std::ranges::any_of(nodes, [this](const NodeStatus& node) { return node.rack != nodes.front().rack; });
+}
 
 std::map<std::string, double> Overview::shares_with_one_down() const { return loads_of(*this, true, payload_rate); }
 
@@ -74,7 +100,7 @@ std::map<std::string, double> Overview::sent_with_one_down() const {
     for (auto& [down, share] : shares) share = share > 0 ? sent[down] * share / placed.loads[down] : 0;
   }
   placed.loads = std::move(sent);
-  return std::move(placed).with_one_down();
+  return placed.with_one_down();
 }
 
 double Overview::ring_bytes_for(Duration history) const {

@@ -32,6 +32,7 @@ struct Traffic {
 struct NodeStatus {
   std::string name;
   Address address;
+  std::string rack;
   NodeState state = NodeState::down;
   bool seat = false;
   Votes votes;
@@ -188,6 +189,7 @@ struct Overview {
   ShowRoll roll;
   WallTime last_frame{};            // of any camera, also one that is no longer listed
   std::vector<Problem> problems;    // errors first
+  std::vector<std::string> notes;   // what this layout of nodes cannot survive, though nothing is wrong with it
   std::vector<Problem> blips;       // since the last overview: what was over before it could be a problem
   std::vector<Incident> incidents;  // the latest first
   std::map<std::string, WallTime> dismissals;
@@ -206,6 +208,8 @@ struct Overview {
   std::optional<Duration> time_to_blackout() const;
   size_t count(CameraAirState state) const;
   uint64_t single_copy_frames() const;
+  bool has_racks() const;                                                             // more than one
+  std::string_view unit_of_failure() const { return has_racks() ? "rack" : "node"; }  // which is what is "down" below
   std::map<std::string, double> shares_with_one_down() const;  // bytes a second that each serving node then stores
   std::map<std::string, double> sent_with_one_down() const;    // and sends
   double ring_bytes_for(Duration history) const;               // that the busiest of them needs

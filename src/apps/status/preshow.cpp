@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "apps/status/paths.h"
+#include "apps/status/racks.h"
 #include "cluster/links/placement.h"
 #include "time/clock/assumed_round_trip.h"
 
@@ -147,13 +148,15 @@ Finding check_headroom(const Overview& overview, const Resource& resource, std::
     }
     worst = std::max(worst, need / capacity);
     if (need <= capacity * kMostLoad) continue;
-    finding.reasons.push_back(fmt::format(
-        "with one node down, node {0} needs {1:.0f} {2} of its {3}'s {4:.0f}; add a "
-        "node, or give it a faster {3}",
-        node.name, need / resource.bytes_per_unit, resource.unit, resource.name, capacity / resource.bytes_per_unit));
+    finding.reasons.push_back(
+        fmt::format("with one {5} down, node {0} needs {1:.0f} {2} of its {3}'s {4:.0f}; add a "
+                    "node, or give it a faster {3}",
+                    node.name, need / resource.bytes_per_unit, resource.unit, resource.name,
+                    capacity / resource.bytes_per_unit, overview.unit_of_failure()));
   }
-  finding.summary = fmt::format("with one node down, {:.0f} {} a node, or {:.0f}% of the slowest",
-                                most_needed / resource.bytes_per_unit, resource.unit, 100 * worst);
+  finding.summary =
+      fmt::format("with one {} down, {:.0f} {} a node, or {:.0f}% of the slowest", overview.unit_of_failure(),
+                  most_needed / resource.bytes_per_unit, resource.unit, 100 * worst);
   return finding;
 }
 
@@ -173,7 +176,7 @@ Finding check_disks(const Overview& overview) {
 Finding check_history(const Overview& overview, Duration wanted) {
   const std::optional<Duration> history = overview.history_capacity(1);
   if (!history) return {"history", "unknown", {"no frames are coming in; start the encoders first"}};
-  Finding finding{"history", fmt::format("{} with one node down", describe(*history))};
+  Finding finding{"history", fmt::format("{} with one {} down", describe(*history), overview.unit_of_failure())};
   if (*history < wanted) {
     finding.reasons.push_back(
         fmt::format("for {}, set ring_gb to {:.0f} or more on every node, and make room for that on its disk",
@@ -238,7 +241,8 @@ std::vector<Finding> check_preshow(const Overview& overview, const PreshowOption
           check_links(overview),
           check_disks(overview),
           check_history(overview, options.history),
-          check_survival(overview)};
+          check_survival(overview),
+          check_racks(overview)};
 }
 
 }  // namespace framealign

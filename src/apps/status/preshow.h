@@ -16,9 +16,10 @@ struct Finding {
   std::string topic;
   std::string summary;
   std::vector<std::string> reasons;  // empty if it passed
+  std::vector<std::string> warnings;
 };
 
-// Whether the show that is running now is fit to go on air, and would survive the loss of any one node.
+// Whether the show that is running now is fit to go on air, and would survive the loss of any one node or rack.
 std::vector<Finding> check_preshow(const Overview& overview, const PreshowOptions& options);
 
 }  // namespace framealign

@@ -50,9 +50,10 @@ std::string mbps(double bytes_per_second) { return fmt::format("{:.1f}", to_mbps
 std::string bound_of(const ClockReport& clock) { return clock.certified ? describe(clock.bound) : "unlocked"; }
 
 Row node_row(const NodeStatus& node) {
-  if (node.state == NodeState::down) return {node.name, node.address.text(), "down"};
+  const std::string address = node.address.text() + (node.rack.empty() ? "" : " in rack " + node.rack);
+  if (node.state == NodeState::down) return {node.name, address, "down"};
   return {node.name,
-          node.address.text(),
+          address,
           std::string(name_of(node.state)),
           bound_of(node.clock),
           std::to_string(node.store.cameras),
@@ -163,6 +164,7 @@ std::string render_text(const Overview& overview, bool every_row) {
   for (const Problem& problem : overview.problems) {
     text += fmt::format("{:9}{}\n", problem.severity == Severity::error ? "ERROR" : "warning", problem.text);
   }
+  for (const std::string& note : overview.notes) text += fmt::format("{:9}{}\n", "note", note);
   if (!overview.incidents.empty()) text += "\n" + render_history(overview, kBriefHistory);
   text += table({"NODE", "ADDRESS", "STATE", "CLOCK", "CAMERAS", "MBPS IN", "MBPS OUT", "RING"}, overview.nodes, most,
                 node_row, &NodeStatus::state);

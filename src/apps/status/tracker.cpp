@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "apps/status/diagnosis.h"
+#include "apps/status/racks.h"
 
 namespace framealign {
 namespace {
@@ -263,6 +264,7 @@ void Tracker::add_nodes(const std::vector<NodeAnswer>& answers, MachineTime now,
   for (const Member& member : view_.members) {
     const auto answer = std::ranges::find(answers, member.address, &NodeAnswer::address);
     nodes[member.name] = {.address = member.address,
+                          .rack = member.rack,
                           .cut_off = member.state == MemberState::absent,
                           .error = answer != answers.end() ? answer->error : "no answer"};
   }
@@ -301,6 +303,7 @@ void Tracker::add_nodes(const std::vector<NodeAnswer>& answers, MachineTime now,
     overview.nodes.push_back(std::move(node));
   }
   std::ranges::sort(overview.nodes, naturally_before, &NodeStatus::name);
+  overview.notes = notes_on_layout(overview);
 }
 
 void Tracker::measure_rates(const NodeAnswer& answer, NodeStatus& node) {

@@ -318,8 +318,9 @@ class Judge {
       saving += store.saving ? 1 : 0;
       awaits_a_count_ |= store.all_copied_at < evidence_.all_saved_at;
     }
-    // A saved frame had two disks, so one that is out of sight hides nothing. The same goes for manifests and holds.
-    if (silent.size() >= kCopies || (may_have_lost_a_disk && !silent.empty()))
+    // A saved frame had two domains, so one that is out of sight hides nothing. The same goes for manifests and holds.
+    const auto is_silent = [&](const Member& member) { return std::ranges::count(silent, member.name) > 0; };
+    if (may_hide_records(evidence_.layout, is_silent) || (may_have_lost_a_disk && !silent.empty()))
       await("{} may hold only copies; start each again, or give it up with --without", fmt::join(silent, ", "));
     if (single_copies > 0 && saving < kCopies)
       await("frames have only one copy, and no other node can take a second; start one");

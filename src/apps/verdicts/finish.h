@@ -40,6 +40,7 @@ struct MemberEvidence {
 struct FinishEvidence {
   MachineTime now;
   std::vector<MemberEvidence> members;
+  std::vector<Member> layout;  // the same members, with their racks and seats
   // These are zero until some node has had the cluster's time.
   ClusterTime asked_at{};
   ClusterTime captured_by{};   // no frame that is listed is later

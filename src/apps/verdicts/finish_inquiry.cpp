@@ -100,6 +100,7 @@ void FinishInquiry::look() {
 ClusterTime FinishInquiry::gather_members() {
   ClusterTime now{};
   evidence_.members.clear();
+  evidence_.layout = witnesses_.members();
   for (const Member& member : witnesses_.members()) {
     const MemberEvidence& added = evidence_.members.emplace_back(member.name, witnesses_.to(member).fresh_report());
     if (added.report) now = std::max(now, added.report->now);

@@ -23,9 +23,10 @@ Separation widest_among(std::span<const Member> members, const MemberTest& count
 bool may_hide_records(std::span<const Member> members, const MemberTest& is_unheard) {
   const Separation unheard = widest_among(members, is_unheard);
   if (unheard == Separation::none || unheard == Separation::domains) return unheard == Separation::domains;
-  const auto heard_seats =
-      std::ranges::count_if(members, [&](const Member& member) { return member.has_seat && !is_unheard(member); });
-  return 2 * heard_seats <= std::ranges::count(members, true, &Member::has_seat);
+  const uint64_t domain = Location::of(*std::ranges::find_if(members, is_unheard)).domain;
+  const auto seats_elsewhere = std::ranges::count_if(
+      members, [&](const Member& member) { return member.has_seat && Location::of(member).domain != domain; });
+  return 2 * seats_elsewhere <= std::ranges::count(members, true, &Member::has_seat);
 }
 
 }  // namespace framealign

@@ -91,7 +91,7 @@ bool HoldKeeper::knows_earlier_word() const {
     return is_unheard(member) && (holder == nullptr || holder->up());
   };
   const std::vector<Member>& members = holders_.members();
-  return std::cmp_less(std::ranges::count_if(members, is_unheard), std::min(members.size(), size_t{kCopies})) &&
+  return !std::ranges::all_of(members, is_unheard) && !may_hide_records(members, is_unheard) &&
          std::ranges::none_of(members, is_awaited);
 }
 
@@ -124,12 +124,18 @@ void HoldKeeper::send_latest() {
 
 bool HoldKeeper::is_stored() const {
   if (!latest_ || waiting_) return false;
-  const auto has_it = [this](const auto& item) {
-    const std::optional<HoldReceipt>& receipt = item.second->receipt;
-    return receipt && receipt->refusal.empty() && receipt->version_on_disk >= latest_->version;
-  };
-  return std::cmp_greater_equal(std::count_if(holders_.begin(), holders_.end(), has_it),
-                                std::clamp(holders_.members().size(), size_t{1}, size_t{kCopies}));
+  size_t copies = 0;
+  Dispersal stored;
+  Dispersal in_reach;
+  for (const auto& [member, holder] : holders_) {
+    const std::optional<HoldReceipt>& receipt = holder->receipt;
+    if (receipt && !receipt->refusal.empty()) continue;
+    if (holder->up()) in_reach.add(holder->location());
+    if (!receipt || receipt->version_on_disk < latest_->version) continue;
+    ++copies;
+    stored.add(holder->location());
+  }
+  return copies >= std::clamp(holders_.members().size(), size_t{1}, kCopies) && stored.widest() >= in_reach.widest();
 }
 
 std::optional<Duration> HoldKeeper::time_left() const {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/core/limits.h"
-#include "cluster/links/placement.h"
 #include "playout/output/timing.h"
 
 namespace framealign {
@@ -40,6 +39,7 @@ void Patience::follow(const Listing& listing, size_t members, MachineTime now) {
                            [&](const std::string& name) { return std::ranges::count(silent_members_, name) > 0; }))
     members_fell_silent_ = run_for_;
   silent_members_ = listing.silent_members;
+  may_lack_sources_ = listing.may_lack_sources;
   unknown_through_ = listing.unknown_through;
   goes_on_blind_ = unknown_through_ == ClusterTime{} && listing.silent_members.size() < members &&
                    (goes_on_blind_ || is_brisk() || is_over(members_fell_silent_, true));
@@ -97,7 +97,5 @@ bool Patience::has_run_out(Mark since, Standing standing, uint64_t source) const
 ClusterTime Patience::bound_on_unknown_runs(ClusterTime now) const {
   return std::min(bound_, goes_on_blind_ ? now - kEncoderAllowance : unknown_through_ - kNewSourceSlack) - kInstantLead;
 }
-
-bool Patience::may_lack_whole_sources() const { return silent_members_.size() >= kCopies; }
 
 }  // namespace framealign

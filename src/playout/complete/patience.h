@@ -28,7 +28,7 @@ class Patience {
   // No run that is still unknown, and that the output waits for, has a frame at or before this.
   ClusterTime bound_on_unknown_runs(ClusterTime now) const;
   ClusterTime true_bound_on_unknown_runs() const { return true_bound_; }  // whether or not it waits for them
-  bool may_lack_whole_sources() const;                                    // since so many members are silent
+  bool may_lack_whole_sources() const { return may_lack_sources_; }       // since so many members are silent
 
  private:
   struct Source {
@@ -54,6 +54,7 @@ class Patience {
   std::optional<MachineTime> followed_at_;
   std::map<uint64_t, Source> sources_;  // the open ones
   std::vector<std::string> silent_members_;
+  bool may_lack_sources_ = false;
   Mark members_fell_silent_{};
   Mark members_returned_ = Mark::min();
   ClusterTime unknown_through_{};

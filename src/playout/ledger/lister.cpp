@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "base/core/limits.h"
 #include "cluster/links/placement.h"
@@ -25,10 +26,23 @@ bool is_well_formed(const RunHolding& run) {
          });
 }
 
+// The latest time since which so many members have answered that the slow and silent ones hide nothing.
+ClusterTime all_sources_known_at(const View& view, const std::map<std::string_view, ClusterTime>& asked_at) {
+  ClusterTime latest{};
+  for (const ClusterTime time : asked_at | std::views::values) {
+    const auto is_behind = [&](const Member& member) {
+      const auto answer = asked_at.find(member.name);
+      return answer == asked_at.end() || answer->second < time;
+    };
+    if (time > latest && !may_hide_records(view.members, is_behind)) latest = time;
+  }
+  return latest;
+}
+
 auto summary_of(Listing& listing) {
-  return std::tie(listing.sources, listing.silent_members, listing.forbidden, listing.through, listing.heard_through,
-                  listing.unknown_through, listing.horizon, listing.at_risk, listing.saved_before_restart,
-                  listing.oldest);
+  return std::tie(listing.sources, listing.silent_members, listing.may_lack_sources, listing.forbidden, listing.through,
+                  listing.heard_through, listing.unknown_through, listing.horizon, listing.at_risk,
+                  listing.saved_before_restart, listing.oldest);
 }
 
 }  // namespace
@@ -148,7 +162,7 @@ bool Lister::has_heard_enough(const View& view, MachineTime now) {
 
 Circumstances Lister::survey_members(const View& view, MachineTime now, Listing& summary) {
   Circumstances found{.query = *query_, .next_round = round_.number + 1, .answered_round = round_.number};
-  std::vector<ClusterTime> asked_at;
+  std::map<std::string_view, ClusterTime> asked_at;
   std::vector<ClusterTime> at_risk;
   for (const Member& member : view.members) {
     const auto entry = dialogues_.find(stores_.find(member.name));
@@ -165,7 +179,7 @@ Circumstances Lister::survey_members(const View& view, MachineTime now, Listing&
       summary.oldest = summary.oldest == ClusterTime{} ? oldest : std::min(summary.oldest, oldest);
     const bool is_overdue = dialogue.open && now - dialogue.open->began > kAnswerOverdue;
     if (!is_overdue && dialogue.summary.coverage != Coverage::loading)
-      asked_at.push_back(dialogue.answered.cluster_time);
+      asked_at[member.name] = dialogue.answered.cluster_time;
     if (is_overdue || dialogue.summary.coverage != Coverage::whole) {
       summary.silent_members.push_back(member.name);
     } else {
@@ -179,11 +193,9 @@ Circumstances Lister::survey_members(const View& view, MachineTime now, Listing&
     found.silent_members = std::max(found.silent_members, kCopies);
   found.horizon = summary.horizon = std::max(summary.horizon, listing_.horizon);
   found.skips = view.skips;
-  // Whatever is saved has two copies, so one member that is slow or silent hides nothing.
-  std::ranges::sort(asked_at);
-  const size_t unheard = view.members.size() - asked_at.size();
-  const bool may_hide_a_source = unheard >= kCopies || asked_at.empty() || view.era == 0;
-  asked_at_ = may_hide_a_source ? ClusterTime{} : asked_at[std::min(kCopies - 1 - unheard, asked_at.size() - 1)];
+  summary.may_lack_sources = may_hide_records(
+      view.members, [&](const Member& member) { return std::ranges::count(summary.silent_members, member.name) > 0; });
+  asked_at_ = view.era == 0 ? ClusterTime{} : all_sources_known_at(view, asked_at);
   return found;
 }
 

@@ -107,6 +107,7 @@ struct Listing {
   std::set<RunKey> passed_over;
   std::map<uint64_t, ListedSource> sources;  // by id
   std::vector<std::string> silent_members;   // they do not answer, or cannot yet say all that they hold
+  bool may_lack_sources = false;             // that only those members know of
   std::vector<std::string> forbidden;        // the query's names that this key may not watch
   // No further run, and no further entry of a listed run, can be from before this. It is zero while so many members
   // are silent that a whole source could be unknown. A silent source that matters holds it back.

@@ -276,7 +276,7 @@ const DETAILS = {
   node(node, status) {
     const links = [...status.machines, ...status.outputs].filter((peer) => peer.online).flatMap(
       (peer) => peer.links.filter((link) => link.node === node.name).map((link) => ({name: peer.name, link})));
-    return [words(node.state), `At ${node.address}, ${node.seat ? 'with' : 'without'} a seat.`,
+    return [words(node.state), `At ${node.address}${node.rack && ` in rack ${node.rack}`}, ${node.seat ? 'with' : 'without'} a seat.`,
       ...linkTable(links.sort((a, b) => b.link.queue_ms - a.link.queue_ms).slice(0, 12))];
   },
 };
@@ -318,6 +318,7 @@ function drawTables(status) {
     return node.state === 'down' ? [state] : [state, bound(node.clock), rate(node.in_mbps), rate(node.out_mbps),
       `${(node.ring_used_bytes / 1e9).toFixed(1)} of ${(node.ring_bytes / 1e9).toFixed(1)} GB`, span(node.commit_ms)];
   });
+  byId('notes').textContent = status.notes.map((note) => `Note: ${note}.`).join(' ');
   const outputs = [...status.outputs].sort((a, b) => b.gap_frames - a.gap_frames);
   drawTable('outputs', ['Output', 'Mode', 'Cameras', 'Behind', 'To spare', 'Frames in gaps'], outputs, (output) => [
     output.mode, count(output.cameras) + (output.shed.length > 0 ? `, ${output.shed.length} shed` : ''),

@@ -12,7 +12,8 @@ type Incident = {
   outputs_hit: number, hits: Hit[],
 };
 type ClusterNode = {
-  name: string, address: string, state: string, seat: boolean, page: string, clock: Clock, in_mbps: number, out_mbps: number,
+  name: string, address: string, state: string, seat: boolean, rack: string,
+  page: string, clock: Clock, in_mbps: number, out_mbps: number,
   commit_ms: number, ring_bytes: number, ring_used_bytes: number,
 };
 type Process = {name: string, online: boolean, missing: boolean, host: string, links: NodeLink[]};
@@ -28,7 +29,7 @@ type Camera = {
 type Status = {
   time_of_day_ms: number, conductor: string, mbps: number, history_ms: number, history_capacity_ms: number | null,
   single_copy_frames: number, guaranteed_age_ms: number, margin_step_ms: number, margin_steps: number, problems: Problem[],
-  events: Incident[], nodes: ClusterNode[], machines: Machine[], cameras: Camera[], outputs: Output[],
+  notes: string[], events: Incident[], nodes: ClusterNode[], machines: Machine[], cameras: Camera[], outputs: Output[],
 };
 
 type List = 'cameras' | 'nodes' | 'outputs' | 'machines';

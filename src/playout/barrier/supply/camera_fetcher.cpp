@@ -44,7 +44,17 @@ bool frames_are_on_their_way(const ReaderLink& source, MachineTime now) {
   return (queued && source.flowing(now)) || (source.far() && source.figures().lossy() && !source.silent(now));
 }
 
-// Any two stores may be the camera's holders.
+// Any two stores that are as far apart as any may be the camera's holders.
+bool may_have_both_copies(const std::vector<CameraFetcher::Holder>& holders, const auto& is_picked) {
+  Dispersal all;
+  Dispersal picked;
+  for (const CameraFetcher::Holder& holder : holders) {
+    all.add(holder.store->location());
+    if (is_picked(holder)) picked.add(holder.store->location());
+  }
+  return picked.widest() != Separation::none && picked.widest() == all.widest();
+}
+
 bool too_few(const std::vector<CameraFetcher::Holder>& holders, const auto& counts) {
   const auto heard = static_cast<size_t>(std::ranges::count_if(holders, counts));
   return heard == 0 || (heard < kCopies && holders.size() - heard >= kCopies);
@@ -400,22 +410,19 @@ bool CameraFetcher::sole_store_keeps_up(ClusterTime instant, MachineTime now) co
 }
 
 bool CameraFetcher::unheard_at(ClusterTime instant, MachineTime now, bool view_is_current) const {
-  const auto lagging = std::ranges::count_if(holders_, [&](const Holder& each) { return lags(each, instant, now); });
-  const size_t enough = std::min(view_is_current ? kCopies : kCopies - 1, holders_.size());
-  return std::cmp_greater_equal(lagging, enough) && !sole_store_keeps_up(instant, now);
+  const auto is_lagging = [&](const Holder& each) { return lags(each, instant, now); };
+  const bool enough_lag =
+      view_is_current ? may_have_both_copies(holders_, is_lagging) : std::ranges::any_of(holders_, is_lagging);
+  return (enough_lag || std::ranges::all_of(holders_, is_lagging)) && !sole_store_keeps_up(instant, now);
 }
 
 bool CameraFetcher::seems_cut_off(ClusterTime instant, MachineTime now) const {
-  size_t absent = 0;
-  size_t behind = 0;
-  for (const Holder& holder : holders_) {
-    if (!holder.presence) {
-      ++absent;
-    } else if (holder.store->answered_until() < instant || holder.store->extra_lag(now) > kPromisedMargin) {
-      ++behind;
-    }
-  }
-  return absent + behind == holders_.size() || behind >= kCopies;
+  const auto is_behind = [&](const Holder& holder) {
+    return holder.presence &&
+           (holder.store->answered_until() < instant || holder.store->extra_lag(now) > kPromisedMargin);
+  };
+  const auto keeps_up = [&](const Holder& holder) { return holder.presence && !is_behind(holder); };
+  return std::ranges::none_of(holders_, keeps_up) || may_have_both_copies(holders_, is_behind);
 }
 
 ClusterTime CameraFetcher::horizon() const {
@@ -425,9 +432,8 @@ ClusterTime CameraFetcher::horizon() const {
 }
 
 bool CameraFetcher::heard_enough() const {
-  const auto answered = static_cast<size_t>(std::ranges::count_if(
-      holders_, [](const Holder& holder) { return holder.presence && holder.store->answered() > 0; }));
-  return answered > 0 && holders_.size() - answered < kCopies;
+  const auto is_unheard = [](const Holder& holder) { return !holder.presence || holder.store->answered() == 0; };
+  return !std::ranges::all_of(holders_, is_unheard) && !may_have_both_copies(holders_, is_unheard);
 }
 
 }  // namespace framealign

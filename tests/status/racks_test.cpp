@@ -1,0 +1,81 @@
+#include "apps/status/racks.h"
+
+#include <gmock/gmock.h>
+
+#include "apps/status/render.h"
+#include "status/made_up_show.h"
+
+namespace framealign {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::Field;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// A node on a host of its own for each letter, which names its rack. The first three have the seats.
+MadeUpShow show_in(std::string_view racks, size_t machines = 2) {
+  MadeUpShow show(machines);
+  NodeReport node = show.nodes.front();
+  node.view.members.clear();
+  for (size_t index = 0; index < racks.size(); ++index) {
+    node.view.members.push_back({.name = fmt::format("node{}", index + 1),
+                                 .address = {fmt::format("10.0.0.{}", index + 1), 7400},
+                                 .rack = std::string(racks[index] == ' ' ? 0 : 1, racks[index])});
+  }
+  show.nodes.clear();
+  for (const Member& member : node.view.members) show.nodes.emplace_back(node).name = member.name;
+  return show;
+}
+
+std::vector<std::string> reasons_against(MadeUpShow show) {
+  std::vector<std::string> reasons;
+  for (const Finding& finding : check_preshow(show.step(2), {}))
+    reasons.insert(reasons.end(), finding.reasons.begin(), finding.reasons.end());
+  return reasons;
+}
+
+TEST(Racks, ThreePassWithNoWarning) {
+  EXPECT_THAT(reasons_against(show_in("xyzxyz")), IsEmpty());
+  EXPECT_THAT(check_racks(show_in("xyzxyz").step(2)).warnings, IsEmpty());
+}
+
+TEST(Racks, ASingleHostWarnsAndPasses) {
+  const Overview overview = MadeUpShow().step(2);
+  EXPECT_THAT(check_racks(overview).reasons, IsEmpty());
+  EXPECT_THAT(check_racks(overview).warnings, ElementsAre(HasSubstr("all nodes are on one host")));
+  EXPECT_THAT(render_text(overview, false), HasSubstr("all nodes are on one host"));
+}
+
+TEST(Racks, OneWithAMajorityOfTheSeatsFails) {
+  EXPECT_THAT(reasons_against(show_in("xxyxyy")), ElementsAre(HasSubstr("rack x has a majority of the seats")));
+  EXPECT_THAT(reasons_against(show_in("xxx")), ElementsAre(HasSubstr("rack x has a majority of the seats")));
+}
+
+TEST(Racks, OneWithEverySeatOfTheSettingsFails) {
+  MadeUpShow show = show_in("xyzxxyz");
+  show.nodes[1].votes.configured = {"node1", "node4", "node5"};
+  EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("the settings name only seats in rack x")));
+}
+
+TEST(Racks, TheOthersMustCarryTheShow) {
+  const auto with_slow_disks = [](MadeUpShow show) {
+    for (NodeReport& node : show.nodes) node.capacity.disk = 200'000'000;
+    return show;
+  };
+  EXPECT_THAT(reasons_against(with_slow_disks(show_in("      ", 60))), IsEmpty());
+  EXPECT_THAT(reasons_against(with_slow_disks(show_in("xyzxxx", 60))),
+              ElementsAre(HasSubstr("with one rack down, node node2 needs 240 MB/s"),
+                          HasSubstr("with one rack down, node node3 needs 240 MB/s")));
+}
+
+TEST(Racks, StatusAndCheckSayThatOnlyOneIsLeft) {
+  MadeUpShow show = show_in("xyzx");
+  show.nodes[1].store.saving = show.nodes[2].store.saving = false;
+  EXPECT_THAT(show.step(2).problems, Contains(Field(&Problem::cause, "one_domain")));
+  EXPECT_THAT(reasons_against(show), Contains(HasSubstr("frames are saved on two disks in rack x")));
+}
+
+}  // namespace
+}  // namespace framealign
