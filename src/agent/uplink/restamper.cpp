@@ -20,7 +20,7 @@ Position place_in_capture_order(const Outbox::Waiting* waiting) {
 
 // Guessed times in between are held too, since they must move along to keep the order.
 void Restamper::note_unplaced(const std::string& camera, const EntryHeader& header, const CaptureTime& capture) {
-  if (state_ != State::cut_off && state_ != State::returning) return;
+  if (!has_had_a_fix_ || (state_ != State::cut_off && state_ != State::returning)) return;
   Outbox& outbox = *outboxes_.at(camera);
   const bool lacks_only_a_clock = capture.known() && header.basis == Basis::none;
   if (lacks_only_a_clock) captures_[camera][header.position()] = capture;
@@ -48,6 +48,7 @@ bool Restamper::holds_any() const {
 
 void Restamper::maintain(bool store_in_reach) {
   const MachineTime now = host_.now();
+  has_had_a_fix_ = has_had_a_fix_ || clock_.at(now).value_or(ClockReading{}).certified;
   if (state_ == State::writing) return write_corrections();
   if (!store_in_reach) {
     // What the backlog has dropped needs no time.

@@ -47,7 +47,8 @@ class Restamper {
   const Outboxes& outboxes_;
   State state_ = State::in_reach;
   MachineTime state_since_;
-  MachineTime unready_at_;  // the clock or the view, lately
+  MachineTime unready_at_;      // the clock or the view, lately
+  bool has_had_a_fix_ = false;  // without one before the cut, holding frames would gain nothing
   bool view_is_fresh_ = false;
   std::map<std::string, std::map<Position, CaptureTime>> captures_;
   std::map<std::string, ClusterTime> restamped_until_;
