@@ -11,8 +11,6 @@ constexpr Duration kAskAgain = 250ms;  // and up to as much again, so that two r
 constexpr Duration kWaitForOthers = 700ms;
 constexpr Duration kAnswerWithin = 40ms;
 constexpr Duration kDeadAgentsHold = 2500ms;  // stores notice its silence sooner
-// A tenure from a wrong time of day would outrank those of agents that cannot hear of it.
-constexpr Duration kFurthestAhead = 10min;
 
 }  // namespace
 

@@ -9,6 +9,8 @@
 namespace framealign {
 
 inline constexpr int kTenureRandomBits = 10;  // so that two agents that cannot hear of each other pick different ones
+// A tenure from a wrong time of day would outrank those of agents that cannot hear of it.
+inline constexpr Duration kFurthestAhead = 10min;
 
 // A run id has room for milliseconds only until 2039. From 2035 on it counts longer steps, which outlast cluster time.
 constexpr uint64_t moment_of(ClusterTime time) {

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "agent/uplink/forgotten_time.h"
-#include "agent/uplink/run_ids.h"
 #include "agent/uplink/timing.h"
 #include "cluster/links/placement.h"
 
@@ -14,20 +12,6 @@ namespace {
 using uplink::kTick;
 
 constexpr Duration kUnsavedAlarm = 2s;
-constexpr Duration kNoLag = 1h;
-constexpr Duration kLongestOwnQueue = 500ms;
-constexpr int kOwnQueueFading = 8;  // times its length
-
-// Frames that have waited since `began` may be stamped by an era that has since ended, and orphans must precede them.
-ClockReading by_earliest_era(const ClusterClock& clock, ClockReading reading, MachineTime began, MachineTime now) {
-  while (reading.change.jumps && reading.estimate - (now - began) < reading.change.from) {
-    std::optional<ClockReading> former = clock.before_jump(reading.era, began);
-    if (!former) break;
-    reading = *former;
-    reading.estimate += now - began;
-  }
-  return reading;
-}
 
 }  // namespace
 
@@ -43,7 +27,7 @@ class Uplink::Log : public CameraLog {
 
   BegunRun begin_run(const RunPlan& plan) override {
     const BegunRun run = uplink_.begin_run(camera_, plan);
-    open_ = &uplink_.log_for(camera_, run);
+    open_ = &log_for(camera_, run, uplink_.open_log_);
     open_->observer = camera_.observer;
     if (std::ranges::find(logs_, open_) == logs_.end()) logs_.push_back(open_);
     return run;
@@ -52,7 +36,7 @@ class Uplink::Log : public CameraLog {
   void append(Entry entry, MachineTime arrived, bool was_draft) override {
     uplink_.append(camera_, *open_, std::move(entry), arrived, was_draft);
   }
-  RunId reserve_run() override { return uplink_.reserve_run(camera_); }
+  RunId reserve_run() override { return uplink_.numbers_.reserve(camera_); }
   void note_unplaced(const EntryHeader& header, const CaptureTime& capture) override {
     uplink_.restamper_.note_unplaced(open_->name, header, capture);
   }
@@ -96,7 +80,7 @@ Uplink::Uplink(Host& host, Hello hello, SourceId source, const View& view, Clust
   timer_->set(host.now() + kTick);
 }
 
-Uplink::CameraUplink& Uplink::camera_named(const std::string& name) {
+CameraUplink& Uplink::camera_named(const std::string& name) {
   if (const auto known = outboxes_.find(name); known != outboxes_.end()) return cameras_.at(known->second->slot());
   const uint32_t slot = ++last_slot_;
   const auto on_entry = [this, name](const EntryHeader& header) { book_.note_entry(name, header, view_, host_.now()); };
@@ -115,68 +99,12 @@ Uplink::CameraUplink& Uplink::camera_named(const std::string& name) {
   return camera;
 }
 
-// A spool's frames go only to the cluster that they were taken for, and the stores say which cluster this is.
-std::optional<Spool::Cluster> Uplink::cluster_in_reach() const {
-  std::optional<Spool::Cluster> cluster;
-  for (const auto& [name, store] : stores_) {
-    if (!store->up()) continue;
-    if (!cluster) cluster = {.identity = store->cluster(), .is_complete = true};
-    const std::optional<std::vector<uint64_t>>& former = store->former_clusters();
-    cluster->is_complete &= former.has_value();
-    if (former) std::ranges::copy(*former, std::back_inserter(cluster->former));
-  }
-  return cluster;
-}
-
 void Uplink::take_over_spool() {
-  if (spool_ == nullptr) return;
-  spool_->maintain(cluster_in_reach());
-  if (spool_->left_behind().empty()) return;
-  const MachineTime now = host_.now();
-  std::optional<ClockReading> reading = clock_.at(now);
-  // The first reading, which is a moment away, tells whether the cluster has forgotten the spool's times.
-  if (!reading && view_.era != 0 && clock_.expects_lock()) return;
-  if (reading) {
-    reading->era = std::max(reading->era, view_.era);
-    spools_lead_ = std::max(spools_lead_, lead_of(spool_->left_behind(), *reading, now - began_));
-  }
-  // A link has room for as many of these again as an agent may open. The others wait for a slot.
-  for (auto next = spool_->left_behind().begin(); next != spool_->left_behind().end();) {
-    const std::string name = (next++)->first;
-    if (!outboxes_.contains(name) && cameras_.size() - opened_here_ >= kMaxCamerasPerAgent) continue;
-    Spool::Entries entries = spool_->take(name);
-    if (reading) {
-      for (auto& [log, ahead] : take_runs_ahead(entries, *reading, spools_lead_)) {
-        host_.count("spool_ahead_saved_off_air");
-        recover(camera_named(log), std::move(ahead));
-      }
-    }
-    if (!entries.empty()) recover(camera_named(name), std::move(entries));
-  }
-}
-
-void Uplink::recover(CameraUplink& camera, Spool::Entries entries) {
-  const auto drafts = std::ranges::partition(entries, [](const auto& found) { return !is_draft(found.record.header); });
-  const Spool::Entries orphans(drafts.begin(), drafts.end());
-  entries.erase(drafts.begin(), drafts.end());
-  ClusterTime last_time{};
-  std::map<RunId, std::map<uint32_t, DayAnchor>> runs;  // and their eras
-  for (const SpoolScan::Found& found : entries) {
-    const EntryHeader& header = found.record.header;
-    if (DayAnchor& day = runs[header.run][header.era]; day.wall == WallTime{})
-      day = {header.instant, found.time_of_day};
-    last_time = std::max(last_time, header.instant);
-    // A cluster that has no time yet then begins above them.
-    clock_.note_used(header.era, header.instant);
-  }
-  camera.lease.inherit(runs.empty() ? 0 : runs.rbegin()->first);
-  camera.drafts.recover(orphans, began_, last_time);
-  camera.outbox.recover(std::move(entries));
-  for (const auto& [run, days] : runs) {
-    book_.cut_short_if_open(camera.name, run, began_by(host_.now()));
-    for (const auto& [era, day] : days) book_.note_day(camera.name, run, era, day);
-  }
-  last_saved_ = host_.now();
+  // A link has room for as many of these again as an agent may open.
+  const auto has_slot_for = [this](const std::string& log) {
+    return outboxes_.contains(log) || cameras_.size() - opened_here_ < kMaxCamerasPerAgent;
+  };
+  if (spool_ != nullptr && recovery_.take_over(*spool_, stores_, has_slot_for)) last_saved_ = host_.now();
 }
 
 Result<std::unique_ptr<CameraLog>> Uplink::open(const std::string& name, CameraLog::Observer& observer) {
@@ -194,66 +122,12 @@ Result<std::unique_ptr<CameraLog>> Uplink::open(const std::string& name, CameraL
   return std::make_unique<Log>(*this, camera);
 }
 
-ClusterTime Uplink::best_time() const {
-  const std::optional<ClockReading> reading = clock_.at(host_.now());
-  return reading ? reading->estimate : ClusterTime(host_.wall_now().time_since_epoch());
-}
-
-void Uplink::note_tenure(RunId run) {
-  if (spool_ != nullptr && spool_->lineage() != nullptr) spool_->lineage()->note_tenure(run);
-}
-
-RunId Uplink::reserve_run(CameraUplink& camera) {
-  const SpoolLineage* lineage = spool_ != nullptr ? spool_->lineage() : nullptr;
-  const RunId run = camera.lease.reserve_run(best_time(), lineage != nullptr ? lineage->last_tenure() : 0);
-  note_tenure(run);
-  return run;
-}
-
-// One count for all takes, since each tenure's log uses up a name at the stores.
-RunId Uplink::next_off_air_run() {
-  RunId& last = last_off_air_run_;
-  return last = last != 0 ? run_after(last) : first_run_at(moment_of(best_time()), host_.random());
-}
-
-// All of a run goes to one log, whether its take or the spool has it.
-bool Uplink::goes_on_air(CameraUplink& camera, RunId run) {
-  const bool has_tenure = camera.lease.has_tenure_of(run);
-  return camera.reserved_on_air.try_emplace(run, has_tenure).first->second && has_tenure;
-}
-
 BegunRun Uplink::begin_run(CameraUplink& camera, const RunPlan& plan) {
-  CameraNameLease& lease = camera.lease;
-  BegunRun run{plan.reserved, plan.may_be_on_air && lease.state() == ClaimState::granted};
-  if (plan.reserved != 0) {
-    if (!run.on_air) camera.reserved_on_air.try_emplace(run.id, false);
-    run.on_air = goes_on_air(camera, run.id);
-    lease.give_up_reserved_tenure();
-  }
-  if (run.on_air) {
-    run.id = lease.begin_run(plan.reserved);
-    note_tenure(run.id);
-  } else {
-    if (run.id == 0) run.id = next_off_air_run();
-    host_.count("run_off_air");
-  }
-  book_.begin(log_for(camera, run).name, run.id, plan.follows, through(host_.now()), host_.now());
+  const BegunRun run = numbers_.begin(camera, plan);
+  book_.begin(log_for(camera, run, open_log_).name, run.id, plan.follows, through(host_.now()), host_.now());
   // Its newest frames leave first. A reader that found those of an unlisted run would take the rest to be lost.
   announce_soon_->set(host_.now());
   return run;
-}
-
-Uplink::CameraUplink& Uplink::log_for(CameraUplink& camera, BegunRun run) {
-  if (run.on_air) return camera;
-  CameraUplink& log = camera_named(log_name(camera.name, run.id, false));
-  log.lease.inherit(run.id);
-  return log;
-}
-
-// Errs late, by more than any crystal drifts.
-ClusterTime Uplink::began_by(MachineTime now) const {
-  const std::optional<ClockReading> reading = clock_.at(now);
-  return reading ? std::max(reading->latest() - (now - began_) * 999 / 1000, ClusterTime(1ns)) : ClusterTime{};
 }
 
 // As far as frames go that have yet to be appended to any run.
@@ -274,7 +148,7 @@ Announcer::Outlook Uplink::outlook(MachineTime now) const {
   return {.lineage = spool_ != nullptr ? spool_->lineage() : nullptr,
           .has_listed_the_spool =
               spool_ != nullptr && spool_->has_given_all() && std::ranges::none_of(cameras_, has_orphans),
-          .began = began_by(now),
+          .began = recovery_.began_by(now),
           .through = std::min(through(now), book_.open_runs_through(now))};
 }
 
@@ -396,76 +270,18 @@ void Uplink::on_receipt(StoreLink& store, const Receipt& receipt) {
   }
 }
 
-bool Uplink::assess_stores(MachineTime now) {
-  Duration quickest = kNoLag;
-  Duration least_silence = kNoLag;
-  bool changed = false;
-  stores_.maintain(now);
-  // An idle link is quick even while our own uplink is full, so it is no measure for the others.
-  const bool busy = std::ranges::count_if(stores_, [&](const auto& item) {
-                      return item.second->up() && item.second->carries_frames(now);
-                    }) > 1;
-  for (const auto& [name, store] : stores_) {
-    if (store->up() && (store->carries_frames(now) || !busy)) quickest = std::min(quickest, store->lag(now));
-    store->measure();
-    if (store->up()) least_silence = std::min(least_silence, store->silence());
-    // One that never came up makes room for the next in the ranking.
-    changed |= store->connection() == 0 && now - store->changed_at() < 1s + 2 * kTick;
-  }
-  // After a burst, the store with the fewest of our cameras catches up first. The others are no slower for that.
-  own_queue_ = std::max(own_queue_ - (now - std::exchange(assessed_at_, now)) / kOwnQueueFading,
-                        quickest == kNoLag ? 0ns : std::min(quickest, kLongestOwnQueue));
-  for (const auto& [name, store] : stores_)
-    changed |= store->assess(now, std::max(quickest, own_queue_), least_silence);
-  return changed;
-}
-
-Duration Uplink::lag_of_best_stores(MachineTime now) const {
-  Duration worst{};
-  for (const auto& [name, store] : stores_) {
-    if (store->health() == StoreHealth::good) worst = std::max(worst, store->lag(now));
-  }
-  return worst;
-}
-
-// The probes' round trip, and another to repeat a lost packet. That much of the lag is no queue at a node, and must not
-// slow the backlog of a distant or congested site.
-Duration Uplink::distance(MachineTime now) {
-  if (now >= next_distance_check_) {
-    next_distance_check_ = now + 1s;
-    const Duration round_trip = clock_.report().round_trip;
-    if (round_trip > 0ns) distance_ = 2 * round_trip;
-  }
-  return distance_;
-}
-
 void Uplink::tick() {
   const MachineTime now = host_.now();
   timer_->set(now + kTick);
-  if (assess_stores(now)) route_all();
+  stores_.maintain(now);
+  if (lags_.assess(now)) route_all();
   review_spread(now);
   take_over_spool();
   maintain_cameras(now);
   announce(now);
   restamper_.maintain(std::ranges::any_of(stores_, [](const auto& item) { return item.second->up(); }));
   keeper_.maintain(view_.members.size() < kCopies);
-  sender_.review(std::max(lag_of_best_stores(now) - distance(now), 0ns));
-}
-
-// An earlier agent's need no name. Its own go where the rest of their run does, which the stores' answers decide.
-void Uplink::save_orphans(CameraUplink& camera, const ClockReading& reading, MachineTime now) {
-  while (camera.drafts.has_orphans()) {
-    const auto [run, is_inherited] = camera.drafts.first_orphan_run();
-    const bool has_take = !is_inherited && camera.observer != nullptr;
-    if (has_take && camera.lease.state() == ClaimState::pending) return;
-    CameraUplink& log = log_for(camera, {run, has_take && goes_on_air(camera, run)});
-    const bool has_saved_some =
-        camera.drafts.save_first_orphan_run({log.name, log.outbox}, by_earliest_era(clock_, reading, began_, now));
-    host_.count("spool_orphans_saved");
-    last_saved_ = now;
-    if (!has_saved_some || has_take) continue;
-    book_.cut_short_if_open(log.name, run, is_inherited ? began_by(now) : reading.latest());
-  }
+  sender_.review(lags_.queue(now));
 }
 
 void Uplink::maintain_cameras(MachineTime now) {
@@ -484,7 +300,7 @@ void Uplink::maintain_cameras(MachineTime now) {
       route(camera, now);  // a grant opens the stores that have yet to answer too
     }
     if (camera.lease.state() == ClaimState::forbidden) camera.drafts.drop_own_orphans();
-    if (reading) save_orphans(camera, *reading, now);
+    if (reading && recovery_.save_orphans(camera, *reading, now)) last_saved_ = now;
     if (std::exchange(camera.must_tell_state, false) && camera.observer != nullptr) {
       camera.observer->on_claim(camera.lease.state(), camera.lease.reason());
     }
@@ -556,7 +372,7 @@ void Uplink::complete(AgentReport& report) {
 UplinkReport Uplink::report() const {
   const MachineTime now = host_.now();
   UplinkReport report{
-      .dropped_frames = dropped_frames_, .lag = lag_of_best_stores(now), .one_copy = sender_.sends_one_copy()};
+      .dropped_frames = dropped_frames_, .lag = lags_.lag_of_best_stores(now), .one_copy = sender_.sends_one_copy()};
   for (const auto& [slot, camera] : cameras_) {
     report.unsaved_bytes += camera.outbox.unsaved_bytes();
     report.unsaved_frames += camera.outbox.unsaved().size();

@@ -6,10 +6,12 @@
 #include "agent/capture/camera_log.h"
 #include "agent/uplink/announcer.h"
 #include "agent/uplink/backlog_keeper.h"
-#include "agent/uplink/camera_name_lease.h"
 #include "agent/uplink/restamper.h"
+#include "agent/uplink/run_numbers.h"
 #include "agent/uplink/sender.h"
+#include "agent/uplink/spool_recovery.h"
 #include "agent/uplink/spread_rule.h"
+#include "agent/uplink/store_lags.h"
 #include "cluster/links/member_links.h"
 #include "time/clock/cluster_clock.h"
 
@@ -39,18 +41,6 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   uint64_t unspooled_frames() const;
 
  private:
-  // One log: a camera's own, or one of its off-air ones.
-  struct CameraUplink {
-    std::string name;
-    CameraLog::Observer* observer = nullptr;  // null once the log is closed
-    CameraNameLease lease;
-    Outbox outbox;
-    Drafts drafts;
-    RangeSet dropped;
-    bool must_tell_state = false;
-    std::map<RunId, bool> reserved_on_air;  // for each reserved run, once that is decided
-    bool opened_here = false;               // otherwise it is off air, or only in the spool
-  };
   class Log;
 
   void on_connection_change(StoreLink& store) override;
@@ -61,30 +51,17 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   void on_catalog(StoreLink& /*store*/, const HoldReminders& holds) override { announcer_.on_reminders(holds); }
 
   CameraUplink& camera_named(const std::string& name);
-  std::optional<Spool::Cluster> cluster_in_reach() const;
   void take_over_spool();
-  void recover(CameraUplink& camera, Spool::Entries entries);
   static void bring_up_to_date(CameraUplink& camera, StoreLink& store);
   void on_dropped(const Outbox& outbox, const RangeSet& dropped);
   void tell_dropped(CameraUplink& camera, Range frames);
-  static bool goes_on_air(CameraUplink& camera, RunId run);
-  void save_orphans(CameraUplink& camera, const ClockReading& reading, MachineTime now);
   void maintain_cameras(MachineTime now);
   void append(CameraUplink& camera, CameraUplink& log, Entry entry, MachineTime arrived, bool was_draft);
-  ClusterTime best_time() const;
-  void note_tenure(RunId run);
-  RunId reserve_run(CameraUplink& camera);
-  RunId next_off_air_run();
   BegunRun begin_run(CameraUplink& camera, const RunPlan& plan);
-  CameraUplink& log_for(CameraUplink& camera, BegunRun run);
-  ClusterTime began_by(MachineTime now) const;
   ClusterTime through(MachineTime now) const;
   Announcer::Outlook outlook(MachineTime now) const;
   void announce(MachineTime now);
-  Duration distance(MachineTime now);
   void tick();
-  bool assess_stores(MachineTime now);
-  Duration lag_of_best_stores(MachineTime now) const;
   void route(CameraUplink& camera, MachineTime now);
   void route_all();
   void review_spread(MachineTime now);
@@ -99,23 +76,20 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   SpreadRule spread_{view_, stores_};
   RunBook book_;
   Announcer announcer_;
-  std::map<uint32_t, CameraUplink> cameras_;  // by slot
+  CameraUplinks cameras_;
   Outboxes outboxes_;
   DraftsByCamera drafts_;
   Sender sender_{host_, clock_, stores_, outboxes_};
   BacklogKeeper keeper_;
   Restamper restamper_{host_, clock_, view_, spool_, outboxes_};
-  Duration spools_lead_{};  // over the cluster's time; one figure for all cameras keeps them together
-  RunId last_off_air_run_ = 0;
+  OpenLog open_log_ = std::bind_front(&Uplink::camera_named, this);
+  SpoolRecovery recovery_{host_, view_, clock_, book_, open_log_};
+  RunNumbers numbers_{host_, clock_, spool_};
+  StoreLags lags_{stores_, clock_, host_.now()};
   size_t opened_here_ = 0;
   uint32_t last_slot_ = 0;
   uint64_t dropped_frames_ = 0;
-  MachineTime began_ = host_.now();
   MachineTime last_saved_;
-  MachineTime assessed_at_ = host_.now();
-  Duration own_queue_{};  // the quickest store's recent lag
-  Duration distance_{};
-  MachineTime next_distance_check_;
   std::unique_ptr<Timer> timer_;
   std::unique_ptr<Timer> announce_soon_ = host_.make_timer([this] { announce(host_.now()); });
 };
