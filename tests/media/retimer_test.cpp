@@ -33,7 +33,14 @@ struct Verdict {
   double worst_guess_ms = 0;
   double longest_hold_ms = 0;  // after the first two seconds
   std::string last_doubt;
+  std::vector<double> observed_ms;  // each frame's stamp and arrival
 };
+
+void expect_twins(const Verdict& one, const Verdict& other) {
+  EXPECT_FALSE(one.observed_ms.empty());
+  EXPECT_THAT(one.observed_ms, ::testing::Pointwise(::testing::DoubleNear(1e-5), other.observed_ms));
+  EXPECT_NEAR(one.live_share, other.live_share, 1e-3);
+}
 
 Verdict with_declared_delay(int frames, const std::function<Sent(int)>& sent_as, bool hidden_drops = false) {
   const auto host = must(RealHost::create());
@@ -66,6 +73,7 @@ Verdict with_declared_delay(int frames, const std::function<Sent(int)>& sent_as,
     now = std::max(now,
                    captures.emplace_back(origin + from_seconds(sent.capture)) + kDelay + from_seconds(sent.lateness));
     retimer.note_sound(sent.sound_tracks);
+    verdict.observed_ms.insert(verdict.observed_ms.end(), {sent.stamp * 1e3, to_ms(now - origin)});
     const Stamp stamp{.reading = sent.reads_clock ? read_clock(SenderClock::wall) : 0ns};
     retimer.add({.timing = {.pts = TimelineTime(from_seconds(sent.stamp)), .stamp = stamp},
                  .arrival = {now},
@@ -471,6 +479,22 @@ TEST(DeclaredDelay, PicturesThatWaitForSoundAndThenForAPollAreAlignedTrulyInTheE
   }
 }
 
+TEST(DeclaredDelay, APathThatSlowsByLessThanPicturesWaitForSoundIsNotAlignedWrongly) {
+  for (const double outage : {0.0, 60.0}) {
+    for (const double step : {0.0, 0.005, 0.014}) {
+      std::mt19937_64 random(1);
+      const Verdict verdict = with_declared_delay(5400, [&](int frame) {
+        const double stamp = frame / 29.97 + (frame > 2400 ? outage : 0);
+        const double path = std::uniform_real_distribution(0.0, 0.001)(random) + (frame > 2400 ? step : 0);
+        return Sent{stamp * (1 + 30e-6), stamp, wait_for_sound(stamp, std::array{1024 / 48e3}, 1) + path, true, 1};
+      });
+      EXPECT_LT(verdict.worst_live_ms, 4) << outage << " " << step;
+      EXPECT_GT(verdict.played_share, 0.98) << outage << " " << step;
+      EXPECT_TRUE(step > 0 || verdict.live_share > 0.85) << outage;
+    }
+  }
+}
+
 // Thirty frames a second, from a clock that is `drift` slow, with an outage after `before` seconds. What comes after
 // that is later by `slower`, and by `wander` of the camera's own.
 std::function<Sent(int)> around_an_outage(int before, double outage, double drift, double slower, double wander = 0) {
@@ -515,7 +539,20 @@ TEST(Twins, APathThatReturnsSlowerAndAClockThatWanderedInTheOutage) {
     EXPECT_NEAR(verdict.played_share, 1, 1e-6);
     EXPECT_LT(verdict.worst_unstated_ms, 2);
   }
+  expect_twins(with_declared_delay(3000, path), with_declared_delay(3000, clock));
   EXPECT_NEAR(with_hidden_drops(3000, clock).live_share, 1, 1e-6);
+}
+
+TEST(DeclaredDelay, APathThatCreepsMoreQuicklyThanAnyClockDriftsIsOnlyAssumed) {
+  for (const double fps : {25.0, 30 / 1.001}) {
+    for (const double creep : {600e-6, 1200e-6}) {
+      const Verdict verdict =
+          with_declared_delay(1500, [&](int at) { return Sent{at / fps, at / fps, at / fps * creep}; });
+      EXPECT_LT(verdict.worst_live_ms, 4) << fps << " " << creep;
+      EXPECT_LT(verdict.worst_unstated_ms, 2) << fps << " " << creep;
+      EXPECT_GT(verdict.played_share, 0.99) << fps << " " << creep;
+    }
+  }
 }
 
 // These give just what a healthy camera on a steady path does.
@@ -525,6 +562,8 @@ TEST(Twins, APathThatSlowsOnlyAsAClockWouldAndAHealthyCamera) {
   const Verdict drifting = with_declared_delay(3000, [](int at) { return Sent{at / 30.0 + at * 3e-6, at / 30.0}; });
   const Verdict creeping = with_declared_delay(3000, [](int at) { return Sent{at / 30.0, at / 30.0, at * 3e-6}; });
   for (const Verdict& verdict : {healthy, cancelled, drifting, creeping}) EXPECT_NEAR(verdict.live_share, 1, 1e-6);
+  expect_twins(healthy, cancelled);
+  expect_twins(drifting, creeping);
   for (const Verdict& verdict : {healthy, drifting}) EXPECT_LT(verdict.worst_live_ms, 1);
 }
 
@@ -676,6 +715,7 @@ Verdict with_stamps(uint32_t fps, const std::function<double(double)>& camera_is
     const double nominal = static_cast<double>(frame) / fps;
     const Duration capture = from_seconds(nominal + camera_is_behind(nominal));
     const Duration stamp = capture + from_seconds(stamp_is_late(nominal)) + random() % 200 * 1us;
+    verdict.observed_ms.insert(verdict.observed_ms.end(), {to_ms(stamp), to_ms(stamp + 5ms)});
     captures.push_back(origin + capture);
     retimer.add({.timing = {.pts = TimelineTime(stamp), .stamp = {.reading = time_of_day + stamp}},
                  .arrival = {origin + stamp + 5ms}});
@@ -730,13 +770,13 @@ TEST(Twins, ACameraThatIsSlowerThanAnyCrystalAndStampsWhoseLatenessGrowsFromTheF
 TEST(Twins, ACameraWithAnOrdinaryCrystalAndStampsWhoseLatenessAlwaysGrewAsSlowly) {
   const auto lag = [](double time) { return time * 100e-6; };
   EXPECT_GT(with_stamps(10, lag, never).live_share, 0.999);
-  EXPECT_EQ(with_stamps(10, lag, never).live_share, with_stamps(10, never, lag).live_share);
+  expect_twins(with_stamps(10, lag, never), with_stamps(10, never, lag));
 }
 
 TEST(Twins, ACameraThatDropsAFrameAndStampsThatStayAWholePeriodLate) {
   const auto lag = [](double time) { return time > 60 ? 0.1 : 0; };
   EXPECT_GT(with_stamps(10, lag, never).live_share, 0.999);
-  EXPECT_EQ(with_stamps(10, lag, never).live_share, with_stamps(10, never, lag).live_share);
+  expect_twins(with_stamps(10, lag, never), with_stamps(10, never, lag));
 }
 
 TEST(Retimer, OrdinaryCamerasStayAlignedThroughDriftDropsAndBusySpells) {

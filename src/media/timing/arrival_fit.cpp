@@ -6,6 +6,8 @@
 #include <numeric>
 #include <vector>
 
+#include "media/timing/cadence.h"
+
 namespace framealign::media {
 namespace {
 
@@ -63,8 +65,8 @@ constexpr std::string_view kLater =
 constexpr std::string_view kSlower =
     "frames keep coming later than they did; if the path or the encoder stays this slow, measure the delay again and "
     "restart the encoder; if only the camera's dropped frames can cause it, give --hidden-drops";
-constexpr std::string_view kLaterAfterSilence =
-    "frames come later since a silence than the camera's clock explains; if this lasts, measure the delay again and "
+constexpr std::string_view kLaterThanDrift =
+    "the quickest frames come later than the camera's clock explains; if this lasts, measure the delay again and "
     "restart the encoder; if the path can never slow, give --hidden-drops";
 constexpr std::string_view kSlide = "too few pictures have come since a still to show the least delay";
 
@@ -87,7 +89,7 @@ void ArrivalFit::add(const Frame& frame, std::deque<Captured>& out) {
   const Point point{frame.stamp.time, *frame.arrival};
   if (line_ && point.arrival - last_.arrival > kShortestStill) {
     silence_ += point.arrival - last_.arrival;
-    if (!steps_are_drops_) silences_.note_silence();
+    silences_.note_silence();
   }
   // Stamps that show a still do not merely count frames.
   if (following_ && held_.size() == 1 && point.stamp - last_.stamp > kShortestStill &&
@@ -266,8 +268,11 @@ void ArrivalFit::adopt(const Line& line, const Point& point) {
   line_ = line;
   line_->is_quickest = is_quickest;
   line_->error = error_of(line);
-  if (slower_by_ > 0ns && !steps_are_drops_) silences_.note_silence();
-  if (slower_by_ == 0ns) silences_.follow({point.stamp, line.at(point.stamp)}, points_.front().stamp);
+  const MachineTime first = points_.front().stamp;
+  if (slower_by_ > 0ns || (!silences_.is_bridging() && quick_frames_have_stopped(*line_))) silences_.note_silence();
+  if (slower_by_ == 0ns)
+    silences_.follow({first, line.at(first)}, {point.stamp, line.at(point.stamp)}, line_->error,
+                     most_slowness(period()));
   silence_ = {};
   fitted_at_ = point.arrival;
   const auto count = std::ssize(points_);
@@ -288,6 +293,17 @@ void ArrivalFit::remember(const Point& point) {
   while (is_old(point.stamp - points_.front().stamp) || points_.size() > kMaxFrames) points_.pop_front();
 }
 
+// Halfway may lie in a silence, where the line would hang on the few frames at one side of it.
+MachineTime ArrivalFit::middle() const {
+  const MachineTime first = points_.front().stamp;
+  const auto are_far_apart = [](const Point& one, const Point& next) { return next.stamp - one.stamp > kLongSilence; };
+  if (std::ranges::adjacent_find(points_, are_far_apart) == points_.end())
+    return first + (points_.back().stamp - first) / 2;
+  MachineTime mean = first;
+  for (const Point& point : points_) mean += (point.stamp - first) / std::ssize(points_);
+  return mean;
+}
+
 // Of the lines under every point, the one nearest to them is the edge of their lower hull that is under their middle.
 ArrivalFit::Line ArrivalFit::fit() const {
   const auto drift_between = [](const Point& from, const Point& to) {
@@ -302,8 +318,7 @@ ArrivalFit::Line ArrivalFit::fit() const {
   }
   Line line{.through = hull.back(), .last_stamp = hull.back().stamp, .drift_doubt = 2 * kMaxDrift};
   if (hull.size() == 1) return line;
-  const MachineTime middle = hull.front().stamp + (hull.back().stamp - hull.front().stamp) / 2;
-  const auto edge_end = std::ranges::lower_bound(hull.begin() + 1, hull.end() - 1, middle, {}, &Point::stamp);
+  const auto edge_end = std::ranges::lower_bound(hull.begin() + 1, hull.end() - 1, middle(), {}, &Point::stamp);
   line.drift = std::clamp(drift_between(*std::prev(edge_end), *edge_end), -kMaxDrift, kMaxDrift);
   line.through = std::ranges::min(hull, {}, [&](const Point& point) { return line.lateness(point); });
   // The quickest frame that could come is about as far below the quickest that has, as the next few are above it.
@@ -371,6 +386,20 @@ Duration ArrivalFit::jitter() const {
   return std::max(changes[split - 1] - changes[first], changes[last] - changes[split]);
 }
 
+// A path that slows by less than frames usually wait makes none of them late. It would move the line in half a window.
+bool ArrivalFit::quick_frames_have_stopped(const Line& line) const {
+  if (!line.is_quickest || line.error > kNear) return false;
+  int64_t quick = 0;
+  MachineTime last_quick{};
+  for (const Point& point : points_) {
+    if (line.lateness(point) > line.spread + kNear) continue;
+    ++quick;
+    last_quick = point.stamp;
+  }
+  const Duration window = points_.back().stamp - points_.front().stamp;
+  return quick >= kQuickFrames && points_.back().stamp - last_quick > std::max(kShortestStill, window / 4);
+}
+
 bool ArrivalFit::catching_up(const Line& line) const {
   std::array least{Duration::max(), Duration::max()};  // in each half of the frames held
   for (size_t i = 0; i < held_.size(); ++i) {
@@ -414,8 +443,9 @@ void ArrivalFit::release(MachineTime time, std::string_view doubt, std::deque<Ca
     captured.error = usual_lateness_;
   }
   if (captured.doubt.empty() && line_) {
-    captured.widen(line_->error, kFewQuick);
-    captured.widen(silences_.unexplained({held_.front().stamp.time, time}), kLaterAfterSilence);
+    captured.widen_to(line_->error, kFewQuick);
+    const Duration unexplained = silences_.unexplained({held_.front().stamp.time, time});
+    if (!steps_are_drops_) captured.widen_to(unexplained + line_->error / 2, kLaterThanDrift);
   }
   held_.pop_front();
 }

@@ -63,11 +63,13 @@ class ArrivalFit {
   Duration period() const;
   void adopt(const Line& line, const Point& point);
   void remember(const Point& point);
+  MachineTime middle() const;
   Line fit() const;
   Duration nth_lateness(const Line& line, const std::deque<Point>::const_iterator& from, int64_t rank) const;
   bool shows_quickest(const Line& line) const;
   Duration error_of(const Line& line) const;
   Duration jitter() const;
+  bool quick_frames_have_stopped(const Line& line) const;
   bool catching_up(const Line& line) const;
   bool has_waited(Duration span, MachineTime now) const;
   MachineTime guess() const;

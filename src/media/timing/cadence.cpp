@@ -29,6 +29,8 @@ Duration quantile(std::vector<Duration> values, size_t one_in) {
   return *chosen;
 }
 
+bool has_ntsc_form(uint32_t whole) { return whole % 24 == 0 || whole % 30 == 0; }
+
 bool are_coarse(std::span<const TimelineTime> stamps) {
   return std::ranges::all_of(
       stamps, [&](TimelineTime stamp) { return (stamp - stamps.front() + kTickError) % kCoarseTick < 2 * kTickError; });
@@ -112,7 +114,10 @@ bool is_whole_periods(Duration span, Duration period) {
   return periods > 0 && std::chrono::abs(span - periods * period) < kUsualDelay;
 }
 
-bool has_ntsc_form(uint32_t whole) { return whole % 24 == 0 || whole % 30 == 0; }
+double most_slowness(Duration period) {
+  const auto whole = static_cast<uint32_t>(std::max(std::round(1 / to_seconds(period)), 1.0));
+  return kMostCrystalError + (has_ntsc_form(whole) && misfit({whole, 1}, period) < kNtsc / 2 ? kNtsc : 0);
+}
 
 bool is_burst(Duration interval, Duration period) { return interval < period / 4; }
 

@@ -14,7 +14,10 @@ int64_t nearest_periods(Duration span, Duration period);
 // Frames whose stamps are this close were waiting for the encoder to run.
 bool is_burst(Duration interval, Duration period);
 
-bool has_ntsc_form(uint32_t whole);  // of so many frames a second
+inline constexpr double kMostCrystalError = 400e-6;  // the camera's and this machine's together
+inline constexpr double kNtsc = 1000e-6;             // either form of a rate may be stated for the other
+// By what share a healthy camera's period can be longer than this one, which its stream states or its stamps count.
+double most_slowness(Duration period);
 
 // Measures a camera's frame rate from its stamps.
 class Cadence {

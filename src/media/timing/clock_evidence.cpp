@@ -14,7 +14,6 @@ namespace {
 
 constexpr int kFramesNearBurst = 4;
 constexpr int kProof = 6;
-constexpr double kCrystalError = 400e-6;
 constexpr Duration kAgeWindow = 3s;
 constexpr size_t kMostReservoirFrames = 32;
 constexpr Duration kLongestHolding = 1s;
@@ -49,7 +48,7 @@ bool ClockEvidence::has_drifted() const {
   const auto ticks_off = [&](double typed) { return std::abs(ticks * rate / typed - ticks); };
   const double off_standard = std::min(ticks_off(whole), ticks_off(whole / 1.001));
   const double off_typed = std::min(off_standard, ticks_off(std::round(rate * 100) / 100));
-  return off_standard < ticks * kCrystalError && off_typed > 1.5 * static_cast<double>(stretch_.rounding);
+  return off_standard < ticks * kMostCrystalError && off_typed > 1.5 * static_cast<double>(stretch_.rounding);
 }
 
 // The earliest frame that holds some of this one's data left the encoder after this one was made.

@@ -8,9 +8,7 @@
 namespace framealign::media {
 namespace {
 
-constexpr double kCrystalError = 400e-6;  // the camera's and this machine's, at worst
 constexpr double kCrystalWander = 50e-6;
-constexpr double kNtsc = 1000e-6;  // either form of a rate may be stated for the other
 constexpr Duration kOnTime = 2ms;
 // A busy spell gets this long to pass, but no longer than the pace has been measured for.
 constexpr Duration kShortestSpell = 2s;
@@ -35,8 +33,8 @@ void LatenessWatch::set_rate(FrameRate rate) {
 }
 
 LatenessWatch::Pace LatenessWatch::pace() const {
-  double least = -kCrystalError - (rate_.seconds == 1001 ? kNtsc : 0);
-  double most = kCrystalError + (rate_.seconds == 1 && has_ntsc_form(rate_.frames) ? kNtsc : 0);
+  double least = -kMostCrystalError - (rate_.seconds == 1001 ? kNtsc : 0);
+  double most = most_slowness(rate_.period());
   if (rate_.seconds == 100) {  // an unusual rate is only measured
     most = 2 * kNtsc + 1.0 / rate_.frames;
     least = -most;

@@ -275,7 +275,7 @@ void Retimer::pass_smoothed() {
 
 void Retimer::count_lateness(Captured& time, const Turn& turn) {
   if (!time.doubt.empty() || !time.assumption.empty()) return lateness_.pass_over(turn.stamp.time);
-  time.widen(std::max(lateness_.add(time.time) - time.error, 0ns), kBehindItsPace);
+  time.widen_to(lateness_.add(time.time), kBehindItsPace);
 }
 
 std::string_view Retimer::timeline_fault() const {

@@ -42,8 +42,8 @@ Captured assumed_after_still(MachineTime time, MachineTime before_still) {
 
 }  // namespace
 
-void Captured::widen(Duration more, std::string_view why) {
-  error += more;
+void Captured::widen_to(Duration least, std::string_view why) {
+  error = std::max(error, least);
   if (error > kMostAlignedError && assumption.empty()) assumption = why;
 }
 

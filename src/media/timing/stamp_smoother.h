@@ -16,8 +16,8 @@ struct Captured {
   std::string_view
       assumption;  // a literal; if there is one, the time is good for streams and files, but not for groups
 
-  // Adds to the error. Once that is too much for a group, the time is only assumed.
-  void widen(Duration more, std::string_view why);
+  // Once the error is too much for a group, the time is only assumed.
+  void widen_to(Duration least, std::string_view why);
 };
 
 // Takes the scheduling delay out of the stamps of a camera with a fixed rate. A stamp can be late but never early, so a
