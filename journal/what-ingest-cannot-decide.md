@@ -12,6 +12,7 @@ Five known wrong answers had one form: two cases give `ingest` the same bytes at
 | A picture that lost 16 packets of bare UDP, and a shorter one | Say nothing | `check` names the camera | Use RTP or SRT |
 
 A model that did not write this checked the twins. It passed those of sound, of the slower path and of bare UDP, which are now the manual's assumptions. It did not pass late stamps, since a steady creep was still aligned with no label. That led to the debt that is described below.
+Another model then passed what is left of late stamps and of slower paths, if a path's creep was held to the same limit as that of stamps. It had been followed up to 1,500 ppm, where its twin is no healthy camera.
 
 ## Sound
 We thought of calling only *held* sound assumed. But free sound beside a picture is allowed a whole frame of lateness before it is doubted, which is five times a group's half window. So all sound beside a picture is assumed. Sound alone is checked against its own arrival, and stays aligned.
@@ -36,6 +37,12 @@ Three cases are left that no default can cover without doubting every camera: la
 The line under the arrivals knows its slope from 10 s of frames, so after a minute of silence its doubt swallowed a step of 15 ms. `SilenceWatch` measures the drift over all that was heard, before the silence and after, and what that does not explain counts as error.
 Adding the whole doubt to the bound would be simpler, but by our arithmetic it would take every young camera out of its groups after any still. Until 30 s have been heard, a drift that no crystal could have is taken for [the encoder's wander](bug-wander-was-carried-over-an-outage.md).
 Over 128 models, with outages of 3 to 600 s and steps of up to 12 ms, no aligned frame is 4 ms off. Judging only the end of each line left 4.7 ms in the frames that were held for it, so each frame is judged.
+
+Trying that on pictures which wait for sound found two more wrong answers.
+- A path that slowed by less than the usual wait needed no outage. No frame looked late, and the line moved up to 17 ms half a window later. A quarter of a window with no *quick* frame now counts as a silence. Doing that for a line that was still rough kept healthy cameras out of groups, so it needs a good one.
+- A healthy camera was 6 ms off after an outage, when the middle of its window lay in the silence. The line is now fitted at the frames' mean there. Using the mean always put 1 quiet screen in 200 off air.
+
+With 10 ms of jitter as well, the line before an outage is too rough to show a step of 5 ms, so its error counts too. The cost is that such a camera, though healthy, can stay `assumed` for minutes after an outage, or until its encoder restarts.
 
 ## Pictures that wait for sound
 These are the worst errors of aligned pictures over 20 seeds, at 25 to 60 fps, against each stream's own least delay.
