@@ -375,6 +375,19 @@ bool Faults::coasted_too_long(uint32_t camera, Span span) const {
          blind_until - queue->from > std::min(queue->from - measuring_since, kLongestCoast);
 }
 
+// An agent that restarts, or an era that begins, must wait for round trips that meet no queue.
+bool Faults::could_not_lock(uint32_t camera, Span span) const {
+  if (cluster_.queues.size() < run_.nodes) return false;
+  TrueTime since = run_.start;
+  for (const auto& [node, link] : cluster_.queues) {
+    const std::optional<Span> queue = link.queues().last_overlap({span.from - kMachineRecovery, span.until});
+    if (!queue) return false;
+    since = std::max(since, queue->from);
+  }
+  const Span blind{since, span.until};
+  return machines_[run_.cameras[camera].machine].deaths.overlaps(blind) || cluster_.trouble.overlaps(blind);
+}
+
 bool Faults::must_coast(uint32_t camera, TrueTime time, TrueTime until) const {
   const CameraInfo& info = run_.cameras[camera];
   bool coasts = info.well_locked && !info.slow_link && !cluster_.trouble.overlaps({TrueTime{}, until});

@@ -11,15 +11,29 @@ constexpr size_t kGroupsPerPeriod = 4;
 // Four windows of 8.3 ms cannot cover a long period, so a slow camera's counts as several of at most this.
 constexpr Duration kLongestPeriod = 21ms;
 constexpr Duration kTickSlack = 1ms;  // a tick may move to join another family's
+constexpr Duration kTickRounding = 10us;
+constexpr Duration kMostAllowances = 700us;  // in a bound, for a handover and for its anchors
+
+Duration period_of(FrameRate rate) { return rate.period() / (((rate.period() - 1ns) / kLongestPeriod) + 1); }
 
 }  // namespace
 
-void GroupingJudge::on_frame(const OutputBatch& group, const Ledger& ledger, const Fact& fact) {
+void GroupingJudge::on_frame(const OutputBatch& group, const Ledger& ledger, const Fact& fact, Duration stated_bound) {
   const CameraInfo& camera = ledger.info();
   const Span span{fact.captured, std::max(fact.handed, group.received)};
   const bool locked = !ledger.clock_in_doubt(span) && !findings_.faults.cluster().unsettled.overlaps(span);
   if (camera.phase == Phase::genlock) check_together(group, ledger, fact, locked);
-  if (locked && camera.well_locked) check_few_groups(group, camera.rate);
+  if (locked && camera.well_locked && !is_too_loose_for_four_windows(camera, span, stated_bound))
+    check_few_groups(group, camera.rate);
+}
+
+// Four windows hold every interval of a period only if they overlap by an interval's width. The product's word for that
+// width counts only where the scenario explains it.
+bool GroupingJudge::is_too_loose_for_four_windows(const CameraInfo& camera, Span span, Duration stated_bound) const {
+  const Duration widest =
+      kHalfWindow - kTickRounding - period_of(camera.rate) / static_cast<int64_t>(2 * kGroupsPerPeriod);
+  return stated_bound > widest &&
+         (camera.round_trip / 2 + kMostAllowances > widest || findings_.faults.cluster().narrow_node.overlaps(span));
 }
 
 void GroupingJudge::check_together(const OutputBatch& group, const Ledger& ledger, const Fact& fact, bool locked) {
@@ -53,10 +67,9 @@ void GroupingJudge::check_few_groups(const OutputBatch& group, FrameRate rate) {
   instants.push_back(group.instant);
   if (instants.size() <= kGroupsPerPeriod) return;
 
-  const Duration period = rate.period() / (((rate.period() - 1ns) / kLongestPeriod) + 1);
   const Duration taken = group.instant - instants.front();
   instants.pop_front();
-  if (taken >= period - kTickSlack) return;
+  if (taken >= period_of(rate) - kTickSlack) return;
   findings_.report(Breach::scattered, group.received,
                    "output {}: cameras at {} fps fill five groups in {:.2f} ms, up to {}", output_, text_of(rate),
                    to_ms(taken), group.group);

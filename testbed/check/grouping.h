@@ -12,7 +12,7 @@ class GroupingJudge {
  public:
   GroupingJudge(Findings& findings, uint32_t output) : findings_(findings), output_(output) {}
 
-  void on_frame(const OutputBatch& group, const Ledger& ledger, const Fact& fact);
+  void on_frame(const OutputBatch& group, const Ledger& ledger, const Fact& fact, Duration stated_bound);
 
  private:
   struct Exposure {
@@ -28,6 +28,7 @@ class GroupingJudge {
   };
 
   void check_together(const OutputBatch& group, const Ledger& ledger, const Fact& fact, bool locked);
+  bool is_too_loose_for_four_windows(const CameraInfo& camera, Span span, Duration stated_bound) const;
   void check_few_groups(const OutputBatch& group, FrameRate rate);
 
   Findings& findings_;

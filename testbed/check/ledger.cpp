@@ -151,7 +151,7 @@ TrueTime Ledger::bundle_saved_at(uint64_t place) const {
 
 bool Ledger::clock_in_doubt(Span span) const {
   return !info_.can_lock || machine_.trouble.overlaps(span) || findings_.faults.cluster().trouble.overlaps(span) ||
-         findings_.faults.coasted_too_long(camera_, span);
+         findings_.faults.coasted_too_long(camera_, span) || findings_.faults.could_not_lock(camera_, span);
 }
 
 // The encoder never hears that such a frame is saved, but outputs owe it all the same. The record does not say when a

@@ -170,7 +170,7 @@ std::optional<Span> OutputJudge::check_frames(const OutputBatch& group) {
     if (fact.hash != row.hash) complain(Breach::altered, "has other bytes than were captured");
     if (fact.instant == ClusterTime{}) fact.instant = group.instant;
     if (fact.instant != group.instant) complain(Breach::shifted, "had another instant when it was first released");
-    grouping_.on_frame(group, ledger, fact);
+    grouping_.on_frame(group, ledger, fact, row.bound);
     if (fact.captured < captured.from) std::tie(captured.from, earliest) = std::pair(fact.captured, &row);
     if (fact.captured > captured.until) std::tie(captured.until, latest) = std::pair(fact.captured, &row);
   }

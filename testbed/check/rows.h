@@ -56,7 +56,8 @@ struct OutputRow {
   uint64_t seq = 0;
   uint64_t last_seq = 0;
   uint64_t hash = 0;
-  FRAMEALIGN_FIELDS(kind, reason, camera, run, seq, last_seq, hash)
+  Duration bound{};  // as the frame states it; no part of the record
+  FRAMEALIGN_FIELDS(kind, reason, camera, run, seq, last_seq, hash, bound)
 };
 
 // One whole group, or some requests. If a kill cuts a batch short, drop it and all that follow: the viewer then

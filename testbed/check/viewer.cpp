@@ -137,7 +137,8 @@ class OutputViewer final : public Viewer {
       rows.push_back({.camera = index_of(*frame.camera),
                       .run = frame.header.run,
                       .seq = frame.header.seq,
-                      .hash = planned_.rehash ? hash_of(frame.payload.view()) : frame.header.hash});
+                      .hash = planned_.rehash ? hash_of(frame.payload.view()) : frame.header.hash,
+                      .bound = std::chrono::microseconds(frame.header.bound_us)});
     }
     for (const Camera* camera : group.late) rows.push_back({.kind = RowKind::late, .camera = index_of(*camera)});
     for (const Camera* camera : group.dropped) rows.push_back({.kind = RowKind::drop, .camera = index_of(*camera)});

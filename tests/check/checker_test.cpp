@@ -141,18 +141,30 @@ TEST(Checker, CatchesASplitExposureUnlessAClockWasInDoubt) {
   EXPECT_THAT(split(event("partition", "machine:all", 9)), IsEmpty());
 }
 
-TEST(Checker, CatchesMoreThanFourGroupsInAPeriod) {
-  IdealShow show("duration_s = 2\nmachines = [{cameras = 5}]\noutputs = [{}]");
+auto breaches_of_five_groups(Duration stated_bound, const std::string& events) {
+  IdealShow show("duration_s = 2\nmachines = [{cameras = 5}]\noutputs = [{}]\n" + events);
   const OutputBatch whole = show.group(kLive, 60);
   auto& groups = show.groups[kLive];
   auto place = groups.erase(groups.begin() + 60);
   for (size_t part = 0; part < whole.rows.size(); ++part, ++place) {
     place = groups.insert(place, whole);
     place->rows = {whole.rows[part]};
+    place->rows[0].bound = stated_bound;
     place->instant += 1ms * part, place->due += 1ms * part;
   }
   for (size_t number = 0; number < groups.size(); ++number) groups[number].group = number;
-  EXPECT_THAT(breaches_of(show), UnorderedElementsAre("scattered", "split"));
+  return breaches_of(show);
+}
+
+TEST(Checker, CatchesMoreThanFourGroupsInAPeriod) {
+  EXPECT_THAT(breaches_of_five_groups(0ms, ""), UnorderedElementsAre("scattered", "split"));
+}
+
+TEST(Checker, AllowsAFifthGroupOnlyForWideBoundsThatAQueueExplains) {
+  const std::string queue = "[[events]]\nat_s = 0.5\ndo = 'congest'\ntarget = 'node:0'\nfor_s = 1\nqueue_ms = 20\n";
+  EXPECT_THAT(breaches_of_five_groups(2200us, ""), UnorderedElementsAre("scattered", "split"));
+  EXPECT_THAT(breaches_of_five_groups(2000us, queue), UnorderedElementsAre("scattered", "split"));
+  EXPECT_THAT(breaches_of_five_groups(2200us, queue), ElementsAre("split"));
 }
 
 TEST(Checker, CatchesAWithheldFrameWhateverItsGapSays) {
