@@ -21,6 +21,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [Blank disks](a-blank-disk-does-not-vote.md) | They vote once a majority has admitted them, or while every seat is present |
 | [Handovers](eras-and-handovers.md) | Continue the time with an announced allowance, and branch when that grows too large |
 | [Order across eras](true-order-across-eras.md) | Change era by capture time, after a notice, and let clocks measure the skip |
+| [False `unsynced` gaps](bug-false-unsynced.md) | Refuse an era that jumps back, and count each jump once |
 | [Beats](grouping-and-beats.md) | Segments of ticks, published ahead, from which every agent computes the same integer |
 | [A few genlocked cameras](a-few-genlocked-cameras.md) | The other families' house signal picks them out |
 | [Declared genlock](declared-genlock.md) | Encoders say it. A declaration chooses among windows, and never widens one. |

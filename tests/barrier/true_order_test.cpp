@@ -28,6 +28,22 @@ TEST(TrueOrder, ARecorderThatIsFarBehindDoesNotCrossAJumpThatWasForgotten) {
   EXPECT_TRUE(order.admits(frame_of(kLastEra, 5s)));
 }
 
+TEST(TrueOrder, AJumpThatItMeasuredDoesNotCountAgainInALaterOne) {
+  // Era 2 lasted 6 s, and the machine that measured the jump into era 3 had missed it.
+  const std::vector<Skip> published{{start_of(2), 10s, 2, false, 10s}, {start_of(2) + 16s, 20s, 3, true}};
+  TrueOrder order;
+  order.note_measured({start_of(2), 10s, 2, true});
+  order.learn(published);
+  EntryHeader later = frame_of(2, 18s);
+  later.era = 3;
+  order.note_released(2, start_of(2) + 5s);
+  EXPECT_TRUE(order.admits(frame_of(2, 6s)));
+  EXPECT_FALSE(order.admits(frame_of(2, 7100ms)));
+  EXPECT_TRUE(order.admits(later));
+  order.note_released(2, start_of(2) + 8100ms);
+  EXPECT_FALSE(order.admits(later));
+}
+
 TEST(TrueOrder, ItsOwnMeasurementDoesNotHideABriefEraThatTheListHasDropped) {
   const auto skip_into = [](uint32_t era, bool measured) {
     const Duration lifetime = era == kMaxSkips ? 2s : 4s;

@@ -576,6 +576,17 @@ TEST_F(Clocks, AsksForANewEraIfThisOneBeganALittleBelowItsSpool) {
   EXPECT_EQ(nodes[0].used.era, 3U);
 }
 
+TEST_F(Clocks, KeepsItsTimeAndAsksForANewEraIfOneBeginsALittleBelowIt) {
+  start();
+  world.run_for(20s);
+  const ClusterTime before = truth();
+  lead(0, Timebase::begin_era(kFirstFreshEra, epoch_of(before - 4s), nodes[0].process.now(), before - 4s));
+  world.run_for(1s);
+  EXPECT_EQ(nodes[0].used.era, kFirstFreshEra + 1);
+  EXPECT_TRUE(certified());
+  EXPECT_GT(clock->at(process.now())->estimate, before);
+}
+
 TEST_F(Clocks, IgnoresADeposedConductor) {
   start();
   world.run_for(10s);

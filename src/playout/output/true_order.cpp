@@ -51,6 +51,7 @@ bool TrueOrder::combine() {
       // The published one may have come to stand for brief eras before it too.
       const bool was_stretched = same->longest > same->length && (same->measured || all.size() == kMaxSkips);
       const Duration longest = was_stretched && same + 1 != all.end() ? std::max(same->longest, own.length) : 0ns;
+      separate(all, own);
       *same = own;
       same->longest = longest;
     }

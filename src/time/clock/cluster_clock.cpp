@@ -301,7 +301,7 @@ class ProbingClock final : public ClusterClock {
     }
 
     if (trip.delay() < -timing::kStampError) return;
-    if (refuses_second_beginning(reply->lineage, trip) || !adopt(reply->lineage, trip)) return;
+    if (refuses(reply->lineage, trip) || !adopt(reply->lineage, trip)) return;
     trip.on_usual_path = picker_.on_answer(sent_[index].node, trip.delay() + 2 * trip.node_bound, reply->bound == 0ns);
     // A node that is out of touch says so by its allowance.
     trip.in_touch =
@@ -337,10 +337,21 @@ class ProbingClock final : public ClusterClock {
     return *stamps;
   }
 
-  // A seat with no memory may begin our era again, on a line that owes nothing to ours. An agent's probes end that era.
-  // An output's cannot, so it gives way if no agent has done so.
-  bool refuses_second_beginning(const Lineage& offered, const RoundTrip& trip) {
-    if (offered.era != lineage_.era || offered.epoch <= lineage_.epoch || offered.jumps > 0ns) return false;
+  // A seat with no memory may begin our era again, on a line that owes nothing to ours.
+  bool begins_our_era_again(const Lineage& offered) const {
+    return offered.era == lineage_.era && offered.epoch > lineage_.epoch && offered.jumps == 0ns;
+  }
+
+  // A seat that has heard no probe may begin an era below our time. No frame could be placed until that had caught up.
+  bool jumps_back(const Lineage& offered, const RoundTrip& trip) const {
+    if (!estimator_ || offered.era <= lineage_.era) return false;
+    const timing::Estimate ours = estimator_->at(trip.sent);
+    return trip.received + trip.node_bound < ours.time - ours.bound - timing::kNearBranch;
+  }
+
+  // An agent's probes end such an era. An output's cannot, so it gives way if no agent has done so.
+  bool refuses(const Lineage& offered, const RoundTrip& trip) {
+    if (!begins_our_era_again(offered) && !jumps_back(offered, trip)) return false;
     if (std::exchange(refused_epoch_, offered.epoch) != offered.epoch) refused_since_ = trip.returned;
     if (!options_.coarse) end_era(offered.era);
     return !options_.coarse || trip.returned < refused_since_ + kOverdue;

@@ -73,6 +73,18 @@ std::vector<Skip> without_overlaps(std::vector<Skip> skips) {
   return skips;
 }
 
+void separate(std::span<Skip> skips, const Skip& measured) {
+  // Two eras' rates can differ by 1,000 ppm, for as long as a clock coasts.
+  constexpr Duration kMostError = 2 * kLongestCoast / 1000;
+  const auto listed = std::ranges::find(skips, measured.era, &Skip::era);
+  if (listed == skips.end() || measured.length < kMostError) return;
+  if (listed != skips.begin() && std::prev(listed)->to > measured.to - measured.length) return;  // it is of two jumps
+  const auto later = std::ranges::find_if(skips, [&](const Skip& skip) { return spans(skip, *listed); });
+  if (later == std::next(listed) && later != skips.end() &&
+      (listed == skips.begin() || !spans(*later, *std::prev(listed))))
+    later->length -= measured.length - kMostError;
+}
+
 bool counts_a_skip_again(const Skip& measured, uint32_t former_era, std::span<const Skip> listed) {
   return std::ranges::any_of(listed, [&](const Skip& missed) {
     return missed.era > former_era && missed.era < measured.era && !is_stand_in(missed) && !spans(measured, missed);

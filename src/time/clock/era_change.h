@@ -44,6 +44,8 @@ constexpr bool is_stand_in(const Skip& skip) { return !skip.measured && skip.len
 bool merge_skips(std::vector<Skip>& skips, std::span<const Skip> news);
 // A clock that missed an era measures two jumps as one. The first then has no length, and its era no frame in order.
 std::vector<Skip> without_overlaps(std::vector<Skip> skips);
+// Takes a jump that has since been measured out of the later measurement that counted it too. That still errs long.
+void separate(std::span<Skip> skips, const Skip& measured);
 // Whether a measurement from `former_era` takes in a listed jump that would still count by itself.
 bool counts_a_skip_again(const Skip& measured, uint32_t former_era, std::span<const Skip> listed);
 
