@@ -1,6 +1,6 @@
 # Genlocked exposures split after changes of conductor on cloud hosts
 
-This bug is open, but for one cause of its jumps.
+The cause was that [handovers added up their doubts about the rate](crystals.md). The first sections were written before we knew that, and the last says what is left.
 
 ## How it shows
 `tests/scenarios/sweeps/conductor-cuts-in-a-cloud.toml` cuts off the conductor every 12 s. About one seed in seven splits exposures, for up to 2 s, whether or not the cameras are declared. About one in a hundred jumps to a new era.
@@ -30,3 +30,24 @@ A conductor gave up when no seat had followed it for 2 s and no answer had been 
 A locked seat now counts as following. That cured seeds 1074 and 1075, and `busy-conductor-is-followed-by-unsure-seats` keeps the first. Waiting 15 s for any continued line cured them too, but failed `only-the-congested-conductor-knows-the-time`.
 
 On 300 new seeds, 3 jumped both before and after. In each, the conductor was cut off 12 s after a branch, and the elected seat could not continue the line. We suspect that its bound on the rate was over 160 ppm, but did not trace it.
+
+That suspicion was right. With crystals, none of 520 shows jumped.
+
+## Why no camera holds its tick
+
+Two of those 520 shows still split, on one machine whose clock was about to lapse, with bounds of 2.8 to 3.9 ms. We worked through each way to cure that too.
+
+| Way | Why not |
+| --- | --- |
+| A declared camera that was seen on its tick keeps it | A camera on its tick with a clock 2.2 ms fast gives the same stamps as one 4.4 ms late with a clock 2.2 ms slow. Holding the second puts it outside the window. `TrueAndFalseDeclaration` in tests/capture builds both. |
+| Prove it from other machines' cameras | The proof passes through three clocks' bounds, about 2.7 ms in all, which is no better than the machine's own. |
+| Hold, and let each output prove its group's width | Programs divide cameras among outputs and join their groups by instant, so no output sees the whole group. A frame that fails the proof would also cost its GOP. |
+| Outputs merge neighbouring groups that fit one window | A frame's instant would then depend on who else is subscribed. |
+
+So such a frame takes the nearest instant that it provably fits. What was missing was a true label: status now names a declared camera that misses its tick, and `check` fails.
+
+## Five groups in a period
+
+This has the same cause, and no bug. Four windows of 8.3 ms hold every interval of a period only if they overlap by an interval's width. That allows a bound of 2.07 ms at 60 fps, and 1.55 ms at 24.
+In the show that we had kept, every clock coasted behind the conductor's queue, and the fifth group came just as bounds passed 2.07 ms. In another, cameras at 24 fps were 2 ms away.
+The checker called a clock well locked by its idle round trip alone. It now also goes by the frame's stated bound, where a queue or the path explains that.

@@ -390,6 +390,30 @@ TEST_F(IntakeTest, AFrameKeepsItsTickIfAllThatRoundTripsAllowFitsIt) {
   EXPECT_EQ(std::ranges::count_if(logs.entries, on_tick), kGop);
 }
 
+// Twins. The camera is on its tick and the clock 2.2 ms fast, or it is 4.4 ms after its tick and the clock 2.2 ms slow.
+struct TrueAndFalseDeclaration : IntakeTest, testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(MicrosecondsAfterTheTick, TrueAndFalseDeclaration, testing::Values(0, 4400));
+
+TEST_P(TrueAndFalseDeclaration, LookAlikeOnALooseClockSoNeitherHoldsItsTick) {
+  const std::chrono::microseconds lateness(GetParam());
+  constexpr Duration kSeen = 2200us;
+  const uint64_t family = beat::tempo_of(camera.rate).family;
+  view.beats = {
+      {.family = family, .segments = {{.origin = ScriptedClock::truth(origin) - lateness, .period = family}}}};
+  camera.genlock = Genlock::genlocked;
+  clock.error = kSeen - lateness;
+  clock.bound = 2400us;
+  start_granted();
+  play(kGop);
+  ASSERT_EQ(count(EntryKind::aligned), kGop);
+  for (const EntryHeader& entry : logs.entries) {
+    EXPECT_NEAR(to_ms(entry.capture - entry.tick), to_ms(kSeen), 0.1);
+    EXPECT_NE(entry.instant, entry.tick);
+    EXPECT_LE(std::chrono::abs(entry.capture - clock.error - entry.instant), kHalfWindow);
+  }
+  EXPECT_EQ(intake->take_reports().at(0).genlock_finding, GenlockFinding::misses_tick);
+}
+
 TEST_F(IntakeTest, DoubtedFramesAreUnsyncedForTheEncodersReason) {
   start_granted();
   play(kGop);

@@ -197,6 +197,14 @@ TEST(Preshow, AContradictedDeclarationFailsAndIsAProblem) {
   EXPECT_EQ(show.step().problems.size(), 1);
 }
 
+TEST(Preshow, AGenlockedCameraThatMissesItsTickFailsAndIsAProblem) {
+  MadeUpShow show;
+  show.agents[0].cameras[1].genlock = Genlock::genlocked;
+  show.agents[0].cameras[1].genlock_finding = GenlockFinding::misses_tick;
+  EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("stage-1 is timed too loosely")));
+  EXPECT_EQ(show.step().problems.size(), 1);
+}
+
 TEST(Preshow, AnUnanchoredCameraFails) {
   MadeUpShow show;
   show.agents[0].cameras[0].condition = CameraCondition::unanchored;

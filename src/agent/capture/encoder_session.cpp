@@ -270,6 +270,7 @@ void EncoderSession::write_bundle(CameraLog& log, Stamper& stamper, MachineTime 
     header = untimed_header(frame, run_, written_, offset);
     const CaptureTime capture = capture_of(frame);
     stamper.stamp(header, capture, frame.arrival, now);
+    genlock_watch_.note_stamped(header, now);
     if (!header.is_placed()) log.note_unplaced(header, capture);
     header.bundle_time = headers_[by_rank[0]].instant;
     frame_problem_ = frame.doubted ? "" : capture.problem;
@@ -389,6 +390,9 @@ void EncoderSession::watch_genlock(const CameraPhase& phase, MachineTime now) {
   if (finding == GenlockFinding::contradicted) {
     context_.host.count("genlock_contradicted");
     context_.host.log(Severity::warning, fmt::format("camera {} {}", camera_.name, contradiction_of(camera_.genlock)));
+  } else if (finding == GenlockFinding::misses_tick) {
+    context_.host.count("genlock_missed_tick");
+    context_.host.log(Severity::warning, fmt::format("camera {} {}", camera_.name, kMissesTick));
   } else if (before == GenlockFinding::contradicted) {
     context_.host.log(Severity::info, fmt::format("camera {} behaves as declared again", camera_.name));
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/core/limits.h"
 #include "time/beat/sharing.h"
 
 namespace framealign {
@@ -40,7 +41,14 @@ GenlockFinding GenlockWatch::look(const View& view, const CameraPhase& phase, Ma
   Duration wait = seen == GenlockFinding::contradicted ? kPatience : 0s;
   if (finding_ == GenlockFinding::contradicted) wait = kProbation;
   if (now - seen_since_ >= wait) finding_ = seen;
-  return finding_;
+  const bool misses_tick = phase.genlock == Genlock::genlocked && now < misses_tick_until_;
+  return finding_ == GenlockFinding::none && misses_tick ? GenlockFinding::misses_tick : finding_;
+}
+
+// With a tighter bound than this, a camera that misses its tick is truly off the beat.
+void GenlockWatch::note_stamped(const EntryHeader& frame, MachineTime now) {
+  const Duration width = 2 * std::chrono::microseconds(frame.bound_us);
+  if (frame.instant != frame.tick && width + kMostBeatError > kHalfWindow) misses_tick_until_ = now + kPatience;
 }
 
 }  // namespace framealign

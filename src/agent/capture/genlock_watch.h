@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/wire/entry.h"
 #include "base/wire/view.h"
 
 namespace framealign {
@@ -9,11 +10,13 @@ namespace framealign {
 class GenlockWatch {
  public:
   GenlockFinding look(const View& view, const CameraPhase& phase, MachineTime now);
+  void note_stamped(const EntryHeader& frame, MachineTime now);
 
  private:
   GenlockFinding finding_ = GenlockFinding::none;
   GenlockFinding seen_ = GenlockFinding::none;
   MachineTime seen_since_{};
+  MachineTime misses_tick_until_ = MachineTime::min();
 };
 
 }  // namespace framealign

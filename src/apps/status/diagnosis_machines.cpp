@@ -197,6 +197,10 @@ class MachineDiagnosis {
       problems_.add_alike(camera.machine, Severity::warning, "genlock",
                           fmt::format("{} {}", camera.name, contradiction_of(camera.genlock)), {});
     }
+    if (camera.genlock_finding == GenlockFinding::misses_tick) {
+      problems_.add_alike(camera.machine, Severity::warning, "genlock", fmt::format("{} {}", camera.name, kMissesTick),
+                          {});
+    }
     Problem* problem = examine_state(camera);
     if (problem == nullptr) return;
     if (camera.state != CameraAirState::on_air) problem->off_air = {camera.name};
