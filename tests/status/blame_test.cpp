@@ -100,6 +100,15 @@ TEST_F(BlameTest, TheNodeThatCostsTheMajorityHasAnEventAndNeitherIsBlamedForALat
   EXPECT_THAT(events["missed_framesstage-0"].hits, ElementsAre(FieldsAre("desk", 30, 500ms)));
 }
 
+TEST_F(BlameTest, FramesThatAnOutputCannotExplainGoToTheNodeThatFailedThen) {
+  show.dead_node = "node2";
+  show.miss(desk(), {"stage-0", GapReason::missed, 30}, 500ms);
+  const Overview overview = show.step(20);
+  ASSERT_EQ(overview.incidents.size(), 1U);
+  EXPECT_EQ(overview.incidents[0].cause, "node_down");
+  EXPECT_THAT(overview.incidents[0].hits, ElementsAre(FieldsAre("desk", 30, 500ms)));
+}
+
 TEST_F(BlameTest, ARecordingIsHitOnlyWhereItHasAHoleHoweverLateItLearnsOfIt) {
   show.add_output("iso").complete = true;
   const auto fall_silent = [&] {

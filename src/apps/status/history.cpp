@@ -99,6 +99,7 @@ std::vector<std::vector<Problem>> History::worth_recording(const Overview& overv
       // Without a majority, it may be this observer that is cut off, and the rest only seems to have gone.
       const bool is_sure = overview.majority_answers() || problem.cause == "no_majority";
       if (!is_sure || problem.is_routine || (after_a_failure && follows_from_a_failure(problem))) continue;
+      if (problem.cause == "missed") continue;  // it has no cause, and its freezes may yet find one
       std::vector<Problem>& parts = worthy.emplace_back(problem.parts);
       if (parts.empty()) parts.push_back(problem);
       for (Problem& part : parts) {
@@ -219,8 +220,8 @@ std::shared_ptr<Episode> History::episode_of_its_own(const Freeze& freeze) {
     episode = episode_for(fmt::format("missed {}", name_of(freeze.reason)), freeze.from, freeze.to);
     add_names(episode->incident, {freeze.camera});
     episode->incident.cause = "missed_frames";
-    episode->incident.what =
-        fmt::format("frames of {} were missed as {}", some_of(episode->incident.names), name_of(freeze.reason));
+    episode->incident.what = fmt::format("frames of {} were missed", some_of(episode->incident.names));
+    if (freeze.reason != GapReason::missed) episode->incident.what += fmt::format(" as {}", name_of(freeze.reason));
   }
   episode->subject = Subject::camera;
   episode->concerns.emplace(Subject::camera, freeze.camera);
