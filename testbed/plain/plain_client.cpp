@@ -51,7 +51,7 @@ class PlainClient final : public Output, private Link::Handler {
     last_rules_.sealed = cursor->last_instant;
     for (TrackState& state : cursor->tracks) {
       CameraRelease& track = closed_tracks_.emplace_back(state, camera(state.camera)->number, last_rules_);
-      track.begin_lapse(cursor->last_instant);
+      track.blame().begin_lapse(cursor->last_instant);
       track.close(group_, state.progress.run);
       state = track.state();
     }

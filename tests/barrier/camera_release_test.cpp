@@ -64,7 +64,7 @@ class LiveTrack {
   }
 
   void stall_until(uint64_t frame) { rules_.sealed = instant_of(next_frame_ = frame) - 1ns; }
-  void hinder() { track_->note_output_hindered(instant_of(next_frame_)); }
+  void hinder() { track_->blame().note_output_hindered(instant_of(next_frame_)); }
   void without_decode_order() { rules_.decode_order = false; }
   void set_delay(Duration delay) { rules_.due_at_age = rules_.oldest_in_time = delay; }
 
@@ -189,7 +189,7 @@ TEST(CameraRelease, OnlyThePartOfAHoleThatAStoreHadInTimeIsTheOutputsFault) {
   LiveTrack live;
   live.give(0, 4);
   live.seal_before(20);
-  live.track().note_in_time({kRun, 10, 17});
+  live.track().blame().note_in_time({kRun, 10, 17});
   live.hinder();
   live.give(30, 31);
   live.seal_before(31);
@@ -201,7 +201,7 @@ TEST(CameraRelease, AnOutputIsBlamedOnlyForFramesThatWereOnTheirWayWhileItWasHin
   live.hinder();
   live.give(0, 4);
   live.seal_before(20);
-  live.track().note_in_time({kRun, 10, 17});
+  live.track().blame().note_in_time({kRun, 10, 17});
   live.give(30, 31);
   live.seal_before(31);
   EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] [10-16 missed] [17-29 late] 30 ");
@@ -211,7 +211,7 @@ TEST(CameraRelease, AFrameIsLateOnlyOnceTheStoresWouldHaveSpokenOfIt) {
   LiveTrack live;
   live.give(0, 4);
   live.seal_before(20);
-  live.track().note_spoken_through(instant_of(12));
+  live.track().blame().note_spoken_through(instant_of(12));
   live.give(30, 31);
   live.seal_before(31);
   EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-29 missed] 30 ");
@@ -221,7 +221,7 @@ TEST(CameraRelease, TheSilenceOfAllNodesBlamesNobody) {
   LiveTrack live;
   live.give(0, 4);
   live.seal_before(4);
-  live.track().begin_lapse(instant_of(3));
+  live.track().blame().begin_lapse(instant_of(3));
   live.close();
   EXPECT_EQ(live.story, "0 1 2 3 [4-end missed] [0-end missed] ");
 }
@@ -241,8 +241,8 @@ TEST(CameraRelease, ALapseIsForgottenOnceTheStoresAreHeardAgain) {
   LiveTrack live;
   live.give(0, 4);
   live.seal_before(20);
-  live.track().begin_lapse(instant_of(4));
-  live.track().end_lapse(instant_of(0));
+  live.track().blame().begin_lapse(instant_of(4));
+  live.track().blame().end_lapse(instant_of(0));
   live.give(30, 31);
   live.seal_before(31);
   EXPECT_EQ(live.story, "0 1 2 3 [4-29 late] 30 ");
@@ -252,7 +252,7 @@ TEST(CameraRelease, AHoleIsTheOutputsFaultFromWhereItStoppedHearingTheStores) {
   LiveTrack live;
   live.give(0, 4);
   live.seal_before(20);
-  live.track().begin_lapse(instant_of(12));
+  live.track().blame().begin_lapse(instant_of(12));
   live.restart_from_cursor();
   live.hinder();
   live.give(30, 31);
@@ -265,7 +265,7 @@ TEST(CameraRelease, AStallsBacklogThatFallsDueInALapseIsNotCalledLost) {
   live.set_delay(100ms);
   live.give(0, 4);
   live.seal_before(32);
-  live.track().begin_lapse(instant_of(12));
+  live.track().blame().begin_lapse(instant_of(12));
   live.hinder();
   EntryHeader first_of_burst = header_at(30);
   first_of_burst.age_us = 110'000;
@@ -278,7 +278,7 @@ TEST(CameraRelease, ALapseTakesTheFirstFrameOfAHoleThatEndsItsRun) {
   LiveTrack live;
   live.give(0, 4);
   live.seal_before(4);
-  live.track().begin_lapse(instant_of(3) + 1ms);
+  live.track().blame().begin_lapse(instant_of(3) + 1ms);
   live.hinder();
   EntryHeader end{kRun, 10, 10, instant_of(9), instant_of(9)};
   end.rate = kRate;
@@ -325,7 +325,7 @@ TEST(CameraRelease, ARunWithNoKeyframeGoesOnFromTheLastOnlyIfTheDecoderHadAllOfT
     EXPECT_TRUE(story_across_a_still(run, 1, nothing).ends_with("awaiting_keyframe] "));
     EXPECT_TRUE(story_across_a_still(run, 4, drop_and_add).ends_with("awaiting_keyframe] "));
   }
-  const auto miss_a_run = [](LiveTrack& live) { live.track().note_run(first_run_of(15)); };
+  const auto miss_a_run = [](LiveTrack& live) { live.track().runs().note_run(first_run_of(15)); };
   EXPECT_TRUE(story_across_a_still(first_run_of(20), 4, miss_a_run).ends_with("awaiting_keyframe] "));
   EXPECT_TRUE(story_across_a_still(kRun + 2, 4, nothing).ends_with("awaiting_keyframe] "));
 }
@@ -334,9 +334,9 @@ TEST(CameraRelease, ALapseStandsForWhatTheStoresHaveOverwritten) {
   LiveTrack live;
   live.give(0, 4);
   live.seal_before(20);
-  live.track().begin_lapse(instant_of(12));
-  live.track().begin_lapse(instant_of(14));
-  live.track().end_lapse(instant_of(20));
+  live.track().blame().begin_lapse(instant_of(12));
+  live.track().blame().begin_lapse(instant_of(14));
+  live.track().blame().end_lapse(instant_of(20));
   live.restart_from_cursor();
   live.hinder();
   live.give(30, 31);
@@ -347,7 +347,7 @@ TEST(CameraRelease, ALapseStandsForWhatTheStoresHaveOverwritten) {
 TEST(CameraRelease, OnlyThePartOfAHoleThatTheAgentDroppedIsAnOverflow) {
   LiveTrack live;
   live.give(0, 4);
-  live.track().note_dropped({kRun, 10, 20});
+  live.track().blame().note_dropped({kRun, 10, 20});
   live.give(30, 31);
   live.seal_before(31);
   EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] [10-19 agent_overflow] [20-29 late] 30 ");
@@ -410,7 +410,7 @@ TEST(CameraRelease, NamesARunThatTurnsUpAfterManySuccessors) {
   LiveTrack live;
   pass_runs(live, 1, 200);
   live.restart_from_cursor();
-  for (uint64_t agent = 0; agent < 200; ++agent) live.track().note_run(first_run_of(100 + agent), true);
+  for (uint64_t agent = 0; agent < 200; ++agent) live.track().runs().note_run(first_run_of(100 + agent), true);
   live.seal_before(201);
   for (uint64_t agent = 0; agent < 199; ++agent) EXPECT_EQ(gaps_of(live, agent), 1) << agent;
 }
@@ -418,11 +418,11 @@ TEST(CameraRelease, NamesARunThatTurnsUpAfterManySuccessors) {
 TEST(CameraRelease, ForgetsOldRunsInTimeAndDoesNotNameThemAgain) {
   LiveTrack live;
   pass_runs(live, 0, 200);
-  for (int second = 0; second < 600; ++second) live.track().note_second_in_touch();
+  for (int second = 0; second < 600; ++second) live.track().runs().note_second_in_touch();
   EXPECT_EQ(live.track().state().runs.size(), kKeptRuns);
   pass_runs(live, 200, 210);
   live.restart_from_cursor();
-  for (uint64_t agent = 0; agent < 210; ++agent) live.track().note_run(first_run_of(100 + agent), true);
+  for (uint64_t agent = 0; agent < 210; ++agent) live.track().runs().note_run(first_run_of(100 + agent), true);
   live.seal_before(211);
   for (uint64_t agent = 0; agent < 209; ++agent) EXPECT_EQ(gaps_of(live, agent), 1) << agent;
 }
@@ -438,7 +438,7 @@ TEST(CameraRelease, ACursorOfTheFirstReleaseHasForgottenWhatIsBeforeItsSixteenRu
 
   const ReleaseRules rules;
   CameraRelease track(decode_cursor(stored).value().tracks.front(), 0, rules);
-  track.note_run(first_run_of(100), true);
+  track.runs().note_run(first_run_of(100), true);
   EXPECT_TRUE(track.state().strays.empty());
 }
 
@@ -538,7 +538,7 @@ TEST(CameraRelease, AnOutputThatClosesInALapseNamesWhatFellDueInIt) {
   LiveTrack live;
   live.give(0, 4);
   live.seal_before(4);
-  live.track().begin_lapse(instant_of(3));
+  live.track().blame().begin_lapse(instant_of(3));
   live.hinder();
   live.close();
   EXPECT_EQ(live.story, "0 1 2 3 [4-end slow_output] [0-end slow_output] ");
@@ -568,7 +568,7 @@ TEST(CameraRelease, ASlowEncodersFramesAreLateThroughALapse) {
     };
     for (uint64_t index = 0; index < 40; ++index) give(index);
     live.seal_before(40);
-    live.track().begin_lapse(instant_of(39));
+    live.track().blame().begin_lapse(instant_of(39));
     live.hinder();
     live.seal_before(50);
     live.close();

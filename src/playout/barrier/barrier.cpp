@@ -173,7 +173,7 @@ class Barrier final : public Output, private Feeds::Observer {
 
   std::vector<EntryHeader> frames_in_hand(const std::string& camera) override {
     const Feed* feed = feeds_.find(camera);
-    return feed != nullptr ? feed->track.frames_in_hand() : std::vector<EntryHeader>();
+    return feed != nullptr ? feed->track.hand().frames() : std::vector<EntryHeader>();
   }
 
   void fetch(const std::string& camera, RunId run, uint64_t seq, std::function<void(Result<Frame>)> done) override {
@@ -342,7 +342,7 @@ class Barrier final : public Output, private Feeds::Observer {
     for (Feed* feed : feeds_.active()) {
       const auto missing = feed->supply.first_on_offer();
       if (!missing) continue;
-      const MachineTime needed_by = schedule_->needed_by(feed->track.time_before(*missing), now);
+      const MachineTime needed_by = schedule_->needed_by(feed->track.hand().time_before(*missing), now);
       const auto again = feed->supply.fetch_missing(now.machine, needed_by, kFetchLimit);
       // The next tick looks anyway.
       if (again && *again < now.machine + kAdvanceInterval) fetch_.set_no_later_than(*again);
@@ -373,28 +373,29 @@ class Barrier final : public Output, private Feeds::Observer {
     const ClusterTime instant = group_.instant;
     const bool just_woke = now - last_tick_ > kTimeToNoticeALapse;  // so its links only seem to keep up
     if (was_away || just_woke) {
-      track.begin_lapse(rules_.sealed);
+      track.blame().begin_lapse(rules_.sealed);
     } else if (track.misses_next_frame() && feed.supply.seems_cut_off(instant, now)) {
       // The stores had spoken of the frames that fell due a little after they were last heard.
       const Duration unnoticed = kTimeToNoticeALapse - (delay_ - rules_.oldest_in_time);
-      track.begin_lapse(std::max(rules_.sealed - unnoticed, ClusterTime{}));
+      track.blame().begin_lapse(std::max(rules_.sealed - unnoticed, ClusterTime{}));
     }
     gather_testimony(feed, was_away || just_woke || is_behind, now);
-    if (!track.in_lapse() || just_woke || feed.supply.unheard_at(instant, now, follower_.in_touch())) return;
+    if (!track.blame().in_lapse() || just_woke || feed.supply.unheard_at(instant, now, follower_.in_touch())) return;
     // A horizon is the time of a bundle's first frame.
     const Duration longest_bundle = track.state().progress.rate.period() * static_cast<int64_t>(kMaxBundleFrames);
     const ClusterTime horizon = feed.supply.horizon();
-    track.end_lapse(std::max(horizon == ClusterTime{} ? horizon : horizon + longest_bundle, away_until_));
+    track.blame().end_lapse(std::max(horizon == ClusterTime{} ? horizon : horizon + longest_bundle, away_until_));
   }
 
   void gather_testimony(Feed& feed, bool stood_still, MachineTime now) const {
     CameraRelease& track = feed.track;
     const ClusterTime instant = group_.instant;
-    if (stood_still || shedding_.links_are_full()) track.note_output_hindered(std::max(instant, away_until_));
-    if (!closed_ && !track.in_lapse() && !track.misses_next_frame()) return;
-    track.note_spoken_through(spoken_through(feed.supply, track.last_in_hand_by(instant), now));
-    if (track.in_lapse() && missed_a_running_store(feed.supply, now - (instant - track.state().lapse.from), now))
-      track.note_output_hindered(instant);
+    if (stood_still || shedding_.links_are_full()) track.blame().note_output_hindered(std::max(instant, away_until_));
+    if (!closed_ && !track.blame().in_lapse() && !track.misses_next_frame()) return;
+    track.blame().note_spoken_through(spoken_through(feed.supply, track.hand().last_by(instant), now));
+    if (track.blame().in_lapse() &&
+        missed_a_running_store(feed.supply, now - (instant - track.state().lapse.from), now))
+      track.blame().note_output_hindered(instant);
   }
 
   void begin_group(ClusterTime instant, ClusterTime due, uint32_t era) {

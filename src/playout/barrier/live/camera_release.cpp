@@ -1,31 +1,18 @@
 #include "playout/barrier/live/camera_release.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "base/core/limits.h"
 #include "playout/output/timing.h"
 
-// Walking the log and judging its frames. camera_release_gaps.cpp turns those decisions into a group's records.
 namespace framealign {
 namespace {
 
-constexpr size_t kMaxEntriesInHand = 65536;
-constexpr size_t kMaxWindows = 256;
+// Groups can be one and a half periods apart, so the last one before a missing frame may have to bear its mark.
+constexpr Duration kEarliestMark = 25ms;
 
 Duration longest_step(const Progress& progress) { return progress.rate.period() * 3 / 2; }
-
-bool is_guessed(const EntryHeader& entry) { return entry.kind == EntryKind::unsynced && !entry.is_placed(); }
-
-// A guessed instant errs early.
-ClusterTime latest_time_of(const EntryHeader& frame) {
-  if (!is_guessed(frame)) return frame.instant;
-  return std::max(frame.instant, frame.capture + std::chrono::microseconds(frame.bound_us));
-}
-
-// An agent that never had the camera's name dates its frames as if the slowest encoder had buffered them.
-bool is_of_orphans(const EntryHeader& entry) { return entry.age_us == UINT32_MAX; }
 
 }  // namespace
 
@@ -33,211 +20,135 @@ CameraRelease::CameraRelease(TrackState state, uint32_t number, const ReleaseRul
     : state_(std::move(state)), camera_{state_.camera, number}, rules_(rules) {}
 
 void CameraRelease::subscribe(ClusterTime from) {
-  state_.drop_wanted = false;
-  if (subscribed()) return;
   if (owes_nothing()) {
     state_.lapse = {};
     lead_in_from_ = {};
-    began_by_era_ = UINT32_MAX;
   }
-  if (!owes_nothing() && state_.windows.back().to > from) {
-    state_.windows.back().to = from;
-    dropped_in_era_ = 0;
-  }
-  stretched_from_.reset();
   // The decoder of a camera that was dropped is gone, so its picture starts from a keyframe again.
   if (Progress& progress = state_.progress; rules_.instant_picture && owes_nothing() && !progress.ended) {
     state_.wound_back_from = std::max(state_.wound_back_from, {progress.run, progress.seq});
     progress = {.run = progress.run, .rate = progress.rate};
   }
-  if (state_.windows.size() == kMaxWindows) {
-    state_.windows[1].from = state_.windows[0].from;  // so it names a few frames that it need not
-    state_.windows.erase(state_.windows.begin());
-  }
-  state_.windows.push_back({from});
-  state_.announced = false;
+  windows_.subscribe(from);
   outlook_.reset();
 }
 
 void CameraRelease::unsubscribe() {
-  if (!subscribed()) return;
-  state_.drop_wanted = state_.announced;
-  if (!std::exchange(state_.announced, true)) state_.windows.pop_back();
+  windows_.unsubscribe();
   outlook_.reset();
 }
 
-std::optional<ClusterTime> CameraRelease::unannounced_start() const {
-  return state_.announced ? std::nullopt : std::optional(state_.windows.back().from);
-}
-
-// A store with holes in its log, or one that is being repaired, also offers frames from long before that keyframe.
-void CameraRelease::note_keyframe(const EntryHeader& header) {
-  if (!rules_.instant_picture || state_.announced || state_.windows.size() > 1) return;
-  if (header.instant >= state_.windows.back().from || !rules_.vouch_for(header) || may_be_subscribed_in(header.era))
-    return;
-  lead_in_from_ = std::max(lead_in_from_, {header.run, header.bundle_first()});
+void CameraRelease::enter_era(ClusterTime present) {
+  windows_.enter_era(present);
   outlook_.reset();
 }
 
 void CameraRelease::accept(Entry entry, std::optional<LeftOut> left_out) {
   if (entry.header.key && !left_out) note_keyframe(entry.header);
   const Position position = entry.header.position();
-  const bool has_payload = !left_out;
-  const bool shed = left_out == LeftOut::shed;
+  if (position < state_.progress.next()) return runs_.note_run(position.run);
+  if (hand_.ends_before(position)) blame_.follow_encoder(entry.header);
   const bool came_late = left_out == LeftOut::too_late || entry.header.instant <= rules_.sealed;
-  if (position < state_.progress.next()) {
-    note_run(position.run);
-  } else if (hand_.empty() || hand_.back().entry.header.position() < position) {
-    follow_encoder(entry.header);
-    if (hand_.size() < kMaxEntriesInHand) hand_.push_back({std::move(entry), has_payload, came_late, shed});
-    if (outlook_ && !outlook_->release) outlook_.reset();
-  } else if (const size_t place = in_hand_before(position); hand_[place].entry.header.position() != position) {
-    hand_.insert(hand_.begin() + static_cast<ptrdiff_t>(place), {std::move(entry), has_payload, came_late, shed});
+  const Hand::Added added = hand_.add({std::move(entry), !left_out, came_late, left_out == LeftOut::shed});
+  if (added == Hand::Added::within || (added == Hand::Added::at_the_end && outlook_ && !outlook_->release))
     outlook_.reset();
-  } else if (has_payload && !hand_[place].has_payload) {
-    hand_[place] = {std::move(entry), has_payload, came_late, shed};
-    outlook_.reset();
-  }
 }
 
-size_t CameraRelease::in_hand_before(Position position) const {
-  const auto found =
-      std::ranges::lower_bound(hand_, position, {}, [](const InHand& item) { return item.entry.header.position(); });
-  return static_cast<size_t>(found - hand_.begin());
-}
-
-// No group takes a lead-in until all of it is in hand, or the frames behind a hole that the output has gone past.
-size_t CameraRelease::read_ahead_before(Position position) {
-  const size_t before = in_hand_before(position);
-  const auto through = [&](ClusterTime time) {
-    const auto is_by_then = [&](const InHand& item) { return item.entry.header.bundle_time <= time; };
-    return std::min(before, static_cast<size_t>(std::ranges::partition_point(hand_, is_by_then) - hand_.begin()));
-  };
-  if (const auto start = unannounced_start()) return before - through(*start);
-  return before;
-}
-
-bool CameraRelease::has_hole_in_hand() const {
-  const Position next = state_.progress.next();
-  if (hand_.empty() || hand_.back().entry.header.run != next.run) return false;
-  return hand_.back().entry.header.index - next.index >= hand_.size();
-}
-
-ClusterTime CameraRelease::time_before(Position position) const {
-  const bool is_newest = hand_.empty() || hand_.back().entry.header.position() < position;
-  const size_t before = is_newest ? hand_.size() : in_hand_before(position);
-  return before == 0 ? state_.progress.last_time : hand_[before - 1].entry.header.bundle_time;
-}
-
-Position CameraRelease::last_in_hand_by(ClusterTime time) const {
-  const auto is_by_then = [&](const InHand& item) { return item.entry.header.bundle_time <= time; };
-  const auto end = std::ranges::partition_point(hand_, is_by_then);
-  if (end == hand_.begin()) return state_.progress.next();
-  const EntryHeader& last = std::prev(end)->entry.header;
-  return {last.run, last.bundle_end() - 1};
-}
-
-// A machine may have entered the era before we did, so frames from before the last drop can have any instant up to now.
-void CameraRelease::enter_era(ClusterTime present) {
-  std::vector<Window>& windows = state_.windows;
-  if (!owes_nothing() && !subscribed()) {
-    windows.back().to = std::max(stretched_from_.value_or(windows.back().to), present);
-  } else if (!state_.announced && windows.size() > 1) {
-    Window& dropped = windows[windows.size() - 2];
-    dropped.to = std::max(dropped.to, present);
-    windows.back().from = std::max(windows.back().from, dropped.to);
-  }
-  entered_era_at_ = present;
-  stretched_from_.reset();
+void CameraRelease::note_agent(AgentState agent, RunId newest_run) {
+  agent_is_alive_ = agent == AgentState::alive;
   outlook_.reset();
+  if (agent == AgentState::released) runs_.note_released(newest_run);
 }
 
-// A machine that has not heard of a new era stamps its frames before every subscription that began in it.
-bool CameraRelease::may_be_subscribed_in(uint32_t era) const { return era < rules_.subscribing_era && !owes_nothing(); }
-
-// An era that nobody told of our times may have begun below them, so its frames only seem to precede the subscription.
-bool CameraRelease::is_below_its_start(uint32_t era, ClusterTime instant) const {
-  return era > began_by_era_ && !owes_nothing() && instant < state_.windows.front().from;
+// No group takes a lead-in until all of it is in hand.
+size_t CameraRelease::read_ahead_before(Position position) const {
+  const size_t before = hand_.count_before(position);
+  const std::optional<ClusterTime> start = unannounced_start();
+  return start ? before - std::min(before, hand_.count_by(*start)) : before;
 }
 
-// A frame that a later era has stamped, but not vouched for, may have been captured before its camera was dropped. That
-// era's present is surely after the drop, and so is the first frame that is vouched for.
-void CameraRelease::stretch_window_over(const EntryHeader& next, ClusterTime present) {
-  std::vector<Window>& windows = state_.windows;
-  const auto later = std::ranges::upper_bound(windows, next.instant, {}, &Window::from);
-  if (later == windows.begin() || std::prev(later)->open() || next.kind == EntryKind::end) return;
-  ClusterTime& to = std::prev(later)->to;
-  const ClusterTime before = to;
-  if (rules_.vouch_for(next)) {
-    if (later == windows.end() && stretched_from_ && next.instant >= *stretched_from_) {
-      to = std::min(to, next.instant);
-      stretched_from_.reset();
-    }
-  } else if (later != windows.end()) {
-    to = std::max(to, later->from);
-  } else if (next.era > dropped_in_era_) {
-    stretched_from_ = stretched_from_.value_or(to);
-    const bool era_is_known = next.era <= rules_.present_era;
-    to = std::max(to, era_is_known ? present : next.instant + kEncoderAllowance);
-    if (era_is_known) dropped_in_era_ = rules_.present_era;
-  }
-  if (to != before) outlook_.reset();
+bool CameraRelease::misses_next_frame() {
+  return outlook().release.value_or(ClusterTime::max()) > state_.progress.last_time + longest_step(state_.progress);
 }
 
-const CameraRelease::InHand* CameraRelease::next_entry(const Walk& walk, std::optional<Hole>& hole) const {
-  hole.reset();
-  if (walk.at == hand_.size()) return nullptr;
-  const EntryHeader& head = hand_[walk.at].entry.header;
-  const Position start{head.run, head.bundle_first()};
-  if (start > walk.progress.next()) {
-    // The end of a run has the instant of its last frame.
-    ClusterTime reach = head.bundle_time + (head.kind == EntryKind::end ? head.rate.period() : 0ns);
-    // A new agent's guessed times can be earlier than the frames that the old run still had to come.
-    const Progress& progress = walk.progress;
-    if (!head.is_placed() && start == Position{first_run_of(tenure_of(head.run)), 0}) reach += kEncoderAllowance;
-    if (progress.run != 0 && progress.run != head.run && !progress.ended)
-      reach = std::max(reach, progress.last_time + progress.rate.period());
-    hole = hole_at(head, start, head.bundle_time, reach);
-    return nullptr;
-  }
-  const size_t end = walk.at + head.bundle_size;
-  if (start == walk.progress.next() && head.bundle_offset == 0 && end <= hand_.size() &&
-      hand_[end - 1].entry.header.position() == Position{head.run, head.bundle_end() - 1}) {
-    const uint64_t seq = walk.progress.ended ? 0 : walk.progress.seq;
-    for (size_t at = walk.at; at < end; ++at) {
-      const EntryHeader& header = hand_[at].entry.header;
-      if (header.seq == seq && header.bundle_end() == head.bundle_end() && header.bundle_size == head.bundle_size) {
-        return &hand_[at];
-      }
+const CameraRelease::Outlook& CameraRelease::outlook() {
+  if (outlook_) return *outlook_;
+  LogWalk walk = new_walk();
+  std::optional<Hole> hole;
+  for (;;) {
+    if (const InHand* item = walk.next_entry(hole)) {
+      const EntryHeader& header = item->entry.header;
+      const Fate fate = judge(walk, *item).fate;
+      if (fate == Fate::release) return outlook_.emplace(Outlook{header.instant});
+      walk.step_over(header, reaches_decoder(fate));
+    } else if (hole && may_pass(walk.progress(), *hole)) {
+      walk.pass(*hole, runs_.any_between(walk.progress().run, hole->resume.run));
+    } else {
+      return outlook_.emplace();
     }
   }
-  // A bundle that is not whole is of no use, but it may become whole in time for a frame that is shown later.
-  hole = hole_at(head, {head.run, head.bundle_end()}, head.instant,
-                 head.bundle_time + head.bundle_size * head.rate.period());
-  hole->not_yet_due = head.seq + 1;
-  return nullptr;
 }
 
-CameraRelease::Hole CameraRelease::hole_at(const EntryHeader& head, Position resume, ClusterTime due,
-                                           ClusterTime reach) const {
-  return {.resume = resume,
-          .due = due,
-          .reach = reach + (is_of_orphans(head) ? kEncoderAllowance : 0ns),
-          .rate = head.rate,
-          .first_in_hand = head.bundle_first(),
-          .era = head.era,
-          .ends_run = head.kind == EntryKind::end,
-          .of_orphans = is_of_orphans(head),
-          .vouched_for = rules_.vouch_for(head),
-          .sent_late = sent_late(head),
-          .doubt = latest_time_of(head) - head.instant,
-          .followed = hand_.back().entry.header.position() >= resume};
+bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
+  const ClusterTime instant = group.instant;
+  invariant(instant >= rules_.sealed);
+  blame_.take_blame_if_hindered(instant);
+  if (const auto start = unannounced_start()) {
+    if (instant < *start && state_.windows.size() == 1) return false;
+    if (instant >= *start) {
+      windows_.announce(instant);
+      group.added.push_back(&camera_);
+      outlook_.reset();
+    }
+  }
+  for (const RunId run : std::exchange(state_.strays, {})) {
+    account_.add_stray([&] {
+      blame_.name_by_arrival(group, run, 0, Gap::kToEndOfRun,
+                             run == Gap::kLaterRuns ? GapReason::missed : GapReason::late);
+    });
+  }
+  latest_missed_ = {};
+  if (windows_.phase() == Windows::Phase::leaving) {
+    account_through(instant - 1ns, group);
+    // Inside a bundle, frames already released still need their references.
+    if (!state_.progress.inside_bundle() || hand_.empty()) {
+      windows_.drop(instant, group.era);
+      // Its decoder goes, so it needs a keyframe however soon it is added again.
+      state_.progress.broken_from = std::min(state_.progress.broken_from, state_.progress.bundle);
+      group.dropped.push_back(&camera_);
+      outlook_.reset();
+    }
+  }
+  const size_t frames_before = group.frames.size();
+  account_through(instant, group);
+  retire_windows(group, newest_run, blind);
+
+  if (!subscribed() || !state_.announced || group.frames.size() > frames_before) return false;
+  const Progress& progress = state_.progress;
+  const Duration period = progress.rate.period();
+  const bool behind =
+      progress.last_time + period - std::min(period / 2, kEarliestMark) <= instant && !knows_next_frame(newest_run);
+  // A frame can miss its instant and still arrive before the next group. That group must then bear the mark.
+  const bool unmarked = marked_late_at_ < latest_missed_;
+  if (behind || unmarked) marked_late_at_ = instant;
+  return behind || unmarked;
 }
 
-const Window* CameraRelease::first_window_in(ClusterTime after, ClusterTime before) const {
-  const auto found = std::ranges::find_if(
-      state_.windows, [&](const Window& window) { return after < window.to - 1ns && window.from < before; });
-  return found == state_.windows.end() ? nullptr : &*found;
+void CameraRelease::close(Group& group, RunId newest_run) {
+  blame_.take_blame_if_hindered(group.instant);
+  wind_up(group);
+  name_the_rest(group, newest_run);
+  forget_subscription(group);
+}
+
+// A store with holes in its log, or one that is being repaired, also offers frames from long before that keyframe.
+void CameraRelease::note_keyframe(const EntryHeader& header) {
+  if (!rules_.instant_picture || state_.announced || state_.windows.size() > 1) return;
+  if (header.instant >= state_.windows.back().from || !rules_.vouch_for(header) ||
+      windows_.may_be_subscribed_in(header.era))
+    return;
+  lead_in_from_ = std::max(lead_in_from_, {header.run, header.bundle_first()});
+  outlook_.reset();
 }
 
 bool CameraRelease::may_pass(const Progress& progress, const Hole& hole) const {
@@ -245,128 +156,317 @@ bool CameraRelease::may_pass(const Progress& progress, const Hole& hole) const {
   if (hole.followed) return true;
   // Frames before the window are not owed, but an instant picture needs those since its keyframe that may yet arrive.
   const bool leads_in = rules_.instant_picture && subscribed();
-  return !leads_in && first_window_in(progress.last_time, hole.reach) == nullptr;
+  return !leads_in && windows_.first_window_in(progress.last_time, hole.reach) == nullptr;
 }
 
-void CameraRelease::pass(Walk& walk, const Hole& hole) const {
-  Progress& progress = walk.progress;
-  const bool same_run = hole.resume.run == progress.run;
-  // An idle camera gives up its name, so a run that goes on after a still is the first of another tenure.
-  const bool skips_nothing =
-      progress.ended && hole.resume == Position{first_run_of(tenure_of(hole.resume.run)), 0} &&
-      std::ranges::none_of(runs_ahead_, [&](RunId run) { return progress.run < run && run < hole.resume.run; });
-  const bool stays_intact = skips_nothing && progress.broken_from == Progress::kIntact;
-  progress = {.run = hole.resume.run,
-              .bundle = hole.resume.index,
-              .seq = hole.resume.index,
-              .broken_from = same_run ? std::min(progress.broken_from, progress.bundle) : 0,
-              .last_time = std::max(progress.last_time, hole.due - 1ns),
-              .rate = hole.rate};
-  if (stays_intact) progress.broken_from = Progress::kIntact;
-  while (walk.at < hand_.size() && hand_[walk.at].entry.header.position() < hole.resume) ++walk.at;
-}
-
-// B-frames that have left need the rest of their bundle, though the output may have changed era since.
-bool CameraRelease::admits_era(const Walk& walk, const EntryHeader& header) const {
-  const Progress& progress = walk.progress;
-  if (rules_.admit_era_of(header)) return true;
-  if (!progress.inside_bundle()) return false;
-  if (progress.broken_from >= header.bundle_end() && !rules_.order.reaches_back(header)) return true;
-  // Otherwise only a frame that has left, and needs this one, can excuse it.
-  const auto decoded_later = hand_ | std::views::drop(walk.at + header.bundle_offset) |
-                             std::views::take(header.bundle_size - header.bundle_offset);
-  return std::ranges::any_of(decoded_later, [&](const InHand& item) {
-    return item.entry.header.seq < progress.seq && item.entry.header.index < progress.broken_from;
-  });
-}
-
-bool CameraRelease::references_are_given(const Walk& walk, const EntryHeader& header) const {
-  if (header.key) return true;
-  if (walk.progress.ended && walk.progress.broken_from != Progress::kIntact) return false;
-  if (header.index >= walk.progress.broken_from) return false;
-  // References that are shown later have not been judged yet.
-  for (size_t at = walk.at; at < walk.at + header.bundle_offset; ++at) {
-    const EntryHeader& reference = hand_[at].entry.header;
-    const bool keeps_its_place = reference.era == header.era || !rules_.order.may_be_overtaken(reference, header.era);
-    const bool aligned = reference.is_placed() && keeps_its_place && admits_era(walk, reference);
-    const bool given = aligned && hand_[at].has_payload;
-    if (reference.seq > header.seq && !given) return false;
-  }
-  return true;
-}
-
-bool CameraRelease::misses_next_frame() {
-  return outlook().release.value_or(ClusterTime::max()) > state_.progress.last_time + longest_step(state_.progress);
-}
-
-CameraRelease::Verdict CameraRelease::judge_outside_windows(const Walk& walk, const InHand& item) const {
-  const EntryHeader& header = item.entry.header;
-  if (may_be_subscribed_in(header.era) || is_below_its_start(header.era, header.instant))
-    return {Fate::gap, GapReason::unsynced};
-  const bool leads_in = rules_.instant_picture && subscribed() && header.instant < state_.windows.back().from &&
-                        header.position() >= lead_in_from_;
-  const bool decodes = leads_in && item.has_payload && references_are_given(walk, header);
-  return {decodes ? Fate::decode_only : Fate::ignore};
-}
-
-CameraRelease::Verdict CameraRelease::judge(const Walk& walk, const InHand& item) const {
+CameraRelease::Verdict CameraRelease::judge(const LogWalk& walk, const InHand& item) const {
   const EntryHeader& header = item.entry.header;
   if (header.kind == EntryKind::end) return {Fate::ignore};
   const ClusterTime latest = latest_time_of(header);
-  const Window* window = first_window_in(header.instant - 1ns, latest + 1ns);
+  const Window* window = windows_.first_window_in(header.instant - 1ns, latest + 1ns);
   if (window == nullptr) return judge_outside_windows(walk, item);
   if (is_guessed(header)) return {Fate::gap, GapReason::unsynced};
   // By this era's clock, the frames of an earlier one look late even when they are not.
-  if (rules_.outlived_its_era(header.era, header.instant) && !admits_era(walk, header))
+  if (rules_.outlived_its_era(header.era, header.instant) && !walk.admits_era(header))
     return {Fate::gap, GapReason::unsynced};
-  if (item.shed) return {Fate::gap, reason_for_shed(header, item.came_late)};
-  if (!window->open() && !admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
-  if (item.came_late || !window->open()) return {Fate::gap, reason_for_missing(header)};
-  if (!admits_era(walk, header)) return {Fate::gap, GapReason::unsynced};
-  if (header.instant <= rules_.sealed) return {Fate::gap, reason_for_missing(header)};
-  if (!item.has_payload || !references_are_given(walk, header)) {
+  if (item.shed) return {Fate::gap, blame_.reason_for_shed(header, item.came_late)};
+  if (!window->open() && !walk.admits_era(header)) return {Fate::gap, GapReason::unsynced};
+  if (item.came_late || !window->open()) return {Fate::gap, blame_.reason_for_missing(header)};
+  if (!walk.admits_era(header)) return {Fate::gap, GapReason::unsynced};
+  if (header.instant <= rules_.sealed) return {Fate::gap, blame_.reason_for_missing(header)};
+  if (!item.has_payload || !walk.references_are_given(header)) {
     // A frame can come after it is due and still before the next group.
-    return {Fate::gap, sent_late(header) ? GapReason::late : GapReason::awaiting_keyframe};
+    return {Fate::gap, rules_.sent_late(header) ? GapReason::late : GapReason::awaiting_keyframe};
   }
-  if (header.instant <= walk.progress.last_time) return {Fate::gap, GapReason::unsynced};  // it would break the order
+  if (header.instant <= walk.progress().last_time) return {Fate::gap, GapReason::unsynced};  // it would break the order
+  if (Position{header.run, header.seq} < state_.wound_back_from) return {Fate::decode_only};  // it was named early
   return {Fate::release};
 }
 
-void CameraRelease::step_over(Walk& walk, const EntryHeader& header, Fate fate) {
-  Progress& progress = walk.progress;
-  // After a long still, a run with no keyframe at its start goes on from the last.
-  const bool is_intact = header.key || progress.broken_from == Progress::kIntact;
-  if (progress.ended) progress = {.run = header.run, .last_time = progress.last_time};
-  if (is_intact) progress.broken_from = Progress::kIntact;
-  if (fate != Fate::release && fate != Fate::decode_only && header.kind != EntryKind::end) {
-    progress.broken_from = std::min(progress.broken_from, header.index);
+CameraRelease::Verdict CameraRelease::judge_outside_windows(const LogWalk& walk, const InHand& item) const {
+  const EntryHeader& header = item.entry.header;
+  if (windows_.may_be_subscribed_in(header.era) || windows_.is_below_its_start(header.era, header.instant))
+    return {Fate::gap, GapReason::unsynced};
+  const bool leads_in = rules_.instant_picture && subscribed() && header.instant < state_.windows.back().from &&
+                        header.position() >= lead_in_from_;
+  const bool decodes = leads_in && item.has_payload && walk.references_are_given(header);
+  return {decodes ? Fate::decode_only : Fate::ignore};
+}
+
+// What could not be judged before its group was known.
+CameraRelease::Verdict CameraRelease::verdict_in(const Group& group, const InHand& item, Verdict verdict) const {
+  const EntryHeader& header = item.entry.header;
+  if (verdict.fate == Fate::release && header.instant != group.instant)
+    verdict = {Fate::gap, blame_.reason_for_missing(header)};
+  // Frames stored by 0.1.0 do not carry their era in their instants, and a group never mixes eras.
+  if (verdict.fate == Fate::release && !group.frames.empty() && header.era != group.era) {
+    verdict = {Fate::gap, GapReason::unsynced};
   }
-  progress.ended = header.kind == EntryKind::end;
-  progress.rate = header.rate;
-  // A guessed instant does not rule out a later frame at that very instant.
-  progress.last_time = std::max(progress.last_time, header.instant - (header.is_placed() ? 0ns : 1ns));
-  if (++progress.seq == header.bundle_end()) {
-    progress.bundle = progress.seq;
-    walk.at += header.bundle_size;
+  if (verdict.fate == Fate::decode_only && !is_useful_lead_in(header)) verdict = {Fate::ignore};
+  return verdict;
+}
+
+// A decoder is made when its camera is added, and a live one has no use for a run that was over by then.
+bool CameraRelease::is_useful_lead_in(const EntryHeader& header) const {
+  if (!state_.announced) return false;
+  const ClusterTime start = state_.windows.back().from;
+  const size_t run_end = hand_.count_before({header.run + 1, 0});
+  const EntryHeader& last = hand_[run_end - 1].entry.header;
+  if (last.instant >= start) return true;
+  if (last.kind == EntryKind::end || run_end < hand_.size()) return false;
+  return agent_is_alive_ || last.instant + kMaxLiveAge > start;
+}
+
+void CameraRelease::account_through(ClusterTime time, Group& group) {
+  LogWalk walk = new_walk();
+  std::optional<Hole> hole;
+  for (;;) {
+    const InHand* item = walk.next_entry(hole);
+    if (has_closed_window() && walk.at() < hand_.size())
+      windows_.stretch_window_over((item != nullptr ? *item : hand_[walk.at()]).entry.header, group.due);
+    if (item != nullptr) {
+      if (item->entry.header.instant > time) break;
+      note_last_entry(item->entry.header);
+      carry_out(walk, *item, verdict_in(group, *item, judge(walk, *item)), group);
+    } else if (hole && hole->due <= time && may_pass(walk.progress(), *hole)) {
+      name_hole(walk.progress(), *hole, group);
+      note_any_new_agent(walk.progress(), *hole, group);
+      walk.pass(*hole, runs_.any_between(walk.progress().run, hole->resume.run));
+    } else {
+      break;
+    }
+    outlook_.reset();
+    if (walk.progress().run != state_.progress.run) runs_.remember_run(walk.progress().run);
+  }
+  if (walk.progress().run != state_.progress.run) runs_.forget_ahead_through(walk.progress().run);
+  invariant(walk.progress().next() >= state_.progress.next());
+  state_.progress = walk.progress();
+  hand_.drop_first(walk.at());
+  blame_.forget_passed();
+}
+
+void CameraRelease::note_last_entry(const EntryHeader& header) {
+  last_era_ = header.era;
+  last_was_unsynced_ = header.kind != EntryKind::end && !rules_.vouch_for(header);
+}
+
+void CameraRelease::carry_out(LogWalk& walk, const InHand& item, Verdict verdict, Group& group) {
+  const EntryHeader& header = item.entry.header;
+  const size_t bundle_at = walk.at();
+  if (verdict.fate == Fate::gap && !rules_.decode_order && header.index < walk.references_end())
+    walk.offer_pending_references(camera_, group);
+  walk.step_over(header, reaches_decoder(verdict.fate));
+  if (verdict.fate == Fate::ignore) return;
+  if (verdict.fate == Fate::gap) {
+    if (Position{header.run, header.seq} < state_.wound_back_from) return;
+    name_with_frame(item, verdict.reason, group);
+    if (verdict.reason == GapReason::late) latest_missed_ = header.instant;
+    return;
+  }
+  if (verdict.fate == Fate::release && header.basis == Basis::assumed) {
+    account_.give_beside_group(group, header);
+    if (rules_.keep_doubtful) group.unaligned.push_back({&camera_, header, item.entry.payload});
+  } else if (verdict.fate == Fate::release) {
+    invariant(header.kind == EntryKind::aligned && item.has_payload && header.instant > rules_.sealed);
+    account_.release(group, item.entry);
+  }
+  if (rules_.decode_order) walk.feed_decoder(header, bundle_at, camera_, group);
+}
+
+void CameraRelease::name_with_frame(const InHand& item, GapReason reason, Group& group) {
+  const EntryHeader& header = item.entry.header;
+  account_.add_gap(group, header.run, header.seq, header.seq, reason);
+  const bool is_doubtful = header.basis != Basis::none && !header.is_placed() && header.instant > rules_.sealed;
+  if (item.has_payload && rules_.keep_doubtful && is_doubtful)
+    group.unaligned.push_back({&camera_, header, item.entry.payload});
+}
+
+// We have not seen these frames' instants, so the camera's rate tells which of them the subscription covers.
+uint64_t CameraRelease::first_owed(const Progress& progress, const Hole& hole, const Window& window) {
+  uint64_t first = hole.resume.run == progress.run ? progress.seq : 0;
+  const uint64_t end = hole.resume.index;
+  // Instants that are not vouched for may put a frame between two subscriptions when it was inside one.
+  const bool follows_on = last_era_ && !hole.vouched_for;
+  const bool is_of_another_era =
+      windows_.may_be_subscribed_in(hole.era) || windows_.is_below_its_start(hole.era, hole.due);
+  if (progress.last_time >= window.from || is_of_another_era || follows_on) return first;
+  first = std::max(first, end - std::min(end, most_frames_in(hole.reach - window.from, hole.rate)));
+  blame_.excuse_start({hole.resume.run, first, end});
+  return first;
+}
+
+void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group& group) {
+  const Window* window = windows_.first_window_in(progress.last_time, hole.reach);
+  const bool is_below = windows_.is_below_its_start(hole.era, hole.due);
+  if (window == nullptr && is_below) window = &state_.windows.front();
+  if (window == nullptr) return name_hole_of_earlier_era(progress, hole, group);
+  const bool same_run = hole.resume.run == progress.run;
+  const GapReason reason = GapReason::late;
+
+  if (!same_run) {
+    const bool displaced = tenure_of(progress.run) < tenure_of(hole.resume.run);
+    blame_.name_rest_of_run(progress, displaced ? GapReason::source_ended : reason, group);
+    name_runs_before(hole.resume.run, progress.run, blame_.reason_for_unseen(reason, progress.last_time, hole.reach),
+                     group);
+  }
+
+  uint64_t first = first_owed(progress, hole, *window);
+  uint64_t end = hole.resume.index;
+  if (const ClusterTime to = state_.windows.back().to; same_run && to < hole.reach) {
+    // After passing a hole to reach this bundle, `last_time` is its first frame's own.
+    const uint64_t at_last_time = hole.first_in_hand == progress.seq ? 1 : 0;
+    end = std::min(end, progress.seq + at_last_time + most_frames_in(to - progress.last_time, hole.rate));
+  }
+  if (first >= end) return;
+  if (is_below) return blame_.name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
+  // Guessed instants err early, so a frame between two of them is given up before it is due.
+  const bool guessed = hole.of_orphans || (last_was_unsynced_ && !hole.vouched_for && !hole.ends_run);
+  if (guessed || rules_.outlived_its_era(hole.era, hole.due)) {
+    return blame_.name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
+  }
+  blame_.name_late_part(hole, first, end, group);
+  const bool ends_late = !group.gaps.empty() && group.gaps.back().reason != GapReason::slow_output &&
+                         !blame_.came_in_time(Position{hole.resume.run, end - 1});
+  if (ends_late) latest_missed_ = hole.due - hole.rate.period();
+}
+
+// An earlier era's instants do not tell which frames the subscription covers, only that it has lasted so long.
+void CameraRelease::name_hole_of_earlier_era(const Progress& progress, const Hole& hole, Group& group) {
+  const bool follows_such_a_frame = last_era_ && windows_.may_be_subscribed_in(*last_era_);
+  // The era can change inside the next bundle, whose first entry is shown last.
+  const bool precedes_one = std::ranges::any_of(hand_, [&](const InHand& item) {
+    return item.entry.header.bundle_time == hole.due && windows_.may_be_subscribed_in(item.entry.header.era);
+  });
+  if (!follows_such_a_frame && !precedes_one && !windows_.may_be_subscribed_in(hole.era)) return;
+  const Duration subscribed_for = group.due - state_.windows.front().from;
+  // A run that was over when we first asked is the last show's.
+  if (hole.ends_run && !follows_such_a_frame && subscribed_for < kMaxLiveAge) return;
+  const bool same_run = hole.resume.run == progress.run;
+  if (!same_run && follows_such_a_frame) blame_.name_rest_of_run(progress, GapReason::unsynced, group);
+  if (!same_run) name_runs_before(hole.resume.run, last_era_ ? progress.run : 0, GapReason::unsynced, group);
+  const uint64_t end = hole.resume.index;
+  const uint64_t first =
+      std::max(same_run ? progress.seq : 0, end - std::min(end, most_frames_in(subscribed_for, hole.rate)));
+  if (first >= end) return;
+  blame_.name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
+  if (!last_era_) last_era_ = hole.era;  // so the next hole names the rest of this run, and not all of it again
+}
+
+void CameraRelease::name_runs_before(RunId end, RunId after, GapReason reason, Group& group) {
+  for (const RunId run : runs_.pass_between(after, end)) blame_.name_whole_run(run, reason, group);
+}
+
+// The agent before may have had runs that we never heard of.
+void CameraRelease::note_any_new_agent(const Progress& progress, const Hole& hole, Group& group) {
+  if (tenure_of(hole.resume.run) == tenure_of(progress.run)) return;
+  // Stores do not tell of runs that seem to have ended before the subscription.
+  if (windows_.is_below_its_start(hole.era, hole.due))
+    account_.add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::missed);
+  if (last_era_ && !runs_.was_released(progress.run)) runs_.note_unreleased_tenure();
+}
+
+bool CameraRelease::next_frame_is_beyond(ClusterTime time) const {
+  std::optional<Hole> hole;
+  const InHand* next = new_walk().next_entry(hole);
+  return next != nullptr && rules_.vouch_for(next->entry.header) && next->entry.header.instant >= time &&
+         next->entry.header.run == state_.progress.run && next->entry.header.era == windows_.dropped_in_era();
+}
+
+bool CameraRelease::knows_next_frame(RunId newest_run) const {
+  const Progress& progress = state_.progress;
+  if (rules_.era != 0 && !hand_.empty()) {
+    // A frame from beyond a jump that a live output has not made may have been captured before its present.
+    const EntryHeader& next = hand_.front().entry.header;
+    if (next.era > rules_.era && next.era != rules_.coming_era) return false;
+    if (next.instant > rules_.sealed + 2 * kMaxLiveAge) return false;
+  }
+  const bool between_runs = progress.run == 0 || progress.ended;
+  std::optional<Hole> hole;
+  if (new_walk().next_entry(hole) != nullptr) return true;
+  if (hole) return between_runs && hole->resume.index == 0;
+  return between_runs && newest_run <= progress.run && !(own_machine_is_unheard_ && unheard_from_ <= rules_.sealed);
+}
+
+// A run can begin on a machine that is cut off, or inside an encoder that is too slow for a live output.
+bool CameraRelease::may_have_unheard_runs() const {
+  const bool is_behind = hand_.reach() + state_.progress.rate.period() < rules_.sealed;
+  return is_behind && (unheard_from_ <= rules_.sealed || agent_is_alive_);
+}
+
+// A window that cannot be accounted for stays until the output closes. A gap to the end of the run would settle it, but
+// would also name frames that a later subscription releases.
+void CameraRelease::retire_windows(Group& group, RunId newest_run, bool blind) {
+  if (!has_closed_window()) return;
+  const ClusterTime instant = group.instant;
+  // Stores that know nothing of the camera may have lost their disks, and its agent may yet call them.
+  const Duration wait = newest_run == 0 ? kDefaultHistory : kEncoderAllowance;
+  while (has_closed_window()) {
+    const ClusterTime to = state_.windows.front().to;
+    // Only a camera that owes nothing can wind back for its next instant picture.
+    const bool accounted_for = state_.progress.last_time >= to - 1ns ||
+                               (rules_.instant_picture && !subscribed() && next_frame_is_beyond(to)) ||
+                               (instant > std::max(to, windows_.entered_era_at()) + wait && !blind &&
+                                knows_next_frame(newest_run) && (unheard_from_ >= to || !hand_.empty()));
+    if (!accounted_for) return;
+    windows_.retire_first();
+  }
+  if (owes_nothing()) {
+    name_unheard_runs(group);
+    hand_.drop_first(hand_.size());
+    blame_.forget_arrivals();
+    runs_.forget_ahead_through(UINT64_MAX);
+    last_era_.reset();
   }
 }
 
-const CameraRelease::Outlook& CameraRelease::outlook() {
-  if (outlook_) return *outlook_;
-  Walk walk{state_.progress};
-  std::optional<Hole> hole;
-  for (;;) {
-    if (const InHand* item = next_entry(walk, hole)) {
-      const EntryHeader& header = item->entry.header;
-      const Fate fate = judge(walk, *item).fate;
-      if (fate == Fate::release) return outlook_.emplace(Outlook{header.instant});
-      step_over(walk, header, fate);
-    } else if (hole && may_pass(walk.progress, *hole)) {
-      pass(walk, *hole);
-    } else {
-      return outlook_.emplace(Outlook{std::nullopt, walk.progress, hole});
-    }
+void CameraRelease::wind_up(Group& group) {
+  unsubscribe();
+  account_through(group.instant - 1ns, group);
+  if (subscribed()) group.dropped.push_back(&camera_);
+  if (LogWalk walk = new_walk(); !rules_.decode_order) walk.offer_pending_references(camera_, group);
+}
+
+void CameraRelease::name_the_rest(Group& group, RunId newest_run) {
+  Progress& progress = state_.progress;
+  const bool may_owe = !owes_nothing() && (progress.last_time < rules_.sealed || progress.inside_bundle());
+  // Frames went on falling due while it stood still or was cut off.
+  const bool lapsed = !owes_nothing() && blame_.in_lapse();
+  const bool stretched = windows_.is_stretched();
+  if (lapsed || stretched || (may_owe && !knows_next_frame(newest_run))) {
+    const ClusterTime from = std::max(progress.last_time, state_.windows.front().from);
+    GapReason reason = blame_.reason_for_unseen(GapReason::late, from, group.instant);
+    if (lapsed && reason == GapReason::slow_output) reason = blame_.reason_for_later_runs();
+    blame_.name_rest_of_run(progress, GapReason::late, group);
+    name_later_runs(newest_run, reason, group);
   }
+  if (lapsed || (may_owe && may_have_unheard_runs())) {
+    account_.add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun,
+                     lapsed ? blame_.reason_for_later_runs() : GapReason::late);
+  } else if (may_owe && state_.has_lapse_ahead() && hand_.empty()) {
+    // The stores that could not speak for that time may have lost whole runs of it.
+    account_.add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::missed);
+  }
+}
+
+void CameraRelease::name_later_runs(RunId newest_run, GapReason reason, Group& group) {
+  if (newest_run > state_.progress.run) runs_.note_run(newest_run);
+  if (const std::optional<RunId> last = runs_.last_ahead())
+    name_runs_before(*last + 1, state_.progress.run, reason, group);
+}
+
+// We are about to stop listening, so a run that turns up afterwards would get no gap of its own.
+void CameraRelease::name_unheard_runs(Group& group) {
+  const bool new_agent_ahead = last_era_ && !hand_.empty() && !runs_.was_released(state_.progress.run) &&
+                               tenure_of(hand_.front().entry.header.run) != tenure_of(state_.progress.run);
+  const bool may_turn_up = runs_.take_doubt() || new_agent_ahead;
+  if (may_turn_up) account_.add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::missed);
+}
+
+void CameraRelease::forget_subscription(Group& group) {
+  if (!owes_nothing()) name_unheard_runs(group);
+  windows_.clear();
+  runs_.forget_ahead_through(UINT64_MAX);
+  outlook_.reset();
 }
 
 }  // namespace framealign

@@ -77,7 +77,7 @@ class LiveSchedule final : public Schedule {
   }
 
   bool blind(const Feed& feed, ClusterTime instant, MachineTime /*now*/) const override {
-    return !feed.track.encoder_is_slow() && feed.supply.blind_to(instant);
+    return !feed.track.blame().encoder_is_slow() && feed.supply.blind_to(instant);
   }
 
  private:
@@ -103,9 +103,10 @@ class LiveSchedule final : public Schedule {
 
   // Its backlog is coming much faster than it falls due, or there is none.
   static bool may_begin(Feed& feed, ClusterTime start, MachineTime now) {
-    if (feed.track.time_before({UINT64_MAX, 0}) > start + kLeadToBegin) return true;
+    if (feed.track.hand().time_before({UINT64_MAX, 0}) > start + kLeadToBegin) return true;
     // Other stores have frames that are about to fall due, and a cold link has yet to bring them.
-    if (feed.track.time_before({UINT64_MAX, 0}) < start + kFetchBeforeDue && feed.supply.first_on_offer()) return false;
+    if (feed.track.hand().time_before({UINT64_MAX, 0}) < start + kFetchBeforeDue && feed.supply.first_on_offer())
+      return false;
     const auto keeps_up = [&](const CameraFetcher::Holder& holder) {
       const ReaderLink& store = *holder.store;
       return store.silent(now) || store.extra_lag(now) + store.figures().queue < kAdvanceInterval;
@@ -184,7 +185,7 @@ class LiveSchedule final : public Schedule {
 
   // The stores will judge what it has missed by the delay of that time, so that must not be a shorter one.
   bool awaits_word() const {
-    return std::ranges::any_of(parts_.feeds.active(), [](const Feed* feed) { return feed->track.in_lapse(); });
+    return std::ranges::any_of(parts_.feeds.active(), [](const Feed* feed) { return feed->track.blame().in_lapse(); });
   }
 
   // An automatic delay moves a little with each group, so it takes no step after a pause.

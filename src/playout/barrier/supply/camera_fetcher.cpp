@@ -174,7 +174,8 @@ void CameraFetcher::on_held(const ReaderLink& store, Range range, MachineTime no
   holder->reached = std::max(holder->reached, range.limit());
   if (received_.contains(range)) return;
   const Duration listening = now - holder->listening_since.value_or(now - kLongAgo);
-  track_.note_held(range, store.useful_from() + kMaxLiveAge - listening);
+  track_.runs().note_run(range.run);
+  track_.blame().note_held(range, store.useful_from() + kMaxLiveAge - listening);
   holder->offered.add(range);
   has_offers_ = true;
   last_notice_ = now;
@@ -211,7 +212,8 @@ void CameraFetcher::merge_presence() {
     if (!holder.presence) continue;
     newest_run_ = std::max(newest_run_, holder.presence->newest_run);
     // By the time that a recorder gets there, every disk that knew of this run may be gone.
-    if (const RunId run = track_.state().progress.run; run != 0 && newest_run_ > run) track_.note_run(newest_run_);
+    if (const RunId run = track_.state().progress.run; run != 0 && newest_run_ > run)
+      track_.runs().note_run(newest_run_);
     spread_ = std::max<uint64_t>(spread_, holder.presence->spread);
   }
   agent_ = AgentState::unknown;

@@ -147,7 +147,7 @@ void Feeds::review_placement(MachineTime now) {
   }
   for (Feed* feed : active_) {
     CameraFetcher& supply = feed->supply;
-    if (!supply.blind(now)) feed->track.note_second_in_touch();
+    if (!supply.blind(now)) feed->track.runs().note_second_in_touch();
     const bool starved = std::exchange(feed->deliveries_a_second_ago, supply.deliveries()) == supply.deliveries();
     // Its agent may be able to reach only stores far down the ranking.
     if (starved && supply.agent() <= AgentState::silent) widen(*feed, now);
@@ -167,8 +167,8 @@ bool Feeds::may_be_elsewhere(const Feed& feed, ClusterTime falling_due, MachineT
   if (silence <= kAdvanceInterval || feed.track.owes_nothing()) return false;
   const bool long_silent = silence > std::min(kLiveSilence, rules_.oldest_in_time / 2);
   const ClusterTime reached =
-      std::max(feed.track.time_before({UINT64_MAX, 0}), feed.track.state().windows.front().from);
-  const bool nearly_due = reached < falling_due + kTimeToLookElsewhere && feed.track.sends_in_time();
+      std::max(feed.track.hand().time_before({UINT64_MAX, 0}), feed.track.state().windows.front().from);
+  const bool nearly_due = reached < falling_due + kTimeToLookElsewhere && feed.track.blame().sends_in_time();
   return (has_begun ? long_silent || nearly_due : long_silent && nearly_due) && !feed.supply.seems_cut_off({}, now);
 }
 
@@ -184,7 +184,7 @@ void Feeds::maintain_links(MachineTime now) {
   for (Feed* feed : active_) {
     if (std::exchange(feed->spread, feed->supply.spread()) != feed->supply.spread()) place(*feed);
     feed->balance.review(feed->supply, host_, now);
-    const bool went_elsewhere = feed->track.has_hole_in_hand() && !feed->supply.first_on_offer();
+    const bool went_elsewhere = feed->track.hand().has_hole() && !feed->supply.first_on_offer();
     if (went_elsewhere && !feed->supply.seems_cut_off({}, now)) widen(*feed, now);
   }
   pursue_searches();
@@ -216,7 +216,7 @@ Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& 
     return failure("it sent a damaged frame");
   }
   Feed& feed = feeds_[delivery.slot];
-  feed.track.note_arrival(entry.header, delivery.age);
+  feed.track.blame().note_arrival(entry.header, delivery.age);
   const auto left_out = delivery.with_payload ? std::nullopt : std::optional(delivery.left_out);
   if (left_out == LeftOut::too_late && entry.header.instant > std::max(rules_.sealed, store.useful_from())) {
     feed.supply.on_withheld(store, entry.header.position());
@@ -247,11 +247,12 @@ Result<> Feeds::on_received(ReaderLink& store, const Notices& notices, Bytes& /*
   for (const auto& [slot, range] : notices.gone) {
     CameraRelease& track = feeds_[slot].track;
     feeds_[slot].supply.on_gone(store, range);
-    range.run == Gap::kLaterRuns ? track.note_forgotten_runs() : track.note_run(range.run, range.end == 0);
+    range.run == Gap::kLaterRuns ? track.runs().note_forgotten_runs()
+                                 : track.runs().note_run(range.run, range.end == 0);
   }
   for (const auto& [slot, range] : notices.held) feeds_[slot].supply.on_held(store, range, now);
-  for (const auto& [slot, range] : notices.dropped) feeds_[slot].track.note_dropped(range);
-  for (const auto& [slot, range] : notices.in_time) feeds_[slot].track.note_in_time(range);
+  for (const auto& [slot, range] : notices.dropped) feeds_[slot].track.blame().note_dropped(range);
+  for (const auto& [slot, range] : notices.in_time) feeds_[slot].track.blame().note_in_time(range);
   observer_.on_notices();
   return {};
 }
@@ -266,10 +267,10 @@ Result<> Feeds::on_received(ReaderLink& store, const Presence& presence, Bytes& 
   const bool just_began =
       (reached != 0 || feed.supply.heard_enough()) && presence.newest_run > feed.supply.newest_run();
   if ((just_began || presence.agent == AgentState::alive) && presence.newest_run > reached)
-    feed.track.note_run(presence.newest_run);
+    feed.track.runs().note_run(presence.newest_run);
   feed.supply.on_presence(store, presence);
-  feed.track.note_store_began(presence.listening);
-  if (presence.sole) feed.track.note_store_began(0ns);  // it speaks for no earlier frame
+  feed.track.blame().note_store_began(presence.listening);
+  if (presence.sole) feed.track.blame().note_store_began(0ns);  // it speaks for no earlier frame
   if (newcomers_for(feed) > newcomers && !at_every_member(feed)) {
     keep_holders_until_ = host_.now() + kOldHolderTime;
     place(feed);
