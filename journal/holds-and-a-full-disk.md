@@ -60,3 +60,8 @@ A node takes such a reminder as version 1, with no progress, so any word of the 
 If every agent restarts as well, nothing that runs has heard of the recording. `finish --show` still insists on it.
 
 A wiped node also called itself ready before it had the catalog, and could have overwritten held frames meanwhile. It now waits for the other members' answers.
+
+## A node that stands in
+
+Repair stopped at the horizon of the node that was to take the copies. If that node had none of a recording's cameras, its ring had not grown, and 11,671 of 18,029 held frames stayed on one disk.
+Repair now also sends what a hold lacks, and the receiver grows for it. A ring that cannot grow says so, since it would decline those copies for ever, and no node would become ready.

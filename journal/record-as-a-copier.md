@@ -74,3 +74,32 @@ With both mended, three more runs gave peaks of 262, 298 and 265 MB, clips of 1.
 ## A mistake on the way
 
 The copier first found the start of a camera that a reload had added by asking a second query and pinning each run's index. The reader then gained a start for each camera, and that code went.
+
+## Frames that no file can take
+
+They counted as kept once `gaps.csv` named them, so the nodes let them go, and `finish` called a recording of an unknown codec safe.
+
+| Option | Verdict |
+| --- | --- |
+| Leave them out of the hold | The nodes would keep them until their disks were full, and no recorder could ever end that. |
+| Keep their chunks | One file a second for each such camera, in a form that no tool reads. |
+| **Their bytes end to end, and a row for each** | For most codecs that is a stream which stock tools play. The rows are also the record of what is kept, so the checkpoint needs nothing new. Chosen. |
+
+An unknown codec fails `finish`. Pictures after a lost packet do not, since no release could ever decode them.
+
+## A moved file
+
+The rest of its GOP was in no file. Beginning the next file at the last keyframe would repeat pictures, and would need every camera's GOP in memory. Writing only whole GOPs would hold a still back for ever.
+The recorder now keeps a descriptor of each current file, and finishes the GOP through that. A file that has gone to another disk has no link left, and those pictures are kept aside.
+
+## A stalled encoder at the end
+
+An agent takes 10 s of silence for a still, and lets its watermark pass. An encoder that stalled for 33 s across a recording's end then handed over earlier frames, which the hold had called kept.
+No observer can tell the two apart at that moment. Exiting with 2 would fail every recording that ends on a slide. So the command says what it presumes, and the hold lists the rest of such a run apart.
+Nodes go on honouring that part of an ended hold, by the frames' own times, and `finish` asks them.
+
+## Joins, and machines that cannot matter
+
+A run with no keyframe and no `follows` was joined to whatever its reel had last. The listing now names the run before it on the same machine, and the guess remains only for rings of earlier releases, which have no manifests.
+
+Each manifest also says which cameras its agent may begin: its show file's, until it meets another, and otherwise its key's. A silent machine that cannot match a pattern is not waited for. If it had an unplanned camera after all, `finish` still names the recording.

@@ -28,5 +28,7 @@ Believing old stamps seemed enough. The B-frames were then right in one run and 
 
 A file still had one picture 6 s late, though every header was right. Its bundle spanned the still, and a stated decode lead is at most 5 s, so the writer pushed it after its neighbour's DTS. Such a bundle now takes its leads from its span.
 
-## What is left
-Pictures between a lost packet and the next keyframe cannot be decoded, and are still not saved. The log says so.
+## Pictures after a loss
+Those between a lost packet and the next keyframe cannot be decoded, and were dropped. They now go into a run of their own, which says that it follows a loss, and which no live output follows.
+They bypass the retimer, whose rate and delay would be misled by the missing ones. Each gets the time of its DTS with an error of 2 s, so it is `unsynced`, and its instant cannot crowd the keyframe's.
+Pictures before a camera's very first keyframe are still not saved: they have no rate and no time, and every start would leave some.

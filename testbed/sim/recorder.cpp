@@ -64,7 +64,7 @@ void Recorder::tick() {
   }
   if (last_word_) {
     if (!keeper_->is_stored()) return;
-    state_.is_whole = last_word_ == Copier::Outlook::whole;
+    state_.is_whole = last_word_ == Copier::Outlook::whole && copier_->hold().cameras_silent_at_the_end().empty();
     copier_.reset();
     keeper_.reset();
     return reader_.reset();

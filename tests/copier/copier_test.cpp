@@ -185,11 +185,15 @@ TEST_F(Copying, RunsGoInTheOrderOfTheirTimesAndJoinWhereOneFollowsAnother) {
 
 TEST_F(Copying, ARunWithNoKeyframeDoesNotJoinOneThatLacksItsEnd) {
   for (const char* log : {"cam-stated", "cam-guessed"}) add_run(log, 1, 15, {.has_ended = true}).set(12, 15, lost);
+  ledger.sources[0] = {.heard = true};  // as no manifest lists the runs of an earlier release
   add_run("cam-whole", 1, 15, {.has_ended = true});
   add_run("cam-stated", 2, 9, {.start = 2s, .follows = {1, 14}, .first_key = 5});
-  for (const char* log : {"cam-guessed", "cam-whole"}) add_run(log, 2, 9, {.start = 2s, .first_key = 5});
+  for (const char* log : {"cam-guessed", "cam-whole"}) add_run(log, 2, 9, {.source = 0, .start = 2s, .first_key = 5});
+  add_run("cam-after-loss", 1, 15, {.has_ended = true});
+  add_run("cam-after-loss", 2, 9, {.start = 2s, .first_key = 5});
   run_for(1s);
   for (const char* log : {"cam-stated", "cam-guessed"}) EXPECT_THAT(reels_of(log), ElementsAre("1:0-12 2:0-9"));
+  EXPECT_THAT(reels_of("cam-after-loss"), ElementsAre("1:0-15 2:0-9"));
   EXPECT_THAT(reels_of("cam-whole"), ElementsAre("1:0-15 +2:0-9"));
 }
 

@@ -19,7 +19,7 @@ import numpy
 
 import framealign
 from cluster import PATIENCE, Cluster, wait_until
-from studio import FFMPEG, FPS, Camera, Studio, number_reader, preloading, read_numbers
+from studio import FFMPEG, FPS, Camera, Studio, number_reader, preloading, read_numbers, unwritten_rows
 
 FRAMES_A_DAY = 24 * 3600 * FPS
 
@@ -163,7 +163,9 @@ class FilesTest(unittest.TestCase):
         luma = self.decode(file, "-vf", number_reader(), "-fps_mode", "passthrough", "-enc_time_base", "1:90000", "-f",
                            "rawvideo")
         numbers = read_numbers(luma)[:, 0].tolist()
-        self.assertEqual([str(len(numbers))], saved)
+        undecodable = unwritten_rows(file.parent, "lossy")
+        self.assertEqual({row["reason"] for row in undecodable}, {"undecodable"})
+        self.assertEqual([str(len(numbers) + len(undecodable))], saved)
         self.assertEqual(numbers, sorted(set(numbers)))
         self.assertRegex(self.timecode_of(file), r"^\d\d:\d\d:\d\d;\d\d$")
 

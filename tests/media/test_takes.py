@@ -1,5 +1,4 @@
 """A recording keeps its start, its end and what it has written, through crashes, reloads and trouble with its disk."""
-import csv
 import shutil
 import signal
 import socket
@@ -10,7 +9,7 @@ from datetime import datetime
 from pathlib import Path
 
 from cluster import PATIENCE, Cluster, processes_under, wait_until
-from studio import FFMPEG, FPS, Camera, Machine, Studio, numbers_in, preloading
+from studio import FFMPEG, FPS, Camera, Machine, Studio, numbers_in, preloading, unwritten_rows
 
 
 def sound_frames_in(file: Path) -> int:
@@ -115,13 +114,11 @@ class TakesTest(unittest.TestCase):
         last = self.stop(recorder)
         self.assert_has_each_once(self.take / "kept.mp4", numbers_in(self.take / "kept.mp4")[0], last)
         before, after = numbers_in(Path(away)), numbers_in(self.take / "moved.2.mp4")
-        rows = csv.DictReader((self.take / "gaps.csv").read_text().splitlines())
-        listed = sum(int(row["frames"]) for row in rows if row["camera"] == "moved" and row["in_file"] == "no")
         self.assertEqual(before + after, sorted(set(before + after)))
         self.assertGreater(after[-1] - Camera.b_frames, last)
         # The last picture may be from after the stop, there only as a reference for the B-frames before it.
         in_take = range(before[0], after[-1] - Camera.b_frames)
-        self.assertEqual(len(set(in_take) - set(before + after)), listed)
+        self.assertEqual(set(in_take) - set(before + after), set())
 
     def test_moving_the_folder_away_stops_no_camera(self) -> None:
         self.roll(Camera("cam"))
@@ -133,10 +130,68 @@ class TakesTest(unittest.TestCase):
         self.assertEqual(self.record("cam 2>/dev/null").wait(PATIENCE), 2, "a second recorder is refused")
         last = self.stop(recorder)
         before, after = numbers_in(away / "cam.mp4"), numbers_in(self.take / "cam.2.mp4")
-        rows = csv.DictReader((self.take / "gaps.csv").read_text().splitlines())
-        listed = sum(int(row["frames"]) for row in rows if row["in_file"] == "no")
         self.assertGreater(after[-1] - Camera.b_frames, last)
-        self.assertEqual(len(set(range(before[0], after[-1] - Camera.b_frames)) - set(before + after)), listed)
+        self.assertEqual(set(range(before[0], after[-1] - Camera.b_frames)) - set(before + after), set())
+
+    def test_the_rest_of_a_gop_is_kept_aside_if_its_file_goes_to_another_disk(self) -> None:
+        self.roll(Camera("cam", gop=120))
+        recorder = self.record("cam")
+        self.wait_until_it_grows(self.take / "cam.mp4", 2)
+        with (self.take / "cam.mp4").open("rb") as file:
+            (self.take / "cam.mp4").unlink()
+            wait_until(lambda: recorder.poll() is not None or (self.take / "cam.2.mp4").exists(), "it has noticed")
+            (self.cluster.folder / "away.mp4").write_bytes(file.read())
+        self.stop(recorder)
+        before, after = numbers_in(self.cluster.folder / "away.mp4"), numbers_in(self.take / "cam.2.mp4")
+        self.assertEqual(len(set(range(before[0], after[0])) - set(before)), len(unwritten_rows(self.take, "cam")))
+
+    def test_frames_that_no_file_can_take_are_kept_once_through_a_crash_and_finish_says_so(self) -> None:
+        recorder = self.record("made-0")
+        wait_until(lambda: self.cluster.status()["outputs"], "it has the cluster's time")
+        cameras = self.studio.shell("exec framealign generate --cameras 1 --prefix made --mbps 1 --duration-s 8")
+        self.wait_until_it_grows(self.take / "unwritten/made-0.csv")
+        recorder.kill()
+        recorder = self.record("made-0")
+        self.assertEqual(cameras.wait(PATIENCE), 0)
+        finish = self.cluster.run("finish", "--timeout", str(PATIENCE))
+        rows = unwritten_rows(self.take, "made-0")
+        self.assertEqual(finish.returncode, 1)
+        self.assertIn(f"has {len(rows)} frames of made-0 only in its folder `unwritten`", finish.stdout)
+        self.assertGreater(len(rows), 7 * FPS)
+        self.assertEqual(len({(row["run"], row["index"]) for row in rows}), len(rows))
+        self.assertEqual(sum(int(row["bytes"]) for row in rows), (self.take / "unwritten/made-0.bin").stat().st_size)
+        self.assertEqual(self.cluster.run("finish", "--accept-losses").returncode, 0)
+
+    def issue_key(self, name: str, role: str, cameras: str) -> Path:
+        file = self.cluster.folder / f"{name}.key"
+        issued = self.cluster.run("key", "issue", name, "--role", role, "--cameras", cameras, "--output", str(file))
+        self.assertEqual(issued.returncode, 0, issued.stderr)
+        return file
+
+    def test_finish_names_a_camera_that_the_key_of_an_ended_recording_did_not_cover(self) -> None:
+        self.roll(Camera("red"), Camera("blue"))
+        recorder = self.record(f"red blue --key {self.issue_key('desk', 'output', 'red*')}")
+        self.wait_until_it_grows(self.take / "red.mp4")
+        recorder.terminate()
+        self.assertEqual(recorder.wait(PATIENCE), 2)
+        for ingest in self.studio.ingests.values():
+            ingest.terminate()
+        finish = self.cluster.run("finish", "--timeout", str(PATIENCE))
+        self.assertEqual(finish.returncode, 1)
+        self.assertIn("lacks all of blue, which its key does not cover", finish.stdout)
+
+    def test_a_pattern_does_not_await_a_dead_machine_whose_key_or_show_file_rules_it_out(self) -> None:
+        (self.cluster.folder / "lobby.toml").write_text('[[camera]]\nname = "door"\nmachine = "lobby"\n')
+        others = [self.studio.shell(f"exec framealign agent --name {name} --socket {name}.sock {option}")
+                  for name, option in (("roof", f"--key {self.issue_key('roof', 'agent', 'sky-*')}"),
+                                       ("lobby", "--show lobby.toml"))]
+        self.roll(Camera("player-1"))
+        recorder = self.record("'player-*'")
+        wait_until(lambda: len(self.cluster.status()["machines"]) == 3, "the nodes know of every machine")
+        self.wait_until_it_grows(self.take / "player-1.mp4", 2)
+        for agent in others:
+            self.studio.signal(agent, signal.SIGKILL)
+        self.stop(recorder)
 
     def test_a_recorder_whose_folder_has_just_been_moved_still_reaches_its_stop(self) -> None:
         self.roll(Camera("cam"))

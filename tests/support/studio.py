@@ -1,4 +1,5 @@
 """Numbered cameras, stock encoders and `framealign ingest`, in front of a real cluster."""
+import csv
 import multiprocessing
 import os
 import shlex
@@ -69,6 +70,11 @@ def numbers_in(file: Path) -> list[int]:
     options = ["-an", "-vf", number_reader(), "-fps_mode", "passthrough", "-enc_time_base", "1:90000", "-f", "rawvideo"]
     luma = subprocess.check_output([*FFMPEG, "-v", "error", "-i", file, *options, "-"])
     return [int(number) for number in read_numbers(luma)[:, 0]]
+
+
+def unwritten_rows(recording: Path, camera: str) -> list[dict[str, str]]:
+    file = recording / "unwritten" / f"{camera}.csv"
+    return list(csv.DictReader(file.read_text().splitlines())) if file.exists() else []
 
 
 def preloading(module: str, **settings: object) -> dict[str, str]:

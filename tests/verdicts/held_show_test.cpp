@@ -170,8 +170,8 @@ TEST_F(HeldShow, ARecorderThatIsFarBehindOnATightLinkLosesNothingWhenANodeDies) 
   EXPECT_EQ(saved_but_not_recorded(), 0);
 }
 
-// A known issue: repair stops at the horizon of the node that stands in, whose ring had no reason to grow.
-TEST_F(HeldShow, DISABLED_ANodeThatStandsInGetsCopiesOfAllThatARecordingLacks) {
+// Its ring had no reason to grow, so they are from before its horizon.
+TEST_F(HeldShow, ANodeThatStandsInGetsCopiesOfAllThatARecordingLacks) {
   let_rings_grow_to(uint64_t{1} << 40);
   start_recorder();
   start_cameras(1);

@@ -155,7 +155,10 @@ bool EncoderSession::begin_run(CameraLog& log, const LastFrame& last, bool has_n
   RunPlan plan{.reserved = reserved_};
   const bool is_first = run_ == 0;
   const bool starts_at_key = ready_.empty() ? awaiting_key_ : ready_.front().key;
-  if (goes_on_ && is_first) {
+  if (goes_on_ && is_first && camera_.follows == OpenCamera::kAfterLoss) {
+    plan.follows = OpenCamera::kAfterLoss;
+    plan.may_be_on_air = false;
+  } else if (goes_on_ && is_first) {
     const bool is_known = !goes_on_from_ || *goes_on_from_ == last.position.run;
     plan.follows = camera_.follows.run == 0 && is_known ? last.position : camera_.follows;
     // Live outputs take it to go on from the last run in the camera's log.

@@ -32,9 +32,12 @@ class CaptureAgent final : public Agent {
         upkeep_(host, kAgentTick, [this] { maintain(); }) {}
 
   Result<> open(const AgentOptions& options) {
+    uplink_.announcer().note_key(options.key_cameras);
     return Intake::start(host_, {options.encoders, options.backlog}, *clock_, follower_.view(), uplink_)
         .map([this](std::unique_ptr<Intake> intake) { intake_ = std::move(intake); });
   }
+
+  void expect_cameras(std::vector<std::string> names) override { uplink_.announcer().expect_cameras(std::move(names)); }
 
   void finish(std::function<void()> done) override {
     if (intake_) {

@@ -22,6 +22,7 @@ struct AgentOptions {
   // Its own, and then any that other agents of its name left. Without one, waiting frames die with the agent.
   std::vector<std::shared_ptr<SpoolSource>> spools;
   uint64_t key = 0;  // stands for its key, if it has one
+  std::vector<std::string> key_cameras{"*"};
 };
 
 // One capture machine's part: names and times its cameras' frames, and gets them saved.
@@ -29,6 +30,9 @@ class Agent {
  public:
   static Result<std::unique_ptr<Agent>> start(Host& host, const AgentOptions& options);
   virtual ~Agent() = default;
+
+  // Those that its show file gives it. Until it meets another, recordings of other cameras need not wait for it.
+  virtual void expect_cameras(std::vector<std::string> names) = 0;
 
   // Stops taking frames, and calls `done` once everything taken is saved.
   virtual void finish(std::function<void()> done) = 0;

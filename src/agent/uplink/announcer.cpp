@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/core/track_name.h"
 #include "cluster/links/placement.h"
 
 namespace framealign {
@@ -14,6 +15,26 @@ constexpr Duration kBurst = 500ms;  // of that rate
 constexpr size_t kMostOutlived = 1024;
 
 }  // namespace
+
+void Announcer::note_key(std::vector<std::string> cameras) {
+  key_cameras_ = std::move(cameras);
+  note_what_may_begin();
+}
+
+void Announcer::expect_cameras(std::vector<std::string> names) {
+  expected_cameras_ = {std::make_move_iterator(names.begin()), std::make_move_iterator(names.end())};
+  note_what_may_begin();
+}
+
+void Announcer::note_what_may_begin() {
+  const auto is_expected = [this](const ManifestRun& run) { return expected_cameras_.contains(camera_of(run.camera)); };
+  std::vector<std::string> cameras = key_cameras_;
+  if (!expected_cameras_.empty() && std::ranges::all_of(manifest_.runs, is_expected)) {
+    cameras.clear();
+    for (const std::string& name : expected_cameras_) cameras.insert(cameras.end(), {name, name + ".audio"});
+  }
+  has_news_ |= std::exchange(manifest_.may_begin, cameras) != cameras;
+}
 
 void Announcer::maintain(const Outlook& outlook, MachineTime now) {
   // A source that the nodes know of, and that its spool does not, could never be closed by a successor.
@@ -79,6 +100,7 @@ void Announcer::revise(const Outlook& outlook, MachineTime now) {
   };
   if (std::exchange(book_edition_, book_.edition()) != book_.edition()) {
     lists_all_ = book_.list_in(manifest_);
+    note_what_may_begin();
     has_news_ = true;
   }
   if (outlook.lineage != nullptr) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "agent/uplink/run_book.h"
@@ -25,6 +26,8 @@ class Announcer {
             const MemberLinks<StoreLink>& stores)
       : book_(book), view_(view), stores_(stores), manifest_{.source = source, .machine = std::move(machine)} {}
 
+  void note_key(std::vector<std::string> cameras);
+  void expect_cameras(std::vector<std::string> names);
   void note_time(const ClockReading& reading, MachineTime now) { jumps_.note(reading, now); }
   void maintain(const Outlook& outlook, MachineTime now);  // each tick
   void say_goodbye(const Outlook& outlook, MachineTime now);
@@ -40,6 +43,7 @@ class Announcer {
 
   void revise(const Outlook& outlook, MachineTime now);
   std::vector<StoreLink*> listeners() const;
+  void note_what_may_begin();
   void remind(StoreLink& store) const;
   void tell(const std::vector<StoreLink*>& stores, ClusterTime through, MachineTime now);
 
@@ -49,6 +53,8 @@ class Announcer {
   Manifest manifest_;  // as last published, except for what `has_news_` stands for
   CatalogRecord record_;
   JumpLog jumps_;
+  std::vector<std::string> key_cameras_{"*"};
+  std::set<std::string, std::less<>> expected_cameras_;
   bool has_news_ = true;
   bool lists_all_ = true;
   uint64_t book_edition_ = 0;

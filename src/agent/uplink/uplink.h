@@ -27,6 +27,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   Result<std::unique_ptr<CameraLog>> open(const std::string& name, CameraLog::Observer& observer) override;
   void on_view();
   void note_view_is_fresh(bool is_fresh) { restamper_.note_view_is_fresh(is_fresh); }
+  Announcer& announcer() { return announcer_; }
   void say_goodbye();  // which closes its source
   bool idle() const {
     return cameras_.empty() && (spool_ == nullptr || (!spool_->may_have_more() && spool_->left_behind().empty()));

@@ -22,7 +22,10 @@ constexpr Duration kLastSpoolWait = 3s;
 int run_until_signalled(RealHost& host, Agent& agent, show::ShowRunner& show, std::optional<double> limit_s) {
   int signals_caught = 0;
   const auto signals = host.watch_signals({SIGTERM, SIGINT}, [&](int /*signal*/) { ++signals_caught; });
-  host.run_until([&] { return signals_caught > 0; });
+  host.run_until([&] {
+    if (auto cameras = show.take_new_names()) agent.expect_cameras(std::move(*cameras));
+    return signals_caught > 0;
+  });
 
   host.log(Severity::info, "saving what is left; a second signal stops it at once");
   show.finish(host, [&] { return signals_caught > 1; });
@@ -61,7 +64,10 @@ Result<int> run_agent(const AgentArguments& arguments) {
   const auto spools = find_spools(**host, agent_spool(setup->settings, options.name), options.name);
   if (!spools) return tl::unexpected(spools.error());
   options.spools = *spools;
-  if (const auto key = Key::load(setup->host.key_file)) options.key = hash_of(key->grant.id());
+  if (const auto key = Key::load(setup->host.key_file)) {
+    options.key = hash_of(key->grant.id());
+    options.key_cameras = key->grant.identity.cameras;
+  }
   const auto agent = Agent::start(**host, options);
   if (!agent) return tl::unexpected(agent.error());
   (*host)->log(Severity::info, fmt::format("agent {} takes encoders at {}", options.name, options.encoders.host));

@@ -68,7 +68,7 @@ void Publisher::take_over_gop(Source& source) {
     if (earlier.closed && earlier.setup.name == source.setup.name)
       source.gop_is_whole |= std::exchange(earlier.gop_is_whole, false);
   }
-  source.gop_is_whole &= source.setup.continues;
+  source.gop_is_whole &= source.setup.continues && source.setup.follows != OpenCamera::kAfterLoss;
 }
 
 Result<> Publisher::restart_timeline(Slot slot) {
@@ -183,8 +183,10 @@ void Publisher::connect() {
 
 void Publisher::announce(Source& source) {
   OpenCamera& setup = source.setup;
-  setup.continues = source.gop_is_whole;
-  setup.follows = setup.continues ? source.last_taken : Position{};
+  if (setup.follows != OpenCamera::kAfterLoss || source.gop_is_whole) {
+    setup.continues = source.gop_is_whole;
+    setup.follows = setup.continues ? source.last_taken : Position{};
+  }
   source.awaits_keyframe = !setup.continues;
   source.state = CameraState{.slot = source.setup.slot};
   if (!link_) return;

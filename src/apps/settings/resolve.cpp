@@ -52,13 +52,17 @@ Result<std::optional<Address>> status_address(const NodeSettings& node, const Ad
 }
 
 DiskSize ring_size(const Settings& settings, const NodeOptions& node) {
-  if (settings.node.ring_gb)
-    return {static_cast<uint64_t>(*settings.node.ring_gb * 1e9) >> kMegabyteBits << kMegabyteBits};
+  const auto bytes_of_gb = [](double gb) { return static_cast<uint64_t>(gb * 1e9) >> kMegabyteBits << kMegabyteBits; };
+  const std::optional<double> first_gb = settings.node.ring_gb;
+  const std::optional<double> most_gb = settings.node.most_ring_gb;
+  if (first_gb && !most_gb) return {bytes_of_gb(*first_gb)};
+  const uint64_t most = most_gb ? bytes_of_gb(*most_gb) : UINT64_MAX;
   // Seats on this machine most likely use its disk too.
   const auto neighbours = std::ranges::count_if(settings.seats, [&](const Seat& seat) {
     return seat.name != node.name && seat.address.host == node.advertise.host;
   });
-  return {kFirstRingBytes, UINT64_MAX, static_cast<uint64_t>(neighbours) + 1};
+  return {first_gb ? bytes_of_gb(*first_gb) : std::min(kFirstRingBytes, most), most,
+          static_cast<uint64_t>(neighbours) + 1};
 }
 
 BacklogLimit backlog_limit(const AgentSettings& agent) {

@@ -36,6 +36,7 @@ struct NodeSettings {
   std::optional<Address> advertise;
   std::filesystem::path data;
   std::optional<double> ring_gb;
+  std::optional<double> most_ring_gb;
   std::optional<size_t> memory_mb;
   bool serves_status = true;
   std::optional<Address> status;

@@ -86,6 +86,17 @@ void ShowRunner::run() {
   finished_ = true;
 }
 
+void ShowRunner::follow(const std::vector<Task>& tasks) {
+  supervisor_->follow(tasks);
+  const std::scoped_lock lock(names_mutex_);
+  std::ranges::transform(tasks, std::back_inserter(new_names_.emplace()), &Task::name);
+}
+
+std::optional<std::vector<std::string>> ShowRunner::take_new_names() {
+  const std::scoped_lock lock(names_mutex_);
+  return std::exchange(new_names_, std::nullopt);
+}
+
 void ShowRunner::tend() {
   supervisor_->tend();
   const MachineTime now = host_->now();
@@ -109,7 +120,7 @@ void ShowRunner::send_report() {
 
 void ShowRunner::load() {
   if (!follower_ && options_.may_be_absent && says_nothing(options_.file)) {
-    supervisor_->follow({});  // an earlier show may have left recordings to finish
+    follow({});  // an earlier show may have left recordings to finish
     std::error_code usually_absent;
     if (fs::remove(options_.last_good, usually_absent) || !supervisor_->report().empty()) begin_reporting();
     return;
@@ -197,7 +208,7 @@ void ShowRunner::adopt(const Plan& plan) {
              fmt::format("this machine is called {}, and has {} {}{} in {}", options_.machine, tasks.size(),
                          block_name(options_.runner), tasks.size() == 1 ? "" : "s", options_.file.string()));
   holds_.follow(tasks);
-  supervisor_->follow(tasks);
+  follow(tasks);
   has_plan_ = true;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 #include <thread>
 
 #include "apps/show/show_holds.h"
@@ -31,6 +32,9 @@ class ShowRunner {
   ShowRunner& operator=(const ShowRunner&) = delete;
   ~ShowRunner();  // kills what is left
 
+  // The names of its tasks, if it has read the file since the last call.
+  std::optional<std::vector<std::string>> take_new_names();
+
   // Asks every task to stop, and runs the caller's loop until they have, or `hurry` says so.
   void finish(RealHost& callers_host, const std::function<bool()>& hurry);
 
@@ -44,6 +48,7 @@ class ShowRunner {
   Result<Plan> ask_for_plan();
   void name_uncovered_cameras(const Plan& plan, Task& task) const;
   void adopt(const Plan& plan);
+  void follow(const std::vector<Task>& tasks);
   void tend();
   void send_report();
 
@@ -58,6 +63,8 @@ class ShowRunner {
   MachineTime next_report_{};
   bool must_load_ = true;
   bool has_plan_ = false;
+  std::mutex names_mutex_;
+  std::optional<std::vector<std::string>> new_names_;
   std::atomic<Phase> phase_ = Phase::running;
   std::atomic<bool> finished_ = false;
   std::thread thread_;

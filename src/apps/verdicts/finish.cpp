@@ -204,7 +204,8 @@ class Judge {
       if (!may_be_in(hold, run.listed)) continue;
       const std::string& camera = run.listed.camera;
       RangeSet owed = frames_of(run);
-      if (const HeldCamera* progress = hold.progress_of(camera)) owed.remove(progress->settled());
+      if (const HeldCamera* progress = hold.progress_of(camera))
+        owed = owed.without(progress->settled()).without(set_of(progress->presumed_later));
       if (is_given_up(run.source)) {
         shortfall.given_up.add(camera, owed.shared_with(run.to_come).size());
         owed.remove(run.to_come);
@@ -248,12 +249,15 @@ class Judge {
       has_unaccepted_losses_ |= !terms_.accepts_losses;
       lacked = {};
     }
-    const bool lacks_some = !lacked.empty() || (hold.is_open() && nodes_keep_more_for(hold));
+    const bool lacks_some = !lacked.empty() || (hold.is_honoured() && nodes_keep_more_for(hold));
     const bool is_named = terms_.without.contains(hold.name);
     const bool has_stopped = !hold.is_open() || !is_connected(hold);
     for (const auto& [loss, tally] : lost)
       verdict_.losses.push_back(
-          fmt::format("Recording {} lacks {} for good: {}.", hold.name, tally.text(), name_of(loss)));
+          loss == Loss::unwritten
+              ? fmt::format("Recording {} has {} only in its folder `unwritten`, since no file can take their format.",
+                            hold.name, tally.text())
+              : fmt::format("Recording {} lacks {} for good: {}.", hold.name, tally.text(), name_of(loss)));
     if (!given_up.empty())
       verdict_.losses.push_back(
           fmt::format("Recording {} lacks {}, whose machine was given up.", hold.name, given_up.text()));

@@ -12,6 +12,9 @@ namespace framealign {
 // Starts a timeline, and so a run. On a slot that is open it first ends the old one.
 struct OpenCamera {
   static constexpr auto kType = MessageType::open_camera;
+  // As `follows`: the frames before its first were lost. It cannot be decoded before a keyframe, and is only saved.
+  static constexpr Position kAfterLoss{0, 1};
+
   uint32_t slot = 0;
   std::string name;
   FrameRate rate;

@@ -25,6 +25,14 @@ RangeSet HeldCamera::settled() const {
   return settled;
 }
 
+std::vector<std::string> Hold::cameras_silent_at_the_end() const {
+  std::vector<std::string> names;
+  for (const HeldCamera& camera : progress) {
+    if (!camera.presumed_later.empty()) names.push_back(camera.name);
+  }
+  return names;
+}
+
 bool Hold::covers(const std::string& camera) const {
   const auto selects_it = [&](const std::string& each) { return selects(each, camera); };
   const auto allows_it = [&](const std::string& pattern) { return ::fnmatch(pattern.c_str(), camera.c_str(), 0) == 0; };

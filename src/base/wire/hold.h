@@ -46,10 +46,13 @@ struct HeldCamera {
   std::vector<Range> kept;          // safe on the recorder's disk, or no part of the recording
   std::vector<MissedRange> missed;  // wanted, and gone for good
   ClusterTime from{};               // its own start, if that is later than the hold's
-  FRAMEALIGN_FIELDS(name, kept, missed, wire::kMayEnd, from)
+  // The rest of each run that was silent across the hold's end. If that was no still but a stalled encoder, some of
+  // them will have earlier times, and only the nodes will see that.
+  std::vector<Range> presumed_later;
+  FRAMEALIGN_FIELDS(name, kept, missed, wire::kMayEnd, from, presumed_later)
   bool operator==(const HeldCamera&) const = default;
 
-  RangeSet settled() const;  // both
+  RangeSet settled() const;  // kept or missed
 };
 
 // It has one author at a time, and the highest version wins. An old copy only makes a node keep more.
@@ -78,6 +81,10 @@ struct Hold {
   bool is_open() const { return state == HoldState::expected || state == HoldState::recording; }
   // A node has it only from an agent. Any word of its recorder has a higher version.
   bool is_reminder() const { return version == 1 && state == HoldState::recording; }
+  std::vector<std::string> cameras_silent_at_the_end() const;
+  bool is_honoured() const {
+    return is_open() || (state == HoldState::complete && !cameras_silent_at_the_end().empty());
+  }
   bool covers(const std::string& camera) const;
   bool overlaps(ClusterTime earliest, ClusterTime latest) const { return earliest <= to && from <= latest; }
   const HeldCamera* progress_of(const std::string& camera) const;

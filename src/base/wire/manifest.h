@@ -101,9 +101,10 @@ struct Manifest {
   ClusterTime began{};               // no frame of a predecessor is later; zero while it has no cluster time
   ClusterTime unlisted_until{};      // saved runs that ended by then may have been left out, to bound its size
   std::vector<ManifestRun> runs;
-  std::vector<Jump> jumps;  // the last kMostJumps
+  std::vector<Jump> jumps;                  // the last kMostJumps
+  std::vector<std::string> may_begin{"*"};  // cameras, by its show file or else by its key
   FRAMEALIGN_FIELDS(source, version, machine, predecessors, generation, predecessors_listed, said_goodbye, outlived,
-                    began, unlisted_until, runs, jumps)
+                    began, unlisted_until, runs, jumps, may_begin)
   bool operator==(const Manifest&) const = default;
 
   bool well_formed() const;

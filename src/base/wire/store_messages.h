@@ -144,7 +144,8 @@ struct Holdings {
   RingState ring = RingState::checked;
   Duration read_ago{};  // since its disk was last seen to work
   bool caught_up = true;
-  FRAMEALIGN_FIELDS(horizon, cameras, saved_until, ring, read_ago, caught_up)
+  bool can_grow = false;  // so it takes copies from before its horizon, if a recording lacks them
+  FRAMEALIGN_FIELDS(horizon, cameras, saved_until, ring, read_ago, caught_up, can_grow)
 };
 
 // From a node that has started to each other member, on a link opened with Purpose::control.

@@ -37,6 +37,14 @@ CameraRun::CameraRun(Publisher& publisher, Publisher::Slot slot, const OpenCamer
 
 CameraRun::~CameraRun() { invariant(publisher_.close_camera(slot_).has_value()); }
 
+MachineTime CameraRun::guess_time_of(const Packet& frame) const {
+  const MachineTime latest = frame.arrival.time;
+  if (!timeline_lead_) return latest - delay_;
+  const Duration stamp = (frame.timing.pts - frame.timing.decode_lead).time_since_epoch();
+  return std::max(std::clamp(MachineTime(stamp + *timeline_lead_), latest - kOldestGuess, latest),
+                  last_.value_or(MachineTime{}) + 1us);
+}
+
 // A frame with no time still needs a PTS, for its order. Those fall a little behind, so the true times can take over
 // again.
 void CameraRun::place(Captured& captured, MachineTime arrival) {

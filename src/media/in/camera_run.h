@@ -27,6 +27,8 @@ class CameraRun {
   Result<> refuse(std::string_view cause) { return publisher_.doubt(slot_, cause); }  // for a run with no frames
 
   const OpenCamera& camera() const { return camera_; }
+  bool is_undecodable() const { return camera_.follows == OpenCamera::kAfterLoss; }
+  MachineTime guess_time_of(const Packet& frame) const;  // by its DTS, if the timeline goes on as it has
   CameraState state() const { return publisher_.state(slot_).value(); }
   std::string_view doubt() const { return doubt_; }  // of the last frame
   std::string_view assumption() const { return assumption_; }

@@ -122,7 +122,8 @@ Result<> PictureTrack::add_frame(Packet picture) {
   }
   last_ = {.timing = picture.timing, .arrival = picture.arrival, .stated_rate = picture.stated_rate};
   if (picture.key || jumped) last_key_ = picture.timing.pts;
-  if (broken_ && !picture.key && !continues) return {};
+  if (broken_ && !picture.key && !continues)
+    return flush().and_then([&] { return outlet_.send_undecodable(std::move(picture)); });
 
   if (retimer_ && jumped) retimer_->note_jump();
   if (std::exchange(broken_, false)) start_run(picture, continues);

@@ -41,7 +41,24 @@ Result<> TrackOutlet::send(TimedBundle bundle, const CameraRun* picture) {
   return run_->send(std::move(bundle), picture, silence_ended_);
 }
 
+Result<> TrackOutlet::send_undecodable(Packet frame) {
+  if (refused() || camera_.format == 0) return {};
+  // Its wide error leaves it unsynced, and gives it an instant that is early enough not to crowd the next keyframe.
+  const Captured captured{.time = run_ ? run_->guess_time_of(frame) : frame.arrival.time - last_delay_,
+                          .error = kLongestBuffering};
+  if (!run_ || !run_->is_undecodable()) {
+    camera_.follows = OpenCamera::kAfterLoss;
+    Result<> started = start_run(frame.format, camera_.rate, 0, true);
+    camera_.follows = {};
+    if (!started) return started;
+  }
+  last_used_ = publisher_.now();
+  frame.timing.pts -= frame.timing.decode_lead;
+  return run_->send({.frames = {std::move(frame)}, .ranks = {0}, .times = {captured}}, nullptr, {});
+}
+
 void TrackOutlet::end_run() {
+  if (run_) last_delay_ = run_->delay();
   run_.reset();
   refusal_.clear();
 }
@@ -57,7 +74,7 @@ Result<> TrackOutlet::refuse(const std::string& cause) {
 }
 
 void TrackOutlet::tend(MachineTime now) {
-  if (now - last_used_ > kLongSilence && (refused() || !is_picture_)) end_run();
+  if (now - last_used_ > kLongSilence && (refused() || !is_picture_ || (run_ && run_->is_undecodable()))) end_run();
   const auto [severity, text] = describe(now);
   if (text == std::exchange(reported_, text) || text.empty()) return;
   std::string detail;
@@ -70,7 +87,8 @@ void TrackOutlet::tend(MachineTime now) {
 
 std::pair<Severity, std::string> TrackOutlet::describe(MachineTime now) const {
   if (refused()) return {Severity::warning, "refused: " + refusal_};
-  if (!run_) return {Severity::info, is_picture_ ? "waiting for a keyframe from " + source_ : ""};
+  if (!run_ || run_->is_undecodable())
+    return {Severity::info, is_picture_ ? "waiting for a keyframe from " + source_ : ""};
   if (now - last_used_ > kSilentAfter + camera_.rate.period()) return {Severity::warning, "no frames come"};
   if (!run_->doubt().empty()) return {Severity::warning, fmt::format("not aligned: {}", run_->doubt())};
   const CameraState state = run_->state();

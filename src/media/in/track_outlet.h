@@ -16,6 +16,8 @@ class TrackOutlet {
 
   Result<> start_run(uint32_t format, FrameRate rate, int reorder_depth, bool continues = false);
   Result<> send(TimedBundle bundle, const CameraRun* picture = nullptr);
+  // After a loss. Such frames go into a run of their own, at about their times, unless the track has had none yet.
+  Result<> send_undecodable(Packet frame);
   void note_transport(bool may_hide_loss) { camera_.may_hide_loss = may_hide_loss; }  // for the next run
   void end_run();
   Result<> refuse(const std::string& cause);  // ends any run
@@ -37,6 +39,7 @@ class TrackOutlet {
   std::string refusal_;
   MachineTime last_used_{};
   MachineTime silence_ended_{};
+  Duration last_delay_{};
   std::string reported_;
 };
 

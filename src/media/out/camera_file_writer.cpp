@@ -67,7 +67,7 @@ void CameraFileWriter::add(const Frame& frame, size_t track, bool follows_on) {
   if (bounds.is_past_end(header) || (header.capture < bounds.start && (track != 0 || !is_decodable))) return;
   if (is_decodable) return (track == 0 ? pictures_ : sounds_).push_back({frame, track, stands_at});
   const uint32_t era_being_written = std::exchange(era_, header.era);
-  gaps_.add_left_out(frame.camera->name, header, timecode_at(header.capture), "undecodable");
+  leave_out(frame, header.capture, "undecodable");
   era_ = era_being_written;
 }
 
@@ -111,6 +111,11 @@ void CameraFileWriter::emit(Sample sample) {
   if (passages_.empty() || passages_.back().part != state_.part) passages_.push_back({state_.part});
   if (passages_.back().layout.tracks.size() != state_.layout.tracks.size()) passages_.back().layout = state_.layout;
   passages_.back().samples.push_back(std::move(sample));
+}
+
+void CameraFileWriter::leave_out(const Frame& frame, ClusterTime time, std::string_view reason) {
+  gaps_.add_left_out(frame.camera->name, frame.header, timecode_at(time), reason);
+  if (!bounds_) leftovers_.push_back({frame.camera->name, {frame.header, frame.payload}, timecode_at(time), reason});
 }
 
 void CameraFileWriter::note_doubt(const Frame& frame, ClusterTime time) {
@@ -187,7 +192,7 @@ Duration CameraFileWriter::step_to(ClusterTime time) const {
 bool CameraFileWriter::goes_on_at(ClusterTime time) const {
   const MovieLayout& layout = state_.layout;
   const Duration step = step_to(time);
-  return !part_is_over_ && steps_until(time) == 0ns && step > -kStepBack && step < kLongestHole &&
+  return !part_is_over_ && !part_is_ending_ && steps_until(time) == 0ns && step > -kStepBack && step < kLongestHole &&
          timecode_counts_on(layout.first_frame, frame_number_at(time_of_day_at(time), layout.rate()), layout.rate());
 }
 
@@ -196,7 +201,7 @@ void CameraFileWriter::start_part(MovieLayout::Track first, ClusterTime time, Cl
   const bool starts_a_clip = bounds_ && state_.part == 0;
   const bool starts_with_sound = !starts_a_clip && (first.number != 0 || earliest < time);
   ++state_.part;
-  part_is_over_ = false;
+  part_is_over_ = part_is_ending_ = false;
   anchor_ = time;
   part_is_new_ = true;
   state_.takes_new_sound = true;

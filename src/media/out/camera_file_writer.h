@@ -11,6 +11,7 @@
 #include "media/out/clip_bounds.h"
 #include "media/out/decodability.h"
 #include "media/out/gap_index.h"
+#include "media/out/leftovers.h"
 #include "media/out/movie.h"
 #include "playout/output/group.h"
 
@@ -56,6 +57,8 @@ class CameraFileWriter {
   // cannot take waits for the next. Nothing waits past the `last` cut: it is written, or gets a row.
   std::vector<Passage> cut(ClusterTime now, bool last);
   bool end_part() { return !std::exchange(part_is_over_, true); }  // its file can take no more; false if that is known
+  bool end_part_at_keyframe() { return !std::exchange(part_is_ending_, true); }     // false if it is doing so
+  std::vector<Leftover> take_leftovers() { return std::exchange(leftovers_, {}); }  // a clip has none
   void renumber_part(uint32_t part) { state_.part = part; }
 
   const State& state() const { return state_; }  // as of the last cut that gave anything
@@ -88,6 +91,7 @@ class CameraFileWriter {
   bool goes_on_at(ClusterTime time) const;
   void start_part(MovieLayout::Track first, ClusterTime time, ClusterTime earliest);
   void emit(Sample sample);
+  void leave_out(const Frame& frame, ClusterTime time, std::string_view reason);
   void note_doubt(const Frame& frame, ClusterTime time);
   void count_missing(int64_t pictures);
   void note_progress();
@@ -124,9 +128,11 @@ class CameraFileWriter {
   std::deque<Pending> pictures_;
   std::deque<Pending> sounds_;  // each track's in order
   std::vector<Passage> passages_;
+  std::vector<Leftover> leftovers_;
   ClusterTime anchor_;  // the file keeps the time of day of this moment, its last keyframe, through any step
   uint32_t era_ = 0;    // of the frame that is being written
   bool part_is_over_ = false;
+  bool part_is_ending_ = false;
   bool part_is_new_ = false;  // this cut has started it
   bool gop_is_damaged_ = false;
   bool has_pictures_ = false;

@@ -55,12 +55,12 @@ void CameraFileWriter::write_first_keyframe(const Pending& keyframe, const Track
   const ClusterTime slot = state_.slots.pick(header);
   const size_t leading = leading_frames();
   for (size_t each = 0; each <= leading; ++each) {
-    const EntryHeader& next = pictures_.front().frame.header;
+    const Frame& next = pictures_.front().frame;
     if (leading > 0 && old_part_takes_it) {
       write_picture();
       continue;
     }
-    if (each > 0) gaps_.add_left_out(state_.camera, next, timecode_at(next.capture), "undecodable");
+    if (each > 0) leave_out(next, next.header.capture, "undecodable");
     pictures_.pop_front();
   }
   ClusterTime earliest = slot;
@@ -119,7 +119,7 @@ void CameraFileWriter::write_picture(const Pending& picture, ClusterTime slot) {
     gop_is_damaged_ = true;
   }
   if (!state_.fits) {
-    gaps_.add_left_out(state_.camera, header, timecode_at(slot), gop_is_damaged_ ? "undecodable" : "unknown_format");
+    leave_out(frame, slot, gop_is_damaged_ ? "undecodable" : Leftover::kUnknownFormat);
     count_missing(1);
     ++left_out_;
     return;

@@ -53,12 +53,12 @@ void CameraFileWriter::write_sound_before(ClusterTime until, ClusterTime give_up
 bool CameraFileWriter::write_sound(const Pending& sound, bool may_wait) {
   const EntryHeader& header = sound.frame.header;
   era_ = header.era;
-  const auto leave_out = [&](std::string_view reason) {
-    gaps_.add_left_out(sound.frame.camera->name, header, timecode_at(header.capture), reason);
+  const auto give_up = [&](std::string_view reason) {
+    leave_out(sound.frame, header.capture, reason);
     return true;
   };
   const std::optional<TrackFormat> format = sound_format_of(sound.frame);
-  if (!format) return leave_out("unknown_format");
+  if (!format) return give_up(Leftover::kUnknownFormat);
   const auto track = static_cast<uint32_t>(sound.track);
   MovieLayout& layout = state_.layout;
   const bool is_alone = layout.format_of(0) == nullptr;
@@ -71,7 +71,7 @@ bool CameraFileWriter::write_sound(const Pending& sound, bool may_wait) {
     // Only a file's first write can have samples from before its start.
     const bool is_too_early = into_file < 0ns && !part_is_new_ && step_to(latest) > -kStepBack;
     if (is_for_next_part && !is_too_early && may_wait) return false;
-    if (is_for_next_part || is_too_early) return leave_out(name_of(GapReason::awaiting_keyframe));
+    if (is_for_next_part || is_too_early) return give_up(name_of(GapReason::awaiting_keyframe));
   }
   if (layout.format_of(track) == nullptr)
     layout.tracks.insert(std::ranges::upper_bound(layout.tracks, track, {}, &MovieLayout::Track::number),

@@ -11,6 +11,7 @@
 #include "media/out/folder_lock.h"
 #include "media/out/ledger_client.h"
 #include "media/out/recording.h"
+#include "platform/io/process_tuning.h"
 #include "playout/copier/copier.h"
 #include "time/clock/time_of_day.h"
 
@@ -197,6 +198,12 @@ class Recorder {
     const std::string what = what_it_lacks();
     if (!client_.stopping_at_once()) client_.wait([this] { return keeper_.is_stored(); }, kLastWordWithin);
     if (!state_.reached_end) return shortfall(what);
+    if (const std::vector<std::string> silent = copier_->hold().cameras_silent_at_the_end(); !silent.empty()) {
+      host_.log(Severity::warning,
+                fmt::format("{} sent nothing around the end. If that was a stalled encoder and not a still, the nodes "
+                            "keep its late frames, and `finish` will say to repeat this command",
+                            fmt::join(silent, ", ")));
+    }
     // A gateway would only start it again, and status tells of these.
     return options_.take_new_cameras ? Result<>() : check_for_missing_cameras();
   }
@@ -211,7 +218,8 @@ class Recorder {
         unwritten.push_back(camera.name);
     }
     if (unwritten.empty()) return {};
-    return failure("the files lack {}, whose frames no file can take; see gaps.csv", fmt::join(unwritten, ", "));
+    return failure("the files lack {}, whose frames no file can take; those are kept in {}", fmt::join(unwritten, ", "),
+                   (options_.to.folder / Leftovers::kFolderName).string());
   }
 
   std::string what_it_lacks() const {
@@ -298,6 +306,7 @@ Result<> record(const Selection& selection, const RecordOptions& options) {
   const Destination& to = options.to;
   if (auto named = selection.places(); !named) return tl::unexpected(named.error());
   if (std::error_code error; options.is_retired() && !std::filesystem::exists(to.folder, error) && !error) return {};
+  io::raise_open_file_limit();  // each camera has one
   FolderLock lock(to.folder);
   if (auto held = lock.hold(); !held) return held;
   return LedgerClient::open(selection, false).and_then([&](const std::unique_ptr<LedgerClient>& client) -> Result<> {

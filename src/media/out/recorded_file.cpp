@@ -211,14 +211,18 @@ Result<> append_to(const fs::path& file, uint64_t length, ByteView bytes) {
 }
 
 Result<> write_passages(const Destination& to, std::span<const CameraFileWriter::Passage> passages, size_t reel,
-                        const CameraFileWriter::State& state, const Reel& written, CameraState& camera) {
+                        const CameraFileWriter::State& state, const Reel& written, CameraState& camera,
+                        const fs::path& current_part_at) {
   if (camera.reels.size() <= reel) camera.reels.resize(reel + 1, {{.reel = {.camera = camera.name}}});
   const uint32_t last_part = camera.last_part();
   uint32_t part = camera.reels[reel].file.reel.part;
   FileState file = camera.reels[reel].file;
   file.reel = state;
   for (uint32_t passed_over = 0; const CameraFileWriter::Passage& passage : passages) {
-    const auto path = [&] { return to.file_of(camera.name, passage.part + passed_over); };
+    const bool is_elsewhere = !current_part_at.empty() && passage.part == camera.reels[reel].file.reel.part;
+    const auto path = [&] {
+      return is_elsewhere ? current_part_at : to.file_of(camera.name, passage.part + passed_over);
+    };
     if (std::exchange(part, passage.part) != passage.part) {
       file.fragments = {};
       file.bytes = 0;

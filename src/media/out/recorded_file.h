@@ -25,7 +25,8 @@ Result<> append_to(const std::filesystem::path& file, uint64_t length, ByteView 
 // Of one cut of a reel, after which `state` and `written` hold. A new part takes a number above all of the camera's,
 // and passes over that of any file that exists. `camera` then tells where the passages went.
 Result<> write_passages(const Destination& to, std::span<const CameraFileWriter::Passage> passages, size_t reel,
-                        const CameraFileWriter::State& state, const Reel& written, CameraState& camera);
+                        const CameraFileWriter::State& state, const Reel& written, CameraState& camera,
+                        const std::filesystem::path& current_part_at = {});
 
 // Brings a checkpoint's camera up to what was written after it, and takes away a write that was not finished. It gives
 // the reels that cannot go on in their parts.

@@ -11,11 +11,15 @@ using From = NodeCatalog::From;
 constexpr size_t kMostQueuedBytes = size_t{1} << 20;
 constexpr size_t kNewsBytes = size_t{256} << 10;
 
-// Leaves out the runs that fail `is_allowed`. A malformed manifest stays as it is.
+// Leaves out the cameras that fail `is_allowed`. A malformed manifest stays as it is.
 void restrict_manifest(CatalogRecord& record, const Catalog::CameraFilter& is_allowed) {
   std::optional<Manifest> manifest = body_of<Manifest>(record);
-  if (manifest && std::erase_if(manifest->runs, [&](const ManifestRun& run) { return !is_allowed(run.camera); }) > 0)
-    record = make_record(record.key, record.version, *manifest);
+  if (!manifest) return;
+  const size_t runs = std::erase_if(manifest->runs, [&](const ManifestRun& run) { return !is_allowed(run.camera); });
+  const size_t names = std::erase_if(manifest->may_begin, [&](const std::string& each) {
+    return each.find_first_of("*?[") == std::string::npos && !is_allowed(each);
+  });
+  if (runs + names > 0) record = make_record(record.key, record.version, *manifest);
 }
 
 }  // namespace

@@ -19,15 +19,15 @@ void HoldDesk::on_record(RecordKey key, NodeCatalog::From /*from*/) {
   Result<Hold> hold = hold_in(catalog_.catalog(), key.author);
   if (!hold || hold->version == 0) return;  // the last sound word stays in force
   has_changed_ = true;
-  if (hold->is_open()) {
-    ended_.erase(key.author);
+  ended_.erase(key.author);
+  if (!hold->is_open()) ended_[key.author] = {hold->state != HoldState::released, hold->from};
+  if (hold->is_honoured()) {
     const Hold& before = open_[key.author];
     must_date_runs_ |=
         std::tie(before.start, before.end, before.cameras) != std::tie(hold->start, hold->end, hold->cameras);
     open_[key.author] = std::move(*hold);
   } else {
     open_.erase(key.author);
-    ended_[key.author] = {hold->state != HoldState::released, hold->from};
   }
 }
 
@@ -52,6 +52,7 @@ void HoldDesk::flush() {
   while (ended_.size() > kMostEnded) {
     const auto oldest = std::ranges::min_element(ended_, {}, [](const auto& each) { return each.second; });
     for (const RecordKind kind : {RecordKind::hold, RecordKind::hold_closure}) catalog_.forget({kind, oldest->first});
+    has_changed_ |= open_.erase(oldest->first) > 0;
     ended_.erase(oldest);
   }
 }
@@ -72,10 +73,10 @@ Result<> HoldDesk::take(Hold hold, const Identity& author) {
   if (auto valid = hold.check(); !valid) return valid;
   if (hold.state == HoldState::given_up) return failure("only an operator may give a hold up");
   if (!may_take_over(hold.id, author)) return failure("the hold of that recording belongs to a key with other cameras");
+  const auto is_of_this_key = [&](const Hold& other) { return other.is_open() && other.key_name == hold.key_name; };
   const bool is_another = hold.is_open() && !open_.contains(hold.id);
   if (is_another &&
-      std::cmp_greater_equal(std::ranges::count(open_ | std::views::values, hold.key_name, &Hold::key_name),
-                             kMostOpenForAKey))
+      std::cmp_greater_equal(std::ranges::count_if(open_ | std::views::values, is_of_this_key), kMostOpenForAKey))
     return failure("this key has {} open holds; `finish --without` closes them", kMostOpenForAKey);
   return catalog_.take(record_of(hold)).map([](bool /*is_news*/) {});
 }

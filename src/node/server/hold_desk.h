@@ -44,7 +44,7 @@ class HoldDesk : private NodeCatalog::Watcher {
   const View& view_;
   Clock clock_;
   EraMap eras_;
-  std::map<HoldId, Hold> open_;
+  std::map<HoldId, Hold> open_;                           // and any others that are honoured
   std::map<HoldId, std::pair<bool, ClusterTime>> ended_;  // the lowest is forgotten first
   std::multiset<HoldId> authors_;
   bool has_changed_ = false;

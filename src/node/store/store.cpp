@@ -244,7 +244,8 @@ Holdings Store::holdings(const std::vector<std::string>& cameras) {
                     .saved_until = saved_until_,
                     .ring = is_checked() ? RingState::checked : RingState::unchecked,
                     .read_ago = std::max<Duration>(host_.now() - watch_.last_read(), 1ns),
-                    .caught_up = caught_up_};
+                    .caught_up = caught_up_,
+                    .can_grow = ring_.can_grow()};
   if (ring_is_lost()) holdings.ring = watch_.file_is_gone() ? RingState::gone : RingState::unreadable;
   for (const std::string& name : cameras) {
     const StoredCamera* camera = ring_is_lost() ? nullptr : find_camera(name);

@@ -111,6 +111,9 @@ class Store : private Ring::Observer {
   void on_committed(std::span<const Ring::Write> writes, const Result<>& result) override;
   void on_declined(std::span<const Ring::Write> writes) override;
   void on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) override;
+  bool may_be_lacked(const Ring::Write& copy) override {
+    return retention_.may_lack(*copy.camera, copy.entry.header.position());
+  }
   bool is_lacked(const Ring::Segment& segment) override { return retention_.lacks_any_of(segment); }
 
   void note_found(StoredCamera& camera, Range entries, ClusterTime newest);

@@ -81,6 +81,7 @@ void CameraCopy::survey(const Listing& listing) {
     time_holes(log, found.pieces);
     log.outside = std::move(found.outside);
     log.later = std::move(found.later);
+    log.presumed_later = std::move(found.presumed_later);
     pieces_.insert(pieces_.end(), found.pieces.begin(), found.pieces.end());
   }
 }
@@ -222,9 +223,10 @@ Sink::Cut CameraCopy::cut(ClusterTime heard_through) {
   return cut;
 }
 
-bool CameraCopy::note_written(const std::vector<Reel>& reels) {
+bool CameraCopy::note_written(const Sink::Cut& cut) {
+  for (const auto& [log, entries] : cut.unplayable) logs_[log].unplayable = entries;
   bool has_more = false;
-  for (const Reel& reel : reels) {
+  for (const Reel& reel : cut.written.value()) {
     for (const Span& span : reel.spans) {
       RangeSet& written = logs_.at(span.log).written;
       has_more = has_more || !written.contains(span.entries);
@@ -262,7 +264,9 @@ bool CameraCopy::expects_more() const {
                              [&](const Piece& each) { return ReelPlan::is_coming(each) || start_of(each, plan); });
 }
 
-bool CameraCopy::has_passed_the_end() const { return logs_.contains(camera_) && !logs_.at(camera_).later.empty(); }
+bool CameraCopy::has_passed_the_end() const {
+  return logs_.contains(camera_) && (!logs_.at(camera_).later.empty() || !logs_.at(camera_).presumed_later.empty());
+}
 
 bool CameraCopy::is_whole() const { return std::ranges::all_of(pieces_, &Piece::is_gone); }
 
@@ -274,9 +278,11 @@ std::vector<HeldCamera> CameraCopy::progress(bool wants_later) const {
     kept.add(log.outside);
     if (!wants_later) kept.add(log.later);
     HeldCamera& progress = all.emplace_back(HeldCamera{name, kept.ranges()});
+    if (!wants_later) progress.presumed_later = log.presumed_later.ranges();
     for (const Lack& lack : record_.lacks) {
       if (lack.log == name && is_gone(lack.standing)) progress.missed.push_back({lack.entries, loss_of(lack.standing)});
     }
+    for (const Range& entries : log.unplayable.ranges()) progress.missed.push_back({entries, Loss::unwritten});
   }
   return all;
 }

@@ -40,7 +40,7 @@ class CameraCopy {
 
   std::vector<Chunk> chunks_to_write(MachineTime came_by) const;
   Sink::Cut cut(ClusterTime heard_through);
-  bool note_written(const std::vector<Reel>& reels);  // true if that is news
+  bool note_written(const Sink::Cut& cut);  // true if that is news
 
   size_t bytes_in_memory() const;
   bool expects_more() const;            // of what is here, held, or coming
@@ -60,11 +60,13 @@ class CameraCopy {
     Period period;
     std::map<RunId, uint64_t> surely_later;  // each run's first entry that is known to be from after the period
     RangeSet written;
-    RangeSet handed;  // those and what waits in the sink
+    RangeSet unplayable;
+    RangeSet handed;  // what is written, and what waits in the sink
     ClusterTime in_sink_since = ClusterTime::max();
     RangeSet asked;
     RangeSet outside;
     RangeSet later;
+    RangeSet presumed_later;
     Stock stock;
     std::map<Position, std::pair<Sighting, MachineTime>> holes;  // and since when each has looked so
   };

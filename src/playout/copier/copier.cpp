@@ -237,7 +237,7 @@ Result<> Copier::checkpoint(bool last) {
       fail(camera, cut.written.error());
       continue;
     }
-    if (camera.second.copy->note_written(*cut.written)) camera.second.failure.clear();
+    if (camera.second.copy->note_written(cut)) camera.second.failure.clear();
     through = std::min(through, camera.second.copy->written_through());
   }
   if (auto written = write_chunks(last); !written) return written;

@@ -151,11 +151,11 @@ bool ReelPlan::follows_on(const Piece& piece, const EntryHeader& header, const R
   if (last == nullptr || header.index != 0) return last != nullptr && last->entries.limit() == header.position();
   if (const Position before = piece.follows; before.run != 0)
     return last->entries.run == before.run && last->entries.end > before.index;
-  // Encoders that state no `follows` go on with no keyframe only if all of their last run was saved.
-  return !header.key && std::ranges::none_of(pieces_, [&](const Piece& other) {
-    return other.log == piece.log && other.entries.start() == last->entries.limit() &&
-           (other.entries.end != Stretch::kToEndOfRun || !other.is_gone());
-  });
+  // An earlier release listed no runs. Its encoders went on with no keyframe only if all of their last run was saved.
+  return piece.source == 0 && !header.key && std::ranges::none_of(pieces_, [&](const Piece& other) {
+           return other.log == piece.log && other.entries.start() == last->entries.limit() &&
+                  (other.entries.end != Stretch::kToEndOfRun || !other.is_gone());
+         });
 }
 
 ClusterTime ReelPlan::awaits_nothing_before(size_t reel) const {

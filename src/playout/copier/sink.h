@@ -47,6 +47,7 @@ class Sink {
     std::vector<Lack> lacks;           // these replace the last ones
     // Set by the sink: what is now durable. It may hold entries back, except at the last cut.
     Result<std::vector<Reel>> written;
+    std::map<std::string, RangeSet> unplayable;  // of those, by log: the ones of a format that no file can take
   };
 
   virtual ~Sink() = default;

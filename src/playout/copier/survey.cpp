@@ -143,8 +143,13 @@ class Surveyor {
       if (!piece->is_here()) piece->time = std::max(piece->time, reached);
       if (piece->time > period_.until_in(run) && piece->standing == Standing::held)
         piece->entries.end = std::clamp(period_.doubted_in(run), piece->entries.first, piece->entries.end);
-      if (period_.is_over_at(piece->entries.start(), piece->time))
-        return survey_.later.add({run, piece->entries.first, kNoEnd});
+      if (period_.is_over_at(piece->entries.start(), piece->time)) {
+        const Span* before = span_that_ends_at(piece->entries.start());
+        const bool is_presumed =
+            piece->standing == Standing::pending && listed != nullptr && piece->entries.first >= listed->entries &&
+            std::max(reached, before != nullptr ? before->last_time : reached) <= period_.until_in(run);
+        return (is_presumed ? survey_.presumed_later : survey_.later).add({run, piece->entries.first, kNoEnd});
+      }
       at = piece->entries.limit();
       reached = piece->is_here() ? stock_.time_of({run, at.index - 1}) : piece->time;
       if (listed != nullptr) describe(*piece, *listed);

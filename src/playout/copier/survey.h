@@ -32,6 +32,7 @@ struct LogSurvey {
   std::vector<Piece> pieces;  // each run's together, in order
   RangeSet outside;           // listed, and no part of the recording
   RangeSet later;             // after the period
+  RangeSet presumed_later;    // only silence puts these there
 };
 
 // Sets a log's listing against what the copier has of it.

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/core/limits.h"
+#include "base/core/name_pattern.h"
 #include "cluster/links/placement.h"
 
 namespace framealign {
@@ -37,6 +38,19 @@ ClusterTime all_sources_known_at(const View& view, const std::map<std::string_vi
     if (time > latest && !may_hide_records(view.members, is_behind)) latest = time;
   }
   return latest;
+}
+
+// Of two patterns, it goes only by their plain starts and ends, so it errs toward yes.
+bool may_share_a_name(const std::string& name_or_pattern, const std::string& allowed) {
+  constexpr std::string_view kSpecial = "*?[]\\";
+  if (!is_pattern(name_or_pattern))
+    return name_or_pattern == allowed || ::fnmatch(allowed.c_str(), name_or_pattern.c_str(), 0) == 0;
+  if (allowed.find_first_of(kSpecial) == std::string::npos) return selects(name_or_pattern, allowed);
+  const auto plain_end = [&](const std::string& text) { return text.size() - 1 - text.find_last_of(kSpecial); };
+  const size_t start = std::min(name_or_pattern.find_first_of(kSpecial), allowed.find_first_of(kSpecial));
+  const size_t end = std::min(plain_end(name_or_pattern), plain_end(allowed));
+  return name_or_pattern.starts_with(allowed.substr(0, start)) &&
+         name_or_pattern.ends_with(allowed.substr(allowed.size() - end));
 }
 
 auto summary_of(Listing& listing) {
@@ -218,6 +232,12 @@ bool Lister::is_heard(SourceId source, MachineTime now) const {
   return std::min(catalog_.silence(source, now), catalog_.silence(latest, now)) < kWatermarkOverdue;
 }
 
+bool Lister::could_begin_a_camera(const Manifest& manifest) const {
+  return std::ranges::any_of(query_.value().cameras, [&](const std::string& wanted) {
+    return std::ranges::any_of(manifest.may_begin, std::bind_front(may_share_a_name, std::cref(wanted)));
+  });
+}
+
 void Lister::survey_sources(MachineTime now, Listing& summary) const {
   // A camera that an open source has had is taken to be on that machine, and any other may begin on any machine.
   std::set<std::string_view> placed;
@@ -243,6 +263,7 @@ void Lister::survey_sources(MachineTime now, Listing& summary) const {
     for (const RunProgress& progress : known.watermark.progress) {
       for (const Range& unsaved : progress.unsaved) source.backlog += unsaved.size();
     }
+    source.matters &= !cameras.empty() || source.heard || could_begin_a_camera(known.manifest);
     if (!source.heard) source.silent_since = known.heard_at;
     if (!source.matters) continue;
     summary.through = std::min(summary.through, source.through);
@@ -305,11 +326,33 @@ bool Lister::review_run(const RunKey& key, const Circumstances& now) {
     listing_.passed_over.insert(key);
   if (word) listing_.eras_of_runs[key] = evidence.ended_where_held(word->standing.listed.eras);
   if (!run) return listing_.runs.erase(key) > 0;
+  if (word && run->follows == Position{} && evidence.opens_without_keyframe())
+    run->follows = end_of_run_before(word->standing);
   if (evidence.needs_earlier_run()) take_in_earlier_run(key, *run);
   ListedRun& listed = listing_.runs[key];
   if (listed == *run) return false;
   listed = std::move(*run);
   return true;
+}
+
+// An encoder may say that it continues its last run, all of which was saved, without naming that to a new agent.
+Position Lister::end_of_run_before(const RunStanding& run) const {
+  const auto machine_of = [this](const RunStanding& each) {
+    return catalog_.sources().at(each.source).manifest.machine;
+  };
+  std::optional<RunStanding> last;
+  for (RunStanding& other : catalog_.runs_of(run.listed.camera)) {
+    const ClusterTime began = other.listed.earliest;
+    const bool has_only_an_end = other.entries == 1 && !other.listed.open() && !other.listed.cut_short;
+    if (machine_of(other) == machine_of(run) && !has_only_an_end && began < run.listed.earliest &&
+        (!last || began > last->listed.earliest))
+      last = std::move(other);
+  }
+  if (!last) return {};
+  const RunEvidence* evidence = evidence_of({run.listed.camera, last->listed.run});
+  const uint64_t entries = std::max(last->entries, evidence != nullptr ? evidence->reach() : 0);
+  const uint64_t ends = last->listed.open() || last->listed.cut_short ? 0 : 1;
+  return entries > ends ? Position{last->listed.run, entries - ends - 1} : Position{};
 }
 
 // Without a manifest, only the order of runs tells which one that is.

@@ -55,6 +55,8 @@ class Lister {
   void survey_sources(MachineTime now, Listing& summary) const;
   void follow_catalog();
   bool review_run(const RunKey& key, const Circumstances& now);
+  Position end_of_run_before(const RunStanding& run) const;
+  bool could_begin_a_camera(const Manifest& manifest) const;
   void take_in_earlier_run(const RunKey& key, const ListedRun& run);
   bool is_heard(SourceId source, MachineTime now) const;
 

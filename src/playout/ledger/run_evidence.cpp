@@ -35,6 +35,7 @@ void append(std::vector<Stretch>& stretches, const Stretch& next) {
 }  // namespace
 
 void RunEvidence::note_holding(LedgerLink& store, RunHolding holding) {
+  opens_without_keyframe_ |= holding.opens_without_keyframe;
   if (!holding.saved.empty()) {
     reach_ = std::max(reach_, holding.saved.back().end);
     last_time_ = std::max(last_time_, holding.saved.back().latest);
@@ -255,8 +256,7 @@ std::optional<ListedRun> RunEvidence::review(const RunKey& key, const std::optio
         std::tie(word->standing.source, manifest.on_air, manifest.follows);
   }
   needs_earlier_run_ =
-      now.query.from_keyframe && result.first() == 0 && !keyframe_before_ && !has_place &&
-      std::ranges::any_of(copies_, [](const Copy& copy) { return copy.holding.opens_without_keyframe; });
+      now.query.from_keyframe && result.first() == 0 && !keyframe_before_ && !has_place && opens_without_keyframe_;
   return result;
 }
 

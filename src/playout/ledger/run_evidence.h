@@ -44,6 +44,8 @@ class RunEvidence {
   void forget_refusals();
   void note_query_began() { reach_at_start_ = reach_; }
   bool note_leads_in() { return !std::exchange(leads_in_, true); }  // to a run that the query takes in
+  bool opens_without_keyframe() const { return opens_without_keyframe_; }
+  uint64_t reach() const { return reach_; }
   const std::vector<Copy>& copies() const { return copies_; }
   std::vector<RunEra> ended_where_held(std::vector<RunEra> eras) const;
 
@@ -87,6 +89,7 @@ class RunEvidence {
   bool reaches_query_ = false;
   uint64_t first_beyond_ = RunPlaces::kNone;
   bool leads_in_ = false;
+  bool opens_without_keyframe_ = false;
   // A store may answer just before it saves an entry, and its source say just after that it is saved. So an entry is
   // missing only if the stores still lack it when they are asked after that.
   RangeSet suspected_;

@@ -130,6 +130,16 @@ ClusterTime Repair::horizon_for(const StoredCamera& camera) const {
   return horizon;
 }
 
+// A ring that cannot grow would decline what is past its horizon for ever.
+RangeSet Repair::entries_to_copy(StoredCamera& camera, const std::vector<Peer>& peers) const {
+  RangeSet entries = entries_within(horizon_for(camera), camera, store_.chapters());
+  const auto is_full = [this](const Peer& peer) {
+    return peer.link->takes_copies(host_.now()) && !peer.link->can_grow();
+  };
+  if (std::ranges::none_of(peers, is_full)) entries.add(store_.retention().lacked_in(camera));
+  return entries;
+}
+
 void Repair::round() {
   links_.follow(view_);
   // Also to those that share no camera, so that someone can tell a node what it had before it lost its disk.
@@ -153,8 +163,7 @@ void Repair::round() {
     const std::vector<Peer> peers = peers_for(camera);
     for (const Peer& peer : peers) surveys[peer.member->name].push_back(camera.name);
     const RangeSet settled = settled_entries(camera);
-    RangeSet lacking = entries_within(horizon_for(camera), camera, store_.chapters())
-                           .without(confirmed_elsewhere(camera, peers, as_of));
+    RangeSet lacking = entries_to_copy(camera, peers).without(confirmed_elsewhere(camera, peers, as_of));
     if (lacking.empty()) continue;
     RangeSet overdue = lacking.shared_with(settled);
     census_.short_of_copies += overdue.size();

@@ -48,6 +48,7 @@ class Repair {
   void round();
   void learn_former_clusters(LastingFacts& facts) const;
   std::vector<Peer> peers_for(const StoredCamera& camera);
+  RangeSet entries_to_copy(StoredCamera& camera, const std::vector<Peer>& peers) const;
   ClusterTime horizon_for(const StoredCamera& camera) const;
   RangeSet settled_entries(const StoredCamera& camera);
   RangeSet held_elsewhere(std::span<const Holding> holdings) const;

@@ -24,6 +24,7 @@ class RepairLink : public WriterLink {
   // The node runs as this process now. One that lost power leaves its link open for a while.
   void forget_any_process_but(uint64_t instance);
   bool answering(MachineTime now) const;
+  bool can_grow() const { return can_grow_; }
   bool has_lost_its_ring() const { return has_lost_its_ring_; }
   bool takes_copies(MachineTime now) const;          // at once, or when its disk has a moment
   bool may_soon_take_copies(MachineTime now) const;  // or it has only just fallen silent
@@ -51,6 +52,7 @@ class RepairLink : public WriterLink {
   std::map<uint32_t, RangeSet> copying_;
   BoundSlots bound_;
   uint64_t instance_ = 0;  // of the process that `holdings_` came from
+  bool can_grow_ = false;
   bool has_lost_its_ring_ = false;
   bool has_disk_problem_ = false;
   MachineTime had_room_at_;

@@ -47,7 +47,7 @@ RangeSet Retention::lacked_in(Honoured& honoured, const StoredCamera& log) const
 void Retention::follow(std::vector<Hold> holds) {
   std::vector<Honoured> before = std::exchange(honoured_, {});
   for (Hold& hold : holds) {
-    if (!hold.is_open()) continue;
+    if (!hold.is_honoured()) continue;
     const auto known = std::ranges::find(before, hold.id, [](const Honoured& each) { return each.hold.id; });
     Honoured& honoured = honoured_.emplace_back(known != before.end() ? std::move(*known) : Honoured{});
     if (honoured.hold.cameras != hold.cameras || honoured.hold.key_cameras != hold.key_cameras)
@@ -122,6 +122,20 @@ bool Retention::lacks_any_of(const Ring::Segment& segment) {
     }
   }
   return false;
+}
+
+RangeSet Retention::lacked_in(const StoredCamera& log) {
+  RangeSet lacked;
+  for (Honoured& honoured : honoured_) lacked.add(lacked_in(honoured, log));
+  return lacked;
+}
+
+bool Retention::may_lack(const std::string& log, Position position) const {
+  const std::string camera(camera_of_log(log));
+  return std::ranges::any_of(honoured_, [&](const Honoured& each) {
+    const HeldCamera* progress = each.hold.progress_of(camera);
+    return each.hold.covers(camera) && (progress == nullptr || !progress->settled().contains(Range::of(position)));
+  });
 }
 
 Duration Retention::time_left_for(HoldId id) const {

@@ -23,6 +23,8 @@ class Retention {
   void also_keep(RunsByHold runs) { wanted_at_any_time_ = std::move(runs); }  // whatever their times are
   void maintain(MachineTime now);
   bool lacks_any_of(const Ring::Segment& segment);
+  RangeSet lacked_in(const StoredCamera& log);
+  bool may_lack(const std::string& log, Position position) const;  // which the store need not have
   std::vector<HoldStanding> standings() const;
   Duration time_left_for(HoldId id) const;
 

@@ -423,7 +423,7 @@ uint64_t Ring::room_to_grow() const {
 
 // Whether more segments are on their way.
 bool Ring::grows() {
-  if (room_to_grow() < kSegmentBytes) return false;
+  if (!can_grow()) return false;
   disk_.grow_by(kGrowthBytes);
   return true;
 }
@@ -443,7 +443,7 @@ std::optional<uint64_t> Ring::choose_segment(WriteQueue& lane) {
 // It has had its share of the ring.
 std::optional<uint64_t> Ring::choose_for_old_backlog() {
   // While the disk has room, the ring grows by what the backlog takes.
-  if (!unused_.empty() && room_to_grow() >= kSegmentBytes) return unused_.front();
+  if (!unused_.empty() && can_grow()) return unused_.front();
   if (grows()) return std::nullopt;
   const auto own =
       std::ranges::find_if(old_backlog_segments_, [this](uint64_t number) { return !segments_[number].shelved; });
@@ -460,7 +460,11 @@ std::optional<uint64_t> Ring::choose_for_old_backlog() {
 // Copies can wait for the ring to grow. They never push out newer frames: the history ends where they no longer fit.
 bool Ring::is_worth_a_segment(WriteQueue& copies) {
   const ClusterTime overwritten = segments_[order_.front()].newest;
-  const bool is_wanted = newest_ - overwritten < kDefaultHistory || observer_.is_lacked(segments_[order_.front()]);
+  const auto is_old_but_lacked = [&](const Write& copy) {
+    return copy.entry.header.bundle_time <= overwritten && observer_.may_be_lacked(copy);
+  };
+  const bool is_wanted = newest_ - overwritten < kDefaultHistory || observer_.is_lacked(segments_[order_.front()]) ||
+                         std::ranges::any_of(copies.queue, is_old_but_lacked);
   if (is_wanted && grows()) return false;
   const auto too_old = std::ranges::stable_partition(
       copies.queue, [&](const Write& write) { return write.entry.header.bundle_time > overwritten; });
@@ -529,7 +533,7 @@ void Ring::keep_what_is_lacked() {
   const size_t grown = (disk_.size() / kSegmentBytes) - segments_.size();  // and not yet taken into use
   const bool is_near = lacked_from_ && segments_before(*lacked_from_) + grown < segments_.size() / kWatchedShare;
   if (is_near) disk_.grow_by(kGrowthBytes);
-  pressed_ = is_near && room_to_grow() < kSegmentBytes;
+  pressed_ = is_near && !can_grow();
 }
 
 void Ring::assess_risk() {

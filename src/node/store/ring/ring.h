@@ -65,6 +65,7 @@ class Ring : private RingScan::Observer {
     virtual void on_committed(std::span<const Write> writes, const Result<>& result) = 0;
     virtual void on_declined(std::span<const Write> writes) = 0;  // copies older than all that the ring has room for
     virtual void on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) = 0;
+    virtual bool may_be_lacked(const Write& copy) = 0;
     virtual bool is_lacked(const Segment& segment) = 0;  // by some recording; never asked of one that is shelved
   };
 
@@ -81,6 +82,7 @@ class Ring : private RingScan::Observer {
 
   // The lowest rank of a segment that some recording lacks. The ring grows in good time to keep it.
   void note_lacked_from(std::optional<ClusterTime> rank);
+  bool can_grow() const { return room_to_grow() >= kSegmentBytes; }
   uint64_t room_before(ClusterTime rank) const;  // what can be written, growth included, until that rank is reused
   // It cannot grow, and what a recording lacks will soon be reused. Only frames that cannot wait are written then.
   bool is_pressed() const { return pressed_; }
