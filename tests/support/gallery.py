@@ -87,6 +87,7 @@ class Switcher:
         self.says: dict[str, str] = {}
         self.delays: dict[str, int] = {}
         self.lists: list[str] = []
+        self.lagged = 0  # ticks that OBS had no time to draw
 
     def start(self, command: Sequence[str | Path], **environment: object) -> None:
         environment = {"PATH": os.environ["PATH"], "HOME": self.home, "XDG_RUNTIME_DIR": self.home, "LANG": "C.UTF-8",
@@ -108,6 +109,8 @@ class Switcher:
                 self.says[words[0]] = " ".join(words[1:])
             elif kind == "delay":
                 self.delays[words[0]] = int(words[1])
+            elif kind == "lagged":
+                self.lagged = int(words[0])
             else:
                 self.lists = words
 

@@ -352,10 +352,10 @@ TEST_F(Gallery, SoundStaysWithItsPictureThroughDriftHolesAndASlowerDecoder) {
     exposure += 60.0 * kBlock.count() / kSampleRate * (1 + kSoundCardPpm * 1e-6);
     run(due(exposure) - now);
     if (block == 5000) camera.decoding = 4ms;
-    if (block % 1000 == 999) continue;
+    if (block == 999) continue;
     const SoundPacer::Plan plan = pacer.plan(lockstep.time_of_sound({.due = due(exposure)}));
     ASSERT_EQ(plan.skip, Samples(0));
-    ASSERT_EQ(plan.silence > Samples(0), block > 0 && block % 1000 == 0);
+    ASSERT_EQ(plan.silence > Samples(0), block == 1000);
     const double begins = played + static_cast<double>(plan.silence.count());
     const double ends = begins + kBlock.count() * (1 + plan.stretch);
     const SwitcherTime stamp = pacer.give(Samples(std::llround(ends) - std::llround(std::exchange(played, ends))));

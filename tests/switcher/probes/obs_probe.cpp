@@ -57,6 +57,7 @@ void on_tick(void* /*unused*/, float seconds) {
   since_visit += seconds;
   if (since_visit < 0.25F) return;
   since_visit = 0;
+  report("lagged " + std::to_string(obs_get_lagged_frames()));
   obs_enum_sources(visit, nullptr);
 }
 
