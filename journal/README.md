@@ -96,6 +96,8 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [Recordings](files-that-survive-a-kill.md) | Fragmented MP4 that a restarted recorder appends to |
 | [One moment in every era](one-moment-in-every-era.md) | Each clock lists the jumps that it saw, and a recording's start and end are put into each run's own time |
 | [`record`](record-as-a-copier.md) | A copier that waits for nothing, and a renderer. A file never passes a hole that may still be filled. |
+| [In step inside a switcher](in-step-inside-a-switcher.md) | One output for all of OBS's or a pipeline's sources, and one choice of group at each tick |
+| [A rough clock on air](a-rough-clock-on-air.md) | An output that asks places its own copy of such a frame, beside the groups |
 
 ## Operating
 

@@ -25,6 +25,7 @@ class Encoder : private Link::Handler {
   void begin_take();  // on a new connection
   void begin_run();   // a new timeline, on the same one
   void end_take();
+  void set_error(Duration error) { options_.error = error; }
   void hang() { timer_->cancel(); }
   void hand_over_one() {  // while it hangs
     hand_over();

@@ -49,6 +49,7 @@ class Machine : private Link::Handler {
   sim::Drive& spool;  // with no room, unless a test gives it some
   sim::Drive* stray_spool = nullptr;
   std::shared_ptr<SpoolSource> stray_source;
+  ClockOptions clock;  // for its agent's next start
   FrameRate declared_rate{50, 1};
   size_t frame_bytes = 20'000;
   std::unique_ptr<Agent> agent;

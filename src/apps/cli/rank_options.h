@@ -15,6 +15,10 @@ inline void add_priority_option(CLI::App& app, OutputOptions& output) {
       ->check(CLI::Range(INT8_MIN, INT8_MAX).description(""));
 }
 
+inline void add_rough_option(CLI::App& app, OutputOptions& output) {
+  app.add_flag("--rough", output.decode_rough, "Live: also play cameras whose time is known too roughly to align them");
+}
+
 // What a live output goes without when a link is too small.
 inline void add_rank_options(CLI::App& app, OutputOptions& output) {
   add_priority_option(app, output);

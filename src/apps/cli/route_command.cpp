@@ -23,7 +23,12 @@ Result<int> run_route(const RouteArguments& arguments) {
     fmt::print(stderr, "{}: {}\n", router->text(), call.answer().error());
     return kFailure;
   }
-  for (const auto& [destination, camera] : call.answer()->routes) fmt::print("{} shows {}\n", destination, camera);
+  auto [routes, rough_ms] = *call.answer();
+  rough_ms.resize(routes.size());
+  for (size_t each = 0; each < routes.size(); ++each) {
+    const std::string mark = rough_ms[each] == 0 ? "" : fmt::format(" (rough: it may be {} ms off)", rough_ms[each]);
+    fmt::print("{} shows {}{}\n", routes[each].destination, routes[each].camera, mark);
+  }
   return kSuccess;
 }
 

@@ -62,6 +62,7 @@ const Subcommand kMultiview(kMultiviewCommand.name, kMultiviewCommand.summary, [
       ->check(CLI::Range(to_ms(kMinDelay), to_ms(kMaxDelay)))
       ->capture_default_str();
   add_priority_option(app, options.output);
+  add_rough_option(app, options.output);
   app.add_flag("--password", arguments->password, "Only print the password that signs in with an output key");
   arguments->cluster.add_to(app, Role::output);
   app.footer("It runs with a node's key, so that it can check the operators' keys. Each sees its own key's cameras.");

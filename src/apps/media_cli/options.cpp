@@ -79,11 +79,13 @@ void StreamOptions::add_to(CLI::App& app) {
       ->check(CLI::Range(0.0, to_ms(kMaxDelay)).description(""))
       ->capture_default_str();
   add_rank_options(app, rank_);
+  add_rough_option(app, rank_);
 }
 
 void StreamOptions::rank_into(media::Selection& selection) const {
   selection.output.priority = rank_.priority;
   selection.output.importance = rank_.importance;
+  selection.output.decode_rough = rank_.decode_rough;
 }
 
 CLI::Option* add_past_options(CLI::App& app, media::PastTimes& times, const std::string& ago_name,

@@ -17,12 +17,13 @@ constexpr Duration kWithinReach = 1s;
 // A dying encoder's last frames can be `unsynced`, and a live one's are named as they fall due.
 Duration explains_for(GapReason reason) { return reason == GapReason::unsynced ? kPageLag : kGapExplains; }
 
-Record frame_record(const Frame& frame, const View& view) {
+Record frame_record(const Frame& frame, uint32_t rough_ms, const View& view) {
   const EntryHeader& header = frame.header;
   const WallTime time = time_of_day(view, header.tick, header.era).value_or(WallTime{});
   return {header.instant,
           {{"key", header.key},
            {"index", header.index},
+           {"rough", rough_ms},
            {"period", to_seconds(header.rate.period()) * 1e6},
            {"format", text_of(std::as_bytes(std::span(&header.format, 1)))},
            {"timecode", media::timecode_of(media::frame_number_at(time, header.rate), header.rate)}},
@@ -53,7 +54,7 @@ Reel::Reel(std::string camera, std::optional<ClusterTime> replay_from)
 void Reel::take(const Group& group, const View& view) {
   const auto is_ours = [this](const auto& part) { return part.camera->name == camera_; };
   for (const Gap& gap : group.gaps) {
-    if (is_ours(gap)) note(gap, group.instant);
+    if (is_ours(gap) && !gap.is_assumed) note(gap, group.instant);
   }
   if (start_ == ClusterTime{}) start_ = last_shown_ = group.instant;
 
@@ -69,7 +70,9 @@ void Reel::take(const Group& group, const View& view) {
   const bool leads_on = rest != frames.begin() && rest != frames.end() && rest->header.run == frames.front().header.run;
   if (!leads_on && group.instant > last_shown_ + period_ * 5 / 2) note_absence(group, view);
   for (const Frame& frame : std::ranges::subrange(rest, frames.end())) add(frame, view);
-  if (std::ranges::any_of(group.frames, is_ours)) last_shown_ = group.instant;
+  const auto is_beside_group = [&](const Gap& gap) { return gap.is_assumed && is_ours(gap); };
+  if (std::ranges::any_of(group.frames, is_ours) || std::ranges::any_of(group.gaps, is_beside_group))
+    last_shown_ = group.instant;
   through_ = group.instant;
   trim();
 }
@@ -105,7 +108,8 @@ void Reel::note_absence(const Group& group, const View& view) {
 }
 
 void Reel::add(const Frame& frame, const View& view) {
-  add({frame_record(frame, view), through_, frame.header.position(), frame.header.key});
+  rough_.note(frame.header);
+  add({frame_record(frame, rough_.ms(), view), through_, frame.header.position(), frame.header.key});
   latest_frame_ = std::max(latest_frame_, frame.header.instant);
   period_ = frame.header.rate.period();
   trouble_ = {};

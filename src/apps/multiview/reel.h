@@ -5,6 +5,7 @@
 #include <string>
 
 #include "apps/multiview/records.h"
+#include "media/common/rough_mark.h"
 #include "playout/output/group.h"
 
 namespace framealign::multiview {
@@ -71,6 +72,7 @@ class Reel {
   Duration period_ = 100ms;  // until a frame tells
   std::string_view trouble_;
   std::optional<LastGap> last_gap_;
+  media::RoughMark rough_;
 };
 
 Record trouble_record(ClusterTime from, std::string_view trouble);

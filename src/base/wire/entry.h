@@ -70,6 +70,7 @@ struct EntryHeader {
   uint8_t bundle_offset = 0;  // `index` minus the bundle's first
   uint8_t bundle_size = 1;
   Basis basis = Basis::none;
+  bool is_rough = false;  // a live output has placed its own copy of this unsynced frame; never sent or stored
 
   // Rings and spools have room for just 96 bytes, so the basis shares the kind's byte.
   static auto fields_with(auto& self, auto kind_field) {
@@ -82,7 +83,8 @@ struct EntryHeader {
   auto fields() const { return fields_with(*this, wire::in_one_byte(kind, basis)); }
 
   // It has an instant of its own, as an aligned frame does, and is handed over then. It may still join no group.
-  bool is_placed() const { return kind == EntryKind::aligned || basis == Basis::assumed; }
+  bool is_placed() const { return kind == EntryKind::aligned || basis == Basis::assumed || is_rough; }
+  uint32_t rough_ms() const { return is_rough ? bound_us / 1000 + 1 : 0; }  // its bound, as operators are told it
   Position position() const { return {run, index}; }
   uint64_t bundle_first() const { return index - bundle_offset; }
   uint64_t bundle_end() const { return bundle_first() + bundle_size; }

@@ -28,7 +28,8 @@ struct RouteRequest {
 struct RouteAnswer {
   static constexpr auto kType = MessageType::route_answer;
   std::vector<Route> routes;
-  FRAMEALIGN_FIELDS(routes)
+  std::vector<uint32_t> rough_ms;  // for each: the bound of its camera's time if that is rough, or else 0
+  FRAMEALIGN_FIELDS(routes, wire::kMayEnd, rough_ms)
 };
 
 // For the SRT readers of the key that opened this link.

@@ -83,7 +83,25 @@ const Group* Feed::next() {
     for (const Frame& frame : group->frames) unheard_.erase(frame.camera->name);
     for (const Gap& gap : group->gaps) unheard_.erase(gap.camera->name);
   }
+  if (group != nullptr) std::ranges::for_each(group->to_decode, std::bind_front(&Feed::note_roughness, this));
   return group;
+}
+
+void Feed::note_roughness(const Frame& frame) {
+  const std::string& name = frame.camera->name;
+  if ((!frame.header.is_rough && !rough_.contains(name)) || camera_of(name) != name) return;
+  RoughMark& mark = rough_[name];
+  if (mark.ms() == 0)
+    host().log(Severity::warning, fmt::format("{} is rough: it may be {} ms off", name, frame.header.rough_ms()));
+  mark.note(frame.header);
+  if (mark.ms() > 0) return;
+  host().log(Severity::info, name + " is no longer rough");
+  rough_.erase(name);
+}
+
+uint32_t Feed::rough_ms(const std::string& camera) const {
+  const auto found = rough_.find(camera);
+  return found == rough_.end() ? 0 : found->second.ms();
 }
 
 bool Feed::asks_at_once(const std::string& name, Selection::Place place) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "apps/client/subscriber.h"
+#include "media/common/rough_mark.h"
 
 namespace framealign::media {
 
@@ -47,6 +48,7 @@ class Feed {
   void drop_absent_sound();
   // This camera exists. If it is sound that was dropped as absent, it is asked for again, and owed from `since`.
   Result<> expect(const std::string& name, ClusterTime since);
+  uint32_t rough_ms(const std::string& camera) const;  // 0 unless it is rough
   bool stopping() const { return signals_caught_ > 0; }
   bool stopping_at_once() const { return signals_caught_ > 1; }
   Selection::Place place_of(const Camera& camera) const { return places_.at(camera.name); }
@@ -57,12 +59,14 @@ class Feed {
 
  private:
   bool asks_at_once(const std::string& name, Selection::Place place);
+  void note_roughness(const Frame& frame);
 
   std::map<std::string, Selection::Place> places_;
   std::unique_ptr<Subscriber> subscriber_;
   std::unique_ptr<WatchHandle> signals_;
   std::set<std::string, std::less<>> unheard_;
   std::set<std::string> absent_;
+  std::map<std::string, RoughMark> rough_;
   int signals_caught_ = 0;
 };
 

@@ -267,15 +267,21 @@ class Router {
     return {};
   }
 
+  RouteAnswer answer_with(std::vector<Route> routes) const {
+    RouteAnswer answer{std::move(routes)};
+    for (const Route& route : answer.routes) answer.rough_ms.push_back(feed_.rough_ms(route.camera));
+    return answer;
+  }
+
   void route(const Identity& caller, const Route& route, RouteDesk::Answer answer) {
     if (!knows_revocations()) return answer(failure("the router has not heard from the cluster"));
     if (route.destination.empty() && route.camera.empty()) {
-      RouteAnswer list;
+      std::vector<Route> list;
       for (const auto& [name, camera] : routes()) {
         if (caller.may(Action::view_status) || may_route(caller, name) || may_route(caller, camera))
-          list.routes.push_back({name, camera});
+          list.push_back({name, camera});
       }
-      return answer(list);
+      return answer(answer_with(std::move(list)));
     }
     if (auto valid = check_route(caller, route); !valid) return answer(tl::unexpected(valid.error()));
     Stream& stream = streams_.at(route.destination);
@@ -291,7 +297,7 @@ class Router {
     RouteDesk::Answer answer;
     if (stream.request && stream.splicer.settled()) answer = std::exchange(stream.request, std::nullopt)->answer;
     saved_.save(name, {route.camera, stream.first_camera}, [this, route, answer](const Result<>& saved) {
-      Result<RouteAnswer> result = RouteAnswer{{route}};
+      Result<RouteAnswer> result = answer_with({route});
       if (!saved) {
         result =
             failure("{} shows {}, but a restart would undo that: {}", route.destination, route.camera, saved.error());

@@ -34,6 +34,7 @@ struct OutputOptions {
   bool decode_order = false;
   bool instant_picture = false;  // implies decode_order
   bool keep_unaligned = false;   // a live output keeps only those of doubtful time that come when due
+  bool decode_rough = false;     // live: `to_decode` has those too, with their references, unless their time is a guess
   // Both holders always send every frame, so a failure takes no round trip to hide. It is off because nodes then send
   // 70% more for the same freeze, and Doubling does so by itself where a path needs it. Turn it on if links have
   // that room and the delay leaves no time for a fetch. See journal/hiding-a-dead-node.md.

@@ -49,7 +49,7 @@ Result<std::unique_ptr<Feed>> Feed::open(GstElement* source, const Connection& c
   if (!shared) pipelines[key] = shared = std::make_shared<Shared>(connection, std::move(clock));
   if (shared->receiver.connection() != connection) {
     return failure(
-        "give every framealignsrc of a pipeline the same delay-ms, settings, key and output-name, since "
+        "give every framealignsrc of a pipeline the same delay-ms, rough, settings, key and output-name, since "
         "they share one output");
   }
   return std::unique_ptr<Feed>(new Feed(std::move(shared), track, kind));

@@ -10,7 +10,7 @@ namespace {
 // A buffer leaves at its own running time. This is for it to get through the pipeline, on a machine that is busy.
 constexpr Duration kLatency = 50ms;
 
-enum class Property : uint8_t { camera = 1, delay_ms, settings, key, output_name, keep_last_picture, problem };
+enum class Property : uint8_t { camera = 1, delay_ms, rough, settings, key, output_name, keep_last_picture, problem };
 
 struct Choices {
   std::string camera;
@@ -26,6 +26,7 @@ class Source {
     const std::scoped_lock lock(mutex_);
     if (property == Property::camera) choices_.camera = text_in(value);
     if (property == Property::delay_ms) choices_.connection.delay = g_value_get_int(value) * 1ms;
+    if (property == Property::rough) choices_.connection.takes_rough = g_value_get_boolean(value);
     if (property == Property::settings) choices_.connection.settings = text_in(value);
     if (property == Property::key) choices_.connection.key_file = text_in(value);
     if (property == Property::output_name) choices_.connection.name = text_in(value);
@@ -36,6 +37,7 @@ class Source {
     const Choices now = choices();
     if (property == Property::camera) g_value_set_string(value, now.camera.c_str());
     if (property == Property::delay_ms) g_value_set_int(value, static_cast<int>(now.connection.delay / 1ms));
+    if (property == Property::rough) g_value_set_boolean(value, now.connection.takes_rough);
     if (property == Property::settings) g_value_set_string(value, now.connection.settings.c_str());
     if (property == Property::key) g_value_set_string(value, now.connection.key_file.c_str());
     if (property == Property::output_name) g_value_set_string(value, now.connection.name.c_str());
@@ -170,6 +172,8 @@ void describe_properties(GObjectClass* kind) {
   add(Property::camera, camera_property());
   add(Property::delay_ms, g_param_spec_int("delay-ms", "Delay", "From capture to decoding", kMinDelay / 1ms,
                                            kMaxDelay / 1ms, kDefaultDelay / 1ms, kSetting));
+  add(Property::rough,
+      g_param_spec_boolean("rough", "Rough", "Also play cameras whose time is known only roughly", FALSE, kSetting));
   add(Property::settings, settings_property());
   add(Property::key, g_param_spec_string("key", "Key file", "In place of the settings' output key", "", kSetting));
   add(Property::output_name, g_param_spec_string("output-name", "Output's name",

@@ -38,6 +38,7 @@ class PictureStream final : public Stream {
 
   void take(const Sight& sight) {
     problem_ = sight.presence == Presence::starting ? "" : sight.reason;
+    if (problem_.empty() && sight.rough_ms > 0) problem_ = fmt::format("rough: it may be {} ms off", sight.rough_ms);
     has_been_live_ = has_been_live_ || sight.presence == Presence::live;
     const bool keeps_last = keeps_last_picture_ && has_been_live_ && sight.presence != Presence::live;
     if (!sight.picture || sight.picture == shown_ || keeps_last) return;

@@ -25,11 +25,7 @@ void Lane::accept(Job job) {
   if (first_keyframe_ && header.instant >= *first_keyframe_) waiting_.push_back(std::move(job));
 }
 
-void Lane::restart() {
-  Picture shown = std::move(shown_);
-  *this = {};
-  shown_ = std::move(shown);
-}
+void Lane::restart() { *this = {}; }
 
 Job Lane::take_job() {
   invariant(!in_decoder_ && has_job());

@@ -33,8 +33,10 @@ Lockstep::Watched* Lockstep::find(const Camera* camera) {
 void Lockstep::accept(const Group& group, SwitcherTime due, SwitcherTime now) {
   picker_.add({group.instant, due, has_pictures(group)});
   for (const Frame& frame : group.to_decode) {
-    if (Watched* camera = find(frame.camera))
-      camera->lane.accept({{frame.header, frame.payload}, due + (frame.header.instant - group.instant), now});
+    Watched* camera = find(frame.camera);
+    if (camera == nullptr) continue;
+    camera->rough.note(frame.header);
+    camera->lane.accept({{frame.header, frame.payload}, due + (frame.header.instant - group.instant), now});
   }
   for (const Gap& gap : group.gaps) {
     if (Watched* camera = find(gap.camera); camera != nullptr && !gap.is_assumed)
@@ -54,6 +56,7 @@ void Lockstep::restart() {
   surroundings_ = {};
   for (auto& [name, camera] : cameras_) {
     camera.lane.restart();
+    camera.rough = {};
     camera.absence = {};
     if (camera.sight.presence == Presence::live) camera.missed_from.reset();
   }
@@ -79,7 +82,7 @@ void Lockstep::look_at(const std::string& name, Watched& camera, ClusterTime ins
   if (camera.lane.show(instant)) {
     camera.missed_from = time + *camera.lane.period() + kLongestFreeze;
     camera.absence = {};
-    sight = {Presence::live, camera.lane.picture()};
+    sight = {Presence::live, camera.lane.picture(), {}, camera.rough.ms()};
   } else if (camera.lane.is_sound()) {
     const std::string problem = camera.lane.decoding_problem(time);
     sight = {Presence::sound, nullptr, problem.empty() ? "it is a track of sound" : problem};

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "media/common/rough_mark.h"
 #include "playout/output/group.h"
 #include "switcher/lockstep/absence.h"
 #include "switcher/lockstep/allowance.h"
@@ -23,8 +24,9 @@ enum class Presence : uint8_t {
 // What a camera shows at one tick.
 struct Sight {
   Presence presence = Presence::starting;
-  Picture picture;     // the last one, however old
-  std::string reason;  // why there is no new one; empty while it is live
+  Picture picture;        // the last one, however old
+  std::string reason;     // why there is no new one; empty while it is live
+  uint32_t rough_ms = 0;  // the picture's bound, unless it is aligned
 };
 
 // What the output knows that its groups do not say.
@@ -55,6 +57,7 @@ class Lockstep {
   struct Watched {
     Lane lane;
     Absence absence;
+    media::RoughMark rough;
     Sight sight;
     std::optional<SwitcherTime> missed_from;  // unless a new picture is shown first
   };

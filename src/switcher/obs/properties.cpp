@@ -13,6 +13,7 @@ namespace {
 constexpr const char* kCamera = "camera";
 constexpr const char* kWhenAbsent = "when_absent";
 constexpr const char* kDelay = "delay_ms";
+constexpr const char* kRough = "rough";
 constexpr const char* kSettings = "settings";
 constexpr const char* kKey = "key";
 
@@ -31,6 +32,7 @@ obs_properties_t* shared_properties() {
   obs_property_int_set_suffix(delay, " ms");
   obs_property_set_long_description(delay,
                                     "From capture to decoding. Allow 100 ms more than the slowest camera needs.");
+  obs_properties_add_bool(shared, kRough, "Also show cameras whose time is known only roughly");
   obs_property_set_long_description(
       obs_properties_add_path(shared, kSettings, "Settings file", OBS_PATH_FILE, "Settings (*.toml)", nullptr),
       "If empty: $FRAMEALIGN_SETTINGS, or /etc/framealign/framealign.toml");
@@ -62,13 +64,15 @@ Connection connection_in(obs_data_t* settings) {
   return {.name = "obs-" + machine_name(),
           .settings = obs_data_get_string(settings, kSettings),
           .key_file = obs_data_get_string(settings, kKey),
-          .delay = delay_ms * 1ms};
+          .delay = delay_ms * 1ms,
+          .takes_rough = obs_data_get_bool(settings, kRough)};
 }
 
 void store(const Connection& connection, obs_data_t* settings) {
   obs_data_set_string(settings, kSettings, connection.settings.c_str());
   obs_data_set_string(settings, kKey, connection.key_file.c_str());
   obs_data_set_int(settings, kDelay, connection.delay / 1ms);
+  obs_data_set_bool(settings, kRough, connection.takes_rough);
 }
 
 obs_properties_t* make_properties(const std::vector<std::string>& cameras, const Status& status,

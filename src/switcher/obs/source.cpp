@@ -55,7 +55,8 @@ void Source::show(SwitcherTime tick) {
 
 void Source::log_change(const Sight& sight) {
   if (sight.presence == Presence::starting) return logged_.clear();
-  const std::string text = sight.presence == Presence::live ? "live" : "no picture: " + sight.reason;
+  const char* live = sight.rough_ms > 0 ? "live, but rough" : "live";
+  const std::string text = sight.presence == Presence::live ? live : "no picture: " + sight.reason;
   if (text != std::exchange(logged_, text)) {
     blog(sight.presence == Presence::absent ? LOG_WARNING : LOG_INFO, "[framealign] %s: %s", choice_.camera.c_str(),
          text.c_str());
@@ -69,6 +70,8 @@ Status Source::status() const {
   }
   const Sight sight = camera_->sight();
   if (sight.presence != Presence::live) return {"No picture: " + sight.reason, sight.presence == Presence::absent};
+  if (sight.rough_ms > 0)
+    return {fmt::format("{} is rough: it may be {} ms off.", choice_.camera, sight.rough_ms), true};
   return {fmt::format("{} is live, at {}x{}.", choice_.camera, sight.picture->width, sight.picture->height)};
 }
 

@@ -7,6 +7,7 @@
  * @property {number} index in its camera's decode order
  * @property {number} number in this feed
  * @property {boolean} key
+ * @property {number} rough its bound in milliseconds if it is not aligned, or else 0
  * @property {string} format
  * @property {string} timecode
  * @property {Uint8Array} data

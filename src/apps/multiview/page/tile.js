@@ -31,11 +31,12 @@ export class Tile {
     this.canvas = element('canvas', {width: 16, height: 9});
     this.label = element('p', {className: 'label'});
     this.name = element('bdi', {});
+    this.rough = element('span', {className: 'rough', title: 'Its time is known too roughly to align it'});
     this.timecode = element('span', {className: 'timecode'});
     this.rate = element('button', {className: 'rate', tabIndex: -1, title: 'Full rate or keyframes (F)'});
     this.nameButton = element('button', {className: 'name', tabIndex: -1, title: 'Choose a camera (C)'}, this.name);
     this.element = element('figure', {className: 'tile'}, this.canvas, this.label, element('figcaption', {},
-      element('span', {className: 'place'}, `${place + 1}`), this.nameButton, this.timecode, this.rate));
+      element('span', {className: 'place'}, `${place + 1}`), this.nameButton, this.rough, this.timecode, this.rate));
     /** @type {Decoder | null} */
     this.decoder = null;
     /** @type {import('./feed.js').Frame | null} */
@@ -84,6 +85,7 @@ export class Tile {
     this.lastShown = frame ?? this.lastShown;
     this.blurred = false;
     write(this.timecode, frame?.timecode ?? '');
+    write(this.rough, frame?.rough ? `±${frame.rough} ms` : '');
   }
 
   /** @param {import('./feed.js').Frame} frame */

@@ -263,7 +263,7 @@ void CameraRelease::carry_out(LogWalk& walk, const InHand& item, Verdict verdict
     if (verdict.reason == GapReason::late) latest_missed_ = header.instant;
     return;
   }
-  if (verdict.fate == Fate::release && header.basis == Basis::assumed) {
+  if (verdict.fate == Fate::release && header.kind == EntryKind::unsynced) {
     account_.give_beside_group(group, header);
     if (rules_.keep_doubtful) group.unaligned.push_back({&camera_, header, item.entry.payload});
   } else if (verdict.fate == Fate::release) {

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "cluster/links/placement.h"
+#include "playout/barrier/live/rough_frames.h"
 
 namespace framealign {
 namespace {
@@ -25,6 +26,7 @@ Feeds::Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rule
       view_(view),
       rules_(rules),
       both_holders_(options.both_holders),
+      decode_rough_(options.decode_rough),
       observer_(observer),
       sets_(view,
             [this, listener = static_cast<ReaderLink::Observer*>(this)](const Address& address) {
@@ -225,6 +227,7 @@ Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& 
     return {};
   }
   if (!feed.supply.on_delivered(store, entry.header.position())) return {};
+  if (decode_rough_) place_if_rough(entry.header, view_);
   feed.balance.note_delivered(entry.payload.size());
   const bool could_be_live = std::chrono::microseconds(entry.header.age_us) < kMaxLiveAge;
   feed.rate.note_frame(left_out && could_be_live ? delivery.payload_bytes : entry.payload.size(), entry.header.rate);

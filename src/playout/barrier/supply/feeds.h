@@ -91,6 +91,7 @@ class Feeds : private ReaderLink::Observer {
   const View& view_;
   const ReleaseRules& rules_;
   bool both_holders_;
+  bool decode_rough_;
   Observer& observer_;
   std::optional<MachineTime> keep_holders_until_;
   size_t newcomers_ = 0;  // until then, a camera that is added looks this much further down its ranking
