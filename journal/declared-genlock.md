@@ -130,6 +130,11 @@ So we suspect a Sharing entry at short notice, which lets those ticks join anoth
 A camera's credence was its odds of following the house, over the best odds in its family. Against a house at 25 fps, a camera at 120 fps can match only one phase in 1.7 ms, and one at 30 fps one in 6.7 ms.
 So a free-running 30 that matched by chance had better odds than a genlocked pair could reach, discredited it, and took its beat (`one-chance-match-outvotes-a-pair.toml`). A pair that meets the house now keeps its credence.
 
+## A camera that bore itself out
+
+The conductor knew a camera by its place in its agent's report. When the camera before it closed, it took that place and had two tracks in step, so a false declaration was believed and took the beat (`--edges`, seed 7000114).
+We began a second rule to tell such tracks apart by their times, and dropped it. Reports now carry a hash of each camera's name.
+
 ## What no stamp can decide
 
 Three cameras keep step, and so does a pair 3 ms earlier. The stamps are the same whichever party is on the house signal. The guess follows the three, and splits the pair if that is the genlocked one. Declarations serve either (`Twins` in tests/beat).

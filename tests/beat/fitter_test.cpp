@@ -282,6 +282,15 @@ TEST_P(Fitting, AFreeRunningShowKeepsASteadyBeat) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Fitting, testing::Range<uint64_t>(1, 9));
 
+// With two tracks, a camera would bear out its own declaration.
+TEST(Fitter, ACameraKeepsItsTrackWhenAnotherLeavesItsAgentsReport) {
+  const CameraPhase leaves{{60, 1}, kStart, kBound, Genlock::genlocked, 7};
+  const CameraPhase stays{{60, 1}, kStart + 5ms, kBound, Genlock::genlocked, 8};
+  const PhaseBatch both = samples_of(1, {1, {leaves, stays}});
+  EXPECT_NE(both.samples[0].camera, both.samples[1].camera);
+  EXPECT_EQ(samples_of(1, {1, {stays}}).samples[0].camera, both.samples[1].camera);
+}
+
 TEST(Fitter, IgnoresImplausibleSamplesAndBoundsItsFamilies) {
   Fitter fitter;
   View view;

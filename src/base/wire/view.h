@@ -151,7 +151,8 @@ struct CameraPhase {
   ClusterTime exposure{};  // a recent capture time
   Duration bound{};
   Genlock genlock = Genlock::undeclared;
-  FRAMEALIGN_FIELDS(rate, exposure, bound, genlock)
+  uint64_t camera = 0;  // a hash of its name
+  FRAMEALIGN_FIELDS(rate, exposure, bound, genlock, camera)
 };
 
 // From an agent to any one node, a few times a second, for the conductor to fit the beats to.

@@ -11,9 +11,8 @@ PhaseBatch samples_of(uint64_t agent_instance, const PhaseReport& report) {
   std::vector<PhaseSample> samples;
   samples.reserve(report.cameras.size());
   for (const CameraPhase& phase : report.cameras) {
-    // When an agent's list changes, a place passes to another camera. The track sees the jump and starts again.
-    const uint64_t place[] = {samples.size(), phase.rate.frames, phase.rate.seconds};
-    const uint64_t hash = hash_of(std::as_bytes(std::span(place)), agent_instance);
+    const uint64_t identity[] = {phase.camera, phase.rate.frames, phase.rate.seconds};
+    const uint64_t hash = hash_of(std::as_bytes(std::span(identity)), agent_instance);
     samples.push_back({phase.genlock == Genlock::genlocked ? hash / kDeclaredFavour : hash, agent_instance | 1, phase});
   }
   return {std::move(samples), report.untimed > 0};

@@ -334,7 +334,7 @@ class ProbingClock final : public ClusterClock {
     const auto stamps = wire::decode<CrystalStamps>(reply.subspan(start));
     if (!stamps || !timing::is_plausible(*stamps, trip)) return {};
     crystals_.add(*stamps, trip, (estimator_ ? estimator_->idle_round_trip() : idle_round_trip_).value());
-    return *stamps;
+    return stamps;
   }
 
   // A seat with no memory may begin our era again, on a line that owes nothing to ours.
