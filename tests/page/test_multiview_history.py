@@ -58,7 +58,8 @@ class HistoryTest(unittest.TestCase):
         self.desk.press(" ")
         plays_past(after)
         looks = self.desk.take_looks()
-        dark_ms = sum(later.ms - look.ms for look, later in zip(looks, looks[1:]) if look.tiles["a"].state == "no_signal")
+        dark_ms = sum(later.ms - look.ms for look, later in zip(looks, looks[1:])
+                      if look.tiles["a"].state == "no_signal")
         self.assertLess(dark_ms, 3000)
 
     def seconds_on_the_clock(self) -> int:

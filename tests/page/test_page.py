@@ -133,7 +133,8 @@ class PageTest(BrowserTest):
             for selector in ("#chosen", f"{tile} bdi", tile))
         self.assertTrue(0 <= panel["top"] < panel["bottom"] <= 800, panel)
         self.assertTrue(name["left"] < frame["left"] < name["right"] <= frame["right"], (name, frame))
-        self.assertEqual(self.browser.execute_script("""return [...document.querySelectorAll('#outputs tr > :last-child')]
+        self.assertEqual(self.browser.execute_script("""
+            return [...document.querySelectorAll('#outputs tr > :last-child')]
             .filter((cell) => cell.scrollWidth > cell.clientWidth || cell.getBoundingClientRect().right > 390)"""), [])
 
         self.browser.execute_script("scrollTo(0, 2000)")

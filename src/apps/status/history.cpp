@@ -165,13 +165,18 @@ void History::record(std::span<const Problem> alike, const Overview& overview, c
     for (const Problem& part : parts) episode->problem_keys.insert(part.key);
     const Problem problem = fold(std::move(parts));
     add_to(*episode, problem, now);
-    // An output that has never had a picture of that camera has no freeze to tell of.
-    for (const std::string& name : problem.off_air) {
-      const auto camera = cameras.find(name);
-      if (camera == cameras.end()) continue;
-      for (const size_t place : camera->second->watchers) {
-        if (!overview.outputs[place].report.complete) episode->hit_of(overview.outputs[place].label);
-      }
+    hit_watchers(*episode, problem, overview, cameras);
+  }
+}
+
+// An output that has never had a picture of a camera has no freeze to tell of.
+void History::hit_watchers(Episode& episode, const Problem& problem, const Overview& overview,
+                           const CamerasByName& cameras) {
+  for (const std::string& name : problem.off_air) {
+    const auto camera = cameras.find(name);
+    if (camera == cameras.end()) continue;
+    for (const size_t place : camera->second->watchers) {
+      if (!overview.outputs[place].report.complete) episode.hit_of(overview.outputs[place].label);
     }
   }
 }

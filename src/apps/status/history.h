@@ -37,6 +37,8 @@ class History {
   std::vector<std::vector<Problem>> worth_recording(const Overview& overview, const CamerasByName& cameras) const;
   bool is_part_of_a_silence(const Problem& problem, WallTime now) const;
   void record(std::span<const Problem> alike, const Overview& overview, const CamerasByName& cameras);
+  static void hit_watchers(Episode& episode, const Problem& problem, const Overview& overview,
+                           const CamerasByName& cameras);
   void record_nodes_without_majority(const Overview& overview);
   void note_expected_cameras(const Overview& overview);
   std::shared_ptr<Episode> episode_of_its_own(const Freeze& freeze);

@@ -32,6 +32,7 @@ void Monitor::dismiss(const std::vector<std::string>& names) {
 
 Overview Monitor::look_for(Duration span) {
   const MachineTime end = host_.now() + span;
+  look();  // a silent node can make it take all of that time, and rates need two
   Overview overview = look();
   while (host_.now() < end) overview = look();
   return overview;

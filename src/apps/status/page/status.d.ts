@@ -8,7 +8,7 @@ type NodeLink = {
 };
 type Problem = {severity: string, text: string, concerns: {subject: string, name: string}[], dismiss: string | null};
 type Incident = {
-  began_ms: number, length_ms: number, ongoing: boolean, severity: string, text: string, names: string[],
+  began_ms: number, length_ms: number, ongoing: boolean, severity: string, cause: string, text: string, names: string[],
   outputs_hit: number, hits: Hit[],
 };
 type ClusterNode = {
