@@ -20,3 +20,6 @@ With no margin at all, jitter would move the camera at every other frame. The ag
 
 ## Cost
 While its jitter straddles the boundary, a free-running camera may slip back and forth at keyframes, where it slipped once.
+
+## A second cause
+On a busy machine, one clip in 445 still differed, and that run was not kept. Reading showed one way for that: an `unsynced` frame has no tick, so a file that began with one counted from its capture, while the recording counted from its last tick. Such a file now takes a tick from the view's beat.

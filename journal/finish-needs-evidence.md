@@ -50,3 +50,5 @@ A watermark trails the present by 3 to 4 s, so `finish` takes about that much lo
 An agent counts its frames to the nodes once a second. If it dies within that second, and both disks that had its last frames then go back to before them, nothing that remains knows of those frames.
 A show in which the agent died a moment sooner, and the same nodes merely restarted, leaves the same disks and the same manifests. `finish` says safe in both, and `gaps.csv` has a `source_ended` row of unknown length in both.
 The plain rule called that unsafe, though it excuses two lost disks. It now allows it, only for that last second.
+
+Giving up a machine also excused every `lost` frame of its runs, though two lost disks had taken some that it had long since saved. Only those that its last watermark did not call saved now go with it.

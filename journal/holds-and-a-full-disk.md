@@ -65,3 +65,8 @@ A wiped node also called itself ready before it had the catalog, and could have 
 
 Repair stopped at the horizon of the node that was to take the copies. If that node had none of a recording's cameras, its ring had not grown, and 11,671 of 18,029 held frames stayed on one disk.
 Repair now also sends what a hold lacks, and the receiver grows for it. A ring that cannot grow says so, since it would decline those copies for ever, and no node would become ready.
+
+## Refusing
+
+`when_full = "refuse"` has a full ring decline new frames, which wait in their spools. It is not the default, for the reasons above.
+Building it showed that `finish --without` closed a hold only once the show was over. Full disks would then have kept every backlog unsaved, and so kept `finish` from ever closing it. A hold that is filling a disk is now closed at once.

@@ -29,7 +29,7 @@ Only the last was built.
 
 ## What the first version missed
 
-It kept the rule on the five known seeds, and failed on 2 of 400 new ones with `--blackouts`. In both, the recording began in an era that only the recorder ever followed. The recorder's own jumps now count too, and it restates its start in the present era if no source knows the old one.
+It kept the rule on the five known seeds, and failed on 2 of 400 new ones with `--blackouts`. In both, the recording began in an era that only the recorder ever followed. The recorder's own jumps now count too, and it restates its start in the present era if no source knows the old one. One of the next 500 needed the same for its end.
 
 ## What it costs
 

@@ -108,6 +108,7 @@ void Recorder::set_the_end() {
 void Recorder::checkpoint(bool last) {
   next_checkpoint_ = host_.now() + kCheckpointInterval;
   state_.start = copier_->terms().front().start;
+  if (state_.until) std::tie(state_.until, state_.era_of_end) = std::tie(copier_->end().time, copier_->end().era);
   if (const Result<> written = copier_->checkpoint(last); !written) options_.fail(written.error());
   if (last && copier_->outlook() != Copier::Outlook::copying) last_word_ = copier_->outlook();
 }

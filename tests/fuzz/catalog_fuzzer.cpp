@@ -2,12 +2,15 @@
 #include "base/wire/hold.h"
 #include "fuzz/input.h"
 #include "node/catalog/catalog_file.h"
+#include "node/catalog/hold_reminders.h"
+#include "time/clock/era_map.h"
 
 // A catalog's file and messages: raw bytes, and nearly valid records with true checksums.
 namespace framealign::fuzz {
 namespace {
 
 constexpr MachineTime kNow(1h);
+constexpr ClusterTime kThen(2h);
 
 Manifest some_manifest(Input& input) {
   const RunId run = 1 + input.below(2);
@@ -18,8 +21,12 @@ Manifest some_manifest(Input& input) {
           .generation = input.below(3),
           .predecessors_listed = input.below(2) == 0,
           .outlived = {input.below(5)},
-          .runs = {{.camera = "a", .run = run, .dropped = {{run, 2, 4}}},
-                   {.camera = "b", .run = 1, .on_air = input.below(2) == 0, .end = 9}}};
+          .runs = {{.camera = "a",
+                    .run = run,
+                    .eras = {{1, {kThen, WallTime(1h)}, kThen + 1s, 1s}, {2}},
+                    .dropped = {{run, 2, 4}}},
+                   {.camera = "b", .run = 1, .on_air = input.below(2) == 0, .end = 9}},
+          .jumps = {{1, 2, 10s}, {2, 3, -10s}}};
 }
 
 Hold some_hold(Input& input) {
@@ -28,15 +35,26 @@ Hold some_hold(Input& input) {
           .version = 1 + input.below(4),
           .name = "iso",
           .cameras = {"a*"},
-          .progress = {progress}};
+          .from = kThen,
+          .progress = {progress},
+          .start = {3, kThen, WallTime(1h)},
+          .end = {1, kThen}};
 }
 
 void question(const Catalog& catalog) {
+  const View view{.era = 3, .day = {{kThen, WallTime(2h)}}};
+  EraMap eras;
+  eras.follow(catalog, view);
+  HoldTerms terms;
   for (const Hold& hold : holds_in(catalog)) {
+    terms.note(catalog, hold.id);
+    for (const RunStanding& run : catalog.runs_of("a"))
+      std::ignore = eras.has_misdated_frames_for(hold, run.listed.eras);
     invariant(hold.check().has_value());
     const HeldCamera* progress = hold.covers("a") ? hold.progress_of("a") : nullptr;
     if (progress != nullptr) std::ignore = progress->settled();
   }
+  for (const Hold& hold : terms.reminders_for({}).holds) invariant(!hold.is_open() || record_of_reminder(hold, {}));
   for (const RunStanding& run : catalog.runs([](const std::string& /*camera*/) { return true; })) {
     invariant(!run.logs.empty() && check_log_name(run.logs.front()).has_value());
     invariant(catalog.sources().contains(run.source) && run.may_grow >= run.listed.open());

@@ -84,7 +84,8 @@ class Show:
         venue = self.venue
         recorder = self.record()
         wait_until(lambda: venue.status()["outputs"], "the recording has begun")
-        filler = self.studio.shell(f"exec framealign generate --socket {self.stage.socket} --cameras 9 --mbps 3")
+        filler = self.studio.shell(f"exec framealign generate --socket {self.stage.socket} --cameras 10 --mbps 3 "
+                                   ">filler.log 2>&1")
         self.studio.roll(self.cameras)
         self.studio.wait_until_aligned([camera.name for camera in self.cameras])
         live = LiveStream(venue)
@@ -127,7 +128,7 @@ class Show:
 
     def check_that_rings_have_grown(self) -> None:
         sizes = [round(file.stat().st_size / 1e6) for file in self.venue.folder.glob("data/*/ring")]
-        self.expect(min(sizes) > 270, f"every ring has filled, and has grown from 270 MB: {sizes}")
+        self.expect(min(sizes) > 300, f"every ring has filled, and has grown from 300 MB: {sizes}")
 
     def check_clip(self, when: str, *cameras: str) -> None:
         folder = self.venue.folder / when

@@ -25,7 +25,7 @@ class Venue(Cluster):
                 self.network.add_host(host)
             self.run("init", str(self.folder), "--nodes", ",".join(map(self.network.node_address, NODES)))
             with self.settings.open("a") as file:
-                file.write('[node]\ndata = "data"\nring_gb = 0.27\nmost_ring_gb = 2\ndisk_mb_per_s = 1000\n')
+                file.write('[node]\ndata = "data"\nring_gb = 0.3\nmost_ring_gb = 2\ndisk_mb_per_s = 1000\n')
             for name in NODES:
                 self.start_node(name)
             self.cleanup = self.cleanup.pop_all()

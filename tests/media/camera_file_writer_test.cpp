@@ -8,6 +8,7 @@
 #include "media/out/camera_reels.h"
 #include "media/out/fragments.h"
 #include "media/out/timecode.h"
+#include "time/beat/instants.h"
 
 namespace framealign::media {
 namespace {
@@ -153,6 +154,18 @@ TEST(CameraFileWriter, AStretchOfUnsyncedFramesIsOneRow) {
   shoot.play(1s, 9s);
   shoot.cut(9s, true);
   EXPECT_EQ(shoot.gaps.rows(), "\"cam\",12:00:01:00,200,yes,unsynced,1,25,224\n");
+}
+
+TEST(CameraFileWriter, AFileThatBeginsWithUnsyncedPicturesPutsThemOnTheBeatAsARunningOneDoes) {
+  Shoot shoot;
+  constexpr uint64_t kPeriod = uint64_t{20'000'000} << 32;
+  shoot.view.beats = {{kPeriod, {}, {{{}, kStart + 12ms, kPeriod}}}};
+  const Duration tick = next_tick(shoot.view, shoot.rate, kStart) - kStart;
+  ASSERT_EQ(tick, 12ms);
+  shoot.kind = EntryKind::unsynced;
+  shoot.add_picture(tick + 12ms);
+  shoot.cut(1s, true);
+  EXPECT_EQ(shoot.files.at(0).layout.first_frame, frame_number_at(kNoon + tick, shoot.rate));
 }
 
 TEST(CameraFileWriter, SoundThatChangesWithinAGopWaitsForTheNextFile) {

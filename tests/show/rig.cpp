@@ -183,6 +183,7 @@ void Rig::start_node(size_t index, const std::string& name) {
   NodeOptions options{name.empty() ? seat.computer->name() : name, seat.computer->address(), seat.computer->address(),
                       members()};
   options.ring_owner = seat.ring_owner;
+  options.when_full = seat.when_full;
   options.rack = seat.rack;
   seat.node = Node::start(process, process.open(*seat.drive), options, [](const Result<>& /*why*/) {}).value();
 }

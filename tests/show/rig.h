@@ -109,7 +109,8 @@ class Rig {
     sim::Computer* computer = nullptr;
     sim::Drive* drive = nullptr;
     std::unique_ptr<Node> node;
-    RingOwner ring_owner;  // these two: for its next start
+    RingOwner ring_owner;  // these: for its next start
+    WhenFull when_full = WhenFull::overwrite;
     std::string rack;
   };
   std::vector<Seat> seats;

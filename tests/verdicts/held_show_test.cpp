@@ -47,6 +47,19 @@ class HeldShow : public testing::Test, protected Rig {
   void let_rings_grow_to(uint64_t bytes) {
     for (const Seat& seat : seats) seat.drive->size_limit = bytes;
   }
+  void fill_disks_that_refuse() {
+    for (size_t node = 0; node < seats.size(); ++node) {
+      seats[node].when_full = WhenFull::refuse;
+      restart_node(node);
+    }
+    start_recorder();
+    start_cameras(12);
+    machine_->spool.size_limit = uint64_t{4} << 30;
+    world.run_for(5s);
+    kill_recorder();
+    world.run_for(50s);
+    EXPECT_FALSE(seats[0].node->report().store.saving);
+  }
   void start_cameras(int count) {
     machine_ = &on_air(add_machine("cam0"));
     for (int camera = 1; camera < count; ++camera) machine_->add_camera(fmt::format("cam{}", camera));
@@ -76,7 +89,7 @@ class HeldShow : public testing::Test, protected Rig {
     FinishInquiry inquiry(desk_.start_process(), nodes(), std::move(terms));
     world.run_until([&] { return inquiry.verdict().safety >= Safety::incomplete; }, patience);
     FinishVerdict verdict = inquiry.verdict();
-    if (verdict.safety == Safety::safe) inquiry.publish_closures();
+    if (verdict.safety != Safety::incomplete) inquiry.publish_closures();
     EXPECT_TRUE(world.run_until([&] { return inquiry.closures_are_kept(); }, 3s));
     return verdict;
   }
@@ -343,6 +356,24 @@ TEST_F(HeldShow, AnAgentCarriesOnlyTheOpenHoldsThroughTheLossOfEveryDisk) {
   for (size_t node = 0; node < seats.size(); ++node) restart_node(node, true);
   wait_until_ready();
   EXPECT_THAT(standings(), ElementsAre(testing::Field(&HoldStanding::id, 9)));
+}
+
+TEST_F(HeldShow, FullDisksThatRefuseLoseNothingWhileTheSpoolsHaveRoom) {
+  fill_disks_that_refuse();
+  stop_cameras();
+  EXPECT_LT(machine_->saved.size(), machine_->taken.size() - 500);
+  start_recorder();
+  const FinishVerdict verdict = finish({}, 3min);
+  EXPECT_EQ(verdict.safety, Safety::safe) << testing::PrintToString(verdict.awaited);
+  EXPECT_EQ(world.count_of("ring_overwrote_lacked_frames"), 0);
+  EXPECT_GE(folder_.files().at("cam0").size(), machine_->taken.size());
+}
+
+TEST_F(HeldShow, ARecordingThatFillsTheDisksCanBeGivenUpDuringTheShow) {
+  fill_disks_that_refuse();
+  EXPECT_EQ(finish({.without = {"iso"}}, 3s).safety, Safety::not_yet);
+  world.run_for(20s);
+  EXPECT_GT(machine_->saved.size(), machine_->taken.size() - 50);
 }
 
 }  // namespace

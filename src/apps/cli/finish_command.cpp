@@ -96,9 +96,7 @@ int finish(RealHost& host, const ClusterOptions::Resolved& setup, FinishTerms te
     }
   } while (is_worth_waiting(inquiry.verdict(), overview, host.now() - began, timeout));
   const FinishVerdict verdict = inquiry.verdict();
-  // Only a verdict that has heard every node knows who is truly silent.
-  if (verdict.safety >= Safety::incomplete && !verdict.closures.empty())
-    close_for_good(host, inquiry, setup.host.key_file);
+  if (!verdict.due_closures().empty()) close_for_good(host, inquiry, setup.host.key_file);
   print_verdict(verdict, overview);
   return verdict.safety == Safety::safe ? kSuccess : kFailure;
 }

@@ -125,6 +125,7 @@ Result<NodeSetup> plan_node(const Settings& settings) {
     options.seats.push_back({.name = seat.name, .address = seat.address, .rack = seat.rack});
     if (seat.name == options.name && node.rack.empty()) options.rack = seat.rack;
   }
+  options.when_full = node.refuses_when_full ? WhenFull::refuse : WhenFull::overwrite;
   options.memory_bytes = node.memory_mb ? *node.memory_mb << kMegabyteBits : usable_memory_bytes() / 2;
   options.probe_dscp = settings.clock.probe_dscp;
   if (const auto declared = settings.clock.declared_asymmetry_ms) options.declared_asymmetry = from_ms(*declared);

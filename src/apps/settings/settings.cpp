@@ -81,6 +81,7 @@ class SettingsReader {
     table.read_parsed("advertise", node.advertise, parse_optional_address);
     read_path(table, "data", node.data);
     table.read("ring_gb", node.ring_gb, kMinRingGb, kMaxRingGb);
+    table.read_choice("when_full", node.refuses_when_full, std::array<std::string_view, 2>{"overwrite", "refuse"});
     table.read("most_ring_gb", node.most_ring_gb, node.ring_gb.value_or(kMinRingGb), kMaxRingGb);
     table.read("memory_mb", node.memory_mb, 64, kMaxMegabytes);
     std::string status;

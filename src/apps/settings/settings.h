@@ -37,6 +37,7 @@ struct NodeSettings {
   std::filesystem::path data;
   std::optional<double> ring_gb;
   std::optional<double> most_ring_gb;
+  bool refuses_when_full = false;
   std::optional<size_t> memory_mb;
   bool serves_status = true;
   std::optional<Address> status;

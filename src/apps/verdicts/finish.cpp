@@ -12,6 +12,7 @@ namespace framealign {
 namespace {
 
 constexpr Duration kPauseBetweenFrames = 2 * Watermark::kInterval;  // a source that lists none for so long has stopped
+constexpr Duration kDiskFullSoon = 15min;
 constexpr size_t kMostNamed = 4;
 
 // Frames, by camera.
@@ -187,8 +188,20 @@ class Judge {
     const std::optional<RunStanding> run = catalog_.run(camera, entries.run);
     // Nobody can count what a dead source had captured beyond its last word.
     if (entries.end == ManifestRun::kOpen) entries.end = std::max(entries.first, run ? run->entries : 0);
-    const bool went_with_its_machine = missed.loss == Loss::lost && run && is_given_up(run->source);
-    (went_with_its_machine ? shortfall.given_up : shortfall.lost[missed.loss]).add(camera, entries.size());
+    const bool has_no_machine = missed.loss == Loss::lost && run && is_given_up(run->source);
+    const uint64_t unsaved = has_no_machine ? set_of({entries}).without(said_to_be_saved(*run)).size() : 0;
+    shortfall.given_up.add(camera, unsaved);
+    shortfall.lost[missed.loss].add(camera, entries.size() - unsaved);
+  }
+
+  RangeSet said_to_be_saved(const RunStanding& run) const {
+    if (run.listed.saved) return set_of({{run.listed.run, 0, run.entries}});
+    RangeSet saved;
+    for (const RunProgress& progress : catalog_.sources().at(run.source).watermark.progress) {
+      if (progress.run == run.listed.run && progress.camera == run.listed.camera)
+        saved = set_of({{progress.run, 0, progress.entries}}).without(set_of(progress.unsaved));
+    }
+    return saved;
   }
 
   bool may_be_in(const Hold& hold, const ManifestRun& run) const {
@@ -224,6 +237,14 @@ class Judge {
     return std::ranges::any_of(answering(), [&](const NodeReport* report) {
       const auto standing = std::ranges::find(report->holds, hold.id, &HoldStanding::id);
       return standing != report->holds.end() && standing->lacked_entries > 0;
+    });
+  }
+
+  bool is_filling_a_disk(const Hold& hold) const {
+    return std::ranges::any_of(answering(), [&](const NodeReport* report) {
+      const auto standing = std::ranges::find(report->holds, hold.id, &HoldStanding::id);
+      return standing != report->holds.end() &&
+             (standing->time_left < kDiskFullSoon || standing->lacked_for > kDefaultHistory);
     });
   }
 
@@ -271,6 +292,7 @@ class Judge {
       if (lacks_some)
         verdict_.losses.push_back(fmt::format("Recorder {} stopped early, and lacks {}.", hold.name, what));
       verdict_.closures.push_back(closure_of(hold));
+      if (is_filling_a_disk(hold)) verdict_.urgent_closures.push_back(closure_of(hold));
       return;
     }
     has_unaccepted_losses_ |= has_losses && !terms_.accepts_losses && !is_named;

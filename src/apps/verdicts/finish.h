@@ -65,7 +65,14 @@ struct FinishVerdict {
   std::vector<std::string> losses;
   std::vector<std::string> machines;  // this and the next: those that it has checked
   std::vector<std::string> recordings;
-  std::vector<CatalogRecord> closures;  // that would make the operator's words last
+  std::vector<CatalogRecord> closures;         // that would make the operator's words last
+  std::vector<CatalogRecord> urgent_closures;  // of those, the ones of holds that are filling a disk
+
+  // Only a verdict that has heard every node knows who is truly silent, but a full disk cannot wait for the show to
+  // end.
+  const std::vector<CatalogRecord>& due_closures() const {
+    return safety >= Safety::incomplete ? closures : urgent_closures;
+  }
 };
 
 FinishVerdict judge_finish(const Catalog& catalog, const FinishEvidence& evidence, const FinishTerms& terms);

@@ -127,9 +127,10 @@ bool FinishInquiry::watch_sources() {
 
 void FinishInquiry::publish_closures() {
   for (const auto& [name, witness] : witnesses_) {
-    if (!witness->up() || verdict_.closures.empty()) continue;
-    for (const CatalogRecord& closure : verdict_.closures) witness->unkept.push_back({closure.key, closure.version});
-    witness->send(CatalogNews{verdict_.closures});
+    if (!witness->up() || verdict_.due_closures().empty()) continue;
+    for (const CatalogRecord& closure : verdict_.due_closures())
+      witness->unkept.push_back({closure.key, closure.version});
+    witness->send(CatalogNews{verdict_.due_closures()});
   }
 }
 

@@ -1,1 +1,1 @@
-framealign_part(media_out fa_media_common fa_copier)
+framealign_part(media_out fa_media_common fa_copier fa_beat)

@@ -5,6 +5,7 @@
 
 #include "media/out/selection.h"
 #include "media/out/timecode.h"
+#include "time/beat/instants.h"
 #include "time/clock/time_of_day.h"
 
 // When a file starts and ends. Its samples are made in the two files beside this one.
@@ -60,6 +61,10 @@ std::string CameraFileWriter::timecode_at(ClusterTime time) const {
 
 void CameraFileWriter::add(const Frame& frame, size_t track, bool follows_on) {
   const EntryHeader& header = frame.header;
+  // A frame of doubtful time has no tick, and a file that begins with one must still agree with the others.
+  if (track == 0 && state_.slots.known_tick == ClusterTime{} && !header.is_placed() &&
+      has_beat(calendar_.view(), header.rate))
+    state_.slots.known_tick = next_tick(calendar_.view(), header.rate, header.capture);
   has_pictures_ = has_pictures_ || track == 0;
   const Position stands_at = follows_on ? orders_[track].next : header.position();
   const bool is_decodable = orders_[track].admit(header, follows_on);

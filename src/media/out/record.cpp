@@ -277,6 +277,8 @@ class Recorder {
 
   Result<> checkpoint(bool last) {
     state_.terms = copier_->terms();
+    if (state_.end != ClusterTime{})
+      std::tie(state_.end, state_.era_of_end) = std::tie(copier_->end().time, copier_->end().era);
     const Result<> done = lock_.hold().and_then([&] { return copier_->checkpoint(last); });
     if (copier_->written_through() != ClusterTime{}) state_.written_through = copier_->written_through();
     if (const std::string refusal = keeper_.refusal(); std::exchange(refusal_, refusal) != refusal && !refusal.empty())

@@ -38,7 +38,9 @@ class ClusterNode final : public Node {
         catalog_(host, disk, options_.ring_owner.cluster),
         store_(host, disk, options_.memory_bytes, [this](Result<> result) { on_recovered(std::move(result)); },
                {options_.ring_owner.cluster, options_.ring_owner.adopts, facts_.get().former_clusters}),
-        upkeep_(host, Sessions::kCheckInterval, [this] { maintain(); }) {}
+        upkeep_(host, Sessions::kCheckInterval, [this] { maintain(); }) {
+    if (options_.when_full == WhenFull::refuse) store_.refuse_when_full();
+  }
 
   Result<> open() {
     const ConductorOptions conducting{.name = options_.name,

@@ -15,6 +15,9 @@ namespace framealign {
 inline constexpr uint64_t kMinRingBytes = uint64_t{256} << 20;
 inline constexpr uint64_t kFirstRingBytes = uint64_t{3840} << 20;  // of one that grows with the show
 
+// What gives way once a disk is full of frames that a recording lacks: the oldest of those, or new ones.
+enum class WhenFull : uint8_t { overwrite, refuse };
+
 struct NodeOptions {
   std::string name;
   Address listen;
@@ -26,6 +29,7 @@ struct NodeOptions {
   std::optional<Duration> declared_asymmetry;
   std::optional<Duration> declared_round_trip;
   RingOwner ring_owner;
+  WhenFull when_full = WhenFull::overwrite;
   Capacity capacity;  // only reported
   std::string rack;
 };

@@ -87,6 +87,7 @@ class Store : private Ring::Observer {
   uint64_t ring_limit() const { return disk_.size_limit(); }
   void note_skips(std::span<const Skip> skips) { ring_.note_skips(skips); }
   void note_horizon(ClusterTime horizon) { ring_.note_horizon(horizon); }
+  void refuse_when_full() { ring_.refuse_when_full(); }
   const Ring& ring() const { return ring_; }
   uint64_t load() const { return load_; }  // bytes a second that live outputs have it send
   void note_sent(size_t bytes) { sent_bytes_ += bytes; }

@@ -122,11 +122,17 @@ void Copier::take_up(const std::string& camera) {
   if (is_new) entry->second.period = scope_.period_of(camera);
 }
 
+void Copier::restate_occasions(uint32_t era) {
+  const EraMap& eras = reader_.listing().eras;
+  scope_.restate_starts(eras, era);
+  if (const Occasion end = eras.for_others(end_occasion(), era); end.time > asked_end_.time) asked_end_ = end;
+}
+
 void Copier::tick() {
   if (keeper_ != nullptr) keeper_->maintain(reader_.view());
   if (const ClusterTime end = past_the_jumps(reader_.view(), asked_end_.time); end > end_) move_end_to(end);
   if (!reader_.listing().ready || reader_.listing().heard_through != ClusterTime{}) last_saw_ = context_.host.now();
-  if (const std::optional<ClockReading> now = reader_.now()) scope_.restate_starts(reader_.listing().eras, now->era);
+  if (const std::optional<ClockReading> now = reader_.now()) restate_occasions(now->era);
   if (!is_listed()) return;
   look();
   for (auto& camera : cameras_) enqueue(camera);
@@ -242,7 +248,9 @@ Result<> Copier::checkpoint(bool last) {
   }
   if (auto written = write_chunks(last); !written) return written;
   for (Camera& camera : cameras_ | std::views::values) {
-    if (camera.copy) camera.progress = camera.copy->progress(is_pausing_ && camera.period.until == scope_.end());
+    if (camera.copy)
+      camera.progress =
+          camera.copy->progress(has_missed_a_jump() || (is_pausing_ && camera.period.until == scope_.end()));
   }
   if (can_look) outlook_ = judge();
   if (can_look && failures().empty()) written_through_ = through;
@@ -277,11 +285,17 @@ Result<> Copier::write_chunks(bool last) {
   return {};
 }
 
+// Until its own clock has followed, it cannot tell which frames of the new era are from before its end.
+bool Copier::has_missed_a_jump() const {
+  const std::optional<ClockReading> now = reader_.now();
+  return now && (reader_.view().era > now->era || reader_.listing().heard_through > now->latest());
+}
+
 Copier::Outlook Copier::judge() const {
   const Listing& listing = reader_.listing();
   const ClusterTime end = scope_.end();
   const std::optional<ClockReading> now = reader_.now();
-  if (!now || now->estimate < end) return Outlook::copying;
+  if (!now || now->estimate < end || has_missed_a_jump()) return Outlook::copying;
   // With many members silent, nothing is known of any source, however long it waits.
   const bool is_blind = listing.heard_through == ClusterTime{} && context_.host.now() - last_saw_ > kLongestBlindWait;
   bool is_whole = listing.through >= end;

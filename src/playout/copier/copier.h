@@ -38,10 +38,13 @@ class Copier {
 
   void take_up(const std::string& camera);  // of an earlier run, listed or not
   void set_terms(std::vector<Term> terms);
-  const std::vector<Term>& terms() const { return scope_.terms(); }  // to be kept, since it restates their starts
-  void end_at(ClusterTime end, uint32_t era = 0);                    // of every term; the greatest time takes that back
+  void end_at(ClusterTime end, uint32_t era = 0);    // of every term; the greatest time takes that back
   void pause_at(ClusterTime end, uint32_t era = 0);  // the same, but its hold still wants what comes later
   void set_patience(Duration patience) { context_.patience = patience; }
+
+  // To be kept for the next run, since it restates them in later eras.
+  const std::vector<Term>& terms() const { return scope_.terms(); }
+  const Occasion& end() const { return asked_end_; }
 
   // Makes all that it can durable, and tells the nodes. Call it about once a second, and when it is full.
   Result<> checkpoint(bool last);
@@ -71,6 +74,7 @@ class Copier {
   Occasion end_occasion() const { return asked_end_.era == 0 ? Occasion{} : asked_end_; }
   bool is_listed();
 
+  void restate_occasions(uint32_t era);
   void tick();
   void look();
   Result<> find_chunks();
@@ -80,6 +84,7 @@ class Copier {
   void enqueue(Cameras::value_type& camera);
   void fetch_more();
   Result<> write_chunks(bool last);
+  bool has_missed_a_jump() const;
   Outlook judge() const;
 
   LedgerReader& reader_;

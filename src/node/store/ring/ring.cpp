@@ -435,7 +435,7 @@ std::optional<uint64_t> Ring::choose_segment(WriteQueue& lane) {
   if (!unused_.empty()) return unused_.front();
   if (!knows_next_segment() || (&lane == &from_repair_ && !is_worth_a_segment(lane))) return std::nullopt;
   if (!observer_.is_lacked(segments_[order_.front()])) return order_.front();
-  if (grows() || &lane != &from_agents_) return std::nullopt;
+  if (grows() || &lane != &from_agents_ || refuses_when_full_) return std::nullopt;
   host_.count("ring_overwrote_lacked_frames");
   return order_.front();
 }
@@ -523,6 +523,13 @@ size_t Ring::segments_before(ClusterTime rank) const {
 }
 
 uint64_t Ring::room_before(ClusterTime rank) const { return (segments_before(rank) * kSegmentBytes) + room_to_grow(); }
+
+// It leaves room for what is queued, which would otherwise wait unacknowledged.
+bool Ring::is_refusing() const {
+  return refuses_when_full_ && lacked_from_ && !can_grow() &&
+         (segments_before(*lacked_from_) + (disk_.size() / kSegmentBytes) - segments_.size()) * kSegmentBytes <=
+             from_agents_.queued_bytes;
+}
 
 void Ring::note_lacked_from(std::optional<ClusterTime> rank) {
   lacked_from_ = rank;

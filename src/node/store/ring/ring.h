@@ -85,6 +85,8 @@ class Ring : private RingScan::Observer {
   bool can_grow() const { return room_to_grow() >= kSegmentBytes; }
   uint64_t room_before(ClusterTime rank) const;  // what can be written, growth included, until that rank is reused
   // It cannot grow, and what a recording lacks will soon be reused. Only frames that cannot wait are written then.
+  void refuse_when_full() { refuses_when_full_ = true; }  // in place of overwriting what a recording lacks
+  bool is_refusing() const;
   bool is_pressed() const { return pressed_; }
   // A backlog that is older than the history gets a share of the ring, and then overwrites only itself.
   ClusterTime end_of_old() const;  // zero while nothing is that old
@@ -205,6 +207,7 @@ class Ring : private RingScan::Observer {
   MachineTime last_backlog_at_{};
   std::optional<ClusterTime> lacked_from_;
   bool pressed_ = false;
+  bool refuses_when_full_ = false;
   uint64_t last_sequence_ = 0;
   uint64_t written_ = 0;
   Duration commit_time_{};

@@ -12,6 +12,7 @@ constexpr Duration kDiskWellAgain = 10s;  // before the problem is no longer rep
 constexpr Duration kLongestQueue = 1s;
 constexpr uint64_t kRepairQueueBytes = uint64_t{48} << 20;
 constexpr std::string_view kTooSlow = "the disk is too slow for the show";
+constexpr std::string_view kFull = "the disk is full of frames that a recording lacks, so it refuses new ones";
 static_assert(kLongestQueue < kMaxLiveAge && kMaxFrameBytes < kRepairQueueBytes);
 
 }  // namespace
@@ -19,6 +20,10 @@ static_assert(kLongestQueue < kMaxLiveAge && kMaxFrameBytes < kRepairQueueBytes)
 bool WriteGate::admit(const Entry& entry, Ring::Origin origin) {
   const uint64_t bytes = ring_.queued_bytes(origin) + entry.payload.size();
   if (origin == Ring::Origin::repair) return bytes <= kRepairQueueBytes;
+  if (ring_.is_refusing()) {
+    note_problem(std::string(kFull));
+    return false;
+  }
   if (ring_.is_older_than_history(entry.header.bundle_time) && ring_.queued_old_backlog() > kQueueBytes) return false;
   const bool fits =
       bytes <= kQueueBytes || (bytes <= memory_limit_ && ring_.oldest_wait(host_.now(), origin) < kLongestQueue);
@@ -30,7 +35,9 @@ void WriteGate::review(MachineTime now, Duration elapsed, MachineTime listening_
   const Duration wait = ring_.oldest_wait(now, Ring::Origin::agent);
   const bool was_behind = line_.until().has_value();
   line_.advance(elapsed, wait);
-  if (line_.until() || (wait > kSlowDisk && now - listening_since > kSlowDisk)) {
+  if (ring_.is_refusing()) {
+    note_problem(std::string(kFull));
+  } else if (line_.until() || (wait > kSlowDisk && now - listening_since > kSlowDisk)) {
     note_problem(std::string(kTooSlow));
   } else if (was_behind || now - last_problem_ > kDiskRest) {
     saving_ = true;
