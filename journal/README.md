@@ -74,6 +74,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [Spreading load](spreading-load.md) | Outputs move cameras by chance to quieter holders, and hot cameras get mirrors |
 | [Whose fault a gap is](whose-fault-a-gap-is.md) | Stores say how old each frame was on arrival, and blame needs a fact |
 | [When input may not gather](when-input-may-not-gather.md) | Not at a short delay, nor in the middle of a large frame |
+| [Far outputs and cold links](far-outputs-and-cold-links.md) | Keep a link at speed while a camera awaits its keyframe |
 | [Needless resends are no loss](needless-resends-are-no-loss.md) | Leave out the packets that the receiver got twice |
 | [Silence needs proof](silence-needs-proof.md) | Name frames in gaps until something proves them outside the subscription |
 | [When a recorder stops waiting](when-a-recorder-stops-waiting.md) | By the agent's word on what is still to come, and by the history |

@@ -272,11 +272,14 @@ bool CameraAudit::left_in_time(const Fact& fact) const {
   const double share = to_seconds(burst) / to_seconds(kMaxLiveAge);
   // TCP takes some round trips to reach a rate that nobody could foresee: a run's first frames', or a stall's burst's.
   const Duration into_run = ledger_.period() * fact.name.seq - (fact.captured - fact.gop_start);
-  const bool speeds_up = camera.round_trip >= kFarPath && (into_run < kFirstFrames || burst > 0ns) &&
-                         camera.transit < kRoundTripsToResend * camera.round_trip;  // a lossy path has them already
+  const auto time_to_speed_up = [&](const auto& path) {
+    const Duration round_trips = kRoundTripsToResend * path.round_trip;
+    const bool is_cold = path.round_trip >= kFarPath && (into_run < kFirstFrames || burst > 0ns);
+    return is_cold && path.transit < round_trips ? round_trips : 0ns;  // a lossy path has them already
+  };
   const Duration transit = camera.transit + output_.info.transit +
-                           from_seconds(to_seconds(camera.burst_transit) * share) +
-                           (speeds_up ? kRoundTripsToResend * camera.round_trip : 0ns);
+                           from_seconds(to_seconds(camera.burst_transit) * share) + time_to_speed_up(camera) +
+                           time_to_speed_up(output_.info);
   const bool awaits_beat =
       into_run < kWaitForFirstBeat && faults_.may_lack_a_beat(ledger_.camera(), fact.gop_start - into_run);
   const Duration hold_up = (awaits_beat ? kWaitForFirstBeat - into_run : 0ns) + machine.link.hold_up(at_source) +
@@ -317,15 +320,19 @@ bool CameraAudit::link_was_small(Span span) const {
           (findings_.run.capped_nodes || cluster.narrow_node.overlaps({span.from - kClusterRecovery, span.until})));
 }
 
-// It can see its process stop. But a link's trouble takes time to show, as does the queue of a stall's burst.
+// It can see its process stop. A cut or a small link takes time to show, as does the queue of a stall's burst, and
+// congestion may delay just one frame.
 bool CameraAudit::output_knew_of_its_trouble(const Fact& fact) const {
   const OutputFaults& faults = output_.faults;
   const Span on_its_way{fact.captured, due_time(fact)};
-  const TrueTime earlier = fact.handed - kLapseDoubt;
-  const bool in_a_burst = faults_.camera(ledger_.camera()).stalls.overlaps(on_its_way);
-  return faults.pause_starts.overlaps(on_its_way) || faults.restarts.overlaps(on_its_way) ||
-         faults.stoppages.overlaps({fact.handed, fact.handed}) ||
-         (!in_a_burst && faults.trouble.overlaps({earlier, earlier}));
+  const auto at = [](TrueTime time) { return Span{time, time}; };
+  // Each of these spans goes on for a time to resume, after its fault has ended.
+  const bool restarted = faults.restarts.overlaps(on_its_way) &&
+                         faults.restarts.overlaps({on_its_way.from + kTimeToResume, on_its_way.until + kTimeToResume});
+  const Spans& seen = faults_.camera(ledger_.camera()).stalls.overlaps(on_its_way) ? faults.stoppages : faults.trouble;
+  return faults.pause_starts.overlaps(on_its_way) || restarted ||
+         (seen.overlaps(at(fact.handed - kLapseDoubt)) && seen.overlaps(at(fact.handed + kTimeToResume)) &&
+          !faults.link.queues().overlaps(on_its_way));
 }
 
 // What shows a gap's reason to be false, if anything does.

@@ -217,6 +217,18 @@ TEST(CameraRelease, AFrameIsLateOnlyOnceTheStoresWouldHaveSpokenOfIt) {
   EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-29 missed] 30 ");
 }
 
+TEST(CameraRelease, APauseInAnEarlierEraIsNotToBlame) {
+  LiveTrack live;
+  live.give(0, 4);
+  live.seal_before(4);
+  live.track().blame().begin_lapse(instant_of(3));
+  live.hinder();
+  live.enter_era(2, 10);
+  live.seal_before(12);
+  live.close();
+  EXPECT_EQ(live.story, "0 1 2 3 [4-end missed] [0-end missed] ");
+}
+
 TEST(CameraRelease, TheSilenceOfAllNodesBlamesNobody) {
   LiveTrack live;
   live.give(0, 4);

@@ -110,6 +110,39 @@ class SendSchedulerTest : public testing::Test {
   Duration longest_without_lull_{};
 };
 
+TEST_F(SendSchedulerTest, AReaderInHasteGetsABurstOfKeyframesInOneTurn) {
+  Sender& live = add(precedence_of_live(0), kWire);
+  live.flow.note_haste(true, host_.now());
+  live.owed = 200 * kFrameBytes;
+  live.send();
+  EXPECT_EQ(live.unsent, 200 * kFrameBytes);
+}
+
+TEST_F(SendSchedulerTest, AHeavyRecorderKeepsUpBesideAReaderInHaste) {
+  wire_ = kAllItCan;
+  Sender& live = add(precedence_of_live(0), kWire / 10);
+  const Sender& recorder = add(Precedence::recorder, 4 * kWire);
+  for (int second = 0; second < 8; ++second) {
+    live.flow.note_haste(true, host_.now());
+    run_for(1s);
+  }
+  EXPECT_LT(recorder.owed, recorder.rate / 10);
+}
+
+TEST_F(SendSchedulerTest, RecordersCatchUpGentlyOnlyWhileAReaderIsInHaste) {
+  wire_ = kAllItCan;
+  Sender& live = add(precedence_of_live(0), kWire / 10);
+  const Sender& one = add(Precedence::recorder, kAllItCan);
+  const Sender& other = add(Precedence::recorder, kAllItCan);
+  live.flow.note_haste(true, host_.now());
+  run_for(1s);
+  EXPECT_NEAR(one.delivered + other.delivered, 3.15, 0.2);
+  EXPECT_GT(std::min(one.delivered, other.delivered), 1);
+  run_for(1s);
+  run_for(1s);
+  EXPECT_GT(one.delivered + other.delivered, 6);
+}
+
 TEST_F(SendSchedulerTest, OneLiveLinkGetsAllThatItNeedsBesideManyReplays) {
   const Sender& live = add(precedence_of_live(0), 0.6 * kWire);
   for (int replay = 0; replay < 10; ++replay) add(Precedence::replay, kAllItCan);

@@ -28,7 +28,7 @@ void Route::defer_if_missing(Position position, const Copies& copies, bool live)
 // After a reconnection the store may have lost its disk, so an older copy does not count.
 bool Copies::Copy::valid() const {
   if (store == nullptr || !store->up() || store->connection() != connection) return false;
-  return via == nullptr || (via->answers() && via->connection() == via_connection);
+  return via == nullptr || (via->passes_frames_on() && via->connection() == via_connection);
 }
 
 bool Copies::Copy::counts(bool live) const {

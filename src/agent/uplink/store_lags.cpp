@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agent/uplink/timing.h"
+#include "cluster/links/placement.h"
 
 namespace framealign {
 namespace {
@@ -13,7 +14,7 @@ constexpr int kOwnQueueFading = 8;  // times its length
 
 }  // namespace
 
-bool StoreLags::assess(MachineTime now) {
+bool StoreLags::assess(MachineTime now, bool one_copy) {
   Duration quickest = kNoLag;
   Duration least_silence = kNoLag;
   bool changed = false;
@@ -31,8 +32,11 @@ bool StoreLags::assess(MachineTime now) {
   // After a burst, the store with the fewest of our cameras catches up first. The others are no slower for that.
   own_queue_ = std::max(own_queue_ - (now - std::exchange(assessed_at_, now)) / kOwnQueueFading,
                         quickest == kNoLag ? 0ns : std::min(quickest, kLongestOwnQueue));
+  // A store that the others cannot hear would have a frame's only copy, and outputs may not hear it either.
+  const auto can_relay = [](const auto& item) { return item.second->can_relay(); };
+  const bool must_relay = one_copy && std::cmp_greater_equal(std::ranges::count_if(stores_, can_relay), kCopies);
   for (const auto& [name, store] : stores_)
-    changed |= store->assess(now, std::max(quickest, own_queue_), least_silence);
+    changed |= store->assess(now, std::max(quickest, own_queue_), least_silence, must_relay);
   return changed;
 }
 

@@ -12,7 +12,7 @@ class StoreLags {
   StoreLags(const MemberLinks<StoreLink>& stores, ClusterClock& clock, MachineTime now)
       : stores_(stores), clock_(clock), assessed_at_(now) {}
 
-  bool assess(MachineTime now);  // each store's health; returns whether cameras must be routed again
+  bool assess(MachineTime now, bool one_copy);  // each store's health; returns whether cameras must be routed again
   Duration lag_of_best_stores(MachineTime now) const;
   Duration queue(MachineTime now) { return std::max(lag_of_best_stores(now) - distance(now), 0ns); }
 

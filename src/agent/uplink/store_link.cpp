@@ -21,7 +21,7 @@ constexpr Duration kMeasureInterval = 1ms;  // it costs a system call
 
 }  // namespace
 
-bool StoreLink::assess(MachineTime now, Duration quickest_lag, Duration least_silence) {
+bool StoreLink::assess(MachineTime now, Duration quickest_lag, Duration least_silence, bool must_relay) {
   const Duration stall = kStallMargin + kStallRatio * quickest_lag;
   if (up()) worst_queue_ = std::max(worst_queue_, extra_lag(now));
   StoreHealth health = StoreHealth::good;
@@ -29,7 +29,7 @@ bool StoreLink::assess(MachineTime now, Duration quickest_lag, Duration least_si
     health = StoreHealth::down;
   } else if (lag(now) > (health_ == StoreHealth::stalled ? stall / 2 : stall) || is_dark(now, least_silence)) {
     health = StoreHealth::stalled;
-  } else if (!saving() || draining() || now < rest_until_) {
+  } else if (!saving() || draining() || now < rest_until_ || (must_relay && cannot_relay_)) {
     health = StoreHealth::live_only;
   }
   if (health == StoreHealth::stalled && health_ != health) host().count("store_stalled");
@@ -153,6 +153,7 @@ void StoreLink::on_up() {
   store_problem_.clear();
   former_clusters_.reset();
   room_to_spare_ = true;
+  cannot_relay_ = false;
   for (const OpenRelease& open : std::exchange(open_releases_, {})) release(open.release);
   observer_.on_connection_change(*this);
 }
@@ -174,6 +175,7 @@ Result<> StoreLink::handle(Message& message) {
           store_problem_ = answer.problem;
           if (answer.knows_its_past) former_clusters_ = answer.former_clusters;
           room_to_spare_ = answer.room_to_spare;
+          cannot_relay_ = answer.cannot_relay;
           saves_until_ = answer.saves_until;
           saves_after_ = answer.saves_after;
           at_risk_ = plausible_time(answer.at_risk) ? answer.at_risk : ClusterTime{};

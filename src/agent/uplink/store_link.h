@@ -40,7 +40,8 @@ class StoreLink : public WriterLink {
 
   // Judges it against the quickest store, because when all are slow the cause is our own uplink.
   // Returns whether its health changed.
-  bool assess(MachineTime now, Duration quickest_lag, Duration least_silence);
+  bool assess(MachineTime now, Duration quickest_lag, Duration least_silence, bool must_relay);
+  bool can_relay() const { return health_ == StoreHealth::good && !cannot_relay_; }
   void measure();  // each tick, before any store is assessed
   Duration least_round_trip() const { return path_.least_round_trip; }
   Duration path_queue() const { return path_.round_trip - path_.least_round_trip; }
@@ -48,6 +49,7 @@ class StoreLink : public WriterLink {
   StoreHealth health() const { return health_; }
   bool saves_as_it_drains() const { return health_ == StoreHealth::live_only && draining() && saving(); }
   bool answers() const { return health_ < StoreHealth::stalled; }
+  bool passes_frames_on() const { return health_ == StoreHealth::good || (answers() && !cannot_relay_); }
   const std::string& store_problem() const { return store_problem_; }
   // The clusters that its ring was adopted from. Empty until it has read that ring, and said so.
   const std::optional<std::vector<uint64_t>>& former_clusters() const { return former_clusters_; }
@@ -100,6 +102,7 @@ class StoreLink : public WriterLink {
   std::deque<OpenRelease> open_releases_;
   std::string store_problem_;
   std::optional<std::vector<uint64_t>> former_clusters_;
+  bool cannot_relay_ = false;
   bool room_to_spare_ = true;
   bool was_behind_ = false;
   ClusterTime saves_until_{};

@@ -274,7 +274,7 @@ void Uplink::tick() {
   const MachineTime now = host_.now();
   timer_->set(now + kTick);
   stores_.maintain(now);
-  if (lags_.assess(now)) route_all();
+  if (lags_.assess(now, sender_.sends_one_copy())) route_all();
   review_spread(now);
   take_over_spool();
   maintain_cameras(now);

@@ -117,8 +117,9 @@ struct Receipt {
   std::vector<SlotRange> forgotten;       // saved before, and since overwritten or lost
   ClusterTime saves_after{};  // unless zero: frames up to here are older than the history, and must wait for room
   bool in_haste = false;      // some reader is, so frames should not wait to be sent together
+  bool cannot_relay = false;  // no other store answers it
   FRAMEALIGN_FIELDS(received, saving, draining, saved, unsaved, problem, at_risk, room_to_spare, saves_until,
-                    knows_its_past, former_clusters, forgotten, saves_after, in_haste)
+                    knows_its_past, former_clusters, forgotten, saves_after, in_haste, cannot_relay)
 };
 
 struct Survey {

@@ -26,6 +26,11 @@ constexpr Duration kWireBurst = 15ms;  // outlasts a busy turn of the loop
 constexpr Duration kMostDebt = 100ms;
 constexpr int kWireOverTrickle = 30;  // recorders always get a trickle, since they too must go on after a failure
 
+// A recorder that catches up could keep the loop busy for longer than a reader in haste can wait. The limit eases
+// while it binds, so that recorders of any size keep up.
+constexpr double kRateBesideHaste = 300e6;  // bytes a second
+constexpr Duration kEasingTime = 10s;
+
 constexpr Duration kQueued = 30ms;
 static_assert(kQueued > WireEstimate::kReviewInterval, "links that are queued were busy ever since the last review");
 constexpr Duration kMeasuredLately = 250ms;
@@ -92,7 +97,14 @@ size_t SendScheduler::Flow::window() const {
   const size_t bytes = bytes_in(is_live(precedence_) ? kLiveWindow : kOtherWindow, meter_.rate());
   // On a small link, the least window would hold a shed camera's frames in everyone's way for most of a second.
   if (is_live(precedence_) && meter_.whole_wait() > kSlowLink + meter_.facts().least_round_trip) return bytes;
+  // Finding out in steps how much a link takes would use up all the time that a burst of keyframes has.
+  if (in_haste_) return kLargestWindow;
   return std::clamp(std::max(bytes, drained_window_), kLeastWindow, kLargestWindow);
+}
+
+void SendScheduler::Flow::note_haste(bool in_haste, MachineTime now) {
+  in_haste_ = in_haste;
+  if (in_haste) scheduler_.haste_until_ = now + kMaxLiveAge;
 }
 
 void SendScheduler::Flow::measure(MachineTime now) {
@@ -113,12 +125,21 @@ bool SendScheduler::Flow::may_send(Precedence precedence, MachineTime now, std::
   const auto link_is_full = [&] {
     // Others' traffic may have made the queue that all links share, so only the allowance holds a link back for it.
     const Duration if_yielding = std::min(kQueued + scheduler_.common_wait_, LinkMeter::kOthersQueue);
-    if (precedence != precedence_) return unsent_ + meter_.held_on_path(if_yielding) >= window() / kPaddingWindows;
+    if (precedence != precedence_) {
+      const size_t usual_window = in_haste_ ? std::min(window(), kLeastWindow) : window();
+      return unsent_ + meter_.held_on_path(if_yielding) >= usual_window / kPaddingWindows;
+    }
     return unsent_ + meter_.held_on_path(gives_way() ? if_yielding : LinkMeter::kOthersQueue) >= window();
   };
   if (link_is_full() || now > meter_.measured_at() + kLiveWindow) measure(now);
   if (link_is_full()) {
     scheduler_.wait(*this, precedence, now + std::min(meter_.queue_time() / 32, kSlowestPoll));
+    return false;
+  }
+  const bool awaits_its_turn = now < scheduler_.loop_free_at_ || waiting_as_ != Precedence::none;
+  if (precedence_ < Precedence::expiring && scheduler_.has_reader_in_haste(now) && awaits_its_turn) {
+    yielded_at_ = now;
+    scheduler_.wait(*this, precedence, now);
     return false;
   }
   if (!scheduler_.wire_takes(precedence, frame, now)) {
@@ -136,6 +157,10 @@ void SendScheduler::Flow::note_sent(size_t bytes, MachineTime now) {
   scheduler_.on_wire_ += static_cast<double>(bytes);
   const Duration on_the_wire = from_seconds(static_cast<double>(bytes) / scheduler_.wire_.rate());
   occupy(scheduler_.wire_free_at_, on_the_wire, now);
+  if (!is_live(precedence_) && scheduler_.has_reader_in_haste(now)) {
+    scheduler_.loop_free_at_ = std::max(scheduler_.loop_free_at_, now - kPollInterval) +
+                               from_seconds(static_cast<double>(bytes) / (kRateBesideHaste * scheduler_.easing_));
+  }
   if (may_trickle(precedence_)) occupy(scheduler_.trickle_free_at_, kWireOverTrickle * on_the_wire, now);
 }
 
@@ -252,6 +277,8 @@ bool SendScheduler::is_top_crowded_out(double latest_rate, MachineTime now) cons
 
 void SendScheduler::review() {
   const MachineTime now = host_.now();
+  const double step = 1 + (to_seconds(WireEstimate::kReviewInterval) / to_seconds(kEasingTime));
+  easing_ = now < loop_free_at_ + kPollInterval ? easing_ * step : std::max(easing_ / step, 1.0);
   WireEstimate::Traffic traffic{.latest_rate = measure_together(now), .limited = std::exchange(limited_, false)};
   traffic.took_turns = std::exchange(took_turns_, false);
   std::vector<Duration> waits;

@@ -35,6 +35,7 @@ class SendScheduler {
     bool may_send(Precedence precedence, MachineTime now, std::optional<Wait> frame = std::nullopt);
     // Count everything that the link is given, whether or not it had to ask.
     void note_sent(size_t bytes, MachineTime now);
+    void note_haste(bool in_haste, MachineTime now);  // with each of its reader's credits
     void note_pace(double bytes_per_second) { meter_.note_pace(bytes_per_second); }
     void measure(MachineTime now);
     const LinkMeter& meter() const { return meter_; }
@@ -56,6 +57,7 @@ class SendScheduler {
     std::function<void()> send_more_;
     LinkMeter meter_;
     size_t unsent_ = 0;
+    bool in_haste_ = false;
     size_t drained_window_ = 0;  // grows while the link empties a whole window between two looks
     std::optional<uint64_t> delivered_at_review_;
     Precedence precedence_ = Precedence::none;  // of its frames
@@ -67,8 +69,7 @@ class SendScheduler {
 
   explicit SendScheduler(Host& host);
 
-  double allowance() const { return wire_.rate(); }                        // bytes a second
-  void note_reader_in_haste(MachineTime now) { haste_until_ = now + 1s; }  // it asks several times a second
+  double allowance() const { return wire_.rate(); }  // bytes a second
   bool has_reader_in_haste(MachineTime now) const { return now < haste_until_; }
   bool wire_is_full(MachineTime now) const { return wire_.full_lately(now); }
 
@@ -87,7 +88,9 @@ class SendScheduler {
   Host& host_;
   WireEstimate wire_;
   MachineTime haste_until_ = MachineTime::min();
-  MachineTime wire_free_at_;  // if it carried just the allowance
+  MachineTime loop_free_at_ = MachineTime::min();  // for those that have no deadline
+  double easing_ = 1;                              // of their rate
+  MachineTime wire_free_at_;                       // if it carried just the allowance
   MachineTime trickle_free_at_;
   double on_wire_ = 0;  // bytes that all links were given, beyond what their paths hold without a queue
   Precedence never_limited_ = Precedence::least_live;

@@ -165,6 +165,7 @@ void ConnectionTable::write_all() {
   if (now >= cores_counted_at_ + kCoreCountInterval) {
     cores_counted_at_ = now;
     workers_.leave_a_core_for_the_caller();
+    if (!loop_.may_gather()) workers_.start_all();
   }
   const size_t most_bytes = bytes_for_each_link();
   std::vector<Shared> batch;

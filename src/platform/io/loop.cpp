@@ -99,7 +99,7 @@ void Loop::wait(MachineTime limit) {
   const bool may_sleep = deferred_.empty() && rationed_.empty() && deadline > machine_time(turn_ended);
   if (!may_sleep) {
     context_.poll();
-  } else if (std::exchange(busy_, false) && coalesce_ > Duration::zero() && prompt_readers_.use_count() == 1) {
+  } else if (std::exchange(busy_, false) && coalesce_ > Duration::zero() && may_gather()) {
     const MachineTime next_poll = machine_time(last_poll_ + coalesce_);
     std::this_thread::sleep_for(std::min(std::min(timers_gather_ ? limit : deadline, next_poll) - now(), coalesce_));
     if (context_.poll() == 0) sleep_until_event(deadline);

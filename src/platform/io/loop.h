@@ -55,6 +55,7 @@ class Loop {
   // More traffic is likely soon, so the next wait begins with a pause that lets it gather.
   void note_traffic() { busy_ = true; }
   std::shared_ptr<const void> forbid_gathering() const { return prompt_readers_; }  // for as long as it is held
+  bool may_gather() const { return prompt_readers_.use_count() == 1; }
 
   void log(Severity severity, std::string_view text) const { logger_(severity, text); }
   void count(std::string_view event);

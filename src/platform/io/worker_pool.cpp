@@ -46,6 +46,11 @@ void WorkerPool::leave_a_core_for_the_caller() {
   if (most_threads_ > 0) size_ = std::min(most_threads_, usable_cores() - 1);
 }
 
+void WorkerPool::start_all() {
+  const std::scoped_lock lock(mutex_);
+  while (threads_.size() < size_) threads_.emplace_back([this] { work(); });
+}
+
 // Waking a thread costs as much as a small job, so each that is awake may have one more waiting for it.
 void WorkerPool::hand_off(std::function<void()> job) { add(std::move(job), true); }
 

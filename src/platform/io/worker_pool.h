@@ -25,6 +25,7 @@ class WorkerPool {
   void share(size_t count, size_t helpers, const std::function<void(size_t)>& job);
   // Runs `job` on another thread, and does not wait for it.
   void hand_off(std::function<void()> job);
+  void start_all();  // ahead of a burst that could not wait for them
   void finish();
 
  private:

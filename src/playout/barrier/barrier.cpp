@@ -381,10 +381,15 @@ class Barrier final : public Output, private Feeds::Observer {
     }
     gather_testimony(feed, was_away || just_woke || is_behind, now);
     if (!track.blame().in_lapse() || just_woke || feed.supply.unheard_at(instant, now, follower_.in_touch())) return;
+    if (may_have_forgotten_runs(feed.supply, lost_touch_at(track, now))) track.runs().note_forgotten_runs();
     // A horizon is the time of a bundle's first frame.
     const Duration longest_bundle = track.state().progress.rate.period() * static_cast<int64_t>(kMaxBundleFrames);
     const ClusterTime horizon = feed.supply.horizon();
     track.blame().end_lapse(std::max(horizon == ClusterTime{} ? horizon : horizon + longest_bundle, away_until_));
+  }
+
+  MachineTime lost_touch_at(const CameraRelease& track, MachineTime now) const {
+    return now - (group_.instant - track.state().lapse.from);
   }
 
   void gather_testimony(Feed& feed, bool stood_still, MachineTime now) const {
@@ -393,8 +398,7 @@ class Barrier final : public Output, private Feeds::Observer {
     if (stood_still || shedding_.links_are_full()) track.blame().note_output_hindered(std::max(instant, away_until_));
     if (!closed_ && !track.blame().in_lapse() && !track.misses_next_frame()) return;
     track.blame().note_spoken_through(spoken_through(feed.supply, track.hand().last_by(instant), now));
-    if (track.blame().in_lapse() &&
-        missed_a_running_store(feed.supply, now - (instant - track.state().lapse.from), now))
+    if (track.blame().in_lapse() && missed_a_running_store(feed.supply, lost_touch_at(track, now), now))
       track.blame().note_output_hindered(instant);
   }
 

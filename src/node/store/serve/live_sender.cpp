@@ -47,6 +47,8 @@ void LiveSender::take_credit(const Advance& request) {
   credit_ = request;
   credit_.priority = link_.peer().allowed_priority(request.priority);
   credit_time_ = host_.now();
+  flow_.note_haste(request.in_haste(), credit_time_);
+  if (request.in_haste()) link_.read_promptly();
 }
 
 // On a link with a queue, a frame must also have time to get through it.

@@ -74,10 +74,6 @@ Result<> ReaderSession::handle(const Want& request) {
 Result<> ReaderSession::handle(const Advance& request) {
   if (!plausible_time(request.since) || !plausible_time(request.until)) return failure("its credit is out of range");
   sender_.take_credit(request);
-  if (request.in_haste()) {
-    link_.read_promptly();
-    store_.scheduler().note_reader_in_haste(host_.now());
-  }
   catch_up_all();
   return {};
 }

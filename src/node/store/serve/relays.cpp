@@ -6,6 +6,7 @@ namespace framealign {
 namespace {
 
 constexpr Duration kUpkeepInterval = 100ms;
+constexpr Duration kLongestSilence = 150ms;
 constexpr size_t kMostEarlyEntries = 256;
 
 }  // namespace
@@ -26,11 +27,24 @@ Relays::Relays(Host& host, const View& view, std::string name)
     : view_(view),
       hello_{.purpose = Purpose::repair, .name = std::move(name), .instance = host.random()},
       links_([this, &host](const Address& address) { return std::make_unique<RelayLink>(host, address, hello_); }),
-      upkeep_(host, kUpkeepInterval, [this, &host] {
-        links_.follow(view_);
-        links_.maintain(host.now());
-        for (const auto& [member, link] : links_) link->release_spent_logs();
-      }) {}
+      upkeep_(host, kUpkeepInterval, [this, &host] { maintain(host.now()); }) {}
+
+void Relays::maintain(MachineTime now) {
+  links_.follow(view_);
+  const auto is_silent = [now](const auto& item) {
+    const RelayLink& link = *item.second;
+    return link.up() ? link.unanswered_for(now) > kLongestSilence
+                     : link.connection() > 0 || !link.problem().empty() || now - link.changed_at() > kLongestSilence;
+  };
+  // One silent store may have died. The others show whether the fault is here.
+  const bool has_doubt =
+      std::ranges::any_of(links_, [&](const auto& item) { return !links_.departed(item.first) && is_silent(item); });
+  for (const Member& member : view_.members) {
+    if (has_doubt && member.name != hello_.name) links_.to(member).send(Heartbeat{});
+  }
+  links_.maintain(now);
+  is_cut_off_ = has_doubt && std::ranges::all_of(links_, is_silent);
+}
 
 void Relays::pass_on(StoredCamera& camera, const Entry& entry, bool live, const std::string& member) {
   const auto found = std::ranges::find(view_.members, member, &Member::name);

@@ -17,6 +17,7 @@ class Relays {
   Relays(Host& host, const View& view, std::string name);
 
   void pass_on(StoredCamera& camera, const Entry& entry, bool live, const std::string& member);
+  bool is_cut_off() const { return is_cut_off_; }  // it has had frames to pass on, and no other store answers
 
  private:
   class RelayLink : public PassingLink {
@@ -36,9 +37,12 @@ class Relays {
     std::deque<Early> early_;  // what came while the link was first being opened
   };
 
+  void maintain(MachineTime now);
+
   const View& view_;
   Hello hello_;
   MemberLinks<RelayLink> links_;
+  bool is_cut_off_ = false;
   Ticker upkeep_;
 };
 

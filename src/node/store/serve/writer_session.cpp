@@ -226,6 +226,7 @@ bool WriterSession::wants_more() const {
 
 void WriterSession::send_receipt() {
   receipt_.saving = wants_more();
+  receipt_.cannot_relay = relays_.is_cut_off();
   receipt_.in_haste = store_.scheduler().has_reader_in_haste(host_.now());
   receipt_.draining = store_.draining();
   receipt_.room_to_spare = store_.gate().has_room_for_backlog();

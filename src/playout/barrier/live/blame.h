@@ -32,6 +32,7 @@ class Blame {
   void note_dropped(Range range) { dropped_.add(range); }
   void note_spoken_through(ClusterTime time) { spoken_through_ = time; }  // stores have said which came in time
   void note_output_hindered(ClusterTime falling_due) { hindered_at_ = falling_due; }  // by its process or its links
+  void enter_era() { hindered_at_.reset(); }  // its instants do not tell how long ago that was
   void forget_passed();
   void forget_arrivals();
 

@@ -50,6 +50,7 @@ class CameraFetcher {
   std::optional<Position> first_on_offer();
   void want(bool shed, Position broken_from);
   void send_from_all(bool all);
+  bool awaits_keyframe() const { return want_.broken_from != Position{}; }
   bool shed() const { return want_.shed; }
 
   const std::vector<Holder>& holders() const { return holders_; }

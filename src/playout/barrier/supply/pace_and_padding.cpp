@@ -25,6 +25,7 @@ void set_pace_and_padding(Feeds& feeds, MachineTime now) {
     double frames = 0;
     double awaited = 0;
     double coming = 0;  // of the awaited, those that an agent has
+    double broken = 0;  // of the frames, those that are not sent until their next keyframe
     bool urgent = false;
   };
   std::map<const ReaderLink*, Load> loads;
@@ -38,6 +39,7 @@ void set_pace_and_padding(Feeds& feeds, MachineTime now) {
     demand += awaited ? kOrdinaryCamera : rate;
     const double coming = awaited && feed->supply.agent() == AgentState::alive ? kOrdinaryCamera : 0;
     load.coming += coming;
+    if (feed->supply.awaits_keyframe() && feed->to_spare > 0ns) load.broken += rate;
     sure_demand += awaited ? coming : rate;
     load.urgent |= feed->in_a_hurry;
     // From nearby, a camera begins with a backlog that is nearly due.
@@ -51,6 +53,8 @@ void set_pace_and_padding(Feeds& feeds, MachineTime now) {
     const Load& load = loads[link.get()];
     // One that carries half an even share can take on a failed store's within a few round trips.
     if (link->far()) link->padding_rate = std::max(std::max(sure_share / 2, load.coming) - load.frames, 0.0);
+    // A link that missed a keyframe by being cold would otherwise stay idle, and miss the next one too.
+    if (link->far() && !link->figures().lossy()) link->padding_rate += load.broken;
     // BBR would send a backlog at many times the path's rate, and what is lost of it would take seconds to repair.
     if (now < link->last_overfilled() + kLossMemory && !load.urgent) {
       const SenderFigures& figures = link->figures();

@@ -1,6 +1,7 @@
 #include "playout/barrier/supply/testimony.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "cluster/links/placement.h"
 
@@ -37,6 +38,11 @@ bool missed_a_running_store(const CameraFetcher& supply, MachineTime lost_touch_
     const MachineTime audible_from = began < lost_touch_at ? lost_touch_at : began + kQuietWait;
     return (store.extra_lag(now) > kPromisedMargin ? now : store.last_interrupted()) > audible_from;
   });
+}
+
+bool may_have_forgotten_runs(const CameraFetcher& supply, MachineTime lost_touch_at) {
+  const auto is_new = [&](const CameraFetcher::Holder& holder) { return holder.listening_since > lost_touch_at; };
+  return std::cmp_greater_equal(std::ranges::count_if(supply.holders(), is_new), kCopies);
 }
 
 }  // namespace framealign

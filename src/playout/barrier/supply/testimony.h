@@ -11,4 +11,7 @@ ClusterTime spoken_through(const CameraFetcher& supply, Position position, Machi
 // Since it lost touch, the output has failed to hear a store that was running. Silence alone may be the nodes' fault.
 bool missed_a_running_store(const CameraFetcher& supply, MachineTime lost_touch_at, MachineTime now);
 
+// Two stores have started since then, so a whole run may have been lost with their disks.
+bool may_have_forgotten_runs(const CameraFetcher& supply, MachineTime lost_touch_at);
+
 }  // namespace framealign
