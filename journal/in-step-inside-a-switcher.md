@@ -59,3 +59,5 @@ They run 100 ppm fast, their two machines are at +80 and -40 ppm, and the conduc
 
 - OBS crashed on exit once in about 80 runs, and hung twice, and the plugin's threads were suspected. A backtrace of a hang showed OBS 29 closing its window inside its handler for SIGINT, which had interrupted a write to X. With Ctrl+Q, 90 of 90 exits were clean. The crash itself was never caught.
 - The first recipe declared two `videotestsrc` genlocked. Status said that they were not, and it was right: they start 5 ms apart.
+- Sound that is stamped on OBS's own clock was taken to be safe. After all nodes had restarted, it played 17 ms early for good: OBS retimes the first block after a break of 2 s to its arrival. Two silent samples now take that place.
+  It was found with ffmpeg and `ingest` as the cameras. That run also kept 598 of 598 frames equal after the restart, and 599 of 599 after OBS was paused for 2 s.

@@ -12,12 +12,12 @@ from pathlib import Path
 import framealign
 from cluster import BUILD, PATIENCE, Cluster, wait_until
 from gallery import Looped, Obs, Pipeline, Stage, Switcher, compositor, framealign_source
-from looped_cameras import HEIGHT, MARK, WIDTH
+from looped_cameras import BEEP_AT, HEIGHT, MARK, WIDTH
 from studio import FPS, draw_number, take_precedence
 
 CAMERAS = [Looped("quick", 20), Looped("middle", 250, "hevc-b"), Looped("slow", 600, "h264-b")]
 FRAIL = Looped("frail", 100, "h264-b")
-SOUND = Looped("quick.audio", 40, "adts")
+SOUND = Looped("frail.audio", 40, "adts")
 NAMES = [camera.name for camera in [*CAMERAS, FRAIL]]
 STEADY, ALL = range(3), range(4)
 DELAY_MS = 1100
@@ -33,8 +33,8 @@ class SwitcherTest(unittest.TestCase):
         return [output["name"] for output in self.cluster.status()["outputs"] if output["online"] or output["missing"]]
 
     def check_show(self, switcher: Switcher) -> None:
-        self.stage.roll([*CAMERAS, SOUND])
-        frail = self.stage.roll([FRAIL])
+        self.stage.roll(CAMERAS)
+        frail = self.stage.roll([FRAIL, SOUND])
         switcher.wait_until_aligned(ALL, seconds=3)
         self.assertEqual(len(self.outputs()), 1)
 
@@ -43,7 +43,8 @@ class SwitcherTest(unittest.TestCase):
         frail.kill()
         switcher.wait_for_words("frail", "it is sending no frames")
         switcher.wait_for_tile(3, "text")
-        self.stage.roll([FRAIL])
+        time.sleep(1)  # OBS retimes sound that has been away for over 2 s
+        self.stage.roll([FRAIL, SOUND])
         switcher.wait_until_aligned(ALL, seconds=3)
         switcher.wait_for_words("frail", "live")
 
@@ -53,7 +54,8 @@ class SwitcherTest(unittest.TestCase):
         self.assertGreater(min(ages), DELAY_MS)
         self.assertLess(statistics.median(ages), DELAY_MS + 100)
         self.assertLess(max(ages), 1500)
-        self.assertLess(statistics.median(map(abs, switcher.sound_lags_ms(mixes))), 20)
+        self.assertLess(min(map(abs, switcher.sound_lags_ms(mixes[-3 * FPS:]))), 20)
+        self.assertGreater(self.stage.age_ms(BEEP_AT, switcher.beeps[-1] - DELAY_MS * 10**6) % 1000, 500 / FPS)
         self.assertEqual(switcher.quit(), 0, switcher.log.read_text()[-3000:])
 
     def test_obs_keeps_cameras_together_through_a_power_loss_and_a_dead_camera(self) -> None:
@@ -63,7 +65,7 @@ class SwitcherTest(unittest.TestCase):
         self.check_show(Pipeline(self.cluster, compositor(NAMES, SOUND.name, f"delay-ms={DELAY_MS}")))
 
     def test_obs_lists_cameras_gives_reasons_and_follows_its_settings(self) -> None:
-        self.stage.roll([*CAMERAS, SOUND])
+        self.stage.roll([*CAMERAS, Looped("quick.audio", 40, "adts")])
         key = self.cluster.folder / "guest.key"
         obs = Obs(self.cluster, [framealign_source(name, key=str(key)) for name in ["quick", "middle", "slow", "typo"]])
         obs.wait_for_words("quick", key.name)

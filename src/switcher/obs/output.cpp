@@ -70,4 +70,11 @@ void output_sound(obs_source_t* source, const Sound& sound) {
   obs_source_output_audio(source, &audio);
 }
 
+// OBS plays the first block after 2 s of nothing as it arrives, whatever its stamp, and joins later ones to it unless
+// they step by 70 ms. So a silent sample takes that place, and a second one makes such a step.
+void prepare_for_sound_after_a_break(obs_source_t* source, const Sound& first) {
+  for (const Duration ahead : {100ms, 400ms})
+    output_sound(source, {first.time + ahead, first.channels, std::vector<float>(static_cast<size_t>(first.channels))});
+}
+
 }  // namespace framealign::switcher::obs

@@ -11,5 +11,6 @@ namespace framealign::switcher::obs {
 
 void output_picture(obs_source_t* source, const Picture& picture, SwitcherTime time);  // null makes it transparent
 void output_sound(obs_source_t* source, const Sound& sound);
+void prepare_for_sound_after_a_break(obs_source_t* source, const Sound& first);
 
 }  // namespace framealign::switcher::obs

@@ -43,7 +43,9 @@ void Source::update(obs_data_t* settings) {
 // An old tap ends only after the new one has begun, so that a track's decoder goes on. Meanwhile both have sound.
 void Source::play(const Sound& sound) {
   const std::scoped_lock lock(sound_mutex_);
-  if (std::exchange(last_sound_, sound.time) != sound.time) output_sound(source_, sound);
+  const Duration since_last = sound.time - std::exchange(last_sound_, sound.time);
+  if (since_last > 1s) prepare_for_sound_after_a_break(source_, sound);
+  if (since_last != 0s) output_sound(source_, sound);
 }
 
 void Source::show(SwitcherTime tick) {
