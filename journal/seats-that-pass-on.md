@@ -38,6 +38,15 @@ But if that rack fails too, and only the first returns, the cluster needs `promo
 
 A retired node that is started again no longer has its vote at once. A conductor has to give it the seat, as to any other node.
 
+Two cases stay beyond any rule. A seat that is restored from a backup has forgotten the vacancy, and is a majority with the old holder if both are cut off from the rest.
+And once every disk is lost, nobody remembers that a seat was retired, so the cluster waits for it like a new one. Two more of the failing seeds were of that kind, and still fail.
+
+## What the first version missed
+
+- A seat could move to a distant node whose clock cannot lock.
+- If a witness's disk was full, the old holder could not have its vacant seat back, though no heir had been named.
+- Settings that named the heirs were recognised only if no seat had moved since they were edited. Now a running majority overrules settings that name only its members.
+
 ## Tests
 
-`Seating.*` runs on 30 seeds each, and `BlankDisks.*` on 10. Their fixture checks throughout that no two nodes lead. The two scenarios `seat-is-*-beside-a-vacant-one` failed before.
+`Seating.*` runs on 30 seeds each, and `BlankDisks.*` on 10. Their fixture checks throughout that no two nodes lead. Leaving out the wait for witnesses fails the tests of that wait, but the mix of random faults did not find the two conductors that it allows. The two scenarios `seat-is-*-beside-a-vacant-one` failed before.

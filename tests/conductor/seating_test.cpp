@@ -86,6 +86,28 @@ TEST_P(Seating, NoHeirIsNamedUntilAMajorityHasTheVacancyOnDisk) {
   EXPECT_TRUE(run_until([&] { return has_seat(nodes[3]); }, 1s));
 }
 
+TEST_P(Seating, AHolderThatReturnsToItsVacantSeatNeedsNoWitnesses) {
+  start_with_spares(3, 1);
+  TestNode& away = seated_follower();
+  away.lose_power();
+  seated_follower().keeps_nothing = true;
+  run_for(kSeatGoneAfter + 5s);
+  ASSERT_FALSE(has_seat(away));
+  away.start(seats);
+  EXPECT_TRUE(run_until([&] { return has_seat(away); }, 2s));
+}
+
+TEST_P(Seating, NoSeatMovesToANodeWhoseClockCannotLock) {
+  start_with_spares(3, 0);
+  TestNode& distant = add_node("distant");
+  distant.computer.up.delay = distant.computer.down.delay = 30ms;
+  distant.start(seats);
+  declare("aabc");
+  run_for(15s);
+  ASSERT_EQ(state_of(distant), MemberState::up);
+  EXPECT_FALSE(has_seat(distant));
+}
+
 TEST_P(Seating, ASilentSeatStaysIfNoNodeCouldTakeIt) {
   start_with_spares(3, 0);
   TestNode& away = seated_follower();
@@ -123,6 +145,24 @@ TEST_P(Seating, ABlankNodeJoinsThoughItsSettingsNameAnHeirThatWasReplaced) {
   ASSERT_TRUE(has_seat(nodes[4]));
   TestNode& newcomer = join();
   EXPECT_TRUE(run_until([&] { return newcomer->could_take_over(); }, 6s));
+}
+
+TEST_P(Seating, SettingsThatWereRightBeforeTheLastMoveMeanTheSameSeats) {
+  start_with_spares(3, 2);
+  nodes[2]->leave();
+  run_for(3s);
+  nodes[2].kill();
+  ASSERT_TRUE(has_seat(nodes[3]));
+  nodes[3].lose_power();
+  run_for(kSeatGoneAfter + 6s);
+  ASSERT_TRUE(has_seat(nodes[4]));
+  seats[2] = {nodes[3].name, nodes[3].computer.address()};
+  for (const size_t index : {0, 1, 3, 4}) {
+    if (nodes[index].conductor) nodes[index].kill();
+    nodes[index].start(seats);
+    run_for(6s);
+    ASSERT_TRUE(leader() != nullptr && nodes[index]->could_take_over()) << index;
+  }
 }
 
 TEST_P(Seating, SeatsSpreadOverRacksThatAreDeclaredLater) {

@@ -157,7 +157,8 @@ TEST_F(RacksTest, ARecorderStartsAndKeepsUpWhileOneIsDown) {
   begin_the_show();
   cut_power('x');
   world.run_for(3s);
-  const Viewer& recorder = add_viewer({.cameras = {camera(0)}, .mode = OutputMode::complete});
+  // It must be sure that no machine which only that rack knew of has the second camera.
+  const Viewer& recorder = add_viewer({.cameras = {camera(0), "unused"}, .mode = OutputMode::complete});
   world.run_for(30s);
   EXPECT_GT(recorder.frames(), 50U * 20);
 }

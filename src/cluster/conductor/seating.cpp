@@ -20,6 +20,9 @@ void Seating::revise(const View& next, bool leads_by_order) {
   review_spread(next);
   plan_.last_naming = seats_.last_naming();
   plan_.vacancies_stay = seats_.has_vacancy() && best_spare(0, next.members, false) == nullptr;
+  for (auto& [seat, vacancy] : vacated_) {
+    if (plan_.vacancies_stay) vacancy.last_holder.clear();  // some seat may go on believing that
+  }
 }
 
 void Seating::review_seat(size_t seat, const View& next, bool leads_by_order) {
@@ -27,13 +30,20 @@ void Seating::review_seat(size_t seat, const View& next, bool leads_by_order) {
     if (!is_gone(*holder) || leads_by_order || best_spare(seat, next.members, true) == nullptr) return;
     host_.count("conductor_seat_vacated");
     host_.log(Severity::warning, fmt::format("node {} has long been silent, so its seat passes on", holder->name));
-    return name(seat, "", next);
+    name(seat, "", next);
+    vacated_[seat].last_holder = holder->name;
+    return;
   }
   const Member* spare = best_spare(seat, next.members, false);
   if (!seats_.is_vacant(seat)) return name(seat, spare != nullptr ? spare->name : "", next);
   if (spare == nullptr) return;
   // An earlier conductor may have named an heir that only a few nodes know of.
-  if (vacated_[seat] != seats_.named_in(seat)) return name(seat, "", next);
+  const Vacancy vacancy = vacated_[seat];
+  if (vacancy.declared_in != seats_.named_in(seat)) return name(seat, "", next);
+  // That needs no witnesses, whose disks may be failing.
+  const Member* last = find_member(next.members, vacancy.last_holder);
+  if (last != nullptr && last->state == MemberState::up && !seats_.seat_of(last->name))
+    return name(seat, last->name, next);
   const SeatPlan& chartered = franchise_.charter().plan;
   const bool is_chartered = chartered.last_naming == seats_.last_naming() && !chartered.vacancies_stay;
   if (leads_by_order || (is_chartered && franchise_.majority_has_kept_charter())) name(seat, spare->name, next);
@@ -67,10 +77,11 @@ bool Seating::is_gone(const Member& holder) {
   return host_.now() - absent_since_.try_emplace(holder.name, host_.now()).first->second > kSeatGoneAfter;
 }
 
+// One whose clock cannot lock, as at a distant site, would make a poor conductor.
 bool Seating::is_dependable(const Member& member) const {
   const Peer* peer = peers_.find_live(member.name);
   return member.state == MemberState::up && peer != nullptr && peer->status.seats_hash == seats_.hash() &&
-         peer->status.disk_read && peer->status.is_admitted;
+         peer->status.disk_read && peer->status.is_admitted && peer->status.knows_day_error;
 }
 
 // How many of the other seats share its domain, and its host.
@@ -110,7 +121,7 @@ void Seating::name(size_t seat, const std::string& name, const View& next) {
   const Heir heir = naming(seat, name, next);
   seats_.learn({&heir, 1});
   invariant(seats_.holders()[seat] == name);
-  if (name.empty()) vacated_[seat] = heir.named_in;
+  if (name.empty()) vacated_[seat] = {heir.named_in};
 }
 
 }  // namespace framealign::conductor

@@ -29,6 +29,11 @@ class Seating {
   const SeatPlan& plan() const { return plan_; }
 
  private:
+  struct Vacancy {
+    Edition declared_in;
+    std::string last_holder;  // if it may have the seat back at once
+  };
+
   void review_seat(size_t seat, const View& next, bool leads_by_order);
   void review_spread(const View& next);
   bool is_gone(const Member& holder);
@@ -45,7 +50,7 @@ class Seating {
   const Franchise& franchise_;
   SeatPlan plan_;
   std::map<std::string, MachineTime> absent_since_;
-  std::map<size_t, Edition> vacated_;  // by this conductor
+  std::map<size_t, Vacancy> vacated_;  // by this conductor
 };
 
 }  // namespace framealign::conductor

@@ -28,7 +28,14 @@ Seats::Seats(const std::vector<Member>& configured, const Succession& remembered
 
 bool Seats::join_succession_of(const Status& peer, const Charter& charter) {
   if (peer.seats_hash == hash_ || last_naming_of(peer.heirs) <= last_naming()) return false;
-  const bool have_passed_on = peer.settings_hash == settings_hash_ && peer.holders_hash == hash_of_names(charter.seats);
+  // Seats may move between an edit of the settings and a restart. Without a majority, new settings mean new seats.
+  const auto is_member = [&](const std::string& name) {
+    return std::ranges::count(charter.disks, name, &AdmittedDisk::member) > 0;
+  };
+  const bool are_out_of_date =
+      !charter.is_founding && charter.seats.size() == count() && std::ranges::all_of(holders_, is_member);
+  const bool have_passed_on =
+      (peer.settings_hash == settings_hash_ || are_out_of_date) && peer.holders_hash == hash_of_names(charter.seats);
   if (peer.holders_hash != holders_hash() && !have_passed_on) return false;
   // The first holders who are left fill the other seats, in order.
   std::vector<std::string> holders = have_passed_on ? charter.seats : holders_;

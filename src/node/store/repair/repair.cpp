@@ -119,13 +119,14 @@ std::vector<Repair::Peer> Repair::peers_for(const StoredCamera& camera) {
 // Its history is as long as that of the two rings where its frames belong now. Other rings have no say.
 ClusterTime Repair::horizon_for(const StoredCamera& camera) const {
   ClusterTime horizon{};
-  size_t homes = 0;
+  std::optional<Location> first_home;
   for (const Member* member : rank_members(view_, camera.name)) {
     const bool is_self = member->name == hello_.name;
     const RepairLink* link = links_.find(member->name);
     if (is_self ? counts_for_nothing() : link == nullptr || !link->takes_copies(host_.now())) continue;
+    if (first_home && separation(*first_home, Location::of(*member)) < apart_) continue;
     horizon = std::max(horizon, is_self ? store_.ring().horizon() : memory_.horizon_of(member->name));
-    if (++homes == kCopies) break;
+    if (std::exchange(first_home, Location::of(*member))) break;
   }
   return horizon;
 }
