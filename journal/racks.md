@@ -36,3 +36,29 @@ A flag from each node that all its frames are spread would not be enough, since 
 ## Status
 
 A single host is a note and not a problem, since scripts take any problem to mean trouble, and the first example in the README would always have had one.
+
+## Results
+
+In the simulator, at a delay of 100 ms with `timely_ms = 75` unless the show is drawn:
+
+| Show | Result |
+| --- | --- |
+| `rack-loses-power`: nine nodes, the conductor's rack is away for five minutes and returns empty, and then another fails | Nothing withheld, and a freeze of 0.2 ms |
+| The same in 62 s on 6, 7 and 12 nodes, with cameras of up to 60 Mbps and outputs that change cameras | 54 of 54 held. 3 of 18 had withheld frames on an earlier build, which lacked other fixes for short delays. Those were not traced. |
+| Two racks, through the loss of the one with fewer seats and then of single nodes | 12 of 12 held |
+| Kestrel on 12 nodes at its default delay, through two racks' failures | Held, with a freeze of 3.8 ms |
+| `--racks`, and with `--recordings` | 200 of 200, and 100 of 100 |
+| `--racks` with `--blackouts`, and with `--scale` | 2 of 80 and 11 of 100 failed. The five that were shrunk fail without racks too. |
+
+Four of the first 200 failed through the checker. Three had a rack under notice of a kill, which it did not count as a fault. In the fourth the last rack lost its disks, so `lost` was true.
+
+Five real nodes of 272142c on three addresses saved 10,646 frames. After the upgrade, with racks, a replay had them all, at once and again with one rack killed.
+
+The drills were encrypted, with 12 cameras on 6 to 12 nodes. Each had three cores of a machine whose load was over 100. All eleven saved every frame and gave it to the recorders, but only two withheld none.
+
+| Where frames were withheld | What is known |
+| --- | --- |
+| As a rack failed | Not seen. Two runs that were recorded had ten such failures, and no gap at any. |
+| In a show's first 0.2 s, on 9 or 12 nodes | It happens without racks too, and before they existed. |
+| Within about 2 s of a rack's return | Four nodes that start together filled all three cores for a second, and the drill's own packet switch waited for hundreds of milliseconds. The sampler that showed this added load of its own. |
+| Just after a replay began, and once with no event near | Not traced |
