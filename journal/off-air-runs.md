@@ -36,6 +36,9 @@ A run that cannot be on the air is saved in a log of its own, which is placed by
 - The agent no longer hears the stores' last time for the camera, so the rule that disbelieves a pause when the time of day has been set was removed. Two tests then lost 95% of their frames to a date before the recording.
   The rule is back, and goes by the spool's other frames. With none there, a clock that is set forward by under 2 minutes in a crash dates the frames that much too early.
 - Where one agent timed a run's start and the next guessed the rest, times fall along the run. The complete output then made groups 1 ns apart for ever.
+- Each off-air log used up one of a store's 65,536 names until it restarted. A limit of their own was rejected, since a refusal closes the link that the agent's live cameras share. They now have none, and a log gives up its place once it is overwritten.
+  Ids are also slots on links and keys in listings, so a reused one could have put a frame in the wrong log. Whatever holds an id pins it. Two stores would pin each other's for ever, so each releases its slot when its own copy is gone.
+- The file beside the spool kept the last id of any camera, and no off-air one. In about 1 of 900 drawn shows, an agent that restarted in a blackout numbered a run below its predecessor's. It now keeps the highest, unless that is over 10 minutes ahead of the next.
 
 ## What it costs
 

@@ -46,7 +46,7 @@ def survey(address: str, key: Key | None, cameras: list[str]) -> Holdings:
         try:
             link = Link(address, key)
             link.write(hello_as_a_node("auditor"))
-            link.send(Type.SURVEY, pack_names(cameras) + pack("IQI", 0, 0, 0))
+            link.send(Type.SURVEY, pack_names(cameras))
             fields = next(answers(link, Type.HOLDINGS)).fields
             fields.numbers("q")
             cameras_held = fields.many(lambda: (fields.numbers("I"), fields.text(),

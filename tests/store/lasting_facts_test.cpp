@@ -65,5 +65,26 @@ TEST_F(LastingFactsTest, ADamagedFileIsNotBelieved) {
   EXPECT_TRUE(facts_->get().day.empty());
 }
 
+TEST_F(LastingFactsTest, AFileWithARollOfAgentsOpensWhole) {
+  const Facts none;
+  const std::vector<Member> replaced{{"old-seat", {"host", 7400}}};
+  std::vector<std::byte> body;
+  const auto add = [&](const auto&... fields) { (wire::append(body, fields), ...); };
+  add(none.day, none.cluster, none.former_clusters, none.day_lines, none.skips, none.is_keyless, none.members,
+      none.members_as_of, none.member_disks, none.has_lost_history, none.found_until);
+  add(std::vector<std::string>{"pc@10.0.0.1"}, none.succession, std::vector<uint64_t>{7}, std::vector<uint64_t>{5, 6},
+      true);
+  add(uint32_t{1}, std::string("camera"), uint64_t{7}, std::string("pc"), std::string("10.0.0.1"), uint64_t{99}, true);
+  add(replaced, uint32_t{0});
+  std::vector<std::byte> file = wire::encode(uint64_t{0x1'54434146});  // the magic and the version
+  wire::append(file, hash_of(body));
+  file.insert(file.end(), body.begin(), body.end());
+  drive_.contents().side_files[SideFile::facts] = Bytes::adopt(std::move(file));
+  restart();
+  EXPECT_FALSE(facts_->were_damaged());
+  EXPECT_TRUE(facts_->get().knows_no_past);
+  EXPECT_EQ(facts_->get().replaced_seats, replaced);
+}
+
 }  // namespace
 }  // namespace framealign

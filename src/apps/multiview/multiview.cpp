@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kLookInterval = 250ms;
 constexpr int kLooksPerSurvey = 4;
+constexpr int kLooksPerListing = 20;  // a listing keeps the cameras that are overwritten while it lasts
 
 Result<Site::Rules> rules_for(const Options& options) {
   Site::Rules rules{.open_to_own_user = is_loopback_name(options.listen.host), .cameras = options.cameras};
@@ -43,15 +44,17 @@ void run_backstage(RealHost& host, const Options& options, LedgerReader& ledger,
   const ReplayPuller replays(host, options.output, shelf, false);
   StatusSurvey survey(host, options.output.nodes);
   DirectoryKeeper keeper;
+  std::set<std::string> stored;
   int looks = 0;
   survey.ask();
-  ledger.list({});
   const Ticker look(host, kLookInterval, [&] {
+    if (const Listing& listing = ledger.listing(); listing.ready)
+      stored = {listing.known_cameras.begin(), listing.known_cameras.end()};
+    if (looks % kLooksPerListing == 0) ledger.list({});
     const int phase = looks++ % kLooksPerSurvey;
     if (phase == kLooksPerSurvey - 1) survey.ask();
-    const std::vector<std::string>& stored = ledger.listing().known_cameras;
     std::optional<Directory> directory =
-        phase == 0 ? keeper.update(survey.answers(), {stored.begin(), stored.end()}, host.now()) : std::nullopt;
+        phase == 0 ? keeper.update(survey.answers(), stored, host.now()) : std::nullopt;
     RevokedKeys revoked = host.revoked_keys();
     const std::scoped_lock held(shelf.mutex);
     shelf.revoked.swap(revoked);

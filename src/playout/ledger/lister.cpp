@@ -66,6 +66,7 @@ void Lister::list(LedgerQuery query) {
   cameras_ = CameraChoice(query_->cameras);
   companions_ = CameraChoice(query_->companions);
   runs_.clear();
+  known_cameras_.clear();
   to_review_.clear();
   catalog_revision_.reset();
   first_answer_at_.reset();

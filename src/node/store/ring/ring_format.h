@@ -16,6 +16,7 @@
 namespace framealign {
 
 inline constexpr uint64_t kSegmentBytes = uint64_t{32} << 20;
+inline constexpr Duration kBacklogAge = 10s;  // frames that trail the newest by less are never written out of turn
 inline constexpr uint32_t kRingMagic = 0x47524146;  // "FARG"
 inline constexpr uint32_t kRingVersion = 1;
 

@@ -10,7 +10,6 @@ constexpr uint64_t kSweeps = 256;          // side by side, so that each soon me
 constexpr size_t kLeadingSegments = 4;     // of a chapter
 constexpr size_t kOldestChapters = 2;      // where a failed write may have let a later segment go first
 constexpr uint64_t kReadsInASegment = 16;  // roughly, to walk one that no digest describes
-constexpr Duration kOldBacklogLag = 10s;
 
 auto order_of_reuse(const SegmentDigest& segment) { return std::pair(segment.rank, segment.sequence); }
 
@@ -66,7 +65,7 @@ void RingSurvey::take(ChapterDigest digest) {
   for (size_t place = 0; place < digest.segments.size(); ++place) {
     const SegmentDigest& segment = digest.segments[place];
     segments_[segment.number].is_claimed = true;
-    const bool may_go_out_of_turn = segment.rank - segment.newest >= kOldBacklogLag;
+    const bool may_go_out_of_turn = segment.rank - segment.newest >= kBacklogAge;
     if (place < kLeadingSegments || may_go_out_of_turn) queue_.push_back(segment.number);
   }
   digests_.push_back(std::move(digest));

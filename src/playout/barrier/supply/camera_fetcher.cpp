@@ -211,7 +211,7 @@ void CameraFetcher::merge_presence() {
   for (const Holder& holder : holders_) {
     if (!holder.presence) continue;
     newest_run_ = std::max(newest_run_, holder.presence->newest_run);
-    // By the time that a recorder gets there, every disk that knew of this run may be gone.
+    // By the time that the output gets there, every disk that knew of this run may be gone.
     if (const RunId run = track_.state().progress.run; run != 0 && newest_run_ > run)
       track_.runs().note_run(newest_run_);
     spread_ = std::max<uint64_t>(spread_, holder.presence->spread);

@@ -26,7 +26,7 @@ struct Feed {
   CameraRate rate;
   MachineTime added_at;
   MachineTime activated_at;
-  Duration start_put_off{};  // live: while its first frames are still on their way
+  Duration start_put_off{};  // while its first frames are still on their way
   MachineTime last_delivery = MachineTime::min();
   uint64_t deliveries_then = 0;
   int importance = 0;
