@@ -46,6 +46,8 @@ and then until the clock has locked and a view has come, for at most 5 s if prob
 
 The first version also held the frames of a clock that had never locked, for the 15 s in which a lock is expected. Exploring found distant machines that saved nothing for that long after a 3 s outage, and then died. Frames are now held only if there has been a fix.
 
+It also took every provisional instant to err early, and never lowered a bundle's time. After quick restarts of all nodes one can err late. The header was then malformed, every store closed the link at it, and that machine saved no more. That hit 2 of 120 seeds of one such show, and now none.
+
 ## What remains
 Past 10 minutes, a steady crystal and one that wandered and came back give the same two fixes. Those frames stay `unsynced`, and `record` has them. So do those of a cut in which the era changed, or the agent was restarted.
 

@@ -82,11 +82,11 @@ void Restamper::restamp(const std::string& camera, Outbox& outbox) {
   };
   const EraViews views(view_);
   Stamper stamper(clock_, views);
-  // A provisional instant errs early, and is no earlier than those that have left.
+  // A provisional instant is no earlier than those that have left.
   stamper.keep_after(entries.front()->entry.header.instant);
   const std::map<Position, CaptureTime>& captures = captures_[camera];
   auto next_fixed = entries.begin();
-  ClusterTime bundle_time{};
+  ClusterTime bundle_time = entries.front()->entry.header.bundle_time;
   for (auto each = entries.begin(); each != entries.end(); ++each) {
     EntryHeader& header = (*each)->entry.header;
     const EntryHeader before = header;
@@ -99,7 +99,7 @@ void Restamper::restamp(const std::string& camera, Outbox& outbox) {
     stamper.keep_after(header.instant);
     if (!outbox.is_provisional(header.position())) continue;
     if (header.seq == header.bundle_first()) bundle_time = header.instant;
-    header.bundle_time = std::max(header.bundle_time, bundle_time);
+    header.bundle_time = bundle_time;  // which falls if the provisional instant erred late
     restamped_until_[camera] = header.instant;
     if (header.kind != before.kind) host_.count("frame_stamped_again");
     if (wire::encode(header) != wire::encode(before)) corrections_.push_back({camera, {header}, true});
