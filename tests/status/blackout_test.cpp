@@ -59,10 +59,10 @@ TEST_F(BlackoutTest, WhoeverWasAtWorkIsMissed) {
   show.tracker = Tracker(stored());
   lose_power();
   show.step();
-  EXPECT_THAT(show.first_look().went_silent, ElementsAre("pc-0"));
+  EXPECT_THAT(vanished_machines(show.first_look()), ElementsAre("pc-0"));
   EXPECT_THAT(show.first_look().silent_recorders, ElementsAre("iso"));
   show.agents.push_back({.name = "pc-0", .instance = 2});
-  EXPECT_THAT(show.step(2).went_silent, IsEmpty());
+  EXPECT_THAT(vanished_machines(show.step(2)), IsEmpty());
 }
 
 TEST_F(BlackoutTest, NobodyIsMissedIfThePowerWasPulledWhenItWasSafe) {
@@ -73,7 +73,7 @@ TEST_F(BlackoutTest, NobodyIsMissedIfThePowerWasPulledWhenItWasSafe) {
   show.tracker = Tracker(stored());
   lose_power();
   const Overview overview = show.step();
-  EXPECT_THAT(overview.went_silent, IsEmpty());
+  EXPECT_THAT(vanished_machines(overview), IsEmpty());
   EXPECT_THAT(overview.silent_recorders, IsEmpty());
 }
 
@@ -96,7 +96,7 @@ TEST_F(BlackoutTest, ADiskCountsThoughOthersHaveStartedWithEmptyOnes) {
   lose_power();
   show.tracker = Tracker();
   show.step(60);
-  EXPECT_THAT(start_with(page, show.tracker).went_silent, ElementsAre("pc-0"));
+  EXPECT_THAT(vanished_machines(start_with(page, show.tracker)), ElementsAre("pc-0"));
 }
 
 TEST_F(BlackoutTest, WhatIsStoredIsNotOverwrittenBeforeAMajorityAnswers) {
@@ -117,7 +117,7 @@ TEST_F(BlackoutTest, APageThatWasCutOffDoesNotOutrankTheOthersDisks) {
   alone.resize(1);
   cut_off.update(alone, show.now);
   EXPECT_FALSE(cut_off.logbook_to_store(show.now));
-  EXPECT_THAT(start_with(page, cut_off).went_silent, ElementsAre("pc-0", "pc-1"));
+  EXPECT_THAT(vanished_machines(start_with(page, cut_off)), ElementsAre("pc-0", "pc-1"));
 }
 
 TEST_F(BlackoutTest, ADamagedFileIsIgnored) {

@@ -24,22 +24,7 @@ TEST(Finish, WhatWasDismissedIsStillAwaitedOnceOnlyALogbookTellsOfIt) {
   show.step(1000);
   const Overview overview = show.first_look();
   EXPECT_THAT(overview.problems, testing::IsEmpty());
-  EXPECT_THAT(overview.went_silent, ElementsAre("pc-0"));
   EXPECT_THAT(overview.silent_recorders, ElementsAre("iso"));
-}
-
-TEST(Finish, ASpareUnderASilentMachinesNameDoesNotHaveItsFrames) {
-  MadeUpShow show(1);
-  show.agents[0].process.host = "10.0.0.1";
-  show.step();
-  show.agents[0].silence = 1s;
-  show.step(5);
-  show.agents.push_back({.name = "pc-0", .instance = 2, .process = {.host = "10.0.0.2"}});
-  EXPECT_THAT(show.step(2).went_silent, ElementsAre("pc-0"));
-  show.agents.erase(show.agents.begin());
-  EXPECT_THAT(show.first_look().went_silent, ElementsAre("pc-0"));
-  show.agents.push_back({.name = "pc-0", .instance = 3, .process = {.host = "10.0.0.1"}});
-  EXPECT_THAT(show.step(2).went_silent, testing::IsEmpty());
 }
 
 TEST(Finish, ASpareUnderASilentGatewaysNameDoesNotHaveItsRecordings) {

@@ -147,4 +147,12 @@ struct MadeUpShow {
   Tracker tracker;
 };
 
+inline std::vector<std::string> vanished_machines(const Overview& overview) {
+  std::vector<std::string> names;
+  for (const MachineStatus& machine : overview.machines) {
+    if (machine.vanished) names.push_back(machine.name);
+  }
+  return names;
+}
+
 }  // namespace framealign

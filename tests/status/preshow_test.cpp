@@ -231,7 +231,7 @@ TEST(AfterTheShow, AMachineWithTheSameHostNameDoesNotStandInForASilentOne) {
     show.agents[0].silence = 20s;
     show.agents[1].name = show.agents[0].name;
     show.agents[1].process.uptime = uptime;
-    return show.step().went_silent;
+    return vanished_machines(show.step());
   };
   EXPECT_THAT(silent_with_a_twin_that_has_run_for(10s), IsEmpty());  // a restart
   EXPECT_THAT(silent_with_a_twin_that_has_run_for(1h), ElementsAre("pc-0"));

@@ -39,11 +39,11 @@ TEST_F(ReportBoardTest, ADeadMachineStaysListed) {
 TEST_F(ReportBoardTest, AMachineThatWentSilentHoursAgoIsStillAwaited) {
   board.post(agent);
   world.run_for(5h);
-  EXPECT_THAT(first_look().went_silent, testing::ElementsAre("pc-0"));
+  EXPECT_THAT(vanished_machines(first_look()), testing::ElementsAre("pc-0"));
 
   board.post(AgentReport{.name = agent.name, .instance = agent.instance + 1, .process = {.goodbye = true}});
   world.run_for(1h);
-  EXPECT_TRUE(first_look().went_silent.empty());
+  EXPECT_TRUE(vanished_machines(first_look()).empty());
 }
 
 TEST_F(ReportBoardTest, AnAgentThatRestartsInsideACutTakesItsOwnPlace) {
@@ -62,7 +62,7 @@ TEST_F(ReportBoardTest, AnAgentThatRestartsInsideACutTakesItsOwnPlace) {
     world.run_for(1s);
     successor.process.uptime += 1s;
   }
-  EXPECT_THAT(first_look().went_silent, testing::IsEmpty());
+  EXPECT_THAT(vanished_machines(first_look()), testing::IsEmpty());
 }
 
 TEST_F(ReportBoardTest, AMachineWhoseClockStoodStillIsOnlineAgain) {

@@ -57,10 +57,10 @@ struct Logbook {
   BlindSpell blind;
   std::vector<ShowReport> runners;  // in outline, of those that no longer run
   ShowRoll roll;
-  WallTime last_frame{};  // of any camera
+  WallTime unused{};  // stored logbooks have a place for it
   std::vector<MajoritySpell> majority_spells;
   FRAMEALIGN_FIELDS(written, incidents, dismissals, agents, outputs, cameras, wire::kMayEnd, shortfalls, incident_names,
-                    blind, wire::kMayEnd, runners, roll, last_frame, wire::kMayEnd, majority_spells)
+                    blind, wire::kMayEnd, runners, roll, unused, wire::kMayEnd, majority_spells)
 
   std::string encode() &&;  // as much as a node takes
   static std::optional<Logbook> decode(const std::string& bytes);

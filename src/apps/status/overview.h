@@ -179,15 +179,13 @@ struct Overview {
   Duration history{};           // how far back the cluster reaches now
   std::vector<NodeStatus> nodes;
   std::vector<MachineStatus> machines;
-  std::set<std::string> went_silent;       // machines, in mid-show; also those that are no longer listed
-  std::set<std::string> silent_recorders;  // the same, of complete outputs
+  std::set<std::string> silent_recorders;  // in mid-show; also those that are no longer listed
   std::vector<CameraStatus> cameras;
   std::vector<OutputStatus> outputs;
   std::vector<OutputStatus> earlier_outputs;  // no longer listed, and only with what they lack
   std::vector<HoldStanding> holds;            // each as it stands at the node where it is worst
   std::vector<RunnerStatus> runners;
   ShowRoll roll;
-  WallTime last_frame{};            // of any camera, also one that is no longer listed
   std::vector<Problem> problems;    // errors first
   std::vector<std::string> notes;   // what this layout of nodes cannot survive, though nothing is wrong with it
   std::vector<Problem> blips;       // since the last overview: what was over before it could be a problem

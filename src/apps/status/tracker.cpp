@@ -168,11 +168,6 @@ Overview Tracker::update(const std::vector<NodeAnswer>& answers, MachineTime now
   add_outputs(now, overview);
   shortfalls_.add_unlisted_to(overview, now);
   if (overview.bytes_per_second > 0) last_capture_ = overview.now;
-  if (overview.time_of_day != WallTime{})
-    last_frame_ = std::min(last_frame_, overview.time_of_day);  // it may step back
-  for (const CameraStatus& camera : overview.cameras)
-    last_frame_ = std::max(last_frame_, overview.time_of_day - camera.silence);
-  overview.last_frame = last_frame_;
   show_.add_to(overview, answers, now);
   for (const Dismissal& dismissal : dismissals_by_retiring(overview)) hear(dismissal);
   add_watchers(overview);
@@ -194,7 +189,6 @@ Logbook Tracker::logbook(MachineTime now) const {
                   .cameras = cameras_.gone(now),
                   .shortfalls = shortfalls_.for_logbook(now),
                   .blind = blind_,
-                  .last_frame = last_frame_,
                   .majority_spells = history_.majority_spells()};
   show_.write_to(logbook, now);
   for (const auto& [name, at] : dismissals_) logbook.dismissals.push_back({name, at});
@@ -359,7 +353,6 @@ void Tracker::hear(const Logbook& logbook, MachineTime now) {
   for (const Dismissal& dismissal : logbook.dismissals) hear(dismissal);
   for (const Shortfall& shortfall : logbook.shortfalls) shortfalls_.hear(shortfall, written - shortfall.silence);
   show_.hear(logbook, written);
-  last_frame_ = std::max(last_frame_, logbook.last_frame);
   history_.merge(logbook);
   blind_.narrow(logbook.blind);
 }
@@ -392,9 +385,6 @@ void Tracker::add_machines(MachineTime now, Overview& overview) const {
   std::map<std::string, int> uses;
   for (const auto* agent : agents_.all()) {
     const AgentReport& report = agent->report;
-    // Even an idle one may have captured a take since.
-    const bool is_gone = !agent->online(now) && (!report.process.goodbye || may_hold_frames(report));
-    if (is_gone && (!agent->replaced || agent->replaced_elsewhere)) overview.went_silent.insert(report.name);
     if (agent->replaced) continue;
     if (now - agent->at > kRememberOffline && !agents_.has_vanished(*agent, overview, now)) continue;
     MachineStatus machine{agents_.status_of(*agent, overview, now, uses), report.name, report.clock, report.uplink,

@@ -70,7 +70,6 @@ class Tracker {
   std::map<std::string, WallTime> dismissals_;
   History history_;
   ClusterTime last_capture_{};
-  WallTime last_frame_{};
   std::optional<Logbook> stored_;
   BlindSpell blind_;
   std::optional<WallTime> last_with_majority_;
