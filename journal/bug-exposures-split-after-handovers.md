@@ -33,7 +33,7 @@ On 300 new seeds, 3 jumped both before and after. In each, the conductor was cut
 
 That suspicion was right. With crystals, none of 520 shows jumped.
 
-## Why no camera holds its tick
+## When a camera holds its tick
 
 Two of those 520 shows still split, on one machine whose clock was about to lapse, with bounds of 2.8 to 3.9 ms. We worked through each way to cure that too.
 
@@ -44,7 +44,18 @@ Two of those 520 shows still split, on one machine whose clock was about to laps
 | Hold, and let each output prove its group's width | Programs divide cameras among outputs and join their groups by instant, so no output sees the whole group. A frame that fails the proof would also cost its GOP. |
 | Outputs merge neighbouring groups that fit one window | A frame's instant would then depend on who else is subscribed. |
 
-So such a frame takes the nearest instant that it provably fits. What was missing was a true label: status now names a declared camera that misses its tick, and `check` fails.
+A review pointed out that the first row's twins agree at one moment, but not in their past. So a camera that was on its tick now keeps it if the *coasting* line, carried from the last tight fix at 5 ppm, fits the window and leaves it within 2 ms of the tick.
+That trusts no declaration. It rests on the assumption that a cut-off machine already makes, and the camera's cadence is evidence for it.
+
+| The sweep with `cloud_wait_ms = [0, 0.5]`, 30 seeds | Shows that split | Exposures that split |
+| --- | --- | --- |
+| Crystals alone | 18 | 1.38% |
+| And the coasting line (kept) | 15 | 1.09% |
+
+We expected it to cure the plain sweep, and it did not: 2 of 300 shows split. In both, a handover with 1.5 ms of doubt came between the last tight fix and the frame, while the machine's uplink had a queue. That moves the tick against
+every camera by an unknown amount, and the allowance for it takes 0.7 to 1 ms more. In a third show, two floors changed sides just as they do when a clock steps, so its past was rightly dropped.
+
+Such a frame takes the nearest instant that it provably fits. What was missing was a true label: status now names a declared camera that misses its tick, and `check` fails.
 
 ## Five groups in a period
 

@@ -75,7 +75,8 @@ struct ScriptedClock final : ClusterClock {
   std::optional<ClockReading> at(MachineTime time) const override {
     if (!answered) return std::nullopt;
     has_locked |= certified;
-    return ClockReading{truth(time) + error, bound, 1, certified, {}, {}, spare_after, {}, is_declared};
+    return ClockReading{truth(time) + error, bound, 1, certified, {}, {}, spare_after, {}, is_declared, {},
+                        steady_spare_after};
   }
   std::optional<ClockReading> before_jump(uint32_t /*era*/, MachineTime /*time*/) const override { return {}; }
   std::optional<Skip> measure_skip() const override { return {}; }
@@ -91,6 +92,7 @@ struct ScriptedClock final : ClusterClock {
   bool answered = true;
   bool certified = true;
   bool is_declared = false;
+  Duration steady_spare_after{};
   Duration error{};
   Duration bound = 300us;
   Duration spare_after{};

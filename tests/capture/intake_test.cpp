@@ -390,6 +390,50 @@ TEST_F(IntakeTest, AFrameKeepsItsTickIfAllThatRoundTripsAllowFitsIt) {
   EXPECT_EQ(std::ranges::count_if(logs.entries, on_tick), kGop);
 }
 
+struct LooseClock : IntakeTest {
+  // Round trips leave it from 0.2 ms before the truth to 4.6 ms after it, and coasting up to 1 ms after.
+  void loosen() {
+    clock.error = 2200us;
+    clock.bound = 2400us;
+    clock.steady_spare_after = 3600us;
+  }
+  void start_after_tick(Duration lateness) {
+    origin += next_tick(view, camera.rate, ScriptedClock::truth(origin)) - ScriptedClock::truth(origin) + lateness;
+    camera.genlock = Genlock::genlocked;
+    start_granted();
+  }
+  int64_t frames_on_tick() const {
+    return std::ranges::count_if(logs.entries, [](const EntryHeader& entry) {
+      return entry.kind == EntryKind::aligned && entry.instant == entry.tick;
+    });
+  }
+};
+
+TEST_F(LooseClock, ACameraHoldsItsTickWhileTheCoastingLineBearsItOut) {
+  start_after_tick(0ms);
+  play(kGop);
+  loosen();
+  play(kGop);
+  EXPECT_EQ(frames_on_tick(), 2 * kGop);
+}
+
+TEST_F(LooseClock, ACameraThatWasNeverSeenOnItsTickDoesNotHoldIt) {
+  loosen();
+  start_after_tick(0ms);
+  play(kGop);
+  EXPECT_EQ(count(EntryKind::aligned), kGop);
+  EXPECT_EQ(frames_on_tick(), 0);
+}
+
+TEST_F(LooseClock, AFalselyDeclaredCameraNearTheWindowsEdgeDoesNotHoldItsTick) {
+  start_after_tick(2800us);
+  play(kGop);
+  loosen();
+  play(kGop);
+  EXPECT_EQ(count(EntryKind::aligned), 2 * kGop);
+  EXPECT_EQ(frames_on_tick(), kGop);
+}
+
 // Twins. The camera is on its tick and the clock 2.2 ms fast, or it is 4.4 ms after its tick and the clock 2.2 ms slow.
 struct TrueAndFalseDeclaration : IntakeTest, testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(MicrosecondsAfterTheTick, TrueAndFalseDeclaration, testing::Values(0, 4400));

@@ -282,6 +282,34 @@ TEST_P(SeededClocks, HandoversDoNotAddUpTheDoubtAboutTheRate) {
   }
 }
 
+// Twins. Behind a queue, a handover that moves the time later looks like one that does not and other delays.
+TEST_P(SeededClocks, TheCoastingLineIsTightBehindAQueueUntilAHandoverMayHaveMovedTheTime) {
+  const Duration jump = GetParam() % 2 == 0 ? 0us : 1500us;
+  const auto room_after_old_time = [&] {
+    const ClockReading steady = clock->at(process.now())->if_steady();
+    EXPECT_LE(abs(steady.estimate - truth()), steady.bound);
+    return steady.latest() - nodes[0].own->at(nodes[0].process.now());
+  };
+  view.era = 1;
+  view.allowance = kMostOutOfTouch;
+  start();
+  world.run_for(60s);
+  machine.up.congestion = {.floor = 10ms, .queue = 20ms};
+  world.run_for(15s);
+  EXPECT_LT(room_after_old_time(), 600us);
+  EXPECT_GT(clock->at(process.now())->latest() - truth(), 600us);
+
+  Timebase next = *nodes[1].clock->timebase(nodes[1].process.now());
+  next.bound = 1600us;
+  next.cluster += jump;
+  machine.up.congestion.floor = 12ms - jump;
+  machine.down.delay += jump;
+  nodes[0].computer.cut_off();
+  lead(1, next.taken_over(2));
+  world.run_for(12s);
+  EXPECT_GT(room_after_old_time(), 1500us);
+}
+
 TEST_F(Clocks, WhatWasKnownOfACrystalDoesNotOutliveAStepOfIt) {
   start();
   world.run_for(30s);

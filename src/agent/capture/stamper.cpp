@@ -10,6 +10,7 @@ namespace framealign {
 namespace {
 
 constexpr Duration kMaxCaution = 1s;
+constexpr Duration kMostBeatError = 2ms;
 constexpr int kBriefDoubt = 64;  // frames; so few are placed by their neighbours alone, even in a stall's burst
 
 uint32_t to_us(Duration span) {
@@ -46,6 +47,13 @@ void Stamper::stamp_by(ClockReading reading, EntryHeader& header, CaptureTime ca
   if (!is_on_tick(chosen) && reading.spare_before + reading.spare_after > 0ns) {
     const auto closer = instant_by(reading.narrowed(), header.rate, capture);
     if (is_on_tick(closer) || (closer && !chosen)) std::tie(reading, chosen) = std::pair(reading.narrowed(), closer);
+  }
+  // A camera that has kept its tick, and still does by the coasting line, bears out that the rate has held steady.
+  if (chosen && !is_on_tick(chosen) && was_on_tick_) {
+    const ClockReading steady = reading.if_steady();
+    const auto held = instant_by(steady, header.rate, capture);
+    if (is_on_tick(held) && std::chrono::abs(held->tick - steady.estimate) <= std::min(reading.bound, kMostBeatError))
+      std::tie(reading, chosen) = std::pair(steady, held);
   }
   // An encoder cannot know how much of the window the clock leaves it, and must not lose its streams by owning up.
   if (!chosen && capture.encoders_error > 0ns && capture.encoders_error < kHalfWindow) {
@@ -100,6 +108,7 @@ void Stamper::stamp(EntryHeader& header, const CaptureTime& capture, MachineTime
   }
   last_instant_ = header.instant;
   last_era_ = header.era;
+  was_on_tick_ = header.is_placed() ? header.instant == header.tick : was_on_tick_ && capture.known();
   last_capture_ = captured;
 }
 

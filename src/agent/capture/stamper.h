@@ -19,7 +19,10 @@ class Stamper {
  public:
   Stamper(const ClusterClock& clock, const EraViews& views) : clock_(clock), views_(views) {}
 
-  void start_run() { last_capture_.reset(); }
+  void start_run() {
+    last_capture_.reset();
+    was_on_tick_ = false;
+  }
   // Fills in the kind and the times, except `bundle_time`. The header has its rate, and the clock has a reading.
   void stamp(EntryHeader& header, const CaptureTime& capture, MachineTime arrival, MachineTime now);
   void keep_after(ClusterTime instant) { last_instant_ = std::max(last_instant_, instant); }
@@ -38,6 +41,7 @@ class Stamper {
   const EraViews& views_;
   ClusterTime last_instant_{};  // of any run
   uint32_t last_era_ = 0;
+  bool was_on_tick_ = false;  // the last frame of this run
   std::optional<MachineTime> last_capture_;
   Duration known_age_{};  // on arrival, of the last frame whose time was known
   int guesses_in_a_row_ = 0;

@@ -38,6 +38,9 @@ struct ClockReading {
   Duration spare_after{};
   Duration extra_allowance{};  // the part of `bound` that is owed to recent handovers, or to being out of touch
   bool is_declared = false;    // `bound` holds only if what was declared of the path is true
+  // What is ruled out at each end if the clocks' rates have held steady since the last fix, as coasting assumes.
+  Duration steady_spare_before{};
+  Duration steady_spare_after{};
 
   ClusterTime earliest() const { return estimate - bound + spare_before; }
   ClusterTime latest() const { return estimate + bound - spare_after; }
@@ -47,6 +50,12 @@ struct ClockReading {
     ClockReading reading{earliest() + half, half, era, certified, change};
     reading.is_declared = is_declared;
     return reading;
+  }
+  ClockReading if_steady() const {
+    ClockReading reading = *this;
+    reading.spare_before = std::max(spare_before, steady_spare_before);
+    reading.spare_after = std::max(spare_after, steady_spare_after);
+    return reading.earliest() < reading.latest() ? reading.narrowed() : narrowed();
   }
   uint32_t era_at(ClusterTime instant) const {
     return !change.jumps && instant < change.from ? change.former_era : era;

@@ -281,6 +281,7 @@ void Estimator::publish() {
     if (leaning_on_floors_ && !floors_.proven() && departure > kUnprovenDisagreement) return history_.update(fix);
     fix.coasting = holdover_.error_at(fix.time);
     fix.coasting.error += departure;
+    fix.off_course = fix.offset - holdover_.offset_at(fix.time);
     fix.silent_until = std::min(silent_until_, last_in_touch_ + kLongestSilence);
   }
   fix.witnessed = cone_around(witnessed_, fix.offset, fix.rate);
@@ -313,12 +314,15 @@ ClusterTime Estimator::cluster_time(MachineTime time, double offset) const {
 Estimate Estimator::at(MachineTime time) const {
   Fix::Value value = history_.at(seconds_at(time));
   if (!value.certified) value = bridges_.at(seconds_at(time)).value_or(value);
+  const Span steady = value.steady_limits.value_or(value.limits);
   return {.time = cluster_time(time, value.offset),
           .bound = from_seconds(std::min(value.bound, kLargestBound)),
           .steady_bound = from_seconds(std::min(value.steady_bound, kLargestBound)),
           .certified = value.certified,
           .most_before = from_seconds(std::clamp(value.limits.most[down], 0.0, kLargestBound)),
-          .most_after = from_seconds(std::clamp(value.limits.most[up], 0.0, kLargestBound))};
+          .most_after = from_seconds(std::clamp(value.limits.most[up], 0.0, kLargestBound)),
+          .steady_before = from_seconds(std::min(steady.most[down], kLargestBound)),
+          .steady_after = from_seconds(std::min(steady.most[up], kLargestBound))};
 }
 
 Timebase Estimator::line_at(MachineTime now) const {

@@ -44,6 +44,9 @@ struct Estimate {
   // Round trips alone put the truth no further than this from `time`. One side can be far less than `bound`.
   Duration most_before{};
   Duration most_after{};
+  // The same if the rate has held steady. One can be negative.
+  Duration steady_before{};
+  Duration steady_after{};
 };
 
 constexpr Duration probe_interval(bool calm) { return calm ? 100ms : 10ms; }

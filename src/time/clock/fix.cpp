@@ -34,12 +34,16 @@ Fix::Value Fix::at(double moment) const {
       coasted < kWidestBound && (bound < kWorstCoastingError || (moment < silent_until && moment > time - kCoastsBack));
   const double hard_bound = with_rate_change(measured, distance);
   const Span limits{{hard_bound - 2 * std::max(off_centre, 0.0), hard_bound + 2 * std::min(off_centre, 0.0)}};
+  std::optional<Span> steady;
+  if (const Span course = Span{}.shifted(-off_course).widened(coasted - std::abs(off_course)); course.meets(limits))
+    steady = course.overlap(limits);
   if (!withdrawn && (bound < kWidestBound || may_coast)) {
     return {.offset = estimate,
             .bound = std::clamp(bound, kLeastBound, kWidestBound),
             .steady_bound = std::min(bound, coasted),
             .certified = true,
-            .limits = limits};
+            .limits = limits,
+            .steady_limits = steady};
   }
   if (const double half = limits.half_width(); !withdrawn && may_be_loose && half < kWidestLooseBound) {
     return {.offset = estimate + limits.middle(),
@@ -47,7 +51,8 @@ Fix::Value Fix::at(double moment) const {
             .steady_bound = half,
             .certified = true,
             .loose = true,
-            .limits = {{half, half}}};
+            .limits = {{half, half}},
+            .steady_limits = steady.value_or(limits).shifted(-limits.middle())};
   }
   return {.offset = estimate, .bound = hard_bound, .steady_bound = hard_bound, .limits = limits};
 }

@@ -33,7 +33,8 @@ struct Fix {
     double steady_bound = 0;  // if the rate has held steady; at most `bound`
     bool certified = false;
     bool loose = false;
-    Span limits;  // how far from `offset` round trips alone leave the truth
+    Span limits;                        // how far from `offset` round trips alone leave the truth
+    std::optional<Span> steady_limits;  // and coasting does, if the rate has held steady
 
     bool tight() const { return certified && !loose; }
   };
@@ -42,6 +43,7 @@ struct Fix {
   double offset = 0;
   double rate = 0;
   double off_centre = 0;                                           // `offset` minus the middle of the measured range
+  double off_course = 0;                                           // `offset` minus the coasting line
   Cone measured;                                                   // from round trips alone
   Cone witnessed;                                                  // with the witnesses too
   Cone coasting;                                                   // if the rate holds steady

@@ -23,7 +23,9 @@ ClockReading reading_of(const Estimate& estimate, uint32_t era, Duration allowan
           .certified = estimate.certified,
           .spare_before = spare(estimate.most_before),
           .spare_after = spare(estimate.most_after),
-          .extra_allowance = bound - estimate.bound - kHandoverAllowance};
+          .extra_allowance = bound - estimate.bound - kHandoverAllowance,
+          .steady_spare_before = spare(estimate.steady_before),
+          .steady_spare_after = spare(estimate.steady_after)};
 }
 
 ClockReading FormerLine::sharpen(const ClockReading& later, Duration later_allowance, MachineTime time) const {
@@ -59,7 +61,10 @@ ClockReading FormerEra::amend(ClockReading later, MachineTime time) const {
   const ClusterTime earliest = std::min(former.earliest(), later.earliest());
   const ClusterTime latest = std::max(former.latest(), later.latest());
   const Duration bound = (latest - earliest + 1ns) / 2;
-  return {earliest + bound, bound, later.era, former.certified && later.certified, change};
+  ClockReading both{earliest + bound, bound, later.era, former.certified && later.certified, change};
+  both.steady_spare_before = std::min(former.if_steady().earliest(), later.if_steady().earliest()) - earliest;
+  both.steady_spare_after = latest - std::max(former.if_steady().latest(), later.if_steady().latest());
+  return both;
 }
 
 }  // namespace framealign::timing
