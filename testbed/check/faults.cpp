@@ -375,6 +375,13 @@ bool Faults::coasted_too_long(uint32_t camera, Span span) const {
          blind_until - queue->from > std::min(queue->from - measuring_since, kLongestCoast);
 }
 
+Duration Faults::floor_at_every_node(TrueTime time) const {
+  if (cluster_.queues.empty() || cluster_.queues.size() < run_.nodes) return {};
+  Duration least = Duration::max();
+  for (const auto& [node, link] : cluster_.queues) least = std::min(least, link.floor_at(time));
+  return least;
+}
+
 // An agent that restarts, or an era that begins, must wait for round trips that meet no queue.
 bool Faults::could_not_lock(uint32_t camera, Span span) const {
   if (cluster_.queues.size() < run_.nodes) return false;

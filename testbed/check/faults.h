@@ -89,6 +89,7 @@ class Faults {
   bool may_lack_a_beat(uint32_t camera, TrueTime take_began) const;
   // Whether a queue on the camera's machine has hidden the time for longer than its clock could coast.
   bool coasted_too_long(uint32_t camera, Span span) const;
+  Duration floor_at_every_node(TrueTime time) const;
   bool could_not_lock(uint32_t camera, Span span) const;
   // Whether nothing but cuts had befallen the camera's clock by `until`, and it had learnt enough to coast to `time`.
   bool must_coast(uint32_t camera, TrueTime time, TrueTime until) const;

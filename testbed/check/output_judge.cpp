@@ -324,7 +324,7 @@ Span OutputJudge::true_time_of(const OutputBatch& group) const {
 // No probe can tell a standing queue from a wrong time, and a far output must stay under the age limit whatever its
 // error.
 Duration OutputJudge::unavoidably_early(TrueTime time) const {
-  const Duration queued = state_.faults.link.floor_at(time) / 2;
+  const Duration queued = (state_.faults.link.floor_at(time) + findings_.faults.floor_at_every_node(time)) / 2;
   const Duration doubt = state_.info.round_trip / 2 + queued;
   return queued + (state_.live() && doubt > (kMaxLiveAge - state_.delay) / 2 ? doubt : 0ns);
 }
