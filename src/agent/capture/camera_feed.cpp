@@ -140,7 +140,8 @@ std::optional<CameraPhase> CameraFeed::phase(MachineTime now) const {
   const ClusterTime time = line && line->lineage.era > reading->era ? line->at(exposure->time) : reading->estimate;
   // The conductor judges the path by this bound, and knows the allowance itself.
   const Duration bound = reading->bound - reading->extra_allowance + exposure->error;
-  return CameraPhase{take->camera().rate, time, bound, take->camera().genlock, hash_of(std::as_bytes(std::span(name_)))};
+  return CameraPhase{take->camera().rate, time, bound, take->camera().genlock,
+                     hash_of(std::as_bytes(std::span(name_)))};
 }
 
 }  // namespace framealign

@@ -41,20 +41,26 @@ std::optional<ChosenInstant> Stamper::instant_by(const ClockReading& reading, Fr
   return choose_instant(views_.of(reading.era), rate, reading.estimate - reach, reading.estimate + reach, after);
 }
 
-void Stamper::stamp_by(ClockReading reading, EntryHeader& header, CaptureTime capture) const {
-  std::optional<ChosenInstant> chosen = instant_by(reading, header.rate, capture);
+std::optional<ChosenInstant> Stamper::instant_nearest_tick(ClockReading& reading, FrameRate rate,
+                                                           const CaptureTime& capture) const {
+  std::optional<ChosenInstant> chosen = instant_by(reading, rate, capture);
   // An estimate that a queue has drawn aside may miss its tick, though all that the round trips allow fits it.
   if (!is_on_tick(chosen) && reading.spare_before + reading.spare_after > 0ns) {
-    const auto closer = instant_by(reading.narrowed(), header.rate, capture);
+    const auto closer = instant_by(reading.narrowed(), rate, capture);
     if (is_on_tick(closer) || (closer && !chosen)) std::tie(reading, chosen) = std::pair(reading.narrowed(), closer);
   }
   // A camera that has kept its tick, and still does by the coasting line, bears out that the rate has held steady.
   if (chosen && !is_on_tick(chosen) && was_on_tick_) {
     const ClockReading steady = reading.if_steady();
-    const auto held = instant_by(steady, header.rate, capture);
+    const auto held = instant_by(steady, rate, capture);
     if (is_on_tick(held) && std::chrono::abs(held->tick - steady.estimate) <= std::min(reading.bound, kMostBeatError))
       std::tie(reading, chosen) = std::pair(steady, held);
   }
+  return chosen;
+}
+
+void Stamper::stamp_by(ClockReading reading, EntryHeader& header, CaptureTime capture) const {
+  std::optional<ChosenInstant> chosen = instant_nearest_tick(reading, header.rate, capture);
   // An encoder cannot know how much of the window the clock leaves it, and must not lose its streams by owning up.
   if (!chosen && capture.encoders_error > 0ns && capture.encoders_error < kHalfWindow) {
     CaptureTime assumed = capture;

@@ -35,6 +35,9 @@ class Stamper {
   MachineTime guess_capture(std::optional<MachineTime> hint, Duration period, MachineTime arrival);
   std::optional<ChosenInstant> instant_by(const ClockReading& reading, FrameRate rate,
                                           const CaptureTime& capture) const;
+  // Narrows `reading` if that is what it takes.
+  std::optional<ChosenInstant> instant_nearest_tick(ClockReading& reading, FrameRate rate,
+                                                    const CaptureTime& capture) const;
   void stamp_by(ClockReading reading, EntryHeader& header, CaptureTime capture) const;
 
   const ClusterClock& clock_;
