@@ -80,3 +80,7 @@ Two causes took the failures of `--blackouts` from 7 of 200 to 4. Each needs onl
 - The stores allowed only for jumps that a clock had measured, and an era that lasts a moment is never measured. They now use the conductor's guess too. A wrong guess starts a reader early, which loses nothing.
 
 In three of the four that remain, wiped disks took the list of jumps with them. The fourth is a rewind that begins 39 frames late across its cameras, and is not traced.
+
+## The operator promotes
+
+A few drawn shows kill one seat for good and wipe another. No conductor is elected then, by design, and the manual says to promote a survivor. The simulated operator now does so, once every fault is over and only in such a show. The rule is then checked as usual.

@@ -27,7 +27,23 @@ void Operator::ask(FinishTerms terms) {
   inquiry_ = std::make_unique<FinishInquiry>(host_, nodes_, std::move(terms));
 }
 
+void Operator::promote(const Address& node) {
+  if (!promotion_)
+    promotion_.emplace(host_, node, Hello{.purpose = Purpose::control, .name = "promote", .instance = host_.random()});
+}
+
+Result<> Operator::Promotion::handle(Message& message) {
+  return wire::dispatch<CommandDone>(message, [this](const CommandDone& done) -> Result<> {
+    is_done |= done.error.empty();
+    return {};
+  });
+}
+
 void Operator::look() {
+  if (promotion_ && !promotion_->is_done) {
+    promotion_->maintain(host_.now());
+    if (promotion_->up()) promotion_->send(Command{CommandKind::promote});
+  }
   if (last_answer_) return;
   const FinishVerdict& verdict = inquiry_->verdict();
   const bool is_answered = verdict.safety == Safety::safe || verdict.safety == Safety::incomplete;

@@ -16,10 +16,22 @@ class Operator {
 
   // From now on it waits for one answer, on these terms.
   void ask_for_the_last_time(FinishTerms terms);
+  // It repeats the order until the node takes it. A node refuses while a conductor can be had without.
+  void promote(const Address& node);
   bool has_last_answer() const { return last_answer_.has_value(); }
   const FinishVerdict& verdict() const { return last_answer_ ? *last_answer_ : inquiry_->verdict(); }
 
  private:
+  class Promotion : public NodeLink {
+   public:
+    using NodeLink::NodeLink;
+    bool is_done = false;
+
+   private:
+    void on_up() override {}
+    Result<> handle(Message& message) override;
+  };
+
   void ask(FinishTerms terms);
   void look();
 
@@ -28,6 +40,7 @@ class Operator {
   TrueClock true_now_;
   OnSafe on_safe_;
   std::unique_ptr<FinishInquiry> inquiry_;
+  std::optional<Promotion> promotion_;
   TrueTime asked_{};
   bool is_last_time_ = false;
   std::optional<FinishVerdict> last_answer_;

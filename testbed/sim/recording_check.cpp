@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kLongestStandstill = 3min;
 constexpr Duration kRepeatInterval = 20s;
+constexpr Duration kOperatorsDelay = 3s;
 constexpr uint64_t kLeastRoom = uint64_t{64} << 20;  // a ring grows by whole segments
 
 bool cuts_off(EventKind kind) {
@@ -36,6 +37,7 @@ void RecordingCheck::note_event(const EventInfo& info) {
   const Party party{info.event.target.kind, info.event.target.first};
   const bool is_for_good = info.until == checking::kNever && cuts_off(info.event.kind);
   if (info.event.kind == EventKind::add_node) ++nodes_;
+  faults_end_ = std::max(faults_end_, info.until == checking::kNever ? info.from : info.until);
   if (is_for_good) gone_for_good_.emplace(party, info.from);
   const bool kills_an_agent = party.kind == TargetKind::machine &&
                               (info.event.kind == EventKind::kill || info.event.kind == EventKind::power_loss);
@@ -53,7 +55,22 @@ void RecordingCheck::note_event(const EventInfo& info) {
   rule_.note_all_disks_lost(std::ranges::min(disk_lost_at_ | std::views::values));
 }
 
+// One seat is gone for good, and another has lost its disk.
+void RecordingCheck::promote_if_the_manual_says_so() {
+  const auto is_to_come = [&](const auto& event) { return start_ + from_seconds(event.at_s) >= stage_.now(); };
+  if (disk_lost_at_.size() < 2 || stage_.now() < faults_end_ + kOperatorsDelay ||
+      std::ranges::any_of(plan_.scenario.events, is_to_come))
+    return;
+  const auto is_gone = [this](const NodePlan& node) {
+    return gone_for_good_.contains({TargetKind::node, node.index}) || stage_.standing(node.index).left;
+  };
+  const auto survivor = std::ranges::find_if_not(plan_.nodes, is_gone);
+  if (survivor != plan_.nodes.end() && std::ranges::any_of(plan_.nodes, is_gone))
+    operator_.promote(stage_.computer_of({TargetKind::node, survivor->index}).address());
+}
+
 void RecordingCheck::look() {
+  promote_if_the_manual_says_so();
   for (const NodePlan& node : plan_.nodes) {
     const Drive& drive = stage_.drive_of(node.index);
     if (drive.full || drive.size() + kLeastRoom > drive.size_limit) rule_.note_full_disk(stage_.now());

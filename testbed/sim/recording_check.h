@@ -21,6 +21,7 @@ class RecordingCheck {
 
  private:
   void note_safe(TrueTime asked);
+  void promote_if_the_manual_says_so();
   void repeat_recordings();
   bool stop_recorders();  // says whether all have ended
   bool is_to_be_finished(const RecordingPlan& planned);
@@ -37,6 +38,7 @@ class RecordingCheck {
   std::vector<EventInfo> events_;
   std::map<uint32_t, TrueTime> disk_lost_at_;  // by node
   size_t nodes_ = plan_.first_nodes;           // so far
+  TrueTime faults_end_{};                      // of those so far that have an end
   bool has_lost_all_disks_ = false;
   bool has_given_them_up_ = false;
   TrueTime next_repeat_{};

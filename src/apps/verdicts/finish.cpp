@@ -335,10 +335,7 @@ class Judge {
       const bool is_catching_up = !store.catching_up_with.empty();
       const bool serves = !store.recovering && node->now != ClusterTime{} && is_catching_up;
       if (!node->ready && !node->draining && !serves && store.ring_loss.empty())
-        await("node {} {}", node->name,
-              node->now == ClusterTime{} && !store.recovering
-                  ? "lacks the cluster's time; see whether status shows a conductor"
-                  : "is starting");
+        await("node {} {}", node->name, store.recovering ? "is starting" : "is not ready; status says why");
       may_have_lost_a_disk |= is_catching_up || !store.ring_loss.empty();
       single_copies += store.single_copy_frames;
       saving += store.saving ? 1 : 0;
