@@ -69,7 +69,30 @@ Those were `unsynced`, and timed by a new era. A guess now ends nothing. Such a 
 
 The last two rows were faults. Every file's first write waited until all sources had listed that time, about 4 s, and it now waits 2 s at most.
 A clip was meant to end once each camera had a picture past its end, but its query stopped at that end, so it never saw one.
-With both mended, three more runs gave peaks of 262, 298 and 265 MB, clips of 1.2, 1.2 and 1.1 s, and 0.07 cores, on a machine that was less busy by then. The whole of Kestrel has not been measured.
+With both mended, three more runs gave peaks of 262, 298 and 265 MB, clips of 1.2, 1.2 and 1.1 s, and 0.07 cores, on a machine that was less busy by then.
+
+`scripts/measure-record` then recorded the whole of Kestrel by pattern: 240 cameras of looped H.264 at 8 Mbps. Nodes, agent, cameras and recorder shared six cores of a 32-core machine whose load was 96 to 106, mostly work of idle priority. Each figure is of 15 s, and the builds took turns.
+
+| | 272142c | The copier |
+| --- | --- | --- |
+| Into the files, MB/s | 144, 244, 246 | 231, 233, 233 |
+| The recorder's cores | 0.63, 0.78, 0.80 | 0.63, 0.64, 0.69 |
+| The three nodes' cores | 1.08, 0.96, 1.00 | 0.54, 0.59, 0.62 |
+| Bytes that the recorder wrote, for each byte of the files | 1.007, 1.006, 1.005 | 1.005 in all three |
+| Bytes that the nodes read from their disks, likewise | 1.14, 1.21, 1.19 | 0.001 in all three |
+| The recorder's peak memory, MB | 599, 597, 617 | 1,116, 1,127, 1,126 |
+
+Files grow once a second, so the first row is good to about 7%. The old recorder fell behind in its first run. It stayed 5 s behind a pattern, so all that it got had left the nodes' memory.
+
+Sampling the memory showed that it all came in the first 4 s, and that the heap then kept it. Every file's first write waited 2 s for sound that nobody had listed yet. A camera that was already running has no such sound, so it no longer waits.
+With 24 cameras that had run for 8 s, on three cores at a load of 80 to 135, the peaks were 194, 182 and 199 MB at 272142c, 328, 358 and 341 MB before that change, and 194, 196 and 200 MB after it. Kestrel was not measured again.
+Cameras that all begin during a recording still cost those 2 s.
+
+## From end to end
+
+`scripts/main-job` has four ffmpeg cameras with B-frames on three machines, three of them with sound. The recorder was killed and one machine cut off for 200 s, while another died for good and a node lost power. The rings grew from 300 MB to between 837 and 1,374.
+The files had all 75,281 acknowledged frames, in order. A live `serve` had all 12,755 pictures of each healthy camera, and paused for 40 ms at most. That was one run, at a load of over 100.
+It is not in CI: it has run only twice, and one late stamp on a busy machine would fail its live check.
 
 ## A mistake on the way
 

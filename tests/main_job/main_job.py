@@ -56,7 +56,8 @@ class LiveStream(threading.Thread):
 
     def numbers_of(self, program: int) -> list[int]:
         alone = self.file.with_name(f"program-{program}.ts")
-        subprocess.check_call([*FFMPEG, "-v", "error", "-i", self.file, "-map", f"0:p:{program}:v", "-c", "copy", alone])
+        subprocess.check_call([*FFMPEG, "-v", "error", "-i", self.file, "-map", f"0:p:{program}:v", "-c", "copy",
+                               alone])
         return numbers_in(alone)
 
 
@@ -168,7 +169,7 @@ class Show:
         rows = csv.DictReader((self.take / "gaps.csv").read_text().splitlines())
         lacks = [row for row in rows if row["in_file"] == "no" and row["camera"] != "cam-dead"]
         files = sorted(file.stem for file in self.take.glob("*.mp4"))
-        self.expect(not lacks and len(files) == len(self.cameras), f"there is no other file, and no gap: {files + lacks}")
+        self.expect(not lacks and len(files) == len(self.cameras), f"there is no other file or gap: {files + lacks}")
 
 
 def main() -> int:

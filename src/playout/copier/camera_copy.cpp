@@ -40,9 +40,23 @@ void CameraCopy::advance(const Listing& listing, const Period& period, size_t mo
     log.surely_later.clear();
   }
   if (period.until != ClusterTime::max() && !context_.passes_holes) note_doubts(listing);
+  const bool has_begun = std::ranges::any_of(logs_, [](const auto& log) { return !log.second.written.empty(); });
+  look_ahead_ = has_begun || context_.passes_holes || !has_listed_its_tracks(listing) ? kLongestLookAhead : 0ns;
   do {
     survey(listing);
   } while (context_.bytes_in_sink < most_bytes && hand_on_some());
+}
+
+// Any that began with its pictures, which were already running when the recording began.
+bool CameraCopy::has_listed_its_tracks(const Listing& listing) const {
+  const auto is_old = [&](const auto& run) {
+    const auto eras = listing.eras_of_runs.find(run.first);
+    return eras != listing.eras_of_runs.end() && !eras->second.empty() &&
+           eras->second.front().first.instant + kLongestLookAhead <= listing.heard_through;
+  };
+  const auto first = listing.runs.lower_bound({camera_});
+  const auto end = listing.runs.upper_bound({camera_, UINT64_MAX});
+  return first != end && std::all_of(first, end, is_old);
 }
 
 // Whatever a source had captured by the end is among the entries that it lists when its `through` passes that.
@@ -210,7 +224,7 @@ Sink::Cut CameraCopy::cut(ClusterTime heard_through) {
   Sink::Cut cut{camera_};
   const ReelPlan plan = this->plan();
   for (size_t reel = 0; reel < record_.reels.size(); ++reel) {
-    const ClusterTime listed = std::max(heard_through, record_.reels[reel].last_time() - kLongestLookAhead);
+    const ClusterTime listed = std::max(heard_through, record_.reels[reel].last_time() - look_ahead_);
     cut.through.push_back(std::min(plan.awaits_nothing_before(reel), listed));
   }
   for (const Piece& piece : pieces_) {

@@ -72,6 +72,7 @@ class CameraCopy {
   };
 
   void survey(const Listing& listing);
+  bool has_listed_its_tracks(const Listing& listing) const;
   void note_doubts(const Listing& listing);
   static void note_later_end(Log& log, const RunKey& key, const Listing& listing);
   void time_holes(Log& log, std::vector<Piece>& pieces) const;
@@ -86,6 +87,7 @@ class CameraCopy {
   std::set<uint64_t> sources_before_the_end_;  // that had not yet listed all that they captured in the period
   std::map<std::string, Log> logs_;
   std::vector<Piece> pieces_;
+  Duration look_ahead_{};  // that the sink is to wait for tracks which nobody has listed yet
   size_t open_fetches_ = 0;
 };
 
