@@ -111,7 +111,7 @@ Each patch had moved some frames from one to the other. "Under 100 ms counts onl
 
 | Reason | Its fact |
 | --- | --- |
-| `late` | The frame left its encoder too late, or all stores but one have spoken past it and none had it 25 ms before it was due. A store has spoken if it has told of a later frame, has answered a later credit, or answers at once. |
+| `late` | The frame left its encoder too late, or all stores but one have spoken past it and none had it 25 ms before it was due. A store has spoken if it has answered a later credit, or answers at once. For a frame whose header has come, telling of a later one will do. |
 | `slow_output` | The frame is not late, and while it was on its way the output took its groups late, or all its links were full, or it failed to hear a store that says it was running. |
 | `missed` | Neither. So an output that is still cut off blames nobody, since every node may be down. |
 
@@ -120,6 +120,8 @@ The margin fell from 100 ms to 25, because a frame with 30 ms to spare reaches e
 | Tried or considered | Result |
 | --- | --- |
 | Stores stamp each notice with the time that it speaks for | Not built. The source sends only frames, and an idle store speaks every 150 ms, so the end of most holes would have stayed unproven. |
+| A store that has told of a later frame has spoken for the hole before it | 7 of 400 shows with a far output and a throttled machine had a false `late`: a short uplink sends its newest frames first. At a far output, the last round trip of a hole is now `missed`. |
+| Trust a store's age for a frame of an earlier era | 1 of 1,000 blackouts had a false `late`, since the jump of the time counted as age |
 | Blame the output for a hole if it was hindered since the hole began | 4 of 10 shrunk shows blamed it for frames captured long after its pause. The blame now goes to the frames that stores had told of by then. |
 | "It took a group late" as the sign of a short restart | 3 of 600 seeds said `missed`: an output that comes back skips to the present, so its first group is on time. The step between two groups shows it. |
 | Send `missed` to first-version plain clients as `lost`, as before | That was defined as on no node. Their `slow_output` was defined as any frame that came in time, so they get that. |

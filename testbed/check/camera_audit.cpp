@@ -335,6 +335,14 @@ bool CameraAudit::output_knew_of_its_trouble(const Fact& fact) const {
           !faults.link.queues().overlaps(on_its_way));
 }
 
+// And the output heard its stores promptly, so it must have known that.
+bool CameraAudit::was_plainly_late(const Fact& fact, Span until_named) const {
+  const OutputFaults& faults = output_.faults;
+  return fact.saved && fact.handed > due_time(fact) && output_.info.transit == 0ns &&
+         !faults.trouble.overlaps(until_named) && !faults.link.slowed(until_named) &&
+         !faults_.cluster().one_node.overlaps(until_named);
+}
+
 // What shows a gap's reason to be false, if anything does.
 std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, const Debt& debt) const {
   const CameraInfo& camera = ledger_.info();
@@ -392,11 +400,7 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
     case GapReason::missed: {
       if (output_.live() != (reason == GapReason::missed)) return "that reason is for the other kind of output";
       if (output_.live() && !nodes_were_out && !output_knew_of_its_trouble(fact)) {
-        // It blames nobody, so it is false only where the output must have known better.
-        const bool heard_promptly = !output_was_out && output_.info.transit == 0ns &&
-                                    !output_.faults.link.slowed(until_named) &&
-                                    !faults_.cluster().one_node.overlaps(until_named);
-        return unless(fact.handed <= due || !heard_promptly || !fact.saved, "it left its encoder after it was due");
+        return unless(!was_plainly_late(fact, until_named), "it left its encoder after it was due");
       }
       // An output that comes back can ask the stores, for as long as they have the frame.
       const bool found_no_store =

@@ -85,6 +85,7 @@ class CameraAudit {
   void check_late_mark(const Fact& fact);
   void check_reason(const Fact& fact, const Debt& debt, GapReason reason);
   bool output_knew_of_its_trouble(const Fact& fact) const;
+  bool was_plainly_late(const Fact& fact, Span until_named) const;
   bool link_was_small(Span span) const;
   std::string_view objection_to(GapReason reason, const Fact& fact, const Debt& debt) const;
   void note_freeze(TrueTime until);

@@ -397,7 +397,8 @@ class Barrier final : public Output, private Feeds::Observer {
     const ClusterTime instant = group_.instant;
     if (stood_still || shedding_.links_are_full()) track.blame().note_output_hindered(std::max(instant, away_until_));
     if (!closed_ && !track.blame().in_lapse() && !track.misses_next_frame()) return;
-    track.blame().note_spoken_through(spoken_through(feed.supply, track.hand().last_by(instant), now));
+    track.blame().note_spoken_through(spoken_through(feed.supply, now));
+    track.blame().note_spoken_past_hand(have_spoken_past(feed.supply, track.hand().last_by(instant)));
     if (track.blame().in_lapse() && missed_a_running_store(feed.supply, lost_touch_at(track, now), now))
       track.blame().note_output_hindered(instant);
   }

@@ -97,12 +97,15 @@ bool Blame::came_in_time(ClusterTime instant) const {
 }
 
 GapReason Blame::reason_for_missing(const EntryHeader& header) const {
-  const GapReason reason = GapReason::late;
   const bool in_time = in_time_.contains(Range::of({header.run, header.seq}));
   if (in_time) return Position{header.run, header.seq} < hindered_before_ ? GapReason::slow_output : GapReason::missed;
+  if (std::chrono::microseconds(header.age_us) >= rules_.oldest_in_time) return GapReason::late;
+  // A store takes the frames of an earlier era for older than they are.
+  if (header.era < rules_.era) return GapReason::missed;
   // The store that we heard got it late or has forgotten when, but in a lapse we would have missed it anyway.
-  const bool left_in_time = std::chrono::microseconds(header.age_us) < rules_.oldest_in_time;
-  return left_in_time ? reason_for_unseen(reason, header.instant, header.instant) : reason;
+  const Lapse lapse = blamed_lapse();
+  if (spoken_past_hand_ && (header.instant < lapse.from || header.instant >= lapse.through)) return GapReason::late;
+  return reason_for_unseen(GapReason::late, header.instant, header.instant);
 }
 
 GapReason Blame::reason_for_shed(const EntryHeader& header, bool came_late) const {

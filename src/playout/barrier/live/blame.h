@@ -30,7 +30,8 @@ class Blame {
   void take_blame_if_hindered(ClusterTime falling_due);
   void note_in_time(Range range) { in_time_.add(range); }
   void note_dropped(Range range) { dropped_.add(range); }
-  void note_spoken_through(ClusterTime time) { spoken_through_ = time; }  // stores have said which came in time
+  void note_spoken_through(ClusterTime time) { spoken_through_ = time; }         // stores have said which came in time
+  void note_spoken_past_hand(bool they_have) { spoken_past_hand_ = they_have; }  // so of the frames that are due in it
   void note_output_hindered(ClusterTime falling_due) { hindered_at_ = falling_due; }  // by its process or its links
   void enter_era() { hindered_at_.reset(); }  // its instants do not tell how long ago that was
   void forget_passed();
@@ -68,6 +69,7 @@ class Blame {
   RangeSet in_time_;     // seqs, by some store's word
   ClusterTime ages_forgotten_through_{};
   ClusterTime spoken_through_ = ClusterTime::max();
+  bool spoken_past_hand_ = false;
   std::optional<ClusterTime> hindered_at_;
   Position hindered_before_;  // by seq: those that came in time were on their way while the output was hindered
   EncoderLag past_due_;

@@ -14,6 +14,26 @@ constexpr double kGrowth = 1.5;          // of what it carries, while it has a b
 constexpr Duration kLongestHeldBack = 300ms;
 constexpr Duration kLossMemory = 1min;  // since a pace that cures the loss must not be lifted for that
 
+struct Load {
+  double frames = 0;
+  double awaited = 0;
+  double coming = 0;  // of the awaited, those that an agent has
+  double broken = 0;  // of the frames, those that are not sent until their next keyframe
+  bool urgent = false;
+};
+
+double rate_if_broken(const Feed& feed, double rate) {
+  return feed.supply.awaits_keyframe() && feed.to_spare > 0ns ? rate : 0;
+}
+
+double padding_for(const ReaderLink& link, const Load& load, double even_share) {
+  if (!link.far()) return 0;
+  // One that carries half an even share can take on a failed store's within a few round trips.
+  const double to_stay_warm = std::max(std::max(even_share / 2, load.coming) - load.frames, 0.0);
+  // A link that missed a keyframe by being cold would otherwise stay idle, and miss the next one too.
+  return to_stay_warm + (link.figures().lossy() ? 0 : load.broken);
+}
+
 }  // namespace
 
 void set_pace_and_padding(Feeds& feeds, MachineTime now) {
@@ -21,13 +41,6 @@ void set_pace_and_padding(Feeds& feeds, MachineTime now) {
     return link->subscriptions > 0 && (link->far() || now < link->last_overfilled() + kLossMemory);
   };
   if (std::ranges::none_of(feeds.links(), needs_care)) return;
-  struct Load {
-    double frames = 0;
-    double awaited = 0;
-    double coming = 0;  // of the awaited, those that an agent has
-    double broken = 0;  // of the frames, those that are not sent until their next keyframe
-    bool urgent = false;
-  };
   std::map<const ReaderLink*, Load> loads;
   double demand = 0;
   double sure_demand = 0;  // a name that no agent has may never be a camera, and is not worth padding
@@ -39,7 +52,7 @@ void set_pace_and_padding(Feeds& feeds, MachineTime now) {
     demand += awaited ? kOrdinaryCamera : rate;
     const double coming = awaited && feed->supply.agent() == AgentState::alive ? kOrdinaryCamera : 0;
     load.coming += coming;
-    if (feed->supply.awaits_keyframe() && feed->to_spare > 0ns) load.broken += rate;
+    load.broken += rate_if_broken(*feed, rate);
     sure_demand += awaited ? coming : rate;
     load.urgent |= feed->in_a_hurry;
     // From nearby, a camera begins with a backlog that is nearly due.
@@ -51,10 +64,7 @@ void set_pace_and_padding(Feeds& feeds, MachineTime now) {
   const double sure_share = sure_demand / static_cast<double>(links);
   for (const auto& link : feeds.links() | std::views::filter(needs_care)) {
     const Load& load = loads[link.get()];
-    // One that carries half an even share can take on a failed store's within a few round trips.
-    if (link->far()) link->padding_rate = std::max(std::max(sure_share / 2, load.coming) - load.frames, 0.0);
-    // A link that missed a keyframe by being cold would otherwise stay idle, and miss the next one too.
-    if (link->far() && !link->figures().lossy()) link->padding_rate += load.broken;
+    link->padding_rate = padding_for(*link, load, sure_share);
     // BBR would send a backlog at many times the path's rate, and what is lost of it would take seconds to repair.
     if (now < link->last_overfilled() + kLossMemory && !load.urgent) {
       const SenderFigures& figures = link->figures();

@@ -8,25 +8,29 @@
 namespace framealign {
 namespace {
 
-// Agents send live frames in order, so a store that has told of a later one has passed over these.
-ClusterTime spoken_through(const CameraFetcher::Holder& holder, Position position, MachineTime now) {
+ClusterTime spoken_through(const CameraFetcher::Holder& holder, MachineTime now) {
   const ReaderLink& store = *holder.store;
   if (!holder.presence) return {};
-  if (holder.reached > position || store.wait(now) < kUsualMargin) return ClusterTime::max();
+  if (store.wait(now) < kUsualMargin) return ClusterTime::max();
   return std::max(store.due_when_last_asked(), ClusterTime{});
 }
 
 }  // namespace
 
-ClusterTime spoken_through(const CameraFetcher& supply, Position position, MachineTime now) {
+ClusterTime spoken_through(const CameraFetcher& supply, MachineTime now) {
   static_assert(kCopies == 2);
   ClusterTime least = ClusterTime::max();
   ClusterTime next = ClusterTime::max();
   for (const CameraFetcher::Holder& holder : supply.holders()) {
-    next = std::min(next, spoken_through(holder, position, now));
+    next = std::min(next, spoken_through(holder, now));
     if (next < least) std::swap(least, next);
   }
   return supply.holders().size() < kCopies ? least : next;
+}
+
+bool have_spoken_past(const CameraFetcher& supply, Position position) {
+  const auto has_not = [&](const CameraFetcher::Holder& holder) { return holder.reached <= position; };
+  return std::cmp_less(std::ranges::count_if(supply.holders(), has_not), kCopies);
 }
 
 bool missed_a_running_store(const CameraFetcher& supply, MachineTime lost_touch_at, MachineTime now) {

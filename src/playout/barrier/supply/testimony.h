@@ -5,8 +5,10 @@
 // What a camera's stores, taken together, prove about the frames that an output lacks.
 namespace framealign {
 
-// Had two stores got one of the frames up to `position` and this instant in time, one of them would have said so.
-ClusterTime spoken_through(const CameraFetcher& supply, Position position, MachineTime now);
+// Had two stores got one of the frames up to this instant in time, one of them would have said so.
+ClusterTime spoken_through(const CameraFetcher& supply, MachineTime now);
+// All but one have told of a later entry. That does not speak for a hole, since a backlog leaves its agent last.
+bool have_spoken_past(const CameraFetcher& supply, Position position);
 
 // Since it lost touch, the output has failed to hear a store that was running. Silence alone may be the nodes' fault.
 bool missed_a_running_store(const CameraFetcher& supply, MachineTime lost_touch_at, MachineTime now);
