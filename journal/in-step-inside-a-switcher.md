@@ -61,3 +61,5 @@ They run 100 ppm fast, their two machines are at +80 and -40 ppm, and the conduc
 - The first recipe declared two `videotestsrc` genlocked. Status said that they were not, and it was right: they start 5 ms apart.
 - Sound that is stamped on OBS's own clock was taken to be safe. After all nodes had restarted, it played 17 ms early for good: OBS retimes the first block after a break of 2 s to its arrival. Two silent samples now take that place.
   It was found with ffmpeg and `ingest` as the cameras. That run also kept 598 of 598 frames equal after the restart, and 599 of 599 after OBS was paused for 2 s.
+- That was not the whole of it. In the second long run, OBS's sound slipped by 21 ms and stayed there. When its mixer runs out of a source's sound, it plays the rest one of its own blocks later. Four pauses of 80 ms made that 71 ms.
+  The same two samples now follow any block that came late.

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from cluster import BUILD, LIBRARY_PYTHON, PATIENCE, Cluster, wait_until
-from looped_cameras import BEEP_AT, HEIGHT, LOOP_FRAMES, LOOP_SECONDS, MARK, WIDTH, HouseSignal, make_loop
+from numbered_loops import BEEP_AT, HEIGHT, LOOP_FRAMES, LOOP_SECONDS, MARK, WIDTH, HouseSignal, make_loop
 from ports import claim_port
 from studio import FPS, Machine, Studio
 
@@ -36,7 +36,7 @@ class Stage:
     def roll(self, cameras: Sequence[Looped], machine: Machine | None = None) -> subprocess.Popen[bytes]:
         machine = machine or self.studio.machine
         plans = [f"{each.name}:{make_loop(self.cluster.folder, each.kind)}:{each.delay_ms}" for each in cameras]
-        command = [*LIBRARY_PYTHON, "-B", Path(__file__).with_name("looped_cameras.py"), machine.socket,
+        command = [*LIBRARY_PYTHON, "-B", Path(__file__).with_name("numbered_loops.py"), machine.socket,
                    self.house.start_ns, self.house.ppm, *plans]
         return self.studio.shell("exec " + shlex.join(map(str, command)),
                                  {**machine.clocks, "PYTHONPATH": str(BUILD / "python")})

@@ -3,6 +3,7 @@
 scripts/measure-switchers is the long form, and judges the milliseconds that a busy machine cannot keep.
 """
 import json
+import signal
 import statistics
 import subprocess
 import time
@@ -12,7 +13,7 @@ from pathlib import Path
 import framealign
 from cluster import BUILD, PATIENCE, Cluster, wait_until
 from gallery import Looped, Obs, Pipeline, Stage, Switcher, compositor, framealign_source
-from looped_cameras import BEEP_AT, HEIGHT, MARK, WIDTH
+from numbered_loops import BEEP_AT, HEIGHT, MARK, WIDTH
 from studio import FPS, draw_number, take_precedence
 
 CAMERAS = [Looped("quick", 20), Looped("middle", 250, "hevc-b"), Looped("slow", 600, "h264-b")]
@@ -56,6 +57,13 @@ class SwitcherTest(unittest.TestCase):
         self.assertLess(max(ages), 1500)
         self.assertLess(min(map(abs, switcher.sound_lags_ms(mixes[-3 * FPS:]))), 20)
         self.assertGreater(self.stage.age_ms(BEEP_AT, switcher.beeps[-1] - DELAY_MS * 10**6) % 1000, 500 / FPS)
+
+        for sign, seconds in [(signal.SIGSTOP, 0.08), (signal.SIGCONT, 0.2)] * 4:  # so that the mixer runs out of sound
+            switcher.process.send_signal(sign)
+            time.sleep(seconds)
+        switcher.read()
+        switcher.wait_until_aligned(ALL, seconds=3)
+        self.assertLess(min(map(abs, switcher.sound_lags_ms(switcher.mixes[-3 * FPS:]))), 20)
         self.assertEqual(switcher.quit(), 0, switcher.log.read_text()[-3000:])
 
     def test_obs_keeps_cameras_together_through_a_power_loss_and_a_dead_camera(self) -> None:

@@ -1,11 +1,11 @@
 // SPDX-License-Identifier: GPL-2.0-or-later
 // What OBS calls, from several of its threads.
 #include <obs-module.h>
-#include <util/platform.h>
 
 #include <mutex>
 #include <vector>
 
+#include "switcher/obs/output.h"
 #include "switcher/obs/source.h"
 
 OBS_DECLARE_MODULE()
@@ -16,14 +16,12 @@ namespace {
 std::mutex mutex;  // of the list, and of each source in it
 std::vector<Source*> sources;
 
-SwitcherTime time_of(uint64_t ns) { return SwitcherTime(Duration(static_cast<int64_t>(ns))); }
-
 std::shared_ptr<Receiver> shared_receiver(obs_data_t* settings) {
   if (!sources.empty()) return sources.front()->receiver();
   const auto log = [](Severity severity, std::string_view text) {
     if (severity >= Severity::warning) blog(LOG_WARNING, "[framealign] %s", std::string(text).c_str());
   };
-  return std::make_shared<Receiver>(connection_in(settings), [] { return time_of(os_gettime_ns()); }, log);
+  return std::make_shared<Receiver>(connection_in(settings), now, log);
 }
 
 void* create(obs_data_t* settings, obs_source_t* handle) {

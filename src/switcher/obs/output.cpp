@@ -70,11 +70,10 @@ void output_sound(obs_source_t* source, const Sound& sound) {
   obs_source_output_audio(source, &audio);
 }
 
-// OBS plays the first block after 2 s of nothing as it arrives, whatever its stamp, and joins later ones to it unless
-// they step by 70 ms. So a silent sample takes that place, and a second one makes such a step.
-void prepare_for_sound_after_a_break(obs_source_t* source, const Sound& first) {
+// It heeds a step of 70 ms to 2 s. The first silent sample ends any longer break, and the second makes such a step.
+void make_obs_heed_stamp(obs_source_t* source, const Sound& next) {
   for (const Duration ahead : {100ms, 400ms})
-    output_sound(source, {first.time + ahead, first.channels, std::vector<float>(static_cast<size_t>(first.channels))});
+    output_sound(source, {next.time + ahead, next.channels, std::vector<float>(static_cast<size_t>(next.channels))});
 }
 
 }  // namespace framealign::switcher::obs

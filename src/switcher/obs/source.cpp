@@ -44,8 +44,10 @@ void Source::update(obs_data_t* settings) {
 void Source::play(const Sound& sound) {
   const std::scoped_lock lock(sound_mutex_);
   const Duration since_last = sound.time - std::exchange(last_sound_, sound.time);
-  if (since_last > 1s) prepare_for_sound_after_a_break(source_, sound);
-  if (since_last != 0s) output_sound(source_, sound);
+  if (since_last == 0s) return;
+  if (since_last > 1s || (sound_was_late_ && sound.time > now())) make_obs_heed_stamp(source_, sound);
+  output_sound(source_, sound);
+  sound_was_late_ = sound.time <= now();
 }
 
 void Source::show(SwitcherTime tick) {

@@ -38,6 +38,7 @@ class Source {
   Choice choice_;
   std::mutex sound_mutex_;
   SwitcherTime last_sound_{};
+  bool sound_was_late_ = false;
   std::unique_ptr<Receiver::Tap> camera_;
   std::unique_ptr<Receiver::Tap> sound_;
   Picture shown_;
