@@ -109,6 +109,19 @@ TEST_F(BlameTest, FramesThatAnOutputCannotExplainGoToTheNodeThatFailedThen) {
   EXPECT_THAT(overview.incidents[0].hits, ElementsAre(FieldsAre("desk", 30, 500ms)));
 }
 
+TEST_F(BlameTest, NeitherAWarningNorAPageThatStartsLaterClaimsAFreeze) {
+  show.miss(desk(), {"stage-0", GapReason::late, 30}, 500ms);
+  desk().depends_on_one_node = true;
+  Tracker later;
+  for (int second = 0; second < 10; ++second) {
+    show.step();
+    later.update(show.answers(), show.now);
+  }
+  for (const Incident& incident : show.step().incidents)
+    EXPECT_EQ(incident.hits.size(), incident.cause == "missed_frames" ? 1U : 0U) << incident.what;
+  for (const Incident& incident : later.logbook(show.now).incidents) EXPECT_THAT(incident.hits, IsEmpty());
+}
+
 TEST_F(BlameTest, ARecordingIsHitOnlyWhereItHasAHoleHoweverLateItLearnsOfIt) {
   show.add_output("iso").complete = true;
   const auto fall_silent = [&] {

@@ -32,7 +32,9 @@ bool stopped(const Episode& episode, const std::string& camera) {
 
 std::shared_ptr<Episode> of_the_output(const Freeze& freeze, const std::string& output, const Episodes& episodes) {
   const std::pair named(Subject::output, output);
-  return nearest(freeze, episodes, [&](const Episode& episode) { return episode.concerns.contains(named); });
+  return nearest(freeze, episodes, [&](const Episode& episode) {
+    return episode.incident.severity == Severity::error && episode.concerns.contains(named);
+  });
 }
 
 // A failure costs live frames when it happens. Only these go on for as long as it lasts.

@@ -243,7 +243,9 @@ void History::blame(const Overview& overview) {
       freezes_.insert(before.extract(id));
       KnownFreeze& known = freezes_.try_emplace(id, KnownFreeze{now}).first->second;
       if (!known.cause) known.cause = direct_cause_of(freeze, known.first_heard, output.label, episodes_);
-      if (!known.cause && std::chrono::abs(now - known.first_heard) > kWaitForACause) {
+      // Those who were watching when it began have looked further, and a second guess would list it twice.
+      if (!known.cause && freeze.from >= counting_since_ &&
+          std::chrono::abs(now - known.first_heard) > kWaitForACause) {
         known.cause = wider_cause_of(freeze, output.label, episodes_);
         if (!known.cause) known.cause = episode_of_its_own(freeze);
       }
