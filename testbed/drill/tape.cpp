@@ -36,7 +36,8 @@ Result<TapeWriter> TapeWriter::create(const std::filesystem::path& path) {
   writer.path_ = path;
   writer.file_.open(path, std::ios::binary);
   put(writer.file_, bytes_of(kFirstLine));
-  return writer.flush().map([&] { return std::move(writer); });
+  if (auto flushed = writer.flush(); !flushed) return tl::unexpected(flushed.error());
+  return writer;
 }
 
 void TapeWriter::write(uint8_t type, TrueTime time, ByteView body) {

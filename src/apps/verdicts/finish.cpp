@@ -260,6 +260,13 @@ class Judge {
     return cameras;
   }
 
+  static std::string words_for(Loss loss, const Hold& hold, const std::string& frames) {
+    if (loss != Loss::unwritten)
+      return fmt::format("Recording {} lacks {} for good: {}.", hold.name, frames, name_of(loss));
+    return fmt::format("Recording {} has {} only in its folder `unwritten`, since no file can take their format.",
+                       hold.name, frames);
+  }
+
   void judge(const Hold& hold) {
     auto [lacked, lost, given_up, awaits_a_source] = shortfall_of(hold);
     // The recorder would wait for ever for frames that only those nodes had.
@@ -273,12 +280,7 @@ class Judge {
     const bool lacks_some = !lacked.empty() || (hold.is_honoured() && nodes_keep_more_for(hold));
     const bool is_named = terms_.without.contains(hold.name);
     const bool has_stopped = !hold.is_open() || !is_connected(hold);
-    for (const auto& [loss, tally] : lost)
-      verdict_.losses.push_back(
-          loss == Loss::unwritten
-              ? fmt::format("Recording {} has {} only in its folder `unwritten`, since no file can take their format.",
-                            hold.name, tally.text())
-              : fmt::format("Recording {} lacks {} for good: {}.", hold.name, tally.text(), name_of(loss)));
+    for (const auto& [loss, tally] : lost) verdict_.losses.push_back(words_for(loss, hold, tally.text()));
     if (!given_up.empty())
       verdict_.losses.push_back(
           fmt::format("Recording {} lacks {}, whose machine was given up.", hold.name, given_up.text()));

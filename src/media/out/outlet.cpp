@@ -26,7 +26,7 @@ struct Outlet::Queue {
   void run(const Endpoint& to) {
     const KeepWaiting keep_waiting = [this] { return !stopping; };
     const Result<> result = to.kind == Endpoint::Kind::srt ? run_srt(to, keep_waiting) : run_plain(to, keep_waiting);
-    const std::lock_guard lock(mutex);
+    const std::scoped_lock lock(mutex);
     outcome = stopping ? Result<>() : result;
     changed.notify_all();
   }
@@ -126,7 +126,7 @@ Outlet::~Outlet() {
 }
 
 void Outlet::push(TsBatch batch) {
-  const std::lock_guard lock(queue_->mutex);
+  const std::scoped_lock lock(queue_->mutex);
   if (!queue_->reading) return;
   if (queue_->bytes > kMaxQueuedBytes) {
     queue_->logger(Severity::warning, "the reader is too far behind; skipping to the next keyframes");
@@ -138,19 +138,19 @@ void Outlet::push(TsBatch batch) {
 }
 
 bool Outlet::has_reader() const {
-  const std::lock_guard lock(queue_->mutex);
+  const std::scoped_lock lock(queue_->mutex);
   return queue_->reading;
 }
 
 bool Outlet::finish() {
-  const std::lock_guard lock(queue_->mutex);
+  const std::scoped_lock lock(queue_->mutex);
   queue_->finishing = true;
   queue_->changed.notify_all();
   return !queue_->reading;
 }
 
 std::optional<Result<>> Outlet::outcome() const {
-  const std::lock_guard lock(queue_->mutex);
+  const std::scoped_lock lock(queue_->mutex);
   return queue_->outcome;
 }
 

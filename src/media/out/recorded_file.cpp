@@ -193,6 +193,12 @@ class Recovery {
   std::set<size_t> stuck_;
 };
 
+Result<> append_passage(const fs::path& path, uint64_t at, const Fragments::Writes& writes, bool sets_vary) {
+  return append_to(path, at, writes.appended).and_then([&] {
+    return sets_vary ? say_that_sets_vary(path) : Result<>();
+  });
+}
+
 }  // namespace
 
 Result<> append_to(const fs::path& file, uint64_t length, ByteView bytes) {
@@ -237,10 +243,7 @@ Result<> write_passages(const Destination& to, std::span<const CameraFileWriter:
       add_mark(writes->appended,
                {file, {}, camera.missing_pictures, static_cast<uint32_t>(reel), written.latest(kSpansInMark)});
     }
-    const Result<> appended = append_to(path(), file.bytes, writes->appended).and_then([&] {
-      return passage.sets_vary ? say_that_sets_vary(path()) : Result<>();
-    });
-    if (!appended) return appended;
+    if (auto appended = append_passage(path(), file.bytes, *writes, passage.sets_vary); !appended) return appended;
     file.bytes += writes->appended.size();
   }
   camera.reels[reel] = {std::move(file), written};

@@ -66,7 +66,7 @@ Doorkeeper::Doorkeeper(const Secret& router_secret, std::vector<std::string> off
     : router_secret_(router_secret), offered_(std::move(offered_patterns)) {}
 
 void Doorkeeper::update(RevokedKeys revoked, Routes routes) {
-  const std::lock_guard lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   revoked_ = std::move(revoked);
   routes_ = std::move(routes);
 }
@@ -80,7 +80,7 @@ Result<Doorkeeper::Admission> Doorkeeper::admit(std::string_view stream_id) cons
   const Identity& identity = grant->identity;
   const KeyId key = grant->id();
 
-  const std::lock_guard lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   if (!revoked_) return failure("the cluster has not answered yet");
   if (revoked_->contains(key)) return failure("the key \"{}\" is revoked", identity.key_name);
   const auto route = routes_.find(name);
@@ -92,7 +92,7 @@ Result<Doorkeeper::Admission> Doorkeeper::admit(std::string_view stream_id) cons
 }
 
 bool Doorkeeper::is_revoked(const KeyId& key) const {
-  const std::lock_guard lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   return revoked_ && revoked_->contains(key);
 }
 

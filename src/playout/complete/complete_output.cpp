@@ -25,6 +25,8 @@ constexpr uint64_t kMostBytesOfOneCamera = uint64_t{16} << 20;
 // of patience for them.
 class CompleteOutput final : public Output {
  public:
+  CompleteOutput(const CompleteOutput&) = delete;
+  CompleteOutput& operator=(const CompleteOutput&) = delete;
   CompleteOutput(Host& host, OutputOptions options, std::function<void()> on_ready)
       : host_(host),
         options_(std::move(options)),

@@ -144,11 +144,8 @@ class Surveyor {
       if (piece->time > period_.until_in(run) && piece->standing == Standing::held)
         piece->entries.end = std::clamp(period_.doubted_in(run), piece->entries.first, piece->entries.end);
       if (period_.is_over_at(piece->entries.start(), piece->time)) {
-        const Span* before = span_that_ends_at(piece->entries.start());
-        const bool is_presumed =
-            piece->standing == Standing::pending && listed != nullptr && piece->entries.first >= listed->entries &&
-            std::max(reached, before != nullptr ? before->last_time : reached) <= period_.until_in(run);
-        return (is_presumed ? survey_.presumed_later : survey_.later).add({run, piece->entries.first, kNoEnd});
+        RangeSet& later = is_only_presumed(*piece, listed, reached) ? survey_.presumed_later : survey_.later;
+        return later.add({run, piece->entries.first, kNoEnd});
       }
       at = piece->entries.limit();
       reached = piece->is_here() ? stock_.time_of({run, at.index - 1}) : piece->time;
@@ -160,6 +157,12 @@ class Surveyor {
         survey_.pieces.push_back(*piece);
       }
     }
+  }
+
+  bool is_only_presumed(const Piece& later, const ListedRun* listed, ClusterTime reached) const {
+    const Span* before = span_that_ends_at(later.entries.start());
+    return later.standing == Standing::pending && listed != nullptr && later.entries.first >= listed->entries &&
+           std::max(reached, before != nullptr ? before->last_time : reached) <= period_.until_in(later.entries.run);
   }
 
   const std::string& log_;

@@ -123,7 +123,7 @@ bool Family::is_ripe(bool rate_is_known) const {
 
 const Camera& Family::choose_head(const GenlockClassifier& crowd) {
   const auto cameras = crowd.cameras();
-  const Camera* head = &crowd.unless_discredited(followed_ ? crowd.closest_to(*followed_) : cameras.front());
+  const Camera* head = crowd.unless_discredited(followed_ ? &crowd.closest_to(*followed_) : &cameras.front());
   const double incumbent = crowd.support(*head);
   if (crowd.is_unbeatable(incumbent)) return *head;
   double best = incumbent;

@@ -92,10 +92,10 @@ bool GenlockClassifier::may_follow_house(const Camera& camera) const {
   return house_odds_of(camera, strangers_) >= kTellingOdds;
 }
 
-const Camera& GenlockClassifier::unless_discredited(const Camera& head) const {
+const Camera* GenlockClassifier::unless_discredited(const Camera* head) const {
   const Camera& likeliest = *std::ranges::max_element(cameras_, {}, &Camera::house_odds);
-  return likeliest.house_odds >= kStrongOdds && head.credence < kOutOfStepCredence && !is_declared_party(head)
-             ? likeliest
+  return likeliest.house_odds >= kStrongOdds && head->credence < kOutOfStepCredence && !is_declared_party(*head)
+             ? &likeliest
              : head;
 }
 

@@ -32,7 +32,7 @@ class GenlockClassifier {
   bool is_declared_party(const Camera& head) const { return declared_in_step(head) > 1; }
   bool all_run_free() const { return cameras_.front().declared == Genlock::free_running; }
   bool may_follow_house(const Camera& camera) const;
-  const Camera& unless_discredited(const Camera& head) const;  // or else the likeliest to follow the house signal
+  const Camera* unless_discredited(const Camera* head) const;  // or else the likeliest to follow the house signal
   const Camera& closest_to(const Camera& head) const;
   Fit party_of(const Camera& head) const;
 

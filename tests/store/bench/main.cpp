@@ -161,7 +161,7 @@ void measure_start(const char* path) {
 }  // namespace
 }  // namespace framealign
 
-int main(int count, char** arguments) {
+int main(int count, char** arguments) try {
   using namespace framealign;
   const std::string_view mode = count > 1 ? arguments[1] : "";
   const auto number = [&](int place) { return std::strtod(arguments[place], nullptr); };
@@ -175,4 +175,7 @@ int main(int count, char** arguments) {
     fmt::print(stderr, "usage: store_bench write FILE GB SECONDS BUSY_MS | fill FILE CAMERAS HOURS | start FILE\n");
     return 2;
   }
+} catch (const std::exception& error) {
+  std::fputs(error.what(), stderr);
+  return 1;
 }

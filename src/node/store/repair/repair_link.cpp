@@ -7,7 +7,6 @@ namespace {
 
 constexpr Duration kAbsenceGrace = 5s;  // a restart is over sooner than a repair would be
 constexpr size_t kChunkBytes = size_t{512} << 10;
-constexpr size_t kLeastWindow = size_t{128} << 10;
 constexpr size_t kMaxWindow = size_t{4} << 20;
 constexpr double kMostBytesPerSecond = 300e6;  // more would cost the other store memory
 constexpr Duration kPaceBurst = 5ms;
@@ -22,7 +21,6 @@ RepairLink::RepairLink(Host& host, Store& store, PeerMemory& memory, const Addre
       memory_(memory),
       last_answer_(host.now()),
       jobs_(store.ring()),
-      window_(kLeastWindow),
       pace_timer_(host.make_timer([this] { send_more(); })),
       flow_(store.scheduler(), [this] { return facts(); }, [this] { send_more(); }) {}
 

@@ -62,7 +62,8 @@ class RepairLink : public WriterLink {
   Sweep jobs_;
   std::deque<Sent> unconfirmed_;
   size_t open_bytes_ = 0;  // being read, or not yet confirmed
-  size_t window_;
+  static constexpr size_t kLeastWindow = size_t{128} << 10;
+  size_t window_ = kLeastWindow;
   MachineTime paced_until_;
   std::unique_ptr<Timer> pace_timer_;
   SendScheduler::Flow flow_;
