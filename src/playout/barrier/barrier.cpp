@@ -56,7 +56,7 @@ class Barrier final : public Output, private Feeds::Observer {
                .keep_doubtful = options_.keep_unaligned},
         delay_(options_.delay),
         feeds_(host, hello_, follower_.view(), rules_, options_, *this),
-        schedule_(Schedule::live({options_, follower_.view(), feeds_, rules_, delay_, follower_, host.now()})),
+        schedule_({options_, follower_.view(), feeds_, rules_, delay_, follower_, host.now()}),
         ready_(host, std::move(on_ready)),
         fetch_(host, [this] { with_time([this](const Now& now) { fetch_missing(now); }); }),
         tick_(host, [this] { tick(); }) {
@@ -77,7 +77,7 @@ class Barrier final : public Output, private Feeds::Observer {
     const auto now = read_time();
     if (!now || !started_ || closed_) return nullptr;
     rules_.present_era = rules_.subscribing_era = now->cluster.era;
-    const Schedule::Next next = schedule_->next(*now);
+    const Schedule::Next next = schedule_.next(*now);
     if (next.retry) ready_.set_no_later_than(*next.retry);
     if (!next.seal) return nullptr;
 
@@ -95,7 +95,7 @@ class Barrier final : public Output, private Feeds::Observer {
       const bool blind_to_its_debts =
           feed->track.has_closed_window() && (feed->supply.blind(now->machine) || !feed->supply.heard_enough());
       if (!feed->track.seal(group_, feed->supply.newest_run(), blind_to_its_debts)) continue;
-      if (schedule_->blind(*feed, group_.instant, now->machine)) {
+      if (!feed->track.blame().encoder_is_slow() && feed->supply.blind_to(group_.instant)) {
         group_.blind.push_back(&feed->track.camera());
       } else if (!feed->track.came_in_time(group_.instant)) {
         group_.late.push_back(&feed->track.camera());
@@ -181,7 +181,7 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   std::optional<ClockReading> now() const override {
-    const auto behind = schedule_->time_behind(host_.now());
+    const auto behind = schedule_.time_behind(host_.now());
     return behind ? behind : clock_->at(host_.now());
   }
   const View& view() const override { return follower_.view(); }
@@ -233,11 +233,11 @@ class Barrier final : public Output, private Feeds::Observer {
     return {};
   }
 
-  std::optional<Now> read_time() const {
+  std::optional<Now> read_time() {
     if (origin_ != Origin::this_cluster) return std::nullopt;
     const MachineTime machine = host_.now();
     const auto cluster = clock_->at(machine);
-    return cluster ? std::optional(schedule_->follow({machine, *cluster})) : std::nullopt;
+    return cluster ? std::optional(schedule_.follow({machine, *cluster})) : std::nullopt;
   }
 
   template <class Work>
@@ -264,7 +264,7 @@ class Barrier final : public Output, private Feeds::Observer {
 
   // Outputs ask in step, so a store sends a frame to all of them while it is in its cache. They ask just after a
   // hand-over, so the answer does not arrive during the next one.
-  MachineTime next_tick_time(MachineTime machine) const {
+  MachineTime next_tick_time(MachineTime machine) {
     constexpr Duration kAfterHandOver = 1ms;
     constexpr size_t kMostCamerasInStep = 64;  // larger answers, all at once, would swamp a store
     const auto now = read_time();
@@ -289,7 +289,7 @@ class Barrier final : public Output, private Feeds::Observer {
       if (const auto skip = clock_->measure_skip()) judge_again_if(rules_.order.note_measured(*skip));
       const bool renew_credit = !to_add_.empty() || !woken_ || ticks_ % ticks_per_credit() == 0;
       add_waiting_cameras(now);
-      schedule_->tick(now);
+      schedule_.tick(now);
       if (renew_credit) {
         shedding_.review(host_, feeds_, delay_, now.machine);
         advance(now);
@@ -316,7 +316,7 @@ class Barrier final : public Output, private Feeds::Observer {
 
   void add_waiting_cameras(const Now& now) {
     if (started_ && to_add_.empty()) return;
-    const ClusterTime start = schedule_->start_for_camera(now, !started_);
+    const ClusterTime start = schedule_.start_for_camera(now, !started_);
     if (!std::exchange(started_, true)) rules_.sealed = start - 1ns;
     for (Feed* feed : std::exchange(to_add_, {})) {
       feed->track.subscribe(start);
@@ -331,7 +331,7 @@ class Barrier final : public Output, private Feeds::Observer {
 
   Advance credit(const Now& now) {
     rules_.oldest_in_time = oldest_in_time(delay_);
-    const auto [since, until] = schedule_->credit(now);
+    const auto [since, until] = schedule_.credit(now);
     return {.since = since,
             .until = until,
             .in_time_below = arrival_age(rules_.oldest_in_time),
@@ -342,7 +342,7 @@ class Barrier final : public Output, private Feeds::Observer {
     for (Feed* feed : feeds_.active()) {
       const auto missing = feed->supply.first_on_offer();
       if (!missing) continue;
-      const MachineTime needed_by = schedule_->needed_by(feed->track.hand().time_before(*missing), now);
+      const MachineTime needed_by = schedule_.needed_by(feed->track.hand().time_before(*missing), now);
       const auto again = feed->supply.fetch_missing(now.machine, needed_by, kFetchLimit);
       // The next tick looks anyway.
       if (again && *again < now.machine + kAdvanceInterval) fetch_.set_no_later_than(*again);
@@ -352,7 +352,7 @@ class Barrier final : public Output, private Feeds::Observer {
   void on_entry(const Entry& entry) override {
     // Reading the clock for each frame is costly, and a recent reading tells due times just as well.
     if (!recent_) return;
-    if (const auto ready = schedule_->ready_time(entry.header, *recent_)) ready_.set_no_later_than(*ready);
+    if (const auto ready = schedule_.ready_time(entry.header, *recent_)) ready_.set_no_later_than(*ready);
   }
 
   void on_notices() override {
@@ -450,7 +450,7 @@ class Barrier final : public Output, private Feeds::Observer {
   ReleaseRules rules_;
   Duration delay_;
   Feeds feeds_;
-  std::unique_ptr<Schedule> schedule_;
+  Schedule schedule_;
   Shedding shedding_;
   std::vector<Feed*> to_add_;
   std::optional<Now> recent_;

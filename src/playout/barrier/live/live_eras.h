@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "playout/barrier/live/schedule.h"
+#include "playout/barrier/live/schedule_parts.h"
 
 namespace framealign {
 
@@ -10,7 +10,7 @@ namespace framealign {
 // due, and it has released what it holds from before that or owes as a reference.
 class LiveEras {
  public:
-  explicit LiveEras(const Schedule::Parts& parts) : parts_(parts) {}
+  explicit LiveEras(const ScheduleParts& parts) : parts_(parts) {}
 
   // The time to seal by. It also sets which eras the rules admit.
   Now follow(const Now& by_clock);
@@ -23,7 +23,7 @@ class LiveEras {
   std::optional<Now> try_to_cross(const Now& present);  // the old time, if it stays on that
   bool stays_behind(const ClockReading& present, Duration skip) const;
 
-  Schedule::Parts parts_;
+  ScheduleParts parts_;
   std::optional<Now> last_;
   std::optional<Now> coming_;  // the last reading of the era that it is about to enter
 };

@@ -1,38 +1,14 @@
 #pragma once
 
-#include <memory>
 #include <optional>
 
-#include "cluster/links/view_follower.h"
-#include "playout/barrier/supply/feeds.h"
-#include "playout/output/output.h"
+#include "playout/barrier/live/live_eras.h"
 
 namespace framealign {
 
-// This machine's time and the cluster's, read together.
-struct Now {
-  MachineTime machine;
-  ClockReading cluster;
-  Duration skip{};  // while a live output stays behind a jump: how far ahead the next era's time is
-
-  MachineTime when(ClusterTime time) const {
-    const bool in_next_era = time > cluster.estimate + skip / 2;
-    return machine + (time - cluster.estimate) - (in_next_era ? skip : 0ns);
-  }
-};
-
-// When a live output asks for frames, and when it seals an instant.
+// When a live output asks for frames, and when it seals an instant: at its due time, whatever has arrived.
 class Schedule {
  public:
-  struct Parts {
-    const OutputOptions& options;
-    const View& view;
-    Feeds& feeds;
-    ReleaseRules& rules;
-    Duration& delay;
-    const ViewFollower& follower;
-    MachineTime opened_at;
-  };
   struct Credit {
     ClusterTime since{};
     ClusterTime until{};
@@ -49,23 +25,44 @@ class Schedule {
     std::optional<MachineTime> retry;
   };
 
-  static std::unique_ptr<Schedule> live(const Parts& parts);
-  virtual ~Schedule() = default;
+  explicit Schedule(const ScheduleParts& parts);
 
   // The time that the other calls are to go by.
-  virtual Now follow(const Now& present) = 0;
+  Now follow(const Now& present);
   // Its time, if it has yet to leave an era that the clock has left.
-  virtual std::optional<ClockReading> time_behind(MachineTime now) const = 0;
+  std::optional<ClockReading> time_behind(MachineTime now) const;
   // The first instant of a camera that is added now. `first`: the output is starting, with no cursor.
-  virtual ClusterTime start_for_camera(const Now& now, bool first) = 0;
-  virtual Credit credit(const Now& now) = 0;
-  virtual MachineTime needed_by(ClusterTime instant, const Now& now) const = 0;
+  ClusterTime start_for_camera(const Now& now, bool first);
+  Credit credit(const Now& now);
+  MachineTime needed_by(ClusterTime instant, const Now& now) const;
 
-  virtual void tick(const Now& now) = 0;
+  void tick(const Now& now);
   // When next() could first give a group because of this entry.
-  virtual std::optional<MachineTime> ready_time(const EntryHeader& header, const Now& now) const = 0;
-  virtual Next next(const Now& now) = 0;
-  virtual bool blind(const Feed& feed, ClusterTime instant, MachineTime now) const = 0;
+  std::optional<MachineTime> ready_time(const EntryHeader& header, const Now& now) const;
+  Next next(const Now& now);
+
+ private:
+  Duration distance() const;
+  Duration join_time() const;
+  Duration time_to_warm_up(const Now& now) const;
+  static bool may_begin(Feed& feed, ClusterTime start, MachineTime now);
+  void put_off_starts(ClusterTime latest_due, MachineTime now);
+  bool still_connecting(MachineTime now);
+  ClusterTime tick_after(FrameRate rate, ClusterTime after) const;
+  ClusterTime start_after(ClusterTime after) const;
+  FrameRate pace() const;
+  ClusterTime next_instant(ClusterTime latest_due) const;
+  bool awaits_word() const;
+  Seal seal_on_time(ClusterTime instant);
+  void follow_cameras(const Now& now);
+  void jump_to_target(const Now& now);
+
+  ScheduleParts parts_;
+  LiveEras eras_;
+  Duration target_delay_;
+  std::optional<MachineTime> listening_until_;
+  std::optional<MachineTime> connecting_until_;
+  MachineTime next_second_;
 };
 
 }  // namespace framealign
