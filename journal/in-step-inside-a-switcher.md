@@ -2,7 +2,7 @@
 
 ## Problem
 
-Eight cameras that left `serve` with equal stamps were 14 to 16 frames apart as OBS's Media Sources in one run, and 23 to 24 in another. Each buffered source starts a clock of its own at its first frame.
+Eight cameras that left `serve` with equal stamps were up to 3, 16, 21 and 24 frames apart as OBS's Media Sources, in four runs. Each buffered source starts a clock of its own at its first frame.
 The manual's way round that was to encode a mosaic, which costs a generation and waits for its slowest camera.
 
 ## Who picks the picture
@@ -47,13 +47,21 @@ So the decoder takes each picture from its own allocation callback, and it is wh
 `scripts/measure-switchers`, on four cores of a busy 32-core virtual machine, which also ran the cluster and drew OBS's 16 tiles in software. The cameras play encoded loops with exact anchors, so that only the switcher is judged.
 They run 100 ppm fast, their two machines are at +80 and -40 ppm, and the conductor is stopped half way.
 
-| Ten minutes | OBS | GStreamer | Media Source |
+| Ten minutes | First run | Second, at a load average over 100 | Third, with both cures for sound below |
 | --- | --- | --- | --- |
-| Frames with equal numbers | 36,056 of 36,056 | 36,070 of 36,070 | 0 of 36,056 |
-| From the delay's end to the mix: least, median, p99, most | 12.7, 21.7, 31.2, 54.6 ms | 10.2, 20.8, 30.3, 37.5 ms | |
-| Of those, over two frames | 99 | 5 | |
-| Sound from its picture | -8.4 to 8.3 ms | -8.3 to 8.6 ms | |
-| Repeats; drops. Drift alone needs 3 or 4 drops. | 104; 106 | 5; 8 | |
+| OBS: frames with equal numbers | All 36,056 | All 36,057 | All 36,054 |
+| From the delay's end to the mix, with decoding: median, p99, most | 21.7, 31.2, 54.6 ms | 24.5, 36.0, 65.1 ms | 19.4, 30.3, 77.0 ms |
+| Of those, over two frames | 99 | 1,926 | 153 |
+| Repeats; ticks that OBS had no time to draw | 104; not counted | 302; 297 | 155; 152 |
+| Sound from its picture | -8.4 to 8.3 ms | -8.5 to **29.6** ms | -8.7 to 9.0 ms |
+| GStreamer: frames with equal numbers | All 36,070 | All 36,070 | All 36,067 |
+| From the delay's end to the mix | 20.8, 30.3, 37.5 ms | 20.9, 34.5, 39.9 ms | 22.6, 30.6, 80.9 ms |
+| Of those, over two frames | 5 | 788 | 8 |
+| Repeats; groups dropped, of which drift needs 3 or 4 | 5; 8 | 9; 12 | 9; 13 |
+| Sound from its picture | -8.3 to 8.6 ms | -8.6 to 9.9 ms | -9.4 to 8.3 ms |
+| Media Source: frames with equal numbers; frames apart | 0; 14 to 16 | 1,645; 0 to 3 | 0; 18 to 21 |
+
+The second run missed two goals: its sound, and two frames at p99. The script cannot tell decoding from the rest, so it counts both against the plugins.
 
 ## Wrong guesses
 
