@@ -40,6 +40,8 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [A disk that falls behind](a-disk-that-falls-behind.md) | Keep it busy and the heap warm; saving in the order of capture stops a recorder's loss |
 | [Rings that grow](rings-that-grow.md) | They grow to hold 2 minutes, with no setting |
 | [Holds](holds-and-a-full-disk.md) | A ring grows to keep what a recording lacks. On a full disk, repair and old backlogs wait, and then the oldest frames go. |
+| [A complete output's hold](a-complete-outputs-hold.md) | It ends with a close, or with the death of a process that kept no cursor, and never by a timer |
+| [What a complete output waits for](what-a-complete-output-waits-for.md) | Stalled encoders, holes that it leaves behind, and when it must hurry |
 | [`finish`](finish-needs-evidence.md) | A function of manifests and holds, with no memory to expire |
 | [Status that missed a recorder's loss](status-that-missed-a-recorders-loss.md) | Judge a recorder by its pace, and count from zero for a young one |
 | [What counts as a copy](what-counts-as-a-copy.md) | Only what was just seen on a disk of another identity |

@@ -124,8 +124,11 @@ fa_result fa_set_patience(fa_subscriber* subscriber, int64_t patience_ns);
 /* Where a link is too small, the least important cameras are shed, as gaps whose reason is "shed". Among equals, those
  * that were added later go first. Each is 0 at first. */
 fa_result fa_set_importance(fa_subscriber* subscriber, const char* camera, int importance);
-/* The place just after the last group. The bytes last until the next call of this function. */
+/* The place just after the last group. The bytes last until the next call of this function. Once a complete output
+ * has given a cursor, the nodes keep its frames even while it is away, until it or a successor calls fa_last(). */
 const void* fa_cursor(fa_subscriber* subscriber, size_t* size);
+/* The same for a binding's own use: it does not make the nodes keep anything. */
+const void* fa_peek_cursor(fa_subscriber* subscriber, size_t* size);
 /* Why no node can be used, or "". It keeps trying. */
 const char* fa_subscriber_problem(fa_subscriber* subscriber);
 /* It says goodbye, so status does not miss the output. */

@@ -76,6 +76,7 @@ class OutputViewer final : public Viewer {
                       : start_output(host_, subscription, on_ready);
     if (!output) return failure("{} cannot subscribe: {}", subscription.name, output.error());
     output_ = std::move(*output);
+    if (planned_.restarts) output_->set_resumes(Resumes::always);
     if (!options_.cursor.empty() && repicks_ > 0) {
       // The cursor may be from before any number of repicks.
       drop(without(all_cameras(), cameras_));

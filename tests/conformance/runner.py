@@ -11,6 +11,7 @@ from .plan import GATEWAYS, SEATS, nanoseconds
 from .record import Fault, load_plan
 from .stage import Stage
 from .starvation import StarvationMeter
+from .watch_link import PATIENCE
 from .wire import MS, SECOND, now
 
 TURN = 10 * MS
@@ -18,6 +19,7 @@ START_LIMIT = 90 * SECOND
 LEAD_S = 1.5
 WIND_DOWN_S = 4
 RECORDERS_LIMIT = 90 * SECOND
+CATCH_UP_LIMIT = 15 * SECOND  # once a recorder's patience is over
 
 
 class Runner:
@@ -64,6 +66,9 @@ class Runner:
     def _let_recorders_finish(self) -> Steps:
         outputs = [Progress(self._stage.folder, output.name) for output in self._plan.outputs]
         end, deadline = max(output.get() for output in outputs), now() + RECORDERS_LIMIT
+        for event in self._plan.events:
+            if event.kind == "destroy":  # A dead machine is awaited for as long as the plain recorders ask.
+                deadline = max(deadline, self._cue.time_of(event.at_s) + PATIENCE + CATCH_UP_LIMIT)
         while min(output.get() for output in outputs) < end and now() < deadline:
             yield
 

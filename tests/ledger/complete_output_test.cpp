@@ -230,6 +230,20 @@ TEST_F(Merge, ALiveOutputNamesARunThatRestartedStoresNoLongerHave) {
   EXPECT_EQ(fates.blanket_gaps, 0);
 }
 
+TEST_F(Merge, AHungEncoderHoldsUpNoOutputThatKeepsUnalignedFramesAndCostsItNone) {
+  const Viewer& keeper = record({.keep_unaligned = true});
+  const size_t first = stage.taken.size();
+  stage.hang();
+  rig.world.run_for(20s);
+  EXPECT_TRUE(keeps_up(keeper));
+  stage.recover();
+  rig.world.run_for(5s);
+  const std::vector<Position> frames = settled(stage, first);
+  rig.world.run_for(10s);
+  const Fates fates(keeper.groups, frames);
+  EXPECT_EQ(fates.released + fates.unaligned, frames.size());
+}
+
 TEST_F(Merge, AHungDiskWithOnlyAnOldTakeDoesNotHoldUpItsStart) {
   stage.end_take();
   rig.world.run_for(10s);

@@ -144,6 +144,32 @@ TEST_F(Reader, AHungDiskDoesNotStallWhatTheOtherHolderHas) {
   EXPECT_LT(rig.world.now() - began, 600ms);
 }
 
+TEST_F(Reader, ASoundThatNeverExistedMakesNoSilentMachineMatter) {
+  rig.on_air(rig.add_machine("unrelated")).computer.lose_power();
+  reading.list({.cameras = {"camera"}, .companions = {"camera.audio"}});
+  rig.world.run_for(20s);
+  EXPECT_GT(reading.listing().through, reading.now() - 5s);
+  EXPECT_EQ(reading.listing().runs.size(), 1);
+}
+
+TEST_F(Reader, AFetchLeavesADeadHolderForOneThatWasSlowAMomentAgo) {
+  reading.list({{"camera"}});
+  const Range range{run(), 0, 10};
+  for (const size_t slow : {0, 1}) {
+    sim::Computer& first = holder(slow);
+    sim::Computer& second = holder(1 - slow);
+    first.cut_off_from(reading.computer);
+    expect_exact(reading.fetch("camera", range), range);
+    first.heal();
+    second.cut_off_from(reading.computer);
+    const ClusterTime asked_at = reading.now();
+    expect_exact(reading.fetch("camera", range), range);
+    EXPECT_LT(reading.now() - asked_at, 1s);
+    second.heal();
+    rig.world.run_for(10s);
+  }
+}
+
 TEST_F(Reader, ACutOffSourceIsPendingForAsLongAsItIsAway) {
   reading.list({{"camera"}});
   machine.computer.cut_off();

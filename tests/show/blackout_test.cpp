@@ -221,6 +221,48 @@ TEST_F(Blackout, ARecorderHasAllOfTheNextDayThoughEveryNodeHasAnOlderBackup) {
   EXPECT_EQ(frames_missed(second_day, next, first), 0U);
 }
 
+TEST_F(Blackout, ARecorderIsToldOfATakeThatABackupPutsWhollyBeforeItsStart) {
+  std::vector<sim::Platter> backups;
+  backups.reserve(rig.seats.size());
+  rig.world.run_for(3s);
+  for (Rig::Seat& seat : rig.seats) backups.push_back(seat.drive->contents());
+  for (int restart = 0; restart < 8; ++restart) restart_nodes();
+  Viewer& before = rig.add_viewer({.cameras = {"stage"}, .mode = OutputMode::complete});
+  rig.world.run_for(8s);
+  const std::vector<std::byte> cursor = before.output->cursor();
+  before.computer.lose_power();
+  stop_nodes();
+  for (size_t node = 0; node < backups.size(); ++node) rig.seats[node].drive->contents() = backups[node];
+  start_nodes();
+  Encoder stage(add_camera(), "stage");
+  stage.begin_take();
+  rig.world.run_for(3s);
+  stage.end_take();
+  rig.world.run_for(2s);
+  ASSERT_LT(rig.seats[0].node->report().now, before.groups.at(0).instant);
+
+  const Viewer& after = rig.add_viewer({.mode = OutputMode::complete, .keep_unaligned = true, .cursor = cursor});
+  rig.world.run_for(2min);
+  const Fates fates(after.groups, stage.taken);
+  EXPECT_EQ(fates.unaligned, stage.taken.size());
+  EXPECT_EQ(fates.reasons, std::set{GapReason::unsynced});
+}
+
+TEST_F(Blackout, FramesOfAnEarlierEraAreKeptFromTheirKeyframe) {
+  Machine& machine = add_camera();
+  Encoder stage(machine, "stage", {.gop = 1000});
+  stage.begin_take();
+  rig.world.run_for(2s);
+  restart_nodes();
+  const Viewer& keeper = rig.add_viewer(
+      {.cameras = {"stage"}, .mode = OutputMode::complete, .instant_picture = true, .keep_unaligned = true});
+  rig.world.run_for(3s);
+  stage.end_take();
+  rig.world.run_for(10s);
+  EXPECT_EQ(Fates(keeper.groups, stage.taken).unaligned, stage.taken.size());
+  for (const Group& group : keeper.groups) EXPECT_TRUE(group.to_decode.empty());
+}
+
 TEST_F(Blackout, ADiskFromBeforeTheRingsWereClearedCostsNoFrameOfEitherDay) {
   Machine& machine = add_camera();
   restart_nodes();

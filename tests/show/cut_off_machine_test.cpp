@@ -124,7 +124,23 @@ class ShortHistory : public CutOffMachine {
   std::vector<std::byte> cursor_of_a_recorder() { return watch({.mode = kComplete}).output->cursor(); }
 };
 
-// The agent then sends the older part of its backlog last.
+TEST_F(ShortHistory, ARecorderWithNothingElseToLoseOutwaitsTheHistory) {
+  fill_rings();
+  const Viewer& recorder = rig.add_viewer({.cameras = {"stage"}, .mode = kComplete});
+  rig.world.run_for(3s);
+  stage.begin_take();
+  rig.world.run_for(5s);
+  machine.computer.cut_off();
+  rig.world.run_for(60s);
+  ASSERT_TRUE(std::ranges::any_of(rig.seats, [&](const Rig::Seat& seat) {
+    return seat.node->report().store.horizon > recorder.groups.back().instant;
+  }));
+  stage.end_take();
+  machine.computer.heal();
+  rig.world.run_for(50s);
+  expect_all_released(recorder);
+}
+
 TEST_F(ShortHistory, ACutThatIsLongerThanTheHistoryIsKept) {
   fill_rings();
   const Viewer& recorder = watch({.mode = kComplete, .keep_unaligned = true});
@@ -137,7 +153,7 @@ TEST_F(ShortHistory, ACutThatIsLongerThanTheHistoryIsKept) {
   EXPECT_FALSE(Fates(recorder.groups, stage.taken).reasons.contains(GapReason::expired));
 }
 
-TEST_F(ShortHistory, TheLastGroupNamesTheFramesThatWaitedBehindAHole) {
+TEST_F(ShortHistory, TheFramesBehindAHoleAreGivenThoughItIsClosedBeforeThatFills) {
   fill_rings();
   Viewer& recorder = watch({.mode = kComplete, .keep_unaligned = true});
   stage.begin_take();
@@ -151,8 +167,39 @@ TEST_F(ShortHistory, TheLastGroupNamesTheFramesThatWaitedBehindAHole) {
   rig.world.run_for(2s);
   const std::vector<Position> live_again = stage.taken;
   rig.world.run_for(45s);
-  ASSERT_EQ(Fates(recorder.groups, live_again).unmentioned, live_again.size());
-  EXPECT_EQ(Fates({*recorder.output->close()}, live_again).only_named, live_again.size());
+  ASSERT_GT(machine.agent->uplink_report().unsaved_frames, 25);
+  recorder.groups.push_back(*recorder.output->close());
+  const Fates fates(recorder.groups, live_again);
+  EXPECT_EQ(fates.released + fates.unaligned, live_again.size());
+}
+
+TEST_F(CutOffMachine, ACursorHasAPlaceOnEachSideOfAHoleThatIsLeftBehind) {
+  const OutputOptions options{.mode = kComplete, .patience = 10s, .keep_unaligned = true};
+  Viewer& before = watch(options);
+  stage.begin_take();
+  rig.world.run_for(5s);
+  machine.computer.cut_off();
+  rig.world.run_for(40s);
+  machine.computer.set_link_mbps(23);
+  machine.computer.heal();
+  rig.world.run_for(8s);
+  const auto live_from = std::ssize(stage.taken);
+  rig.world.run_for(2s);
+  const std::vector<Position> live_again(stage.taken.begin() + live_from, stage.taken.end());
+  rig.world.run_for(2s);
+  machine.computer.cut_off();
+  rig.world.run_for(20s);
+  ASSERT_GT(machine.agent->uplink_report().unsaved_frames, 1000);
+  EXPECT_EQ(Fates(before.groups, live_again).released, live_again.size());
+
+  const std::vector<std::byte> cursor = before.output->cursor();
+  before.output.reset();
+  Viewer& after = watch({.mode = kComplete, .keep_unaligned = true, .cursor = cursor});
+  machine.computer.set_link_mbps(1000);
+  heal_and_end_take();
+  after.groups.insert(after.groups.begin(), before.groups.begin(), before.groups.end());
+  expect_all_given(after);
+  for (const Rig::Seat& seat : rig.seats) EXPECT_LT(seat.node->report().holds.at(0).lacked_for, 8s);
 }
 
 TEST_F(ShortHistory, TheExpiredEndOfACameraIsNamed) {
@@ -167,6 +214,23 @@ TEST_F(ShortHistory, TheExpiredEndOfACameraIsNamed) {
   rig.world.run_for(10s);
   const Fates fates(resumed.groups, stage.taken);
   EXPECT_EQ(fates.only_named, stage.taken.size());
+  EXPECT_EQ(fates.reasons, std::set{GapReason::expired});
+}
+
+TEST_F(ShortHistory, AReplayWhoseStartHasExpiredNamesTheTakesBeforeTheFirstThatItSees) {
+  fill_rings();
+  for (int takes = 0; takes < 2; ++takes) {
+    take(2s);
+    rig.world.run_for(1s);
+  }
+  stage.begin_take();
+  rig.world.run_for(2s);
+  const std::vector<Position> expired = stage.taken;
+  rig.world.run_for(80s);
+  const Viewer& replay = watch({.mode = kComplete, .rewind = 90s});
+  rig.world.run_for(5s);
+  const Fates fates(replay.groups, expired);
+  EXPECT_EQ(fates.only_named, expired.size());
   EXPECT_EQ(fates.reasons, std::set{GapReason::expired});
 }
 

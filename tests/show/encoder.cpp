@@ -15,10 +15,10 @@ Encoder::Encoder(Machine& machine, std::string camera, Options options)
       options_(options),
       timer_(host_.make_timer([this] { hand_over(); })) {}
 
-void Encoder::begin_take() {
+void Encoder::begin_take(Duration ago) {
   link_ = host_.connect({"agent.sock"}, *this);
   wire::send(*link_, Hello{.purpose = Purpose::encode, .name = camera_});
-  start_ = host_.now();
+  start_ = host_.now() - ago;
   frames_ = 0;
   wire::send(*link_, OpenCamera{.name = camera_, .rate = kRate});
   timer_->set(start_ + options_.buffering);

@@ -22,8 +22,8 @@ class Encoder : private Link::Handler {
   Encoder(Machine& machine, std::string camera, Options options);
   Encoder(Machine& machine, std::string camera) : Encoder(machine, std::move(camera), {}) {}
 
-  void begin_take();  // on a new connection
-  void begin_run();   // a new timeline, on the same one
+  void begin_take(Duration ago = {});  // on a new connection
+  void begin_run();                    // a new timeline, on the same one
   void end_take();
   void set_error(Duration error) { options_.error = error; }
   void hang() { timer_->cancel(); }

@@ -256,17 +256,6 @@ TEST_F(IdleCamera, ARecorderThatIsClosedInALongCutCoversARunThatBeganThere) {
   EXPECT_EQ(Fates({*closed_after_it.output->close()}, {}).blanket_gaps, 0);
 }
 
-// A known issue: nobody heard its goodbye.
-TEST_F(IdleCamera, DISABLED_AnAgentThatStoppedWhileTheNodesWereDownHoldsUpNobody) {
-  const Viewer& recorder = record();
-  earlier_take();
-  for (const Rig::Seat& seat : rig.seats) seat.computer->lose_power();
-  shut_down(machine);
-  for (size_t seat = 0; seat < rig.seats.size(); ++seat) rig.start_node(seat);
-  rig.world.run_for(40s);
-  EXPECT_TRUE(keeps_up(recorder));
-}
-
 TEST_F(IdleCamera, AnotherMachinesDeathDoesNotShortenTheWait) {
   Machine& unrelated = rig.on_air(rig.add_machine("unrelated"));
   const Viewer& recorder = record();

@@ -30,7 +30,7 @@ class RoughClock : public testing::TestWithParam<Path>, protected Rig {
 
   void play(std::initializer_list<Encoder*> encoders, const std::function<void()>& half_way) {
     world.run_for(3s);
-    std::ranges::for_each(encoders, &Encoder::begin_take);
+    for (Encoder* encoder : encoders) encoder->begin_take();
     world.run_for(20s);
     half_way();
     world.run_for(20s);

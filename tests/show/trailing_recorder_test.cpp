@@ -31,8 +31,8 @@ void expect_nothing_overwritten(double room) {
 
 TEST(TrailingRecorder, RepairOverwritesNothingThatItHasYetToRead) { expect_nothing_overwritten(2); }
 
-// A known issue: two nodes' rings turn faster than this link can read them.
-TEST(TrailingRecorder, DISABLED_NorOnATightLink) { expect_nothing_overwritten(1.5); }
+// Two nodes' rings turn faster than this link can read them.
+TEST(TrailingRecorder, NorOnATightLink) { expect_nothing_overwritten(1.5); }
 
 TEST(TrailingRecorder, AReplayDoesNotHoldRepairUp) {
   Rig rig(uint64_t{1} << 30);

@@ -203,18 +203,9 @@ TEST_F(Finish, SoDoesACameraThatARecordingNamesAndItsKeyDoesNotCover) {
 
 TEST_F(Finish, WaitsForWhatTheShowFileExpectsAndHasNeverRun) {
   record(0).state = HoldState::expected;
-  terms_ = {.machines = {"booth", "stage"}, .recordings = {"iso", "spare"}, .sightings = {.absent = {"truck"}}};
+  terms_ = {.machines = {"booth", "stage"}, .recordings = {"iso", "spare"}, .absent = {"truck"}};
   EXPECT_THAT(awaited(), ElementsAre(HasSubstr("the show file expects iso, spare, stage, truck;")));
   terms_.without = {"iso", "spare", "stage", "truck"};
-  EXPECT_TRUE(is_safe());
-}
-
-TEST_F(Finish, ARecorderWithNoHoldIsAwaitedForAsLongAsStatusKnowsOfIt) {
-  evidence_.captured_by = kEnd;
-  terms_.sightings = {.recorders = {{"replay", kEnd - 1s}}, .silent_recorders = {"iso"}};
-  EXPECT_THAT(awaited(), ElementsAre("recorder replay is reading to the end", HasSubstr("recorder iso went silent")));
-  terms_.sightings.recorders = {{"replay", kEnd}};
-  record(600);
   EXPECT_TRUE(is_safe());
 }
 

@@ -44,6 +44,22 @@ TEST_F(Desk, AnotherKeyMayTakeAHoldOverOnlyIfItCoversItsCameras) {
   EXPECT_TRUE(desk_.standings().empty());
 }
 
+TEST_F(Desk, AGatewayHasOnlyTheRightsOfTheClientThatItSpeaksFor) {
+  ASSERT_TRUE(put_hold(truck_, 1));
+  const Identity gateway{"gateway", Role::node};
+  const auto release_for = [&](const Identity& client) {
+    return Hold{.id = 1,
+                .version = version_ += 2,
+                .name = "iso",
+                .state = HoldState::released,
+                .key_name = client.key_name,
+                .key_cameras = client.cameras};
+  };
+  EXPECT_FALSE(desk_.take(release_for(guest_), gateway));
+  EXPECT_FALSE(desk_.take(release_for(truck_), guest_));
+  EXPECT_TRUE(desk_.take(release_for(truck_), gateway));
+}
+
 TEST_F(Desk, ABadHoldIsRefusedAndChangesNothing) {
   ASSERT_TRUE(put_hold(truck_, 1));
   EXPECT_THAT(put_hold(truck_, 1, HoldState::given_up).error(), HasSubstr("only an operator"));

@@ -78,6 +78,7 @@ SIGNATURES: dict[str, list[Any]] = {
     "fa_set_patience": [c_int, c_void_p, c_int64],
     "fa_set_importance": [c_int, c_void_p, c_char_p, c_int],
     "fa_cursor": [c_void_p, c_void_p, POINTER(c_size_t)],
+    "fa_peek_cursor": [c_void_p, c_void_p, POINTER(c_size_t)],
     "fa_subscriber_problem": [c_char_p, c_void_p],
     "fa_subscriber_free": [None, c_void_p],
     "fa_subscriber_abandon": [None, c_void_p],

@@ -163,16 +163,22 @@ class Subscriber(_c.Owner):
         self._call(library.fa_set_importance, encode(name), to_int(importance))
 
     def cursor(self) -> bytes:
-        """The place just after the last group. A new Subscriber can go on from it."""
-        return self._use(lambda: self._cursor_before if self._given or self._unseen else self._library_cursor())
+        """The place just after the last group. A new Subscriber can go on from it.
+
+        From then on, the nodes keep a complete output's frames even while it is away, until last().
+        """
+        def place() -> bytes:
+            latest = self._library_cursor(library.fa_cursor)
+            return self._cursor_before if self._given or self._unseen else latest
+        return self._use(place)
 
     def problem(self) -> str:
         """Why no node can be used, or nothing."""
         return decode(self._call(library.fa_subscriber_problem))
 
-    def _library_cursor(self) -> bytes:
+    def _library_cursor(self, function: Any) -> bytes:
         size = c_size_t()
-        return self._use(lambda: string_at(self._call(library.fa_cursor, byref(size)), size.value))
+        return self._use(lambda: string_at(self._call(function, byref(size)), size.value))
 
     def _take(self, function: Any, *arguments: Any) -> Group | None:
         group = None
@@ -196,7 +202,7 @@ class Subscriber(_c.Owner):
     def _fetch(self, function: Any, *arguments: Any) -> None:
         self._copy_given()
         if not self._unseen:
-            self._cursor_before = self._library_cursor()
+            self._cursor_before = self._library_cursor(library.fa_peek_cursor)
         if not self._unseen or function is library.fa_last:
             self._call(function, *arguments, byref(self._given))
             self._copy_given()

@@ -105,6 +105,8 @@ void CameraFeed::on_saved(RunId run, uint64_t first, uint64_t end) {
 }
 
 std::optional<MachineTime> CameraFeed::waiting_since() const {
+  // Until its run begins, nothing else tells that its encoder may be holding frames.
+  if (has_takes() && claim_ == ClaimState::pending && takes_.front()->run() == 0) return takes_.front()->opened();
   const auto first = std::ranges::find_if(takes_, &EncoderSession::has_waiting_frames);
   return first != takes_.end() ? std::optional((*first)->waiting_since()) : std::nullopt;
 }

@@ -32,7 +32,7 @@ class CameraLog {
     // A grant can turn into a refusal, when a spare took the name during a cut. That ends the open run.
     virtual void on_claim(ClaimState state, const std::string& reason) = 0;
     virtual void on_saved(RunId run, uint64_t first, uint64_t end) = 0;
-    // When the oldest frame arrived that is whole, and has yet to be appended.
+    // When the oldest frame arrived that is whole and has yet to be appended, or a take opened that has no run yet.
     virtual std::optional<MachineTime> waiting_since() const = 0;
   };
 

@@ -60,6 +60,7 @@ class EncoderSession {
   RunId run() const { return run_; }
   Basis basis() const { return basis_; }
   bool open() const { return open_; }
+  MachineTime opened() const { return opened_; }
   bool has_waiting_frames() const { return !ready_.empty(); }
   MachineTime waiting_since() const { return ready_.front().arrival; }  // if it has any
   bool finished() const { return !open_ && ready_.empty() && !run_open_ && overflowed_.empty() && reserved_ == 0; }

@@ -188,6 +188,14 @@ fa_result fa_set_importance(fa_subscriber* subscriber, const char* camera, int i
 
 const void* fa_cursor(fa_subscriber* subscriber, size_t* size) {
   return guarded<const void*>(nullptr, [&] {
+    const void* cursor = fa_peek_cursor(subscriber, size);
+    if (cursor != nullptr && *size > 0) subscriber->inner->output().set_resumes(Resumes::always);
+    return cursor;
+  });
+}
+
+const void* fa_peek_cursor(fa_subscriber* subscriber, size_t* size) {
+  return guarded<const void*>(nullptr, [&] {
     // A signal's handler in Python may ask while the program is still copying the last answer.
     if (auto fresh = subscriber->inner->output().cursor(); fresh != subscriber->cursor)
       subscriber->cursor = std::move(fresh);

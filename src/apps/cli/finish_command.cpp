@@ -36,15 +36,6 @@ Result<> expect_show(const std::filesystem::path& file, FinishTerms& terms) {
   });
 }
 
-Sightings sightings_in(const Overview& overview) {
-  Sightings sightings{.absent = machines_that_have_not_run(overview), .silent_recorders = overview.silent_recorders};
-  for (const OutputStatus& output : overview.outputs) {
-    if (output.online && output.report.complete)
-      sightings.recorders.emplace(output.report.name, output.report.last_instant);
-  }
-  return sightings;
-}
-
 bool is_worth_waiting(const FinishVerdict& verdict, const Overview& overview, Duration waited, Duration timeout) {
   if (verdict.safety >= Safety::incomplete) return false;
   if (waited < kShortestLook) return true;
@@ -84,12 +75,12 @@ int finish(RealHost& host, const ClusterOptions::Resolved& setup, FinishTerms te
   const MachineTime began = host.now();
   Monitor monitor(host, setup.nodes);
   Overview overview = monitor.look();
-  terms.sightings = sightings_in(overview);
+  terms.absent = machines_that_have_not_run(overview);
   FinishInquiry inquiry(host, setup.nodes, std::move(terms));
   std::set<std::string> told;
   do {
     overview = monitor.look_afresh();
-    inquiry.note(sightings_in(overview));
+    inquiry.note_absent(machines_that_have_not_run(overview));
     for (const std::string& reason : inquiry.verdict().awaited) {
       if (inquiry.verdict().safety != Safety::confirming && told.insert(reason).second)
         fmt::print(stderr, "waiting: {}\n", reason);

@@ -84,6 +84,7 @@ class Watcher {
     const std::string text = arguments_.json ? as_json_line(*group, view) : as_text(*group, view);
     if (std::fputs(text.c_str(), stdout) < 0 || std::fflush(stdout) != 0) return failure("cannot write the output");
     if (arguments_.cursor_file.empty()) return {};
+    subscriber_.output().set_resumes(Resumes::always);
     return cursor_file_.save(subscriber_.output().cursor());
   }
 

@@ -17,6 +17,12 @@ Result<std::unique_ptr<Subscriber>> Subscriber::open(const OutputOptions& option
   return self;
 }
 
+Subscriber::~Subscriber() {
+  constexpr Duration kLongestGoodbye = 1s;
+  if (output_ && output_->is_saying_goodbye())
+    host_->run_until([this] { return !output_->is_saying_goodbye(); }, host_->now() + kLongestGoodbye);
+}
+
 const Group* Subscriber::next(Duration timeout) {
   const MachineTime deadline = deadline_after(*host_, timeout);
   if (ended_ || output_->is_refused()) return nullptr;

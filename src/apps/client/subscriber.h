@@ -15,6 +15,9 @@ class Subscriber {
  public:
   static Result<std::unique_ptr<Subscriber>> open(const OutputOptions& options,
                                                   HostOptions host_options = HostOptions::tuned_for(Role::output));
+  Subscriber(const Subscriber&) = delete;
+  Subscriber& operator=(const Subscriber&) = delete;
+  ~Subscriber();  // after a goodbye, it gives the nodes a moment to note that
 
   // Sleeps until a group is due. Null after `timeout` or interrupt(). Output::next() says how long the group lasts.
   const Group* next(Duration timeout);

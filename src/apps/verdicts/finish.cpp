@@ -126,40 +126,21 @@ class Judge {
   void judge_holds() {
     std::set<std::string> checked;
     std::set<std::string> open;
-    std::set<std::string> spoken_for;
     for (const CatalogRecord* record : catalog_.records_of(RecordKind::hold)) {
       const Result<Hold> hold = hold_in(catalog_, record->key.author);
-      if (hold && hold->state != HoldState::released) spoken_for.insert(hold->name);
       if (!hold) {
         judge_damaged(*record, hold.error());
-      } else if (hold->is_open() || hold->state == HoldState::complete) {
+      } else if (hold->state != HoldState::released && hold->state != HoldState::given_up) {
         checked.insert(hold->name);
         if (hold->is_open()) open.insert(hold->name);
         judge(*hold);
       }
     }
-    judge_unheld(open, spoken_for);
     std::ranges::set_difference(terms_.recordings, open, std::inserter(unheard_, unheard_.end()));
     std::erase_if(unheard_, [this](const std::string& name) { return terms_.without.contains(name); });
     if (!unheard_.empty())
       await("the show file expects {}; start or mend each, or give it up with --without", fmt::join(unheard_, ", "));
     verdict_.recordings.assign(checked.begin(), checked.end());
-  }
-
-  // A replay has no hold, and nor has a recorder whose hold the nodes refused.
-  void judge_unheld(const std::set<std::string>& with_open_holds, const std::set<std::string>& with_any) {
-    for (const auto& [name, reached] : terms_.sightings.recorders) {
-      if (!with_open_holds.contains(name) && reached < evidence_.captured_by)
-        await("recorder {} is reading to the end", name);
-    }
-    for (const std::string& name : terms_.sightings.silent_recorders) {
-      if (with_any.contains(name)) continue;
-      if (terms_.without.contains(name)) {
-        verdict_.losses.push_back(fmt::format("Recorder {} stopped early.", name));
-      } else {
-        await("recorder {} went silent before the end; run it again, or give it up with --without", name);
-      }
-    }
   }
 
   void judge_damaged(const CatalogRecord& record, const std::string& error) {
@@ -205,7 +186,8 @@ class Judge {
   }
 
   bool may_be_in(const Hold& hold, const ManifestRun& run) const {
-    return run.may_overlap(hold.from, hold.to) || evidence_.eras.has_misdated_frames_for(hold, run.eras);
+    return run.may_overlap(hold.start_of(run.camera), hold.to) ||
+           evidence_.eras.has_misdated_frames_for(hold, run.eras);
   }
 
   Shortfall shortfall_of(const Hold& hold) const {
@@ -216,6 +198,7 @@ class Judge {
     for (const RunStanding& run : catalog_.runs([&](const std::string& camera) { return hold.covers(camera); })) {
       if (!may_be_in(hold, run.listed)) continue;
       const std::string& camera = run.listed.camera;
+      if (!run.listed.may_overlap(hold.start_of(camera), hold.to)) continue;
       RangeSet owed = frames_of(run);
       if (const HeldCamera* progress = hold.progress_of(camera))
         owed = owed.without(progress->settled()).without(set_of(progress->presumed_later));
@@ -302,6 +285,16 @@ class Judge {
       unheard_.insert(hold.name);
     } else if (!lacks_some) {
       if (has_losses && terms_.accepts_losses && !hold.is_open()) verdict_.closures.push_back(closure_of(hold));
+    } else if (hold.state == HoldState::put_down) {
+      verdict_.losses.push_back(
+          fmt::format("Recorder {} was stopped on purpose, and lacks {}. The nodes keep those until it runs again, or "
+                      "you give it up with --without.",
+                      hold.name, what));
+    } else if (hold.state == HoldState::replaying) {
+      await("recorder {} is reading to the end, or went silent; wait for it, or give it up with --without", hold.name);
+    } else if (hold.state == HoldState::abandoned) {
+      await("recorder {} went silent before the end, and lacks {}; it kept no cursor, so give it up with --without",
+            hold.name, what);
     } else if (has_stopped) {
       await("recorder {} {}, and lacks {}; run it again, or give it up with --without", hold.name,
             hold.is_open() ? "went silent before the end" : "has ended", what);
@@ -371,7 +364,7 @@ class Judge {
   const FinishEvidence& evidence_;
   const FinishTerms& terms_;
   FinishVerdict verdict_;
-  std::set<std::string> unheard_ = terms_.sightings.absent;  // of the show file's machines and recordings
+  std::set<std::string> unheard_ = terms_.absent;  // of the show file's machines and recordings
   std::vector<std::string> unconfirmed_;
   bool awaits_a_count_ = false;
   bool has_unaccepted_losses_ = false;

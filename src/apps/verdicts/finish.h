@@ -15,21 +15,13 @@
 // forgetting can never give a yes.
 namespace framealign {
 
-// What status has seen. It may have forgotten some, so this can only add to what is awaited.
-struct Sightings {
-  std::set<std::string> absent;  // machines that have not run their part of the show file
-  // Complete outputs, which count only if they have no hold: how far each has read, and those that went silent.
-  std::multimap<std::string, ClusterTime> recorders;
-  std::set<std::string> silent_recorders;
-};
-
 struct FinishTerms {
   std::set<std::string> without;  // silent machines, recordings and nodes that the operator gives up
   bool accepts_losses = false;
   // What a show file expects.
   std::set<std::string> machines;
   std::set<std::string> recordings;
-  Sightings sightings;
+  std::set<std::string> absent;  // machines that have not run their part of it, as its other machines report
 };
 
 struct MemberEvidence {
@@ -43,7 +35,6 @@ struct FinishEvidence {
   std::vector<Member> layout;  // the same members, with their racks and seats
   // These are zero until some node has had the cluster's time.
   ClusterTime asked_at{};
-  ClusterTime captured_by{};   // no frame that is listed is later
   ClusterTime all_saved_at{};  // a count of copies from before this may be out of date
   // Since each source was last seen to list a further frame. One that has not been seen to is not here.
   std::map<SourceId, Duration> since_a_frame;

@@ -70,8 +70,8 @@ FinishInquiry::FinishInquiry(Host& host, std::vector<Address> nodes, FinishTerms
   look();
 }
 
-void FinishInquiry::note(Sightings sightings) {
-  terms_.sightings = std::move(sightings);
+void FinishInquiry::note_absent(std::set<std::string> machines) {
+  terms_.absent = std::move(machines);
   look();
 }
 
@@ -83,8 +83,8 @@ void FinishInquiry::look() {
   witnesses_.maintain(evidence_.now);
   evidence_.eras.follow(catalog_, follower_.view());
   const ClusterTime now = gather_members();
-  if (evidence_.asked_at == ClusterTime{}) evidence_.asked_at = evidence_.captured_by = now;
-  if (watch_sources()) evidence_.captured_by = std::max(evidence_.captured_by, now);
+  if (evidence_.asked_at == ClusterTime{}) evidence_.asked_at = now;
+  watch_sources();
 
   std::vector<int> states;
   std::ranges::transform(evidence_.members, std::back_inserter(states), state_of);
@@ -108,21 +108,15 @@ ClusterTime FinishInquiry::gather_members() {
   return now;
 }
 
-// Returns whether any has listed further frames.
-bool FinishInquiry::watch_sources() {
-  bool some_grew = false;
+void FinishInquiry::watch_sources() {
   for (const auto& [id, source] : catalog_.sources()) {
     if (source.watermark.number == 0) continue;
     uint64_t entries = 0;
     for (const RunProgress& run : source.watermark.progress) entries += run.entries;
     Progress& progress = progress_.try_emplace(id, entries).first->second;
-    if (std::exchange(progress.entries, entries) != entries) {
-      progress.grew_at = evidence_.now;
-      some_grew = true;
-    }
+    if (std::exchange(progress.entries, entries) != entries) progress.grew_at = evidence_.now;
     if (progress.grew_at) evidence_.since_a_frame[id] = evidence_.now - *progress.grew_at;
   }
-  return some_grew;
 }
 
 void FinishInquiry::publish_closures() {

@@ -14,7 +14,7 @@ class FinishInquiry {
   FinishInquiry(Host& host, std::vector<Address> nodes, FinishTerms terms);
 
   const FinishVerdict& verdict() const { return verdict_; }
-  void note(Sightings sightings);
+  void note_absent(std::set<std::string> machines);
 
   // Has the nodes keep the verdict's closures, so that a later inquiry need not be told. It takes an admin's key.
   void publish_closures();
@@ -46,7 +46,7 @@ class FinishInquiry {
 
   void look();
   ClusterTime gather_members();
-  bool watch_sources();
+  void watch_sources();
 
   Host& host_;
   FinishTerms terms_;

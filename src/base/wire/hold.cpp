@@ -52,7 +52,7 @@ ClusterTime Hold::start_of(const std::string& camera) const {
 Result<> Hold::check() const {
   if (id == 0 || version == 0 || version >= uint64_t{1} << 63) return failure("a hold needs an id and a version");
   if (auto valid = check_name(name); !valid) return failure("the hold's name: {}", valid.error());
-  if (state > HoldState::replaying) return failure("hold {} has an unknown state", name);
+  if (state > HoldState::put_down) return failure("hold {} has an unknown state", name);
   if (!plausible_time(from) || (to != kOpenEnded && !plausible_time(to)) || !start.well_formed() || !end.well_formed())
     return failure("hold {} has an impossible time", name);
   if (std::max({cameras.size(), progress.size(), key_cameras.size()}) > kMaxCamerasPerOutput)

@@ -23,6 +23,7 @@ enum class HoldState : uint8_t {
   released = 4,   // its author wants nothing more, as when a library's output closes
   abandoned = 5,  // by a node's word: its author's process has died, and no other can go on from it
   replaying = 6,  // its author has yet to catch up with the present; `finish` waits for it, but nodes keep nothing
+  put_down = 7,   // a library's output has ended on purpose, with a cursor; nodes keep its frames, but `finish` goes on
 };
 
 enum class Loss : uint8_t {
@@ -78,7 +79,9 @@ struct Hold {
                     ends_with_author, start, end)
   bool operator==(const Hold&) const = default;
 
-  bool is_open() const { return state == HoldState::expected || state == HoldState::recording; }
+  bool is_open() const {
+    return state == HoldState::expected || state == HoldState::recording || state == HoldState::put_down;
+  }
   // A node has it only from an agent. Any word of its recorder has a higher version.
   bool is_reminder() const { return version == 1 && state == HoldState::recording; }
   std::vector<std::string> cameras_silent_at_the_end() const;

@@ -9,8 +9,8 @@ namespace framealign {
 namespace {
 
 bool has_same_terms(const Hold& one, const Hold& other) {
-  return std::tie(one.cameras, one.from, one.to, one.state) ==
-         std::tie(other.cameras, other.from, other.to, other.state);
+  return std::tie(one.cameras, one.from, one.to, one.state, one.ends_with_author) ==
+         std::tie(other.cameras, other.from, other.to, other.state, other.ends_with_author);
 }
 
 }  // namespace
@@ -46,10 +46,11 @@ Result<> HoldKeeper::Holder::handle(Message& message) {
   });
 }
 
-HoldKeeper::HoldKeeper(Host& host, HoldId id, std::string name)
+HoldKeeper::HoldKeeper(Host& host, HoldId id, std::string name, Identity client)
     : host_(host),
       id_(id),
       hello_{.purpose = Purpose::control, .name = std::move(name), .instance = host.random()},
+      client_(std::move(client)),
       holders_([this](const Address& address) { return std::make_unique<Holder>(*this, address); }) {}
 
 void HoldKeeper::maintain(const View& view) {
@@ -68,7 +69,7 @@ void HoldKeeper::note_earlier(Hold hold) {
   go_above(version);
 }
 
-// Those of `expected` holds are odd, so a recorder that speaks at the same moment as its gateway wins.
+// Those of `expected` and `abandoned` holds are odd, so a recorder that speaks at the same moment wins.
 uint64_t HoldKeeper::next_version(HoldState state) {
   const uint64_t odd = (highest_version_ + 1) | 1;
   return highest_version_ = state == HoldState::expected ? odd : odd + 1;
@@ -102,6 +103,8 @@ std::optional<ClusterTime> HoldKeeper::cluster_time_at(MachineTime time) const {
 void HoldKeeper::publish(Hold hold) {
   hold.id = id_;
   hold.name = hello_.name;
+  hold.key_name = client_.key_name;
+  hold.key_cameras = client_.cameras;
   hold.version = latest_ ? latest_->version : 0;
   std::ranges::sort(hold.progress, {}, &HeldCamera::name);
   waiting_.reset();
@@ -120,6 +123,13 @@ void HoldKeeper::send_latest() {
     if (holder->up() && std::exchange(holder->version_sent, latest_->version) != latest_->version)
       holder->send(PutHold{*latest_});
   }
+}
+
+bool HoldKeeper::is_taken() const {
+  return std::any_of(holders_.begin(), holders_.end(), [](const auto& item) {
+    const Holder& holder = *item.second;
+    return holder.up() && holder.receipt && holder.receipt->refusal.empty();
+  });
 }
 
 bool HoldKeeper::is_stored() const {

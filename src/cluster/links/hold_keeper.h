@@ -15,7 +15,8 @@ class HoldKeeper {
  public:
   static constexpr Duration kProgressInterval = 1s;  // the most often that it sends a hold whose terms are unchanged
 
-  HoldKeeper(Host& host, HoldId id, std::string name);
+  // A gateway gives its `client`, so that the nodes go by that key's rights and not by the gateway's own.
+  HoldKeeper(Host& host, HoldId id, std::string name, Identity client = {});
 
   void maintain(const View& view);  // call it a few times a second
 
@@ -30,6 +31,7 @@ class HoldKeeper {
   // An `expected` hold gives way to its recorder's word, and any other overrules what the nodes have.
   // Its id, version and name are filled in. Call it as often as you like, but list only what a crash cannot take back.
   void publish(Hold hold);
+  bool is_taken() const;  // some node that answers honours a version of it
   // Two members have what was last published on their disks, or the only member has.
   bool is_stored() const;
   // Until the first node overwrites what the hold lacks. Empty while none expects to.
@@ -48,6 +50,8 @@ class HoldKeeper {
 
    private:
     void on_up() override;
+    // Otherwise a node that still hears us would take the closed link for our death.
+    void before_timing_out() override { send(Goodbye{kNoAnswer}); }
     Result<> handle(Message& message) override;
     HoldKeeper& owner_;
   };
@@ -60,6 +64,7 @@ class HoldKeeper {
   Host& host_;
   HoldId id_;
   Hello hello_;
+  Identity client_;
   std::optional<Hold> earlier_;
   std::optional<Hold> latest_;   // with the version under which it is being sent
   std::optional<Hold> waiting_;  // for kProgressInterval to pass

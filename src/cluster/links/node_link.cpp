@@ -65,6 +65,7 @@ void NodeLink::add_path_to(LinkReport& report, MachineTime now) const {
 
 void NodeLink::time_out() {
   host_.count("link_timed_out");
+  before_timing_out();
   on_closed(kNoAnswer);
   retry_at_ = host_.now();
 }

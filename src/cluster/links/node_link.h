@@ -57,6 +57,7 @@ class NodeLink : private Link::Handler {
   // None of these may destroy the link.
   virtual void on_up() = 0;
   virtual void on_down() {}
+  virtual void before_timing_out() {}  // the node may still hear what this sends
   virtual Result<> handle(Message& message) = 0;
 
   void time_out();  // and connects again at once

@@ -12,6 +12,7 @@ class Session {
   virtual Result<> on_message(Message& message) = 0;
   virtual Result<> check() { return {}; }  // called a few times a second
 
+  virtual void on_hung_up() {}  // the peer's side has closed the link; on_closed() follows
   virtual void on_closed(const std::string& /*reason*/) {}
   virtual bool needs_heartbeats() const { return true; }
   virtual size_t streams_served() const { return 0; }

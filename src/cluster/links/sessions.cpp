@@ -78,6 +78,11 @@ void Sessions::Accepted::join_as_spare(uint64_t ticket) {
 }
 
 void Sessions::Accepted::on_closed(const std::string& reason) {
+  if (session) session->on_hung_up();
+  end(reason);
+}
+
+void Sessions::Accepted::end(const std::string& reason) {
   if (session) session->on_closed(reason);
   owner.accepted_.erase(place);
 }
@@ -96,7 +101,7 @@ void Sessions::Accepted::refuse(const std::string& reason) {
   owner.host_.count("link_refused");
   owner.host_.log(Severity::debug, fmt::format("closing the link from {}: {}", link.peer_address(), reason));
   wire::send(link, Goodbye{reason});
-  on_closed(reason);
+  end(reason);
 }
 
 }  // namespace framealign

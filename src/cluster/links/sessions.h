@@ -36,6 +36,7 @@ class Sessions {
     explicit Accepted(Sessions& owner) : owner(owner), link(owner.host_, *this) {}
     void on_message(Message& message) override;
     void on_closed(const std::string& reason) override;  // destroys it
+    void end(const std::string& reason);                 // likewise
     void greet(const Message& message);                  // may destroy it
     void join_as_spare(uint64_t ticket);                 // destroys it
     Result<> check();

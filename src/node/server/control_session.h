@@ -18,6 +18,7 @@ class ControlSession : public Session {
 
   Result<> on_message(Message& message) override;
   Result<> check() override;
+  void on_hung_up() override { hold_.on_hung_up(); }
   void offer_view(ByteView encoded_view);
 
  private:

@@ -67,7 +67,9 @@ bool HoldDesk::may_take_over(HoldId id, const Identity& author) const {
          std::ranges::all_of(found->second.cameras, may_record);
 }
 
-Result<> HoldDesk::take(Hold hold, const Identity& author) {
+Result<> HoldDesk::take(Hold hold, const Identity& sender) {
+  const bool is_for_a_client = sender.role == Role::node && !hold.key_name.empty();
+  const Identity author = is_for_a_client ? Identity{hold.key_name, Role::output, hold.key_cameras} : sender;
   hold.key_name = author.key_name;
   hold.key_cameras = author.cameras;
   if (auto valid = hold.check(); !valid) return valid;
@@ -79,6 +81,14 @@ Result<> HoldDesk::take(Hold hold, const Identity& author) {
       std::cmp_greater_equal(std::ranges::count_if(open_ | std::views::values, is_of_this_key), kMostOpenForAKey))
     return failure("this key has {} open holds; `finish --without` closes them", kMostOpenForAKey);
   return catalog_.take(record_of(hold)).map([](bool /*is_news*/) {});
+}
+
+void HoldDesk::note_author_died(HoldId id, uint64_t version) {
+  Result<Hold> hold = hold_in(catalog_.catalog(), id);
+  if (!hold || hold->version != version || !hold->ends_with_author || hold->state == HoldState::given_up) return;
+  ++hold->version;
+  hold->state = HoldState::abandoned;
+  std::ignore = catalog_.take(record_of(*hold));
 }
 
 HoldAnswer HoldDesk::answer(HoldId id, const Identity& asker) const {

@@ -23,7 +23,7 @@ class HoldDesk : private NodeCatalog::Watcher {
   HoldDesk& operator=(const HoldDesk&) = delete;
   ~HoldDesk() override { catalog_.remove_watcher(*this); }
 
-  Result<> take(Hold hold, const Identity& author);
+  Result<> take(Hold hold, const Identity& sender);
   HoldAnswer answer(HoldId id, const Identity& asker) const;
   Duration time_left_for(HoldId id) const { return retention_.time_left_for(id); }
   std::vector<HoldStanding> standings() const;
@@ -31,6 +31,7 @@ class HoldDesk : private NodeCatalog::Watcher {
 
   void note_author_came(HoldId id) { authors_.insert(id); }
   void note_author_went(HoldId id) { authors_.erase(authors_.find(id)); }
+  void note_author_died(HoldId id, uint64_t version);  // after it had spoken that one
 
  private:
   void on_record(RecordKey key, NodeCatalog::From from) override;

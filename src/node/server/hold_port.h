@@ -14,9 +14,10 @@ class HoldPort : private NodeCatalog::Watcher {
   HoldPort& operator=(const HoldPort&) = delete;
   ~HoldPort() override;
 
-  static bool handles(const Message& message);
+  bool handles(const Message& message) const;
   Result<> on_message(const Message& message);
   void check();  // a few times a second
+  void on_hung_up();
 
  private:
   void on_record(RecordKey /*key*/, NodeCatalog::From /*from*/) override {}
@@ -25,14 +26,17 @@ class HoldPort : private NodeCatalog::Watcher {
 
   Result<> handle(const AskHold& request);
   Result<> handle(PutHold& request);
+  Result<> handle(const Goodbye& goodbye);
   void send_receipt();
 
   HoldDesk& desk_;
   Link& link_;
   bool is_watching_ = false;
   bool is_author_ = false;
+  bool will_return_ = false;     // it has said that it hangs up only since it cannot hear this node
   std::optional<HoldId> asked_;  // and not yet answered
   HoldReceipt receipt_;          // the latest; its id is 0 before any PutHold
+  uint64_t version_spoken_ = 0;  // on this link
   unsigned checks_ = 0;
 };
 

@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kDemandInterval = 100ms;
 constexpr Duration kOwnPause = 1s;
-constexpr Duration kStartOnRepair = 10s;
 constexpr size_t kManyWriters = 128;
 
 }  // namespace
@@ -148,13 +147,6 @@ void Store::review_cameras(MachineTime now) {
     if (cameras_.forget_if_unused(camera)) host_.count("spent_log_forgotten");
   }
   load_ = static_cast<uint64_t>(load);
-}
-
-bool Store::disk_has_room_for_repair() const {
-  // Copies would overwrite the history faster than such a reader can get away. It needs a start too, since the ring
-  // also turns faster while another node is down.
-  if (trailing_readers_.any_before(ring_.at_risk() + kStartOnRepair, host_.now())) return false;
-  return gate_.has_room_for_repair();
 }
 
 Duration Store::listening_for() const {

@@ -18,7 +18,6 @@
 #include "node/store/ring/retention.h"
 #include "node/store/ring/ring.h"
 #include "node/store/ring/write_gate.h"
-#include "node/store/trailing_readers.h"
 
 namespace framealign {
 
@@ -63,12 +62,10 @@ class Store : private Ring::Observer {
   Chapters& chapters() { return chapters_; }
   Retention& retention() { return retention_; }
   const Retention& retention() const { return retention_; }
-  TrailingReaders& trailing_readers() { return trailing_readers_; }
 
   void begin_draining() { draining_ = true; }
   bool draining() const { return draining_; }
   const WriteGate& gate() const { return gate_; }
-  bool disk_has_room_for_repair() const;
   const DiskWatch& disk() const { return watch_; }
   void when_readable(std::function<void()> retry) { watch_.when_readable(std::move(retry)); }
   // Its file is gone, or its disk has failed. It still serves what it can read, but none of that counts as a copy.
@@ -133,7 +130,6 @@ class Store : private Ring::Observer {
   std::map<uint64_t, Writer*> writers_;
   uint64_t last_writer_ = 0;
   std::unordered_map<uint32_t, std::set<std::pair<uint64_t, uint32_t>>> senders_;  // by camera id: writer and slot
-  TrailingReaders trailing_readers_;
   FrameMemory memory_;
   std::vector<Duplicate> duplicates_;  // of copies from before the start, which have yet to be read back
   uint64_t duplicate_bytes_ = 0;       // with those that are being read

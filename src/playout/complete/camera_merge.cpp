@@ -3,18 +3,20 @@
 #include <algorithm>
 
 #include "base/core/limits.h"
+#include "base/core/name_pattern.h"
 #include "playout/output/timing.h"
 
 namespace framealign {
 namespace {
 
 constexpr size_t kMaxWindows = 256;
+constexpr size_t kMostLanes = 64;  // beyond which no run is parted
 constexpr size_t kRunsAlwaysRemembered = 32;
 constexpr size_t kMostRunsRemembered = 1024;
 constexpr Duration kLongestBundle = 500ms;
 constexpr Duration kNextToOutput = 100ms;
 // Long enough for the stores to confirm that an entry at the history's end is gone.
-constexpr Duration kBelowFloorFor = 2s;
+constexpr Duration kTimeToConfirm = 2s;
 
 bool has_counted_all(const Lane& lane) { return lane.obstacle.first >= lane.supply.listed().entries; }
 
@@ -31,9 +33,10 @@ CameraMerge::CameraMerge(TrackState state, uint32_t number, const MergeRules& ru
   forgotten_before_ = places.forgotten_before;
   decoding_ = places.decoding;
   decoder_at_ = places.decoder_at;
+  missed_ = places.missed;
   for (const RunPlace& place : places.runs) {
     if (place.is_open && !owes_nothing()) {
-      lanes_.emplace_back(place);
+      lanes_.emplace_back(place, rules_);
     } else {
       remembered_[place.run] = place;
     }
@@ -42,7 +45,7 @@ CameraMerge::CameraMerge(TrackState state, uint32_t number, const MergeRules& ru
 }
 
 TrackState CameraMerge::state() const {
-  CameraPlaces places{{}, forgotten_before_, decoding_, decoder_at_};
+  CameraPlaces places{{}, forgotten_before_, decoding_, decoder_at_, missed_};
   for (const auto& [run, place] : remembered_) places.runs.push_back(place);
   for (const Lane& lane : lanes_) {
     RunPlace& place = places.runs.emplace_back(lane.place);
@@ -61,10 +64,41 @@ TrackState CameraMerge::state() const {
   return state;
 }
 
+// What a dropped camera is still owed is only named, which takes no frames.
+void CameraMerge::add_to(Hold& hold) const {
+  if (!subscribed() && missed_.empty()) return;
+  HeldCamera& held = hold.progress.emplace_back(HeldCamera{.name = camera_.name, .missed = missed_});
+  // A hold would take such a name for a pattern.
+  if (!subscribed() || (is_pattern(camera_.name) && !has_runs())) return;
+  hold.cameras.push_back(camera_.name);
+  held.from = std::max(windows_.front().from, forgotten_before_);
+  hold.from = std::min(hold.from, held.from);
+  RangeSet kept;
+  for (const RunId run : passed_over_) kept.add({run, 0, Stretch::kToEndOfRun});
+  for (const auto& [run, place] : remembered_) {
+    if (place.is_finished()) kept.add({run, 0, Stretch::kToEndOfRun});
+  }
+  for (const Lane& lane : lanes_) kept.add({lane.place.run, 0, lane.place.limit});
+  for (const Lane& lane : lanes_) {
+    const uint64_t first = lane.supply.steps().empty() ? lane.supply.first_needed() : lane.place.bundle;
+    if (first < lane.place.limit) kept.remove({lane.place.run, first, lane.place.limit});
+  }
+  held.kept = kept.ranges();
+}
+
+ClusterTime CameraMerge::oldest_unfetched() const {
+  ClusterTime oldest = ClusterTime::max();
+  for (const Lane& lane : lanes_) oldest = std::min(oldest, lane.supply.oldest_unfetched());
+  return oldest;
+}
+
 void CameraMerge::subscribe(ClusterTime from) {
   drop_wanted_ = false;
   if (subscribed()) return;
-  if (owes_nothing()) began_by_era_ = UINT32_MAX;
+  if (owes_nothing()) {
+    began_by_era_ = UINT32_MAX;
+    misdated_ = {};
+  }
   if (!owes_nothing()) windows_.back().to = std::min(windows_.back().to, from);
   if (windows_.size() == kMaxWindows) {
     windows_[1].from = windows_[0].from;  // so it names a few frames that it need not
@@ -72,6 +106,11 @@ void CameraMerge::subscribe(ClusterTime from) {
   }
   windows_.push_back({from});
   announced_ = false;
+}
+
+void CameraMerge::note_subscribed_by(uint32_t era) {
+  began_by_era_ = era;
+  misdated_.note_present(era, {});
 }
 
 void CameraMerge::unsubscribe() {
@@ -86,51 +125,120 @@ void CameraMerge::unsubscribe() {
 }
 
 void CameraMerge::put_lanes_aside() {
-  for (const Lane& lane : lanes_) (remembered_[lane.place.run] = lane.place).is_open = false;
+  for (const Lane& lane : lanes_) {
+    if (!lane.place.is_left_behind()) (remembered_[lane.place.run] = lane.place).is_open = false;
+  }
   lanes_.clear();
 }
 
 void CameraMerge::add_to(LedgerQuery& query) const {
   if (owes_nothing()) return;
   query.cameras.push_back(camera_.name);
-  query.starts[camera_.name] = std::max(windows_.front().from, forgotten_before_);
+  query.starts[camera_.name] = std::min(std::max(windows_.front().from, forgotten_before_), misdated_.earliest());
   for (const Lane& lane : lanes_) query.places[{camera_.name, lane.place.run}] = lane.supply.first_needed();
 }
 
-Lane* CameraMerge::lane_for(RunId run, const ListedRun& listed) {
-  const auto known = std::ranges::find_if(lanes_, [&](const Lane& lane) { return lane.place.run == run; });
-  if (known != lanes_.end()) return &*known;
-  RunPlace place{.run = run, .on_air = listed.on_air, .owed_from = forgotten_before_};
+bool CameraMerge::reach_back(const Listing& listing, const View& view) {
+  if (owes_nothing()) return false;
+  const ClusterTime from = std::max(windows_.front().from, forgotten_before_);
+  const ClusterTime asked_from = std::min(from, misdated_.earliest());
+  misdated_.note_present(rules_.present_era, from);
+  for (auto next = listing.eras_of_runs.lower_bound({camera_.name});
+       next != listing.eras_of_runs.end() && next->first.camera == camera_.name; ++next) {
+    const RunId run = next->first.run;
+    const std::vector<RunEra>& eras = next->second;
+    if (eras.empty() || remembered_.contains(run) || misdated_.knows(run) || is_in_a_lane(run)) continue;
+    std::optional<ClusterTime> start = misdated_.start_in_newer_era(eras);
+    // Its machine had not heard of the era in which the subscription began. Only a run that may have been forgotten is
+    // left alone.
+    if (!start && eras.front().era < rules_.subscribing_era && forgotten_before_ == ClusterTime{})
+      start = listing.eras.earlier_start(eras, occasion_at(view, from), from);
+    if (start) misdated_.add(run, *start);
+  }
+  return misdated_.earliest() < asked_from;
+}
+
+bool CameraMerge::is_in_a_lane(RunId run) const {
+  return std::ranges::any_of(lanes_, [&](const Lane& lane) { return lane.place.run == run; });
+}
+
+bool CameraMerge::has_lane_for(RunId run, const ListedRun& listed) {
+  if (is_in_a_lane(run)) return true;
+  const bool is_misdated = misdated_.take(run);
+  RunPlace place{.run = run, .on_air = listed.on_air, .owed_from = is_misdated ? ClusterTime{} : forgotten_before_};
+  // Nothing dates the end of what died with its agent.
+  const Stretch& last = listed.stretches.back();
+  const bool is_undated = last.standing == Standing::lost && last.latest == ClusterTime::max();
   if (const auto remembered = remembered_.find(run); remembered != remembered_.end()) {
-    if (remembered->second.is_finished()) return nullptr;
+    if (remembered->second.is_finished()) return false;
     place.named_before = remembered->second.named_before;
     remembered_.erase(remembered);
-  } else if (listed.stretches.back().latest < forgotten_before_) {
-    return nullptr;
+  } else if ((is_undated ? last.earliest : last.latest) < place.owed_from) {
+    return false;
   }
   place.bundle = place.seq = listed.first();
   const auto lower =
       std::ranges::find_if(lanes_, [&](const Lane& lane) { return lane.rank() < std::pair(place.on_air, run); });
-  return &*lanes_.emplace(lower, place);
+  lanes_.emplace(lower, place, rules_);
+  return true;
+}
+
+// The hole may take minutes to fill. Meanwhile the frames behind it would be late too, or be overwritten.
+void CameraMerge::go_on_behind_hole(std::list<Lane>::iterator lane, const Patience& patience) {
+  const std::optional<uint64_t> index =
+      lane->supply.bundle_behind_hole(lane->wait == Lane::Wait::passed ? ClusterTime::max() : rules_.sealed);
+  if (!index || lanes_.size() >= kMostLanes) return;
+  RunPlace ahead = lane->place;
+  ahead.bundle = ahead.seq = *index;
+  ahead.named_before = std::max(ahead.named_before, *index);
+  ahead.broken_from = 0;
+  Lane& added = *lanes_.emplace(lane, ahead, rules_);
+  added.supply.follow(lane->supply.listed());
+  review_wait(added, patience);
+  lane->supply.end_at(lane->place.limit = *index);
+}
+
+void CameraMerge::follow_encoder(const Patience& patience) {
+  if (!lanes_.empty() && lanes_.front().supply.awaits_encoder()) {
+    handover_ = Handover{lanes_.front().place.run, lanes_.front().supply.sure_reach(), patience.mark()};
+  } else if (handover_ && (patience.mark() - handover_->last_open >= kEncoderAllowance ||
+                           (!lanes_.empty() && lanes_.front().place.run > handover_->run))) {
+    handover_.reset();
+  }
 }
 
 void CameraMerge::follow(const Listing& listing, const Patience& patience) {
   if (owes_nothing()) return;
+  passed_over_.clear();
+  for (auto next = listing.passed_over.lower_bound({camera_.name});
+       next != listing.passed_over.end() && next->camera == camera_.name; ++next)
+    passed_over_.push_back(next->run);
   for (auto next = listing.runs.lower_bound({camera_.name});
        next != listing.runs.end() && next->first.camera == camera_.name; ++next) {
-    if (Lane* lane = lane_for(next->first.run, next->second)) lane->supply.follow(next->second);
+    if (!has_lane_for(next->first.run, next->second)) passed_over_.push_back(next->first.run);
   }
   for (Lane& lane : lanes_) {
-    if (!listing.runs.contains({camera_.name, lane.place.run})) lane.supply.note_unlisted();
+    const auto listed = listing.runs.find({camera_.name, lane.place.run});
+    listed != listing.runs.end() ? lane.supply.follow(listed->second) : lane.supply.note_unlisted();
     review_wait(lane, patience);
+  }
+  if (rules_.keep_unaligned) {
+    for (auto lane = lanes_.begin(); lane != lanes_.end(); ++lane) go_on_behind_hole(lane, patience);
+  } else {
+    follow_encoder(patience);
   }
 }
 
 void CameraMerge::follow_progress(Lane& lane, const Patience& patience) const {
-  if (own_reach_of(lane) >= rules_.floor) lane.below_floor_since.reset();
-  if (own_reach_of(lane) < rules_.floor && !lane.below_floor_since) lane.below_floor_since = patience.mark();
-  lane.is_hurried = lane.below_floor_since && (own_reach_of(lane) > rules_.horizon ||
-                                               patience.mark() - *lane.below_floor_since >= kBelowFloorFor);
+  const bool is_below_floor = own_reach_of(lane) < rules_.floor;
+  if (!is_below_floor && lane.supply.lacking() == 0) {
+    lane.wanting_since.reset();
+  } else if (!lane.wanting_since) {
+    lane.wanting_since = patience.mark();
+  }
+  lane.is_hurried =
+      is_below_floor && (own_reach_of(lane) > rules_.horizon ||
+                         patience.mark() - lane.wanting_since.value_or(patience.mark()) >= kTimeToConfirm);
   lane.excused_through = patience.excused_through(lane.supply.listed().source);
   if (const std::vector<Stretch>& stretches = lane.supply.listed().stretches; !stretches.empty()) {
     const uint64_t lacking = lane.supply.lacking();
@@ -176,7 +284,9 @@ bool CameraMerge::fetch(LedgerReader& reader, const RunSupply::Limits& limits,
                         const std::function<void(uint32_t)>& on_fetched) {
   bool has_asked = false;
   for (Lane& lane : lanes_) {
-    if (const std::optional<Range> range = lane.supply.next_fetch(limits)) {
+    std::optional<Range> range = lane.supply.next_fetch(limits);
+    if (!range) range = lane.supply.next_fetch_behind_hole();
+    if (range) {
       auto take = [&lane, &on_fetched, asked = *range](std::vector<Entry> entries) {
         const uint32_t era = lane.place.on_air && !entries.empty() ? entries.back().header.era : 0;
         lane.supply.note_fetched(asked, std::move(entries));
@@ -196,20 +306,20 @@ ClusterTime CameraMerge::own_reach_of(const Lane& lane) const {
 
 // As far as the output is concerned.
 ClusterTime CameraMerge::reach_of(const Lane& lane) const {
-  if (lane.supply.is_used_up()) return ClusterTime::max();
+  if (lane.supply.is_used_up() || lane.place.is_left_behind()) return ClusterTime::max();
   const Stretch* obstacle = lane.supply.obstacle();
   if (obstacle == nullptr || obstacle->standing == Standing::held) return lane.supply.reach();
-  if (lane.wait == Lane::Wait::passed && obstacle->first == lane.obstacle.first &&
-      (rules_.keep_unaligned || obstacle->end == Stretch::kToEndOfRun))
-    return ClusterTime::max();
   // The frames behind a hole are held, and only one that keeps unaligned frames can afford to pass them.
+  const bool may_pass = rules_.keep_unaligned || obstacle->end == Stretch::kToEndOfRun;
+  if (lane.wait == Lane::Wait::passed && obstacle->first == lane.obstacle.first && may_pass) return ClusterTime::max();
   const ClusterTime excused = std::max(lane.excused_through, lane.is_hurried ? rules_.floor : ClusterTime{});
-  return std::max(own_reach_of(lane), rules_.keep_unaligned ? excused : std::min(excused, obstacle->latest - 1ms));
+  return std::max(own_reach_of(lane), may_pass ? excused : std::min(excused, obstacle->latest - 1ms));
 }
 
 // While a run gives aligned frames, those of any run of lower rank are superseded, so nothing waits for them.
 bool CameraMerge::covers(const Lane& lane) {
-  return lane.place.is_vouched_for && (lane.wait != Lane::Wait::passed || !lane.supply.steps().empty());
+  return lane.place.is_vouched_for && !lane.place.is_left_behind() &&
+         (lane.wait != Lane::Wait::passed || !lane.supply.steps().empty());
 }
 
 // How far some run leaves no room for another that is unknown.
@@ -226,10 +336,19 @@ ClusterTime CameraMerge::cover() const {
 }
 
 ClusterTime CameraMerge::watermark() const {
-  ClusterTime watermark = std::max(rules_.unknown_runs_after, cover());
+  ClusterTime next_run_after = rules_.unknown_runs_after;
+  if (handover_) {
+    ClusterTime reach = std::max({handover_->reach, covered_through_, rules_.floor});
+    for (const Lane& lane : lanes_)
+      reach = std::max(reach, lane.supply.awaits_encoder() ? reach_of(lane) : lane.supply.reach());
+    next_run_after = std::min(next_run_after, reach);
+  }
+  ClusterTime watermark = std::max(next_run_after, cover());
   ClusterTime covered{};
   for (const Lane& lane : lanes_) {
-    watermark = std::min(watermark, std::max(reach_of(lane), covered));
+    // A run with no frame yet is not expected to overlap another.
+    const bool is_empty = lane.supply.awaits_encoder() && lane.supply.listed().entries == 0;
+    watermark = std::min(watermark, std::max(reach_of(lane), is_empty ? cover() : covered));
     if (covers(lane)) covered = std::max(covered, lane.supply.reach());
   }
   return watermark;
@@ -292,12 +411,12 @@ void CameraMerge::seal(Group& group, const Patience& patience) {
   const size_t frames_before = group.frames.size();
   account_through(instant, group);
 
-  const auto is_left_behind = [&](const Lane& lane) {
-    return lane.supply.reach() + kNextToOutput < instant && !lane.supply.is_used_up() &&
+  const auto is_overdue = [&](const Lane& lane) {
+    return !lane.place.is_left_behind() && lane.supply.reach() + kNextToOutput < instant && !lane.supply.is_used_up() &&
            (lane.obstacle.standing == Standing::pending || !has_counted_all(lane) || patience.may_lack_whole_sources());
   };
   if (subscribed() && announced_ && group.frames.size() == frames_before && cover() < instant &&
-      std::ranges::any_of(lanes_, is_left_behind))
+      std::ranges::any_of(lanes_, is_overdue))
     (patience.may_lack_whole_sources() ? group.blind : group.late).push_back(&camera_);
   retire_lanes(patience);
   retire_windows(patience);
@@ -309,10 +428,15 @@ void CameraMerge::retire_lanes(const Patience& patience) {
     const bool was_followed =
         lane.supply.is_used_up() && lane.supply.steps().empty() && lane.place.last_time + kLeastHistory < rules_.sealed;
     if (!lane.is_finished() && !was_followed) return false;
+    if (lane.place.is_left_behind()) return true;
     RunPlace& place = remembered_[lane.place.run] = lane.place;
     place.is_open = false;
     place.named_before = Gap::kToEndOfRun;
     place.last_time = std::max(place.last_time, lane.supply.reach());
+    // Once it is forgotten, only its listed end tells that it is not new.
+    const std::vector<Stretch>& stretches = lane.supply.listed().stretches;
+    if (!stretches.empty() && stretches.back().latest != ClusterTime::max())
+      place.last_time = std::max(place.last_time, stretches.back().latest);
     return true;
   });
   while (retired > 0 && remembered_.size() > kRunsAlwaysRemembered) {

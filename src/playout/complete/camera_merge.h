@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/core/lifetime.h"
+#include "playout/complete/misdated_runs.h"
 #include "playout/complete/patience.h"
 #include "playout/complete/run_supply.h"
 #include "playout/ledger/ledger_reader.h"
@@ -18,12 +19,15 @@ struct MergeRules {
   ClusterTime sealed{};  // nothing at or before this instant can be released any more
   ClusterTime now{};
   ClusterTime unknown_runs_after{};  // as far as the output waits for them
-  // The rings are about to overwrite frames up to here, so waiting any further back would lose more than it saves.
+  // The rings are about to overwrite the output's frames up to here, so waiting any further back would lose more than
+  // it saves.
   ClusterTime floor{};
   ClusterTime horizon{};  // they have already overwritten frames up to here
   TrueOrder order;
   uint32_t present_era = 0;
   uint32_t subscribing_era = 0;  // whose present the subscriptions start from, or 0 if they start at a given instant
+  bool has_silent_member = false;
+  bool is_replay = false;
   bool decode_order = false;
   bool instant_picture = false;
   bool keep_unaligned = false;
@@ -39,7 +43,8 @@ struct Lane {
     passed,    // for those still, but the output has gone on
   };
 
-  explicit Lane(const RunPlace& start) : place(start), supply(start.run, start.bundle, start.seq, start.last_time) {}
+  Lane(const RunPlace& start, const MergeRules& rules)
+      : place(start), supply(start, rules.keep_unaligned || start.is_left_behind()) {}
 
   auto rank() const { return std::pair(place.on_air, place.run); }
   bool is_finished() const { return supply.has_ended() && supply.steps().empty(); }
@@ -52,8 +57,8 @@ struct Lane {
   uint64_t held_until = 0;  // likewise: where its last stretch begins
   std::optional<Patience::Mark> progressed;
   ClusterTime excused_through{};
-  std::optional<Patience::Mark> below_floor_since;
-  uint32_t era = 0;         // of its last step that was taken
+  std::optional<Patience::Mark> wanting_since;  // it has lacked entries, or been below the floor
+  uint32_t era = 0;                             // of its last step that was taken
   bool is_hurried = false;  // it is below the floor, and not merely waiting to hear that its entries have expired
   Lifetime lifetime;
 };
@@ -76,12 +81,13 @@ class CameraMerge {
 
   void subscribe(ClusterTime from);
   void unsubscribe();
-  void note_subscribed_by(uint32_t era) { began_by_era_ = era; }  // after a restart from a cursor
+  void note_subscribed_by(uint32_t era);  // after a restart from a cursor
   bool subscribed() const { return !windows_.empty() && windows_.back().open(); }
   bool owes_nothing() const { return windows_.empty(); }
   ClusterTime earliest_new_start() const { return owes_nothing() ? ClusterTime(1ns) : windows_.back().to; }
 
   void add_to(LedgerQuery& query) const;
+  bool reach_back(const Listing& listing, const View& view);  // says whether it needs a listing from earlier on
   void follow(const Listing& listing, const Patience& patience);
   // Asks for a little of each run, and says whether there was any.
   bool fetch(LedgerReader& reader, const RunSupply::Limits& limits,
@@ -96,13 +102,18 @@ class CameraMerge {
   Duration lag() const { return lag_; }  // how far behind the present it must stay to have its next frame
   const Camera& camera() const { return camera_; }
   TrackState state() const;
+  void add_to(Hold& hold) const;
+  ClusterTime oldest_unfetched() const;  // of the frames that the nodes hold for it
 
  private:
   // Where a step lies, as to the subscriptions.
   enum class Claim : uint8_t { none, owed, beyond };
 
   // camera_merge.cpp: which runs there are, and how far they let the output go.
-  Lane* lane_for(RunId run, const ListedRun& listed);
+  bool is_in_a_lane(RunId run) const;
+  bool has_lane_for(RunId run, const ListedRun& listed);  // it makes one if the run is owed
+  void go_on_behind_hole(std::list<Lane>::iterator lane, const Patience& patience);
+  void follow_encoder(const Patience& patience);
   void follow_progress(Lane& lane, const Patience& patience) const;
   void review_wait(Lane& lane, const Patience& patience);
   static GapReason reason_to_go_without(const Stretch& stretch);
@@ -127,6 +138,7 @@ class CameraMerge {
   void take_unowed(Lane& lane);
   void take_owed(Lane& lane, Group& group);
   void name_missing(Lane& lane, Group& group);
+  void note_missed(Range frames, GapReason reason);
   void begin_step(Lane& lane);
   std::optional<GapReason> objection_to(const Lane& lane, const Group& group) const;
   bool admits_era(const Lane& lane, const EntryHeader& header) const;
@@ -149,14 +161,25 @@ class CameraMerge {
   std::list<Lane> lanes_;                 // from the highest rank
   std::map<RunId, RunPlace> remembered_;  // runs that are finished, or that an earlier subscription had
   ClusterTime forgotten_before_{};        // finished runs that ended before this are no longer remembered
-  std::vector<RunId> strays_;             // that a cursor of an earlier release still owed a gap
-  Position decoder_at_;                   // the last entry of the last whole bundle that the decoder was given
-  RunId decoding_ = 0;                    // the run of the last frame that it was given
+  std::vector<RunId> passed_over_;        // by their manifests they could be owed, but they are not
+  std::vector<MissedRange> missed_;
+  MisdatedRuns misdated_;
+  std::vector<RunId> strays_;  // that a cursor of an earlier release still owed a gap
+  Position decoder_at_;        // the last entry of the last whole bundle that the decoder was given
+  RunId decoding_ = 0;         // the run of the last frame that it was given
   ClusterTime given_at_{};
   ClusterTime covered_through_{};       // by frames that were vouched for
   std::vector<Frame> lead_in_;          // for an instant picture, until the camera is announced
   uint32_t began_by_era_ = UINT32_MAX;  // the first window's start is no time of a later era
   uint32_t dropped_in_era_ = 0;
+  // Where the output last waited for the encoder. If that run ends, the encoder may bring its next frames to a new
+  // agent.
+  struct Handover {
+    RunId run = 0;
+    ClusterTime reach{};
+    Patience::Mark last_open{};
+  };
+  std::optional<Handover> handover_;
   Duration lag_{};
 };
 

@@ -10,7 +10,14 @@ namespace {
 constexpr int kRateTolerance = 1000;  // a camera may run fast against cluster time, by less than one part in this
 constexpr Duration kLongestBundle = 100ms;
 constexpr size_t kLongestLeadIn = 2400;
-constexpr Duration kFarFuture = 10s;  // such a frame is of an era that ran ahead, and no group will reach it
+constexpr Duration kFarFuture = 10s;      // such a frame is of an era that ran ahead, and no group will reach it
+constexpr size_t kMostLossesListed = 32;  // of a camera, since each cursor has them
+
+std::optional<Loss> loss_for(GapReason reason) {
+  if (reason == GapReason::agent_overflow) return Loss::dropped;
+  if (reason == GapReason::expired) return Loss::expired;
+  return reason == GapReason::lost ? std::optional(Loss::lost) : std::nullopt;
+}
 
 // At least as many as a camera at this rate captures in `span`.
 uint64_t most_frames_in(Duration span, FrameRate rate) {
@@ -224,6 +231,9 @@ void CameraMerge::name_missing(Lane& lane, Group& group) {
     first = std::max(first, step.end_seq - std::min(step.end_seq, owed));
   }
   GapReason reason = step.reason;
+  // A stretch is called expired by its start, though its end may have gone with a disk.
+  if (reason == GapReason::expired && step.earliest > rules_.horizon)
+    reason = rules_.has_silent_member ? GapReason::unavailable : GapReason::lost;
   if (reason == GapReason::late) {
     // Guessed instants err early, so a frame among them is given up before it is due.
     const bool is_guessed = step.neighbour ? !rules_.vouch_for(*step.neighbour) : false;
@@ -233,8 +243,20 @@ void CameraMerge::name_missing(Lane& lane, Group& group) {
       reason = GapReason::superseded;
     }
   }
+  note_missed({lane.place.run, std::max(first, lane.place.named_before), step.end_seq}, reason);
   add_gap(lane, first, step.end_seq, reason, group);
   lane.place.is_entered = true;
+}
+
+// A replay may well have been asked for more than there is.
+void CameraMerge::note_missed(Range frames, GapReason reason) {
+  const std::optional<Loss> loss = loss_for(reason);
+  if (!loss || rules_.is_replay || frames.first >= frames.end) return;
+  if (!missed_.empty() && missed_.back().loss == *loss && missed_.back().entries.limit() == frames.start()) {
+    missed_.back().entries.end = frames.end;
+  } else if (missed_.size() < kMostLossesListed) {
+    missed_.push_back({frames, *loss});
+  }
 }
 
 std::optional<GapReason> CameraMerge::objection_to(const Lane& lane, const Group& group) const {
@@ -357,7 +379,7 @@ void CameraMerge::note_frame_taken(Lane& lane, const EntryHeader& header, bool g
   if (place.is_vouched_for) covered_through_ = std::max(covered_through_, time);
   place.rate = header.rate;
   lane.era = header.era;
-  if (place.run == decoding_ && place.bundle == place.seq)
+  if (place.run == decoding_ && place.bundle == place.seq && !place.is_left_behind())
     decoder_at_ = place.broken_from == Progress::kIntact ? Position{place.run, place.seq - 1} : Position{};
 }
 
@@ -379,6 +401,7 @@ void CameraMerge::step_over(Lane& lane, bool given) {
 void CameraMerge::add_gap(Lane& lane, uint64_t first, uint64_t end, GapReason reason, Group& group) const {
   RunPlace& place = lane.place;
   first = std::max(first, place.named_before);
+  end = std::min(end, place.limit);
   if (first >= end) return;
   place.named_before = end;
   const uint64_t last = end == Step::kToEndOfRun ? Gap::kToEndOfRun : end - 1;

@@ -1,10 +1,12 @@
 #include <algorithm>
 #include <deque>
+#include <ranges>
 
 #include "playout/barrier/barrier.h"
 #include "playout/barrier/output_report.h"
 #include "playout/complete/camera_merge.h"
 #include "playout/complete/frame_lookup.h"
+#include "playout/complete/output_hold.h"
 #include "playout/complete/start_output.h"
 #include "time/clock/day_map.h"
 #include "time/clock/time_of_day.h"
@@ -15,6 +17,8 @@ namespace {
 constexpr Duration kTickInterval = 50ms;
 constexpr Duration kFirstTickInterval = 5ms;  // until the clock answers, waiting would delay the first frame
 constexpr Duration kReportInterval = 1s;
+constexpr Duration kHoldInterval = 250ms;
+constexpr Duration kAgeOfTimeLeft = 4s;  // by when a node's estimate reaches us, at most
 constexpr Duration kHeartbeatInterval = 100ms;
 constexpr Duration kRoomBeforeStart = 1ms;  // for groups that only name frames
 constexpr Duration kReadAhead = 2s;
@@ -45,6 +49,7 @@ class CompleteOutput final : public Output {
     tick_timer_->set(host_.now());
     if (!options_.cursor.empty())
       return decode_cursor(options_.cursor).and_then([this](Cursor cursor) { return resume(std::move(cursor)); });
+    open_hold(host_.random() | 1);
     for (const std::string& camera : options_.cameras) {
       if (auto added = add_camera(camera); !added) return added;
     }
@@ -74,6 +79,7 @@ class CompleteOutput final : public Output {
     begin_group(rules_.sealed + 1ns, rules_.sealed + 1ns + options_.delay);
     for (CameraMerge* camera : active_) camera->close(group_, how, patience_);
     finish_group();
+    if (hold_) hold_->release();
     say_goodbye();
     return &group_;
   }
@@ -81,6 +87,17 @@ class CompleteOutput final : public Output {
   void say_goodbye() override {
     said_goodbye_ = true;
     send_report();
+    if (!hold_) return;
+    tell_hold();
+    hold_->put_down();
+  }
+
+  bool is_saying_goodbye() const override {
+    return said_goodbye_ && hold_ && !is_refused() && hold_->has_unstored_word();
+  }
+
+  void set_resumes(Resumes resumes) override {
+    if (hold_) hold_->set_resumes(resumes);
   }
 
   std::optional<OutputReport> report() override {
@@ -113,7 +130,8 @@ class CompleteOutput final : public Output {
     std::tie(cursor.released_era, cursor.released) = std::tie(released.era, released.time);
     cursor.cluster = cluster_;
     cursor.records = !is_replay();
-    cursor.present_era = rules_.present_era;
+    cursor.hold = hold_ ? hold_->id() : 0;
+    cursor.present_era = followed_in_era_ != 0 ? followed_in_era_ : rules_.present_era;
     for (const CameraMerge& camera : cameras_) cursor.tracks.push_back(camera.state());
     for (const auto& [camera, since] : to_add_) {
       CameraMerge added(camera->state(), camera->camera().number, rules_);
@@ -165,7 +183,7 @@ class CompleteOutput final : public Output {
     if (std::string problem = reader_->problem(); !problem.empty()) return problem;
     if (const std::vector<std::string>& forbidden = reader_->listing().forbidden; !forbidden.empty())
       return fmt::format("this key may not watch {}", forbidden.front());
-    return now() ? "" : "the cluster has no timebase yet; a majority of its seats must be up";
+    return now() ? patience_.problem() : "the cluster has no timebase yet; a majority of its seats must be up";
   }
 
  private:
@@ -193,12 +211,26 @@ class CompleteOutput final : public Output {
     return camera;
   }
 
+  // One with a given start is a replay for good.
+  void open_hold(HoldId id) {
+    if (options_.listed && !options_.start) hold_.emplace(host_, id, options_, !options_.cursor.empty());
+  }
+
+  void tell_hold() {
+    if (!hold_ || !has_followed_) return;
+    Hold lacked{.from = rules_.sealed};
+    for (const CameraMerge& camera : cameras_) camera.add_to(lacked);
+    if (lacked.cameras.empty()) lacked.from = {};  // or each heartbeat would change its terms
+    hold_->follow(std::move(lacked), is_replay());
+  }
+
   Result<> resume(Cursor cursor) {
+    open_hold(cursor.hold != 0 ? cursor.hold : hash_of(options_.cursor) | 1);
     next_group_ = cursor.next_group;
     rules_.sealed = cursor.last_instant;
     era_ = cursor.era;
     rules_.order.note_released(cursor.released_era, cursor.released);
-    rules_.present_era = cursor.present_era;
+    rules_.present_era = followed_in_era_ = cursor.present_era;
     options_.delay = cursor.delay;
     if (cursor.records) options_.rewind = 0ns;
     cluster_ = cursor.cluster;
@@ -277,6 +309,7 @@ class CompleteOutput final : public Output {
       if (!camera.owes_nothing()) active_.push_back(&camera);
       camera.add_to(query);
     }
+    if (!query.starts.empty()) query.from = std::ranges::min(query.starts | std::views::values);
     reader_->list(std::move(query));
     has_listed_ = true;
     has_followed_ = false;
@@ -287,6 +320,7 @@ class CompleteOutput final : public Output {
     tick_timer_->set(machine + (has_followed_ ? kTickInterval : kFirstTickInterval));
     if (lookup_) lookup_->maintain(machine);
     if (machine - followed_at_ >= kTickInterval || !has_followed_) follow_reader();
+    if (hold_ && origin_ == Origin::this_cluster) hold_->maintain(view());
     if (!started_ || machine < next_report_at_) return;
     next_report_at_ = machine + kReportInterval;
     send_report();
@@ -305,19 +339,38 @@ class CompleteOutput final : public Output {
     const Listing& listing = reader_->listing();
     if (!listing.ready) return;
 
+    bool is_outdated = false;
+    for (CameraMerge* camera : active_) is_outdated |= camera->reach_back(listing, view());
+    if (is_outdated) return list_active_cameras();
+
     has_followed_ = true;
+    followed_in_era_ = rules_.present_era;
     has_caught_up_ = has_caught_up_ || is_within(kEncoderAllowance + kRecorderTrail);
+    rules_.is_replay = is_replay();
     reader_->set_replay(is_replay());
     patience_.set_replay(is_replay());
     patience_.follow(listing, view().members.size(), followed_at_);
-    rules_.floor = listing.at_risk;
+    rules_.floor = floor_by(listing);
     rules_.horizon = listing.horizon;
+    rules_.has_silent_member = !listing.silent_members.empty();
     const bool may_hurry = !patience_.may_lack_whole_sources() || listing.silent_members.size() < view().members.size();
     rules_.unknown_runs_after =
         std::max(patience_.bound_on_unknown_runs(rules_.now),
                  may_hurry ? std::min(rules_.floor, rules_.now - kEncoderAllowance) : ClusterTime{});
     for (CameraMerge* camera : active_) camera->follow(listing, patience_);
     fetch_more();
+    if (followed_at_ < next_hold_at_) return;
+    next_hold_at_ = followed_at_ + kHoldInterval;
+    tell_hold();
+  }
+
+  // Going on saves nothing unless the rings are about to overwrite frames that it has yet to fetch.
+  ClusterTime floor_by(const Listing& listing) const {
+    const ClusterTime floor = listing.at_risk;
+    // The floor lies an eighth of a ring from its end, so a hold with much more time than that is not there.
+    if (hold_ && !hold_->may_break_within((rules_.now - floor) / 6 + kAgeOfTimeLeft)) return {};
+    const auto is_endangered = [&](const CameraMerge* camera) { return camera->oldest_unfetched() <= floor; };
+    return std::ranges::any_of(active_, is_endangered) ? floor : ClusterTime{};
   }
 
   void fetch_more() {
@@ -422,6 +475,7 @@ class CompleteOutput final : public Output {
   std::vector<CameraMerge*> active_;  // those that it owes anything
   std::vector<Addition> to_add_;
   std::optional<FrameLookup> lookup_;
+  std::optional<OutputHold> hold_;
   Group group_;
   ClusterTime start_{};
   ClusterTime watermark_{};
@@ -430,6 +484,7 @@ class CompleteOutput final : public Output {
   Origin origin_ = Origin::this_cluster;
   uint64_t next_group_ = 0;
   uint32_t era_ = 0;
+  uint32_t followed_in_era_ = 0;
   uint32_t newest_era_ = 0;  // of any frame that has come
   bool started_ = false;
   bool has_listed_ = false;
@@ -439,6 +494,7 @@ class CompleteOutput final : public Output {
   MachineTime era_seen_at_;
   MachineTime followed_at_;
   MachineTime fetched_at_;
+  MachineTime next_hold_at_;
 
   // For status.
   GapTally gaps_;

@@ -28,6 +28,16 @@ bool is_replaced(const ListedSource& source, const Listing& listing) {
   return !source.heard && !source.cameras.empty() && std::ranges::all_of(source.cameras, is_elsewhere);
 }
 
+// Nodes forget watermarks when they restart. But a manifest that lists a run lists all that began before it.
+ClusterTime start_of_newest_run(uint64_t source, const Listing& listing) {
+  ClusterTime start{};
+  for (const auto& [key, run] : listing.runs) {
+    const Stretch& first = run.stretches.front();
+    if (run.source == source && first.standing == Standing::held) start = std::max(start, first.earliest);
+  }
+  return start;
+}
+
 }  // namespace
 
 void Patience::follow(const Listing& listing, size_t members, MachineTime now) {
@@ -63,18 +73,31 @@ void Patience::follow(const Listing& listing, size_t members, MachineTime now) {
     source.is_replaced = is_replaced(listed, listing);
     source.is_forgotten = !listed.heard && !listed.silent_since;
     true_bound_ = std::min(true_bound_, source.through);
-    if (!is_passed(source)) bound_ = std::min(bound_, std::max(source.through, excused_through(id)));
+    source.machine = listed.matters ? listed.machine : "";
+    const ClusterTime listed_through =
+        is_replay_ && source.is_forgotten ? start_of_newest_run(id, listing) : ClusterTime{};
+    if (!is_passed(source)) bound_ = std::min(bound_, std::max({source.through, listed_through, excused_through(id)}));
   }
 }
 
 bool Patience::is_brisk() const {
-  return is_replay_ && run_for_ - std::max(members_returned_, Mark{}) >= kTimeToReconnect;
+  return is_replay_ && limit_ <= kDefaultPatience && run_for_ - std::max(members_returned_, Mark{}) >= kTimeToReconnect;
 }
 
 ClusterTime Patience::excused_through(uint64_t source) const {
   const auto open = sources_.find(source);
   if (!is_brisk() || open == sources_.end() || !open->second.is_forgotten) return {};
   return saved_before_restart_ + kLongestBundle;
+}
+
+std::string Patience::problem() const {
+  for (const auto& [id, source] : sources_) {
+    if (source.heard || source.machine.empty() || run_for_ - source.advanced < kTimeToReconnect) continue;
+    if (is_passed(source) || excused_through(id) != ClusterTime{})
+      return fmt::format("machine {} is silent, so frames that it has yet to save may be late", source.machine);
+    return fmt::format("waiting for machine {}, which is silent and may have unsaved frames", source.machine);
+  }
+  return {};
 }
 
 bool Patience::is_passed(const Source& source) const {

@@ -18,9 +18,11 @@ class Patience {
   void set_limit(Duration limit) { limit_ = limit; }
   void follow(const Listing& listing, size_t members, MachineTime now);
   // Somebody waits for a replay, so it does not wait for sources that nobody knows of. Nor is what was saved before the
-  // nodes restarted kept from it by a machine that they have not heard since.
+  // nodes restarted kept from it by a machine that they have not heard since, unless its patience has been raised.
   void set_replay(bool replay) { is_replay_ = replay; }
   ClusterTime excused_through(uint64_t source) const;
+
+  std::string problem() const;  // the silent machine that it waits for, or has gone on without
 
   Mark mark() const { return run_for_; }
   // For entries of that source that are not held, and of which nothing has changed since the mark.
@@ -39,6 +41,7 @@ class Patience {
     bool is_forgotten = false;  // no node has its watermark
     Mark advanced{};
     Mark saved_more{};
+    std::string machine;  // if it matters
   };
 
   bool is_over(Mark since, bool heard) const;

@@ -16,6 +16,8 @@ constexpr uint64_t kBytesAtOnce = uint64_t{1} << 20;
 constexpr Duration kRoomForSweeps = 1ms;
 // A source's watermark goes by capture times, and an instant may be earlier than that.
 constexpr Duration kInstantLead = kHalfWindow;
+// An encoder that has stalled can open a run at a new agent, and then fill it with frames that are this old.
+constexpr Duration kLongestHeldAcrossRestart = 10s;
 
 GapReason reason_of(Standing standing) {
   if (standing == Standing::dropped) return GapReason::agent_overflow;
@@ -26,6 +28,7 @@ GapReason reason_of(Standing standing) {
 
 void RunSupply::follow(const ListedRun& listed) {
   listed_ = listed;
+  if (may_split_) keep_to_own_part();
   // The reader has found a later keyframe before the start.
   if (listed.first() > next_) {
     hand_.erase(hand_.begin(), hand_.lower_bound(listed.first()));
@@ -35,6 +38,55 @@ void RunSupply::follow(const ListedRun& listed) {
   // A run that no manifest lists seems to end with the last entry that is saved.
   is_used_up_ = has_seen_end_;
   make_steps();
+}
+
+void RunSupply::keep_to_own_part() {
+  std::vector<Stretch>& stretches = listed_.stretches;
+  while (stretches.size() > 1 && stretches.front().end <= next_) stretches.erase(stretches.begin());
+  std::erase_if(stretches, [&](const Stretch& stretch) { return stretch.first >= limit_; });
+  listed_.entries = std::min(listed_.entries, limit_);
+  if (!stretches.empty()) stretches.back().end = std::min(stretches.back().end, limit_);
+  has_seen_end_ |= stretches.empty();
+}
+
+const Stretch* RunSupply::held_behind_hole() const {
+  const Stretch* hole = obstacle();
+  if (hole == nullptr || hole->standing == Standing::held) return nullptr;
+  const auto held = std::ranges::find_if(listed_.stretches, [&](const Stretch& stretch) {
+    return stretch.standing == Standing::held && stretch.first >= hole->end;
+  });
+  return held != listed_.stretches.end() ? &*held : nullptr;
+}
+
+// Only a header tells where a bundle begins. The rest of one that the hole cuts stays with the hole.
+std::optional<Range> RunSupply::next_fetch_behind_hole() {
+  const Stretch* held = held_behind_hole();
+  if (held == nullptr) return std::nullopt;
+  const auto first = hand_.find(held->first);
+  Range wanted{run_, held->first,
+               first == hand_.end() ? held->first + 1 : std::min(first->second.header.bundle_end(), held->end)};
+  // A take's last few frames are then safe from the rings, so the output can go on waiting for its backlog.
+  if (held->end - held->first <= kMostAtOnce) wanted.end = held->end;
+  while (wanted.first < wanted.end && is_had(wanted.first)) ++wanted.first;
+  if (wanted.first == wanted.end) return std::nullopt;
+  fetching_.add(wanted);
+  return wanted;
+}
+
+std::optional<uint64_t> RunSupply::bundle_behind_hole(ClusterTime until) const {
+  const Stretch* held = held_behind_hole();
+  const auto first = held != nullptr ? hand_.find(held->first) : hand_.end();
+  if (first == hand_.end() || first->second.header.bundle_time > until) return std::nullopt;
+  const EntryHeader& header = first->second.header;
+  const uint64_t index = header.bundle_offset == 0 ? header.index : header.bundle_end();
+  return index < listed_.stretches.back().end ? std::optional(index) : std::nullopt;
+}
+
+void RunSupply::end_at(uint64_t index) {
+  invariant(may_split_ && next_ < index && index < limit_);
+  limit_ = index;
+  hand_.erase(hand_.lower_bound(index), hand_.end());
+  keep_to_own_part();
 }
 
 void RunSupply::note_unlisted() {
@@ -81,7 +133,8 @@ void RunSupply::note_fetched(Range asked, std::vector<Entry> entries) {
   fetching_.remove(asked);
   fetched_ += entries.size();
   for (Entry& entry : entries) {
-    if (const uint64_t index = entry.header.index; index >= next_) hand_.emplace(index, std::move(entry));
+    if (const uint64_t index = entry.header.index; next_ <= index && index < limit_)
+      hand_.emplace(index, std::move(entry));
   }
   make_steps();
 }
@@ -115,10 +168,12 @@ std::optional<GapReason> RunSupply::reason_for(uint64_t index) const {
 
 bool RunSupply::give_up_obstacle(GapReason reason) {
   const Stretch* stretch = obstacle();
-  if (stretch == nullptr || stretch->standing == Standing::held || stretch->end == Stretch::kToEndOfRun ||
-      stretch->end <= given_up_before_)
-    return false;
-  given_up_before_ = stretch->end;
+  if (stretch == nullptr || stretch->standing == Standing::held) return false;
+  uint64_t end = stretch->end;
+  // A source that is open will yet tell what became of its last frames.
+  if (end == Stretch::kToEndOfRun) end = stretch->standing == Standing::unavailable ? listed_.entries : 0;
+  if (end <= std::max(given_up_before_, first_lacking())) return false;
+  given_up_before_ = end;
   given_up_reason_ = reason;
   make_steps();
   return true;
@@ -133,11 +188,24 @@ ClusterTime RunSupply::reach() const {
   return std::max(reach_, stretch->earliest - lead - kRoomForSweeps);
 }
 
-ClusterTime RunSupply::sure_reach() const {
+bool RunSupply::awaits_encoder() const {
   const Stretch* stretch = listed_.stretch_at(next_);
-  const bool awaits_encoder = stretch != nullptr && stretch->standing == Standing::pending &&
-                              stretch->first >= listed_.entries && reach_ != ClusterTime{};
-  return awaits_encoder ? reach_ : reach();
+  return !is_used_up_ && stretch != nullptr && stretch->standing == Standing::pending &&
+         stretch->first >= listed_.entries;
+}
+
+ClusterTime RunSupply::sure_reach() const {
+  if (!awaits_encoder()) return reach();
+  if (reach_ != ClusterTime{}) return reach_;
+  return std::min(reach(), std::max(listed_.earliest - kLongestHeldAcrossRestart, ClusterTime{}));
+}
+
+ClusterTime RunSupply::oldest_unfetched() const {
+  const uint64_t first = first_lacking();
+  const auto held = std::ranges::find_if(listed_.stretches, [&](const Stretch& stretch) {
+    return stretch.standing == Standing::held && stretch.end > first && !hand_.contains(stretch.end - 1);
+  });
+  return held != listed_.stretches.end() ? held->earliest : ClusterTime::max();
 }
 
 uint64_t RunSupply::lacking() const {
@@ -153,6 +221,7 @@ void RunSupply::make_steps() {
   while (!is_used_up_ && !listed_.stretches.empty()) {
     if (hand_.empty() && next_ >= listed_.stretches.back().end) {
       is_used_up_ = true;
+      has_seen_end_ |= next_ >= limit_;
       return;
     }
     const EntryHeader* first = hand_.empty() ? nullptr : &hand_.begin()->second.header;
@@ -218,7 +287,7 @@ bool RunSupply::make_step_of_hole() {
   }
   const ClusterTime earliest = std::max(stretch->earliest, reach_);
   const ClusterTime latest = after != nullptr ? after->bundle_time : stretch->latest;
-  if (end < listed_.stretches.back().end || after != nullptr) {
+  if (end < listed_.stretches.back().end || after != nullptr || (end == limit_ && end != Stretch::kToEndOfRun)) {
     add_missing(end, *reason, earliest, latest, after);
   } else {
     // A run's last entry is usually no frame, and nobody knows of any frame beyond those that were counted.

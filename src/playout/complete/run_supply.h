@@ -7,6 +7,7 @@
 
 #include "base/wire/reports.h"
 #include "playout/ledger/listing.h"
+#include "playout/output/cursor.h"
 
 namespace framealign {
 
@@ -45,9 +46,14 @@ class RunSupply {
     ClusterTime until{};  // no fetch begins at a later stretch
   };
 
-  // From the bundle that begins at `index`, and in it from `seq`.
-  RunSupply(RunId run, uint64_t index, uint64_t seq, ClusterTime reached)
-      : run_(run), next_(index), next_seq_(seq), reach_(reached) {}
+  // `may_split`: other supplies may have other parts of the run.
+  RunSupply(const RunPlace& start, bool may_split)
+      : run_(start.run),
+        may_split_(may_split),
+        limit_(start.limit),
+        next_(start.bundle),
+        next_seq_(start.seq),
+        reach_(start.last_time) {}
 
   void follow(const ListedRun& listed);
   void note_unlisted();  // the nodes know nothing of it from its place on
@@ -64,16 +70,25 @@ class RunSupply {
   // Makes steps of that stretch's frames, if it is known where they end. Returns whether it did.
   bool give_up_obstacle(GapReason reason);
 
+  // To leave a hole behind that may still fill: fetch these, find where to part the run, and end this part there.
+  std::optional<Range> next_fetch_behind_hole();
+  std::optional<uint64_t> bundle_behind_hole(ClusterTime until) const;  // if it begins by then
+  void end_at(uint64_t index);
+
   const std::deque<Step>& steps() const { return steps_; }
   void pop_step() { steps_.pop_front(); }
   // No further step will be an aligned frame at or before this.
   ClusterTime reach() const;
   // The same without its source's watermark, which passes an encoder that has stalled.
   ClusterTime sure_reach() const;
-  uint64_t lacking() const;  // of the entries that are known to exist: how many are neither held nor gone
+  bool awaits_encoder() const;           // it has all that its source has, and the run is open
+  ClusterTime oldest_unfetched() const;  // no entry that is held, and not yet in hand, is from before this
+  uint64_t lacking() const;              // of the entries that are known to exist: how many are neither held nor gone
 
  private:
   bool is_had(uint64_t index) const;  // or being fetched
+  void keep_to_own_part();
+  const Stretch* held_behind_hole() const;
   void make_steps();
   bool make_steps_of_bundle(const EntryHeader& any);
   bool make_step_of_hole();
@@ -83,6 +98,8 @@ class RunSupply {
                    const EntryHeader* neighbour);
 
   RunId run_;
+  bool may_split_;
+  uint64_t limit_;
   ListedRun listed_;
   uint64_t next_;      // the first index that is in no step
   uint64_t next_seq_;  // and the first frame

@@ -40,6 +40,8 @@ bool is_wanted(const TrackState& track) {
   return !track.windows.empty() && track.windows.back().open() && !track.drop_wanted;
 }
 
+HoldId hold_of(ByteView cursor) { return decode_cursor(cursor).value_or(Cursor{}).hold; }
+
 }  // namespace
 
 Result<> ClientSession::on_message(Message& message) {
@@ -114,6 +116,19 @@ void ClientSession::end_output() {
   deputy_.reset();
 }
 
+// The subscription ends on purpose, and so does its hold, unless that cursor goes on with it.
+void ClientSession::pass_hold_to(ByteView cursor) {
+  const HoldId former = hold_of(output_ ? output_->cursor() : options_.cursor);
+  const HoldId next = hold_of(cursor);
+  releases_.cancel(next);
+  if (former != 0 && former != next) {
+    if (output_) output_->set_resumes(Resumes::never);
+    releases_.add(former, options_.name, options_.client);
+  }
+  options_.cursor.assign(cursor.begin(), cursor.end());
+  client_has_cursor_ = !cursor.empty();
+}
+
 // An output waits minutes for a dropped camera of which it has heard nothing, in case its machine is only cut off. Past
 // a limit, the oldest of those get a gap for whatever may turn up.
 void ClientSession::give_up_unseen_cameras(std::vector<TrackState>& tracks) {
@@ -150,6 +165,7 @@ Result<> ClientSession::start_if_wanted() {
   if (!output) return tl::unexpected(output.error());
   end_output();
   output_ = std::move(*output);
+  output_->set_resumes(client_has_cursor_ ? Resumes::unless_a_replay : Resumes::never);
   held_back_ = true;
   last_needed_ = host_.now();
   for (const auto& [camera, wanted] : changes_) {
@@ -194,7 +210,7 @@ Result<> ClientSession::admit_cameras_of(const Watch& request) {
 }
 
 Result<> ClientSession::handle(const Watch& request) {
-  const ByteView cursor = bytes_of(request.cursor);
+  pass_hold_to(bytes_of(request.cursor));
   options_.cameras = request.cursor.empty() ? request.cameras : std::vector<std::string>();
   options_.mode = request.complete ? OutputMode::complete : OutputMode::live;
   options_.delay = request.delay;
@@ -206,7 +222,6 @@ Result<> ClientSession::handle(const Watch& request) {
   options_.decode_order = request.decode_order;
   options_.instant_picture = request.instant_picture;
   options_.keep_unaligned = request.keep_unaligned;
-  options_.cursor.assign(cursor.begin(), cursor.end());
   options_.priority = link_.peer().allowed_priority(0);
   importance_.clear();
   attempt_ = request.attempt;
@@ -250,6 +265,7 @@ Result<> ClientSession::handle(const Rank& request) {
 }
 
 Result<> ClientSession::handle(const Goodbye& /*goodbye*/) {
+  pass_hold_to({});
   end_output();
   attempt_.reset();
   ready_times_.clear();
@@ -339,6 +355,7 @@ void ClientSession::send(const Group& group, const ClockReading& now) {
     seal.gaps.push_back({gap.camera->name, gap.run, gap.first_seq, gap.last_seq,
                          knows_all_reasons_ ? gap.reason : among_first_reasons(gap)});
   }
+  if (!std::exchange(client_has_cursor_, true)) output_->set_resumes(Resumes::unless_a_replay);
   ready_times_.pop_front();
   unsent_seal_ = std::move(seal);
   send_rest_of_group();

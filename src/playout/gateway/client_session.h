@@ -10,6 +10,7 @@
 #include "cluster/links/lookup_line.h"
 #include "cluster/links/session.h"
 #include "cluster/links/view_follower.h"
+#include "playout/gateway/hold_releases.h"
 #include "playout/gateway/shared_pull.h"
 #include "playout/output/cursor.h"
 
@@ -21,8 +22,8 @@ class ClientSession final : public Session {
  public:
   // `options` has the output's name and how to reach the cluster. On a `crowded` gateway, a live output starts only at
   // the first Ready, so that clients which were leaked take no links to the nodes.
-  ClientSession(Host& host, Link& link, SharedPull& pull, OutputOptions options, bool crowded)
-      : host_(host), link_(link), pull_(pull), options_(std::move(options)), crowded_(crowded) {}
+  ClientSession(Host& host, Link& link, SharedPull& pull, HoldReleases& releases, OutputOptions options, bool crowded)
+      : host_(host), link_(link), pull_(pull), releases_(releases), options_(std::move(options)), crowded_(crowded) {}
 
   Result<> on_message(Message& message) override;
   Result<> check() override;
@@ -48,6 +49,7 @@ class ClientSession final : public Session {
   Result<> forget_dropped_cameras();
   void give_up_unseen_cameras(std::vector<TrackState>& tracks);
   void end_output();
+  void pass_hold_to(ByteView cursor);
   void warm_up();
   bool can_send() const;
   Result<> start_if_wanted();
@@ -61,10 +63,12 @@ class ClientSession final : public Session {
   Host& host_;
   Link& link_;
   SharedPull& pull_;
+  HoldReleases& releases_;
   OutputOptions options_;  // while there is no output, its cursor is the client's place
   bool crowded_;
   std::optional<uint32_t> attempt_;  // of the last Watch
   bool knows_all_reasons_ = false;
+  bool client_has_cursor_ = false;
   std::set<std::string> admitted_;         // since then
   std::set<std::string> wanted_;           // of those, the ones that it has not dropped
   size_t drops_ = 0;                       // since dropped cameras were last forgotten

@@ -27,8 +27,9 @@ Result<std::unique_ptr<Session>> Gateway::open_session(Link& link, const Hello& 
   if (hello.purpose != Purpose::watch) return failure("this is a gateway, which serves only plain clients");
   if (!link.peer().may(Action::watch)) return failure("this key may not watch");
   wire::send(link, Welcome{.name = "gateway", .version = hello.agreed_version()});
-  return std::make_unique<ClientSession>(host_, link, pull_, OutputOptions{.name = hello.name, .nodes = options_.nodes},
-                                         sessions_.size() > kCrowd);
+  return std::make_unique<ClientSession>(
+      host_, link, pull_, releases_, OutputOptions{.name = hello.name, .nodes = options_.nodes, .client = link.peer()},
+      sessions_.size() > kCrowd);
 }
 
 }  // namespace framealign

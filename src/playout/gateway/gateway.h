@@ -4,6 +4,7 @@
 
 #include "cluster/links/sessions.h"
 #include "cluster/links/view_follower.h"
+#include "playout/gateway/hold_releases.h"
 #include "playout/gateway/shared_pull.h"
 
 namespace framealign {
@@ -31,10 +32,12 @@ class Gateway {
   SharedPull pull_;
   // Even with no client it must hear of revoked keys.
   ViewFollower cluster_{host_, options_.nodes, {.name = "gateway", .instance = host_.random()}, [] {}};
+  HoldReleases releases_{host_};
   Sessions sessions_{host_, [this](Link& link, const Hello& hello) { return open_session(link, hello); }};
   std::unique_ptr<Listener> listener_;
   Ticker upkeep_{host_, Sessions::kCheckInterval, [this] {
                    cluster_.maintain(host_.now());
+                   releases_.maintain(cluster_.view());
                    sessions_.check();
                  }};
 };

@@ -14,6 +14,9 @@ constexpr Duration kShunnedFor = 2s;
 // The only holder's disk may hang. Its entries then count as unavailable for a while, and make room for others.
 constexpr Duration kStuckAfter = 5s;
 
+// It is asked for its inventory ten times a second. Its link takes 3 s to time out.
+bool is_quiet(const LedgerLink& store, MachineTime now) { return now - store.last_heard() > 2 * kLeastWait; }
+
 }  // namespace
 
 void Fetcher::fetch(const std::string& camera, Range entries, LedgerReader::Fetched done) {
@@ -147,7 +150,9 @@ bool Fetcher::is_overtaken(const Request& request, MachineTime now) {
   const std::optional<Range> next = job.lacking.first_from(request.entries.start());
   if (!next || next->first >= request.entries.end) return true;  // only the word that it has ended is missing
   const std::optional<Offer> other = best_offer(job, Range::of(next->start()), request.store, now);
-  return other && now >= loads_[other->copy->store].shunned_until &&
+  return other &&
+         (now >= loads_[other->copy->store].shunned_until ||
+          (is_quiet(*request.store, now) && !is_quiet(*other->copy->store, now))) &&
          waited > least + 2 * queue_at(*other->copy->store, now);
 }
 

@@ -201,6 +201,8 @@ Circumstances Lister::survey_members(const View& view, MachineTime now, Listing&
       found.answered_round = std::min(found.answered_round, dialogue.answered.number);
     }
   }
+  // The shortest ring may then have the only copy that is in reach.
+  if (summary.silent_members.size() >= kCopies && !at_risk.empty()) at_risk = {std::ranges::max(at_risk)};
   summary.at_risk = edge_of_history(std::move(at_risk), round_.cluster_time);
   found.silent_members = summary.silent_members.size();
   // Before an election the view has only the seats, and other members may hold frames.

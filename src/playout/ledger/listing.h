@@ -73,6 +73,7 @@ struct ListedRun {
   uint64_t entries = 0;            // the run has, or had, at least this many
   // Some held entry is from after the query's start. Its time need not show that, if it is of an earlier era.
   bool reaches_the_start = false;
+  ClusterTime earliest{};  // by its manifest, or zero
   bool operator==(const ListedRun&) const = default;
 
   uint64_t first() const { return stretches.front().first; }

@@ -252,6 +252,7 @@ std::optional<ListedRun> RunEvidence::review(const RunKey& key, const std::optio
   });
   if (word) {
     const ManifestRun& manifest = word->standing.listed;
+    result.earliest = manifest.earliest;
     std::tie(result.source, result.on_air, result.follows) =
         std::tie(word->standing.source, manifest.on_air, manifest.follows);
   }

@@ -38,12 +38,14 @@ struct TrackPlaces {
 struct Ledgered {
   static constexpr auto kLayout = wire::Layout::growable;
   std::vector<TrackPlaces> tracks;
-  FRAMEALIGN_FIELDS(tracks)
+  HoldId hold = 0;
+  FRAMEALIGN_FIELDS(tracks, wire::kMayEnd, hold)
 };
 
 bool take_places(ByteView bytes, Cursor& cursor) {
   std::optional<Ledgered> ledgered = wire::decode<Ledgered>(bytes);
   if (!ledgered) return false;
+  cursor.hold = ledgered->hold;
   for (auto& [number, places] : ledgered->tracks) {
     if (number >= cursor.tracks.size()) return false;
     cursor.tracks[number].places = std::move(places);
@@ -52,11 +54,11 @@ bool take_places(ByteView bytes, Cursor& cursor) {
 }
 
 void append_places(std::vector<std::byte>& bytes, const Cursor& cursor) {
-  Ledgered ledgered;
+  Ledgered ledgered{.hold = cursor.hold};
   for (uint32_t number = 0; number < cursor.tracks.size(); ++number) {
     if (const auto& places = cursor.tracks[number].places) ledgered.tracks.push_back({number, *places});
   }
-  if (!ledgered.tracks.empty()) wire::append(bytes, ledgered);
+  if (!ledgered.tracks.empty() || ledgered.hold != 0) wire::append(bytes, ledgered);
 }
 
 // Without a supplement, as in the first release, a full list of runs has forgotten those before it.
@@ -98,11 +100,11 @@ std::optional<Cursor> take_cursor(ByteView bytes) {
 }
 
 bool are_sound(const CameraPlaces& places) {
-  std::set<RunId> runs;
+  std::set<std::pair<RunId, uint64_t>> parts;
   return plausible_time(places.forgotten_before) && std::ranges::all_of(places.runs, [&](const RunPlace& place) {
-           return place.run != 0 && runs.insert(place.run).second && place.bundle <= place.seq &&
-                  (!place.is_open || place.seq < uint64_t{1} << 62) && plausible_rate(place.rate) &&
-                  plausible_time(place.owed_from) && plausible_time(place.first_time) &&
+           return place.run != 0 && parts.emplace(place.run, place.limit).second && place.seq <= place.limit &&
+                  place.bundle <= place.seq && (!place.is_open || place.seq < uint64_t{1} << 62) &&
+                  plausible_rate(place.rate) && plausible_time(place.owed_from) && plausible_time(place.first_time) &&
                   plausible_time(place.last_time);
          });
 }
@@ -154,7 +156,7 @@ void set_progress_from_places(TrackState& track) {
   if (!track.places) return;
   const RunPlace* last = nullptr;
   for (const RunPlace& place : track.places->runs) {
-    if (!place.on_air || (place.seq == 0 && !place.is_finished())) continue;
+    if (!place.on_air || place.is_left_behind() || (place.seq == 0 && !place.is_finished())) continue;
     track.runs.push_back(place.run);
     if (last == nullptr || place.run > last->run) last = &place;
   }

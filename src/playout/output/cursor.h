@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "base/wire/entry.h"
+#include "base/wire/hold.h"
 
 namespace framealign {
 
@@ -60,19 +60,22 @@ struct RunPlace {
   ClusterTime first_time{};  // of its frames that were vouched for
   ClusterTime last_time{};
   FrameRate rate;
+  uint64_t limit = UINT64_MAX;  // it stays behind for a hole before this index, where another place has gone on
   FRAMEALIGN_FIELDS(run, on_air, owed_from, is_open, bundle, seq, broken_from, decoded, named_before, is_entered,
-                    is_vouched_for, has_ended, first_time, last_time, rate)
+                    is_vouched_for, has_ended, first_time, last_time, rate, wire::kMayEnd, limit)
 
+  bool is_left_behind() const { return limit != UINT64_MAX; }
   bool is_finished() const { return named_before == UINT64_MAX; }
 };
 
 // A run that is not here is owed, whatever its id.
 struct CameraPlaces {
   std::vector<RunPlace> runs;
-  ClusterTime forgotten_before{};  // finished runs that ended before this are left out
-  RunId decoding = 0;              // the run of the last frame that was released
-  Position decoder_at;             // the last entry of its last bundle, if the decoder has had all that it needs
-  FRAMEALIGN_FIELDS(runs, forgotten_before, decoding, decoder_at)
+  ClusterTime forgotten_before{};   // finished runs that ended before this are left out
+  RunId decoding = 0;               // the run of the last frame that was released
+  Position decoder_at;              // the last entry of its last bundle, if the decoder has had all that it needs
+  std::vector<MissedRange> missed;  // the first frames that it has lacked for good, which its hold goes on listing
+  FRAMEALIGN_FIELDS(runs, forgotten_before, decoding, decoder_at, wire::kMayEnd, missed)
 };
 
 inline constexpr size_t kKeptRuns = 16;  // of a camera, however long ago they were passed
@@ -116,6 +119,7 @@ struct Cursor {
   uint64_t cluster = 0;      // after that: whose frames it counts; 0 if unknown
   uint32_t present_era = 0;  // and then the newest era that it had seen, or 0
   bool records = false;      // and whether it is a recorder, as a rewound output is once it has caught up
+  HoldId hold = 0;           // a complete output's, which comes after its places
 };
 
 std::vector<std::byte> encode_cursor(const Cursor& cursor);

@@ -20,6 +20,9 @@ enum class OutputMode : uint8_t {
   complete = 1,  // waits for every saved frame
 };
 
+// Whether another process may go on from a complete output's cursor.
+enum class Resumes : uint8_t { never, unless_a_replay, always };
+
 struct OutputOptions {
   std::string name = "output";
   std::vector<Address> nodes;  // any of them leads to the rest
@@ -46,6 +49,7 @@ struct OutputOptions {
   std::vector<std::byte> cursor;
   ClockOptions clock{.coarse = true};
   Duration stream_latency{};  // that its owner adds after `delay`; status quotes the sum, which is what the user set
+  Identity client;            // for whom a gateway opens it
 };
 
 Result<> check_options(const OutputOptions& options);
@@ -62,6 +66,10 @@ class Output {
   virtual const Group* close() = 0;
   // Tells status that it is ending on purpose, as close() does. One that ends without either is missed.
   virtual void say_goodbye() {}
+  virtual bool is_saying_goodbye() const { return false; }  // its loop should run a moment longer, for its hold's sake
+  // The nodes keep frames for an output that resumes even after its process has ended, until close(). One that was
+  // opened from a cursor resumes, and any other does not, until this says otherwise.
+  virtual void set_resumes(Resumes /*resumes*/) {}
   virtual std::optional<OutputReport> report() { return {}; }  // what it would now tell status, if anything
   virtual std::vector<std::byte> cursor() const = 0;           // the place just after the last group given
 

@@ -39,7 +39,7 @@ RangeSet Retention::lacked_in(Honoured& honoured, const StoredCamera& log) const
     later.remove_before(log.first_reaching(hold.to + 1ns).position);
     lacked.remove(later);
   }
-  lacked.remove_before(start_of_interest(log, hold.from));
+  lacked.remove_before(start_of_interest(log, hold.start_of(camera())));
   lacked.add(at_any_time);
   return lacked;
 }
@@ -77,7 +77,10 @@ void Retention::measure_writing(MachineTime now) {
 void Retention::review() {
   std::optional<ClusterTime> lowest;
   for (Honoured& honoured : honoured_) {
-    if (const auto rank = review(honoured)) lowest = std::min(*rank, lowest.value_or(*rank));
+    const std::optional<ClusterTime> rank = review(honoured);
+    // Nobody may ever take it up, so it must not stop a full disk's repairs for good.
+    const bool is_forlorn = honoured.hold.state == HoldState::put_down && honoured.standing.time_left < 1s;
+    if (rank && !is_forlorn) lowest = std::min(*rank, lowest.value_or(*rank));
   }
   ring_.note_lacked_from(lowest);
 }

@@ -82,11 +82,7 @@ EntryServer::Obstacle EntryServer::serve(uint64_t ticket, OpenFetch& fetch, Mach
 
 Precedence EntryServer::precedence_of(const OpenFetch& fetch, ClusterTime time) const {
   const ClusterTime at_risk = store_.ring().at_risk();
-  if (at_risk != ClusterTime{} && time < at_risk + kExpiryWarning) {
-    // Repair would turn the ring faster than a recorder can get away. A replay could stay there for ever.
-    if (!fetch.replay) store_.trailing_readers().note(this, time, host_.now());
-    return Precedence::expiring;
-  }
+  if (at_risk != ClusterTime{} && time < at_risk + kExpiryWarning) return Precedence::expiring;
   return fetch.replay ? Precedence::replay : Precedence::recorder;
 }
 

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "cluster/links/hold_keeper.h"
+#include "playout/output/output.h"
+
+namespace framealign {
+
+// A complete output's hold, and how it ends. See journal/a-complete-outputs-hold.md.
+class OutputHold {
+ public:
+  // `is_inherited`: it comes from a cursor, so the nodes may have it already.
+  OutputHold(Host& host, HoldId id, const OutputOptions& options, bool is_inherited);
+
+  HoldId id() const { return id_; }
+  void maintain(const View& view);
+  void follow(Hold lacked, bool is_replay);  // its cameras and its progress
+  void set_resumes(Resumes resumes);
+
+  void put_down();  // the process ends on purpose, so the hold stays only if a cursor may take it up
+  void release();
+  bool has_unstored_word() const;
+
+  // Whether a node may overwrite what the output lacks within that time.
+  bool may_break_within(Duration span) const;
+
+ private:
+  bool may_resume() const;
+  void publish();
+
+  Host& host_;
+  HoldId id_;
+  HoldKeeper keeper_;
+  Resumes resumes_;
+  std::optional<Hold> lacked_;
+  bool is_replay_ = false;
+  bool is_known_to_nodes_;
+  bool has_ended_ = false;
+  std::string logged_refusal_;
+};
+
+}  // namespace framealign
