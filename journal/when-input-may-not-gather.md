@@ -40,4 +40,6 @@ In the large drill, a node's loop spent about half of each long turn waiting for
 - **Recorders** begin 4.5 s behind, and read that backlog as fast as they can. Three drills of three lost live frames at 4.5 s. While a reader is in haste, a node now gives recorders, replays and repair 300 MB/s together.
   A fixed limit would have left a larger recording behind for good, so it grows by a tenth each second that it binds. A recorder near the end of the history has none.
 
+With the load down to 20 to 40, one large drill before all this withheld 2,062 frames, one with prompt reads alone 7,076, and two with the three changes 223 and 830. Neither of those two lost a frame at 4.5 s. No drill has yet lost nothing.
+
 Fewer frames count as timely since agents read promptly: about 34,000 in the small drill, against 50,000. We guess that an agent now takes the core from its test encoder between two cameras.

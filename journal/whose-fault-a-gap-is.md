@@ -122,6 +122,7 @@ The margin fell from 100 ms to 25, because a frame with 30 ms to spare reaches e
 | Stores stamp each notice with the time that it speaks for | Not built. The source sends only frames, and an idle store speaks every 150 ms, so the end of most holes would have stayed unproven. |
 | A store that has told of a later frame has spoken for the hole before it | 7 of 400 shows with a far output and a throttled machine had a false `late`: a short uplink sends its newest frames first. At a far output, the last round trip of a hole is now `missed`. |
 | Trust a store's age for a frame of an earlier era | 1 of 1,000 blackouts had a false `late`, since the jump of the time counted as age |
+| A gap of run 0 whenever two stores have restarted in a lapse | It alarmed outputs whose stores had kept their disks, and knew every run. It now comes only if the output was stopped too. The right fact would be a store's word that it began without its catalog. |
 | Blame the output for a hole if it was hindered since the hole began | 4 of 10 shrunk shows blamed it for frames captured long after its pause. The blame now goes to the frames that stores had told of by then. |
 | "It took a group late" as the sign of a short restart | 3 of 600 seeds said `missed`: an output that comes back skips to the present, so its first group is on time. The step between two groups shows it. |
 | Send `missed` to first-version plain clients as `lost`, as before | That was defined as on no node. Their `slow_output` was defined as any frame that came in time, so they get that. |

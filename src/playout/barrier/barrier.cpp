@@ -87,7 +87,7 @@ class Barrier final : public Output, private Feeds::Observer {
     if (was_away && (group_.era == era_ ||
                      rules_.order.precedes_jumps(era_, rules_.sealed + kTimeToNoticeALapse, rules_.jumped_era)))
       away_until_ = now->cluster.estimate - delay_;
-    const bool is_behind = now->cluster.estimate > group_.due + kUsualMargin ||
+    const bool is_behind = next.seal->too_old || now->cluster.estimate > group_.due + kUsualMargin ||
                            (group_.era == era_ && group_.instant > rules_.sealed + kLongestStep);
     for (Feed* feed : feeds_.active()) follow_lapse(*feed, was_away, is_behind, now->machine);
     if (next.seal->too_old) rules_.sealed = group_.instant;
@@ -381,7 +381,9 @@ class Barrier final : public Output, private Feeds::Observer {
     }
     gather_testimony(feed, was_away || just_woke || is_behind, now);
     if (!track.blame().in_lapse() || just_woke || feed.supply.unheard_at(instant, now, follower_.in_touch())) return;
-    if (may_have_forgotten_runs(feed.supply, lost_touch_at(track, now))) track.runs().note_forgotten_runs();
+    const bool was_stopped = away_until_ > track.state().lapse.from;
+    if (was_stopped && may_have_forgotten_runs(feed.supply, lost_touch_at(track, now)))
+      track.runs().note_forgotten_runs();
     // A horizon is the time of a bundle's first frame.
     const Duration longest_bundle = track.state().progress.rate.period() * static_cast<int64_t>(kMaxBundleFrames);
     const ClusterTime horizon = feed.supply.horizon();

@@ -443,6 +443,9 @@ void CameraRelease::name_the_rest(Group& group, RunId newest_run) {
   if (lapsed || (may_owe && may_have_unheard_runs())) {
     account_.add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun,
                      lapsed ? blame_.reason_for_later_runs() : GapReason::late);
+  } else if (may_owe && state_.has_lapse_ahead() && hand_.empty()) {
+    // The stores that could not speak for that time may have lost whole runs of it.
+    account_.add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::missed);
   }
 }
 
