@@ -54,6 +54,7 @@ That trusts no declaration. It rests on the assumption that a cut-off machine al
 
 We expected it to cure the plain sweep, and it did not: 2 of 300 shows split. In both, a handover with 1.5 ms of doubt came between the last tight fix and the frame, while the machine's uplink had a queue. That moves the tick against
 every camera by an unknown amount, and the allowance for it takes 0.7 to 1 ms more. In a third show, two floors changed sides just as they do when a clock steps, so its past was rightly dropped.
+`Twins` in tests/clock builds such a handover with and without a jump, and every reading is the same. Our first twins moved the heir's line at the handover, and were no twins: its crystal gave the jump away.
 
 Such a frame takes the nearest instant that it provably fits. What was missing was a true label: status now names a declared camera that misses its tick, and `check` fails.
 

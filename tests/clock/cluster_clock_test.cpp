@@ -282,32 +282,60 @@ TEST_P(SeededClocks, HandoversDoNotAddUpTheDoubtAboutTheRate) {
   }
 }
 
-// Twins. Behind a queue, a handover that moves the time later looks like one that does not and other delays.
-TEST_P(SeededClocks, TheCoastingLineIsTightBehindAQueueUntilAHandoverMayHaveMovedTheTime) {
-  const Duration jump = GetParam() % 2 == 0 ? 0us : 1500us;
-  const auto room_after_old_time = [&] {
-    const ClockReading steady = clock->at(process.now())->if_steady();
-    EXPECT_LE(abs(steady.estimate - truth()), steady.bound);
-    return steady.latest() - nodes[0].own->at(nodes[0].process.now());
-  };
-  view.era = 1;
-  view.allowance = kMostOutOfTouch;
-  start();
-  world.run_for(60s);
-  machine.up.congestion = {.floor = 10ms, .queue = 20ms};
-  world.run_for(15s);
-  EXPECT_LT(room_after_old_time(), 600us);
-  EXPECT_GT(clock->at(process.now())->latest() - truth(), 600us);
+// A tight clock's uplink gets a queue, and a handover with 1.6 ms of doubt follows.
+// The heir's link is lopsided enough to put its time `jump` ahead, and that also hides the jump from the machine.
+struct HandoverBehindAQueue : Clocks {
+  HandoverBehindAQueue(uint64_t seed, Duration jump) : Clocks(seed) {
+    Clocks::SetUp();
+    nodes[1].computer.up.delay = 1550us + jump;
+    nodes[1].computer.down.delay = 1550us - jump;
+    view.era = 1;
+    view.allowance = kMostOutOfTouch;
+    start();
+    watch_for(60s);
+    machine.up.congestion = {.floor = 10ms, .queue = 20ms};
+    watch_for(15s);
+    room_before = room_after_old_time();
 
-  Timebase next = *nodes[1].clock->timebase(nodes[1].process.now());
-  next.bound = 1600us;
-  next.cluster += jump;
-  machine.up.congestion.floor = 12ms - jump;
-  machine.down.delay += jump;
-  nodes[0].computer.cut_off();
-  lead(1, next.taken_over(2));
-  world.run_for(12s);
-  EXPECT_GT(room_after_old_time(), 1500us);
+    nodes[0].computer.cut_off();
+    nodes[2].computer.cut_off();
+    hand_over_to(1);
+    watch_for(12s);
+    room_after = room_after_old_time();
+  }
+  void TestBody() override {}
+
+  void watch_for(Duration span) {
+    for (const TrueTime end = world.now() + span; world.now() < end;) {
+      world.run_for(50ms);
+      const ClockReading steady = clock->at(process.now()).value_or(ClockReading{}).if_steady();
+      readings.push_back(steady);
+    }
+  }
+  Duration room_after_old_time() const {
+    EXPECT_LE(abs(readings.back().estimate - truth()), readings.back().bound);
+    return readings.back().latest() - nodes[0].own->at(nodes[0].process.now());
+  }
+
+  std::vector<ClockReading> readings;
+  Duration room_before{};
+  Duration room_after{};
+};
+
+TEST(Twins, BehindAQueueAHandoverThatMovesTheTimeLooksLikeOneThatDoesNot) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    const HandoverBehindAQueue still(seed, 0us);
+    const HandoverBehindAQueue moved(seed, 1500us);
+    EXPECT_NEAR(to_ms(moved.truth() - still.truth()), 1.5, 0.001);
+    ASSERT_EQ(still.readings.size(), moved.readings.size());
+    for (size_t index = 0; index < still.readings.size(); ++index) {
+      ASSERT_EQ(still.readings[index].certified, moved.readings[index].certified);
+      ASSERT_LT(abs(still.readings[index].estimate - moved.readings[index].estimate), 2us);
+      ASSERT_LT(abs(still.readings[index].bound - moved.readings[index].bound), 2us);
+    }
+    EXPECT_LT(still.room_before, 600us);
+    EXPECT_GT(still.room_after, 1500us);
+  }
 }
 
 TEST_F(Clocks, WhatWasKnownOfACrystalDoesNotOutliveAStepOfIt) {
