@@ -18,16 +18,15 @@ class SpoolTest(unittest.TestCase):
     def test_they_do_so_if_the_next_agent_has_another_socket(self) -> None:
         self.crash_and_restart("--socket", "other.sock")
 
-    def test_an_agent_leaves_its_instance_beside_the_spool_until_it_finishes(self) -> None:
+    def test_an_earlier_releases_note_beside_the_spool_goes_with_it(self) -> None:
         cluster = self.enterContext(Cluster())
         cluster.start_cameras(1).kill()
-        [note] = (cluster.folder / "data").glob("stage.*agent")
-        first, *place = note.read_text().split()
+        [spool] = (cluster.folder / "data").glob("stage.*spool")
+        note = spool.with_suffix(".agent")
+        note.write_text("7 boot 1 2\n")
         cluster.agent.kill()
         cluster.agent.wait()
         agent = cluster.start(cluster.program, "agent", "--name", "stage")
-        wait_until(lambda: note.read_text().split()[0] != first, "the next agent's note")
-        self.assertEqual(note.read_text().split()[1:], place)
         cluster.start_cameras(1).kill()
         agent.terminate()
         self.assertEqual(agent.wait(PATIENCE), 0)

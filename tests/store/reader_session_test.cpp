@@ -73,7 +73,8 @@ class ReaderSessionTest : public testing::Test {
   }
 
   void give_credit(Duration to_spare = 1s, uint32_t padding = 0) {
-    ASSERT_TRUE(ask(Advance{.since = kFirstFrame - to_spare, .until = kFirstFrame + 2s, .padding = padding}));
+    ASSERT_TRUE(ask(Advance{
+        .since = kFirstFrame - to_spare, .until = kFirstFrame + 2s, .in_time_below = 1300, .padding = padding}));
   }
 
   void drain() {
