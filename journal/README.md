@@ -35,6 +35,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [The spool](the-agents-spool.md) | Frames go to the agent's disk only once they have waited 1 s |
 | [Agents say what exists](agents-say-what-exists.md) | Each agent is the only author of its manifest, and no timer closes it |
 | [Saving needs no name](off-air-runs.md) | A frame is numbered once, and is saved off air if another agent has the name |
+| [Deleting the old recording path](deleting-the-old-recording-path.md) | Live outputs and the name lease go by the catalog too; what went, what stayed, and the counts |
 | [The ring's format](ring-format.md) | Segments of indexed batches, so that recovery reads no payloads, and a node writes while it reads them |
 | [A long history](chapters.md) | Chapters of segments have digests, and their index is read only when it is needed |
 | [A disk that falls behind](a-disk-that-falls-behind.md) | Keep it busy and the heap warm; saving in the order of capture stops a recorder's loss |

@@ -38,7 +38,7 @@ A run that cannot be on the air is saved in a log of its own, which is placed by
 - Where one agent timed a run's start and the next guessed the rest, times fall along the run. The complete output then made groups 1 ns apart for ever.
 - Each off-air log used up one of a store's 65,536 names until it restarted. A limit of their own was rejected, since a refusal closes the link that the agent's live cameras share. They now have none, and a log gives up its place once it is overwritten.
   Ids are also slots on links and keys in listings, so a reused one could have put a frame in the wrong log. Whatever holds an id pins it. Two stores would pin each other's for ever, so each releases its slot when its own copy is gone.
-- The file beside the spool kept the last id of any camera, and no off-air one. In about 1 of 900 drawn shows, an agent that restarted in a blackout numbered a run below its predecessor's. It now keeps the highest, unless that is over 10 minutes ahead of the next.
+- The file beside the spool kept the last id of any camera, and no off-air one. In one of 900 drawn shows, an agent that restarted in a blackout numbered a run below its predecessor's. It now keeps the highest, unless that is over 10 minutes ahead of the next.
 
 ## What it costs
 
