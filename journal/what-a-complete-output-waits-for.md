@@ -43,3 +43,7 @@ They are now assumptions. The output names the machine, and a replay with a rais
 ## A fetch at a dead node
 
 A fetch could not move to a holder that had been slow in the last 2 s, even if its own holder was dead. It now may, if its own has gone quiet and the other has not. Moving at once on quiet alone froze a recorder on a congested link for 3.6 s, so the comparison of queues stays.
+
+## A draining node that left too soon
+
+A node could leave the members on a count of copies from before its hand-over had ended, while agents still saved frames on it. In one scenario it was then paused, and the other copy was damaged, so a recorder called saved frames `lost`. It now waits for a later count.

@@ -289,13 +289,18 @@ class ClusterNode final : public Node {
   // Only this node tells the others that a disk was lost, and so that an absent member may have only copies.
   bool awaits_nobody() const { return !catch_up_ || catch_up_->awaited().empty(); }
 
+  // Agents go on saving here during the hand-over, and readers stop asking a node that has left.
+  bool has_passed_on_its_copies() const {
+    return repair_ && repair_->census().all_copied_at > draining_since_ + kHandOverTime;
+  }
+
   void continue_draining(MachineTime now) {
     if (now - draining_since_ < kHandOverTime) return;
     // It saves frames for as long as it is a member, so only a later count shows that it holds no second copy.
     const bool is_done = left_at_ && now - *left_at_ >= kFarewellTime && repair_->census().all_copied_at > left_at_;
     if (departure_ == Departure::restart || is_done) {
       stop({});
-    } else if (!left_at_ && repair_ && repair_->census().all_copied_at && enough_nodes_stay() && awaits_nobody()) {
+    } else if (!left_at_ && has_passed_on_its_copies() && enough_nodes_stay() && awaits_nobody()) {
       conductor_->leave();
       if (conductor_->has_left()) left_at_ = now;
     }
