@@ -50,6 +50,11 @@ bool has_unbroken(const RunHolding& run, uint64_t first, uint64_t last) {
   return std::ranges::any_of(run.saved, [&](const SavedSpan& span) { return span.first <= first && last < span.end; });
 }
 
+// Given the first entry that this store has of a bundle. After a hole, it may have begun at another store.
+uint64_t earliest_bundle_start(const RunHolding& run, uint64_t index) {
+  return saved_before(run, index) == index - 1 ? index : index - std::min<uint64_t>(index, kMaxBundleFrames - 1);
+}
+
 }  // namespace
 
 RunInventory::RunInventory(Store& store, const Identity& peer, ListRuns query)
@@ -165,7 +170,7 @@ std::optional<RunPlaces> RunInventory::find_start(StoredCamera& camera, const Ru
     }
     if (!last_time) std::tie(last_time, last) = std::pair(held->time, *index);
     const bool is_in_last_bundle = held->time == *last_time;
-    if (is_in_last_bundle) places.bundle_before = *index;
+    if (is_in_last_bundle) places.bundle_before = earliest_bundle_start(run, *index);
     // In an open GOP, the rest of a keyframe's bundle is shown before it, and needs the GOP before.
     const bool has_leading_frames = is_in_last_bundle && *index < last;
     if (held->key && (!has_leading_frames || *index == 0)) places.keyframe_before = *index;
