@@ -62,3 +62,7 @@ The drills were encrypted, with 12 cameras on 6 to 12 nodes. Each had three core
 | In a show's first 0.2 s, on 9 or 12 nodes | It happens without racks too, and before they existed. |
 | Within about 2 s of a rack's return | Four nodes that start together filled all three cores for a second, and the drill's own packet switch waited for hundreds of milliseconds. The sampler that showed this added load of its own. |
 | Just after a replay began, and once with no event near | Not traced |
+
+With six cores, and a later build, two more drills withheld nothing. `rack-loses-power` had a freeze of 6.4 ms. Twelve nodes that lost a rack five times, and got it back empty each time, had one of 3.8 ms.
+
+A further 200 shows of `--racks` found [one bug](bug-a-reader-began-inside-a-bundle.md), which is fixed. Their worst freeze was 5.9 s, which the checker accepted, and which was not traced.
