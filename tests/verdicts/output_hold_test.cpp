@@ -145,7 +145,7 @@ TEST_F(HeldOutput, OneWithNoCursorThatSaysGoodbyeIsNeitherHeldForNorAwaited) {
 TEST_F(HeldOutput, OneWithNoCursorThatDiesIsNotHeldForButFinishNamesIt) {
   start_recorder();
   kill_recorder();
-  for (size_t seat = 0; seat < seats.size(); ++seat) seats[seat].computer->lose_power();
+  for (const Seat& seat : seats) seat.computer->lose_power();
   for (size_t seat = 0; seat < seats.size(); ++seat) start_node(seat);
   world.run_for(20s);
   EXPECT_EQ(open_holds(), 0);
