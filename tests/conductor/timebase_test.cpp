@@ -177,7 +177,9 @@ TEST_P(Eras, BeatsReportedToAFollowerOutliveTheConductor) {
   const auto last_exposure = [&] { return origin + (reported_to->now()->estimate - origin) / 20ms * 20'003us; };
   const auto report_for = [&](Duration span) {
     for (; span > 0s; span -= 250ms) {
-      reported_to->on_phase_report(1, {1, std::vector<CameraPhase>(cameras, {kRate, last_exposure(), 1ms})});
+      std::vector<CameraPhase> phases(cameras, {kRate, last_exposure(), 1ms});
+      for (uint64_t name = 0; CameraPhase & phase : phases) phase.camera = name++;
+      reported_to->on_phase_report(1, {1, phases});
       run_for(250ms);
     }
   };

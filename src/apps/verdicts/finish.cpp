@@ -285,7 +285,13 @@ class Judge {
       unheard_.insert(hold.name);
     } else if (!lacks_some) {
       if (has_losses && terms_.accepts_losses && !hold.is_open()) verdict_.closures.push_back(closure_of(hold));
-    } else if (hold.state == HoldState::put_down) {
+    } else {
+      name_what_is_lacked(hold, what, has_stopped);
+    }
+  }
+
+  void name_what_is_lacked(const Hold& hold, const std::string& what, bool has_stopped) {
+    if (hold.state == HoldState::put_down) {
       verdict_.losses.push_back(
           fmt::format("Recorder {} was stopped on purpose, and lacks {}. The nodes keep those until it runs again, or "
                       "you give it up with --without.",

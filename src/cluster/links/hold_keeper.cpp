@@ -126,7 +126,7 @@ void HoldKeeper::send_latest() {
 }
 
 bool HoldKeeper::is_taken() const {
-  return std::any_of(holders_.begin(), holders_.end(), [](const auto& item) {
+  return std::ranges::any_of(holders_, [](const auto& item) {
     const Holder& holder = *item.second;
     return holder.up() && holder.receipt && holder.receipt->refusal.empty();
   });

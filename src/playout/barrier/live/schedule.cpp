@@ -34,7 +34,7 @@ ClusterTime Schedule::start_for_camera(const Now& now, bool first) {
   return start_after(std::max(earliest, parts_.rules.sealed + kInstantGrain));
 }
 
-Schedule::Credit Schedule::credit(const Now& now) {
+Schedule::Credit Schedule::credit(const Now& now) const {
   // A store takes `since` to be falling due now, but a new output's first instant is still some way off.
   const ClusterTime since = std::min(parts_.rules.sealed, now.cluster.estimate - parts_.delay);
   return {std::max(since, now.cluster.estimate - kMaxLiveAge), now.cluster.estimate + now.skip + kCreditAhead};

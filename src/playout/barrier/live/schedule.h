@@ -33,7 +33,7 @@ class Schedule {
   std::optional<ClockReading> time_behind(MachineTime now) const;
   // The first instant of a camera that is added now. `first`: the output is starting, with no cursor.
   ClusterTime start_for_camera(const Now& now, bool first);
-  Credit credit(const Now& now);
+  Credit credit(const Now& now) const;
   MachineTime needed_by(ClusterTime instant, const Now& now) const;
 
   void tick(const Now& now);
