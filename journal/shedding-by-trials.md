@@ -72,6 +72,22 @@ The other test raises an output's priority on full node links, and that output t
 
 The first test's own seed failed at the first and fourth rows, and passed at the second and the last, where we stopped. So both tests are still near their edge. None of these four changes was timed or run over real packets by itself.
 
+## One lossy node is no shortage
+
+Explorer seed 3001123 shed a camera on 25 Gbps links, while one of three nodes lost a tenth of its packets. We took it for a rare overlap of faults, since it was 1 show of 2,000, and unrelated changes even turned its `shed` into a `missed`.
+But that show, cut to 40 s, failed with 73 of 100 seeds. There were two causes.
+
+A trial assumes that the links are kept full. Here only the lossy one was. The others are padded only for a camera that they are known to be ahead with, so their padding came and went, and the trial measured less than the cameras need.
+The pace of the supposed shortage then made queues on the sound links, which seemed to confirm it. And the output kept going back to the lossy node: half of its new cameras began there, and the others moved there for its low load.
+
+| Change, each on top of the last | Seeds with a false `shed` | Other seeds with withheld frames | Worst freeze |
+| --- | --- | --- | --- |
+| None | 47 | 26 | 5,750 ms |
+| No shortage begins while just one link is lossy, and all others answer with no wait | 0 | 43 | 418 ms |
+| A new camera prefers a holder that is not lossy, and none moves from a sound one to a lossy one for load | 0 | 1 | 158 ms |
+
+Trials and their padding go on meanwhile, so that a shortage of the output's own link still shows on the other links. Of 300 shows on distant, lossy and narrow paths, 13 failed before and 12 after. None of this was run over real packets.
+
 ## Still wrong
 
 - Equals on a full wire each see the same room. About one camera in four is then shed for only part of the shortage, and shares are uneven. Letting padding pass the allowance at all times made this worse, from one in eight.

@@ -128,3 +128,13 @@ The margin fell from 100 ms to 25, because a frame with 30 ms to spare reaches e
 | Send `missed` to first-version plain clients as `lost`, as before | That was defined as on no node. Their `slow_output` was defined as any frame that came in time, so they get that. |
 
 One false `slow_output` was true in its way: the output's links were full, because [we had paced them](needless-resends-are-no-loss.md).
+
+## Two closing gaps that said `missed`
+
+In explorer seed 3000885, a live output added a camera while its link carried 0.3 Mbps, and closed before it heard of any run of it. We first looked for a run that it had heard of and failed to name, but only one node was still answering, and a gap of run 0 was all that it could give.
+The reason was the fault. Later runs got the lapse's reason only if the camera had kept up until the lapse, as judged by its last frame, and a new camera has none. The start of its subscription now counts too, as it already did for known runs.
+That show failed with 89 of 200 seeds, and now with 13. The seven of those that we read still end with `missed`. Probably the output heard no store of the camera, and so had no fact against its own link, but that was not traced.
+Letting the checker count a starved link as a cut would have hidden both, so it is unchanged.
+
+In seed 3100441, a complete output said `missed`, which no code of a complete output can say. The plain protocol has no last group, so the simulator's client makes one from its cursor with the live output's code. It now turns `missed` into a recorder's reason.
+That seed still fails, since its outputs are minutes behind when the show ends.

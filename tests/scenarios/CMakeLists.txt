@@ -5,6 +5,11 @@ foreach(scenario IN LISTS scenarios)
   add_test(NAME scenario.${name} COMMAND framealign sim ${scenario})
   set_tests_properties(scenario.${name} PROPERTIES LABELS scenarios)
 endforeach()
+# The checker does not judge the reasons of a recorder that stays cut off, so this reads them.
+add_test(NAME scenario.plain_recorder_never_says_missed
+         COMMAND sh -c [[rm -rf "$2" && "$0" sim "$1" --record "$2" && cd "$2" && grep slow_output output-0.csv && ! grep missed output-0.csv]]
+                 $<TARGET_FILE:framealign> ${CMAKE_CURRENT_SOURCE_DIR}/plain-recorder-is-cut-off-during-a-restart.toml plain-recorder-rows)
+set_tests_properties(scenario.plain_recorder_never_says_missed PROPERTIES LABELS scenarios)
 foreach(name gateways rack-loses-power)
   add_test(NAME scenario.${name} COMMAND framealign sim ${PROJECT_SOURCE_DIR}/scenarios/failures/${name}.toml)
   set_tests_properties(scenario.${name} PROPERTIES LABELS scenarios)

@@ -125,8 +125,9 @@ GapReason Blame::reason_for_unseen(GapReason reason, ClusterTime from, ClusterTi
 
 // If the camera was behind before the lapse, a run that we have not seen may have begun with late frames.
 GapReason Blame::reason_for_later_runs() const {
-  const bool kept_up =
-      blamed_lapse().open() && state_.lapse.from <= state_.progress.last_time + state_.progress.rate.period();
+  invariant(!windows_.owes_nothing());
+  const ClusterTime owed_from = std::max(state_.progress.last_time, state_.windows.front().from);
+  const bool kept_up = blamed_lapse().open() && state_.lapse.from <= owed_from + state_.progress.rate.period();
   return kept_up ? reason_in_lapse() : GapReason::missed;
 }
 

@@ -125,6 +125,8 @@ void CameraBudget::watch_for_shortage(std::span<Camera> cameras, const Links& li
   // Links that have room to catch up still need a pace, if they crowd each other out meanwhile.
   const bool fits = kept_rate(cameras) <= kTooTight * most_carried();
   if (trials_in_a_row_ == 0 || (fits && !links.crowded)) return;
+  // The sound links were not kept full, and each camera has a copy behind one of them.
+  if (links.one_bad_path) return;
   // A wire that others share will have more room once they have drained their backlogs.
   const bool lasting = trials_in_a_row_ >= kLastingTrials && kept_rate(cameras) > most_carried();
   const Duration too_long = lasting ? long_wait / 3 : long_wait;

@@ -111,7 +111,8 @@ void Feeds::place(Feed& feed) {
     if (member.state == MemberState::up && usual_holders.size() < kCopies) {
       // Outputs take turns between a camera's two holders, so a popular camera does not fill one node's link.
       const uint64_t turn = (hash_of(bytes_of(camera), hello_.instance) + usual_holders.size()) % kCopies;
-      usual_holders.emplace_back(turn, stores.size());
+      const bool is_lossy = known != nullptr && known->figures().lossy();
+      usual_holders.emplace_back(turn + (is_lossy ? kCopies : 0), stores.size());
     }
     stores.push_back(&feed.lane->to(member));
     if (rank < kCopies || &member == mirror) home_stores.push_back(stores.back());

@@ -41,6 +41,8 @@ double share_for_queue(const ReaderLink& source, const ReaderLink& other) {
 }
 
 double share_for_load(const ReaderLink& source, const ReaderLink& other, double camera_rate) {
+  // A node whose path loses packets has little load only because cameras have left it.
+  if (other.figures().lossy() && !source.figures().lossy()) return 0;
   const auto load = static_cast<double>(source.load());
   const double difference = load - static_cast<double>(other.load());
   return other.figures().queue < kLongQueue && difference > std::max(kEvenEnough * load, 2 * camera_rate)

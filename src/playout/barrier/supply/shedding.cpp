@@ -62,6 +62,23 @@ bool all_links_lag(Feeds& feeds, MachineTime now) {
   });
 }
 
+// If the output's own link were too small, the others would lose packets or wait in its queue too.
+bool only_one_path_is_bad(Feeds& feeds, MachineTime now) {
+  size_t lossy = 0;
+  size_t sound = 0;
+  for (const auto& link : feeds.links()) {
+    if (link->subscriptions == 0) continue;
+    if (link->figures().lossy()) {
+      ++lossy;
+    } else if (link->silent(now) || link->wait(now) >= link->distance() + CameraBudget::kFull) {
+      return false;
+    } else {
+      ++sound;
+    }
+  }
+  return lossy == 1 && sound > 0;
+}
+
 Duration queue_on_other_links(Feeds& feeds, const ReaderLink& link, MachineTime now) {
   std::optional<Duration> least;
   for (const auto& other : feeds.links()) {
@@ -186,6 +203,7 @@ CameraBudget::Links Shedding::measure_links(Feeds& feeds, MachineTime now) {
     links.contended |= link->figures().wire_full && static_cast<double>(link->load()) > kOthersLoad * need;
   }
   links.crowded = crowded_ = all_links_lag(feeds, now);
+  links.one_bad_path = only_one_path_is_bad(feeds, now);
   allow_for_distance(feeds, links, now);
   if (!flowing) stood_still_at_ = now;
   links.interrupted |= now > std::exchange(reviewed_at_, now) + kOwnPause || doubling_.lately(now) ||
