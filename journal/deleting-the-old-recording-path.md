@@ -31,7 +31,8 @@ One limit stays. The silence of a machine that was not a camera's last counts fo
 | `Presence` | 7 fields, from 15 |
 | Stores', fetchers' and gateways' paths for complete readers, and appended fields between peers | Gone. The codec refuses to compile the latter. |
 | `record`'s methods in `Output` | Gone. `add_camera_since` stays, for a replay that finds a track of sound late. |
-| `kOwnMachineFirst`, `kRefusalIsFinal`, `kOnlyCopyWait`, `kSweepStep`, `kAbsenceWait`, the recorder's `kSilenceLimit`, `kWhileHistoryLasts`, `kLastStretch`, `kWaitForBacklog`, `kStartOnRepair`, `kHeadStart`, `kMaxLag`, and those of the files above | Gone, with `kTellOutstanding`, `kLongestTrailing`, `kUnhurriedFetchTimeout` and `kLongestSharedTrail` |
+| `kOwnMachineFirst`, `kRefusalIsFinal`, `kOnlyCopyWait`, `kSweepStep`, `kAbsenceWait`, the recorder's `kSilenceLimit`, `kWhileHistoryLasts`, `kLastStretch`, `kWaitForBacklog`, `kStartOnRepair`, `kMaxLag`, and those of the files above | Gone, with `kTellOutstanding`, `kLongestTrailing`, `kUnhurriedFetchTimeout` and `kLongestSharedTrail` |
+| `kHeadStart` | Deleted, and put back. With full disks and a cut of 70 s against a history of 25, a backlog that is sent in order overwrites itself. A complete output then lacked 6,755 frames. It lacks 3,996 with the head start, and lacked 1,882 before it had a hold, which slows the backlog. |
 | `kStreamEndsAfter`, `kEncoderGoneAfter` | One timer remains. It [gives up a camera's name](what-silence-ends.md), and the next run follows on with every frame. |
 | `kEncoderAllowance`, `kQuietWait` | Kept by ordered outputs, as the error of a guessed time and the time to find a restarted node. They affect a gap's extent or reason, and nothing that is stored or recorded. |
 | `kBacklogAge`, `kPromptCommit` | Kept. They choose a frame's segment. Without the second, which sends the rest of a long backlog to repair's segments, complete outputs lost 3% to 12% of their frames in three scenarios, and a fourth failed. They had no holds at that trial, so it is worth repeating. |

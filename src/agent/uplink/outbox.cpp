@@ -140,7 +140,9 @@ Outbox::Waiting* Outbox::next_live(MachineTime now) {
 }
 
 Outbox::Waiting* Outbox::next_of_backlog() {
-  if (const auto range = backlog_.first_from({}); range && range->start() < next_live_) return find(range->start());
+  for (const Position from : {backlog_from_, Position{}}) {
+    if (const auto range = backlog_.first_from(from); range && range->start() < next_live_) return find(range->start());
+  }
   return nullptr;
 }
 
@@ -277,7 +279,7 @@ void Outbox::on_forgotten(const StoreLink& store, Range range) {
   }
 }
 
-void Outbox::maintain(MachineTime now) {
+void Outbox::maintain(MachineTime now, ClusterTime at_risk) {
   for (auto it = first_at(past_due_); it != waiting_.end() && it->live_until <= now; ++it) {
     shed_payload(*it, now);
     past_due_ = after(it->position());
@@ -302,6 +304,18 @@ void Outbox::maintain(MachineTime now) {
       entries.remove(first);
     }
   }
+  skip_ahead_of_recorders(at_risk);
+}
+
+// Sent in order, a backlog that is longer than the history would reach recorders too late from end to end.
+void Outbox::skip_ahead_of_recorders(ClusterTime at_risk) {
+  const auto range = backlog_.first_from(backlog_from_);
+  if (!range || first_at(range->start())->entry.header.bundle_time > at_risk) return;
+  auto useful = std::ranges::partition_point(first_at(range->start()), waiting_.end(), [&](const Waiting& waiting) {
+    return waiting.entry.header.bundle_time <= at_risk + uplink::kHeadStart;
+  });
+  useful = std::find_if(useful, waiting_.end(), [](const Waiting& waiting) { return waiting.entry.header.key; });
+  if (useful != waiting_.end()) backlog_from_ = useful->position();
 }
 
 void Outbox::erase(const Place& first, const Place& last) {

@@ -58,7 +58,8 @@ class Outbox {
   RangeSet on_closer_copies_allowed(MachineTime now);
   void on_unsaved(const StoreLink& store, Range range);
   void on_forgotten(const StoreLink& store, Range range);
-  void maintain(MachineTime now);
+  // `at_risk`: recorders stop waiting for frames before this.
+  void maintain(MachineTime now, ClusterTime at_risk);
   // Drops the oldest group of pictures, and returns what was not saved of it. Empty if there is nothing to drop.
   // `unspooled`: the oldest that is not all in the spool.
   std::optional<RangeSet> drop_oldest(bool unspooled);
@@ -107,6 +108,7 @@ class Outbox {
   Waiting& take_in(Waiting added);
   Waiting* next_live(MachineTime now);
   Waiting* next_of_backlog();
+  void skip_ahead_of_recorders(ClusterTime at_risk);
   bool is_wanted_from_spool(const Waiting& waiting) const;
   void on_loaded(const std::vector<Position>& positions, std::vector<Bytes> payloads);
   void acknowledge_if_saved(Waiting& waiting, MachineTime now, RangeSet& frames);
@@ -127,8 +129,9 @@ class Outbox {
   RangeSet unspooled_;
   RangeSet provisional_;
   Position end_;
-  Position next_live_;  // those before it have had their chance to go as live frames
-  Position past_due_;   // those before it are kept in memory only for want of a disk
+  Position next_live_;     // those before it have had their chance to go as live frames
+  Position past_due_;      // those before it are kept in memory only for want of a disk
+  Position backlog_from_;  // those before it go last
   Position on_a_disk_before_;
   std::deque<Relayed> relayed_;
   bool is_off_air_ = false;

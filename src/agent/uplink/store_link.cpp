@@ -161,7 +161,7 @@ void StoreLink::on_up() {
 void StoreLink::on_down() {
   health_ = StoreHealth::down;
   unsent_ = uncarried_ = left_over_ = standing_ = 0;
-  saves_until_ = saves_after_ = {};
+  at_risk_ = saves_until_ = saves_after_ = {};
   observer_.on_connection_change(*this);
 }
 
@@ -178,6 +178,7 @@ Result<> StoreLink::handle(Message& message) {
           cannot_relay_ = answer.cannot_relay;
           saves_until_ = answer.saves_until;
           saves_after_ = answer.saves_after;
+          at_risk_ = plausible_time(answer.at_risk) ? answer.at_risk : ClusterTime{};
           if (!answer.unsaved.empty()) rest_until_ = host().now() + kRestAfterRefusal;
           observer_.on_receipt(*this, answer);
         } else if constexpr (std::is_same_v<T, ClaimAnswer>) {

@@ -61,6 +61,7 @@ class StoreLink : public WriterLink {
     const bool is_too_old = saves_after_ != ClusterTime{} && time <= saves_after_;
     return !is_too_old && (!behind() || (room_to_spare_ && time <= saves_until_));
   }
+  ClusterTime at_risk() const { return at_risk_; }
 
   void put(uint32_t slot, const Entry& entry, bool live, MachineTime now);
   // The entry crosses our uplink once. This store passes it to the other, which confirms it to us itself.
@@ -106,6 +107,7 @@ class StoreLink : public WriterLink {
   bool was_behind_ = false;
   ClusterTime saves_until_{};
   ClusterTime saves_after_{};
+  ClusterTime at_risk_{};
   size_t unsent_ = 0;  // as last measured, and what was put since
   size_t in_flight_ = 0;
   MachineTime lost_packet_at_ = MachineTime::min();

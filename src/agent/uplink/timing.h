@@ -51,6 +51,8 @@ static_assert(kLull + kFullAfter + kTick < kLullPeriod, "or a lull would hide th
 
 // Frames that leave a slow encoder this soon after they were due do not queue behind a backlog, or it would spread.
 inline constexpr Duration kSlowEncoderGrace = 1s;
+// A backlog that recorders are about to pass goes on from this far ahead of them.
+inline constexpr Duration kHeadStart = 3s;
 
 // A frame whose take is gone is dated this long before it arrived, give or take the slack. A guess that was too late
 // would shut out the well-timed frames after it, which an encoder may have held for 2 s.

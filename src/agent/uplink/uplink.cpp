@@ -288,6 +288,11 @@ void Uplink::maintain_cameras(MachineTime now) {
   const auto reading = clock_.at(now);
   // Live outputs take a Release to mean that no other run will turn up.
   const bool knows_all = spool_ == nullptr || !spool_->more_is_expected();
+  std::vector<ClusterTime> edges;
+  for (const auto& [name, store] : stores_) {
+    if (store->up()) edges.push_back(store->at_risk());
+  }
+  const ClusterTime at_risk = edge_of_history(std::move(edges), reading ? reading->estimate : ClusterTime{});
   for (auto next = cameras_.begin(); next != cameras_.end();) {
     CameraUplink& camera = next->second;
     if (camera.lease.update(now, reading ? std::optional(reading->estimate) : std::nullopt)) {
@@ -299,7 +304,7 @@ void Uplink::maintain_cameras(MachineTime now) {
     if (std::exchange(camera.must_tell_state, false) && camera.observer != nullptr) {
       camera.observer->on_claim(camera.lease.state(), camera.lease.reason());
     }
-    camera.outbox.maintain(now);
+    camera.outbox.maintain(now, at_risk);
     const bool finished = knows_all && camera.observer == nullptr && camera.outbox.empty() && camera.drafts.empty();
     if (!finished) {
       ++next;

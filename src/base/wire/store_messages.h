@@ -109,6 +109,7 @@ struct Receipt {
   std::vector<SlotRange> saved;
   std::vector<SlotRange> unsaved;  // to be sent again, here or elsewhere
   std::string problem;
+  ClusterTime at_risk{};                  // the ring will soon overwrite frames up to here
   bool room_to_spare = true;              // the disk could take more than live frames
   ClusterTime saves_until{};              // unless zero: the disk is behind the show, and takes only frames up to here
   bool knows_its_past = false;            // it has read its ring, so the next is complete
@@ -117,8 +118,8 @@ struct Receipt {
   ClusterTime saves_after{};  // unless zero: frames up to here are older than the history, and must wait for room
   bool in_haste = false;      // some reader is, so frames should not wait to be sent together
   bool cannot_relay = false;  // no other store answers it
-  FRAMEALIGN_FIELDS(received, saving, draining, saved, unsaved, problem, room_to_spare, saves_until, knows_its_past,
-                    former_clusters, forgotten, saves_after, in_haste, cannot_relay)
+  FRAMEALIGN_FIELDS(received, saving, draining, saved, unsaved, problem, at_risk, room_to_spare, saves_until,
+                    knows_its_past, former_clusters, forgotten, saves_after, in_haste, cannot_relay)
 };
 
 struct Survey {

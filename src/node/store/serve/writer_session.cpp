@@ -232,6 +232,7 @@ void WriterSession::send_receipt() {
   receipt_.room_to_spare = store_.gate().has_room_for_backlog();
   receipt_.saves_until = store_.gate().saves_until().value_or(ClusterTime{});
   receipt_.saves_after = store_.gate().saves_after();
+  receipt_.at_risk = store_.ring().at_risk();
   receipt_.knows_its_past = store_.ring().recovered();
   receipt_.former_clusters = store_.ring().former_clusters();
   if (receipt_.problem.empty()) receipt_.problem = store_.gate().problem();
