@@ -142,6 +142,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | Entry | What it holds |
 | --- | --- |
 | [What exploring found](what-exploring-found.md) | The bugs, and the seeds that still fail |
+| [Frames that no gap named](frames-that-no-gap-named.md) | A run's start never passes an owed frame, and a run that vanishes is named |
 | [Ten times, on real machines](ten-times-on-real-machines.md) | What loopback and the simulator had not shown |
 | [Clock figures](clock-figures.md) | Every condition of the clock study, and whole clusters |
 | [Figures from before the deadline scheduler](figures-before-the-deadline-scheduler.md) | Failover, size and CPU with CUBIC and a lead of 750 ms |

@@ -220,6 +220,7 @@ void CameraMerge::follow(const Listing& listing, const Patience& patience) {
   for (Lane& lane : lanes_) {
     const auto listed = listing.runs.find({camera_.name, lane.place.run});
     listed != listing.runs.end() ? lane.supply.follow(listed->second) : lane.supply.note_unlisted();
+    lane.has_vanished = !lane.supply.has_ended() && listing.vanished.contains({camera_.name, lane.place.run});
     review_wait(lane, patience);
   }
   if (rules_.keep_unaligned) {
@@ -418,16 +419,24 @@ void CameraMerge::seal(Group& group, const Patience& patience) {
   if (subscribed() && announced_ && group.frames.size() == frames_before && cover() < instant &&
       std::ranges::any_of(lanes_, is_overdue))
     (patience.may_lack_whole_sources() ? group.blind : group.late).push_back(&camera_);
-  retire_lanes(patience);
+  retire_lanes(patience, group);
   retire_windows(patience);
 }
 
-void CameraMerge::retire_lanes(const Patience& patience) {
-  const size_t retired = std::erase_if(lanes_, [&](const Lane& lane) {
+// Nothing tells how many more frames the run had, or whether its machine still has them.
+void CameraMerge::name_vanished(Lane& lane, Group& group) const {
+  if (!lane.has_vanished || lane.place.has_ended) return;
+  const GapReason reason = lane.place.last_time < rules_.horizon ? GapReason::expired : GapReason::unavailable;
+  add_gap(lane, lane.place.seq, Step::kToEndOfRun, reason, group);
+}
+
+void CameraMerge::retire_lanes(const Patience& patience, Group& group) {
+  const size_t retired = lanes_.remove_if([&](Lane& lane) {
     // A run that no manifest lists may yet go on, until another follows it.
     const bool was_followed =
         lane.supply.is_used_up() && lane.supply.steps().empty() && lane.place.last_time + kLeastHistory < rules_.sealed;
     if (!lane.is_finished() && !was_followed) return false;
+    name_vanished(lane, group);
     if (lane.place.is_left_behind()) return true;
     RunPlace& place = remembered_[lane.place.run] = lane.place;
     place.is_open = false;
@@ -460,7 +469,7 @@ void CameraMerge::retire_windows(const Patience& patience) {
       // Only a header tells whether a later time is that of a later era, which may have stamped an earlier frame.
       const std::deque<Step>& steps = lane.supply.steps();
       if (steps.empty())
-        return lane.supply.is_used_up() ||
+        return (lane.supply.is_used_up() && !lane.has_vanished) ||
                (own_reach_of(lane) >= to &&
                 (lane.place.is_vouched_for || lane.supply.first_needed() >= lane.supply.listed().entries));
       const bool is_vouched_for = steps.front().entry != nullptr && rules_.vouch_for(steps.front().entry->header);
@@ -506,7 +515,7 @@ void CameraMerge::close(Group& group, Closing how, const Patience& patience) {
 void CameraMerge::name_the_rest(Lane& lane, Closing how, const Patience& patience, Group& group) {
   if (!rules_.decode_order) offer_pending_references(lane, group);
   const std::deque<Step>& steps = lane.supply.steps();
-  if (steps.empty() && lane.supply.is_used_up()) return;
+  if (steps.empty() && lane.supply.is_used_up()) return name_vanished(lane, group);
   if (!steps.empty() && steps.front().entry != nullptr && steps.front().entry->header.kind == EntryKind::end) return;
   const std::vector<Stretch>& stretches = lane.supply.listed().stretches;
   const bool take_is_over = !stretches.empty() && lane.supply.listed().source != 0 &&

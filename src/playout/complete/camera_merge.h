@@ -59,7 +59,8 @@ struct Lane {
   ClusterTime excused_through{};
   std::optional<Patience::Mark> wanting_since;  // it has lacked entries, or been below the floor
   uint32_t era = 0;                             // of its last step that was taken
-  bool is_hurried = false;  // it is below the floor, and not merely waiting to hear that its entries have expired
+  bool is_hurried = false;    // it is below the floor, and not merely waiting to hear that its entries have expired
+  bool has_vanished = false;  // the nodes know nothing of its run, whose end it has not seen
   Lifetime lifetime;
 };
 
@@ -124,7 +125,8 @@ class CameraMerge {
   ClusterTime cover() const;
   ClusterTime watermark() const;
   bool is_inside_bundle() const;
-  void retire_lanes(const Patience& patience);
+  void name_vanished(Lane& lane, Group& group) const;
+  void retire_lanes(const Patience& patience, Group& group);
   void retire_windows(const Patience& patience);
   void name_the_rest(Lane& lane, Closing how, const Patience& patience, Group& group);
 

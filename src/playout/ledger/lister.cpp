@@ -71,6 +71,7 @@ void Lister::list(LedgerQuery query) {
   catalog_revision_.reset();
   first_answer_at_.reset();
   listing_ = {.eras = std::move(listing_.eras)};
+  for (const auto& [key, index] : query_->places) listing_.vanished.insert(key);
   round_ = {round_.number + 1, host_.now(), round_.cluster_time};
   for (const auto& [name, store] : stores_) {
     if (store->up()) ask_afresh(*store);
@@ -324,6 +325,7 @@ bool Lister::review_run(const RunKey& key, const Circumstances& now) {
   RunEvidence& evidence = runs_[key];
   std::optional<ListedRun> run = evidence.review(key, word, now);
   listing_.passed_over.erase(key);
+  if (word || evidence.reach() > 0) listing_.vanished.erase(key);
   if (!run && word &&
       word->standing.listed.may_overlap(std::min(now.query.from, now.query.start_of(key.camera)), now.query.to))
     listing_.passed_over.insert(key);

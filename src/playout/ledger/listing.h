@@ -106,6 +106,8 @@ struct Listing {
   std::map<RunKey, ListedRun> runs;
   // By their manifests' loose times these could be in the query, but the nodes show that no entry of theirs is.
   std::set<RunKey> passed_over;
+  // The query has places in these, but no node that answers has an entry or a manifest of theirs.
+  std::set<RunKey> vanished;
   std::map<uint64_t, ListedSource> sources;  // by id
   std::vector<std::string> silent_members;   // they do not answer, or cannot yet say all that they hold
   bool may_lack_sources = false;             // that only those members know of

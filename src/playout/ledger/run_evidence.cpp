@@ -15,8 +15,8 @@ constexpr Duration kLongestBundle = 500ms;
 // A manifest may wait behind the frames that it lists, on a link that is catching up.
 constexpr Duration kManifestMayTrail = 10s;
 
-void raise(std::optional<uint64_t>& known, uint64_t index) {
-  if (index != kNone) known = std::max(known.value_or(0), index);
+void raise_short_of(uint64_t limit, std::optional<uint64_t>& known, uint64_t index) {
+  if (index < limit) known = std::max(known.value_or(0), index);
 }
 
 RangeSet set_of(RunId run, const std::vector<SavedSpan>& spans) {
@@ -39,9 +39,10 @@ void RunEvidence::note_holding(LedgerLink& store, RunHolding holding) {
   if (!holding.saved.empty()) {
     reach_ = std::max(reach_, holding.saved.back().end);
     last_time_ = std::max(last_time_, holding.saved.back().latest);
-    raise(keyframe_before_, holding.places.keyframe_before);
-    raise(bundle_before_, holding.places.bundle_before);
-    reaches_query_ |= holding.places.first_within != kNone;
+    // Once an entry has been within the query, so is every later one, whatever a store makes of its time.
+    raise_short_of(first_within_, keyframe_before_, holding.places.keyframe_before);
+    raise_short_of(first_within_, bundle_before_, holding.places.bundle_before);
+    first_within_ = std::min(first_within_, holding.places.first_within);
     first_beyond_ = std::min(first_beyond_, holding.places.first_beyond);
   }
   auto copy = std::ranges::find_if(
@@ -85,7 +86,7 @@ bool RunEvidence::awaits_manifest(const Circumstances& now) const {
 
 bool RunEvidence::is_taken_in(const std::optional<SourceWord>& word, const Circumstances& now) const {
   if (word && word->standing.listed.earliest >= now.query.to) return false;
-  if (reaches_query_ || leads_in_ || (may_be_misdated(now) && reach_ > reach_at_start_)) return true;
+  if (first_within_ != kNone || leads_in_ || (may_be_misdated(now) && reach_ > reach_at_start_)) return true;
   if (!word) return last_time_ + kLongestBundle >= from_;
   const RunStanding& standing = word->standing;
   const ManifestRun& run = standing.listed;
@@ -216,7 +217,9 @@ std::vector<Stretch> RunEvidence::stretches_of(Range wanted, const Accounts& acc
   for (auto edge = edges.find(wanted.first); *edge < wanted.end; ++edge) {
     const Stretch stretch = describe({wanted.run, *edge, *std::next(edge)}, accounts, word, now);
     if (stretch.standing != Standing::held && stretch.earliest >= now.query.to) break;
-    if (stretch.standing == Standing::expired && expired_is_before_query && stretches.empty()) continue;
+    // A stretch is called expired by its start, though its end may have gone with a disk.
+    const bool is_before_query = expired_is_before_query && stretch.end <= first_within_;
+    if (stretch.standing == Standing::expired && is_before_query && stretches.empty()) continue;
     append(stretches, stretch);
   }
   return stretches;
@@ -246,7 +249,7 @@ std::optional<ListedRun> RunEvidence::review(const RunKey& key, const std::optio
                    .usual_entry_bytes = static_cast<uint32_t>(usual_entry_bytes()),
                    .entries = accounts.known_end};
   if (result.stretches.empty()) return std::nullopt;
-  result.reaches_the_start = reaches_query_;
+  result.reaches_the_start = first_within_ != kNone;
   is_settled_ &= std::ranges::all_of(result.stretches, [](const Stretch& stretch) {
     return stretch.standing == Standing::held || is_gone(stretch.standing);
   });

@@ -86,7 +86,7 @@ class RunEvidence {
   ClusterTime last_time_{};
   std::optional<uint64_t> keyframe_before_;
   std::optional<uint64_t> bundle_before_;
-  bool reaches_query_ = false;
+  uint64_t first_within_ = RunPlaces::kNone;
   uint64_t first_beyond_ = RunPlaces::kNone;
   bool leads_in_ = false;
   bool opens_without_keyframe_ = false;
