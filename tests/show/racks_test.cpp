@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "cluster/links/view_follower.h"
 #include "show/rig.h"
 #include "testbed/sim/ring_contents.h"
 
@@ -76,6 +77,26 @@ class RacksTest : public testing::Test, protected Rig {
   std::vector<Machine*> machines_;
   Viewer* live_ = nullptr;
 };
+
+TEST_F(RacksTest, NobodyReportsToOneRackAlone) {
+  sim::Process& process = world.add_computer("clients").start_process();
+  std::deque<ViewFollower> followers;
+  while (followers.size() < 30)
+    followers.emplace_back(process, std::vector{seats[0].computer->address()}, Hello{.name = "client"}, [] {});
+  const auto follow_for = [&](Duration span) {
+    for (; span > 0s; span -= 50ms) {
+      world.run_for(50ms);
+      for (ViewFollower& follower : followers) follower.maintain(process.now());
+    }
+  };
+  for (const char* racks : {"xyzxyzxyz", "xxxxxxyyz"}) {
+    declare(racks);
+    follow_for(3s);
+  }
+  in_rack('x', [this](size_t node) { seats[node].node.reset(); });
+  world.run_for(200ms);  // in which they see the links close, but call no other node
+  EXPECT_EQ(std::ranges::count_if(followers, &ViewFollower::in_touch), std::ssize(followers));
+}
 
 TEST_F(RacksTest, DeclaringThemOnAirMovesTheCopiesAndTheSeats) {
   begin_the_show();

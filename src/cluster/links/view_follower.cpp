@@ -25,7 +25,10 @@ void ViewFollower::Source::on_up() { send(FollowView{}); }
 
 Result<> ViewFollower::Source::handle(Message& message) {
   return wire::dispatch<View>(message, [this](View& view) -> Result<> {
-    if (!owner_.view_.newer_than(view)) last_current = host().now();
+    if (!owner_.view_.newer_than(view)) {
+      last_current = host().now();
+      was_ever_current = true;
+    }
     owner_.take(std::move(view));
     return {};
   });
@@ -69,6 +72,38 @@ void ViewFollower::maintain(MachineTime now) {
     if (!source) break;
     sources_.push_back(std::move(source));
   }
+  spread_over_domains(now);
+}
+
+std::optional<uint64_t> ViewFollower::shared_domain() const {
+  if (sources_.size() != kSources) return std::nullopt;
+  const auto domain_of = [this](const Source& source) -> std::optional<uint64_t> {
+    const auto member = std::ranges::find(view_.members, source.member(), &Member::name);
+    if (!source.up() || member == view_.members.end()) return std::nullopt;
+    return Location::of(*member).domain;
+  };
+  const std::optional<uint64_t> domain = domain_of(*sources_.front());
+  return domain == domain_of(*sources_.back()) ? domain : std::nullopt;
+}
+
+// A source gives way only to a node that has answered, since the other domains may be out of reach.
+void ViewFollower::spread_over_domains(MachineTime now) {
+  const std::optional<uint64_t> shared = shared_domain();
+  if (!shared) return candidate_.reset();
+  if (candidate_) {
+    candidate_->maintain(now);
+    if (candidate_->up() && candidate_->was_ever_current) {
+      sources_.back() = std::move(candidate_);
+    } else if (now - candidate_->last_current > kStaleLimit) {
+      candidate_.reset();
+    }
+    return;
+  }
+  std::vector<Address> elsewhere;
+  for (const Member& member : view_.members) {
+    if (member.state == MemberState::up && Location::of(member).domain != shared) elsewhere.push_back(member.address);
+  }
+  if (!elsewhere.empty()) candidate_ = std::make_unique<Source>(*this, elsewhere[turn_++ % elsewhere.size()]);
 }
 
 void ViewFollower::note_problem(const Source& source, MachineTime now) {

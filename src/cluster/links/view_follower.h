@@ -14,6 +14,7 @@ namespace framealign {
 inline constexpr Duration kViewRenewal = 1500ms;
 
 // Keeps a client's view current through links to two nodes, which also carry its reports.
+// They are in different domains whenever two domains answer.
 class ViewFollower {
  public:
   ViewFollower(Host& host, std::vector<Address> seeds, Hello hello, std::function<void()> on_view);
@@ -39,6 +40,7 @@ class ViewFollower {
     Source(ViewFollower& owner, const Address& address);
     using NodeLink::facts;
     MachineTime last_current;  // when it last passed on a view as new as any
+    bool was_ever_current = false;
 
    private:
     void on_up() override;
@@ -49,6 +51,8 @@ class ViewFollower {
   void take(View view);  // if it is newer
   void note_problem(const Source& source, MachineTime now);
   std::unique_ptr<Source> try_another();
+  std::optional<uint64_t> shared_domain() const;  // of two sources that are both up
+  void spread_over_domains(MachineTime now);
 
   Host& host_;
   Hello hello_;
@@ -58,6 +62,7 @@ class ViewFollower {
   View view_;
   std::map<Address, std::string> problems_;  // the latest of each node, since one last answered
   std::vector<std::unique_ptr<Source>> sources_;
+  std::unique_ptr<Source> candidate_;  // in another domain, while the sources share one
 };
 
 }  // namespace framealign
