@@ -234,6 +234,50 @@ TEST_F(HeldOutput, AGatewaysClientIsHeldForWhileItIsAwayAndGoesOnAtAnother) {
   EXPECT_EQ(open_holds(), 1);
 }
 
+TEST_F(HeldOutput, TwoFromCopiesOfOneCursorAreEachAwaited) {
+  const GatewaySite site(*this, "gateway");
+  for (const std::vector<Address>& gateways : {std::vector{site.address()}, std::vector<Address>{}}) {
+    start_recorder({}, gateways);
+    const std::vector<std::byte> cursor = keep_cursor();
+    const OutputOptions options{.name = "copy", .mode = OutputMode::complete, .cursor = cursor};
+    const Viewer& copy = gateways.empty() ? add_viewer(options) : add_plain_viewer(*this, options, gateways);
+    world.run_for(gateways.empty() ? 2s : 10s);
+    EXPECT_EQ(open_holds(), 2);
+    if (gateways.empty()) {
+      truck_.cut_off();
+      world.run_for(10s);
+      EXPECT_THAT(finish().awaited, ElementsAre(HasSubstr("recorder iso")));
+      truck_.heal();
+      world.run_for(10s);
+      EXPECT_EQ(finish().safety, Safety::safe);
+    }
+    copy.output->close();
+    output_->close();
+    end_recorder();
+    EXPECT_EQ(open_holds(), 0);
+  }
+}
+
+TEST_F(HeldOutput, TheSessionThatAGatewaysClientLeftBehindLeavesNoHold) {
+  for (const Duration cut : {0s, 2s, 6s}) {
+    const GatewaySite first(*this, fmt::format("first{}", cut / 1s));
+    const GatewaySite second(*this, fmt::format("second{}", cut / 1s));
+    start_recorder({}, {first.address()});
+    const std::vector<std::byte> cursor = output_->cursor();
+    first.computer.cut_off();
+    truck_.lose_power();
+    output_.reset();
+    const Viewer& moved = add_plain_viewer(*this, {.mode = OutputMode::complete, .cursor = cursor}, {second.address()});
+    world.run_for(cut);
+    first.computer.heal();
+    world.run_for(30s);
+    EXPECT_EQ(open_holds(), 1);
+    moved.output->close();
+    world.run_for(2s);
+    EXPECT_EQ(open_holds(), 0);
+  }
+}
+
 TEST_F(HeldOutput, AGatewaysClientEndsItsHoldByItsGoodbyeEvenAtRest) {
   const GatewaySite site(*this, "gateway");
   for (const bool rests : {false, true}) {

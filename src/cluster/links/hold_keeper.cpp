@@ -39,7 +39,8 @@ Result<> HoldKeeper::Holder::handle(Message& message) {
       if (body.hold.version == 0) return {};
       return body.hold.check().map([&] { owner_.note_earlier(std::move(body.hold)); });
     } else {
-      if (body.refusal.empty() && body.version > version_sent) owner_.go_above(body.version);
+      if (body.refusal.empty() && body.version > version_sent) owner_.note_version(body.version);
+      if (body.refusal.empty() && body.version == version_sent) owner_.was_in_force_ = true;
       receipt = std::move(body);
     }
     return {};
@@ -66,7 +67,17 @@ void HoldKeeper::maintain(const View& view) {
 void HoldKeeper::note_earlier(Hold hold) {
   const uint64_t version = hold.version;
   if (!latest_ && (!earlier_ || version > earlier_->version)) earlier_ = std::move(hold);
+  note_version(version);
+}
+
+void HoldKeeper::note_version(uint64_t version) {
+  const bool is_a_rivals = was_in_force_ && version > highest_version_ && version % 2 == 0;
+  if (yields_ && is_a_rivals) is_deposed_ = true;
   go_above(version);
+}
+
+void HoldKeeper::reclaim() {
+  if (std::exchange(is_deposed_, false)) send_latest();
 }
 
 // Those of `expected` and `abandoned` holds are odd, so a recorder that speaks at the same moment wins.
@@ -113,6 +124,7 @@ void HoldKeeper::publish(Hold hold) {
 }
 
 void HoldKeeper::send_latest() {
+  if (is_deposed_) return;
   if (waiting_ && (!latest_ || !has_same_terms(*waiting_, *latest_) || host_.now() >= next_progress_at_)) {
     next_progress_at_ = host_.now() + kProgressInterval;
     latest_ = std::exchange(waiting_, std::nullopt);

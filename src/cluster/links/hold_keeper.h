@@ -38,6 +38,11 @@ class HoldKeeper {
   std::optional<Duration> time_left() const;
   std::string refusal() const;  // empty, or why a node will not take it
 
+  // From now on it falls silent whenever another author overrules it, until `reclaim`.
+  void yield_to_rivals() { yields_ = true; }
+  bool is_deposed() const { return is_deposed_; }
+  void reclaim();
+
  private:
   class Holder : public NodeLink {
    public:
@@ -58,6 +63,7 @@ class HoldKeeper {
 
   void note_earlier(Hold hold);
   uint64_t next_version(HoldState state);
+  void note_version(uint64_t version);
   void go_above(uint64_t version);
   void send_latest();
 
@@ -69,6 +75,9 @@ class HoldKeeper {
   std::optional<Hold> latest_;   // with the version under which it is being sent
   std::optional<Hold> waiting_;  // for kProgressInterval to pass
   uint64_t highest_version_ = 0;
+  bool yields_ = false;
+  bool was_in_force_ = false;  // some node has had our word as its latest
+  bool is_deposed_ = false;
   std::optional<Duration> clock_offset_;
   MachineTime next_progress_at_{};
   MemberLinks<Holder> holders_;

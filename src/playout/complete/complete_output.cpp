@@ -68,6 +68,7 @@ class CompleteOutput final : public Output {
     begin_group(*instant, rules_.now);
     for (CameraMerge* camera : active_) camera->seal(group_, patience_);
     finish_group();
+    if (hold_) hold_->note_group_given();
     // An application that takes its groups slowly may never come to the end of those in hand.
     if (host_.now() - fetched_at_ >= kFirstTickInterval) fetch_more();
     return &group_;

@@ -15,6 +15,7 @@ class OutputHold {
   void maintain(const View& view);
   void follow(Hold lacked, bool is_replay);  // its cameras and its progress
   void set_resumes(Resumes resumes);
+  void note_group_given();
 
   void put_down();  // the process ends on purpose, so the hold stays only if a cursor may take it up
   void release();
@@ -26,15 +27,22 @@ class OutputHold {
  private:
   bool may_resume() const;
   void publish();
+  void open_keeper();
+  void answer_rival();
 
   Host& host_;
   HoldId id_;
-  HoldKeeper keeper_;
+  std::string name_;
+  Identity client_;
+  std::unique_ptr<HoldKeeper> keeper_;
   Resumes resumes_;
   std::optional<Hold> lacked_;
   bool is_replay_ = false;
   bool is_known_to_nodes_;
   bool has_ended_ = false;
+  bool is_released_ = false;
+  size_t groups_while_deposed_ = 0;
+  unsigned reclaims_ = 0;
   std::string logged_refusal_;
 };
 
