@@ -31,6 +31,20 @@ A gateway authors its clients' holds with their keys' rights. Otherwise a made-u
 
 Python's binding reads the cursor before every group, for the sake of Ctrl-C. That would have made every Python program resumable, so it has a call of its own, `fa_peek_cursor`.
 
+## Two outputs from one cursor
+
+They shared a hold and overruled each other for ever, so `finish` said safe while one was cut off. Now an author that is overruled falls silent. It reclaims the hold twice, and takes a new one the third time. Only the lower version is overruled, so only one of the two leaves.
+
+A gateway's session is also overruled when its client has moved to another gateway. It therefore stays silent until it has given out more groups than a client may ask for ahead, which shows that the client is still there.
+
+| Option | Why not |
+| --- | --- |
+| Take a new hold when first overruled | A dead predecessor's last version can arrive late, and nobody would then end the old hold. |
+| Take one at the next group | A session that was left behind can still have 64 requests to answer. |
+
+In the test, two outputs of the library part within 2 s, and two clients of a gateway within 10 s. A copy that starts while the first is silent still looks like a resume.
+An output that crashes before it has stored a cursor with its new hold leaves that one open, until an operator gives it up.
+
 ## What it replaced
 
 - Stores no longer track readers near the history's end to pause repair. A pressed ring does that. A recorder on a link of 1.5 times its cameras, behind a dead machine and a dead node, lost thousands of frames, and now loses none.

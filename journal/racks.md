@@ -37,6 +37,13 @@ A flag from each node that all its frames are spread would not be enough, since 
 
 A single host is a note and not a problem, since scripts take any problem to mean trouble, and the first example in the README would always have had one.
 
+## Where reports go
+
+Agents and outputs reported to two adjacent members. In 2 of 8 losses of a rack both were in it, and status called the process silent for 5 s.
+
+A follower whose two nodes share a domain now calls a third in another domain, and swaps once that one has sent a current view. Choosing by domain from the start would leave it with one node whenever the other domains are out of reach, and it knows no racks before its first view.
+When a rack with six of nine nodes stopped, 13 of 30 followers lost both links before this, and none does now.
+
 ## Results
 
 In the simulator, at a delay of 100 ms with `timely_ms = 75` unless the show is drawn:
