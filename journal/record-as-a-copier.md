@@ -50,6 +50,19 @@ Sound needs no frame before it, so it now goes wherever the pictures of its time
 It had a row for each `unsynced` frame, since each group named its own. Rows are now merged by run and `seq`, so adding one again changes nothing, and the file is replaced only when a row has changed.
 The file itself is the store of those rows. Keeping them in `record.state` would have needed two saves a second, since a row must be durable before the frames that it speaks of.
 
+## Where a recording begins
+
+A run is listed from its last saved keyframe before the start. A machine that comes back from a cut sends its newest frames first, so that keyframe moves on as its backlog arrives. The copier wrote a few frames from each in turn, and the file began with stray pictures and false `hole` rows.
+This was first blamed on a restart of all nodes, and did not show on an idle machine. With the returning link held to 6 or 20 Mbps it showed in 6 of 6 tries, two of them with no restart.
+
+| Option | Verdict |
+| --- | --- |
+| Only pin a run's place once any of it is written | No hole, but the file would begin where the cut did, however long ago. |
+| Only leave frames from before the start unfetched while a hole follows them that begins before it too | 5 of 6 files began at the right keyframe. In the other, nobody had yet measured the jump, so the backlog could have been from after the start, and had to be taken. |
+| **Both** | Chosen. Such a file begins early, at a keyframe, and has every frame from there. |
+
+Frames that wait in this way are not counted as kept, so the nodes hold them.
+
 ## Where a recording ends
 
 At first a run ended at its first frame whose time was past the stop. The simulator showed a silent loss: after a blackout, frames captured before the stop carried times after it, and were left out while `finish` said safe.

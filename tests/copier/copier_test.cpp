@@ -224,6 +224,44 @@ TEST_F(Copying, ItBeginsAtAKeyframeAndLeavesOutTheLastGopOfACameraThatHadStopped
   EXPECT_THAT(reels_of("cam-still"), ElementsAre("1:20-25 +2:0-5"));
 }
 
+TEST_F(Copying, ABacklogThatTricklesInFromBeforeTheStartLeavesNoStrayFrames) {
+  options.terms = {{"cam*", kStart + 7550ms}};
+  start();
+  for (uint64_t arrived = 25; arrived <= 90; arrived += 13) {
+    for (const char* log : {"cam", "cam.audio"}) add_run(log, 1, 100).set(arrived, 90, pending);
+    ledger.sources[1].heard = arrived != 38;
+    run_for(1s);
+  }
+  EXPECT_THAT(reels_of("cam"), ElementsAre("1:70-100"));
+  EXPECT_THAT(reels_of("cam.audio"), ElementsAre("1:75-100"));
+}
+
+TEST_F(Copying, AnEarlierRunStaysHeldUntilABacklogShowsWhetherItLeadsIn) {
+  options.terms = {{"cam*", kStart + 3050ms}};
+  start();
+  for (const auto& [log, first_key] : {std::pair("cam-needs-it", 9U), {"cam-has-a-key", 3U}}) {
+    add_run(log, 1, 25, {.has_ended = true});
+    add_run(log, 2, 30, {.start = 2500ms, .follows = {1, 24}, .first_key = first_key}).set(2, 20, pending);
+  }
+  run_for(2s);
+  EXPECT_FALSE(hold_keeps("cam-needs-it", {1, 20, 21}));
+  for (const char* log : {"cam-needs-it", "cam-has-a-key"}) ledger.runs[{log, 2}].set(2, 20, held);
+  run_for(2s);
+  EXPECT_THAT(reels_of("cam-needs-it"), ElementsAre("1:20-25 +2:0-30"));
+  EXPECT_THAT(reels_of("cam-has-a-key"), ElementsAre("2:3-30"));
+}
+
+TEST_F(Copying, AFileThatBeganWithFramesOfDoubtfulTimeGoesOnWithoutAHole) {
+  options.terms = {{"cam*", kStart + 7550ms}};
+  start();
+  add_run("cam", 1, 100, {.first_within = 22}).set(25, 90, pending);
+  run_for(1s);
+  EXPECT_THAT(reels_of("cam"), ElementsAre("1:20-25"));
+  add_run("cam", 1, 100);
+  run_for(2s);
+  EXPECT_THAT(reels_of("cam"), ElementsAre("1:20-100"));
+}
+
 TEST_F(Copying, FramesWhoseGuessedTimesArePastTheEndAreOwedIfTheirSourceHadThemByThen) {
   for (const auto& [log, kind] : {std::pair("cam-guessed", EntryKind::unsynced), {"cam-placed", EntryKind::aligned}})
     add_run(log, 1, 0, {.start = 1s, .kind = kind});

@@ -27,8 +27,9 @@ std::optional<ClockReading> Ledger::now() const { return ClockReading{.estimate 
 std::vector<Stretch> Ledger::stretches_of(const RunKey& key, const Run& run, ClusterTime present) const {
   uint64_t first = 0;
   for (uint64_t index = 0; index < run.entries.size() && time_of(run, index) <= query_.start_of(key.camera); ++index) {
-    if (is_key(key, run, index)) first = index;
+    if (is_key(key, run, index) && run.entries[index] != Standing::pending) first = index;
   }
+  if (query_.places.contains(key)) first = query_.places.at(key);
   std::vector<Stretch> stretches;
   const auto add = [&](const Stretch& next) {
     if (stretches.empty() || stretches.back().standing != next.standing) return stretches.push_back(next);
@@ -56,7 +57,9 @@ const Listing& Ledger::listing() const {
     const auto takes_it = [&camera = key.camera](const std::string& each) { return selects(each, camera); };
     if (std::ranges::none_of(query_.cameras, takes_it) && std::ranges::none_of(query_.companions, takes_it)) continue;
     const std::vector<Stretch> stretches = stretches_of(key, run, present);
-    if (!stretches.empty()) listing_.runs[key] = {run.source, true, run.follows, stretches, 8, run.entries.size()};
+    if (stretches.empty()) continue;
+    listing_.runs[key] = {run.source, true, run.follows, stretches, 8, run.entries.size()};
+    listing_.runs[key].first_within = run.first_within;
   }
   return listing_;
 }

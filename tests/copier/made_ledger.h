@@ -23,6 +23,7 @@ class Ledger : public LedgerReader {
     bool has_ended = false;
     EntryKind kind = EntryKind::aligned;
     std::vector<Standing> entries;  // none is the run's end
+    uint64_t first_within = Stretch::kToEndOfRun;
 
     void set(uint64_t first, uint64_t end, Standing standing);
   };

@@ -266,6 +266,19 @@ ClusterTime CameraCopy::written_through() const {
   return time;
 }
 
+std::map<RunKey, uint64_t> CameraCopy::places_passed_by(const Listing& listing) const {
+  std::map<RunKey, uint64_t> places;
+  for (const auto& [name, log] : logs_) {
+    for (auto each = listing.runs.lower_bound({name}); each != listing.runs.end() && each->first.camera == name;
+         ++each) {
+      const Position start{each->first.run, 0};
+      const std::optional<Range> handed = log.handed.first_from(start);
+      if (handed && handed->start() == start && handed->end < each->second.first()) places[each->first] = handed->end;
+    }
+  }
+  return places;
+}
+
 size_t CameraCopy::bytes_in_memory() const {
   size_t bytes = 0;
   for (const Log& log : logs_ | std::views::values) bytes += log.stock.bytes_in_memory();

@@ -42,6 +42,8 @@ class CameraCopy {
   Sink::Cut cut(ClusterTime heard_through);
   bool note_written(const Sink::Cut& cut);  // true if that is news
 
+  // Where each run that has been begun goes on, if it is listed only from later.
+  std::map<RunKey, uint64_t> places_passed_by(const Listing& listing) const;
   size_t bytes_in_memory() const;
   bool expects_more() const;            // of what is here, held, or coming
   bool has_passed_the_end() const;      // with a picture

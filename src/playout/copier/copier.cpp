@@ -80,6 +80,8 @@ void Copier::pause_at(ClusterTime end, uint32_t era) {
 void Copier::ask_query() {
   LedgerQuery query = scope_.query();
   query.starts = starts_;
+  query.places = places_;
+  has_new_places_ = false;
   query_end_ = latest_end_of_runs();
   if (query_end_ != ClusterTime::max()) query.to = query_end_ + kLookPastTheEnd;
   outlook_ = Outlook::copying;
@@ -113,6 +115,8 @@ bool Copier::is_listed() {
     take_up(*camera);
     start_at(key.camera, cameras_.at(*camera).period.since);
   }
+  for (const Camera& camera : cameras_ | std::views::values) note_places(camera);
+  is_outdated |= has_new_places_;
   if (is_outdated) ask_query();
   return !is_outdated;
 }
@@ -191,7 +195,17 @@ void Copier::fail(Cameras::value_type& camera, const std::string& why) {
 }
 
 void Copier::advance(Cameras::value_type& camera) {
-  if (camera.second.copy) camera.second.copy->advance(reader_.listing(), camera.second.period, kMostBytesHeld);
+  Camera& state = camera.second;
+  if (!state.copy) return;
+  note_places(state);
+  if (!has_new_places_) state.copy->advance(reader_.listing(), state.period, kMostBytesHeld);
+}
+
+// A file that has begun must be given all that follows, though the listing has found a later start.
+void Copier::note_places(const Camera& camera) {
+  if (!camera.copy) return;
+  for (const auto& place : camera.copy->places_passed_by(reader_.listing()))
+    has_new_places_ |= places_.insert(place).second;
 }
 
 void Copier::enqueue(Cameras::value_type& camera) {

@@ -81,6 +81,7 @@ class Copier {
   void open(Cameras::value_type& camera);
   void fail(Cameras::value_type& camera, const std::string& why);
   void advance(Cameras::value_type& camera);
+  void note_places(const Camera& camera);
   void enqueue(Cameras::value_type& camera);
   void fetch_more();
   Result<> write_chunks(bool last);
@@ -92,6 +93,8 @@ class Copier {
   Scope scope_;
   CameraCopy::Context context_;
   std::map<std::string, ClusterTime> starts_;  // of the logs that do not begin when the recording does
+  std::map<RunKey, uint64_t> places_;          // of runs whose files began earlier than their times now suggest
+  bool has_new_places_ = false;                // that the query lacks
   Occasion asked_end_{.time = ClusterTime::max()};
   ClusterTime end_ = ClusterTime::max();  // that, or later if cluster time has jumped since
   ClusterTime query_end_ = ClusterTime::max();

@@ -56,9 +56,36 @@ class Surveyor {
   }
 
   void wake(RunId run) {
+    bool leads_to_a_hole = false;
     for (auto found = runs_.find(run); found != runs_.end() && awake_.insert(found->first).second;) {
-      found = found->second == nullptr ? runs_.end() : runs_.find(found->second->follows.run);
+      const ListedRun* listed = found->second;
+      if (listed == nullptr) return;
+      if (const std::optional<uint64_t> hole = leads_to_a_hole ? kNoEnd : last_hole_before_the_period(*listed)) {
+        holes_before_the_period_[found->first] = *hole;
+        leads_to_a_hole = true;
+      }
+      found = listed->first() == 0 ? runs_.find(listed->follows.run) : runs_.end();
     }
+  }
+
+  // Where it begins. It may yet be filled, and may reach into the period.
+  std::optional<uint64_t> last_hole_before_the_period(const ListedRun& listed) const {
+    for (const Stretch& stretch : listed.stretches | std::views::reverse) {
+      if (stretch.standing != Standing::held && !is_gone(stretch.standing) && stretch.earliest < period_.since)
+        return stretch.first;
+    }
+    return std::nullopt;
+  }
+
+  // A hole between these frames and the period may have a later keyframe to begin at. They stay on the nodes until
+  // that shows, since a file that began with them would never be given the frames up to that keyframe.
+  bool may_prove_needless(const Piece& piece, const ListedRun* listed) const {
+    const RunId run = piece.entries.run;
+    const auto hole = holes_before_the_period_.find(run);
+    if (listed == nullptr || piece.standing != Standing::held || hole == holes_before_the_period_.end()) return false;
+    const Stretch* held = listed->stretch_at(piece.entries.first);
+    return held != nullptr && held->latest < period_.since &&
+           held->end <= std::min(hole->second, listed->first_within) && !handed_.contains(Range::of({run, 0}));
   }
 
   bool was_passed(RunId run, const ListedRun& listed) const {
@@ -123,6 +150,7 @@ class Surveyor {
   }
 
   uint32_t era_of(const Piece& piece) const {
+    if (piece.is_here()) return 0;
     const auto listed = listing_.eras_of_runs.find({log_, piece.entries.run});
     if (listed == listing_.eras_of_runs.end()) {
       const auto known = std::ranges::find(record_.lacks, piece.entries, &Lack::entries);
@@ -149,8 +177,9 @@ class Surveyor {
       }
       at = piece->entries.limit();
       reached = piece->is_here() ? stock_.time_of({run, at.index - 1}) : piece->time;
+      if (may_prove_needless(*piece, listed)) continue;
       if (listed != nullptr) describe(*piece, *listed);
-      if (!piece->is_here()) piece->era = era_of(*piece);
+      piece->era = era_of(*piece);
       if (!piece->is_here() && stretches.front().latest < period_.since && (!is_awake || piece->is_gone())) {
         survey_.outside.add(piece->entries);
       } else {
@@ -173,6 +202,7 @@ class Surveyor {
   const Stock& stock_;
   std::map<RunId, const ListedRun*> runs_;
   std::set<RunId> awake_;
+  std::map<RunId, uint64_t> holes_before_the_period_;  // of those runs; kNoEnd if it is in a run that follows
   LogSurvey survey_;
 };
 

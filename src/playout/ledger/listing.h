@@ -74,6 +74,8 @@ struct ListedRun {
   // Some held entry is from after the query's start. Its time need not show that, if it is of an earlier era.
   bool reaches_the_start = false;
   ClusterTime earliest{};  // by its manifest, or zero
+  // Held entries from this index on may be from after the query's start, whatever their times say.
+  uint64_t first_within = Stretch::kToEndOfRun;
   bool operator==(const ListedRun&) const = default;
 
   uint64_t first() const { return stretches.front().first; }

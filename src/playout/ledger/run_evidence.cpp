@@ -52,6 +52,12 @@ void RunEvidence::note_holding(LedgerLink& store, RunHolding holding) {
   copy->is_current = true;
 }
 
+void RunEvidence::note_query_began() {
+  reach_at_start_ = reach_;
+  const uint64_t keyframe = keyframe_before_.value_or(reach_);
+  lead_in_at_start_ = reach_ - keyframe <= kLongestLeadIn ? keyframe : reach_;
+}
+
 void RunEvidence::note_store_gone(const LedgerLink& store) {
   for (Copy& copy : copies_) copy.is_current &= copy.store != &store;
 }
@@ -105,7 +111,7 @@ uint64_t RunEvidence::find_first(const std::optional<SourceWord>& word, const Ci
   if (now.query.from_keyframe && first - std::min(first, keyframe_before_.value_or(0)) <= kLongestLeadIn)
     first = std::min(first, keyframe_before_.value_or(0));
   // Its machine may not have heard of the jump, so whatever it has saved since we asked may be new.
-  if (may_be_misdated(now)) first = std::min(first, reach_at_start_);
+  if (may_be_misdated(now)) first = std::min(first, now.query.from_keyframe ? lead_in_at_start_ : reach_at_start_);
   return first;
 }
 
@@ -250,6 +256,7 @@ std::optional<ListedRun> RunEvidence::review(const RunKey& key, const std::optio
                    .entries = accounts.known_end};
   if (result.stretches.empty()) return std::nullopt;
   result.reaches_the_start = first_within_ != kNone;
+  result.first_within = may_be_misdated(now) ? std::min(first_within_, reach_at_start_) : first_within_;
   is_settled_ &= std::ranges::all_of(result.stretches, [](const Stretch& stretch) {
     return stretch.standing == Standing::held || is_gone(stretch.standing);
   });

@@ -42,7 +42,7 @@ class RunEvidence {
   void note_store_gone(const LedgerLink& store);
   void note_refused(const LedgerLink& store, Range entries);
   void forget_refusals();
-  void note_query_began() { reach_at_start_ = reach_; }
+  void note_query_began();
   bool note_leads_in() { return !std::exchange(leads_in_, true); }  // to a run that the query takes in
   bool opens_without_keyframe() const { return opens_without_keyframe_; }
   uint64_t reach() const { return reach_; }
@@ -83,6 +83,7 @@ class RunEvidence {
   std::vector<Copy> copies_;
   uint64_t reach_ = 0;  // the end of all that any store has listed
   uint64_t reach_at_start_ = 0;
+  uint64_t lead_in_at_start_ = 0;  // from which the entries after those can be decoded
   ClusterTime last_time_{};
   std::optional<uint64_t> keyframe_before_;
   std::optional<uint64_t> bundle_before_;
