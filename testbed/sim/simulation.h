@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -13,6 +14,7 @@ namespace framealign::sim {
 struct SimOptions {
   std::optional<std::filesystem::path> record;
   std::optional<Severity> log;  // prints lines of at least this severity to stderr, and each event
+  std::function<void(Duration simulated)> on_progress;  // virtual time has moved on
 };
 
 struct Outcome {

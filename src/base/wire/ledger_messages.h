@@ -47,10 +47,11 @@ struct SavedSpan {
 // Where a query's times fall among the entries that one store has of a run.
 struct RunPlaces {
   static constexpr uint64_t kNone = UINT64_MAX;
-  uint64_t keyframe_before = kNone;  // the last from which the frames at `from` can be decoded
-  uint64_t bundle_before = kNone;    // where the last bundle before `from` starts
-  uint64_t first_within = kNone;     // the first entry at or after `from`
-  uint64_t first_beyond = kNone;     // and at or after `to`
+  static constexpr uint64_t kLongestLeadIn = 18'000;  // entries that are searched for a keyframe
+  uint64_t keyframe_before = kNone;                   // the last from which the frames at `from` can be decoded
+  uint64_t bundle_before = kNone;                     // where the last bundle before `from` starts
+  uint64_t first_within = kNone;                      // the first entry at or after `from`
+  uint64_t first_beyond = kNone;                      // and at or after `to`
   FRAMEALIGN_FIELDS(keyframe_before, bundle_before, first_within, first_beyond)
 };
 
@@ -62,7 +63,8 @@ struct RunHolding {
   RunPlaces places;
   bool opens_without_keyframe = false;  // so it goes on from an earlier run
   uint32_t usual_entry_bytes = 0;
-  FRAMEALIGN_FIELDS(log, run, saved, places, opens_without_keyframe, usual_entry_bytes)
+  uint64_t withheld_from = RunPlaces::kNone;  // it has more from here on, which are too young for the reader's key
+  FRAMEALIGN_FIELDS(log, run, saved, places, opens_without_keyframe, usual_entry_bytes, wire::kMayEnd, withheld_from)
 };
 
 enum class Coverage : uint8_t {
@@ -84,8 +86,9 @@ struct Inventory {
   std::vector<RunHolding> runs;
   std::vector<std::string> new_cameras;  // any that it has frames of and the key may watch, each told once a query
   std::vector<std::string> forbidden;    // the query's names that the key may not watch
+  Duration least_delay{};                // of the key
   FRAMEALIGN_FIELDS(number, is_last, coverage, draining, horizon, at_risk, oldest, found_until, runs, new_cameras,
-                    forbidden)
+                    forbidden, wire::kMayEnd, least_delay)
 };
 
 inline constexpr size_t kMaxOpenEntryFetches = 8192;  // on one link
@@ -93,7 +96,7 @@ inline constexpr size_t kMaxOpenEntryFetches = 8192;  // on one link
 // Each entry that the store can give comes as a FetchedEntry, in any order, and FetchEnded follows.
 struct FetchEntries {
   static constexpr auto kType = MessageType::fetch_entries;
-  uint64_t ticket = 0;  // they rise on a link, and the lowest is served first
+  uint64_t ticket = 0;  // unique on a link; the lowest is served first
   std::string log;
   Range entries;
   bool replay = false;  // it gives way to recorders

@@ -26,7 +26,8 @@ class DayKeeper {
   static std::optional<Duration> error_of(const View& view, ClusterTime now, WallTime wall);
 
   // Call several times a second. The time of day steps to this wall clock only with most of the nodes behind that.
-  void revise(View& view, ClusterTime now, WallTime wall, const OtherClocks& others);
+  // It keeps closer to one that `is_reference`.
+  void revise(View& view, ClusterTime now, WallTime wall, const OtherClocks& others, bool is_reference = false);
 
  private:
   struct Reading {
@@ -34,7 +35,7 @@ class DayKeeper {
     Duration lead{};  // of the wall clock over cluster time
   };
 
-  void follow_wall_clock(View& view, ClusterTime now, WallTime wall, const OtherClocks& others);
+  void follow_wall_clock(View& view, ClusterTime now, WallTime wall, const OtherClocks& others, Duration tolerance);
   bool must_step(const OtherClocks& others) const;
 
   std::optional<ClusterTime> line_;   // the start of the one that it revises
