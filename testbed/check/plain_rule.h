@@ -35,7 +35,6 @@ class PlainRule {
   void take(const CaptureBatch& batch);
   void note_lost_disk(uint32_t node, TrueTime when) { last_loss_[node] = when; }
   void note_all_disks_lost(TrueTime when) { all_lost_ = when; }  // each at or after this
-  void note_standby(uint32_t camera, uint32_t standby) { cameras_.at(camera).standby = standby; }
   void note_agent_died(uint32_t camera, TrueTime when) { cameras_.at(camera).agent_deaths.insert(when); }
   void note_full_disk(TrueTime when) { last_full_ = when; }
   // Somebody asked, and was told that this recording had all that the agents had been handed by then.
@@ -54,7 +53,6 @@ class PlainRule {
     std::map<Position, uint64_t> hashes;
     std::unordered_map<uint64_t, Frame> frames;  // by hash
     std::set<TrueTime> agent_deaths;
-    std::optional<uint32_t> standby;
   };
   struct Claims {
     std::map<TrueTime, TrueTime> told;                 // by when it was asked

@@ -21,8 +21,7 @@ struct TakenRow {
   uint64_t hash = 0;
   uint32_t bytes = 0;
   bool key = false;
-  bool on_air = true;
-  FRAMEALIGN_FIELDS(camera, run, seq, index, captured, handed, hash, bytes, key, on_air)
+  FRAMEALIGN_FIELDS(camera, run, seq, index, captured, handed, hash, bytes, key)
 };
 
 // The generator heard that decode indexes [first, end) are saved.

@@ -3,7 +3,6 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
-#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -17,9 +16,8 @@
 namespace framealign::sim {
 namespace {
 
-// Of CPU, for one step of virtual time. A limit on the whole show would fail a heavy one on a slow machine.
-constexpr itimerval kLongestStep{.it_value = {.tv_sec = 60}};
-constexpr Duration kLongestOverrun = 1h;  // of virtual time
+constexpr double kLeastCpuSeconds = 30;
+constexpr double kCpuSecondsPerCameraSecond = 0.05;
 constexpr size_t kMostDetailBytes = 2000;
 
 Trial trial_of(const Outcome& outcome) {
@@ -49,13 +47,13 @@ Trial trial_of(const Outcome& outcome) {
 [[noreturn]] void run_child(const Scenario& scenario, int file) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   dup2(file, STDERR_FILENO);
+  const auto seconds = static_cast<rlim_t>(kLeastCpuSeconds + kCpuSecondsPerCameraSecond * scenario.duration_s *
+                                                                  scenario.count_of(TargetKind::camera));
+  const rlimit cpu{seconds, seconds + 1};
   const rlimit no_core{0, 0};
+  setrlimit(RLIMIT_CPU, &cpu);
   setrlimit(RLIMIT_CORE, &no_core);
-  const SimOptions options{.on_progress = [&](Duration simulated) {
-    if (simulated < from_seconds(scenario.duration_s) + kLongestOverrun) setitimer(ITIMER_PROF, &kLongestStep, nullptr);
-  }};
-  options.on_progress(0s);
-  const std::vector<std::byte> encoded = wire::encode(trial_of(simulate(scenario, options).value()));
+  const std::vector<std::byte> encoded = wire::encode(trial_of(simulate(scenario).value()));
   _exit(pwrite(file, encoded.data(), encoded.size(), 0) == static_cast<ssize_t>(encoded.size()) ? 0 : 1);
 }
 
@@ -64,8 +62,7 @@ Trial collect(int file, int status) {
   written.resize(static_cast<size_t>(std::max<ssize_t>(pread(file, written.data(), written.size(), 0), 0)));
   close(file);
   if (WIFEXITED(status) && WEXITSTATUS(status) == 0) return wire::decode<Trial>(bytes_of(written)).value();
-  if (WIFSIGNALED(status) && WTERMSIG(status) == SIGPROF)
-    return {"endless", "virtual time stood still, or the show never ended"};
+  if (WIFSIGNALED(status) && WTERMSIG(status) == SIGXCPU) return {"endless", "the simulation ran out of CPU time"};
   written.resize(std::min(written.find_last_not_of('\n') + 1, kMostDetailBytes));
   return {"crash", written.empty() ? fmt::format("wait status {}", status) : written};
 }

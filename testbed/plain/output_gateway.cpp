@@ -3,10 +3,13 @@
 namespace framealign {
 
 Result<std::unique_ptr<OutputGateway>> OutputGateway::start(Host& host, const Plan& plan, uint32_t output,
-                                                            const OutputOptions& options) {
+                                                            std::span<const Address> nodes) {
+  const OutputOptions options = output_options(plan, output, nodes);
   auto self = std::make_unique<OutputGateway>();
-  Result<> started = Gateway::start(host, {socket_of(output), options.nodes, options.relays})
-                         .map([&](std::unique_ptr<Gateway> gateway) { self->gateway_ = std::move(gateway); });
+  Result<> started =
+      Gateway::start(host, {socket_of(output), options.nodes}).map([&](std::unique_ptr<Gateway> gateway) {
+        self->gateway_ = std::move(gateway);
+      });
   for (uint32_t other = 0; started && other < plan.outputs[output].other_clients; ++other) {
     started = self->add_other_client(options, other);
   }

@@ -30,14 +30,12 @@ class RacksCheck {
   };
 
   bool applies() const { return plan_.scenario.cluster.racks > 1U; }
-  bool could_have_joined(uint32_t node, TrueTime time) const;
   bool was_alone(uint32_t rack, TrueTime time) const;
 
   const Plan& plan_;
   std::unordered_map<uint64_t, std::set<uint32_t>> racks_by_payload_;
   std::vector<std::map<Position, uint64_t>> unacknowledged_;  // by camera: each frame's hash
   std::vector<checking::Spans> faults_;                       // by node
-  std::map<uint32_t, TrueTime> added_at_;                     // by node
   std::vector<Suspect> suspects_;
 };
 

@@ -25,8 +25,7 @@ class Simulation final : RowSink {
                {.fail = [this](std::string what) { director_.fail(std::move(what)); },
                 .cursor_of = [this](uint32_t output) { return director_.audit()->cursor_of(output); },
                 .wrap_up_recordings = [this] { return recordings_->wrap_up(); }}),
-        director_(plan_, stage_, options.record),
-        on_progress_(options.on_progress) {
+        director_(plan_, stage_, options.record) {
     if (!options.log) return;
     world_.print_logs(*options.log);
     director_.narrate = [this](const std::string& text) {
@@ -38,9 +37,7 @@ class Simulation final : RowSink {
     while (const auto next = director_.advance()) {
       if (!recovery_ && director_.audit() != nullptr) watch_capture();
       if (plan_.cameras.size() >= kCamerasForHugePages) prefer_huge_pages();
-      const TrueTime before = world_.now();
       world_.run_until(*next);
-      if (on_progress_ && world_.now() > before) on_progress_(world_.now().time_since_epoch());
       if (inspects()) copies_.look();
       if (recordings_) recordings_->look();
     }
@@ -102,7 +99,6 @@ class Simulation final : RowSink {
   World world_;
   SimStage stage_;
   Director director_;
-  std::function<void(Duration)> on_progress_;
   SampledFrames samples_{plan_.cameras.size(), 2 * from_seconds(plan_.scenario.cluster.history_s)};
   DayCheck day_{plan_, samples_};
   CopiesCheck copies_{plan_, samples_, stage_};

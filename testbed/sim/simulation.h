@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <optional>
 #include <string>
 
@@ -14,7 +13,6 @@ namespace framealign::sim {
 struct SimOptions {
   std::optional<std::filesystem::path> record;
   std::optional<Severity> log;  // prints lines of at least this severity to stderr, and each event
-  std::function<void(Duration simulated)> on_progress;  // virtual time has moved on
 };
 
 struct Outcome {

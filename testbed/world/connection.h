@@ -5,7 +5,6 @@
 #include <string>
 
 #include "base/core/host.h"
-#include "testbed/world/packet_flow.h"
 #include "testbed/world/stream.h"
 
 namespace framealign::sim {
@@ -19,10 +18,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool belongs_to(const Process& process) const { return client_.process == &process || server_.process == &process; }
   void abandon(const Process& dead, bool tell_peer);
   void hasten(const SpeedUp& change) {
-    for (End* end : {&client_, &server_}) {
-      end->incoming.hasten(change);
-      if (end->lane) end->lane->hasten(change);
-    }
+    for (End* end : {&client_, &server_}) end->incoming.hasten(change);
   }
 
  private:
@@ -40,7 +36,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
     bool gone = false;
     Duration read_period{};
     Stream incoming;
-    std::unique_ptr<PacketFlow> lane;  // incoming too
     MethodEvent<End, &End::deliver> wake;
   };
 

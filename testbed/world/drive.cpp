@@ -64,10 +64,6 @@ Bytes Platter::read(Disk::Extent extent) const {
       return writing.pieces[piece];
     }
   }
-  // A node that starts looks at each block of its unfinished segments, and most of those are blank.
-  static constexpr std::array<std::byte, Disk::kBlockBytes> kBlank{};
-  if ((span == spans_.end() || span->first >= end) && extent.size <= kBlank.size())
-    return {nullptr, ByteView(kBlank).first(extent.size)};
   std::vector<std::byte> composed(extent.size);
   for (; span != spans_.end() && span->first < end; ++span) {
     const uint64_t from = std::max(span->first, extent.offset);

@@ -245,8 +245,7 @@ TEST_F(Clocks, AfterAHandoverItKeepsToWhatBothLinesAllow) {
   expect_locked_for(2s);
   const ClockReading reading = *clock->at(process.now());
   EXPECT_GT(reading.latest(), truth());
-  // The former line, 1.2 ms behind, with its allowance and what a slew may have done in these 5 s.
-  EXPECT_LT(reading.latest(), truth() + 700us + 500us);
+  EXPECT_LT(reading.latest(), truth() + 700us);  // the former line, 1.2 ms behind, and its allowance
 }
 
 TEST_F(Clocks, StaysLockedThroughARoughBranchBehindAQueue) {

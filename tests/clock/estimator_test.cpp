@@ -90,27 +90,6 @@ TEST(ShortQuietSpell, LeavesNoFalseRateBehind) {
   }
 }
 
-// The cluster's time begins to gain while the uplink has a queue, so the one limit that it overtakes is never renewed.
-TEST(Slew, BehindAOneWayQueueStaysWithinTheBound) {
-  constexpr Duration kBegins = 60s;
-  const auto truth = [&](Duration time) {
-    return ClusterTime(1h + time + from_seconds(timing::kSlew * to_seconds(std::max(time - kBegins, 0ns))));
-  };
-  const auto trip_at = [&](Duration time) {
-    const Duration up = time < kBegins ? 100us : 3ms + time % 1700ms / 400;
-    return timing::RoundTrip{MachineTime(time), truth(time + up), truth(time + up), MachineTime(time + up + 100us)};
-  };
-  timing::Estimator estimator({}, trip_at(0s));
-  for (Duration time = 20ms; time < kBegins + 10s; time += 20ms) {
-    if (time % 1s == 0s) estimator.end_second(MachineTime(time));
-    const timing::Estimate estimate = estimator.at(MachineTime(time));
-    ASSERT_TRUE(estimate.certified) << to_seconds(time);
-    ASSERT_LE(to_ms(truth(time) - estimate.time), to_ms(std::min(estimate.bound, estimate.most_after)))
-        << to_seconds(time);
-    estimator.add(trip_at(time));
-  }
-}
-
 // The two conditions give the very same stamps, so no estimator can stay on air in one and be right in the other.
 void expect_twins(const Condition& broken, Condition healthy, double change_ppm) {
   constexpr uint64_t kSeedWithFallingRate = 1;
@@ -138,7 +117,7 @@ TEST(Twins, AOneWayQueueFromTheStartLooksLikeALongerPathUnlessTheRoundTripIsDecl
   const auto queued = [](Duration time) { return trip_over(time, 20ms + 12ms, 20ms, 0ms); };
   const auto longer = [](Duration time) { return trip_over(time, 26ms, 26ms, 6ms); };
   timing::Estimator learns(1ms, queued(0s));
-  timing::Estimator is_told(1ms, queued(0s), {timing::IdleRoundTrip(40ms)});
+  timing::Estimator is_told(1ms, queued(0s), timing::IdleRoundTrip(40ms));
   for (Duration time = 20ms; time < 20s; time += 20ms) {
     ASSERT_EQ(queued(time).received, longer(time).received);
     ASSERT_EQ(queued(time).returned, longer(time).returned);

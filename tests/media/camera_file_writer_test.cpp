@@ -1,14 +1,13 @@
-#include "media/out/record/camera_file_writer.h"
+#include "media/out/camera_file_writer.h"
 
 #include <gmock/gmock.h>
 
 #include "io/harness.h"
 #include "made_streams.h"
 #include "media/common/sound_syntax.h"
-#include "media/out/mp4/fragments.h"
-#include "media/out/record/camera_reels.h"
+#include "media/out/camera_reels.h"
+#include "media/out/fragments.h"
 #include "media/out/timecode.h"
-#include "media/project/project.h"
 #include "time/beat/instants.h"
 
 namespace framealign::media {
@@ -104,53 +103,6 @@ struct Shoot {
   uint64_t sounds = 0;
   int channels = 1;
 };
-
-Footage footage_of(Shoot& shoot, std::string camera) {
-  const CameraFileWriter::Passage& file = shoot.files.at(0);
-  const int64_t frames = (file.samples.back().pts / file.layout.ticks_per_frame()) + 1;
-  const std::string rows = "\ntorn\t12:0" + shoot.writer->take_half_frame_rows();
-  return {.camera = std::move(camera),
-          .rate = shoot.rate,
-          .first_frame = file.layout.first_frame,
-          .length = flicks_of(frames, shoot.rate),
-          .width = 16,
-          .shifts = half_frames::parse(rows)[{"cam", timecode_of(file.layout.first_frame, shoot.rate)}]};
-}
-
-// The project's frame in which that picture begins, if it shows it.
-std::optional<int64_t> place_of(const Shoot& shoot, size_t picture, const Project& project, size_t angle) {
-  const CameraFileWriter::Passage& file = shoot.files.at(0);
-  const Flicks into = flicks_of(file.samples.at(picture).pts / file.layout.ticks_per_frame(), shoot.rate);
-  for (const Project::Shot& shot : project.angles.at(angle).shots) {
-    if (shot.into_file <= into && into < shot.into_file + shot.length)
-      return (shot.at + into - shot.into_file) / project.frame();
-  }
-  return std::nullopt;
-}
-
-// The house signal drifts through a whole frame of the time of day.
-TEST(CameraFileWriter, AProjectHasAnExposureOfASlowCameraWithThatOfAFastOne) {
-  for (const Duration period : {20'020us, 19'980us}) {
-    for (const Duration phase : {1111us, 13'111us, 27'111us}) {
-      Shoot fast({}, {50, 1});
-      Shoot slow;
-      for (int frame = 0; frame < 2000; ++frame) {
-        fast.add_picture(phase + period * frame);
-        if (frame % 2 == 0) slow.add_picture(phase + period * frame);
-      }
-      for (Shoot* shoot : {&fast, &slow}) shoot->cut(1min, true);
-      const Project project = plan_project("", {footage_of(fast, "fast"), footage_of(slow, "slow")}, {}).value();
-      ASSERT_EQ(project.angles.size(), 2);
-      int apart = 0;
-      for (size_t picture = 0; picture < 1000; ++picture)
-        apart += place_of(slow, picture, project, 1) == place_of(fast, 2 * picture, project, 0) ? 0 : 1;
-      EXPECT_LE(apart, period < 20ms ? 1 : 0) << "only where two pictures share a timecode";
-      const std::vector<Project::Shot>& shots = project.angles[1].shots;
-      EXPECT_LE(shots.size(), 4);
-      for (size_t shot = 1; shot < shots.size(); ++shot) EXPECT_EQ(shots[shot].at, shots[shot - 1].end());
-    }
-  }
-}
 
 TEST(CameraFileWriter, AnEncoderThatReturnsWithOtherSoundStartsAFileWithAllOfIt) {
   Shoot shoot;
@@ -300,13 +252,6 @@ TEST(CameraFileWriter, ALeadInAloneMakesNoClip) {
   EXPECT_THAT(shoot.files, IsEmpty());
 }
 
-void expect_one_picture_each_period(const CameraFileWriter::Passage& file) {
-  for (int64_t due = 0; const Sample& sample : file.samples) {
-    if (sample.track != 0) continue;
-    ASSERT_EQ(sample.pts, file.layout.ticks_per_frame() * due++);
-  }
-}
-
 TEST(CameraFileWriter, AStepOfTheTimeOfDayMovesNothingWithinAFile) {
   for (const Duration step : {-60'000ms, -400ms, 5000ms}) {
     Shoot shoot;
@@ -315,42 +260,13 @@ TEST(CameraFileWriter, AStepOfTheTimeOfDayMovesNothingWithinAFile) {
     shoot.cut(6s, true);
     ASSERT_THAT(shoot.counts(0), ElementsAre(100, 50));
     EXPECT_THAT(shoot.counts(1), ElementsAre(200, 100));
-    expect_one_picture_each_period(shoot.files[0]);
+    const auto& [part, layout, samples, sets_vary] = shoot.files[0];
+    for (int64_t due = 0; const Sample& sample : samples) {
+      if (sample.track != 0) continue;
+      ASSERT_EQ(sample.pts, layout.ticks_per_frame() * due++);
+    }
     EXPECT_EQ(time_of_frame(shoot.files[1].layout.first_frame, shoot.rate), kNoon + 4s + step);
   }
-}
-
-TEST(CameraFileWriter, AFileKeepsItsTimeOfDayWhenTheNodesForgetIt) {
-  for (const Duration error : {-5000ms, -67ms, 67ms, 5000ms}) {
-    for (const bool restarts : {false, true}) {
-      SCOPED_TRACE(fmt::format("{} ms, restart {}", error / 1ms, restarts));
-      Shoot shoot;
-      shoot.play(0s, 3s, 0s);
-      shoot.cut(3s);
-      shoot.view.day = {{kStart + 1min, kNoon + 1min + error}};
-      shoot.view.day_lines = {{.start = kStart + 1min, .era = 2}};
-      if (restarts)
-        shoot.writer.emplace(CameraFileWriter::State(shoot.writer->state()), std::nullopt, shoot.view, shoot.gaps);
-      shoot.play(3s, 7s, 0s);
-      shoot.cut(7s, true);
-      ASSERT_THAT(shoot.counts(0), ElementsAre(175));
-      EXPECT_THAT(shoot.counts(1), ElementsAre(::testing::AnyOf(350, 351)));
-      expect_one_picture_each_period(shoot.files[0]);
-    }
-  }
-}
-
-TEST(CameraFileWriter, AFileThatBeganByAGuessEndsWhenANodeBringsTheTimeOfDayBack) {
-  Shoot shoot;
-  shoot.play(0s, 3s);
-  shoot.cut(3s);
-  shoot.view.day = {{kStart, kNoon - 200ms}};
-  shoot.view.day_lines = {{.start = kStart, .era = 1}};
-  shoot.play(3s, 6s);
-  shoot.cut(6s, true);
-  ASSERT_THAT(shoot.counts(0), ElementsAre(100, 50));
-  expect_one_picture_each_period(shoot.files[0]);
-  EXPECT_EQ(time_of_frame(shoot.files[1].layout.first_frame, shoot.rate), kNoon + 3800ms);
 }
 
 TEST(CameraFileWriter, ANewErasJumpStartsNoFile) {

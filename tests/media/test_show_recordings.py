@@ -6,7 +6,7 @@ import unittest
 from pathlib import Path
 
 from cluster import PATIENCE, Cluster, processes_under, wait_until
-from studio import FPS, Camera, Machine, Studio, fragments_in, numbers_in
+from studio import FPS, Camera, Machine, Studio, numbers_in
 
 
 class ShowRecordingsTest(unittest.TestCase):
@@ -62,11 +62,11 @@ class ShowRecordingsTest(unittest.TestCase):
         self.roll(Camera("cam"))
         self.begin_recording()
         self.stop_gateway()
-        written = fragments_in(self.file)
+        written = self.file.read_bytes()
         self.block_next_folder()
         self.start_gateway()
         time.sleep(8)
-        self.assertEqual(fragments_in(self.file), written)
+        self.assertEqual(self.file.read_bytes(), written)
 
     def test_a_new_format_in_the_same_folder_is_refused_and_the_recording_goes_on(self) -> None:
         self.roll(Camera("cam"))

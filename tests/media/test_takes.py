@@ -9,7 +9,7 @@ from datetime import datetime
 from pathlib import Path
 
 from cluster import PATIENCE, Cluster, processes_under, wait_until
-from studio import FFMPEG, FPS, Camera, Machine, Studio, fragments_in, numbers_in, preloading, unwritten_rows
+from studio import FFMPEG, FPS, Camera, Machine, Studio, numbers_in, preloading, unwritten_rows
 
 
 def sound_frames_in(file: Path) -> int:
@@ -96,12 +96,12 @@ class TakesTest(unittest.TestCase):
         older = state.read_bytes()
         self.wait_until_it_grows(file, 3)
         self.stop(recorder)
-        written = fragments_in(file)
+        written = file.read_bytes()
         state.write_bytes(older)
         recorder = self.record("cam")
-        wait_until(lambda: len(fragments_in(file)) > len(written), "it has gone on")
+        wait_until(lambda: file.stat().st_size > len(written), "it has gone on")
         last = self.stop(recorder)
-        self.assertTrue(fragments_in(file).startswith(written))
+        self.assertTrue(file.read_bytes().startswith(written))
         self.assert_has_each_once(file, numbers_in(file)[0], last)
 
     def test_moving_one_file_away_stops_no_camera(self) -> None:
@@ -365,8 +365,7 @@ class TakesTest(unittest.TestCase):
                                    datetime.now().strftime("%H:%M:%S.%f"))
         self.assertEqual(clipped.returncode, 0, clipped.stderr)
         self.assertGreater((clip / "heavy.mp4").stat().st_size, 256 << 20)
-        self.assertEqual({file.name for file in clip.iterdir()},
-                         {"cam.mp4", "heavy.mp4", "gaps.csv", "half-frames.tsv"})
+        self.assertEqual({file.name for file in clip.iterdir()}, {"cam.mp4", "heavy.mp4", "gaps.csv"})
         self.assertGreater(sound_frames_in(clip / "cam.mp4"), 100)
 
 

@@ -151,31 +151,6 @@ TEST_F(HeldShow, ARecorderThatIsAwayForTwiceTheHistoryLosesNothingThoughEveryNod
   EXPECT_EQ(saved_but_not_recorded(), 0);
 }
 
-TEST_F(HeldShow, APatternGetsACameraThatItNeverSawThoughBothHoldersStartLate) {
-  for (const char* name : {"d", "e", "f"}) add_node(name);
-  start_recorder();
-  Machine& early = on_air(add_machine("cam-early"));
-  world.run_for(3s);
-  kill_recorder();
-  start_cameras(1);
-  world.run_for(10s);
-  for (Machine* machine : {&early, machine_}) machine->stop_encoder();
-  EXPECT_THAT(finish({}, 8s).awaited, Contains(HasSubstr("recorder iso")));
-
-  const View view = seats[0].node->report().view;
-  std::vector<size_t> ranking;
-  for (const Member* member : rank_members(view, "cam0")) ranking.push_back(member->name[0] - 'a');
-  ASSERT_GT(std::max(ranking[0], ranking[1]), 2) << "the others need a majority of the seats";
-  for (const Seat& seat : seats) seat.computer->lose_power();
-  for (size_t rank = 2; rank < ranking.size(); ++rank) restart_node(ranking[rank]);
-  start_recorder();
-  world.run_for(15s);
-  EXPECT_GT(saved_but_not_recorded(), 500);
-  for (const size_t holder : {ranking[0], ranking[1]}) restart_node(holder);
-  EXPECT_EQ(finish({}, 1min).safety, Safety::safe);
-  EXPECT_EQ(saved_but_not_recorded(), 0);
-}
-
 TEST_F(HeldShow, RingsDoNotGrowPastTheHistoryForARecorderThatKeepsUp) {
   let_rings_grow_to(uint64_t{1} << 40);
   start_recorder();
@@ -399,31 +374,6 @@ TEST_F(HeldShow, ARecordingThatFillsTheDisksCanBeGivenUpDuringTheShow) {
   EXPECT_EQ(finish({.without = {"iso"}}, 3s).safety, Safety::not_yet);
   world.run_for(20s);
   EXPECT_GT(machine_->saved.size(), machine_->taken.size() - 50);
-}
-
-// The hold is one message, which takes longer to come than a link may be silent.
-TEST_F(HeldShow, AWipedNodeOnAThinLinkGetsAHoldOfTenThousandCameras) {
-  Hold hold;
-  for (int camera = 10'000; camera < 20'000; ++camera) {
-    const std::string& name = hold.cameras.emplace_back(fmt::format("north-stand-camera-{}", camera));
-    hold.progress.push_back({name, {{1, 0, 100}}});
-  }
-  Host& host = truck_.start_process();
-  HoldKeeper keeper(host, 7, "iso");
-  wait_until_ready();
-  const View view = seats[0].node->report().view;
-  const Ticker upkeep(host, 50ms, [&] { keeper.maintain(view); });
-  world.run_for(1s);
-  keeper.publish(hold);
-  world.run_for(3s);
-  ASSERT_TRUE(keeper.is_stored());
-  truck_.lose_power();
-
-  seats[2].computer->set_link_mbps(2);
-  restart_node(2, true);
-  world.run_for(30s);
-  EXPECT_EQ(standings(2).size(), 1U);
-  EXPECT_TRUE(seats[2].node->report().ready);
 }
 
 }  // namespace

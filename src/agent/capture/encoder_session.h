@@ -40,8 +40,6 @@ class EncoderSession {
 
   // Toward the log, once the camera's name is granted or refused. It keeps `last` current.
   void write(CameraLog& log, Stamper& stamper, LastFrame& last, bool has_name, MachineTime now);
-  // The other source began no later than this, so frames that were captured before it are still needed on air.
-  void leave_air_at(MachineTime time) { leaves_air_at_ = std::min(leaves_air_at_, time); }
   bool is_on_air() const { return run_open_ && on_air_; }
   void end_run(CameraLog& log, const Stamper& stamper, MachineTime now);
   void draft_waiting_frames(CameraLog& log);  // until then
@@ -80,9 +78,6 @@ class EncoderSession {
   std::optional<MachineTime> latest_capture(MachineTime hint) const;
   bool begin_run(CameraLog& log, const LastFrame& last, bool has_name);
   bool can_go_on_air(bool has_name) const;
-  bool try_to_take_over(CameraLog& log, MachineTime now) const;
-  bool must_leave_air() const;
-  MachineTime next_capture() const;
   void write_bundle(CameraLog& log, Stamper& stamper, MachineTime now);
   void shed_until_keyframe(CameraLog& log);
   void shed_bundle(CameraLog& log);
@@ -108,8 +103,6 @@ class EncoderSession {
 
   bool open_ = true;
   MachineTime opened_;
-  MachineTime last_arrival_ = MachineTime::min();
-  MachineTime flowing_since_;
   std::optional<MachineTime> phase_known_since_;
   std::string doubt_;
   std::string_view frame_problem_;  // the last frame's
@@ -122,7 +115,6 @@ class EncoderSession {
   RunId run_ = 0;
   bool run_open_ = false;
   bool on_air_ = true;
-  MachineTime leaves_air_at_ = MachineTime::max();
   uint64_t written_ = 0;  // or shed: the index of the first in `ready_`
   RangeSet unacknowledged_;
   bool announced_ = false;

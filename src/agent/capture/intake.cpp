@@ -33,16 +33,6 @@ class IntakeImpl final : public Intake {
         .map([this](std::unique_ptr<Listener>&& listener) { listener_ = std::move(listener); });
   }
 
-  void ask_to_hand_over() override {
-    for (const auto& encoder : encoders_) encoder->ask_to_hand_over();
-  }
-
-  bool is_handing_over() const override {
-    return std::ranges::any_of(encoders_,
-                               [&](const auto& encoder) { return encoder->is_handing_over(context_.host.now()); }) ||
-           std::ranges::any_of(feeds_, [](const auto& entry) { return entry.second.owes_acknowledgements(); });
-  }
-
   void close() override {
     listener_.reset();
     context_.closing = true;
@@ -60,7 +50,6 @@ class IntakeImpl final : public Intake {
     PhaseReport report{.era = std::max(context_.clock.at(now).value_or(ClockReading{}).era,
                                        context_.clock.timebase(now).value_or(Timebase{}).lineage.era)};
     for (const auto& [name, feed] : feeds_) {
-      if (feed.stands_by()) continue;  // two sources of one camera would pass for two that are genlocked
       if (const auto phase = feed.phase(now)) {
         report.cameras.push_back(*phase);
       } else if (feed.open_take() != nullptr) {
@@ -114,7 +103,7 @@ class IntakeImpl final : public Intake {
       return nullptr;
     }
     encoders_.push_back(std::make_unique<EncoderLink>(
-        context_, std::move(link), [this](const std::string& name) { return find_feed(name); },
+        context_.host, std::move(link), [this](const std::string& name) { return find_feed(name); },
         [this](const Link& closed) {
           for (auto& [name, feed] : feeds_) feed.forget(closed);
         },
@@ -156,8 +145,7 @@ class IntakeImpl final : public Intake {
 
 Result<std::unique_ptr<Intake>> Intake::start(Host& host, const IntakeOptions& options, const ClusterClock& clock,
                                               const View& view, CameraLogs& logs) {
-  auto intake =
-      std::make_unique<IntakeImpl>(IntakeContext{host, clock, view, logs, options.waiting_limit, options.serves_time});
+  auto intake = std::make_unique<IntakeImpl>(IntakeContext{host, clock, view, logs, options.waiting_limit});
   return intake->listen(options.listen).map([&]() -> std::unique_ptr<Intake> { return std::move(intake); });
 }
 

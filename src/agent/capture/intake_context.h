@@ -17,7 +17,6 @@ struct IntakeContext {
   const View& view;
   CameraLogs& logs;
   BacklogLimit waiting_limit;
-  bool serves_time = false;
   MachineTime began = host.now();
   size_t waiting_bytes = 0;
   RunId last_take = 0;

@@ -7,6 +7,7 @@
 #include "agent/uplink/backlog_budget.h"
 #include "agent/uplink/outbox.h"
 #include "agent/uplink/shortage.h"
+#include "base/core/recent_rate.h"
 #include "cluster/links/member_links.h"
 #include "time/clock/cluster_clock.h"
 
@@ -34,12 +35,13 @@ class Sender {
   enum class Outcome : uint8_t { done, no_room, no_budget, disk_busy, stuck };
 
   void send(std::span<Outbox* const> outboxes, bool live_only);
-  Outcome serve(Errand errand, std::span<Outbox* const> outboxes, MachineTime now);
-  Outcome send_one(Outbox& outbox, Outbox::Waiting& waiting, Errand errand, MachineTime now);
+  Outcome serve(Urgency urgency, std::span<Outbox* const> outboxes, MachineTime now);
+  Outcome send_one(Outbox& outbox, Outbox::Waiting& waiting, Urgency urgency, MachineTime now);
   size_t bytes_in(Duration span) const;  // of the cameras' frames
   bool uplink_overflows(MachineTime now) const;
   bool sends_once(const Outbox::Waiting& waiting, bool urgent, MachineTime now) const;
   Shortage::Sample sample(MachineTime now);
+  void renew_starved_links(const Shortage::Sample& sample, MachineTime now);
   void choose_live_cameras(MachineTime now);
 
   Host& host_;
@@ -49,6 +51,8 @@ class Sender {
   std::vector<Outbox*> outboxes_;
   BacklogBudget budget_;
   Shortage shortage_;
+  uint64_t carried_bytes_ = 0;
+  RecentRate carried_;
   double input_rate_ = 0;
   Duration lag_{};
   bool live_waits_ = false;

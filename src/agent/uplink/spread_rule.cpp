@@ -11,8 +11,7 @@ constexpr Duration kWaitForAnotherDomain = 5s;
 bool SpreadRule::review(MachineTime now) {
   listed_ = widest_among(view_.members, [](const Member& member) { return member.state == MemberState::up; });
   const Separation in_reach = widest_among(view_.members, [this](const Member& member) {
-    StoreLink* store = stores_.find(member.name);
-    if (store != nullptr) store = &store->best();
+    const StoreLink* store = stores_.find(member.name);
     return store != nullptr && (store->health() == StoreHealth::good || (store->answers() && store->behind()));
   });
   const bool is_short = in_reach != Separation::none && in_reach < listed_;

@@ -2,8 +2,8 @@
 #include <utility>
 
 #include "apps/api/failure.h"
+#include "apps/client/subscriber.h"
 #include "apps/settings/resolve.h"
-#include "client/subscriber.h"
 #include "time/clock/time_of_day.h"
 
 using namespace framealign;
@@ -101,7 +101,6 @@ Result<std::unique_ptr<Subscriber>> open(const fa_subscriber_options& given, con
   return nodes_from(given.nodes, settings).and_then([&](const std::vector<Address>& nodes) {
     OutputOptions options = output_from(given);
     options.nodes = nodes;
-    if (given.nodes == nullptr) options.relays = settings.site.relays;
     return Subscriber::open(options, host);
   });
 }

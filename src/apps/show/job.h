@@ -32,8 +32,6 @@ class Job {
 
   void want(std::optional<Program> program, Duration not_for = {});
   void tend();
-  Child::Kept keep();                   // if it runs just as it is wanted
-  void adopt(const Child::Kept& kept);  // as what is now wanted
   bool is_idle() const { return !wanted_ && !child_; }
   bool has_begun() const { return child_ && child_->has_answered(); }  // by its own word; see apps/cli/reload.h
 

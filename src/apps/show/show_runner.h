@@ -24,7 +24,6 @@ class ShowRunner {
     std::vector<std::string> words;  // for every command
     std::vector<Address> nodes;
     HostOptions host;
-    KeptShow kept;
   };
 
   static Result<std::unique_ptr<ShowRunner>> start(Options options);
@@ -33,15 +32,14 @@ class ShowRunner {
   ShowRunner& operator=(const ShowRunner&) = delete;
   ~ShowRunner();  // kills what is left
 
-  // If it has read the file since the last call.
-  std::optional<std::vector<Task>> take_new_tasks();
+  // The names of its tasks, if it has read the file since the last call.
+  std::optional<std::vector<std::string>> take_new_names();
 
   // Asks every task to stop, and runs the caller's loop until they have, or `hurry` says so.
   void finish(RealHost& callers_host, const std::function<bool()>& hurry);
-  KeptShow keep();  // in place of that, before an exec
 
  private:
-  enum class Phase : uint8_t { running, finishing, keeping, abandoned };
+  enum class Phase : uint8_t { running, finishing, abandoned };
 
   void run();
   void load();
@@ -65,8 +63,8 @@ class ShowRunner {
   MachineTime next_report_{};
   bool must_load_ = true;
   bool has_plan_ = false;
-  std::mutex tasks_mutex_;
-  std::optional<std::vector<Task>> new_tasks_;
+  std::mutex names_mutex_;
+  std::optional<std::vector<std::string>> new_names_;
   std::atomic<Phase> phase_ = Phase::running;
   std::atomic<bool> finished_ = false;
   std::thread thread_;

@@ -185,15 +185,7 @@ class Judge {
     return saved;
   }
 
-  // A run's `earliest` allows for a clock that was not yet locked. A recorder that has ended goes by the frames' times.
-  bool began_after(const Hold& hold, const ManifestRun& run) const {
-    const auto is_later = [&](const RunEra& era) { return era.first.instant > hold.to; };
-    return !run.eras.empty() && run.eras.size() < ManifestRun::kMostEras && std::ranges::all_of(run.eras, is_later) &&
-           !evidence_.eras.later_end(run.eras, hold.end, hold.to);
-  }
-
   bool may_be_in(const Hold& hold, const ManifestRun& run) const {
-    if (hold.state == HoldState::complete && began_after(hold, run)) return false;
     return run.may_overlap(hold.start_of(run.camera), hold.to) ||
            evidence_.eras.has_misdated_frames_for(hold, run.eras);
   }
@@ -209,9 +201,7 @@ class Judge {
       if (!run.listed.may_overlap(hold.start_of(camera), hold.to)) continue;
       RangeSet owed = frames_of(run);
       if (const HeldCamera* progress = hold.progress_of(camera))
-        owed = owed.without(progress->settled())
-                   .without(set_of(progress->presumed_later))
-                   .without(set_of(progress->in_reserve));
+        owed = owed.without(progress->settled()).without(set_of(progress->presumed_later));
       if (is_given_up(run.source)) {
         shortfall.given_up.add(camera, owed.shared_with(run.to_come).size());
         owed.remove(run.to_come);

@@ -36,10 +36,9 @@ void merge_eras(std::vector<RunEra>& eras, const std::vector<RunEra>& others) {
     const auto same = std::ranges::find(eras, other.era, &RunEra::era);
     if (same == eras.end()) {
       eras.push_back(other);
-      continue;
+    } else if (other.first.instant < same->first.instant && other.first.wall != WallTime{}) {
+      same->first = other.first;
     }
-    if (other.first.instant < same->first.instant && other.first.wall != WallTime{}) same->first = other.first;
-    same->guesses.insert(same->guesses.begin(), other.guesses.begin(), other.guesses.end());
   }
   std::ranges::stable_sort(eras, {}, [](const RunEra& era) { return era.first.instant; });
 }

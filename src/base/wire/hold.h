@@ -24,7 +24,6 @@ enum class HoldState : uint8_t {
   abandoned = 5,  // by a node's word: its author's process has died, and no other can go on from it
   replaying = 6,  // its author has yet to catch up with the present; `finish` waits for it, but nodes keep nothing
   put_down = 7,   // a library's output has ended on purpose, with a cursor; nodes keep its frames, but `finish` goes on
-  marked = 8,     // a node's own, for operators' marks; it is in no catalog, and lapses while the disk is full
 };
 
 enum class Loss : uint8_t {
@@ -51,9 +50,7 @@ struct HeldCamera {
   // The rest of each run that was silent across the hold's end. If that was no still but a stalled encoder, some of
   // them will have earlier times, and only the nodes will see that.
   std::vector<Range> presumed_later;
-  // From before the start, and needed only if a hole after them is filled. Nodes keep them, but nobody waits for them.
-  std::vector<Range> in_reserve;
-  FRAMEALIGN_FIELDS(name, kept, missed, wire::kMayEnd, from, presumed_later, in_reserve)
+  FRAMEALIGN_FIELDS(name, kept, missed, wire::kMayEnd, from, presumed_later)
   bool operator==(const HeldCamera&) const = default;
 
   RangeSet settled() const;  // kept or missed
@@ -89,8 +86,7 @@ struct Hold {
   bool is_reminder() const { return version == 1 && state == HoldState::recording; }
   std::vector<std::string> cameras_silent_at_the_end() const;
   bool is_honoured() const {
-    return is_open() || state == HoldState::marked ||
-           (state == HoldState::complete && !cameras_silent_at_the_end().empty());
+    return is_open() || (state == HoldState::complete && !cameras_silent_at_the_end().empty());
   }
   bool covers(const std::string& camera) const;
   bool overlaps(ClusterTime earliest, ClusterTime latest) const { return earliest <= to && from <= latest; }

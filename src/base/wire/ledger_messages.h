@@ -47,11 +47,10 @@ struct SavedSpan {
 // Where a query's times fall among the entries that one store has of a run.
 struct RunPlaces {
   static constexpr uint64_t kNone = UINT64_MAX;
-  static constexpr uint64_t kLongestLeadIn = 18'000;  // entries that are searched for a keyframe
-  uint64_t keyframe_before = kNone;                   // the last from which the frames at `from` can be decoded
-  uint64_t bundle_before = kNone;                     // where the last bundle before `from` starts
-  uint64_t first_within = kNone;                      // the first entry at or after `from`
-  uint64_t first_beyond = kNone;                      // and at or after `to`
+  uint64_t keyframe_before = kNone;  // the last from which the frames at `from` can be decoded
+  uint64_t bundle_before = kNone;    // where the last bundle before `from` starts
+  uint64_t first_within = kNone;     // the first entry at or after `from`
+  uint64_t first_beyond = kNone;     // and at or after `to`
   FRAMEALIGN_FIELDS(keyframe_before, bundle_before, first_within, first_beyond)
 };
 
@@ -63,8 +62,7 @@ struct RunHolding {
   RunPlaces places;
   bool opens_without_keyframe = false;  // so it goes on from an earlier run
   uint32_t usual_entry_bytes = 0;
-  uint64_t withheld_from = RunPlaces::kNone;  // it has more from here on, which are too young for the reader's key
-  FRAMEALIGN_FIELDS(log, run, saved, places, opens_without_keyframe, usual_entry_bytes, wire::kMayEnd, withheld_from)
+  FRAMEALIGN_FIELDS(log, run, saved, places, opens_without_keyframe, usual_entry_bytes)
 };
 
 enum class Coverage : uint8_t {
@@ -86,9 +84,8 @@ struct Inventory {
   std::vector<RunHolding> runs;
   std::vector<std::string> new_cameras;  // any that it has frames of and the key may watch, each told once a query
   std::vector<std::string> forbidden;    // the query's names that the key may not watch
-  Duration least_delay{};                // of the key
   FRAMEALIGN_FIELDS(number, is_last, coverage, draining, horizon, at_risk, oldest, found_until, runs, new_cameras,
-                    forbidden, wire::kMayEnd, least_delay)
+                    forbidden)
 };
 
 inline constexpr size_t kMaxOpenEntryFetches = 8192;  // on one link
@@ -96,7 +93,7 @@ inline constexpr size_t kMaxOpenEntryFetches = 8192;  // on one link
 // Each entry that the store can give comes as a FetchedEntry, in any order, and FetchEnded follows.
 struct FetchEntries {
   static constexpr auto kType = MessageType::fetch_entries;
-  uint64_t ticket = 0;  // unique on a link; the lowest is served first
+  uint64_t ticket = 0;  // they rise on a link, and the lowest is served first
   std::string log;
   Range entries;
   bool replay = false;  // it gives way to recorders

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <string>
 #include <vector>
 
@@ -15,27 +14,14 @@ enum class MemberState : uint8_t {
   draining = 2,  // serves what it has, but wants nothing new
 };
 
-// A plant may have two networks. A member's `address` is on network 0, and its `second_address` on network 1.
-using Network = uint8_t;
-inline constexpr size_t kMostNetworks = 2;
-inline constexpr std::array<Network, kMostNetworks> kNetworks{0, 1};
-constexpr Network other_than(Network network) { return network == 0 ? 1 : 0; }
-
 struct Member {
   std::string name;  // placement hashes this, so it outlives restarts and changes of address
   Address address;
   MemberState state = MemberState::up;
   std::string rack;  // empty if none is declared
   bool has_seat = false;
-  Address second_address;  // with no host if it has none
-  FRAMEALIGN_FIELDS(name, address, state, wire::kPeersOnly, rack, has_seat, second_address)
+  FRAMEALIGN_FIELDS(name, address, state, wire::kPeersOnly, rack, has_seat)
   bool operator==(const Member&) const = default;
-
-  bool has_two_networks() const { return !second_address.host.empty(); }
-  const Address& address_on(Network network) const {
-    return network > 0 && has_two_networks() ? second_address : address;
-  }
-  bool is_at(const Address& either) const { return either == address || either == address_on(1); }
 };
 
 // A straight stretch of a beat: it has a tick at `origin`, and one every `period` before and after that.
@@ -76,16 +62,13 @@ struct Sharing {
   Duration earliest{};                  // how far a tick can move and still suit every camera
   Duration latest{};                    // both are zero if the beat may be following free-running cameras alone
   Genlock basis = Genlock::undeclared;  // of the cameras that the beat follows
-  Duration utmost_earliest{};           // how far a tick can move and still suit those that are surely genlocked
+  Duration utmost_earliest{};           // how far a tick can move and still suit those declared genlocked
   Duration utmost_latest{};
   bool is_sure = false;  // declarations, a party or the house signal show that the beat follows genlocked cameras
   BeatFindings findings;
   Duration most_allowance = Duration::max();  // beyond the usual one, with which its cameras still fit their ticks
-  Duration even_room = Duration::max();       // a tick that moves further crowds free-running cameras into five groups
-  bool is_anchored = false;    // some declared genlocked camera is timed by more than its timecodes, or lately was
-  int32_t anchored_level = 0;  // of the slowest of those
   FRAMEALIGN_FIELDS(family, start, level, doubt, earliest, latest, basis, utmost_earliest, utmost_latest, is_sure,
-                    findings, most_allowance, wire::kPeersOnly, even_room, wire::kMayEnd, is_anchored, anchored_level)
+                    findings, most_allowance)
   bool operator==(const Sharing&) const = default;
 };
 
@@ -169,8 +152,7 @@ struct CameraPhase {
   Duration bound{};
   Genlock genlock = Genlock::undeclared;
   uint64_t camera = 0;  // a hash of its name
-  bool is_labelled = false;
-  FRAMEALIGN_FIELDS(rate, exposure, bound, genlock, camera, wire::kMayEnd, is_labelled)
+  FRAMEALIGN_FIELDS(rate, exposure, bound, genlock, camera)
 };
 
 // From an agent to any one node, a few times a second, for the conductor to fit the beats to.

@@ -12,7 +12,6 @@
 #include "cluster/conductor/view_links.h"
 #include "time/beat/fitter.h"
 #include "time/clock/day_map.h"
-#include "time/clock/outside_reference.h"
 #include "time/clock/probe_server.h"
 
 namespace framealign::conductor {
@@ -102,13 +101,10 @@ class NodeConductor final : public Conductor {
   }
 
   Result<> open() {
-    const auto open_at = [this](const Address& address, std::unique_ptr<DatagramSocket>& kept) {
-      return host_.open_datagrams({address, options_.probe_dscp}, [this](const Datagram& each) { on_datagram(each); })
-          .map([&](auto socket) { kept = std::move(socket); });
-    };
-    return open_at(options_.listen, socket_).and_then([&] {
-      return options_.second_listen ? open_at(*options_.second_listen, second_socket_) : Result<>();
-    });
+    return host_
+        .open_datagrams({options_.listen, options_.probe_dscp},
+                        [this](const Datagram& datagram) { on_datagram(datagram); })
+        .map([&](auto socket) { socket_ = std::move(socket); });
   }
 
   void note_stored(uint32_t era, ClusterTime newest) override {
@@ -150,12 +146,6 @@ class NodeConductor final : public Conductor {
     return {};
   }
 
-  Result<> raise_protocol() override {
-    if (!leading()) return failure("this node is no longer the conductor; try again");
-    tick_soon();
-    return election_.franchise().raise_protocol(view_.members);
-  }
-
   const View& view() const override { return view_; }
   const DayMap& day() const override { return known_day_; }
   bool view_is_current() const override {
@@ -168,8 +158,7 @@ class NodeConductor final : public Conductor {
       for (const auto* known : {&options_.seats, &view_.members}) {
         const auto found = std::ranges::find(*known, name, &Member::name);
         if (found == known->end()) continue;
-        holders.push_back(
-            {.name = name, .address = found->address, .state = found->state, .second_address = found->second_address});
+        holders.push_back({name, found->address, found->state});
         break;
       }
     }
@@ -178,7 +167,6 @@ class NodeConductor final : public Conductor {
   Votes votes() const override {
     Votes votes{static_cast<uint32_t>(election_.seats().count()), election_.voters(status()), !enrolment().is_admitted};
     for (const Member& seat : options_.seats) votes.configured.push_back(seat.name);
-    votes.names_second_addresses = std::ranges::any_of(options_.seats, &Member::has_two_networks);
     return votes;
   }
   std::vector<Member> namesakes() const override { return peers_.namesakes(); }
@@ -222,6 +210,8 @@ class NodeConductor final : public Conductor {
           "give every machine the same seats",
           leader->status.name);
     }
+    if (const uint16_t protocol = enrolment().charter.protocol; protocol > kNewestVersion)
+      return fmt::format("the cluster speaks protocol {}, which this release cannot; upgrade this node", protocol);
     if (is_ignored()) {
       return fmt::format("another node named {} answers at {}; stop that one, or give this one another name",
                          options_.name, options_.advertise.text());
@@ -272,7 +262,6 @@ class NodeConductor final : public Conductor {
         .ignores = peers_.ignored_instances(),
         .rack = options_.rack,
         .settings_hash = election_.seats().settings_hash()};
-    own.second_address = options_.second_address;
     election_.franchise().describe(own);
     const bool resting = host_.now() < rest_until_;
     // The seats wait for a peer that knows the time, so it must be able to conduct or else to teach them.
@@ -340,7 +329,7 @@ class NodeConductor final : public Conductor {
 
   void on_probe(const Datagram& datagram) {
     const auto timebase = time_.timebase();
-    const auto probe = probe_server_.answer(datagram, timebase, time_.reference());
+    const auto probe = probe_server_.answer(datagram, timebase);
     // A later era would interrupt a running show, so only those who write frames can call for one.
     if (!probe || (timebase && !datagram.sender.may(Action::publish))) return;
     time_.note_hearsay({probe->era, probe->used});
@@ -360,7 +349,7 @@ class NodeConductor final : public Conductor {
     time_.note_present(election_.live_leader() != nullptr);
     const auto reading = time_.now(true);
     const bool has_time = reading && reading->certified && reading->era == view_.era;
-    day_error_ = has_time ? DayKeeper::error_of(view_, reading->estimate, wall_now()) : std::nullopt;
+    day_error_ = has_time ? DayKeeper::error_of(view_, reading->estimate, host_.wall_now()) : std::nullopt;
     peers_.forget_the_long_silent();
     if (!election_.won() || in_office()) election_.campaign(status());
     if (election_.promoted() && time_.has_heard_of_a_later_era()) resign("other nodes are conducting after all");
@@ -376,18 +365,12 @@ class NodeConductor final : public Conductor {
     call_peers();
   }
 
-  std::optional<ReferenceStamp> reference_now() const {
-    return time_.reference() != nullptr ? time_.reference()->at(host_.now()) : std::nullopt;
-  }
-
-  WallTime wall_now() const { return reference_now().value_or(ReferenceStamp{host_.wall_now()}).time; }
-
   // Nobody who lacks the time can learn it through a queue. Only once, since the seats may simply be far apart.
   void abdicate_if_unfollowed() {
     const MachineTime now = host_.now();
     if (!in_office() || gave_up_an_era_) return;
     const bool all_are_distant =
-        (options_.declared_asymmetry || options_.reference) &&
+        options_.declared_asymmetry &&
         std::ranges::none_of(peers_.live(), [](const Peer& peer) { return peer.status.has_clear_link; });
     const Duration patience = all_are_distant ? kDistantUnfollowedPatience : kUnfollowedPatience;
     if (now - std::max(last_followed_, last_quick_answer_) < patience) return;
@@ -416,9 +399,8 @@ class NodeConductor final : public Conductor {
     const bool slow_turn = ticks_ % kTicksPerSlowCall == 0;
     const bool electing = own.may_vote && election_.live_leader() == nullptr;
     if (!slow_turn && !electing && own.office == Office::none && own.intent == Intent::stay) return;
-    const std::array sockets{socket_.get(), (second_socket_ ? second_socket_ : socket_).get()};
     for (const Member& seat : seats()) {
-      if (seat.name != own.name) peers_.call(sockets, seat, own);
+      if (seat.name != own.name) peers_.call(*socket_, seat, own);
     }
     if (!slow_turn) return;
     for (const Member& member : view_.members) {
@@ -427,7 +409,7 @@ class NodeConductor final : public Conductor {
       // A seat may have moved, and a promoted node is unknown to those who call only the seats.
       const bool wanted =
           election_.seats().seat_of(member.name) ? !live : member.name == view_.conductor || (in_office() && !live);
-      if (wanted) peers_.call(sockets, member, own);
+      if (wanted) peers_.call(*socket_, member, own);
     }
   }
 
@@ -500,7 +482,7 @@ class NodeConductor final : public Conductor {
     next.members = revise_members(next.members, status(), peers_, host_.now(), host_.now() >= judge_silence_from_);
     fitter_.revise(next, cluster_now, allowance_in_touch(next, cluster_now));
     time_.revise_skips(next);
-    day_.revise(next, cluster_now, wall_now(), other_clocks(), reference_now().has_value());
+    day_.revise(next, cluster_now, host_.wall_now(), other_clocks());
 
     // A new view goes with it, since a follower notices only a view that it has missed.
     const bool has_new_charter = election_.revise_charter(next, cluster_now, leads_by_order_);
@@ -535,7 +517,7 @@ class NodeConductor final : public Conductor {
       next.beats.clear();
       next.sharing = {};
       if (!continued && next.era != 0 && next.era < highest) DayKeeper::disown_fresh_start(next);
-      DayKeeper::begin_line(next, line.lineage.era, line.cluster, wall_now() - (host_.now() - line.machine),
+      DayKeeper::begin_line(next, line.lineage.era, line.cluster, host_.wall_now() - (host_.now() - line.machine),
                             highest != 0 ? std::optional(last_used) : std::nullopt);
     }
     next.era = line.lineage.era;
@@ -636,7 +618,6 @@ class NodeConductor final : public Conductor {
   MachineTime judge_silence_from_ = MachineTime::min();
   std::unique_ptr<Timer> timer_;
   std::unique_ptr<DatagramSocket> socket_;
-  std::unique_ptr<DatagramSocket> second_socket_;
 };
 
 }  // namespace
@@ -650,8 +631,7 @@ Result<std::unique_ptr<Conductor>> Conductor::start(Host& host, const ConductorO
   auto clock = ClusterClock::start(host, {.declared_asymmetry = options.declared_asymmetry,
                                           .declared_round_trip = options.declared_round_trip,
                                           .probes = {.dscp = options.probe_dscp},
-                                          .own_node = options.name,
-                                          .reference = options.reference});
+                                          .own_node = options.name});
   if (!clock) return tl::unexpected(clock.error());
   auto started = std::make_unique<conductor::NodeConductor>(host, options, std::move(*clock), std::move(on_view));
   if (auto opened = started->open(); !opened) return tl::unexpected(opened.error());

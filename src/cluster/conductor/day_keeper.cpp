@@ -11,7 +11,6 @@ namespace framealign::conductor {
 namespace {
 
 constexpr Duration kTolerance = 5ms;
-constexpr Duration kReferenceTolerance = 1ms;
 constexpr Duration kStep = 250ms;  // a difference this large is a clock that was set, and is not slewed
 constexpr Duration kNotice = 2s;
 constexpr Duration kSlewTime = 60s;
@@ -73,7 +72,7 @@ bool DayKeeper::must_step(const OtherClocks& others) const {
          2 * (1 + static_cast<size_t>(std::ranges::count_if(others.errors, supports_it))) > others.nodes;
 }
 
-void DayKeeper::revise(View& view, ClusterTime now, WallTime wall, const OtherClocks& others, bool is_reference) {
+void DayKeeper::revise(View& view, ClusterTime now, WallTime wall, const OtherClocks& others) {
   const std::vector<DayLine>& lines = view.day_lines;
   // A line that has turned up from some forgotten era must not time the present.
   if (lines.empty() || lines.back().start != line_.value_or(lines.back().start)) {
@@ -83,13 +82,12 @@ void DayKeeper::revise(View& view, ClusterTime now, WallTime wall, const OtherCl
   }
   const DayMap before = day_map_of(view);
   leave_room_for_the_old_time(view);
-  follow_wall_clock(view, now, wall, others, is_reference ? kReferenceTolerance : kTolerance);
+  follow_wall_clock(view, now, wall, others);
   // A new conductor's word outranks whatever the last one wrote to its own disk alone.
   if (!std::exchange(line_, lines.back().start) || day_map_of(view) != before) mark_revised(view, now);
 }
 
-void DayKeeper::follow_wall_clock(View& view, ClusterTime now, WallTime wall, const OtherClocks& others,
-                                  Duration tolerance) {
+void DayKeeper::follow_wall_clock(View& view, ClusterTime now, WallTime wall, const OtherClocks& others) {
   const Reading reading{now, wall.time_since_epoch() - now.time_since_epoch()};
   const ClusterTime start = std::max(now + kNotice, view.day_lines.back().start + 1ns);
   const Duration difference = wall + (start - now) - *time_of_day(view, start);
@@ -107,7 +105,7 @@ void DayKeeper::follow_wall_clock(View& view, ClusterTime now, WallTime wall, co
 
   const Duration error = std::clamp(difference - own_error_, -kStep, kStep);
   const Duration baseline = now - reference_->time;
-  if (std::chrono::abs(error) <= tolerance || view.day.back().start > now || baseline < kLeastBaseline) return;
+  if (std::chrono::abs(error) <= kTolerance || view.day.back().start > now || baseline < kLeastBaseline) return;
   const double wall_rate =
       std::clamp(to_seconds(reading.lead - reference_->lead) / to_seconds(baseline), -kMaxWallRate, kMaxWallRate);
   append(view, start, *time_of_day(view, start), wall_rate + to_seconds(error) / to_seconds(kSlewTime));

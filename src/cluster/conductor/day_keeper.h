@@ -26,8 +26,7 @@ class DayKeeper {
   static std::optional<Duration> error_of(const View& view, ClusterTime now, WallTime wall);
 
   // Call several times a second. The time of day steps to this wall clock only with most of the nodes behind that.
-  // It keeps closer to one that `is_reference`.
-  void revise(View& view, ClusterTime now, WallTime wall, const OtherClocks& others, bool is_reference = false);
+  void revise(View& view, ClusterTime now, WallTime wall, const OtherClocks& others);
 
  private:
   struct Reading {
@@ -35,7 +34,7 @@ class DayKeeper {
     Duration lead{};  // of the wall clock over cluster time
   };
 
-  void follow_wall_clock(View& view, ClusterTime now, WallTime wall, const OtherClocks& others, Duration tolerance);
+  void follow_wall_clock(View& view, ClusterTime now, WallTime wall, const OtherClocks& others);
   bool must_step(const OtherClocks& others) const;
 
   std::optional<ClusterTime> line_;   // the start of the one that it revises

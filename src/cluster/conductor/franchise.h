@@ -30,8 +30,7 @@ class Franchise {
   // Both say whether the charter has changed.
   bool adopt(Charter charter);
   bool revise(std::span<const Member> members, const SeatPlan& plan, ClusterTime now, bool leads_by_order);
-  Result<> raise_protocol(std::span<const Member> members);  // at the next revision
-  void look_for_admission();                                 // call often
+  void look_for_admission();  // call often
 
  private:
   const Peer* seated_peer(const std::string& holder) const;
@@ -46,7 +45,6 @@ class Franchise {
   std::string own_name_;
   Enrolment own_;
   uint64_t kept_ = own_.charter.version;
-  uint16_t ordered_protocol_ = 0;
 };
 
 }  // namespace framealign::conductor

@@ -133,11 +133,10 @@ struct Status {
   std::string rack;
   bool vacancies_stay = false;  // by its charter
   uint64_t settings_hash = 0;   // of the seats that its settings name
-  Address second_address;
   FRAMEALIGN_FIELDS(name, address, seats_hash, edition, high_water, office, fitness, intent, disk_read, may_vote,
                     time_grade, heirs, skip, has_clear_link, jumped_era, highest_era_used_until, horizon,
                     knows_day_error, day_error, holders_hash, ignores, disk, is_admitted, charter, charter_kept,
-                    wire::kMayEnd, rack, vacancies_stay, settings_hash, second_address)
+                    wire::kMayEnd, rack, vacancies_stay, settings_hash)
 
   bool has_time() const { return time_grade > 0; }
 };

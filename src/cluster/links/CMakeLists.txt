@@ -1,1 +1,1 @@
-framealign_part(cluster fa_clock fa_lane)
+framealign_part(cluster fa_clock)

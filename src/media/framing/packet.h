@@ -1,12 +1,10 @@
 #pragma once
 
-#include <array>
 #include <optional>
 #include <string_view>
 
 #include "agent/capture/anchor_fit.h"
 #include "media/common/codec.h"
-#include "media/common/sei_times.h"
 
 namespace framealign::media {
 
@@ -18,17 +16,11 @@ inline Duration read_clock(SenderClock clock) {
                                     : std::chrono::steady_clock::now().time_since_epoch();
 }
 
-enum class TimeSource : uint8_t { pts, timecode, misb, rtcp };
-inline constexpr std::array<std::string_view, 4> kTimeSourceNames{"pts", "timecode", "misb", "rtcp"};
-constexpr std::string_view name_of(TimeSource source) { return kTimeSourceNames[static_cast<size_t>(source)]; }
-
 // When the sender says that a frame was captured.
 struct Stamp {
   SenderClock clock = SenderClock::wall;
   Duration reading{};
   std::string_view fault;  // a literal; if not empty, why the transport alone shows that there is no such time
-  std::optional<TimeSource> source;  // that gave the reading, or should have
-  Duration counted_for{};            // by the timeline, since the sender last read its clock
 };
 
 struct Timing {
@@ -39,10 +31,7 @@ struct Timing {
 
   TimelineTime dts() const { return pts - decode_lead; }
   Timing later_by(Duration span) const {
-    Timing later = *this;
-    later.pts += span;
-    later.stamp.reading += span;
-    return later;
+    return {pts + span, decode_lead, {stamp.clock, stamp.reading + span, stamp.fault}, has_dts};
   }
 };
 
@@ -84,7 +73,6 @@ struct Packet {
   std::optional<FrameRate> stated_rate;  // by the bitstream
   bool after_loss = false;
   bool key = false;
-  SeiTimes sei;
 };
 
 }  // namespace framealign::media

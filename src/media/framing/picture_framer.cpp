@@ -34,9 +34,7 @@ PictureFramer::PictureFramer(Codec codec, bool trust_habit)
 void PictureFramer::add(const Piece& piece, std::deque<Packet>& out) {
   if (!piece.parameter_sets.empty()) {
     pause(out);  // the picture that is held needs the old ones
-    const PictureHead head = read_picture_head(codec_, piece.parameter_sets);
-    sets_.learn(head);
-    sei_.read(head);
+    sets_.learn(read_picture_head(codec_, piece.parameter_sets));
   }
   std::vector<CutPicture> pictures;
   cutter_.add(piece, pictures);
@@ -77,7 +75,6 @@ void PictureFramer::take(std::vector<CutPicture> pictures, std::deque<Packet>& o
   for (CutPicture& picture : pictures) {
     const PictureHead head = read_picture_head(codec_, picture.bytes);
     sets_.learn(head);
-    const SeiTimes sei = sei_.read(head);
     if (!head.has_top) continue;
     const bool key = is_key(head, picture.bytes);
     if (key) sets_.complete(picture.bytes);
@@ -100,8 +97,7 @@ void PictureFramer::take(std::vector<CutPicture> pictures, std::deque<Packet>& o
                                .arrival = picture.arrival,
                                .stated_rate = facts.stated_rate,
                                .after_loss = std::exchange(lost_, false),
-                               .key = key,
-                               .sei = sei},
+                               .key = key},
                     .stamped = picture.timing.has_value(),
                     .restarts_order = head.instant_refresh && (codec_ == Codec::h264 || facts.order_count == 0),
                     .order_count = facts.order_count};

@@ -17,10 +17,7 @@ constexpr size_t kMaxRemarks = 64;
 }  // namespace
 
 Result<std::unique_ptr<Ingest>> Ingest::open(IngestOptions options, Publisher& publisher) {
-  options.timing.genlocked = options.genlock == Genlock::genlocked;
-  options.input.trust_any_host = options.timing.time_from.has_value();
-  options.input.expect_reports =
-      !options.timing.declared_delay && options.timing.time_from.value_or(TimeSource::rtcp) == TimeSource::rtcp;
+  options.input.expect_reports = !options.timing.declared_delay;
   options.input.expect_stills = options.timing.declared_delay.has_value();
   auto ingest = std::make_unique<Ingest>(std::move(options), publisher);
   return open_input(ingest->options_.input, *ingest, publisher.host()).map([&](std::unique_ptr<Input>&& input) {
@@ -180,9 +177,7 @@ void Ingest::advise() {
     remark(fmt::format("{:.4g} frames come a second, but --fps is {:.4g}", 1 / to_seconds(run->camera().rate.period()),
                        1 / to_seconds(stated->period())));
   }
-  if (run->doubt().empty() || options_.timing.declared_delay || options_.timing.time_from ||
-      std::exchange(advised_, true))
-    return;
+  if (run->doubt().empty() || options_.timing.declared_delay || std::exchange(advised_, true)) return;
   if (const auto command = ffmpeg_command(options_)) {
     host_.log(Severity::warning, "this encoder command has the right timestamps:\n" + *command);
   }

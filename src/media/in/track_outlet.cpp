@@ -14,12 +14,10 @@ TrackOutlet::TrackOutlet(Publisher& publisher, const IngestOptions& options, siz
       trim_(options.trim),
       camera_{.name = track_name(options.camera, track)},
       is_picture_(track == 0),
-      basis_(options.timing.declared_delay || options.timing.time_from || (track > 0 && options.timing.locked_sound)
-                 ? Basis::declared
-                 : Basis::measured),
+      basis_(options.timing.declared_delay || (track > 0 && options.timing.locked_sound) ? Basis::declared
+                                                                                         : Basis::measured),
       source_(options.input.from.url()) {
   camera_.genlock = is_picture_ ? options.genlock : Genlock::free_running;
-  camera_.is_labelled = is_picture_ && options.timing.labels_pick_exposures();
 }
 
 Result<> TrackOutlet::start_run(uint32_t format, FrameRate rate, int reorder_depth, bool continues) {

@@ -27,12 +27,6 @@ class GapIndex {
   void add_refresh(std::string_view camera, std::string_view timecode, int64_t frames);
   void add_hole(std::string_view camera, std::string_view timecode, int64_t frames);
   // Rows that go again once their frames come are not kept here.
-  struct Hole {
-    std::string timecode;
-    int64_t frames = 0;
-  };
-  static std::vector<Hole> holes_in(std::string_view text, std::string_view camera);  // of a gaps.csv
-
   static std::string row_of(const Lack& lack, std::string_view timecode);
 
   std::string rows() const;

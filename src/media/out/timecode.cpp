@@ -1,8 +1,98 @@
 #include "media/out/timecode.h"
 
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <ctime>
 #include <regex>
 
+extern "C" {
+#include <libavutil/mathematics.h>
+#include <libavutil/rational.h>
+#include <libavutil/timecode.h>
+}
+
 namespace framealign::media {
+namespace {
+
+constexpr int64_t kNsPerSecond = 1'000'000'000;
+constexpr uint32_t kLargestNumerator = 240'000;  // an hour of such ticks fits a sample's duration
+constexpr uint32_t kMinTimecodeRate = 1;
+constexpr uint32_t kMaxTimecodeRate = 255;
+
+Duration zone_offset_at(WallTime time) {
+  const std::time_t seconds = time.time_since_epoch() / 1s;
+  std::tm local{};
+  localtime_r(&seconds, &local);
+  return local.tm_gmtoff * 1s;
+}
+
+Duration since_local_midnight(WallTime time) { return (time.time_since_epoch() + zone_offset_at(time)) % 24h; }
+
+int64_t first_frame_of_day(WallTime time, FrameRate rate) {
+  return frame_number_at(time - since_local_midnight(time), rate);
+}
+
+uint32_t whole_rate(FrameRate rate) { return static_cast<uint32_t>(std::lround(1.0 * rate.frames / rate.seconds)); }
+
+// Nearer than a camera's crystal keeps its rate.
+bool is_about(FrameRate rate, FrameRate other) {
+  return std::abs(1.0 * rate.frames * other.seconds / rate.seconds / other.frames - 1) < 20e-6;
+}
+
+FrameRate slowed(uint32_t whole) { return {whole * 1000, 1001}; }
+
+bool drops_frames(FrameRate rate) {
+  const uint32_t whole = whole_rate(rate);
+  return whole > 0 && whole % 30 == 0 && is_about(rate, slowed(whole));
+}
+
+AVTimecode counter_at(FrameRate rate) {
+  return {.start = 0,
+          .flags = AV_TIMECODE_FLAG_24HOURSMAX | (drops_frames(rate) ? uint32_t{AV_TIMECODE_FLAG_DROPFRAME} : 0U),
+          .rate = {static_cast<int>(rate.frames), static_cast<int>(rate.seconds)},
+          .fps = whole_rate(rate)};
+}
+
+}  // namespace
+
+int64_t frame_number_at(WallTime time, FrameRate rate) {
+  return av_rescale(to_ns(time), rate.frames, kNsPerSecond * rate.seconds);
+}
+
+WallTime time_of_frame(int64_t number, FrameRate rate) {
+  return WallTime(Duration(av_rescale(number, kNsPerSecond * rate.seconds, rate.frames)));
+}
+
+FrameRate rate_for_files(FrameRate rate) {
+  if (rate.frames <= kLargestNumerator) return rate;
+  const uint32_t whole = whole_rate(rate);
+  if (whole > 0 && whole * 1000 <= kLargestNumerator && is_about(rate, slowed(whole))) return slowed(whole);
+  AVRational near{};
+  av_reduce(&near.num, &near.den, rate.frames, rate.seconds, kLargestNumerator);
+  return {static_cast<uint32_t>(near.num), static_cast<uint32_t>(near.den)};
+}
+
+FrameRate timecode_rate(FrameRate rate) {
+  return drops_frames(rate) || whole_rate(rate) == 0 ? rate : FrameRate{whole_rate(rate), 1};
+}
+
+bool timecode_counts_on(int64_t from, int64_t to, FrameRate rate) {
+  const WallTime first = time_of_frame(from, rate);
+  const WallTime second = time_of_frame(to, rate);
+  return zone_offset_at(first) == zone_offset_at(second) &&
+         (!drops_frames(rate) || first_frame_of_day(first, rate) == first_frame_of_day(second, rate));
+}
+
+std::string timecode_of(int64_t number, FrameRate frame_rate) {
+  const FrameRate rate = timecode_rate(frame_rate);
+  number = frame_number_at(time_of_frame(number, frame_rate), rate);
+  const AVTimecode timecode = counter_at(rate);
+  if (timecode.fps < kMinTimecodeRate || timecode.fps > kMaxTimecodeRate) return {};
+  const int64_t today = number - first_frame_of_day(time_of_frame(number, rate), rate);
+  std::array<char, AV_TIMECODE_STR_SIZE> text{};
+  return av_timecode_make_string(&timecode, text.data(), static_cast<int>(today));
+}
 
 Result<WallTime> parse_time_of_day(std::string_view text, WallTime now) {
   const std::regex form(R"(([01]?\d|2[0-3]):([0-5]\d):([0-5]\d(\.\d{1,9})?))");
@@ -11,7 +101,13 @@ Result<WallTime> parse_time_of_day(std::string_view text, WallTime now) {
     return failure("'{}' is neither a time of day, such as 20:15:03.5, nor a timecode, such as 20:15:03:30", text);
   }
   const Duration wanted = std::stoi(parts[1]) * 1h + std::stoi(parts[2]) * 1min + from_seconds(std::stod(parts[3]));
-  return nearest_local_time(wanted, now);
+  // The clocks may change in between, and then have one time twice.
+  const auto by_offset_at = [&](WallTime then) {
+    const Duration local = (now.time_since_epoch() + zone_offset_at(then)) % 24h;
+    const WallTime time = now + (wanted - local + 36h) % 24h - 12h;
+    return std::tuple(zone_offset_at(time) != zone_offset_at(then), std::chrono::abs(time - now), time);
+  };
+  return std::get<WallTime>(std::min({by_offset_at(now - 12h), by_offset_at(now), by_offset_at(now + 12h)}));
 }
 
 Result<WallTime> parse_time(std::string_view text, WallTime now, const RateAt& rate_at) {
@@ -21,10 +117,18 @@ Result<WallTime> parse_time(std::string_view text, WallTime now, const RateAt& r
   const WallTime about = *parse_time_of_day(parts.str(1), now);
   return rate_at(about).and_then([&](FrameRate frame_rate) -> Result<WallTime> {
     const FrameRate rate = timecode_rate(frame_rate);
-    const int second = (std::stoi(parts[2]) * 60 + std::stoi(parts[3])) * 60 + std::stoi(parts[4]);
-    const std::optional<WallTime> time = time_of_timecode(second, std::stoi(parts[5]), rate, now);
-    if (!time) return failure("there is no timecode {} at {:.5g} frames a second", text, 1 / to_seconds(rate.period()));
-    return time_of_frame(frame_number_at(*time, frame_rate), frame_rate);
+    const AVTimecode counter = counter_at(rate);
+    const int64_t fps = counter.fps;
+    const int64_t minutes = std::stoi(parts[2]) * 60 + std::stoi(parts[3]);
+    const int64_t second = std::stoi(parts[4]);
+    const int64_t frame = std::stoi(parts[5]);
+    // Drop-frame skips the first numbers of nine minutes in ten.
+    const int64_t skipped = (counter.flags & AV_TIMECODE_FLAG_DROPFRAME) != 0 ? fps / 15 : 0;
+    if (frame >= fps || (second == 0 && minutes % 10 != 0 && frame < skipped))
+      return failure("there is no timecode {} at {:.5g} frames a second", text, 1 / to_seconds(rate.period()));
+    const int64_t today = (minutes * 60 + second) * fps + frame - skipped * (minutes - minutes / 10);
+    const WallTime time = time_of_frame(first_frame_of_day(about, rate) + today, rate);
+    return time_of_frame(frame_number_at(time, frame_rate), frame_rate);
   });
 }
 

@@ -15,8 +15,7 @@ inline constexpr Duration kInputPollInterval = 50ms;
 inline constexpr Duration kLongSilence = 10s;
 inline constexpr Duration kReconnectInterval = 250ms;
 inline constexpr std::string_view kNoCaptureTimes =
-    "RTSP and RTMP cannot show when a frame was captured; declare the encoder's delay with --declared-delay-ms, or "
-    "read its clock with --time-from";
+    "RTSP and RTMP cannot show when a frame was captured; declare the encoder's delay with --declared-delay-ms";
 
 // Takes what an input finds.
 class PieceSink {
@@ -33,11 +32,10 @@ class PieceSink {
 
 struct InputOptions {
   Endpoint from;
-  std::optional<int> program;   // of an MPEG-TS; otherwise the first
-  Codec codec = Codec::h264;    // of RTP with no SDP, until its packets show otherwise
-  bool expect_reports = true;   // RTP then waits a few seconds for its first sender report
-  bool trust_any_host = false;  // the user vouches for the sender's clock
-  bool expect_stills = false;   // silence then ends no stream whose transport would tell of its end
+  std::optional<int> program;  // of an MPEG-TS; otherwise the first
+  Codec codec = Codec::h264;   // of RTP with no SDP, until its packets show otherwise
+  bool expect_reports = true;  // RTP then waits a few seconds for its first sender report
+  bool expect_stills = false;  // silence then ends no stream whose transport would tell of its end
 };
 
 // A stock encoder's stream. It outlasts the encoder's restarts, unless it is standard input or a file.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 #include "base/core/recent_rate.h"
 
@@ -12,13 +11,17 @@ namespace {
 constexpr double kShortfall = 0.93;   // a wire that delivers this much of its allowance is not what makes links queue
 constexpr double kAfterQueue = 0.88;  // of what it delivered: low enough to drain the queue
 constexpr Duration kTimeToDrain = 500ms;  // a queue that outlasts it is not of our making
-constexpr int kReviewsAveraged = 8;
-constexpr int kReviewsToForget = 200;  // such a queue
 constexpr double kWeightOfAReview = 0.25;
 constexpr double kCarefulGrowth = 1.006;
 constexpr Duration kCarefulTime = 1s;  // long enough to find the same limit again
 constexpr double kQuickGrowth = 1.07;
 constexpr double kLeastRate = 1e6;
+
+constexpr double kBestRateKept = 0.995;
+constexpr double kKeptBusy = 0.8;  // of the best rate
+constexpr double kSlowOpening = 1.01;
+constexpr double kQuickOpening = 2;
+constexpr Duration kWidestWindow = 1s;
 
 constexpr Duration kStandingQueue = 70ms;       // outlasts the burst that answers a round of credits
 constexpr double kQueuedShareOfLive = 0.25;     // a fair wire squeezes only its widest links
@@ -34,14 +37,7 @@ bool WireEstimate::Traffic::live_is_behind() const {
 // On so many links that their common wire may be the cause.
 bool WireEstimate::is_queued(const Traffic& traffic, MachineTime now) {
   // Behind a switch or a shaper the queue is not in the sockets, but then nearly every link waits in it.
-  if (traffic.common_wait < others_wait_) others_wait_ -= (others_wait_ - traffic.common_wait) / kReviewsToForget;
-  if (!clear_at_ || traffic.common_wait <= others_wait_ + kCommonQueue) clear_at_ = now;
-  // One that stays, though live frames fit and the rest have given way, is others' traffic or a longer path.
-  usual_wait_ += (traffic.common_wait - usual_wait_) / kReviewsAveraged;
-  const bool has_moved = std::chrono::abs(usual_wait_ - moved_to_) > std::max(kCommonQueue, usual_wait_ / 8);
-  if (has_moved) moved_to_ = usual_wait_;
-  if (traffic.live.queued > 0 || has_moved) unsettled_at_ = now;
-  if (now > std::max(*clear_at_, unsettled_at_) + 2 * kTimeToDrain) others_wait_ = traffic.common_wait;
+  if (!clear_at_ || traffic.common_wait <= kCommonQueue) clear_at_ = now;
   if (traffic.near == NearLinks::clear) return false;
   const double share_of_live = traffic.limited ? kQueuedShareNearLimit : kQueuedShareOfLive;
   return traffic.live.queued > share_of_live * traffic.live.all ||
@@ -56,7 +52,7 @@ bool WireEstimate::is_outdated(const Traffic& traffic, MachineTime now) const {
 
 void WireEstimate::review(const Traffic& traffic, MachineTime now) {
   if (traffic.limited) limited_at_ = now;
-  if (is_outdated(traffic, now)) others_wait_ = std::exchange(*this, {}).others_wait_;
+  if (is_outdated(traffic, now)) *this = {};
   const bool queued = is_queued(traffic, now);
   const bool measured_afresh = now > lowered_at_ + RecentRate::kWindow;
   const bool draining = queued && now < lowered_at_ + kTimeToDrain;
@@ -76,6 +72,19 @@ void WireEstimate::review(const Traffic& traffic, MachineTime now) {
     rate_ *= now < lowered_at_ + kCarefulTime ? kCarefulGrowth : kQuickGrowth;
   }
   if (measured_afresh && !queued) rate_ = std::max(rate_, traffic.links.all);
+  review_window(traffic, now);
+}
+
+// A queue that others have made uses the window up too. That shows as a wire that the window does not keep busy, or as
+// a backlog that never drains.
+void WireEstimate::review_window(const Traffic& traffic, MachineTime now) {
+  best_rate_ = std::max(traffic.links.all, kBestRateKept * best_rate_);
+  if (!full_lately(now)) {
+    window_ = kFirstWindow;
+  } else if (traffic.took_turns && traffic.latest_rate > 0) {
+    const bool busy = std::max(busy_rate_, traffic.latest_rate) >= kKeptBusy * best_rate_;
+    window_ = std::min(from_seconds(to_seconds(window_) * (busy ? kSlowOpening : kQuickOpening)), kWidestWindow);
+  }
 }
 
 bool WireEstimate::full_lately(MachineTime now) const { return now < queued_at_ + kCarefulTime; }

@@ -28,8 +28,8 @@ Result<> ControlSession::on_message(Message& message) {
   if (hold_.handles(message)) return hold_.on_message(message);  // the catalog limits its size
   if (message.body.size() > kMaxRequestBytes) return failure("a report has at most {} bytes", kMaxRequestBytes);
   if (CatalogPort::handles(message)) return catalog_.on_message(message);
-  return wire::dispatch<Heartbeat, FollowView, PhaseReport, AgentReport, OutputReport, ShowReport, RelayReport,
-                        ListCameras, StatusRequest, KeepLogbook, Dismiss, Command, PutOnAir, CatchUpRequest>(
+  return wire::dispatch<Heartbeat, FollowView, PhaseReport, AgentReport, OutputReport, ShowReport, ListCameras,
+                        StatusRequest, KeepLogbook, Dismiss, Command, CatchUpRequest>(
       message, [this](auto& body) { return handle(body); });
 }
 
@@ -78,25 +78,19 @@ Result<> ControlSession::handle(AgentReport& report) {
 }
 
 Result<> ControlSession::handle(OutputReport& report) {
-  // Such an output is refused, and says so itself. Status would blame the network.
-  if (!report.complete && link_.peer().least_delay > 0ns) return {};
   report.priority = link_.peer().allowed_priority(report.priority);
-  return require(Action::watch_the_past, "watch").and_then([&] { return post(report); });
+  return require(Action::watch, "watch").and_then([&] { return post(report); });
 }
 
 Result<> ControlSession::handle(ShowReport& report) {
-  const Action needed = report.runner == Runner::agent ? Action::publish : Action::watch_the_past;
+  const Action needed = report.runner == Runner::agent ? Action::publish : Action::watch;
   return require(needed, "run that part of a show").and_then([&] { return post(report); });
 }
 
-Result<> ControlSession::handle(RelayReport& report) {
-  return require(Action::act_as_node, "act as a relay").and_then([&] { return post(report); });
-}
-
 Result<> ControlSession::handle(const ListCameras& request) {
-  return require(Action::watch_the_past, "watch").map([&] {
+  return require(Action::watch, "watch").map([&] {
     CameraList list = node_.cameras_since(request.since);
-    std::erase_if(list.names, [&](const std::string& name) { return !link_.peer().may(Action::watch_the_past, name); });
+    std::erase_if(list.names, [&](const std::string& name) { return !link_.peer().may(Action::watch, name); });
     wire::send(link_, list);
   });
 }
@@ -133,12 +127,6 @@ Result<> ControlSession::handle(const CatchUpRequest& /*request*/) {
   });
 }
 
-Result<> ControlSession::handle(const PutOnAir& request) {
-  return require(Action::administer, "choose a camera's source").map([&] {
-    wire::send(link_, CommandDone{node_.put_on_air(request) ? "" : "that source does not stand by at this node"});
-  });
-}
-
 Result<> ControlSession::handle(const Command& command) {
   return require(Action::administer, "give commands").map([&] {
     Result<> outcome;
@@ -146,8 +134,6 @@ Result<> ControlSession::handle(const Command& command) {
       node_.drain(Departure::for_good);
     } else if (command.kind == CommandKind::promote) {
       outcome = conductor_.promote();
-    } else if (command.kind == CommandKind::commit_upgrade) {
-      outcome = conductor_.raise_protocol();
     } else {
       outcome = failure("this node does not know that command");
     }

@@ -37,10 +37,7 @@ class HoldDesk : private NodeCatalog::Watcher {
   void on_record(RecordKey key, NodeCatalog::From from) override;
   void on_watermark(SourceId /*source*/, NodeCatalog::From /*from*/) override {}
   void flush() override;
-  void await_unseen_runs(Hold& hold, const Manifest& manifest) const;
-  void keep_runs_that_turned_up();
   void keep_misdated_runs();
-  void follow_marks();
   bool may_take_over(HoldId id, const Identity& author) const;
 
   NodeCatalog& catalog_;
@@ -50,12 +47,7 @@ class HoldDesk : private NodeCatalog::Watcher {
   EraMap eras_;
   std::map<HoldId, Hold> open_;                           // and any others that are honoured
   std::map<HoldId, std::pair<bool, ClusterTime>> ended_;  // the lowest is forgotten first
-  std::map<HoldId, Hold> whole_;                          // complete, unless a run of their time turns up
-  std::set<HoldId> newly_whole_;                          // since the last flush
-  std::set<SourceId> revised_;                            // likewise
   std::multiset<HoldId> authors_;
-  std::optional<Hold> marked_;
-  bool marks_have_changed_ = true;
   bool has_changed_ = false;
   bool must_date_runs_ = false;
 };

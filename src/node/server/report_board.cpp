@@ -11,7 +11,6 @@ namespace {
 // So that a NodeReport always fits one message.
 constexpr size_t kMaxBytesOfAKind = kMaxBodyBytes / 3;
 constexpr size_t kMaxBytesOfShows = kMaxBodyBytes / 8;
-constexpr size_t kMaxBytesOfRelays = kMaxBodyBytes / 32;
 constexpr Duration kRollLasts = 3s;  // reports come once a second
 constexpr Duration kNewDismissal = 1min;
 
@@ -66,8 +65,6 @@ void ReportBoard::post(AgentReport report) {
 
 void ReportBoard::post(OutputReport report) { put(outputs_, std::move(report), host_.now()); }
 
-void ReportBoard::post(RelayReport report) { put(relays_, std::move(report), host_.now()); }
-
 void ReportBoard::post(ShowReport report) {
   const MachineTime now = host_.now();
   ShowRoll roll = std::exchange(report.roll, {});
@@ -84,14 +81,12 @@ void ReportBoard::dismiss(const std::vector<std::string>& names, WallTime time_o
 void ReportBoard::forget_old() {
   trim(agents_, kRememberAgents, kMaxBytesOfAKind, host_.now());
   trim(outputs_, kRememberOffline, kMaxBytesOfAKind, host_.now());
-  trim(relays_, kRememberOffline, kMaxBytesOfRelays, host_.now());
   trim(shows_, kRememberAgents, kMaxBytesOfShows, host_.now());
 }
 
 void ReportBoard::add_to(NodeReport& report) const {
   copy_out(agents_, report.agents, host_.now());
   copy_out(outputs_, report.outputs, host_.now());
-  copy_out(relays_, report.relays, host_.now());
   copy_out(shows_, report.shows, host_.now());
   if (host_.now() - roll_.at <= kRememberAgents) report.roll = roll_.report;
   report.page = kept_.page;

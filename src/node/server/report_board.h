@@ -19,7 +19,6 @@ class ReportBoard {
   void post(AgentReport report);
   void post(OutputReport report);
   void post(ShowReport report);
-  void post(RelayReport report);
   void post(KeepLogbook kept) { kept_ = std::move(kept); }
   void dismiss(const std::vector<std::string>& names, WallTime time_of_day);
   void forget_old();
@@ -39,7 +38,6 @@ class ReportBoard {
   std::map<uint64_t, Posted<AgentReport>> agents_;  // by instance
   std::map<uint64_t, Posted<OutputReport>> outputs_;
   std::map<uint64_t, Posted<ShowReport>> shows_;
-  std::map<uint64_t, Posted<RelayReport>> relays_;
   Posted<ShowRoll> roll_;
   KeepLogbook kept_;
   std::deque<Posted<Dismissal>> dismissals_;

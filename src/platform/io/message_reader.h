@@ -12,7 +12,6 @@ namespace framealign::io {
 // Cuts a stream into messages. A payload gets a buffer of its own size, unless it can stay where it was read.
 class MessageReader {
  public:
-  void hash_payloads() { hashes_ = true; }  // while they are in the cache, and on whichever thread reads
   // Fails on a message past the limits. The messages before it can still be delivered.
   // If `owner` holds the bytes, a payload that lies whole among them stays there.
   Result<> feed(ByteView bytes, const std::shared_ptr<std::byte[]>& owner = nullptr);
@@ -31,7 +30,7 @@ class MessageReader {
     size_t body_start = 0;
     for (Complete& complete : complete_) {
       Message message{complete.type, ByteView(bodies_).subspan(body_start, complete.body_size),
-                      std::move(complete.payload), complete.payload_hash};
+                      std::move(complete.payload)};
       body_start += complete.body_size;
       handle(message);
     }
@@ -43,7 +42,6 @@ class MessageReader {
     uint8_t type;
     uint32_t body_size;
     Bytes payload;
-    std::optional<uint64_t> payload_hash;
   };
 
   Result<> open_envelope();
@@ -51,7 +49,6 @@ class MessageReader {
   void finish(Bytes payload);
   void forget_delivered(size_t body_bytes);
 
-  bool hashes_ = false;
   std::vector<Complete> complete_;
   std::vector<std::byte> bodies_;  // of the complete messages, then of the partial one
 

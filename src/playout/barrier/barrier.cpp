@@ -6,7 +6,6 @@
 #include "cluster/links/view_follower.h"
 #include "playout/barrier/live/schedule.h"
 #include "playout/barrier/output_report.h"
-#include "playout/barrier/supply/shared_links.h"
 #include "playout/barrier/supply/shedding.h"
 #include "playout/barrier/supply/testimony.h"
 #include "time/beat/instants.h"
@@ -23,6 +22,7 @@ static_assert(2 * kTicksPerSparseCredit * kAdvanceInterval + kFetchBeforeDue < k
 // A link is seen to lag only once the next credit has gone unanswered.
 constexpr Duration kTimeToNoticeALapse = (kTicksPerSparseCredit + 1) * kAdvanceInterval;
 constexpr Duration kLongestStep = kAdvanceInterval * 3 / 2;  // between the groups of an output that keeps up
+constexpr size_t kFetchLimit = 4096;
 constexpr uint64_t kTicksPerSecond = 1s / kAdvanceInterval;
 
 // A timer that only ever moves earlier until it fires.
@@ -43,19 +43,10 @@ class Alarm {
   MachineTime when_ = MachineTime::max();
 };
 
-FeedOptions feed_options(const OutputOptions& options) {
-  return {.nodes = options.nodes,
-          .relays = options.relays,
-          .both_holders = options.both_holders,
-          .decode_rough = options.decode_rough};
-}
-
 class Barrier final : public Output, private Feeds::Observer {
  public:
-  Barrier(Host& host, OutputOptions options, std::unique_ptr<ClusterClock> clock, std::function<void()> on_ready,
-          const SharedLinks* shared)
+  Barrier(Host& host, OutputOptions options, std::unique_ptr<ClusterClock> clock, std::function<void()> on_ready)
       : host_(host),
-        shared_(shared),
         options_(std::move(options)),
         hello_{.name = options_.name, .instance = host.random()},
         clock_(std::move(clock)),
@@ -64,7 +55,7 @@ class Barrier final : public Output, private Feeds::Observer {
                .instant_picture = options_.instant_picture,
                .keep_doubtful = options_.keep_unaligned},
         delay_(options_.delay),
-        feeds_(host, hello_, follower_.view(), rules_, feed_options(options_), *this),
+        feeds_(host, hello_, follower_.view(), rules_, options_, *this),
         schedule_({options_, follower_.view(), feeds_, rules_, delay_, follower_, host.now()}),
         ready_(host, std::move(on_ready)),
         fetch_(host, [this] { with_time([this](const Now& now) { fetch_missing(now); }); }),
@@ -96,10 +87,9 @@ class Barrier final : public Output, private Feeds::Observer {
     if (was_away && (group_.era == era_ ||
                      rules_.order.precedes_jumps(era_, rules_.sealed + kTimeToNoticeALapse, rules_.jumped_era)))
       away_until_ = now->cluster.estimate - delay_;
-    const bool is_behind = std::exchange(has_just_resumed_, false) || next.seal->too_old ||
-                           now->cluster.estimate > group_.due + kUsualMargin ||
+    const bool is_behind = next.seal->too_old || now->cluster.estimate > group_.due + kUsualMargin ||
                            (group_.era == era_ && group_.instant > rules_.sealed + kLongestStep);
-    follow_lapses(was_away, is_behind, now->machine);
+    for (Feed* feed : feeds_.active()) follow_lapse(*feed, was_away, is_behind, now->machine);
     if (next.seal->too_old) rules_.sealed = group_.instant;
     for (Feed* feed : feeds_.active()) {
       const bool blind_to_its_debts =
@@ -118,8 +108,10 @@ class Barrier final : public Output, private Feeds::Observer {
   const Group* close() override {
     if (std::exchange(closed_, true) || !started_) return nullptr;
     begin_group(rules_.sealed + 1ns, rules_.sealed + 1ns + delay_, era_);
-    follow_lapses(false, false, host_.now());
-    for (Feed* feed : feeds_.active()) feed->track.close(group_, feed->supply.newest_run());
+    for (Feed* feed : feeds_.active()) {
+      follow_lapse(*feed, false, false, host_.now());
+      feed->track.close(group_, feed->supply.newest_run());
+    }
     finish_group();
     say_goodbye();
     return &group_;
@@ -200,7 +192,6 @@ class Barrier final : public Output, private Feeds::Observer {
     if (is_refused()) return "the cursor is from another cluster, so begin without it; a recording needs a new folder";
     std::string problem = follower_.problem();
     if (problem.empty()) problem = feeds_.problem();
-    if (problem.empty() && shared_ != nullptr) problem = shared_->feeds.problem_of_links();
     return problem.empty() && !now() ? "the cluster has no timebase yet; a majority of its seats must be up" : problem;
   }
 
@@ -238,7 +229,7 @@ class Barrier final : public Output, private Feeds::Observer {
       if (cursor.present_era != 0) feed.track.note_subscribed_by(cursor.present_era);
       if (!feed.track.owes_nothing()) feeds_.activate(feed);
     }
-    started_ = has_just_resumed_ = true;
+    started_ = true;
     return {};
   }
 
@@ -348,8 +339,14 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   void fetch_missing(const Now& now) {
-    const auto needed_by = [&](ClusterTime instant) { return schedule_.needed_by(instant, now); };
-    if (const auto again = feeds_.fetch_missing(now.machine, needed_by)) fetch_.set_no_later_than(*again);
+    for (Feed* feed : feeds_.active()) {
+      const auto missing = feed->supply.first_on_offer();
+      if (!missing) continue;
+      const MachineTime needed_by = schedule_.needed_by(feed->track.hand().time_before(*missing), now);
+      const auto again = feed->supply.fetch_missing(now.machine, needed_by, kFetchLimit);
+      // The next tick looks anyway.
+      if (again && *again < now.machine + kAdvanceInterval) fetch_.set_no_later_than(*again);
+    }
   }
 
   void on_entry(const Entry& entry) override {
@@ -358,7 +355,7 @@ class Barrier final : public Output, private Feeds::Observer {
     if (const auto ready = schedule_.ready_time(entry.header, *recent_)) ready_.set_no_later_than(*ready);
   }
 
-  void on_notices(const Notices& /*notices*/) override {
+  void on_notices() override {
     with_time([this](const Now& now) {
       recent_ = now;
       fetch_missing(now);
@@ -370,26 +367,7 @@ class Barrier final : public Output, private Feeds::Observer {
     with_time([&](const Now& now) { store.advance(credit(now), now.machine); });
   }
 
-  bool links_are_full() const { return shared_ != nullptr ? shared_->are_full : shedding_.links_are_full(); }
-  OwnLinks& own_links() { return (shared_ != nullptr ? shared_->feeds : feeds_).own_links(); }
-
-  // As it comes into this process.
-  const CameraFetcher& outer_supply(const Feed& feed) const {
-    const Feed* outer = shared_ != nullptr ? shared_->feeds.find(feed.track.camera().name) : nullptr;
-    return outer != nullptr && !outer->supply.holders().empty() ? outer->supply : feed.supply;
-  }
-
-  void follow_lapses(bool was_away, bool is_behind, MachineTime now) {
-    if (links_are_full()) own_links().note_proof();
-    own_links().review(delay_, now);
-    if (own_links().held_up_at() >= std::exchange(lapses_followed_at_, now)) {
-      for (Feed* feed : feeds_.active()) feed->track.blame().note_frames_held_up(group_.instant);
-    }
-    const bool is_hindered = is_behind || own_links().at_fault();
-    for (Feed* feed : feeds_.active()) follow_lapse(*feed, was_away, is_hindered, now);
-  }
-
-  void follow_lapse(Feed& feed, bool was_away, bool is_hindered, MachineTime now) {
+  void follow_lapse(Feed& feed, bool was_away, bool is_behind, MachineTime now) const {
     CameraRelease& track = feed.track;
     track.note_unheard_from(feed.supply.unlisted_runs().from, feed.supply.unlisted_runs().of_its_own_source);
     const ClusterTime instant = group_.instant;
@@ -401,10 +379,10 @@ class Barrier final : public Output, private Feeds::Observer {
       const Duration unnoticed = kTimeToNoticeALapse - (delay_ - rules_.oldest_in_time);
       track.blame().begin_lapse(std::max(rules_.sealed - unnoticed, ClusterTime{}));
     }
-    gather_testimony(feed, was_away || just_woke || is_hindered, now);
+    gather_testimony(feed, was_away || just_woke || is_behind, now);
     if (!track.blame().in_lapse() || just_woke || feed.supply.unheard_at(instant, now, follower_.in_touch())) return;
     const bool was_stopped = away_until_ > track.state().lapse.from;
-    if (was_stopped && may_have_forgotten_runs(outer_supply(feed), lost_touch_at(track, now)))
+    if (was_stopped && may_have_forgotten_runs(feed.supply, lost_touch_at(track, now)))
       track.runs().note_forgotten_runs();
     // A horizon is the time of a bundle's first frame.
     const Duration longest_bundle = track.state().progress.rate.period() * static_cast<int64_t>(kMaxBundleFrames);
@@ -416,17 +394,15 @@ class Barrier final : public Output, private Feeds::Observer {
     return now - (group_.instant - track.state().lapse.from);
   }
 
-  void gather_testimony(Feed& feed, bool stood_still, MachineTime now) {
+  void gather_testimony(Feed& feed, bool stood_still, MachineTime now) const {
     CameraRelease& track = feed.track;
     const ClusterTime instant = group_.instant;
-    if (stood_still || links_are_full()) track.blame().note_output_hindered(std::max(instant, away_until_));
+    if (stood_still || shedding_.links_are_full()) track.blame().note_output_hindered(std::max(instant, away_until_));
     if (!closed_ && !track.blame().in_lapse() && !track.misses_next_frame()) return;
     track.blame().note_spoken_through(spoken_through(feed.supply, now));
     track.blame().note_spoken_past_hand(have_spoken_past(feed.supply, track.hand().last_by(instant)));
-    if (track.blame().in_lapse() && missed_a_running_store(outer_supply(feed), lost_touch_at(track, now), now)) {
+    if (track.blame().in_lapse() && missed_a_running_store(feed.supply, lost_touch_at(track, now), now))
       track.blame().note_output_hindered(instant);
-      own_links().note_proof();
-    }
   }
 
   void begin_group(ClusterTime instant, ClusterTime due, uint32_t era) {
@@ -465,15 +441,10 @@ class Barrier final : public Output, private Feeds::Observer {
     report.process = {machine - began_, said_goodbye_, host_.kernel_lacks()};
     const auto time = now();
     add_supply(report, feeds_, time ? std::optional(time->estimate - delay_) : std::nullopt, machine);
-    if (shared_ != nullptr) {
-      report.process.links = shared_->reports;
-      note_network_without_links(shared_->feeds.links(), report.process.networks, machine);
-    }
     return report;
   }
 
   Host& host_;
-  const SharedLinks* shared_;
   OutputOptions options_;
   Hello hello_;
   std::unique_ptr<ClusterClock> clock_;
@@ -496,9 +467,7 @@ class Barrier final : public Output, private Feeds::Observer {
   GapTally gaps_;
   uint64_t ticks_ = 0;
   MachineTime last_tick_ = host_.now();
-  MachineTime lapses_followed_at_ = host_.now();
   bool started_ = false;
-  bool has_just_resumed_ = false;  // so it has stood still, however briefly
   bool woken_ = false;
   bool closed_ = false;
   bool said_goodbye_ = false;
@@ -510,13 +479,13 @@ class Barrier final : public Output, private Feeds::Observer {
 
 }  // namespace
 
-Result<std::unique_ptr<Output>> start_barrier(Host& host, const OutputOptions& options, std::function<void()> on_ready,
-                                              const SharedLinks* shared) {
+Result<std::unique_ptr<Output>> start_barrier(Host& host, const OutputOptions& options,
+                                              std::function<void()> on_ready) {
   invariant(options.mode == OutputMode::live);
   return check_options(options)
       .and_then([&] { return ClusterClock::start(host, options.clock); })
       .and_then([&](std::unique_ptr<ClusterClock> clock) {
-        auto barrier = std::make_unique<Barrier>(host, options, std::move(clock), std::move(on_ready), shared);
+        auto barrier = std::make_unique<Barrier>(host, options, std::move(clock), std::move(on_ready));
         return barrier->open().and_then([&]() -> Result<std::unique_ptr<Output>> {
           for (const auto& [camera, importance] : options.importance) {
             if (auto set = barrier->set_importance(camera, importance); !set) return tl::unexpected(set.error());

@@ -4,46 +4,60 @@
 
 #include "base/core/limits.h"
 #include "base/core/name_pattern.h"
-#include "base/wire/ledger_messages.h"
 #include "playout/output/timing.h"
 
 namespace framealign {
 namespace {
 
-constexpr int kRateTolerance = 1000;  // a camera may run fast against cluster time, by less than one part in this
-constexpr size_t kLongestLeadIn = 2 * RunPlaces::kLongestLeadIn;
-constexpr size_t kMostLossesListed = 32;  // of a camera, since each cursor has them
-constexpr Duration kUsualBundle = 100ms;
+constexpr size_t kMaxWindows = 256;
+constexpr size_t kMostLanes = 64;  // beyond which no run is parted
+constexpr size_t kRunsAlwaysRemembered = 32;
+constexpr size_t kMostRunsRemembered = 1024;
+constexpr Duration kLongestBundle = 500ms;
+constexpr Duration kNextToOutput = 100ms;
+// Long enough for the stores to confirm that an entry at the history's end is gone.
+constexpr Duration kTimeToConfirm = 2s;
 
-std::optional<Loss> loss_for(GapReason reason) {
-  if (reason == GapReason::agent_overflow) return Loss::dropped;
-  if (reason == GapReason::expired) return Loss::expired;
-  return reason == GapReason::lost ? std::optional(Loss::lost) : std::nullopt;
-}
-
-// At least as many as a camera at this rate captures in `span`.
-uint64_t most_frames_in(Duration span, FrameRate rate) {
-  return static_cast<uint64_t>(std::max(span + span / kRateTolerance + 2 * kHalfWindow, Duration{}) / rate.period());
-}
+bool has_counted_all(const Lane& lane) { return lane.obstacle.first >= lane.supply.listed().entries; }
 
 }  // namespace
 
 CameraMerge::CameraMerge(TrackState state, uint32_t number, const MergeRules& rules)
-    : camera_{state.camera, number}, rules_(rules), owed_(state, rules), strays_(state.strays) {
+    : camera_{state.camera, number},
+      rules_(rules),
+      windows_(std::move(state.windows)),
+      announced_(state.announced),
+      drop_wanted_(state.drop_wanted),
+      strays_(std::move(state.strays)) {
   const CameraPlaces places = state.places ? std::move(*state.places) : places_from_progress(state);
-  runs_.resume(places);
-  choice_.resume(places);
+  forgotten_before_ = places.forgotten_before;
+  decoding_ = places.decoding;
+  decoder_at_ = places.decoder_at;
   missed_ = places.missed;
+  for (const RunPlace& place : places.runs) {
+    if (place.is_open && !owes_nothing()) {
+      lanes_.emplace_back(place, rules_);
+    } else {
+      remembered_[place.run] = place;
+    }
+  }
+  lanes_.sort([](const Lane& a, const Lane& b) { return a.rank() > b.rank(); });
 }
 
 TrackState CameraMerge::state() const {
-  CameraPlaces places{.missed = missed_};
-  runs_.add_to(places);
-  choice_.add_to(places);
+  CameraPlaces places{{}, forgotten_before_, decoding_, decoder_at_, missed_};
+  for (const auto& [run, place] : remembered_) places.runs.push_back(place);
+  for (const Lane& lane : lanes_) {
+    RunPlace& place = places.runs.emplace_back(lane.place);
+    if (announced_) continue;
+    // A lead-in that has yet to be given must be found again.
+    place.is_open = windows_.size() > 1;
+    place.broken_from = 0;
+  }
   TrackState state{.camera = camera_.name,
-                   .windows = owed_.windows(),
-                   .announced = owed_.is_announced(),
-                   .drop_wanted = owed_.wants_drop(),
+                   .windows = windows_,
+                   .announced = announced_,
+                   .drop_wanted = drop_wanted_,
                    .strays = strays_,
                    .places = std::move(places)};
   set_progress_from_places(state);
@@ -57,46 +71,220 @@ void CameraMerge::add_to(Hold& hold) const {
   // A hold would take such a name for a pattern.
   if (!subscribed() || (is_pattern(camera_.name) && !has_runs())) return;
   hold.cameras.push_back(camera_.name);
-  held.from = runs_.owed_from();
+  held.from = std::max(windows_.front().from, forgotten_before_);
   hold.from = std::min(hold.from, held.from);
-  const RangeSet kept = runs_.kept();
+  RangeSet kept;
+  for (const RunId run : passed_over_) kept.add({run, 0, Stretch::kToEndOfRun});
+  for (const auto& [run, place] : remembered_) {
+    if (place.is_finished()) kept.add({run, 0, Stretch::kToEndOfRun});
+  }
+  for (const Lane& lane : lanes_) kept.add({lane.place.run, 0, lane.place.limit});
+  for (const Lane& lane : lanes_) {
+    const uint64_t first = lane.supply.steps().empty() ? lane.supply.first_needed() : lane.place.bundle;
+    if (first < lane.place.limit) kept.remove({lane.place.run, first, lane.place.limit});
+  }
   held.kept = kept.ranges();
 }
 
 ClusterTime CameraMerge::oldest_unfetched() const {
   ClusterTime oldest = ClusterTime::max();
-  for (const Lane& lane : runs_.lanes()) oldest = std::min(oldest, lane.supply.oldest_unfetched());
+  for (const Lane& lane : lanes_) oldest = std::min(oldest, lane.supply.oldest_unfetched());
   return oldest;
 }
 
 void CameraMerge::subscribe(ClusterTime from) {
-  if (owes_nothing()) runs_.misdated() = {};
-  owed_.subscribe(from);
+  drop_wanted_ = false;
+  if (subscribed()) return;
+  if (owes_nothing()) {
+    began_by_era_ = UINT32_MAX;
+    misdated_ = {};
+  }
+  if (!owes_nothing()) windows_.back().to = std::min(windows_.back().to, from);
+  if (windows_.size() == kMaxWindows) {
+    windows_[1].from = windows_[0].from;  // so it names a few frames that it need not
+    windows_.erase(windows_.begin());
+  }
+  windows_.push_back({from});
+  announced_ = false;
 }
 
 void CameraMerge::note_subscribed_by(uint32_t era) {
-  owed_.note_subscribed_by(era);
-  runs_.misdated().note_present(era, {});
+  began_by_era_ = era;
+  misdated_.note_present(era, {});
 }
 
 void CameraMerge::unsubscribe() {
-  if (!owed_.unsubscribe()) return;
+  if (!subscribed()) return;
+  drop_wanted_ = announced_;
+  if (std::exchange(announced_, true)) return;
+  windows_.pop_back();
   lead_in_.clear();
-  choice_.drop_decoder();
-  if (owes_nothing()) runs_.put_lanes_aside();
+  decoding_ = 0;
+  decoder_at_ = {};
+  if (owes_nothing()) put_lanes_aside();
+}
+
+void CameraMerge::put_lanes_aside() {
+  for (const Lane& lane : lanes_) {
+    if (!lane.place.is_left_behind()) (remembered_[lane.place.run] = lane.place).is_open = false;
+  }
+  lanes_.clear();
+}
+
+void CameraMerge::add_to(LedgerQuery& query) const {
+  if (owes_nothing()) return;
+  query.cameras.push_back(camera_.name);
+  query.starts[camera_.name] = std::min(std::max(windows_.front().from, forgotten_before_), misdated_.earliest());
+  for (const Lane& lane : lanes_) query.places[{camera_.name, lane.place.run}] = lane.supply.first_needed();
+}
+
+bool CameraMerge::reach_back(const Listing& listing, const View& view) {
+  if (owes_nothing()) return false;
+  const ClusterTime from = std::max(windows_.front().from, forgotten_before_);
+  const ClusterTime asked_from = std::min(from, misdated_.earliest());
+  misdated_.note_present(rules_.present_era, from);
+  for (auto next = listing.eras_of_runs.lower_bound({camera_.name});
+       next != listing.eras_of_runs.end() && next->first.camera == camera_.name; ++next) {
+    const RunId run = next->first.run;
+    const std::vector<RunEra>& eras = next->second;
+    if (eras.empty() || remembered_.contains(run) || misdated_.knows(run) || is_in_a_lane(run)) continue;
+    std::optional<ClusterTime> start = misdated_.start_in_newer_era(eras);
+    // Its machine had not heard of the era in which the subscription began. Only a run that may have been forgotten is
+    // left alone.
+    if (!start && eras.front().era < rules_.subscribing_era && forgotten_before_ == ClusterTime{})
+      start = listing.eras.earlier_start(eras, occasion_at(view, from), from);
+    if (start) misdated_.add(run, *start);
+  }
+  return misdated_.earliest() < asked_from;
+}
+
+bool CameraMerge::is_in_a_lane(RunId run) const {
+  return std::ranges::any_of(lanes_, [&](const Lane& lane) { return lane.place.run == run; });
+}
+
+bool CameraMerge::has_lane_for(RunId run, const ListedRun& listed) {
+  if (is_in_a_lane(run)) return true;
+  const bool is_misdated = misdated_.take(run);
+  RunPlace place{.run = run, .on_air = listed.on_air, .owed_from = is_misdated ? ClusterTime{} : forgotten_before_};
+  // Nothing dates the end of what died with its agent.
+  const Stretch& last = listed.stretches.back();
+  const bool is_undated = last.standing == Standing::lost && last.latest == ClusterTime::max();
+  if (const auto remembered = remembered_.find(run); remembered != remembered_.end()) {
+    if (remembered->second.is_finished()) return false;
+    place.named_before = remembered->second.named_before;
+    remembered_.erase(remembered);
+  } else if ((is_undated ? last.earliest : last.latest) < place.owed_from) {
+    return false;
+  }
+  place.bundle = place.seq = listed.first();
+  const auto lower =
+      std::ranges::find_if(lanes_, [&](const Lane& lane) { return lane.rank() < std::pair(place.on_air, run); });
+  lanes_.emplace(lower, place, rules_);
+  return true;
+}
+
+// The hole may take minutes to fill. Meanwhile the frames behind it would be late too, or be overwritten.
+void CameraMerge::go_on_behind_hole(std::list<Lane>::iterator lane, const Patience& patience) {
+  const std::optional<uint64_t> index =
+      lane->supply.bundle_behind_hole(lane->wait == Lane::Wait::passed ? ClusterTime::max() : rules_.sealed);
+  if (!index || lanes_.size() >= kMostLanes) return;
+  RunPlace ahead = lane->place;
+  ahead.bundle = ahead.seq = *index;
+  ahead.named_before = std::max(ahead.named_before, *index);
+  ahead.broken_from = 0;
+  Lane& added = *lanes_.emplace(lane, ahead, rules_);
+  added.supply.follow(lane->supply.listed());
+  review_wait(added, patience);
+  lane->supply.end_at(lane->place.limit = *index);
+}
+
+void CameraMerge::follow_encoder(const Patience& patience) {
+  if (!lanes_.empty() && lanes_.front().supply.awaits_encoder()) {
+    handover_ = Handover{lanes_.front().place.run, lanes_.front().supply.sure_reach(), patience.mark()};
+  } else if (handover_ && (patience.mark() - handover_->last_open >= kEncoderAllowance ||
+                           (!lanes_.empty() && lanes_.front().place.run > handover_->run))) {
+    handover_.reset();
+  }
 }
 
 void CameraMerge::follow(const Listing& listing, const Patience& patience) {
   if (owes_nothing()) return;
-  runs_.follow(listing, patience);
-  choice_.follow_machines();
-  if (!rules_.keep_unaligned) front_.follow_encoder(patience);
+  passed_over_.clear();
+  for (auto next = listing.passed_over.lower_bound({camera_.name});
+       next != listing.passed_over.end() && next->camera == camera_.name; ++next)
+    passed_over_.push_back(next->run);
+  for (auto next = listing.runs.lower_bound({camera_.name});
+       next != listing.runs.end() && next->first.camera == camera_.name; ++next) {
+    if (!has_lane_for(next->first.run, next->second)) passed_over_.push_back(next->first.run);
+  }
+  for (Lane& lane : lanes_) {
+    const auto listed = listing.runs.find({camera_.name, lane.place.run});
+    listed != listing.runs.end() ? lane.supply.follow(listed->second) : lane.supply.note_unlisted();
+    lane.has_vanished = !lane.supply.has_ended() && listing.vanished.contains({camera_.name, lane.place.run});
+    review_wait(lane, patience);
+  }
+  if (rules_.keep_unaligned) {
+    for (auto lane = lanes_.begin(); lane != lanes_.end(); ++lane) go_on_behind_hole(lane, patience);
+  } else {
+    follow_encoder(patience);
+  }
+}
+
+void CameraMerge::follow_progress(Lane& lane, const Patience& patience) const {
+  const bool is_below_floor = own_reach_of(lane) < rules_.floor;
+  if (!is_below_floor && lane.supply.lacking() == 0) {
+    lane.wanting_since.reset();
+  } else if (!lane.wanting_since) {
+    lane.wanting_since = patience.mark();
+  }
+  lane.is_hurried =
+      is_below_floor && (own_reach_of(lane) > rules_.horizon ||
+                         patience.mark() - lane.wanting_since.value_or(patience.mark()) >= kTimeToConfirm);
+  lane.excused_through = patience.excused_through(lane.supply.listed().source);
+  if (const std::vector<Stretch>& stretches = lane.supply.listed().stretches; !stretches.empty()) {
+    const uint64_t lacking = lane.supply.lacking();
+    const bool lacks_less = std::exchange(lane.lacking, lacking) > lacking;
+    const uint64_t last = stretches.back().first;
+    const bool has_grown = std::exchange(lane.held_until, last) != last;
+    const bool has_no_hole = lacking <= lane.supply.listed().entries - std::min(last, lane.supply.listed().entries);
+    if (lacks_less || (has_grown && has_no_hole) || !lane.progressed) lane.progressed = patience.mark();
+  }
+}
+
+void CameraMerge::review_wait(Lane& lane, const Patience& patience) {
+  follow_progress(lane, patience);
+  for (;;) {
+    const Stretch* obstacle = lane.supply.obstacle();
+    lane.wait = Lane::Wait::fetching;
+    if (obstacle == nullptr) return;
+    lane.obstacle = *obstacle;
+    if (obstacle->standing == Standing::held) return;
+
+    // Whatever was acknowledged has two copies, so one silent member hides no such frame beyond those that are known.
+    const bool may_be_nothing =
+        obstacle->standing == Standing::unavailable && has_counted_all(lane) && !patience.may_lack_whole_sources();
+    const bool is_over = patience.has_run_out(lane.progressed.value_or(patience.mark()), obstacle->standing,
+                                              lane.supply.listed().source);
+    lane.wait = is_over || may_be_nothing ? Lane::Wait::passed : Lane::Wait::awaiting;
+
+    // An output that keeps unaligned frames still has a use for those whose time it has gone past.
+    const ClusterTime useful_from = rules_.keep_unaligned ? windows_.front().from : rules_.sealed;
+    const bool is_of_no_use = obstacle->latest < useful_from - kLongestBundle;
+    const bool is_next = lane.supply.steps().empty();
+    const bool is_forfeit = lane.is_hurried && obstacle->latest <= rules_.floor;
+    if (!is_of_no_use && !((is_over || is_forfeit) && is_next && !rules_.keep_unaligned)) return;
+    if (!lane.supply.give_up_obstacle(reason_to_go_without(*obstacle))) return;
+  }
+}
+
+GapReason CameraMerge::reason_to_go_without(const Stretch& stretch) {
+  return stretch.standing == Standing::unavailable ? GapReason::unavailable : GapReason::late;
 }
 
 bool CameraMerge::fetch(LedgerReader& reader, const RunSupply::Limits& limits,
                         const std::function<void(uint32_t)>& on_fetched) {
   bool has_asked = false;
-  for (Lane& lane : runs_.lanes()) {
+  for (Lane& lane : lanes_) {
     std::optional<Range> range = lane.supply.next_fetch(limits);
     if (!range) range = lane.supply.next_fetch_behind_hole();
     if (range) {
@@ -112,16 +300,78 @@ bool CameraMerge::fetch(LedgerReader& reader, const RunSupply::Limits& limits,
   return has_asked;
 }
 
+// One that keeps unaligned frames loses nothing by passing an encoder that has stalled.
+ClusterTime CameraMerge::own_reach_of(const Lane& lane) const {
+  return rules_.keep_unaligned ? lane.supply.reach() : lane.supply.sure_reach();
+}
+
+// As far as the output is concerned.
+ClusterTime CameraMerge::reach_of(const Lane& lane) const {
+  if (lane.supply.is_used_up() || lane.place.is_left_behind()) return ClusterTime::max();
+  const Stretch* obstacle = lane.supply.obstacle();
+  if (obstacle == nullptr || obstacle->standing == Standing::held) return lane.supply.reach();
+  // The frames behind a hole are held, and only one that keeps unaligned frames can afford to pass them.
+  const bool may_pass = rules_.keep_unaligned || obstacle->end == Stretch::kToEndOfRun;
+  if (lane.wait == Lane::Wait::passed && obstacle->first == lane.obstacle.first && may_pass) return ClusterTime::max();
+  const ClusterTime excused = std::max(lane.excused_through, lane.is_hurried ? rules_.floor : ClusterTime{});
+  return std::max(own_reach_of(lane), may_pass ? excused : std::min(excused, obstacle->latest - 1ms));
+}
+
+// While a run gives aligned frames, those of any run of lower rank are superseded, so nothing waits for them.
+bool CameraMerge::covers(const Lane& lane) {
+  return lane.place.is_vouched_for && !lane.place.is_left_behind() &&
+         (lane.wait != Lane::Wait::passed || !lane.supply.steps().empty());
+}
+
+// How far some run leaves no room for another that is unknown.
+ClusterTime CameraMerge::cover() const {
+  ClusterTime cover{};
+  for (const Lane& lane : lanes_) {
+    const std::deque<Step>& steps = lane.supply.steps();
+    const bool is_about_to = !steps.empty() && steps.front().entry != nullptr &&
+                             steps.front().entry->header.is_placed() &&
+                             steps.front().time <= rules_.sealed + kNextToOutput;
+    if (covers(lane) || is_about_to) cover = std::max(cover, lane.supply.reach());
+  }
+  return cover;
+}
+
+ClusterTime CameraMerge::watermark() const {
+  ClusterTime next_run_after = rules_.unknown_runs_after;
+  if (handover_) {
+    ClusterTime reach = std::max({handover_->reach, covered_through_, rules_.floor});
+    for (const Lane& lane : lanes_)
+      reach = std::max(reach, lane.supply.awaits_encoder() ? reach_of(lane) : lane.supply.reach());
+    next_run_after = std::min(next_run_after, reach);
+  }
+  ClusterTime watermark = std::max(next_run_after, cover());
+  ClusterTime covered{};
+  for (const Lane& lane : lanes_) {
+    // A run with no frame yet is not expected to overlap another.
+    const bool is_empty = lane.supply.awaits_encoder() && lane.supply.listed().entries == 0;
+    watermark = std::min(watermark, std::max(reach_of(lane), is_empty ? cover() : covered));
+    if (covers(lane)) covered = std::max(covered, lane.supply.reach());
+  }
+  return watermark;
+}
+
+// Frames that have been released still need their references.
+bool CameraMerge::is_inside_bundle() const {
+  return std::ranges::any_of(lanes_, [&](const Lane& lane) {
+    return lane.place.run == decoding_ && lane.place.seq != lane.place.bundle && !lane.supply.steps().empty();
+  });
+}
+
 CameraMerge::Outlook CameraMerge::outlook() {
   Outlook outlook{.wants_sweep = !strays_.empty()};
   if (owes_nothing()) return outlook;
   skip_unowed();
-  const bool can_drop = owed_.wants_drop() && !choice_.is_inside_bundle();
+  const bool can_drop = drop_wanted_ && !is_inside_bundle();
   outlook.wants_sweep |= can_drop;
-  for (const Lane& lane : runs_.lanes()) {
+  for (const Lane& lane : lanes_) {
     const std::deque<Step>& steps = lane.supply.steps();
     if (steps.empty() || claim_on(lane) != Claim::owed) continue;
-    outlook.wants_sweep |= lane.is_due(rules_.sealed);
+    outlook.wants_sweep |= is_due(lane, rules_.sealed);
     const auto aligned = std::ranges::find_if(steps, [&](const Step& step) {
       return step.entry != nullptr && step.entry->header.is_placed() && step.time > rules_.sealed;
     });
@@ -129,19 +379,9 @@ CameraMerge::Outlook CameraMerge::outlook() {
     const ClusterTime last = std::max(steps.front().time, steps.back().time);
     outlook.event = std::min(outlook.event, aligned != steps.end() ? aligned->time : last);
   }
-  if (subscribed() && !can_drop) outlook.watermark = front_.watermark();
-  if (!owed_.is_announced()) outlook.event = std::min(outlook.event, owed_.windows().back().from);
+  if (subscribed() && !can_drop) outlook.watermark = watermark();
+  if (!announced_) outlook.event = std::min(outlook.event, windows_.back().from);
   return outlook;
-}
-
-bool CameraMerge::is_stuck() const {
-  return subscribed() && front_.watermark() < rules_.sealed + MergeFront::kNextToOutput &&
-         std::ranges::any_of(
-             runs_.lanes(),
-             [&](const Lane& lane) {
-               return lane.wait == Lane::Wait::awaiting &&
-                      lane.supply.reach() < rules_.sealed + MergeFront::kNextToOutput;
-             });
 }
 
 void CameraMerge::seal(Group& group, const Patience& patience) {
@@ -150,18 +390,22 @@ void CameraMerge::seal(Group& group, const Patience& patience) {
     if (run != Gap::kLaterRuns) group.gaps.push_back({&camera_, run, 0, Gap::kToEndOfRun, GapReason::late});
   }
   if (owes_nothing()) return;
-  if (!owed_.is_announced() && std::min(instant, front_.watermark()) >= owed_.windows().back().from) {
-    owed_.announce();
+  if (!announced_ && std::min(instant, watermark()) >= windows_.back().from) {
+    if (windows_.size() == 1) began_by_era_ = rules_.present_era;
+    announced_ = true;
     group.added.push_back(&camera_);
     trim_lead_in();
     std::ranges::move(std::exchange(lead_in_, {}), std::back_inserter(group.to_decode));
   }
-  if (owed_.wants_drop()) {
+  if (drop_wanted_) {
     account_through(instant - 1ns, group);
-    if (!choice_.is_inside_bundle()) {
-      owed_.drop_at(group);
+    if (!is_inside_bundle()) {
+      windows_.back().to = rules_.order.true_place_of(instant);
+      drop_wanted_ = false;
+      dropped_in_era_ = group.era;
       // Its decoder goes, so it needs a keyframe however soon it is added again.
-      choice_.drop_decoder();
+      decoding_ = 0;
+      decoder_at_ = {};
       group.dropped.push_back(&camera_);
     }
   }
@@ -169,19 +413,75 @@ void CameraMerge::seal(Group& group, const Patience& patience) {
   account_through(instant, group);
 
   const auto is_overdue = [&](const Lane& lane) {
-    return !lane.place.is_left_behind() && lane.supply.reach() + MergeFront::kNextToOutput < instant &&
-           !lane.supply.is_used_up() &&
-           (lane.last_obstacle.standing == Standing::pending || !lane.has_counted_all() ||
-            patience.may_lack_whole_sources());
+    return !lane.place.is_left_behind() && lane.supply.reach() + kNextToOutput < instant && !lane.supply.is_used_up() &&
+           (lane.obstacle.standing == Standing::pending || !has_counted_all(lane) || patience.may_lack_whole_sources());
   };
-  if (subscribed() && owed_.is_announced() && group.frames.size() == frames_before && front_.cover() < instant &&
-      std::ranges::any_of(runs_.lanes(), is_overdue))
+  if (subscribed() && announced_ && group.frames.size() == frames_before && cover() < instant &&
+      std::ranges::any_of(lanes_, is_overdue))
     (patience.may_lack_whole_sources() ? group.blind : group.late).push_back(&camera_);
-  runs_.name_unheard_runs(group);
-  runs_.retire_lanes(patience, group);
-  if (owed_.windows().front().open()) return;
-  owed_.retire(runs_.lanes(), std::max(patience.true_bound_on_unknown_runs(), front_.cover()), runs_.misdated());
-  if (owes_nothing()) runs_.put_lanes_aside();
+  retire_lanes(patience, group);
+  retire_windows(patience);
+}
+
+// Nothing tells how many more frames the run had, or whether its machine still has them.
+void CameraMerge::name_vanished(Lane& lane, Group& group) const {
+  if (!lane.has_vanished || lane.place.has_ended) return;
+  const GapReason reason = lane.place.last_time < rules_.horizon ? GapReason::expired : GapReason::unavailable;
+  add_gap(lane, lane.place.seq, Step::kToEndOfRun, reason, group);
+}
+
+void CameraMerge::retire_lanes(const Patience& patience, Group& group) {
+  const size_t retired = lanes_.remove_if([&](Lane& lane) {
+    // A run that no manifest lists may yet go on, until another follows it.
+    const bool was_followed =
+        lane.supply.is_used_up() && lane.supply.steps().empty() && lane.place.last_time + kLeastHistory < rules_.sealed;
+    if (!lane.is_finished() && !was_followed) return false;
+    name_vanished(lane, group);
+    if (lane.place.is_left_behind()) return true;
+    RunPlace& place = remembered_[lane.place.run] = lane.place;
+    place.is_open = false;
+    place.named_before = Gap::kToEndOfRun;
+    place.last_time = std::max(place.last_time, lane.supply.reach());
+    // Once it is forgotten, only its listed end tells that it is not new.
+    const std::vector<Stretch>& stretches = lane.supply.listed().stretches;
+    if (!stretches.empty() && stretches.back().latest != ClusterTime::max())
+      place.last_time = std::max(place.last_time, stretches.back().latest);
+    return true;
+  });
+  while (retired > 0 && remembered_.size() > kRunsAlwaysRemembered) {
+    const auto oldest =
+        std::ranges::min_element(remembered_, {}, [](const auto& each) { return each.second.last_time; });
+    const ClusterTime ended = std::min(oldest->second.last_time, rules_.sealed) + kLongestBundle;
+    // A run that turns up later is owed only from there on.
+    const bool may_turn_up = ended > std::min(patience.true_bound_on_unknown_runs(), rules_.sealed);
+    if (may_turn_up && remembered_.size() <= kMostRunsRemembered) break;
+    forgotten_before_ = std::max(forgotten_before_, std::min(ended, rules_.sealed));
+    remembered_.erase(oldest);
+  }
+}
+
+// A window that cannot be accounted for stays until the output closes. A gap to the end of the run would settle it, but
+// would also name frames that a later subscription releases.
+void CameraMerge::retire_windows(const Patience& patience) {
+  while (!owes_nothing() && !windows_.front().open()) {
+    const ClusterTime to = windows_.front().to;
+    const auto is_past_it = [&](const Lane& lane) {
+      // Only a header tells whether a later time is that of a later era, which may have stamped an earlier frame.
+      const std::deque<Step>& steps = lane.supply.steps();
+      if (steps.empty())
+        return (lane.supply.is_used_up() && !lane.has_vanished) ||
+               (own_reach_of(lane) >= to &&
+                (lane.place.is_vouched_for || lane.supply.first_needed() >= lane.supply.listed().entries));
+      const bool is_vouched_for = steps.front().entry != nullptr && rules_.vouch_for(steps.front().entry->header);
+      return steps.front().time >= to && (is_vouched_for || claim_on(lane) == Claim::beyond);
+    };
+    if (std::max(patience.true_bound_on_unknown_runs(), cover()) < to || !std::ranges::all_of(lanes_, is_past_it))
+      return;
+    windows_.erase(windows_.begin());
+    began_by_era_ = rules_.present_era;
+    for (Lane& lane : lanes_) lane.place.is_entered = false;
+  }
+  if (owes_nothing()) put_lanes_aside();
 }
 
 void CameraMerge::close(Group& group, Closing how, const Patience& patience) {
@@ -189,226 +489,62 @@ void CameraMerge::close(Group& group, Closing how, const Patience& patience) {
   if (subscribed()) group.dropped.push_back(&camera_);
   if (owes_nothing()) return;
   account_through(group.instant - 1ns, group);
-  for (Lane& lane : runs_.lanes()) {
+  for (Lane& lane : lanes_) {
     // Frames may have been waiting behind holes that the output has gone past.
     for (const Stretch* hole = lane.supply.obstacle();
          hole != nullptr && hole->latest < group.instant && lane.supply.give_up_obstacle(reason_to_go_without(*hole));
          hole = lane.supply.obstacle())
       account_through(group.instant - 1ns, group);
   }
-  runs_.name_unheard_runs(group);
-  const ClusterTime end = std::min(owed_.windows().back().to, rules_.sealed);
-  const bool may_lack_runs =
-      std::max({patience.true_bound_on_unknown_runs(), front_.cover(), choice_.covered_through()}) < end;
+  const ClusterTime end = std::min(windows_.back().to, rules_.sealed);
+  const bool may_lack_runs = std::max({patience.true_bound_on_unknown_runs(), cover(), covered_through_}) < end;
   // An idle camera keeps an output this far behind the present, and lacks nothing for that.
-  const bool is_only_idle =
-      runs_.lanes().empty() && rules_.sealed >= rules_.now - kEncoderAllowance - 2 * kRecorderTrail;
-  for (Lane& lane : runs_.lanes()) name_the_rest(lane, subscribed() ? how : Closing::replay, patience, group);
+  const bool is_only_idle = lanes_.empty() && rules_.sealed >= rules_.now - kEncoderAllowance - 2 * kRecorderTrail;
+  for (Lane& lane : lanes_) name_the_rest(lane, subscribed() ? how : Closing::replay, patience, group);
   if (subscribed() && how == Closing::behind && !is_only_idle) {
     group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::closed});
   } else if (may_lack_runs) {
     const GapReason reason = patience.may_lack_whole_sources() ? GapReason::unavailable : GapReason::late;
     group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, reason});
   }
-  owed_.clear();
-  runs_.put_lanes_aside();
+  windows_.clear();
+  drop_wanted_ = false;
+  put_lanes_aside();
 }
 
 void CameraMerge::name_the_rest(Lane& lane, Closing how, const Patience& patience, Group& group) {
-  if (!rules_.decode_order) lane.offer_pending_references(group);
+  if (!rules_.decode_order) offer_pending_references(lane, group);
   const std::deque<Step>& steps = lane.supply.steps();
-  if (steps.empty() && lane.supply.is_used_up()) return lane.name_vanished(group);
+  if (steps.empty() && lane.supply.is_used_up()) return name_vanished(lane, group);
   if (!steps.empty() && steps.front().entry != nullptr && steps.front().entry->header.kind == EntryKind::end) return;
   const std::vector<Stretch>& stretches = lane.supply.listed().stretches;
   const bool take_is_over = !stretches.empty() && lane.supply.listed().source != 0 &&
                             (stretches.back().end != Stretch::kToEndOfRun || is_gone(stretches.back().standing));
   const Stretch* obstacle = steps.empty() ? lane.supply.obstacle() : nullptr;
   const bool is_awaited = obstacle != nullptr && obstacle->standing != Standing::held;
-  const ClusterTime end = std::min(owed_.windows().back().to, rules_.sealed);
-  const bool is_overdue = steps.empty() && lane.own_reach() < end;
+  const ClusterTime end = std::min(windows_.back().to, rules_.sealed);
+  const bool is_overdue = steps.empty() && own_reach_of(lane) < end;
   const bool was_wanted = how == Closing::behind || (how == Closing::recorder && take_is_over);
   if (!is_overdue && !was_wanted) return;
 
   GapReason reason = GapReason::closed;
   if (is_awaited && lane.wait == Lane::Wait::passed) {
     const bool may_be_nothing =
-        obstacle->standing == Standing::unavailable && lane.has_counted_all() && !patience.may_lack_whole_sources();
+        obstacle->standing == Standing::unavailable && has_counted_all(lane) && !patience.may_lack_whole_sources();
     reason = may_be_nothing ? GapReason::source_ended : reason_to_go_without(*obstacle);
   } else if (is_awaited && !was_wanted) {
     reason = reason_to_go_without(*obstacle);
   }
-  lane.add_gap(lane.place.seq, Step::kToEndOfRun, reason, group);
+  add_gap(lane, lane.place.seq, Step::kToEndOfRun, reason, group);
 }
 
-// These change nothing that an application sees, so they need no group.
-void CameraMerge::skip_unowed() {
-  ClusterTime limit = ClusterTime::max();
-  // A lead-in may pass from one run to the next, so it is taken in order of time.
-  if (rules_.instant_picture && !owed_.is_announced()) {
-    for (const Lane& lane : runs_.lanes()) limit = std::min(limit, lane.reach());
-  }
-  for (;;) {
-    Lane* first = nullptr;
-    for (Lane& lane : runs_.lanes()) {
-      const std::deque<Step>& steps = lane.supply.steps();
-      if (steps.empty() || (first != nullptr && first->supply.steps().front().time <= steps.front().time)) continue;
-      if (steps.front().time <= limit && claim_on(lane) == Claim::none) first = &lane;
-    }
-    if (first == nullptr) return;
-    take_unowed(*first);
-  }
-}
-
-void CameraMerge::account_through(ClusterTime time, Group& group) {
-  for (;;) {
-    Lane* first = nullptr;
-    for (Lane& lane : runs_.lanes()) {
-      const std::deque<Step>& steps = lane.supply.steps();
-      if (steps.empty() || (first != nullptr && first->supply.steps().front().time <= steps.front().time)) continue;
-      if (lane.is_due(time) && claim_on(lane) == Claim::owed) first = &lane;
-    }
-    if (first == nullptr) return;
-    take_owed(*first, group);
-    skip_unowed();
-  }
-}
-
-void CameraMerge::take_unowed(Lane& lane) {
-  choice_.begin_step(lane);
-  const Entry* entry = lane.supply.steps().front().entry;
-  const bool leads_in = rules_.instant_picture && !owed_.is_announced() && entry != nullptr &&
-                        entry->header.kind != EntryKind::end && !choice_.is_superseded(lane) &&
-                        choice_.has_references(lane, true);
-  if (leads_in) lane.feed_decoder(lead_in_);
-  if ((leads_in && entry->header.key) || lead_in_.size() > kLongestLeadIn) trim_lead_in();
-  choice_.step_over(lane, leads_in);
-}
-
-void CameraMerge::trim_lead_in() {
-  const auto is_usable_key = [&](const Frame& frame) {
-    return frame.header.key && frame.header.instant < owed_.windows().back().from;
-  };
-  const auto key = std::ranges::find_if(lead_in_.rbegin(), lead_in_.rend(), is_usable_key);
-  if (key == lead_in_.rend()) return;
-  // In an open GOP, the rest of the keyframe's bundle needs the GOP that goes.
-  const EntryHeader start = key->header;
-  lead_in_.erase(lead_in_.begin(), std::prev(key.base()));
-  std::erase_if(lead_in_,
-                [&](const Frame& frame) { return frame.header.run == start.run && frame.header.seq < start.seq; });
-  if (lead_in_.size() <= kLongestLeadIn) return;
-  lead_in_.clear();
-  choice_.drop_decoder();
-}
-
-void CameraMerge::take_owed(Lane& lane, Group& group) {
-  const ListedRun& listed = lane.supply.listed();
-  if (lane.place.seq == 0 && listed.follows_forgotten_runs && rules_.jumped_at > owed_.windows().front().from)
-    runs_.note_unheard_runs();
-  // The reader goes by time, and so leaves out the start of a run whose era began below the subscription.
-  const Step& next = lane.supply.steps().front();
-  if (next.entry != nullptr && next.time < owed_.windows().front().from && owed_.is_of_a_newer_era(next.entry->header))
-    lane.add_gap(0, next.first_seq, GapReason::unsynced, group);
-  choice_.begin_step(lane);
-  const Step& step = lane.supply.steps().front();
-  if (step.entry == nullptr) {
-    name_missing(lane, group);
-    return choice_.step_over(lane, false);
-  }
-  const EntryHeader& header = step.entry->header;
-  const Frame frame{&camera_, header, step.entry->payload};
-  lag_ = std::chrono::microseconds(header.age_us) + header.bundle_size * header.rate.period();
-  lane.place.is_entered = true;
-  if (const std::optional<GapReason> objection = objection_to(lane, group)) {
-    if (!rules_.decode_order && header.index < lane.references_end()) lane.offer_pending_references(group);
-    lane.add_gap(header.seq, header.seq + 1, *objection, group);
-    if (rules_.keep_unaligned) group.unaligned.push_back(frame);
-    return choice_.step_over(lane, false);
-  }
-  invariant(header.instant == group.instant && header.seq >= lane.place.named_before);
-  lane.place.named_before = header.seq + 1;
-  // A run that was listed only just now can cut into another's bundle.
-  for (Lane& other : runs_.lanes()) {
-    if (!rules_.decode_order && other.place.run == choice_.decoding() && header.run != choice_.decoding())
-      other.offer_pending_references(group);
-  }
-  if (header.basis == Basis::assumed) {
-    // It is due like any other frame, but is no member.
-    group.gaps.push_back({&camera_, header.run, header.seq, header.seq, GapReason::unsynced, true});
-    if (rules_.keep_unaligned) group.unaligned.push_back(frame);
-    if (!rules_.decode_order) group.to_decode.push_back(frame);
-  } else {
-    group.era = header.era;
-    group.frames.push_back(frame);
-  }
-  choice_.note_given(lane);
-  if (rules_.decode_order) lane.feed_decoder(group.to_decode);
-  choice_.step_over(lane, true);
-}
-
-std::optional<GapReason> CameraMerge::objection_to(const Lane& lane, const Group& group) const {
-  const EntryHeader& header = lane.supply.steps().front().entry->header;
-  if (!header.is_placed() || !choice_.admits_era(lane, header) || choice_.is_of_an_overtaken_era(lane, header))
-    return GapReason::unsynced;
-  const UsedTime released = rules_.order.last_released();
-  if (owed_.is_of_a_newer_era(header) && header.era != released.era && header.instant <= released.time)
-    return GapReason::unsynced;
-  if (header.instant < owed_.windows().front().from)
-    return owed_.is_of_another_era(header) ? GapReason::unsynced : GapReason::awaiting_keyframe;
-  if (choice_.is_superseded(lane) || (header.instant == group.instant && choice_.given_at() == group.instant))
-    return GapReason::superseded;
-  if (header.instant != group.instant || !subscribed() || !owed_.is_announced() ||
-      header.instant < owed_.windows().back().from) {
-    // By this era's clock, the frames of an earlier one look late even when they are not.
-    if (header.era < rules_.order.last_released().era && !rules_.order.precedes_jumps(header.era, header.instant, 0))
-      return GapReason::unsynced;
-    if (rules_.order.overlaps_former_era(header)) return GapReason::unsynced;
-    return choice_.another_run_had(lane, header.instant) ? GapReason::superseded : GapReason::late;
-  }
-  // Frames stored by 0.1.0 do not carry their era in their instants, and a group never mixes eras.
-  if (!group.frames.empty() && header.era != group.era) return GapReason::unsynced;
-  const Duration period = header.rate.period();
-  if (choice_.follows_another_source(lane, period / 2)) return GapReason::superseded;
-  if (choice_.has_references(lane, false)) return std::nullopt;
-  return choice_.follows_another_source(lane, period) ? GapReason::superseded : GapReason::awaiting_keyframe;
-}
-
-// We have not seen these frames' instants, so the camera's rate tells which of them the subscription covers.
-void CameraMerge::name_missing(Lane& lane, Group& group) {
-  const Step& step = lane.supply.steps().front();
-  uint64_t first = step.first_seq;
-  const ClusterTime from = std::max(owed_.windows().front().from, lane.place.owed_from);
-  if (!lane.place.is_entered && step.bundle == nullptr && step.neighbour && rules_.vouch_for(*step.neighbour) &&
-      !owed_.is_of_another_era(*step.neighbour)) {
-    const uint64_t owed = most_frames_in(step.latest - from, step.neighbour->rate) + 1;
-    first = std::max(first, step.end_seq - std::min(step.end_seq, owed));
-  }
-  GapReason reason = step.reason;
-  // A stretch is called expired by its start, though its end may have gone with a disk.
-  if (reason == GapReason::expired && step.earliest > rules_.horizon)
-    reason = rules_.has_silent_member ? GapReason::unavailable : GapReason::lost;
-  if (reason == GapReason::late) {
-    // Guessed instants err early, so a frame among them is given up before it is due.
-    const bool is_guessed = step.neighbour ? !rules_.vouch_for(*step.neighbour) : false;
-    if (is_guessed && (lane.place.seq == 0 || !lane.place.is_vouched_for)) {
-      reason = GapReason::unsynced;
-    } else if (choice_.is_outranked(lane, step.earliest, step.earliest + kUsualBundle)) {
-      reason = GapReason::superseded;
-    }
-  }
-  note_missed({lane.place.run, std::max(first, lane.place.named_before), step.end_seq}, reason);
-  lane.add_gap(first, step.end_seq, reason, group);
-  lane.place.is_entered = true;
-}
-
-// A replay may well have been asked for more than there is.
-void CameraMerge::note_missed(Range frames, GapReason reason) {
-  const std::optional<Loss> loss = loss_for(reason);
-  if (!loss || rules_.is_replay || frames.first >= frames.end) return;
-  if (!missed_.empty() && missed_.back().loss == *loss && missed_.back().entries.limit() == frames.start()) {
-    missed_.back().entries.end = frames.end;
-  } else if (missed_.size() < kMostLossesListed) {
-    missed_.push_back({frames, *loss});
-  }
+bool CameraMerge::is_stuck() const {
+  return subscribed() && watermark() < rules_.sealed + kNextToOutput &&
+         std::ranges::any_of(
+             lanes_,
+             [&](const Lane& lane) {
+               return lane.wait == Lane::Wait::awaiting && lane.supply.reach() < rules_.sealed + kNextToOutput;
+             });
 }
 
 }  // namespace framealign

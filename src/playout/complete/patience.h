@@ -16,7 +16,7 @@ class Patience {
   explicit Patience(Duration limit) : limit_(limit) {}
 
   void set_limit(Duration limit) { limit_ = limit; }
-  void follow(const Listing& listing, MachineTime now);
+  void follow(const Listing& listing, size_t members, MachineTime now);
   // Somebody waits for a replay, so it does not wait for sources that nobody knows of. Nor is what was saved before the
   // nodes restarted kept from it by a machine that they have not heard since, unless its patience has been raised.
   void set_replay(bool replay) { is_replay_ = replay; }
@@ -50,7 +50,6 @@ class Patience {
   bool is_brisk() const;
 
   Duration limit_;
-  Duration least_delay_{};  // of the key, for which saved frames look pending too
   bool is_replay_ = false;
   bool goes_on_blind_ = false;  // without the silent members, until enough of them are back
   ClusterTime saved_before_restart_{};

@@ -87,7 +87,6 @@ class RunSupply {
 
  private:
   bool is_had(uint64_t index) const;  // or being fetched
-  void doubt_unproven_losses();
   void keep_to_own_part();
   const Stretch* held_behind_hole() const;
   void make_steps();
@@ -113,7 +112,6 @@ class RunSupply {
   ClusterTime reach_{};
   bool is_used_up_ = false;
   bool has_seen_end_ = false;
-  bool has_had_a_manifest_ = false;
 };
 
 }  // namespace framealign

@@ -96,7 +96,6 @@ void CameraCopy::survey(const Listing& listing) {
     log.outside = std::move(found.outside);
     log.later = std::move(found.later);
     log.presumed_later = std::move(found.presumed_later);
-    log.in_reserve = std::move(found.in_reserve);
     pieces_.insert(pieces_.end(), found.pieces.begin(), found.pieces.end());
   }
 }
@@ -307,7 +306,6 @@ std::vector<HeldCamera> CameraCopy::progress(bool wants_later) const {
     if (!wants_later) kept.add(log.later);
     HeldCamera& progress = all.emplace_back(HeldCamera{name, kept.ranges()});
     if (!wants_later) progress.presumed_later = log.presumed_later.ranges();
-    progress.in_reserve = log.in_reserve.ranges();
     for (const Lack& lack : record_.lacks) {
       if (lack.log == name && is_gone(lack.standing)) progress.missed.push_back({lack.entries, loss_of(lack.standing)});
     }

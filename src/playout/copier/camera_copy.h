@@ -69,7 +69,6 @@ class CameraCopy {
     RangeSet outside;
     RangeSet later;
     RangeSet presumed_later;
-    RangeSet in_reserve;
     Stock stock;
     std::map<Position, std::pair<Sighting, MachineTime>> holes;  // and since when each has looked so
   };

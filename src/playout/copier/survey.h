@@ -33,7 +33,6 @@ struct LogSurvey {
   RangeSet outside;           // listed, and no part of the recording
   RangeSet later;             // after the period
   RangeSet presumed_later;    // only silence puts these there
-  RangeSet in_reserve;        // as in HeldCamera
 };
 
 // Sets a log's listing against what the copier has of it.

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/core/camera_choice.h"
-#include "playout/ledger/archive_links.h"
+#include "playout/ledger/ledger_link.h"
 #include "playout/ledger/run_evidence.h"
 #include "time/clock/jump_log.h"
 
@@ -15,7 +15,7 @@ namespace framealign {
 // Puts one query to every member, and keeps a listing of what their answers and the sources' own words add up to.
 class Lister {
  public:
-  Lister(Host& host, const LedgerLinks& stores, const ArchiveLinks& archives, std::vector<RecordKind> also_follows);
+  Lister(Host& host, const LedgerLinks& stores) : host_(host), stores_(stores) {}
 
   void list(LedgerQuery query);
   void poll(std::optional<ClusterTime> cluster_now);  // each store that has answered the last time
@@ -23,7 +23,6 @@ class Lister {
   void on_up(LedgerLink& store);
   void on_down(const LedgerLink& store);
   void on_members_changed() { review_all_ = true; }
-  void on_archives_changed();
   Result<> handle(LedgerLink& store, Inventory& inventory);
   Result<> handle(const LedgerLink& store, const CatalogNews& news);
   void note_refused(const LedgerLink& store, const std::string& camera, Range entries);
@@ -32,9 +31,7 @@ class Lister {
   bool review(const View& view);                               // returns whether the listing has changed
   const Listing& listing() const { return listing_; }
   const RunEvidence* evidence_of(const RunKey& run) const;
-  bool is_a_last_resort(const LedgerLink& store) const;  // it is draining, or an archive
-  const Catalog& catalog() const { return catalog_; }
-  void note_own(const CatalogRecord& record) { std::ignore = catalog_.merge(record); }
+  bool is_draining(const LedgerLink& store) const;
 
  private:
   struct Round {
@@ -49,24 +46,14 @@ class Lister {
     Round answered;
     Inventory summary;
     bool has_sent_catalog = false;
-    bool missed_its_chance = false;  // an earlier query was listed without it, and it has not spoken since
-    std::set<RecordKey> records;     // that it has sent
   };
 
-  std::vector<LedgerLink*> links_that_are_up() const;
-  void prefer_the_nodes_word(const CatalogNews& news);
-  void take_manifests_of_archive(const CatalogNews& news);
-  bool is_about_to_answer(const ArchiveLinks::Known& archive) const;
-  bool reaches_past_the_rings() const;
-  void survey_archives(Circumstances& found, Listing& summary) const;
   void ask_afresh(LedgerLink& store);
   static bool has_answered(const Dialogue& dialogue);
   bool has_heard_enough(const View& view, MachineTime now);
-  bool may_have_forgotten_a_member(const View& view);
   Circumstances survey_members(const View& view, MachineTime now, Listing& summary);
   void survey_sources(MachineTime now, Listing& summary) const;
   void follow_catalog();
-  bool is_known_to_a_node(SourceId source) const;
   bool review_run(const RunKey& key, const Circumstances& now);
   Position end_of_run_before(const RunStanding& run) const;
   bool could_begin_a_camera(const Manifest& manifest) const;
@@ -75,8 +62,6 @@ class Lister {
 
   Host& host_;
   const LedgerLinks& stores_;
-  const ArchiveLinks& archives_;
-  std::vector<RecordKind> followed_kinds_;
   std::optional<LedgerQuery> query_;
   CameraChoice cameras_;
   CameraChoice companions_;
@@ -85,15 +70,12 @@ class Lister {
   std::optional<MachineTime> first_answer_at_;
   ClusterTime asked_at_{};  // the answers take in all that was saved by then
   Catalog catalog_;
-  std::set<SourceId> only_archived_;  // no node has told of these
   JumpLog jumps_;
   std::optional<uint64_t> catalog_revision_;
   std::map<SourceId, std::vector<std::string>> cameras_of_;
   std::map<RunKey, RunEvidence> runs_;
-  std::set<RunKey> after_forgotten_;
   std::set<RunKey> to_review_;  // those with news, and those that are not settled
   bool review_all_ = false;
-  bool has_seen_two_members_ = false;
   bool has_new_refusals_ = false;
   std::optional<MachineTime> refusals_end_;
   std::set<std::string> known_cameras_;

@@ -76,7 +76,6 @@ struct ListedRun {
   ClusterTime earliest{};  // by its manifest, or zero
   // Held entries from this index on may be from after the query's start, whatever their times say.
   uint64_t first_within = Stretch::kToEndOfRun;
-  bool follows_forgotten_runs = false;  // it may, since the nodes have no record of its agent's last process
   bool operator==(const ListedRun&) const = default;
 
   uint64_t first() const { return stretches.front().first; }
@@ -111,10 +110,8 @@ struct Listing {
   std::set<RunKey> passed_over;
   // The query has places in these, but no node that answers has an entry or a manifest of theirs.
   std::set<RunKey> vanished;
-  std::set<RunKey> held;                     // some node that answers has an entry of these, whatever its time
   std::map<uint64_t, ListedSource> sources;  // by id
   std::vector<std::string> silent_members;   // they do not answer, or cannot yet say all that they hold
-  bool has_serving_member = false;           // it answers with what it holds, even if it has yet to catch up
   bool may_lack_sources = false;             // that only those members know of
   std::vector<std::string> forbidden;        // the query's names that this key may not watch
   // No further run, and no further entry of a listed run, can be from before this. It is zero while so many members
@@ -129,20 +126,11 @@ struct Listing {
   EraMap eras;
 
   // To tell a user what does exist, whatever the query.
-  std::vector<std::string> known_cameras;          // that this key may watch
-  ClusterTime horizon{};                           // frames up to here may have been overwritten
-  ClusterTime at_risk{};                           // and up to here they soon will be
-  ClusterTime saved_before_restart{};              // the newest frame that a member had on disk when it started
-  ClusterTime oldest{};                            // the oldest frame that is held; zero if there is none
-  ClusterTime archived_from = ClusterTime::max();  // and by an archive that answers
-  std::vector<std::string> silent_archives;        // they may have what is called expired or lost
-  Duration least_delay{};                          // of this key; younger entries are pending
-
-  ClusterTime start_of_history() const {
-    return oldest == ClusterTime{} && archived_from != ClusterTime::max()
-               ? archived_from
-               : std::min(std::max(oldest, horizon), archived_from);
-  }
+  std::vector<std::string> known_cameras;  // that this key may watch
+  ClusterTime horizon{};                   // frames up to here may have been overwritten
+  ClusterTime at_risk{};                   // and up to here they soon will be
+  ClusterTime saved_before_restart{};      // the newest frame that a member had on disk when it started
+  ClusterTime oldest{};                    // the oldest frame that is held; zero if there is none
 };
 
 }  // namespace framealign

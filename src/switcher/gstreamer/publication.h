@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "client/courier.h"
+#include "apps/client/courier.h"
 #include "media/framing/parameter_sets.h"
 #include "switcher/lockstep/time.h"
 

@@ -147,10 +147,7 @@ void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
   if (now - last_fit_ < (starting ? kFirstFitInterval : kFitInterval)) return;
   last_fit_ = now;
 
-  for (auto& [id, family] : families_) {
-    if (now < started_ + kLeastRollCall) family.inherit(sharing_at(view, id, ClusterTime::max()));
-    family.forget_the_silent(now);
-  }
+  for (auto& [id, family] : families_) family.forget_the_silent(now);
   std::erase_if(families_, [](const auto& entry) { return entry.second.empty(); });
   const std::map<uint64_t, Fit> fits = fit_families(view, now);
   order_unsettled(beats, fixed_places_, fits);
@@ -159,10 +156,6 @@ void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
     if (const auto fit = fits.find(beat.family); fit != fits.end()) parties.push_back({&beat, fit->second});
   }
   houses_.join(parties, now);
-  // Long paths blur a party's phases, but not the rate that it shares with another.
-  for (Party& party : parties) {
-    party.fit.on_house |= party.fit.members > 1 && party.leader != nullptr && party.leader->fit.credible;
-  }
   // Handovers need that much of the room, or may.
   for (Party& party : parties) party.fit.spare_in_house -= std::max(allowance, out_of_touch_allowance_of(view));
   for (const Party& party : parties) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/core/limits.h"
 #include "time/clock/cluster_clock.h"
 #include "time/clock/time_of_day.h"
 
@@ -12,15 +11,6 @@ namespace {
 
 constexpr Duration kSameTime = 20ms;        // two clocks measure one jump this well, or an era that does not jump
 constexpr Duration kSameTimeOfDay = 250ms;  // a conductor slews by less
-
-// Otherwise its time of day for that era is a guess, which may be near the truth by chance.
-bool has_measured(const View& view, uint32_t era, ClusterTime time) {
-  const auto leads_to_it = [&](const DayLine& line) { return line.era <= era && line.start <= time; };
-  const auto forgot_it = [&](const DayLine& line) { return line.is_fresh_start && line.start > time; };
-  const auto end = std::ranges::upper_bound(view.skips, era, {}, &Skip::era);
-  return std::ranges::any_of(view.day_lines, leads_to_it) ||
-         (end != view.skips.end() && end->measured && std::ranges::none_of(view.day_lines, forgot_it));
-}
 
 }  // namespace
 
@@ -80,8 +70,7 @@ void EraMap::find_forgotten(const View& view) {
   forgotten_.clear();
   for (const auto& [era, anchor] : anchors_) {
     const std::optional<WallTime> by_view = time_of_day(view, anchor.instant, era);
-    const Duration same = has_measured(view, era, anchor.instant) ? kSameTimeOfDay : kHalfWindow;
-    if (era != 0 && by_view && std::chrono::abs(*by_view - anchor.wall) > same &&
+    if (era != 0 && by_view && std::chrono::abs(*by_view - anchor.wall) > kSameTimeOfDay &&
         std::ranges::count(view.day_lines, era, &DayLine::era) == 0)
       forgotten_.emplace(era, anchor);
   }
@@ -114,21 +103,6 @@ std::optional<ClusterTime> EraMap::earlier_start(std::span<const RunEra> eras, c
   }
   earliest = std::max(earliest, ClusterTime(1ns));
   return earliest < usual - kSameTime ? std::optional(earliest) : std::nullopt;
-}
-
-std::optional<ClusterTime> EraMap::earliest_start(std::span<const RunEra> eras, const Occasion& start,
-                                                  ClusterTime usual) const {
-  std::optional<ClusterTime> earliest = earlier_start(eras, start, usual);
-  for (const RunEra& era : eras) {
-    const ClusterTime own = in_era(start, era.era).value_or(start.time);
-    for (const Guesses& guesses : era.guesses) {
-      const ClusterTime from = std::max({guesses.from, own - guesses.doubt, ClusterTime(1ns)});
-      const bool may_reach_it =
-          guesses.until != ClusterTime{} ? own <= guesses.until : era.latest == ClusterTime{} || from <= era.latest;
-      if (may_reach_it && from < std::min(own, earliest.value_or(usual))) earliest = from;
-    }
-  }
-  return earliest;
 }
 
 std::optional<ClusterTime> EraMap::later_end(std::span<const RunEra> eras, const Occasion& end,

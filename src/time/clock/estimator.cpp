@@ -28,18 +28,16 @@ Cone cone_around(const OffsetRange& range, double offset, double rate) {
 
 }  // namespace
 
-Estimator::Estimator(std::optional<Duration> declared_asymmetry, const RoundTrip& first,
-                     IdleRoundTrips idle_round_trips)
+Estimator::Estimator(std::optional<Duration> declared_asymmetry, const RoundTrip& first, IdleRoundTrip idle_round_trip)
     : declared_asymmetry_(declared_asymmetry),
       origin_(first.sent),
       cluster_origin_(first.received),
-      idle_round_trips_(std::move(idle_round_trips)),
-      networks_(first.network) {
+      idle_round_trip_(std::move(idle_round_trip)) {
   add(first);
 }
 
 Estimator Estimator::following(std::optional<Duration> declared_asymmetry, const Timebase& line,
-                               IdleRoundTrips idle_round_trips) {
+                               IdleRoundTrip idle_round_trip) {
   constexpr Duration kReplayed = 30s;
   constexpr Duration kRounding = 20us;
   const auto exact_at = [&](MachineTime time) {
@@ -49,7 +47,7 @@ Estimator Estimator::following(std::optional<Duration> declared_asymmetry, const
   for (MachineTime time = line.machine - kReplayed + 1s; time <= line.machine; time += 1s) {
     estimator.add(exact_at(time));
   }
-  estimator.idle_round_trips_ = std::move(idle_round_trips);  // those trips crossed no path
+  estimator.idle_round_trip_ = std::move(idle_round_trip);  // those trips crossed no path
   return estimator;
 }
 
@@ -61,21 +59,15 @@ void Estimator::add(const RoundTrip& trip) {
               Point{returned, to_seconds((trip.returned - origin_) - (trip.answered - cluster_origin_))}},
       .node_bound = to_seconds(trip.node_bound)};
   advance(returned);
-  note_round_trip(sample.round_trip(), trip.network);
-  if (!measure(sample, trip.network)) {
+  note_round_trip(sample.round_trip());
+  if (!measure(sample)) {
     restart_after_step(std::min(last_heard_, sent) - kStaleAnchor);
-    measure(sample, trip.network);
+    measure(sample);
   }
-  const bool is_by_usual_network = trip.network == usual_network();
-  const double excess = sample.round_trip() / 2 - least_delay(trip.network);
-  if (trip.on_usual_path) {
-    (is_by_usual_network ? path_ : other_path_).add(sample);
-    networks_.on_answer(trip.network, from_seconds(excess));
-  }
+  if (trip.on_usual_path) path_.add(sample);
   last_heard_ = returned;
-  slack_ = witnessed_.slack();
   if (trip.in_touch) last_in_touch_ = returned;
-  if (is_by_usual_network && excess > kWidestBound) {
+  if (sample.round_trip() / 2 - least_delay() > kWidestBound) {
     // Answers that come only through queues are not silence.
     silent_until_ = returned + (history_.current().witnessed.error < kWidestBound ? kLongestSilence : 0);
   }
@@ -94,14 +86,14 @@ void Estimator::narrow(const Inference& inference) {
     range->narrow_rate(inference.rate);
     for (const Direction direction : kDirections) {
       if (offset.most[direction] < range->offset().most[direction] - kLeastNews)
-        range->narrow(direction, {time, offset.most[direction]}, inference.slack.most[direction]);
+        range->narrow(direction, {time, offset.most[direction]});
     }
   }
 }
 
 // A distant site's bound starts near the limit, so it has no time to wait for a lucky probe.
 bool Estimator::calm() const {
-  if (!declared_asymmetry_ || !idle_round_trip().value()) return calm_;
+  if (!declared_asymmetry_ || !idle_round_trip_.value()) return calm_;
   return calm_ && history_.current().witnessed.error < to_seconds(*declared_asymmetry_) / 2 + kComfortableExcess;
 }
 
@@ -116,12 +108,12 @@ void Estimator::advance(double now) {
 }
 
 // Every packet is a hard limit, since none arrives before it was sent. False if the limits contradict earlier ones.
-bool Estimator::measure(const Sample& sample, Network network) {
+bool Estimator::measure(const Sample& sample) {
   const auto is_wide = [](const OffsetRange& range) { return range.offset().half_width() >= kWidestBound; };
   const bool had_lapsed = is_wide(witnessed_) && !history_.current().at(witnessed_.now()).tight();
   for (const Direction direction : kDirections) {
     Point limit = sample.leg[direction];
-    limit.value += sample.node_bound - least_delay(network);
+    limit.value += sample.node_bound - least_delay();
     if (measured_.narrow(direction, limit) == Outcome::contradiction) return false;
     narrow_witnessed(direction, limit);
   }
@@ -131,19 +123,18 @@ bool Estimator::measure(const Sample& sample, Network network) {
   return true;
 }
 
-double Estimator::least_delay(Network network) const {
-  const std::optional<double> idle = idle_round_trips_.at(network).value();
+double Estimator::least_delay() const {
+  const std::optional<double> idle = idle_round_trip_.value();
   return idle ? least_delay_of(*idle, declared_asymmetry_) : 0;
 }
 
 // A round trip that is shorter than the idle one shows that every limit so far was tightened too much.
-void Estimator::note_round_trip(double round_trip, Network network) {
-  IdleRoundTrip& idle = idle_round_trips_.at(network);
-  const double assumed = least_delay(network);
-  const bool disproves = assumed > 0 && round_trip < *idle.value() - 2 * kIdleSlack;
-  idle.add(round_trip);
+void Estimator::note_round_trip(double round_trip) {
+  const double assumed = least_delay();
+  const bool disproves = assumed > 0 && round_trip < *idle_round_trip_.value() - 2 * kIdleSlack;
+  idle_round_trip_.add(round_trip);
   if (!disproves) return;
-  measured_.loosen(assumed - least_delay(network), 0);
+  measured_.loosen(assumed - least_delay(), 0);
   drop_witnesses();
 }
 
@@ -152,7 +143,7 @@ void Estimator::restart_after_step(double since) {
   history_.withdraw_since(since, measured_.now());
   bridges_.forget_last_pier();
   measured_ = OffsetRange(measured_.now());
-  for (IdleRoundTrip& idle : idle_round_trips_) idle = idle.unlearned();
+  idle_round_trip_ = idle_round_trip_.unlearned();
   drop_witnesses();
 }
 
@@ -181,25 +172,14 @@ Known Estimator::known() const {
   return known;
 }
 
-// The other path may be as long as this one, and lopsided the other way. Its floors would then pass for a step.
-void Estimator::review_networks() {
-  if (const Second* ended = other_path_.end_second(known()))
-    idle_round_trips_.at(other_than(usual_network())).end_second(*ended);
-  if (!networks_.end_second()) return;
-  ++counts_.changes_of_network;
-  path_ = other_path_ = {};
-  reset_witnesses();
-}
-
 void Estimator::end_second(MachineTime now) {
   advance(seconds_at(now));
-  review_networks();
   support_ = Support::none;
   held_up_ = false;
   if (const Second* ended = path_.end_second(known())) {
     const Second second = *ended;
     const bool clean = second.round_trip + 2 * second.node_bound < kCleanRoundTrip;
-    held_up_ = idle_round_trips_.at(usual_network()).end_second(second) && declared_asymmetry_;
+    held_up_ = idle_round_trip_.end_second(second) && declared_asymmetry_;
     far_too_queued_ = second.least_round_trip / 2 - least_delay() > kHopelessDelay;
     for (const Direction direction : kDirections) {
       if (!second.quiet(direction) && std::isfinite(second.spread[direction])) last_queued_[direction] = last_heard_;
@@ -211,7 +191,7 @@ void Estimator::end_second(MachineTime now) {
       support_ = Support::round_trips;
     } else if (path_.shows_clock_step(history_.current().rate)) {
       restart_after_step(second.known.time - kStepDetectionSeconds);
-      measure({.leg = second.lowest, .node_bound = second.node_bound}, usual_network());
+      measure({.leg = second.lowest, .node_bound = second.node_bound});
     } else {
       support_ = hear_witnesses(second);
     }
@@ -305,8 +285,6 @@ void Estimator::publish() {
     fix.silent_until = std::min(silent_until_, last_in_touch_ + kLongestSilence);
   }
   fix.witnessed = cone_around(witnessed_, fix.offset, fix.rate);
-  fix.if_slewed = witnessed_.offset().shifted(-fix.offset);
-  for (const Direction direction : kDirections) fix.if_slewed.most[direction] += slack_.most[direction];
   history_.update(fix);
 }
 

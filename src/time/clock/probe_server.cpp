@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/wire/crystal_stamps.h"
-#include "time/clock/outside_reference.h"
 
 namespace framealign {
 namespace {
@@ -25,8 +24,7 @@ uint64_t ProbeServer::crystal() {
   return crystal_;
 }
 
-std::optional<TimeProbe> ProbeServer::answer(const Datagram& datagram, const std::optional<Timebase>& timebase,
-                                             const timing::OutsideReference* reference) {
+std::optional<TimeProbe> ProbeServer::answer(const Datagram& datagram, const std::optional<Timebase>& timebase) {
   TimeReply reply;
   const size_t least_size = wire::encoded_size(reply) - sizeof reply.lineage.steady_rate_jumps - sizeof reply.load;
   if (datagram.bytes.size() < least_size || !datagram.sender.may(Action::read_time)) return {};
@@ -48,7 +46,6 @@ std::optional<TimeProbe> ProbeServer::answer(const Datagram& datagram, const std
   }
   std::vector<std::byte> bytes = wire::encode(reply);
   std::ranges::copy(wire::encode(stamps), std::back_inserter(bytes));
-  if (const auto stamp = reference != nullptr ? reference->at(now) : std::nullopt) wire::append(bytes, *stamp);
   // A shorter probe asks for fewer fields.
   bytes.resize(std::min(bytes.size(), datagram.bytes.size()));
   datagram.reply(bytes);

@@ -9,10 +9,6 @@
 
 namespace framealign {
 
-namespace timing {
-class OutsideReference;
-}  // namespace timing
-
 // The newest time that a prober has used. Era 0: it has used none.
 struct UsedTime {
   uint32_t era = 0;
@@ -30,8 +26,7 @@ class ProbeServer {
   // nothing, and sends nothing, for a malformed probe or a sender that may not read the time.
   //
   // The conductor passes its own line while its lease holds; any other node passes `ClusterClock::timebase(now)`.
-  std::optional<TimeProbe> answer(const Datagram& datagram, const std::optional<Timebase>& timebase,
-                                  const timing::OutsideReference* reference = nullptr);
+  std::optional<TimeProbe> answer(const Datagram& datagram, const std::optional<Timebase>& timebase);
 
  private:
   uint64_t crystal();

@@ -17,9 +17,6 @@ Position start_of_interest(const StoredCamera& log, ClusterTime from) {
   return keyframe.run == first.run ? std::min(first, keyframe) : first;
 }
 
-// A mark must never stop new frames from being saved.
-bool has_lapsed(const Hold& hold, const Ring& ring) { return hold.state == HoldState::marked && !ring.can_grow(); }
-
 }  // namespace
 
 RangeSet Retention::lacked_in(Honoured& honoured, const StoredCamera& log) const {
@@ -37,7 +34,11 @@ RangeSet Retention::lacked_in(Honoured& honoured, const StoredCamera& log) const
   if (const auto runs = wanted_at_any_time_.find(hold.id);
       runs != wanted_at_any_time_.end() && runs->second.contains(camera()))
     at_any_time = lacked.shared_with(runs->second.at(camera()));
-  if (hold.to != Hold::kOpenEnded) lacked.remove(log.saved_from(hold.to + 1ns));
+  if (hold.to != Hold::kOpenEnded) {
+    RangeSet later = lacked;
+    later.remove_before(log.first_reaching(hold.to + 1ns).position);
+    lacked.remove(later);
+  }
   lacked.remove_before(start_of_interest(log, hold.start_of(camera())));
   lacked.add(at_any_time);
   return lacked;
@@ -79,7 +80,7 @@ void Retention::review() {
     const std::optional<ClusterTime> rank = review(honoured);
     // Nobody may ever take it up, so it must not stop a full disk's repairs for good.
     const bool is_forlorn = honoured.hold.state == HoldState::put_down && honoured.standing.time_left < 1s;
-    if (rank && !is_forlorn && !has_lapsed(honoured.hold, ring_)) lowest = std::min(*rank, lowest.value_or(*rank));
+    if (rank && !is_forlorn) lowest = std::min(*rank, lowest.value_or(*rank));
   }
   ring_.note_lacked_from(lowest);
 }
@@ -93,11 +94,7 @@ std::optional<ClusterTime> Retention::review(Honoured& honoured) {
   ClusterTime lowest = ClusterTime::max();
   ClusterTime first_saved_at = ring_.newest();
   for (StoredCamera& log : cameras_) {
-    RangeSet lacked = lacked_in(honoured, log);
-    if (lacked.empty()) continue;
-    if (const HeldCamera* progress = honoured.hold.progress_of(std::string(camera_of_log(log.name)))) {
-      for (const Range& range : progress->in_reserve) lacked.remove(range);
-    }
+    const RangeSet lacked = lacked_in(honoured, log);
     for (const Range& range : lacked.ranges()) {
       const std::optional<Held> first = log.about_saved(range.start());
       if (!first) continue;
@@ -122,7 +119,6 @@ std::optional<ClusterTime> Retention::review(Honoured& honoured) {
 
 bool Retention::lacks_any_of(const Ring::Segment& segment) {
   for (Honoured& honoured : honoured_) {
-    if (has_lapsed(honoured.hold, ring_)) continue;
     for (const auto& [camera_id, entries] : segment.stretches) {
       const std::optional<Range> lacked = lacked_in(honoured, cameras_[camera_id]).first_from(entries.start());
       if (lacked && lacked->start() < entries.limit()) return true;

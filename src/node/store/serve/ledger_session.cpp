@@ -18,7 +18,7 @@ Result<> LedgerSession::handle(ListRuns& query) {
 Result<> LedgerSession::handle(const PollRuns& poll) {
   if (!inventory_) return failure("it polls before it has a query");
   entries_.measure();
-  for (const Inventory& part : inventory_->answer(poll.number, released_through_())) entries_.send(part);
+  for (const Inventory& part : inventory_->answer(poll.number)) entries_.send(part);
   return {};
 }
 

@@ -12,12 +12,8 @@ namespace framealign {
 // A store's side of a link from a ledger reader. It only answers, so a reader that stops asking costs nothing.
 class LedgerSession final : public Session {
  public:
-  LedgerSession(Host& host, Store& store, NodeCatalog& catalog, Link& link, const ReleasedThrough& released_through)
-      : store_(store),
-        link_(link),
-        released_through_(released_through),
-        catalog_(catalog, link),
-        entries_(host, store, link, released_through) {}
+  LedgerSession(Host& host, Store& store, NodeCatalog& catalog, Link& link)
+      : store_(store), link_(link), catalog_(catalog, link), entries_(host, store, link) {}
 
   Result<> on_message(Message& message) override;
 
@@ -30,7 +26,6 @@ class LedgerSession final : public Session {
 
   Store& store_;
   Link& link_;
-  ReleasedThrough released_through_;
   CatalogPort catalog_;
   std::optional<RunInventory> inventory_;
   EntryServer entries_;

@@ -25,16 +25,12 @@ class WriterSession : public Session, private Store::Writer {
   ~WriterSession() override;
 
   Result<> on_message(Message& message) override;
-  bool call_on_air(const PutOnAir& request);  // false unless it is that source, and stands by
 
  private:
   struct Slot {
     uint32_t number = 0;
     PinnedCamera camera;
     MachineTime flowing_until;
-    RunId claimed = 0;
-    bool stands_by = false;
-    std::optional<AirNews> told;
   };
   struct Expected {
     Expect entry;
@@ -54,10 +50,9 @@ class WriterSession : public Session, private Store::Writer {
   Result<> handle(const Dropped& dropped, Bytes& payload);
   Result<> handle(const Survey& survey, Bytes& payload);
   Result<> handle(const Heartbeat& heartbeat, Bytes& payload);
+  static Result<> handle(const Padding& /*padding*/, Bytes& /*payload*/) { return {}; }
 
   Result<> take(const Put& put, Bytes& payload, const Relay* relay);
-  void answer(Slot& slot, const Claim& claim);
-  void follow_other_source(Slot& slot, MachineTime now);
   void confirm_expected();
   Result<Slot*> find_slot(uint32_t number);
   bool can_wait_for_commit(MachineTime now) const;
@@ -76,7 +71,6 @@ class WriterSession : public Session, private Store::Writer {
   NameClaim::Claimant claimant_;
   std::vector<Slot> slots_;  // by number
   std::deque<Expected> expected_;
-  std::optional<uint64_t> payload_hash_;  // of the message in hand
   Receipt receipt_;
   uint64_t confirmed_ = 0;
   uint64_t received_at_last_tick_ = 0;
@@ -84,7 +78,6 @@ class WriterSession : public Session, private Store::Writer {
   MachineTime hurry_until_;
   MachineTime last_heard_;
   MachineTime last_receipt_;
-  bool quiet_ = false;
   bool silent_ = false;
 };
 

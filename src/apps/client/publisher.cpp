@@ -1,0 +1,266 @@
+#include "apps/client/publisher.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "apps/client/deadline.h"
+#include "base/core/limits.h"
+
+namespace framealign {
+namespace {
+constexpr Duration kFirstContactWait = 1s;
+constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kBusyAgentWait = 5ms;  // well inside a frame period, so that the encoder keeps its pace
+
+bool precedes(uint64_t ticks, uint64_t other, uint8_t wrap_bits) {
+  return static_cast<int64_t>((ticks - other) << (64 - wrap_bits)) < 0;
+}
+}  // namespace
+
+Publisher::Publisher(PublisherOptions options, std::unique_ptr<RealHost> host)
+    : options_(std::move(options)),
+      host_(std::move(host)),
+      retry_(host_->make_timer([this] { connect(); })),
+      problem_(fmt::format("the agent at {} has not answered yet", options_.agent.text())) {}
+
+Result<std::unique_ptr<Publisher>> Publisher::open(PublisherOptions options, HostOptions host_options) {
+  if (auto named = check_name(options.name); !named) return tl::unexpected(named.error());
+  auto host = RealHost::create(std::move(host_options));
+  if (!host) return tl::unexpected(host.error());
+  std::unique_ptr<Publisher> self(new Publisher(std::move(options), std::move(*host)));
+  self->connect();
+  self->host_->run_until([&] { return !self->link_ || self->problem_.empty(); }, self->now() + kFirstContactWait);
+  return self;
+}
+
+Result<Publisher::Slot> Publisher::add_camera(OpenCamera camera) {
+  if (auto valid = check(camera); !valid) return failure("cannot open the camera: {}", valid.error());
+  forget_closed_sources();
+  if (std::ranges::count_if(sources_, [](const auto& entry) { return !entry.second.closed; }) == kMaxCamerasPerAgent) {
+    return failure("an agent takes {} cameras at most", kMaxCamerasPerAgent);
+  }
+
+  const Slot slot = camera.slot = next_slot_++;
+  Source source{.setup = std::move(camera)};
+  take_over_gop(source);
+  announce(sources_[slot] = std::move(source));
+  push();
+  return slot;
+}
+
+// finish() still waits for a closed camera's last frames.
+void Publisher::forget_closed_sources() {
+  std::erase_if(sources_, [this](const auto& entry) {
+    const Source& source = entry.second;
+    if (!source.closed || source.unanswered_tag != 0) return false;
+    if (source.gop_is_whole && whole_gops_.size() < kMaxCamerasPerAgent)
+      whole_gops_[source.setup.name] = source.last_taken;
+    return true;
+  });
+}
+
+void Publisher::take_over_gop(Source& source) {
+  if (const auto ended = whole_gops_.extract(source.setup.name)) {
+    source.gop_is_whole = true;
+    source.last_taken = ended.mapped();
+  }
+  for (auto& [slot, earlier] : sources_) {
+    if (earlier.closed && earlier.setup.name == source.setup.name)
+      source.gop_is_whole |= std::exchange(earlier.gop_is_whole, false);
+  }
+  source.gop_is_whole &= source.setup.continues && source.setup.follows != OpenCamera::kAfterLoss;
+}
+
+Result<> Publisher::restart_timeline(Slot slot) {
+  return find(slot).map([&](Source* source) {
+    source->last_anchor.reset();
+    source->gop_is_whole = false;
+    announce(*source);
+    push();
+  });
+}
+
+Result<> Publisher::close_camera(Slot slot) {
+  return find(slot).map([&](Source* source) {
+    source->closed = true;
+    if (link_) wire::send(*link_, CloseCamera{slot, !closings_are_planned_});
+    push();
+  });
+}
+
+Result<> Publisher::anchor(Slot slot, uint64_t ticks, MachineTime time, Duration error) {
+  const Anchor anchor{slot, ticks, time, error};
+  return check(anchor).and_then([&] { return find(slot); }).map([&](Source* source) {
+    source->last_anchor = anchor;
+    if (link_) wire::send(*link_, *source->last_anchor);
+    push();
+  });
+}
+
+Result<> Publisher::doubt(Slot slot, std::string_view reason) {
+  return check(Doubt{slot, std::string(reason)}).and_then([&] { return find(slot); }).map([&](Source* source) {
+    if (source->doubt == reason) return;
+    source->doubt = reason;
+    if (link_) wire::send(*link_, Doubt{slot, source->doubt});
+  });
+}
+
+Result<bool> Publisher::send(Slot slot, FrameTiming timing, Bytes payload) {
+  if (payload.empty() || payload.size() > kMaxFrameBytes) {
+    return failure("a frame needs 1 to {} bytes, and this one has {}", kMaxFrameBytes, payload.size());
+  }
+  if (auto valid = check(EncodedFrame{.basis = timing.basis, .error = timing.error}); !valid)
+    return tl::unexpected(valid.error());
+  return find(slot).map([&](Source* source) {
+    const uint64_t tag = ++counts_.offered;
+    poll();
+    const uint64_t connection = connections_;
+    const bool usable = link_ && (timing.key || !source->awaits_keyframe);
+    frames_lost_ |= !usable && (!link_ || source->cut_off);
+    source->gop_is_whole = usable && (timing.key || source->gop_is_whole);
+    if (usable) {
+      source->note_sent(tag, timing);
+      const EncodedFrame frame{slot,         tag,         timing.pts, timing.dts, timing.key, hash_of(payload.view()),
+                               timing.basis, timing.error};
+      wire::send(*link_, frame, std::move(payload));
+    }
+    push();
+    return usable && link_ && connections_ == connection;
+  });
+}
+
+// In an open GOP, the frames shown just before a run's first keyframe cannot be decoded, and the agent leaves them out.
+void Publisher::Source::note_sent(uint64_t tag, FrameTiming timing) {
+  cut_off = false;
+  if (first_key && !awaits_keyframe && !timing.key && precedes(timing.pts, *first_key, setup.wrap_bits)) return;
+  first_key = std::exchange(awaits_keyframe, false) ? std::optional(timing.pts) : std::nullopt;
+  unanswered_tag = tag;
+  ++untaken;
+}
+
+bool Publisher::finish(Duration timeout) {
+  const MachineTime deadline = deadline_after(*host_, timeout);
+  for (const auto& [slot, source] : sources_) {
+    if (!source.closed) invariant(close_camera(slot).has_value());
+  }
+  // The agent may take nothing of a camera that it has refused, and says no more about it once it is closed.
+  const auto over = [this] {
+    return in_flight_ == 0 && std::ranges::all_of(sources_ | std::views::values, [](const Source& source) {
+             return source.unanswered_tag == 0 || source.state.condition == CameraCondition::refused;
+           });
+  };
+  return host_->run_until(over, deadline) && all_answered() && !frames_lost_;
+}
+
+// A link that died while the encoder made no call shows only now, and the agent may long be back.
+void Publisher::poll() {
+  host_->run_until(MachineTime::min());
+  if (!link_ && now() >= next_connection_at_) connect();
+}
+
+Result<CameraState> Publisher::state(Slot slot) const {
+  const auto found = sources_.find(slot);
+  if (found == sources_.end()) return failure("there is no camera in slot {}", slot);
+  return problem_.empty() ? found->second.state : CameraState{slot, CameraCondition::starting, problem_};
+}
+
+Result<Publisher::Source*> Publisher::find(Slot slot) {
+  const auto found = sources_.find(slot);
+  if (found == sources_.end() || found->second.closed) return failure("there is no open camera in slot {}", slot);
+  return &found->second;
+}
+
+void Publisher::connect() {
+  retry_->cancel();
+  next_connection_at_ = now() + kRetryInterval;
+  ++connections_;
+  link_ = host_->connect(options_.agent, *this);
+  wire::send(*link_, Hello{.purpose = Purpose::encode, .name = options_.name, .instance = host_->random()});
+  for (auto& [slot, source] : sources_) {
+    if (!source.closed) announce(source);
+  }
+}
+
+void Publisher::announce(Source& source) {
+  OpenCamera& setup = source.setup;
+  if (setup.follows != OpenCamera::kAfterLoss || source.gop_is_whole) {
+    setup.continues = source.gop_is_whole;
+    setup.follows = setup.continues ? source.last_taken : Position{};
+  }
+  source.awaits_keyframe = !setup.continues;
+  source.state = CameraState{.slot = source.setup.slot};
+  if (!link_) return;
+  wire::send(*link_, setup);
+  if (source.last_anchor) wire::send(*link_, *source.last_anchor);
+  if (!source.doubt.empty()) wire::send(*link_, Doubt{source.setup.slot, source.doubt});
+}
+
+// Whatever stays queued here needs a Courier or the encoder's next call, so it is worth a short wait.
+void Publisher::push() {
+  poll();
+  host_->run_until([this] { return !has_unsent_bytes(); }, now() + kBusyAgentWait);
+  if (link_ && link_->queued_bytes() > options_.max_queued_bytes) on_closed("it has stopped reading");
+}
+
+bool Publisher::all_answered() const {
+  return in_flight_ == 0 &&
+         std::ranges::all_of(sources_, [](const auto& entry) { return entry.second.unanswered_tag == 0; });
+}
+
+void Publisher::on_message(Message& message) {
+  const Result<> handled = wire::dispatch<Welcome, Goodbye, Heartbeat, CameraState, FrameTaken, FramesSaved>(
+      message, [this](const auto& decoded) -> Result<> {
+        on(decoded);
+        return {};
+      });
+  if (!handled) on_closed(handled.error());
+}
+
+void Publisher::on_closed(const std::string& reason) {
+  const bool may_have_lost_frames = !all_answered();
+  frames_lost_ |= may_have_lost_frames;
+  if (may_have_lost_frames) whole_gops_.clear();
+  problem_ = fmt::format("no agent at {}: {}", options_.agent.text(), reason);
+  in_flight_ = 0;
+  for (auto& [slot, source] : sources_) {
+    source.unanswered_tag = source.untaken = 0;
+    source.gop_is_whole &= !may_have_lost_frames && options_.continues_after_restarts;
+    source.cut_off |= !source.awaits_keyframe;
+  }
+  link_.reset();
+  retry_->set(next_connection_at_);
+}
+
+void Publisher::on(const Welcome& /*welcome*/) { problem_.clear(); }
+
+void Publisher::on(const Goodbye& goodbye) { on_closed(goodbye.reason); }
+
+void Publisher::on(const CameraState& state) {
+  const auto found = sources_.find(state.slot);
+  if (found == sources_.end()) return;
+  // The agent keeps nothing of a camera while it refuses it for its key.
+  const auto is_refused = [](const CameraState& either) { return either.condition == CameraCondition::refused; };
+  if (is_refused(state) || is_refused(found->second.state)) found->second.gop_is_whole = false;
+  found->second.state = state;
+}
+
+void Publisher::on(const FrameTaken& taken) {
+  ++counts_.taken;
+  ++in_flight_;
+  const auto found = sources_.find(taken.slot);
+  if (found == sources_.end()) return;
+  Source& source = found->second;
+  source.last_taken = {taken.run, taken.index};
+  source.untaken -= std::min<uint64_t>(source.untaken, 1);
+  if (source.unanswered_tag != taken.tag) return;
+  source.unanswered_tag = 0;
+  frames_lost_ |= std::exchange(source.untaken, 0) > 0;
+}
+
+void Publisher::on(const FramesSaved& saved) {
+  const uint64_t frames = std::min(in_flight_, saved.end - saved.first);
+  counts_.saved += frames;
+  in_flight_ -= frames;
+}
+
+}  // namespace framealign

@@ -1,0 +1,222 @@
+#include "media/out/camera_file_writer.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "media/out/selection.h"
+#include "media/out/timecode.h"
+#include "time/beat/instants.h"
+#include "time/clock/time_of_day.h"
+
+// When a file starts and ends. Its samples are made in the two files beside this one.
+namespace framealign::media {
+namespace {
+
+constexpr Duration kLongestHole = 1h;     // a sample's duration has 32 bits
+constexpr Duration kLeastStep = 4ms;      // of the time of day, that moves a picture
+constexpr Duration kEraShowsWithin = 1s;  // in the time of day
+constexpr Duration kLongestGop = 30s;     // that sound waits out
+
+}  // namespace
+
+PictureHead CameraFileWriter::head_of(const Frame& frame) {
+  const std::optional<Codec> codec = codec_of(frame.header.format);
+  return codec && is_video(*codec) ? read_picture_head(*codec, frame.payload.view()) : PictureHead{};
+}
+
+// With intra refresh, how long a decoder that starts at this keyframe takes to have a whole picture.
+Duration CameraFileWriter::refresh_time(const Frame& keyframe) {
+  return head_of(keyframe).recovers_after.value_or(0) * keyframe.header.rate.period();
+}
+
+CameraFileWriter::CameraFileWriter(State state, std::optional<Bounds> bounds, Calendar calendar, GapIndex& gaps)
+    : state_(std::move(state)), bounds_(bounds), calendar_(calendar), gaps_(gaps), anchor_(state_.slots.known_tick) {
+  for (const State::Track& track : state_.tracks) orders_.push_back(track.order);
+}
+
+// How far clocks were set between the anchor and `time`. At a new era it is cluster time that jumps.
+Duration CameraFileWriter::steps_until(ClusterTime time) const {
+  if (calendar_.anchor_if_forgotten(era_)) return {};
+  const View& view = calendar_.view();
+  Duration total{};
+  for (const DaySegment& segment : view.day) {
+    if (anchor_ == ClusterTime{} || (segment.start <= anchor_) == (segment.start <= time)) continue;
+    const auto begins_era = [&](const Skip& skip) {
+      return skip.to - skip.length <= segment.start && segment.start <= skip.to + kEraShowsWithin;
+    };
+    const Duration step = segment.wall - *time_of_day(view, segment.start - 1ns);
+    if (std::chrono::abs(step) > kLeastStep && std::ranges::none_of(view.skips, begins_era)) total += step;
+  }
+  return time < anchor_ ? -total : total;
+}
+
+WallTime CameraFileWriter::time_of_day_at(ClusterTime time) const {
+  return calendar_.time_of_day(time, era_) - steps_until(time);
+}
+
+std::string CameraFileWriter::timecode_at(ClusterTime time) const {
+  const FrameRate rate = state_.layout.rate();
+  return timecode_of(frame_number_at(time_of_day_at(time), rate), rate);
+}
+
+void CameraFileWriter::add(const Frame& frame, size_t track, bool follows_on) {
+  const EntryHeader& header = frame.header;
+  // A frame of doubtful time has no tick, and a file that begins with one must still agree with the others.
+  if (track == 0 && state_.slots.known_tick == ClusterTime{} && !header.is_placed() &&
+      has_beat(calendar_.view(), header.rate))
+    state_.slots.known_tick = next_tick(calendar_.view(), header.rate, header.capture);
+  has_pictures_ = has_pictures_ || track == 0;
+  const Position stands_at = follows_on ? orders_[track].next : header.position();
+  const bool is_decodable = orders_[track].admit(header, follows_on);
+  const Bounds bounds = bounds_in(header.era);
+  if (bounds.is_past_end(header) || (header.capture < bounds.start && (track != 0 || !is_decodable))) return;
+  if (is_decodable) return (track == 0 ? pictures_ : sounds_).push_back({frame, track, stands_at});
+  const uint32_t era_being_written = std::exchange(era_, header.era);
+  leave_out(frame, header.capture, "undecodable");
+  era_ = era_being_written;
+}
+
+bool CameraFileWriter::waits_with(const Camera& log, Position position) const {
+  return std::ranges::any_of(std::array{&pictures_, &sounds_}, [&](const std::deque<Pending>* waiting) {
+    const auto first = std::ranges::find(*waiting, &log, [](const Pending& each) { return each.frame.camera; });
+    return first != waiting->end() && first->frame.header.position() == position;
+  });
+}
+
+std::vector<CameraFileWriter::Passage> CameraFileWriter::cut(ClusterTime now, bool last) {
+  for (Pending& sound : sounds_) sound.since = std::min(sound.since, now);
+  if (state_.part == 0 && !ready_to_start(now, last)) return {};
+  while (!pictures_.empty()) {
+    if (!pictures_.front().frame.header.key) {
+      write_picture();
+    } else if (!write_keyframe(now, last)) {
+      break;
+    }
+  }
+  write_sound_before(pictures_.empty() ? ClusterTime::max() : pictures_.front().frame.header.capture,
+                     last ? now : now - kLongestGop);
+  if (last && bounds_ && shows_pictures_)
+    note_hole_before(frame_number_at(time_of_day_at(bounds_in(era_).end), state_.layout.rate()), 1);
+  note_progress();
+  part_is_new_ = false;
+  return std::exchange(passages_, {});
+}
+
+// What still waits must come again after a restart. That is sound, or pictures from a keyframe on.
+void CameraFileWriter::note_progress() {
+  const bool is_intact = !pictures_.empty() && follows_on(pictures_.front());
+  for (size_t track = 0; track < kMaxTracks; ++track) state_.tracks[track].order = orders_[track];
+  for (const Pending& sound : sounds_ | std::views::reverse)
+    state_.tracks[sound.track].order = {.next = sound.frame.header.position(), .intact = true};
+  if (pictures_.empty()) return;
+  state_.tracks[0].order = {.next = pictures_.front().stands_at, .intact = is_intact};
+}
+
+void CameraFileWriter::emit(Sample sample) {
+  if (passages_.empty() || passages_.back().part != state_.part) passages_.push_back({state_.part});
+  if (passages_.back().layout.tracks.size() != state_.layout.tracks.size()) passages_.back().layout = state_.layout;
+  passages_.back().samples.push_back(std::move(sample));
+}
+
+void CameraFileWriter::leave_out(const Frame& frame, ClusterTime time, std::string_view reason) {
+  gaps_.add_left_out(frame.camera->name, frame.header, timecode_at(time), reason);
+  if (!bounds_) leftovers_.push_back({frame.camera->name, {frame.header, frame.payload}, timecode_at(time), reason});
+}
+
+void CameraFileWriter::note_doubt(const Frame& frame, ClusterTime time) {
+  const EntryHeader& header = frame.header;
+  if (!header.is_placed() && !is_outside(header)) gaps_.add_unsynced(frame.camera->name, header, timecode_at(time));
+}
+
+void CameraFileWriter::count_missing(int64_t pictures) {
+  if (pictures <= 0) return;
+  gaps_.missing_pictures[state_.camera] += static_cast<uint64_t>(pictures);
+  gaps_.newly_missing += static_cast<uint64_t>(pictures);
+}
+
+ClipBounds CameraFileWriter::bounds_in(uint32_t era) const {
+  return bounds_ ? bounds_->in_era(calendar_, era) : Bounds{{}, ClusterTime::max()};
+}
+
+bool CameraFileWriter::is_shown(const EntryHeader& picture) const {
+  return !bounds_in(picture.era).is_before_start(picture);
+}
+
+bool CameraFileWriter::is_outside(const EntryHeader& frame) const {
+  return !is_shown(frame) || bounds_in(frame.era).is_past_end(frame);
+}
+
+// A backlog comes track by track, so sound's wait for a picture counts from when it came. A clip can wait to its end.
+bool CameraFileWriter::ready_to_start(ClusterTime now, bool last) {
+  const auto shown = std::ranges::find_if(pictures_, [&](const Pending& each) { return is_shown(each.frame.header); });
+  if (shown == pictures_.end()) {
+    if (last) pictures_.clear();
+    return last || (!bounds_ && (sounds_.empty() || now >= sounds_.front().since + kOtherTracksShowWithin));
+  }
+  const ClusterTime start = bounds_in(shown->frame.header.era).start;
+  if (!last && now < std::max(pictures_.front().frame.header.instant, start) + kSoundShowsWithin) return false;
+  if (bounds_) drop_needless_lead_in(start);
+  return true;
+}
+
+// A clip's pictures are decoded from the last keyframe that makes the first of them whole.
+void CameraFileWriter::drop_needless_lead_in(ClusterTime start) {
+  const auto shown = std::ranges::find_if(pictures_, [&](const Pending& each) { return is_shown(each.frame.header); });
+  if (const EntryHeader& header = shown->frame.header; header.key && shown->stands_at == Position{header.run, 0})
+    pictures_.erase(pictures_.begin(), shown);
+  const Frame* first = nullptr;
+  bool is_whole = false;
+  for (const Pending& picture : pictures_) {
+    const Frame& frame = picture.frame;
+    if (!frame.header.key || frame.header.capture > start) continue;
+    const bool makes_whole = frame.header.capture + refresh_time(frame) <= start;
+    if (makes_whole || first == nullptr) first = &frame;
+    is_whole = is_whole || makes_whole;
+  }
+  if (first == nullptr) return;
+  if (!is_whole) lead_needed_ = refresh_time(*first) + 2 * first->header.rate.period();
+  const ClusterTime from = first->header.capture;
+  while (&pictures_.front().frame != first) pictures_.pop_front();
+  std::erase_if(pictures_, [&](const Pending& picture) { return picture.frame.header.capture < from; });
+  // Readers start at the last keyframe before the first picture that is shown.
+  for (Pending& picture : pictures_) {
+    EntryHeader& header = picture.frame.header;
+    if (header.capture > from && header.capture <= start + header.rate.period() && refresh_time(picture.frame) > 0ns)
+      header.key = false;
+  }
+}
+
+// From the end of the file so far.
+Duration CameraFileWriter::step_to(ClusterTime time) const {
+  const MovieLayout& layout = state_.layout;
+  const size_t track = layout.tracks.front().number;
+  const Duration length(av_rescale_q(state_.tracks[track].clock.greatest_pts, layout.tick_of(track), kNanoseconds));
+  return time_of_day_at(time) - time_of_frame(layout.first_frame, layout.rate()) - length;
+}
+
+bool CameraFileWriter::goes_on_at(ClusterTime time) const {
+  const MovieLayout& layout = state_.layout;
+  const Duration step = step_to(time);
+  return !part_is_over_ && !part_is_ending_ && steps_until(time) == 0ns && step > -kStepBack && step < kLongestHole &&
+         timecode_counts_on(layout.first_frame, frame_number_at(time_of_day_at(time), layout.rate()), layout.rate());
+}
+
+// `time` is the first track's start, and `earliest` that of all.
+void CameraFileWriter::start_part(MovieLayout::Track first, ClusterTime time, ClusterTime earliest) {
+  const bool starts_a_clip = bounds_ && state_.part == 0;
+  const bool starts_with_sound = !starts_a_clip && (first.number != 0 || earliest < time);
+  ++state_.part;
+  part_is_over_ = part_is_ending_ = false;
+  anchor_ = time;
+  part_is_new_ = true;
+  state_.takes_new_sound = true;
+  state_.layout = {{std::move(first)}};
+  // Sound is not moved to a frame's tick, so its file starts at the tick before.
+  const Duration early = starts_with_sound ? state_.layout.rate().period() / 2 : 0ns;
+  state_.layout.first_frame =
+      frame_number_at(time_of_day_at(starts_a_clip ? bounds_in(era_).start : earliest) - early, state_.layout.rate());
+  for (State::Track& track : state_.tracks) track.clock = {};
+  next_picture_.reset();
+}
+
+}  // namespace framealign::media

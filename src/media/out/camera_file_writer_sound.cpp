@@ -1,0 +1,107 @@
+#include <algorithm>
+#include <array>
+
+#include "media/out/camera_file_writer.h"
+#include "media/out/silence.h"
+#include "media/out/timecode.h"
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kGuessesWander = 250ms;
+constexpr Duration kLongestSilence = 24h;
+
+std::optional<TrackFormat> sound_format_of(const Frame& frame) {
+  const EntryHeader& header = frame.header;
+  return is_sound(header.format) ? TrackFormat::of(header.format, header.rate, frame.payload.view()) : std::nullopt;
+}
+
+}  // namespace
+
+bool CameraFileWriter::takes(size_t track, const TrackFormat& sound) const {
+  const TrackFormat* known = state_.layout.format_of(track);
+  return known == nullptr ? state_.takes_new_sound : sound.continues(*known);
+}
+
+// Each of the file's tracks has a frame waiting.
+bool CameraFileWriter::has_heard_all_sound() const {
+  return std::ranges::all_of(state_.layout.tracks, [this](const MovieLayout::Track& track) {
+    return track.number == 0 || std::ranges::find(sounds_, track.number, &Pending::track) != sounds_.end();
+  });
+}
+
+bool CameraFileWriter::sound_has_changed() const {
+  std::array<bool, kMaxTracks> seen{};
+  return std::ranges::any_of(sounds_, [&](const Pending& sound) {
+    const auto format = std::exchange(seen[sound.track], true) ? std::nullopt : sound_format_of(sound.frame);
+    return format && !takes(sound.track, *format);
+  });
+}
+
+// What has waited since `give_up_through` waits no more.
+void CameraFileWriter::write_sound_before(ClusterTime until, ClusterTime give_up_through) {
+  std::array<bool, kMaxTracks> waits{};
+  for (Pending& sound : std::exchange(sounds_, {})) {
+    bool& its_track_waits = waits[sound.track];
+    its_track_waits =
+        its_track_waits || sound.frame.header.capture >= until || !write_sound(sound, sound.since > give_up_through);
+    if (its_track_waits) sounds_.push_back(std::move(sound));
+  }
+}
+
+// False if it waits for the next part.
+bool CameraFileWriter::write_sound(const Pending& sound, bool may_wait) {
+  const EntryHeader& header = sound.frame.header;
+  era_ = header.era;
+  const auto give_up = [&](std::string_view reason) {
+    leave_out(sound.frame, header.capture, reason);
+    return true;
+  };
+  const std::optional<TrackFormat> format = sound_format_of(sound.frame);
+  if (!format) return give_up(Leftover::kUnknownFormat);
+  const auto track = static_cast<uint32_t>(sound.track);
+  MovieLayout& layout = state_.layout;
+  const bool is_alone = layout.format_of(0) == nullptr;
+  if (is_alone && (state_.part == 0 || !takes(track, *format) || !goes_on_at(header.capture)))
+    start_part({track, *format}, header.capture, header.capture);
+  const Duration into_file = time_of_day_at(header.capture) - time_of_frame(layout.first_frame, layout.rate());
+  if (!is_alone) {
+    const ClusterTime latest = std::max(header.capture, last_picture_.value_or(header).capture);
+    const bool is_for_next_part = part_is_over_ || step_to(latest) <= -kStepBack || !takes(track, *format);
+    // Only a file's first write can have samples from before its start.
+    const bool is_too_early = into_file < 0ns && !part_is_new_ && step_to(latest) > -kStepBack;
+    if (is_for_next_part && !is_too_early && may_wait) return false;
+    if (is_for_next_part || is_too_early) return give_up(name_of(GapReason::awaiting_keyframe));
+  }
+  if (layout.format_of(track) == nullptr)
+    layout.tracks.insert(std::ranges::upper_bound(layout.tracks, track, {}, &MovieLayout::Track::number),
+                         {track, *format});
+  const int64_t pts = to_ticks(is_alone ? std::max(into_file, 0ns) : into_file, layout.tick_of(track));
+  fill_with_silence(sound, pts, format->rate.seconds);
+  emit_sound(sound, sound.frame.payload, pts, format->rate.seconds);
+  note_doubt(sound.frame, header.capture);
+  return true;
+}
+
+// Editors and converters count samples, so after a hole they would play the sound early.
+void CameraFileWriter::fill_with_silence(const Pending& sound, int64_t pts, int64_t duration) {
+  const int64_t last = state_.tracks[sound.track].clock.greatest_pts;
+  if (last == TrackClock::kNever) return;
+  const int64_t from = last + (sound_durations_[sound.track] > 0 ? sound_durations_[sound.track] : duration);
+  const EntryHeader& header = sound.frame.header;
+  const bool is_guessed = header.kind == EntryKind::unsynced && header.basis == Basis::none;
+  const int64_t least = is_guessed ? to_ticks(kGuessesWander, state_.layout.tick_of(sound.track)) : duration * 3 / 4;
+  if (pts - from < least || pts - from > to_ticks(kLongestSilence, state_.layout.tick_of(sound.track))) return;
+  const Bytes silence = silence_like(sound.frame);
+  const int64_t count = silence.empty() ? 0 : (pts - from + duration / 2) / duration;
+  for (int64_t each = 0; each < count; ++each) emit_sound(sound, silence, from + (pts - from) * each / count, duration);
+}
+
+void CameraFileWriter::emit_sound(const Pending& sound, Bytes payload, int64_t pts, int64_t duration) {
+  Sample sample = state_.tracks[sound.track].clock.next(sound.frame.header, std::move(payload), pts, duration);
+  sample.track = sound.track;
+  sound_durations_[sound.track] = duration;
+  emit(std::move(sample));
+}
+
+}  // namespace framealign::media

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "media/out/movie.h"
+
+namespace framealign::media {
+
+// A name that is safe as one part of a path, and different for different cameras.
+std::string file_name_of(std::string_view camera, uint32_t part, std::string_view extension);
+
+// Where record and clip put their files.
+struct Destination {
+  std::filesystem::path folder;
+  Container container = Container::mp4;
+
+  std::filesystem::path file_of(const std::string& camera, uint32_t part) const;
+  Result<> create_empty() const;  // fails if the folder holds anything, so that nothing is ever overwritten
+};
+
+// A power loss leaves the old file or the new one. The new one's name is durable only once its folder is synced.
+Result<> replace_file(const std::filesystem::path& file, ByteView contents);
+
+// Each file's write is mostly a wait for the disk. In turn, those of a second can take more than a second.
+void do_side_by_side(size_t count, const std::function<void(size_t)>& work);
+
+}  // namespace framealign::media

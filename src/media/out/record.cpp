@@ -1,0 +1,324 @@
+#include "media/out/record.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "base/core/name_pattern.h"
+#include "media/out/chunk_folder.h"
+#include "media/out/folder_lock.h"
+#include "media/out/ledger_client.h"
+#include "media/out/recording.h"
+#include "platform/io/process_tuning.h"
+#include "playout/copier/copier.h"
+#include "time/clock/time_of_day.h"
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kCheckpointInterval = 1s;
+constexpr Duration kLookInterval = 50ms;
+constexpr Duration kPicturesWithin = 15s;
+constexpr Duration kLongestRewind = 24h;
+// These decide only when a stopped command exits, and with which code. Repeating it gets whatever came later.
+constexpr Duration kPatienceWhenStopped = 15s;
+constexpr Duration kLastWordWithin = 3s;
+
+Result<Checkpoint> load_or_begin(const Selection& selection, const RecordOptions& options, WallTime now) {
+  const Destination& to = options.to;
+  const Result<std::optional<Checkpoint>> saved = load_checkpoint(to.folder);
+  if (!saved) return tl::unexpected(saved.error());
+  Checkpoint fresh{.container = to.container, .with_sound = selection.with_sound, .asked_from = now - options.rewind};
+  if (!*saved) {
+    fresh.reached_end = options.is_retired();  // it has been moved away
+    return fresh.reached_end ? fresh : to.create_empty().map([&] { return fresh; });
+  }
+  const Checkpoint& checkpoint = **saved;
+  if (checkpoint.start == ClusterTime{}) {
+    if (checkpoint.asked_from != WallTime{})
+      fresh.asked_from = std::clamp(checkpoint.asked_from, fresh.asked_from - kLongestRewind, fresh.asked_from);
+    return fresh;
+  }
+  const auto goes_on = [&](const CameraState& camera) {
+    return camera.last_part() == 0 || selection.selects(camera.name);
+  };
+  if ((!options.take_new_cameras && !std::ranges::all_of(checkpoint.cameras, goes_on)) ||
+      checkpoint.container != to.container || checkpoint.with_sound != selection.with_sound) {
+    return failure("{} holds a recording with other cameras or options; repeat its command, or choose a new folder",
+                   to.folder.string());
+  }
+  return checkpoint;
+}
+
+// Decides which cameras a recording has, and when it starts and ends.
+class Recorder {
+ public:
+  Recorder(LedgerClient& client, Selection selection, const RecordOptions& options, Checkpoint& state, FolderLock& lock)
+      : client_(client),
+        host_(client.host()),
+        selection_(std::move(selection)),
+        options_(options),
+        state_(state),
+        lock_(lock),
+        keeper_(host_, state.hold, selection_.output.name),
+        chunks_(options.to.folder) {}
+
+  Result<> run() {
+    if (auto begun = begin(); !begun) return begun;
+    MachineTime due = host_.now();
+    const MachineTime patient_until = host_.now() + kPicturesWithin;
+    bool warned = false;
+    while (!is_done()) {
+      client_.wait([this] { return copier_->is_full(); }, kLookInterval);
+      if (auto followed = follow_orders(); !followed) return followed;
+      if (host_.now() < due && !copier_->is_full()) continue;
+      if (auto saved = checkpoint(false); !saved) return saved;
+      if (copier_->has_only_failures()) return failure("{}", copier_->failures().front());
+      due = host_.now() + kCheckpointInterval;
+      if (due > patient_until && !std::exchange(warned, true)) warn_of_absent_cameras();
+    }
+    return finish();
+  }
+
+ private:
+  bool knows_its_start() const {
+    if (!client_.now() || client_.reader().cluster() == 0) return false;
+    if (state_.cluster != 0) return client_.reader().continues(state_.cluster).has_value();
+    return state_.start != ClusterTime{} || options_.hold == 0 || keeper_.knows_earlier_word();
+  }
+
+  Result<> begin() {
+    if (auto saved = state_.start == ClusterTime{} ? save() : Result<>(); !saved) return saved;
+    while (!client_.wait([this] { return knows_its_start(); }, kLookInterval)) {
+      if (client_.stopping()) return shortfall("may end early");
+      keeper_.maintain(client_.reader().view());
+    }
+    if (state_.cluster != 0 && client_.reader().continues(state_.cluster) == false)
+      return failure("{} holds a recording from another cluster; choose a new folder", options_.to.folder.string());
+    state_.cluster = client_.reader().cluster();
+    std::optional<Occasion> start;
+    if (state_.start == ClusterTime{}) std::tie(state_.start, start) = find_start();
+    if (!options_.is_retired()) state_.end = {};
+    state_.reached_end = false;
+    follow_selection(start);
+    recording_.emplace(host_, client_.calendar(), options_.to, state_);
+    copier_.emplace(host_, client_.reader(), &keeper_, chunks_, *recording_,
+                    CopierOptions{state_.terms, sound_names(selection_.with_sound)});
+    for (const CameraState& camera : state_.cameras) copier_->take_up(camera.name);
+    if (state_.end != ClusterTime{}) copier_->end_at(state_.end, state_.era_of_end);
+    return save().map(options_.on_begun);
+  }
+
+  // A gateway registers a show's recording before it starts it, in case the command cannot even make its folder.
+  std::pair<ClusterTime, Occasion> find_start() const {
+    const View& view = client_.reader().view();
+    const ClockReading now = client_.reader().now().value_or(ClockReading{});
+    const Duration ago = std::max(host_.wall_now() - state_.asked_from, Duration{});
+    const ClusterTime asked = rewound(view, now.estimate, ago);
+    const std::optional<Hold>& registered = keeper_.earlier_word();
+    const bool was_expected = options_.hold != 0 && registered && registered->is_open();
+    if (was_expected && registered->from < asked)
+      return {std::max(registered->from, ClusterTime(1ns)), occasion_at(view, registered->from)};
+    return {std::max(asked, ClusterTime(1ns)), occasion_before(view, now, ago)};
+  }
+
+  // A camera that is no longer selected is recorded up to the moment of that change.
+  void follow_selection(std::optional<Occasion> start = {}) {
+    const ClusterTime since = std::max(state_.start, state_.written_through);
+    warn_of_uncovered_patterns();
+    const ClusterTime now = client_.now().value_or(since);
+    for (Term& term : state_.terms) {
+      if (std::ranges::find(selection_.cameras, term.cameras) == selection_.cameras.end())
+        term.until = std::min(term.until, now);
+    }
+    for (const std::string& cameras : selection_.cameras) {
+      std::erase_if(state_.terms, [&](const Term& term) { return term.cameras == cameras && term.until <= now; });
+      if (std::ranges::find(state_.terms, cameras, &Term::cameras) == state_.terms.end())
+        state_.terms.push_back(
+            {cameras, since, ClusterTime::max(), start.value_or(occasion_at(client_.reader().view(), since))});
+    }
+  }
+
+  Result<> follow_orders() {
+    const std::optional<ClusterTime> now = client_.now();
+    if (auto cameras = options_.take_new_cameras ? options_.take_new_cameras() : std::nullopt) {
+      if (std::exchange(selection_.cameras, *cameras) != *cameras) {
+        follow_selection();
+        copier_->set_terms(state_.terms);
+        if (auto saved = save(); !saved) return saved;
+      }
+    }
+    if (client_.stopping() && !moved_at_) {
+      host_.log(Severity::info, "recording up to this moment; a second signal stops it at once");
+      copier_->set_patience(kPatienceWhenStopped);
+      moved_at_ = host_.now();
+    }
+    if (moved_at_ && std::exchange(fetched_, copier_->entries_fetched()) != copier_->entries_fetched())
+      moved_at_ = host_.now();
+    const bool ends = client_.stopping() || options_.is_retired();
+    if (ends == (state_.end != ClusterTime{}) || !now) return {};
+    state_.end = ends ? *now : ClusterTime{};
+    state_.era_of_end = ends ? client_.reader().now().value_or(ClockReading{}).era : 0;
+    if (options_.hold != 0 && ends && !options_.is_retired()) {
+      copier_->pause_at(*now, state_.era_of_end);  // its gateway is stopping, and the show still wants the rest
+    } else {
+      copier_->end_at(ends ? *now : ClusterTime::max(), state_.era_of_end);
+    }
+    return save();
+  }
+
+  std::vector<const ListedSource*> silent_sources() const {
+    std::vector<const ListedSource*> silent;
+    for (const ListedSource& source : client_.listing().sources | std::views::values) {
+      if (source.matters && !source.closed && !source.heard) silent.push_back(&source);
+    }
+    return silent;
+  }
+
+  // A retired recording has no time limit. A stopped one gives a machine that has only just fallen silent a moment.
+  bool is_done() const {
+    if (copier_->outlook() == Copier::Outlook::whole || client_.stopping_at_once()) return true;
+    if (!moved_at_) return false;
+    const std::optional<ClusterTime> now = client_.now();
+    if (!now || host_.now() - *moved_at_ > kPatienceWhenStopped + kCheckpointInterval) return true;
+    return copier_->outlook() == Copier::Outlook::has_what_answers &&
+           std::ranges::none_of(silent_sources(),
+                                [&](const ListedSource* each) { return *now - each->through < kPatienceWhenStopped; });
+  }
+
+  Result<> finish() {
+    if (auto saved = checkpoint(true); !saved) return saved;
+    state_.reached_end = copier_->outlook() == Copier::Outlook::whole;
+    chunks_.remove_if_empty();
+    warn_of_absent_cameras();
+    if (auto saved = save(); !saved) return saved;
+    report(state_.reached_end);
+    const std::string what = what_it_lacks();
+    if (!client_.stopping_at_once()) client_.wait([this] { return keeper_.is_stored(); }, kLastWordWithin);
+    if (!state_.reached_end) return shortfall(what);
+    if (const std::vector<std::string> silent = copier_->hold().cameras_silent_at_the_end(); !silent.empty()) {
+      host_.log(Severity::warning,
+                fmt::format("{} sent nothing around the end. If that was a stalled encoder and not a still, the nodes "
+                            "keep its late frames, and `finish` will say to repeat this command",
+                            fmt::join(silent, ", ")));
+    }
+    // A gateway would only start it again, and status tells of these.
+    return options_.take_new_cameras ? Result<>() : check_for_missing_cameras();
+  }
+
+  Result<> check_for_missing_cameras() const {
+    if (const std::vector<std::string>& forbidden = client_.listing().forbidden; !forbidden.empty())
+      return failure("the files lack {}, which this key may not watch", fmt::join(forbidden, ", "));
+    std::vector<std::string> unwritten;
+    for (const CameraState& camera : state_.cameras) {
+      const auto has_pictures = [](const ReelState& each) { return each.file.reel.layout.format_of(0) != nullptr; };
+      if (camera.missing_pictures > 0 && std::ranges::none_of(camera.reels, has_pictures))
+        unwritten.push_back(camera.name);
+    }
+    if (unwritten.empty()) return {};
+    return failure("the files lack {}, whose frames no file can take; those are kept in {}", fmt::join(unwritten, ", "),
+                   (options_.to.folder / Leftovers::kFolderName).string());
+  }
+
+  std::string what_it_lacks() const {
+    std::set<std::string> machines;
+    for (const ListedSource* source : silent_sources()) machines.insert(source->machine);
+    const std::vector<std::string>& nodes = client_.listing().silent_members;
+    if (!copier_->failures().empty())
+      return fmt::format("lack what could not be written: {}", copier_->failures().front());
+    if (!machines.empty())
+      return fmt::format("may lack what a silent machine has captured: {}", fmt::join(machines, ", "));
+    if (copier_->outlook() == Copier::Outlook::has_what_answers) {
+      return nodes.empty() ? "lack a backlog that has not come"
+                           : fmt::format("may lack what a silent node holds: {}", fmt::join(nodes, ", "));
+    }
+    const Duration early = state_.end - std::max(state_.start, copier_->written_through());
+    return early > 0ns ? fmt::format("end {:.0f} s early", std::ceil(to_seconds(early))) : "may end early";
+  }
+
+  static Result<> shortfall(const std::string& what) {
+    return failure("the files {}; repeat the command to get the rest", what);
+  }
+
+  // Nodes do not tell of cameras that a key may not watch.
+  void warn_of_uncovered_patterns() const {
+    const Identity key = selection_.identity();
+    for (const std::string& each : selection_.cameras) {
+      if (!is_pattern(each) || key.may(Action::watch, each)) continue;
+      host_.log(Severity::warning,
+                fmt::format("{} takes only the cameras that this key covers: {}", each, fmt::join(key.cameras, ", ")));
+    }
+  }
+
+  void warn_of_absent_cameras() const {
+    for (const std::string& each : selection_.cameras) {
+      const auto has_it = [&](const CameraState& camera) {
+        return camera.last_part() > 0 && selects(each, camera.name);
+      };
+      if (std::ranges::any_of(state_.cameras, has_it) || selection_.has_with_its_picture(each)) continue;
+      host_.log(Severity::warning, is_pattern(each) ? fmt::format("no camera has matched {}; check the pattern", each)
+                                                    : fmt::format("no picture has come from {}; check its name", each));
+    }
+  }
+
+  void report(bool says_goodbye) {
+    LedgerClient::Progress progress{state_.written_through, copier_->entries_fetched(), &recording_->gaps()};
+    for (const CameraState& camera : state_.cameras)
+      std::ranges::copy(camera.lacks, std::back_inserter(progress.lacks));
+    progress.says_goodbye = says_goodbye;
+    client_.report(selection_.cameras, progress);
+  }
+
+  Result<> save() const {
+    return lock_.hold().and_then([this] { return save_checkpoint(options_.to.folder, state_, true); });
+  }
+
+  Result<> checkpoint(bool last) {
+    state_.terms = copier_->terms();
+    if (state_.end != ClusterTime{})
+      std::tie(state_.end, state_.era_of_end) = std::tie(copier_->end().time, copier_->end().era);
+    const Result<> done = lock_.hold().and_then([&] { return copier_->checkpoint(last); });
+    if (copier_->written_through() != ClusterTime{}) state_.written_through = copier_->written_through();
+    if (const std::string refusal = keeper_.refusal(); std::exchange(refusal_, refusal) != refusal && !refusal.empty())
+      host_.log(Severity::warning, fmt::format("the nodes will not keep frames for this recording: {}", refusal));
+    report(false);
+    return done;
+  }
+
+  LedgerClient& client_;
+  RealHost& host_;
+  Selection selection_;
+  const RecordOptions& options_;
+  Checkpoint& state_;
+  FolderLock& lock_;
+  HoldKeeper keeper_;
+  ChunkFolder chunks_;
+  std::optional<Recording> recording_;
+  std::optional<Copier> copier_;
+  std::string refusal_;
+  std::optional<MachineTime> moved_at_;  // once it is stopped: when it last got a frame
+  uint64_t fetched_ = 0;
+};
+
+}  // namespace
+
+Result<> record(const Selection& selection, const RecordOptions& options) {
+  const Destination& to = options.to;
+  if (auto named = selection.places(); !named) return tl::unexpected(named.error());
+  if (std::error_code error; options.is_retired() && !std::filesystem::exists(to.folder, error) && !error) return {};
+  io::raise_open_file_limit();  // each camera has one
+  FolderLock lock(to.folder);
+  if (auto held = lock.hold(); !held) return held;
+  return LedgerClient::open(selection, false).and_then([&](const std::unique_ptr<LedgerClient>& client) -> Result<> {
+    Result<Checkpoint> state = load_or_begin(selection, options, client->host().wall_now());
+    if (!state) return tl::unexpected(state.error());
+    if (options.is_retired() && state->reached_end) return {};
+    if (options.hold != 0) state->hold = options.hold;
+    if (state->hold == 0) state->hold = client->host().random() | 1;
+    return Recorder(*client, selection, options, *state, lock).run();
+  });
+}
+
+}  // namespace framealign::media

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/wire/hold.h"
+#include "media/out/camera_file_writer.h"
+#include "media/out/fragments.h"
+#include "playout/copier/scope.h"
+
+namespace framealign::media {
+
+struct FileState {
+  CameraFileWriter::State reel;
+  Fragments fragments;
+  uint64_t bytes = 0;  // of its current part; anything beyond is from after the checkpoint
+  FRAMEALIGN_FIELDS(reel, fragments, bytes)
+};
+
+bool well_formed(const FileState& file);
+
+struct ReelState {
+  FileState file;
+  Reel written;
+  FRAMEALIGN_FIELDS(file, written)
+};
+
+struct CameraState {
+  std::string name;
+  std::vector<ReelState> reels;
+  std::vector<Lack> lacks;
+  std::vector<PassedRuns> passed;
+  uint64_t missing_pictures = 0;  // so that a later run reports them too
+  FRAMEALIGN_FIELDS(name, reels, lacks, passed, missing_pictures)
+
+  // Of a file that an earlier release wrote up to about that time. It knew only its place in each log.
+  void take_earlier_file(const FileState& file, ClusterTime until);
+  uint32_t last_part() const;
+};
+
+// A recording's record.state. Its files may be ahead of it.
+struct Checkpoint {
+  static constexpr auto kLayout = wire::Layout::growable;
+
+  Container container = Container::mp4;
+  bool with_sound = true;
+  WallTime asked_from{};  // by this machine's clock; it stands in for a `start` that no run has learnt
+  ClusterTime start{};    // zero until the cluster's time is known
+  ClusterTime written_through{};
+  ClusterTime end{};  // zero unless it was told to stop
+  bool reached_end = false;
+  uint64_t cluster = 0;  // whose frames it has; 0 if unknown
+  HoldId hold = 0;
+  std::vector<Term> terms;
+  std::vector<CameraState> cameras;
+  uint32_t era_of_end = 0;
+  FRAMEALIGN_FIELDS(container, with_sound, asked_from, start, written_through, end, reached_end, cluster, hold, terms,
+                    cameras, era_of_end)
+};
+
+std::vector<std::byte> encode_checkpoint(const Checkpoint& checkpoint);
+std::optional<Checkpoint> decode_checkpoint(ByteView bytes);  // of this version or an earlier one
+
+Result<std::optional<Checkpoint>> load_checkpoint(const std::filesystem::path& folder);  // empty if it has none
+// A power loss leaves the old checkpoint or the new one. One that `must_last` is the new one once this returns.
+Result<> save_checkpoint(const std::filesystem::path& folder, const Checkpoint& checkpoint, bool must_last);
+
+}  // namespace framealign::media

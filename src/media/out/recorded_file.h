@@ -1,0 +1,35 @@
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "media/out/destination.h"
+#include "media/out/record_state.h"
+
+// One camera's files on the disk. Each write ends in a mark, a box that readers skip, which says how to go on from
+// there. So a file that is ahead of the checkpoint is continued, and nothing that it holds is ever cut off.
+namespace framealign::media {
+
+struct Mark {
+  FileState file;
+  ClusterTime noted_until{};  // only earlier releases set it
+  uint64_t missing_pictures = 0;
+  uint32_t reel = 0;
+  Reel latest;  // empty in the marks of earlier releases
+  FRAMEALIGN_FIELDS(file, noted_until, missing_pictures, wire::kMayEnd, reel, latest)
+};
+
+// Appends and syncs. If that fails, the file is left as it was. A `length` of zero makes a new file.
+Result<> append_to(const std::filesystem::path& file, uint64_t length, ByteView bytes);
+
+// Of one cut of a reel, after which `state` and `written` hold. A new part takes a number above all of the camera's,
+// and passes over that of any file that exists. `camera` then tells where the passages went.
+Result<> write_passages(const Destination& to, std::span<const CameraFileWriter::Passage> passages, size_t reel,
+                        const CameraFileWriter::State& state, const Reel& written, CameraState& camera,
+                        const std::filesystem::path& current_part_at = {});
+
+// Brings a checkpoint's camera up to what was written after it, and takes away a write that was not finished. It gives
+// the reels that cannot go on in their parts.
+Result<std::set<size_t>> recover(const Destination& to, CameraState& camera);
+
+}  // namespace framealign::media

@@ -1,0 +1,136 @@
+#include "media/out/recording.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <fstream>
+#include <ranges>
+
+namespace framealign::media {
+
+namespace fs = std::filesystem;
+
+Recording::Recording(Host& host, Calendar calendar, Destination to, Checkpoint& state)
+    : host_(host), calendar_(calendar), to_(std::move(to)), state_(state) {
+  std::vector<Lack> lacks;
+  for (const CameraState& camera : state.cameras) {
+    std::ranges::copy(camera.lacks, std::back_inserter(lacks));
+    lack_rows_[camera.name] = CameraReels(camera.name, {}, calendar_, gaps_).rows_of(camera.lacks);
+  }
+  std::ifstream file(to_.folder / GapIndex::kFileName, std::ios::binary);
+  gaps_.add_file(std::string(std::istreambuf_iterator<char>(file), {}), lacks);
+}
+
+Result<CameraRecord> Recording::open(const std::string& camera) {
+  cameras_.erase(camera);
+  const auto place =
+      static_cast<size_t>(std::ranges::find(state_.cameras, camera, &CameraState::name) - state_.cameras.begin());
+  if (place == state_.cameras.size()) state_.cameras.push_back({camera});
+  CameraState& state = state_.cameras[place];
+  Leftovers leftovers(to_.folder);
+  for (size_t track = 0; track < kMaxTracks; ++track) {
+    if (auto loaded = leftovers.load(track_name(camera, track)); !loaded) return tl::unexpected(loaded.error());
+  }
+  return recover(to_, state).map([&](const std::set<size_t>& stuck) {
+    OpenCamera opened{place, {camera, {}, calendar_, gaps_}, std::move(leftovers)};
+    CameraReels& reels = cameras_.emplace(camera, std::move(opened)).first->second.reels;
+    for (const ReelState& each : state.reels) reels.add(each.file.reel, each.written);
+    for (const size_t reel : stuck) reels.writer(reel).end_part();
+    gaps_.missing_pictures[camera] = state.missing_pictures;
+    tether_files(camera);
+    return CameraRecord{reels.written(), state.lacks, state.passed};
+  });
+}
+
+void Recording::take(const std::string& camera, size_t reel, const Handed& handed) {
+  cameras_.at(camera).reels.take(reel, handed);
+}
+
+void Recording::tether_files(const std::string& camera) {
+  const std::vector<ReelState>& reels = state_.cameras[cameras_.at(camera).place].reels;
+  for (size_t reel = 0; reel < reels.size(); ++reel) {
+    Tether& tether = tethers_[{camera, reel}];
+    const uint32_t part = reels[reel].file.reel.part;
+    if (tether.part == part) continue;
+    tether = {part, Descriptor::open(to_.file_of(camera, part), O_PATH).value_or(Descriptor())};
+  }
+}
+
+// The rest of a GOP can be decoded only in the file that has its start. Returns a path to that, if it has been moved.
+fs::path Recording::follow_moved_file(CameraFileWriter& writer, Tether& tether) {
+  const fs::path file = to_.file_of(writer.state().camera, writer.state().part);
+  if (std::error_code error; writer.state().part == 0 || fs::exists(file, error) || error) return {};
+  if (writer.end_part_at_keyframe())
+    host_.log(Severity::warning, fmt::format("{} has gone, so its camera goes on in a new file", file.string()));
+  struct stat moved{};
+  if (tether.part == writer.state().part && ::fstat(tether.file.get(), &moved) == 0 && moved.st_nlink > 0)
+    return fmt::format("/proc/self/fd/{}", tether.file.get());
+  tether.file = Descriptor();
+  writer.end_part();
+  return {};
+}
+
+Recording::Batch Recording::take_batch(Cut& cut, bool last) {
+  OpenCamera& camera = cameras_.at(cut.camera);
+  CameraReels& reels = camera.reels;
+  CameraState& state = state_.cameras[camera.place];
+  Batch batch;
+  for (size_t reel = 0; reel < reels.size(); ++reel) {
+    batch.reels.push_back({follow_moved_file(reels.writer(reel), tethers_[{cut.camera, reel}]),
+                           reels.cut(reel, cut.through.at(reel), last)});
+    std::ranges::move(reels.writer(reel).take_leftovers(), std::back_inserter(batch.leftovers));
+  }
+  // An open GOP's first keyframe brings some that were shown before it, and before the recording.
+  std::erase_if(batch.leftovers, [&](const Leftover& each) {
+    const EntryHeader& header = each.entry.header;
+    return state.last_part() == 0 && each.reason != Leftover::kUnknownFormat && header.seq < header.index &&
+           header.capture < state_.start;
+  });
+  cut.written = reels.written();
+  state.lacks = cut.lacks;
+  state.missing_pictures = gaps_.missing_pictures[cut.camera];
+  std::string rows = reels.rows_of(cut.lacks);
+  if (std::exchange(lack_rows_[cut.camera], rows) != rows) written_revision_.reset();
+  return batch;
+}
+
+Result<> Recording::write_batch(const Cut& cut, const Batch& batch) {
+  auto& [place, reels, leftovers] = cameras_.at(cut.camera);
+  CameraState& state = state_.cameras[place];
+  Result<> done = leftovers.keep(batch.leftovers);
+  for (size_t reel = 0; done && reel < reels.size(); ++reel) {
+    CameraFileWriter& writer = reels.writer(reel);
+    const auto& [moved_to, passages] = batch.reels[reel];
+    done = write_passages(to_, passages, reel, writer.state(), (*cut.written)[reel], state, moved_to);
+    writer.renumber_part(state.reels[reel].file.reel.part);
+    if (!done && !moved_to.empty()) tethers_.at({cut.camera, reel}).file = Descriptor();
+  }
+  return done;
+}
+
+// Rows and leftovers go first, and the checkpoint last, so whatever a file's mark counts on is there.
+Result<> Recording::write(std::span<Cut> cuts, bool last) {
+  std::vector<Batch> batches;
+  for (Cut& cut : cuts) batches.push_back(take_batch(cut, last));
+  if (auto written = write_gaps(); !written) return written;
+  do_side_by_side(cuts.size(), [&](size_t each) {
+    if (const Result<> done = write_batch(cuts[each], batches[each]); !done)
+      cuts[each].written = tl::unexpected(done.error());
+  });
+  for (Cut& cut : cuts) {
+    cut.unplayable = cameras_.at(cut.camera).leftovers.of_unknown_format();
+    tether_files(cut.camera);
+  }
+  return save_checkpoint(to_.folder, state_, false);
+}
+
+Result<> Recording::write_gaps() {
+  const fs::path file = to_.folder / GapIndex::kFileName;
+  if (std::error_code absent; written_revision_ == gaps_.revision() && fs::exists(file, absent)) return {};
+  std::string text = std::string(GapIndex::kHeader) + gaps_.rows();
+  for (const std::string& rows : lack_rows_ | std::views::values) text += rows;
+  return replace_file(file, bytes_of(text)).map([this] { written_revision_ = gaps_.revision(); });
+}
+
+}  // namespace framealign::media

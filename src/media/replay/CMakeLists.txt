@@ -1,1 +1,0 @@
-framealign_part(media_replay fa_media_pictures fa_tape)

@@ -1,1 +1,0 @@
-framealign_part(archive fa_copier)

@@ -1,1 +1,0 @@
-framealign_part(relay fa_barrier fa_store)

@@ -1,1 +1,0 @@
-framealign_part(tape fa_ledger)
