@@ -125,6 +125,8 @@ class Disk {
   virtual ~Disk() = default;
   virtual uint64_t size() const = 0;
   virtual uint64_t size_limit() const = 0;  // what it could grow to just now
+  // Lasts as long as the file does, and differs for a copy of it. 0 if it is not known.
+  virtual uint64_t file_identity() const { return 0; }
   // Fails, from then on, once the file has been deleted or cut short. One that cannot be need never answer.
   virtual void verify(std::function<void(Result<>)> /*done*/) {}  // NOLINT(performance-unnecessary-value-param)
   // Reserves more in the background, as far as the limit allows. size() shows it once that is done.
@@ -137,6 +139,8 @@ class Disk {
 
   // As it was when this was opened. Empty if there was none.
   virtual Result<Bytes> side_file(SideFile /*which*/) const { return Bytes(); }
+  // For one that could not be read. It tries in the background, and side_file() shows the outcome once that is done.
+  virtual void read_side_file_again(SideFile /*which*/) {}
   // Reports once it is durable. A crash leaves the old one or the new one. A disk that has none need never answer.
   // NOLINTNEXTLINE(performance-unnecessary-value-param)
   virtual void replace_side_file(SideFile /*which*/, Bytes /*contents*/, std::function<void(Result<>)> /*done*/) {}
@@ -154,6 +158,8 @@ class Host {
   virtual WallTime wall_now() const = 0;
   // How long the machine has been suspended in all, which `now` does not count.
   virtual Duration time_suspended() const { return {}; }
+  // Processes that have the same one have the same `now`. 0 if it is not known.
+  virtual uint64_t boot_id() const { return 0; }
   virtual uint64_t random() = 0;
   virtual std::vector<KernelLack> kernel_lacks() { return {}; }
 

@@ -83,6 +83,14 @@ struct ManifestRun {
   }
 };
 
+// The highest number that a source can have given a watermark, if it ended where its spool does.
+struct LastWord {
+  SourceId source = 0;
+  uint64_t watermark = 0;
+  FRAMEALIGN_FIELDS(source, watermark)
+  bool operator==(const LastWord&) const = default;
+};
+
 // Changes when a run begins, ends or is saved, and not as frames flow.
 struct Manifest {
   static constexpr auto kLayout = wire::Layout::growable;
@@ -103,8 +111,13 @@ struct Manifest {
   std::vector<ManifestRun> runs;
   std::vector<Jump> jumps;                  // the last kMostJumps
   std::vector<std::string> may_begin{"*"};  // cameras, by its show file or else by its key
+  // The patterns of its key. The node that takes the manifest from it fills them in, whatever it said.
+  std::vector<std::string> key_cameras{"*"};
+  // For predecessors whose spool it may have only a copy of. It does not close one that has said more than this.
+  std::vector<LastWord> last_words;
+  bool spool_unusable = false;  // it cannot read a spool that may hold frames
   FRAMEALIGN_FIELDS(source, version, machine, predecessors, generation, predecessors_listed, said_goodbye, outlived,
-                    began, unlisted_until, runs, jumps, may_begin)
+                    began, unlisted_until, runs, jumps, may_begin, key_cameras, last_words, spool_unusable)
   bool operator==(const Manifest&) const = default;
 
   bool well_formed() const;

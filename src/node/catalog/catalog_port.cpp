@@ -16,10 +16,19 @@ void restrict_manifest(CatalogRecord& record, const Catalog::CameraFilter& is_al
   std::optional<Manifest> manifest = body_of<Manifest>(record);
   if (!manifest) return;
   const size_t runs = std::erase_if(manifest->runs, [&](const ManifestRun& run) { return !is_allowed(run.camera); });
-  const size_t names = std::erase_if(manifest->may_begin, [&](const std::string& each) {
+  const auto is_forbidden_name = [&](const std::string& each) {
     return each.find_first_of("*?[") == std::string::npos && !is_allowed(each);
-  });
+  };
+  const size_t names =
+      std::erase_if(manifest->may_begin, is_forbidden_name) + std::erase_if(manifest->key_cameras, is_forbidden_name);
   if (runs + names > 0) record = make_record(record.key, record.version, *manifest);
+}
+
+void note_key(CatalogRecord& record, const Identity& author) {
+  std::optional<Manifest> manifest = body_of<Manifest>(record);
+  if (!manifest || manifest->key_cameras == author.cameras) return;
+  manifest->key_cameras = author.cameras;
+  record = make_record(record.key, record.version, *manifest);
 }
 
 }  // namespace
@@ -69,6 +78,7 @@ Result<> CatalogPort::take(CatalogRecord& record) {
     if (!peer.may(Action::publish)) return failure("this key may not publish");
     if (source_ != 0 && source_ != record.key.author) return failure("a link speaks for only one source");
     source_ = record.key.author;
+    note_key(record, peer);
     restrict_manifest(record, [&](const std::string& camera) { return peer.may(Action::publish, camera); });
   } else if (!peer.may(Action::administer) && !peer.may(Action::act_as_node)) {
     return failure("only an admin's key may close a source or a hold");
