@@ -33,6 +33,10 @@ std::vector<std::string> Hold::cameras_silent_at_the_end() const {
   return names;
 }
 
+bool Hold::is_honoured() const {
+  return is_open() || (state == HoldState::complete && !cameras_silent_at_the_end().empty());
+}
+
 bool Hold::covers(const std::string& camera) const {
   const auto selects_it = [&](const std::string& each) { return selects(each, camera); };
   const auto allows_it = [&](const std::string& pattern) { return ::fnmatch(pattern.c_str(), camera.c_str(), 0) == 0; };
@@ -59,6 +63,10 @@ Result<> Hold::check() const {
     return failure("hold {} has over {} cameras", name, kMaxCamerasPerOutput);
   if (std::ranges::adjacent_find(progress, std::ranges::greater_equal(), &HeldCamera::name) != progress.end())
     return failure("hold {} lists its cameras out of order", name);
+  for (const AwaitedSource& source : awaited) {
+    if (auto valid = check_name(source.machine); !valid)
+      return failure("a machine of hold {}: {}", name, valid.error());
+  }
   for (const HeldCamera& camera : progress) {
     if (auto valid = check_name(camera.name); !valid) return failure("a camera of hold {}: {}", name, valid.error());
     if (!plausible_time(camera.from)) return failure("hold {} has an impossible time", name);

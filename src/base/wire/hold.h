@@ -50,10 +50,24 @@ struct HeldCamera {
   // The rest of each run that was silent across the hold's end. If that was no still but a stalled encoder, some of
   // them will have earlier times, and only the nodes will see that.
   std::vector<Range> presumed_later;
-  FRAMEALIGN_FIELDS(name, kept, missed, wire::kMayEnd, from, presumed_later)
+  std::vector<Range> in_chunks;  // of `kept`, but in no file yet: nodes may let them go, and `finish` awaits them
+  // Where an older cursor would take up each of these runs. Nodes keep all from there on, and `finish` goes by `kept`.
+  std::vector<Position> resumes_from;
+  RunId floor = 0;                // each run below it counts as kept, so `kept` need not list those
+  bool missed_uncounted = false;  // it also lacks for good some runs that nobody lists any more
+  FRAMEALIGN_FIELDS(name, kept, missed, wire::kMayEnd, from, presumed_later, wire::kMayEnd, in_chunks, resumes_from,
+                    floor, missed_uncounted)
   bool operator==(const HeldCamera&) const = default;
 
   RangeSet settled() const;  // kept or missed
+};
+
+// A source that may still have frames for a recording.
+struct AwaitedSource {
+  SourceId source = 0;
+  std::string machine;
+  FRAMEALIGN_FIELDS(source, machine)
+  bool operator==(const AwaitedSource&) const = default;
 };
 
 // It has one author at a time, and the highest version wins. An old copy only makes a node keep more.
@@ -75,8 +89,10 @@ struct Hold {
   bool ends_with_author = false;  // no later process can take it up, so a node abandons it when that one dies
   Occasion start;                 // what `from` and `to` stand for, in runs that are timed by other eras
   Occasion end;
+  ClusterTime written_through{};       // its files have all that came from before this; zero says nothing
+  std::vector<AwaitedSource> awaited;  // `finish` awaits these too, even if the nodes have forgotten them
   FRAMEALIGN_FIELDS(id, version, name, cameras, from, to, state, progress, key_name, key_cameras, wire::kMayEnd,
-                    ends_with_author, start, end)
+                    ends_with_author, start, end, wire::kMayEnd, written_through, awaited)
   bool operator==(const Hold&) const = default;
 
   bool is_open() const {
@@ -85,9 +101,7 @@ struct Hold {
   // A node has it only from an agent. Any word of its recorder has a higher version.
   bool is_reminder() const { return version == 1 && state == HoldState::recording; }
   std::vector<std::string> cameras_silent_at_the_end() const;
-  bool is_honoured() const {
-    return is_open() || (state == HoldState::complete && !cameras_silent_at_the_end().empty());
-  }
+  bool is_honoured() const;  // nodes keep what it lacks
   bool covers(const std::string& camera) const;
   bool overlaps(ClusterTime earliest, ClusterTime latest) const { return earliest <= to && from <= latest; }
   const HeldCamera* progress_of(const std::string& camera) const;
@@ -114,7 +128,9 @@ struct HoldStanding {
   Duration lacked_for{};               // how much of the show has been saved since the first of them was
   Duration time_left = kNoEndInSight;  // until the disk is full and that one is overwritten, at the recent rate
   bool author_is_heard = false;
-  FRAMEALIGN_FIELDS(id, name, state, lacked_entries, oldest_lacked, lacked_for, time_left, author_is_heard)
+  bool lacks_room_for_copies = false;  // some of them are short of copies, and no other node has room
+  FRAMEALIGN_FIELDS(id, name, state, lacked_entries, oldest_lacked, lacked_for, time_left, author_is_heard,
+                    wire::kMayEnd, lacks_room_for_copies)
 };
 
 // HoldAnswer answers it.
@@ -126,9 +142,11 @@ struct AskHold {
 
 struct HoldAnswer {
   static constexpr auto kType = MessageType::hold_answer;
-  Hold hold;          // without its progress; of version 0 if the node has none
-  ClusterTime now{};  // zero if the node does not know
-  FRAMEALIGN_FIELDS(hold, now)
+  Hold hold;                         // without its progress; of version 0 if the node has none
+  ClusterTime now{};                 // zero if the node does not know
+  bool author_is_connected = false;  // to this node, on another link
+  bool author_has_ended = false;     // this node saw the author of that version hang up; silence is no such fact
+  FRAMEALIGN_FIELDS(hold, now, wire::kMayEnd, author_is_connected, author_has_ended)
 };
 
 // HoldReceipt answers it.

@@ -305,11 +305,14 @@ struct NodeReport {
   std::vector<Member> namesakes;       // nodes that it ignores, since they run under the name of another
   std::vector<std::string> unreached;  // members that are up, and that it cannot send copies to
   std::vector<HoldStanding> holds;
+  std::vector<ShowRoll> rolls;       // one for each kind of key; `roll` is for earlier releases
+  std::vector<std::string> refused;  // machines and recordings that its catalog had no room for
+  std::string catalog_problem;       // empty, or why its catalog is not being saved
   // Status has no use for the view's last four lists.
   FRAMEALIGN_FIELDS(name, ready, draining, now, view.era, view.epoch, view.version, view.conductor, view.members,
                     view.beats, view.allowance, view.day, clock, store, agents, outputs, seats, capacity, ring_limit,
                     time_of_day, kernel_lacks, page, dismissals, logbook, shows, roll, votes, namesakes, unreached,
-                    holds)
+                    holds, wire::kMayEnd, rolls, refused, catalog_problem)
 };
 
 enum class CommandKind : uint8_t { drain = 0, promote = 1 };

@@ -40,13 +40,15 @@ struct ShowPart {
   Runner runner = Runner::agent;
   uint32_t digest = 0;
   FRAMEALIGN_FIELDS(machine, runner, digest)
+  bool operator==(const ShowPart&) const = default;
 };
 
-// All that a show file expects. Where copies differ, the one that was changed last counts.
+// All that a show file expects. A newer one replaces it only if its key covers the same cameras.
 struct ShowRoll {
   WallTime modified{};
   std::vector<ShowPart> parts;
-  FRAMEALIGN_FIELDS(modified, parts)
+  std::vector<std::string> key_cameras{"*"};  // the node sets this from the sender's key
+  FRAMEALIGN_FIELDS(modified, parts, wire::kPeersOnly, wire::kMayEnd, key_cameras)
 };
 
 // A camera or an output.

@@ -145,8 +145,10 @@ struct Holdings {
   RingState ring = RingState::checked;
   Duration read_ago{};  // since its disk was last seen to work
   bool caught_up = true;
-  bool can_grow = false;  // so it takes copies from before its horizon, if a recording lacks them
-  FRAMEALIGN_FIELDS(horizon, cameras, saved_until, ring, read_ago, caught_up, can_grow)
+  bool can_grow = false;           // so it takes copies from before its horizon, if a recording lacks them
+  bool has_room_for_held = false;  // it takes such copies, whether or not it can grow
+  FRAMEALIGN_FIELDS(horizon, cameras, saved_until, ring, read_ago, caught_up, can_grow, wire::kMayEnd,
+                    has_room_for_held)
 };
 
 // From a node that has started to each other member, on a link opened with Purpose::control.
