@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "time/clock/cluster_clock.h"
+#include "time/clock/era_change.h"
 #include "time/clock/time_of_day.h"
 
 namespace framealign {
@@ -11,6 +12,11 @@ namespace {
 
 constexpr Duration kSameTime = 20ms;        // two clocks measure one jump this well, or an era that does not jump
 constexpr Duration kSameTimeOfDay = 250ms;  // a conductor slews by less
+
+auto skips_between(const View& view, uint32_t one, uint32_t other) {
+  return std::ranges::subrange(std::ranges::upper_bound(view.skips, std::min(one, other), {}, &Skip::era),
+                               std::ranges::upper_bound(view.skips, std::max(one, other), {}, &Skip::era));
+}
 
 }  // namespace
 
@@ -76,12 +82,16 @@ void EraMap::find_forgotten(const View& view) {
   }
 }
 
+std::optional<Duration> EraMap::lead(uint32_t from, uint32_t to) const {
+  const auto one = places_.find(from);
+  const auto other = places_.find(to);
+  if (one == places_.end() || other == places_.end() || one->second.root != other->second.root) return std::nullopt;
+  return other->second.lead - one->second.lead;
+}
+
 std::optional<ClusterTime> EraMap::in_era(const Occasion& occasion, uint32_t era) const {
   if (era == occasion.era) return era == 0 ? std::nullopt : std::optional(occasion.time);
-  const auto from = places_.find(occasion.era);
-  const auto to = places_.find(era);
-  if (from != places_.end() && to != places_.end() && from->second.root == to->second.root)
-    return occasion.time + (to->second.lead - from->second.lead);
+  if (const std::optional<Duration> ahead = lead(occasion.era, era)) return occasion.time + *ahead;
   const auto anchor = forgotten_.find(era);
   if (anchor == forgotten_.end() || occasion.day == WallTime{}) return std::nullopt;
   return anchor->second.time_at(occasion.day);
@@ -123,6 +133,40 @@ std::optional<DayAnchor> Calendar::anchor_if_forgotten(uint32_t era) const {
 WallTime Calendar::time_of_day(ClusterTime time, uint32_t era) const {
   if (const std::optional<DayAnchor> anchor = anchor_if_forgotten(era)) return anchor->wall + (time - anchor->instant);
   return framealign::time_of_day(*view_, time, era).value_or(WallTime{});
+}
+
+uint32_t Calendar::era_at(ClusterTime time) const {
+  const std::vector<DayLine>& lines = view_->day_lines;
+  if (lines.empty()) return 0;
+  const auto next = std::ranges::upper_bound(lines, time, {}, &DayLine::start);
+  const bool is_of_the_next = next == lines.begin() || (next != lines.end() && time >= next->reaches_back_to);
+  return (is_of_the_next ? next : std::prev(next))->era;
+}
+
+std::optional<Duration> Calendar::measured_lead(uint32_t from, uint32_t to) const {
+  if (from == 0 || to == 0) return std::nullopt;
+  if (const auto lead = eras_ != nullptr ? eras_->lead(from, to) : std::nullopt) return lead;
+  const auto skips = skips_between(*view_, from, to);
+  // Of several skips, one may have measured another too.
+  if (skips.size() != 1 || !skips.front().measured || anchor_if_forgotten(from) || anchor_if_forgotten(to))
+    return std::nullopt;
+  return from < to ? skips.front().length : -skips.front().length;
+}
+
+// It keeps the time of day, unless that was stepped between the two eras.
+ClusterTime Calendar::time_in(uint32_t era, ClusterTime time, uint32_t its_era) const {
+  const WallTime day = time_of_day(time, its_era);
+  if (its_era == 0) its_era = era_at(time);
+  if (era == its_era || era == 0 || its_era == 0) return time;
+  if (const std::optional<Duration> lead = measured_lead(its_era, era)) {
+    const Duration error = day - time_of_day(time + *lead, era);
+    return time + *lead + (std::chrono::abs(error) <= kSameTimeOfDay ? error : 0ns);
+  }
+  const Duration by_day = day - time_of_day(time, era);
+  Duration most{};
+  for (const Skip& skip : skips_between(*view_, its_era, era)) most += std::max(skip.length, most_of(skip));
+  if (most <= 0ns || anchor_if_forgotten(era) || anchor_if_forgotten(its_era)) return time + by_day;
+  return time + (its_era < era ? std::clamp(by_day, 0ns, most) : std::clamp(by_day, -most, 0ns));
 }
 
 }  // namespace framealign

@@ -25,6 +25,9 @@ class EraMap {
   // The same occasion in the `present` era, if only this process can relate its own era to any other.
   Occasion for_others(const Occasion& occasion, uint32_t present) const;
 
+  // How far era `to` is ahead of era `from`, if clocks have measured the jumps between them.
+  std::optional<Duration> lead(uint32_t from, uint32_t to) const;
+
   // The time of day in each era that the view dates wrongly.
   const std::map<uint32_t, DayAnchor>& forgotten() const { return forgotten_; }
 
@@ -58,7 +61,8 @@ class EraMap {
   std::map<uint32_t, DayAnchor> forgotten_;
 };
 
-// Gives frames their time of day. It refers to the view and the map, which must outlive it.
+// Gives frames their time of day, and is the one way to compare times of different eras. It refers to the view and the
+// map, which must outlive it.
 class Calendar {
  public:
   Calendar(const View& view, const EraMap* eras = nullptr) : view_(&view), eras_(eras) {}  // NOLINT(*-explicit-*)
@@ -66,6 +70,11 @@ class Calendar {
   const View& view() const { return *view_; }
   std::optional<DayAnchor> anchor_if_forgotten(uint32_t era) const;
   WallTime time_of_day(ClusterTime time, uint32_t era) const;  // zero until the cluster has had a timebase
+  // The same moment by the time of `era`, which may be earlier or later than `its_era`. Where that is 0, `time` is of
+  // the era that the cluster had then.
+  ClusterTime time_in(uint32_t era, ClusterTime time, uint32_t its_era = 0) const;
+  std::optional<Duration> measured_lead(uint32_t from, uint32_t to) const;  // as EraMap::lead, or else by the view
+  uint32_t era_at(ClusterTime time) const;  // that the cluster had then, or one of the same line; 0 if unknown
 
  private:
   const View* view_;
