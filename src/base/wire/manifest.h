@@ -117,7 +117,8 @@ struct Manifest {
   std::vector<LastWord> last_words;
   bool spool_unusable = false;  // it cannot read a spool that may hold frames
   FRAMEALIGN_FIELDS(source, version, machine, predecessors, generation, predecessors_listed, said_goodbye, outlived,
-                    began, unlisted_until, runs, jumps, may_begin, key_cameras, last_words, spool_unusable)
+                    began, unlisted_until, runs, jumps, may_begin, wire::kMayEnd, key_cameras, last_words,
+                    spool_unusable)
   bool operator==(const Manifest&) const = default;
 
   bool well_formed() const;
