@@ -3,6 +3,9 @@
 #include <utility>
 
 namespace framealign::media {
+namespace {
+constexpr size_t kMostRequestBytes = 4096;
+}  // namespace
 
 class RouteDesk::Caller final : public Link::Handler, public std::enable_shared_from_this<Caller> {
  public:
@@ -53,6 +56,7 @@ class RouteDesk::Caller final : public Link::Handler, public std::enable_shared_
 
 Result<> RouteDesk::listen(const Address& at) {
   const auto accept = [this](std::unique_ptr<Link> link) -> Link::Handler* {
+    link->limit_messages(kMostRequestBytes);
     return callers_.emplace_back(std::make_shared<Caller>(std::move(link), *this, host_.now() + 2 * kRouteWithin))
         .get();
   };

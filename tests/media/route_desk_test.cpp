@@ -1,0 +1,39 @@
+#include "media/router/route_desk.h"
+
+#include "io/harness.h"
+
+namespace framealign::media {
+namespace {
+
+using namespace framealign::testing;
+
+struct Caller final : Link::Handler {
+  void on_message(Message& /*message*/) override {}
+  void on_closed(const std::string& /*reason*/) override { is_closed = true; }
+
+  bool is_closed = false;
+};
+
+TEST(RouteDesk, GathersNoMessageThatIsFarLargerThanARequest) {
+  const auto host = must(RealHost::create());
+  const Doorkeeper doorkeeper({}, {"*"});
+  int requests = 0;
+  const auto handle = [&](const Identity& /*caller*/, const Route& /*route*/, const RouteDesk::Answer& answer) {
+    ++requests;
+    answer(RouteAnswer{});
+  };
+  RouteDesk desk(*host, handle, doorkeeper);
+  const Address address = free_address();
+  must(desk.listen(address));
+  for (const size_t padding : {0, 1 << 20}) {
+    Caller caller;
+    const auto link = host->connect(address, caller);
+    wire::send(*link, Hello{.purpose = Purpose::control, .name = "guest"});
+    wire::send(*link, RouteRequest{}, Bytes::adopt(std::vector<std::byte>(padding)));
+    ASSERT_TRUE(host->run_until([&] { return caller.is_closed; }, host->now() + kPatience));
+    EXPECT_EQ(requests, 1);
+  }
+}
+
+}  // namespace
+}  // namespace framealign::media
