@@ -6,6 +6,9 @@ extern "C" {
 
 #include <algorithm>
 #include <array>
+#include <utility>
+
+#include "media/common/video_syntax.h"
 
 namespace framealign::switcher {
 namespace {
@@ -70,18 +73,41 @@ void PictureDecoder::take_reordered_pictures() {
   }
 }
 
+// After a gap, only an IDR would make the decoder forget its old pictures, which then pass for the new ones'
+// references.
+void PictureDecoder::note_any_break(const Entry& frame, media::Codec codec) {
+  const EntryHeader& header = frame.header;
+  const std::optional<Position> expected = std::exchange(next_, Position{header.run, header.index + 1});
+  if (!header.key) return;
+  const media::PictureHead head = media::read_picture_head(codec, frame.payload.view());
+  if (head.instant_refresh) frames_to_refresh_ = 0;
+  if (expected == header.position()) return;
+  avcodec_flush_buffers(context_.get());
+  whole_from_ = header.instant;
+  frames_to_refresh_ = head.instant_refresh ? 0 : head.recovers_after.value_or(0);
+}
+
 Result<Picture> PictureDecoder::decode(const Entry& frame) {
   const std::optional<media::Codec> codec = media::codec_of(frame.header.format);
   if (!codec || !is_video(*codec)) return failure("its frames are neither H.264 nor HEVC");
   if (const Result<> opened = open(*codec); !opened) return tl::unexpected(opened.error());
   if (frame.payload.empty()) return nullptr;  // which would tell libavcodec that the stream is over
 
+  note_any_break(frame, *codec);
   const int outcome = avcodec_send_packet(context_.get(), media::packet_of(frame.payload.view()).get());
   take_reordered_pictures();
   Owned<AVFrame> picture = std::move(current_);
   if (const Result<> decoded = media::check(outcome, "decode it"); !decoded) return tl::unexpected(decoded.error());
-  if (!picture) return nullptr;
+  if (frames_to_refresh_ > 0) {
+    --frames_to_refresh_;
+    whole_from_ = std::max(whole_from_, frame.header.instant);
+    return failure("it is waiting for intra refresh to make its picture whole");
+  }
+  if (!picture || frame.header.instant < whole_from_) return nullptr;
+  return as_given(std::move(picture));
+}
 
+Result<Picture> PictureDecoder::as_given(Owned<AVFrame> picture) const {
   const auto spare_width = static_cast<size_t>(std::max(picture->width - context_->width, 0));
   const auto spare_height = static_cast<size_t>(std::max(picture->height - context_->height, 0));
   picture->crop_left = std::min(crop_left_, spare_width);

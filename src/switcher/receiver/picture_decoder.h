@@ -14,17 +14,22 @@ class PictureDecoder {
   PictureDecoder(const PictureDecoder&) = delete;
   PictureDecoder& operator=(const PictureDecoder&) = delete;
 
-  Result<Picture> decode(const Entry& frame);  // null if the frame has none
+  Result<Picture> decode(const Entry& frame);  // null if the frame has none, or needs one from before a gap
 
  private:
   static int allocate(AVCodecContext* context, AVFrame* picture, int flags);
   Result<> open(media::Codec codec);
   void take_reordered_pictures();
+  void note_any_break(const Entry& frame, media::Codec codec);
+  Result<Picture> as_given(media::Owned<AVFrame> picture) const;
 
   media::Owned<AVCodecContext> context_;
   media::Owned<AVFrame> current_;
   size_t crop_left_ = 0;
   size_t crop_top_ = 0;
+  std::optional<Position> next_;
+  int frames_to_refresh_ = 0;
+  ClusterTime whole_from_{};
 };
 
 // The same size and colours in another pixel format. Null if there is no such conversion.
