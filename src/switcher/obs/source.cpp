@@ -30,10 +30,11 @@ void Source::follow_connection(obs_data_t* settings) {
 void Source::update(obs_data_t* settings) {
   follow_connection(settings);
   const Choice choice = choice_in(settings);
+  if (choice.camera != choice_.camera) ++cameras_chosen_;
   if (choice == std::exchange(choice_, choice)) return;
   const auto tap = [&](const std::string& track, bool wants_slate) -> std::unique_ptr<Receiver::Tap> {
     if (choice.camera.empty()) return nullptr;
-    const auto play = [this](const Sound& sound) { this->play(sound); };
+    const auto play = [this, camera = cameras_chosen_](const Sound& sound) { this->play(camera, sound); };
     return std::make_unique<Receiver::Tap>(*receiver_, track, Listener{wants_slate, play});
   };
   camera_ = tap(choice.camera, choice.when_absent == WhenAbsent::reason);
@@ -41,20 +42,29 @@ void Source::update(obs_data_t* settings) {
 }
 
 // An old tap ends only after the new one has begun, so that a track's decoder goes on. Meanwhile both have sound.
-void Source::play(const Sound& sound) {
+void Source::play(uint64_t camera, const Sound& sound) {
   const std::scoped_lock lock(sound_mutex_);
+  if (camera < camera_heard_) return;
+  const bool is_new_camera = camera != std::exchange(camera_heard_, camera);
   const Duration since_last = sound.time - std::exchange(last_sound_, sound.time);
-  if (since_last == 0s) return;
-  if (since_last > 1s || (sound_was_late_ && sound.time > now())) make_obs_heed_stamp(source_, sound);
+  if (since_last == 0s && !is_new_camera) return;
+  if (is_new_camera || since_last > 1s || (sound_was_late_ && sound.time > now())) make_obs_heed_stamp(source_, sound);
   output_sound(source_, sound);
   sound_was_late_ = sound.time <= now();
 }
 
+// OBS drops a picture that it does not draw in that very tick, and would draw the last one that it did after a cut.
+// So each is given again at every tick, except to a deinterlacer that has had it, which would never get to its second
+// field.
 void Source::show(SwitcherTime tick) {
   Sight sight = camera_ ? camera_->sight() : Sight{};
   log_change(sight);
   if (sight.presence == Presence::absent && choice_.when_absent == WhenAbsent::nothing) sight.picture.reset();
-  if (sight.picture != std::exchange(shown_, sight.picture)) output_picture(source_, shown_, tick);
+  const bool is_new = sight.picture != std::exchange(shown_, sight.picture);
+  if (!is_new && (!shown_ || deinterlacer_has_it_)) return;
+  output_picture(source_, shown_, tick);
+  deinterlacer_has_it_ =
+      obs_source_get_deinterlace_mode(source_) != OBS_DEINTERLACE_MODE_DISABLE && obs_source_active(source_);
 }
 
 void Source::log_change(const Sight& sight) {

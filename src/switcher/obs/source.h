@@ -29,19 +29,22 @@ class Source {
 
  private:
   void follow_connection(obs_data_t* settings);
-  void play(const Sound& sound);  // on a track's thread
+  void play(uint64_t camera, const Sound& sound);  // on a track's thread
   void log_change(const Sight& sight);
 
   obs_source_t* source_;
   std::shared_ptr<Receiver> receiver_;
   Connection in_settings_;
   Choice choice_;
+  uint64_t cameras_chosen_ = 0;
   std::mutex sound_mutex_;
+  uint64_t camera_heard_ = 0;  // by that count
   SwitcherTime last_sound_{};
   bool sound_was_late_ = false;
   std::unique_ptr<Receiver::Tap> camera_;
   std::unique_ptr<Receiver::Tap> sound_;
   Picture shown_;
+  bool deinterlacer_has_it_ = false;
   std::string logged_;
   bool window_lacks_cameras_ = false;
   bool wants_new_window_ = false;

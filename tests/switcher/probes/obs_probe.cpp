@@ -1,5 +1,5 @@
 // A second plugin, which reads OBS's mix and each source's window. It stands in for the user too: a file named
-// $PROBE_LOG.SOURCE.json is taken as new settings for that source.
+// $PROBE_LOG.SOURCE.json is taken as new settings for that source, of which `hidden` is its eye in the scene.
 #include <obs-module.h>
 
 #include <cstdlib>
@@ -38,6 +38,12 @@ void read_window(obs_source_t* source, const std::string& name) {
   obs_data_release(settings);
 }
 
+void set_visible(const std::string& name, bool is_visible) {
+  obs_source_t* scene = obs_get_source_by_name("mix");
+  obs_sceneitem_set_visible(obs_scene_find_source(obs_scene_from_source(scene), name.c_str()), is_visible);
+  obs_source_release(scene);
+}
+
 bool visit(void* /*unused*/, obs_source_t* source) {
   if (std::string_view(obs_source_get_id(source)) != "framealign_camera") return true;
   const std::string name = obs_source_get_name(source);
@@ -46,6 +52,7 @@ bool visit(void* /*unused*/, obs_source_t* source) {
   const std::string file = std::string(log == nullptr ? "" : log) + "." + name + ".json";
   if (obs_data_t* changes = std::filesystem::exists(file) ? obs_data_create_from_json_file(file.c_str()) : nullptr) {
     obs_source_update(source, changes);
+    set_visible(name, !obs_data_get_bool(changes, "hidden"));
     obs_data_release(changes);
     std::filesystem::remove(file);
   }
