@@ -1,9 +1,9 @@
 #include "switcher/gstreamer/buffers.h"
 
-#include <gst/audio/audio.h>
 #include <gst/video/video.h>
 
 extern "C" {
+#include <gst/audio/audio.h>
 #include <libavutil/imgutils.h>
 }
 
@@ -37,6 +37,27 @@ void take_colours(const AVFrame& picture, GstVideoColorimetry& colours) {
   if (const auto primaries = gst_video_color_primaries_from_iso(picture.color_primaries)) colours.primaries = primaries;
 }
 
+GstAudioInfo layout_of(int channels) {
+  GstAudioInfo layout;
+  std::array<GstAudioChannelPosition, 64> positions{};
+  gst_audio_channel_positions_from_mask(channels, gst_audio_channel_get_fallback_mask(channels), positions.data());
+  gst_audio_info_set_format(&layout, GST_AUDIO_FORMAT_F32LE, kSampleRate, channels, positions.data());
+  return layout;
+}
+
+std::vector<float> remixed(const Sound& sound, int channels) {
+  const std::unique_ptr<GstAudioChannelMixer, void (*)(GstAudioChannelMixer*)> mixer(
+      gst_audio_channel_mixer_new(GST_AUDIO_CHANNEL_MIXER_FLAGS_NONE, GST_AUDIO_FORMAT_F32LE, sound.channels,
+                                  layout_of(sound.channels).position, channels, layout_of(channels).position),
+      gst_audio_channel_mixer_free);
+  std::vector<float> given = sound.samples;
+  std::vector<float> mixed(static_cast<size_t>(sound.length().count() * channels));
+  void* const from = given.data();
+  void* to = mixed.data();
+  gst_audio_channel_mixer_samples(mixer.get(), &from, &to, static_cast<int>(sound.length().count()));
+  return mixed;
+}
+
 }  // namespace
 
 Described copy_of(const AVFrame& picture, FrameRate rate) {
@@ -63,14 +84,14 @@ Described copy_of(const AVFrame& picture, FrameRate rate) {
   return {std::move(buffer), Held<GstCaps>(gst_video_info_to_caps(&layout))};
 }
 
-Described copy_of(const Sound& sound) {
-  GstAudioInfo layout;
-  std::array<GstAudioChannelPosition, 64> positions{};
-  const guint64 mask = gst_audio_channel_get_fallback_mask(sound.channels);
-  gst_audio_channel_positions_from_mask(sound.channels, mask, positions.data());
-  gst_audio_info_set_format(&layout, GST_AUDIO_FORMAT_F32LE, kSampleRate, sound.channels, positions.data());
-  return {Held<GstBuffer>(gst_buffer_new_memdup(sound.samples.data(), sound.samples.size() * sizeof(float))),
-          Held<GstCaps>(gst_audio_info_to_caps(&layout))};
+Held<GstCaps> sound_caps(int channels) {
+  const GstAudioInfo layout = layout_of(channels);
+  return Held<GstCaps>(gst_audio_info_to_caps(&layout));
+}
+
+Described copy_of(const Sound& sound, int channels) {
+  const std::vector<float> samples = sound.channels == channels ? sound.samples : remixed(sound, channels);
+  return {Held<GstBuffer>(gst_buffer_new_memdup(samples.data(), samples.size() * sizeof(float))), sound_caps(channels)};
 }
 
 }  // namespace framealign::switcher::gstreamer

@@ -18,6 +18,7 @@ struct Described {
 };
 
 Described copy_of(const AVFrame& picture, FrameRate rate);
-Described copy_of(const Sound& sound);
+Held<GstCaps> sound_caps(int channels);
+Described copy_of(const Sound& sound, int channels);  // mixed to so many, as audioconvert would
 
 }  // namespace framealign::switcher::gstreamer

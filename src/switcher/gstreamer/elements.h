@@ -20,6 +20,7 @@ struct Unref {
   void operator()(GstBuffer* buffer) const { gst_buffer_unref(buffer); }
   void operator()(GstQuery* query) const { gst_query_unref(query); }
   void operator()(GstClock* clock) const { gst_object_unref(clock); }
+  void operator()(GstPad* pad) const { gst_object_unref(pad); }
 };
 template <class T>
 using Held = std::unique_ptr<T, Unref>;

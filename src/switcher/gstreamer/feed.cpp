@@ -33,6 +33,7 @@ struct Feed::Shared {
   std::mutex mutex;
   std::vector<Feed*> feeds;
   SwitcherTime last_tick = SwitcherTime::min();
+  SwitcherTime first_picture = SwitcherTime::max();
 };
 
 Result<std::unique_ptr<Feed>> Feed::open(GstElement* source, const Connection& connection, const std::string& track,
@@ -79,11 +80,17 @@ Sight Feed::sight_at(SwitcherTime tick, Duration period) {
     shared_->receiver.tick(tick, period);
     for (Feed* feed : shared_->feeds) {
       feed->sights_.emplace_back(tick, feed->tap_.sight());
+      if (feed->sights_.back().second.picture) shared_->first_picture = std::min(shared_->first_picture, tick);
       while (feed->sights_.front().first < tick - kLongestBacklog - period) feed->sights_.pop_front();
     }
   }
   while (sights_.size() > 1 && sights_[1].first <= tick) sights_.pop_front();
   return sights_.empty() || sights_.front().first > tick ? Sight{} : sights_.front().second;
+}
+
+bool Feed::had_pictures_by(SwitcherTime time) const {
+  const std::scoped_lock lock(shared_->mutex);
+  return shared_->first_picture <= time;
 }
 
 void Feed::keep(const Sound& sound) {

@@ -24,6 +24,7 @@ class Feed {
 
   Sight sight_at(SwitcherTime tick, Duration period);
   std::optional<Sound> take_sound();
+  bool had_pictures_by(SwitcherTime time) const;  // any source of the pipeline
 
  private:
   struct Shared;

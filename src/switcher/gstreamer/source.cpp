@@ -1,4 +1,5 @@
 // framealignsrc
+#include <gst/audio/gstaudioaggregator.h>
 #include <gst/base/gstpushsrc.h>
 
 #include "apps/settings/resolve.h"
@@ -17,6 +18,11 @@ struct Choices {
   Connection connection;
   bool keeps_last_picture = false;
 };
+
+gboolean leads_to_mixer(GstPad* pad, void* /*unused*/) {
+  const Held<GstPad> peer(gst_pad_get_peer(pad));
+  return peer && (GST_IS_AUDIO_AGGREGATOR_PAD(peer.get()) || gst_pad_forward(peer.get(), leads_to_mixer, nullptr));
+}
 
 class Source {
  public:
@@ -51,6 +57,8 @@ class Source {
       if (const Result<> opened = follow_clock(); !opened) return post_error(element_, opened.error());
       const SwitcherTime base_time = base_time_of(element_);
       const SwitcherTime now = time_on(clock_.get());
+      // As after a flushing seek anywhere in the pipeline.
+      if (now - base_time < std::exchange(running_, now - base_time) - kLatency) stream_->restart();
       std::optional<Described> next = stream_->next(base_time, now);
       problem_.set(element_, camera_, stream_->problem());
       if (next) {
@@ -61,6 +69,16 @@ class Source {
       if (!sleep_until(stream_->next_look(base_time, now))) return GST_FLOW_FLUSHING;
     }
   }
+
+  // The caps come with each buffer. But a mixer that has none by its deadline settles on a sample rate of its own.
+  // No other element is told a guess, since some would keep its channels.
+  bool negotiate() {
+    GstPad* pad = GST_BASE_SRC_PAD(base_);
+    if (gst_pad_has_current_caps(pad) || !gives_sound() || !leads_to_mixer(pad, nullptr)) return true;
+    return gst_base_src_set_caps(base_, sound_caps(channels_nearest(Sound().channels)).get());
+  }
+
+  Duration latency() const { return kLatency + (gives_sound() ? kWaitForSound + kSoundLookInterval : 0ns); }
 
   void set_flushing(bool flushing) {
     const std::scoped_lock lock(mutex_);
@@ -94,6 +112,20 @@ class Source {
     return gst_caps_is_empty(wanted.get()) ? nullptr : std::move(wanted);
   }
 
+  bool gives_sound() const {
+    const std::string camera = choices().camera;
+    return !wanted_of(kPictureCaps) || (wanted_of(kSoundCaps) && media::camera_of(camera) != camera);
+  }
+
+  int channels_nearest(int channels) const {
+    const Held<GstCaps> wanted = wanted_of(kSoundCaps);
+    if (!wanted || gst_caps_can_intersect(wanted.get(), sound_caps(channels).get())) return channels;
+    GstStructure* first = gst_caps_get_structure(wanted.get(), 0);
+    gst_structure_fixate_field_nearest_int(first, "channels", channels);
+    gst_structure_get_int(first, "channels", &channels);
+    return channels;
+  }
+
   static FrameRate rate_in(GstCaps* wanted) {
     GstStructure* first = gst_caps_get_structure(wanted, 0);
     int frames = static_cast<int>(FrameRate{}.frames);
@@ -108,11 +140,12 @@ class Source {
     camera_ = chosen.camera;
     if (chosen.connection.name.empty()) chosen.connection.name = "gstreamer-" + machine_name();
     const Held<GstCaps> pictures = wanted_of(kPictureCaps);
-    const bool is_sound = !pictures || (wanted_of(kSoundCaps) && media::camera_of(camera_) != camera_);
+    const bool is_sound = !pictures || gives_sound();
     return Feed::open(element_, chosen.connection, camera_, is_sound ? Feed::Kind::sound : Feed::Kind::pictures)
         .map([&](std::unique_ptr<Feed>&& feed) {
-          stream_ = is_sound ? sound_stream(std::move(feed))
-                             : picture_stream(std::move(feed), rate_in(pictures.get()), chosen.keeps_last_picture);
+          stream_ = is_sound
+                        ? sound_stream(std::move(feed), [this](int channels) { return channels_nearest(channels); })
+                        : picture_stream(std::move(feed), rate_in(pictures.get()), chosen.keeps_last_picture);
         });
   }
 
@@ -139,6 +172,7 @@ class Source {
   std::string camera_;
   Held<GstClock> clock_;
   std::unique_ptr<Stream> stream_;
+  Duration running_{};  // at the last look
 };
 
 struct Instance {
@@ -151,7 +185,7 @@ Source*& source_of(void* instance) { return static_cast<Instance*>(instance)->so
 gboolean answer(GstBaseSrc* base, GstQuery* query) {
   if (GST_QUERY_TYPE(query) != GST_QUERY_LATENCY)
     return static_cast<GstBaseSrcClass*>(g_type_class_peek(GST_TYPE_PUSH_SRC))->query(base, query);
-  gst_query_set_latency(query, TRUE, to_gst(kLatency), to_gst(kLongestBacklog));
+  gst_query_set_latency(query, TRUE, to_gst(source_of(base)->latency()), to_gst(kLongestBacklog));
   return TRUE;
 }
 
@@ -198,7 +232,7 @@ void describe(void* kind, void* /*data*/) {
 
   auto* base = static_cast<GstBaseSrcClass*>(kind);
   base->query = answer;
-  base->negotiate = [](GstBaseSrc* /*self*/) -> gboolean { return TRUE; };  // the caps come with each buffer
+  base->negotiate = [](GstBaseSrc* self) -> gboolean { return source_of(self)->negotiate(); };
   base->unlock = [](GstBaseSrc* self) -> gboolean {
     source_of(self)->set_flushing(true);
     return TRUE;

@@ -29,6 +29,7 @@ class PictureStream final : public Stream {
   }
 
   SwitcherTime next_look(SwitcherTime base, SwitcherTime /*now*/) const override { return base + time_of(tick_); }
+  void restart() override { tick_ = 0; }
   const std::string& problem() const override { return problem_; }
 
  private:
@@ -58,30 +59,46 @@ class PictureStream final : public Stream {
 
 class SoundStream final : public Stream {
  public:
-  explicit SoundStream(std::unique_ptr<Feed> feed) : feed_(std::move(feed)) {}
+  SoundStream(std::unique_ptr<Feed> feed, std::function<int(int)> choose_channels)
+      : feed_(std::move(feed)), choose_channels_(std::move(choose_channels)) {}
 
+  // Each buffer starts where the last one ended, so what counts samples agrees with what reads stamps.
   std::optional<Described> next(SwitcherTime base, SwitcherTime now) override {
-    const Sight sight = feed_->sight_at(now, kLookInterval);
-    if (!end_) end_ = std::max(now - base, 0ns);
-    while (const std::optional<Sound> sound = feed_->take_sound()) {
-      if (sound->time - base < *end_ - Samples(1)) continue;  // silence has taken its place
+    const Sight sight = feed_->sight_at(now, kSoundLookInterval);
+    if (!start_) start_ = std::max(now - base, 0ns);
+    while (waiting_ || (waiting_ = feed_->take_sound())) {
+      if (channels_ == 0) channels_ = choose_channels_(waiting_->channels);
+      const auto hole = std::chrono::round<Samples>(waiting_->time - base - end());
+      if (hole > Samples(1)) return give_silence(hole);
+      Sound sound = *std::exchange(waiting_, std::nullopt);
+      if (hole < -Samples(1)) sound.skip(-hole);  // silence has taken its place
+      if (sound.samples.empty()) continue;
       heard_at_ = now;
       problem_.clear();
-      return give(*sound, base);
+      return give(sound);
     }
-    if (now < base + *end_ + kWaitForSound) return std::nullopt;
+    if (now < base + end() + kWaitForSound) return std::nullopt;
+    if (channels_ == 0) {
+      // A muxer keeps the pictures waiting meanwhile.
+      if (now - base < end() + kTimeToStart && !feed_->had_pictures_by(now - kFollowsPicturesWithin))
+        return std::nullopt;
+      channels_ = choose_channels_(Sound().channels);
+    }
     if (now > heard_at_ + kMissedAfter) problem_ = why_silent(sight);
-    const auto samples = static_cast<size_t>(Samples(kLookInterval).count() * channels_);
-    return give({base + *end_, channels_, std::vector<float>(samples)}, base);
+    return give_silence(kSoundLookInterval);
   }
 
-  SwitcherTime next_look(SwitcherTime /*base*/, SwitcherTime now) const override { return now + kLookInterval; }
+  SwitcherTime next_look(SwitcherTime /*base*/, SwitcherTime now) const override { return now + kSoundLookInterval; }
   const std::string& problem() const override { return problem_; }
 
+  void restart() override {
+    start_.reset();
+    given_ = {};
+  }
+
  private:
-  static constexpr auto kLookInterval = 10ms;
-  static constexpr Duration kWaitForSound = 100ms;
   static constexpr Duration kMissedAfter = 1s;
+  static constexpr Duration kFollowsPicturesWithin = 300ms;
 
   static std::string why_silent(const Sight& sight) {
     if (sight.presence == Presence::starting) return "";
@@ -89,16 +106,26 @@ class SoundStream final : public Stream {
     return sight.presence == Presence::absent ? sight.reason : "its sound does not come, or cannot be decoded";
   }
 
-  Described give(const Sound& sound, SwitcherTime base) {
-    channels_ = sound.channels;
-    end_ = sound.time - base + std::chrono::round<Duration>(sound.length());
-    return timed(copy_of(sound), sound.time - base, *end_);
+  Duration end() const { return start_.value_or(0ns) + std::chrono::round<Duration>(given_); }
+
+  Described give(const Sound& sound) {
+    const Duration start = end();
+    given_ += sound.length();
+    return timed(copy_of(sound, channels_), start, end());
+  }
+
+  Described give_silence(Samples most) {
+    const Samples length = std::min<Samples>(most, kSoundLookInterval);
+    return give({{}, channels_, std::vector<float>(static_cast<size_t>(length.count() * channels_))});
   }
 
   std::unique_ptr<Feed> feed_;
-  std::optional<Duration> end_;  // in running time
+  std::function<int(int)> choose_channels_;
+  std::optional<Duration> start_;  // in running time
+  Samples given_{};
+  std::optional<Sound> waiting_;  // for the silence before it
   SwitcherTime heard_at_ = SwitcherTime::min();
-  int channels_ = 2;
+  int channels_ = 0;  // until they are chosen
   std::string problem_;
 };
 
@@ -108,8 +135,8 @@ std::unique_ptr<Stream> picture_stream(std::unique_ptr<Feed> feed, FrameRate rat
   return std::make_unique<PictureStream>(std::move(feed), rate, keeps_last_picture);
 }
 
-std::unique_ptr<Stream> sound_stream(std::unique_ptr<Feed> feed) {
-  return std::make_unique<SoundStream>(std::move(feed));
+std::unique_ptr<Stream> sound_stream(std::unique_ptr<Feed> feed, std::function<int(int)> choose_channels) {
+  return std::make_unique<SoundStream>(std::move(feed), std::move(choose_channels));
 }
 
 }  // namespace framealign::switcher::gstreamer

@@ -7,7 +7,6 @@
 namespace framealign::switcher {
 namespace {
 
-constexpr Duration kTimeToStart = 4s;
 constexpr Duration kLongestFreeze = 1500ms;  // a lost frame costs up to a GOP, which is a second as a rule
 
 bool has_pictures(const Group& group) {

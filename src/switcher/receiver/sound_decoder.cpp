@@ -79,9 +79,8 @@ Result<Sound> SoundDecoder::decode(const Entry& frame, SwitcherTime wanted) {
   }
   if (!outcome) return tl::unexpected(outcome.error());
 
-  std::vector<float>& samples = sound.samples;
-  samples.erase(samples.begin(), samples.begin() + std::min(plan.skip, sound.length()).count() * sound.channels);
-  samples.insert(samples.begin(), static_cast<size_t>(plan.silence.count() * sound.channels), 0.0F);
+  sound.skip(plan.skip);
+  sound.samples.insert(sound.samples.begin(), static_cast<size_t>(plan.silence.count() * sound.channels), 0.0F);
   sound.time = pacer_.give(sound.length());
   return sound;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -18,6 +19,9 @@ struct Sound {
   std::vector<float> samples;  // interleaved, at kSampleRate
 
   Samples length() const { return Samples(std::ssize(samples) / channels); }
+  void skip(Samples count) {
+    samples.erase(samples.begin(), samples.begin() + std::min(count, length()).count() * channels);
+  }
 };
 
 // Decodes a track of sound, and resamples it to the switcher's clock.
