@@ -1,4 +1,5 @@
-framealign_tests(switcher fa_receiver)
+framealign_tests(switcher fa_receiver fa_sender)
+target_sources(switcher_tests PRIVATE ../media/made_streams.cpp)
 
 add_library(mix_reader STATIC probes/mix_reader.cpp)
 target_include_directories(mix_reader PUBLIC ${PROJECT_SOURCE_DIR}/tests)

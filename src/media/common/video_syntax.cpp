@@ -164,6 +164,15 @@ bool is_all_intra_h264(ByteView frame) {
   return intra;
 }
 
+int count_slices(Codec codec, ByteView frame) {
+  int slices = 0;
+  for (ByteView rest = from_start_code(frame); !rest.empty(); rest = from_start_code(rest)) {
+    rest = rest.subspan(kStartCodeBytes);
+    if (const Unit kind = classify(codec, rest); kind == Unit::slice || kind == Unit::key_slice) ++slices;
+  }
+  return slices;
+}
+
 ParameterSetId id_of_parameter_set(Codec codec, ByteView unit) {
   constexpr uint32_t kIds = 256;
   const Unit kind = classify(codec, unit);

@@ -32,6 +32,7 @@ void append_unit(std::vector<std::byte>& frame, ByteView unit);
 // After the unit's header, and without the bytes that keep start codes out of it.
 std::vector<std::byte> body_of(Codec codec, ByteView unit);
 bool is_all_intra_h264(ByteView frame);
+int count_slices(Codec codec, ByteView frame);
 // An open GOP's keyframe (CRA) as one that may follow another stream's pictures (BLA).
 std::vector<std::byte> hevc_with_broken_link(ByteView keyframe);
 

@@ -20,7 +20,8 @@ inline Duration read_clock(SenderClock clock) {
 struct Stamp {
   SenderClock clock = SenderClock::wall;
   Duration reading{};
-  std::string_view fault;  // a literal; if not empty, why the transport alone shows that there is no such time
+  std::string_view fault;       // a literal; if not empty, why the transport alone shows that there is no such time
+  std::optional<Moment> exact;  // from a sender in this process, in place of a reading
 };
 
 struct Timing {
@@ -28,10 +29,15 @@ struct Timing {
   Duration decode_lead{};
   Stamp stamp;
   bool has_dts = false;
+  bool tie_is_guessed = false;  // of sound: nothing but its first arrival puts it on the picture's timeline
 
   TimelineTime dts() const { return pts - decode_lead; }
   Timing later_by(Duration span) const {
-    return {pts + span, decode_lead, {stamp.clock, stamp.reading + span, stamp.fault}, has_dts};
+    Timing later = *this;
+    later.pts += span;
+    later.stamp.reading += span;
+    if (later.stamp.exact) later.stamp.exact->time += span;
+    return later;
   }
 };
 
@@ -48,6 +54,7 @@ struct Piece {
     unknown,
     of_sending,  // the sender paused here, as most do only after a frame
     of_frame,    // as its transport demands, though some relays send each slice so
+    proven,      // a parser has found that the picture ends here
   };
 
   size_t track = 0;
@@ -62,6 +69,8 @@ struct Piece {
   bool near_loss = false;      // something else of its stream was lost just before
   MachineTime tables_came{};   // last, before it; their counters would have shown a loss
   bool with_pictures = false;  // of sound: its program has a picture that can be carried
+  bool is_damaged = false;     // these two: as the parser of a `proven` piece says
+  bool needs_others = false;
 };
 
 // One whole frame of picture or sound.

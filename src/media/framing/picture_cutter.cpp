@@ -38,6 +38,7 @@ void PictureCutter::start_afresh() {
 
 void PictureCutter::add(const Piece& piece, std::vector<CutPicture>& out) {
   if (piece.after_loss) finish(out);
+  if (piece.end == Piece::End::proven) return add_proven(piece, out);
   may_hide_loss_ = piece.may_hide_loss;
   if (piece.near_loss) losses_.note_loss_nearby();
   if (held_.size() + piece.bytes.size() > kMaxFrameBytes || marks_.size() == kMaxPieces) {
@@ -51,6 +52,28 @@ void PictureCutter::add(const Piece& piece, std::vector<CutPicture>& out) {
   parse_from(start, out);
   // A muxer that has never split a picture may yet split a larger one.
   if (trust_habit_ && pictures_ == kHabit && splits_ == 0 && std::ssize(held_) < largest_picture_) pause(out);
+}
+
+// The elements before a parser may drop pictures unannounced, and mark a picture that has lost slices just as they
+// mark one that follows a loss.
+void PictureCutter::add_proven(const Piece& piece, std::vector<CutPicture>& out) {
+  CutPicture& picture = out.emplace_back(CutPicture{
+      .bytes = {piece.bytes.begin(), piece.bytes.end()}, .arrival = piece.arrival, .needs_others = piece.needs_others});
+  if (const PictureHead head = read_picture_head(codec_, piece.bytes); !head.has_top) {
+    lost_ = lost_ || head.slice_at;
+    return;
+  }
+  if (piece.timing) {
+    const std::pair stamp(piece.timing->pts, piece.timing->dts());
+    if (std::exchange(last_stamp_, stamp) != stamp) picture.timing = piece.timing;
+  }
+  const int slices = count_slices(codec_, piece.bytes);
+  const bool has_usual_slices = usual_slices_.value_or(slices) == slices;
+  picture.may_be_damaged = piece.is_damaged || (piece.after_loss && !has_usual_slices);
+  if (!picture.may_be_damaged) usual_slices_ = has_usual_slices ? slices : 0;
+  if (lost_) losses_.forget();
+  picture.after_loss = losses_.follows_a_loss(picture.bytes, picture.timing) || lost_ || picture.may_be_damaged;
+  lost_ = false;
 }
 
 void PictureCutter::parse_from(size_t start, std::vector<CutPicture>& out) {

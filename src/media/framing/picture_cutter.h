@@ -15,6 +15,8 @@ struct CutPicture {
   Arrival arrival;
   bool after_loss = false;
   bool may_follow_loss = false;  // of whole pictures, which only the next tables can tell
+  bool may_be_damaged = false;
+  bool needs_others = false;  // as its sender says
 };
 
 // Finds where pictures end, with libavcodec's parser, and which stamp is whose. Only the start of the next picture
@@ -41,6 +43,7 @@ class PictureCutter {
     bool ends_sending() const { return how_it_ends != Piece::End::unknown; }
   };
 
+  void add_proven(const Piece& piece, std::vector<CutPicture>& out);
   void parse_from(size_t start, std::vector<CutPicture>& out);
   ptrdiff_t snap_to_piece(ptrdiff_t end) const;
   void cut(ptrdiff_t end, std::vector<CutPicture>& out);
@@ -65,7 +68,8 @@ class PictureCutter {
   ptrdiff_t least_split_ = PTRDIFF_MAX;  // the pieces before those
   ptrdiff_t greatest_split_ = 0;
   ptrdiff_t largest_picture_ = 0;
-  int slices_apart_ = 0;  // if every picture has had as many
+  int slices_apart_ = 0;             // if every picture has had as many
+  std::optional<int> usual_slices_;  // of proven pictures; zero once they have differed
   LossWatch losses_;
   bool may_hide_loss_ = false;
   bool lost_ = false;

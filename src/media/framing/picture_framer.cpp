@@ -76,7 +76,7 @@ void PictureFramer::take(std::vector<CutPicture> pictures, std::deque<Packet>& o
     const PictureHead head = read_picture_head(codec_, picture.bytes);
     sets_.learn(head);
     if (!head.has_top) continue;
-    const bool key = is_key(head, picture.bytes);
+    const bool key = is_key(head, picture);
     if (key) sets_.complete(picture.bytes);
     const PictureFacts facts = parser_.read(picture.bytes);
     if (picture.after_loss || picture.bytes.size() > kMaxFrameBytes / (facts.is_field ? 2 : 1)) {
@@ -110,10 +110,11 @@ void PictureFramer::release_first_field(std::deque<Packet>& out) {
   first_field_.reset();
 }
 
-bool PictureFramer::is_key(const PictureHead& head, ByteView picture) {
+bool PictureFramer::is_key(const PictureHead& head, const CutPicture& picture) {
   since_marked_key_ = head.marked_key() ? 0 : since_marked_key_ + 1;
   const bool may_be_unmarked = codec_ == Codec::h264 && (head.has_sequence_set || since_marked_key_ > kMarksKeysWithin);
-  return (head.marked_key() || (may_be_unmarked && is_all_intra_h264(picture))) && sets_.usable();
+  if (picture.may_be_damaged || !sets_.usable()) return false;
+  return head.marked_key() || (may_be_unmarked && !picture.needs_others && is_all_intra_h264(picture.bytes));
 }
 
 }  // namespace framealign::media

@@ -24,7 +24,7 @@ class PictureFramer {
  private:
   void await_tables(const Piece& piece, std::vector<CutPicture>& pictures);
   void take(std::vector<CutPicture> pictures, std::deque<Packet>& out);
-  bool is_key(const PictureHead& head, ByteView picture);
+  bool is_key(const PictureHead& head, const CutPicture& picture);
   void release_first_field(std::deque<Packet>& out);
 
   Codec codec_;

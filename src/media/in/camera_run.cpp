@@ -8,7 +8,6 @@ namespace framealign::media {
 namespace {
 
 constexpr Duration kAnchorSpacing = 250ms;
-constexpr Duration kStampError = 300us;
 constexpr Duration kMostError = 1h;    // that the protocol can state
 constexpr Duration kOldestGuess = 8s;  // for a frame with no time at all
 constexpr Duration kTracksApart = 3s;  // at most, as they arrive

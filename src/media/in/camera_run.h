@@ -13,6 +13,8 @@ namespace framealign::media {
 // One run of a camera, or of its sound, toward the agent. Its timeline is this machine's clock itself.
 class CameraRun {
  public:
+  static constexpr Duration kStampError = 300us;  // that every time is given
+
   // `camera` needs its name, rate and format.
   static Result<std::unique_ptr<CameraRun>> open(Publisher& publisher, OpenCamera camera, int reorder_depth,
                                                  Basis basis);

@@ -66,7 +66,7 @@ Result<> PictureTrack::tend(MachineTime now) {
   if (auto taken = take_framed(); !taken) return taken;
   if (!has_started()) return {};
   // The still itself must not wait for the pictures after it.
-  if (now - last_piece_ > kLongSilence) return flush();
+  if (now - last_piece_ > kLongSilence && !options_.timing.exact_stamps) return flush();
   retimer_->pause(now - last_piece_);
   return send_timed();
 }
@@ -101,7 +101,7 @@ void PictureTrack::note_loss_before(const Packet& picture) {
 
 bool PictureTrack::starts_timeline(const Packet& picture, bool jumped, bool continues) const {
   if (jumped && (picture.key || broken_)) return true;
-  if (picture.key && retimer_ && retimer_->needs_new_rate()) return true;
+  if (picture.key && retimer_ && (has_new_rate_ || retimer_->needs_new_rate())) return true;
   if (is_silent_ && picture.stated_rate != last_.stated_rate) return true;
   // A declared delay describes the path as it was before an outage, so those arrivals must not be forgotten.
   if (options_.timing.declared_delay) return false;
@@ -113,8 +113,9 @@ bool PictureTrack::starts_timeline(const Packet& picture, bool jumped, bool cont
 Result<> PictureTrack::add_frame(Packet picture) {
   if (picture.after_loss) note_loss_before(picture);
   const bool has_dts = picture.timing.has_dts;
+  const bool only_paused = options_.timing.exact_stamps && picture.timing.dts() > last_.timing.dts();
   // A keyframe is shown after every frame before it. Any other may step back only as far as frames are reordered.
-  const bool jumped = stamps_jumped(last_, picture, has_dts ? kDtsMayStepBack : kReorderSpan) ||
+  const bool jumped = (!only_paused && stamps_jumped(last_, picture, has_dts ? kDtsMayStepBack : kReorderSpan)) ||
                       (picture.key && picture.timing.pts <= greatest_pts_);
   const bool continues = std::exchange(may_continue_, false) && !jumped;
   if (starts_timeline(picture, jumped, continues)) {
@@ -146,6 +147,7 @@ void PictureTrack::start_run(const Packet& first, bool continues) {
   if (!retimer_) {
     retimer_.emplace(stamps_, options_.timing, last_rate_);
     stamps_.start_timeline();
+    has_new_rate_ = false;
   }
   is_silent_ = false;
   if (first.key) depth_ = reorder_depth(static_cast<Codec>(first.format), first.payload.view());

@@ -19,6 +19,7 @@ class PictureTrack {
   Result<> refuse(const std::string& cause);
   void note_encoder_alive() { last_heard_ = host_.now(); }  // so a pause is a still picture, however long
   void note_sound(size_t track);
+  void note_new_rate() { has_new_rate_ = true; }  // in the options
   Result<> tend(MachineTime now);
   Result<> end_of_stream();
   // A dead encoder, or a still picture. All that is held is sent, and the camera is closed, so that a spare can have
@@ -56,6 +57,7 @@ class PictureTrack {
   bool broken_ = true;         // since the last keyframe
   bool is_silent_ = false;     // the run has ended, but its timeline may go on
   bool may_continue_ = false;  // only silence has broken it
+  bool has_new_rate_ = false;  // since this timeline began
   int depth_ = 0;              // of reordering
   MachineTime last_piece_{};
   MachineTime last_heard_{};  // on any track

@@ -16,14 +16,14 @@ TrackOutlet::TrackOutlet(Publisher& publisher, const IngestOptions& options, siz
       is_picture_(track == 0),
       basis_(options.timing.declared_delay || (track > 0 && options.timing.locked_sound) ? Basis::declared
                                                                                          : Basis::measured),
-      source_(options.input.from.url()) {
-  camera_.genlock = is_picture_ ? options.genlock : Genlock::free_running;
-}
+      genlock_(options.genlock),
+      source_(options.input.from.url()) {}
 
 Result<> TrackOutlet::start_run(uint32_t format, FrameRate rate, int reorder_depth, bool continues) {
   end_run();
   camera_.format = format;
   camera_.rate = rate;
+  camera_.genlock = is_picture_ && !is_sound(format) ? genlock_ : Genlock::free_running;
   camera_.continues = continues;
   return CameraRun::open(publisher_, camera_, reorder_depth, basis_).map([&](std::unique_ptr<CameraRun>&& run) {
     run_ = std::move(run);

@@ -25,6 +25,7 @@ class TrackOutlet {
 
   const CameraRun* run() const { return refusal_.empty() ? run_.get() : nullptr; }
   bool refused() const { return !refusal_.empty(); }
+  const std::string& refusal() const { return refusal_; }
 
  private:
   std::pair<Severity, std::string> describe(MachineTime now) const;
@@ -34,6 +35,7 @@ class TrackOutlet {
   OpenCamera camera_;
   bool is_picture_;
   Basis basis_;
+  Genlock genlock_;  // of pictures
   std::string source_;
   std::unique_ptr<CameraRun> run_;
   std::string refusal_;

@@ -13,6 +13,10 @@ constexpr Duration kFirstSpan = 350ms;
 constexpr Duration kRateShowsWithin = 1s;
 constexpr size_t kLeastFrames = 4;
 constexpr size_t kMostFirstFrames = 512;
+// Exact stamps need only bear out the given rate, and a still does not hold them up for longer than this.
+constexpr int kNearGivenRate = 32;  // a jitter buffer takes seconds to settle
+constexpr Duration kFirstStill = 500ms;
+constexpr Duration kFirstStillWithNoRate = 10s;
 // From then on, the rate is read this often, over this much.
 constexpr int64_t kFramesBetweenReadings = 16;
 constexpr size_t kLaterFrames = 32;
@@ -62,6 +66,11 @@ void drop_leading_frames(TimedBundle& bundle) {
 
 }  // namespace
 
+// By DTS alone, unless the stamps are exact: a late one can make a bundle look complete.
+Bundler Retimer::new_bundler() const {
+  return Bundler(options_.exact_stamps && rate_ ? rate_->period() : 0ns, Bundler::First::may_have_leaders);
+}
+
 void Retimer::start_run(int reorder_depth, bool continues) {
   bundler_.flush(settled_);
   bundle_settled(false);
@@ -89,6 +98,7 @@ void Retimer::add(Packet picture) {
   last_arrival_ = picture.arrival.time;
   clock_ = timing.stamp.clock;
   if (!rate_) software_stamps_ = !options_.declared_delay || StampReader::reads_time_of_day(timing.stamp);
+  if (options_.exact_stamps) software_stamps_ = false;
   if (picture.stated_rate) stated_rate_ = picture.stated_rate;
   // Only the order of these DTSs matters, so the period need not be known yet.
   if (!decode_clock_) decode_clock_.emplace(depth_, 1ns);
@@ -100,6 +110,8 @@ void Retimer::add(Packet picture) {
 
 void Retimer::pause(Duration so_far) {
   if (so_far < 2 * reading_.period) return;  // a slow camera's next frame is not overdue
+  if (options_.exact_stamps && so_far > (options_.rate ? kFirstStill : kFirstStillWithNoRate) && find_rate(true))
+    judge_turns();
   if (smoother_) smoother_->pause(so_far, smoothed_);
   pass_smoothed();
   fit_.pause(so_far, fitted_);
@@ -141,7 +153,25 @@ void Retimer::bundle_settled(bool whole) {
   }
 }
 
+bool Retimer::bears_out_given_rate() const {
+  if (!options_.exact_stamps || !options_.rate) return false;
+  const Duration period = options_.rate->period();
+  const std::optional<Cadence::Reading> reading = cadence_.read(kLeastFrames, 0ns);
+  return reading && reading->full && reading->steady &&
+         std::chrono::abs(reading->period - period) < period / kNearGivenRate;
+}
+
+void Retimer::set_rate(FrameRate rate) {
+  rate_ = rate;
+  reading_ = {rate.period(), true};
+  if (!options_.exact_stamps) return;
+  bundler_ = new_bundler();
+  for (const Packet& picture : unbundled_)
+    bundler_.add({.pts = picture.timing.pts, .dts = TimelineTime::min()}, settled_);
+}
+
 bool Retimer::find_rate(bool must) {
+  if (!rate_ && bears_out_given_rate()) set_rate(options_.rate.value_or(FrameRate{}));
   if (rate_) return true;
   std::optional<Cadence::Reading> reading = cadence_.read(kFirstFrames, kFirstSpan);
   if (const auto period = software_stamps_ ? cadence_.period_despite_bursts() : std::nullopt) reading = {*period};
@@ -154,11 +184,12 @@ bool Retimer::find_rate(bool must) {
   const FrameRate rate = begins_quietly(reading, stated) ? stated.value_or(measured) : measured;
   ClockEvidence evidence;
   for (const Turn& turn : unjudged_) evidence.add(turn.pts, measured.period());
-  const bool needs_evidence = !options_.declared_delay && clock_ == SenderClock::wall;
+  const bool needs_evidence = !options_.declared_delay && !options_.exact_stamps && clock_ == SenderClock::wall;
   // An encoder that is starting can look steady at some other rate for a moment.
   const bool as_stated = rate == options_.rate || rate == stated_rate_ || rate == last_measured_;
-  if (!must && ((needs_evidence && !evidence.found()) || (software_stamps_ && !as_stated))) return false;
-  rate_ = rate;
+  const bool may_be_starting = (software_stamps_ || options_.exact_stamps) && !as_stated;
+  if (!must && ((needs_evidence && !evidence.found()) || may_be_starting)) return false;
+  set_rate(rate);
   evidence_ = evidence;
   evidence_.skip();
   reading_ = {measured.period(), !reading || reading->steady};
@@ -257,6 +288,10 @@ void Retimer::pass_smoothed() {
     const Turn& turn = smoothing_.front();
     if (options_.declared_delay) {
       fit_.add({time, turn.arrival, turn.stamps_jumped, !software_stamps_, sound_tracks_}, fitted_);
+      continue;
+    }
+    if (options_.exact_stamps) {
+      times_.push_back(time);
       continue;
     }
     // Stamps that count would fail other tests too, but that is not what is wrong with them.

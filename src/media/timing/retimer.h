@@ -29,6 +29,7 @@ struct TimingOptions {
   // because stamps that become late look the same. Turn it on where a driver stamps each frame at its capture.
   // See journal/what-ingest-cannot-decide.md.
   bool prompt_stamps = false;
+  bool exact_stamps = false;  // each is its frame's capture time, as in framealignsink, so they are not judged
 };
 
 // Frames in decode order, and their capture times in capture order.
@@ -83,10 +84,11 @@ class Retimer {
     bool stamps_jumped = false;
   };
 
-  // By DTS alone: a late stamp can make a bundle look complete.
-  static Bundler new_bundler() { return Bundler(0ns, Bundler::First::may_have_leaders); }
+  Bundler new_bundler() const;
   void bundle_settled(bool whole);
   bool find_rate(bool must);
+  bool bears_out_given_rate() const;
+  void set_rate(FrameRate rate);
   void judge_turns();
   void follow_cadence(const Turn& turn);
   Duration period_after(Duration measured) const;
@@ -103,7 +105,7 @@ class Retimer {
   std::optional<int> starts_run_;
   bool continues_ = false;
   std::optional<DecodeClock> decode_clock_;
-  Bundler bundler_ = new_bundler();
+  Bundler bundler_{0ns, Bundler::First::may_have_leaders};
   std::deque<Packet> unbundled_;
   std::deque<RawFrame> settled_;
   std::deque<TimedBundle> bundles_;

@@ -56,6 +56,7 @@ bool StampReader::reads_time_of_day(const Stamp& stamp) {
 Captured StampReader::read(const Packet& packet, bool is_picture) {
   const Stamp& stamp = packet.timing.stamp;
   const MachineTime arrival = packet.arrival.time;
+  if (stamp.exact) return {stamp.exact->time, stamp.fault, stamp.exact->error};
   if (!on_this_machine_) return {.doubt = kOtherHost};
   if (!stamp.fault.empty()) return {.doubt = stamp.fault};
   const ClockHistory& clock = clocks_[static_cast<size_t>(stamp.clock)];

@@ -5,8 +5,8 @@
 #include <map>
 
 #include "switcher/gstreamer/elements.h"
-#include "switcher/gstreamer/publication.h"
 #include "switcher/receiver/read_together.h"
+#include "switcher/sender/publication.h"
 
 namespace framealign::switcher::gstreamer {
 namespace {
@@ -50,12 +50,13 @@ class Sink {
     int frames = 0;
     int seconds = 1;
     gst_structure_get_fraction(format, "framerate", &frames, &seconds);
-    rate_ = {static_cast<uint32_t>(frames), static_cast<uint32_t>(seconds)};
+    const FrameRate rate{static_cast<uint32_t>(frames), static_cast<uint32_t>(seconds)};
+    rate_ = plausible_rate(rate) ? std::optional(rate) : std::nullopt;
   }
 
   GstFlowReturn render(GstBuffer* buffer) {
-    const Result<> sent = open().and_then([&] { return frame_of(buffer); }).and_then([&](Publication::Frame&& frame) {
-      return publication_->send(std::move(frame));
+    const Result<> sent = open().and_then([&] { return read(buffer); }).and_then([&](const Publication::Buffer& said) {
+      return publication_->send(said);
     });
     if (!sent) return post_error(element_, sent.error());
     problem_.set(element_, publication_->camera(), publication_->problem());
@@ -113,22 +114,22 @@ class Sink {
     return (pause == earlier_base_times_.end() ? base_time : pause->second) + running;
   }
 
-  Result<Publication::Frame> frame_of(GstBuffer* buffer) const {
-    if (is_video(codec_) && !rate_.valid()) return failure("the caps must state the camera's frame rate");
+  Result<Publication::Buffer> read(GstBuffer* buffer) const {
     const Held<GstClock> clock(gst_element_get_clock(element_));
-    const bool is_timed = clock && base_->segment.format == GST_FORMAT_TIME;
-    const auto captured = is_timed ? clock_time_of(GST_BUFFER_PTS(buffer)) : std::nullopt;
-    if (!captured) return failure("a frame has no timestamp; its source must stamp it before the encoder");
+    if (!clock || base_->segment.format != GST_FORMAT_TIME)
+      return failure("a frame has no timestamp; its source must stamp it before the encoder");
     std::vector<std::byte> bytes(gst_buffer_get_size(buffer));
-    gst_buffer_extract(buffer, 0, bytes.data(), bytes.size());
-    return Publication::Frame{
+    if (!bytes.empty()) gst_buffer_extract(buffer, 0, bytes.data(), bytes.size());
+    return Publication::Buffer{
         .codec = codec_,
         .rate = rate_,
         .bytes = std::move(bytes),
-        .key = !GST_BUFFER_FLAG_IS_SET(buffer, GST_BUFFER_FLAG_DELTA_UNIT),
-        .captured = *captured,
-        .decoded = clock_time_of(GST_BUFFER_DTS(buffer)).value_or(*captured),
-        .now = read_together([&] { return time_on(clock.get()); }, [] { return MachineTime(raw_now()); })};
+        .captured = clock_time_of(GST_BUFFER_PTS(buffer)),
+        .decoded = clock_time_of(GST_BUFFER_DTS(buffer)),
+        .now = read_together([&] { return time_on(clock.get()); }, [] { return MachineTime(raw_now()); }),
+        .after_loss = GST_BUFFER_FLAG_IS_SET(buffer, GST_BUFFER_FLAG_DISCONT),
+        .is_damaged = GST_BUFFER_FLAG_IS_SET(buffer, GST_BUFFER_FLAG_CORRUPTED),
+        .needs_others = GST_BUFFER_FLAG_IS_SET(buffer, GST_BUFFER_FLAG_DELTA_UNIT)};
   }
 
   GstBaseSink* base_;
@@ -140,7 +141,7 @@ class Sink {
   std::map<Duration, SwitcherTime> earlier_base_times_;  // by the running time at which each ended
 
   media::Codec codec_ = media::Codec::h264;
-  FrameRate rate_;
+  std::optional<FrameRate> rate_;
   std::unique_ptr<Publication> publication_;
 };
 

@@ -1,0 +1,70 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+
+#include "media/made_streams.h"
+#include "switcher/receiver/picture_decoder.h"
+
+namespace framealign::switcher {
+namespace {
+
+using media::Codec;
+
+std::vector<Entry> entries_of(Codec codec, int count, const std::string& encoder) {
+  std::vector<Entry> entries;
+  for (const media::made::Frame& frame : media::made::video(codec, count, encoder)) {
+    entries.push_back({{.run = 1,
+                        .index = entries.size(),
+                        .instant = ClusterTime(frame.pts * 11us),
+                        .format = static_cast<uint32_t>(codec),
+                        .key = frame.key},
+                       Bytes::copy_of(frame.bytes)});
+  }
+  return entries;
+}
+
+using Pictures = std::map<ClusterTime, std::vector<uint8_t>>;
+
+Pictures decoded(const std::vector<Entry>& entries) {
+  PictureDecoder decoder;
+  Pictures pictures;
+  for (const Entry& entry : entries) {
+    const Picture picture = decoder.decode(entry).value_or(nullptr);
+    for (ptrdiff_t row = 0; picture && row < picture->height; ++row) {
+      std::copy_n(picture->data[0] + row * picture->linesize[0], picture->width,
+                  std::back_inserter(pictures[entry.header.instant]));
+    }
+  }
+  return pictures;
+}
+
+void expect_only_true_pictures_after_any_gap(const std::vector<Entry>& entries, size_t most_hidden) {
+  const Pictures truth = decoded(entries);
+  ASSERT_EQ(truth.size(), entries.size());
+  for (const ptrdiff_t start : {0, 40}) {
+    for (ptrdiff_t end = start + 1; end < std::ssize(entries); ++end) {
+      if (!entries[end].header.key) continue;
+      std::vector<Entry> given = entries;
+      given.erase(given.begin() + start, given.begin() + end);
+      const Pictures shown = decoded(given);
+      EXPECT_TRUE(std::ranges::includes(truth, shown)) << "without " << start << " to " << end;
+      EXPECT_GE(shown.size() + most_hidden, given.size());
+    }
+  }
+}
+
+TEST(PicturesAfterAGap, OpenGopsOfHevcAreWhole) {
+  expect_only_true_pictures_after_any_gap(entries_of(Codec::hevc, 400, "keyint=60:bframes=3:b-adapt=0:open-gop=1"), 3);
+}
+
+TEST(PicturesAfterAGap, OpenGopsOfH264AreWhole) {
+  expect_only_true_pictures_after_any_gap(entries_of(Codec::h264, 300, "keyint=30:bframes=3:b-adapt=0:open-gop=1"), 3);
+}
+
+TEST(PicturesAfterAGap, NoneIsShownUntilItIsRefreshed) {
+  expect_only_true_pictures_after_any_gap(entries_of(Codec::h264, 150, "keyint=30:bframes=0:intra-refresh=1"), 4);
+}
+
+}  // namespace
+}  // namespace framealign::switcher
