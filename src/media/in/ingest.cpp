@@ -14,6 +14,11 @@ constexpr Duration kReportInterval = 1s;
 constexpr Duration kPictureShowsWithin = 3s;
 constexpr size_t kMaxRemarks = 64;
 
+SoundDrift::Ports ports_of(const Endpoint& from) {
+  const bool is_described = from.kind == Endpoint::Kind::sdp || from.kind == Endpoint::Kind::rtsp;
+  return is_described ? SoundDrift::Ports::one_for_each_track : SoundDrift::Ports::one;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Ingest>> Ingest::open(IngestOptions options, Publisher& publisher) {
@@ -63,7 +68,8 @@ void Ingest::add(const Piece& piece) {
   pictures_.note_sound(piece.track);
   if (piece.track == 0) {
     sound_since_.reset();
-    if (sound_timer_ && piece.timing) sound_timer_->note_picture(piece.timing->dts(), piece.arrival.time);
+    if (sound_timer_ && piece.timing)
+      sound_timer_->note_picture(piece.timing->dts(), piece.arrival.time, ports_of(options_.input.from));
     note(pictures_.add(piece));
   } else if (SoundTrack* track = sound_track(piece.track)) {
     add_sound(piece, *track);

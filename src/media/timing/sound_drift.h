@@ -10,8 +10,10 @@ namespace framealign::media {
 // is late only because they are shows nothing.
 class SoundDrift {
  public:
+  enum class Ports : uint8_t { one, one_for_each_track };
+
   void add(const Packet& frame, MachineTime capture, Holding held, bool alone);
-  void note_picture(TimelineTime dts, MachineTime arrival);
+  void note_picture(TimelineTime dts, MachineTime arrival, Ports ports = Ports::one);
   bool has_fallen_behind() const { return behind_; }
 
  private:
@@ -27,6 +29,7 @@ class SoundDrift {
   AgeWatch ages_;
   std::deque<Seen> lately_;
   MachineTime last_picture_{};
+  TimelineTime freed_until_ = TimelineTime::min();  // the sound that may have waited for that picture, and follow it
   bool has_large_frames_ = false;
   bool behind_ = false;
 };

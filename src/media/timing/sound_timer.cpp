@@ -15,6 +15,8 @@ constexpr Duration kWaitForTie = 1800ms;
 constexpr Duration kMostMuxing = 10s;  // unless the frame before leads to this one
 
 constexpr std::string_view kNoTie = "the sound's timestamps are not on the picture's timeline";
+constexpr std::string_view kGuessedTie =
+    "nothing ties the sound to its picture; send RTCP sender reports for both, each on its next port up";
 constexpr std::string_view kNoPictureYet = "the picture, whose timeline the sound shares, has not begun";
 constexpr std::string_view kKeepsTime =
     "nothing shows that this sound keeps time, so it goes with its picture but joins no group; if its clock is locked "
@@ -59,8 +61,8 @@ void SoundTimer::follow(const Tie& pictures) {
   fitting_.clear();
 }
 
-void SoundTimer::note_picture(TimelineTime dts, MachineTime arrival) {
-  for (Track& track : tracks_) track.drift.note_picture(dts, arrival);
+void SoundTimer::note_picture(TimelineTime dts, MachineTime arrival, SoundDrift::Ports ports) {
+  for (Track& track : tracks_) track.drift.note_picture(dts, arrival, ports);
 }
 
 // Judges its newest frame.
@@ -137,6 +139,7 @@ Captured SoundTimer::time_of(const Waiting& frame, Track& track) const {
     if ((std::chrono::abs(beyond_declared) > kMostMuxing && !follows_last) || time.time > packet.arrival.time + kJump)
       return {.doubt = kNoTie};
     track.last_placed = time.time;
+    if (packet.timing.tie_is_guessed) time.doubt = kGuessedTie;
   }
   if (time.doubt.empty()) time.doubt = tie_ ? tie_->doubt : kNoPictureYet;
   // Its stamps count samples, and a muxer that holds it for another track hides their drift.

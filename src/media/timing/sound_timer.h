@@ -21,7 +21,7 @@ class SoundTimer {
   SoundTimer(StampReader& stamps, const TimingOptions& options) : stamps_(stamps), options_(options) {}
 
   void add(size_t track, Packet frame, bool alone);
-  void note_picture(TimelineTime dts, MachineTime arrival);
+  void note_picture(TimelineTime dts, MachineTime arrival, SoundDrift::Ports ports = SoundDrift::Ports::one);
   void follow(const Tie& pictures);
   // Whatever has a verdict, or has waited long enough for one. MachineTime::max() gives all.
   std::vector<Timed> take(MachineTime now);

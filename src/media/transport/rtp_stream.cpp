@@ -17,6 +17,7 @@ constexpr size_t kMaxWaitingPackets = 1 << 16;
 constexpr Duration kSilentAfter = 250ms;
 constexpr int kMostUnreadablePackets = 32;
 constexpr Duration kMostSlew = 20us;  // for each packet
+constexpr Duration kMostToSlew = 40ms;
 constexpr std::string_view kNoReports =
     "no RTCP sender reports come on the next port up; send them there, or declare the encoder's delay";
 
@@ -50,6 +51,14 @@ std::string description_of(unsigned payload_type, Codec codec) {
 
 }  // namespace
 
+// How far a track's timeline is from its leader's, by the reports of both.
+struct RtpStream::TieToLeader {
+  MachineTime leader{};  // when that source was first heard
+  Duration offset{};
+  // How many reports each had had when they began to give quite another offset.
+  std::optional<std::pair<uint64_t, uint64_t>> disputed_since;
+};
+
 struct RtpStream::Source {
   uint32_t id = 0;
   unsigned payload_type = 0;
@@ -70,7 +79,8 @@ struct RtpStream::Source {
   // When the PTS was zero: by the packets' arrival, and by the sender's clock.
   MachineTime zero_arrived{};
   std::optional<Duration> zero_read;
-  std::optional<Duration> reported_offset;  // from the leader
+  uint64_t reports_read = 0;  // by the stream, when that was set
+  std::optional<TieToLeader> tie;
 };
 
 RtpStream::RtpStream(Options options, PieceSink& sink, TsReader& transport_stream)
@@ -106,6 +116,7 @@ void RtpStream::add_report(ByteView datagram) {
   const uint32_t seconds = bits.bits(32);
   const Duration fraction(bits.bits(32) * int64_t{1'000'000'000} >> 32);
   report_ = {source, bits.bits(32), stamp_of(seconds, fraction)};
+  ++reports_;
 }
 
 bool RtpStream::reported() const { return report_ && report_->source == source_->id; }
@@ -197,25 +208,37 @@ Timing RtpStream::timing_of(uint32_t ticks, MachineTime arrival) {
     timing.stamp = report_->stamp;
     timing.stamp.reading += source.counter->between(report_->ticks, ticks);
     source.zero_read = timing.stamp.reading - timing.pts.time_since_epoch();
+    source.reports_read = reports_;
   }
   if (!options_.fault.empty()) timing.stamp = {.fault = options_.fault};
-  timing.pts += offset_from_leader();
+  tie_to_leader(timing);
   return timing;
 }
 
 // Each track has a clock of its own, which the reports follow. A step of the sender's time of day shows in one track's
-// reports before another's, so the offset only slews.
-Duration RtpStream::offset_from_leader() {
+// reports before another's, so the offset only slews, until later reports of both tracks bear out the change.
+void RtpStream::tie_to_leader(Timing& timing) {
   Source& source = *source_;
   const Source* leader = options_.leader == nullptr ? nullptr : options_.leader->source_.get();
-  if (leader == nullptr || !leader->counter) return 0ns;
+  if (leader == nullptr || !leader->counter) return;
   if (!leader->zero_read || !source.zero_read) {
-    source.reported_offset.reset();
-    return source.zero_arrived - leader->zero_arrived;
+    timing.pts += source.zero_arrived - leader->zero_arrived;
+    timing.tie_is_guessed = true;
+    return;
   }
   const Duration offset = *source.zero_read - *leader->zero_read;
-  const Duration last = source.reported_offset.value_or(offset);
-  return source.reported_offset.emplace(std::clamp(offset, last - kMostSlew, last + kMostSlew));
+  const auto disputed = source.tie ? source.tie->disputed_since : std::nullopt;
+  const bool is_refuted = disputed && source.reports_read > disputed->first && leader->reports_read > disputed->second;
+  if (!source.tie || source.tie->leader != leader->first_heard || is_refuted)
+    source.tie = {leader->first_heard, offset};
+  TieToLeader& tie = *source.tie;
+  tie.offset = std::clamp(offset, tie.offset - kMostSlew, tie.offset + kMostSlew);
+  if (std::chrono::abs(offset - tie.offset) < kMostToSlew) {
+    tie.disputed_since.reset();
+  } else if (!tie.disputed_since) {
+    tie.disputed_since = {source.reports_read, leader->reports_read};
+  }
+  timing.pts += tie.offset;
 }
 
 }  // namespace framealign::media

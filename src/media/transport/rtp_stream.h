@@ -28,6 +28,7 @@ class RtpStream {
 
  private:
   struct Source;
+  struct TieToLeader;
   struct Report {
     uint32_t source = 0;
     uint32_t ticks = 0;
@@ -38,7 +39,7 @@ class RtpStream {
   bool reported() const;
   void pass(const RtpPacket& packet);
   bool open_depacketiser(const RtpHeader& header);
-  Duration offset_from_leader();
+  void tie_to_leader(Timing& timing);
   Timing timing_of(uint32_t ticks, MachineTime arrival);
 
   Options options_;
@@ -46,6 +47,7 @@ class RtpStream {
   TsReader& transport_stream_;
   std::unique_ptr<Source> source_;
   std::optional<Report> report_;
+  uint64_t reports_ = 0;
 };
 
 }  // namespace framealign::media
