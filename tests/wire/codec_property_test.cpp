@@ -69,6 +69,13 @@ bool is_of_an_earlier_release(const std::vector<std::byte>& encoded, size_t size
     of_an_earlier_release = size + kOptionalInOpenCamera >= encoded.size() && size + sizeof(Position) < encoded.size();
   if constexpr (std::is_same_v<T, EncodedFrame>)
     of_an_earlier_release = size + sizeof(Basis) + sizeof(Duration) == encoded.size();
+  if constexpr (std::is_same_v<T, Holdings>) of_an_earlier_release = size + sizeof(bool) == encoded.size();
+  if constexpr (std::is_same_v<T, NodeReport>) {
+    const NodeReport report = wire::decode<NodeReport>(encoded).value();
+    const size_t appended =
+        wire::nested_size(report.rolls) + wire::nested_size(report.refused) + wire::nested_size(report.catalog_problem);
+    of_an_earlier_release = size + appended == encoded.size();
+  }
   if constexpr (std::is_same_v<T, TimeReply>) of_an_earlier_release = size + sizeof TimeReply::load == encoded.size();
   if constexpr (std::is_same_v<T, Cursor>) {
     of_an_earlier_release = size + wire::encoded_size(wire::decode<Cursor>(encoded)->unused) == encoded.size();
