@@ -62,13 +62,32 @@ struct RunHolding {
   RunPlaces places;
   bool opens_without_keyframe = false;  // so it goes on from an earlier run
   uint32_t usual_entry_bytes = 0;
-  FRAMEALIGN_FIELDS(log, run, saved, places, opens_without_keyframe, usual_entry_bytes)
+  uint64_t overwritten_before = 0;  // its ring has overwritten the entry before this index, since the store started
+  FRAMEALIGN_FIELDS(log, run, saved, places, opens_without_keyframe, usual_entry_bytes, wire::kMayEnd,
+                    overwritten_before)
 };
 
 enum class Coverage : uint8_t {
   whole = 0,    // what it does not list, it does not have
   loading = 1,  // it is reading its disk, to start or to place some runs, and leaves runs out meanwhile
   partial = 2,  // its disk has failed, or may have lost frames
+};
+
+// What a node last heard from a member.
+struct MemberHistory {
+  std::string name;
+  ClusterTime horizon{};   // its ring had overwritten frames up to here; zero if that is not known
+  Duration unheard_for{};  // at least
+  FRAMEALIGN_FIELDS(name, horizon, unheard_for)
+};
+
+// The members in one node's view. A reader's own view may be older, and lack some that hold frames.
+struct Membership {
+  uint32_t era = 0;  // these three: of that view
+  uint64_t epoch = 0;
+  uint64_t version = 0;
+  std::vector<MemberHistory> members;
+  FRAMEALIGN_FIELDS(era, epoch, version, members)
 };
 
 struct Inventory {
@@ -84,8 +103,9 @@ struct Inventory {
   std::vector<RunHolding> runs;
   std::vector<std::string> new_cameras;  // any that it has frames of and the key may watch, each told once a query
   std::vector<std::string> forbidden;    // the query's names that the key may not watch
+  Membership membership;
   FRAMEALIGN_FIELDS(number, is_last, coverage, draining, horizon, at_risk, oldest, found_until, runs, new_cameras,
-                    forbidden)
+                    forbidden, wire::kMayEnd, membership)
 };
 
 inline constexpr size_t kMaxOpenEntryFetches = 8192;  // on one link

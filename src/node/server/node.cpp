@@ -210,7 +210,10 @@ class ClusterNode final : public Node {
       if (hello.purpose == Purpose::conduct) return std::make_unique<ConductSession>(*conductor_, link, hello);
       wire::send(link, welcome(hello));
       if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, silent_sources_, link);
-      if (hello.purpose == Purpose::ledger) return std::make_unique<LedgerSession>(host_, store_, catalog_, link);
+      if (hello.purpose == Purpose::ledger) {
+        return std::make_unique<LedgerSession>(host_, store_, catalog_, link,
+                                               [this] { return repair_ ? repair_->membership() : Membership{}; });
+      }
       if (hello.purpose == Purpose::control) {
         return std::make_unique<ControlSession>(*this, *conductor_, repair_, board_, holds_, link, hello);
       }

@@ -224,6 +224,7 @@ void Store::on_declined(std::span<const Ring::Write> writes) {
 void Store::on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) {
   StoredCamera& camera = cameras()[camera_id];
   camera.forget_copies_in(segment, entries);
+  camera.overwritten_before = std::max(camera.overwritten_before, entries.limit());
   reader_.forget_failures(camera, entries);
   RangeSet gone;
   gone.add(entries);

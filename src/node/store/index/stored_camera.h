@@ -49,6 +49,7 @@ struct StoredCamera {
   std::function<void(const Entry&)> mirror;  // set while it is hot
   std::vector<Watcher*> watchers;
   uint32_t watchers_at_end = 0;  // the others have stopped before an entry, so a newer one is no news to them
+  Position overwritten_before;   // the end of all that the ring has overwritten
   Position newest;               // of all that it ever held
   bool written = false;          // otherwise only readers have named it
   uint32_t pins = 0;

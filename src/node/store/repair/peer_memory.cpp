@@ -19,6 +19,7 @@ PeerMemory::PeerMemory(Host& host, LastingFacts& facts) : host_(host), facts_(fa
 
 void PeerMemory::note(const std::string& name, uint64_t instance, uint64_t disk, const Holdings& holdings) {
   Peer& peer = peers_[name];
+  peer.heard_at = host_.now();
   if (std::exchange(peer.instance, instance) != instance) peer.earlier = peer.latest;
   if (holdings.read_ago == 0ns) disk = 0;  // from an earlier release, whose identities do not outlast the upgrade
   // Until it has caught up, what it had before still matters to its next process.
@@ -64,6 +65,16 @@ std::vector<std::string> PeerMemory::outlived() const {
     if (peer.instance == 0 && peer.latest.saved_until + kKeepIntervalInShow < horizon) names.push_back(name);
   }
   return names;
+}
+
+Membership PeerMemory::membership_in(const View& view) const {
+  Membership membership{view.era, view.epoch, view.version};
+  for (const Member& member : view.members) {
+    const auto peer = peers_.find(member.name);
+    const MachineTime heard_at = peer != peers_.end() ? peer->second.heard_at.value_or(started_at_) : started_at_;
+    membership.members.push_back({member.name, horizon_of(member.name), host_.now() - heard_at});
+  }
+  return membership;
 }
 
 ClusterTime PeerMemory::horizon_of(const std::string& name) const {

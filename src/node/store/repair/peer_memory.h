@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "base/wire/ledger_messages.h"
 #include "base/wire/store_messages.h"
 #include "node/store/lasting_facts.h"
 
@@ -18,6 +19,7 @@ class PeerMemory {
   CatchUpAnswer before(const std::string& name, uint64_t instance) const;  // as its earlier processes said
   bool knows_no_past() const { return facts_.get().knows_no_past || facts_.get().has_lost_history; }
   ClusterTime horizon_of(const std::string& name) const;  // which a wipe does not take back
+  Membership membership_in(const View& view) const;
 
  private:
   struct Peer {
@@ -25,6 +27,7 @@ class PeerMemory {
     MemberDisk earlier;
     MemberDisk latest;
     ClusterTime horizon{};
+    std::optional<MachineTime> heard_at;
   };
 
   std::vector<std::string> outlived() const;
@@ -34,6 +37,7 @@ class PeerMemory {
   std::map<std::string, Peer> peers_;
   std::vector<MemberDisk> last_offered_;
   MachineTime kept_at_;
+  MachineTime started_at_ = host_.now();
 };
 
 }  // namespace framealign

@@ -24,6 +24,7 @@ class Repair {
   void begin_leaving();
   const Census& census() const { return census_; }  // as of the last round
   std::vector<std::string> unreached() const;       // of the members that are up
+  Membership membership() const { return memory_.membership_in(view_); }
   // For a node that has started, and may have lost the other copy of anything that this store held when it first asked.
   CatchUpAnswer answer_newcomer(const std::string& name, uint64_t instance);
 

@@ -18,7 +18,9 @@ Result<> LedgerSession::handle(ListRuns& query) {
 Result<> LedgerSession::handle(const PollRuns& poll) {
   if (!inventory_) return failure("it polls before it has a query");
   entries_.measure();
-  for (const Inventory& part : inventory_->answer(poll.number)) entries_.send(part);
+  std::vector<Inventory> parts = inventory_->answer(poll.number);
+  parts.back().membership = membership_();
+  for (const Inventory& part : parts) entries_.send(part);
   return {};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "cluster/links/session.h"
@@ -12,8 +13,12 @@ namespace framealign {
 // A store's side of a link from a ledger reader. It only answers, so a reader that stops asking costs nothing.
 class LedgerSession final : public Session {
  public:
-  LedgerSession(Host& host, Store& store, NodeCatalog& catalog, Link& link)
-      : store_(store), link_(link), catalog_(catalog, link), entries_(host, store, link) {}
+  LedgerSession(Host& host, Store& store, NodeCatalog& catalog, Link& link, std::function<Membership()> membership)
+      : store_(store),
+        link_(link),
+        membership_(std::move(membership)),
+        catalog_(catalog, link),
+        entries_(host, store, link) {}
 
   Result<> on_message(Message& message) override;
 
@@ -26,6 +31,7 @@ class LedgerSession final : public Session {
 
   Store& store_;
   Link& link_;
+  std::function<Membership()> membership_;
   CatalogPort catalog_;
   std::optional<RunInventory> inventory_;
   EntryServer entries_;

@@ -138,6 +138,7 @@ std::optional<RunHolding> RunInventory::describe(StoredCamera& camera, Told& tol
     run.saved.push_back({range.first, range.end, bounds_of(camera, range.start()).earliest,
                          bounds_of(camera, {range.run, range.end - 1}).latest});
   }
+  if (camera.overwritten_before.run == run.run) run.overwritten_before = camera.overwritten_before.index;
   const Held* opening = camera.index.find({run.run, 0});
   run.opens_without_keyframe = opening != nullptr && !opening->key;
 
