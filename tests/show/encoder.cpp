@@ -35,6 +35,11 @@ void Encoder::end_take() {
   wire::send(*link_, CloseCamera{});
 }
 
+void Encoder::end_still() {
+  frames_ = static_cast<uint64_t>((host_.now() - start_) / kRate.period()) / options_.gop * options_.gop + options_.gop;
+  timer_->set(start_ + kRate.period() * frames_ + options_.buffering);
+}
+
 // One bundle at a time, with its last frame first.
 void Encoder::hand_over() {
   const bool key = frames_ % options_.gop == 0;

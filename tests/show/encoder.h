@@ -32,6 +32,7 @@ class Encoder : private Link::Handler {
     hang();
   }
   void recover() { timer_->set(host_.now()); }  // with every frame since
+  void end_still();                             // after hang(), in the same run, with no frame since
 
   std::vector<Position> taken;  // by seq
   size_t saved = 0;

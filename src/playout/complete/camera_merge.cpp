@@ -20,6 +20,11 @@ constexpr Duration kTimeToConfirm = 2s;
 
 bool has_counted_all(const Lane& lane) { return lane.obstacle.first >= lane.supply.listed().entries; }
 
+// Whatever was acknowledged has two copies, so one silent member hides no such frame beyond those that are known.
+bool may_be_nothing(const Lane& lane, const Patience& patience) {
+  return lane.obstacle.hindrance == Hindrance::silence && has_counted_all(lane) && !patience.may_lack_whole_sources();
+}
+
 }  // namespace
 
 CameraMerge::CameraMerge(TrackState state, uint32_t number, const MergeRules& rules)
@@ -68,9 +73,8 @@ TrackState CameraMerge::state() const {
 void CameraMerge::add_to(Hold& hold) const {
   if (!subscribed() && missed_.empty()) return;
   HeldCamera& held = hold.progress.emplace_back(HeldCamera{.name = camera_.name, .missed = missed_});
-  // A hold would take such a name for a pattern.
-  if (!subscribed() || (is_pattern(camera_.name) && !has_runs())) return;
-  hold.cameras.push_back(camera_.name);
+  if (!subscribed()) return;
+  hold.cameras.push_back(pattern_for(camera_.name));
   held.from = std::max(windows_.front().from, forgotten_before_);
   hold.from = std::min(hold.from, held.from);
   RangeSet kept;
@@ -133,7 +137,7 @@ void CameraMerge::put_lanes_aside() {
 
 void CameraMerge::add_to(LedgerQuery& query) const {
   if (owes_nothing()) return;
-  query.cameras.push_back(camera_.name);
+  query.cameras.push_back(pattern_for(camera_.name));
   query.starts[camera_.name] = std::min(std::max(windows_.front().from, forgotten_before_), misdated_.earliest());
   for (const Lane& lane : lanes_) query.places[{camera_.name, lane.place.run}] = lane.supply.first_needed();
 }
@@ -238,7 +242,7 @@ void CameraMerge::follow_progress(Lane& lane, const Patience& patience) const {
     lane.wanting_since = patience.mark();
   }
   lane.is_hurried =
-      is_below_floor && (own_reach_of(lane) > rules_.horizon ||
+      is_below_floor && (own_reach_of(lane) > rules_.horizon || lane.obstacle.hindrance == Hindrance::overwritten ||
                          patience.mark() - lane.wanting_since.value_or(patience.mark()) >= kTimeToConfirm);
   lane.excused_through = patience.excused_through(lane.supply.listed().source);
   if (const std::vector<Stretch>& stretches = lane.supply.listed().stretches; !stretches.empty()) {
@@ -251,6 +255,17 @@ void CameraMerge::follow_progress(Lane& lane, const Patience& patience) const {
   }
 }
 
+// The output has come to the end of what the lane can give.
+bool CameraMerge::has_reached(const Lane& lane) const { return lane.supply.reach() < rules_.sealed + kNextToOutput; }
+
+void CameraMerge::follow_cause(Lane& lane, const Patience& patience) const {
+  if (lane.obstacle.hindrance == Hindrance::unconfirmed) return;
+  Lane::Cause cause = has_counted_all(lane) ? Lane::Cause::encoder : Lane::Cause::agent;
+  if (lane.obstacle.standing == Standing::unavailable) cause = Lane::Cause::nodes;
+  if (std::exchange(lane.cause, cause) != cause || (cause == Lane::Cause::nodes && !has_reached(lane)))
+    lane.progressed = patience.mark();
+}
+
 void CameraMerge::review_wait(Lane& lane, const Patience& patience) {
   follow_progress(lane, patience);
   for (;;) {
@@ -258,21 +273,20 @@ void CameraMerge::review_wait(Lane& lane, const Patience& patience) {
     lane.wait = Lane::Wait::fetching;
     if (obstacle == nullptr) return;
     lane.obstacle = *obstacle;
-    if (obstacle->standing == Standing::held) return;
+    if (obstacle->standing == Standing::held) return void(lane.cause = Lane::Cause::encoder);
 
-    // Whatever was acknowledged has two copies, so one silent member hides no such frame beyond those that are known.
-    const bool may_be_nothing =
-        obstacle->standing == Standing::unavailable && has_counted_all(lane) && !patience.may_lack_whole_sources();
-    const bool is_over = patience.has_run_out(lane.progressed.value_or(patience.mark()), obstacle->standing,
-                                              lane.supply.listed().source);
-    lane.wait = is_over || may_be_nothing ? Lane::Wait::passed : Lane::Wait::awaiting;
+    follow_cause(lane, patience);
+    const bool is_over =
+        patience.has_run_out(lane.progressed.value_or(patience.mark()), *obstacle, lane.supply.listed());
+    lane.wait = is_over || may_be_nothing(lane, patience) ? Lane::Wait::passed : Lane::Wait::awaiting;
+    if (obstacle->hindrance == Hindrance::unconfirmed) return;
 
     // An output that keeps unaligned frames still has a use for those whose time it has gone past.
     const ClusterTime useful_from = rules_.keep_unaligned ? windows_.front().from : rules_.sealed;
     const bool is_of_no_use = obstacle->latest < useful_from - kLongestBundle;
     const bool is_next = lane.supply.steps().empty();
     const bool is_forfeit = lane.is_hurried && obstacle->latest <= rules_.floor;
-    if (!is_of_no_use && !((is_over || is_forfeit) && is_next && !rules_.keep_unaligned)) return;
+    if (!is_of_no_use && !(((is_over && has_reached(lane)) || is_forfeit) && is_next && !rules_.keep_unaligned)) return;
     if (!lane.supply.give_up_obstacle(reason_to_go_without(*obstacle))) return;
   }
 }
@@ -529,9 +543,7 @@ void CameraMerge::name_the_rest(Lane& lane, Closing how, const Patience& patienc
 
   GapReason reason = GapReason::closed;
   if (is_awaited && lane.wait == Lane::Wait::passed) {
-    const bool may_be_nothing =
-        obstacle->standing == Standing::unavailable && has_counted_all(lane) && !patience.may_lack_whole_sources();
-    reason = may_be_nothing ? GapReason::source_ended : reason_to_go_without(*obstacle);
+    reason = may_be_nothing(lane, patience) ? GapReason::source_ended : reason_to_go_without(*obstacle);
   } else if (is_awaited && !was_wanted) {
     reason = reason_to_go_without(*obstacle);
   }
@@ -541,10 +553,15 @@ void CameraMerge::name_the_rest(Lane& lane, Closing how, const Patience& patienc
 bool CameraMerge::is_stuck() const {
   return subscribed() && watermark() < rules_.sealed + kNextToOutput &&
          std::ranges::any_of(
-             lanes_,
-             [&](const Lane& lane) {
-               return lane.wait == Lane::Wait::awaiting && lane.supply.reach() < rules_.sealed + kNextToOutput;
-             });
+             lanes_, [&](const Lane& lane) { return lane.wait == Lane::Wait::awaiting && has_reached(lane); });
+}
+
+bool CameraMerge::is_held_up_by_members() const {
+  return std::ranges::any_of(lanes_, [&](const Lane& lane) {
+    const Hindrance hindrance = lane.obstacle.hindrance;
+    return lane.wait == Lane::Wait::awaiting && has_reached(lane) &&
+           (hindrance == Hindrance::silence || hindrance == Hindrance::overwritten) && is_stuck();
+  });
 }
 
 }  // namespace framealign

@@ -43,6 +43,9 @@ struct Lane {
     passed,    // for those still, but the output has gone on
   };
 
+  // Whom it has to wait for. Each has a whole patience of its own.
+  enum class Cause : uint8_t { encoder, agent, nodes };
+
   Lane(const RunPlace& start, const MergeRules& rules)
       : place(start), supply(start, rules.keep_unaligned || start.is_left_behind()) {}
 
@@ -55,7 +58,8 @@ struct Lane {
   Stretch obstacle;
   uint64_t lacking = 0;     // as of the last listing
   uint64_t held_until = 0;  // likewise: where its last stretch begins
-  std::optional<Patience::Mark> progressed;
+  Cause cause = Cause::encoder;
+  std::optional<Patience::Mark> progressed;  // or when that cause arose
   ClusterTime excused_through{};
   std::optional<Patience::Mark> wanting_since;  // it has lacked entries, or been below the floor
   uint32_t era = 0;                             // of its last step that was taken
@@ -99,6 +103,7 @@ class CameraMerge {
   void close(Group& group, Closing how, const Patience& patience);
 
   bool is_stuck() const;  // on entries that are not held, just where the output is
+  bool is_held_up_by_members() const;
   bool has_runs() const { return !lanes_.empty() || !remembered_.empty(); }
   Duration lag() const { return lag_; }  // how far behind the present it must stay to have its next frame
   const Camera& camera() const { return camera_; }
@@ -116,6 +121,8 @@ class CameraMerge {
   void go_on_behind_hole(std::list<Lane>::iterator lane, const Patience& patience);
   void follow_encoder(const Patience& patience);
   void follow_progress(Lane& lane, const Patience& patience) const;
+  void follow_cause(Lane& lane, const Patience& patience) const;
+  bool has_reached(const Lane& lane) const;
   void review_wait(Lane& lane, const Patience& patience);
   static GapReason reason_to_go_without(const Stretch& stretch);
   void put_lanes_aside();

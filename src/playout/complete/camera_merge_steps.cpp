@@ -211,6 +211,8 @@ void CameraMerge::take_owed(Lane& lane, Group& group) {
     // It is due like any other frame, but is no member.
     group.gaps.push_back({&camera_, header.run, header.seq, header.seq, GapReason::unsynced, true});
     if (rules_.keep_unaligned) group.unaligned.push_back(frame);
+    // Members may refer to it.
+    if (!rules_.decode_order && header.index >= lane.place.decoded) group.to_decode.push_back(frame);
   } else {
     group.era = header.era;
     group.frames.push_back(frame);

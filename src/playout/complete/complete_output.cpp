@@ -359,6 +359,7 @@ class CompleteOutput final : public Output {
         std::max(patience_.bound_on_unknown_runs(rules_.now),
                  may_hurry ? std::min(rules_.floor, rules_.now - kEncoderAllowance) : ClusterTime{});
     for (CameraMerge* camera : active_) camera->follow(listing, patience_);
+    if (std::ranges::any_of(active_, &CameraMerge::is_held_up_by_members)) patience_.note_held_up_by_members();
     fetch_more();
     if (followed_at_ < next_hold_at_) return;
     next_hold_at_ = followed_at_ + kHoldInterval;

@@ -40,19 +40,27 @@ ClusterTime start_of_newest_run(uint64_t source, const Listing& listing) {
 
 }  // namespace
 
-void Patience::follow(const Listing& listing, size_t members, MachineTime now) {
-  const Duration step = now - std::exchange(followed_at_, now).value_or(now);
-  if (listing.silent_members.size() < members) run_for_ += std::min(step, kLongestStep);
+void Patience::follow_members(const Listing& listing, size_t members, MachineTime now) {
   // Machines that could reach no node need as long to come back as any other.
   if (may_lack_whole_sources() && listing.silent_members.size() < silent_members_.size()) members_returned_ = run_for_;
   if (!std::ranges::all_of(listing.silent_members,
-                           [&](const std::string& name) { return std::ranges::count(silent_members_, name) > 0; }))
+                           [&](const std::string& name) { return std::ranges::count(silent_members_, name) > 0; })) {
     members_fell_silent_ = run_for_;
+    held_up_by_members_ = {};
+  }
+  members_silent_for_ = now - listing.members_silent_since.value_or(now);
   silent_members_ = listing.silent_members;
   may_lack_sources_ = listing.may_lack_sources;
   unknown_through_ = listing.unknown_through;
   goes_on_blind_ = unknown_through_ == ClusterTime{} && listing.silent_members.size() < members &&
                    (goes_on_blind_ || is_brisk() || is_over(members_fell_silent_, true));
+}
+
+void Patience::follow(const Listing& listing, size_t members, MachineTime now) {
+  const Duration step = now - std::exchange(followed_at_, now).value_or(now);
+  last_step_ = listing.silent_members.size() < members ? std::min(step, kLongestStep) : 0ns;
+  run_for_ += last_step_;
+  follow_members(listing, members, now);
   saved_before_restart_ = listing.saved_before_restart;
 
   std::erase_if(sources_, [&](const auto& each) {
@@ -63,12 +71,14 @@ void Patience::follow(const Listing& listing, size_t members, MachineTime now) {
   true_bound_ = unknown_through_;
   for (const auto& [id, listed] : listing.sources) {
     if (listed.closed) continue;
-    const Mark first_seen = run_for_ - (now - listed.silent_since.value_or(now));
+    const Mark last_heard = run_for_ - (now - listed.silent_since.value_or(now));
     Source& source =
-        sources_.try_emplace(id, Source{listed.through, listed.backlog, false, false, false, first_seen, first_seen})
+        sources_.try_emplace(id, Source{listed.through, listed.backlog, false, false, false, last_heard, last_heard})
             .first->second;
-    if (listed.through != source.through || (listed.heard && !source.heard)) source.advanced = run_for_;
-    if (listed.backlog < source.backlog) source.saved_more = run_for_;
+    const bool has_returned = listed.heard && !source.heard;
+    if (listed.through != source.through || has_returned) source.advanced = run_for_;
+    if (source.heard && !listed.heard) source.advanced = std::max(source.advanced, last_heard);
+    if (listed.backlog < source.backlog || has_returned) source.saved_more = run_for_;
     std::tie(source.through, source.backlog, source.heard) = std::tie(listed.through, listed.backlog, listed.heard);
     source.is_replaced = is_replaced(listed, listing);
     source.is_forgotten = !listed.heard && !listed.silent_since;
@@ -108,13 +118,16 @@ bool Patience::is_over(Mark since, bool heard) const {
   return run_for_ - std::max(since, members_returned_) >= (heard ? std::max(limit_, kLeastWhileHeard) : limit_);
 }
 
-bool Patience::has_run_out(Mark since, Standing standing, uint64_t source) const {
-  if (standing == Standing::unavailable && !silent_members_.empty())
-    return is_over(std::min(since, members_fell_silent_), true);
-  const auto open = sources_.find(source);
-  if (standing != Standing::pending || open == sources_.end()) return is_over(since, true);
+bool Patience::has_run_out(Mark since, const Stretch& entries, const ListedRun& run) const {
+  if (entries.hindrance == Hindrance::unconfirmed) return false;
+  if (entries.hindrance == Hindrance::refusal) return is_over(since, true);
+  // Otherwise a node that died long ago would hold up every replay from the start of the history.
+  if (entries.hindrance == Hindrance::overwritten && is_replay_ && members_silent_for_ >= limit_) return true;
+  if (entries.hindrance != Hindrance::none) return is_over(std::min(since, run_for_ - held_up_by_members_), true);
+  const auto open = sources_.find(run.source);
+  if (open == sources_.end()) return is_over(since, true);
   if (!open->second.heard) return is_passed(open->second);
-  return is_over(std::max(since, open->second.saved_more), true);
+  return is_over(entries.first < run.entries ? std::max(since, open->second.saved_more) : since, true);
 }
 
 ClusterTime Patience::bound_on_unknown_runs(ClusterTime now) const {

@@ -25,8 +25,9 @@ class Patience {
   std::string problem() const;  // the silent machine that it waits for, or has gone on without
 
   Mark mark() const { return run_for_; }
-  // For entries of that source that are not held, and of which nothing has changed since the mark.
-  bool has_run_out(Mark since, Standing standing, uint64_t source) const;
+  // For entries of that source that are not held, and that have been in the way since the mark, with no progress.
+  bool has_run_out(Mark since, const Stretch& entries, const ListedRun& run) const;
+  void note_held_up_by_members() { held_up_by_members_ += std::exchange(last_step_, {}); }
   // No run that is still unknown, and that the output waits for, has a frame at or before this.
   ClusterTime bound_on_unknown_runs(ClusterTime now) const;
   ClusterTime true_bound_on_unknown_runs() const { return true_bound_; }  // whether or not it waits for them
@@ -40,10 +41,11 @@ class Patience {
     bool is_replaced = false;   // it is silent, and machines that are heard have all its cameras
     bool is_forgotten = false;  // no node has its watermark
     Mark advanced{};
-    Mark saved_more{};
+    Mark saved_more{};    // or came back
     std::string machine;  // if it matters
   };
 
+  void follow_members(const Listing& listing, size_t members, MachineTime now);
   bool is_over(Mark since, bool heard) const;
   bool is_passed(const Source& source) const;
 
@@ -54,11 +56,15 @@ class Patience {
   bool goes_on_blind_ = false;  // without the silent members, until enough of them are back
   ClusterTime saved_before_restart_{};
   Mark run_for_{};
+  Duration last_step_{};
   std::optional<MachineTime> followed_at_;
   std::map<uint64_t, Source> sources_;  // the open ones
   std::vector<std::string> silent_members_;
   bool may_lack_sources_ = false;
   Mark members_fell_silent_{};
+  // Since one of them last fell silent. All their holes share one wait.
+  Duration held_up_by_members_{};
+  Duration members_silent_for_{};  // to every node
   Mark members_returned_ = Mark::min();
   ClusterTime unknown_through_{};
   ClusterTime bound_{};

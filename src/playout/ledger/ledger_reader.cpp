@@ -27,7 +27,9 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
         lister_(host, stores_),
         fetcher_(host, lister_, options.replay),
         review_timer_(host.make_timer([this] { review(); })),
-        ticker_(host, kPollInterval, [this] { tick(); }) {}
+        ticker_(host, kPollInterval, [this] { tick(); }) {
+    lister_.set_replay(options.replay);
+  }
 
   void list(LedgerQuery query) override { lister_.list(std::move(query)); }
   const Listing& listing() const override { return lister_.listing(); }
@@ -37,7 +39,10 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
     if (fetcher_.has_finished()) review_by(host_.now() + kGatherAnswers);
   }
 
-  void set_replay(bool replay) override { fetcher_.set_replay(replay); }
+  void set_replay(bool replay) override {
+    lister_.set_replay(replay);
+    fetcher_.set_replay(replay);
+  }
   void report(const OutputReport& report) override { follower_.report(report); }
 
   void add_paths_to(OutputReport& report) override {

@@ -27,6 +27,10 @@ bool is_well_formed(const RunHolding& run) {
          });
 }
 
+bool is_plausible(const MemberHistory& member) {
+  return plausible_time(member.horizon) && plausible_time(ClusterTime(member.unheard_for));
+}
+
 // The latest time since which so many members have answered that the slow and silent ones hide nothing.
 ClusterTime all_sources_known_at(const View& view, const std::map<std::string_view, ClusterTime>& asked_at) {
   ClusterTime latest{};
@@ -51,6 +55,19 @@ bool may_share_a_name(const std::string& name_or_pattern, const std::string& all
   const size_t end = std::min(plain_end(name_or_pattern), plain_end(allowed));
   return name_or_pattern.starts_with(allowed.substr(0, start)) &&
          name_or_pattern.ends_with(allowed.substr(allowed.size() - end));
+}
+
+bool may_share_any(const std::vector<std::string>& wanted, const std::vector<std::string>& allowed) {
+  return std::ranges::any_of(wanted, [&](const std::string& each) {
+    return std::ranges::any_of(allowed, std::bind_front(may_share_a_name, std::cref(each)));
+  });
+}
+
+// For want of its watermark, which nodes forget when they restart.
+ClusterTime lists_all_runs_before(const Manifest& manifest) {
+  ClusterTime time = manifest.began;
+  for (const ManifestRun& run : manifest.runs) time = std::max(time, run.earliest);
+  return time;
 }
 
 auto summary_of(Listing& listing) {
@@ -114,6 +131,7 @@ Result<> Lister::handle(LedgerLink& store, Inventory& inventory) {
   Dialogue& dialogue = dialogues_[&store];
   if (!dialogue.open || inventory.number != dialogue.open->number) return {};  // to an earlier query
   if (!std::ranges::all_of(inventory.runs, is_well_formed) ||
+      !std::ranges::all_of(inventory.membership.members, is_plausible) ||
       !std::ranges::all_of(std::array{inventory.horizon, inventory.at_risk, inventory.found_until}, plausible_time))
     return failure("its inventory is malformed");
   for (RunHolding& run : std::exchange(inventory.runs, {})) {
@@ -126,6 +144,7 @@ Result<> Lister::handle(LedgerLink& store, Inventory& inventory) {
   if (inventory.number != dialogue.listed_in) inventory.forbidden = std::move(dialogue.summary.forbidden);
   std::erase_if(inventory.forbidden, [this](const std::string& name) { return !cameras_.includes(name); });
   dialogue.summary = std::move(inventory);
+  dialogue.answered_at = host_.now();
   dialogue.answered = *std::exchange(dialogue.open, std::nullopt);
   return {};
 }
@@ -214,7 +233,41 @@ Circumstances Lister::survey_members(const View& view, MachineTime now, Listing&
   summary.may_lack_sources = may_hide_records(
       view.members, [&](const Member& member) { return std::ranges::count(summary.silent_members, member.name) > 0; });
   asked_at_ = view.era == 0 ? ClusterTime{} : all_sources_known_at(view, asked_at);
+  if (lacks_a_member(view)) found.answered_round = 0;  // so nothing is ruled out until the newer view has come
+  recall_silent_members(found, summary);
   return found;
+}
+
+bool Lister::lacks_a_member(const View& view) const {
+  const auto is_unknown = [&](const MemberHistory& member) {
+    return std::ranges::find(view.members, member.name, &Member::name) == view.members.end();
+  };
+  return std::ranges::any_of(dialogues_ | std::views::values, [&](const Dialogue& dialogue) {
+    const Membership& theirs = dialogue.summary.membership;
+    return std::tie(theirs.era, theirs.epoch, theirs.version) > std::tie(view.era, view.epoch, view.version) &&
+           std::ranges::any_of(theirs.members, is_unknown);
+  });
+}
+
+// By what the other members last heard from them.
+void Lister::recall_silent_members(Circumstances& found, Listing& summary) const {
+  ClusterTime least_horizon = ClusterTime::max();
+  for (const std::string& name : summary.silent_members) {
+    ClusterTime horizon{};
+    for (const Dialogue& dialogue : dialogues_ | std::views::values) {
+      const std::vector<MemberHistory>& members = dialogue.summary.membership.members;
+      const auto member = std::ranges::find(members, name, &MemberHistory::name);
+      if (member == members.end()) continue;
+      horizon = std::max(horizon, member->horizon);
+      summary.members_silent_since =
+          std::max(summary.members_silent_since, std::optional(dialogue.answered_at - member->unheard_for));
+    }
+    least_horizon = std::min(least_horizon, horizon);
+  }
+  // A node keeps what a recorder lacks, however old that is.
+  if (!is_replay_ || !summary.members_silent_since || round_.cluster_time == ClusterTime{}) return;
+  found.silent_keep_after = least_horizon;
+  found.silent_keep_until = round_.cluster_time - (round_.began - *summary.members_silent_since) + kAnswerOverdue;
 }
 
 void Lister::follow_catalog() {
@@ -236,10 +289,19 @@ bool Lister::is_heard(SourceId source, MachineTime now) const {
   return std::min(catalog_.silence(source, now), catalog_.silence(latest, now)) < kWatermarkOverdue;
 }
 
-bool Lister::could_begin_a_camera(const Manifest& manifest) const {
-  return std::ranges::any_of(query_.value().cameras, [&](const std::string& wanted) {
-    return std::ranges::any_of(manifest.may_begin, std::bind_front(may_share_a_name, std::cref(wanted)));
-  });
+bool Lister::may_allow_a_camera(const std::vector<std::string>& allowed) const {
+  return may_share_any(query_.value().cameras, allowed) || may_share_any(query_.value().companions, allowed);
+}
+
+// A run's first frames can reach the disks before its manifest does, and its machine may then fall silent.
+ClusterTime Lister::manifests_through(const std::string& camera) const {
+  ClusterTime through = std::max(listing_.heard_through, round_.cluster_time - kDefaultHistory);
+  for (const auto& [id, source] : listing_.sources) {
+    const Manifest& manifest = catalog_.sources().at(id).manifest;
+    if (source.closed || source.heard || !may_share_any({pattern_for(camera)}, manifest.key_cameras)) continue;
+    through = std::min(through, std::max(source.through, lists_all_runs_before(manifest)));
+  }
+  return through;
 }
 
 void Lister::survey_sources(MachineTime now, Listing& summary) const {
@@ -256,8 +318,8 @@ void Lister::survey_sources(MachineTime now, Listing& summary) const {
       std::max(asked_at_ - kUnknownSourceAllowance, ClusterTime{});
   for (const auto& [id, cameras] : cameras_of_) {
     const bool is_open = catalog_.is_open(id);
-    if (!is_open && cameras.empty()) continue;
     const KnownSource& known = catalog_.sources().at(id);
+    if (cameras.empty() && (!is_open || !may_allow_a_camera(known.manifest.key_cameras))) continue;
     ListedSource& source = summary.sources[id] = {.machine = known.manifest.machine,
                                                   .closed = !is_open,
                                                   .heard = is_heard(id, now),
@@ -267,7 +329,8 @@ void Lister::survey_sources(MachineTime now, Listing& summary) const {
     for (const RunProgress& progress : known.watermark.progress) {
       for (const Range& unsaved : progress.unsaved) source.backlog += unsaved.size();
     }
-    source.matters &= !cameras.empty() || source.heard || could_begin_a_camera(known.manifest);
+    source.matters &=
+        !cameras.empty() || source.heard || may_share_any(query_.value().cameras, known.manifest.may_begin);
     if (!source.heard) source.silent_since = known.heard_at;
     if (!source.matters) continue;
     summary.through = std::min(summary.through, source.through);
@@ -292,7 +355,8 @@ bool Lister::review(const View& view) {
   follow_catalog();
   listing_.eras.follow(catalog_, view, jumps_.jumps());
   survey_sources(now, summary);
-  circumstances.manifests_through = std::max(summary.heard_through, round_.cluster_time - kDefaultHistory);
+  circumstances.manifests_through = std::bind_front(&Lister::manifests_through, this);
+  listing_.members_silent_since = summary.members_silent_since;
   if (std::exchange(review_all_, false) || summary.silent_members != listing_.silent_members) {
     for (const auto& [key, evidence] : runs_) to_review_.insert(key);
   }

@@ -20,6 +20,7 @@ class Lister {
   void list(LedgerQuery query);
   void poll(std::optional<ClusterTime> cluster_now);  // each store that has answered the last time
   void note_time(const ClockReading& reading) { jumps_.note(reading, host_.now()); }
+  void set_replay(bool replay) { review_all_ |= std::exchange(is_replay_, replay) != replay; }
   void on_up(LedgerLink& store);
   void on_down(const LedgerLink& store);
   void on_members_changed() { review_all_ = true; }
@@ -44,6 +45,7 @@ class Lister {
     uint64_t listed_in = 0;  // the round of the present query
     std::optional<Round> open;
     Round answered;
+    MachineTime answered_at;
     Inventory summary;
     bool has_sent_catalog = false;
   };
@@ -52,11 +54,14 @@ class Lister {
   static bool has_answered(const Dialogue& dialogue);
   bool has_heard_enough(const View& view, MachineTime now);
   Circumstances survey_members(const View& view, MachineTime now, Listing& summary);
+  bool lacks_a_member(const View& view) const;
+  void recall_silent_members(Circumstances& found, Listing& summary) const;
+  ClusterTime manifests_through(const std::string& camera) const;
   void survey_sources(MachineTime now, Listing& summary) const;
   void follow_catalog();
   bool review_run(const RunKey& key, const Circumstances& now);
   Position end_of_run_before(const RunStanding& run) const;
-  bool could_begin_a_camera(const Manifest& manifest) const;
+  bool may_allow_a_camera(const std::vector<std::string>& allowed) const;
   void take_in_earlier_run(const RunKey& key, const ListedRun& run);
   bool is_heard(SourceId source, MachineTime now) const;
 
@@ -76,6 +81,7 @@ class Lister {
   std::map<RunKey, RunEvidence> runs_;
   std::set<RunKey> to_review_;  // those with news, and those that are not settled
   bool review_all_ = false;
+  bool is_replay_ = false;
   bool has_new_refusals_ = false;
   std::optional<MachineTime> refusals_end_;
   std::set<std::string> known_cameras_;

@@ -40,7 +40,7 @@ struct LedgerQuery {
 
 enum class Standing : uint8_t {
   held,         // a node that answers has it on disk, so it can be fetched
-  pending,      // its source is open, and has yet to save it
+  pending,      // its source has yet to save it, or the stores have yet to say that they have it
   unavailable,  // no node that answers has it, and nothing proves that it is gone
   dropped,      // its agent's spool overflowed
   expired,      // the rings have overwritten it
@@ -48,6 +48,15 @@ enum class Standing : uint8_t {
 };
 // Nothing more is to be waited for. It may still become `held`, if a disk that was given up comes back.
 constexpr bool is_gone(Standing standing) { return standing >= Standing::dropped; }
+
+// Why entries that no source has yet to save are neither held nor gone. Where a stretch has several, the last counts.
+enum class Hindrance : uint8_t {
+  none,
+  overwritten,  // the rings that answer have overwritten them, but a silent member's may not have
+  silence,      // of members that may have them
+  refusal,      // by the stores that list them
+  unconfirmed,  // the stores have yet to be asked again, which takes a moment
+};
 
 // Indexes [first, end) of a run.
 struct Stretch {
@@ -57,6 +66,7 @@ struct Stretch {
   Standing standing = Standing::held;
   ClusterTime earliest{};  // its entries' bundle times lie within these, which are loose unless it is held
   ClusterTime latest = ClusterTime::max();
+  Hindrance hindrance = Hindrance::none;
   bool operator==(const Stretch&) const = default;
 };
 
@@ -110,10 +120,11 @@ struct Listing {
   std::set<RunKey> passed_over;
   // The query has places in these, but no node that answers has an entry or a manifest of theirs.
   std::set<RunKey> vanished;
-  std::map<uint64_t, ListedSource> sources;  // by id
-  std::vector<std::string> silent_members;   // they do not answer, or cannot yet say all that they hold
-  bool may_lack_sources = false;             // that only those members know of
-  std::vector<std::string> forbidden;        // the query's names that this key may not watch
+  std::map<uint64_t, ListedSource> sources;         // by id
+  std::vector<std::string> silent_members;          // they do not answer, or cannot yet say all that they hold
+  std::optional<MachineTime> members_silent_since;  // no node has heard any of those since
+  bool may_lack_sources = false;                    // that only those members know of
+  std::vector<std::string> forbidden;               // the query's names that this key may not watch
   // No further run, and no further entry of a listed run, can be from before this. It is zero while so many members
   // are silent that a whole source could be unknown. A silent source that matters holds it back.
   ClusterTime through{};

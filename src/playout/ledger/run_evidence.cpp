@@ -14,6 +14,7 @@ constexpr uint64_t kLongestLeadIn = 1200;  // entries
 constexpr Duration kLongestBundle = 500ms;
 // A manifest may wait behind the frames that it lists, on a link that is catching up.
 constexpr Duration kManifestMayTrail = 10s;
+constexpr int kPaceTolerance = 10;  // two mean periods are the same if they differ by less than one part in this
 
 void raise_short_of(uint64_t limit, std::optional<uint64_t>& known, uint64_t index) {
   if (index < limit) known = std::max(known.value_or(0), index);
@@ -25,11 +26,20 @@ RangeSet set_of(RunId run, const std::vector<SavedSpan>& spans) {
   return set;
 }
 
+Duration time_between(ClusterTime first, ClusterTime last, std::span<const Skip> skips) {
+  Duration time = last - first;
+  for (const Skip& skip : skips) {
+    if (first < skip.to && skip.to <= last) time -= skip.length;
+  }
+  return time;
+}
+
 void append(std::vector<Stretch>& stretches, const Stretch& next) {
   if (stretches.empty() || stretches.back().standing != next.standing) return stretches.push_back(next);
   invariant(stretches.back().end == next.first);
   stretches.back().end = next.end;
   stretches.back().latest = std::max(stretches.back().latest, next.latest);
+  stretches.back().hindrance = std::max(stretches.back().hindrance, next.hindrance);
 }
 
 }  // namespace
@@ -86,8 +96,8 @@ bool RunEvidence::may_be_misdated(const Circumstances& now) const {
 }
 
 // Otherwise a run that no manifest lists is from an earlier release, and ends with the last entry that is held.
-bool RunEvidence::awaits_manifest(const Circumstances& now) const {
-  return last_time_ + kManifestMayTrail > now.manifests_through;
+bool RunEvidence::awaits_manifest(const std::string& camera, const Circumstances& now) const {
+  return last_time_ + kManifestMayTrail > now.manifests_through(camera);
 }
 
 bool RunEvidence::is_taken_in(const std::optional<SourceWord>& word, const Circumstances& now) const {
@@ -133,12 +143,62 @@ void RunEvidence::follow_doubts(const RangeSet& ruled_out, const Circumstances& 
   suspected_round_ = now.next_round;
 }
 
-Standing RunEvidence::standing_of_ruled_out(const Stretch& stretch, bool is_confirmed, const Circumstances& now) const {
-  if (!is_confirmed) return now.silent_members > 0 ? Standing::unavailable : Standing::pending;
+void RunEvidence::judge_missing(Stretch& stretch, const Accounts& accounts, const Circumstances& now) const {
   // It had two copies, so with one member silent another has had it.
-  const bool is_old = now.horizon != ClusterTime{} && stretch.earliest <= now.horizon;
-  if (is_old && missing_despite_silent_ < kCopies) return Standing::expired;
-  return missing_despite_silent_ == 0 ? Standing::lost : Standing::unavailable;
+  const bool is_old =
+      now.horizon != ClusterTime{} && stretch.earliest <= now.horizon && missing_despite_silent_ < kCopies;
+  stretch.standing = is_old ? Standing::expired : Standing::lost;
+  if (missing_despite_silent_ == 0) return;
+  // A backlog overwrites frames out of turn, and the silent member has had none of it.
+  const auto has_older = [&](const RangeSet& set) {
+    return !set.empty() && set.ranges().front().first < stretch.first;
+  };
+  const bool may_be_kept = has_older(accounts.held) || has_older(accounts.to_come) ||
+                           (stretch.latest > now.silent_keep_after &&
+                            std::max(stretch.earliest, accounts.wanted_from) <= now.silent_keep_until);
+  if (is_old && !may_be_kept) return;
+  stretch.standing = Standing::unavailable;
+  stretch.hindrance = is_old ? Hindrance::overwritten : Hindrance::silence;
+}
+
+// How late a stretch that begins before the horizon is shown to reach, or zero if nothing suggests that it passes it.
+ClusterTime RunEvidence::known_end_of(const Stretch& stretch, const std::optional<SourceWord>& word) const {
+  const auto has_overwritten_it = [&](const Copy& copy) { return copy.holding.overwritten_before >= stretch.end; };
+  if (stretch.end <= expired_before_query_ || std::ranges::any_of(copies_, has_overwritten_it)) return {};
+  if (stretch.latest == ClusterTime::max()) return {};
+  if (stretch.end < reach_) return stretch.latest;
+  if (!word || word->standing.listed.cut_short) return {};
+  const std::vector<RunEra>& eras = word->standing.listed.eras;
+  return stretch.latest - (eras.empty() ? 0ns : eras.back().doubt);
+}
+
+// Empty if its entries came at another pace than those that are held, as when it has a still.
+std::optional<Duration> RunEvidence::steady_period_of(const Stretch& stretch, const Circumstances& now) const {
+  const Duration mean =
+      time_between(stretch.earliest, stretch.latest, now.skips) / static_cast<int64_t>(stretch.end - stretch.first);
+  SavedSpan longest;
+  for (const Copy& copy : copies_) {
+    for (const SavedSpan& span : copy.holding.saved) {
+      if (span.end - span.first > longest.end - longest.first) longest = span;
+    }
+  }
+  const auto periods = static_cast<int64_t>(longest.end - longest.first) - 1;
+  if (periods <= 0) return stretch.end >= reach_ && mean > 0ns ? std::optional(mean) : std::nullopt;
+  const Duration held = time_between(longest.earliest, longest.latest, now.skips) / periods;
+  return abs(mean - held) < held / kPaceTolerance ? std::optional(std::min(mean, held)) : std::nullopt;
+}
+
+// One hole may begin with entries that the rings overwrote, and end with some that went with lost disks.
+std::optional<Stretch> RunEvidence::part_after_horizon(const Stretch& stretch, const std::optional<SourceWord>& word,
+                                                       const Circumstances& now) const {
+  const Duration beyond = known_end_of(stretch, word) - now.horizon;
+  const std::optional<Duration> period = beyond > kLongestBundle ? steady_period_of(stretch, now) : std::nullopt;
+  if (!period) return std::nullopt;
+  const uint64_t count =
+      std::min(static_cast<uint64_t>((beyond - kLongestBundle) / *period), stretch.end - stretch.first - 1);
+  if (count == 0) return std::nullopt;
+  return Stretch{
+      .first = stretch.end - count, .end = stretch.end, .earliest = now.horizon + 1ns, .latest = stretch.latest};
 }
 
 // Times never fall along a run, so each entry that a store has dated bounds those on both sides of it.
@@ -197,36 +257,47 @@ Stretch RunEvidence::describe(Range entries, const Accounts& accounts, const std
     stretch.standing = Standing::held;
   } else if (accounts.listed.contains(start)) {
     stretch.standing = Standing::unavailable;
+    stretch.hindrance = Hindrance::refusal;
   } else if (accounts.dropped.contains(start)) {
     stretch.standing = Standing::dropped;
   } else if (accounts.to_come.contains(start)) {
     stretch.standing = Standing::pending;
     if (is_uncounted && word && word->standing.may_grow) stretch.earliest = std::max(stretch.earliest, word->through);
+  } else if (missing_.contains(start)) {
+    judge_missing(stretch, accounts, now);
   } else {
-    stretch.standing = standing_of_ruled_out(stretch, missing_.contains(start), now);
-    // They follow a frame that is still within the history.
-    if (is_uncounted && stretch.standing == Standing::expired && last_time_ > now.horizon)
-      stretch.standing = Standing::lost;
+    stretch.standing = Standing::pending;
+    stretch.hindrance = Hindrance::unconfirmed;
   }
   return stretch;
 }
 
 std::vector<Stretch> RunEvidence::stretches_of(Range wanted, const Accounts& accounts,
-                                               const std::optional<SourceWord>& word, bool has_place,
-                                               const Circumstances& now) const {
-  std::set<uint64_t> edges{wanted.first, wanted.end, accounts.known_end};
-  for (const RangeSet* set : {&accounts.held, &accounts.listed, &accounts.dropped, &accounts.to_come, &missing_}) {
+                                               const std::optional<SourceWord>& word, const Circumstances& now) {
+  std::set<uint64_t> edges{wanted.first, wanted.end, accounts.known_end, expired_before_query_};
+  for (const RangeSet* set :
+       {&accounts.held, &accounts.listed, &accounts.dropped, &accounts.to_come, &std::as_const(missing_)}) {
     for (const Range& range : set->ranges()) edges.insert({range.first, range.end});
   }
-  const bool expired_is_before_query = !has_place && now.horizon + kLongestBundle < from_;
+  const bool horizon_is_before_query = now.horizon + kLongestBundle < accounts.wanted_from;
   std::vector<Stretch> stretches;
   for (auto edge = edges.find(wanted.first); *edge < wanted.end; ++edge) {
-    const Stretch stretch = describe({wanted.run, *edge, *std::next(edge)}, accounts, word, now);
+    Stretch stretch = describe({wanted.run, *edge, *std::next(edge)}, accounts, word, now);
     if (stretch.standing != Standing::held && stretch.earliest >= now.query.to) break;
-    // A stretch is called expired by its start, though its end may have gone with a disk.
-    const bool is_before_query = expired_is_before_query && stretch.end <= first_within_;
-    if (stretch.standing == Standing::expired && is_before_query && stretches.empty()) continue;
-    append(stretches, stretch);
+    const bool is_old = stretch.standing == Standing::expired || stretch.hindrance == Hindrance::overwritten;
+    std::optional<Stretch> rest = is_old ? part_after_horizon(stretch, word, now) : std::nullopt;
+    if (rest) {
+      judge_missing(*rest, accounts, now);
+      std::tie(stretch.end, stretch.latest) = std::pair(rest->first, now.horizon + kLongestBundle);
+    }
+    if (is_old && horizon_is_before_query && stretches.empty() && stretch.end <= first_within_ &&
+        known_end_of(stretch, word) < from_) {
+      // A still may end later, and its next frame then says nothing of these.
+      if (!rest) expired_before_query_ = std::max(expired_before_query_, std::min(stretch.end, accounts.known_end));
+    } else {
+      append(stretches, stretch);
+    }
+    if (rest) append(stretches, *rest);
   }
   return stretches;
 }
@@ -236,13 +307,14 @@ std::optional<ListedRun> RunEvidence::review(const RunKey& key, const std::optio
   from_ = now.query.start_of(key.camera);
   const auto place = now.query.places.find(key);
   const bool has_place = place != now.query.places.end();
-  const bool may_grow = word ? word->standing.may_grow : reach_ > 0 && awaits_manifest(now);
+  const bool may_grow = word ? word->standing.may_grow : reach_ > 0 && awaits_manifest(key.camera, now);
   is_settled_ = word ? word->standing.is_final() : !may_grow;
   needs_earlier_run_ = false;
   if (!has_place && !is_taken_in(word, now)) return std::nullopt;
 
   const uint64_t first = has_place ? place->second : find_first(word, now);
-  const Accounts accounts = accounts_of(key.run, word, may_grow, first);
+  Accounts accounts = accounts_of(key.run, word, may_grow, first);
+  if (!has_place) accounts.wanted_from = from_;
   const bool has_unknown_end = may_grow || (word && word->standing.listed.cut_short);
   const Range wanted{key.run, first,
                      std::min(first_beyond_, has_unknown_end ? Stretch::kToEndOfRun : accounts.known_end)};
@@ -251,7 +323,7 @@ std::optional<ListedRun> RunEvidence::review(const RunKey& key, const std::optio
   for (const RangeSet* set : {&accounts.listed, &accounts.dropped, &accounts.to_come}) ruled_out.remove(*set);
   follow_doubts(ruled_out, now);
 
-  ListedRun result{.stretches = stretches_of(wanted, accounts, word, has_place, now),
+  ListedRun result{.stretches = stretches_of(wanted, accounts, word, now),
                    .usual_entry_bytes = static_cast<uint32_t>(usual_entry_bytes()),
                    .entries = accounts.known_end};
   if (result.stretches.empty()) return std::nullopt;

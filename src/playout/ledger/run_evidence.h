@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -21,7 +22,11 @@ struct Circumstances {
   size_t silent_members = 0;
   ClusterTime horizon{};
   std::span<const Skip> skips;
-  ClusterTime manifests_through{};  // any run from before this that has a manifest is known by it
+  // Any run of that camera from before this time that has a manifest is known by it.
+  std::function<ClusterTime(const std::string& camera)> manifests_through;
+  // Of the frames that the other rings have overwritten, a silent member may still have those between these times.
+  ClusterTime silent_keep_after{};
+  ClusterTime silent_keep_until = ClusterTime::max();
 };
 
 // All that the stores have said of one run, and what follows from that and its source's word.
@@ -63,20 +68,25 @@ class RunEvidence {
     RangeSet dropped;
     RangeSet to_come;
     uint64_t known_end = 0;
+    ClusterTime wanted_from{};  // zero if the query has a place in the run
   };
 
   Accounts accounts_of(RunId run, const std::optional<SourceWord>& word, bool may_grow, uint64_t first) const;
   Stretch describe(Range entries, const Accounts& accounts, const std::optional<SourceWord>& word,
                    const Circumstances& now) const;
   std::vector<Stretch> stretches_of(Range wanted, const Accounts& accounts, const std::optional<SourceWord>& word,
-                                    bool has_place, const Circumstances& now) const;
+                                    const Circumstances& now);
   bool is_taken_in(const std::optional<SourceWord>& word, const Circumstances& now) const;
   bool may_be_misdated(const Circumstances& now) const;
   uint64_t find_first(const std::optional<SourceWord>& word, const Circumstances& now);
   void follow_doubts(const RangeSet& ruled_out, const Circumstances& now);
-  Standing standing_of_ruled_out(const Stretch& stretch, bool is_confirmed, const Circumstances& now) const;
+  void judge_missing(Stretch& stretch, const Accounts& accounts, const Circumstances& now) const;
+  std::optional<Duration> steady_period_of(const Stretch& stretch, const Circumstances& now) const;
+  std::optional<Stretch> part_after_horizon(const Stretch& stretch, const std::optional<SourceWord>& word,
+                                            const Circumstances& now) const;
+  ClusterTime known_end_of(const Stretch& stretch, const std::optional<SourceWord>& word) const;
   void date(Stretch& stretch, const std::optional<SourceWord>& word) const;
-  bool awaits_manifest(const Circumstances& now) const;
+  bool awaits_manifest(const std::string& camera, const Circumstances& now) const;
   uint64_t usual_entry_bytes() const;
 
   ClusterTime from_{};  // the query's, for this camera
@@ -89,6 +99,7 @@ class RunEvidence {
   std::optional<uint64_t> bundle_before_;
   uint64_t first_within_ = RunPlaces::kNone;
   uint64_t first_beyond_ = RunPlaces::kNone;
+  uint64_t expired_before_query_ = 0;  // the entries before this index
   bool leads_in_ = false;
   bool opens_without_keyframe_ = false;
   // A store may answer just before it saves an entry, and its source say just after that it is saved. So an entry is

@@ -1,0 +1,122 @@
+#include <gmock/gmock.h>
+
+#include "playout/complete/start_output.h"
+#include "show/encoder.h"
+
+// A complete output gives frames up only once their cause has held it up for a whole patience.
+namespace framealign::rig {
+namespace {
+
+constexpr Duration kPatience = 15s;
+
+// Its program takes groups only when the test says so.
+struct SlowProgram {
+  SlowProgram(Rig& rig, OutputOptions options, const std::string& name = "slow")
+      : computer(rig.world.add_computer(name)) {
+    for (const Rig::Seat& seat : rig.seats) options.nodes.push_back(seat.computer->address());
+    output = start_output(computer.start_process(), options, [this] { take_groups(); }).value();
+  }
+  void take_groups() {
+    for (const Group* group = nullptr; groups.size() < wanted && (group = output->next()) != nullptr;)
+      groups.push_back(*group);
+  }
+
+  sim::Computer& computer;
+  std::unique_ptr<Output> output;
+  std::vector<Group> groups;
+  size_t wanted = 50;
+};
+
+class Waiting : public testing::Test {
+ protected:
+  Waiting() { machine.spool.size_limit = uint64_t{4} << 30; }
+
+  static OutputOptions complete(Duration rewind = {}) {
+    return {.cameras = {"stage"}, .mode = OutputMode::complete, .rewind = rewind, .patience = kPatience};
+  }
+  void shoot(Duration length) {
+    stage.begin_take();
+    rig.world.run_for(length);
+    stage.end_take();
+    rig.world.run_for(8s);
+  }
+  void expect_every_frame(const std::vector<Group>& groups) const {
+    const Fates fates(groups, stage.taken);
+    EXPECT_THAT(fates.reasons, testing::IsEmpty());
+    EXPECT_EQ(fates.released, stage.taken.size());
+  }
+
+  Rig rig{uint64_t{8} << 30};
+  Machine& machine = rig.on_air(rig.add_machine("neighbour"));
+  Encoder stage{machine, "stage"};
+};
+
+TEST_F(Waiting, ANodeThatHasLongBeenDownCostsNoFrame) {
+  const Viewer& recorder = rig.add_viewer(complete());
+  rig.world.run_for(3s);
+  rig.seats[1].computer->lose_power();
+  shoot(4 * kPatience);
+  expect_every_frame(recorder.groups);
+}
+
+TEST_F(Waiting, AReplayThatIsBehindOutlastsAShortCut) {
+  shoot(30s);
+  SlowProgram replay(rig, complete(39s));
+  rig.world.run_for(2 * kPatience);
+  replay.computer.cut_off();
+  replay.wanted = SIZE_MAX;
+  rig.world.run_for(8s);
+  replay.computer.heal();
+  rig.world.run_for(10s);
+  expect_every_frame(replay.groups);
+}
+
+TEST_F(Waiting, NodesThatHaveLongBeenAwayGetAWholePatienceOnceTheirFramesAreNeeded) {
+  shoot(30s);
+  for (size_t stays = 0; stays < rig.seats.size(); ++stays) {
+    SlowProgram replay(rig, complete(10min), fmt::format("slow{}", stays));
+    rig.world.run_for(3s);
+    for (size_t seat = 0; seat < rig.seats.size(); ++seat) {
+      if (seat != stays) replay.computer.cut_off_from(*rig.seats[seat].computer);
+    }
+    rig.world.run_for(2 * kPatience);
+    replay.wanted = SIZE_MAX;
+    rig.world.run_for(kPatience / 2);
+    replay.computer.heal();
+    rig.world.run_for(10s);
+    expect_every_frame(replay.groups);
+  }
+}
+
+TEST_F(Waiting, AShortCutAfterALongStillCostsNoFrame) {
+  const Viewer& recorder = rig.add_viewer(complete());
+  rig.world.run_for(3s);
+  stage.begin_take(-2 * kPatience);  // the camera is open, and has no picture until then
+  rig.world.run_for(2 * kPatience - 1s);
+  machine.computer.cut_off();
+  rig.world.run_for(8s);
+  for (const Rig::Seat& seat : rig.seats) seat.drive->write_latency = 800ms;
+  machine.computer.heal();
+  rig.world.run_for(5s);
+  for (const Rig::Seat& seat : rig.seats) seat.drive->write_latency = 1ms;
+  stage.end_take();
+  rig.world.run_for(15s);
+  expect_every_frame(recorder.groups);
+}
+
+TEST_F(Waiting, AMachineWhoseKeyHasNoneOfItsCamerasNeverHoldsItUp) {
+  sim::Computer& guest = rig.world.add_computer("guest");
+  const auto agent = Agent::start(guest.start_process("agent", {"guest", Role::agent, {"red-*"}}),
+                                  {"guest", {rig.seats[0].computer->address()}, {"agent.sock"}})
+                         .value();
+  rig.world.run_for(10s);
+  const Viewer& recorder = rig.add_viewer({.cameras = {"neighbour", "idle"}, .mode = OutputMode::complete});
+  const Viewer& concerned = rig.add_viewer({.cameras = {"neighbour", "red-1"}, .mode = OutputMode::complete});
+  guest.cut_off();
+  rig.world.run_for(30s);
+  EXPECT_GT(recorder.frames(), 20 * Encoder::kFramesPerSecond);
+  EXPECT_EQ(concerned.frames(), 0);
+}
+
+}  // namespace
+}  // namespace framealign::rig

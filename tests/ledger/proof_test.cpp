@@ -1,0 +1,159 @@
+#include <gmock/gmock.h>
+
+#include "cluster/links/placement.h"
+#include "ledger/reading.h"
+
+// A frame is `lost` or `expired` only if its source cannot send it, and no member can have it.
+namespace framealign::rig {
+namespace {
+
+class Proof : public testing::Test {
+ protected:
+  Proof() { machine.spool.size_limit = uint64_t{4} << 30; }
+
+  size_t holder(size_t rank) const {
+    const View view = reading.reader->view();
+    return rank_members(view, "stage")[rank]->name[0] - 'a';
+  }
+  void turn_the_rings() {
+    std::deque<Encoder>& heavy = heavy_.emplace_back();
+    for (int number = 0; number < 8; ++number)
+      heavy.emplace_back(machine, std::to_string(number), Encoder::Options{.frame_bytes = 100'000}).begin_take();
+    rig.world.run_for(30s);
+    for (Encoder& encoder : heavy) encoder.end_take();
+    rig.world.run_for(15s);
+  }
+  void restart(std::initializer_list<size_t> seats, bool wiped) {
+    for (const size_t seat : seats) rig.seats[seat].computer->lose_power();
+    for (const size_t seat : seats) {
+      if (wiped) rig.seats[seat].drive->contents() = {};
+      rig.start_node(seat);
+    }
+    rig.world.run_for(30s);
+  }
+  void list_from(ClusterTime from) {
+    reading.list({{"stage"}, from});
+    rig.world.run_for(2s);
+  }
+
+  Rig rig;
+  Machine& machine = rig.on_air(rig.add_machine("neighbour"));
+  Encoder stage{machine, "stage", {.frame_bytes = 200}};
+  Reading reading{rig, "reader"};
+
+ private:
+  std::deque<std::deque<Encoder>> heavy_;
+};
+
+TEST_F(Proof, ARunThatNoManifestListsIsPendingWhileItsMachineIsSilent) {
+  for (const Rig::Seat& seat : rig.seats) seat.drive->size_limit = uint64_t{8} << 30;
+  Encoder backlog(machine, "stage", {.frame_bytes = 50'000});
+  machine.computer.cut_off();
+  backlog.begin_take();
+  rig.world.run_for(8s);
+  std::vector<Bytes> catalogs;
+  catalogs.reserve(rig.seats.size());
+  for (const Rig::Seat& seat : rig.seats) catalogs.push_back(seat.drive->contents().side_files[SideFile::catalog]);
+  machine.computer.set_link_mbps(100);
+  machine.computer.heal();
+  ASSERT_TRUE(rig.world.run_until([&] { return backlog.saved > 10; }, 20s));
+  machine.computer.cut_off();
+  for (size_t seat = 0; seat < rig.seats.size(); ++seat) {
+    rig.seats[seat].computer->lose_power();
+    rig.seats[seat].drive->contents().side_files[SideFile::catalog] = catalogs[seat];
+  }
+  restart({0, 1, 2}, false);
+  Reading later(rig, "later");
+  later.list({{"stage"}});
+  rig.world.run_for(3min);
+  ASSERT_EQ(later.listing().runs.size(), 1);
+  EXPECT_EQ(later.listing().runs.begin()->second.source, 0);
+  EXPECT_THAT(later.ever_said, testing::ElementsAre(Standing::held, Standing::pending));
+  EXPECT_EQ(later.standing_of("stage", backlog.taken.back()), Standing::pending);
+}
+
+TEST_F(Proof, AReaderThatWasAwayWhileNodesJoinedAsksThemToo) {
+  for (const Rig::Seat& seat : rig.seats) seat.drive->size_limit = uint64_t{8} << 30;
+  std::deque<Encoder> cameras;
+  std::deque<Reading> readers;
+  for (int number = 0; number < 24; ++number) {
+    cameras.emplace_back(machine, std::to_string(number), Encoder::Options{.frame_bytes = 200}).begin_take();
+    readers.emplace_back(rig, fmt::format("reader{}", number)).list({{"*"}});
+  }
+  for (Reading& each : readers) each.computer.cut_off();
+  for (const char* name : {"d", "e", "f"}) rig.add_node(name);
+  rig.world.run_for(14s);
+  for (Reading& each : readers) {
+    each.computer.heal();
+    rig.world.run_for(130ms);
+  }
+  rig.world.run_for(8s);
+  for (const Reading& each : readers) EXPECT_FALSE(each.ever_said.contains(Standing::lost)) << each.computer.name();
+}
+
+TEST_F(Proof, WhatOneRingOverwroteIsUnavailableWhileALongerOneIsSilent) {
+  rig.seats[holder(0)].drive->size_limit = uint64_t{8} << 30;
+  stage.begin_take();
+  turn_the_rings();
+  rig.seats[holder(0)].computer->lose_power();
+  rig.world.run_for(5s);
+  for (const bool replay : {false, true}) {
+    reading.reader->set_replay(replay);
+    list_from({});
+    EXPECT_EQ(reading.standing_of("stage", stage.taken[100]), Standing::unavailable);
+  }
+  restart({holder(0)}, false);
+  EXPECT_EQ(reading.standing_of("stage", stage.taken[100]), Standing::held);
+}
+
+TEST_F(Proof, ANodeThatDiedLongAgoHoldsUpNoReplayOfTheWholeHistory) {
+  stage.begin_take();
+  turn_the_rings();
+  rig.seats[holder(0)].computer->lose_power();
+  turn_the_rings();
+  machine.stop_encoder();
+  stage.end_take();
+  rig.world.run_for(kDefaultPatience);
+  const Viewer& replay = rig.add_viewer({.cameras = {"stage"}, .mode = OutputMode::complete, .rewind = 1h});
+  rig.world.run_for(2s);
+  EXPECT_GT(replay.frames(), 500);
+}
+
+class ProofOfLostDisks : public Proof, public testing::WithParamInterface<bool> {};
+
+TEST_P(ProofOfLostDisks, TheirFramesAreLostThoughTheRunsStartHasExpired) {
+  stage.begin_take();
+  turn_the_rings();
+  const ClusterTime from = reading.now() - 8s;
+  const Position frame = stage.taken[stage.taken.size() - 200];
+  if (GetParam()) stage.end_take();
+  rig.world.run_for(2s);
+  restart({holder(0), holder(1)}, true);
+  list_from(from);
+  ASSERT_GT(reading.listing().horizon, ClusterTime{});
+  EXPECT_EQ(reading.standing_of("stage", frame), Standing::lost);
+  list_from({});
+  EXPECT_EQ(reading.standing_of("stage", stage.taken.front()), Standing::expired);
+  EXPECT_EQ(reading.standing_of("stage", frame), Standing::lost);
+}
+
+INSTANTIATE_TEST_SUITE_P(TakeIsOver, ProofOfLostDisks, testing::Bool());
+
+TEST_F(Proof, AStillThatOutlastsTheHistoryIsNoLoss) {
+  stage.begin_take();
+  rig.world.run_for(10s);
+  stage.hang();
+  turn_the_rings();
+  const ClusterTime from = reading.now();
+  const Position before = stage.taken.back();
+  rig.world.run_for(2s);
+  stage.end_still();
+  rig.world.run_for(5s);
+  ASSERT_EQ(stage.taken.back().run, before.run);
+  list_from(from);
+  EXPECT_EQ(reading.standing_of("stage", before), std::nullopt);
+  EXPECT_EQ(reading.standing_of("stage", {before.run, before.index + 50}), Standing::held);
+}
+
+}  // namespace
+}  // namespace framealign::rig
