@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "base/core/identity.h"
 #include "testbed/scenario/keys.h"
@@ -30,6 +31,17 @@ bool read_number_or_word(TableReader& table, std::string_view key, std::string_v
 
 void check_name_key(TableReader& table, const std::string& name) {
   if (const auto named = check_name(name); table.has("name") && !named) table.reject("name", named.error());
+}
+
+// 59.94 stands for 60000/1001. Taken at its word, it would get a beat of its own.
+FrameRate exact_rate(double fps) {
+  constexpr double kMost = 1e6;
+  if (!std::isfinite(fps) || fps <= 0 || fps > kMost) return {0, 1};
+  const auto whole = static_cast<uint32_t>(std::lround(fps));
+  if (fps != whole && std::abs(whole / 1.001 - fps) < 0.005) return {whole * 1000, 1001};
+  const auto thousandths = static_cast<uint32_t>(std::lround(fps * 1000));
+  const uint32_t common = std::gcd(thousandths, 1000U);
+  return {thousandths / common, 1000 / common};
 }
 
 void read_frame_rate(TableReader& table, FrameRate& rate) {
@@ -194,8 +206,9 @@ Result<Scenario> parse_scenario(std::string_view text, std::string_view source) 
 
 Result<FrameRate> parse_frame_rate(std::string_view text) {
   const auto [frames, seconds] = split_at(text, '/', "1");
-  const FrameRate rate{number_from<uint32_t>(frames).value_or(0), number_from<uint32_t>(seconds).value_or(0)};
-  if (!rate.valid()) return failure(R"(must be a whole number or a ratio, such as "60" or "60000/1001")");
+  FrameRate rate{number_from<uint32_t>(frames).value_or(0), number_from<uint32_t>(seconds).value_or(0)};
+  if (const auto decimal = number_from<double>(text); !rate.valid() && decimal) rate = exact_rate(*decimal);
+  if (!rate.valid()) return failure(R"(must be a number or a ratio, such as "60", "59.94" or "60000/1001")");
   if (rate.period() < kLeastPeriod || rate.period() > kMaxPeriod) {
     return failure("must be from 1/{} to {} frames a second", kMaxPeriod / 1s, 1s / kLeastPeriod);
   }

@@ -15,7 +15,7 @@ class GenerateTest(unittest.TestCase):
         self.assertAlmostEqual(taken, 240, delta=2)
         self.assertEqual(saved, taken)
 
-        refused = cluster.run("generate", "--fps", "59.94")
+        refused = cluster.run("generate", "--fps", "59,94")
         self.assertEqual(refused.returncode, 2)
         self.assertIn("60000/1001", refused.stderr)
 

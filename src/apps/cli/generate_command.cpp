@@ -116,7 +116,7 @@ const Subcommand kGenerate("generate", "Feed an agent with made-up cameras", [](
   app.add_option("--socket", options->socket, "Or the agent's socket itself")->type_name("PATH");
   add("--cameras", options->block.cameras, "How many cameras")->check(CLI::Range(size_t{1}, kMaxCamerasPerAgent));
   add("--prefix", options->prefix, "Cameras are named PREFIX-0, PREFIX-1 and so on");
-  add("--fps", options->fps, "A whole number, or a ratio such as 60000/1001");
+  add("--fps", options->fps, "Such as 50, 59.94 or 60000/1001");
   add("--mbps", options->mbps, "Each camera's mean bit rate")->check(CLI::Range(0.001, 10'000.0));
   add("--gop-frames", options->block.gop_frames, "Keyframe spacing")->check(CLI::Range(1, 100'000));
   add("--b-frames", options->block.b_frames, "B-frames in a row")->check(CLI::Range(size_t{0}, kMaxBundleFrames - 1));
