@@ -12,6 +12,7 @@ constexpr Duration kMostError = 1h;    // that the protocol can state
 constexpr Duration kOldestGuess = 8s;  // for a frame with no time at all
 constexpr Duration kTracksApart = 3s;  // at most, as they arrive
 constexpr int kFallBehind = 500;       // by one part in this many
+constexpr Duration kSlowestShowsWithin = 5s;
 constexpr Duration kMaxDecodeLead = 5s;
 constexpr std::string_view kOutOfOrder = "the timestamps ran backwards";
 
@@ -59,6 +60,16 @@ void CameraRun::place(Captured& captured, MachineTime arrival) {
   last_ = captured.time;
 }
 
+// A bundle's earliest picture waits for all the others, and for the start of the next. Those that came before the run
+// began have also waited for that, which no later one will.
+void CameraRun::note_delays(const TimedBundle& bundle) {
+  delay_ = bundle.frames.front().arrival.time - bundle.times.back().time;
+  const MachineTime arrived = bundle.frames.back().arrival.time;
+  const Captured& earliest = bundle.times.front();
+  if (arrived > opened_ + kSlowestShowsWithin || !earliest.doubt.empty()) return;
+  slowest_ = std::max(slowest_, (arrived > opened_ ? publisher_.now() : arrived) - earliest.time);
+}
+
 Result<> CameraRun::send(TimedBundle bundle, const CameraRun* picture, MachineTime silence_ended) {
   const MachineTime arrival = bundle.frames.front().arrival.time;
   const Duration stamp = bundle.frames.front().timing.pts.time_since_epoch();
@@ -74,7 +85,7 @@ Result<> CameraRun::send(TimedBundle bundle, const CameraRun* picture, MachineTi
   const Duration lead = (is_guessed ? std::max(first, earliest) : first).time_since_epoch() - stamp;
   const bool keeps_pace = is_guessed && timeline_lead_ && *timeline_lead_ - lead < kTracksApart;
   timeline_lead_ = keeps_pace ? std::max(*timeline_lead_, lead) : lead;
-  delay_ = bundle.frames.front().arrival.time - bundle.times.back().time;
+  note_delays(bundle);
   for (size_t i = 0; i < bundle.frames.size(); ++i) {
     const Captured& captured = bundle.times[bundle.ranks[i]];
     doubt_ = captured.doubt;

@@ -34,9 +34,11 @@ class CameraRun {
   CameraState state() const { return publisher_.state(slot_).value(); }
   std::string_view doubt() const { return doubt_; }  // of the last frame
   std::string_view assumption() const { return assumption_; }
-  Duration delay() const { return delay_; }  // the last bundle's quickest frame's, from capture to us
+  Duration delay() const { return delay_; }      // the last bundle's quickest frame's, from capture to us
+  Duration slowest() const { return slowest_; }  // from capture to the agent, in the run's first seconds
 
  private:
+  void note_delays(const TimedBundle& bundle);
   void place(Captured& captured, MachineTime arrival);
 
   Publisher& publisher_;
@@ -50,6 +52,8 @@ class CameraRun {
   std::string_view doubt_;
   std::string_view assumption_;
   Duration delay_{};
+  MachineTime opened_ = publisher_.now();
+  Duration slowest_{};
 };
 
 }  // namespace framealign::media

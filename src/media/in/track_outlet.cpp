@@ -7,6 +7,7 @@
 namespace framealign::media {
 namespace {
 constexpr Duration kSilentAfter = 3s;
+constexpr Duration kWorthRetelling = 20ms;
 }  // namespace
 
 TrackOutlet::TrackOutlet(Publisher& publisher, const IngestOptions& options, size_t track)
@@ -76,11 +77,14 @@ Result<> TrackOutlet::refuse(const std::string& cause) {
 void TrackOutlet::tend(MachineTime now) {
   if (now - last_used_ > kLongSilence && (refused() || !is_picture_ || (run_ && run_->is_undecodable()))) end_run();
   const auto [severity, text] = describe(now);
-  if (text == std::exchange(reported_, text) || text.empty()) return;
+  const bool has_figures = is_picture_ && text == "aligned";
+  const bool is_slower = has_figures && run_->slowest() > reported_delay_ + kWorthRetelling;
+  if ((text == std::exchange(reported_, text) && !is_slower) || text.empty()) return;
   std::string detail;
-  if (is_picture_ && text == "aligned") {
+  if (has_figures) {
+    reported_delay_ = run_->slowest();
     detail = fmt::format(" at {:.4g} fps; frames leave the encoder {:.0f} ms after capture",
-                         1 / to_seconds(camera_.rate.period()), to_ms(run_->delay()));
+                         1 / to_seconds(camera_.rate.period()), to_ms(reported_delay_));
   }
   publisher_.host().log(severity, fmt::format("{}: {}{}", camera_.name, text, detail));
 }

@@ -43,6 +43,7 @@ class TrackOutlet {
   MachineTime silence_ended_{};
   Duration last_delay_{};
   std::string reported_;
+  Duration reported_delay_{};
 };
 
 }  // namespace framealign::media
