@@ -89,10 +89,10 @@ const Group* Feed::next() {
 
 void Feed::note_roughness(const Frame& frame) {
   const std::string& name = frame.camera->name;
-  if ((!frame.header.is_rough && !rough_.contains(name)) || camera_of(name) != name) return;
+  const uint32_t ms = RoughMark::ms_of(frame.header);
+  if ((ms == 0 && !rough_.contains(name)) || camera_of(name) != name) return;
   RoughMark& mark = rough_[name];
-  if (mark.ms() == 0)
-    host().log(Severity::warning, fmt::format("{} is rough: it may be {} ms off", name, frame.header.rough_ms()));
+  if (ms >= 2 * mark.ms()) host().log(Severity::warning, fmt::format("{} is rough: it may be {} ms off", name, ms));
   mark.note(frame.header);
   if (mark.ms() > 0) return;
   host().log(Severity::info, name + " is no longer rough");
