@@ -7,9 +7,11 @@
 
 #include "media/out/serve.h"
 #include "media/router/channel.h"
+#include "media/router/name_budget.h"
 #include "media/router/route_desk.h"
 #include "media/router/route_file.h"
 #include "media/router/splicer.h"
+#include "playout/ledger/ledger_reader.h"
 
 namespace framealign::media {
 namespace {
@@ -153,6 +155,8 @@ class Router {
     for (const auto& [name, first_camera] : destinations) {
       const std::string saved = saved_.camera_of(name, first_camera);
       const Splicer splicer(doorkeeper_.offers(saved) ? saved : first_camera);
+      names_.allow(first_camera);
+      names_.allow(splicer.on_air());
       const auto [entry, is_new] = streams_.try_emplace(name, Stream{splicer, first_camera});
       Stream& stream = entry->second;
       if (std::exchange(stream.first_camera, first_camera) != first_camera) follow_options(name, stream);
@@ -170,10 +174,22 @@ class Router {
     host_.log(Severity::info, fmt::format("{} goes to {} at its next keyframe", name, stream.first_camera));
   }
 
+  const std::vector<std::string>& saved_cameras() {
+    static const std::vector<std::string> none;
+    if (!ledger_ && names_.is_spent()) {
+      ledger_ = LedgerReader::open(host_, {selection_.output.name, selection_.output.nodes}, [] {}).value_or(nullptr);
+      if (ledger_) ledger_->list({});
+    }
+    return ledger_ ? ledger_->listing().known_cameras : none;
+  }
+
   // Each camera is pulled once, and only while a stream needs it.
   void subscribe() {
     std::map<Stream*, std::set<std::string>> needs;
-    for (auto& [name, stream] : streams_) needs.emplace(&stream, stream.splicer.cameras());
+    for (auto& [name, stream] : streams_) {
+      std::erase_if(needs[&stream] = stream.splicer.cameras(),
+                    [this](const std::string& camera) { return !names_.admits(camera, saved_cameras()); });
+    }
     if (needs == std::exchange(needs_, needs)) return;
     const bool routing =
         std::ranges::any_of(streams_, [](const auto& entry) { return entry.second.request.has_value(); });
@@ -335,6 +351,8 @@ class Router {
   std::map<std::string, Stream> streams_;
   std::map<Stream*, std::set<std::string>> needs_;
   Takers takers_;
+  NameBudget names_;
+  std::unique_ptr<LedgerReader> ledger_;  // once that is spent
   Ticker upkeep_;
 };
 

@@ -1,6 +1,6 @@
-#include "media/router/route_desk.h"
-
 #include "io/harness.h"
+#include "media/router/name_budget.h"
+#include "media/router/route_desk.h"
 
 namespace framealign::media {
 namespace {
@@ -33,6 +33,15 @@ TEST(RouteDesk, GathersNoMessageThatIsFarLargerThanARequest) {
     ASSERT_TRUE(host->run_until([&] { return caller.is_closed; }, host->now() + kPatience));
     EXPECT_EQ(requests, 1);
   }
+}
+
+TEST(NameBudget, MadeUpNamesLeaveRoomForCamerasThatExist) {
+  NameBudget names;
+  const std::vector<std::string> saved{"booth.audio", "stage"};
+  size_t admitted = 0;
+  for (int number = 0; number < 2000; ++number) admitted += names.admits(fmt::format("red-{}", number), saved) ? 1 : 0;
+  EXPECT_EQ(admitted, NameBudget::kOnTrust);
+  for (const char* camera : {"red-0", "booth", "stage"}) EXPECT_TRUE(names.admits(camera, saved)) << camera;
 }
 
 }  // namespace
