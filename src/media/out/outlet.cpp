@@ -71,12 +71,14 @@ struct Outlet::Queue {
     std::unique_lock lock(mutex);
     clear();
     reading = true;
+    hangs_up = false;
     Result<> result;
     while (result && !stopping && !(finishing && batches.empty())) {
       changed.wait(lock, [this] { return stopping || finishing || !batches.empty(); });
       if (std::exchange(dropped, false)) muxer.await_keyframes();
       const std::deque<TsBatch> taken = std::exchange(batches, {});
       bytes = 0;
+      if (hangs_up) result = failure("the reader cannot follow, so it is hung up on");
       lock.unlock();
       for (auto batch = taken.begin(); result && batch != taken.end(); ++batch) {
         result = muxer.write(*batch).and_then(send);
@@ -106,6 +108,7 @@ struct Outlet::Queue {
   std::deque<TsBatch> batches;
   size_t bytes = 0;
   bool reading = false;
+  bool hangs_up = false;
   bool finishing = false;
   bool dropped = false;
   std::optional<Result<>> outcome;
@@ -135,6 +138,11 @@ void Outlet::push(TsBatch batch) {
   for (const auto& [program, sample] : batch.samples) queue_->bytes += kSampleOverhead + sample.payload.size();
   queue_->batches.push_back(std::move(batch));
   queue_->changed.notify_all();
+}
+
+void Outlet::hang_up() {
+  const std::scoped_lock lock(queue_->mutex);
+  queue_->hangs_up = true;
 }
 
 bool Outlet::has_reader() const {

@@ -18,6 +18,7 @@ class Outlet {
   ~Outlet();
 
   void push(TsBatch batch);
+  void hang_up();  // on the present reader, at the next push
   bool has_reader() const;
   // Says that nothing more will be pushed. True once the reader has had all of it, or has gone.
   bool finish();

@@ -38,8 +38,10 @@ Result<> serve(const Selection& selection, const Endpoint& to, Duration delay) {
   while (!(*feed)->stopping()) {
     if (auto outcome = outlet.outcome()) return *outcome;
     const Group* group = (*feed)->next();
-    if (auto batch = group != nullptr ? batcher.take(*group, (*feed)->output().view()) : std::nullopt)
-      outlet.push(std::move(*batch));
+    std::optional<TsBatch> batch = group != nullptr ? batcher.take(*group, (*feed)->output().view()) : std::nullopt;
+    if (!batch) continue;
+    if (batch->moves_a_picture && to.kind == Endpoint::Kind::srt) outlet.hang_up();
+    outlet.push(std::move(*batch));
   }
   (*feed)->output().say_goodbye();
   return {};

@@ -190,7 +190,10 @@ bool TsBatcher::learn_format(Selection::Place place, const Frame& frame) {
       host_.log(Severity::warning, frame.camera->name + " is left out, since the stream has no PID for another codec");
     return false;
   }
-  track.current = variant;
+  if (std::exchange(track.current, variant) != variant && is_picture && has_begun_) {
+    batch_.moves_a_picture = true;
+    host_.log(Severity::warning, frame.camera->name + " has another codec, which readers see only if they start again");
+  }
   announced_.reset();
   return true;
 }

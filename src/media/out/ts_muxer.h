@@ -50,6 +50,7 @@ struct Program {
 struct TsBatch {
   std::shared_ptr<const std::vector<Program>> programs;
   std::vector<std::pair<size_t, Sample>> samples;  // by program
+  bool moves_a_picture = false;                    // to another PID, which a running reader does not look at
 };
 
 // Readers time a program by its first PTS, so each starts with a keyframe, and nothing in it is earlier.

@@ -32,6 +32,11 @@ void Channel::take(const std::string& camera, const Group& frames, const View& v
   }
   const std::optional<TsBatch> batch = batcher_.take(as_heard(frames), view);
   if (!batch) return;
+  if (batch->moves_a_picture) {
+    is_outdated_ = true;
+    readers_.remove_if(
+        [&](const Reader& reader) { return log_leaving(reader, "it must call again for the new codec"); });
+  }
   const Result<> written = muxer_.write(*batch, [&](const Sample& sample, std::vector<std::byte> bytes) {
     const Bytes packets = Bytes::adopt(std::move(bytes));
     for (Reader& reader : readers_) send(reader, batch->programs->front(), sample, packets, sent_at);

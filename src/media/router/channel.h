@@ -24,7 +24,7 @@ class Channel {
   void dismiss_readers(const Doorkeeper& doorkeeper);  // those that have left, or whose keys are revoked
 
   void start_now() { batcher_.start_now(); }
-  bool is_outdated() const { return is_outdated_; }  // its sound has another codec than new readers should get
+  bool is_outdated() const { return is_outdated_; }  // it has another codec than new readers should get
   size_t readers() const { return readers_.size(); }
   size_t readers_with(const KeyId& key) const;
 
