@@ -1,4 +1,4 @@
-"""What OBS shows and plays when a source comes back on air, or changes its camera."""
+"""What OBS shows and plays when a source comes back on air, changes its camera, or is deinterlaced."""
 import time
 import unittest
 
@@ -40,6 +40,14 @@ class CutTest(unittest.TestCase):
                 obs.change("program", camera=camera)
             obs.wait_until_aligned([0, 1], seconds=3)
             self.assertLess(min(map(abs, obs.sound_lags_ms(obs.mixes[-3 * FPS:]))), 20)
+
+    def test_every_deinterlacer_shows_the_same_exposure(self) -> None:
+        self.stage.roll([Looped("cam", 20)])
+        off, retro, linear_2x, yadif, yadif_2x = 0, 2, 6, 7, 8
+        ways = [(off, 0), (retro, 0), (linear_2x, 0), (yadif, 0), (yadif, 1), (yadif_2x, 0), (yadif_2x, 1)]
+        obs = Obs(self.cluster, [{**framealign_source(f"way-{mode}-{order}", camera="cam"), "deinterlace_mode": mode,
+                                  "deinterlace_field_order": order} for mode, order in ways])
+        obs.wait_until_aligned(range(len(ways)))
 
 
 if __name__ == "__main__":

@@ -79,9 +79,10 @@ void Lockstep::look_at(const std::string& name, Watched& camera, ClusterTime ins
   if (!camera.missed_from) camera.missed_from = time + kTimeToStart;
   Sight& sight = camera.sight;
   if (camera.lane.show(instant)) {
-    camera.missed_from = time + *camera.lane.period() + kLongestFreeze;
+    const Duration period = camera.lane.period().value_or(0ns);
+    camera.missed_from = time + period + kLongestFreeze;
     camera.absence = {};
-    sight = {Presence::live, camera.lane.picture(), {}, camera.rough.ms()};
+    sight = {Presence::live, camera.lane.picture(), {}, camera.rough.ms(), period};
   } else if (camera.lane.is_sound()) {
     const std::string problem = camera.lane.decoding_problem(time);
     sight = {Presence::sound, nullptr, problem.empty() ? "it is a track of sound" : problem};

@@ -27,6 +27,7 @@ struct Sight {
   Picture picture;        // the last one, however old
   std::string reason;     // why there is no new one; empty while it is live
   uint32_t rough_ms = 0;  // the picture's bound, unless it is aligned
+  Duration period{};      // of the camera
 };
 
 // What the output knows that its groups do not say.

@@ -1,6 +1,8 @@
 // SPDX-License-Identifier: GPL-2.0-or-later
 #include "switcher/obs/output.h"
 
+#include <tuple>
+
 namespace framealign::switcher::obs {
 namespace {
 
@@ -57,6 +59,22 @@ void output_picture(obs_source_t* source, const Picture& picture, SwitcherTime t
   video_format_get_parameters_for_format(matrix_of(*picture), frame.range, frame.format, frame.color_matrix,
                                          frame.color_range_min, frame.color_range_max);
   obs_source_output_video2(source, &frame);
+}
+
+// A deinterlacer has two pictures, and is given both, so that neither is left from before a cut. It takes the second
+// half of its turn at once if their stamps are under 2 ms apart. Yadif takes a bottom field from the earlier one, and
+// starts with the second field, which would put it a frame behind the other cameras.
+void output_field(obs_source_t* source, const Picture& picture, Field field, const Picture& before, SwitcherTime time) {
+  const auto shape_of = [](const AVFrame& each) { return std::tie(each.width, each.height, each.format); };
+  const Picture& other = before && shape_of(*before) == shape_of(*picture) ? before : picture;
+  const obs_deinterlace_mode mode = obs_source_get_deinterlace_mode(source);
+  const bool is_yadif = mode == OBS_DEINTERLACE_MODE_YADIF || mode == OBS_DEINTERLACE_MODE_YADIF_2X;
+  const bool is_top_first = obs_source_get_deinterlace_field_order(source) == OBS_DEINTERLACE_FIELD_ORDER_TOP;
+  const bool is_second = field == Field::second || mode == OBS_DEINTERLACE_MODE_YADIF;
+  const bool goes_first = is_yadif && is_second == is_top_first;
+  const Duration apart = is_second != is_yadif ? 1us : 3000us;
+  output_picture(source, goes_first ? picture : other, time - apart);
+  output_picture(source, goes_first ? other : picture, time);
 }
 
 void output_sound(obs_source_t* source, const Sound& sound) {

@@ -54,17 +54,20 @@ void Source::play(uint64_t camera, const Sound& sound) {
 }
 
 // OBS drops a picture that it does not draw in that very tick, and would draw the last one that it did after a cut.
-// So each is given again at every tick, except to a deinterlacer that has had it, which would never get to its second
-// field.
+// So each is given again at every tick.
 void Source::show(SwitcherTime tick) {
   Sight sight = camera_ ? camera_->sight() : Sight{};
   log_change(sight);
   if (sight.presence == Presence::absent && choice_.when_absent == WhenAbsent::nothing) sight.picture.reset();
-  const bool is_new = sight.picture != std::exchange(shown_, sight.picture);
-  if (!is_new && (!shown_ || deinterlacer_has_it_)) return;
-  output_picture(source_, shown_, tick);
-  deinterlacer_has_it_ =
-      obs_source_get_deinterlace_mode(source_) != OBS_DEINTERLACE_MODE_DISABLE && obs_source_active(source_);
+  if (!sight.picture && !shown_) return;
+  if (sight.picture != shown_) {
+    shown_before_ = std::exchange(shown_, sight.picture);
+    shown_since_ = tick;
+  }
+  if (!shown_ || obs_source_get_deinterlace_mode(source_) == OBS_DEINTERLACE_MODE_DISABLE)
+    return output_picture(source_, shown_, tick);
+  const bool is_first_half = tick - shown_since_ + 1ms < sight.period / 2;
+  output_field(source_, shown_, is_first_half ? Field::first : Field::second, shown_before_, tick);
 }
 
 void Source::log_change(const Sight& sight) {

@@ -44,7 +44,8 @@ class Source {
   std::unique_ptr<Receiver::Tap> camera_;
   std::unique_ptr<Receiver::Tap> sound_;
   Picture shown_;
-  bool deinterlacer_has_it_ = false;
+  Picture shown_before_;
+  SwitcherTime shown_since_{};
   std::string logged_;
   bool window_lacks_cameras_ = false;
   bool wants_new_window_ = false;
