@@ -27,6 +27,7 @@ SAMPLES = 1024
 TUNING = f"keyint={GOP}:min-keyint={GOP}:scenecut=0:b-adapt=0"
 ENCODERS = {"h264": f"libx264 -preset veryfast -x264-params {TUNING}:bframes=0",
             "h264-b": f"libx264 -preset veryfast -x264-params {TUNING}:bframes=3",
+            "h264-tff": f"libx264 -preset veryfast -x264-params {TUNING}:bframes=0:tff=1",
             "hevc-b": f"libx265 -preset ultrafast -x265-params {TUNING}:bframes=3:open-gop=0:pools=none:log-level=none"}
 
 

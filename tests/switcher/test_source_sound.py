@@ -1,12 +1,15 @@
 """framealignsrc's sound, as mixers and muxers take it."""
+import re
+import subprocess
 import unittest
 import wave
 from itertools import pairwise
+from pathlib import Path
 
 import numpy
 from cluster import Cluster
 from gallery import Looped, Pipeline, Stage
-from studio import take_precedence
+from studio import FFMPEG, take_precedence
 
 MONO = Looped("mic.audio", 40, "adts")
 SOURCE = "framealignsrc name=mic camera=mic.audio"
@@ -41,6 +44,16 @@ class SourceSoundTest(unittest.TestCase):
         beeps = [after for before, after in pairwise(loud) if after > before + RATE / 2]
         seconds = (beeps[-1] - beeps[0]) / RATE
         self.assertAlmostEqual(seconds, round(seconds), delta=0.02)
+
+    def test_the_manuals_recipe_gives_sound_its_true_time(self) -> None:
+        manual = (Path(__file__).parents[2] / "docs/switchers.md").read_text()
+        [(encoder, offset_ms)] = re.findall(r"wave=ticks ! (.*) ! framealignsink .*offset-ms=([\d.]+)", manual)
+        adts = subprocess.check_output(
+            f"gst-launch-1.0 -q audiotestsrc wave=square num-buffers=20 ! {encoder} ! audio/mpeg,stream-format=adts ! "
+            "fdsink".split(), env={**self.cluster.environment, "GST_REGISTRY": str(self.cluster.folder / "registry")})
+        samples = subprocess.check_output([*FFMPEG, *f"-v error -f aac -i - -ar {RATE} -f s16le -".split()], input=adts)
+        lead_in = numpy.flatnonzero(numpy.frombuffer(samples, "<i2") > 12000)[0]
+        self.assertAlmostEqual(lead_in / RATE * 1e3, float(offset_ms), delta=1)
 
 
 if __name__ == "__main__":

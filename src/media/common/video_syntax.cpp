@@ -215,6 +215,11 @@ PictureFacts PictureParser::read(ByteView frame) {
   facts.is_field = codec_ == Codec::h264 && (parser_->picture_structure == AV_PICTURE_STRUCTURE_TOP_FIELD ||
                                              parser_->picture_structure == AV_PICTURE_STRUCTURE_BOTTOM_FIELD);
   facts.pairs_with_last = facts.is_field && parser_->field_order != AV_FIELD_UNKNOWN;
+  if (facts.is_field) {
+    facts.top_field_first = parser_->picture_structure == AV_PICTURE_STRUCTURE_TOP_FIELD;
+  } else if (parser_->field_order == AV_FIELD_TT || parser_->field_order == AV_FIELD_BB) {
+    facts.top_field_first = parser_->field_order == AV_FIELD_TT;
+  }
   if (const AVRational rate = context_->framerate; rate.num > 0 && rate.den > 0) {
     facts.stated_rate = FrameRate{static_cast<uint32_t>(rate.num), static_cast<uint32_t>(rate.den)};
   }

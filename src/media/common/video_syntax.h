@@ -53,6 +53,7 @@ struct PictureFacts {
   int order_count = 0;  // rises in capture order, from each IDR
   bool is_field = false;
   bool pairs_with_last = false;
+  std::optional<bool> top_field_first;  // unless both fields are of one moment
   std::optional<FrameRate> stated_rate;
 };
 

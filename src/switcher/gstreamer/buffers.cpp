@@ -60,7 +60,7 @@ std::vector<float> remixed(const Sound& sound, int channels) {
 
 }  // namespace
 
-Described copy_of(const AVFrame& picture, FrameRate rate) {
+Described copy_of(const AVFrame& picture, FrameRate rate, bool tells_of_fields) {
   GstVideoInfo layout;
   invariant(gst_video_info_set_format(&layout, format_of(picture), static_cast<guint>(picture.width),
                                       static_cast<guint>(picture.height)));
@@ -71,6 +71,7 @@ Described copy_of(const AVFrame& picture, FrameRate rate) {
     layout.par_d = picture.sample_aspect_ratio.den;
   }
   take_colours(picture, layout.colorimetry);
+  if (tells_of_fields) layout.interlace_mode = GST_VIDEO_INTERLACE_MODE_MIXED;
 
   Held<GstBuffer> buffer(gst_buffer_new_allocate(nullptr, layout.size, nullptr));
   GstVideoFrame copy;
@@ -81,6 +82,10 @@ Described copy_of(const AVFrame& picture, FrameRate rate) {
                         picture.linesize[plane], row_bytes, GST_VIDEO_INFO_COMP_HEIGHT(&layout, plane));
   }
   gst_video_frame_unmap(&copy);
+  if (tells_of_fields && picture.interlaced_frame != 0) {
+    GST_BUFFER_FLAG_SET(buffer.get(), GST_VIDEO_BUFFER_FLAG_INTERLACED);
+    if (picture.top_field_first != 0) GST_BUFFER_FLAG_SET(buffer.get(), GST_VIDEO_BUFFER_FLAG_TFF);
+  }
   return {std::move(buffer), Held<GstCaps>(gst_video_info_to_caps(&layout))};
 }
 

@@ -17,7 +17,7 @@ struct Described {
   Held<GstCaps> caps;
 };
 
-Described copy_of(const AVFrame& picture, FrameRate rate);
+Described copy_of(const AVFrame& picture, FrameRate rate, bool tells_of_fields);
 Held<GstCaps> sound_caps(int channels);
 Described copy_of(const Sound& sound, int channels);  // mixed to so many, as audioconvert would
 

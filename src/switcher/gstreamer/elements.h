@@ -21,6 +21,7 @@ struct Unref {
   void operator()(GstQuery* query) const { gst_query_unref(query); }
   void operator()(GstClock* clock) const { gst_object_unref(clock); }
   void operator()(GstPad* pad) const { gst_object_unref(pad); }
+  void operator()(GstElement* element) const { gst_object_unref(element); }
 };
 template <class T>
 using Held = std::unique_ptr<T, Unref>;

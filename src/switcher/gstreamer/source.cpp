@@ -1,6 +1,7 @@
 // framealignsrc
 #include <gst/audio/gstaudioaggregator.h>
 #include <gst/base/gstpushsrc.h>
+#include <gst/video/gstvideoaggregator.h>
 
 #include "apps/settings/resolve.h"
 #include "switcher/gstreamer/streams.h"
@@ -19,9 +20,15 @@ struct Choices {
   bool keeps_last_picture = false;
 };
 
+// With no deinterlacer on the way.
 gboolean leads_to_mixer(GstPad* pad, void* /*unused*/) {
   const Held<GstPad> peer(gst_pad_get_peer(pad));
-  return peer && (GST_IS_AUDIO_AGGREGATOR_PAD(peer.get()) || gst_pad_forward(peer.get(), leads_to_mixer, nullptr));
+  if (!peer) return FALSE;
+  if (GST_IS_AUDIO_AGGREGATOR_PAD(peer.get()) || GST_IS_VIDEO_AGGREGATOR_PAD(peer.get())) return TRUE;
+  const Held<GstElement> next(gst_pad_get_parent_element(peer.get()));
+  const char* kind = next ? gst_element_get_metadata(next.get(), GST_ELEMENT_METADATA_KLASS) : nullptr;
+  const bool deinterlaces = kind != nullptr && std::string_view(kind).find("Deinterlace") != std::string_view::npos;
+  return !deinterlaces && gst_pad_forward(peer.get(), leads_to_mixer, nullptr);
 }
 
 class Source {
@@ -141,11 +148,15 @@ class Source {
     if (chosen.connection.name.empty()) chosen.connection.name = "gstreamer-" + machine_name();
     const Held<GstCaps> pictures = wanted_of(kPictureCaps);
     const bool is_sound = !pictures || gives_sound();
+    // A compositor ends the pipeline if only some of its pictures are interlaced.
+    const bool may_tell_of_fields =
+        !leads_to_mixer(GST_BASE_SRC_PAD(base_), nullptr) && wanted_of("video/x-raw, interlace-mode=mixed");
     return Feed::open(element_, chosen.connection, camera_, is_sound ? Feed::Kind::sound : Feed::Kind::pictures)
         .map([&](std::unique_ptr<Feed>&& feed) {
           stream_ = is_sound
                         ? sound_stream(std::move(feed), [this](int channels) { return channels_nearest(channels); })
-                        : picture_stream(std::move(feed), rate_in(pictures.get()), chosen.keeps_last_picture);
+                        : picture_stream(std::move(feed),
+                                         {rate_in(pictures.get()), chosen.keeps_last_picture, may_tell_of_fields});
         });
   }
 

@@ -14,8 +14,11 @@ Described timed(Described described, Duration start, Duration end) {
 // Its ticks are counted from running time zero, so sources of one rate share their stamps, and a mixer's frames.
 class PictureStream final : public Stream {
  public:
-  PictureStream(std::unique_ptr<Feed> feed, FrameRate rate, bool keeps_last_picture)
-      : feed_(std::move(feed)), rate_(rate), keeps_last_picture_(keeps_last_picture) {}
+  PictureStream(std::unique_ptr<Feed> feed, PictureChoices choices)
+      : feed_(std::move(feed)),
+        rate_(choices.rate),
+        keeps_last_picture_(choices.keeps_last_picture),
+        may_tell_of_fields_(choices.may_tell_of_fields) {}
 
   std::optional<Described> next(SwitcherTime base, SwitcherTime now) override {
     if (now - next_look(base, now) > kLongestBacklog)
@@ -44,13 +47,17 @@ class PictureStream final : public Stream {
     const bool keeps_last = keeps_last_picture_ && has_been_live_ && sight.presence != Presence::live;
     if (!sight.picture || sight.picture == shown_ || keeps_last) return;
     shown_ = sight.picture;
-    copy_ = copy_of(*shown_, rate_);
+    // Some cameras mix both kinds of picture, and a muxer would not follow caps that changed with them.
+    has_had_fields_ = has_had_fields_ || shown_->interlaced_frame != 0;
+    copy_ = copy_of(*shown_, rate_, has_had_fields_ && may_tell_of_fields_);
   }
 
   std::unique_ptr<Feed> feed_;
   FrameRate rate_;
   bool keeps_last_picture_;
+  bool may_tell_of_fields_;
   bool has_been_live_ = false;
+  bool has_had_fields_ = false;
   uint64_t tick_ = 0;
   Picture shown_;
   Described copy_;
@@ -131,8 +138,8 @@ class SoundStream final : public Stream {
 
 }  // namespace
 
-std::unique_ptr<Stream> picture_stream(std::unique_ptr<Feed> feed, FrameRate rate, bool keeps_last_picture) {
-  return std::make_unique<PictureStream>(std::move(feed), rate, keeps_last_picture);
+std::unique_ptr<Stream> picture_stream(std::unique_ptr<Feed> feed, PictureChoices choices) {
+  return std::make_unique<PictureStream>(std::move(feed), choices);
 }
 
 std::unique_ptr<Stream> sound_stream(std::unique_ptr<Feed> feed, std::function<int(int)> choose_channels) {

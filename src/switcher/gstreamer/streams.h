@@ -22,7 +22,13 @@ class Stream {
   virtual const std::string& problem() const = 0;
 };
 
-std::unique_ptr<Stream> picture_stream(std::unique_ptr<Feed> feed, FrameRate rate, bool keeps_last_picture);
+struct PictureChoices {
+  FrameRate rate;
+  bool keeps_last_picture = false;
+  bool may_tell_of_fields = true;
+};
+
+std::unique_ptr<Stream> picture_stream(std::unique_ptr<Feed> feed, PictureChoices choices);
 // Its count of channels never changes, since no muxer would follow. `choose_channels` is given the first sound's.
 std::unique_ptr<Stream> sound_stream(std::unique_ptr<Feed> feed, std::function<int(int)> choose_channels);
 

@@ -1,14 +1,16 @@
 #include "switcher/receiver/picture_decoder.h"
 
 extern "C" {
+#include <libavutil/opt.h>
 #include <libswscale/swscale.h>
 }
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <utility>
 
-#include "media/common/video_syntax.h"
+#include "media/common/picture_numbers.h"
 
 namespace framealign::switcher {
 namespace {
@@ -20,23 +22,52 @@ constexpr std::array kFormatsGiven{AV_PIX_FMT_YUV420P,     AV_PIX_FMT_YUVJ420P, 
                                    AV_PIX_FMT_YUVJ422P,    AV_PIX_FMT_YUV444P,    AV_PIX_FMT_YUVJ444P,
                                    AV_PIX_FMT_YUV420P10LE, AV_PIX_FMT_YUV422P10LE};
 
+// The height stays, so that fields do too.
+int width_with(Pixels pixels, const AVFrame& picture) {
+  constexpr double kMostStretch = 4;
+  const double stretch = av_q2d(picture.sample_aspect_ratio);
+  const bool is_plausible = stretch >= 1 / kMostStretch && stretch <= kMostStretch;
+  if (pixels == Pixels::as_coded || !is_plausible || stretch == 1) return picture.width;
+  return 2 * std::max(static_cast<int>(std::lround(picture.width * stretch / 2)), 1);
+}
+
+bool may_have_fields(media::Codec codec, const media::PictureHead& keyframe) {
+  return codec == media::Codec::h264 && std::ranges::any_of(keyframe.parameter_sets, [codec](ByteView set) {
+           return media::is_sequence_set(id_of_parameter_set(codec, set)) &&
+                  media::read_h264_numbering(set).may_have_fields;
+         });
+}
+
 }  // namespace
 
-Owned<AVFrame> converted(const AVFrame& picture, AVPixelFormat format) {
-  const std::unique_ptr<SwsContext, void (*)(SwsContext*)> converter(
-      sws_getContext(picture.width, picture.height, static_cast<AVPixelFormat>(picture.format), picture.width,
-                     picture.height, format, SWS_BILINEAR, nullptr, nullptr, nullptr),
-      sws_freeContext);
+Owned<AVFrame> converted(const AVFrame& picture, AVPixelFormat format, Pixels pixels) {
   Owned<AVFrame> result(av_frame_alloc());
   invariant(result && av_frame_copy_props(result.get(), &picture) == 0);
-  result->width = picture.width;
+  result->width = width_with(pixels, picture);
   result->height = picture.height;
   result->format = format;
-  if (picture.colorspace == AVCOL_SPC_RGB) {
+  if (pixels == Pixels::square) result->sample_aspect_ratio = {1, 1};
+  const bool is_rgb = picture.colorspace == AVCOL_SPC_RGB;
+  if (is_rgb) {
     result->colorspace = AVCOL_SPC_SMPTE170M;  // as libswscale makes it
     result->color_range = AVCOL_RANGE_MPEG;
   }
-  if (!converter || sws_scale_frame(converter.get(), result.get(), &picture) < 0) return nullptr;
+  // libswscale takes grey for full range, so only calling both sides that leaves the levels as they are.
+  const int range = is_rgb ? 0 : 1;
+  const std::unique_ptr<SwsContext, void (*)(SwsContext*)> converter(sws_alloc_context(), sws_freeContext);
+  for (const auto& [name, value] : {std::pair("srcw", picture.width),
+                                    {"srch", picture.height},
+                                    {"src_format", picture.format},
+                                    {"src_range", range},
+                                    {"dstw", result->width},
+                                    {"dsth", result->height},
+                                    {"dst_format", result->format},
+                                    {"dst_range", range},
+                                    {"sws_flags", SWS_BILINEAR}})
+    invariant(av_opt_set_int(converter.get(), name, value, 0) == 0);
+  if (sws_init_context(converter.get(), nullptr, nullptr) < 0 ||
+      sws_scale_frame(converter.get(), result.get(), &picture) < 0)
+    return nullptr;
   return result;
 }
 
@@ -73,17 +104,15 @@ void PictureDecoder::take_reordered_pictures() {
   }
 }
 
-// After a gap, only an IDR would make the decoder forget its old pictures, which then pass for the new ones'
-// references.
-void PictureDecoder::note_any_break(const Entry& frame, media::Codec codec) {
-  const EntryHeader& header = frame.header;
-  const std::optional<Position> expected = std::exchange(next_, Position{header.run, header.index + 1});
-  if (!header.key) return;
+void PictureDecoder::note_keyframe(const Entry& frame, media::Codec codec) {
   const media::PictureHead head = media::read_picture_head(codec, frame.payload.view());
+  fields_.reset();
+  if (may_have_fields(codec, head)) fields_.emplace(codec);
   if (head.instant_refresh) frames_to_refresh_ = 0;
-  if (expected == header.position()) return;
+  if (frame.header.position() == next_) return;
+  // After a gap, the decoder's old pictures would pass for the new ones' references.
   avcodec_flush_buffers(context_.get());
-  whole_from_ = header.instant;
+  whole_from_ = frame.header.instant;
   frames_to_refresh_ = head.instant_refresh ? 0 : head.recovers_after.value_or(0);
 }
 
@@ -93,7 +122,8 @@ Result<Picture> PictureDecoder::decode(const Entry& frame) {
   if (const Result<> opened = open(*codec); !opened) return tl::unexpected(opened.error());
   if (frame.payload.empty()) return nullptr;  // which would tell libavcodec that the stream is over
 
-  note_any_break(frame, *codec);
+  if (frame.header.key) note_keyframe(frame, *codec);
+  next_ = {frame.header.run, frame.header.index + 1};
   const int outcome = avcodec_send_packet(context_.get(), media::packet_of(frame.payload.view()).get());
   take_reordered_pictures();
   Owned<AVFrame> picture = std::move(current_);
@@ -104,6 +134,10 @@ Result<Picture> PictureDecoder::decode(const Entry& frame) {
     return failure("it is waiting for intra refresh to make its picture whole");
   }
   if (!picture || frame.header.instant < whole_from_) return nullptr;
+  // libavcodec tells of fields only in the pictures that it has reordered.
+  const std::optional<bool> top_first = fields_ ? fields_->read(frame.payload.view()).top_field_first : std::nullopt;
+  picture->interlaced_frame = top_first.has_value() ? 1 : 0;
+  picture->top_field_first = top_first == true ? 1 : 0;
   return as_given(std::move(picture));
 }
 
@@ -116,7 +150,10 @@ Result<Picture> PictureDecoder::as_given(Owned<AVFrame> picture) const {
   picture->crop_bottom = spare_height - picture->crop_top;
   if (av_frame_apply_cropping(picture.get(), AV_FRAME_CROP_UNALIGNED) < 0) return failure("its pictures are empty");
 
-  if (std::ranges::count(kFormatsGiven, picture->format) == 0) picture = converted(*picture, AV_PIX_FMT_YUV444P);
+  const auto coded = static_cast<AVPixelFormat>(picture->format);
+  const AVPixelFormat format = std::ranges::count(kFormatsGiven, coded) == 0 ? AV_PIX_FMT_YUV444P : coded;
+  if (format != coded || width_with(pixels_, *picture) != picture->width)
+    picture = converted(*picture, format, pixels_);
   if (!picture) return failure("its pixel format cannot be shown");
   return Picture(std::move(picture));
 }

@@ -1,16 +1,18 @@
 #pragma once
 
-#include "media/common/codec.h"
+#include "media/common/video_syntax.h"
 #include "switcher/lockstep/lane.h"
 
 namespace framealign::switcher {
+
+enum class Pixels : uint8_t { as_coded, square };
 
 // Gives each frame's picture at once, in decode order. libavcodec would keep it until later frames came, which would
 // delay every camera for one with B-frames, and lose the last pictures before a still.
 // A picture is planar YUV: 4:2:0, 4:2:2 or 4:4:4 of 8 bits, or one of the first two with 10.
 class PictureDecoder {
  public:
-  PictureDecoder() = default;
+  explicit PictureDecoder(Pixels pixels = Pixels::as_coded) : pixels_(pixels) {}
   PictureDecoder(const PictureDecoder&) = delete;
   PictureDecoder& operator=(const PictureDecoder&) = delete;
 
@@ -20,10 +22,12 @@ class PictureDecoder {
   static int allocate(AVCodecContext* context, AVFrame* picture, int flags);
   Result<> open(media::Codec codec);
   void take_reordered_pictures();
-  void note_any_break(const Entry& frame, media::Codec codec);
+  void note_keyframe(const Entry& frame, media::Codec codec);
   Result<Picture> as_given(media::Owned<AVFrame> picture) const;
 
+  Pixels pixels_;
   media::Owned<AVCodecContext> context_;
+  std::optional<media::PictureParser> fields_;  // while the stream may have any
   media::Owned<AVFrame> current_;
   size_t crop_left_ = 0;
   size_t crop_top_ = 0;
@@ -32,7 +36,7 @@ class PictureDecoder {
   ClusterTime whole_from_{};
 };
 
-// The same size and colours in another pixel format. Null if there is no such conversion.
-media::Owned<AVFrame> converted(const AVFrame& picture, AVPixelFormat format);
+// The same colours in another pixel format. Null if there is no such conversion.
+media::Owned<AVFrame> converted(const AVFrame& picture, AVPixelFormat format, Pixels pixels = Pixels::as_coded);
 
 }  // namespace framealign::switcher

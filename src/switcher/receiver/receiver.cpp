@@ -20,8 +20,8 @@ Receiver::Tap::Tap(Receiver& receiver, const std::string& track, Listener listen
     auto& tracks = receiver.tracks_;
     auto found = std::ranges::find(tracks, track, &Track::name);
     if (found == tracks.end()) {
-      found =
-          tracks.insert(found, std::make_unique<Track>(track, receiver.lockstep_, receiver.mutex_, receiver.clock_));
+      found = tracks.insert(found, std::make_unique<Track>(track, receiver.lockstep_, receiver.mutex_, receiver.clock_,
+                                                           receiver.pixels_));
       receiver.tracks_have_changed_ = true;
     }
     track_ = found->get();
@@ -49,9 +49,10 @@ Sight Receiver::Tap::sight() const {
   return track_->sight(listener_);
 }
 
-Receiver::Receiver(Connection connection, Clock clock, Logger logger)
+Receiver::Receiver(Connection connection, Clock clock, Logger logger, Pixels pixels)
     : clock_(std::move(clock)),
       logger_(std::move(logger)),
+      pixels_(pixels),
       connection_(std::move(connection)),
       thread_([this](const std::stop_token& stop) { keep_subscribed(stop); }) {}
 

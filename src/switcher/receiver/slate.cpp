@@ -14,7 +14,8 @@ namespace {
 constexpr int kUsualWidth = 1920;
 constexpr int kUsualHeight = 1080;
 constexpr size_t kLineLength = 40;
-constexpr double kBackground = 0.15;
+constexpr double kBackground = 0.19;
+constexpr double kWhite = 235.0 / 255;
 
 std::vector<std::string> lines_of(const std::string& text) {
   std::vector<std::string> lines;
@@ -46,7 +47,7 @@ void draw(AVFrame& grey, const std::string& camera, const std::string& reason) {
   cairo_set_operator(pen, CAIRO_OPERATOR_SOURCE);
   cairo_set_source_rgba(pen, 0, 0, 0, kBackground);
   cairo_paint(pen);
-  cairo_set_source_rgba(pen, 0, 0, 0, 1);
+  cairo_set_source_rgba(pen, 0, 0, 0, kWhite);
   cairo_select_font_face(pen, "sans-serif", CAIRO_FONT_SLANT_NORMAL, CAIRO_FONT_WEIGHT_NORMAL);
   const double size = grey.height / 14.0;
   double baseline = 0.44 * grey.height;

@@ -6,12 +6,14 @@
 
 namespace framealign::switcher {
 
-Track::Track(std::string name, Lockstep& lockstep, std::mutex& mutex, const std::function<SwitcherTime()>& clock)
+Track::Track(std::string name, Lockstep& lockstep, std::mutex& mutex, const std::function<SwitcherTime()>& clock,
+             Pixels pixels)
     : name_(std::move(name)),
       lockstep_(lockstep),
       lane_(lockstep.add(name_)),
       mutex_(mutex),
       clock_(clock),
+      pictures_(pixels),
       thread_([this](const std::stop_token& stop) { work(stop); }) {}
 
 void Track::wake() {

@@ -23,7 +23,8 @@ struct Listener {
 class Track {
  public:
   // `mutex` guards `lockstep`. Hold it for this, wake() and sight(), and for nothing else.
-  Track(std::string name, Lockstep& lockstep, std::mutex& mutex, const std::function<SwitcherTime()>& clock);
+  Track(std::string name, Lockstep& lockstep, std::mutex& mutex, const std::function<SwitcherTime()>& clock,
+        Pixels pixels);
 
   void wake();  // after a group or a tick
   Sight sight(const Listener& listener) const;

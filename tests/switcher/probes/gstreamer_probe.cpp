@@ -1,5 +1,5 @@
 // Runs the pipeline that its argument describes, and reads the mix at its fakesinks `pictures` and `sound`. Each line
-// of standard input is "pause", "play" or "stop", and its end ends the stream.
+// of standard input is "pause", "play", "stop" or "rewind", and its end ends the stream.
 #include <gst/gst.h>
 #include <gst/video/video.h>
 
@@ -70,7 +70,13 @@ int main(int count, char** arguments) {
   std::map<std::string, GstState> states{
       {"pause", GST_STATE_PAUSED}, {"play", GST_STATE_PLAYING}, {"stop", GST_STATE_NULL}};
   gst_element_set_state(pipeline, GST_STATE_PLAYING);
-  for (std::string line; std::getline(std::cin, line);) gst_element_set_state(pipeline, states[line]);
+  for (std::string line; std::getline(std::cin, line);) {
+    if (line == "rewind") {
+      gst_element_seek_simple(pipeline, GST_FORMAT_TIME, GST_SEEK_FLAG_FLUSH, 0);
+    } else {
+      gst_element_set_state(pipeline, states[line]);
+    }
+  }
 
   gst_element_send_event(pipeline, gst_event_new_eos());
   GstMessage* end = gst_bus_timed_pop_filtered(bus, GST_CLOCK_TIME_NONE,
