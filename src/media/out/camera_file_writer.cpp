@@ -6,14 +6,15 @@
 #include "media/out/selection.h"
 #include "media/out/timecode.h"
 #include "time/beat/instants.h"
-#include "time/clock/time_of_day.h"
 
 // When a file starts and ends. Its samples are made in the two files beside this one.
 namespace framealign::media {
 namespace {
 
-constexpr Duration kLongestHole = 1h;     // a sample's duration has 32 bits
-constexpr Duration kLeastStep = 4ms;      // of the time of day, that moves a picture
+constexpr Duration kLongestHole = 1h;         // a sample's duration has 32 bits
+constexpr Duration kLeastStep = 4ms;          // of the time of day, that moves a picture
+constexpr Duration kLeastStepAtAJump = 20ms;  // which is measured only so well
+constexpr Duration kLeastJump = 5s;
 constexpr Duration kEraShowsWithin = 1s;  // in the time of day
 constexpr Duration kLongestGop = 30s;     // that sound waits out
 
@@ -34,20 +35,30 @@ CameraFileWriter::CameraFileWriter(State state, std::optional<Bounds> bounds, Ca
   for (const State::Track& track : state_.tracks) orders_.push_back(track.order);
 }
 
-// How far clocks were set between the anchor and `time`. At a new era it is cluster time that jumps.
-Duration CameraFileWriter::steps_until(ClusterTime time) const {
-  if (calendar_.anchor_if_forgotten(era_)) return {};
+// How far clocks were set between two times of one era. At a new era it is cluster time that jumps.
+Duration CameraFileWriter::steps_between(ClusterTime from, ClusterTime to, uint32_t era) const {
   const View& view = calendar_.view();
   Duration total{};
   for (const DaySegment& segment : view.day) {
-    if (anchor_ == ClusterTime{} || (segment.start <= anchor_) == (segment.start <= time)) continue;
+    if ((segment.start <= from) == (segment.start <= to)) continue;
     const auto begins_era = [&](const Skip& skip) {
       return skip.to - skip.length <= segment.start && segment.start <= skip.to + kEraShowsWithin;
     };
-    const Duration step = segment.wall - *time_of_day(view, segment.start - 1ns);
+    const Duration step = calendar_.time_of_day(segment.start, era) - calendar_.time_of_day(segment.start - 1ns, era);
     if (std::chrono::abs(step) > kLeastStep && std::ranges::none_of(view.skips, begins_era)) total += step;
   }
-  return time < anchor_ ? -total : total;
+  return to < from ? -total : total;
+}
+
+// The same, from the anchor. Nodes may come back from a restart with other times of day.
+Duration CameraFileWriter::steps_until(ClusterTime time) const {
+  if (anchor_ == ClusterTime{}) return {};
+  uint32_t former_era = anchor_era_;
+  if (former_era == 0) former_era = std::chrono::abs(time - anchor_) < kLeastJump ? era_ : calendar_.era_at(anchor_);
+  const std::optional<Duration> lead = former_era != era_ ? calendar_.measured_lead(former_era, era_) : std::nullopt;
+  if (!lead) return steps_between(anchor_, time, era_);
+  const Duration step = calendar_.time_of_day(time, era_) - calendar_.time_of_day(time - *lead, former_era);
+  return steps_between(anchor_, time - *lead, former_era) + (std::chrono::abs(step) > kLeastStepAtAJump ? step : 0ns);
 }
 
 WallTime CameraFileWriter::time_of_day_at(ClusterTime time) const {
@@ -68,8 +79,8 @@ void CameraFileWriter::add(const Frame& frame, size_t track, bool follows_on) {
   has_pictures_ = has_pictures_ || track == 0;
   const Position stands_at = follows_on ? orders_[track].next : header.position();
   const bool is_decodable = orders_[track].admit(header, follows_on);
-  const Bounds bounds = bounds_in(header.era);
-  if (bounds.is_past_end(header) || (header.capture < bounds.start && (track != 0 || !is_decodable))) return;
+  if (has_passed_the_end(header, track)) return;
+  if (header.capture < bounds_in(header.era).start && (track != 0 || !is_decodable)) return;
   if (is_decodable) return (track == 0 ? pictures_ : sounds_).push_back({frame, track, stands_at});
   const uint32_t era_being_written = std::exchange(era_, header.era);
   leave_out(frame, header.capture, "undecodable");
@@ -142,6 +153,12 @@ bool CameraFileWriter::is_shown(const EntryHeader& picture) const {
   return !bounds_in(picture.era).is_before_start(picture);
 }
 
+// A run does not come back, though a bundle that straddles a jump has the old era's time in frames of the new.
+bool CameraFileWriter::has_passed_the_end(const EntryHeader& frame, size_t track) {
+  if (bounds_in(frame.era).is_past_end(frame)) runs_past_the_end_[track] = frame.run;
+  return bounds_ && runs_past_the_end_[track] == frame.run;
+}
+
 bool CameraFileWriter::is_outside(const EntryHeader& frame) const {
   return !is_shown(frame) || bounds_in(frame.era).is_past_end(frame);
 }
@@ -155,33 +172,36 @@ bool CameraFileWriter::ready_to_start(ClusterTime now, bool last) {
   }
   const ClusterTime start = bounds_in(shown->frame.header.era).start;
   if (!last && now < std::max(pictures_.front().frame.header.instant, start) + kSoundShowsWithin) return false;
-  if (bounds_) drop_needless_lead_in(start);
+  if (bounds_) drop_needless_lead_in();
   return true;
 }
 
 // A clip's pictures are decoded from the last keyframe that makes the first of them whole.
-void CameraFileWriter::drop_needless_lead_in(ClusterTime start) {
+void CameraFileWriter::drop_needless_lead_in() {
   const auto shown = std::ranges::find_if(pictures_, [&](const Pending& each) { return is_shown(each.frame.header); });
+  era_ = shown->frame.header.era;
+  const ClusterTime start = bounds_in(era_).start;
   if (const EntryHeader& header = shown->frame.header; header.key && shown->stands_at == Position{header.run, 0})
     pictures_.erase(pictures_.begin(), shown);
   const Frame* first = nullptr;
   bool is_whole = false;
   for (const Pending& picture : pictures_) {
     const Frame& frame = picture.frame;
-    if (!frame.header.key || frame.header.capture > start) continue;
-    const bool makes_whole = frame.header.capture + refresh_time(frame) <= start;
+    if (!frame.header.key || capture_of(frame.header) > start) continue;
+    const bool makes_whole = capture_of(frame.header) + refresh_time(frame) <= start;
     if (makes_whole || first == nullptr) first = &frame;
     is_whole = is_whole || makes_whole;
   }
   if (first == nullptr) return;
   if (!is_whole) lead_needed_ = refresh_time(*first) + 2 * first->header.rate.period();
-  const ClusterTime from = first->header.capture;
+  const ClusterTime from = capture_of(first->header);
   while (&pictures_.front().frame != first) pictures_.pop_front();
-  std::erase_if(pictures_, [&](const Pending& picture) { return picture.frame.header.capture < from; });
+  std::erase_if(pictures_, [&](const Pending& picture) { return capture_of(picture.frame.header) < from; });
   // Readers start at the last keyframe before the first picture that is shown.
   for (Pending& picture : pictures_) {
     EntryHeader& header = picture.frame.header;
-    if (header.capture > from && header.capture <= start + header.rate.period() && refresh_time(picture.frame) > 0ns)
+    const ClusterTime capture = capture_of(header);
+    if (capture > from && capture <= start + header.rate.period() && refresh_time(picture.frame) > 0ns)
       header.key = false;
   }
 }
@@ -207,7 +227,7 @@ void CameraFileWriter::start_part(MovieLayout::Track first, ClusterTime time, Cl
   const bool starts_with_sound = !starts_a_clip && (first.number != 0 || earliest < time);
   ++state_.part;
   part_is_over_ = part_is_ending_ = false;
-  anchor_ = time;
+  std::tie(anchor_, anchor_era_) = std::pair(time, era_);
   part_is_new_ = true;
   state_.takes_new_sound = true;
   state_.layout = {{std::move(first)}};

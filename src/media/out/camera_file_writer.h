@@ -79,14 +79,17 @@ class CameraFileWriter {
   // camera_file_writer.cpp
   static PictureHead head_of(const Frame& frame);
   static Duration refresh_time(const Frame& keyframe);
+  Duration steps_between(ClusterTime from, ClusterTime to, uint32_t era) const;
   Duration steps_until(ClusterTime time) const;
   WallTime time_of_day_at(ClusterTime time) const;
   std::string timecode_at(ClusterTime time) const;
   Bounds bounds_in(uint32_t era) const;
+  ClusterTime capture_of(const EntryHeader& frame) const { return calendar_.time_in(era_, frame.capture, frame.era); }
   bool ready_to_start(ClusterTime now, bool last);
   bool is_shown(const EntryHeader& picture) const;
+  bool has_passed_the_end(const EntryHeader& frame, size_t track);
   bool is_outside(const EntryHeader& frame) const;
-  void drop_needless_lead_in(ClusterTime start);
+  void drop_needless_lead_in();
   Duration step_to(ClusterTime time) const;
   bool goes_on_at(ClusterTime time) const;
   void start_part(MovieLayout::Track first, ClusterTime time, ClusterTime earliest);
@@ -129,8 +132,9 @@ class CameraFileWriter {
   std::deque<Pending> sounds_;  // each track's in order
   std::vector<Passage> passages_;
   std::vector<Leftover> leftovers_;
-  ClusterTime anchor_;  // the file keeps the time of day of this moment, its last keyframe, through any step
-  uint32_t era_ = 0;    // of the frame that is being written
+  ClusterTime anchor_;       // the file keeps the time of day of this moment, its last keyframe, through any step
+  uint32_t anchor_era_ = 0;  // 0 after a restart
+  uint32_t era_ = 0;         // of the frame that is being written
   bool part_is_over_ = false;
   bool part_is_ending_ = false;
   bool part_is_new_ = false;  // this cut has started it
@@ -139,6 +143,7 @@ class CameraFileWriter {
   bool shows_pictures_ = false;
   std::optional<Position> next_picture_;
   Duration lead_needed_{};
+  std::array<RunId, kMaxTracks> runs_past_the_end_{};
   std::array<int64_t, kMaxTracks> sound_durations_{};  // of each track's last sample
   int64_t left_out_ = 0;                     // pictures since the last in the file, which have been counted as missing
   std::optional<EntryHeader> last_picture_;  // in capture order

@@ -33,7 +33,7 @@ bool CameraFileWriter::write_keyframe(ClusterTime now, bool last) {
     write_first_keyframe(next, *format, continues && state_.fits && !part_is_over_);
     return true;
   }
-  if (fits) anchor_ = slot;
+  if (fits) std::tie(anchor_, anchor_era_) = std::pair(slot, era_);
   state_.fits = fits;
   gop_is_damaged_ = false;
   pictures_.front().frame.payload = keyframe.payload;
@@ -63,8 +63,9 @@ void CameraFileWriter::write_first_keyframe(const Pending& keyframe, const Track
     if (each > 0) leave_out(next, next.header.capture, "undecodable");
     pictures_.pop_front();
   }
+  era_ = header.era;
   ClusterTime earliest = slot;
-  for (const Pending& sound : sounds_) earliest = std::min(earliest, sound.frame.header.capture);
+  for (const Pending& sound : sounds_) earliest = std::min(earliest, capture_of(sound.frame.header));
   start_part({0, format}, slot, state_.part > 0 ? earliest : slot);
   state_.fits = true;
   gop_is_damaged_ = false;
@@ -149,7 +150,8 @@ bool CameraFileWriter::follows_last_picture(const EntryHeader& header) const {
   if (header.kind != EntryKind::aligned || last_picture_->kind != EntryKind::aligned) return true;
   const Duration period = header.rate.period();
   const auto periods = static_cast<int64_t>(header.seq - last_picture_->seq);
-  return header.capture - last_picture_->capture < (period * periods) + (period / 2);
+  const Duration jump = calendar_.measured_lead(last_picture_->era, era_).value_or(0ns);
+  return header.capture - last_picture_->capture - jump < (period * periods) + (period / 2);
 }
 
 void CameraFileWriter::note_hole(const EntryHeader& header, int64_t number) {

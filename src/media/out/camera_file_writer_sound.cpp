@@ -66,7 +66,7 @@ bool CameraFileWriter::write_sound(const Pending& sound, bool may_wait) {
     start_part({track, *format}, header.capture, header.capture);
   const Duration into_file = time_of_day_at(header.capture) - time_of_frame(layout.first_frame, layout.rate());
   if (!is_alone) {
-    const ClusterTime latest = std::max(header.capture, last_picture_.value_or(header).capture);
+    const ClusterTime latest = std::max(header.capture, capture_of(last_picture_.value_or(header)));
     const bool is_for_next_part = part_is_over_ || step_to(latest) <= -kStepBack || !takes(track, *format);
     // Only a file's first write can have samples from before its start.
     const bool is_too_early = into_file < 0ns && !part_is_new_ && step_to(latest) > -kStepBack;

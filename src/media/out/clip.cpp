@@ -135,7 +135,7 @@ class ClipFiles : public Sink {
 // The times under which frames within the bounds may lie.
 ClipBounds in_any_era(const ClipBounds& bounds, const LedgerClient& client) {
   const Calendar calendar = client.calendar();
-  ClipBounds all{bounds.start, bounds.latest_end(calendar.view())};
+  ClipBounds all{bounds.start, bounds.latest_end(calendar)};
   for (const RunEra& era : client.listing().eras_of_runs | std::views::values | std::views::join) {
     const ClipBounds own = bounds.in_era(calendar, era.era);
     if (own.start > era.latest || own.end < era.first.instant) continue;

@@ -13,10 +13,10 @@ struct ClipBounds {
   WallTime start_day{};
   WallTime end_day{};
 
-  // The same times of day, for frames of this era. A machine that had no clock times its frames by the next era, so in
-  // an outage they have later instants than those of a machine that kept the time.
+  // The same moments, for frames of this era. A machine that had no clock times its frames by the next era, and one
+  // that was cut off goes on with the last.
   ClipBounds in_era(const Calendar& calendar, uint32_t era) const;
-  ClusterTime latest_end(const View& view) const;  // in any era that it knows
+  ClusterTime latest_end(const Calendar& calendar) const;  // in any era that it knows
 
   bool is_before_start(const EntryHeader& frame) const { return frame.capture + frame.rate.period() <= start; }
   bool is_past_end(const EntryHeader& frame) const { return frame.bundle_time > end; }

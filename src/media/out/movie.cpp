@@ -59,7 +59,8 @@ Result<> MovieMuxer::start(const TrackIds& ids, bool with_timecode, Dictionary::
     stream.avg_frame_rate = {static_cast<int>(counted.frames), static_cast<int>(counted.seconds)};
   }
   // A timecode track must belong to a picture.
-  if (ids[0] == 0 && !timecode.empty()) av_dict_set(&muxer_.context().metadata, "comment", timecode.c_str(), 0);
+  const bool has_picture = ids[0] != 0 && layout_.format_of(0) != nullptr;
+  if (!has_picture && !timecode.empty()) av_dict_set(&muxer_.context().metadata, "comment", timecode.c_str(), 0);
   options["movie_timescale"] = std::to_string(layout_.tick_of(0).den);  // so that edits are exact
   options["use_stream_ids_as_track_ids"] = "1";
   return muxer_.start(options);
