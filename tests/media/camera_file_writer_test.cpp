@@ -177,7 +177,7 @@ TEST(CameraFileWriter, AStepOfTheTimeOfDayMovesNothingWithinAFile) {
     shoot.cut(6s, true);
     ASSERT_THAT(shoot.counts(0), ElementsAre(100, 50));
     EXPECT_THAT(shoot.counts(1), ElementsAre(200, 100));
-    const auto& [part, layout, samples, sets_vary] = shoot.files[0];
+    const auto& [part, layout, samples, sets_vary, contents] = shoot.files[0];
     for (int64_t due = 0; const Sample& sample : samples) {
       if (sample.track != 0) continue;
       ASSERT_EQ(sample.pts, layout.ticks_per_frame() * due++);

@@ -126,6 +126,7 @@ void CameraFileWriter::note_progress() {
 void CameraFileWriter::emit(Sample sample) {
   if (passages_.empty() || passages_.back().part != state_.part) passages_.push_back({state_.part});
   if (passages_.back().layout.tracks.size() != state_.layout.tracks.size()) passages_.back().layout = state_.layout;
+  bytes_ += sample.payload.size();
   passages_.back().samples.push_back(std::move(sample));
 }
 
@@ -134,8 +135,12 @@ void CameraFileWriter::leave_out(const Frame& frame, ClusterTime time, std::stri
   if (!bounds_) leftovers_.push_back({frame.camera->name, {frame.header, frame.payload}, timecode_at(time), reason});
 }
 
-void CameraFileWriter::note_doubt(const Frame& frame, ClusterTime time) {
+void CameraFileWriter::note_written(const Frame& frame, ClusterTime time) {
   const EntryHeader& header = frame.header;
+  PartContents& contents = passages_.back().contents;
+  contents.add(PartContents::OfLog{frame.camera->name, Range::of(header.position())});
+  contents.last_time = std::max(contents.last_time, header.bundle_time);
+  if (header.key && !is_sound(header.format)) contents.last_keyframe = header.position();
   if (!header.is_placed() && !is_outside(header)) gaps_.add_unsynced(frame.camera->name, header, timecode_at(time));
 }
 
@@ -217,7 +222,8 @@ Duration CameraFileWriter::step_to(ClusterTime time) const {
 bool CameraFileWriter::goes_on_at(ClusterTime time) const {
   const MovieLayout& layout = state_.layout;
   const Duration step = step_to(time);
-  return !part_is_over_ && !part_is_ending_ && steps_until(time) == 0ns && step > -kStepBack && step < kLongestHole &&
+  return !part_is_over_ && !part_is_ending_ && bytes_ < most_bytes_ && steps_until(time) == 0ns && step > -kStepBack &&
+         step < kLongestHole &&
          timecode_counts_on(layout.first_frame, frame_number_at(time_of_day_at(time), layout.rate()), layout.rate());
 }
 
@@ -229,6 +235,7 @@ void CameraFileWriter::start_part(MovieLayout::Track first, ClusterTime time, Cl
   part_is_over_ = part_is_ending_ = false;
   std::tie(anchor_, anchor_era_) = std::pair(time, era_);
   part_is_new_ = true;
+  bytes_ = 0;
   state_.takes_new_sound = true;
   state_.layout = {{std::move(first)}};
   // Sound is not moved to a frame's tick, so its file starts at the tick before.

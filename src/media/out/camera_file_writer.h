@@ -13,6 +13,7 @@
 #include "media/out/gap_index.h"
 #include "media/out/leftovers.h"
 #include "media/out/movie.h"
+#include "media/out/part_contents.h"
 #include "playout/output/group.h"
 
 namespace framealign::media {
@@ -46,6 +47,7 @@ class CameraFileWriter {
     MovieLayout layout;
     std::vector<Sample> samples;
     bool sets_vary = false;  // a picture has parameter sets that the layout lacks
+    PartContents contents;
   };
   using Bounds = ClipBounds;  // without them, a file starts at its first keyframe
 
@@ -59,6 +61,8 @@ class CameraFileWriter {
   bool end_part() { return !std::exchange(part_is_over_, true); }  // its file can take no more; false if that is known
   bool end_part_at_keyframe() { return !std::exchange(part_is_ending_, true); }     // false if it is doing so
   std::vector<Leftover> take_leftovers() { return std::exchange(leftovers_, {}); }  // a clip has none
+  // A part of about this size ends at its next keyframe.
+  void limit_parts_to(uint64_t bytes, uint64_t so_far) { std::tie(most_bytes_, bytes_) = std::pair(bytes, so_far); }
   void renumber_part(uint32_t part) { state_.part = part; }
 
   const State& state() const { return state_; }  // as of the last cut that gave anything
@@ -94,8 +98,8 @@ class CameraFileWriter {
   bool goes_on_at(ClusterTime time) const;
   void start_part(MovieLayout::Track first, ClusterTime time, ClusterTime earliest);
   void emit(Sample sample);
+  void note_written(const Frame& frame, ClusterTime time);
   void leave_out(const Frame& frame, ClusterTime time, std::string_view reason);
-  void note_doubt(const Frame& frame, ClusterTime time);
   void count_missing(int64_t pictures);
   void note_progress();
 
@@ -143,6 +147,8 @@ class CameraFileWriter {
   bool shows_pictures_ = false;
   std::optional<Position> next_picture_;
   Duration lead_needed_{};
+  uint64_t bytes_ = 0;  // of this part's samples
+  uint64_t most_bytes_ = UINT64_MAX;
   std::array<RunId, kMaxTracks> runs_past_the_end_{};
   std::array<int64_t, kMaxTracks> sound_durations_{};  // of each track's last sample
   int64_t left_out_ = 0;                     // pictures since the last in the file, which have been counted as missing

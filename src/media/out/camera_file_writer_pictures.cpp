@@ -130,10 +130,10 @@ void CameraFileWriter::write_picture(const Pending& picture, ClusterTime slot) {
   const int64_t duration = state_.layout.ticks_per_frame();
   const int64_t number = frame_number_at(time_of_day_at(slot), state_.layout.rate());
   note_hole(header, number);
-  note_doubt(frame, slot);
   left_out_ = 0;
   shows_pictures_ = shows_pictures_ || is_shown(header);
   emit(state_.tracks[0].clock.next(header, frame.payload, (number - state_.layout.first_frame) * duration, duration));
+  note_written(frame, slot);
   if (!header_has_sets_of(head)) passages_.back().sets_vary = true;
 }
 

@@ -79,7 +79,7 @@ bool CameraFileWriter::write_sound(const Pending& sound, bool may_wait) {
   const int64_t pts = to_ticks(is_alone ? std::max(into_file, 0ns) : into_file, layout.tick_of(track));
   fill_with_silence(sound, pts, format->rate.seconds);
   emit_sound(sound, sound.frame.payload, pts, format->rate.seconds);
-  note_doubt(sound.frame, header.capture);
+  note_written(sound.frame, header.capture);
   return true;
 }
 

@@ -1,10 +1,7 @@
 #include "media/out/chunk_folder.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 
-#include "base/files/descriptor.h"
 #include "base/files/durable.h"
 #include "media/out/destination.h"
 
@@ -32,12 +29,9 @@ Result<std::vector<std::string>> ChunkFolder::names() {
 }
 
 Result<std::vector<std::byte>> ChunkFolder::read(const std::string& name, size_t most_bytes) {
-  std::error_code error;
-  const uintmax_t size = fs::file_size(file_of(name), error);
-  if (error) return failure("{}", error.message());
-  return Descriptor::open(file_of(name), O_RDONLY).and_then([&](const Descriptor& file) {
-    return file.read_at(0, std::min<size_t>(size, most_bytes));
-  });
+  const auto attempt = [&](const auto&... /*why*/) { return read_if_there(file_of(name), most_bytes); };
+  return attempt().or_else(attempt).map_error(
+      [](const std::string& why) { return why + "; if that lasts, move it away to go on without its frames"; });
 }
 
 Result<> ChunkFolder::write(std::span<const Chunk> chunks) {

@@ -43,6 +43,25 @@ Result<> Destination::create_empty() const {
   return {};
 }
 
+Result<bool> is_there(const std::filesystem::path& file) {
+  std::error_code error;
+  const bool exists = std::filesystem::exists(file, error);
+  if (error) return failure("cannot read {}: {}", file.string(), error.message());
+  return exists;
+}
+
+Result<std::vector<std::byte>> read_if_there(const std::filesystem::path& file, size_t most_bytes) {
+  std::error_code error;
+  const uintmax_t size = std::filesystem::file_size(file, error);
+  if (error == std::errc::no_such_file_or_directory) return {};
+  if (error) return failure("cannot read {}: {}", file.string(), error.message());
+  return Descriptor::open(file, O_RDONLY).and_then([&](const Descriptor& open) {
+    return open.read_at(0, std::min<size_t>(size, most_bytes)).map_error([&](const std::string& why) {
+      return fmt::format("cannot read {}: {}", file.string(), why);
+    });
+  });
+}
+
 Result<> replace_file(const std::filesystem::path& file, ByteView contents) {
   const std::filesystem::path draft = file.string() + ".new";
   const Result<> drafted = Descriptor::open(draft, O_WRONLY | O_CREAT | O_TRUNC).and_then([&](const Descriptor& open) {

@@ -25,4 +25,8 @@ Result<> replace_file(const std::filesystem::path& file, ByteView contents);
 // Each file's write is mostly a wait for the disk. In turn, those of a second can take more than a second.
 void do_side_by_side(size_t count, const std::function<void(size_t)>& work);
 
+// Neither takes a failure for absence. A file that is not there reads as empty.
+Result<bool> is_there(const std::filesystem::path& file);
+Result<std::vector<std::byte>> read_if_there(const std::filesystem::path& file, size_t most_bytes = SIZE_MAX);
+
 }  // namespace framealign::media

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <fstream>
 #include <sstream>
 
 #include "base/files/descriptor.h"
@@ -37,8 +36,9 @@ void Leftovers::Log::note(Position position, uint64_t size, std::string_view rea
 Result<> Leftovers::load(const std::string& log) {
   Log& known = logs_[log] = {};
   const fs::path file = folder_ / file_name_of(log, 1, "csv");
-  std::ifstream rows(file, std::ios::binary);
-  if (std::error_code error; !rows && fs::exists(file, error)) return failure("cannot read {}", file.string());
+  const Result<std::vector<std::byte>> text = read_if_there(file);
+  if (!text) return tl::unexpected(text.error());
+  std::istringstream rows{std::string(text_of(*text))};
   // A last line with no end is from a write that a crash cut short.
   for (std::string line; std::getline(rows, line) && !rows.eof(); known.bytes_of_rows += line.size() + 1) {
     if (known.bytes_of_rows == 0) continue;
@@ -53,7 +53,7 @@ Result<> Leftovers::load(const std::string& log) {
       return failure("{} is damaged; move it and its .bin away", file.string());
     known.note(position, size, reason);
   }
-  return rows.bad() ? failure("cannot read {}", file.string()) : Result<>();
+  return {};
 }
 
 Result<> Leftovers::keep(std::span<const Leftover> frames) {

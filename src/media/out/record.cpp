@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <csignal>
 #include <ranges>
 
 #include "base/core/name_pattern.h"
@@ -55,10 +56,11 @@ Result<Checkpoint> load_or_begin(const Selection& selection, const RecordOptions
 // Decides which cameras a recording has, and when it starts and ends.
 class Recorder {
  public:
-  Recorder(LedgerClient& client, Selection selection, const RecordOptions& options, Checkpoint& state, FolderLock& lock)
+  Recorder(LedgerClient& client, Selection& selection, const RecordOptions& options, Checkpoint& state,
+           FolderLock& lock)
       : client_(client),
         host_(client.host()),
-        selection_(std::move(selection)),
+        selection_(selection),
         options_(options),
         state_(state),
         lock_(lock),
@@ -72,7 +74,7 @@ class Recorder {
     bool warned = false;
     while (!is_done()) {
       client_.wait([this] { return copier_->is_full(); }, kLookInterval);
-      if (auto followed = follow_orders(); !followed) return followed;
+      if (auto followed = lock_.hold().and_then([this] { return follow_orders(); }); !followed) return followed;
       if (host_.now() < due && !copier_->is_full()) continue;
       if (auto saved = checkpoint(false); !saved) return saved;
       if (copier_->has_only_failures()) return failure("{}", copier_->failures().front());
@@ -289,7 +291,7 @@ class Recorder {
 
   LedgerClient& client_;
   RealHost& host_;
-  Selection selection_;
+  Selection& selection_;
   const RecordOptions& options_;
   Checkpoint& state_;
   FolderLock& lock_;
@@ -302,22 +304,44 @@ class Recorder {
   uint64_t fetched_ = 0;
 };
 
+Result<> go_on_from_the_folder(LedgerClient& client, Selection& selection, const RecordOptions& options,
+                               FolderLock& lock) {
+  Result<Checkpoint> state = load_or_begin(selection, options, client.host().wall_now());
+  if (!state) return tl::unexpected(state.error());
+  if (options.is_retired() && state->reached_end) return {};
+  if (options.hold != 0) state->hold = options.hold;
+  if (state->hold == 0) state->hold = client.host().random() | 1;
+  return Recorder(client, selection, options, *state, lock).run();
+}
+
+// Under a gateway, a command that ended would be started again, and would record under the mount point.
+Result<> record_while_mounted(LedgerClient& client, Selection selection, const RecordOptions& options,
+                              FolderLock& lock) {
+  while (true) {
+    Result<> outcome = go_on_from_the_folder(client, selection, options, lock);
+    if (outcome || !lock.disk_is_unmounted()) return outcome;
+    client.host().log(Severity::error, outcome.error() + "; the nodes keep its frames until it is back");
+    while (lock.disk_is_unmounted()) {
+      if (client.stopping()) return failure("{}; repeat the command to get the rest", outcome.error());
+      client.wait([] { return false; }, kCheckpointInterval);
+    }
+    lock = FolderLock(options.to.folder);
+    if (auto held = lock.hold(); !held) return held;
+  }
+}
+
 }  // namespace
 
 Result<> record(const Selection& selection, const RecordOptions& options) {
   const Destination& to = options.to;
   if (auto named = selection.places(); !named) return tl::unexpected(named.error());
   if (std::error_code error; options.is_retired() && !std::filesystem::exists(to.folder, error) && !error) return {};
-  io::raise_open_file_limit();  // each camera has one
+  io::raise_open_file_limit();                  // each camera has one
+  std::ignore = std::signal(SIGXFSZ, SIG_IGN);  // the write fails instead, and the camera goes on in another file
   FolderLock lock(to.folder);
   if (auto held = lock.hold(); !held) return held;
-  return LedgerClient::open(selection, false).and_then([&](const std::unique_ptr<LedgerClient>& client) -> Result<> {
-    Result<Checkpoint> state = load_or_begin(selection, options, client->host().wall_now());
-    if (!state) return tl::unexpected(state.error());
-    if (options.is_retired() && state->reached_end) return {};
-    if (options.hold != 0) state->hold = options.hold;
-    if (state->hold == 0) state->hold = client->host().random() | 1;
-    return Recorder(*client, selection, options, *state, lock).run();
+  return LedgerClient::open(selection, false).and_then([&](const std::unique_ptr<LedgerClient>& client) {
+    return record_while_mounted(*client, selection, options, lock);
   });
 }
 

@@ -104,7 +104,9 @@ std::optional<Checkpoint> decode_earlier(ByteView bytes) {
 }
 
 bool well_formed_camera(const CameraState& camera) {
-  return std::ranges::all_of(camera.reels, well_formed, &ReelState::file);
+  const auto has_a_reel = [&](const PartContents& part) { return part.reel < camera.reels.size(); };
+  return std::ranges::all_of(camera.reels, well_formed, &ReelState::file) &&
+         std::ranges::all_of(camera.parts, has_a_reel);
 }
 
 }  // namespace
@@ -127,6 +129,16 @@ uint32_t CameraState::last_part() const {
   uint32_t last = 0;
   for (const ReelState& each : reels) last = std::max(last, each.file.reel.part);
   return last;
+}
+
+PartContents* CameraState::contents_of(uint32_t part) {
+  const auto found = std::ranges::lower_bound(parts, part, {}, &PartContents::part);
+  return found != parts.end() && found->part == part ? &*found : nullptr;
+}
+
+void CameraState::add(const PartContents& more) {
+  if (PartContents* known = contents_of(more.part)) return known->add(more);
+  parts.insert(std::ranges::lower_bound(parts, more.part, {}, &PartContents::part), more);
 }
 
 bool well_formed(const FileState& file) {

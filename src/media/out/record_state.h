@@ -30,12 +30,15 @@ struct CameraState {
   std::vector<ReelState> reels;
   std::vector<Lack> lacks;
   std::vector<PassedRuns> passed;
-  uint64_t missing_pictures = 0;  // so that a later run reports them too
-  FRAMEALIGN_FIELDS(name, reels, lacks, passed, missing_pictures)
+  uint64_t missing_pictures = 0;    // so that a later run reports them too
+  std::vector<PartContents> parts;  // in order; earlier releases listed none
+  FRAMEALIGN_FIELDS(name, reels, lacks, passed, missing_pictures, wire::kMayEnd, parts)
 
   // Of a file that an earlier release wrote up to about that time. It knew only its place in each log.
   void take_earlier_file(const FileState& file, ClusterTime until);
   uint32_t last_part() const;
+  PartContents* contents_of(uint32_t part);  // or null
+  void add(const PartContents& more);
 };
 
 // A recording's record.state. Its files may be ahead of it.

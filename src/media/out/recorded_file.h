@@ -10,15 +10,6 @@
 // there. So a file that is ahead of the checkpoint is continued, and nothing that it holds is ever cut off.
 namespace framealign::media {
 
-struct Mark {
-  FileState file;
-  ClusterTime noted_until{};  // only earlier releases set it
-  uint64_t missing_pictures = 0;
-  uint32_t reel = 0;
-  Reel latest;  // empty in the marks of earlier releases
-  FRAMEALIGN_FIELDS(file, noted_until, missing_pictures, wire::kMayEnd, reel, latest)
-};
-
 // Appends and syncs. If that fails, the file is left as it was. A `length` of zero makes a new file.
 Result<> append_to(const std::filesystem::path& file, uint64_t length, ByteView bytes);
 
@@ -28,8 +19,13 @@ Result<> write_passages(const Destination& to, std::span<const CameraFileWriter:
                         const CameraFileWriter::State& state, const Reel& written, CameraState& camera,
                         const std::filesystem::path& current_part_at = {});
 
-// Brings a checkpoint's camera up to what was written after it, and takes away a write that was not finished. It gives
-// the reels that cannot go on in their parts.
+bool says_too_large(const std::string& why);  // of a failed write: the disk takes no file of that size
+// Has the reel go on in a new part once it is recovered, from its last keyframe, so that no picture lacks that. A part
+// that has only one keyframe is left as it is, since nothing would be gained.
+void end_full_part(CameraState& camera, size_t reel);
+
+// Brings a checkpoint's camera up to what was written after it, takes away a write that was not finished, and forgets
+// what any file has lost. It gives the reels that cannot go on in their parts.
 Result<std::set<size_t>> recover(const Destination& to, CameraState& camera);
 
 }  // namespace framealign::media

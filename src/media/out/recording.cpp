@@ -4,7 +4,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <fstream>
 #include <ranges>
 
 namespace framealign::media {
@@ -12,17 +11,23 @@ namespace framealign::media {
 namespace fs = std::filesystem;
 
 Recording::Recording(Host& host, Calendar calendar, Destination to, Checkpoint& state)
-    : host_(host), calendar_(calendar), to_(std::move(to)), state_(state) {
-  std::vector<Lack> lacks;
-  for (const CameraState& camera : state.cameras) {
-    std::ranges::copy(camera.lacks, std::back_inserter(lacks));
-    lack_rows_[camera.name] = CameraReels(camera.name, {}, calendar_, gaps_).rows_of(camera.lacks);
-  }
-  std::ifstream file(to_.folder / GapIndex::kFileName, std::ios::binary);
-  gaps_.add_file(std::string(std::istreambuf_iterator<char>(file), {}), lacks);
+    : host_(host), calendar_(calendar), to_(std::move(to)), state_(state) {}
+
+Result<> Recording::load_gaps() {
+  if (has_loaded_gaps_) return {};
+  return read_if_there(to_.folder / GapIndex::kFileName).map([this](ByteView text) {
+    std::vector<Lack> lacks;
+    for (const CameraState& camera : state_.cameras) {
+      std::ranges::copy(camera.lacks, std::back_inserter(lacks));
+      lack_rows_[camera.name] = CameraReels(camera.name, {}, calendar_, gaps_).rows_of(camera.lacks);
+    }
+    gaps_.add_file(text_of(text), lacks);
+    has_loaded_gaps_ = true;
+  });
 }
 
 Result<CameraRecord> Recording::open(const std::string& camera) {
+  if (auto loaded = load_gaps(); !loaded) return tl::unexpected(loaded.error());
   cameras_.erase(camera);
   const auto place =
       static_cast<size_t>(std::ranges::find(state_.cameras, camera, &CameraState::name) - state_.cameras.begin());
@@ -35,7 +40,9 @@ Result<CameraRecord> Recording::open(const std::string& camera) {
   return recover(to_, state).map([&](const std::set<size_t>& stuck) {
     OpenCamera opened{place, {camera, {}, calendar_, gaps_}, std::move(leftovers)};
     CameraReels& reels = cameras_.emplace(camera, std::move(opened)).first->second.reels;
-    for (const ReelState& each : state.reels) reels.add(each.file.reel, each.written);
+    const uint64_t largest = largest_parts_.try_emplace(camera, UINT64_MAX).first->second;
+    for (const ReelState& each : state.reels)
+      reels.add(each.file.reel, each.written).limit_parts_to(largest, each.file.bytes);
     for (const size_t reel : stuck) reels.writer(reel).end_part();
     gaps_.missing_pictures[camera] = state.missing_pictures;
     tether_files(camera);
@@ -95,7 +102,20 @@ Recording::Batch Recording::take_batch(Cut& cut, bool last) {
   return batch;
 }
 
-Result<> Recording::write_batch(const Cut& cut, const Batch& batch) {
+// False once no smaller size can help.
+bool Recording::make_parts_smaller(CameraState& camera, size_t reel, const Batch::OfReel& refused) {
+  constexpr uint64_t kSmallestPart = 16 << 10;
+  uint64_t bytes = camera.reels[reel].file.bytes;
+  for (const CameraFileWriter::Passage& passage : refused.passages) {
+    for (const Sample& sample : passage.samples) bytes += sample.payload.size();
+  }
+  uint64_t& largest = largest_parts_.at(camera.name);
+  largest = std::max(std::min(largest, bytes) / 4 * 3, kSmallestPart);
+  end_full_part(camera, reel);
+  return largest > kSmallestPart;
+}
+
+Result<> Recording::write_batch(Cut& cut, const Batch& batch) {
   auto& [place, reels, leftovers] = cameras_.at(cut.camera);
   CameraState& state = state_.cameras[place];
   Result<> done = leftovers.keep(batch.leftovers);
@@ -105,12 +125,14 @@ Result<> Recording::write_batch(const Cut& cut, const Batch& batch) {
     done = write_passages(to_, passages, reel, writer.state(), (*cut.written)[reel], state, moved_to);
     writer.renumber_part(state.reels[reel].file.reel.part);
     if (!done && !moved_to.empty()) tethers_.at({cut.camera, reel}).file = Descriptor();
+    if (!done && says_too_large(done.error())) cut.is_mended = make_parts_smaller(state, reel, batch.reels[reel]);
   }
   return done;
 }
 
 // Rows and leftovers go first, and the checkpoint last, so whatever a file's mark counts on is there.
 Result<> Recording::write(std::span<Cut> cuts, bool last) {
+  if (auto loaded = load_gaps(); !loaded) return loaded;
   std::vector<Batch> batches;
   for (Cut& cut : cuts) batches.push_back(take_batch(cut, last));
   if (auto written = write_gaps(); !written) return written;

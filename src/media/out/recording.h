@@ -42,9 +42,11 @@ class Recording : public Sink {
   };
 
   Batch take_batch(Cut& cut, bool last);
-  Result<> write_batch(const Cut& cut, const Batch& batch);
+  Result<> write_batch(Cut& cut, const Batch& batch);
+  bool make_parts_smaller(CameraState& camera, size_t reel, const Batch::OfReel& refused);
   void tether_files(const std::string& camera);
   std::filesystem::path follow_moved_file(CameraFileWriter& writer, Tether& tether);
+  Result<> load_gaps();
   Result<> write_gaps();
 
   Host& host_;
@@ -52,6 +54,8 @@ class Recording : public Sink {
   Destination to_;
   Checkpoint& state_;
   GapIndex gaps_;
+  bool has_loaded_gaps_ = false;
+  std::map<std::string, uint64_t> largest_parts_;  // by camera, as far as the disk has shown
   std::map<std::string, OpenCamera> cameras_;
   std::map<std::pair<std::string, size_t>, Tether> tethers_;  // by camera and reel
   std::map<std::string, std::string> lack_rows_;              // by camera

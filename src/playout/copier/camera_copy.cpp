@@ -44,7 +44,7 @@ void CameraCopy::advance(const Listing& listing, const Period& period, size_t mo
   look_ahead_ = has_begun || context_.passes_holes || !has_listed_its_tracks(listing) ? kLongestLookAhead : 0ns;
   do {
     survey(listing);
-  } while (context_.bytes_in_sink < most_bytes && hand_on_some());
+  } while (failure_.empty() && context_.bytes_in_sink < most_bytes && hand_on_some());
 }
 
 // Any that began with its pictures, which were already running when the recording began.
@@ -152,6 +152,10 @@ void CameraCopy::hand_on(const Piece& piece, Position from, ClusterTime through,
   for (Position next = from; next != piece.entries.limit() && log.stock.time_of(next) <= through; ++next.index) {
     if (log.period.is_over_at(next, log.stock.time_of(next))) return;
     Result<Entry> entry = log.stock.take(next, context_.store);
+    if (!entry && log.stock.entries().contains(Range::of(next))) {
+      failure_ = entry.error();
+      return;
+    }
     if (!entry) {
       context_.host.count("damaged chunk");
       return context_.host.log(Severity::error, entry.error());

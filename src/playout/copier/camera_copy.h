@@ -45,10 +45,11 @@ class CameraCopy {
   // Where each run that has been begun goes on, if it is listed only from later.
   std::map<RunKey, uint64_t> places_passed_by(const Listing& listing) const;
   size_t bytes_in_memory() const;
-  bool expects_more() const;            // of what is here, held, or coming
-  bool has_passed_the_end() const;      // with a picture
-  bool is_whole() const;                // nothing is left but what is gone
-  ClusterTime written_through() const;  // leaving out what is not expected
+  const std::string& failure() const { return failure_; }  // unless empty: why it can hand on no more
+  bool expects_more() const;                               // of what is here, held, or coming
+  bool has_passed_the_end() const;                         // with a picture
+  bool is_whole() const;                                   // nothing is left but what is gone
+  ClusterTime written_through() const;                     // leaving out what is not expected
   std::vector<HeldCamera> progress(bool wants_later) const;
 
  private:
@@ -91,6 +92,7 @@ class CameraCopy {
   std::vector<Piece> pieces_;
   Duration look_ahead_{};  // that the sink is to wait for tracks which nobody has listed yet
   size_t open_fetches_ = 0;
+  std::string failure_;
 };
 
 }  // namespace framealign

@@ -47,8 +47,12 @@ ChunkHead::Item ChunkHead::item_of(const EntryHeader& header) {
   return {header.bundle_time, header.key || header.kind == EntryKind::end};
 }
 
+std::string ChunkHead::prefix_of_files(const std::string& log) {
+  return fmt::format("{:016x}-", hash_of(bytes_of(log)));
+}
+
 std::string ChunkHead::file_name() const {
-  return fmt::format("{:016x}-{:x}-{}-{}", hash_of(bytes_of(log)), first.run, first.index, entries().end);
+  return fmt::format("{}{:x}-{}-{}", prefix_of_files(log), first.run, first.index, entries().end);
 }
 
 Chunk Chunk::of(const std::string& log, std::vector<Entry> entries) {

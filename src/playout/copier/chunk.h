@@ -27,6 +27,7 @@ struct ChunkHead {
   static Item item_of(const EntryHeader& header);
   Range entries() const { return {first.run, first.index, first.index + items.size()}; }
   std::string file_name() const;
+  static std::string prefix_of_files(const std::string& log);
 };
 
 inline constexpr size_t kMostChunkEntries = 4096;
@@ -48,6 +49,7 @@ class ChunkStore {
  public:
   virtual ~ChunkStore() = default;
   virtual Result<std::vector<std::string>> names() = 0;
+  // One that has gone is empty. A failure says nothing about the chunk.
   virtual Result<std::vector<std::byte>> read(const std::string& name, size_t most_bytes) = 0;
   // They are durable once it returns. A crash leaves each one whole or absent.
   virtual Result<> write(std::span<const Chunk> chunks) = 0;

@@ -144,11 +144,13 @@ void Copier::tick() {
 }
 
 void Copier::look() {
-  if (const Result<> found = knows_its_chunks_ ? Result<>() : find_chunks(); !found)
-    context_.host.log(Severity::error, found.error());
+  const auto is_due = [now = context_.host.now()](const Cameras::value_type& camera) {
+    return !camera.second.copy && camera.second.retry_at <= now;
+  };
+  if (!knows_its_chunks_ || (!unread_chunks_.empty() && std::ranges::any_of(cameras_, is_due))) find_chunks();
   const std::map<RunKey, ListedRun>& runs = reader_.listing().runs;
   for (auto& camera : cameras_) {
-    if (!camera.second.copy && camera.second.retry_at <= context_.host.now()) open(camera);
+    if (is_due(camera)) open(camera);
   }
   for (const RunKey& key : runs | std::views::keys) {
     const std::optional<std::string>& camera = scope_.camera_of(key.camera);
@@ -158,30 +160,53 @@ void Copier::look() {
   outlook_ = judge();
 }
 
-Result<> Copier::find_chunks() {
+void Copier::find_chunks() {
   knows_its_chunks_ = true;
   unclaimed_chunks_.clear();
-  return context_.store.names().map([this](const std::vector<std::string>& names) {
-    for (const std::string& name : names) {
-      Result<ChunkHead> head = context_.store.read(name, kMostChunkHeadBytes).and_then(decode_chunk_head);
-      if (head && head->file_name() != name) head = failure("it has another chunk's frames");
-      if (!head) {
-        context_.store.set_aside(name);
-        context_.host.log(Severity::error, damaged_chunk_text(name, head.error()));
-      } else if (const std::optional<std::string>& camera = scope_.camera_of(head->log)) {
-        take_up(*camera);
-        if (!cameras_.at(*camera).copy) unclaimed_chunks_.emplace(*camera, std::move(*head));
-      }
+  unread_chunks_.clear();
+  const Result<std::vector<std::string>> names = context_.store.names();
+  if (!names) unread_chunks_[""] = names.error();
+  for (const std::string& name : names.value_or(std::vector<std::string>())) find_chunk(name);
+}
+
+void Copier::find_chunk(const std::string& name) {
+  const Result<std::vector<std::byte>> start = context_.store.read(name, kMostChunkHeadBytes);
+  if (!start) {
+    unread_chunks_[name] = start.error();
+    return;
+  }
+  Result<ChunkHead> head = decode_chunk_head(*start);
+  if (head && head->file_name() != name) head = failure("it has another chunk's frames");
+  if (!head) {
+    context_.store.set_aside(name);
+    context_.host.log(Severity::error, damaged_chunk_text(name, head.error()));
+  } else if (const std::optional<std::string>& camera = scope_.camera_of(head->log)) {
+    take_up(*camera);
+    if (!cameras_.at(*camera).copy) unclaimed_chunks_.emplace(*camera, std::move(*head));
+  }
+}
+
+// The nodes may have let a chunk's frames go, so a camera that went on without it would call them expired.
+Result<> Copier::check_chunks_of(const std::string& camera) const {
+  for (const auto& [name, why] : unread_chunks_) {
+    for (const std::string& log : scope_.logs_of(camera)) {
+      if (name.empty() || name.starts_with(ChunkHead::prefix_of_files(log))) return tl::unexpected(why);
     }
-  });
+  }
+  return {};
 }
 
 void Copier::open(Cameras::value_type& camera) {
   auto& [name, state] = camera;
-  Result<CameraRecord> record = context_.sink.open(name);
+  Result<CameraRecord> record = check_chunks_of(name).and_then([&] { return context_.sink.open(camera.first); });
   if (!record) return fail(camera, record.error());
   state.copy = std::make_shared<CameraCopy>(name, std::move(*record), context_);
   while (const auto chunk = unclaimed_chunks_.extract(name)) state.copy->add_chunk(chunk.mapped());
+}
+
+void Copier::close(Camera& camera) {
+  knows_its_chunks_ = knows_its_chunks_ && !camera.copy;
+  camera.copy.reset();
 }
 
 // The nodes keep its frames meanwhile, since the hold lacks them.
@@ -189,8 +214,7 @@ void Copier::fail(Cameras::value_type& camera, const std::string& why) {
   Camera& state = camera.second;
   if (std::exchange(state.failure, why) != why)
     context_.host.log(Severity::error, fmt::format("{} cannot be written, and is tried again: {}", camera.first, why));
-  knows_its_chunks_ = knows_its_chunks_ && !state.copy;
-  state.copy.reset();
+  close(state);
   state.retry_at = context_.host.now() + kRetryAfter;
 }
 
@@ -199,6 +223,7 @@ void Copier::advance(Cameras::value_type& camera) {
   if (!state.copy) return;
   note_places(state);
   if (!has_new_places_) state.copy->advance(reader_.listing(), state.period, kMostBytesHeld);
+  if (const std::string why = state.copy->failure(); !why.empty()) fail(camera, why);
 }
 
 // A file that has begun must be given all that follows, though the listing has found a later start.
@@ -254,7 +279,7 @@ Result<> Copier::checkpoint(bool last) {
   for (const Sink::Cut& cut : cuts) {
     auto& camera = *cameras_.find(cut.camera);
     if (!cut.written) {
-      fail(camera, cut.written.error());
+      cut.is_mended ? close(camera.second) : fail(camera, cut.written.error());
       continue;
     }
     if (camera.second.copy->note_written(cut)) camera.second.failure.clear();
@@ -314,7 +339,7 @@ Copier::Outlook Copier::judge() const {
   const bool is_blind = listing.heard_through == ClusterTime{} && context_.host.now() - last_saw_ > kLongestBlindWait;
   bool is_whole = listing.through >= end;
   for (const Camera& camera : cameras_ | std::views::values) {
-    if (camera.copy && camera.copy->expects_more()) return Outlook::copying;
+    if (camera.copy ? camera.copy->expects_more() : camera.failure.empty()) return Outlook::copying;
     is_whole = is_whole && camera.copy && camera.copy->is_whole();
   }
   const auto has_passed_the_end = [this](const std::string& name) {

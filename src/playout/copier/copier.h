@@ -77,7 +77,10 @@ class Copier {
   void restate_occasions(uint32_t era);
   void tick();
   void look();
-  Result<> find_chunks();
+  void find_chunks();
+  void find_chunk(const std::string& name);
+  Result<> check_chunks_of(const std::string& camera) const;
+  void close(Camera& camera);
   void open(Cameras::value_type& camera);
   void fail(Cameras::value_type& camera, const std::string& why);
   void advance(Cameras::value_type& camera);
@@ -101,6 +104,7 @@ class Copier {
   bool is_pausing_ = false;
   Cameras cameras_;
   std::multimap<std::string, ChunkHead> unclaimed_chunks_;  // by camera, until that is opened
+  std::map<std::string, std::string> unread_chunks_;        // why, by name; an empty name stands for all
   bool knows_its_chunks_ = false;
   std::deque<Cameras::value_type*> queue_;  // of those that may have something to fetch
   size_t bytes_asked_ = 0;

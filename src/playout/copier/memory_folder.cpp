@@ -11,8 +11,9 @@ Result<std::vector<std::string>> MemoryFolder::names() {
 }
 
 Result<std::vector<std::byte>> MemoryFolder::read(const std::string& name, size_t most_bytes) {
+  if (reads_fail_) return failure("cannot read the chunk {}", name);
   const auto found = chunks_.find(name);
-  if (found == chunks_.end()) return failure("it has gone");
+  if (found == chunks_.end()) return {};
   const ByteView start = ByteView(found->second).first(std::min(most_bytes, found->second.size()));
   return std::vector(start.begin(), start.end());
 }

@@ -21,6 +21,7 @@ class MemoryFolder : public ChunkStore, public Sink {
   std::map<std::string, std::vector<std::byte>>& chunks() { return chunks_; }  // by name
   size_t chunk_bytes_written() const { return chunk_bytes_written_; }
   void refuse(std::string camera) { refused_ = std::move(camera); }  // its writes fail; empty for none
+  void let_reads_fail(bool fail) { reads_fail_ = fail; }             // of chunks
 
   Result<std::vector<std::string>> names() override;
   Result<std::vector<std::byte>> read(const std::string& name, size_t most_bytes) override;
@@ -39,6 +40,7 @@ class MemoryFolder : public ChunkStore, public Sink {
   std::map<std::string, std::vector<std::byte>> chunks_;
   size_t chunk_bytes_written_ = 0;
   std::string refused_;
+  bool reads_fail_ = false;
 };
 
 }  // namespace framealign

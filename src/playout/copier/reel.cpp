@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 namespace framealign {
 
@@ -36,6 +37,21 @@ void Reel::catch_up_with(const Reel& latest) {
       return span.entries.start() == newer.entries.start() && span.log == newer.log;
     });
     spans.push_back(newer);
+  }
+}
+
+void Reel::forget(const std::string& log, Range entries, ClusterTime last_time) {
+  for (Span& span : std::exchange(spans, {})) {
+    const Range had = span.entries;
+    if (span.log != log || had.limit() <= entries.start() || entries.limit() <= had.start()) {
+      spans.push_back(std::move(span));
+      continue;
+    }
+    if (had.first < entries.first)
+      spans.push_back({log, {had.run, had.first, entries.first}, span.source, span.first_time, span.first_time});
+    const ClusterTime resumes = std::min(std::max(last_time, span.first_time), span.last_time);
+    if (entries.end < had.end)
+      spans.push_back({log, {had.run, entries.end, had.end}, span.source, resumes, span.last_time});
   }
 }
 

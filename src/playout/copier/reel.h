@@ -36,7 +36,8 @@ struct Reel {
 
   void note(const Handed& handed);
   Reel latest(size_t count) const;
-  void catch_up_with(const Reel& latest);  // of the same reel, at a later moment
+  void catch_up_with(const Reel& latest);                                     // of the same reel, at a later moment
+  void forget(const std::string& log, Range entries, ClusterTime last_time);  // of those entries, or a little later
 
   const Span* current(const std::string& log) const;  // null if it has nothing of that log
   const Span* last_begun_by(const std::string& log, ClusterTime time) const;

@@ -46,6 +46,12 @@ std::optional<std::string> Scope::find_camera_of(const std::string& log) const {
   return selects(log) ? std::optional(log) : std::nullopt;
 }
 
+std::vector<std::string> Scope::logs_of(const std::string& camera) const {
+  std::vector<std::string> logs{camera};
+  for (const std::string& suffix : sound_.suffixes) logs.push_back(camera + suffix);
+  return logs;
+}
+
 Period Scope::period_of(const std::string& camera) const {
   Period period{ClusterTime::max(), {}};
   for (const Term& term : terms_) {

@@ -40,6 +40,7 @@ class Scope {
   }
 
   const std::optional<std::string>& camera_of(const std::string& log);  // empty if the recording does not take it
+  std::vector<std::string> logs_of(const std::string& camera) const;    // that it may have
   Period period_of(const std::string& camera) const;
   std::optional<ClusterTime> earlier_start_of(const std::string& log);  // if reach_back() has moved its camera's
   const Term& first_term() const;

@@ -48,6 +48,7 @@ class Sink {
     // Set by the sink: what is now durable. It may hold entries back, except at the last cut.
     Result<std::vector<Reel>> written;
     std::map<std::string, RangeSet> unplayable;  // of those, by log: the ones of a format that no file can take
+    bool is_mended = false;                      // the write failed, but will not once the camera is opened again
   };
 
   virtual ~Sink() = default;

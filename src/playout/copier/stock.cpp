@@ -78,7 +78,9 @@ Result<> Stock::load_chunk_with(Position position, ChunkStore& store) {
       chunks_, [&](const auto& each) { return each.second.start() <= position && position < each.second.limit(); });
   invariant(found != chunks_.end());
   const auto [name, range] = *found;
-  Result<Chunk> chunk = store.read(name, SIZE_MAX).and_then(decode_chunk);
+  const Result<std::vector<std::byte>> bytes = store.read(name, SIZE_MAX);
+  if (!bytes) return tl::unexpected(bytes.error());
+  Result<Chunk> chunk = decode_chunk(*bytes);
   if (chunk && chunk->head.file_name() != name) chunk = failure("it has another chunk's frames");
   if (chunk) {
     for (Entry& entry : chunk->entries) {

@@ -21,7 +21,7 @@ class Stock {
   ClusterTime time_of(Position position) const { return items_.at(position).facts.time; }
   std::optional<Position> first_that_may_begin(Range range) const;
 
-  // If its chunk is damaged, that is set aside, and the stock no longer has any of it.
+  // If its chunk is damaged, that is set aside, and the stock no longer has any of it. One that cannot be read stays.
   Result<Entry> take(Position position, ChunkStore& store);
 
   // All of the period that are only in memory, if any of them came by `came_by`. They count as kept after add_chunk().

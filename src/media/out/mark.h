@@ -1,0 +1,33 @@
+#pragma once
+
+#include "base/files/descriptor.h"
+#include "media/out/record_state.h"
+
+namespace framealign::media {
+
+// Ends each write of a recorded file, and says how to go on from there.
+struct Mark {
+  FileState file;
+  ClusterTime noted_until{};  // only earlier releases set it
+  uint64_t missing_pictures = 0;
+  uint32_t reel = 0;
+  Reel latest;                      // empty in the marks of earlier releases
+  std::vector<PartContents> parts;  // that this write added to, with their latest frames
+  FRAMEALIGN_FIELDS(file, noted_until, missing_pictures, wire::kMayEnd, reel, latest, wire::kMayEnd, parts)
+};
+
+void add_mark(std::vector<std::byte>& written, const Mark& mark);
+
+// What a file holds from some place on.
+struct Tail {
+  std::optional<Mark> mark;  // the last that is whole, with all that was written with it
+  int heads = 0;             // of fragments, whole, after that mark
+  int bodies = 0;
+
+  // Any more has no marks because an earlier release or another program wrote it.
+  bool is_one_write_at_most() const { return bodies <= std::min(heads, 1); }
+};
+
+Result<Tail> read_tail(const Descriptor& file, uint64_t from);
+
+}  // namespace framealign::media
