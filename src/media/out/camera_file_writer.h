@@ -30,7 +30,8 @@ class CameraFileWriter {
     struct Track {
       Decodability order;
       TrackClock clock;
-      FRAMEALIGN_FIELDS(order, clock)
+      int64_t counted = TrackClock::kNever;  // for sound: the PTS at which a reader that counts samples has arrived
+      FRAMEALIGN_FIELDS(order, clock, wire::kPeersOnly, wire::kMayEnd, counted)
     };
 
     std::string camera;

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 #include "media/out/camera_file_writer.h"
 #include "media/out/silence.h"
@@ -15,6 +16,8 @@ std::optional<TrackFormat> sound_format_of(const Frame& frame) {
   const EntryHeader& header = frame.header;
   return is_sound(header.format) ? TrackFormat::of(header.format, header.rate, frame.payload.view()) : std::nullopt;
 }
+
+bool is_guessed(const EntryHeader& header) { return header.kind == EntryKind::unsynced && header.basis == Basis::none; }
 
 }  // namespace
 
@@ -83,23 +86,29 @@ bool CameraFileWriter::write_sound(const Pending& sound, bool may_wait) {
   return true;
 }
 
-// Editors and converters count samples, so after a hole they would play the sound early.
+// Editors and converters count samples from the file's start. They would play sound early that begins late, follows a
+// hole, or has a slow clock.
 void CameraFileWriter::fill_with_silence(const Pending& sound, int64_t pts, int64_t duration) {
-  const int64_t last = state_.tracks[sound.track].clock.greatest_pts;
-  if (last == TrackClock::kNever) return;
-  const int64_t from = last + (sound_durations_[sound.track] > 0 ? sound_durations_[sound.track] : duration);
-  const EntryHeader& header = sound.frame.header;
-  const bool is_guessed = header.kind == EntryKind::unsynced && header.basis == Basis::none;
-  const int64_t least = is_guessed ? to_ticks(kGuessesWander, state_.layout.tick_of(sound.track)) : duration * 3 / 4;
-  if (pts - from < least || pts - from > to_ticks(kLongestSilence, state_.layout.tick_of(sound.track))) return;
-  const Bytes silence = silence_like(sound.frame);
-  const int64_t count = silence.empty() ? 0 : (pts - from + duration / 2) / duration;
+  State::Track& track = state_.tracks[sound.track];
+  const int64_t last = track.clock.greatest_pts;
+  const int64_t last_duration = sound_durations_[sound.track] > 0 ? sound_durations_[sound.track] : duration;
+  const int64_t end = last == TrackClock::kNever ? std::min<int64_t>(pts, 0) : last + last_duration;
+  if (last == TrackClock::kNever || track.counted == TrackClock::kNever) track.counted = end;
+  const AVRational tick = state_.layout.tick_of(sound.track);
+  const int64_t wander = is_guessed(sound.frame.header) ? to_ticks(kGuessesWander, tick) : 0;
+  const bool follows_a_hole = pts - end >= std::max(wander, duration * 3 / 4);
+  if (!follows_a_hole && pts - track.counted < std::max(wander, duration)) return;
+  const Bytes silence = pts - end <= to_ticks(kLongestSilence, tick) ? silence_like(sound.frame) : Bytes();
+  if (silence.empty()) track.counted = pts;
+  const int64_t count = (pts - track.counted + duration / 2) / duration;
+  const int64_t from = follows_a_hole ? end : std::midpoint(last, pts);
   for (int64_t each = 0; each < count; ++each) emit_sound(sound, silence, from + (pts - from) * each / count, duration);
 }
 
 void CameraFileWriter::emit_sound(const Pending& sound, Bytes payload, int64_t pts, int64_t duration) {
   Sample sample = state_.tracks[sound.track].clock.next(sound.frame.header, std::move(payload), pts, duration);
   sample.track = sound.track;
+  state_.tracks[sound.track].counted += duration;
   sound_durations_[sound.track] = duration;
   emit(std::move(sample));
 }

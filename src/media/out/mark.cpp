@@ -38,6 +38,8 @@ Result<std::optional<Mark>> last_whole_mark(const Descriptor& file, const std::v
     mark->file.bytes = write.end;
     for (PartContents& part : mark->parts) part.reel = mark->reel;
     if (!mark->parts.empty()) mark->parts.back().bytes = write.end;
+    mark->counts.resize(kMaxTracks, TrackClock::kNever);
+    for (size_t track = 0; track < kMaxTracks; ++track) mark->file.reel.tracks[track].counted = mark->counts[track];
     return mark;
   }
   return std::nullopt;
@@ -45,7 +47,8 @@ Result<std::optional<Mark>> last_whole_mark(const Descriptor& file, const std::v
 
 }  // namespace
 
-void add_mark(Buffer& written, const Mark& mark) {
+void add_mark(Buffer& written, Mark mark) {
+  for (const auto& track : mark.file.reel.tracks) mark.counts.push_back(track.counted);
   const size_t size = kMarkHeader + wire::encoded_size(mark) + kHashBytes;
   for (const int shift : {24, 16, 8, 0}) written.push_back(static_cast<std::byte>(size >> shift));
   std::ranges::copy(bytes_of(kMarkType), std::back_inserter(written));

@@ -13,10 +13,11 @@ struct Mark {
   uint32_t reel = 0;
   Reel latest;                      // empty in the marks of earlier releases
   std::vector<PartContents> parts;  // that this write added to, with their latest frames
-  FRAMEALIGN_FIELDS(file, noted_until, missing_pictures, wire::kMayEnd, reel, latest, wire::kMayEnd, parts)
+  std::vector<int64_t> counts;      // of each track's sound, for which `file` has no room here
+  FRAMEALIGN_FIELDS(file, noted_until, missing_pictures, wire::kMayEnd, reel, latest, wire::kMayEnd, parts, counts)
 };
 
-void add_mark(std::vector<std::byte>& written, const Mark& mark);
+void add_mark(std::vector<std::byte>& written, Mark mark);
 
 // What a file holds from some place on.
 struct Tail {
