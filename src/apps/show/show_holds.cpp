@@ -7,15 +7,11 @@ namespace framealign::show {
 namespace {
 
 std::vector<std::string> cameras_of(const Task& task) {
-  const bool has_sound = std::ranges::count(task.words, "--no-audio") == 0;
-  std::vector<std::string> cameras;
-  const std::ranges::subrange rest(std::ranges::find(task.words, "--"), task.words.end());
-  for (const std::string& camera : rest | std::views::drop(1)) {
-    cameras.push_back(camera);
-    if (has_sound) cameras.push_back(camera + ".audio*");
-  }
-  return cameras;
+  const auto end_of_options = std::ranges::find(task.words, "--");
+  return {std::ranges::next(end_of_options, 1, task.words.end()), task.words.end()};
 }
+
+bool has_sound(const Task& task) { return std::ranges::count(task.words, "--no-audio") == 0; }
 
 Duration rewind_of(const Task& task) {
   constexpr std::string_view kOption = "--rewind-s=";
@@ -25,6 +21,19 @@ Duration rewind_of(const Task& task) {
 }
 
 }  // namespace
+
+void ShowHolds::succeed(const std::vector<Task>& recordings) {
+  for (const Task& task : recordings) {
+    const auto [place, is_new] = recordings_.try_emplace(
+        hold_id_of(task), Recording{.task = task, .asked_at = host_.now(), .is_left_over = true});
+    if (is_new) enter(place->second, Stage::withdrawing);
+  }
+}
+
+bool ShowHolds::is_handing_over() const {
+  return std::ranges::any_of(recordings_ | std::views::values,
+                             [](const Recording& each) { return each.is_left_over || each.succeeds_a_left_over; });
+}
 
 void ShowHolds::follow(const std::vector<Task>& tasks) {
   std::map<HoldId, const Task*> wanted;
@@ -38,6 +47,7 @@ void ShowHolds::follow(const std::vector<Task>& tasks) {
     if (recording.stage == Stage::withdrawing) recording.asked_at = host_.now();
     if (is_new || recording.stage == Stage::withdrawing || recording.task.words != task->words) {
       recording.task = *task;
+      recording.is_left_over = false;
       enter(recording, Stage::registering);
     }
   }
@@ -52,6 +62,8 @@ void ShowHolds::enter(Recording& recording, Stage stage) {
 }
 
 void ShowHolds::maintain(const View& view) {
+  for (auto next = added_.begin(); next != added_.end();)
+    next = next->second.maintain(view) ? std::next(next) : added_.erase(next);
   for (Recording& recording : recordings_ | std::views::values) {
     if (recording.keeper) recording.keeper->maintain(view);
   }
@@ -65,8 +77,7 @@ bool ShowHolds::advance(Recording& recording) {
   if (keeper == nullptr || !keeper->knows_earlier_word() || !keeper->cluster_time_at(recording.asked_at)) return true;
   const bool is_leaving = recording.stage == Stage::withdrawing;
   if (!recording.has_spoken) {
-    // One that is mended by a new folder takes over the start of the one that it replaces.
-    if (!is_leaving && is_withdrawing(recording.task.name)) return true;
+    if (!is_leaving && awaits_predecessor(recording)) return true;
     is_leaving ? withdraw_hold(recording) : register_hold(recording);
   }
   if (const std::string refusal = keeper->refusal(); !refusal.empty()) {
@@ -75,34 +86,56 @@ bool ShowHolds::advance(Recording& recording) {
     return true;
   }
   enter(recording, Stage::registered);
+  recording.succeeds_a_left_over = false;
+  recording.inherited_start.reset();
   return !is_leaving;
 }
 
-bool ShowHolds::is_withdrawing(const std::string& name) const {
+bool ShowHolds::awaits_predecessor(const Recording& recording) const {
   return std::ranges::any_of(recordings_ | std::views::values, [&](const Recording& each) {
-    return each.stage == Stage::withdrawing && !each.has_spoken && each.task.name == name;
+    return each.stage == Stage::withdrawing && !each.has_spoken && replaces(recording, each);
   });
 }
 
 void ShowHolds::register_hold(Recording& recording) {
   const std::optional<Hold>& earlier = recording.keeper->earlier_word();
-  if (earlier && earlier->state == HoldState::recording) return;
+  const Task& task = recording.task;
+  if (earlier && earlier->state == HoldState::recording) {
+    added_.erase(earlier->id);
+    added_.try_emplace(earlier->id, host_, earlier->id, task.name, cameras_of(task), has_sound(task));
+    return;
+  }
   const ClusterTime asked_at = recording.keeper->cluster_time_at(recording.asked_at).value_or(ClusterTime{});
   ClusterTime from = std::max(asked_at - rewind_of(recording.task), ClusterTime{});
   if (earlier && earlier->state == HoldState::expected) from = std::min(from, earlier->from);
-  from = std::min(from, std::exchange(recording.inherited_start, std::nullopt).value_or(from));
-  recording.keeper->publish({.cameras = cameras_of(recording.task), .from = from, .state = HoldState::expected});
+  from = std::min(from, recording.inherited_start.value_or(from));
+  recording.keeper->publish({.cameras = has_sound(task) ? with_their_sound(cameras_of(task)) : cameras_of(task),
+                             .from = from,
+                             .state = HoldState::expected});
   recording.has_spoken = true;
 }
 
-// A recording that has begun ends its own hold.
+bool ShowHolds::replaces(const Recording& recording, const Recording& former) {
+  return recording.task.name == former.task.name ||
+         (former.is_left_over && cameras_of(recording.task) == cameras_of(former.task));
+}
+
+void ShowHolds::hand_over(const Recording& recording, ClusterTime start) {
+  for (Recording& other : recordings_ | std::views::values) {
+    if (other.stage != Stage::registering || !replaces(other, recording)) continue;
+    other.inherited_start = std::min(start, other.inherited_start.value_or(start));
+    other.succeeds_a_left_over |= recording.is_left_over;
+  }
+}
+
+// A recording that has begun is run once more, and ends its own hold. After a reload it overlaps its successor.
 void ShowHolds::withdraw_hold(Recording& recording) {
   const std::optional<Hold>& earlier = recording.keeper->earlier_word();
-  if (!earlier || earlier->state != HoldState::expected) return;
-  for (Recording& other : recordings_ | std::views::values) {
-    if (other.stage == Stage::registering && other.task.name == recording.task.name)
-      other.inherited_start = earlier->from;
-  }
+  if (!earlier || !earlier->is_open()) return;
+  if (recording.is_left_over && earlier->to == Hold::kOpenEnded && earlier->written_through != ClusterTime{})
+    hand_over(recording, earlier->written_through);
+  if (earlier->state != HoldState::expected) return;
+  hand_over(recording, earlier->from);
   recording.keeper->publish({.from = earlier->from, .state = HoldState::released});
   recording.has_spoken = true;
 }

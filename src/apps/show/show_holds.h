@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "apps/show/added_cameras.h"
 #include "apps/show/plan.h"
 #include "cluster/links/hold_keeper.h"
 
@@ -12,6 +13,11 @@ namespace framealign::show {
 class ShowHolds {
  public:
   explicit ShowHolds(Host& host) : host_(host) {}
+
+  // Before the first `follow`: the recordings that the last gateway ran. One that replaces any of them begins where
+  // its files stop.
+  void succeed(const std::vector<Task>& recordings);
+  bool is_handing_over() const;  // so neither those nor their successors may run yet
 
   void follow(const std::vector<Task>& tasks);
   void maintain(const View& view);  // call it a few times a second
@@ -24,17 +30,22 @@ class ShowHolds {
     Stage stage = Stage::registering;
     std::unique_ptr<HoldKeeper> keeper;  // only while it has something to say
     bool has_spoken = false;
+    bool is_left_over = false;  // by the last gateway
+    bool succeeds_a_left_over = false;
     std::optional<ClusterTime> inherited_start;
   };
 
   void enter(Recording& recording, Stage stage);
   bool advance(Recording& recording);
-  static void register_hold(Recording& recording);
+  void register_hold(Recording& recording);
   void withdraw_hold(Recording& recording);
-  bool is_withdrawing(const std::string& name) const;
+  static bool replaces(const Recording& recording, const Recording& former);
+  void hand_over(const Recording& recording, ClusterTime start);
+  bool awaits_predecessor(const Recording& recording) const;
 
   Host& host_;
   std::map<HoldId, Recording> recordings_;
+  std::map<HoldId, AddedCameras> added_;
 };
 
 }  // namespace framealign::show

@@ -98,6 +98,7 @@ std::optional<std::vector<std::string>> ShowRunner::take_new_names() {
 }
 
 void ShowRunner::tend() {
+  supervisor_->hold_back_recordings(holds_.is_handing_over());
   supervisor_->tend();
   const MachineTime now = host_->now();
   if (follower_) {
@@ -207,6 +208,7 @@ void ShowRunner::adopt(const Plan& plan) {
   host_->log(tasks.empty() && !plan.tasks.empty() ? Severity::warning : Severity::info,
              fmt::format("this machine is called {}, and has {} {}{} in {}", options_.machine, tasks.size(),
                          block_name(options_.runner), tasks.size() == 1 ? "" : "s", options_.file.string()));
+  if (!has_plan_) holds_.succeed(supervisor_->unfinished());
   holds_.follow(tasks);
   follow(tasks);
   has_plan_ = true;

@@ -123,10 +123,19 @@ void Supervisor::load_takes() {
   }
 }
 
-void Supervisor::save_takes() {
-  SavedTakes takes;
+std::vector<Task> Supervisor::unfinished() {
+  if (!saved_takes_) load_takes();
+  std::vector<Task> tasks;
   for (const auto& [key, running] : running_) {
-    if (running.is_unfinished) takes.unfinished.push_back(running.last_task);
+    if (running.is_unfinished) tasks.push_back(running.last_task);
+  }
+  return tasks;
+}
+
+void Supervisor::save_takes() {
+  if (!saved_takes_) return;
+  SavedTakes takes{unfinished()};
+  for (const auto& [key, running] : running_) {
     if (running.is_unfinished && running.stands_in) takes.standing_in.push_back(key);
   }
   const std::vector<std::byte> bytes = wire::encode(takes);
@@ -153,14 +162,19 @@ void Supervisor::wind_down(Running& running) {
     return fs::weakly_canonical(options_.folder / each.last_task.place / "", reported_by_the_recorder) / "";
   };
   bool awaits_successor = false;
+  bool passes_its_folder = false;  // to another name
   for (const auto& [key, other] : running_) {
     if (!running.is_unfinished || !other.task || !other.records) continue;
-    if (folder_of(other) == folder_of(running)) running.is_unfinished = false;  // under another name
+    if (folder_of(other) == folder_of(running)) {
+      if (!other.has_begun) return running.command.want(std::nullopt);
+      passes_its_folder = true;
+    }
     awaits_successor |= !other.has_begun && (other.name == running.name || other.since >= running.since);
   }
   if (!running.is_unfinished || is_stopping_) return running.command.want(std::nullopt);
   // One that was stopped along with its gateway, as on another day, is over.
-  running.stands_in = awaits_successor && !running.is_finishing && (running.stands_in || !running.command.is_idle());
+  running.stands_in = awaits_successor && !passes_its_folder && !running.is_finishing &&
+                      (running.stands_in || !running.command.is_idle());
   if (running.is_finishing) {
     running.is_unfinished = !running.command.is_idle();
   } else if (running.stands_in) {
@@ -227,6 +241,7 @@ fs::path Supervisor::pipe_of(const Task& task) const { return camera_pipe(option
 
 void Supervisor::tend() {
   for (auto& [key, running] : running_) {
+    if (holds_back_ && !is_stopping_ && running.records && !(running.task && running.is_unfinished)) continue;
     if (running.task && running.command.has_begun()) running.is_unfinished = running.has_begun = true;
     if (!running.task) wind_down(running);
     running.command.tend();

@@ -28,6 +28,8 @@ class Supervisor {
   // All, within seconds. Returns the recordings that this cuts short, which are finished after the next start.
   std::vector<TaskReport> stop();
   void tend();
+  std::vector<Task> unfinished();                                         // recordings, of the last process too
+  void hold_back_recordings(bool hold_back) { holds_back_ = hold_back; }  // that are new or retired
   bool is_idle() const;
   std::vector<TaskReport> report() const;
 
@@ -65,6 +67,7 @@ class Supervisor {
   std::optional<std::vector<std::byte>> saved_takes_;  // empty until they are loaded
   std::vector<std::unique_ptr<Child>> last_pipe_keepers_;
   bool is_stopping_ = false;
+  bool holds_back_ = false;
 };
 
 }  // namespace framealign::show

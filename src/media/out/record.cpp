@@ -10,6 +10,7 @@
 #include "base/core/name_pattern.h"
 #include "media/out/chunk_folder.h"
 #include "media/out/folder_lock.h"
+#include "media/out/former_hold.h"
 #include "media/out/ledger_client.h"
 #include "media/out/recording.h"
 #include "platform/io/process_tuning.h"
@@ -32,10 +33,7 @@ Result<Checkpoint> load_or_begin(const Selection& selection, const RecordOptions
   const Result<std::optional<Checkpoint>> saved = load_checkpoint(to.folder);
   if (!saved) return tl::unexpected(saved.error());
   Checkpoint fresh{.container = to.container, .with_sound = selection.with_sound, .asked_from = now - options.rewind};
-  if (!*saved) {
-    fresh.reached_end = options.is_retired();  // it has been moved away
-    return fresh.reached_end ? fresh : to.create_empty().map([&] { return fresh; });
-  }
+  if (!*saved) return to.create_empty().map([&] { return fresh; });
   const Checkpoint& checkpoint = **saved;
   if (checkpoint.start == ClusterTime{}) {
     if (checkpoint.asked_from != WallTime{})
@@ -75,6 +73,7 @@ class Recorder {
     while (!is_done()) {
       client_.wait([this] { return copier_->is_full(); }, kLookInterval);
       if (auto followed = lock_.hold().and_then([this] { return follow_orders(); }); !followed) return followed;
+      release_former_holds();
       if (host_.now() < due && !copier_->is_full()) continue;
       if (auto saved = checkpoint(false); !saved) return saved;
       if (copier_->has_only_failures()) return failure("{}", copier_->failures().front());
@@ -107,22 +106,28 @@ class Recorder {
     follow_selection(start);
     recording_.emplace(host_, client_.calendar(), options_.to, state_);
     copier_.emplace(host_, client_.reader(), &keeper_, chunks_, *recording_,
-                    CopierOptions{state_.terms, sound_names(selection_.with_sound)});
+                    CopierOptions{.terms = state_.terms,
+                                  .sound = sound_names(selection_.with_sound),
+                                  .settled_through = state_.settled_through});
     for (const CameraState& camera : state_.cameras) copier_->take_up(camera.name);
     if (state_.end != ClusterTime{}) copier_->end_at(state_.end, state_.era_of_end);
     return save().map(options_.on_begun);
   }
 
-  // A gateway registers a show's recording before it starts it, in case the command cannot even make its folder.
+  // A gateway registers a show's recording before it starts it, in case the command cannot even make its folder. If
+  // the hold is further on, the files have been moved away, and the new ones begin where those stop.
   std::pair<ClusterTime, Occasion> find_start() const {
     const View& view = client_.reader().view();
     const ClockReading now = client_.reader().now().value_or(ClockReading{});
     const Duration ago = std::max(host_.wall_now() - state_.asked_from, Duration{});
     const ClusterTime asked = rewound(view, now.estimate, ago);
     const std::optional<Hold>& registered = keeper_.earlier_word();
-    const bool was_expected = options_.hold != 0 && registered && registered->is_open();
-    if (was_expected && registered->from < asked)
-      return {std::max(registered->from, ClusterTime(1ns)), occasion_at(view, registered->from)};
+    ClusterTime owed = asked;
+    if (options_.hold != 0 && registered && registered->is_open()) {
+      if (registered->state == HoldState::expected) owed = registered->from;
+      if (registered->written_through != ClusterTime{}) owed = registered->written_through;
+    }
+    if (owed < asked) return {std::max(owed, ClusterTime(1ns)), occasion_at(view, owed)};
     return {std::max(asked, ClusterTime(1ns)), occasion_before(view, now, ago)};
   }
 
@@ -136,11 +141,23 @@ class Recorder {
         term.until = std::min(term.until, now);
     }
     for (const std::string& cameras : selection_.cameras) {
-      std::erase_if(state_.terms, [&](const Term& term) { return term.cameras == cameras && term.until <= now; });
-      if (std::ranges::find(state_.terms, cameras, &Term::cameras) == state_.terms.end())
+      const auto goes_on = [&](const Term& term) {
+        return term.cameras == cameras && term.until == ClusterTime::max();
+      };
+      if (std::ranges::none_of(state_.terms, goes_on))
         state_.terms.push_back(
             {cameras, since, ClusterTime::max(), start.value_or(occasion_at(client_.reader().view(), since))});
     }
+  }
+
+  // Until its own hold is stored, they are what keeps the frames that it lacks.
+  void release_former_holds() {
+    if (state_.former_holds.empty()) return;
+    if (!former_hold_ && keeper_.is_stored())
+      former_hold_.emplace(client_, state_.former_holds.back(), selection_.output.name);
+    if (!former_hold_ || !former_hold_->try_to_release()) return;
+    former_hold_.reset();
+    state_.former_holds.pop_back();
   }
 
   Result<> follow_orders() {
@@ -200,6 +217,8 @@ class Recorder {
     const std::string what = what_it_lacks();
     if (!client_.stopping_at_once()) client_.wait([this] { return keeper_.is_stored(); }, kLastWordWithin);
     if (!state_.reached_end) return shortfall(what);
+    if (options_.is_retired() && !keeper_.is_stored() && keeper_.refusal().empty())
+      return failure("the nodes have yet to hear that the recording is over");
     if (const std::vector<std::string> silent = copier_->hold().cameras_silent_at_the_end(); !silent.empty()) {
       host_.log(Severity::warning,
                 fmt::format("{} sent nothing around the end. If that was a stalled encoder and not a still, the nodes "
@@ -283,6 +302,7 @@ class Recorder {
       std::tie(state_.end, state_.era_of_end) = std::tie(copier_->end().time, copier_->end().era);
     const Result<> done = lock_.hold().and_then([&] { return copier_->checkpoint(last); });
     if (copier_->written_through() != ClusterTime{}) state_.written_through = copier_->written_through();
+    state_.settled_through = copier_->settled_through();
     if (const std::string refusal = keeper_.refusal(); std::exchange(refusal_, refusal) != refusal && !refusal.empty())
       host_.log(Severity::warning, fmt::format("the nodes will not keep frames for this recording: {}", refusal));
     report(false);
@@ -296,6 +316,7 @@ class Recorder {
   Checkpoint& state_;
   FolderLock& lock_;
   HoldKeeper keeper_;
+  std::optional<FormerHold> former_hold_;
   ChunkFolder chunks_;
   std::optional<Recording> recording_;
   std::optional<Copier> copier_;
@@ -308,8 +329,11 @@ Result<> go_on_from_the_folder(LedgerClient& client, Selection& selection, const
                                FolderLock& lock) {
   Result<Checkpoint> state = load_or_begin(selection, options, client.host().wall_now());
   if (!state) return tl::unexpected(state.error());
-  if (options.is_retired() && state->reached_end) return {};
-  if (options.hold != 0) state->hold = options.hold;
+  if (options.hold != 0 && state->hold != options.hold) {
+    std::erase(state->former_holds, options.hold);
+    if (state->hold != 0) state->former_holds.push_back(state->hold);
+    state->hold = options.hold;
+  }
   if (state->hold == 0) state->hold = client.host().random() | 1;
   return Recorder(client, selection, options, *state, lock).run();
 }
@@ -330,12 +354,30 @@ Result<> record_while_mounted(LedgerClient& client, Selection selection, const R
   }
 }
 
+// Ends the hold of a retired recording that has nothing left to write. False if it has, or if its hold still wants
+// more, as it does after its gateway has stopped.
+Result<bool> end_without_writing(const Selection& selection, const RecordOptions& options) {
+  const Result<std::optional<Checkpoint>> found = peek_at_checkpoint(options.to.folder);
+  if (!found) return tl::unexpected(found.error());
+  const std::optional<Checkpoint>& state = *found;
+  const bool has_its_folder = state && (state->hold == options.hold || state->hold == 0 || options.hold == 0);
+  if (has_its_folder && !state->reached_end) return false;
+  if (options.hold == 0 || (state && std::ranges::count(state->former_holds, options.hold) > 0)) return true;
+  return LedgerClient::open(selection, false).and_then([&](const std::unique_ptr<LedgerClient>& client) {
+    FormerHold hold(*client, options.hold, selection.output.name);
+    return hold.is_open().and_then([&](bool is_open) -> Result<bool> {
+      return !is_open || has_its_folder ? !is_open : hold.release().map([] { return true; });
+    });
+  });
+}
+
 }  // namespace
 
 Result<> record(const Selection& selection, const RecordOptions& options) {
   const Destination& to = options.to;
   if (auto named = selection.places(); !named) return tl::unexpected(named.error());
-  if (std::error_code error; options.is_retired() && !std::filesystem::exists(to.folder, error) && !error) return {};
+  const Result<bool> is_over = options.is_retired() ? end_without_writing(selection, options) : false;
+  if (is_over != false) return is_over.map([](bool /*it_is*/) {});
   io::raise_open_file_limit();                  // each camera has one
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);  // the write fails instead, and the camera goes on in another file
   FolderLock lock(to.folder);

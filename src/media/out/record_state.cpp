@@ -168,8 +168,13 @@ std::optional<Checkpoint> decode_checkpoint(ByteView bytes) {
 }
 
 Result<std::optional<Checkpoint>> load_checkpoint(const fs::path& folder) {
+  std::error_code usually_absent;
+  fs::remove(folder / kDraftFile, usually_absent);
+  return peek_at_checkpoint(folder);
+}
+
+Result<std::optional<Checkpoint>> peek_at_checkpoint(const fs::path& folder) {
   std::error_code error;
-  fs::remove(folder / kDraftFile, error);
   if (!fs::exists(folder / kStateFile, error) && !error) return std::nullopt;
   return read_file(folder / kStateFile).and_then([&](const std::string& saved) -> Result<std::optional<Checkpoint>> {
     if (auto checkpoint = decode_checkpoint(bytes_of(saved))) return checkpoint;

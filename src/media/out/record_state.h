@@ -57,14 +57,18 @@ struct Checkpoint {
   std::vector<Term> terms;
   std::vector<CameraState> cameras;
   uint32_t era_of_end = 0;
+  ClusterTime settled_through{};     // as Hold::written_through
+  std::vector<HoldId> former_holds;  // that it had under other names, and has yet to release
   FRAMEALIGN_FIELDS(container, with_sound, asked_from, start, written_through, end, reached_end, cluster, hold, terms,
-                    cameras, era_of_end)
+                    cameras, era_of_end, wire::kMayEnd, settled_through, former_holds)
 };
 
 std::vector<std::byte> encode_checkpoint(const Checkpoint& checkpoint);
 std::optional<Checkpoint> decode_checkpoint(ByteView bytes);  // of this version or an earlier one
 
 Result<std::optional<Checkpoint>> load_checkpoint(const std::filesystem::path& folder);  // empty if it has none
+// The same, for a folder that another recorder may be using.
+Result<std::optional<Checkpoint>> peek_at_checkpoint(const std::filesystem::path& folder);
 // A power loss leaves the old checkpoint or the new one. One that `must_last` is the new one once this returns.
 Result<> save_checkpoint(const std::filesystem::path& folder, const Checkpoint& checkpoint, bool must_last);
 

@@ -46,6 +46,7 @@ Copier::Copier(Host& host, LedgerReader& reader, HoldKeeper* keeper, ChunkStore&
       keeper_(keeper),
       scope_({}, std::move(options.sound)),
       context_{host, store, sink, options.patience, options.is_one_off},
+      settled_through_(options.settled_through),
       last_saw_(host.now()),
       ticker_(host, kTick, [this] { tick(); }) {
   set_terms(std::move(options.terms));
@@ -292,7 +293,7 @@ Result<> Copier::checkpoint(bool last) {
           camera.copy->progress(has_missed_a_jump() || (is_pausing_ && camera.period.until == scope_.end()));
   }
   if (can_look) outlook_ = judge();
-  if (can_look && failures().empty()) written_through_ = through;
+  if (can_look && failures().empty()) note_written_through(through, cuts);
   // Before its first listing it knows less than the nodes do, unless they know nothing.
   if (keeper_ != nullptr && (knows_its_chunks_ || can_look || !keeper_->earlier_word())) {
     Hold word = hold();
@@ -300,6 +301,17 @@ Result<> Copier::checkpoint(bool last) {
     keeper_->publish(std::move(word));
   }
   return {};
+}
+
+void Copier::note_written_through(ClusterTime through, std::span<const Sink::Cut> cuts) {
+  written_through_ = through;
+  if (through == ClusterTime{} || reader_.listing().through == ClusterTime{}) return;
+  settled_through_ = std::min(through, reader_.listing().through);
+  for (const Sink::Cut& cut : cuts) {
+    for (const Lack& lack : cut.lacks) {
+      if (!is_gone(lack.standing)) settled_through_ = std::min(settled_through_, lack.time);
+    }
+  }
 }
 
 Result<> Copier::write_chunks(bool last) {
@@ -367,6 +379,7 @@ Hold Copier::hold() {
   const LedgerQuery query = scope_.query();
   Hold hold{.cameras = query.cameras, .from = query.from, .to = is_pausing_ ? Hold::kOpenEnded : query.to};
   hold.start = scope_.first_term().start;
+  hold.written_through = std::max(hold.from, settled_through_);
   if (hold.to == end_) hold.end = end_occasion();
   std::ranges::copy(query.companions, std::back_inserter(hold.cameras));
   for (const Camera& camera : cameras_ | std::views::values)

@@ -21,6 +21,7 @@ struct CopierOptions {
   // How long a camera's later frames wait for a hole that makes no progress. That decides only which reel they go in.
   Duration patience = 2min;
   bool is_one_off = false;  // it will never be repeated, so it passes holes, and keeps nothing that it cannot write
+  ClusterTime settled_through{};  // by an earlier run
 };
 
 // Copies what the cluster has of some cameras to a sink. It fetches whatever is held and not yet kept, in any order.
@@ -52,6 +53,7 @@ class Copier {
 
   Outlook outlook() const { return outlook_; }  // once it is not `copying`, only the last checkpoint is left to do
   ClusterTime written_through() const { return written_through_; }  // of the sources that are heard
+  ClusterTime settled_through() const { return settled_through_; }  // of the silent ones too
   uint64_t entries_fetched() const { return entries_fetched_; }
   std::vector<std::string> failures() const;  // why the sink takes nothing of some cameras just now
   bool has_only_failures() const;
@@ -87,6 +89,7 @@ class Copier {
   void note_places(const Camera& camera);
   void enqueue(Cameras::value_type& camera);
   void fetch_more();
+  void note_written_through(ClusterTime through, std::span<const Sink::Cut> cuts);
   Result<> write_chunks(bool last);
   bool has_missed_a_jump() const;
   Outlook judge() const;
@@ -112,6 +115,7 @@ class Copier {
   uint64_t entries_fetched_ = 0;
   Outlook outlook_ = Outlook::copying;
   ClusterTime written_through_{};
+  ClusterTime settled_through_;
   MachineTime last_saw_;  // that enough members answered to know of every source
   Ticker ticker_;
   Lifetime lifetime_;

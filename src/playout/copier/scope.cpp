@@ -1,6 +1,7 @@
 #include "playout/copier/scope.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/core/limits.h"
 #include "base/core/name_pattern.h"
@@ -54,9 +55,14 @@ std::vector<std::string> Scope::logs_of(const std::string& camera) const {
 
 Period Scope::period_of(const std::string& camera) const {
   Period period{ClusterTime::max(), {}};
-  for (const Term& term : terms_) {
-    if (!framealign::selects(term.cameras, camera)) continue;
+  std::vector<Term> own;
+  std::ranges::copy_if(terms_, std::back_inserter(own),
+                       [&](const Term& term) { return framealign::selects(term.cameras, camera); });
+  std::ranges::stable_sort(own, {}, &Term::since);
+  for (const Term& term : own) {
     if (term.since < period.since) std::tie(period.since, period.start) = std::tie(term.since, term.start);
+    if (period.until != ClusterTime{} && period.until < term.since)
+      period.breaks.push_back({period.until, {term.start.era, term.since}});
     period.until = std::max(period.until, std::min(term.until, end_));
   }
   if (period.until == end_) period.end = end_occasion_;
@@ -97,7 +103,9 @@ ClusterTime Scope::end() const { return std::min(end_, std::ranges::max_element(
 
 LedgerQuery Scope::query() const {
   LedgerQuery query{.from = start(), .to = end()};
+  std::set<std::string_view> named;
   for (const Term& term : terms_) {
+    if (!named.insert(term.cameras).second) continue;
     query.cameras.push_back(term.cameras);
     if (!sound_.is_wanted || sound_.suffixes.empty() || term.cameras.ends_with('*')) continue;
     const std::string sound = as_pattern(term.cameras) + sound_.suffixes.front() + '*';

@@ -8,6 +8,7 @@ namespace framealign {
 namespace {
 
 constexpr uint64_t kNoEnd = Stretch::kToEndOfRun;
+constexpr Duration kLongestPeriod = 50ms;
 
 std::optional<Range> next_in_run(const RangeSet& set, Position from) {
   const std::optional<Range> range = set.first_from(from);
@@ -180,12 +181,21 @@ class Surveyor {
       if (may_prove_needless(*piece, listed)) continue;
       if (listed != nullptr) describe(*piece, *listed);
       piece->era = era_of(*piece);
-      if (!piece->is_here() && stretches.front().latest < period_.since && (!is_awake || piece->is_gone())) {
+      if (is_outside(*piece, stretches, is_awake)) {
         survey_.outside.add(piece->entries);
       } else {
         survey_.pieces.push_back(*piece);
       }
     }
+  }
+
+  // `stretches` begin with the piece's own.
+  bool is_outside(const Piece& piece, std::span<const Stretch> stretches, bool is_awake) const {
+    if (piece.is_here()) return false;
+    if (stretches.front().latest < period_.since && (!is_awake || piece.is_gone())) return true;
+    // What is gone is dated by the frame before it.
+    return piece.is_gone() ? period_.has_break_over(piece.time + kLongestPeriod, stretches.front().latest, piece.era)
+                           : period_.has_break_over(piece.time, stretches.back().latest, piece.era);
   }
 
   bool is_only_presumed(const Piece& later, const ListedRun* listed, ClusterTime reached) const {

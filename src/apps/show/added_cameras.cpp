@@ -1,0 +1,57 @@
+#include "apps/show/added_cameras.h"
+
+#include <algorithm>
+#include <set>
+
+namespace framealign::show {
+namespace {
+
+constexpr Duration kLookInterval = 2s;
+constexpr std::string_view kSound = ".audio*";
+
+}  // namespace
+
+std::vector<std::string> with_their_sound(const std::vector<std::string>& cameras) {
+  std::vector<std::string> all;
+  for (const std::string& camera : cameras) all.insert(all.end(), {camera, camera + std::string(kSound)});
+  return all;
+}
+
+bool AddedCameras::maintain(const View& view) {
+  if (host_.now() < next_look_) return true;
+  HoldKeeper& recorders = recorders_ ? *recorders_ : recorders_.emplace(host_, recording_, name_);
+  HoldKeeper& own =
+      own_ ? *own_ : own_.emplace(host_, show_hold_id("added cameras", std::to_string(recording_)), name_);
+  recorders.maintain(view);
+  own.maintain(view);
+  const std::optional<ClusterTime> asked_at = own.cluster_time_at(asked_at_);
+  if (!recorders.knows_earlier_word() || !own.knows_earlier_word() || !asked_at) return true;
+  const Hold before = own.earlier_word().value_or(Hold{.state = HoldState::released});
+  const std::vector<std::string> lacking = lacking_in(recorders.earlier_word().value_or(Hold{}), before);
+  if (!has_spoken_ && (lacking.empty() ? before.is_open() : has_looked_)) {
+    own.publish({.cameras = with_sound_ ? with_their_sound(lacking) : lacking,
+                 .from = before.is_open() ? std::min(before.from, *asked_at) : *asked_at,
+                 .state = lacking.empty() ? HoldState::released : HoldState::expected});
+    has_spoken_ = true;
+  }
+  if (has_spoken_ && !own.is_stored() && own.refusal().empty()) return true;
+  recorders_.reset();
+  own_.reset();
+  has_spoken_ = false;
+  has_looked_ = true;
+  next_look_ = host_.now() + kLookInterval;
+  return !lacking.empty();
+}
+
+// A camera that has been taken out again stays, since no recorder has what it captured meanwhile.
+std::vector<std::string> AddedCameras::lacking_in(const Hold& recorders, const Hold& own) const {
+  if (recorders.version == 0 || recorders.state != HoldState::recording) return {};
+  std::set<std::string> lacking(cameras_.begin(), cameras_.end());
+  for (const std::string& camera : own.cameras) {
+    if (own.is_open() && !camera.ends_with(kSound)) lacking.insert(camera);
+  }
+  for (const std::string& camera : recorders.cameras) lacking.erase(camera);
+  return {lacking.begin(), lacking.end()};
+}
+
+}  // namespace framealign::show

@@ -1,0 +1,38 @@
+#include "media/out/former_hold.h"
+
+namespace framealign::media {
+
+bool FormerHold::try_to_release() {
+  keeper_.maintain(client_.reader().view());
+  if (!keeper_.knows_earlier_word()) return false;
+  const std::optional<Hold>& word = keeper_.earlier_word();
+  if (!word || word->state == HoldState::released) return true;
+  keeper_.publish({.from = word->from, .state = HoldState::released});
+  const std::string refusal = keeper_.refusal();
+  if (!refusal.empty())
+    client_.host().log(Severity::warning, fmt::format("the nodes still keep frames for {}: {}", word->name, refusal));
+  return keeper_.is_stored() || !refusal.empty();
+}
+
+Result<> FormerHold::release() {
+  return wait_until([this] { return try_to_release(); });
+}
+
+Result<bool> FormerHold::is_open() {
+  return wait_until([this] { return keeper_.knows_earlier_word(); }).map([this] {
+    const std::optional<Hold>& word = keeper_.earlier_word();
+    return word && word->is_open();
+  });
+}
+
+Result<> FormerHold::wait_until(const std::function<bool()>& done) {
+  constexpr Duration kLookInterval = 50ms;
+  while (!done()) {
+    if (client_.stopping()) return failure("stopped before the nodes had heard that the recording is over");
+    keeper_.maintain(client_.reader().view());
+    client_.wait([] { return false; }, kLookInterval);
+  }
+  return {};
+}
+
+}  // namespace framealign::media
