@@ -325,6 +325,36 @@ TEST_F(Copying, ADamagedChunkIsNamedAndFetchedAgain) {
   EXPECT_THAT(logged, HasSubstr("its frames have a wrong checksum"));
 }
 
+TEST_F(Copying, AChunkThatCannotBeReadIsTriedAgainAndHoldsUpNoOtherCamera) {
+  for (const bool restarts : {false, true}) {
+    const std::string log = fmt::format("cam-{}", restarts);
+    add_run(log, 1, 100).set(25, 55, pending);
+    run_for(13s);
+    folder.let_reads_fail(true);
+    if (restarts) start();
+    add_run(log, 1, 100).set(55, 100, expired);
+    add_run(log + "-other", 1, 100);
+    run_for(3s);
+    EXPECT_THAT(copier->failures(), ElementsAre(HasSubstr("cannot read")));
+    EXPECT_THAT(reels_of(log + "-other"), ElementsAre("1:0-100"));
+    folder.let_reads_fail(false);
+    run_for(12s);
+    EXPECT_THAT(reels_of(log), ElementsAre("1:0-100"));
+  }
+}
+
+TEST_F(Copying, ACameraThatIsPutBackIsOwedAllButItsBreak) {
+  options.terms = {{"cam", kStart, kStart + 4s}, {"cam", kStart + 12s}};
+  start();
+  add_run("cam", 1, 20, {.has_ended = true});
+  add_run("cam", 2, 20, {.start = 5s, .has_ended = true});
+  add_run("cam", 3, 20, {.start = 8s, .has_ended = true}).set(0, 20, expired);
+  add_run("cam", 4, 20, {.start = 13s, .has_ended = true});
+  run_for(16s);
+  EXPECT_THAT(reels_of("cam"), ElementsAre("1:0-20 4:0-20"));
+  EXPECT_THAT(folder.records()["cam"].lacks, IsEmpty());
+}
+
 TEST_F(Copying, AClipPassesHolesInOneFile) {
   options.is_one_off = true;
   start();

@@ -3,7 +3,7 @@ set_source_files_properties(recorded_file_test.cpp PROPERTIES
   COMPILE_DEFINITIONS EARLIER_RECORDING="${CMAKE_CURRENT_SOURCE_DIR}/recording-of-272142c")
 
 # Never instrumented, because stock programs load them too.
-foreach(preload shifted_clocks sync_log)
+foreach(preload full_disk shifted_clocks sync_log)
   add_library(${preload} MODULE ${preload}.c)
   target_compile_options(${preload} PRIVATE -fno-sanitize=all)
   target_link_options(${preload} PRIVATE -fno-sanitize=all)

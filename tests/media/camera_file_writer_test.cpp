@@ -29,7 +29,7 @@ TEST(CameraFileWriter, AnEncoderThatReturnsWithOtherSoundStartsAFileWithAllOfIt)
   shoot.play(5s, 11s, 5600ms);
   shoot.cut(11s, true);
   EXPECT_THAT(shoot.counts(0), ElementsAre(100, 150));
-  EXPECT_THAT(shoot.counts(1), ElementsAre(200, 270));
+  EXPECT_THAT(shoot.counts(1), ElementsAre(200, 30 + 270));  // with silence before it
 }
 
 TEST(CameraFileWriter, AHoleInSoundIsFilledSoThatCountingSamplesKeepsTheTime) {

@@ -2,6 +2,7 @@
 
 #include "base/files/descriptor.h"
 #include "io/harness.h"
+#include "media/out/record_state.h"
 #include "media/out/timecode.h"
 #include "shoot.h"
 
@@ -86,6 +87,39 @@ TEST(FileTimes, ASlipOfOneFrameAtARestartIsNoHole) {
   play_through_the_restart(shoot);
   EXPECT_THAT(shoot.counts(0), ElementsAre(1000));
   EXPECT_THAT(shoot.gaps.rows(), IsEmpty());
+}
+
+// The most that a reader which counts samples is early.
+int64_t worst_count_of(const CameraFileWriter::Passage& file) {
+  int64_t worst = 0;
+  for (int64_t counted = 0; const Sample& sample : file.samples) {
+    if (sample.track == 1) worst = std::max(worst, sample.pts - std::exchange(counted, counted + sample.duration));
+  }
+  return worst;
+}
+
+TEST(FileTimes, SoundThatBeginsLateHasSilenceBeforeIt) {
+  for (const Duration late : {100ms, 900ms, 5000ms}) {
+    Shoot shoot;
+    shoot.play(0s, 8s, late);
+    shoot.cut(8s, true);
+    EXPECT_THAT(shoot.counts(1), ElementsAre(400));
+    EXPECT_EQ(worst_count_of(shoot.files.at(0)), 0);
+  }
+}
+
+TEST(FileTimes, SoundOfASlowClockIsNeverAFrameEarlyEvenThroughRestarts) {
+  Shoot shoot;
+  for (int frame = 0; frame < 1000; ++frame) {
+    shoot.add_sound(frame * 20'100us + frame % 3 * 2ms);
+    if (frame % 100 != 99) continue;
+    shoot.cut(30s, true);
+    const Checkpoint saved{.cameras = {{"cam", {{{shoot.writer->state()}}}}}};
+    const Checkpoint loaded = decode_checkpoint(encode_checkpoint(saved)).value_or(Checkpoint{});
+    shoot.writer.emplace(loaded.cameras.at(0).reels.at(0).file.reel, std::nullopt, shoot.view, shoot.gaps);
+  }
+  EXPECT_THAT(shoot.counts(1), ElementsAre(1005));
+  EXPECT_LT(worst_count_of(shoot.files.at(0)), 960);
 }
 
 // In frames of 119.88, from the timecode's digits alone.

@@ -6,7 +6,7 @@ import unittest
 from pathlib import Path
 
 from cluster import PATIENCE, Cluster, processes_under, wait_until
-from studio import FPS, Camera, Machine, Studio, numbers_in
+from studio import FPS, Camera, Machine, Studio, numbers_in, preloading
 
 
 class ShowRecordingsTest(unittest.TestCase):
@@ -68,6 +68,45 @@ class ShowRecordingsTest(unittest.TestCase):
         time.sleep(8)
         self.assertEqual(self.file.read_bytes(), written)
 
+    def assert_ends_safe_with_one_hold(self) -> None:
+        wait_until(lambda: len(self.cluster.status()["holds"]) == 1, "one hold is left")
+        self.studio.signal(self.studio.encoders["cam"], signal.SIGTERM)
+        self.studio.signal(self.studio.ingests["cam"], signal.SIGTERM)
+        finished = self.cluster.run("finish", "--timeout", "25")
+        self.assertEqual(finished.returncode, 0, finished.stdout)
+
+    def assert_next_day_follows_on(self, old: str, new: str) -> None:
+        self.roll(Camera("cam"))
+        self.begin_recording()
+        self.wait_until_it_has(self.file, self.studio.number_now() + 4 * FPS)
+        self.stop_gateway()
+        self.file.parent.rename(self.cluster.folder / old)
+        time.sleep(4)
+        self.write_show(new)
+        self.start_gateway()
+        self.wait_until_it_has(self.cluster.folder / new / "cam.mp4", self.studio.number_now())
+        first, second = (numbers_in(self.cluster.folder / each / "cam.mp4") for each in (old, new))
+        self.assertIn(second[0], range(first[0] + FPS, first[-1] + 2))
+        self.assert_ends_safe_with_one_hold()
+
+    def test_the_next_days_folder_begins_where_the_last_stops(self) -> None:
+        self.assert_next_day_follows_on("take", "next")
+
+    def test_so_it_does_if_the_last_has_gone_to_an_archive(self) -> None:
+        self.assert_next_day_follows_on("archive", "next")
+
+    def test_so_does_a_folder_that_has_been_emptied(self) -> None:
+        self.assert_next_day_follows_on("archive", "take")
+
+    def test_a_renamed_recording_leaves_no_hold(self) -> None:
+        self.roll(Camera("cam"))
+        self.begin_recording()
+        show = self.cluster.folder / "show.toml"
+        show.write_text(show.read_text().replace("iso", "main"))
+        self.gateway.send_signal(signal.SIGHUP)
+        self.wait_until_it_has(self.file, self.studio.number_now() + 6 * FPS)
+        self.assert_ends_safe_with_one_hold()
+
     def test_a_new_format_in_the_same_folder_is_refused_and_the_recording_goes_on(self) -> None:
         self.roll(Camera("cam"))
         self.begin_recording()
@@ -121,9 +160,10 @@ class ShowRecordingsTest(unittest.TestCase):
 
     def test_finish_waits_for_a_recorder_that_reads_to_the_end_and_cannot_write(self) -> None:
         self.roll(Camera("cam"))
-        self.studio.shell("trap '' XFSZ; ulimit -f 150; while :; do framealign record --to take cam; done 2>refusals")
+        self.studio.shell("trap '' XFSZ; ulimit -f 150; while :; do framealign record --to take cam; done 2>refusals",
+                          preloading("full_disk"))
         refusals = self.cluster.folder / "refusals"
-        wait_until(lambda: self.file.exists() and "too large" in refusals.read_text(), "its disk is full")
+        wait_until(lambda: self.file.exists() and "No space" in refusals.read_text(), "its disk is full")
         self.studio.signal(self.studio.encoders["cam"], signal.SIGTERM)
         self.studio.signal(self.studio.ingests["cam"], signal.SIGTERM)
         finished = self.cluster.run("finish", "--timeout", "15")

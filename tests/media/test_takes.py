@@ -206,7 +206,8 @@ class TakesTest(unittest.TestCase):
         self.roll(Camera("cam", audio=True))
         limit_kb, file = 150, self.take / "cam.mp4"
         full = self.studio.shell(
-            f"trap '' XFSZ; ulimit -f {limit_kb}; exec framealign record --to take cam 2>/dev/null")
+            f"trap '' XFSZ; ulimit -f {limit_kb}; exec framealign record --to take cam 2>/dev/null",
+            preloading("full_disk"))
         self.assertEqual(full.wait(PATIENCE), 2)
         self.assertLess(file.stat().st_size, limit_kb * 1024)
         first = numbers_in(file)[0]

@@ -293,6 +293,25 @@ TEST_F(HeldShow, ARecordingThatNeverBeganIsKeptFromWhenItsGatewayAskedAndMayBeMe
   EXPECT_EQ(standings().size(), 1);
 }
 
+TEST_F(HeldShow, ACameraThatIsAddedWhileItsRecorderCannotRunIsHeldUntilThatHasIt) {
+  start_cameras(1);
+  Gateway gateway(desk_.start_process(), nodes());
+  show::Task narrow = recording("disk");
+  narrow.words.back() = "wide";
+  gateway.holds.follow({narrow});
+  recorder_.emplace(truck_.start_process(), nodes(), folder_, Term{"wide", from_}, show::hold_id_of(narrow));
+  world.run_for(3s);
+  kill_recorder();
+  gateway.holds.follow({recording("disk")});
+  world.run_for(6s);
+  stop_cameras();
+  EXPECT_THAT(standings(), Contains(testing::Field(&HoldStanding::state, HoldState::expected)));
+  EXPECT_NE(finish().safety, Safety::safe);
+  start_recorder(show::hold_id_of(narrow));
+  EXPECT_EQ(finish().safety, Safety::safe);
+  EXPECT_EQ(standings().size(), 1);
+}
+
 TEST_F(HeldShow, AGatewayThatStartsLeavesARecordersHoldAlone) {
   start_cameras(1);
   Gateway gateway(desk_.start_process(), nodes());

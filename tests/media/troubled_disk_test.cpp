@@ -1,0 +1,133 @@
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "io/harness.h"
+#include "media/out/folder_lock.h"
+#include "media/out/recording.h"
+#include "shoot.h"
+#include "testbed/world/world.h"
+
+namespace framealign::media {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace framealign::testing;
+using namespace shooting;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+// A real folder, and a camera of 25 fps with a keyframe every second.
+class TroubledDisk : public ::testing::Test {
+ protected:
+  Result<> restart() {
+    recording.emplace(host, shoot.view, to, state);
+    return reopen();
+  }
+  Result<> reopen() {
+    return recording->open("cam").map([this](const CameraRecord& record) { reels = record.reels; });
+  }
+  Sink::Cut write(Range pictures, size_t reel = 0) {
+    static const Bytes bytes = Bytes::adopt(made::video(Codec::h264, 1, "bframes=0").at(0).bytes);
+    shoot.run = pictures.run;
+    for (uint64_t index = pictures.first; index < pictures.end; ++index) {
+      const Duration at = static_cast<int64_t>(pictures.run - 1) * 2h + static_cast<int64_t>(index) * 40ms;
+      EntryHeader header = shoot.header_at(at, index, static_cast<uint32_t>(Codec::h264), shoot.rate);
+      header.key = index % 25 == 0;
+      recording->take("cam", reel, {.log = "cam", .entry = {header, bytes}, .follows_on = index > 0});
+    }
+    std::array cuts{Sink::Cut{"cam", std::vector(2, kStart + 24h)}};
+    must(recording->write(cuts, false));
+    return cuts[0];
+  }
+  std::vector<Range> written() const {
+    RangeSet all;
+    for (const Reel& reel : reels) {
+      for (const Span& span : reel.spans) all.add(span.entries);
+    }
+    return all.ranges();
+  }
+  // Every call on a link to itself fails, and not for absence.
+  void expect_failure_while_unreadable(const fs::path& file) {
+    fs::rename(file, folder / "aside");
+    fs::create_symlink(file, file);
+    EXPECT_FALSE(restart());
+    fs::rename(folder / "aside", file);
+  }
+
+  sim::World world;
+  sim::Process& host = world.add_computer("recorder").start_process();
+  Shoot shoot;
+  TempFolder folder;
+  Destination to{folder / ""};
+  Checkpoint state;
+  std::optional<Recording> recording;
+  std::vector<Reel> reels;
+};
+
+TEST_F(TroubledDisk, AFileThatCannotBeReadIsNotTakenForAbsent) {
+  must(restart());
+  write({1, 0, 50});
+  write({1, 75, 100});
+  expect_failure_while_unreadable(folder / "cam.mp4");
+  expect_failure_while_unreadable(folder / "gaps.csv");
+  must(reopen());
+  write({1, 100, 125});
+  EXPECT_THAT(must(read_file(folder / "gaps.csv")), HasSubstr("25,no,hole"));
+}
+
+TEST_F(TroubledDisk, AnEarlierFileThatHasLostItsEndIsMadeGood) {
+  must(restart());
+  write({1, 0, 40});
+  const uintmax_t first_write = fs::file_size(folder / "cam.mp4");
+  write({1, 40, 100});
+  const uintmax_t whole = fs::file_size(folder / "cam.mp4");
+  write({2, 0, 50});
+  fs::resize_file(folder / "cam.mp4", first_write + 100);
+  state = must(load_checkpoint(to.folder)).value_or(Checkpoint{});
+  must(restart());
+  ASSERT_THAT(written(), ElementsAre(Range{1, 0, 40}, Range{2, 0, 50}));
+  write({1, 40, 100}, 1);
+  EXPECT_EQ(fs::file_size(folder / "cam.mp4"), whole);
+  fs::resize_file(folder / "cam.2.mp4", 0);
+  must(restart());
+  EXPECT_THAT(written(), ElementsAre(Range{1, 0, 100}));
+}
+
+TEST_F(TroubledDisk, ACameraGoesOnFromAKeyframeOnceItsFileIsAsLargeAsTheDiskAllows) {
+  must(restart());
+  rlimit usual{};
+  ASSERT_EQ(::getrlimit(RLIMIT_FSIZE, &usual), 0);
+  const rlimit small{500'000, usual.rlim_max};
+  std::ignore = std::signal(SIGXFSZ, SIG_IGN);
+  ASSERT_EQ(::setrlimit(RLIMIT_FSIZE, &small), 0);
+  uint64_t next = 0;
+  for (int writes = 0; writes < 1000 && state.cameras[0].last_part() < 3; ++writes) {
+    const Sink::Cut cut = write({1, next, next + 19});
+    if (!cut.written && (!cut.is_mended || !reopen())) break;
+    reels = cut.written.value_or(reels);
+    next = written().at(0).end;
+  }
+  ASSERT_EQ(::setrlimit(RLIMIT_FSIZE, &usual), 0);
+  EXPECT_EQ(state.cameras[0].last_part(), 3);
+  EXPECT_EQ(recording->gaps().rows(), "");
+}
+
+// A link that goes stands for a mount that goes: the path then leads to another device.
+TEST_F(TroubledDisk, AFolderIsNotMadeAnewOnAnotherDevice) {
+  const fs::path disk = fmt::format("/dev/shm/framealign-disk-{}", ::getpid());
+  fs::create_directory(disk);
+  fs::create_symlink(disk, folder / "media");
+  FolderLock lock(folder / "media/take");
+  EXPECT_TRUE(lock.hold());
+  fs::rename(folder / "media", folder / "away");
+  EXPECT_FALSE(lock.hold());
+  EXPECT_TRUE(lock.disk_is_unmounted());
+  fs::rename(folder / "away", folder / "media");
+  EXPECT_TRUE(lock.hold());
+  fs::remove_all(disk);
+}
+
+}  // namespace
+}  // namespace framealign::media
