@@ -11,6 +11,7 @@
 #include "media/out/outlet.h"
 #include "media/out/serve.h"
 #include "media/out/ts_batcher.h"
+#include "playout/copier/overtaken_cameras.h"
 
 namespace framealign::media {
 namespace {
@@ -21,6 +22,10 @@ constexpr Duration kLongestBundle = 1s;
 constexpr Duration kWaitForAbsentSound = 5s;  // that a complete output may make
 constexpr Duration kMostLateStart = 2s;       // of a replay that is still the one that was asked for
 
+struct ReplaySpan : PastSpan {
+  std::vector<Term> overtaken;  // as OvertakenCameras takes them
+};
+
 LedgerQuery query_for(const Selection& selection, const PastSpan& span) {
   std::vector<Term> terms;
   terms.reserve(selection.cameras.size());
@@ -29,16 +34,28 @@ LedgerQuery query_for(const Selection& selection, const PastSpan& span) {
   return Scope(std::move(terms), sound_names(selection.with_sound)).query();
 }
 
+std::vector<Term> find_overtaken(LedgerClient& client, const Selection& selection, const PastSpan& span) {
+  const ClusterTime end = span.end.value_or(ClusterTime::max());
+  const auto starts = OvertakenCameras::find(client.listing(), client.reader().view(), span.start, end);
+  std::vector<Term> terms;
+  for (const std::string& camera : selection.cameras) {
+    const auto start = starts.find(starts.contains(camera) ? camera : track_name(camera, 1));
+    if (start != starts.end()) terms.push_back({camera, start->second, end});
+  }
+  return terms;
+}
+
 // A viewer cannot tell that a replay shows another moment, or that a camera is missing from it.
-Result<> check_that_it_exists(LedgerClient& client, const Selection& selection, const PastSpan& span, bool is_exact) {
-  if (auto listed = client.list(query_for(selection, span)); !listed) return listed;
+Result<> check_that_it_exists(LedgerClient& client, const Selection& selection, const ReplaySpan& span, bool is_exact) {
   const Listing& listing = client.listing();
   ClusterTime first = ClusterTime::max();
   std::vector<std::string> absent;
   for (const std::string& camera : selection.cameras) {
+    const auto overtaken = std::ranges::find(span.overtaken, camera, &Term::cameras);
+    const ClusterTime start = overtaken != span.overtaken.end() ? overtaken->since : span.start;
     const ClusterTime its_first =
-        std::min(first_picture(listing, camera, span.start).value_or(ClusterTime::max()),
-                 first_picture(listing, track_name(camera, 1), span.start).value_or(ClusterTime::max()));
+        std::min(first_picture(listing, camera, start).value_or(ClusterTime::max()),
+                 first_picture(listing, track_name(camera, 1), start).value_or(ClusterTime::max()));
     if (its_first == ClusterTime::max() || its_first > span.end.value_or(its_first)) absent.push_back(camera);
     first = std::min(first, its_first);
   }
@@ -59,19 +76,31 @@ Result<> check_that_it_exists(LedgerClient& client, const Selection& selection, 
   return {};
 }
 
-Result<PastSpan> find_replay(const Selection& selection, const PastTimes& times) {
+Result<ReplaySpan> list_replay(LedgerClient& client, const Selection& selection, const PastSpan& asked) {
+  LedgerQuery query = query_for(selection, asked);
+  return client.list(query).and_then([&] {
+    ReplaySpan span{asked, find_overtaken(client, selection, asked)};
+    for (const Term& term : span.overtaken) query.from = std::min(query.from, term.since);
+    return (span.overtaken.empty() ? Result<>() : client.list(query)).map([&] { return span; });
+  });
+}
+
+Result<ReplaySpan> find_replay(const Selection& selection, const PastTimes& times) {
   if (auto named = selection.places(); !named) return tl::unexpected(named.error());
   return LedgerClient::open(selection, true).and_then([&](const std::unique_ptr<LedgerClient>& client) {
-    return find_span(*client, selection.cameras.front(), times).and_then([&](const PastSpan& span) -> Result<PastSpan> {
-      if (span.start > span.now) return failure("that time has not come yet");
-      return check_that_it_exists(*client, selection, span, !times.start.empty()).map([&] { return span; });
-    });
+    return find_span(*client, selection.cameras.front(), times)
+        .and_then([&](const PastSpan& span) -> Result<ReplaySpan> {
+          if (span.start > span.now) return failure("that time has not come yet");
+          return list_replay(*client, selection, span).and_then([&](const ReplaySpan& listed) {
+            return check_that_it_exists(*client, selection, listed, !times.start.empty()).map([&] { return listed; });
+          });
+        });
   });
 }
 
 class Replay {
  public:
-  Replay(const Selection& selection, Feed& feed, const Endpoint& to, const PastSpan& span, double speed)
+  Replay(const Selection& selection, Feed& feed, const Endpoint& to, const ReplaySpan& span, double speed)
       : feed_(feed),
         span_(span),
         outlet_(to, selection.host.logger),
@@ -88,15 +117,30 @@ class Replay {
     }
   }
 
+  Result<> take_over_overtaken_cameras(const Selection& selection) {
+    if (span_.overtaken.empty()) return {};
+    const OutputOptions& output = selection.output;
+    auto reader = LedgerReader::open(feed_.host(), {output.name, output.nodes, true, output.clock}, [] {});
+    if (!reader) return tl::unexpected(reader.error());
+    overtaken_reader_ = std::move(*reader);
+    overtaken_.emplace(feed_.host(), *overtaken_reader_, span_.start,
+                       CopierOptions{span_.overtaken, sound_names(selection.with_sound), kPatience, true});
+    return {};
+  }
+
   Result<> run() {
     wait_until(MachineTime::min());
     while (!stopped()) {
       if (auto found = find_new_sound(); !found) return found;
       const Group* group = feed_.next();
       if (group == nullptr) continue;
-      if (span_.end && group->instant > *span_.end + kLongestBundle) break;
-      stop_waiting_for_sound(group->instant);
-      play(batcher_.take(part_to_play(*group), feed_.output().view()));
+      const ClusterTime instant = group->instant;
+      stop_waiting_for_sound(instant);
+      Group part = part_to_play(*group);
+      const bool is_over = span_.end && instant > *span_.end + kLongestBundle;
+      if (is_over) part.gaps.clear();
+      play(batcher_.take(part, feed_.output().view()));
+      if (is_over) break;
     }
     play(batcher_.take_kept(feed_.output().view()));
     while (!stopped() && !outlet_.finish()) pause(MachineTime::max());
@@ -139,6 +183,8 @@ class Replay {
   }
 
   Group part_to_play(Group group) {
+    while (overtaken_ && !stopped() && !overtaken_->has_reached(group.instant)) pause(MachineTime::max());
+    if (overtaken_) overtaken_->supply(group);
     std::erase_if(group.to_decode,
                   [&](const Frame& frame) { return span_.end && frame.header.bundle_time > *span_.end; });
     group.to_decode = lead_ins_.pass(std::move(group.to_decode));
@@ -167,12 +213,14 @@ class Replay {
   }
 
   Feed& feed_;
-  PastSpan span_;
+  ReplaySpan span_;
   Outlet outlet_;
   TsTimeline timeline_;
   TsBatcher batcher_;
   LeadIns lead_ins_;
   std::unique_ptr<LedgerReader> sound_finder_;
+  std::unique_ptr<LedgerReader> overtaken_reader_;
+  std::optional<OvertakenCameras> overtaken_;
   bool has_news_ = false;
   std::optional<Origin> origin_;
   int64_t lead_in_dts_ = 0;  // how far it has come toward the start
@@ -181,7 +229,7 @@ class Replay {
 }  // namespace
 
 Result<> replay(Selection selection, const Endpoint& to, const PastTimes& times, double speed) {
-  const Result<PastSpan> span = check_stream(selection, to).and_then([&] { return find_replay(selection, times); });
+  const Result<ReplaySpan> span = check_stream(selection, to).and_then([&] { return find_replay(selection, times); });
   if (!span) return tl::unexpected(span.error());
   selection.with_sound = selection.with_sound && speed == 1;
   OutputOptions options = selection.output;
@@ -191,7 +239,8 @@ Result<> replay(Selection selection, const Endpoint& to, const PastTimes& times,
   options.decode_order = options.instant_picture = true;
   const auto feed = Feed::open(selection, options);
   if (!feed) return tl::unexpected(feed.error());
-  Result<> played = Replay(selection, **feed, to, *span, speed).run();
+  Replay player(selection, **feed, to, *span, speed);
+  Result<> played = player.take_over_overtaken_cameras(selection).and_then([&] { return player.run(); });
   (*feed)->output().close();  // or `framealign finish` would take it for a recorder that stopped early
   return played;
 }
