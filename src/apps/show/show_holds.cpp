@@ -120,11 +120,11 @@ bool ShowHolds::replaces(const Recording& recording, const Recording& former) {
          (former.is_left_over && cameras_of(recording.task) == cameras_of(former.task));
 }
 
-void ShowHolds::hand_over(const Recording& recording, ClusterTime start) {
+void ShowHolds::hand_over(const Recording& former, ClusterTime start) {
   for (Recording& other : recordings_ | std::views::values) {
-    if (other.stage != Stage::registering || !replaces(other, recording)) continue;
+    if (other.stage != Stage::registering || !replaces(other, former)) continue;
     other.inherited_start = std::min(start, other.inherited_start.value_or(start));
-    other.succeeds_a_left_over |= recording.is_left_over;
+    other.succeeds_a_left_over |= former.is_left_over;
   }
 }
 

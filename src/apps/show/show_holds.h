@@ -40,7 +40,7 @@ class ShowHolds {
   void register_hold(Recording& recording);
   void withdraw_hold(Recording& recording);
   static bool replaces(const Recording& recording, const Recording& former);
-  void hand_over(const Recording& recording, ClusterTime start);
+  void hand_over(const Recording& former, ClusterTime start);
   bool awaits_predecessor(const Recording& recording) const;
 
   Host& host_;

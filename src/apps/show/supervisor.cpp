@@ -175,6 +175,10 @@ void Supervisor::wind_down(Running& running) {
   // One that was stopped along with its gateway, as on another day, is over.
   running.stands_in = awaits_successor && !passes_its_folder && !running.is_finishing &&
                       (running.stands_in || !running.command.is_idle());
+  stand_in_or_finish(running);
+}
+
+void Supervisor::stand_in_or_finish(Running& running) const {
   if (running.is_finishing) {
     running.is_unfinished = !running.command.is_idle();
   } else if (running.stands_in) {

@@ -56,6 +56,7 @@ class Supervisor {
   void set_up(Running& running);
   void keep_pipe(Running& running);
   void wind_down(Running& running);
+  void stand_in_or_finish(Running& running) const;
   void load_takes();
   void save_takes();
   Program command_for(const Task& task) const;

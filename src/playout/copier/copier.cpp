@@ -278,13 +278,8 @@ Result<> Copier::checkpoint(bool last) {
   context_.bytes_in_sink = 0;
   ClusterTime through = std::min(heard_through, scope_.end());
   for (const Sink::Cut& cut : cuts) {
-    auto& camera = *cameras_.find(cut.camera);
-    if (!cut.written) {
-      cut.is_mended ? close(camera.second) : fail(camera, cut.written.error());
-      continue;
-    }
-    if (camera.second.copy->note_written(cut)) camera.second.failure.clear();
-    through = std::min(through, camera.second.copy->written_through());
+    note_outcome(cut);
+    if (const auto& copy = cameras_.at(cut.camera).copy) through = std::min(through, copy->written_through());
   }
   if (auto written = write_chunks(last); !written) return written;
   for (Camera& camera : cameras_ | std::views::values) {
@@ -301,6 +296,12 @@ Result<> Copier::checkpoint(bool last) {
     keeper_->publish(std::move(word));
   }
   return {};
+}
+
+void Copier::note_outcome(const Sink::Cut& cut) {
+  auto& camera = *cameras_.find(cut.camera);
+  if (!cut.written) return cut.is_mended ? close(camera.second) : fail(camera, cut.written.error());
+  if (camera.second.copy->note_written(cut)) camera.second.failure.clear();
 }
 
 void Copier::note_written_through(ClusterTime through, std::span<const Sink::Cut> cuts) {

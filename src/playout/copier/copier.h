@@ -89,6 +89,7 @@ class Copier {
   void note_places(const Camera& camera);
   void enqueue(Cameras::value_type& camera);
   void fetch_more();
+  void note_outcome(const Sink::Cut& cut);
   void note_written_through(ClusterTime through, std::span<const Sink::Cut> cuts);
   Result<> write_chunks(bool last);
   bool has_missed_a_jump() const;
