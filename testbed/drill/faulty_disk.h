@@ -31,12 +31,14 @@ class FaultyDisk : public Disk {
 
   uint64_t size() const override { return disk_.size(); }
   uint64_t size_limit() const override { return disk_.size_limit(); }
+  uint64_t file_identity() const override { return disk_.file_identity(); }
   void verify(std::function<void(Result<>)> done) override { disk_.verify(std::move(done)); }
   void grow_by(uint64_t bytes) override { disk_.grow_by(bytes); }
   std::string growth_problem() const override { return disk_.growth_problem(); }
   void write(uint64_t offset, std::vector<Bytes> pieces, std::function<void(Result<>)> done) override;
   void read(std::vector<Extent> extents, std::function<void(std::vector<Bytes>)> done) override;
   Result<Bytes> side_file(SideFile which) const override { return disk_.side_file(which); }
+  void read_side_file_again(SideFile which) override { disk_.read_side_file_again(which); }
   void replace_side_file(SideFile which, Bytes contents, std::function<void(Result<>)> done) override {
     disk_.replace_side_file(which, std::move(contents), std::move(done));
   }

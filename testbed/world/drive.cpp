@@ -100,6 +100,7 @@ class Drive::Handle final : public Disk {
 
   uint64_t size() const override { return drive_.size_; }
   uint64_t size_limit() const override { return drive_.full ? size() : std::max(size(), drive_.size_limit); }
+  uint64_t file_identity() const override { return drive_.file_identity; }
   void grow_by(uint64_t bytes) override {
     if (drive_.growth_problem.empty()) drive_.size_ = std::min(size() + bytes, size_limit());
   }
@@ -122,8 +123,10 @@ class Drive::Handle final : public Disk {
   }
 
   Result<Bytes> side_file(SideFile which) const override {
+    if (side_files_unread_) return failure("Input/output error");
     return side_files_.contains(which) ? side_files_.at(which) : Bytes();
   }
+  void read_side_file_again(SideFile /*which*/) override { side_files_unread_ = drive_.side_files_unreadable; }
 
   void replace_side_file(SideFile which, Bytes contents, std::function<void(Result<>)> done) override {
     replacements_.push_back(
@@ -189,6 +192,7 @@ class Drive::Handle final : public Disk {
   MethodEvent<Handle, &Handle::finish_read> read_;
   MethodEvent<Handle, &Handle::finish_replacement> replace_;
   std::map<SideFile, Bytes> side_files_;
+  bool side_files_unread_ = drive_.side_files_unreadable;
 };
 
 std::unique_ptr<Disk> Drive::open(const RunState& owner) { return std::make_unique<Handle>(*this, owner); }

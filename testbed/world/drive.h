@@ -47,11 +47,13 @@ class Drive {
 
   Duration write_latency = 1ms;  // with its sync
   Duration read_latency = 200us;
-  bool full = false;                                                 // writes fail
-  uint64_t size_limit = 0;                                           // it may grow to this
-  std::string growth_problem;                                        // unless it has one
-  bool unreadable = false;                                           // reads fail
-  Disk::Extent bad_blocks;                                           // and so do those that touch these bytes
+  bool full = false;           // writes fail
+  uint64_t size_limit = 0;     // it may grow to this
+  std::string growth_problem;  // unless it has one
+  bool unreadable = false;     // reads fail
+  Disk::Extent bad_blocks;     // and so do those that touch these bytes
+  bool side_files_unreadable = false;
+  uint64_t file_identity = 1;  // change it for contents that were restored from a backup, and not rolled back
   std::function<void(const std::vector<Bytes>& pieces)> on_written;  // if set, before the writer is told
 
   static constexpr double kDefaultMbps = 16000;

@@ -148,6 +148,22 @@ TEST_P(BlankDisks, OneMakesNoSecondMajorityWithASeatThatMissedTheEndOfAVacancy) 
   EXPECT_TRUE(leader() == &first || leader() == &stale);
 }
 
+TEST_P(BlankDisks, TwoMakeNoSecondMajorityWithASeatThatKnowsOfSilentMembers) {
+  const std::array spares{&join(), &join()};
+  run_for(6s);
+  for (const size_t seat : {2, 0}) {
+    nodes[seat].kill();
+    run_for(conductor::kSeatGoneAfter + 7s);
+  }
+  part({&nodes[0], &nodes[1]}, spares);
+  part({&nodes[1], &nodes[2]}, spares);
+  restart_wiped(nodes[0]);
+  restart_wiped(nodes[1]);
+  nodes[2].start(seats);
+  run_for(15s);
+  EXPECT_TRUE(leader() == spares[0] || leader() == spares[1]);
+}
+
 TEST_P(BlankDisks, DisksOfAnEarlierReleaseVoteAtOnce) {
   for (TestNode& node : nodes) {
     node.kill();

@@ -53,6 +53,31 @@ TEST_F(LastingFactsTest, AWriteThatFailsIsTriedAgain) {
   EXPECT_EQ(facts_->get().day.size(), 1);
 }
 
+TEST_F(LastingFactsTest, ACharterIsKeptOnlyWithTheSuccessionThatItNames) {
+  const conductor::Edition vacated{1, 2, 3};
+  facts_->change([&](Facts& facts) { facts.enrolment.charter = {.version = 7, .plan = {vacated}}; });
+  world_.run_for(1s);
+  EXPECT_LT(facts_->charter_on_disk(), 7);
+  restart();
+  EXPECT_LT(facts_->charter_on_disk(), 7);
+  facts_->change([&](Facts& facts) { facts.succession.heirs = {{0, "", vacated}}; });
+  world_.run_for(1s);
+  EXPECT_EQ(facts_->charter_on_disk(), 7);
+}
+
+TEST_F(LastingFactsTest, ARestoredDiskMustBeAdmittedAgain) {
+  facts_->change([](Facts& facts) { facts.enrolment = {.disk = 5, .is_admitted = true}; });
+  add_segment();
+  world_.run_for(1s);
+  restart();
+  EXPECT_TRUE(facts_->get().enrolment.is_admitted);
+  ++drive_.file_identity;
+  restart();
+  EXPECT_FALSE(facts_->get().enrolment.is_admitted);
+  EXPECT_NE(facts_->get().enrolment.disk, 5);
+  EXPECT_EQ(facts_->get().day.size(), 1);
+}
+
 TEST_F(LastingFactsTest, ADamagedFileIsNotBelieved) {
   add_segment();
   world_.run_for(1s);

@@ -225,7 +225,8 @@ class NodeConductor final : public Conductor {
   void warn_of_misfit() {
     std::string problem = misfit();
     if (problem.empty() && election_.is_seat() && !election_.franchise().counts(status()) && view_.conductor.empty())
-      problem = "this node's disk is new, so it votes only once every seat is up, or a conductor has admitted it";
+      problem =
+          "this node's disk is new or restored, so it votes only once every node is up, or a conductor has admitted it";
     if (problem.empty()) {
       next_warning_ = host_.now() + kMisfitPatience;
     } else if (host_.now() >= next_warning_) {

@@ -23,6 +23,7 @@ void Franchise::describe(Status& own) const {
   own.charter = own_.charter.version;
   own.charter_kept = kept_;
   own.vacancies_stay = charter().plan.vacancies_stay;
+  own.misses_a_member = misses_a_member();
 }
 
 const Peer* Franchise::seated_peer(const std::string& holder) const {
@@ -41,9 +42,18 @@ bool Franchise::vacancies_stay() const {
   return newest.second;
 }
 
+bool Franchise::misses_a_member() const {
+  return std::ranges::any_of(charter().disks, [&](const AdmittedDisk& disk) {
+    return disk.member != own_name_ && peers_.find_live(disk.member) == nullptr;
+  });
+}
+
 bool Franchise::every_seat_is_present() const {
   return std::ranges::all_of(seats_.holders(), [&](const std::string& holder) {
-    return holder.empty() ? vacancies_stay() : holder == own_name_ || seated_peer(holder) != nullptr;
+    if (holder.empty()) return vacancies_stay();
+    if (holder == own_name_) return !misses_a_member();
+    const Peer* peer = seated_peer(holder);
+    return peer != nullptr && !peer->status.misses_a_member;
   });
 }
 

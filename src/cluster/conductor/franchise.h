@@ -11,7 +11,7 @@ namespace framealign::conductor {
 // Which disks may vote. A blank disk has forgotten who was replaced or retired, so it could make a second majority with
 // them. It votes once a majority of the other seats have a charter on disk that lists it. Until then it votes only
 // while every seat is present or sure to stay vacant, since no second majority is left then. That is also how a new
-// cluster forms.
+// cluster forms. A member that is silent may have been given a seat, so none of the seats may know of one.
 class Franchise {
  public:
   Franchise(Host& host, const Peers& peers, const Seats& seats, std::string own_name, Enrolment remembered);
@@ -36,6 +36,7 @@ class Franchise {
   const Peer* seated_peer(const std::string& holder) const;
   size_t witnesses() const;  // the other seats that have this charter on disk
   bool vacancies_stay() const;
+  bool misses_a_member() const;
   bool every_seat_is_present() const;
   bool has_admitted_majority() const;
 
@@ -44,7 +45,7 @@ class Franchise {
   const Seats& seats_;
   std::string own_name_;
   Enrolment own_;
-  uint64_t kept_ = own_.charter.version;
+  uint64_t kept_ = charter_kept_by(own_, seats_.succession());
 };
 
 }  // namespace framealign::conductor

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -51,6 +53,10 @@ struct Heir {
   FRAMEALIGN_FIELDS(seat, name, named_in)
   bool operator==(const Heir&) const = default;
 };
+
+inline Edition last_naming_of(std::span<const Heir> heirs) {
+  return heirs.empty() ? Edition{} : std::ranges::max(heirs, {}, &Heir::named_in).named_in;
+}
 
 // Who holds the seats, for a node's disk.
 struct Succession {
@@ -104,6 +110,12 @@ struct Enrolment {
   FRAMEALIGN_FIELDS(disk, is_admitted, charter)
 };
 
+// The version of the charter that a disk with these two bears out, or 0. It is the succession that refuses a seat's old
+// holder, and that comes by another way than the charter.
+inline uint64_t charter_kept_by(const Enrolment& enrolment, const Succession& succession) {
+  return last_naming_of(succession.heirs) >= enrolment.charter.plan.last_naming ? enrolment.charter.version : 0;
+}
+
 struct Status {
   std::string name;
   Address address;
@@ -131,12 +143,13 @@ struct Status {
   uint64_t charter = 0;       // the version that it has
   uint64_t charter_kept = 0;  // and that is on its disk
   std::string rack;
-  bool vacancies_stay = false;  // by its charter
-  uint64_t settings_hash = 0;   // of the seats that its settings name
+  bool vacancies_stay = false;   // by its charter
+  uint64_t settings_hash = 0;    // of the seats that its settings name
+  bool misses_a_member = false;  // it does not hear one that its charter lists
   FRAMEALIGN_FIELDS(name, address, seats_hash, edition, high_water, office, fitness, intent, disk_read, may_vote,
                     time_grade, heirs, skip, has_clear_link, jumped_era, highest_era_used_until, horizon,
                     knows_day_error, day_error, holders_hash, ignores, disk, is_admitted, charter, charter_kept,
-                    wire::kMayEnd, rack, vacancies_stay, settings_hash)
+                    wire::kMayEnd, rack, vacancies_stay, settings_hash, wire::kMayEnd, misses_a_member)
 
   bool has_time() const { return time_grade > 0; }
 };

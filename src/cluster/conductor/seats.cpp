@@ -11,10 +11,6 @@ uint64_t hash_of_names(std::vector<std::string> names) {
   return hash_of(wire::encode(names));
 }
 
-Edition last_naming_of(std::span<const Heir> heirs) {
-  return heirs.empty() ? Edition{} : std::ranges::max(heirs, {}, &Heir::named_in).named_in;
-}
-
 }  // namespace
 
 Seats::Seats(const std::vector<Member>& configured, const Succession& remembered) {

@@ -63,7 +63,15 @@ LastingFacts::LastingFacts(Host& host, Disk& disk, const RingOwner& owner)
   facts_.knows_no_past |= were_missing_;
   // Earlier releases admitted no disks, so one that remembers the members has been one of them.
   facts_.enrolment.is_admitted |= facts_.enrolment.disk == 0 && !facts_.members.empty();
-  charter_on_disk_ = facts_.enrolment.charter.version;
+  if (const uint64_t ring_file = disk.file_identity(); ring_file != 0) {
+    // A backup has forgotten who was replaced since, so it must be admitted like a blank disk.
+    if (facts_.ring_file != 0 && facts_.ring_file != ring_file) {
+      facts_.enrolment.disk = host.random() | 1;
+      facts_.enrolment.is_admitted = false;
+    }
+    facts_.ring_file = ring_file;
+  }
+  charter_on_disk_ = charter_kept_by(facts_.enrolment, facts_.succession);
   facts_.cluster = owner.cluster;
   facts_.is_keyless = !owner.known_by_seats.empty();
 }
@@ -81,7 +89,8 @@ void LastingFacts::save() {
   std::vector<std::byte> file = wire::encode(FactsHeader{.hash = hash_of(body)});
   file.insert(file.end(), body.begin(), body.end());
   writing_ = true;
-  auto finish = [this, body = std::move(body), charter = facts_.enrolment.charter.version](const Result<>& written) {
+  const uint64_t charter = charter_kept_by(facts_.enrolment, facts_.succession);
+  auto finish = [this, body = std::move(body), charter](const Result<>& written) {
     writing_ = false;
     const bool was_failing = std::exchange(failing_, !written);
     if (written) {

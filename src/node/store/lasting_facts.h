@@ -71,11 +71,14 @@ struct Facts {
   conductor::Enrolment enrolment;
 
   std::vector<std::string> racks;  // of `members`
+
+  uint64_t ring_file = 0;  // its identity, which shows whether these facts have been copied
   FRAMEALIGN_FIELDS(day, wire::kMayEnd, cluster, former_clusters, wire::kMayEnd, day_lines, skips, wire::kMayEnd,
                     is_keyless, members, members_as_of, member_disks, has_lost_history, found_until, wire::kMayEnd,
                     unused.agents, wire::kMayEnd, succession, wire::kMayEnd, unused.instances, unused.departed,
                     wire::kMayEnd, knows_no_past, wire::kMayEnd, unused.tenants, wire::kMayEnd, replaced_seats,
-                    unused.numberings, wire::kMayEnd, enrolment, wire::kMayEnd, racks, wire::kMayEnd)
+                    unused.numberings, wire::kMayEnd, enrolment, wire::kMayEnd, racks, wire::kMayEnd, ring_file,
+                    wire::kMayEnd)
 
   std::vector<Member> members_with_racks() const;
 };

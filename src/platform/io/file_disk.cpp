@@ -7,6 +7,7 @@
 #include <sys/statvfs.h>
 
 #include <algorithm>
+#include <array>
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 #include <cstring>
@@ -207,6 +208,15 @@ class FileDisk final : public Disk {
 
   uint64_t size() const override { return size_; }
 
+  // Not by its device, whose number can change at a reboot.
+  uint64_t file_identity() const override {
+    struct statx facts{};
+    if (statx(file_.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &facts) != 0) return 0;
+    const std::array<uint64_t, 3> parts{facts.stx_ino, static_cast<uint64_t>(facts.stx_btime.tv_sec),
+                                        facts.stx_btime.tv_nsec};
+    return hash_of(std::as_bytes(std::span(parts)));
+  }
+
   void verify(std::function<void(Result<>)> done) override {
     run(writer_, std::move(done), [this, size = size_] { return still_whole(size); });
   }
@@ -252,6 +262,12 @@ class FileDisk final : public Disk {
   }
 
   Result<Bytes> side_file(SideFile which) const override { return side_files_.at(which); }
+
+  void read_side_file_again(SideFile which) override {
+    run<Result<Bytes>>(
+        readers_, [this, which](const Result<Bytes>& file) { side_files_.at(which) = file; },
+        [this, which] { return read_side_file(side_file_of(path_, which)); });
+  }
 
   void replace_side_file(SideFile which, Bytes contents, std::function<void(Result<>)> done) override {
     // Its syncs may wait for the whole file system, and commits must not wait for that.
