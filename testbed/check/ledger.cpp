@@ -9,8 +9,8 @@ namespace {
 
 constexpr size_t kRunsKept = 64;  // beyond those that still have frames here
 constexpr Duration kLastRowsAfterDeath = 1s;
-constexpr Duration kTimeToSpool = 1500ms;  // the promised second, and the write
-static_assert(kLastRowsAfterDeath < kTimeToSpool, "a spooled frame must not be taken for lost meanwhile");
+constexpr Duration kTimeToSpool = 1s;
+static_assert(kLastRowsAfterDeath <= kTimeToSpool, "a spooled frame must not be taken for lost meanwhile");
 
 }  // namespace
 

@@ -19,7 +19,7 @@ WINDOW = 8_300_000
 WORST_GUESS = 50 * MS
 LONG_GAP = 10_000
 LATER_RUNS = 0
-SPOOLED_WITHIN = 1500 * MS  # The second that the docs give, and the write.
+SPOOLED_WITHIN = 1000 * MS
 DELAY_SAMPLE = 250 * MS
 
 

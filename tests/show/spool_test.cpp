@@ -125,6 +125,39 @@ TEST_F(SpoolTest, DamageCostsOnlyTheFramesThatItTouches) {
   }
 }
 
+struct HeadDamage {
+  size_t batch = 0;
+  uint64_t offset = 0;
+  size_t bytes = 1;
+  std::byte value{0x55};
+};
+class DamagedHead : public SpoolTest, public testing::WithParamInterface<HeadDamage> {};
+
+TEST_P(DamagedHead, CostsOnlyItsOwnBatch) {
+  Machine& machine = start();
+  cut_off(machine, 15s);
+  machine.kill_agent();
+  uint64_t head = 0;
+  for (size_t batch = 0; batch < GetParam().batch; ++batch)
+    head += wire::decode<SpoolHead>(machine.spool.contents().read({head, 64}).view()).value_or(SpoolHead{}).total_bytes;
+  overwrite(machine, head + GetParam().offset, std::vector(GetParam().bytes, GetParam().value));
+  come_back(machine);
+  EXPECT_THAT(warnings, Contains(HasSubstr("torn or damaged in 1 places")));
+  EXPECT_LE(frames_not_recorded(machine), kLastSecond);
+}
+INSTANTIATE_TEST_SUITE_P(InItsMagicSizeLapOrBlock, DamagedHead,
+                         testing::Values(HeadDamage{0, 8}, HeadDamage{9, 8}, HeadDamage{9, 22}, HeadDamage{0, 24, 4},
+                                         HeadDamage{9, 24, 4}, HeadDamage{0, 0, 4096, {}}, HeadDamage{9, 0, 4096, {}}));
+
+TEST_F(SpoolTest, EveryFrameThatHasWaitedASecondSurvivesAKill) {
+  Machine& machine = start();
+  machine.spool.write_latency = 60ms;
+  cut_off(machine, 5s);
+  machine.kill_agent();
+  come_back(machine);
+  EXPECT_LE(frames_not_recorded(machine), kFramesPerSecond);
+}
+
 TEST_F(SpoolTest, AnotherKindOfFileIsLeftAlone) {
   Machine& machine = rig.add_machine();
   machine.spool.size_limit = kRoom;

@@ -28,11 +28,16 @@ void Spool::open(Part& part) {
   part.done = disk && *disk == nullptr;
   if (disk && !part.done) part.file = std::make_unique<SpoolFile>(host_, **disk, part.source->name(), owner_);
   if (!part.file) return;
-  if (&part == &parts_.front()) {
-    lineage_.emplace(host_, **disk, part.source->name(), source_);
-  } else if (lineage_) {
-    lineage_->add_sources_of(**disk, part.source->name());
-  }
+  if (&part == &parts_.front()) lineage_.emplace(host_, **disk, source_);
+  part.opened = host_.now();
+  part.with_unread_sources = *disk;
+  read_sources(part);
+}
+
+void Spool::read_sources(Part& part) {
+  part.open_at = host_.now() + kOpenAgain;
+  if (!lineage_ || lineage_->add_sources_of(*part.with_unread_sources, part.source->name(), part.opened))
+    part.with_unread_sources = nullptr;
 }
 
 void Spool::maintain(const std::optional<Cluster>& cluster) {
@@ -45,6 +50,7 @@ void Spool::maintain(const std::optional<Cluster>& cluster) {
     // A stray that cannot be sent yet is better left to its own agent.
     if (!part.file && !part.done && host_.now() >= part.open_at && (cluster || !stray)) open(part);
     if (!part.file) continue;
+    if (part.with_unread_sources != nullptr && host_.now() >= part.open_at) read_sources(part);
     collect(number);
     part.file->retry_failed_writes();
     if (stray) close_if_done(part);
@@ -73,6 +79,7 @@ std::optional<MachineTime> Spool::in_doubt_since(const Part& part) const {
   const MachineTime now = host_.now();
   if (part.unread) return cluster_ ? joined_at_ : now;
   if (!part.file) return std::nullopt;
+  if (part.with_unread_sources != nullptr) return part.opened;
   if (!part.file->scanned()) return part.file->unreadable_since().value_or(now);
   if (part.file->untaken_entries() == 0) return std::nullopt;
   if (!cluster_) return now;

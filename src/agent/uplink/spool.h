@@ -65,15 +65,18 @@ class Spool {
   struct Part {
     std::shared_ptr<SpoolSource> source;
     std::unique_ptr<SpoolFile> file;  // while it is open
-    MachineTime open_at;
+    MachineTime open_at;              // or when to try its sources again
     std::string open_problem;
     bool unread = true;  // it has not been opened, and may hold frames
     bool done = false;
+    Disk* with_unread_sources = nullptr;
+    MachineTime opened;
   };
 
   SpoolFile* own() const { return parts_.front().file.get(); }
   SpoolFile& file_at(uint64_t offset) { return *parts_.at(offset / kFileSpan).file; }
   void open(Part& part);
+  void read_sources(Part& part);
   void collect(size_t number);
   void close_if_done(Part& stray);
   std::optional<MachineTime> in_doubt_since(const Part& part) const;

@@ -30,7 +30,7 @@ void SpoolFile::on_scanned(SpoolScan::Findings findings) {
   if (findings.other_version) {
     unusable_ = fmt::format("{} has format version {}, and this release reads version {}", name_,
                             *findings.other_version, kSpoolVersion);
-  } else if (findings.strange_segments > 0 && findings.own_segments == 0) {
+  } else if (findings.strange_segments > 0 && findings.own_segments == 0 && findings.tails.empty()) {
     unusable_ = fmt::format("{} is not a spool", name_);
   }
   if (!unusable_.empty()) return;

@@ -10,6 +10,8 @@ namespace {
 
 constexpr uint32_t kSourcesMagic = 0x43525346;  // "FSRC"
 constexpr Duration kRetryInterval = 1s;
+// A bad block must be written over in the end, or no later agent could be closed by its successor either.
+constexpr Duration kUnreadableIsDamageAfter = 1min;
 constexpr size_t kKeptOnceClosed = 32;  // for nodes whose disks are restored from a backup
 
 struct SourcesHead {
@@ -40,12 +42,12 @@ Bytes SpoolSources::file() const {
   return Bytes::adopt(std::move(bytes));
 }
 
-SpoolLineage::SpoolLineage(Host& host, Disk& spool, const std::string& spool_name, SourceId own)
-    : host_(host), spool_(spool), own_(own) {
-  add_sources_of(spool, spool_name);
-}
-
-void SpoolLineage::add_sources_of(const Disk& spool, const std::string& spool_name) {
+bool SpoolLineage::add_sources_of(Disk& spool, const std::string& spool_name, MachineTime opened) {
+  if (!spool.side_file(SideFile::sources) && host_.now() - opened < kUnreadableIsDamageAfter) {
+    host_.count("spool_sources_unread");
+    spool.read_side_file_again(SideFile::sources);
+    return false;
+  }
   const Result<SpoolSources> found = spool.side_file(SideFile::sources).and_then([](const Bytes& file) {
     return SpoolSources::from_file(file.view());
   });
@@ -64,8 +66,10 @@ void SpoolLineage::add_sources_of(const Disk& spool, const std::string& spool_na
                           "agent crashed, `finish` will need --without for it",
                           spool_name, found.error()));
   }
+  has_read_own_ |= &spool == &spool_;
   is_due_ = true;
   maintain();
+  return true;
 }
 
 void SpoolLineage::note_predecessors_closed() {
@@ -76,7 +80,7 @@ void SpoolLineage::note_predecessors_closed() {
 void SpoolLineage::note_tenure(RunId run) { is_due_ |= tenure_of(std::exchange(last_tenure_, run)) != tenure_of(run); }
 
 void SpoolLineage::maintain() {
-  if (!is_due_ || is_writing_ || host_.now() < retry_at_) return;
+  if (!has_read_own_ || !is_due_ || is_writing_ || host_.now() < retry_at_) return;
   SpoolSources all{predecessors_.generation + 1, predecessors_.sources, last_tenure_};
   keep_last(all.sources, kept_in_file_);
   all.sources.push_back(own_);

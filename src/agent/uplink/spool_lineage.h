@@ -24,9 +24,10 @@ struct SpoolSources {
 // Adds a source to its spool's list, so that the next agent there can answer for it wherever that agent runs.
 class SpoolLineage {
  public:
-  SpoolLineage(Host& host, Disk& spool, const std::string& spool_name, SourceId own);
+  SpoolLineage(Host& host, Disk& spool, SourceId own) : host_(host), spool_(spool), own_(own) {}
 
-  void add_sources_of(const Disk& spool, const std::string& spool_name);  // a stray, whose frames this agent saves
+  // Of its own spool, and of each stray whose frames this agent saves. False if it must be called again later.
+  bool add_sources_of(Disk& spool, const std::string& spool_name, MachineTime opened);
   // The nodes have this source's word that they are closed, so the next agent needs to repeat only the latest.
   void note_predecessors_closed();
   void note_tenure(RunId run);
@@ -43,6 +44,7 @@ class SpoolLineage {
   SpoolSources predecessors_;
   RunId last_tenure_ = 0;
   size_t kept_in_file_ = SpoolSources::kMost;
+  bool has_read_own_ = false;
   bool is_due_ = true;
   bool is_writing_ = false;
   bool has_tried_ = false;

@@ -8,6 +8,10 @@
 namespace framealign {
 namespace {
 
+constexpr size_t kBlocksInASearch = 1024;
+
+SpoolHead head_in(ByteView bytes) { return wire::decode<SpoolHead>(bytes).value_or(SpoolHead{.magic = 0}); }
+
 // Earlier releases told one take's drafts from another's by the time of day, in nanoseconds.
 RunId run_of_take(uint64_t take) { return first_run_at(moment_of(ClusterTime(Duration(take))), take); }
 
@@ -21,81 +25,103 @@ SpoolScan::SpoolScan(SpoolReader& reader, uint64_t file_bytes, std::function<voi
   }
 }
 
-void SpoolScan::read(Cursor cursor, uint32_t size, const std::function<void(ByteView)>& then) {
+void SpoolScan::read(std::vector<Disk::Extent> extents, Duration patience, const SpoolReader::Done& then) {
   ++open_reads_;
-  const auto on_read = [this, then](const std::vector<Bytes>& pieces) {
-    then(pieces.front().view());
+  const auto on_read = [this, then](std::vector<Bytes> pieces) {
+    then(std::move(pieces));
     if (--open_reads_ > 0) return;
     drafts_.clear();
     done_(std::move(findings_));
   };
-  reader_.read({{cursor.offset, size}}, on_read, cursor.searching ? 0s : SpoolReader::kPatience);
+  reader_.read(std::move(extents), on_read, patience);
 }
 
 void SpoolScan::read_batch(Cursor cursor) {
   if (cursor.offset + Disk::kBlockBytes > cursor.end) return;
-  read(cursor, Disk::kBlockBytes, [this, cursor](ByteView block) { on_head(cursor, block); });
+  read({{cursor.offset, Disk::kBlockBytes}}, SpoolReader::kPatience,
+       [this, cursor](const std::vector<Bytes>& block) { on_head(cursor, block.front().view()); });
 }
 
+// Nothing marks where a segment's batches end, so only the lack of any later one shows that this is no damage.
 void SpoolScan::search_on(Cursor cursor) {
-  findings_.damaged_batches += std::exchange(cursor.searching, true) ? 0 : 1;
-  cursor.offset += Disk::kBlockBytes;
-  read_batch(cursor);
+  std::vector<Disk::Extent> heads;
+  while (heads.size() < kBlocksInASearch && cursor.offset + 2 * Disk::kBlockBytes <= cursor.end) {
+    cursor.offset += Disk::kBlockBytes;
+    heads.push_back({cursor.offset, static_cast<uint32_t>(wire::encoded_size(SpoolHead{}))});
+  }
+  if (heads.empty()) return;
+  cursor.trail = std::max(cursor.trail, Trail::searching);
+  read(heads, 0s, [this, cursor, heads](const std::vector<Bytes>& pieces) mutable {
+    const auto found = std::ranges::find_if(pieces, [&](const Bytes& piece) {
+      const SpoolHead head = head_in(piece.view());
+      return head.magic == kSpoolMagic && head.lap == cursor.lap.value_or(head.lap);
+    });
+    if (found == pieces.end()) return search_on(cursor);
+    cursor.offset = heads[static_cast<size_t>(found - pieces.begin())].offset;
+    read_batch(cursor);
+  });
+}
+
+void SpoolScan::note_damage(Cursor& cursor) {
+  findings_.damaged_batches += std::exchange(cursor.trail, Trail::damaged) == Trail::damaged ? 0 : 1;
 }
 
 void SpoolScan::on_head(Cursor cursor, ByteView block) {
-  const SpoolHead head = wire::decode<SpoolHead>(block).value_or(SpoolHead{.magic = 0});
-  const bool first = !cursor.lap;
-  if (block.empty() || (cursor.searching && head.magic != kSpoolMagic)) return search_on(cursor);
+  const SpoolHead head = head_in(block);
+  const bool first = cursor.offset % kSpoolSegmentBytes == 0;
+  const bool marks_free = first && head.lap == 0 && head.index_bytes == wire::encoded_size(SpoolIndex{});
+  findings_.own_segments += marks_free || (first && head.magic == kSpoolMagic) ? 1 : 0;
+  // Even if it is damaged, since all that lies behind it has been saved.
+  if (marks_free && head.version == kSpoolVersion) return;
   if (head.magic != kSpoolMagic) {
-    const bool unwritten = std::ranges::all_of(block, [](std::byte byte) { return byte == std::byte{}; });
-    findings_.strange_segments += first && !unwritten ? 1 : 0;
-    return;
+    if (block.empty() || head.lap == cursor.lap) note_damage(cursor);
+    if (first && std::ranges::any_of(block, [](std::byte byte) { return byte != std::byte{}; })) {
+      ++findings_.strange_segments;
+      cursor.trail = Trail::damaged;
+    }
+    return search_on(cursor);
   }
-  if (!first && head.lap != cursor.lap) return;
-  findings_.own_segments += first ? 1 : 0;
-  cursor.lap = head.lap;
-  cursor.searching = false;
   if (head.index_bytes <= block.size()) return on_index(cursor, head, block.first(head.index_bytes));
   if (head.index_bytes > cursor.end - cursor.offset) return on_index(cursor, head, {});
-  read(cursor, head.index_bytes, [this, cursor, head](ByteView bytes) { on_index(cursor, head, bytes); });
+  read({{cursor.offset, head.index_bytes}}, SpoolReader::kPatience,
+       [this, cursor, head](const std::vector<Bytes>& index) { on_index(cursor, head, index.front().view()); });
 }
 
 void SpoolScan::on_index(Cursor cursor, const SpoolHead& head, ByteView bytes) {
   const bool intact = SpoolIndex::intact(bytes);
+  if (intact && head.lap != cursor.lap.value_or(head.lap)) return search_on(cursor);
   if (intact && head.version != kSpoolVersion) {
     findings_.other_version = head.version;
     return;
   }
   std::optional<SpoolIndex> index = intact ? wire::decode<SpoolIndex>(bytes) : std::nullopt;
-  if (!index) {
-    ++findings_.damaged_batches;
-  } else if (index->records.empty()) {
-    return;
-  } else {
-    uint64_t offset = cursor.offset + head.index_bytes;
-    std::vector<WallTime>& times_of_day = index->times_of_day.items;
-    const bool drafts_have_places = !times_of_day.empty();
-    times_of_day.resize(index->records.size());
-    auto time_of_day = times_of_day.begin();
-    for (SpoolRecord& record : index->records) {
-      const WallTime wall = *time_of_day++;
-      const uint64_t start = std::exchange(offset, offset + record.payload_bytes);
-      if (offset <= cursor.end && record.header.well_formed() && check_log_name(record.camera) &&
-          plausible_time(ClusterTime(wall.time_since_epoch()))) {
-        if (is_draft(record.header) && !drafts_have_places) record.header.run = run_of_take(record.header.run);
-        take({std::move(record), std::min(start, cursor.end - 1), head.cluster, index->key.value, wall});
-      } else {
-        ++findings_.damaged_batches;
-      }
-    }
-  }
-  // The size in a damaged head is most likely still right, and a wrong one leads to nothing that passes as a batch.
+  if (!index || cursor.trail == Trail::searching) note_damage(cursor);
+  if (!index) return search_on(cursor);
+  if (index->records.empty()) return;
+  take_batch(cursor, std::move(*index));
   if (head.total_bytes == 0 || head.total_bytes % Disk::kBlockBytes != 0) return;
   findings_.tails[cursor.offset / kSpoolSegmentBytes] = {cursor.offset % kSpoolSegmentBytes + head.total_bytes,
                                                          head.lap};
-  cursor.offset += head.total_bytes;
-  read_batch(cursor);
+  read_batch({cursor.offset + head.total_bytes, cursor.end, head.lap});
+}
+
+void SpoolScan::take_batch(const Cursor& cursor, SpoolIndex index) {
+  uint64_t offset = cursor.offset + index.head.index_bytes;
+  std::vector<WallTime>& times_of_day = index.times_of_day.items;
+  const bool drafts_have_places = !times_of_day.empty();
+  times_of_day.resize(index.records.size());
+  auto time_of_day = times_of_day.begin();
+  for (SpoolRecord& record : index.records) {
+    const WallTime wall = *time_of_day++;
+    const uint64_t start = std::exchange(offset, offset + record.payload_bytes);
+    if (offset <= cursor.end && record.header.well_formed() && check_log_name(record.camera) &&
+        plausible_time(ClusterTime(wall.time_since_epoch()))) {
+      if (is_draft(record.header) && !drafts_have_places) record.header.run = run_of_take(record.header.run);
+      take({std::move(record), std::min(start, cursor.end - 1), index.head.cluster, index.key.value, wall});
+    } else {
+      ++findings_.damaged_batches;
+    }
+  }
 }
 
 void SpoolScan::take(Found found) {

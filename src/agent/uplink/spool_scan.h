@@ -37,18 +37,22 @@ class SpoolScan {
   SpoolScan(SpoolReader& reader, uint64_t file_bytes, std::function<void(Findings)> done);
 
  private:
+  // What lies between the last whole batch and a cursor: nothing, what may be the end, or damage that has been counted.
+  enum class Trail : uint8_t { unbroken, searching, damaged };
   struct Cursor {
     uint64_t offset = 0;
     uint64_t end = 0;
-    std::optional<uint64_t> lap;
-    bool searching = false;  // for the next batch, after one whose size is unknown
+    std::optional<uint64_t> lap;  // of the segment's first whole batch
+    Trail trail = Trail::unbroken;
   };
 
-  void read(Cursor cursor, uint32_t size, const std::function<void(ByteView)>& then);  // empty for a bad block
+  void read(std::vector<Disk::Extent> extents, Duration patience, const SpoolReader::Done& then);
   void read_batch(Cursor cursor);
   void search_on(Cursor cursor);
   void on_head(Cursor cursor, ByteView block);
   void on_index(Cursor cursor, const SpoolHead& head, ByteView bytes);
+  void note_damage(Cursor& cursor);
+  void take_batch(const Cursor& cursor, SpoolIndex index);
   void take(Found found);
 
   SpoolReader& reader_;

@@ -18,8 +18,9 @@ inline constexpr int kMostStretch = 8;  // of the latter, in a socket that keeps
 static_assert(kBacklogQueue < kShortLiveQueue, "a backlog must leave room for live frames");
 static_assert(kBacklogQueue > 4 * kRoomPoll, "or polling would hold the backlog below its budget");
 
-// Longer than a node's failure or an ordinary outage delays an acknowledgement, so that neither costs a write.
-inline constexpr Duration kSpoolAfter = 1s;
+// Longer than a node's failure or an ordinary outage delays an acknowledgement, so that neither costs a write. The rest
+// of the promised second is for the next tick and the write.
+inline constexpr Duration kSpoolAfter = 800ms;
 // A frame that has spent that time waiting for the clock still gets this long to be acknowledged first.
 inline constexpr Duration kUsualTimeToSave = 100ms;
 // A copy that one store was to pass to another is sent directly if it has not been confirmed by then.
