@@ -110,6 +110,41 @@ TEST(Catalog, ASuccessorAnswersForWhatItFindsInTheSpool) {
   EXPECT_EQ(catalog.runs_of("cam").size(), 1U);
 }
 
+TEST(Catalog, AnOldCopyOfASpoolDoesNotReopenASavedRun) {
+  for (const bool was_cut_short : {false, true}) {
+    Manifest own = with_open_run();
+    own.runs = {{.camera = "cam",
+                 .run = kRun,
+                 .latest = ClusterTime(12s),
+                 .end = 99,
+                 .cut_short = was_cut_short,
+                 .saved = true}};
+    Manifest heir = successor();
+    heir.runs = {{.camera = "cam", .run = kRun, .latest = ClusterTime(30s), .end = 90, .cut_short = true}};
+    Catalog catalog;
+    tell(catalog, own);
+    tell(catalog, heir);
+    EXPECT_EQ(the_run(catalog).listed, own.runs[0]);
+  }
+}
+
+TEST(Catalog, WhatIsToComeIsChargedToTheSourceThatOwesIt) {
+  Manifest finder{.source = kFirst - 1, .version = 1, .machine = "rack"};
+  finder.runs = {{.camera = "cam", .run = kRun, .end = 90, .saved = true}};
+  Catalog catalog;
+  tell(catalog, with_open_run());
+  tell(catalog, finder);
+  EXPECT_EQ(catalog.merge(at_sixty_frames(), kNow), true);
+  EXPECT_FALSE(the_run(catalog).to_come.empty());
+  EXPECT_EQ(the_run(catalog).source, kFirst);
+}
+
+TEST(Catalog, AManifestFromBeforeKeysWereStatedCoversEveryCamera) {
+  CatalogRecord record = record_of(with_open_run());
+  record.body.resize(record.body.rfind('*', record.body.rfind('*') - 1) + 1);  // it ended with `may_begin`
+  EXPECT_EQ(body_of<Manifest>(record), with_open_run());
+}
+
 TEST(Catalog, ASourcesLaterWordOverrulesACloneAndAnOperator) {
   Manifest alive = with_open_run();
   alive.version = 2;

@@ -45,6 +45,11 @@ void merge_eras(std::vector<RunEra>& eras, const std::vector<RunEra>& others) {
 
 auto seniority(const Manifest& manifest) { return std::pair(manifest.generation, manifest.source); }
 
+// An old copy of a spool tells nothing new of a run that has been saved since.
+bool adds_nothing_to(const ManifestRun& earlier, const ManifestRun& later) {
+  return earlier.saved && (!earlier.cut_short || (later.cut_short && later.end <= earlier.end));
+}
+
 }  // namespace
 
 Result<bool> Catalog::merge(const CatalogRecord& record) {
@@ -198,16 +203,23 @@ void Catalog::cut_short(RunStanding& standing) const {
   }
 }
 
+bool Catalog::Listing::gives_way_to(const Listing& other) const {
+  const Manifest& own = source->manifest;
+  const Manifest& later = other.source->manifest;
+  return seniority(later) > seniority(own) && has(later.predecessors, own.source) && !has(own.outlived, later.source) &&
+         !adds_nothing_to(*run, *other.run);
+}
+
+// Of a source and its clones: whoever has seen the run's end, then the one that began it, then the one that found most.
+bool Catalog::Listing::knows_more_than(const Listing& other) const {
+  return std::tuple(run->cut_short, run->open(), other.run->end, !run->saved, seniority(source->manifest)) <
+         std::tuple(other.run->cut_short, other.run->open(), run->end, !other.run->saved,
+                    seniority(other.source->manifest));
+}
+
 RunStanding Catalog::standing_of(const std::vector<Listing>& listings) const {
-  const auto is_replaced = [&](const Listing& listing) {
-    const Manifest& own = listing.source->manifest;
-    return std::ranges::any_of(listings, [&](const Listing& other) {
-      const Manifest& later = other.source->manifest;
-      return seniority(later) > seniority(own) && has(later.predecessors, own.source) &&
-             !has(own.outlived, later.source);
-    });
-  };
   RunStanding standing;
+  const Listing* saver = nullptr;
   const Listing* speaker = nullptr;
   for (const Listing& listing : listings) {
     const ManifestRun& run = *listing.run;
@@ -215,18 +227,17 @@ RunStanding Catalog::standing_of(const std::vector<Listing>& listings) const {
     const uint64_t entries = run.open() ? progress.entries : run.end;
     standing.entries = std::max(standing.entries, entries);
     standing.logs.push_back(log_name(run));
-    if (is_replaced(listing)) continue;
-    // Of a source and its clone, the one that began the run knows more of it.
-    if (speaker == nullptr || seniority(listing.source->manifest) < seniority(speaker->source->manifest))
-      speaker = &listing;
+    if (std::ranges::any_of(listings, std::bind_front(&Listing::gives_way_to, &listing))) continue;
+    if (speaker == nullptr || listing.knows_more_than(*speaker)) speaker = &listing;
     if (run.saved || !is_open(listing.source->manifest.source)) continue;
+    if (saver == nullptr || listing.knows_more_than(*saver)) saver = &listing;
     standing.may_grow |= run.open();
     standing.to_come.add({run.run, progress.entries, entries});
     for (const Range& unsaved : progress.unsaved) standing.to_come.add(unsaved);
   }
   invariant(speaker != nullptr);
   standing.listed = *speaker->run;
-  standing.source = speaker->source->manifest.source;
+  standing.source = (saver != nullptr ? saver : speaker)->source->manifest.source;
   for (const Listing& listing : listings) {
     for (const Range& dropped : listing.run->dropped) standing.to_come.remove(dropped);
     if (&listing == speaker) continue;

@@ -22,8 +22,8 @@ struct KnownSource {
 
 // All that is known of one run, from its source and from any successor that found it in the spool.
 struct RunStanding {
-  ManifestRun listed;     // a successor's word replaces its predecessor's
-  SourceId source = 0;    // whose word that is, and so who is to save the rest
+  ManifestRun listed;     // a successor's word replaces its predecessor's, unless that had saved it all
+  SourceId source = 0;    // who is to save the rest, or else whose word that is
   uint64_t entries = 0;   // at least this many exist, or did
   bool may_grow = false;  // others may follow, which `entries` does not count
   RangeSet to_come;       // of those that it counts, the ones that an open source may have yet to save
@@ -81,6 +81,9 @@ class Catalog {
   struct Listing {
     const KnownSource* source = nullptr;
     const ManifestRun* run = nullptr;
+
+    bool gives_way_to(const Listing& other) const;
+    bool knows_more_than(const Listing& other) const;
   };
   using ListingsByRun = std::map<RunId, std::vector<Listing>>;
 
