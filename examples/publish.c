@@ -12,9 +12,9 @@ int main(int argc, char** argv) {
   const int64_t start = fa_now();
   for (int64_t number = 0; number < 600; ++number) {
     const int64_t exposure = start + number * 1000000000 / 60;
-    const uint64_t pts = (uint64_t)number * 1500;
+    const uint64_t pts = (uint64_t)(exposure - start) * 9 / 100000; /* the time at 90 kHz, and not a count of frames */
     while (fa_now() < exposure) usleep(1000);
-    if (number % 60 == 0) fa_anchor(publisher, camera, pts, exposure);
+    fa_anchor(publisher, camera, pts, exposure);
     fa_send(publisher, camera, &number, sizeof number, pts, pts, number % 60 == 0);
   }
   const bool saved = fa_finish(publisher, 10000000000) == FA_YES;

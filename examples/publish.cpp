@@ -9,9 +9,9 @@ int main(int argc, char** argv) try {
   const int64_t start = fa_now();
   for (int64_t number = 0; number < 600; ++number) {
     const int64_t exposure = start + number * 1'000'000'000 / 60;
-    const uint64_t pts = number * 1500;
+    const uint64_t pts = (exposure - start) * 9 / 100'000;  // the time at 90 kHz, and not a count of frames
     std::this_thread::sleep_for(std::chrono::nanoseconds(exposure - fa_now()));
-    if (number % 60 == 0) camera.anchor(pts, exposure);
+    camera.anchor(pts, exposure);
     camera.send(std::as_bytes(std::span(&number, 1)), pts, pts, number % 60 == 0);
   }
   return publisher.finish(std::chrono::seconds(10)) ? 0 : 1;

@@ -9,9 +9,8 @@ with framealign.Publisher() as publisher:
     start = framealign.now_ns()
     for number in range(600):
         exposure = start + number * 10**9 // 60
-        pts = number * 1500
+        pts = (exposure - start) * 90_000 // 10**9  # the time, and not a count of frames
         time.sleep(max(exposure - framealign.now_ns(), 0) / 1e9)
-        if number % 60 == 0:
-            camera.anchor(pts, exposure)
+        camera.anchor(pts, exposure)
         camera.send(number.to_bytes(8, "little"), pts, key=number % 60 == 0)
     sys.exit(0 if publisher.finish() else "not everything was saved")

@@ -19,6 +19,7 @@ class ManualHost final : public Host {
  public:
   MachineTime now() const override { return now_; }
   WallTime wall_now() const override { return {}; }
+  Duration time_suspended() const override { return suspended; }
   uint64_t random() override { return 0; }
   std::unique_ptr<Link> connect(const Address& /*to*/, Link::Handler& /*handler*/) override { return nullptr; }
   void log(Severity /*severity*/, std::string_view /*text*/) override {}
@@ -47,6 +48,7 @@ class ManualHost final : public Host {
   }
 
   Listener::Accept accept;
+  Duration suspended{};
 
  private:
   struct ManualTimer final : Timer {

@@ -175,6 +175,56 @@ TEST_F(WrongStamps, StampsThatCountFramesAreExact) {
   EXPECT_EQ(aligned_from(0), 600U);
 }
 
+TEST_F(WrongStamps, ADroppedFrameThatTheStampsHideMisplacesNoFrame) {
+  pause = camera.rate.period();
+  anchors_the_jump = false;
+  play(800);
+  EXPECT_EQ(logs.entries.size(), 800U);
+  EXPECT_EQ(aligned_from(420), 380U);
+}
+
+TEST_F(WrongStamps, NorDoesOneJustAfterAnAnchor) {
+  pause = camera.rate.period();
+  anchors_the_jump = false;
+  jump_at = 301;
+  play(800);
+  EXPECT_EQ(aligned_from(420), 380U);
+}
+
+TEST_F(WrongStamps, NorDoesOneUnderADeclaredDelay) {
+  pause = camera.rate.period();
+  camera.declared_delay = buffering;
+  play(6000);
+  EXPECT_EQ(logs.entries.size(), 6000U);
+}
+
+TEST_F(WrongStamps, AnAnchoredEncoderThatSlowsOrStumblesLosesNothing) {
+  anchors_the_jump = false;
+  handed_over = [this](int frame) {
+    return captured(frame) + buffering + (frame >= jump_at || frame % 10 == 0 ? 15ms : 0ms);
+  };
+  play(800);
+  EXPECT_EQ(aligned_from(0), 800U);
+}
+
+class SlowerEncoder : public WrongStamps, public ::testing::WithParamInterface<std::tuple<int, double>> {};
+
+TEST_P(SlowerEncoder, UnderADeclaredDelayMisplacesNoFrameAndIsAlignedOnceItIsQuickAgain) {
+  camera.declared_delay = buffering;
+  true_fps = 60 * std::get<1>(GetParam());
+  handed_over = [this](int frame) {
+    const bool is_slow = frame >= 600 && frame < 12000;
+    return captured(frame) + buffering + frame * 7919 % 13 * 20us + (is_slow ? std::get<0>(GetParam()) : 0) * 1ms;
+  };
+  play(13000);
+  EXPECT_EQ(aligned_from(12300), 700U);
+  if (std::get<0>(GetParam()) == 0) {
+    EXPECT_EQ(aligned_from(0), 13000U);
+  }
+}
+INSTANTIATE_TEST_SUITE_P(WhateverTheStepAndTheDrift, SlowerEncoder,
+                         ::testing::Combine(::testing::Values(0, 3, 6, 14), ::testing::Values(0.9998, 1.0, 1.001)));
+
 class Pause : public WrongStamps, public ::testing::WithParamInterface<double> {};
 
 TEST_P(Pause, OfTheAgentMisplacesNoFrameUnderADeclaredDelay) {

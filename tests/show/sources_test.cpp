@@ -157,6 +157,34 @@ TEST_F(Sources, ASourceThatStillRunsOverrulesItsCloneAndAnOperator) {
   EXPECT_TRUE(first_run().may_grow);
 }
 
+TEST_F(Sources, AMachineThatWasGivenUpIsRecordedAgainOnceItIsBack) {
+  const Viewer& output = rig.add_viewer({.mode = OutputMode::complete});
+  rig.world.run_for(3s);
+  machine.computer.cut_off();
+  watch.send(CatalogNews{{record_of(SourceClosure{99, first})}});
+  rig.world.run_for(15s);
+  machine.computer.heal();
+  rig.world.run_for(8s);
+  const auto [position, hash] = *machine.taken.rbegin();
+  rig.world.run_for(10s);
+  EXPECT_TRUE(output.got(position, hash));
+}
+
+TEST_F(Sources, AListOfEarlierAgentsThatCannotBeReadIsKeptAndReadAgain) {
+  machine.kill_agent();
+  machine.spool.side_files_unreadable = true;
+  for (int start = 0; start < 2; ++start) {
+    if (start > 0) machine.kill_agent();
+    machine.start_agent();
+    rig.world.run_for(4s);
+  }
+  EXPECT_TRUE(catalog().is_open(first));
+  machine.spool.side_files_unreadable = false;
+  rig.world.run_for(4s);
+  EXPECT_EQ(catalog().state_of(first), SourceState::succeeded);
+  EXPECT_EQ(open_sources(), 1U);
+}
+
 TEST_F(Sources, ADamagedListOfEarlierAgentsIsReportedAndLosesNoFrame) {
   cut_off(machine, 5s);
   machine.computer.lose_power();

@@ -9,7 +9,7 @@ namespace framealign {
 namespace {
 
 constexpr Duration kRetryInterval = 10ms;
-constexpr Duration kDraftAfter = 900ms;  // just before a frame is due in the spool
+constexpr Duration kDraftAfter = 700ms;  // just before a frame is due in the spool
 constexpr size_t kMaxTakes = 256;
 
 }  // namespace
@@ -17,7 +17,7 @@ constexpr size_t kMaxTakes = 256;
 CameraFeed::CameraFeed(IntakeContext& context, std::string name)
     : context_(context),
       name_(std::move(name)),
-      stamper_(context.clock, context.era_views),
+      stamper_(context.waking_clock, context.era_views),
       last_busy_(context.host.now()),
       retry_(context.host.make_timer([this] { pump(context_.host.now()); })) {}
 
@@ -97,6 +97,10 @@ void CameraFeed::on_claim(ClaimState state, const std::string& reason) {
   refusal_ = reason;
   revoked_ = revoked_ || is_refused();
   retry_->set(context_.host.now());
+}
+
+void CameraFeed::on_run_called_ended() {
+  if (!takes_.empty()) takes_.front()->end_run_at_next_keyframe();
 }
 
 void CameraFeed::on_saved(RunId run, uint64_t first, uint64_t end) {

@@ -35,6 +35,7 @@ class CameraFeed final : CameraLog::Observer {
   }
   void on_claim(ClaimState state, const std::string& reason) override;
   void on_saved(RunId run, uint64_t first, uint64_t end) override;
+  void on_run_called_ended() override;
   std::optional<MachineTime> waiting_since() const override;
   void draft_waiting_frames(MachineTime now);
   bool is_refused() const { return claim_ == ClaimState::refused || claim_ == ClaimState::forbidden; }

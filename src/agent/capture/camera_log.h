@@ -32,6 +32,8 @@ class CameraLog {
     // A grant can turn into a refusal, when a spare took the name during a cut. That ends the open run.
     virtual void on_claim(ClaimState state, const std::string& reason) = 0;
     virtual void on_saved(RunId run, uint64_t first, uint64_t end) = 0;
+    // The cluster took this agent to be gone for good, so outputs may have named all the rest of the open run in a gap.
+    virtual void on_run_called_ended() = 0;
     // When the oldest frame arrived that is whole and has yet to be appended, or a take opened that has no run yet.
     virtual std::optional<MachineTime> waiting_since() const = 0;
   };

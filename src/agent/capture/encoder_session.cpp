@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 #include <utility>
 
 #include "base/core/limits.h"
@@ -12,6 +13,7 @@ namespace framealign {
 namespace {
 
 constexpr Duration kLongestWait = kDefaultDelay - 200ms;  // for a first anchor, or for the clock to lock
+constexpr Duration kLongestWaitAfterADrop = 750ms;        // so that the frame can still be in the spool within a second
 constexpr Duration kFirstAnchorWithin = 3s;
 constexpr Duration kBurstComesWithin = 200ms;
 constexpr Duration kLongestUsualPeriod = 42ms;
@@ -139,13 +141,13 @@ void EncoderSession::write(CameraLog& log, Stamper& stamper, LastFrame& last, bo
     shed_until_keyframe(log);
     for (const Range& shed : overflowed_.ranges()) log.note_overflow({run_, shed.first, shed.end});
     overflowed_.clear();
-    while (!ready_.empty() && !can_go_on_air(has_name) && context_.clock_answered &&
-           !worth_waiting(ready_.front(), now)) {
+    while (!ready_.empty() && !needs_new_run(has_name) && context_.clock_answered &&
+           !worth_waiting(ready_.front(), now) && !awaits_word_of_a_drop(now)) {
       write_bundle(log, stamper, now);
       last = {{run_, written_ - 1}, on_air_};
       goes_on_ = true;
     }
-    if (!can_go_on_air(has_name) && (open_ || !ready_.empty())) return;
+    if (!needs_new_run(has_name) && (open_ || !ready_.empty())) return;
     end_run(log, stamper, now);
   }
 }
@@ -174,12 +176,30 @@ bool EncoderSession::begin_run(CameraLog& log, const LastFrame& last, bool has_n
   on_air_ = begun.on_air;
   reserved_ = 0;
   run_open_ = true;
+  run_must_end_ = false;
   return true;
 }
 
 // Live outputs can begin only at a keyframe.
-bool EncoderSession::can_go_on_air(bool has_name) const {
-  return has_name && !on_air_ && written_ > 0 && drafted_ == 0 && !ready_.empty() && ready_.front().key;
+bool EncoderSession::needs_new_run(bool has_name) const {
+  const bool can_go_on_air = has_name && !on_air_ && written_ > 0;
+  return (can_go_on_air || run_must_end_) && drafted_ == 0 && !ready_.empty() && ready_.front().key;
+}
+
+// An encoder that states a basis has judged the frame's time for itself.
+bool EncoderSession::may_follow_a_drop(const RawFrame& frame) const {
+  return frame.basis == Basis::none && !frame.doubted && timeline_.drops().may_follow_a_drop(frame.pts, frame.arrival);
+}
+
+bool EncoderSession::awaits_word_of_a_drop(MachineTime now) const {
+  const auto bundle = ready_ | std::views::take(ready_.front().bundle_size);
+  if (!open_ || std::ranges::none_of(bundle, std::bind_front(&EncoderSession::may_follow_a_drop, this))) return false;
+  return std::ranges::all_of(bundle, [&](const RawFrame& frame) {
+    const CaptureTime capture = timeline_.capture_of(frame.pts, frame.arrival);
+    return capture.known() &&
+           now < std::min(frame.arrival + kLongestWaitAfterADrop, capture.moment.time + kLongestWait) &&
+           !context_.waiting_limit.exceeded_by(context_.waiting_bytes, now - frame.arrival);
+  });
 }
 
 // A new era has no beats at first, and the nominal grid would split genlocked exposures.
@@ -218,8 +238,14 @@ CaptureTime EncoderSession::capture_of(const RawFrame& frame) const {
   if (frame.near_jump) return {.problem = kNearJump};
   const CaptureTime stated = timeline_.capture_of(frame.pts, frame.arrival);
   if (!stated.known()) return stated;
-  if (!frame.doubted) return with_encoders_word(stated, frame);
-  return {.problem = kDoubted, .roughly = latest_capture(stated.moment.time), .hint = stated.moment.time};
+  if (frame.doubted)
+    return {.problem = kDoubted, .roughly = latest_capture(stated.moment.time), .hint = stated.moment.time};
+  CaptureTime capture = with_encoders_word(stated, frame);
+  if (const Duration lateness = timeline_.drops().steady_lateness(); lateness > 0ns && may_follow_a_drop(frame)) {
+    capture.basis = Basis::assumed;
+    capture.assumed_away += lateness + period_;
+  }
+  return capture;
 }
 
 // Of the next frame, by the first believed one behind it. After a pause, a guess from the arrival would shut that out.

@@ -42,7 +42,8 @@ class EncoderSession {
   void write(CameraLog& log, Stamper& stamper, LastFrame& last, bool has_name, MachineTime now);
   bool is_on_air() const { return run_open_ && on_air_; }
   void end_run(CameraLog& log, const Stamper& stamper, MachineTime now);
-  void draft_waiting_frames(CameraLog& log);  // until then
+  void end_run_at_next_keyframe() { run_must_end_ = true; }
+  void draft_waiting_frames(CameraLog& log);  // until the name is granted or refused
   bool has_drafts() const { return reserved_ != 0; }
   void shed_overflow(CameraLog& log, MachineTime now);
   void discard(CameraLog& log);  // everything held; the next run starts at a keyframe
@@ -77,7 +78,9 @@ class EncoderSession {
   CaptureTime capture_of(const RawFrame& frame) const;
   std::optional<MachineTime> latest_capture(MachineTime hint) const;
   bool begin_run(CameraLog& log, const LastFrame& last, bool has_name);
-  bool can_go_on_air(bool has_name) const;
+  bool needs_new_run(bool has_name) const;
+  bool may_follow_a_drop(const RawFrame& frame) const;
+  bool awaits_word_of_a_drop(MachineTime now) const;  // for the first bundle
   void write_bundle(CameraLog& log, Stamper& stamper, MachineTime now);
   void shed_until_keyframe(CameraLog& log);
   void shed_bundle(CameraLog& log);
@@ -114,6 +117,7 @@ class EncoderSession {
 
   RunId run_ = 0;
   bool run_open_ = false;
+  bool run_must_end_ = false;
   bool on_air_ = true;
   uint64_t written_ = 0;  // or shed: the index of the first in `ready_`
   RangeSet unacknowledged_;

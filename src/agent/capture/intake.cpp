@@ -20,8 +20,8 @@ constexpr size_t kMaxFeeds = 2 * kMaxCamerasPerAgent;
 
 class IntakeImpl final : public Intake {
  public:
-  explicit IntakeImpl(const IntakeContext& context)
-      : context_(context), ticker_(context.host, kTickInterval, [this] { tick(); }) {}
+  IntakeImpl(Host& host, const ClusterClock& clock, const View& view, CameraLogs& logs, BacklogLimit waiting_limit)
+      : context_{host, clock, view, logs, waiting_limit}, ticker_(host, kTickInterval, [this] { tick(); }) {}
 
   ~IntakeImpl() override {
     context_.closing = true;
@@ -145,7 +145,7 @@ class IntakeImpl final : public Intake {
 
 Result<std::unique_ptr<Intake>> Intake::start(Host& host, const IntakeOptions& options, const ClusterClock& clock,
                                               const View& view, CameraLogs& logs) {
-  auto intake = std::make_unique<IntakeImpl>(IntakeContext{host, clock, view, logs, options.waiting_limit});
+  auto intake = std::make_unique<IntakeImpl>(host, clock, view, logs, options.waiting_limit);
   return intake->listen(options.listen).map([&]() -> std::unique_ptr<Intake> { return std::move(intake); });
 }
 

@@ -5,6 +5,7 @@
 #include "agent/capture/backlog_limit.h"
 #include "agent/capture/camera_log.h"
 #include "agent/capture/era_views.h"
+#include "agent/capture/waking_clock.h"
 #include "base/core/host.h"
 #include "time/clock/cluster_clock.h"
 
@@ -25,6 +26,7 @@ struct IntakeContext {
   uint32_t era = 1;  // the clock's, when it was last looked at
   MachineTime expect_beats_until{};
   EraViews era_views{view};
+  WakingClock waking_clock{host, clock};
 };
 
 }  // namespace framealign

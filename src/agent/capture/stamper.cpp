@@ -107,7 +107,8 @@ void Stamper::stamp(EntryHeader& header, const CaptureTime& capture, MachineTime
   // The instant decides the era, so one exposure changes era as a whole, however long each encoder held it.
   while (reading.change.jumps && last_era_ < reading.era) {
     const ClusterTime placed = header.is_placed() ? header.instant : reading.estimate;
-    const auto former = placed < reading.change.from ? clock_.before_jump(reading.era, captured) : std::nullopt;
+    const auto former =
+        placed < reading.change.from ? clock_.cluster_clock().before_jump(reading.era, captured) : std::nullopt;
     if (!former) break;
     reading = *former;
     stamp_by(reading, header, capture);
@@ -122,7 +123,8 @@ void Stamper::stamp_again(EntryHeader& header, const CaptureTime* capture, Clust
   if (const auto reading = capture != nullptr ? clock_.at(capture->moment.time) : std::nullopt) {
     EntryHeader again = header;
     stamp_by(*reading, again, *capture);
-    if (again.is_placed() && again.era == header.era && again.instant < ceiling) header = again;
+    const bool is_better = again.is_placed() || again.bound_us < header.bound_us;
+    if (is_better && again.era == header.era && again.instant < ceiling) header = again;
   }
   if (header.instant < last_instant_) header.instant = header.tick = last_instant_;
   if (header.kind == EntryKind::end) header.capture = header.instant;
@@ -139,7 +141,7 @@ void Stamper::stamp_end(EntryHeader& header, MachineTime opened, MachineTime now
   auto reading = last_capture_ ? std::nullopt : clock_.at(ended);
   // Those frames keep the earlier time if they were captured before a jump.
   while (reading && reading->change.jumps && reading->estimate < reading->change.from) {
-    const auto former = clock_.before_jump(reading->era, ended);
+    const auto former = clock_.cluster_clock().before_jump(reading->era, ended);
     if (!former) break;
     reading = former;
   }

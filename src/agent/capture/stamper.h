@@ -4,9 +4,9 @@
 
 #include "agent/capture/era_views.h"
 #include "agent/capture/timeline.h"
+#include "agent/capture/waking_clock.h"
 #include "base/wire/entry.h"
 #include "time/beat/instants.h"
-#include "time/clock/cluster_clock.h"
 
 namespace framealign {
 
@@ -17,7 +17,7 @@ inline constexpr Duration kLongestBuffering = 2100ms;
 // Gives one camera's frames their cluster times, in capture order, and keeps those from running backwards.
 class Stamper {
  public:
-  Stamper(const ClusterClock& clock, const EraViews& views) : clock_(clock), views_(views) {}
+  Stamper(const WakingClock& clock, const EraViews& views) : clock_(clock), views_(views) {}
 
   void start_run() {
     last_capture_.reset();
@@ -27,7 +27,7 @@ class Stamper {
   void stamp(EntryHeader& header, const CaptureTime& capture, MachineTime arrival, MachineTime now);
   void keep_after(ClusterTime instant) { last_instant_ = std::max(last_instant_, instant); }
   // For an entry that no store has seen, in capture order. It is placed if the clock can now vouch for `capture`, and
-  // there is an instant before `ceiling`. Otherwise it only keeps its order.
+  // there is an instant before `ceiling`. Otherwise it takes the better of its two guesses, and keeps its order.
   void stamp_again(EntryHeader& header, const CaptureTime* capture, ClusterTime ceiling);
   void stamp_end(EntryHeader& header, MachineTime opened, MachineTime now) const;
 
@@ -40,7 +40,7 @@ class Stamper {
                                                     const CaptureTime& capture) const;
   void stamp_by(ClockReading reading, EntryHeader& header, CaptureTime capture) const;
 
-  const ClusterClock& clock_;
+  const WakingClock& clock_;
   const EraViews& views_;
   ClusterTime last_instant_{};  // of any run
   uint32_t last_era_ = 0;

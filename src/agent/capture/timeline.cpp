@@ -16,7 +16,7 @@ constexpr Duration kAnchorsFreshFor = 15s;  // a few times the spacing of RTP se
 
 // A declared delay is tied to the quickest hand-over, which takes a while to see, and must follow the timeline's drift.
 constexpr Duration kQuickestSeenAfter = 500ms;
-constexpr int kQuickestLeak = 2000;  // it loosens by one part in this many
+constexpr int kQuickestLeak = SlowdownWatch::kMostDrift;  // it loosens by one part in this many
 constexpr Duration kQuickestError = 500us;
 
 constexpr std::string_view kNoAnchors =
@@ -25,6 +25,8 @@ constexpr std::string_view kForeignAnchors = "the anchors are not on this machin
 constexpr std::string_view kLooseAnchors = "the anchors have stopped, or contradict each other";
 constexpr std::string_view kCoarseTicks =
     "the timestamps are rounded too coarsely; count at least 1,000 ticks a second";
+constexpr std::string_view kSlower =
+    "frames keep coming later than they did; if the encoder stays this slow, measure its delay again and restart it";
 constexpr std::string_view kInTheFuture = "frames are stamped later than they arrive";
 constexpr std::string_view kTooOld = "frames are stamped many minutes before their timeline began";
 
@@ -42,7 +44,8 @@ Timeline::Timeline(const OpenCamera& camera, MachineTime now)
       offset_(camera.offset),
       declared_delay_(camera.declared_delay),
       earliest_capture_(now - kMaxAgeAtStart),
-      jumps_(period_, counter_.tick()) {}
+      jumps_(period_, counter_.tick()),
+      drops_(period_, counter_.tick()) {}
 
 void Timeline::follow(const Timeline& restarted) {
   if (restarted.period_ != period_ || restarted.counter_.tick() != counter_.tick()) return;
@@ -71,12 +74,22 @@ void Timeline::add_anchor(const Anchor& anchor, MachineTime now) {
   latest_exposure_ = unwrap_exposure(anchor.ticks);
   fit_.add(latest_exposure_, {anchor.time, anchor.error});
   jumps_.note_anchor(latest_exposure_, {anchor.time, anchor.error + rounding_});
+  drops_.note_anchor(latest_exposure_);
 }
 
 std::optional<TimelineTime> Timeline::note_arrival(TimelineTime pts, TimelineTime dts, MachineTime arrival) {
   const bool went_back = jumps_.note_frame(pts, dts, arrival);
+  if (went_back || jumps_.doubts_last_frame()) {
+    drops_.forget_arrivals();
+  } else {
+    drops_.note_frame(pts, dts, arrival);
+  }
   if (!declared() || !fit_.empty()) return went_back ? std::optional(dts) : std::nullopt;
-  if (went_back) quickest_ = before_silence_ = std::nullopt;
+  if (went_back) {
+    quickest_ = before_silence_ = std::nullopt;
+    slowdown_.note_jump();
+  }
+  slowdown_.note_hand_over(pts, arrival);
   note_hand_over(pts, arrival);
   return went_back ? std::optional(TimelineTime::min()) : std::nullopt;
 }
@@ -98,6 +111,7 @@ void Timeline::note_hand_over(TimelineTime pts, MachineTime arrival) {
     const bool ends_the_wait = before_silence_ && before_silence_->arrival == quickest_->arrival;
     if (ends_the_wait || arrival < expected - kQuickestError) last_gain_ = arrival;
     quickest_ = {pts, arrival};
+    drops_.note_anchor(pts);
   }
   if (arrival >= last_gain_ + kQuickestSeenAfter && quickest_->arrival >= last_gain_) before_silence_.reset();
 }
@@ -115,6 +129,7 @@ Moment Timeline::by_declared_delay(TimelineTime pts) const {
     const Moment by_former = before_silence_->hand_over_of(pts);
     handed.error = std::max(handed.error, handed.time - by_former.time + by_former.error);
   }
+  handed.error = std::max(handed.error, kQuickestError + slowdown_.slower_by());
   return {handed.time - declared_delay_, handed.error + rounding_};
 }
 
@@ -123,7 +138,8 @@ CaptureTime Timeline::capture_of(TimelineTime pts, MachineTime arrival) const {
   Moment moment = fit_.empty() ? by_declared_delay(pts) : *fit_.at(pts);
   moment.time -= offset_;
   if (moment.error > kHalfWindow) {
-    const std::string_view looseness = rounding_ > kHalfWindow / 2 ? kCoarseTicks : kLooseAnchors;
+    std::string_view looseness = fit_.empty() ? kSlower : kLooseAnchors;
+    if (rounding_ > kHalfWindow / 2) looseness = kCoarseTicks;
     return {.problem = foreign_anchors_ ? kForeignAnchors : looseness,
             .roughly = moment.error < kRoughError ? std::optional(moment.time - moment.error) : std::nullopt};
   }

@@ -5,7 +5,9 @@
 #include <string_view>
 
 #include "agent/capture/anchor_fit.h"
+#include "agent/capture/drop_watch.h"
 #include "agent/capture/jump_watch.h"
+#include "agent/capture/slowdown_watch.h"
 #include "agent/capture/tick_counter.h"
 #include "base/core/result.h"
 #include "base/wire/encoder_messages.h"
@@ -39,6 +41,7 @@ class Timeline {
   // In decode order. After a jump back, frames that came earlier can no longer be timed from the stamp that it gives.
   std::optional<TimelineTime> note_arrival(TimelineTime pts, TimelineTime dts, MachineTime arrival);
   const JumpWatch& jumps() const { return jumps_; }
+  const DropWatch& drops() const { return drops_; }
 
   bool tied() const;
   CaptureTime capture_of(TimelineTime pts, MachineTime arrival) const;
@@ -70,6 +73,8 @@ class Timeline {
 
   AnchorFit fit_;
   JumpWatch jumps_;
+  DropWatch drops_;
+  SlowdownWatch slowdown_;
   bool foreign_anchors_ = false;
   std::optional<Quickest> quickest_;
   std::optional<Quickest> before_silence_;  // until the frames that waited through it have come

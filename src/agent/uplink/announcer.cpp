@@ -61,14 +61,16 @@ void Announcer::say_goodbye(const Outlook& outlook, MachineTime now) {
   tell(stores, outlook.through, now);
 }
 
-void Announcer::on_called_closed(const CalledClosed& called) {
+bool Announcer::on_called_closed(const CalledClosed& called) {
+  bool is_news = false;
   std::vector<uint64_t>& outlived = manifest_.outlived;
   for (const uint64_t closer : called.by) {
     if (std::ranges::find(outlived, closer) != outlived.end()) continue;
     if (outlived.size() == kMostOutlived) outlived.erase(outlived.begin());
     outlived.push_back(closer);
-    has_news_ = true;
+    has_news_ = is_news = true;
   }
+  return is_news;
 }
 
 void Announcer::on_kept(const CatalogKept& kept) {

@@ -31,7 +31,7 @@ class Announcer {
   void note_time(const ClockReading& reading, MachineTime now) { jumps_.note(reading, now); }
   void maintain(const Outlook& outlook, MachineTime now);  // each tick
   void say_goodbye(const Outlook& outlook, MachineTime now);
-  void on_called_closed(const CalledClosed& called);
+  bool on_called_closed(const CalledClosed& called);  // whether that was news
   void on_reminders(const HoldReminders& reminders);
   void on_kept(const CatalogKept& kept);
 

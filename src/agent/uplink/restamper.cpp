@@ -81,7 +81,7 @@ void Restamper::restamp(const std::string& camera, Outbox& outbox) {
     return waiting->entry.header.is_placed() || !outbox.is_provisional(waiting->position());
   };
   const EraViews views(view_);
-  Stamper stamper(clock_, views);
+  Stamper stamper(waking_clock_, views);
   // A provisional instant is no earlier than those that have left.
   stamper.keep_after(entries.front()->entry.header.instant);
   const std::map<Position, CaptureTime>& captures = captures_[camera];

@@ -42,6 +42,7 @@ class Restamper {
 
   Host& host_;
   const ClusterClock& clock_;
+  WakingClock waking_clock_{host_, clock_};
   const View& view_;
   Spool* spool_;
   const Outboxes& outboxes_;

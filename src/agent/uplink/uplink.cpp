@@ -247,6 +247,13 @@ void Uplink::on_catalog(StoreLink& store, const CatalogKept& kept) {
   if (!kept.records.empty()) spread_.note_manifest_kept(store);
 }
 
+void Uplink::on_catalog(StoreLink& /*store*/, const CalledClosed& called) {
+  if (!announcer_.on_called_closed(called)) return;
+  for (const auto& [slot, camera] : cameras_) {
+    if (camera.observer != nullptr) camera.observer->on_run_called_ended();
+  }
+}
+
 void Uplink::tell_saved(CameraUplink& camera, const RangeSet& frames) {
   for (const Range& saved : frames.ranges()) {
     last_saved_ = host_.now();

@@ -47,7 +47,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   void on_connection_change(StoreLink& store) override;
   void on_answer(StoreLink& store, const ClaimAnswer& answer) override;
   void on_receipt(StoreLink& store, const Receipt& receipt) override;
-  void on_catalog(StoreLink& /*store*/, const CalledClosed& called) override { announcer_.on_called_closed(called); }
+  void on_catalog(StoreLink& store, const CalledClosed& called) override;
   void on_catalog(StoreLink& store, const CatalogKept& kept) override;
   void on_catalog(StoreLink& /*store*/, const HoldReminders& holds) override { announcer_.on_reminders(holds); }
 
