@@ -179,7 +179,7 @@ TEST_F(WrongStamps, ADroppedFrameThatTheStampsHideMisplacesNoFrame) {
   pause = camera.rate.period();
   anchors_the_jump = false;
   play(800);
-  EXPECT_EQ(logs.entries.size(), 800U);
+  EXPECT_EQ(logs.entries.size(), 801U) << "with the run's end";
   EXPECT_EQ(aligned_from(420), 380U);
 }
 
@@ -195,7 +195,7 @@ TEST_F(WrongStamps, NorDoesOneUnderADeclaredDelay) {
   pause = camera.rate.period();
   camera.declared_delay = buffering;
   play(6000);
-  EXPECT_EQ(logs.entries.size(), 6000U);
+  EXPECT_EQ(logs.entries.size(), 6001U);
 }
 
 TEST_F(WrongStamps, AnAnchoredEncoderThatSlowsOrStumblesLosesNothing) {

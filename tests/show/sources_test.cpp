@@ -154,7 +154,10 @@ TEST_F(Sources, ASourceThatStillRunsOverrulesItsCloneAndAnOperator) {
   machine.computer.heal();
   rig.world.run_for(5s);
   EXPECT_TRUE(catalog().is_open(first));
-  EXPECT_TRUE(first_run().may_grow);
+  const RunStanding next = catalog().runs_of("camera").at(1);
+  EXPECT_TRUE(first_run().listed.saved && !first_run().listed.cut_short);
+  EXPECT_EQ(next.listed.follows, (Position{first_run().listed.run, first_run().listed.end - 2}));
+  EXPECT_TRUE(next.may_grow && next.listed.on_air);
 }
 
 TEST_F(Sources, AMachineThatWasGivenUpIsRecordedAgainOnceItIsBack) {

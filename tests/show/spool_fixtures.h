@@ -29,6 +29,12 @@ class SpoolTest : public testing::Test {
     return machine;
   }
 
+  // Nodes that have just started take most of a second to grant a name, and frames that wait so long are spooled.
+  Machine& start_with_an_unused_spool() {
+    rig.world.run_for(2s);
+    return start();
+  }
+
   void cut_off(Machine& machine, Duration length) {
     first_waiting = machine.taken.rbegin()->first;
     machine.computer.cut_off();

@@ -173,7 +173,7 @@ TEST_F(SpoolTest, OneWithALaterRunThanTheStoresRememberIsSentAndTheCameraGoesOn)
 }
 
 TEST_F(SpoolTest, OneThatCannotGrowSaysSoBesideTheOtherProblem) {
-  Machine& machine = start();
+  Machine& machine = start_with_an_unused_spool();
   machine.spool.growth_problem = "the disk is failing";
   for (const size_t node : {1, 2}) rig.seats[node].drive->full = true;
   rig.world.run_for(10s);

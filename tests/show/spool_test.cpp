@@ -13,7 +13,7 @@ using testing::Contains;
 using testing::HasSubstr;
 
 TEST_F(SpoolTest, ACalmShowAndANodesDeathWriteNothing) {
-  Machine& machine = start();
+  Machine& machine = start_with_an_unused_spool();
   for (size_t node = 0; node < rig.seats.size(); ++node) {
     rig.seats[node].computer->lose_power();
     rig.world.run_for(5s);
@@ -130,6 +130,10 @@ struct HeadDamage {
   uint64_t offset = 0;
   size_t bytes = 1;
   std::byte value{0x55};
+
+  friend std::ostream& operator<<(std::ostream& out, const HeadDamage& damage) {
+    return out << "batch_" << damage.batch << "_byte_" << damage.offset;
+  }
 };
 class DamagedHead : public SpoolTest, public testing::WithParamInterface<HeadDamage> {};
 
@@ -143,7 +147,7 @@ TEST_P(DamagedHead, CostsOnlyItsOwnBatch) {
   overwrite(machine, head + GetParam().offset, std::vector(GetParam().bytes, GetParam().value));
   come_back(machine);
   EXPECT_THAT(warnings, Contains(HasSubstr("torn or damaged in 1 places")));
-  EXPECT_LE(frames_not_recorded(machine), kLastSecond);
+  EXPECT_LE(frames_not_recorded(machine), kLastSecond + kFramesPerSecond / 2) << "with the rest of its GOP";
 }
 INSTANTIATE_TEST_SUITE_P(InItsMagicSizeLapOrBlock, DamagedHead,
                          testing::Values(HeadDamage{0, 8}, HeadDamage{9, 8}, HeadDamage{9, 22}, HeadDamage{0, 24, 4},

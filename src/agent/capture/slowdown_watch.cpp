@@ -35,7 +35,7 @@ void SlowdownWatch::compare(const Lag& earlier, const Lag& later) {
   const double apart = to_seconds(later.at - earlier.at);
   const Duration growth = later.length - earlier.length;
   const bool knows_drift = slopes_.size() >= kSlopesThatShowTheDrift;
-  const Duration step = growth - from_seconds(knows_drift ? apart * drift() : 0);
+  const Duration step = growth - from_seconds(apart * drift());
   const Duration doubt = from_seconds(apart * (knows_drift ? AnchorFit::kMaxWander : 1.0 / kMostDrift));
   if (apart > to_seconds(kShortestSpan) / 2) slopes_.push_back(to_seconds(growth) / apart);
   if (slopes_.size() > kSlopesKept) slopes_.pop_front();
@@ -48,6 +48,7 @@ void SlowdownWatch::compare(const Lag& earlier, const Lag& later) {
 
 // The median, which steps do not move.
 double SlowdownWatch::drift() const {
+  if (slopes_.size() < kSlopesThatShowTheDrift) return 0;
   std::vector<double> slopes(slopes_.begin(), slopes_.end());
   const auto middle = slopes.begin() + (std::ssize(slopes) - 1) / 2;
   std::ranges::nth_element(slopes, middle);

@@ -16,6 +16,7 @@ class SlowdownWatch {
   void note_hand_over(TimelineTime pts, MachineTime arrival);
   void note_jump();  // of the stamps
   Duration slower_by() const { return slower_by_; }
+  double drift() const;  // of the lag; 0 until it is known
 
  private:
   struct Lag {
@@ -30,7 +31,6 @@ class SlowdownWatch {
   };
 
   void compare(const Lag& earlier, const Lag& later);
-  double drift() const;
 
   Span span_;
   std::optional<Lag> last_;

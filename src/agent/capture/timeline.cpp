@@ -107,13 +107,17 @@ void Timeline::note_hand_over(TimelineTime pts, MachineTime arrival) {
   last_arrival_ = arrival;
   latest_exposure_ = pts;
   const MachineTime expected = quickest_->hand_over_of(pts).time;
-  if (arrival <= expected + (arrival - quickest_->arrival) / kQuickestLeak) {
+  if (arrival <= expected + std::min(drift_since_quickest(pts), 0ns) + (arrival - quickest_->arrival) / kQuickestLeak) {
     const bool ends_the_wait = before_silence_ && before_silence_->arrival == quickest_->arrival;
     if (ends_the_wait || arrival < expected - kQuickestError) last_gain_ = arrival;
     quickest_ = {pts, arrival};
     drops_.note_anchor(pts);
   }
   if (arrival >= last_gain_ + kQuickestSeenAfter && quickest_->arrival >= last_gain_) before_silence_.reset();
+}
+
+Duration Timeline::drift_since_quickest(TimelineTime pts) const {
+  return from_seconds(to_seconds(pts - quickest_->pts) * slowdown_.drift());
 }
 
 bool Timeline::tied() const { return !fit_.empty() || last_arrival_ - first_arrival_ >= kQuickestSeenAfter; }
@@ -129,7 +133,8 @@ Moment Timeline::by_declared_delay(TimelineTime pts) const {
     const Moment by_former = before_silence_->hand_over_of(pts);
     handed.error = std::max(handed.error, handed.time - by_former.time + by_former.error);
   }
-  handed.error = std::max(handed.error, kQuickestError + slowdown_.slower_by());
+  handed.error =
+      std::max(handed.error, kQuickestError + std::chrono::abs(drift_since_quickest(pts)) + slowdown_.slower_by());
   return {handed.time - declared_delay_, handed.error + rounding_};
 }
 

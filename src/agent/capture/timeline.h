@@ -59,6 +59,7 @@ class Timeline {
 
   bool declared() const { return declared_delay_ >= 0ns; }
   void note_hand_over(TimelineTime pts, MachineTime arrival);
+  Duration drift_since_quickest(TimelineTime pts) const;
   Moment by_declared_delay(TimelineTime pts) const;
 
   TickCounter counter_;
