@@ -444,8 +444,8 @@ TEST(Checker, AnAgentsDeathExcusesOnlyWhatHadNoTimeToReachItsSpool) {
     for (uint64_t seq = 600; seq < 660; ++seq) show.captured(0, seq).saved = false;
     return show.judge().count(Breach::incomplete) > 0;
   };
-  EXPECT_FALSE(owed_after_a_kill_at(11.2));
-  EXPECT_TRUE(owed_after_a_kill_at(12));
+  EXPECT_FALSE(owed_after_a_kill_at(10.9));
+  EXPECT_TRUE(owed_after_a_kill_at(11.2));
 }
 
 TEST(Checker, AnEarlierDeathGivesAnAgentNoMoreTimeOnceItsClockHasLocked) {
