@@ -10,10 +10,13 @@ A camera whose PTS counts frames dropped one. Until its next anchor, its frames 
 One anchor vouched for every frame until the next, although each came a period later than before.
 
 ## Fix
-`DropWatch` notices evenly stamped frames that come three quarters of a period late. They wait for a quick frame or an anchor, and are only `assumed` if neither comes in 750 ms. The examples take their PTS from the clock, and anchor every frame.
+`DropWatch` notices evenly stamped frames that come three quarters of a period late, from an encoder that is usually steady. They wait for a quick frame or an anchor, and are only `assumed` if neither comes in 750 ms. The examples take their PTS from the clock, and anchor every frame.
 
 ## Test
 `WrongStamps.ADroppedFrameThatTheStampsHideMisplacesNoFrame` and the three tests after it.
+
+## What was tried
+Holding the late frames of every encoder failed 22 simulated shows, with the spool's earlier writes in the same run. Most had encoders that vary by 30 to 150 ms, whose timely frames then missed their outputs. So a hidden drop still misaligns such an encoder until its next anchor.
 
 ## Cost
 A frame that is merely slow waits for the next quick one. When an encoder slows for good, its frames wait once, for up to 750 ms, so an output with a short delay misses them. Stamps that are uneven, a stated basis and an anchor for each frame all avoid the wait.

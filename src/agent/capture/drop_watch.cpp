@@ -10,6 +10,7 @@ constexpr Duration kSpan = 500ms;
 constexpr Duration kUnevenStampsAreTrustedFor = 1s;
 constexpr int kRateSlack = 500;  // one part in this many, which covers 59.94 frames counted as 60
 constexpr int64_t kSteadyFrames = 3;
+constexpr int64_t kBurstsInJitter = 32;
 
 }  // namespace
 
@@ -20,12 +21,21 @@ bool DropWatch::counts_frames(TimelineTime dts) {
   return reads_a_clock_for_ == 0ns;
 }
 
+// Of frames that come together, as reordered ones may, only the last counts.
+void DropWatch::measure_jitter(Duration lag, MachineTime arrival) {
+  const std::optional<Duration> last = std::exchange(last_lag_, lag);
+  if (arrival - std::exchange(last_arrival_, arrival) < period_ / 4 || !last) return;
+  const Duration change = std::chrono::abs(*last - std::exchange(last_bursts_lag_, last).value_or(*last));
+  jitter_ += (std::min(change, period_) - jitter_) / kBurstsInJitter;
+}
+
 void DropWatch::note_frame(TimelineTime pts, TimelineTime dts, MachineTime arrival) {
   const Duration lag = arrival.time_since_epoch() - dts.time_since_epoch();
+  measure_jitter(lag, arrival);
   least_lag_ = std::min(least_lag_, lag);
   if (!counts_frames(dts) || lag - least_lag() < period_ * 3 / 4) {
     late_.reset();
-  } else if (late_ || pts > anchored_through_) {
+  } else if (late_ || (pts > anchored_through_ && jitter_ < period_ / 5)) {
     if (!late_) late_ = {pts, arrival};
     late_->until = arrival;
     late_->least_lag = std::min(late_->least_lag, lag);

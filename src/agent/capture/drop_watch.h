@@ -7,7 +7,8 @@
 namespace framealign {
 
 // Stamps that count frames hide one that the source dropped, and every frame after it comes a period later than they
-// say. A slow encoder looks the same, until a frame comes quickly again or an anchor tells the two apart.
+// say. A slow encoder looks the same, until a frame comes quickly again or an anchor tells the two apart. Where
+// frames usually vary by most of a period, lateness shows nothing.
 class DropWatch {
  public:
   DropWatch(Duration period, Duration tick) : period_(period), tick_(tick) {}
@@ -32,6 +33,7 @@ class DropWatch {
   };
 
   bool counts_frames(TimelineTime dts);
+  void measure_jitter(Duration lag, MachineTime arrival);
   Duration least_lag() const { return std::min(least_lag_, former_least_lag_); }
 
   Duration period_;
@@ -39,6 +41,10 @@ class DropWatch {
   TimelineTime anchored_through_ = TimelineTime::min();
   std::optional<TimelineTime> last_dts_;
   Duration reads_a_clock_for_{};
+  MachineTime last_arrival_{};
+  std::optional<Duration> last_lag_;
+  std::optional<Duration> last_bursts_lag_;
+  Duration jitter_ = period_ / 2;  // the usual change of lag; none is taken to be steady until it has been seen to be
   // Of arrivals behind their stamps, in the present span of time and the one before.
   Duration least_lag_ = Duration::max();
   Duration former_least_lag_ = Duration::max();

@@ -43,6 +43,17 @@ void merge_eras(std::vector<RunEra>& eras, const std::vector<RunEra>& others) {
   std::ranges::stable_sort(eras, {}, [](const RunEra& era) { return era.first.instant; });
 }
 
+// A successor knows only the part of the run that was in the spool.
+void complete(ManifestRun& listed, const ManifestRun& other) {
+  listed.earliest = std::min(listed.earliest, other.earliest);
+  merge_eras(listed.eras, other.eras);
+  listed.on_air |= other.on_air;
+  listed.follows = std::max(listed.follows, other.follows);
+  for (const Range& dropped : other.dropped) {
+    if (std::ranges::count(listed.dropped, dropped) == 0) listed.dropped.push_back(dropped);
+  }
+}
+
 auto seniority(const Manifest& manifest) { return std::pair(manifest.generation, manifest.source); }
 
 // An old copy of a spool tells nothing new of a run that has been saved since.
@@ -240,15 +251,7 @@ RunStanding Catalog::standing_of(const std::vector<Listing>& listings) const {
   standing.source = (saver != nullptr ? saver : speaker)->source->manifest.source;
   for (const Listing& listing : listings) {
     for (const Range& dropped : listing.run->dropped) standing.to_come.remove(dropped);
-    if (&listing == speaker) continue;
-    // A successor knows only the part of the run that was in the spool.
-    const ManifestRun& other = *listing.run;
-    ManifestRun& listed = standing.listed;
-    listed.earliest = std::min(listed.earliest, other.earliest);
-    merge_eras(listed.eras, other.eras);
-    listed.on_air |= other.on_air;
-    listed.follows = std::max(listed.follows, other.follows);
-    listed.dropped.insert(listed.dropped.end(), other.dropped.begin(), other.dropped.end());
+    if (&listing != speaker) complete(standing.listed, *listing.run);
   }
   if (standing.listed.open() && !standing.may_grow) cut_short(standing);
   for (RunEra& era : standing.listed.eras) {
