@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kRunsKept = 64;  // beyond those that still have frames here
 constexpr Duration kLastRowsAfterDeath = 1s;
 constexpr Duration kTimeToSpool = 1s;
+constexpr Duration kTimeToSpoolInANewEra = 1500ms;  // while its clock has yet to lock again
 static_assert(kLastRowsAfterDeath <= kTimeToSpool, "a spooled frame must not be taken for lost meanwhile");
 
 }  // namespace
@@ -115,12 +116,14 @@ TrueTime Ledger::first_unsaved_at(TrueTime time) const {
 Duration Ledger::time_to_spool(const Fact& fact) const {
   if (!info_.can_lock) return kTimeToSave;
   const std::optional<Span> death = machine_.deaths.last_overlap({TrueTime{}, fact.handed});
-  if (!death) return kTimeToSpool;
+  const bool era_may_be_new = findings_.faults.cluster().trouble.overlaps({fact.handed, fact.handed});
+  const Duration usual = era_may_be_new ? kTimeToSpoolInANewEra : kTimeToSpool;
+  if (!death) return usual;
   // Its own death is trouble until it has had the time to lock, and any further trouble draws that out.
   constexpr Duration kStep = 1s;
   TrueTime locked = later_by(death->until, kMachineRecovery + 1ns);
   while (locked < fact.handed && clock_in_doubt({locked, locked})) locked += kStep;
-  return locked < fact.handed ? kTimeToSpool : kTimeToSave;
+  return locked < fact.handed ? usual : kTimeToSave;
 }
 
 bool Ledger::agent_died_soon_after(const Fact& fact) const {
@@ -174,7 +177,7 @@ void Ledger::count_on_spool(const Span& death) {
     const bool slept = pause && later_by(pause->until, time_to_spool(fact)) >= death.from;
     if (!had_time || slept) continue;
     fact.saved = true;
-    fact.saved_at = death.until;
+    fact.saved_at = std::max(death.until, fact.handed + kMaxLiveAge);  // nothing shows that it was in time to be live
   }
 }
 
