@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -9,30 +10,25 @@
 
 namespace framealign {
 
-// Some names and patterns. Only the patterns cost a search.
+// Some names and patterns. Only the patterns that begin as a camera's name does are tried on it.
 class CameraChoice {
  public:
   CameraChoice() = default;
-  explicit CameraChoice(const std::vector<std::string>& names_or_patterns) {
-    for (const std::string& each : names_or_patterns) {
-      if (is_pattern(each)) {
-        patterns_.push_back(each);
-      } else {
-        names_.insert(each);
-      }
-    }
-  }
+  explicit CameraChoice(const std::vector<std::string>& names_or_patterns);
 
-  bool includes(const std::string& camera) const {
-    return names_.contains(camera) ||
-           std::ranges::any_of(patterns_, [&](const std::string& pattern) { return selects(pattern, camera); });
-  }
+  bool includes(const std::string& camera) const;
   const std::set<std::string>& names() const { return names_; }
   bool has_patterns() const { return !patterns_.empty(); }
 
  private:
   std::set<std::string> names_;
-  std::vector<std::string> patterns_;
+  std::map<std::string, std::vector<std::string>, std::less<>> patterns_;  // by their plain beginnings
+  std::set<size_t> lengths_;                                               // of those
 };
+
+// Whether a key with these patterns allows that camera.
+bool key_allows(const std::vector<std::string>& key_cameras, const std::string& camera);
+// Whether it surely allows each camera that those patterns match.
+bool key_covers(const std::vector<std::string>& key_cameras, const std::vector<std::string>& patterns);
 
 }  // namespace framealign
