@@ -122,5 +122,23 @@ TEST_F(ReportBoardTest, AFloodOfReportsPushesOutTheOldestAndStillFitsAMessage) {
   EXPECT_EQ(node.outputs.back().instance, 39U);
 }
 
+TEST_F(ReportBoardTest, ANewerShowFileReplacesAnotherOnlyIfItsKeyCoversThatOnesCameras) {
+  board.post(ShowReport{.instance = 1, .roll = {WallTime(1h), {{"stage"}, {"booth"}}, {"booth-*"}}});
+  board.post(ShowReport{.instance = 2, .roll = {WallTime(2h), {{"guest"}}, {"red-*"}}});
+  world.run_for(1min);
+  board.post(ShowReport{.instance = 2, .roll = {WallTime(2h), {{"guest"}}, {"red-*"}}});
+  EXPECT_EQ(first_look().roll.parts.size(), 3U);
+  board.post(ShowReport{.instance = 3, .roll = {WallTime(3h), {{"truck"}}}});
+  EXPECT_EQ(first_look().roll.parts.size(), 1U);
+}
+
+TEST_F(ReportBoardTest, TheFileOfAMachineThatWasTakenOutOfTheShowLapsesWhenItStops) {
+  board.post(ShowReport{.instance = 1, .roll = {WallTime(1h), {{"stage"}, {"booth"}}, {"booth-*"}}});
+  board.post(ShowReport{.instance = 2, .roll = {WallTime(1h), {{"stage"}, {"booth"}}, {"stage-*"}}});
+  for (int second = 0; second < 5; ++second, world.run_for(1s))
+    board.post(ShowReport{.instance = 2, .roll = {WallTime(2h), {{"stage"}}, {"stage-*"}}});
+  EXPECT_EQ(first_look().roll.parts.size(), 1U);
+}
+
 }  // namespace
 }  // namespace framealign

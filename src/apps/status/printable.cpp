@@ -53,6 +53,9 @@ void make_printable(NodeReport& report) {
   for (HoldStanding& hold : report.holds) make_printable(hold.name);
   for (AgentReport& agent : report.agents) clean(agent);
   for (ShowPart& part : report.roll.parts) make_printable(part.machine);
+  for (ShowRoll& roll : report.rolls) {
+    for (ShowPart& part : roll.parts) make_printable(part.machine);
+  }
   for (ShowReport& show : report.shows) {
     clean(show.process);
     for (std::string* text : {&show.name, &show.problem}) make_printable(*text);

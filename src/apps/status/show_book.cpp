@@ -1,6 +1,7 @@
 #include "apps/status/show_book.h"
 
 #include "apps/status/diagnosis.h"
+#include "base/wire/show_rolls.h"
 
 namespace framealign {
 namespace {
@@ -55,6 +56,16 @@ void miss_recordings_of(const ShowReport& gateway, Overview& overview) {
   }
 }
 
+ShowRoll roll_in(const std::vector<NodeAnswer>& answers) {
+  std::vector<ShowRoll> rolls;
+  for (const NodeAnswer& answer : answers) {
+    if (!answer.report) continue;
+    for (const ShowRoll& roll : answer.report->rolls) add_roll(rolls, roll);
+    if (answer.report->rolls.empty()) add_roll(rolls, answer.report->roll);
+  }
+  return roll_of_all(std::move(rolls));
+}
+
 }  // namespace
 
 void ShowBook::hear(const ShowReport& report, MachineTime at, bool from_logbook) {
@@ -91,9 +102,7 @@ void ShowBook::keep_roll(Overview& overview) {
 }
 
 void ShowBook::add_to(Overview& overview, const std::vector<NodeAnswer>& answers, MachineTime now) {
-  for (const NodeAnswer& answer : answers) {
-    if (answer.report && answer.report->roll.modified > overview.roll.modified) overview.roll = answer.report->roll;
-  }
+  overview.roll = roll_in(answers);
   agents_.review(overview, now);  // an agent's restart is an event already
   for (const auto* gateway : gateways_.review(overview, now)) {
     Problem restart = restart_of(Subject::output, gateway_on(gateway->report.name), now - gateway->at);

@@ -1,9 +1,12 @@
 #include "node/server/report_board.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
+#include "base/core/camera_choice.h"
 #include "base/core/limits.h"
+#include "base/wire/show_rolls.h"
 
 namespace framealign {
 namespace {
@@ -11,6 +14,7 @@ namespace {
 // So that a NodeReport always fits one message.
 constexpr size_t kMaxBytesOfAKind = kMaxBodyBytes / 3;
 constexpr size_t kMaxBytesOfShows = kMaxBodyBytes / 8;
+constexpr size_t kMaxBytesOfRolls = kMaxBodyBytes / 16;
 constexpr Duration kRollLasts = 3s;  // reports come once a second
 constexpr Duration kNewDismissal = 1min;
 
@@ -21,7 +25,7 @@ void trim(Posts& posts, Duration kept_for, size_t most_bytes, MachineTime now) {
   size_t bytes = 0;
   for (const auto& [instance, post] : posts) bytes += post.bytes;
   if (bytes <= most_bytes) return;
-  std::multimap<MachineTime, uint64_t> by_age;
+  std::multimap<MachineTime, typename Posts::key_type> by_age;
   for (const auto& [instance, post] : posts) by_age.emplace(post.at, instance);
   for (auto oldest = by_age.begin(); bytes > most_bytes; ++oldest) {
     bytes -= posts.extract(oldest->second).mapped().bytes;
@@ -59,7 +63,10 @@ void copy_out(const Posts& posts, std::vector<Report>& reports, MachineTime now)
 // The roll outlasts its show, for `finish`, until an agent begins one that has no file.
 void ReportBoard::post(AgentReport report) {
   const MachineTime now = host_.now();
-  if (now - roll_.at > std::max(kRollLasts, report.process.uptime)) roll_ = {};
+  const auto has_lapsed = [&](const auto& each) {
+    return now - each.second.at > std::max(kRollLasts, report.process.uptime);
+  };
+  if (std::ranges::all_of(rolls_, has_lapsed)) rolls_.clear();
   put(agents_, std::move(report), now);
 }
 
@@ -68,9 +75,27 @@ void ReportBoard::post(OutputReport report) { put(outputs_, std::move(report), h
 void ReportBoard::post(ShowReport report) {
   const MachineTime now = host_.now();
   ShowRoll roll = std::exchange(report.roll, {});
-  if (!report.process.goodbye && (roll.modified >= roll_.report.modified || now - roll_.at > kRollLasts))
-    roll_ = {std::move(roll), now};
+  if (!report.process.goodbye) note(std::move(roll));
   put(shows_, std::move(report), now);
+}
+
+// A file that nobody reports any more gives way to one whose key covers its own, or to a later edition of itself.
+void ReportBoard::note(ShowRoll roll) {
+  const MachineTime now = host_.now();
+  const auto is_reported = [&](const Roll& each) { return now - each.at <= kRollLasts; };
+  Roll& own = rolls_[roll.key_cameras];
+  if (roll.modified < own.report.modified && is_reported(own)) return;
+  if (roll.parts != own.report.parts) {
+    for (Roll& other : rolls_ | std::views::values)
+      other.is_outdated |= !roll.parts.empty() && other.report.parts == own.report.parts;
+    own.is_outdated = false;
+  }
+  own.bytes = wire::nested_size(roll);
+  own.report = std::move(roll);
+  own.at = now;
+  std::erase_if(rolls_, [&](const auto& each) {
+    return !is_reported(each.second) && (each.second.is_outdated || key_covers(own.report.key_cameras, each.first));
+  });
 }
 
 void ReportBoard::dismiss(const std::vector<std::string>& names, WallTime time_of_day) {
@@ -81,6 +106,7 @@ void ReportBoard::dismiss(const std::vector<std::string>& names, WallTime time_o
 void ReportBoard::forget_old() {
   trim(agents_, kRememberAgents, kMaxBytesOfAKind, host_.now());
   trim(outputs_, kRememberOffline, kMaxBytesOfAKind, host_.now());
+  trim(rolls_, kRememberAgents, kMaxBytesOfRolls, host_.now());
   trim(shows_, kRememberAgents, kMaxBytesOfShows, host_.now());
 }
 
@@ -88,7 +114,8 @@ void ReportBoard::add_to(NodeReport& report) const {
   copy_out(agents_, report.agents, host_.now());
   copy_out(outputs_, report.outputs, host_.now());
   copy_out(shows_, report.shows, host_.now());
-  if (host_.now() - roll_.at <= kRememberAgents) report.roll = roll_.report;
+  for (const Roll& roll : rolls_ | std::views::values) add_roll(report.rolls, roll.report);
+  report.roll = roll_of_all(report.rolls);
   report.page = kept_.page;
   for (const auto& dismissal : dismissals_) {
     if (host_.now() - dismissal.at < kNewDismissal) report.dismissals.push_back(dismissal.report);

@@ -34,11 +34,17 @@ class ReportBoard {
     MachineTime came{};  // which can be after `at`
   };
 
+  struct Roll : Posted<ShowRoll> {
+    bool is_outdated = false;  // a machine that had the same file has changed it
+  };
+
+  void note(ShowRoll roll);
+
   const Host& host_;
   std::map<uint64_t, Posted<AgentReport>> agents_;  // by instance
   std::map<uint64_t, Posted<OutputReport>> outputs_;
   std::map<uint64_t, Posted<ShowReport>> shows_;
-  Posted<ShowRoll> roll_;
+  std::map<std::vector<std::string>, Roll> rolls_;  // by the cameras of their keys
   KeepLogbook kept_;
   std::deque<Posted<Dismissal>> dismissals_;
 };
