@@ -39,6 +39,26 @@ class Holds : public StoreTest {
     world_.run_for(100ms);
     return from;
   }
+  // A take of `count` frames, which begins when frame `at` of the first run would.
+  void save_take(RunId run, uint64_t at, uint64_t count) {
+    for (uint64_t index = 0; index < count; ++index) {
+      Entry entry = entry_at(at + index);
+      std::tie(entry.header.run, entry.header.index) = std::tie(run, index);
+      store_->put(*camera_, entry, false, writer_, 0);
+    }
+    world_.run_for(1s);
+  }
+  // As a peer does, it offers again whatever was declined.
+  void offer_old_copies(uint64_t count) {
+    late_ = store_->open_camera("late", Store::Use::writing).value();
+    for (int round = 0; round < 5; ++round, world_.run_for(1s)) {
+      for (uint64_t index = count; index-- > 0 && store_->holdings({}).has_room_for_held; world_.run_for(5ms)) {
+        if (!late_->saved.contains({kRun, index, index + 1}))
+          store_->put_copy(*late_, make_entry(index, kFrameBytes), 0, 0);
+      }
+    }
+  }
+  std::vector<Range> lacked() { return store_->retention().lacked_in(*camera_).ranges(); }
   uint64_t first_saved() const { return camera_->saved.ranges().front().first; }
   HoldStanding standing() const { return store_->retention().standings().at(0); }
 
@@ -71,7 +91,7 @@ TEST_F(Holds, NorForOtherCamerasOtherTimesOrAHoldThatIsOver) {
   holds[1].key_cameras = {"other*"};
   holds[2].from = ClusterTime(1000h);
   holds[3].to = entry_at(99).header.bundle_time;
-  holds[3].progress = {{"camera", {{kRun, 0, 60}}, {{{kRun, 60, 100}, Loss::lost}}}};
+  holds[3].progress = {{"camera", {{kRun, 0, 60}}, {{{kRun, 60, 100}, Loss::unwritten}}}};
   holds[4].state = HoldState::given_up;
   holds[5].state = HoldState::released;
   for (size_t i = 0; i < holds.size(); ++i) holds[i].id = i + 1;
@@ -194,6 +214,59 @@ TEST_F(Holds, ShelvedFramesAreKeptThroughARestart) {
   capture(30'000);
   EXPECT_TRUE(camera_->saved.contains({kRun, 0, 70'000}));
   EXPECT_EQ(standing().oldest_lacked, entry_at(0).header.bundle_time);
+}
+
+TEST_F(Holds, EachRunIsCutToTheHoldsSpanByItself) {
+  hold_.from = entry_at(101).header.bundle_time;
+  hold_.to = entry_at(149).header.bundle_time;
+  hold();
+  save_take(kRun, 0, 200);
+  save_take(first_run_of(2), 20, 30);  // a spare's, which overlap it
+  save_take(first_run_of(3), 130, 40);
+  EXPECT_EQ(lacked(), (std::vector<Range>{{kRun, 100, 150}, {first_run_of(3), 0, 20}}));
+}
+
+TEST_F(Holds, ACompleteHoldKeepsOnlyWhatTurnsUpFromItsTime) {
+  std::tie(hold_.to, hold_.state) = std::pair(entry_at(99).header.bundle_time, HoldState::complete);
+  hold({{kRun, 0, 100}});
+  save_take(kRun, 0, 200);
+  EXPECT_TRUE(store_->retention().standings().empty());
+  save_take(first_run_of(2), 90, 30);
+  EXPECT_EQ(standing().lacked_entries, 10);
+}
+
+TEST_F(Holds, FramesThatWereCalledLostAreOwedAgainOnceTheyAreSaved) {
+  hold_.progress = {{"camera", {{kRun, 0, 60}}, {{{kRun, 60, ManifestRun::kOpen}, Loss::lost}}}};
+  store_->retention().follow({hold_});
+  save_take(kRun, 0, 100);
+  EXPECT_EQ(standing().lacked_entries, 40);
+}
+
+TEST_F(Holds, RunsBelowTheFloorAreKeptOnlyForAnOlderCursor) {
+  hold_.progress = {{.name = "camera", .resumes_from = {{kRun, 70}}, .floor = kRun + 1}};
+  store_->retention().follow({hold_});
+  save_take(kRun, 0, 100);
+  EXPECT_EQ(lacked(), (std::vector<Range>{{kRun, 70, 100}}));
+  EXPECT_EQ(standing().lacked_entries, 0) << "so `finish` does not wait for them";
+}
+
+TEST_F(Holds, ARingThatCannotGrowTakesOldCopiesOnlyIfARecordingLacksThem) {
+  capture(5000);
+  offer_old_copies(300);
+  EXPECT_EQ(late_->saved.size(), 0);
+  hold({{kRun, 0, 5000}});
+  offer_old_copies(300);
+  EXPECT_EQ(late_->saved.size(), 300);
+}
+
+TEST_F(Holds, SuchCopiesGetAShareOfItAndThenItSaysThatItHasNoRoom) {
+  capture(5000);
+  hold({{kRun, 0, 5000}});
+  const uint64_t young = camera_->saved.size();
+  offer_old_copies(3000);
+  EXPECT_GT(late_->saved.size(), 300);
+  EXPECT_GT(camera_->saved.size(), young * 3 / 4);
+  EXPECT_FALSE(store_->holdings({}).has_room_for_held);
 }
 
 }  // namespace

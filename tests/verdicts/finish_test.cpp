@@ -30,7 +30,9 @@ class Finish : public testing::Test {
     for (const Watermark& watermark : watermarks_) EXPECT_TRUE(catalog.merge(watermark, evidence_.now));
     for (const Hold& hold : holds_) EXPECT_TRUE(catalog.merge(record_of(hold)));
     for (const CatalogRecord& record : others_) EXPECT_TRUE(catalog.merge(record));
-    return judge_finish(catalog, evidence_, terms_);
+    FinishEvidence evidence = evidence_;
+    evidence.eras.follow(catalog, {});
+    return judge_finish(catalog, evidence, terms_);
   }
   std::vector<std::string> awaited() const { return judge().awaited; }
   bool is_safe() const { return judge().safety == Safety::safe; }
@@ -249,6 +251,136 @@ TEST_F(Finish, OneAbsentNodeHidesNothingUnlessAnotherMayHaveLostItsDisk) {
   EXPECT_THAT(awaited(), ElementsAre(HasSubstr("a, b may hold only copies")));
   terms_.without = {"a"};
   EXPECT_TRUE(is_safe());
+}
+
+TEST_F(Finish, ARunThatAnEarlierEraDatesIsOwedByItsTrueTime) {
+  manifests_[0].runs[0].eras = {{.era = 1, .first = {kStart}, .latest = kEnd}};
+  manifests_[0].jumps = {{1, 2, 20s}};
+  Hold& hold = record(0);
+  hold.start = {2, hold.from = kEnd + 17s};
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("recorder iso went silent")));
+  hold.start = {2, hold.from = kEnd + 21s};
+  EXPECT_TRUE(is_safe());
+}
+
+TEST_F(Finish, ADoubtfulRunFromAfterARecordingIsNoPartOfIt) {
+  manifests_[0].runs[0].eras = {{.era = 1, .first = {kStart}, .latest = kEnd, .doubt = 5s}};
+  Hold& hold = record(0);
+  hold.start = {1, hold.from = kStart - 2h};
+  hold.end = {1, hold.to = kStart - 1h};
+  EXPECT_TRUE(is_safe());
+}
+
+TEST_F(Finish, TheBacklogOfAMachineThatWasGivenUpIsOwedAgainWhenItReturns) {
+  Hold& hold = record(300);
+  std::tie(hold.to, hold.state) = std::pair(kEnd, HoldState::complete);
+  hold.progress[0].missed = {{{kRun, 300, ManifestRun::kOpen}, Loss::lost}};
+  terms_.accepts_losses = true;
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("recorder iso has ended, and lacks 300 frames of cam; run it again")));
+  EXPECT_THAT(judge().losses, IsEmpty());
+}
+
+TEST_F(Finish, AcceptingLossesDoesNotCoverFramesThatANodeHas) {
+  Hold& hold = record(300);
+  std::tie(hold.to, hold.state) = std::pair(kEnd, HoldState::complete);
+  hold.progress[0].missed = {{{kRun, 300, 600}, Loss::expired}};
+  terms_.accepts_losses = true;
+  node(0).holds = {{.id = 1, .lacked_entries = 20}};
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("run it again")));
+}
+
+TEST_F(Finish, FramesThatAreOnlyInChunksAreAwaitedAndTheirRecorderIsToldWhatWasGivenUp) {
+  go_on_capturing(600, {{kRun, 100, 200}});
+  watermarks_[0].age = 1h;
+  terms_.without = {"booth"};
+  HeldCamera& progress = record(100).progress[0];
+  progress.kept.push_back(progress.in_chunks.emplace_back(Range{kRun, 200, 600}));
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("lacks 400 frames of cam in its files; run it again")));
+  node(0).holds = {{.id = 1, .author_is_heard = true}};
+  EXPECT_THAT(awaited(), ElementsAre("recorder iso has yet to put 400 frames of cam into its files"));
+  EXPECT_EQ(judge().due_closures().size(), 1);
+}
+
+TEST_F(Finish, RunsThatNobodyListsAnyMoreAreNotTakenForRecorded) {
+  Hold& hold = record(0);
+  manifests_[0].runs.clear();
+  manifests_[0].unlisted_until = kEnd;
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("lacks any takes that their machine no longer lists")));
+  hold.written_through = kEnd;
+  EXPECT_TRUE(is_safe());
+  hold.progress[0].missed_uncounted = true;
+  EXPECT_EQ(judge().safety, Safety::incomplete);
+}
+
+TEST_F(Finish, RunsBelowAHoldsFloorCountAsKept) {
+  record(0).progress[0].floor = kRun + 1;
+  EXPECT_TRUE(is_safe());
+}
+
+TEST_F(Finish, AMachineThatOnlyARecorderRemembersIsAwaited) {
+  record(600).awaited = {{1, "booth"}, {5, "stage"}};
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("stage went silent")));
+  terms_.without = {"stage"};
+  keep_closures();
+  EXPECT_TRUE(is_safe());
+}
+
+TEST_F(Finish, SoIsWhatOnlyStatusRemembersOrACatalogRefused) {
+  record(600);
+  terms_ = {.silent_machines = {"booth", "stage"}, .silent_recorders = {"iso", "old"}};
+  node(1).refused = {"wide"};
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("no room to note what wide"), HasSubstr("stage went silent"),
+                                     HasSubstr("recorder old went silent")));
+  terms_.without = {"old", "stage", "wide"};
+  EXPECT_TRUE(is_safe());
+  EXPECT_EQ(judge().dismissals, terms_.without);
+}
+
+TEST_F(Finish, CatalogsThatAreNotSavedHideAsMuchAsAbsentNodes) {
+  node(0).catalog_problem = "no space";
+  EXPECT_TRUE(is_safe());
+  evidence_.members[1].report.reset();
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("a cannot save the catalog")));
+  terms_.without = {"a"};
+  EXPECT_TRUE(is_safe());
+}
+
+TEST_F(Finish, ASpoolThatCannotBeReadMustBeGivenUp) {
+  std::tie(manifests_[0].predecessors_listed, manifests_[0].spool_unusable) = std::pair(false, true);
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("booth cannot read a spool")));
+  terms_.without = {"booth"};
+  EXPECT_TRUE(is_safe());
+}
+
+TEST_F(Finish, EachWayThatAnOutputStopsHasItsOwnAnswer) {
+  Hold& hold = record(400);
+  hold.state = HoldState::replaying;
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("is reading to the end, or went silent")));
+  hold.state = HoldState::abandoned;
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("it kept no cursor")));
+  hold.state = HoldState::put_down;
+  EXPECT_TRUE(is_safe());
+  EXPECT_THAT(judge().losses, ElementsAre(HasSubstr("was stopped on purpose, and lacks 200 frames")));
+  hold.state = HoldState::released;
+  EXPECT_THAT(judge().recordings, IsEmpty());
+}
+
+TEST_F(Finish, OnlyAHoldThatFillsADiskIsClosedDuringTheShow) {
+  record(400);
+  watermarks_[0].age = 1h;
+  terms_.without = {"iso"};
+  EXPECT_THAT(judge().due_closures(), IsEmpty());
+  node(0).holds = {{.id = 1, .lacked_entries = 200, .time_left = 1min}};
+  EXPECT_EQ(judge().due_closures().size(), 1);
+}
+
+TEST_F(Finish, ANodeThatIsNotReadyIsAwaitedAndSoIsAPlaceForSecondCopies) {
+  node(0).ready = false;
+  EXPECT_THAT(awaited(), ElementsAre("node a is not ready; status says why"));
+  node(0).store.recovering = true;
+  node(0).store.saving = node(1).store.saving = false;
+  node(2).store.single_copy_frames = 1;
+  EXPECT_THAT(awaited(), ElementsAre("node a is starting", HasSubstr("no other node can take a second")));
 }
 
 }  // namespace

@@ -395,5 +395,63 @@ TEST_F(HeldShow, ARecordingThatFillsTheDisksCanBeGivenUpDuringTheShow) {
   EXPECT_GT(machine_->saved.size(), machine_->taken.size() - 50);
 }
 
+TEST_F(HeldShow, AHoldOfTheMostCamerasReachesTheNodes) {
+  wait_until_ready();
+  Host& host = truck_.start_process();
+  HoldKeeper keeper(host, 7, "iso");
+  const Ticker upkeep(host, 50ms, [&] { keeper.maintain(seats[0].node->report().view); });
+  Hold hold;
+  for (size_t camera = 0; camera < kMaxCamerasPerOutput; ++camera)
+    hold.cameras.push_back(fmt::format("{:0128}", camera));
+  keeper.publish(hold);
+  EXPECT_TRUE(world.run_until([&] { return keeper.is_stored(); }, 20s));
+}
+
+class HeldOnUnequalRings : public HeldShow {
+ protected:
+  // Its first holder can grow, and the second has overwritten its copies. Returns the seats in the camera's order.
+  std::vector<size_t> outlast_the_second_copies() {
+    start_recorder();
+    start_cameras(1);
+    const View view = seats[0].node->report().view;
+    std::vector<size_t> ranked;
+    for (const Member* member : rank_members(view, "cam0")) {
+      const auto is_it = [&](const Seat& seat) { return seat.computer->name() == member->name; };
+      ranked.push_back(static_cast<size_t>(std::ranges::find_if(seats, is_it) - seats.begin()));
+    }
+    seats[ranked[0]].drive->size_limit = uint64_t{1} << 40;
+    machine_->frame_bytes = 200'000;
+    world.run_for(5s);
+    kill_recorder();
+    world.run_for(2min);
+    stop_cameras();
+    world.run_for(10s);
+    return ranked;
+  }
+};
+
+TEST_F(HeldOnUnequalRings, HeldFramesAreShortOfCopiesUntilSomePeerHasRoom) {
+  const std::vector<size_t> ranked = outlast_the_second_copies();
+  const Node& holder = *seats[ranked[0]].node;
+  EXPECT_GT(holder.report().store.single_copy_frames, 1000);
+  EXPECT_THAT(finish().awaited, Contains(HasSubstr("recording iso leaves no room for second copies")));
+  seats[ranked[2]].drive->size_limit = uint64_t{1} << 40;
+  world.run_for(1min);
+  EXPECT_EQ(holder.report().store.single_copy_frames, 0);
+  EXPECT_FALSE(standings(ranked[0]).at(0).lacks_room_for_copies);
+}
+
+TEST_F(HeldOnUnequalRings, ANodeDoesNotLeaveWithTheirOnlyCopies) {
+  const std::vector<size_t> ranked = outlast_the_second_copies();
+  seats[ranked[0]].node->drain(Departure::for_good);
+  world.run_for(1min);
+  EXPECT_EQ(seats[ranked[1]].node->report().view.members.size(), 3);
+  EXPECT_TRUE(standings(ranked[0]).at(0).lacks_room_for_copies);
+  start_recorder();
+  world.run_for(2min);
+  EXPECT_EQ(saved_but_not_recorded(), 0);
+  EXPECT_EQ(seats[ranked[1]].node->report().view.members.size(), 2);
+}
+
 }  // namespace
 }  // namespace framealign::rig

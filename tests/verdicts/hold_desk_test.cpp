@@ -18,13 +18,28 @@ class Desk : public StoreTest {
     return taken;
   }
 
+  // Of about 1 MB.
+  Result<> put_wide_hold(const Identity& key, HoldId id, HoldState state) {
+    Hold hold{.id = id, .version = version_ += 2, .name = key.key_name, .to = ClusterTime(1min), .state = state};
+    for (int camera = 0; camera < 8000; ++camera) hold.cameras.push_back(fmt::format("lobby{:0120}", camera));
+    Result<> taken = desk_.take(hold, key);
+    world_.run_for(30ms);
+    return taken;
+  }
+  size_t bytes_in_catalog() const {
+    size_t bytes = 0;
+    for (const auto& [key, record] : catalog_.catalog().records()) bytes += record.body.size();
+    return bytes;
+  }
+
   const Identity truck_{"truck", Role::output};
   const Identity guest_{"guest", Role::output, {"lobby*"}};
   uint64_t version_ = 0;
   sim::Drive& other_drive_ = computer_.add_drive(Disk::kBlockBytes);
   NodeCatalog catalog_{*process_, process_->open(other_drive_), 0};
   View view_;
-  HoldDesk desk_{catalog_, store_->retention(), view_, [] { return ClusterTime(1h); }};
+  HoldDesk desk_{catalog_, store_->retention(), view_,
+                 [this] { return ClusterTime(1h + process_->now().time_since_epoch()); }};
 };
 
 TEST_F(Desk, AKeyHoldsOnlyTheCamerasThatItMayWatch) {
@@ -77,6 +92,88 @@ TEST_F(Desk, HoldsCannotFillTheCatalog) {
     ASSERT_TRUE(put_hold(truck_, ++id, HoldState::released));
   EXPECT_EQ(catalog_.catalog().records().size(), HoldDesk::kMostOpenForAKey + HoldDesk::kMostEnded);
   EXPECT_GT(desk_.answer(complete, truck_).hold.version, 0);
+}
+
+TEST_F(Desk, AHoldThatFinishWouldNotPassIsNeverForgotten) {
+  Hold lossy{
+      .id = 1, .version = 2, .name = "iso", .cameras = {"cam"}, .to = ClusterTime(1s), .state = HoldState::complete};
+  lossy.progress = {{.name = "cam", .missed = {{{kRun, 0, 5}}}}};
+  ASSERT_TRUE(desk_.take(lossy, truck_));
+  for (HoldId id = 2; id < HoldDesk::kMostEnded + 20; ++id) ASSERT_TRUE(put_hold(truck_, id, HoldState::abandoned));
+  EXPECT_EQ(desk_.answer(1, truck_).hold.state, HoldState::complete);
+  EXPECT_EQ(desk_.answer(2, truck_).hold.state, HoldState::abandoned);
+}
+
+TEST_F(Desk, ReleasedHoldsAreForgottenOldestFirstAndOnlyOnceEachAgentHasBeenTold) {
+  ASSERT_TRUE(catalog_.take(record_of(Manifest{.source = 9, .version = 1, .machine = "booth"})));
+  for (HoldId id = 1100; id > 1; --id) ASSERT_TRUE(put_hold(truck_, id, HoldState::released));
+  EXPECT_GT(desk_.answer(1100, truck_).hold.version, 0);
+  ASSERT_TRUE(catalog_.take(Watermark{9, 1, 1, desk_.answer(1, truck_).now}, NodeCatalog::From::author));
+  ASSERT_TRUE(put_hold(truck_, 1, HoldState::released));
+  EXPECT_EQ(desk_.answer(1100, truck_).hold.version, 0);
+  EXPECT_GT(desk_.answer(1, truck_).hold.version, 0);
+}
+
+TEST_F(Desk, FinishedTakesMakeRoomForNewOnes) {
+  for (HoldId id = 1; id <= 40; ++id) ASSERT_TRUE(put_wide_hold(truck_, id, HoldState::complete));
+  EXPECT_LE(bytes_in_catalog(), HoldDesk::kMostEndedBytes);
+}
+
+TEST_F(Desk, AKeyGetsOnlyAShareOfTheCatalogAndItsRefusalIsNoted) {
+  HoldId id = 1;
+  while (id < 40 && put_wide_hold(guest_, id, HoldState::put_down)) ++id;
+  EXPECT_LE(bytes_in_catalog(), NodeCatalog::kUsualBytes);
+  EXPECT_THAT(catalog_.refused(), testing::ElementsAre("guest"));
+  EXPECT_TRUE(put_wide_hold(truck_, 100, HoldState::recording));
+  ASSERT_TRUE(catalog_.take(closure_of(desk_.answer(1, truck_).hold)));
+  ASSERT_TRUE(put_wide_hold(guest_, id, HoldState::put_down));
+  EXPECT_THAT(catalog_.refused(), testing::IsEmpty());
+}
+
+TEST_F(Desk, AFullCatalogOfHoldsStillTakesClosuresAndMachines) {
+  HoldId id = 1;
+  while (id < 40 && put_wide_hold({fmt::format("key{}", id), Role::output}, id, HoldState::recording)) ++id;
+  ASSERT_LT(id, 40);
+  EXPECT_TRUE(catalog_.take(closure_of(desk_.answer(1, truck_).hold)));
+  EXPECT_TRUE(catalog_.take(record_of(Manifest{.source = 9, .version = 1, .machine = "booth"})));
+}
+
+TEST_F(Desk, AGuestCanNeitherEraseAnEndedHoldNorUseUpAHoldsVersions) {
+  ASSERT_TRUE(put_hold(truck_, 1, HoldState::complete));
+  EXPECT_FALSE(put_hold(guest_, 1, HoldState::released));
+  EXPECT_FALSE(put_hold({"sly", Role::output, {"cam?"}}, 1, HoldState::released));
+  EXPECT_FALSE(desk_.take({.id = 2, .version = (uint64_t{1} << 63) - 1, .name = "iso"}, guest_));
+}
+
+TEST_F(Desk, ItSaysWhetherAnAuthorIsConnectedOrWasSeenToEnd) {
+  ASSERT_TRUE(put_hold(truck_, 1));
+  desk_.note_author_came(1);
+  EXPECT_TRUE(desk_.answer(1, truck_).author_is_connected);
+  desk_.note_author_went(1);
+  EXPECT_FALSE(desk_.answer(1, truck_).author_has_ended);
+  desk_.note_author_died(1, version_);
+  EXPECT_TRUE(desk_.answer(1, truck_).author_has_ended);
+  ASSERT_TRUE(put_hold(truck_, 1));
+  EXPECT_FALSE(desk_.answer(1, truck_).author_has_ended);
+}
+
+// Matching each camera with each pattern at each change takes a hundred times as long.
+TEST_F(Desk, AnEncodersRestartCostsLittleHoweverManyCamerasAHoldNames) {
+  Hold hold{.id = 1, .version = 2, .name = "iso", .start = {1, ClusterTime(1s)}};
+  Manifest many{.source = 1, .version = 1, .machine = "hall"};
+  for (int camera = 0; camera < 2400; ++camera) {
+    many.runs.push_back({.camera = fmt::format("cam{}", camera), .run = kRun});
+    hold.cameras.push_back(fmt::format("cam{}.audio*", camera));
+  }
+  ASSERT_TRUE(catalog_.take(record_of(many)));
+  ASSERT_TRUE(desk_.take(hold, truck_));
+  const std::clock_t began = std::clock();
+  for (uint64_t take = 1; take <= 200; ++take) {
+    ASSERT_TRUE(catalog_.take(record_of(
+        Manifest{.source = 2, .version = take, .machine = "booth", .runs = {{.camera = "cam", .run = kRun + take}}})));
+    world_.run_for(30ms);
+  }
+  EXPECT_LT(std::clock() - began, 4 * CLOCKS_PER_SEC);
 }
 
 }  // namespace

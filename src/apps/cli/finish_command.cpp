@@ -61,33 +61,60 @@ void print_verdict(const FinishVerdict& verdict, const Overview& overview) {
   for (const std::string& reason : verdict.awaited) fmt::print("  {}\n", reason);
 }
 
-void close_for_good(RealHost& host, FinishInquiry& inquiry, const std::filesystem::path& key_file) {
+bool may_close(const std::filesystem::path& key_file) {
   const auto is_admins = [](const Key& key) { return key.grant.identity.may(Action::administer); };
-  if (!key_file.empty() && !Key::load(key_file).map(is_admins).value_or(false))
-    return fmt::print(stderr,
-                      "What you gave up counts only this time. With an admin's key it would be closed for good.\n");
+  return key_file.empty() || Key::load(key_file).map(is_admins).value_or(false);
+}
+
+void close_for_good(RealHost& host, FinishInquiry& inquiry) {
   inquiry.publish_closures();
   host.run_until([&] { return inquiry.closures_are_kept(); }, host.now() + kTimeToKeepClosures);
   if (!inquiry.closures_are_kept()) fmt::print(stderr, "Not every node has noted what you gave up.\n");
 }
 
+void pass_on_what_status_misses(const Overview& overview, FinishInquiry& inquiry) {
+  std::set<std::string> machines;
+  std::set<std::string> recorders;
+  for (const MachineStatus& machine : overview.machines) {
+    if (machine.vanished) machines.insert(machine.name);
+  }
+  for (const OutputStatus& output : overview.outputs) {
+    if (output.vanished && output.report.complete) recorders.insert(output.report.name);
+  }
+  inquiry.note_silent(std::move(machines), std::move(recorders));
+  inquiry.note_absent(machines_that_have_not_run(overview));
+}
+
 int finish(RealHost& host, const ClusterOptions::Resolved& setup, FinishTerms terms, Duration timeout) {
   const MachineTime began = host.now();
+  const bool is_admin = may_close(setup.host.key_file);
   Monitor monitor(host, setup.nodes);
   Overview overview = monitor.look();
-  terms.absent = machines_that_have_not_run(overview);
   FinishInquiry inquiry(host, setup.nodes, std::move(terms));
+  pass_on_what_status_misses(overview, inquiry);
   std::set<std::string> told;
+  std::vector<CatalogRecord> published;
   do {
+    const std::vector<CatalogRecord>& urgent = inquiry.verdict().urgent_closures;
+    if (is_admin && host.now() - began > kShortestLook && std::exchange(published, urgent) != urgent &&
+        !urgent.empty()) {
+      // Once a hold is closed, the verdict no longer names what it lacked.
+      for (const std::string& loss : inquiry.verdict().losses) fmt::print("{}\n", loss);
+      inquiry.publish_closures();
+    }
     overview = monitor.look_afresh();
-    inquiry.note_absent(machines_that_have_not_run(overview));
+    pass_on_what_status_misses(overview, inquiry);
     for (const std::string& reason : inquiry.verdict().awaited) {
       if (inquiry.verdict().safety != Safety::confirming && told.insert(reason).second)
         fmt::print(stderr, "waiting: {}\n", reason);
     }
   } while (is_worth_waiting(inquiry.verdict(), overview, host.now() - began, timeout));
   const FinishVerdict verdict = inquiry.verdict();
-  if (!verdict.due_closures().empty()) close_for_good(host, inquiry, setup.host.key_file);
+  if (!verdict.due_closures().empty() || verdict.has_due_dismissals()) {
+    if (is_admin) close_for_good(host, inquiry);
+    if (!is_admin)
+      fmt::print(stderr, "What you gave up counts only this time. With an admin's key it would be closed for good.\n");
+  }
   print_verdict(verdict, overview);
   return verdict.safety == Safety::safe ? kSuccess : kFailure;
 }

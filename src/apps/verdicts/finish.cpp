@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/core/track_name.h"
+#include "apps/verdicts/shortfall.h"
 #include "cluster/links/placement.h"
 
 namespace framealign {
@@ -13,41 +13,6 @@ namespace {
 
 constexpr Duration kPauseBetweenFrames = 2 * Watermark::kInterval;  // a source that lists none for so long has stopped
 constexpr Duration kDiskFullSoon = 15min;
-constexpr size_t kMostNamed = 4;
-
-// Frames, by camera.
-class Tally {
- public:
-  void add(const std::string& camera, uint64_t frames) {
-    if (frames > 0) by_camera_[camera] += frames;
-  }
-  bool empty() const { return by_camera_.empty(); }
-  std::string text() const {
-    uint64_t frames = 0;
-    for (const uint64_t each : by_camera_ | std::views::values) frames += each;
-    const size_t others = by_camera_.size() - std::min(by_camera_.size(), kMostNamed);
-    return fmt::format("{} frames of {}{}", frames,
-                       fmt::join(by_camera_ | std::views::keys | std::views::take(kMostNamed), ", "),
-                       others > 0 ? fmt::format(" and {} more", others) : "");
-  }
-
- private:
-  std::map<std::string, uint64_t> by_camera_;
-};
-
-// Without the entry that only marks its end.
-RangeSet frames_of(const RunStanding& run) {
-  const bool has_end_entry = !run.listed.open() && !run.listed.cut_short && run.entries > 0;
-  RangeSet frames;
-  frames.add({run.listed.run, 0, run.entries - (has_end_entry ? 1 : 0)});
-  return frames;
-}
-
-RangeSet set_of(const std::vector<Range>& ranges) {
-  RangeSet set;
-  for (const Range& range : ranges) set.add(range);
-  return set;
-}
 
 class Judge {
  public:
@@ -59,6 +24,8 @@ class Judge {
       return {.awaited = {"no node with the cluster's time answers"}};
     judge_sources();
     judge_holds();
+    judge_unlisted();
+    judge_catalogs();
     judge_nodes();
     conclude();
     return std::move(verdict_);
@@ -79,6 +46,15 @@ class Judge {
     if (std::ranges::count(verdict_.awaited, line) == 0) verdict_.awaited.push_back(std::move(line));
   }
 
+  void await_silent(const std::string& machine) {
+    await("{} went silent during the show, and may hold unsaved frames; reconnect it, or give it up with --without",
+          machine);
+  }
+
+  void close(SourceId source, uint64_t last_word) {
+    verdict_.closures.push_back(record_of(SourceClosure{hash_of(wire::encode(last_word), source) | 1, source}));
+  }
+
   void judge_sources() {
     std::set<SourceId> saving;
     std::set<SourceId> capturing;
@@ -95,13 +71,13 @@ class Judge {
       if (catalog_.is_heard(id, evidence_.now)) {
         judge_heard(source, saving.contains(id), capturing.contains(id));
       } else if (is_given_up(id)) {
-        const SourceClosure closure{hash_of(wire::encode(source.watermark.number), id) | 1, id};
-        verdict_.closures.push_back(record_of(closure));
+        close(id, source.watermark.number);
       } else if (const auto heir = catalog_.successor_of(id); !heir || !catalog_.is_heard(*heir, evidence_.now)) {
-        await("{} went silent during the show, and may hold unsaved frames; reconnect it, or give it up with --without",
-              machine);
-      } else {
+        await_silent(machine);
+      } else if (!catalog_.sources().at(*heir).manifest.spool_unusable) {
         await("{} is reading its spool", machine);
+      } else {
+        await("{} cannot read a spool that may hold frames; mend it, or give it up with --without", machine);
       }
     }
     std::ranges::copy_if(terms_.machines, std::inserter(unheard_, unheard_.end()),
@@ -116,7 +92,9 @@ class Judge {
       await("{} is still capturing; stop its encoders", manifest.machine);
     } else if (is_saving) {
       await("{} is saving its backlog", manifest.machine);
-    } else if (!manifest.predecessors_listed) {
+    } else if (manifest.spool_unusable && !terms_.without.contains(manifest.machine)) {
+      await("{} cannot read a spool that may hold frames; mend it, or give it up with --without", manifest.machine);
+    } else if (!manifest.predecessors_listed && !manifest.spool_unusable) {
       await("{} is reading its spool", manifest.machine);
     } else if (source.watermark.through < evidence_.asked_at) {
       unconfirmed_.push_back(fmt::format("{} has yet to say that its encoders hold no more", manifest.machine));
@@ -128,6 +106,7 @@ class Judge {
     std::set<std::string> open;
     for (const CatalogRecord* record : catalog_.records_of(RecordKind::hold)) {
       const Result<Hold> hold = hold_in(catalog_, record->key.author);
+      if (hold) names_of_holds_.insert(hold->name);
       if (!hold) {
         judge_damaged(*record, hold.error());
       } else if (hold->state != HoldState::released && hold->state != HoldState::given_up) {
@@ -151,96 +130,55 @@ class Judge {
     await("{}; run its recorder again, or give it up with --without {}", error, name);
   }
 
-  struct Shortfall {
-    Tally lacked;
-    std::map<Loss, Tally> lost;
-    Tally given_up;  // with their machines
-    bool awaits_a_source = false;
-  };
-
   bool is_given_up(SourceId source) const {
     if (!catalog_.is_open(source)) return catalog_.state_of(source) == SourceState::closed_by_operator;
     return !catalog_.is_heard(source, evidence_.now) &&
            terms_.without.contains(catalog_.sources().at(source).manifest.machine);
   }
 
-  void count_missed(const std::string& camera, const MissedRange& missed, Shortfall& shortfall) const {
-    Range entries = missed.entries;
-    const std::optional<RunStanding> run = catalog_.run(camera, entries.run);
-    // Nobody can count what a dead source had captured beyond its last word.
-    if (entries.end == ManifestRun::kOpen) entries.end = std::max(entries.first, run ? run->entries : 0);
-    const bool has_no_machine = missed.loss == Loss::lost && run && is_given_up(run->source);
-    const uint64_t unsaved = has_no_machine ? set_of({entries}).without(said_to_be_saved(*run)).size() : 0;
-    shortfall.given_up.add(camera, unsaved);
-    shortfall.lost[missed.loss].add(camera, entries.size() - unsaved);
-  }
-
-  RangeSet said_to_be_saved(const RunStanding& run) const {
-    if (run.listed.saved) return set_of({{run.listed.run, 0, run.entries}});
-    RangeSet saved;
-    for (const RunProgress& progress : catalog_.sources().at(run.source).watermark.progress) {
-      if (progress.run == run.listed.run && progress.camera == run.listed.camera)
-        saved = set_of({{progress.run, 0, progress.entries}}).without(set_of(progress.unsaved));
-    }
-    return saved;
-  }
-
-  bool may_be_in(const Hold& hold, const ManifestRun& run) const {
-    return run.may_overlap(hold.start_of(run.camera), hold.to) ||
-           evidence_.eras.has_misdated_frames_for(hold, run.eras);
-  }
-
-  Shortfall shortfall_of(const Hold& hold) const {
-    Shortfall shortfall;
-    for (const HeldCamera& camera : hold.progress) {
-      for (const MissedRange& missed : camera.missed) count_missed(camera.name, missed, shortfall);
-    }
-    for (const RunStanding& run : catalog_.runs([&](const std::string& camera) { return hold.covers(camera); })) {
-      if (!may_be_in(hold, run.listed)) continue;
-      const std::string& camera = run.listed.camera;
-      if (!run.listed.may_overlap(hold.start_of(camera), hold.to)) continue;
-      RangeSet owed = frames_of(run);
-      if (const HeldCamera* progress = hold.progress_of(camera))
-        owed = owed.without(progress->settled()).without(set_of(progress->presumed_later));
-      if (is_given_up(run.source)) {
-        shortfall.given_up.add(camera, owed.shared_with(run.to_come).size());
-        owed.remove(run.to_come);
-      }
-      const RangeSet lacked = owed.without(set_of(run.listed.dropped));
-      shortfall.lacked.add(camera, lacked.size());
-      shortfall.awaits_a_source |= !lacked.shared_with(run.to_come).empty();
-      shortfall.lost[Loss::dropped].add(camera, owed.size() - lacked.size());
-    }
-    std::erase_if(shortfall.lost, [](const auto& each) { return each.second.empty(); });
-    return shortfall;
+  template <class Test>
+  bool any_node_says(const Hold& hold, const Test& test) const {
+    return std::ranges::any_of(answering(), [&](const NodeReport* report) {
+      const auto standing = std::ranges::find(report->holds, hold.id, &HoldStanding::id);
+      return standing != report->holds.end() && std::invoke(test, *standing);
+    });
   }
 
   // Stores can hold frames that no manifest counts: a dead source's last ones, and those of earlier releases.
   bool nodes_keep_more_for(const Hold& hold) const {
-    return std::ranges::any_of(answering(), [&](const NodeReport* report) {
-      const auto standing = std::ranges::find(report->holds, hold.id, &HoldStanding::id);
-      return standing != report->holds.end() && standing->lacked_entries > 0;
-    });
+    return hold.is_honoured() && any_node_says(hold, [](const HoldStanding& each) { return each.lacked_entries > 0; });
   }
 
   bool is_filling_a_disk(const Hold& hold) const {
-    return std::ranges::any_of(answering(), [&](const NodeReport* report) {
-      const auto standing = std::ranges::find(report->holds, hold.id, &HoldStanding::id);
-      return standing != report->holds.end() &&
-             (standing->time_left < kDiskFullSoon || standing->lacked_for > kDefaultHistory);
+    return any_node_says(hold, [](const HoldStanding& each) {
+      return each.time_left < kDiskFullSoon || each.lacked_for > kDefaultHistory || each.lacks_room_for_copies;
     });
   }
 
-  // Of those that it asks for by name. A pattern takes only what the key covers, and sound is asked for in case.
-  std::set<std::string> forbidden_to(const Hold& hold) const {
-    const auto is_forbidden = [&](const std::string& camera) {
-      return camera_of(camera) == camera && std::ranges::count(hold.cameras, camera) > 0 && !hold.covers(camera);
-    };
-    std::set<std::string> cameras;
-    for (const RunStanding& run : catalog_.runs(is_forbidden)) {
-      if (may_be_in(hold, run.listed) && !frames_of(run).empty()) cameras.insert(run.listed.camera);
+  bool is_connected(const Hold& hold) const {
+    return hold.state == HoldState::recording && any_node_says(hold, &HoldStanding::author_is_heard);
+  }
+
+  // An agent lists only its latest runs, so only the recorder can tell whether it has the earlier ones.
+  bool may_lack_unlisted_runs(const Hold& hold) const {
+    const ClusterTime has_until = std::max(hold.from, hold.written_through);
+    if ((hold.state != HoldState::recording && hold.state != HoldState::abandoned) || has_until >= hold.to)
+      return false;
+    return std::ranges::any_of(catalog_.sources() | std::views::values, [&](const KnownSource& source) {
+      return source.manifest.unlisted_until > has_until && source.manifest.began <= hold.to;
+    });
+  }
+
+  // The nodes may have been restored or replaced since the recorder heard of them.
+  void judge_forgotten_sources(const Hold& hold) {
+    for (const auto& [source, machine] : hold.awaited) {
+      if (catalog_.sources().contains(source) || !catalog_.is_open(source)) continue;
+      if (terms_.without.contains(machine)) {
+        close(source, 0);
+      } else {
+        await_silent(machine);
+      }
     }
-    return cameras;
   }
 
   static std::string words_for(Loss loss, const Hold& hold, const std::string& frames) {
@@ -250,43 +188,68 @@ class Judge {
                        hold.name, frames);
   }
 
-  void judge(const Hold& hold) {
-    auto [lacked, lost, given_up, awaits_a_source] = shortfall_of(hold);
-    // The recorder would wait for ever for frames that only those nodes had.
-    if (!lacked.empty() && !awaits_a_source && has_given_up_each_silent_node() && is_connected(hold) &&
-        !nodes_keep_more_for(hold)) {
-      verdict_.losses.push_back(
-          fmt::format("Recording {} lacks {}, whose nodes were given up.", hold.name, lacked.text()));
-      has_unaccepted_losses_ |= !terms_.accepts_losses;
-      lacked = {};
-    }
-    const bool lacks_some = !lacked.empty() || (hold.is_honoured() && nodes_keep_more_for(hold));
-    const bool is_named = terms_.without.contains(hold.name);
-    const bool has_stopped = !hold.is_open() || !is_connected(hold);
-    for (const auto& [loss, tally] : lost) verdict_.losses.push_back(words_for(loss, hold, tally.text()));
-    if (!given_up.empty())
-      verdict_.losses.push_back(
-          fmt::format("Recording {} lacks {}, whose machine was given up.", hold.name, given_up.text()));
-    const std::set<std::string> forbidden = forbidden_to(hold);
-    if (!forbidden.empty())
-      verdict_.losses.push_back(fmt::format("Recording {} lacks all of {}, which its key does not cover.", hold.name,
-                                            fmt::join(forbidden, ", ")));
-    const bool has_losses = !lost.empty() || !forbidden.empty();
-    const std::string what = lacked.empty() ? "some frames" : lacked.text();
-    if (has_stopped && is_named) {
-      if (lacks_some)
-        verdict_.losses.push_back(fmt::format("Recorder {} stopped early, and lacks {}.", hold.name, what));
-      verdict_.closures.push_back(closure_of(hold));
-      if (is_filling_a_disk(hold)) verdict_.urgent_closures.push_back(closure_of(hold));
+  void name_losses(const Hold& hold, const HoldShortfall& shortfall) {
+    std::vector<std::string>& losses = verdict_.losses;
+    for (const auto& [loss, tally] : shortfall.lost) losses.push_back(words_for(loss, hold, tally.text()));
+    if (!shortfall.given_up.empty())
+      losses.push_back(
+          fmt::format("Recording {} lacks {}, whose machine was given up.", hold.name, shortfall.given_up.text()));
+    if (!shortfall.uncounted.empty())
+      losses.push_back(fmt::format("Recording {} may lack whole takes of {} for good, which no machine lists any more.",
+                                   hold.name, fmt::join(shortfall.uncounted, ", ")));
+    if (!shortfall.forbidden.empty())
+      losses.push_back(fmt::format("Recording {} lacks all of {}, which its key does not cover.", hold.name,
+                                   fmt::join(shortfall.forbidden, ", ")));
+  }
+
+  // The recorder would wait for ever for frames that only those nodes had.
+  void write_off_with_nodes(const Hold& hold, HoldShortfall& shortfall) {
+    if (shortfall.lacked.empty() || shortfall.awaits_a_source || !has_given_up_each_silent_node() ||
+        !is_connected(hold) || nodes_keep_more_for(hold))
       return;
-    }
-    has_unaccepted_losses_ |= has_losses && !terms_.accepts_losses && !is_named;
+    verdict_.losses.push_back(
+        fmt::format("Recording {} lacks {}, whose nodes were given up.", hold.name, shortfall.lacked.text()));
+    has_unaccepted_losses_ |= !terms_.accepts_losses;
+    shortfall.lacked = {};
+  }
+
+  void give_up(const Hold& hold, const std::optional<std::string>& lacked) {
+    if (lacked) verdict_.losses.push_back(fmt::format("Recorder {} stopped early, and lacks {}.", hold.name, *lacked));
+    verdict_.closures.push_back(closure_of(hold));
+    if (is_filling_a_disk(hold)) verdict_.urgent_closures.push_back(closure_of(hold));
+  }
+
+  std::optional<std::string> what_is_lacked(const Hold& hold, const HoldShortfall& shortfall, bool has_stopped) const {
+    if (!shortfall.lacked.empty()) return shortfall.lacked.text();
+    if (nodes_keep_more_for(hold)) return "some frames";
+    if (has_stopped && !shortfall.in_chunks.empty()) return shortfall.in_chunks.text() + " in its files";
+    if (has_stopped && may_lack_unlisted_runs(hold)) return "any takes that their machine no longer lists";
+    return std::nullopt;
+  }
+
+  void judge(const Hold& hold) {
+    HoldShortfall shortfall = shortfall_of(
+        hold, {catalog_, evidence_.eras, std::bind_front(&Judge::is_given_up, this), nodes_keep_more_for(hold)});
+    write_off_with_nodes(hold, shortfall);
+    name_losses(hold, shortfall);
+    const bool is_named = terms_.without.contains(hold.name);
+    const bool has_stopped = !is_connected(hold);
+    const std::optional<std::string> lacked = what_is_lacked(hold, shortfall, has_stopped);
+    if (has_stopped && is_named) return give_up(hold, lacked);
+    judge_forgotten_sources(hold);
+    has_unaccepted_losses_ |= shortfall.has_losses() && !terms_.accepts_losses && !is_named;
+    if (any_node_says(hold, &HoldStanding::lacks_room_for_copies))
+      await("recording {} leaves no room for second copies; run it, add a node, or give it up with --without",
+            hold.name);
     if (hold.state == HoldState::expected) {
       unheard_.insert(hold.name);
-    } else if (!lacks_some) {
-      if (has_losses && terms_.accepts_losses && !hold.is_open()) verdict_.closures.push_back(closure_of(hold));
-    } else {
-      name_what_is_lacked(hold, what, has_stopped);
+    } else if (lacked) {
+      name_what_is_lacked(hold, *lacked, has_stopped);
+    } else if (!shortfall.in_chunks.empty()) {
+      unfiled_.push_back(
+          fmt::format("recorder {} has yet to put {} into its files", hold.name, shortfall.in_chunks.text()));
+    } else if (shortfall.has_losses() && terms_.accepts_losses && !hold.is_open()) {
+      verdict_.closures.push_back(closure_of(hold));
     }
   }
 
@@ -316,11 +279,46 @@ class Judge {
     return answering().size() < evidence_.members.size() && std::ranges::all_of(evidence_.members, is_accounted_for);
   }
 
-  bool is_connected(const Hold& hold) const {
-    return hold.state == HoldState::recording && std::ranges::any_of(answering(), [&](const NodeReport* report) {
-             const auto standing = std::ranges::find(report->holds, hold.id, &HoldStanding::id);
-             return standing != report->holds.end() && standing->author_is_heard;
-           });
+  // What the catalog lacks, but something else remembers.
+  void judge_unlisted() {
+    for (const NodeReport* node : answering()) {
+      for (const std::string& name : node->refused) {
+        if (!dismisses(name))
+          await(
+              "the nodes had no room to note what {} holds or lacks; check it yourself, and give it up with --without",
+              name);
+      }
+    }
+    for (const std::string& machine : terms_.silent_machines) {
+      if (!std::ranges::binary_search(verdict_.machines, machine) && !dismisses(machine)) await_silent(machine);
+    }
+    for (const std::string& name : terms_.silent_recorders) {
+      if (!names_of_holds_.contains(name) && !dismisses(name))
+        await("recorder {} went silent, and the nodes keep nothing for it; run it again, or give it up with --without",
+              name);
+    }
+  }
+
+  bool dismisses(const std::string& name) {
+    if (terms_.without.contains(name)) verdict_.dismissals.insert(name);
+    return terms_.without.contains(name);
+  }
+
+  // A restart has cost such a node all that it was told since its last write.
+  void judge_catalogs() {
+    std::set<std::string> unsaved;
+    std::set<std::string> doubted;
+    for (const auto& [name, report] : evidence_.members) {
+      if (terms_.without.contains(name) || (report && report->catalog_problem.empty())) continue;
+      doubted.insert(name);
+      if (report) unsaved.insert(name);
+    }
+    if (!unsaved.empty() &&
+        may_hide_records(evidence_.layout, [&](const Member& each) { return doubted.contains(each.name); }))
+      await(
+          "{} cannot save the catalog, so machines may be unknown; make room on each disk, or give it up with "
+          "--without",
+          fmt::join(unsaved, ", "));
   }
 
   void judge_nodes() {
@@ -352,6 +350,9 @@ class Judge {
   }
 
   void conclude() {
+    // A recorder files what waits behind a silent machine's frames only once it hears that the machine is given up.
+    if (verdict_.awaited.empty() && !unfiled_.empty()) verdict_.urgent_closures = verdict_.closures;
+    std::ranges::move(unfiled_, std::back_inserter(verdict_.awaited));
     if (!verdict_.awaited.empty()) {
       verdict_.safety = Safety::not_yet;
     } else if (catalog_.sources().empty()) {
@@ -371,7 +372,9 @@ class Judge {
   const FinishTerms& terms_;
   FinishVerdict verdict_;
   std::set<std::string> unheard_ = terms_.absent;  // of the show file's machines and recordings
+  std::set<std::string> names_of_holds_;
   std::vector<std::string> unconfirmed_;
+  std::vector<std::string> unfiled_;
   bool awaits_a_count_ = false;
   bool has_unaccepted_losses_ = false;
 };

@@ -22,6 +22,9 @@ struct FinishTerms {
   std::set<std::string> machines;
   std::set<std::string> recordings;
   std::set<std::string> absent;  // machines that have not run their part of it, as its other machines report
+  // Those that status misses. The catalog may not know of them, as after an upgrade.
+  std::set<std::string> silent_machines;
+  std::set<std::string> silent_recorders;
 };
 
 struct MemberEvidence {
@@ -57,13 +60,15 @@ struct FinishVerdict {
   std::vector<std::string> machines;  // this and the next: those that it has checked
   std::vector<std::string> recordings;
   std::vector<CatalogRecord> closures;         // that would make the operator's words last
-  std::vector<CatalogRecord> urgent_closures;  // of those, the ones of holds that are filling a disk
+  std::vector<CatalogRecord> urgent_closures;  // of those, the ones that a full disk or a recorder waits for
+  std::set<std::string> dismissals;            // what is given up, and has no record to close
 
   // Only a verdict that has heard every node knows who is truly silent, but a full disk cannot wait for the show to
   // end.
   const std::vector<CatalogRecord>& due_closures() const {
     return safety >= Safety::incomplete ? closures : urgent_closures;
   }
+  bool has_due_dismissals() const { return safety >= Safety::incomplete && !dismissals.empty(); }
 };
 
 FinishVerdict judge_finish(const Catalog& catalog, const FinishEvidence& evidence, const FinishTerms& terms);

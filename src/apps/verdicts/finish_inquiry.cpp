@@ -37,18 +37,21 @@ void FinishInquiry::Witness::ask() {
 }
 
 Result<> FinishInquiry::Witness::handle(Message& message) {
-  return wire::dispatch<NodeReport, CatalogNews, CatalogKept>(message, [this]<class T>(T& body) -> Result<> {
-    if constexpr (std::is_same_v<T, NodeReport>) {
-      report_ = std::move(body);
-      reported_at_ = std::exchange(asked_at_, std::nullopt).value_or(MachineTime{});
-    } else if constexpr (std::is_same_v<T, CatalogNews>) {
-      has_told_its_catalog_ |= body.answers != 0;
-      return owner_.catalog_.merge(body, host().now()).map([](bool /*is_news*/) {});
-    } else {
-      for (const RecordVersion& kept : body.records) std::erase(unkept, kept);
-    }
-    return {};
-  });
+  return wire::dispatch<NodeReport, CatalogNews, CatalogKept, CommandDone>(
+      message, [this]<class T>(T& body) -> Result<> {
+        if constexpr (std::is_same_v<T, NodeReport>) {
+          report_ = std::move(body);
+          reported_at_ = std::exchange(asked_at_, std::nullopt).value_or(MachineTime{});
+        } else if constexpr (std::is_same_v<T, CatalogNews>) {
+          has_told_its_catalog_ |= body.answers != 0;
+          return owner_.catalog_.merge(body, host().now()).map([](bool /*is_news*/) {});
+        } else if constexpr (std::is_same_v<T, CommandDone>) {
+          unanswered_dismissals -= std::min<size_t>(unanswered_dismissals, 1);
+        } else {
+          for (const RecordVersion& kept : body.records) std::erase(unkept, kept);
+        }
+        return {};
+      });
 }
 
 std::optional<NodeReport> FinishInquiry::Witness::fresh_report() const {
@@ -73,6 +76,11 @@ FinishInquiry::FinishInquiry(Host& host, std::vector<Address> nodes, FinishTerms
 void FinishInquiry::note_absent(std::set<std::string> machines) {
   terms_.absent = std::move(machines);
   look();
+}
+
+void FinishInquiry::note_silent(std::set<std::string> machines, std::set<std::string> recorders) {
+  terms_.silent_machines = std::move(machines);
+  terms_.silent_recorders = std::move(recorders);
 }
 
 void FinishInquiry::look() {
@@ -121,7 +129,12 @@ void FinishInquiry::watch_sources() {
 
 void FinishInquiry::publish_closures() {
   for (const auto& [name, witness] : witnesses_) {
-    if (!witness->up() || verdict_.due_closures().empty()) continue;
+    if (!witness->up()) continue;
+    if (verdict_.has_due_dismissals()) {
+      ++witness->unanswered_dismissals;
+      witness->send(Dismiss{{verdict_.dismissals.begin(), verdict_.dismissals.end()}});
+    }
+    if (verdict_.due_closures().empty()) continue;
     for (const CatalogRecord& closure : verdict_.due_closures())
       witness->unkept.push_back({closure.key, closure.version});
     witness->send(CatalogNews{verdict_.due_closures()});
@@ -129,7 +142,9 @@ void FinishInquiry::publish_closures() {
 }
 
 bool FinishInquiry::closures_are_kept() const {
-  return std::ranges::all_of(witnesses_, [](const auto& each) { return each.second->unkept.empty(); });
+  return std::ranges::all_of(witnesses_, [](const auto& each) {
+    return each.second->unkept.empty() && each.second->unanswered_dismissals == 0;
+  });
 }
 
 }  // namespace framealign

@@ -15,6 +15,7 @@ class FinishInquiry {
 
   const FinishVerdict& verdict() const { return verdict_; }
   void note_absent(std::set<std::string> machines);
+  void note_silent(std::set<std::string> machines, std::set<std::string> recorders);
 
   // Has the nodes keep the verdict's closures, so that a later inquiry need not be told. It takes an admin's key.
   void publish_closures();
@@ -28,6 +29,7 @@ class FinishInquiry {
     std::optional<NodeReport> fresh_report() const;
 
     std::vector<RecordVersion> unkept;  // closures
+    size_t unanswered_dismissals = 0;
 
    private:
     void on_up() override;

@@ -4,8 +4,8 @@
 #include <array>
 
 #include "base/core/limits.h"
-#include "base/core/name_pattern.h"
 #include "base/wire/catalog.h"
+#include "base/wire/owed.h"
 
 namespace framealign {
 
@@ -33,15 +33,9 @@ std::vector<std::string> Hold::cameras_silent_at_the_end() const {
   return names;
 }
 
-bool Hold::is_honoured() const {
-  return is_open() || (state == HoldState::complete && !cameras_silent_at_the_end().empty());
-}
+bool Hold::is_honoured() const { return is_open() || state == HoldState::complete; }
 
-bool Hold::covers(const std::string& camera) const {
-  const auto selects_it = [&](const std::string& each) { return selects(each, camera); };
-  const auto allows_it = [&](const std::string& pattern) { return ::fnmatch(pattern.c_str(), camera.c_str(), 0) == 0; };
-  return std::ranges::any_of(cameras, selects_it) && std::ranges::any_of(key_cameras, allows_it);
-}
+bool Hold::covers(const std::string& camera) const { return HeldCameras(*this).includes(camera); }
 
 const HeldCamera* Hold::progress_of(const std::string& camera) const {
   const auto found = std::ranges::lower_bound(progress, camera, {}, &HeldCamera::name);

@@ -63,8 +63,15 @@ std::optional<Range> RangeSet::first_from(Position position) const {
 }
 
 RangeSet RangeSet::without(const RangeSet& other) const {
-  RangeSet rest = *this;
-  rest.remove(other);
+  RangeSet rest;
+  for (Range range : ranges_) {
+    auto cut = std::ranges::upper_bound(other.ranges_, range.start(), {}, &Range::limit);
+    for (; cut != other.ranges_.end() && cut->start() < range.limit(); ++cut) {
+      if (range.first < cut->first) rest.ranges_.push_back({range.run, range.first, cut->first});
+      range.first = cut->end;
+    }
+    if (range.first < range.end) rest.ranges_.push_back(range);
+  }
   return rest;
 }
 

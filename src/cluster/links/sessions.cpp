@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/core/limits.h"
+#include "base/wire/manifest.h"
 
 namespace framealign {
 namespace {
@@ -15,7 +16,8 @@ constexpr size_t kMaxRequestBytes = size_t{1088} << 10;  // a little more than a
 constexpr size_t kMostEarlyBytesOfAKey = 8 * kMaxFrameBytes;
 
 size_t largest_message_for(Purpose purpose) {
-  if (purpose == Purpose::control || purpose == Purpose::read) return kMaxRequestBytes;
+  if (purpose == Purpose::control) return CatalogRecord::kMostBodyBytes + kMaxRequestBytes;
+  if (purpose == Purpose::read) return kMaxRequestBytes;
   if (purpose == Purpose::publish) return kMaxFrameBytes + kMaxRequestBytes;
   return purpose == Purpose::watch || purpose == Purpose::ledger ? kMaxBodyBytes : SIZE_MAX;
 }

@@ -84,7 +84,11 @@ Result<> CatalogPort::take(CatalogRecord& record) {
     return failure("only an admin's key may close a source or a hold");
   }
   // A full catalog must not keep an agent from saving frames.
-  if (!catalog_.has_room_for(record.key) && record.key.kind == RecordKind::manifest) return {};
+  if (!catalog_.has_room_for(record.key) && record.key.kind == RecordKind::manifest) {
+    const std::optional<Manifest> manifest = body_of<Manifest>(record);
+    if (manifest && manifest->well_formed()) catalog_.note_refused(record.key, manifest->machine);
+    return {};
+  }
   return catalog_.take(record, From::author).map([&](bool /*is_news*/) { unconfirmed_[record.key] = record.version; });
 }
 

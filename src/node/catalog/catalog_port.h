@@ -18,6 +18,7 @@ class CatalogPort : private NodeCatalog::Watcher {
 
   static bool handles(const Message& message);
   Result<> on_message(const Message& message);
+  NodeCatalog& catalog() const { return catalog_; }
 
  private:
   void on_record(RecordKey key, NodeCatalog::From from) override;

@@ -1,5 +1,6 @@
 #include "node/catalog/hold_reminders.h"
 
+#include <algorithm>
 #include <ranges>
 
 namespace framealign {
@@ -26,19 +27,23 @@ void HoldTerms::note(const Catalog& catalog, HoldId id) {
     terms_.erase(id);
     return;
   }
-  Hold& known = terms_[id];
+  auto& [known, edition] = terms_[id];
   const uint64_t version = hold->version;
   Hold terms = terms_of(std::move(*hold), known.version);
   if (terms == known) return;
   known = std::move(terms);
   known.version = version;
-  ++edition_;
+  edition = ++edition_;
 }
 
 HoldReminders HoldTerms::reminders_for(const Identity& agent) const {
   HoldReminders reminders;
-  for (const Hold& terms : terms_ | std::views::values | std::views::take(HoldReminders::kMost)) {
-    Hold& hold = reminders.holds.emplace_back(terms);
+  std::vector<const Noted*> told;
+  for (const Noted& noted : terms_ | std::views::values) told.push_back(&noted);
+  std::ranges::sort(told, std::greater(),
+                    [](const Noted* each) { return std::pair(each->terms.is_open(), each->edition); });
+  for (const Noted* noted : told | std::views::take(HoldReminders::kMost)) {
+    Hold& hold = reminders.holds.emplace_back(noted->terms);
     // Its key must not learn of other cameras, and a hold on too many only makes a node keep more.
     if (hold.is_open() && !agent.may(Action::publish, "*")) hold.cameras = {"*"};
   }

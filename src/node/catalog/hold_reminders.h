@@ -16,7 +16,12 @@ class HoldTerms {
   HoldReminders reminders_for(const Identity& agent) const;
 
  private:
-  std::map<HoldId, Hold> terms_;
+  struct Noted {
+    Hold terms;
+    uint64_t edition = 0;
+  };
+
+  std::map<HoldId, Noted> terms_;
   uint64_t edition_ = 0;
 };
 

@@ -1,12 +1,14 @@
 #include "node/catalog/node_catalog.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "node/catalog/catalog_file.h"
 
 namespace framealign {
 namespace {
 
+constexpr size_t kMostRefused = 1024;
 constexpr Duration kFlushAfter = 20ms;
 constexpr Duration kReviewInterval = 1s;
 // The whole file is written each time, and the ring needs the same disk.
@@ -60,20 +62,43 @@ void NodeCatalog::take_over() {
   flush_soon();
 }
 
-bool NodeCatalog::is_over(size_t times_the_usual) const {
-  return catalog_.records().size() > times_the_usual * kUsualRecords || bytes_ > times_the_usual * kUsualBytes;
+NodeCatalog::Usage& NodeCatalog::usage_of(RecordKey key) { return is_of_a_hold(key) ? of_holds_ : of_sources_; }
+
+// Only an admin sends closures, and they are what makes room.
+bool NodeCatalog::has_room_for(RecordKey key) const {
+  return catalog_.version_of(key) > 0 || key.kind == RecordKind::source_closure ||
+         key.kind == RecordKind::hold_closure || !(is_of_a_hold(key) ? of_holds_ : of_sources_).is_over(2);
+}
+
+void NodeCatalog::note_refused(RecordKey key, const std::string& name) {
+  const bool fits = refused_.size() < kMostRefused || refused_.contains(key);
+  if (!fits && std::ranges::count(refused_ | std::views::values, name) > 0) return;
+  refused_[fits ? key : RecordKey{}] = fits ? name : "others";
+}
+
+void NodeCatalog::dismiss_refused(const std::vector<std::string>& names) {
+  std::erase_if(refused_, [&](const auto& each) { return std::ranges::count(names, each.second) > 0; });
+}
+
+std::vector<std::string> NodeCatalog::refused() const {
+  const auto all = refused_ | std::views::values;
+  const std::set<std::string> names(all.begin(), all.end());
+  return {names.begin(), names.end()};
 }
 
 Result<bool> NodeCatalog::take(const CatalogRecord& record, From from) {
   const auto known = catalog_.records().find(record.key);
-  const size_t former_bytes = known == catalog_.records().end() ? 0 : known->second.body.size();
+  const bool is_new = known == catalog_.records().end();
+  const size_t former_bytes = is_new ? 0 : known->second.body.size();
   if (!has_room_for(record.key)) {
     host_.count("catalog_full");
     return failure("this node's catalog is full of open sources and holds; `finish --without` closes them");
   }
   Result<bool> is_news = catalog_.merge(record);
   if (is_news != true) return is_news;
-  bytes_ += record.body.size() - former_bytes;
+  usage_of(record.key).records += is_new ? 1 : 0;
+  usage_of(record.key).bytes += record.body.size() - former_bytes;
+  refused_.erase(record.key);
   if (is_of_a_hold(record.key)) hold_terms_.note(catalog_, record.key.author);
   for (Watcher* watcher : watchers_) watcher->on_record(record.key, from);
   flush_soon();
@@ -89,8 +114,10 @@ Result<bool> NodeCatalog::take(const Watermark& watermark, From from) {
 }
 
 void NodeCatalog::forget(RecordKey key) {
-  if (const auto known = catalog_.records().find(key); known != catalog_.records().end())
-    bytes_ -= known->second.body.size();
+  if (const auto known = catalog_.records().find(key); known != catalog_.records().end()) {
+    --usage_of(key).records;
+    usage_of(key).bytes -= known->second.body.size();
+  }
   catalog_.forget(key);
   if (is_of_a_hold(key)) hold_terms_.note(catalog_, key.author);
 }
@@ -115,7 +142,7 @@ void NodeCatalog::flush_soon() {
 void NodeCatalog::maintain() {
   if (host_.now() >= next_review_) {
     next_review_ = host_.now() + kReviewInterval;
-    if (is_over(1)) forget_oldest_sources();
+    if (of_sources_.is_over(1)) forget_oldest_sources();
     uint64_t last_words = 0;
     for (const auto& [id, source] : catalog_.sources()) {
       if (has_fallen_silent(id)) last_words += source.watermark.number;
@@ -134,7 +161,7 @@ void NodeCatalog::forget_oldest_sources() {
   std::ranges::sort(closed);
   const auto is_known = [this](SourceId id) { return catalog_.sources().contains(id); };
   for (const auto& [began, id] : closed) {
-    if (!is_over(1)) return;
+    if (!of_sources_.is_over(1)) return;
     if (std::ranges::any_of(catalog_.sources().at(id).manifest.predecessors, is_known)) continue;
     for (const uint64_t closer : catalog_.closers_of(id)) forget({RecordKind::source_closure, closer});
     forget({RecordKind::manifest, id});
@@ -164,7 +191,7 @@ void NodeCatalog::save() {
   saved_revision_ = catalog_.revision();
   auto finish = [this, versions = catalog_.versions()](const Result<>& written) {
     writing_ = false;
-    const bool was_failing = std::exchange(failing_, !written);
+    const bool was_failing = !std::exchange(problem_, written ? "" : written.error()).empty();
     if (written) {
       on_disk_ = versions;
       return flush_soon();

@@ -14,6 +14,7 @@ namespace framealign {
 class NodeCatalog {
  public:
   // Sources that are closed are forgotten beyond these, oldest first. At twice as much, new authors are refused.
+  // Holds have as much room again, so that neither kind can crowd out the other.
   static constexpr size_t kUsualRecords = 16384;
   static constexpr size_t kUsualBytes = size_t{16} << 20;
 
@@ -35,8 +36,13 @@ class NodeCatalog {
   // These say whether it was news.
   Result<bool> take(const CatalogRecord& record, From from = From::author);
   Result<bool> take(const Watermark& watermark, From from);
-  bool has_room_for(RecordKey key) const { return catalog_.version_of(key) > 0 || !is_over(2); }
-  void forget(RecordKey key);  // it comes back from any node that has yet to forget it
+  bool has_room_for(RecordKey key) const;
+  // `finish` is told of it until that record is taken after all, or an admin dismisses the name.
+  void note_refused(RecordKey key, const std::string& name);
+  void dismiss_refused(const std::vector<std::string>& names);
+  std::vector<std::string> refused() const;
+  const std::string& problem() const { return problem_; }  // empty, or why the file is not being written
+  void forget(RecordKey key);                              // it comes back from any node that has yet to forget it
   uint64_t version_on_disk(RecordKey key) const;
   Watermark watermark_of(SourceId source) const;  // with its present age; its number is 0 if there is none
 
@@ -46,8 +52,16 @@ class NodeCatalog {
   void maintain();  // a few times a second
 
  private:
+  struct Usage {
+    size_t records = 0;
+    size_t bytes = 0;  // of their bodies
+    bool is_over(size_t times_the_usual) const {
+      return records > times_the_usual * kUsualRecords || bytes > times_the_usual * kUsualBytes;
+    }
+  };
+
   void load(const CatalogNews& contents);
-  bool is_over(size_t times_the_usual) const;
+  Usage& usage_of(RecordKey key);
   void forget_oldest_sources();
   bool has_fallen_silent(SourceId source) const;
   void save();
@@ -57,7 +71,10 @@ class NodeCatalog {
   uint64_t cluster_;
   Catalog catalog_;
   HoldTerms hold_terms_;
-  size_t bytes_ = 0;                    // of the records' bodies
+  Usage of_sources_;
+  Usage of_holds_;
+  std::map<RecordKey, std::string> refused_;
+  std::string problem_;
   std::optional<CatalogNews> unowned_;  // the contents of a file that is not known to be this cluster's
   std::vector<Watcher*> watchers_;
   std::vector<RecordVersion> on_disk_;  // by key
@@ -66,7 +83,6 @@ class NodeCatalog {
   bool needs_saving_ = false;  // though no record has changed
   bool may_write_ = false;
   bool writing_ = false;
-  bool failing_ = false;
   bool will_flush_ = false;
   MachineTime next_write_;
   MachineTime next_review_;

@@ -25,9 +25,9 @@ ControlSession::ControlSession(Node& node, Conductor& conductor, std::optional<R
       peer_host_(Address::parse(link.peer_address()).value_or(Address{}).host) {}
 
 Result<> ControlSession::on_message(Message& message) {
-  if (hold_.handles(message)) return hold_.on_message(message);  // the catalog limits its size
-  if (message.body.size() > kMaxRequestBytes) return failure("a report has at most {} bytes", kMaxRequestBytes);
+  if (hold_.handles(message)) return hold_.on_message(message);  // the catalog limits the size of these two
   if (CatalogPort::handles(message)) return catalog_.on_message(message);
+  if (message.body.size() > kMaxRequestBytes) return failure("a report has at most {} bytes", kMaxRequestBytes);
   return wire::dispatch<Heartbeat, FollowView, PhaseReport, AgentReport, OutputReport, ShowReport, ListCameras,
                         StatusRequest, KeepLogbook, Dismiss, Command, CatchUpRequest>(
       message, [this](auto& body) { return handle(body); });
@@ -84,6 +84,7 @@ Result<> ControlSession::handle(OutputReport& report) {
 
 Result<> ControlSession::handle(ShowReport& report) {
   const Action needed = report.runner == Runner::agent ? Action::publish : Action::watch;
+  report.roll.key_cameras = link_.peer().cameras;
   return require(needed, "run that part of a show").and_then([&] { return post(report); });
 }
 
@@ -117,6 +118,7 @@ Result<> ControlSession::handle(const Dismiss& request) {
   const Action needed = link_.peer().may(Action::act_as_node) ? Action::act_as_node : Action::administer;
   return require(needed, "dismiss problems").map([&] {
     board_.dismiss(request.names, node_.time_of_day());
+    catalog_.catalog().dismiss_refused(request.names);
     wire::send(link_, CommandDone{});
   });
 }

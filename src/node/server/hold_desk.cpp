@@ -3,68 +3,159 @@
 #include <algorithm>
 #include <ranges>
 
+#include "time/clock/held_runs.h"
+
 namespace framealign {
+namespace {
+
+constexpr uint64_t kLongestVersionStep = uint64_t{1} << 32;  // or one word could leave no version for the next
+// A released hold overrules the open copies that agents and absent nodes still have.
+constexpr size_t kFewestReleased = HoldDesk::kMostEnded / 2;
+constexpr size_t kMostReleased = 8 * HoldDesk::kMostEnded;
+constexpr Duration kTimeToTellAgents = 10s;
+constexpr size_t kMostJudgedAtOnce = 4;
+
+bool is_over(const Hold& hold) { return hold.state == HoldState::released || hold.state == HoldState::given_up; }
+
+// Each running agent has been told of the holds that had ended by then.
+ClusterTime agents_know_until(const Catalog& catalog) {
+  ClusterTime time = ClusterTime::max();
+  for (const SourceId source : catalog.sources() | std::views::keys) time = std::min(time, catalog.through(source));
+  return time - kTimeToTellAgents;
+}
+
+}  // namespace
 
 HoldDesk::HoldDesk(NodeCatalog& catalog, Retention& retention, const View& view, Clock clock)
-    : catalog_(catalog), retention_(retention), view_(view), clock_(std::move(clock)) {
+    : catalog_(catalog),
+      retention_(retention),
+      clock_(std::move(clock)),
+      misdated_(catalog.catalog(), view, retention) {
   catalog.add_watcher(*this);
-  for (const CatalogRecord* record : catalog.catalog().records_of(RecordKind::hold))
-    HoldDesk::on_record(record->key, NodeCatalog::From::node);
-  HoldDesk::flush();  // before the ring can reuse anything
+  for (const RecordKey key : catalog.catalog().records() | std::views::keys)
+    HoldDesk::on_record(key, NodeCatalog::From::node);
+  misdated_.flush();  // before the ring can reuse anything
 }
 
 void HoldDesk::on_record(RecordKey key, NodeCatalog::From /*from*/) {
-  must_date_runs_ |= key.kind == RecordKind::manifest;
-  if (key.kind != RecordKind::hold && key.kind != RecordKind::hold_closure) return;
+  if (key.kind != RecordKind::hold && key.kind != RecordKind::hold_closure) return misdated_.note_source(key.author);
   Result<Hold> hold = hold_in(catalog_.catalog(), key.author);
   if (!hold || hold->version == 0) return;  // the last sound word stays in force
-  has_changed_ = true;
-  ended_.erase(key.author);
-  if (!hold->is_open()) ended_[key.author] = {hold->state != HoldState::released, hold->from};
-  if (hold->is_honoured()) {
-    const Hold& before = open_[key.author];
-    must_date_runs_ |=
-        std::tie(before.start, before.end, before.cameras) != std::tie(hold->start, hold->end, hold->cameras);
-    open_[key.author] = std::move(*hold);
-  } else {
-    open_.erase(key.author);
-  }
-}
-
-void HoldDesk::keep_misdated_runs() {
-  Retention::RunsByHold wanted;
-  if (!open_.empty()) eras_.follow(catalog_.catalog(), view_);
-  for (const auto& [id, hold] : open_) {
-    if (hold.start == Occasion{}) continue;
-    for (const RunStanding& run : catalog_.catalog().runs(std::bind_front(&Hold::covers, &hold))) {
-      if (eras_.has_misdated_frames_for(hold, run.listed.eras))
-        wanted[id][run.listed.camera].add({run.listed.run, 0, ManifestRun::kOpen});
-    }
-  }
-  retention_.also_keep(std::move(wanted));
+  has_newly_ended_ |= !hold->is_open();
+  misdated_.note_hold(*hold);
+  std::vector<HeldCamera> progress = std::exchange(hold->progress, {});
+  known_[key.author] = {*hold, catalog_.catalog().records().at({RecordKind::hold, key.author}).body.size()};
+  std::vector<Hold> changed;
+  changed.emplace_back(std::move(*hold)).progress = std::move(progress);
+  retention_.follow(std::move(changed));
 }
 
 void HoldDesk::flush() {
-  if (std::exchange(must_date_runs_, false)) keep_misdated_runs();
-  if (!std::exchange(has_changed_, false)) return;
-  const auto holds = open_ | std::views::values;
-  retention_.follow({holds.begin(), holds.end()});
-  while (ended_.size() > kMostEnded) {
-    const auto oldest = std::ranges::min_element(ended_, {}, [](const auto& each) { return each.second; });
-    for (const RecordKind kind : {RecordKind::hold, RecordKind::hold_closure}) catalog_.forget({kind, oldest->first});
-    has_changed_ |= open_.erase(oldest->first) > 0;
-    ended_.erase(oldest);
+  misdated_.flush();
+  if (!std::exchange(has_newly_ended_, false)) return;
+  release_settled();
+  forget_released();
+}
+
+bool HoldDesk::is_settled(HoldId id) {
+  const Result<Hold> hold = hold_in(catalog_.catalog(), id);
+  if (!hold || hold->state == HoldState::given_up) return hold.has_value();
+  const auto lacks_some = [](const HeldCamera& camera) {
+    return !camera.missed.empty() || !camera.in_chunks.empty() || camera.missed_uncounted;
+  };
+  if (hold->to == Hold::kOpenEnded || !hold->awaited.empty() || std::ranges::any_of(hold->progress, lacks_some))
+    return false;
+  HeldCameras cameras(*hold);
+  const EraMap& eras = misdated_.eras();
+  return std::ranges::all_of(catalog_.catalog().runs(std::bind_front(&HeldCameras::includes, &cameras)),
+                             [&](const RunStanding& run) { return unsettled_frames(*hold, run, eras).empty(); }) &&
+         retention_.keeps_nothing_for(id);
+}
+
+void HoldDesk::release_settled() {
+  size_t bytes = 0;
+  std::vector<Known*> ended;
+  for (Known& known : known_ | std::views::values) {
+    const HoldState state = known.terms.state;
+    if (known.terms.is_open() || known.is_unsettled || state == HoldState::released || state == HoldState::replaying)
+      continue;
+    bytes += ended.emplace_back(&known)->bytes;
+  }
+  std::ranges::sort(ended, std::greater(), [](const Known* each) {
+    return std::tuple(each->terms.state != HoldState::given_up, each->terms.from, each->terms.id);
+  });
+  for (size_t judged = 0; ended.size() > kMostEnded || bytes > kMostEndedBytes; ended.pop_back()) {
+    if (++judged > kMostJudgedAtOnce) {
+      has_newly_ended_ = true;
+      return catalog_.flush_soon();
+    }
+    Known& known = *ended.back();
+    const Hold& hold = known.terms;
+    bytes -= known.bytes;
+    known.is_unsettled = !is_settled(hold.id);
+    if (known.is_unsettled) continue;
+    std::ignore = catalog_.take(record_of(Hold{.id = hold.id,
+                                               .version = (hold.version + 1) | 1,
+                                               .name = hold.name,
+                                               .from = hold.from,
+                                               .to = hold.to,
+                                               .state = HoldState::released,
+                                               .key_name = hold.key_name,
+                                               .end = {.time = clock_()},
+                                               .written_through = hold.written_through}));
   }
 }
 
-// A key that could not record those cameras must not be able to end their protection.
+void HoldDesk::forget_released() {
+  size_t ended = 0;
+  std::vector<std::pair<ClusterTime, HoldId>> released;
+  for (const auto& [id, known] : known_) {
+    ended += known.terms.is_open() ? 0 : 1;
+    if (known.terms.state == HoldState::released) released.emplace_back(known.terms.end.time, id);
+  }
+  if (ended <= kMostEnded) return;
+  std::ranges::sort(released, std::greater());
+  const ClusterTime told_until = agents_know_until(catalog_.catalog());
+  for (; ended > kMostEnded && released.size() > kFewestReleased; --ended, released.pop_back()) {
+    const auto [released_at, id] = released.back();
+    if (released_at > told_until && released.size() <= kMostReleased) return;
+    for (const RecordKind kind : {RecordKind::hold, RecordKind::hold_closure}) catalog_.forget({kind, id});
+    known_.erase(id);
+  }
+}
+
+// A key that could not record those cameras must not be able to end their protection, or to erase their losses.
 bool HoldDesk::may_take_over(HoldId id, const Identity& author) const {
-  const auto found = open_.find(id);
-  const auto may_record = [&](const std::string& camera) { return author.may(Action::watch, camera); };
-  return found == open_.end() || found->second.is_reminder() || found->second.key_cameras == author.cameras ||
-         std::ranges::all_of(found->second.key_cameras, may_record) ||
-         (found->second.state == HoldState::expected && std::ranges::any_of(found->second.cameras, may_record)) ||
-         std::ranges::all_of(found->second.cameras, may_record);
+  const auto found = known_.find(id);
+  if (found == known_.end()) return true;
+  const Hold& hold = found->second.terms;
+  const auto may_record = [&](const std::string& cameras) {
+    return is_pattern(cameras) ? key_covers(author.cameras, {cameras}) : key_allows(author.cameras, cameras);
+  };
+  return hold.is_reminder() || is_over(hold) || key_covers(author.cameras, hold.key_cameras) ||
+         (hold.state == HoldState::expected && std::ranges::any_of(hold.cameras, may_record)) ||
+         std::ranges::all_of(hold.cameras, may_record);
+}
+
+// A key has at most half of the catalog's room for holds.
+Result<> HoldDesk::check_share(const Hold& hold, size_t bytes) const {
+  const auto before = known_.find(hold.id);
+  const bool was_its_own = before != known_.end() && before->second.terms.key_name == hold.key_name;
+  const bool opens = hold.is_open() && (before == known_.end() || !before->second.terms.is_open());
+  if (hold.state == HoldState::released || (was_its_own && !opens && bytes <= before->second.bytes)) return {};
+  size_t open = 0;
+  size_t all = 0;
+  for (const auto& [id, other] : known_) {
+    if (id == hold.id || is_over(other.terms) || other.terms.key_name != hold.key_name) continue;
+    open += other.terms.is_open() ? 1 : 0;
+    bytes += other.bytes;
+    ++all;
+  }
+  if (opens && open >= kMostOpenForAKey)
+    return failure("this key has {} open holds; `finish --without` closes them", kMostOpenForAKey);
+  if (all >= NodeCatalog::kUsualRecords / 2 || bytes > NodeCatalog::kUsualBytes)
+    return failure("this key's holds fill its share of the catalog; `finish --without` closes them");
+  return {};
 }
 
 Result<> HoldDesk::take(Hold hold, const Identity& sender) {
@@ -75,26 +166,43 @@ Result<> HoldDesk::take(Hold hold, const Identity& sender) {
   if (auto valid = hold.check(); !valid) return valid;
   if (hold.state == HoldState::given_up) return failure("only an operator may give a hold up");
   if (!may_take_over(hold.id, author)) return failure("the hold of that recording belongs to a key with other cameras");
-  const auto is_of_this_key = [&](const Hold& other) { return other.is_open() && other.key_name == hold.key_name; };
-  const bool is_another = hold.is_open() && !open_.contains(hold.id);
-  if (is_another &&
-      std::cmp_greater_equal(std::ranges::count_if(open_ | std::views::values, is_of_this_key), kMostOpenForAKey))
-    return failure("this key has {} open holds; `finish --without` closes them", kMostOpenForAKey);
-  return catalog_.take(record_of(hold)).map([](bool /*is_news*/) {});
+  if (hold.version > catalog_.catalog().version_of({RecordKind::hold, hold.id}) + kLongestVersionStep)
+    return failure("hold {} has an impossible version", hold.name);
+  if (hold.state == HoldState::released) {
+    hold.cameras = {};
+    hold.progress = {};
+    hold.awaited = {};
+    hold.end = {.time = clock_()};
+  }
+  const CatalogRecord record = record_of(hold);
+  Result<> taken = check_share(hold, record.body.size()).and_then([&] {
+    return catalog_.take(record).map([](bool /*is_news*/) {});
+  });
+  // An earlier version stays in force, and `finish` goes by that.
+  const auto known = known_.find(hold.id);
+  if (!taken && (known == known_.end() || !known->second.terms.is_open())) catalog_.note_refused(record.key, hold.name);
+  return taken;
 }
 
 void HoldDesk::note_author_died(HoldId id, uint64_t version) {
-  Result<Hold> hold = hold_in(catalog_.catalog(), id);
-  if (!hold || hold->version != version || !hold->ends_with_author || hold->state == HoldState::given_up) return;
-  ++hold->version;
-  hold->state = HoldState::abandoned;
-  std::ignore = catalog_.take(record_of(*hold));
+  const auto known = known_.find(id);
+  if (known == known_.end() || known->second.terms.version != version) return;
+  if (Result<Hold> hold = hold_in(catalog_.catalog(), id);
+      hold && hold->ends_with_author && hold->state != HoldState::given_up) {
+    ++hold->version;
+    hold->state = HoldState::abandoned;
+    std::ignore = catalog_.take(record_of(*hold));
+  }
+  known->second.author_has_ended = true;
 }
 
-HoldAnswer HoldDesk::answer(HoldId id, const Identity& asker) const {
+HoldAnswer HoldDesk::answer(HoldId id, const Identity& asker, bool is_its_author) const {
   HoldAnswer answer{.now = clock_()};
-  if (may_take_over(id, asker)) answer.hold = hold_in(catalog_.catalog(), id).value_or(Hold{});
-  answer.hold.progress.clear();  // its author knows that better
+  if (const auto known = known_.find(id); known != known_.end() && may_take_over(id, asker)) {
+    answer.hold = known->second.terms;  // its author knows its progress better
+    answer.author_is_connected = authors_.count(id) > (is_its_author ? 1U : 0U);
+    answer.author_has_ended = known->second.author_has_ended;
+  }
   return answer;
 }
 

@@ -4,10 +4,8 @@
 #include <map>
 #include <set>
 
-#include "base/wire/hold.h"
 #include "node/catalog/node_catalog.h"
-#include "node/store/ring/retention.h"
-#include "time/clock/era_map.h"
+#include "node/server/misdated_runs.h"
 
 namespace framealign {
 
@@ -15,7 +13,9 @@ namespace framealign {
 class HoldDesk : private NodeCatalog::Watcher {
  public:
   static constexpr size_t kMostOpenForAKey = 1024;
-  static constexpr size_t kMostEnded = 1024;   // the others are forgotten, released ones first
+  // Beyond these, an ended hold that `finish` would pass is cut down to a released one, and those are then forgotten.
+  static constexpr size_t kMostEnded = 1024;
+  static constexpr size_t kMostEndedBytes = size_t{4} << 20;
   using Clock = std::function<ClusterTime()>;  // zero if the node has no cluster time
 
   HoldDesk(NodeCatalog& catalog, Retention& retention, const View& view, Clock clock);
@@ -24,7 +24,7 @@ class HoldDesk : private NodeCatalog::Watcher {
   ~HoldDesk() override { catalog_.remove_watcher(*this); }
 
   Result<> take(Hold hold, const Identity& sender);
-  HoldAnswer answer(HoldId id, const Identity& asker) const;
+  HoldAnswer answer(HoldId id, const Identity& asker, bool is_its_author = false) const;
   Duration time_left_for(HoldId id) const { return retention_.time_left_for(id); }
   std::vector<HoldStanding> standings() const;
   NodeCatalog& catalog() const { return catalog_; }
@@ -34,22 +34,29 @@ class HoldDesk : private NodeCatalog::Watcher {
   void note_author_died(HoldId id, uint64_t version);  // after it had spoken that one
 
  private:
+  struct Known {
+    Hold terms;  // without its progress
+    size_t bytes = 0;
+    bool author_has_ended = false;
+    bool is_unsettled = false;  // it has ended, and was found to lack something
+  };
+
   void on_record(RecordKey key, NodeCatalog::From from) override;
   void on_watermark(SourceId /*source*/, NodeCatalog::From /*from*/) override {}
   void flush() override;
-  void keep_misdated_runs();
   bool may_take_over(HoldId id, const Identity& author) const;
+  Result<> check_share(const Hold& hold, size_t bytes) const;
+  bool is_settled(HoldId id);
+  void release_settled();
+  void forget_released();
 
   NodeCatalog& catalog_;
   Retention& retention_;
-  const View& view_;
   Clock clock_;
-  EraMap eras_;
-  std::map<HoldId, Hold> open_;                           // and any others that are honoured
-  std::map<HoldId, std::pair<bool, ClusterTime>> ended_;  // the lowest is forgotten first
+  MisdatedRuns misdated_;
+  std::map<HoldId, Known> known_;
   std::multiset<HoldId> authors_;
-  bool has_changed_ = false;
-  bool must_date_runs_ = false;
+  bool has_newly_ended_ = false;
 };
 
 }  // namespace framealign

@@ -59,7 +59,7 @@ void HoldPort::send_receipt() {
 void HoldPort::flush() {
   const NodeCatalog& catalog = desk_.catalog();
   if (asked_ && catalog.has_read_its_file()) {
-    wire::send(link_, desk_.answer(*asked_, link_.peer()));
+    wire::send(link_, desk_.answer(*asked_, link_.peer(), is_author_ && receipt_.id == *asked_));
     asked_.reset();
   }
   if (receipt_.id != 0 && receipt_.version_on_disk != catalog.version_on_disk({RecordKind::hold, receipt_.id}))

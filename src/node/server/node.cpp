@@ -135,6 +135,8 @@ class ClusterNode final : public Node {
     report.time_of_day = time_of_day();
     report.kernel_lacks = host_.kernel_lacks();
     report.holds = holds_.standings();
+    report.refused = catalog_.refused();
+    report.catalog_problem = catalog_.problem();
     board_.add_to(report);
     return report;
   }

@@ -202,6 +202,7 @@ void Store::on_committed(std::span<const Ring::Write> writes, const Result<>& re
     if (!result) continue;
     camera.saved.add(Range::of(position));
     saved_until_ = std::max(saved_until_, write.entry.header.bundle_time);
+    retention_.note_saved(write.entry.header.bundle_time);
     Held* held = camera.index.find(position);
     const bool was_evicted = held == nullptr;
     if (was_evicted) held = &camera.index.insert(position, describe(write.entry));
@@ -238,7 +239,8 @@ Holdings Store::holdings(const std::vector<std::string>& cameras) {
                     .ring = is_checked() ? RingState::checked : RingState::unchecked,
                     .read_ago = std::max<Duration>(host_.now() - watch_.last_read(), 1ns),
                     .caught_up = caught_up_,
-                    .can_grow = ring_.can_grow()};
+                    .can_grow = ring_.can_grow(),
+                    .has_room_for_held = ring_.has_room_for_held()};
   if (ring_is_lost()) holdings.ring = watch_.file_is_gone() ? RingState::gone : RingState::unreadable;
   for (const std::string& name : cameras) {
     const StoredCamera* camera = ring_is_lost() ? nullptr : find_camera(name);

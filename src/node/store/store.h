@@ -110,7 +110,7 @@ class Store : private Ring::Observer {
   void on_declined(std::span<const Ring::Write> writes) override;
   void on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) override;
   bool may_be_lacked(const Ring::Write& copy) override {
-    return retention_.may_lack(*copy.camera, copy.entry.header.position());
+    return retention_.may_lack(cameras()[copy.camera_id], copy.entry.header);
   }
   bool is_lacked(const Ring::Segment& segment) override { return retention_.lacks_any_of(segment); }
 

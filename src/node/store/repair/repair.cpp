@@ -5,6 +5,7 @@
 
 #include "base/core/limits.h"
 #include "cluster/links/placement.h"
+#include "node/store/index/saved_between.h"
 
 namespace framealign {
 namespace {
@@ -15,15 +16,13 @@ constexpr size_t kSettlingRounds = 3;  // until then the agent sees to the secon
 
 // Copying what is past the horizon would only push newer frames out.
 RangeSet entries_within(ClusterTime horizon, StoredCamera& camera, Chapters& chapters) {
-  RangeSet entries = camera.saved;
-  if (horizon == ClusterTime{}) return entries;
+  if (horizon == ClusterTime{}) return camera.saved;
   const auto [first, shelved_in] = camera.first_reaching(horizon + 1ns);
-  entries.remove_before(first);
   // Later rounds need the chapter that the horizon is in.
   if (shelved_in) chapters.load({*shelved_in}, [] {});
   const Held* last_expired = camera.index.find({first.run, first.index - 1});
   if (last_expired != nullptr && last_expired->saved()) chapters.note_use(last_expired->offset / kSegmentBytes);
-  return entries;
+  return saved_since(camera, camera.saved, horizon + 1ns);
 }
 
 }  // namespace
@@ -131,16 +130,6 @@ ClusterTime Repair::horizon_for(const StoredCamera& camera) const {
   return horizon;
 }
 
-// A ring that cannot grow would decline what is past its horizon for ever.
-RangeSet Repair::entries_to_copy(StoredCamera& camera, const std::vector<Peer>& peers) const {
-  RangeSet entries = entries_within(horizon_for(camera), camera, store_.chapters());
-  const auto is_full = [this](const Peer& peer) {
-    return peer.link->takes_copies(host_.now()) && !peer.link->can_grow();
-  };
-  if (std::ranges::none_of(peers, is_full)) entries.add(store_.retention().lacked_in(camera));
-  return entries;
-}
-
 void Repair::round() {
   links_.follow(view_);
   // Also to those that share no camera, so that someone can tell a node what it had before it lost its disk.
@@ -158,19 +147,16 @@ void Repair::round() {
 
   std::map<std::string, std::vector<std::string>> surveys;
   Entries short_of_copies;
+  Entries homeless;
   census_ = {};
   for (StoredCamera& camera : store_.cameras()) {
     if (camera.saved.empty()) continue;
     const std::vector<Peer> peers = peers_for(camera);
     for (const Peer& peer : peers) surveys[peer.member->name].push_back(camera.name);
-    const RangeSet settled = settled_entries(camera);
-    RangeSet lacking = entries_to_copy(camera, peers).without(confirmed_elsewhere(camera, peers, as_of));
-    if (lacking.empty()) continue;
-    RangeSet overdue = lacking.shared_with(settled);
-    census_.short_of_copies += overdue.size();
-    if (store_.disk().readable()) plan(camera, std::move(overdue), peers);
-    short_of_copies[camera.id] = std::move(lacking);
+    if (RangeSet lacking = see_to(camera, peers, as_of, homeless); !lacking.empty())
+      short_of_copies[camera.id] = std::move(lacking);
   }
+  store_.retention().note_homeless(homeless);
   if (store_.is_checked() || store_.ring_is_lost()) {
     if (short_of_copies.empty()) census_.all_copied_at = as_of;
     release_newcomers(short_of_copies, as_of);
@@ -179,6 +165,41 @@ void Repair::round() {
     link->survey(std::move(surveys[name]));
     link->send_more();
   }
+}
+
+// Returns those of its entries that are short of copies.
+RangeSet Repair::see_to(StoredCamera& camera, const std::vector<Peer>& peers, MachineTime& as_of, Entries& homeless) {
+  const RangeSet settled = settled_entries(camera);
+  RangeSet wanted = entries_within(horizon_for(camera), camera, store_.chapters());
+  const RangeSet old = store_.retention().lacked_in(camera).without(wanted);
+  wanted.add(old);
+  RangeSet lacking = wanted.without(confirmed_elsewhere(camera, peers, as_of));
+  RangeSet overdue = lacking.shared_with(settled);
+  if (overdue.empty()) return lacking;
+  census_.short_of_copies += overdue.size();
+  if (RangeSet stuck = without_room(camera, overdue, old, peers); !stuck.empty())
+    homeless[camera.id] = std::move(stuck);
+  if (store_.disk().readable()) plan(camera, std::move(overdue), old, peers);
+  return lacking;
+}
+
+// Those that would still be short of copies if each peer took all that holds leave it room for.
+RangeSet Repair::without_room(const StoredCamera& camera, const RangeSet& mine, const RangeSet& old,
+                              const std::vector<Peer>& peers) const {
+  const MachineTime now = host_.now();
+  const auto is_full = [&](const Peer& peer) { return peer.link->answering(now) && !peer.link->has_room_for_held(); };
+  if (std::ranges::none_of(peers, is_full)) return {};
+  std::deque<RangeSet> shares;
+  std::vector<Holding> holdings;
+  for (const Peer& peer : peers) {
+    const RangeSet* held = peer.link->holdings(camera, now);
+    if (held == nullptr) return {};
+    RangeSet& share = shares.emplace_back(*held);
+    if (peer.link->answering(now) && !is_full(peer)) share.add(mine);
+    if (is_full(peer) && peer.link->takes_copies(now)) share.add(mine.without(old));
+    holdings.push_back({peer.link->location(), &share});
+  }
+  return mine.without(held_elsewhere(holdings));
 }
 
 RangeSet Repair::settled_entries(const StoredCamera& camera) {
@@ -228,7 +249,7 @@ RangeSet Repair::confirmed_elsewhere(const StoredCamera& camera, const std::vect
 }
 
 // This goes by what a peer that has just fallen silent last had, since it will most likely be back with it.
-void Repair::plan(StoredCamera& camera, RangeSet mine, const std::vector<Peer>& peers) {
+void Repair::plan(StoredCamera& camera, RangeSet mine, const RangeSet& old, const std::vector<Peer>& peers) {
   const MachineTime now = host_.now();
   std::vector<Holding> holdings;
   for (const Peer& peer : peers) {
@@ -240,6 +261,7 @@ void Repair::plan(StoredCamera& camera, RangeSet mine, const std::vector<Peer>& 
     const auto& [location, entries] = holdings[place];
     if (!counts_for_nothing() && separation(here_, location) < apart_) return;
     RangeSet share = mine.without(*entries);
+    if (!peers[place].link->has_room_for_held()) share.remove(old);
     if (counts_for_nothing()) share.remove(held_too_near(location, holdings));
     mine.remove(share);
     peers[place].link->copy(camera, std::move(share));

@@ -49,13 +49,15 @@ class Repair {
   void round();
   void learn_former_clusters(LastingFacts& facts) const;
   std::vector<Peer> peers_for(const StoredCamera& camera);
-  RangeSet entries_to_copy(StoredCamera& camera, const std::vector<Peer>& peers) const;
   ClusterTime horizon_for(const StoredCamera& camera) const;
   RangeSet settled_entries(const StoredCamera& camera);
   RangeSet held_elsewhere(std::span<const Holding> holdings) const;
   RangeSet held_too_near(Location location, std::span<const Holding> holdings) const;
   RangeSet confirmed_elsewhere(const StoredCamera& camera, const std::vector<Peer>& peers, MachineTime& as_of) const;
-  void plan(StoredCamera& camera, RangeSet mine, const std::vector<Peer>& peers);
+  RangeSet see_to(StoredCamera& camera, const std::vector<Peer>& peers, MachineTime& as_of, Entries& homeless);
+  RangeSet without_room(const StoredCamera& camera, const RangeSet& mine, const RangeSet& old,
+                        const std::vector<Peer>& peers) const;
+  void plan(StoredCamera& camera, RangeSet mine, const RangeSet& old, const std::vector<Peer>& peers);
   void release_newcomers(const Entries& short_of_copies, MachineTime as_of);
 
   Host& host_;

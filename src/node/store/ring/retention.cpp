@@ -1,8 +1,9 @@
 #include "node/store/ring/retention.h"
 
 #include <algorithm>
+#include <ranges>
 
-#include "base/wire/manifest.h"
+#include "node/store/index/saved_between.h"
 
 namespace framealign {
 namespace {
@@ -10,53 +11,71 @@ namespace {
 constexpr Duration kReviewInterval = 500ms;
 constexpr size_t kReviewsForRate = 20;
 
-// A run that was under way at `from` is needed from its keyframe.
-Position start_of_interest(const StoredCamera& log, ClusterTime from) {
-  const Position first = log.first_reaching(from).position;
-  const Position keyframe = log.last_before(from, true, {}).position;
-  return keyframe.run == first.run ? std::min(first, keyframe) : first;
-}
-
 }  // namespace
 
-RangeSet Retention::lacked_in(Honoured& honoured, const StoredCamera& log) const {
+RangeSet Retention::lacked_in(Honoured& honoured, const StoredCamera& log) {
   const Hold& hold = honoured.hold;
   if (log.saved.empty()) return {};
-  const auto camera = [&] { return std::string(camera_of_log(log.name)); };
-  const auto [is_covered, is_new] = honoured.covered.try_emplace(log.name);
-  if (is_new) is_covered->second = hold.covers(camera());
-  if (!is_covered->second) return {};
+  const std::string camera(camera_of_log(log.name));
+  if (!honoured.cameras.includes(camera)) return {};
+  const HeldCamera* progress = hold.progress_of(camera);
+  const RangeSet unsettled = owed(progress, log.saved);
+  RangeSet lacked = saved_between(log, unsettled, hold.start_of(camera), hold.to);
+  if (const auto runs = honoured.wanted_at_any_time.find(camera); runs != honoured.wanted_at_any_time.end())
+    lacked.add(unsettled.shared_with(runs->second));
+  return lacked;
+}
 
-  RangeSet lacked = log.saved;
-  if (const HeldCamera* progress = hold.progress_of(camera())) lacked.remove(progress->settled());
-  if (lacked.empty()) return lacked;
-  RangeSet at_any_time;
-  if (const auto runs = wanted_at_any_time_.find(hold.id);
-      runs != wanted_at_any_time_.end() && runs->second.contains(camera()))
-    at_any_time = lacked.shared_with(runs->second.at(camera()));
-  if (hold.to != Hold::kOpenEnded) {
-    RangeSet later = lacked;
-    later.remove_before(log.first_reaching(hold.to + 1ns).position);
-    lacked.remove(later);
-  }
-  lacked.remove_before(start_of_interest(log, hold.start_of(camera())));
-  lacked.add(at_any_time);
+RangeSet Retention::kept_in(Honoured& honoured, const StoredCamera& log, RangeSet lacked) {
+  const std::string camera(camera_of_log(log.name));
+  if (!log.saved.empty() && honoured.cameras.includes(camera))
+    lacked.add(owed_on_resuming(honoured.hold.progress_of(camera), log.saved));
   return lacked;
 }
 
 void Retention::follow(std::vector<Hold> holds) {
-  std::vector<Honoured> before = std::exchange(honoured_, {});
   for (Hold& hold : holds) {
-    if (!hold.is_honoured()) continue;
-    const auto known = std::ranges::find(before, hold.id, [](const Honoured& each) { return each.hold.id; });
-    Honoured& honoured = honoured_.emplace_back(known != before.end() ? std::move(*known) : Honoured{});
-    if (honoured.hold.cameras != hold.cameras || honoured.hold.key_cameras != hold.key_cameras)
-      honoured.covered.clear();
+    if (!hold.is_honoured()) {
+      awake_.erase(hold.id);
+      honoured_.erase(hold.id);
+      continue;
+    }
+    Honoured& honoured = *(awake_[hold.id] = &honoured_[hold.id]);
+    if (!has_same_cameras(honoured.hold, hold)) honoured.cameras = HeldCameras(hold);
     honoured.standing.id = hold.id;
     honoured.standing.name = hold.name;
     honoured.standing.state = hold.state;
     honoured.hold = std::move(hold);
   }
+}
+
+void Retention::also_keep(HoldId id, RunsByCamera runs) {
+  const auto found = honoured_.find(id);
+  if (found == honoured_.end()) return;
+  found->second.wanted_at_any_time = std::move(runs);
+  awake_[id] = &found->second;
+}
+
+void Retention::wake_for_what_turned_up() {
+  if (turned_up_ == kNoTimes) return;
+  const auto [earliest, latest] = std::exchange(turned_up_, kNoTimes);
+  for (auto& [id, honoured] : honoured_) {
+    if (honoured.hold.overlaps(earliest, latest)) awake_[id] = &honoured;
+  }
+}
+
+// If no hold lacks them, then what the holds have filled the peers with is in their way.
+void Retention::note_homeless(const std::map<uint32_t, RangeSet>& entries) {
+  bool is_any_lacked = false;
+  for (Honoured* honoured : awake_ | std::views::values) {
+    honoured->standing.lacks_room_for_copies = std::ranges::any_of(entries, [&](const auto& each) {
+      return !kept_in(*honoured, cameras_[each.first]).shared_with(each.second).empty();
+    });
+    is_any_lacked |= honoured->standing.lacks_room_for_copies;
+  }
+  if (entries.empty() || is_any_lacked || awake_.empty()) return;
+  const auto lacked_for = [](const Honoured* honoured) { return honoured->standing.lacked_for; };
+  std::ranges::max(awake_ | std::views::values, {}, lacked_for)->standing.lacks_room_for_copies = true;
 }
 
 void Retention::maintain(MachineTime now) {
@@ -75,12 +94,21 @@ void Retention::measure_writing(MachineTime now) {
 }
 
 void Retention::review() {
+  wake_for_what_turned_up();
   std::optional<ClusterTime> lowest;
-  for (Honoured& honoured : honoured_) {
+  for (auto next = awake_.begin(); next != awake_.end();) {
+    Honoured& honoured = *next->second;
     const std::optional<ClusterTime> rank = review(honoured);
     // Nobody may ever take it up, so it must not stop a full disk's repairs for good.
     const bool is_forlorn = honoured.hold.state == HoldState::put_down && honoured.standing.time_left < 1s;
     if (rank && !is_forlorn) lowest = std::min(*rank, lowest.value_or(*rank));
+    if (rank || honoured.hold.is_open() || !honoured.wanted_at_any_time.empty()) {
+      ++next;
+      continue;
+    }
+    last_end_ = std::max(last_end_, honoured.hold.to);
+    honoured.cameras.forget_answers();
+    next = awake_.erase(next);
   }
   ring_.note_lacked_from(lowest);
 }
@@ -90,12 +118,14 @@ void Retention::review() {
 std::optional<ClusterTime> Retention::review(Honoured& honoured) {
   HoldStanding& standing = honoured.standing;
   standing.lacked_entries = 0;
-  standing.oldest_lacked = {};
+  std::optional<ClusterTime> oldest;
   ClusterTime lowest = ClusterTime::max();
   ClusterTime first_saved_at = ring_.newest();
   for (StoredCamera& log : cameras_) {
     const RangeSet lacked = lacked_in(honoured, log);
-    for (const Range& range : lacked.ranges()) {
+    const RangeSet kept = kept_in(honoured, log, lacked);
+    standing.lacked_entries += lacked.size();
+    for (const Range& range : kept.ranges()) {
       const std::optional<Held> first = log.about_saved(range.start());
       if (!first) continue;
       const Shelf::Piece* piece = log.shelf.find(range.start());
@@ -105,51 +135,73 @@ std::optional<ClusterTime> Retention::review(Honoured& honoured) {
       lowest = std::min(lowest, ring_.segment(segment).rank);
       first_saved_at =
           std::min(first_saved_at, std::max(time, ring_.segment(segment).first_rank));  // it may be a backlog
-      standing.oldest_lacked = standing.lacked_entries == 0 ? time : std::min(standing.oldest_lacked, time);
-      standing.lacked_entries += range.size();
+      oldest = std::min(time, oldest.value_or(time));
     }
   }
   standing.lacked_for = ring_.newest() - first_saved_at;
   standing.time_left = kNoEndInSight;
-  if (standing.lacked_entries == 0) return std::nullopt;
+  standing.oldest_lacked = oldest.value_or(ClusterTime{});
+  if (!oldest) return std::nullopt;
   const double seconds = static_cast<double>(ring_.room_before(lowest)) / std::max(bytes_per_second_, 1e-9);
   if (seconds < to_seconds(24h * 365)) standing.time_left = from_seconds(seconds);
   return lowest;
 }
 
 bool Retention::lacks_any_of(const Ring::Segment& segment) {
-  for (Honoured& honoured : honoured_) {
+  wake_for_what_turned_up();
+  for (Honoured* honoured : awake_ | std::views::values) {
+    std::map<uint32_t, RangeSet> by_camera;
     for (const auto& [camera_id, entries] : segment.stretches) {
-      const std::optional<Range> lacked = lacked_in(honoured, cameras_[camera_id]).first_from(entries.start());
-      if (lacked && lacked->start() < entries.limit()) return true;
+      const auto [kept, is_new] = by_camera.try_emplace(camera_id);
+      if (is_new) kept->second = kept_in(*honoured, cameras_[camera_id]);
+      const std::optional<Range> first = kept->second.first_from(entries.start());
+      if (first && first->start() < entries.limit()) return true;
     }
   }
   return false;
 }
 
 RangeSet Retention::lacked_in(const StoredCamera& log) {
+  wake_for_what_turned_up();
   RangeSet lacked;
-  for (Honoured& honoured : honoured_) lacked.add(lacked_in(honoured, log));
+  for (Honoured* honoured : awake_ | std::views::values) lacked.add(kept_in(*honoured, log));
   return lacked;
 }
 
-bool Retention::may_lack(const std::string& log, Position position) const {
-  const std::string camera(camera_of_log(log));
-  return std::ranges::any_of(honoured_, [&](const Honoured& each) {
-    const HeldCamera* progress = each.hold.progress_of(camera);
-    return each.hold.covers(camera) && (progress == nullptr || !progress->settled().contains(Range::of(position)));
-  });
+bool Retention::may_lack(const StoredCamera& log, const EntryHeader& entry) {
+  const std::string camera(camera_of_log(log.name));
+  // One from before a hold's start may be the keyframe of its run's later ones, which are copied first.
+  const auto run_end = log.run_ends.find(entry.run);
+  const ClusterTime reach =
+      run_end != log.run_ends.end() ? std::max(run_end->second, entry.bundle_time) : ClusterTime::max();
+  const RangeSet itself = set_of({Range::of(entry.position())});
+  return std::ranges::any_of(
+             honoured_ | std::views::values,
+             [&](Honoured& each) {
+               return (each.hold.overlaps(entry.bundle_time, reach) || each.wanted_at_any_time.contains(camera)) &&
+                      each.cameras.includes(camera) && !owed(each.hold.progress_of(camera), itself).empty();
+             }) ||
+         std::ranges::any_of(awake_ | std::views::values, [&](const Honoured* each) {
+           return !owed_on_resuming(each->hold.progress_of(camera), itself).empty();
+         });
+}
+
+bool Retention::keeps_nothing_for(HoldId id) {
+  wake_for_what_turned_up();
+  const auto found = awake_.find(id);
+  return found == awake_.end() || (ring_.recovered() && !review(*found->second));
 }
 
 Duration Retention::time_left_for(HoldId id) const {
-  const auto found = std::ranges::find(honoured_, id, [](const Honoured& each) { return each.hold.id; });
-  return found != honoured_.end() ? found->standing.time_left : kNoEndInSight;
+  const auto found = awake_.find(id);
+  return found != awake_.end() ? found->second->standing.time_left : kNoEndInSight;
 }
 
 std::vector<HoldStanding> Retention::standings() const {
   std::vector<HoldStanding> standings;
-  standings.reserve(honoured_.size());
-  for (const Honoured& honoured : honoured_) standings.push_back(honoured.standing);
+  for (const Honoured* honoured : awake_ | std::views::values) {
+    if (honoured->hold.is_open() || honoured->standing.lacked_entries > 0) standings.push_back(honoured->standing);
+  }
   return standings;
 }
 

@@ -3,39 +3,51 @@
 #include <deque>
 #include <map>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
-#include "base/wire/hold.h"
+#include "base/wire/owed.h"
 #include "node/store/index/chapters.h"
 
 namespace framealign {
 
-// Works out which of a store's entries the open holds still lack, so that the ring keeps them.
+// Works out which of a store's entries holds still lack, so that the ring keeps them.
 class Retention {
  public:
-  using RunsByHold = std::map<HoldId, std::map<std::string, RangeSet>>;  // and by camera
+  using RunsByCamera = std::map<std::string, RangeSet>;
 
   Retention(Ring& ring, Chapters& chapters, std::deque<StoredCamera>& cameras)
       : ring_(ring), chapters_(chapters), cameras_(cameras) {}
 
-  void follow(std::vector<Hold> holds);                                       // all of them, after each change
-  void also_keep(RunsByHold runs) { wanted_at_any_time_ = std::move(runs); }  // whatever their times are
+  void follow(std::vector<Hold> holds);          // those that have changed
+  void also_keep(HoldId id, RunsByCamera runs);  // whatever their times are
+  void note_saved(ClusterTime time) {
+    if (time <= last_end_) turned_up_ = {std::min(turned_up_.first, time), std::max(turned_up_.second, time)};
+  }
+  void note_homeless(const std::map<uint32_t, RangeSet>& entries);  // by camera id: no peer has room for their copies
   void maintain(MachineTime now);
   bool lacks_any_of(const Ring::Segment& segment);
   RangeSet lacked_in(const StoredCamera& log);
-  bool may_lack(const std::string& log, Position position) const;  // which the store need not have
-  std::vector<HoldStanding> standings() const;
+  bool may_lack(const StoredCamera& log, const EntryHeader& entry);  // which the store need not have
+  std::vector<HoldStanding> standings() const;  // of the open holds, and of complete ones that lack something
   Duration time_left_for(HoldId id) const;
+  bool keeps_nothing_for(HoldId id);
 
  private:
   struct Honoured {
     Hold hold;
     HoldStanding standing;
-    std::unordered_map<std::string, bool> covered;  // by log, since matching patterns is slow
+    HeldCameras cameras;
+    RunsByCamera wanted_at_any_time;
   };
+  static constexpr std::pair kNoTimes{ClusterTime::max(), ClusterTime::min()};
 
-  RangeSet lacked_in(Honoured& honoured, const StoredCamera& log) const;
+  static RangeSet lacked_in(Honoured& honoured, const StoredCamera& log);
+  // With what a resume from an older cursor would need.
+  static RangeSet kept_in(Honoured& honoured, const StoredCamera& log, RangeSet lacked);
+  static RangeSet kept_in(Honoured& honoured, const StoredCamera& log) {
+    return kept_in(honoured, log, lacked_in(honoured, log));
+  }
+  void wake_for_what_turned_up();
   void review();
   std::optional<ClusterTime> review(Honoured& honoured);
   void measure_writing(MachineTime now);
@@ -43,8 +55,11 @@ class Retention {
   Ring& ring_;
   Chapters& chapters_;
   std::deque<StoredCamera>& cameras_;
-  std::vector<Honoured> honoured_;
-  RunsByHold wanted_at_any_time_;
+  std::map<HoldId, Honoured> honoured_;
+  // A complete hold that lacks nothing sleeps until entries of its time turn up, so that finished takes cost nothing.
+  std::map<HoldId, Honoured*> awake_;
+  ClusterTime last_end_{};                                    // of those that sleep
+  std::pair<ClusterTime, ClusterTime> turned_up_ = kNoTimes;  // the earliest and latest, up to that
   MachineTime next_review_{};
   std::deque<std::pair<MachineTime, uint64_t>> written_;  // the ring's count, at recent reviews
   double bytes_per_second_ = 0;

@@ -18,6 +18,7 @@ constexpr uint64_t kMaxRepairBatchBytes = uint64_t{8} << 20;  // agents' entries
 constexpr size_t kRiskyShare = 8;                             // the oldest eighth of a full ring
 constexpr int kWatchedShare = 4;  // it grows by what is in the oldest quarter, so before any of that is at risk
 constexpr Duration kPromptCommit = 100ms;
+constexpr Duration kStuckQueue = 1s;
 constexpr uint64_t kGrowthBytes = 16 * kSegmentBytes;
 constexpr uint64_t kMostDigestBytes = uint64_t{1} << 20;  // in one batch
 static_assert(kMaxFrameBytes + kMostDigestBytes + Disk::kBlockBytes <= kSegmentBytes);
@@ -271,10 +272,22 @@ Ring::WriteQueue& Ring::lane_for_agents(const Write& write) {
   return bytes_since_backlog_ > capacity() / kRiskyShare && goes_promptly ? from_repair_ : from_agents_;
 }
 
+// What a recording lacks is worth as much room as an old backlog is.
+Ring::WriteQueue& Ring::lane_for_copies(const Write& copy) {
+  const bool would_be_declined = copy.entry.header.bundle_time <= horizon_ && unused_.empty() && !can_grow();
+  return would_be_declined && !old_backlog_must_wait() && observer_.may_be_lacked(copy) ? old_backlog_ : from_repair_;
+}
+
+bool Ring::has_room_for_held() const {
+  const bool has_had_its_share =
+      !old_backlog_.queue.empty() && host_.now() - old_backlog_.queue.front().queued_at > kStuckQueue;
+  return can_grow() || (!pressed_ && !has_had_its_share);
+}
+
 bool Ring::old_backlog_must_wait() const { return old_backlog_.queued_bytes > 2 * kMaxRepairBatchBytes; }
 
 void Ring::append(Write write, Origin origin) {
-  WriteQueue& lane = origin == Origin::agent ? lane_for_agents(write) : from_repair_;
+  WriteQueue& lane = origin == Origin::agent ? lane_for_agents(write) : lane_for_copies(write);
   lane.queued_bytes += cost_of(write.entry);
   lane.waiting_bytes += cost_of(write.entry);
   lane.queue.push_back(std::move(write));

@@ -88,6 +88,7 @@ class Ring : private RingScan::Observer {
   void refuse_when_full() { refuses_when_full_ = true; }  // in place of overwriting what a recording lacks
   bool is_refusing() const;
   bool is_pressed() const { return pressed_; }
+  bool has_room_for_held() const;  // for copies from before its horizon, which a recording lacks
   // A backlog that is older than the history gets a share of the ring, and then overwrites only itself.
   ClusterTime end_of_old() const;  // zero while nothing is that old
   bool is_older_than_history(ClusterTime time) const { return end_of_old() != ClusterTime{} && time <= end_of_old(); }
@@ -164,6 +165,7 @@ class Ring : private RingScan::Observer {
   void begin_writing();
   void note_entry(Segment& segment, uint32_t camera_id, Position position, ClusterTime time);
   WriteQueue& lane_for_agents(const Write& write);
+  WriteQueue& lane_for_copies(const Write& copy);
   std::array<WriteQueue*, 3> lanes() { return {&from_agents_, &from_repair_, &old_backlog_}; }
   void write_next();
   bool write_batch(WriteQueue& lane);

@@ -1,0 +1,32 @@
+#include "time/clock/held_runs.h"
+
+#include "base/wire/owed.h"
+
+namespace framealign {
+
+bool may_be_in(const Hold& hold, const ManifestRun& run, const EraMap& eras) {
+  const ClusterTime start = hold.start_of(run.camera);
+  // A camera's own start is as far out as the hold's.
+  const Duration lead = hold.from - eras.earlier_start(run.eras, hold.start, hold.from).value_or(hold.from);
+  return run.may_overlap(start - lead, eras.later_end(run.eras, hold.end, hold.to).value_or(hold.to));
+}
+
+bool is_misdated_for(const Hold& hold, const ManifestRun& run, const EraMap& eras) {
+  return eras.has_misdated_frames_for(hold, run.eras) && may_be_in(hold, run, eras);
+}
+
+RangeSet frames_of(const RunStanding& run) {
+  const bool has_end_entry = !run.listed.open() && !run.listed.cut_short && run.entries > 0;
+  return set_of({{run.listed.run, 0, run.entries - (has_end_entry ? 1 : 0)}});
+}
+
+RangeSet unsettled_frames(const Hold& hold, const RunStanding& run, const EraMap& eras) {
+  if (!may_be_in(hold, run.listed, eras)) return {};
+  const HeldCamera* progress = hold.progress_of(run.listed.camera);
+  RangeSet frames = owed(progress, frames_of(run));
+  if (progress == nullptr || frames.empty()) return frames;
+  for (const MissedRange& missed : progress->missed) frames.remove(missed.entries);
+  return frames.without(set_of(progress->presumed_later));
+}
+
+}  // namespace framealign
