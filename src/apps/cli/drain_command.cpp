@@ -4,12 +4,14 @@
 #include "apps/cli/cluster_options.h"
 #include "apps/status/control_link.h"
 #include "apps/status/monitor.h"
+#include "apps/status/printable.h"
 
 namespace framealign::cli {
 namespace {
 
 constexpr Duration kAnswerWithin = 5s;
 constexpr Duration kRetryInterval = 250ms;
+constexpr Duration kReportInterval = 1s;
 constexpr Duration kElectionWithin = 15s;
 
 struct OrderArguments {
@@ -101,17 +103,59 @@ void await_exit(RealHost& host, const Address& node) {
   host.run_until([&] { return !answers; });
 }
 
+// What the draining node says of itself.
+class DrainWatch {
+ public:
+  DrainWatch(RealHost& host, const Address& node)
+      : link_(host, node,
+              {.report = [this](NodeReport& report) { note(report); }, .closed = [](const std::string& /*reason*/) {}}),
+        asking_(host, kReportInterval, [this] { link_.send(StatusRequest{}); }) {}
+
+  bool was_called_off() const { return was_called_off_; }
+  std::optional<std::string> hold_in_the_way() const {
+    return raw_now() - had_room_at_ > kElectionWithin ? hold_ : std::nullopt;
+  }
+
+ private:
+  void note(NodeReport& report) {
+    make_printable(report);
+    was_called_off_ = !report.draining;
+    const auto hold = std::ranges::find_if(report.holds, &HoldStanding::lacks_room_for_copies);
+    hold_ = hold != report.holds.end() ? std::optional(hold->name) : std::nullopt;
+    if (!hold_) had_room_at_ = raw_now();
+  }
+
+  bool was_called_off_ = false;
+  std::optional<std::string> hold_;
+  Duration had_room_at_ = raw_now();
+  ControlLink link_;
+  Ticker asking_;
+};
+
 int await_departure(RealHost& host, Monitor& monitor, const NodeStatus& node) {
   const std::string& name = node.name;
   fmt::print(stderr, "{} is handing over its work and its history\n", name);
   Duration last_seen = raw_now();
   Duration could_leave_at = raw_now();
+  DrainWatch watch(host, node.address);  // NOLINT(misc-const-correctness): its link changes it
   while (raw_now() - last_seen < kElectionWithin) {
     const Overview overview = monitor.look();
     if (std::ranges::count(overview.nodes, name, &NodeStatus::name) == 0) {
       await_exit(host, node.address);
       fmt::print("{} has left\n", name);
       return kSuccess;
+    }
+    if (watch.was_called_off()) {
+      fmt::print("{} has restarted, which called off its drain; keep its disk, and run `drain` again\n", name);
+      return kFailure;
+    }
+    if (const auto hold = watch.hold_in_the_way()) {
+      fmt::print(
+          "{0} cannot leave, and is still draining: what recording {1} lacks leaves the other nodes no room for its "
+          "copies. "
+          "Keep its disk, and run that recorder, add a node with room, or give it up with `finish --without {1}`\n",
+          name, *hold);
+      return kFailure;
     }
     if (find_running(overview, name) != nullptr) last_seen = raw_now();
     if (check_can_leave(overview, name)) could_leave_at = raw_now();
