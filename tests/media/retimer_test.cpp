@@ -445,6 +445,27 @@ TEST(DeclaredDelay, PicturesThatWaitForSoundAreAlignedOnlyOnceTheQuickestHaveSho
   }
 }
 
+TEST(DeclaredDelay, PicturesThatWaitedForSoundWhichARelayStrippedAreNotAlignedWrongly) {
+  constexpr std::array kSoundPeriods{1024 / 48e3, 1152 / 48e3, 1536 / 48e3, 960 / 48e3};
+  for (size_t tracks = 2; tracks <= kSoundPeriods.size(); ++tracks) {
+    for (const double fps : {25.0, 30.0, 30 / 1.001, 60.0}) {
+      for (uint64_t seed = 0; seed < 20; ++seed) {
+        std::mt19937_64 random(seed);
+        std::vector<double> waits(1500);
+        for (const double& period : std::span(kSoundPeriods).first(tracks)) {
+          const double phase = std::uniform_real_distribution(0.0, 1.0)(random);
+          for (int frame = 0; double& wait : waits)
+            wait = std::max(wait, wait_for_sound(frame++ / fps + phase, {&period, 1}, 0));
+        }
+        const double least = std::ranges::min(waits);
+        const Verdict verdict =
+            with_declared_delay(1500, [&](int frame) { return Sent{frame / fps, frame / fps, waits[frame] - least}; });
+        EXPECT_LT(verdict.worst_live_ms, 4) << tracks << " " << fps << " " << seed;
+      }
+    }
+  }
+}
+
 // As from ffmpeg -re, which polls every 10 ms.
 TEST(DeclaredDelay, PicturesThatWaitForOneTrackOfSoundOnAJitteryPathAreAlignedTruly) {
   constexpr std::array kSoundPeriods{1024 / 48e3};

@@ -346,7 +346,9 @@ bool ArrivalFit::shows_quickest(const Line& line) const {
   if (2 * quick > all) return true;
   const size_t sounds = held_.back().sound_tracks;
   if (sounds == 1) return quick >= kProof;  // one track's waits are spread evenly
-  const bool may_beat = sounds > 1 || kQuickOneIn * quick < all;
+  // A relay may have stripped the sound that they waited for.
+  const bool most_wait = nth_lateness(line, points_.begin(), all * 3 / 4) - quickest > kLeastUsualWait;
+  const bool may_beat = sounds > 1 || most_wait || kQuickOneIn * quick < all;
   const bool has_seen_beat =
       points_.back().stamp - points_.front().stamp > kLongestBeat || points_.size() == kMaxFrames;
   return may_beat ? has_seen_beat && quick >= 2 * kProofAmongSlowFrames : quick >= kProofAmongSlowFrames;
