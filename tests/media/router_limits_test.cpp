@@ -1,6 +1,7 @@
 #include "io/harness.h"
 #include "media/router/name_budget.h"
 #include "media/router/route_desk.h"
+#include "media/router/srt_port.h"
 
 namespace framealign::media {
 namespace {
@@ -42,6 +43,31 @@ TEST(NameBudget, MadeUpNamesLeaveRoomForCamerasThatExist) {
   for (int number = 0; number < 2000; ++number) admitted += names.admits(fmt::format("red-{}", number), saved) ? 1 : 0;
   EXPECT_EQ(admitted, NameBudget::kOnTrust);
   for (const char* camera : {"red-0", "booth", "stage"}) EXPECT_TRUE(names.admits(camera, saved)) << camera;
+}
+
+int send_buffer_of(int socket) {
+  int bytes = 0;
+  socklen_t size = sizeof bytes;
+  getsockopt(socket, SOL_SOCKET, SO_SNDBUF, &bytes, &size);
+  return bytes;
+}
+
+TEST(SrtPort, EachLaneHasRoomForAnInterfacesWholeQueue) {
+  constexpr int kQueueBytes = 4 << 20;
+  const Descriptor roomy = new_socket(SOCK_DGRAM);  // as far as this kernel allows
+  setsockopt(roomy.get(), SOL_SOCKET, SO_SNDBUF, &kQueueBytes, sizeof kQueueBytes);
+  const Endpoint at{.kind = Endpoint::Kind::srt, .address = free_address()};
+  const auto port = must(SrtPort::open(at, [](std::string_view /*stream_id*/) { return std::nullopt; }));
+  int lanes = 0;
+  for (int socket = 0; socket < FD_SETSIZE; ++socket) {
+    sockaddr_in address{};
+    socklen_t size = sizeof address;
+    getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size);
+    if (address.sin_family != AF_INET || ntohs(address.sin_port) != at.address.port) continue;
+    ++lanes;
+    EXPECT_GE(send_buffer_of(socket), send_buffer_of(roomy.get()));
+  }
+  EXPECT_GT(lanes, 1);
 }
 
 }  // namespace

@@ -19,6 +19,8 @@ constexpr int kWaitingReaders = 256;
 constexpr int kLongestStreamId = 512;
 constexpr int kReaderInputMessages = 44;    // nothing reads what a reader sends
 constexpr int kBufferBytesAMessage = 1472;  // as libsrt counts them, however short the messages are
+// Packets in an interface's queue count against their socket, so one reader's must not fill it for the others.
+constexpr int kSharedSendBytes = 8 << 20;
 // The older handshake ends before any keys are shown, so libsrt would admit a peer that has none.
 constexpr int kFirstVersionWithKeysInHandshake = SRT_MAKE_VERSION_VALUE(1, 3, 0);
 constexpr Duration kPollInterval = 50ms;
@@ -147,6 +149,7 @@ Result<std::vector<SrtSocket>> SrtSocket::listen_for_readers(const Endpoint& at,
   for (const Descriptor& port : *ports) {
     Result<SrtSocket> socket = create(at.srt, kReaderInputMessages);
     if (!socket) return tl::unexpected(socket.error());
+    socket->set(SRTO_UDP_SNDBUF, kSharedSendBytes);
     if (auto bound = socket->bind(port, SrtSide::listener, true); !bound) return tl::unexpected(bound.error());
     const bool listens = srt_listen_callback(socket->handle_, ask_admit, const_cast<Admit*>(&admit)) == 0 &&
                          srt_listen(socket->handle_, kWaitingReaders) == 0;
@@ -180,6 +183,12 @@ SrtSocket SrtSocket::accept() const { return SrtSocket(srt_accept(handle_, nullp
 Duration SrtSocket::receive_latency() const { return get(SRTO_RCVLATENCY) * 1ms; }
 
 size_t SrtSocket::messages_buffered() const { return static_cast<size_t>(std::max(get(SRTO_RCVDATA), 0)); }
+
+Duration SrtSocket::round_trip() const {
+  SRT_TRACEBSTATS figures{};
+  srt_bstats(handle_, &figures, 0);
+  return from_ms(figures.msRTT);
+}
 
 bool SrtSocket::connected() const { return srt_getsockstate(handle_) == SRTS_CONNECTED; }
 

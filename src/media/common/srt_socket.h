@@ -59,6 +59,7 @@ class SrtSocket {
   void await_delivery(const KeepWaiting& keep_waiting) const;
 
   size_t messages_buffered() const;  // due or not, up to the first that is missing
+  Duration round_trip() const;
   bool connected() const;
   bool encrypted() const;
   std::string stream_id() const;
