@@ -486,6 +486,29 @@ TEST(SrtArrivals, ALateHandshakeMovesNoArrivalBeforeOrAfterLibsrtCorrectsIt) {
   EXPECT_EQ(arrivals.pause(), 40ms);
 }
 
+// After 6 s, one way takes 60 ms longer. libsrt takes half of that for the way here, and moves its times in steps.
+TEST(SrtArrivals, AQueueOnTheWayBackMovesNoArrivalAndAShortOneOnTheWayHereIsStillHidden) {
+  constexpr Duration kLatency = 120ms;
+  for (const bool is_on_the_way_back : {true, false}) {
+    const auto queue_at = [&](MachineTime time) {
+      return time > MachineTime(6s) && (is_on_the_way_back || time < MachineTime(9s)) ? 60ms : 0ms;
+    };
+    SrtArrivals arrivals(kLatency, SrtArrivals::Watch::for_good);
+    std::deque<MachineTime> buffer;
+    MachineTime next(1s);
+    for (MachineTime now(1s); now < MachineTime(40s); now += arrivals.pause()) {
+      for (; next + (is_on_the_way_back ? 0ms : queue_at(next)) <= now; next += 16667us) buffer.push_back(next);
+      arrivals.look(buffer.size(), now);
+      arrivals.note_round_trip(20ms + queue_at(now - 100ms));
+      const Duration held = kLatency - (is_on_the_way_back ? 15ms * (now.time_since_epoch() / 16s) : 0ms);
+      for (; !buffer.empty() && buffer.front() + held <= now; buffer.pop_front()) {
+        const Duration error = arrivals.take(buffer.front() + held).at_machine() - buffer.front();
+        ASSERT_TRUE(error >= 0ns && error <= 1ms) << to_ms(error);
+      }
+    }
+  }
+}
+
 TEST(Endpoint, KeepsPasswordsAndKeysOutOfItsName) {
   const Endpoint camera = must(Endpoint::parse("rtsp://admin:p@ss/word@camera.example/main?x=1", {}));
   EXPECT_EQ(camera.url(), "rtsp://camera.example:554");

@@ -14,6 +14,10 @@ constexpr Duration kReportInterval = 1s;
 constexpr Duration kPictureShowsWithin = 3s;
 constexpr size_t kMaxRemarks = 64;
 
+bool has_connections(const Endpoint& from) {
+  return from.kind == Endpoint::Kind::srt || from.kind == Endpoint::Kind::rtsp || from.kind == Endpoint::Kind::rtmp;
+}
+
 SoundDrift::Ports ports_of(const Endpoint& from) {
   const bool is_described = from.kind == Endpoint::Kind::sdp || from.kind == Endpoint::Kind::rtsp;
   return is_described ? SoundDrift::Ports::one_for_each_track : SoundDrift::Ports::one;
@@ -23,7 +27,7 @@ SoundDrift::Ports ports_of(const Endpoint& from) {
 
 Result<std::unique_ptr<Ingest>> Ingest::open(IngestOptions options, Publisher& publisher) {
   options.input.expect_reports = !options.timing.declared_delay;
-  options.input.expect_stills = options.timing.declared_delay.has_value();
+  options.input.expect_stills = options.input.times_by_arrival = options.timing.declared_delay.has_value();
   auto ingest = std::make_unique<Ingest>(std::move(options), publisher);
   return open_input(ingest->options_.input, *ingest, publisher.host()).map([&](std::unique_ptr<Input>&& input) {
     ingest->input_ = std::move(input);
@@ -142,7 +146,9 @@ void Ingest::note_silence() {
 }
 
 void Ingest::end_of_stream() {
-  note(pictures_.end_of_stream());
+  // A declared delay describes the path as it was, and a new connection may take another.
+  const bool keeps_timeline = options_.timing.declared_delay && has_connections(options_.input.from);
+  note(keeps_timeline ? pictures_.end_of_connection() : pictures_.end_of_stream());
   end_sound();
 }
 

@@ -16,6 +16,15 @@ constexpr int kUsualDepth = 2;
 constexpr Duration kLongGop = 2100ms;
 constexpr Duration kParameterSetsWithin = 12s;  // x264's default GOP is 10 s at 25 fps
 constexpr Duration kKeyframeWithin = 15s;
+constexpr Duration kPathsDifferBy = 1s;  // at most
+
+// Stamps that read the time of day run on through a restart too.
+bool is_same_encoder(const Packet& earlier, const Packet& later) {
+  const Duration slip =
+      (later.arrival.at_machine() - earlier.arrival.at_machine()) - (later.timing.dts() - earlier.timing.dts());
+  return later.format == earlier.format && later.stated_rate == earlier.stated_rate &&
+         std::chrono::abs(slip) < kPathsDifferBy && !StampReader::reads_time_of_day(later.timing.stamp);
+}
 
 }  // namespace
 
@@ -52,6 +61,7 @@ Result<> PictureTrack::add(const Piece& piece) {
 }
 
 Result<> PictureTrack::refuse(const std::string& cause) {
+  if (before_reconnection_) return outlet_.refuse(cause);
   return end_timeline().and_then([&] { return outlet_.refuse(cause); });
 }
 
@@ -71,10 +81,21 @@ Result<> PictureTrack::tend(MachineTime now) {
   return send_timed();
 }
 
-Result<> PictureTrack::end_of_stream() {
+Result<> PictureTrack::finish_framing() {
   if (framer_) framer_->finish(framed_);
   framer_.reset();
-  return take_framed().and_then([this] { return end_timeline(); });
+  return take_framed();
+}
+
+Result<> PictureTrack::end_of_stream() {
+  return finish_framing().and_then([this] { return end_timeline(); });
+}
+
+Result<> PictureTrack::end_of_connection() {
+  Result<> sent = finish_framing().and_then([this] { return note_silence(); });
+  may_continue_ = false;
+  if (retimer_ && !before_reconnection_) before_reconnection_ = last_;
+  return sent;
 }
 
 Result<> PictureTrack::note_silence() {
@@ -102,6 +123,7 @@ void PictureTrack::note_loss_before(const Packet& picture) {
 bool PictureTrack::starts_timeline(const Packet& picture, bool jumped, bool continues) const {
   if (jumped && (picture.key || broken_)) return true;
   if (picture.key && retimer_ && (has_new_rate_ || retimer_->needs_new_rate())) return true;
+  if (before_reconnection_) return picture.key && !is_same_encoder(*before_reconnection_, picture);
   if (is_silent_ && picture.stated_rate != last_.stated_rate) return true;
   // A declared delay describes the path as it was before an outage, so those arrivals must not be forgotten.
   if (options_.timing.declared_delay) return false;
@@ -121,7 +143,11 @@ Result<> PictureTrack::add_frame(Packet picture) {
   if (starts_timeline(picture, jumped, continues)) {
     if (auto ended = end_timeline(); !ended) return ended;
   }
-  last_ = {.timing = picture.timing, .arrival = picture.arrival, .stated_rate = picture.stated_rate};
+  if (picture.key) before_reconnection_.reset();
+  last_ = {.format = picture.format,
+           .timing = picture.timing,
+           .arrival = picture.arrival,
+           .stated_rate = picture.stated_rate};
   if (picture.key || jumped) last_key_ = picture.timing.pts;
   if (broken_ && !picture.key && !continues)
     return flush().and_then([&] { return outlet_.send_undecodable(std::move(picture)); });
@@ -179,6 +205,7 @@ Result<> PictureTrack::flush() {
 Result<> PictureTrack::end_timeline() {
   broken_ = true;
   may_continue_ = is_silent_ = false;
+  before_reconnection_.reset();
   if (!retimer_) return {};
   Result<> sent = flush();
   last_rate_ = retimer_->best_rate();

@@ -22,6 +22,7 @@ class PictureTrack {
   void note_new_rate() { has_new_rate_ = true; }  // in the options
   Result<> tend(MachineTime now);
   Result<> end_of_stream();
+  Result<> end_of_connection();  // the timeline goes on if the next one's stamps do
   // A dead encoder, or a still picture. All that is held is sent, and the camera is closed, so that a spare can have
   // its name. The timeline and the GOP go on, in a run that follows this one.
   Result<> note_silence();
@@ -32,6 +33,7 @@ class PictureTrack {
 
  private:
   Result<> take_framed();
+  Result<> finish_framing();
   void note_loss_before(const Packet& picture);
   bool starts_timeline(const Packet& picture, bool jumped, bool continues) const;
   Result<> add_frame(Packet picture);
@@ -51,7 +53,8 @@ class PictureTrack {
   std::optional<Retimer> retimer_;
   std::optional<FrameRate> last_rate_;
   std::optional<Tie> tie_;
-  Packet last_;  // without its payload
+  Packet last_;                                // without its payload
+  std::optional<Packet> before_reconnection_;  // until the next keyframe
   TimelineTime greatest_pts_{};
   TimelineTime last_key_{};
   bool broken_ = true;         // since the last keyframe

@@ -36,6 +36,7 @@ struct InputOptions {
   Codec codec = Codec::h264;   // of RTP with no SDP, until its packets show otherwise
   bool expect_reports = true;  // RTP then waits a few seconds for its first sender report
   bool expect_stills = false;  // silence then ends no stream whose transport would tell of its end
+  bool times_by_arrival = false;
 };
 
 // A stock encoder's stream. It outlasts the encoder's restarts, unless it is standard input or a file.

@@ -109,6 +109,10 @@ void RtpStream::add(ByteView datagram, MachineTime now) {
   tend(now);
 }
 
+std::optional<TickCounter> RtpStream::counter() const {
+  return source_ && source_->counter ? source_->counter : options_.counter;
+}
+
 void RtpStream::add_report(ByteView datagram) {
   if (!is_sender_report(datagram)) return;
   BitReader bits(datagram);
@@ -194,7 +198,10 @@ bool RtpStream::open_depacketiser(const RtpHeader& header) {
   demuxer.read_datagrams();
   const AVStream& stream = *demuxer.context().streams[0];
   if (!source.reader) source.reader.emplace();
-  if (!source.counter) source.counter.emplace(std::max(stream.time_base.den, 1), kTimestampBits);
+  if (source.counter) return true;
+  const TickCounter fresh(std::max(stream.time_base.den, 1), kTimestampBits);
+  const std::optional<TickCounter> last = std::exchange(options_.counter, std::nullopt);
+  source.counter = last && last->tick() == fresh.tick() ? *last : fresh;
   return true;
 }
 
@@ -203,7 +210,7 @@ Timing RtpStream::timing_of(uint32_t ticks, MachineTime arrival) {
   Timing timing{.stamp = {.fault = kNoReports}};
   if (!source.counter) return timing;
   timing.pts = source.counter->unwrap(ticks);
-  if (source.zero_arrived == MachineTime{}) source.zero_arrived = arrival;
+  if (source.zero_arrived == MachineTime{}) source.zero_arrived = arrival - timing.pts.time_since_epoch();
   if (report_ && reported()) {
     timing.stamp = report_->stamp;
     timing.stamp.reading += source.counter->between(report_->ticks, ticks);

@@ -17,7 +17,8 @@ class RtpStream {
     bool expect_reports = true;
     const RtpStream* leader = nullptr;  // of the same sender, whose timeline this one takes
     bool with_pictures = false;
-    std::string_view fault;  // if its reports cannot give capture times
+    std::string_view fault;              // if its reports cannot give capture times
+    std::optional<TickCounter> counter;  // of the last session, whose clock may go on
   };
 
   RtpStream(Options options, PieceSink& sink, TsReader& transport_stream);
@@ -25,6 +26,7 @@ class RtpStream {
 
   void add(ByteView datagram, MachineTime now);  // RTP or RTCP
   void tend(MachineTime now);                    // MachineTime::max() gives up all that waits
+  std::optional<TickCounter> counter() const;
 
  private:
   struct Source;

@@ -68,6 +68,7 @@ class RtspInput final : public Input {
 
   void stop_playing() {
     for (RtpStream& stream : streams_) stream.tend(MachineTime::max());
+    last_counter_ = streams_.front().counter();
     streams_.clear();
     playing_.reset();
     transport_stream_.note_loss();
@@ -119,7 +120,8 @@ class RtspInput final : public Input {
                                                .expect_reports = false,
                                                .leader = streams_.empty() ? nullptr : &streams_.front(),
                                                .with_pictures = with_pictures && !medium.is_picture,
-                                               .fault = kNoCaptureTimes},
+                                               .fault = kNoCaptureTimes,
+                                               .counter = streams_.empty() ? last_counter_ : std::nullopt},
                             sink_, transport_stream_);
     }
   }
@@ -130,6 +132,7 @@ class RtspInput final : public Input {
   TsReader transport_stream_;
   std::unique_ptr<RtspCall> playing_;
   std::deque<RtpStream> streams_;  // one for each of its tracks
+  std::optional<TickCounter> last_counter_;
   MachineTime packet_at_{};
   std::unique_ptr<RtspCall> dialling_;
   MachineTime dialled_at_{};

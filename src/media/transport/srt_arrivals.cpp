@@ -1,6 +1,7 @@
 #include "media/transport/srt_arrivals.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace framealign::media {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 constexpr Duration kCloseLook = 1ms;
 constexpr Duration kHarmless = 500us;
 constexpr Duration kVerdictInterval = 1s;
+constexpr Duration kSpell = 250ms;
 // Waking costs more than reading. So messages gather for as long again as the latency that the user chose, up to this.
 constexpr Duration kMostGathering = 40ms;
 constexpr Duration kLeastGathering = 5ms;
@@ -22,14 +24,27 @@ void SrtArrivals::look(size_t messages_buffered, MachineTime now) {
   if (watching_) seen_.resize(messages_buffered, now);
 }
 
+// A queue on the way here shortens the messages' wait by all that it adds to the round trip. One on the way back does
+// so only later, as libsrt moves its times, and by half as much.
+void SrtArrivals::end_spell(MachineTime now) {
+  const Spell last = std::exchange(spell_, {.until = now + kSpell});
+  if (last.until == MachineTime{}) return;
+  least_round_trip_ = std::min(least_round_trip_, last.round_trip);
+  const Duration shortened = std::max(latency_ - last.waited, 0ns);
+  const Duration still_to_move = std::max((last.round_trip - least_round_trip_) / 2 - shortened, 0ns);
+  may_be_early_by_ = std::min(may_be_early_by_, shortened) + still_to_move;
+}
+
 Arrival SrtArrivals::take(MachineTime due) {
   if (seen_.empty()) return {due, latency_};
-  const Duration buffered = std::max(due - seen_.front(), latency_);
+  if (due >= spell_.until) end_spell(due);
+  spell_.waited = std::max(spell_.waited, due - seen_.front());
+  const Duration buffered = std::max(due - seen_.front(), latency_ - may_be_early_by_);
   seen_.pop_front();
   votes_for_late_ += buffered > latency_ + kHarmless ? 1 : -1;
   if (!verdict_at_) verdict_at_ = due + kVerdictInterval;
   if (due >= *verdict_at_) {
-    watching_ = watching_ && votes_for_late_ > 0;
+    watching_ = watch_ == Watch::for_good || (watching_ && votes_for_late_ > 0);
     votes_for_late_ = 0;
     verdict_at_.reset();
   }

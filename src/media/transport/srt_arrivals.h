@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 
@@ -11,20 +12,36 @@ namespace framealign::media {
 //
 // That is the latency before they fall due. But libsrt times them all by one handshake, which may have been held up,
 // and corrects that only after 10 s or more. Until its times prove right, its buffer is watched as well.
+// It also moves its times earlier by half of any queue on the way back, so a declared delay needs watching for good.
 class SrtArrivals {
  public:
-  explicit SrtArrivals(Duration latency) : latency_(latency) {}
+  enum class Watch : uint8_t { at_first, for_good };
+
+  explicit SrtArrivals(Duration latency, Watch watch = Watch::at_first) : latency_(latency), watch_(watch) {}
 
   Duration pause() const;  // until the next look
   void look(size_t messages_buffered, MachineTime now);
+  void note_round_trip(Duration round_trip) { spell_.round_trip = std::min(spell_.round_trip, round_trip); }
   Arrival take(MachineTime due);  // for each message that is read
 
  private:
+  struct Spell {
+    MachineTime until{};
+    Duration round_trip = 1h;  // the least
+    Duration waited = -1h;     // the longest
+  };
+
+  void end_spell(MachineTime now);
+
   Duration latency_;
+  Watch watch_;
   std::deque<MachineTime> seen_;
   bool watching_ = true;
   std::optional<MachineTime> verdict_at_;
   int64_t votes_for_late_ = 0;
+  Spell spell_;
+  Duration least_round_trip_ = 1h;
+  Duration may_be_early_by_{};  // libsrt's times
 };
 
 }  // namespace framealign::media

@@ -24,6 +24,7 @@ class SrtInput final : public Input {
       : listener_(std::move(listener)),
         from_(options.from),
         expect_stills_(options.expect_stills),
+        watch_(options.times_by_arrival ? SrtArrivals::Watch::for_good : SrtArrivals::Watch::at_first),
         sink_(sink),
         host_(host),
         reader_(options.program, sink, host) {}
@@ -36,7 +37,7 @@ class SrtInput final : public Input {
       last_heard_ = host_.now() + latency;
       last_message_.reset();
       closed_at_.reset();
-      SrtArrivals arrivals(latency);
+      SrtArrivals arrivals(latency, watch_);
       reader_.run([&] { return receive(connection, latency, arrivals) && keep_waiting(); });
     }
     return {};
@@ -78,6 +79,7 @@ class SrtInput final : public Input {
       last_message_ = *message;
       reader_.add(ByteView(buffer).first(message->size), arrivals.take(last_heard_ - message->waited));
     }
+    if (messages > 0) arrivals.note_round_trip(connection.round_trip());
     if (expect_stills_) reader_.note_connected();
     drained_ = messages < kMessagesAtOnce;
     return true;
@@ -112,6 +114,7 @@ class SrtInput final : public Input {
   SrtSocket listener_;
   Endpoint from_;
   bool expect_stills_;
+  SrtArrivals::Watch watch_;
   PieceSink& sink_;
   Host& host_;
   TsReader reader_;

@@ -1,0 +1,19 @@
+# A camera that reconnected over a slower path was aligned wrongly
+
+## Found by
+A model that tested the clients and connectors.
+
+## How it showed
+After an outage of 9 s, SRT and RTSP came back over a path that was 40 ms longer. Every later picture was in groups while that far off.
+
+## Cause
+The end of a connection was taken for the end of its encoder, so the line of quickest arrivals was thrown away.
+
+## Fix
+With a declared delay, the timeline outlasts a connection. It goes on if the next keyframe has the same format, and a stamp within 1 s of where the old ones lead. RTSP keeps its count of ticks between sessions. A camera that picks a new clock for each session still looks like one that has restarted.
+
+## Test
+`Reconnection.OverASlowerPathIsDoubtedUnlessTheEncoderHasRestarted`.
+
+## Cost
+Such a camera is `unsynced` until its path is quick again, or its encoder restarts, as over UDP.
