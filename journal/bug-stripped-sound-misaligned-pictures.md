@@ -10,10 +10,13 @@ With a declared delay, 12 of 240 modelled streams had aligned pictures that were
 Several tracks beat against the pictures, so the quickest frames take up to 30 s to show. With the tracks gone, `ingest` waited for that only if under one frame in six was quick.
 
 ## Fix
-It also waits if a quarter of the frames are over 10 ms behind the quickest. None of the 240 is now 4 ms off. This was not tried with a real relay.
+It also waits if a quarter of the frames are over 10 ms behind the quickest, and nine in ten within a frame of sound. None of the 240 is now 4 ms off. This was not tried with a real relay.
 
 ## Test
 `DeclaredDelay.PicturesThatWaitedForSoundWhichARelayStrippedAreNotAlignedWrongly`.
 
+## What was tried
+Without the upper limit, MPEG-TS in RTP stayed out of groups, since its pictures wait for the next to fill their last packet. A test of whole streams caught that.
+
 ## Cost
-A camera with no sound, on a path that jitters by over about 13 ms, is `assumed` for its first 30 s.
+A camera with no sound, on a path that jitters by about 13 to 35 ms, is `assumed` for its first 30 s.

@@ -50,6 +50,7 @@ constexpr int64_t kQuickFrames = 16;
 constexpr double kLeastErrorPerThinning = 5;
 constexpr double kMostErrorPerThinning = 7.5;
 constexpr Duration kLeastUsualWait = 10ms;  // where every picture waits for sound
+constexpr Duration kLongestSoundFrame = 32ms;
 
 constexpr std::string_view kMeasuring = "finding the encoder's quickest frames, which the declared delay describes";
 constexpr std::string_view kUneven =
@@ -347,8 +348,9 @@ bool ArrivalFit::shows_quickest(const Line& line) const {
   const size_t sounds = held_.back().sound_tracks;
   if (sounds == 1) return quick >= kProof;  // one track's waits are spread evenly
   // A relay may have stripped the sound that they waited for.
-  const bool most_wait = nth_lateness(line, points_.begin(), all * 3 / 4) - quickest > kLeastUsualWait;
-  const bool may_beat = sounds > 1 || most_wait || kQuickOneIn * quick < all;
+  const auto wait_of = [&](int64_t rank) { return nth_lateness(line, points_.begin(), rank) - quickest; };
+  const bool wait_as_for_sound = wait_of(all * 3 / 4) > kLeastUsualWait && wait_of(all * 9 / 10) < kLongestSoundFrame;
+  const bool may_beat = sounds > 1 || wait_as_for_sound || kQuickOneIn * quick < all;
   const bool has_seen_beat =
       points_.back().stamp - points_.front().stamp > kLongestBeat || points_.size() == kMaxFrames;
   return may_beat ? has_seen_beat && quick >= 2 * kProofAmongSlowFrames : quick >= kProofAmongSlowFrames;
