@@ -219,6 +219,7 @@ class Clipper {
 Result<> clip_within(LedgerClient& client, const Selection& selection, const Destination& to, ClipBounds bounds,
                      Duration patience) {
   if (auto listed = client.list({selection.cameras, bounds.start}); !listed) return listed;
+  client.warn_of_uncovered_sound(selection.cameras);
   ClipBounds read = in_any_era(bounds, client);
   for (bool first_try = true;; first_try = false) {
     Clipper clipper(client, selection, to, bounds, read, patience);

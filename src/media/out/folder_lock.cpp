@@ -60,6 +60,7 @@ Result<> FolderLock::hold() {
   }
   held_ = std::move(*folder);
   device_ = named.st_dev;
+  inode_ = named.st_ino;
   covered_ = std::move(covered);
   return {};
 }

@@ -16,12 +16,14 @@ class FolderLock {
 
   // Makes and takes the folder, unless it has it already. Call it before each write: the folder may have been moved.
   Result<> hold();
-  bool disk_is_unmounted() const;  // that had the folder when it was taken
+  ino_t inode() const { return inode_; }  // which a copy of the folder lacks
+  bool disk_is_unmounted() const;         // that had the folder when it was taken
 
  private:
   std::filesystem::path folder_;
   Descriptor held_;
   dev_t device_ = 0;
+  ino_t inode_ = 0;
   std::set<dev_t> covered_;  // the devices that show in its place if it is unmounted
 };
 

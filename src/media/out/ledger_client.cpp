@@ -94,6 +94,20 @@ Result<> LedgerClient::list(LedgerQuery query) {
   return stopping() ? failure("stopped") : failure("the cluster does not answer. {}", reader_->problem());
 }
 
+// Nodes do not tell of sound that a key may not watch, so it cannot know whether there is any.
+void LedgerClient::warn_of_uncovered_sound(const std::vector<std::string>& cameras) {
+  std::vector<std::string> uncovered;
+  for (const std::string& name : cameras) {
+    if (sound_key_ && !is_pattern(name) && camera_of(name) == name && sound_key_->may(Action::watch, name) &&
+        !sound_key_->may(Action::watch, track_name(name, 1)))
+      uncovered.push_back(track_name(name, 1));
+  }
+  if (uncovered.empty()) return;
+  host_->log(Severity::warning, fmt::format("this key does not cover {}, so the files will lack any such sound; use a "
+                                            "key that does, or --no-audio",
+                                            fmt::join(uncovered, ", ")));
+}
+
 void LedgerClient::report(const std::vector<std::string>& cameras, const Progress& progress) {
   const Duration uptime = host_->now() - began_;
   identity_.number = std::max(identity_.number + 1, static_cast<uint64_t>(uptime / kAgentTick));

@@ -32,6 +32,7 @@ class LedgerClient {
     std::vector<Lack> lacks;
     bool says_goodbye = false;  // one that ends without this is missed by status
   };
+  void warn_of_uncovered_sound(const std::vector<std::string>& cameras);
   void report(const std::vector<std::string>& cameras, const Progress& progress);
 
  private:

@@ -65,6 +65,9 @@ Result<> Leftovers::keep(std::span<const Leftover> frames) {
 }
 
 Result<> Leftovers::keep(const std::string& name, Log& log, std::span<const Leftover> frames) const {
+  if (log.bytes_of_rows > 0 && is_there(folder_ / file_name_of(name, 1, "csv")) == false &&
+      is_there(folder_ / file_name_of(name, 1, "bin")) == false)
+    log.bytes = log.bytes_of_rows = 0;  // they have been moved away
   Log after = log;
   std::string rows(log.bytes_of_rows == 0 ? kHeader : "");
   std::string bytes;

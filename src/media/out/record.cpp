@@ -27,6 +27,7 @@ constexpr Duration kLongestRewind = 24h;
 // These decide only when a stopped command exits, and with which code. Repeating it gets whatever came later.
 constexpr Duration kPatienceWhenStopped = 15s;
 constexpr Duration kLastWordWithin = 3s;
+constexpr unsigned kMostReclaims = 2;  // a dead predecessor's last words can surface late
 
 Result<Checkpoint> load_or_begin(const Selection& selection, const RecordOptions& options, WallTime now) {
   const Destination& to = options.to;
@@ -62,7 +63,6 @@ class Recorder {
         options_(options),
         state_(state),
         lock_(lock),
-        keeper_(host_, state.hold, selection_.output.name),
         chunks_(options.to.folder) {}
 
   Result<> run() {
@@ -86,26 +86,57 @@ class Recorder {
  private:
   bool knows_its_start() const {
     if (!client_.now() || client_.reader().cluster() == 0) return false;
+    if (may_be_a_copy() && !keeper_->knows_earlier_word()) return false;
     if (state_.cluster != 0) return client_.reader().continues(state_.cluster).has_value();
-    return state_.start != ClusterTime{} || options_.hold == 0 || keeper_.knows_earlier_word();
+    return state_.start != ClusterTime{} || options_.hold == 0 || keeper_->knows_earlier_word();
+  }
+
+  void speak_for(HoldId hold) {
+    state_.hold = hold;
+    reclaims_ = 0;
+    keeper_ = std::make_unique<HoldKeeper>(host_, hold, selection_.output.name);
+    if (options_.hold == 0) keeper_->yield_to_rivals();
+    if (copier_) copier_->set_keeper(*keeper_);
+  }
+
+  // Under the same name, it may be the recording itself on another disk.
+  bool is_a_copy() const {
+    const std::optional<Hold>& word = keeper_->earlier_word();
+    return may_be_a_copy() && word && word->name != selection_.output.name;
+  }
+
+  bool may_be_a_copy() const { return options_.hold == 0 && state_.inode != 0 && state_.inode != lock_.inode(); }
+
+  Result<> answer_rival() {
+    if (!keeper_->is_deposed()) return {};
+    if (++reclaims_ <= kMostReclaims) {
+      keeper_->reclaim();
+      return {};
+    }
+    host_.log(Severity::warning, "another recorder runs from a copy of this folder, so this one takes a new hold");
+    speak_for(host_.random() | 1);
+    return save();
   }
 
   Result<> begin() {
+    speak_for(state_.hold);
     if (auto saved = state_.start == ClusterTime{} ? save() : Result<>(); !saved) return saved;
     while (!client_.wait([this] { return knows_its_start(); }, kLookInterval)) {
       if (client_.stopping()) return shortfall("may end early");
-      keeper_.maintain(client_.reader().view());
+      keeper_->maintain(client_.reader().view());
     }
     if (state_.cluster != 0 && client_.reader().continues(state_.cluster) == false)
       return failure("{} holds a recording from another cluster; choose a new folder", options_.to.folder.string());
     state_.cluster = client_.reader().cluster();
+    if (is_a_copy()) speak_for(host_.random() | 1);
+    state_.inode = lock_.inode();
     std::optional<Occasion> start;
     if (state_.start == ClusterTime{}) std::tie(state_.start, start) = find_start();
     if (!options_.is_retired()) state_.end = {};
     state_.reached_end = false;
     follow_selection(start);
     recording_.emplace(host_, client_.calendar(), options_.to, state_);
-    copier_.emplace(host_, client_.reader(), &keeper_, chunks_, *recording_,
+    copier_.emplace(host_, client_.reader(), keeper_.get(), chunks_, *recording_,
                     CopierOptions{.terms = state_.terms,
                                   .sound = sound_names(selection_.with_sound),
                                   .settled_through = state_.settled_through});
@@ -121,7 +152,7 @@ class Recorder {
     const ClockReading now = client_.reader().now().value_or(ClockReading{});
     const Duration ago = std::max(host_.wall_now() - state_.asked_from, Duration{});
     const ClusterTime asked = rewound(view, now.estimate, ago);
-    const std::optional<Hold>& registered = keeper_.earlier_word();
+    const std::optional<Hold>& registered = keeper_->earlier_word();
     ClusterTime owed = asked;
     if (options_.hold != 0 && registered && registered->is_open()) {
       if (registered->state == HoldState::expected) owed = registered->from;
@@ -135,6 +166,7 @@ class Recorder {
   void follow_selection(std::optional<Occasion> start = {}) {
     const ClusterTime since = std::max(state_.start, state_.written_through);
     warn_of_uncovered_patterns();
+    client_.warn_of_uncovered_sound(selection_.cameras);
     const ClusterTime now = client_.now().value_or(since);
     for (Term& term : state_.terms) {
       if (std::ranges::find(selection_.cameras, term.cameras) == selection_.cameras.end())
@@ -153,7 +185,7 @@ class Recorder {
   // Until its own hold is stored, they are what keeps the frames that it lacks.
   void release_former_holds() {
     if (state_.former_holds.empty()) return;
-    if (!former_hold_ && keeper_.is_stored())
+    if (!former_hold_ && keeper_->is_stored())
       former_hold_.emplace(client_, state_.former_holds.back(), selection_.output.name);
     if (!former_hold_ || !former_hold_->try_to_release()) return;
     former_hold_.reset();
@@ -215,9 +247,9 @@ class Recorder {
     if (auto saved = save(); !saved) return saved;
     report(state_.reached_end);
     const std::string what = what_it_lacks();
-    if (!client_.stopping_at_once()) client_.wait([this] { return keeper_.is_stored(); }, kLastWordWithin);
+    if (!client_.stopping_at_once()) client_.wait([this] { return keeper_->is_stored(); }, kLastWordWithin);
     if (!state_.reached_end) return shortfall(what);
-    if (options_.is_retired() && !keeper_.is_stored() && keeper_.refusal().empty())
+    if (options_.is_retired() && !keeper_->is_stored() && keeper_->refusal().empty())
       return failure("the nodes have yet to hear that the recording is over");
     if (const std::vector<std::string> silent = copier_->hold().cameras_silent_at_the_end(); !silent.empty()) {
       host_.log(Severity::warning,
@@ -297,13 +329,14 @@ class Recorder {
   }
 
   Result<> checkpoint(bool last) {
+    if (auto answered = answer_rival(); !answered) return answered;
     state_.terms = copier_->terms();
     if (state_.end != ClusterTime{})
       std::tie(state_.end, state_.era_of_end) = std::tie(copier_->end().time, copier_->end().era);
     const Result<> done = lock_.hold().and_then([&] { return copier_->checkpoint(last); });
     if (copier_->written_through() != ClusterTime{}) state_.written_through = copier_->written_through();
     state_.settled_through = copier_->settled_through();
-    if (const std::string refusal = keeper_.refusal(); std::exchange(refusal_, refusal) != refusal && !refusal.empty())
+    if (const std::string refusal = keeper_->refusal(); std::exchange(refusal_, refusal) != refusal && !refusal.empty())
       host_.log(Severity::warning, fmt::format("the nodes will not keep frames for this recording: {}", refusal));
     report(false);
     return done;
@@ -315,7 +348,8 @@ class Recorder {
   const RecordOptions& options_;
   Checkpoint& state_;
   FolderLock& lock_;
-  HoldKeeper keeper_;
+  std::unique_ptr<HoldKeeper> keeper_;
+  unsigned reclaims_ = 0;
   std::optional<FormerHold> former_hold_;
   ChunkFolder chunks_;
   std::optional<Recording> recording_;

@@ -144,23 +144,26 @@ bool CameraCopy::hand_on_some() {
   return best.piece != nullptr;
 }
 
+void CameraCopy::note_bad_chunk(const Log& log, Position position, const std::string& why) {
+  if (log.stock.entries().contains(Range::of(position))) {
+    failure_ = why;
+    return;
+  }
+  context_.host.count("damaged chunk");
+  context_.host.log(Severity::error, why);
+}
+
 void CameraCopy::hand_on(const Piece& piece, Position from, ClusterTime through, const ReelPlan& plan) {
   Log& log = logs_.at(*piece.log);
   Handed handed{.log = *piece.log, .source = piece.source};
   handed.opens_run = piece.opens_run && from == piece.entries.start();
-  size_t reel = plan.reel_for_picture(piece, log.stock.time_of(from));
+  size_t reel = 0;
   for (Position next = from; next != piece.entries.limit() && log.stock.time_of(next) <= through; ++next.index) {
     if (log.period.is_over_at(next, log.stock.time_of(next))) return;
     Result<Entry> entry = log.stock.take(next, context_.store);
-    if (!entry && log.stock.entries().contains(Range::of(next))) {
-      failure_ = entry.error();
-      return;
-    }
-    if (!entry) {
-      context_.host.count("damaged chunk");
-      return context_.host.log(Severity::error, entry.error());
-    }
+    if (!entry) return note_bad_chunk(log, next, entry.error());
     const EntryHeader& header = entry->header;
+    if (next == from) reel = plan.reel_for_picture(piece, header);
     if (header.kind == EntryKind::end) {
       if (next == from && (reel == ReelPlan::kNewReel || !plan.is_picture(piece))) reel = 0;
     } else if (!plan.is_picture(piece)) {
@@ -310,6 +313,9 @@ std::vector<HeldCamera> CameraCopy::progress(bool wants_later) const {
     if (!wants_later) kept.add(log.later);
     HeldCamera& progress = all.emplace_back(HeldCamera{name, kept.ranges()});
     if (!wants_later) progress.presumed_later = log.presumed_later.ranges();
+    RangeSet unfiled = log.stock.in_chunks();
+    for (const RangeSet* others : {&log.written, &log.outside, &log.later}) unfiled.remove(*others);
+    progress.in_chunks = unfiled.ranges();
     for (const Lack& lack : record_.lacks) {
       if (lack.log == name && is_gone(lack.standing)) progress.missed.push_back({lack.entries, loss_of(lack.standing)});
     }

@@ -82,6 +82,7 @@ class CameraCopy {
   ReelPlan plan() const { return {camera_, record_.reels, pieces_, context_.passes_holes}; }
   std::optional<Position> start_of(const Piece& piece, const ReelPlan& plan) const;
   bool hand_on_some();
+  void note_bad_chunk(const Log& log, Position position, const std::string& why);
   void hand_on(const Piece& piece, Position from, ClusterTime through, const ReelPlan& plan);
 
   std::string camera_;

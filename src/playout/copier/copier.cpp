@@ -400,6 +400,9 @@ Hold Copier::hold() {
     if (!listing.runs.contains(key) && listing.eras.has_misdated_frames_for(hold, eras))
       settle_whole_run(hold.progress, key);
   }
+  for (const auto& [id, source] : listing.sources) {
+    if (source.matters && !source.closed && source.through < hold.to) hold.awaited.push_back({id, source.machine});
+  }
   return hold;
 }
 

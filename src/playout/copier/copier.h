@@ -41,6 +41,7 @@ class Copier {
   void set_terms(std::vector<Term> terms);
   void end_at(ClusterTime end, uint32_t era = 0);    // of every term; the greatest time takes that back
   void pause_at(ClusterTime end, uint32_t era = 0);  // the same, but its hold still wants what comes later
+  void set_keeper(HoldKeeper& keeper) { keeper_ = &keeper; }
   void set_patience(Duration patience) { context_.patience = patience; }
 
   // To be kept for the next run, since it restates them in later eras.

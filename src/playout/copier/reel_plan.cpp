@@ -8,17 +8,19 @@ namespace {
 
 // Guessed times can put a run's start a little before the end of the one that it comes after.
 constexpr Duration kMostOverlap = 500ms;
+constexpr Duration kOneFrame = 20ms;
 constexpr Duration kLongestSoundAlone = 30s;  // before the pictures of its reel
 
 bool in_one_run(const Piece& left, const Piece& right) {
   return left.log == right.log && left.entries.run == right.entries.run;
 }
 
-bool has_room_for(const Reel& reel, const std::string& log, Position position, ClusterTime time) {
-  const Span* last = reel.current(log);
+bool has_room_for(const Reel& reel, const Piece& piece, const EntryHeader& first) {
+  const Span* last = reel.current(*piece.log);
   if (last == nullptr) return true;
-  return last->entries.run == position.run ? last->entries.end <= position.index
-                                           : last->last_time <= time + kMostOverlap;
+  if (last->entries.run == first.run) return last->entries.end <= first.index;
+  const bool truly_overlaps = first.is_placed() && last->source != piece.source;
+  return last->last_time <= first.bundle_time + (truly_overlaps ? kOneFrame : kMostOverlap);
 }
 
 // The reel with the highest rank, of those that have one.
@@ -57,12 +59,12 @@ ReelPlan::Place ReelPlan::find_place(const Piece& piece) const {
   }
   const Position before = first->follows;
   if (before.run == 0) return {reel_at(piece, first->entries.start())};
+  if (const std::optional<size_t> reel = reel_at(piece, {before.run, before.index + 1})) return {reel};
   const auto leads_here = [&](const Piece& other) {
     return other.log == piece.log && other.entries.run == before.run && other.entries.first <= before.index &&
            !is_passed(other);
   };
-  if (std::ranges::any_of(pieces_, leads_here)) return {.is_behind_a_hole = true};
-  return {reel_at(piece, {before.run, before.index + 1})};
+  return {.is_behind_a_hole = std::ranges::any_of(pieces_, leads_here)};
 }
 
 // Whose last frame of the piece's log is the one before `limit`. The run's end may have come too.
@@ -106,12 +108,11 @@ std::optional<ClusterTime> ReelPlan::may_go_through(const Piece& piece, ClusterT
   return first <= limit ? std::optional(limit) : std::nullopt;
 }
 
-size_t ReelPlan::reel_for_picture(const Piece& piece, ClusterTime first) const {
+size_t ReelPlan::reel_for_picture(const Piece& piece, const EntryHeader& first) const {
   if (const std::optional<size_t> reel = place_of(piece).reel) return *reel;
   return best_of(reels_.size(), [&](size_t number) -> std::optional<std::pair<bool, ClusterTime>> {
     const Reel& reel = reels_[number];
-    if (waiting_in(number, camera_) != nullptr || !has_room_for(reel, camera_, piece.entries.start(), first))
-      return std::nullopt;
+    if (waiting_in(number, camera_) != nullptr || !has_room_for(reel, piece, first)) return std::nullopt;
     return std::pair(!reel.spans.empty() && reel.spans.back().source == piece.source, reel.last_time());
   });
 }
@@ -138,7 +139,7 @@ size_t ReelPlan::reel_for_sound(const Piece& piece, const EntryHeader& header) c
                       before != nullptr ? std::min(before->last_time, time) : ClusterTime{},
                       sound != nullptr ? sound->last_time : ClusterTime{});
   };
-  const auto has_room = [&](size_t reel) { return has_room_for(reels_[reel], *piece.log, header.position(), time); };
+  const auto has_room = [&](size_t reel) { return has_room_for(reels_[reel], piece, header); };
   const size_t with_its_pictures = best_of(reels_.size(), rank_of);
   if (with_its_pictures == kNewReel || has_room(with_its_pictures)) return with_its_pictures;
   return best_of(reels_.size(), [&](size_t reel) {
