@@ -65,8 +65,10 @@ WallTime CameraFileWriter::time_of_day_at(ClusterTime time) const {
   return calendar_.time_of_day(time, era_) - steps_until(time);
 }
 
-std::string CameraFileWriter::timecode_at(ClusterTime time) const {
-  const FrameRate rate = state_.layout.rate();
+std::string CameraFileWriter::timecode_at(const EntryHeader& frame, ClusterTime time) const {
+  FrameRate rate = is_sound(frame.format) ? state_.layout.rate() : rate_for_files(frame.rate);
+  if (is_sound(frame.format) && state_.part == 0 && !pictures_.empty())
+    rate = rate_for_files(pictures_.front().frame.header.rate);
   return timecode_of(frame_number_at(time_of_day_at(time), rate), rate);
 }
 
@@ -82,6 +84,8 @@ void CameraFileWriter::add(const Frame& frame, size_t track, bool follows_on) {
   if (has_passed_the_end(header, track)) return;
   if (header.capture < bounds_in(header.era).start && (track != 0 || !is_decodable)) return;
   if (is_decodable) return (track == 0 ? pictures_ : sounds_).push_back({frame, track, stands_at});
+  // An open GOP's first keyframe brings some that were shown before it, and before the recording.
+  if (state_.part == 0 && header.seq < header.index && header.capture < start_of_recording_) return;
   const uint32_t era_being_written = std::exchange(era_, header.era);
   leave_out(frame, header.capture, "undecodable");
   era_ = era_being_written;
@@ -126,13 +130,17 @@ void CameraFileWriter::note_progress() {
 void CameraFileWriter::emit(Sample sample) {
   if (passages_.empty() || passages_.back().part != state_.part) passages_.push_back({state_.part});
   if (passages_.back().layout.tracks.size() != state_.layout.tracks.size()) passages_.back().layout = state_.layout;
+  int64_t& length = passages_.back().contents.length;
+  length = std::max(length, av_rescale_q(sample.pts + sample.duration, state_.layout.tick_of(sample.track),
+                                         state_.layout.tick_of(0)));
   bytes_ += sample.payload.size();
   passages_.back().samples.push_back(std::move(sample));
 }
 
 void CameraFileWriter::leave_out(const Frame& frame, ClusterTime time, std::string_view reason) {
-  gaps_.add_left_out(frame.camera->name, frame.header, timecode_at(time), reason);
-  if (!bounds_) leftovers_.push_back({frame.camera->name, {frame.header, frame.payload}, timecode_at(time), reason});
+  gaps_.add_left_out(frame.camera->name, frame.header, timecode_at(frame.header, time), reason);
+  if (!bounds_)
+    leftovers_.push_back({frame.camera->name, {frame.header, frame.payload}, timecode_at(frame.header, time), reason});
 }
 
 void CameraFileWriter::note_written(const Frame& frame, ClusterTime time) {
@@ -141,7 +149,8 @@ void CameraFileWriter::note_written(const Frame& frame, ClusterTime time) {
   contents.add(PartContents::OfLog{frame.camera->name, Range::of(header.position())});
   contents.last_time = std::max(contents.last_time, header.bundle_time);
   if (header.key && !is_sound(header.format)) contents.last_keyframe = header.position();
-  if (!header.is_placed() && !is_outside(header)) gaps_.add_unsynced(frame.camera->name, header, timecode_at(time));
+  if (!header.is_placed() && !is_outside(header))
+    gaps_.add_unsynced(frame.camera->name, header, timecode_at(frame.header, time));
 }
 
 void CameraFileWriter::count_missing(int64_t pictures) {
@@ -211,19 +220,20 @@ void CameraFileWriter::drop_needless_lead_in() {
   }
 }
 
-// From the end of the file so far.
-Duration CameraFileWriter::step_to(ClusterTime time) const {
+// From the end of that track so far.
+Duration CameraFileWriter::step_to(ClusterTime time, size_t track) const {
   const MovieLayout& layout = state_.layout;
-  const size_t track = layout.tracks.front().number;
-  const Duration length(av_rescale_q(state_.tracks[track].clock.greatest_pts, layout.tick_of(track), kNanoseconds));
+  const Duration length(layout.format_of(track) == nullptr ? 0
+                                                           : av_rescale_q(state_.tracks[track].clock.greatest_pts,
+                                                                          layout.tick_of(track), kNanoseconds));
   return time_of_day_at(time) - time_of_frame(layout.first_frame, layout.rate()) - length;
 }
 
-bool CameraFileWriter::goes_on_at(ClusterTime time) const {
+bool CameraFileWriter::goes_on_at(ClusterTime time, size_t track) const {
   const MovieLayout& layout = state_.layout;
-  const Duration step = step_to(time);
-  return !part_is_over_ && !part_is_ending_ && bytes_ < most_bytes_ && steps_until(time) == 0ns && step > -kStepBack &&
-         step < kLongestHole &&
+  const Duration step = step_to(time, track);
+  return !part_is_over_ && !part_is_ending_ && bytes_ < most_bytes_ && !sound_runs_long(time) &&
+         steps_until(time) == 0ns && step > -kStepBack && step < kLongestHole &&
          timecode_counts_on(layout.first_frame, frame_number_at(time_of_day_at(time), layout.rate()), layout.rate());
 }
 
@@ -236,6 +246,7 @@ void CameraFileWriter::start_part(MovieLayout::Track first, ClusterTime time, Cl
   std::tie(anchor_, anchor_era_) = std::pair(time, era_);
   part_is_new_ = true;
   bytes_ = 0;
+  surpluses_ = {};
   state_.takes_new_sound = true;
   state_.layout = {{std::move(first)}};
   // Sound is not moved to a frame's tick, so its file starts at the tick before.

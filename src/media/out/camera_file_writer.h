@@ -64,6 +64,7 @@ class CameraFileWriter {
   std::vector<Leftover> take_leftovers() { return std::exchange(leftovers_, {}); }  // a clip has none
   // A part of about this size ends at its next keyframe.
   void limit_parts_to(uint64_t bytes, uint64_t so_far) { std::tie(most_bytes_, bytes_) = std::pair(bytes, so_far); }
+  void set_start_of_recording(ClusterTime start) { start_of_recording_ = start; }
   void renumber_part(uint32_t part) { state_.part = part; }
 
   const State& state() const { return state_; }  // as of the last cut that gave anything
@@ -81,13 +82,19 @@ class CameraFileWriter {
     ClusterTime since = ClusterTime::max();  // the first cut that saw it
   };
 
+  // By which a track's count of samples is ahead of its time.
+  struct Surplus {
+    Duration length{};
+    bool has_a_row = false;
+  };
+
   // camera_file_writer.cpp
   static PictureHead head_of(const Frame& frame);
   static Duration refresh_time(const Frame& keyframe);
   Duration steps_between(ClusterTime from, ClusterTime to, uint32_t era) const;
   Duration steps_until(ClusterTime time) const;
   WallTime time_of_day_at(ClusterTime time) const;
-  std::string timecode_at(ClusterTime time) const;
+  std::string timecode_at(const EntryHeader& frame, ClusterTime time) const;
   Bounds bounds_in(uint32_t era) const;
   ClusterTime capture_of(const EntryHeader& frame) const { return calendar_.time_in(era_, frame.capture, frame.era); }
   bool ready_to_start(ClusterTime now, bool last);
@@ -95,8 +102,8 @@ class CameraFileWriter {
   bool has_passed_the_end(const EntryHeader& frame, size_t track);
   bool is_outside(const EntryHeader& frame) const;
   void drop_needless_lead_in();
-  Duration step_to(ClusterTime time) const;
-  bool goes_on_at(ClusterTime time) const;
+  Duration step_to(ClusterTime time, size_t track = 0) const;
+  bool goes_on_at(ClusterTime time, size_t track = 0) const;
   void start_part(MovieLayout::Track first, ClusterTime time, ClusterTime earliest);
   void emit(Sample sample);
   void note_written(const Frame& frame, ClusterTime time);
@@ -116,6 +123,7 @@ class CameraFileWriter {
   void write_picture(const Pending& picture, ClusterTime slot);
   void note_refresh(const Frame& keyframe, ClusterTime slot);
   bool follows_last_picture(const EntryHeader& header) const;
+  int64_t next_frame_number() const;
   void note_hole(const EntryHeader& header, int64_t number);
   void note_hole_before(int64_t number, int64_t slack);
 
@@ -125,6 +133,8 @@ class CameraFileWriter {
   bool sound_has_changed() const;
   void write_sound_before(ClusterTime until, ClusterTime give_up_through);
   bool write_sound(const Pending& sound, bool may_wait);
+  void note_surplus(const Pending& sound, int64_t pts);
+  bool sound_runs_long(ClusterTime time) const;
   void fill_with_silence(const Pending& sound, int64_t pts, int64_t duration);
   void emit_sound(const Pending& sound, Bytes payload, int64_t pts, int64_t duration);
 
@@ -148,6 +158,8 @@ class CameraFileWriter {
   bool shows_pictures_ = false;
   std::optional<Position> next_picture_;
   Duration lead_needed_{};
+  ClusterTime start_of_recording_{};
+  std::array<Surplus, kMaxTracks> surpluses_{};
   uint64_t bytes_ = 0;  // of this part's samples
   uint64_t most_bytes_ = UINT64_MAX;
   std::array<RunId, kMaxTracks> runs_past_the_end_{};

@@ -10,7 +10,7 @@ bool CameraFileWriter::write_keyframe(ClusterTime now, bool last) {
   Pending next = pictures_.front();
   Frame& keyframe = next.frame;
   const EntryHeader& header = keyframe.header;
-  const ClusterTime slot = SlotPicker(state_.slots).pick(header);
+  const ClusterTime slot = SlotPicker(state_.slots).pick_for_file(header);
   const auto format = TrackFormat::of(header.format, rate_for_files(header.rate), keyframe.payload.view());
   const bool fits = format && is_video(format->codec);
   if (fits && state_.part > 0) write_sound_before(slot, {});
@@ -52,7 +52,7 @@ bool CameraFileWriter::awaits_more(const EntryHeader& keyframe, bool starts_part
 void CameraFileWriter::write_first_keyframe(const Pending& keyframe, const TrackFormat& format,
                                             bool old_part_takes_it) {
   const EntryHeader& header = keyframe.frame.header;
-  const ClusterTime slot = state_.slots.pick(header);
+  const ClusterTime slot = state_.slots.pick_for_file(header);
   const size_t leading = leading_frames();
   for (size_t each = 0; each <= leading; ++each) {
     const Frame& next = pictures_.front().frame;
@@ -66,7 +66,8 @@ void CameraFileWriter::write_first_keyframe(const Pending& keyframe, const Track
   era_ = header.era;
   ClusterTime earliest = slot;
   for (const Pending& sound : sounds_) earliest = std::min(earliest, capture_of(sound.frame.header));
-  start_part({0, format}, slot, state_.part > 0 ? earliest : slot);
+  start_part({0, format, PictureLook::of(format.codec, keyframe.frame.payload.view())}, slot,
+             state_.part > 0 ? earliest : slot);
   state_.fits = true;
   gop_is_damaged_ = false;
   write_picture(keyframe, slot);
@@ -105,7 +106,7 @@ bool CameraFileWriter::header_has_sets_of(const PictureHead& head) const {
 }
 
 void CameraFileWriter::write_picture() {
-  write_picture(pictures_.front(), state_.slots.pick(pictures_.front().frame.header));
+  write_picture(pictures_.front(), state_.slots.pick_for_file(pictures_.front().frame.header));
   pictures_.pop_front();
 }
 
@@ -141,7 +142,7 @@ void CameraFileWriter::note_refresh(const Frame& keyframe, ClusterTime slot) {
   const Duration period = keyframe.header.rate.period();
   const ClusterTime from = std::max(slot, bounds_in(keyframe.header.era).start);
   const int64_t frames = (slot + refresh_time(keyframe) - from) / period;
-  if (frames > 0) gaps_.add_refresh(state_.camera, timecode_at(from), frames);
+  if (frames > 0) gaps_.add_refresh(state_.camera, timecode_at(keyframe.header, from), frames);
 }
 
 // Then a skipped timecode is no hole: it comes from drift, or from a guessed time.
@@ -154,10 +155,17 @@ bool CameraFileWriter::follows_last_picture(const EntryHeader& header) const {
   return header.capture - last_picture_->capture - jump < (period * periods) + (period / 2);
 }
 
+int64_t CameraFileWriter::next_frame_number() const {
+  const MovieLayout& layout = state_.layout;
+  return layout.first_frame + std::max<int64_t>(state_.tracks[0].clock.greatest_pts / layout.ticks_per_frame() + 1, 0);
+}
+
 void CameraFileWriter::note_hole(const EntryHeader& header, int64_t number) {
   const bool is_next = follows_last_picture(header);
   if (!last_picture_ || last_picture_->run != header.run || last_picture_->seq < header.seq) last_picture_ = header;
   const bool is_first = state_.tracks[0].clock.greatest_pts == TrackClock::kNever;
+  const int64_t from = is_next && !is_first ? std::min(next_frame_number(), number) : number;
+  gaps_.note_pictures(state_.camera, PictureMap::frames_at(state_.layout.rate(), from, number + 1));
   // A clip's first picture is the first captured in it, which may have the slot after.
   if (is_next || header.bundle_offset != 0 || (is_first && (!bounds_ || state_.part > 1))) return;
   note_hole_before(number - static_cast<int64_t>(header.seq - header.index), is_first ? 1 : 0);
@@ -165,14 +173,10 @@ void CameraFileWriter::note_hole(const EntryHeader& header, int64_t number) {
 
 // Unless it is no longer than `slack` frames.
 void CameraFileWriter::note_hole_before(int64_t number, int64_t slack) {
-  const MovieLayout& layout = state_.layout;
-  const int64_t filled = std::max<int64_t>(state_.tracks[0].clock.greatest_pts / layout.ticks_per_frame() + 1, 0);
-  const int64_t expected = layout.first_frame + filled;
+  const int64_t expected = next_frame_number();
   if (number - expected <= slack) return;
-  gaps_.add_hole(state_.camera, timecode_of(expected, layout.rate()), number - expected);
-  gaps_.note_hole(state_.camera, time_of_frame(expected, layout.rate()), time_of_frame(number, layout.rate()),
-                  static_cast<uint64_t>(number - expected));
-  count_missing(number - expected - left_out_);
+  count_missing(gaps_.note_hole(state_.camera, PictureMap::frames_at(state_.layout.rate(), expected, number)) -
+                left_out_);
 }
 
 }  // namespace framealign::media

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kGuessesWander = 250ms;
 constexpr Duration kLongestSilence = 24h;
+constexpr Duration kMostSurplus = 40ms;   // a picture at 25 fps
+constexpr Duration kShortestPart = 1min;  // that is ended for a surplus
 
 std::optional<TrackFormat> sound_format_of(const Frame& frame) {
   const EntryHeader& header = frame.header;
@@ -65,7 +67,7 @@ bool CameraFileWriter::write_sound(const Pending& sound, bool may_wait) {
   const auto track = static_cast<uint32_t>(sound.track);
   MovieLayout& layout = state_.layout;
   const bool is_alone = layout.format_of(0) == nullptr;
-  if (is_alone && (state_.part == 0 || !takes(track, *format) || !goes_on_at(header.capture)))
+  if (is_alone && (state_.part == 0 || !takes(track, *format) || !goes_on_at(header.capture, track)))
     start_part({track, *format}, header.capture, header.capture);
   const Duration into_file = time_of_day_at(header.capture) - time_of_frame(layout.first_frame, layout.rate());
   if (!is_alone) {
@@ -81,6 +83,7 @@ bool CameraFileWriter::write_sound(const Pending& sound, bool may_wait) {
                          {track, *format});
   const int64_t pts = to_ticks(is_alone ? std::max(into_file, 0ns) : into_file, layout.tick_of(track));
   fill_with_silence(sound, pts, format->rate.seconds);
+  note_surplus(sound, pts);
   emit_sound(sound, sound.frame.payload, pts, format->rate.seconds);
   note_written(sound.frame, header.capture);
   return true;
@@ -103,6 +106,23 @@ void CameraFileWriter::fill_with_silence(const Pending& sound, int64_t pts, int6
   const int64_t count = (pts - track.counted + duration / 2) / duration;
   const int64_t from = follows_a_hole ? end : std::midpoint(last, pts);
   for (int64_t each = 0; each < count; ++each) emit_sound(sound, silence, from + (pts - from) * each / count, duration);
+}
+
+void CameraFileWriter::note_surplus(const Pending& sound, int64_t pts) {
+  const EntryHeader& header = sound.frame.header;
+  if (is_guessed(header)) return;
+  const Duration surplus(
+      av_rescale_q(state_.tracks[sound.track].counted - pts, state_.layout.tick_of(sound.track), kNanoseconds));
+  Surplus& known = surpluses_[sound.track];
+  known.length = surplus;
+  if (surplus >= 2 * kMostSurplus && !std::exchange(known.has_a_row, true))
+    gaps_.add_surplus(sound.frame.camera->name, timecode_at(header, header.capture));
+}
+
+// A fast clock makes more samples than there is time for. None may be dropped, so only a new file mends the count.
+bool CameraFileWriter::sound_runs_long(ClusterTime time) const {
+  return std::ranges::max(surpluses_, {}, &Surplus::length).length >= kMostSurplus &&
+         time_of_day_at(time) - time_of_frame(state_.layout.first_frame, state_.layout.rate()) >= kShortestPart;
 }
 
 void CameraFileWriter::emit_sound(const Pending& sound, Bytes payload, int64_t pts, int64_t duration) {

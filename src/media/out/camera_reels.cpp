@@ -12,6 +12,7 @@ SoundNames sound_names(bool is_wanted) {
 
 CameraFileWriter& CameraReels::add(CameraFileWriter::State state, Reel written) {
   reels_.push_back({{std::move(state), bounds_, calendar_, gaps_}, std::move(written)});
+  reels_.back().writer.set_start_of_recording(start_of_recording_);
   return reels_.back().writer;
 }
 
@@ -52,10 +53,16 @@ std::vector<Reel> CameraReels::written() const {
 }
 
 std::string CameraReels::rows_of(std::span<const Lack> lacks) const {
-  const FrameRate rate = reels_.empty() ? FrameRate{} : reels_.front().writer.state().layout.rate();
+  std::optional<FrameRate> known;
+  for (const Strand& strand : reels_) {
+    if (const TrackFormat* picture = strand.writer.state().layout.format_of(0); picture != nullptr && !known)
+      known = picture->rate;
+  }
+  const FrameRate rate = known.value_or(FrameRate{});
   std::string rows;
   for (const Lack& lack : lacks) {
-    const WallTime time = calendar_.time_of_day(lack.time, lack.era);
+    WallTime time = calendar_.time_of_day(lack.time, lack.era);
+    if (!known) time -= time.time_since_epoch() % 1s;  // which every rate has
     rows += GapIndex::row_of(lack, timecode_of(frame_number_at(time, rate), rate));
   }
   return rows;

@@ -13,8 +13,13 @@ SoundNames sound_names(bool is_wanted);
 // Gives each of a camera's reels a writer, and knows which of the copier's entries those have dealt with.
 class CameraReels {
  public:
-  CameraReels(std::string camera, std::optional<ClipBounds> bounds, Calendar calendar, GapIndex& gaps)
-      : camera_(std::move(camera)), bounds_(bounds), calendar_(calendar), gaps_(gaps) {}
+  CameraReels(std::string camera, std::optional<ClipBounds> bounds, Calendar calendar, GapIndex& gaps,
+              ClusterTime start_of_recording = {})
+      : camera_(std::move(camera)),
+        bounds_(bounds),
+        calendar_(calendar),
+        gaps_(gaps),
+        start_of_recording_(start_of_recording) {}
 
   CameraFileWriter& add(CameraFileWriter::State state, Reel written);
   void take(size_t reel, const Handed& handed);
@@ -38,6 +43,7 @@ class CameraReels {
   std::optional<ClipBounds> bounds_;
   Calendar calendar_;
   GapIndex& gaps_;
+  ClusterTime start_of_recording_;
   std::map<std::string, Camera> logs_;
   std::deque<Strand> reels_;
 };

@@ -10,6 +10,7 @@
 #include "base/files/durable.h"
 #include "media/out/camera_reels.h"
 #include "media/out/chunk_folder.h"
+#include "media/out/held_picture.h"
 #include "media/out/sample_store.h"
 #include "playout/copier/copier.h"
 
@@ -97,6 +98,7 @@ class ClipFiles : public Sink {
   struct Part {
     MovieLayout layout;
     SampleStore samples;
+    HeldPicture held;
     bool sets_vary = false;
   };
   struct Gathered {
@@ -110,6 +112,7 @@ class ClipFiles : public Sink {
     part.sets_vary = part.sets_vary || passage.sets_vary;
     for (Sample& sample : passage.samples) {
       bytes_ += sample.payload.size();
+      part.held.note(sample);
       part.samples.add(std::move(sample));
     }
   }
@@ -117,9 +120,8 @@ class ClipFiles : public Sink {
   Result<> write_file(const std::filesystem::path& file, const Part& part) const {
     return Movie::create(file, to_.container, part.layout, part.sets_vary)
         .and_then([&](const std::unique_ptr<Movie>& movie) {
-          return part.samples.for_each(std::bind_front(&Movie::write, movie.get())).and_then([&] {
-            return movie->finish();
-          });
+          const auto write = [&](const Sample& sample) { return movie->write(part.held.place(sample)); };
+          return part.samples.for_each(write).and_then([&] { return movie->finish(); });
         });
   }
 

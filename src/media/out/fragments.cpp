@@ -14,6 +14,8 @@ constexpr uint32_t kRoomForDefaults = 32;
 constexpr int32_t kFirstLateId = 16;  // above the timecode track's, which follows those of the first fragment
 static_assert(kFirstLateId > static_cast<int32_t>(kMaxTracks) + 1);
 
+constexpr std::string_view kBeforeLength("mvex\0\0\0\x14mehd\1\0\0\0", 16);
+
 using Buffer = std::vector<std::byte>;
 
 void append(Buffer& out, ByteView bytes) { out.insert(out.end(), bytes.begin(), bytes.end()); }
@@ -42,13 +44,34 @@ Result<> fill(Fragments::Room& room, ByteView box, std::vector<Fragments::Patch>
   return {};
 }
 
+Buffer with_length(ByteView mvex) {
+  Buffer out(4);
+  append(out, bytes_of(kBeforeLength));
+  out.resize(out.size() + sizeof(uint64_t));
+  append(out, mvex.subspan(kBoxHeader));
+  return out;
+}
+
 int32_t id_of_track(ByteView track) {
   const ByteView header = find_box(children_of(track), "tkhd");
   const bool long_times = byte_at(header, kBoxHeader) == 1;
   return static_cast<int32_t>(BitReader(header).skip(8 * (kBoxHeader + (long_times ? 20 : 12))).bits(32));
 }
 
+ByteView find_track(const std::vector<ByteView>& boxes, int32_t id) {
+  const auto found =
+      std::ranges::find_if(boxes, [&](ByteView box) { return type_of(box) == "trak" && id_of_track(box) == id; });
+  return found != boxes.end() ? *found : ByteView();
+}
+
 }  // namespace
+
+std::optional<size_t> Fragments::place_of_length(ByteView start) {
+  const size_t found = text_of(start).substr(0, kLengthWithin).find(kBeforeLength);
+  if (found == std::string_view::npos || found + kBeforeLength.size() + sizeof(uint64_t) > start.size())
+    return std::nullopt;
+  return found + kBeforeLength.size();
+}
 
 Result<Fragments::Writes> Fragments::next(Container container, const MovieLayout& layout,
                                           std::span<const Sample> samples) {
@@ -98,32 +121,49 @@ Result<Buffer> Fragments::mux(Container container, const MovieLayout& layout, st
 // Nothing in a fragmented file points to a place in it, so its header can grow.
 Buffer Fragments::with_room(ByteView file) {
   Buffer out;
-  for (const ByteView box : boxes_in(file)) {
-    const size_t start = out.size();
-    append(out, type_of(box) == "moov" ? box.first(kBoxHeader) : box);
-    if (type_of(box) != "moov") continue;
-    for (const ByteView child : children_of(box)) {
-      if (type_of(child) == "mvex") for_tracks = append_room(out, kMaxSoundTracks * kRoomForTrack);
-      const size_t child_start = out.size();
-      append(out, child);
-      if (type_of(child) == "mvhd") put_number(out, out.size() - 4, kFirstLateId + kMaxTracks);  // the next free id
-      if (type_of(child) == "mvex") for_defaults = append_room(out, kMaxTracks * kRoomForDefaults);
-      put_number(out, child_start, out.size() - child_start);
-    }
-    put_number(out, start, out.size() - start);
-  }
+  for (const ByteView box : boxes_in(file)) type_of(box) == "moov" ? append_header(out, box) : append(out, box);
   return out;
+}
+
+void Fragments::append_header(Buffer& out, ByteView moov) {
+  const size_t start = out.size();
+  append(out, moov.first(kBoxHeader));
+  const std::vector<ByteView> children = children_of(moov);
+  for (const ByteView child : children) {
+    const int32_t id = type_of(child) == "trak" ? id_of_track(child) : -1;
+    if (id > 0 && id != tracks[0].id && for_tracks.offset == 0) append_sound_tracks(out, children);
+    if (id != tracks[0].id && std::ranges::count(tracks, id, &Track::id) > 0) continue;
+    const size_t child_start = out.size();
+    type_of(child) == "mvex" ? append(out, with_length(child)) : append(out, child);
+    if (type_of(child) == "mvhd") put_number(out, out.size() - 4, kFirstLateId + kMaxTracks);  // the next free id
+    if (type_of(child) == "mvex") for_defaults = append_room(out, kMaxTracks * kRoomForDefaults);
+    put_number(out, child_start, out.size() - child_start);
+  }
+  put_number(out, start, out.size() - start);
+}
+
+// Only their order says which is which, so each has a place of its own, whenever it begins.
+void Fragments::append_sound_tracks(Buffer& out, const std::vector<ByteView>& boxes) {
+  for_tracks = {out.size(), 0};
+  for (size_t number = 1; number < kMaxTracks; ++number) {
+    const ByteView track = find_track(boxes, tracks[number].id);
+    invariant(track.size() + kBoxHeader <= kRoomForTrack);
+    append(out, track);
+    append_room(out, static_cast<uint32_t>(kRoomForTrack - track.size()));
+  }
 }
 
 Result<> Fragments::add_to_header(ByteView header, int32_t id, std::vector<Patch>& patches) {
   const std::vector<ByteView> boxes = children_of(header);
   const std::vector<ByteView> defaults = children_of(find_box(boxes, "mvex"));
-  const auto track =
-      std::ranges::find_if(boxes, [&](ByteView box) { return type_of(box) == "trak" && id_of_track(box) == id; });
+  const ByteView track = find_track(boxes, id);
   const auto its_defaults = std::ranges::find_if(
       defaults, [&](ByteView box) { return std::cmp_equal(BitReader(box).skip(8 * (kBoxHeader + 4)).bits(32), id); });
-  invariant(track != boxes.end() && its_defaults != defaults.end());
-  return fill(for_defaults, *its_defaults, patches).and_then([&] { return fill(for_tracks, *track, patches); });
+  invariant(!track.empty() && its_defaults != defaults.end());
+  Room its_own{for_tracks.offset + static_cast<uint64_t>(id - kFirstLateId - 1) * kRoomForTrack, kRoomForTrack};
+  return fill(for_defaults, *its_defaults, patches).and_then([&] {
+    return fill(for_tracks.size == 0 ? its_own : for_tracks, track, patches);
+  });
 }
 
 }  // namespace framealign::media

@@ -27,11 +27,15 @@ struct Fragments {
     std::vector<std::byte> appended;
   };
 
+  // Where the start of a file has eight bytes for its length, in its picture's ticks. They are zero at first.
+  static std::optional<size_t> place_of_length(ByteView start);
+  static constexpr size_t kLengthWithin = size_t{64} << 10;
+
   Result<Writes> next(Container container, const MovieLayout& layout, std::span<const Sample> samples);
 
   uint32_t count = 0;
   std::vector<Track> tracks = std::vector<Track>(kMaxTracks);
-  Room for_tracks;
+  Room for_tracks;    // of size 0 unless they share it, as in the files of earlier releases
   Room for_defaults;  // each track's, for its fragments
   FRAMEALIGN_FIELDS(count, tracks, for_tracks, for_defaults)
 
@@ -39,6 +43,8 @@ struct Fragments {
   Result<std::vector<std::byte>> mux(Container container, const MovieLayout& layout,
                                      std::span<const Sample> samples) const;
   std::vector<std::byte> with_room(ByteView file);
+  void append_header(std::vector<std::byte>& out, ByteView moov);
+  void append_sound_tracks(std::vector<std::byte>& out, const std::vector<ByteView>& boxes);
   Result<> add_to_header(ByteView header, int32_t id, std::vector<Patch>& patches);
 };
 

@@ -5,6 +5,8 @@
 #include <charconv>
 #include <ranges>
 
+#include "media/out/timecode.h"
+
 namespace framealign::media {
 namespace {
 
@@ -13,6 +15,10 @@ std::string cell_of(std::string_view text) {
   std::string cell = text.find_first_of("=+-@") == 0 ? "\"'" : "\"";
   for (const char letter : text) cell.append(letter == '"' ? 2 : 1, letter);
   return cell + '"';
+}
+
+std::string row_of_hole(std::string_view camera, std::string_view timecode, int64_t frames) {
+  return fmt::format("{},{},{},no,hole,,,\n", cell_of(camera), timecode, frames);
 }
 
 std::string_view reason_of(const Lack& lack) {
@@ -114,13 +120,42 @@ void GapIndex::add_refresh(std::string_view camera, std::string_view timecode, i
 }
 
 void GapIndex::add_hole(std::string_view camera, std::string_view timecode, int64_t frames) {
-  add_plain(fmt::format("{},{},{},no,hole,,,\n", cell_of(camera), timecode, frames));
+  add_plain(row_of_hole(camera, timecode, frames));
 }
 
-void GapIndex::note_hole(std::string camera, WallTime from, WallTime to, uint64_t pictures) {
-  const uint64_t number = recent_holes.empty() ? 1 : recent_holes.back().number + 1;
-  recent_holes.push_back({number, std::move(camera), from, to, pictures});
+void GapIndex::add_surplus(std::string_view log, std::string_view timecode) {
+  add_plain(fmt::format("{},{},,yes,surplus,,,\n", cell_of(log), timecode));
+}
+
+void GapIndex::apply(std::string_view camera, const PictureMap::Change& change) {
+  const auto start_of = [](const Range& hole) {
+    return timecode_of(static_cast<int64_t>(hole.first), PictureMap::rate_of(hole));
+  };
+  for (const Range& hole : change.gone)
+    revision_ += plain_rows_.erase(row_of_hole(camera, start_of(hole), static_cast<int64_t>(hole.size())));
+  for (const Range& hole : change.come) add_hole(camera, start_of(hole), static_cast<int64_t>(hole.size()));
+}
+
+int64_t GapIndex::note_hole(const std::string& camera, Range frames) {
+  const PictureMap::Change change = picture_maps[camera].add_hole(frames);
+  apply(camera, change);
+  for (const Range& hole : change.come) {
+    const auto time_of = [&](uint64_t frame) {
+      return time_of_frame(static_cast<int64_t>(frame), PictureMap::rate_of(hole));
+    };
+    const uint64_t number = recent_holes.empty() ? 1 : recent_holes.back().number + 1;
+    recent_holes.push_back({number, camera, time_of(hole.first), time_of(hole.end), hole.size()});
+  }
   while (recent_holes.size() > Freeze::kMostReported) recent_holes.pop_front();
+  return change.frames();
+}
+
+void GapIndex::note_pictures(const std::string& camera, Range frames) {
+  const PictureMap::Change change = picture_maps[camera].fill(frames);
+  if (change.gone.empty()) return;
+  apply(camera, change);
+  for (uint64_t* count : {&missing_pictures[camera], &newly_missing})
+    *count -= std::min(*count, static_cast<uint64_t>(-change.frames()));
 }
 
 std::string GapIndex::row_of(const Lack& lack, std::string_view timecode) {

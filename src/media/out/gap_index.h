@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/wire/reports.h"
+#include "media/out/picture_map.h"
 #include "playout/copier/sink.h"
 
 namespace framealign::media {
@@ -26,6 +27,11 @@ class GapIndex {
   void add_unsynced(const std::string& log, const EntryHeader& header, std::string timecode);
   void add_refresh(std::string_view camera, std::string_view timecode, int64_t frames);
   void add_hole(std::string_view camera, std::string_view timecode, int64_t frames);
+  void add_surplus(std::string_view log, std::string_view timecode);
+  // A hole is what none of a camera's files has, whichever is written first. This gives how many frames are news.
+  int64_t note_hole(const std::string& camera, Range frames);
+  void note_pictures(const std::string& camera, Range frames);
+  std::map<std::string, PictureMap> picture_maps;  // by camera
   // Rows that go again once their frames come are not kept here.
   static std::string row_of(const Lack& lack, std::string_view timecode);
 
@@ -37,7 +43,6 @@ class GapIndex {
   uint64_t newly_missing = 0;                        // of those, since this process began
   std::map<std::string, uint64_t> unsynced_frames;   // by log
   std::deque<Freeze> recent_holes;
-  void note_hole(std::string camera, WallTime from, WallTime to, uint64_t pictures);
 
  private:
   struct Kind {
@@ -53,6 +58,7 @@ class GapIndex {
   };
 
   void add_seqs(const Kind& kind, uint64_t first, uint64_t last, std::string timecode);
+  void apply(std::string_view camera, const PictureMap::Change& change);
   void add_plain(std::string row);
 
   std::map<Kind, std::map<uint64_t, Seqs>> stretches_;  // by their first seqs

@@ -28,8 +28,10 @@ struct MarkedWrite {
 // A power loss can leave a mark without the bytes before it.
 Result<std::optional<Mark>> last_whole_mark(const Descriptor& file, const std::vector<MarkedWrite>& writes) {
   for (const MarkedWrite& write : writes | std::views::reverse) {
-    const Result<Buffer> bytes = file.read_at(write.start, write.end - write.start);
+    Result<Buffer> bytes = file.read_at(write.start, write.end - write.start);
     if (!bytes) return tl::unexpected(bytes.error());
+    if (const auto length = write.start == 0 ? Fragments::place_of_length(*bytes) : std::nullopt)
+      std::ranges::fill(std::span(*bytes).subspan(*length, sizeof(uint64_t)), std::byte{});
     const ByteView all(*bytes);
     if (wire::decode<uint64_t>(all.last(kHashBytes)) != hash_of(all.first(all.size() - kHashBytes))) continue;
     std::optional<Mark> mark =

@@ -45,10 +45,11 @@ MovieMuxer::MovieMuxer(Container container, const MovieLayout& layout, AVIOConte
 
 Result<> MovieMuxer::start(const TrackIds& ids, bool with_timecode, Dictionary::Entries options) {
   const std::string timecode = with_timecode ? timecode_of(layout_.first_frame, layout_.rate()) : "";
-  for (const auto& [number, format] : layout_.tracks) {
+  for (const auto& [number, format, look] : layout_.tracks) {
     if (ids[number] == 0) continue;
     AVStream& stream = muxer_.add_track(format, layout_.tick_of(number));
     stream.id = ids[number];
+    look.describe(stream);
     indexes_[number] = stream.index;
     if (format.codec == Codec::hevc) stream.codecpar->codec_tag = four_characters(sets_vary_ ? "hev1" : "hvc1");
     if (format.codec == Codec::h264 && sets_vary_) stream.codecpar->codec_tag = four_characters("avc3");

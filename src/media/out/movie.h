@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "media/out/muxer.h"
+#include "media/out/picture_look.h"
 
 namespace framealign::media {
 
@@ -19,6 +20,7 @@ struct MovieLayout {
     uint32_t number = 0;  // of the camera's tracks
     TrackFormat format;
     FRAMEALIGN_FIELDS(number, format)
+    PictureLook look;  // only a file's first write needs it
   };
 
   std::vector<Track> tracks;  // by number

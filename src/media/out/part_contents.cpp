@@ -22,6 +22,8 @@ void PartContents::add(OfLog more) {
 void PartContents::add(const PartContents& later) {
   for (const OfLog& each : later.frames) add(each);
   last_time = std::max(last_time, later.last_time);
+  length = std::max(length, later.length);
+  if (timecode.empty()) timecode = later.timecode;
   if (later.bytes < bytes) return;
   std::tie(part, reel, bytes) = std::tie(later.part, later.reel, later.bytes);
   if (later.last_keyframe.run != 0) last_keyframe = later.last_keyframe;
@@ -29,7 +31,7 @@ void PartContents::add(const PartContents& later) {
 
 PartContents PartContents::latest(size_t count) const {
   const auto first = frames.end() - static_cast<ptrdiff_t>(std::min(count, frames.size()));
-  return {part, reel, bytes, {first, frames.end()}, last_time, last_keyframe};
+  return {part, reel, bytes, {first, frames.end()}, last_time, last_keyframe, is_full, length, timecode};
 }
 
 void PartContents::keep_only(const Reel& kept, Reel& written) {

@@ -32,7 +32,8 @@ struct CameraState {
   std::vector<PassedRuns> passed;
   uint64_t missing_pictures = 0;    // so that a later run reports them too
   std::vector<PartContents> parts;  // in order; earlier releases listed none
-  FRAMEALIGN_FIELDS(name, reels, lacks, passed, missing_pictures, wire::kMayEnd, parts)
+  PictureMap::Saved pictures;
+  FRAMEALIGN_FIELDS(name, reels, lacks, passed, missing_pictures, wire::kMayEnd, parts, pictures)
 
   // Of a file that an earlier release wrote up to about that time. It knew only its place in each log.
   void take_earlier_file(const FileState& file, ClusterTime until);

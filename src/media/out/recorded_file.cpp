@@ -8,6 +8,7 @@
 #include "base/files/descriptor.h"
 #include "base/files/durable.h"
 #include "media/out/mark.h"
+#include "media/out/timecode.h"
 
 namespace framealign::media {
 namespace {
@@ -101,6 +102,7 @@ Result<> write_passages(const Destination& to, std::span<const CameraFileWriter:
     if (!writes) return failure("{}: {}", path.string(), writes.error());
     PartContents& contents = added.emplace_back(passage.contents);
     std::tie(contents.part, contents.reel, contents.bytes) = std::tuple(file.reel.part, reel, file.bytes);
+    if (!goes_on) contents.timecode = timecode_of(passage.layout.first_frame, passage.layout.rate());
     in_mark.push_back(latest_with(contents, camera.contents_of(contents.part)));
     if (&passage == &passages.back()) {
       add_mark(writes->appended,
@@ -112,6 +114,14 @@ Result<> write_passages(const Destination& to, std::span<const CameraFileWriter:
   for (const PartContents& contents : added) camera.add(contents);
   camera.reels[reel] = {std::move(file), written};
   return {};
+}
+
+void state_length(const fs::path& file, const PartContents& contents) {
+  if (std::error_code error; fs::file_size(file, error) != contents.bytes) return;
+  const auto place = Fragments::place_of_length(read_if_there(file, Fragments::kLengthWithin).value_or(Buffer()));
+  Buffer length = wire::encode(contents.length);
+  std::ranges::reverse(length);
+  if (place) std::ignore = apply(file, {*place, std::move(length)});
 }
 
 bool says_too_large(const std::string& why) { return why.ends_with(std::generic_category().message(EFBIG)); }

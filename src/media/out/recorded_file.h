@@ -19,6 +19,9 @@ Result<> write_passages(const Destination& to, std::span<const CameraFileWriter:
                         const CameraFileWriter::State& state, const Reel& written, CameraState& camera,
                         const std::filesystem::path& current_part_at = {});
 
+// In its header. A file that has been moved or changed is left as it is, and plays all the same.
+void state_length(const std::filesystem::path& file, const PartContents& contents);
+
 bool says_too_large(const std::string& why);  // of a failed write: the disk takes no file of that size
 // Has the reel go on in a new part once it is recovered, from its last keyframe, so that no picture lacks that. A part
 // that has only one keyframe is left as it is, since nothing would be gained.

@@ -126,6 +126,7 @@ class Recovery {
     if (PartContents* contents = camera_.contents_of(part)) {
       contents->keep_only(then.written, camera_.reels[reel].written);
       std::tie(contents->reel, contents->bytes, contents->is_full) = std::tuple(new_reel, mark.file.bytes, false);
+      contents->length = mark.parts.empty() ? 0 : mark.parts.back().length;
       contents->last_keyframe = mark.parts.empty() ? Position{} : mark.parts.back().last_keyframe;
     }
     camera_.reels.resize(std::max(camera_.reels.size(), new_reel + 1));

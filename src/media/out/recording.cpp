@@ -6,9 +6,21 @@
 #include <algorithm>
 #include <ranges>
 
+#include "media/out/timecode.h"
+
 namespace framealign::media {
 
+namespace {
+
 namespace fs = std::filesystem;
+
+// The machine may have been given another time zone.
+bool must_end(const PartContents* part, const MovieLayout& layout) {
+  return part != nullptr && (part->is_ending || (!part->timecode.empty() &&
+                                                 part->timecode != timecode_of(layout.first_frame, layout.rate())));
+}
+
+}  // namespace
 
 Recording::Recording(Host& host, Calendar calendar, Destination to, Checkpoint& state)
     : host_(host), calendar_(calendar), to_(std::move(to)), state_(state) {}
@@ -38,13 +50,18 @@ Result<CameraRecord> Recording::open(const std::string& camera) {
     if (auto loaded = leftovers.load(track_name(camera, track)); !loaded) return tl::unexpected(loaded.error());
   }
   return recover(to_, state).map([&](const std::set<size_t>& stuck) {
-    OpenCamera opened{place, {camera, {}, calendar_, gaps_}, std::move(leftovers)};
+    OpenCamera opened{place, {camera, {}, calendar_, gaps_, state_.start}, std::move(leftovers)};
     CameraReels& reels = cameras_.emplace(camera, std::move(opened)).first->second.reels;
     const uint64_t largest = largest_parts_.try_emplace(camera, UINT64_MAX).first->second;
     for (const ReelState& each : state.reels)
       reels.add(each.file.reel, each.written).limit_parts_to(largest, each.file.bytes);
     for (const size_t reel : stuck) reels.writer(reel).end_part();
+    for (size_t reel = 0; reel < reels.size(); ++reel) {
+      const CameraFileWriter::State& file = reels.writer(reel).state();
+      if (must_end(state.contents_of(file.part), file.layout)) reels.writer(reel).end_part_at_keyframe();
+    }
     gaps_.missing_pictures[camera] = state.missing_pictures;
+    gaps_.picture_maps[camera] = PictureMap(state.pictures);
     tether_files(camera);
     return CameraRecord{reels.written(), state.lacks, state.passed};
   });
@@ -88,15 +105,10 @@ Recording::Batch Recording::take_batch(Cut& cut, bool last) {
                            reels.cut(reel, cut.through.at(reel), last)});
     std::ranges::move(reels.writer(reel).take_leftovers(), std::back_inserter(batch.leftovers));
   }
-  // An open GOP's first keyframe brings some that were shown before it, and before the recording.
-  std::erase_if(batch.leftovers, [&](const Leftover& each) {
-    const EntryHeader& header = each.entry.header;
-    return state.last_part() == 0 && each.reason != Leftover::kUnknownFormat && header.seq < header.index &&
-           header.capture < state_.start;
-  });
   cut.written = reels.written();
   state.lacks = cut.lacks;
   state.missing_pictures = gaps_.missing_pictures[cut.camera];
+  state.pictures = gaps_.picture_maps[cut.camera].saved();
   std::string rows = reels.rows_of(cut.lacks);
   if (std::exchange(lack_rows_[cut.camera], rows) != rows) written_revision_.reset();
   return batch;
@@ -115,15 +127,20 @@ bool Recording::make_parts_smaller(CameraState& camera, size_t reel, const Batch
   return largest > kSmallestPart;
 }
 
-Result<> Recording::write_batch(Cut& cut, const Batch& batch) {
+Result<> Recording::write_batch(Cut& cut, const Batch& batch, bool last) {
   auto& [place, reels, leftovers] = cameras_.at(cut.camera);
   CameraState& state = state_.cameras[place];
   Result<> done = leftovers.keep(batch.leftovers);
   for (size_t reel = 0; done && reel < reels.size(); ++reel) {
     CameraFileWriter& writer = reels.writer(reel);
     const auto& [moved_to, passages] = batch.reels[reel];
+    const uint32_t first_part = reel < state.reels.size() ? state.reels[reel].file.reel.part : 0;
     done = write_passages(to_, passages, reel, writer.state(), (*cut.written)[reel], state, moved_to);
     writer.renumber_part(state.reels[reel].file.reel.part);
+    for (const PartContents& each : state.parts) {
+      if (each.reel == reel && each.part >= first_part && (last || each.part < writer.state().part))
+        state_length(to_.file_of(cut.camera, each.part), each);
+    }
     if (!done && !moved_to.empty()) tethers_.at({cut.camera, reel}).file = Descriptor();
     if (!done && says_too_large(done.error())) cut.is_mended = make_parts_smaller(state, reel, batch.reels[reel]);
   }
@@ -137,7 +154,7 @@ Result<> Recording::write(std::span<Cut> cuts, bool last) {
   for (Cut& cut : cuts) batches.push_back(take_batch(cut, last));
   if (auto written = write_gaps(); !written) return written;
   do_side_by_side(cuts.size(), [&](size_t each) {
-    if (const Result<> done = write_batch(cuts[each], batches[each]); !done)
+    if (const Result<> done = write_batch(cuts[each], batches[each], last); !done)
       cuts[each].written = tl::unexpected(done.error());
   });
   for (Cut& cut : cuts) {

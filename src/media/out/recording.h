@@ -42,7 +42,7 @@ class Recording : public Sink {
   };
 
   Batch take_batch(Cut& cut, bool last);
-  Result<> write_batch(Cut& cut, const Batch& batch);
+  Result<> write_batch(Cut& cut, const Batch& batch, bool last);
   bool make_parts_smaller(CameraState& camera, size_t reel, const Batch::OfReel& refused);
   void tether_files(const std::string& camera);
   std::filesystem::path follow_moved_file(CameraFileWriter& writer, Tether& tether);

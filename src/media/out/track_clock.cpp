@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace framealign::media {
 namespace {
@@ -22,11 +23,22 @@ ClusterTime SlotPicker::pick(const EntryHeader& header) {
   if (header.bundle_offset == 0) {
     // Off centre, because genlocked cameras at half the beat's rate may expose exactly between two of their ticks.
     const Duration off_centre = header.capture - slot - period / 10;
-    const Duration hysteresis = header.is_placed() && header.key ? 0ns : kHysteresis;
+    const Duration hysteresis = header.is_placed() && header.key ? 0ns : std::max(kHysteresis, wander);
     if (std::chrono::abs(off_centre) > period / 2 + hysteresis) slot += period * nearest_multiple(off_centre, period);
     phase = header.capture - slot;
   }
   return slot;
+}
+
+ClusterTime SlotPicker::pick_for_file(const EntryHeader& header) {
+  if (header.bundle_offset == 0) {
+    const Duration period = header.rate.period();
+    const Duration unevenness =
+        std::chrono::abs(header.capture - std::exchange(last_capture, header.capture) - header.bundle_size * period);
+    if (unevenness < period * 3 / 4) wander = std::max(wander, std::min(unevenness, period / 3));
+    if (header.key) wander = {};
+  }
+  return pick(header);
 }
 
 int64_t TrackClock::fit_among_neighbours(int64_t pts, int64_t rank) const {

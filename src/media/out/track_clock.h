@@ -23,10 +23,14 @@ struct Sample {
 // afresh, so that files and streams which began at different ones agree.
 struct SlotPicker {
   ClusterTime pick(const EntryHeader& header);  // in decode order
+  // Uneven stamps also move it only once it is further past than they wander, so that pictures keep their own places.
+  ClusterTime pick_for_file(const EntryHeader& header);
 
   ClusterTime known_tick{};
   Duration phase{};  // capture minus slot
   FRAMEALIGN_FIELDS(known_tick, phase)
+  Duration wander{};  // the most that the phase has changed between neighbours, since the last keyframe
+  ClusterTime last_capture{};
 };
 
 // Gives a track the DTS that muxers insist on: rising, and never above the PTS. Two frames in one slot come a tick
