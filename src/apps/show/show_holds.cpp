@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 namespace framealign::show {
 namespace {
@@ -20,6 +21,17 @@ Duration rewind_of(const Task& task) {
   return word != task.words.end() ? from_seconds(std::strtod(word->c_str() + kOption.size(), nullptr)) : 0ns;
 }
 
+bool replaces(const Task& task, const Task& former) {
+  return task.name == former.name || cameras_of(task) == cameras_of(former);
+}
+
+std::vector<Task> recordings_only_in(std::vector<Task> tasks, const std::vector<Task>& others) {
+  std::set<HoldId> ids;
+  for (const Task& task : others | std::views::filter(is_recording)) ids.insert(hold_id_of(task));
+  std::erase_if(tasks, [&](const Task& task) { return !is_recording(task) || ids.contains(hold_id_of(task)); });
+  return tasks;
+}
+
 }  // namespace
 
 void ShowHolds::succeed(const std::vector<Task>& recordings) {
@@ -30,9 +42,23 @@ void ShowHolds::succeed(const std::vector<Task>& recordings) {
   }
 }
 
+void ShowHolds::follow_moves(const std::vector<Task>& before, const std::vector<Task>& after,
+                             const std::string& machine) {
+  const std::vector<Task> come = recordings_only_in(after, before);
+  for (const Task& gone : recordings_only_in(before, after)) {
+    bool comes_here = false;
+    bool goes_elsewhere = false;
+    for (const Task& task : come) (task.machine == machine ? comes_here : goes_elsewhere) |= replaces(task, gone);
+    if (comes_here && gone.machine != machine) succeed({gone});
+    if (goes_elsewhere && !comes_here) recordings_.erase(hold_id_of(gone));
+  }
+}
+
 bool ShowHolds::is_handing_over() const {
-  return std::ranges::any_of(recordings_ | std::views::values,
-                             [](const Recording& each) { return each.is_left_over || each.succeeds_a_left_over; });
+  return std::ranges::any_of(recordings_ | std::views::values, [this](const Recording& each) {
+    return each.is_left_over ||
+           (each.stage == Stage::registering && (each.inherited_start || awaits_predecessor(each)));
+  });
 }
 
 void ShowHolds::follow(const std::vector<Task>& tasks) {
@@ -86,14 +112,13 @@ bool ShowHolds::advance(Recording& recording) {
     return true;
   }
   enter(recording, Stage::registered);
-  recording.succeeds_a_left_over = false;
   recording.inherited_start.reset();
   return !is_leaving;
 }
 
 bool ShowHolds::awaits_predecessor(const Recording& recording) const {
   return std::ranges::any_of(recordings_ | std::views::values, [&](const Recording& each) {
-    return each.stage == Stage::withdrawing && !each.has_spoken && replaces(recording, each);
+    return each.stage == Stage::withdrawing && !each.has_spoken && replaces(recording.task, each.task);
   });
 }
 
@@ -115,16 +140,10 @@ void ShowHolds::register_hold(Recording& recording) {
   recording.has_spoken = true;
 }
 
-bool ShowHolds::replaces(const Recording& recording, const Recording& former) {
-  return recording.task.name == former.task.name ||
-         (former.is_left_over && cameras_of(recording.task) == cameras_of(former.task));
-}
-
 void ShowHolds::hand_over(const Recording& former, ClusterTime start) {
   for (Recording& other : recordings_ | std::views::values) {
-    if (other.stage != Stage::registering || !replaces(other, former)) continue;
+    if (other.stage != Stage::registering || !replaces(other.task, former.task)) continue;
     other.inherited_start = std::min(start, other.inherited_start.value_or(start));
-    other.succeeds_a_left_over |= former.is_left_over;
   }
 }
 

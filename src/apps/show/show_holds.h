@@ -17,7 +17,9 @@ class ShowHolds {
   // Before the first `follow`: the recordings that the last gateway ran. One that replaces any of them begins where
   // its files stop.
   void succeed(const std::vector<Task>& recordings);
-  bool is_handing_over() const;  // so neither those nor their successors may run yet
+  // Before any later one, with every machine's tasks. A recording that moves is succeeded by its new gateway.
+  void follow_moves(const std::vector<Task>& before, const std::vector<Task>& after, const std::string& machine);
+  bool is_handing_over() const;  // so no recording may begin or end yet
 
   void follow(const std::vector<Task>& tasks);
   void maintain(const View& view);  // call it a few times a second
@@ -30,8 +32,7 @@ class ShowHolds {
     Stage stage = Stage::registering;
     std::unique_ptr<HoldKeeper> keeper;  // only while it has something to say
     bool has_spoken = false;
-    bool is_left_over = false;  // by the last gateway
-    bool succeeds_a_left_over = false;
+    bool is_left_over = false;  // by the last gateway, or by another machine's
     std::optional<ClusterTime> inherited_start;
   };
 
@@ -39,7 +40,6 @@ class ShowHolds {
   bool advance(Recording& recording);
   void register_hold(Recording& recording);
   void withdraw_hold(Recording& recording);
-  static bool replaces(const Recording& recording, const Recording& former);
   void hand_over(const Recording& former, ClusterTime start);
   bool awaits_predecessor(const Recording& recording) const;
 

@@ -209,6 +209,7 @@ void ShowRunner::adopt(const Plan& plan) {
              fmt::format("this machine is called {}, and has {} {}{} in {}", options_.machine, tasks.size(),
                          block_name(options_.runner), tasks.size() == 1 ? "" : "s", options_.file.string()));
   if (!has_plan_) holds_.succeed(supervisor_->unfinished());
+  holds_.follow_moves(std::exchange(all_tasks_, plan.tasks), plan.tasks, options_.machine);
   holds_.follow(tasks);
   follow(tasks);
   has_plan_ = true;

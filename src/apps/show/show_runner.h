@@ -58,6 +58,7 @@ class ShowRunner {
   std::optional<Supervisor> supervisor_;
   std::optional<ViewFollower> follower_;  // from when there is a file
   ShowHolds holds_{*host_};
+  std::vector<Task> all_tasks_;  // of every machine
   ShowReport report_;
   MachineTime began_ = host_->now();
   MachineTime next_report_{};

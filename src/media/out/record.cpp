@@ -86,7 +86,7 @@ class Recorder {
  private:
   bool knows_its_start() const {
     if (!client_.now() || client_.reader().cluster() == 0) return false;
-    if (may_be_a_copy() && !keeper_->knows_earlier_word()) return false;
+    if ((may_be_a_copy() || is_turned_on_again()) && !keeper_->knows_earlier_word()) return false;
     if (state_.cluster != 0) return client_.reader().continues(state_.cluster).has_value();
     return state_.start != ClusterTime{} || options_.hold == 0 || keeper_->knows_earlier_word();
   }
@@ -120,6 +120,7 @@ class Recorder {
 
   Result<> begin() {
     speak_for(state_.hold);
+    asked_from_ = host_.now() - (is_turned_on_again() ? 0ns : std::max(host_.wall_now() - state_.asked_from, 0ns));
     if (auto saved = state_.start == ClusterTime{} ? save() : Result<>(); !saved) return saved;
     while (!client_.wait([this] { return knows_its_start(); }, kLookInterval)) {
       if (client_.stopping()) return shortfall("may end early");
@@ -131,8 +132,10 @@ class Recorder {
     if (is_a_copy()) speak_for(host_.random() | 1);
     state_.inode = lock_.inode();
     std::optional<Occasion> start;
-    if (state_.start == ClusterTime{}) std::tie(state_.start, start) = find_start();
+    if (state_.start == ClusterTime{}) std::tie(state_.start, start) = find_start(keeper_->earlier_word());
+    if (is_turned_on_again()) begin_after_the_break();
     if (!options_.is_retired()) state_.end = {};
+    state_.is_retired = options_.is_retired();
     state_.reached_end = false;
     follow_selection(start);
     recording_.emplace(host_, client_.calendar(), options_.to, state_);
@@ -147,12 +150,11 @@ class Recorder {
 
   // A gateway registers a show's recording before it starts it, in case the command cannot even make its folder. If
   // the hold is further on, the files have been moved away, and the new ones begin where those stop.
-  std::pair<ClusterTime, Occasion> find_start() const {
+  std::pair<ClusterTime, Occasion> find_start(const std::optional<Hold>& registered) const {
     const View& view = client_.reader().view();
     const ClockReading now = client_.reader().now().value_or(ClockReading{});
-    const Duration ago = std::max(host_.wall_now() - state_.asked_from, Duration{});
+    const Duration ago = host_.now() - asked_from_;
     const ClusterTime asked = rewound(view, now.estimate, ago);
-    const std::optional<Hold>& registered = keeper_->earlier_word();
     ClusterTime owed = asked;
     if (options_.hold != 0 && registered && registered->is_open()) {
       if (registered->state == HoldState::expected) owed = registered->from;
@@ -160,6 +162,27 @@ class Recorder {
     }
     if (owed < asked) return {std::max(owed, ClusterTime(1ns)), occasion_at(view, owed)};
     return {std::max(asked, ClusterTime(1ns)), occasion_before(view, now, ago)};
+  }
+
+  bool is_turned_on_again() const {
+    return state_.is_retired && state_.end != ClusterTime{} && options_.hold != 0 && !options_.is_retired();
+  }
+
+  void begin_after_the_break() {
+    const std::optional<Hold>& word = keeper_->earlier_word();
+    const auto [since, start] = find_start(word && word->state == HoldState::expected ? word : std::nullopt);
+    if (since <= state_.end) return;
+    for (Term& term : state_.terms) term.until = std::min(term.until, state_.end);
+    if (state_.reached_end) {
+      state_.terms.clear();
+      for (CameraState& camera : state_.cameras) {
+        for (PartContents& part : camera.parts) part.is_ending = true;
+      }
+    }
+    for (const std::string& cameras : selection_.cameras)
+      state_.terms.push_back(
+          {cameras, since, ClusterTime::max(), start, state_.reached_end ? state_.end : ClusterTime{}});
+    state_.written_through = std::max(state_.written_through, state_.reached_end ? since : ClusterTime{});
   }
 
   // A camera that is no longer selected is recorded up to the moment of that change.
@@ -210,6 +233,7 @@ class Recorder {
       moved_at_ = host_.now();
     const bool ends = client_.stopping() || options_.is_retired();
     if (ends == (state_.end != ClusterTime{}) || !now) return {};
+    state_.is_retired = options_.is_retired();
     state_.end = ends ? *now : ClusterTime{};
     state_.era_of_end = ends ? client_.reader().now().value_or(ClockReading{}).era : 0;
     if (options_.hold != 0 && ends && !options_.is_retired()) {
@@ -354,6 +378,7 @@ class Recorder {
   ChunkFolder chunks_;
   std::optional<Recording> recording_;
   std::optional<Copier> copier_;
+  MachineTime asked_from_;  // since the time of day may be set while it waits for the nodes
   std::string refusal_;
   std::optional<MachineTime> moved_at_;  // once it is stopped: when it last got a frame
   uint64_t fetched_ = 0;

@@ -234,6 +234,10 @@ Sink::Cut CameraCopy::cut(ClusterTime heard_through) {
     const ClusterTime listed = std::max(heard_through, record_.reels[reel].last_time() - look_ahead_);
     cut.through.push_back(std::min(plan.awaits_nothing_before(reel), listed));
   }
+  std::ranges::copy_if(record_.lacks, std::back_inserter(cut.lacks), [this](const Lack& lack) {
+    const Log& log = logs_.at(lack.log);
+    return is_gone(lack.standing) && lack.time < log.period.earlier_end && log.outside.contains(lack.entries);
+  });
   for (const Piece& piece : pieces_) {
     if (piece.is_here() || piece.standing == Standing::held) continue;
     const Lack lack{*piece.log, piece.entries, piece.standing.value_or(Standing::held), piece.time, piece.era};
@@ -273,14 +277,22 @@ ClusterTime CameraCopy::written_through() const {
   return time;
 }
 
-std::map<RunKey, uint64_t> CameraCopy::places_passed_by(const Listing& listing) const {
+bool CameraCopy::is_of_an_earlier_term(const std::string& log, Position limit, const Period& period) const {
+  if (period.earlier_end == ClusterTime{}) return false;
+  const Span* span = record_.span_that_ends_at(log, limit);
+  return span != nullptr && span->last_time - period.earlier_end < period.since - span->last_time;
+}
+
+std::map<RunKey, uint64_t> CameraCopy::places_passed_by(const Listing& listing, const Period& period) const {
   std::map<RunKey, uint64_t> places;
   for (const auto& [name, log] : logs_) {
     for (auto each = listing.runs.lower_bound({name}); each != listing.runs.end() && each->first.camera == name;
          ++each) {
       const Position start{each->first.run, 0};
       const std::optional<Range> handed = log.handed.first_from(start);
-      if (handed && handed->start() == start && handed->end < each->second.first()) places[each->first] = handed->end;
+      if (handed && handed->start() == start && handed->end < each->second.first() &&
+          !is_of_an_earlier_term(name, handed->limit(), period))
+        places[each->first] = handed->end;
     }
   }
   return places;

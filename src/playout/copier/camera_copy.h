@@ -43,7 +43,7 @@ class CameraCopy {
   bool note_written(const Sink::Cut& cut);  // true if that is news
 
   // Where each run that has been begun goes on, if it is listed only from later.
-  std::map<RunKey, uint64_t> places_passed_by(const Listing& listing) const;
+  std::map<RunKey, uint64_t> places_passed_by(const Listing& listing, const Period& period) const;
   size_t bytes_in_memory() const;
   const std::string& failure() const { return failure_; }  // unless empty: why it can hand on no more
   bool expects_more() const;                               // of what is here, held, or coming
@@ -78,6 +78,7 @@ class CameraCopy {
   bool has_listed_its_tracks(const Listing& listing) const;
   void note_doubts(const Listing& listing);
   static void note_later_end(Log& log, const RunKey& key, const Listing& listing);
+  bool is_of_an_earlier_term(const std::string& log, Position limit, const Period& period) const;
   void time_holes(Log& log, std::vector<Piece>& pieces) const;
   ReelPlan plan() const { return {camera_, record_.reels, pieces_, context_.passes_holes}; }
   std::optional<Position> start_of(const Piece& piece, const ReelPlan& plan) const;

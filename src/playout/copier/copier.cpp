@@ -230,7 +230,7 @@ void Copier::advance(Cameras::value_type& camera) {
 // A file that has begun must be given all that follows, though the listing has found a later start.
 void Copier::note_places(const Camera& camera) {
   if (!camera.copy) return;
-  for (const auto& place : camera.copy->places_passed_by(reader_.listing()))
+  for (const auto& place : camera.copy->places_passed_by(reader_.listing(), camera.period))
     has_new_places_ |= places_.insert(place).second;
 }
 

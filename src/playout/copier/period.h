@@ -13,6 +13,7 @@ struct Period {
   ClusterTime until = ClusterTime::max();
   Occasion start;  // what those two stand for, if that is known
   Occasion end;
+  ClusterTime earlier_end{};  // as in Term
   // A guessed time can be later than the true one. So each run's entries before this index are owed whatever they say.
   std::map<RunId, uint64_t> doubted;
   std::map<RunId, ClusterTime> later_ends;  // of runs that are timed by an era which is ahead

@@ -60,7 +60,8 @@ Period Scope::period_of(const std::string& camera) const {
                        [&](const Term& term) { return framealign::selects(term.cameras, camera); });
   std::ranges::stable_sort(own, {}, &Term::since);
   for (const Term& term : own) {
-    if (term.since < period.since) std::tie(period.since, period.start) = std::tie(term.since, term.start);
+    if (term.since < period.since)
+      std::tie(period.since, period.start, period.earlier_end) = std::tie(term.since, term.start, term.earlier_end);
     if (period.until != ClusterTime{} && period.until < term.since)
       period.breaks.push_back({period.until, {term.start.era, term.since}});
     period.until = std::max(period.until, std::min(term.until, end_));

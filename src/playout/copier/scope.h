@@ -14,8 +14,9 @@ struct Term {
   std::string cameras;
   ClusterTime since{};
   ClusterTime until = ClusterTime::max();
-  Occasion start;  // what `since` stands for, if that is known
-  FRAMEALIGN_FIELDS(cameras, since, until, start)
+  Occasion start;             // what `since` stands for, if that is known
+  ClusterTime earlier_end{};  // of a term that was finished before this one
+  FRAMEALIGN_FIELDS(cameras, since, until, start, wire::kMayEnd, earlier_end)
   bool operator==(const Term&) const = default;
 };
 

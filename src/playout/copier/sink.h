@@ -1,5 +1,6 @@
 #pragma once
 
+#include <ranges>
 #include <span>
 #include <string>
 #include <vector>
@@ -35,6 +36,15 @@ struct CameraRecord {
   std::vector<Reel> reels;
   std::vector<Lack> lacks;
   std::vector<PassedRuns> passed;
+
+  const Span* span_that_ends_at(const std::string& log, Position limit) const {
+    for (const Reel& reel : reels) {
+      for (const Span& span : reel.spans | std::views::reverse) {
+        if (span.entries.limit() == limit && span.log == log) return &span;
+      }
+    }
+    return nullptr;
+  }
 };
 
 // Where a copier's frames end up.

@@ -109,16 +109,6 @@ class Surveyor {
     return stretches;
   }
 
-  const Span* span_that_ends_at(Position position) const {
-    for (const Reel& reel : record_.reels) {
-      const auto found = std::ranges::find_if(reel.spans | std::views::reverse, [&](const Span& span) {
-        return span.entries.limit() == position && span.log == log_;
-      });
-      if (found != reel.spans.rend()) return &*found;
-    }
-    return nullptr;
-  }
-
   // The next piece from `at` on, unless there is none. It gives only its entries, its standing and its own time.
   std::optional<Piece> next_piece(Position at, std::span<const Stretch>& stretches) const {
     const Range none{at.run, kNoEnd, kNoEnd};
@@ -132,7 +122,7 @@ class Surveyor {
         continue;
       }
       if (here.first == at.index) return Piece{&log_, here, std::nullopt, stock_.time_of(at)};
-      const Span* before = span_that_ends_at(at);
+      const Span* before = record_.span_that_ends_at(log_, at);
       return Piece{&log_,
                    {at.run, at.index, std::min({done.first, here.first, stretches.front().end})},
                    stretches.front().standing,
@@ -199,7 +189,7 @@ class Surveyor {
   }
 
   bool is_only_presumed(const Piece& later, const ListedRun* listed, ClusterTime reached) const {
-    const Span* before = span_that_ends_at(later.entries.start());
+    const Span* before = record_.span_that_ends_at(log_, later.entries.start());
     return later.standing == Standing::pending && listed != nullptr && later.entries.first >= listed->entries &&
            std::max(reached, before != nullptr ? before->last_time : reached) <= period_.until_in(later.entries.run);
   }
