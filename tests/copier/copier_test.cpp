@@ -355,6 +355,46 @@ TEST_F(Copying, ACameraThatIsPutBackIsOwedAllButItsBreak) {
   EXPECT_THAT(folder.records()["cam"].lacks, IsEmpty());
 }
 
+TEST_F(Copying, ASpareThatOverlapsBrieflyGetsAReelOfItsOwn) {
+  ledger.sources[2] = {.machine = "spare", .heard = true};
+  add_run("cam", 1, 30, {.has_ended = true});
+  add_run("cam", 2, 20, {.source = 2, .start = 2600ms});
+  run_for(6s);
+  EXPECT_THAT(reels_of("cam"), ElementsAre("1:0-30", "2:0-20"));
+}
+
+TEST_F(Copying, ARunFollowsOnFromOneThatHasGoneOnBehindAHole) {
+  options.patience = 2s;
+  start();
+  add_run("cam", 1, 55, {.has_ended = true}).set(15, 25, pending);
+  run_for(6s);
+  add_run("cam", 2, 20, {.start = 5500ms, .follows = {1, 54}, .first_key = 5});
+  run_for(6s);
+  EXPECT_THAT(reels_of("cam"), ElementsAre("1:0-15", "1:30-55 +2:0-20"));
+}
+
+TEST_F(Copying, ItsHoldTellsChunksFromFilesAndNamesTheSourcesThatItAwaits) {
+  add_run("cam", 1, 100).set(25, 55, pending);
+  run_for(12s);
+  EXPECT_THAT(copier->hold().progress.at(0).in_chunks, ElementsAre(Range{1, 55, 100}));
+  add_run("cam", 1, 100);
+  ledger.sources[1].matters = true;
+  run_for(2s);
+  EXPECT_THAT(copier->hold().progress.at(0).in_chunks, IsEmpty());
+  EXPECT_THAT(copier->hold().awaited, ElementsAre(AwaitedSource{1, "first"}));
+}
+
+TEST_F(Copying, ARecordingThatIsTurnedOnAgainLeavesOutItsBreakAndKeepsItsLosses) {
+  add_run("cam", 1, 40).set(10, 20, lost);
+  run_for(4s);
+  add_run("cam", 1, 200).set(0, 100, expired);
+  options.terms = {{.cameras = "cam", .since = kStart + 15s, .earlier_end = kStart + 4s}};
+  start();
+  run_for(20s);
+  EXPECT_THAT(reels_of("cam"), ElementsAre("1:0-10 1:20-40 1:150-200"));
+  EXPECT_THAT(folder.records()["cam"].lacks, ElementsAre(::testing::Field(&Lack::entries, Range{1, 10, 20})));
+}
+
 TEST_F(Copying, AClipPassesHolesInOneFile) {
   options.is_one_off = true;
   start();

@@ -1,9 +1,13 @@
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "base/files/descriptor.h"
 #include "io/harness.h"
+#include "media/out/held_picture.h"
 #include "media/out/record_state.h"
 #include "media/out/timecode.h"
+#include "media/out/ts_batcher.h"
 #include "shoot.h"
 
 namespace framealign::media {
@@ -120,6 +124,126 @@ TEST(FileTimes, SoundOfASlowClockIsNeverAFrameEarlyEvenThroughRestarts) {
   }
   EXPECT_THAT(shoot.counts(1), ElementsAre(1005));
   EXPECT_LT(worst_count_of(shoot.files.at(0)), 960);
+}
+
+TEST(FileTimes, SoundOfAFastClockGoesOnInANewFileWithAllOfItsFrames) {
+  Shoot shoot;
+  for (int frame = 0; frame < 5000; ++frame) shoot.add_sound(frame * 19'990us);
+  shoot.cut(100s, true);
+  EXPECT_THAT(shoot.counts(1), ElementsAre(4000, 1000));
+  Shoot wild;
+  for (int frame = 0; frame < 500; ++frame) wild.add_sound(frame * 19'600us);
+  wild.cut(100s, true);
+  EXPECT_THAT(wild.gaps.rows(), HasSubstr("yes,surplus"));
+}
+
+TEST(FileTimes, TracksOfSoundAloneShareAFileThoughTheyComeInTurn) {
+  Shoot shoot;
+  const Camera second{"cam.audio2"};
+  for (uint64_t slice = 0; slice < 500; slice += 100) {
+    for (uint64_t frame = slice; frame < slice + 100; ++frame) shoot.add_sound(frame * kSoundPeriod);
+    for (uint64_t frame = slice; frame < slice + 100; ++frame) {
+      const EntryHeader header = shoot.header_at(frame * kSoundPeriod, frame, opus_format(1), {50, 1});
+      shoot.writer->add({&second, header, Bytes::copy_of(bytes_of("\xf8\xff\xfe"))}, 2, frame > 0);
+    }
+  }
+  shoot.cut(10s, true);
+  EXPECT_THAT(shoot.counts(2), ElementsAre(500));
+}
+
+TEST(FileTimes, UnevenStampsSeldomShareATimecode) {
+  std::mt19937 random(1);
+  for (Duration phase{}; phase < 40ms; phase += 4ms) {
+    SlotPicker picker;
+    std::set<ClusterTime> slots;
+    for (int frame = 0; frame < 600; ++frame) {
+      const ClusterTime capture = kStart + frame * 40ms + phase + random() % 10'000 * 1us;
+      slots.insert(picker.pick_for_file({.tick = kStart, .capture = capture, .rate = {25, 1}, .key = frame % 30 == 0}));
+    }
+    EXPECT_GE(slots.size(), 590);
+  }
+}
+
+TEST(FileTimes, AHoleIsOnlyWhatNoFileOfTheCameraHas) {
+  for (const bool spare_is_first : {false, true}) {
+    Shoot shoot;
+    Shoot spare;
+    spare.writer.emplace(CameraFileWriter::State{.camera = "cam"}, std::nullopt, shoot.view, shoot.gaps);
+    shoot.play(0s, 2s);
+    if (spare_is_first) spare.play(3s, 12s);
+    shoot.restart_encoder();
+    shoot.play(10s, 15s);
+    if (!spare_is_first) spare.play(3s, 12s);
+    EXPECT_EQ(shoot.gaps.rows(), "\"cam\",12:00:02:00,25,no,hole,,,\n");
+    EXPECT_EQ(shoot.gaps.missing_pictures["cam"], 25);
+  }
+}
+
+TEST(FileTimes, OnlyAPictureOfTheRecordingGetsARowAndThatIsAtItsOwnRate) {
+  for (const Duration start : {0ms, 990ms}) {
+    Shoot shoot;
+    shoot.writer->set_start_of_recording(kStart + start);
+    EntryHeader header = shoot.header_at(960ms, 25, static_cast<uint32_t>(Codec::h264), shoot.rate);
+    header.key = false;
+    --header.seq;
+    shoot.writer->add({&shoot.camera, header}, 0, false);
+    EXPECT_EQ(shoot.gaps.rows(), start > 0ms ? "" : "\"cam\",12:00:00:24,1,no,undecodable,1,24,24\n");
+  }
+}
+
+TEST(FileTimes, AClipThatStartsInAStillShowsThatPictureAtItsStart) {
+  Shoot shoot({{kStart + 10s, kStart + 13s}});
+  shoot.play(0s, 100ms);
+  shoot.play(12s, 13s);
+  shoot.cut(13s, true);
+  HeldPicture held;
+  const std::vector<Sample>& samples = shoot.files.at(0).samples;
+  for (const Sample& sample : samples) held.note(sample);
+  std::vector<int64_t> frames;
+  for (size_t each = 0; each < 4; ++each)
+    frames.insert(frames.end(), held.place(samples.at(each)).pts / samples[0].duration);
+  EXPECT_THAT(frames, ElementsAre(-2, -1, 0, 50));
+}
+
+TEST(FileTimes, AReplayFromJustBeforeANewEraSkipsAllOfItsJump) {
+  Shoot shoot;
+  restart_all_nodes(shoot);
+  TsTimeline timeline(kStart + 20900ms, 1);
+  EXPECT_LT(std::chrono::abs(timeline.without_skips(shoot.view, kStart + 32s) - (kStart + 22s)), 1ms);
+}
+
+TEST(FileHeader, HasThePicturesShapeAndColour) {
+  Shoot shoot;
+  const auto frames =
+      made::video(Codec::h264, 1, "sar=4/3:colorprim=bt2020:transfer=arib-std-b67:colormatrix=bt2020nc");
+  const EntryHeader header = shoot.header_at(0s, 0, static_cast<uint32_t>(Codec::h264), shoot.rate);
+  shoot.writer->add({&shoot.camera, header, Bytes::copy_of(frames.at(0).bytes)}, 0, false);
+  shoot.cut(1s, true);
+  const auto file = must(Fragments().next(Container::mp4, shoot.files.at(0).layout, shoot.files[0].samples)).appended;
+  EXPECT_THAT(framealign::text_of(file), HasSubstr(std::string("pasp\0\0\0\4\0\0\0\3", 12)));
+  EXPECT_THAT(framealign::text_of(file), HasSubstr(std::string("colrnclx\0\x09\0\x12\0\x09", 14)));
+}
+
+TEST(FileHeader, HasItsTracksOfSoundInOrderWheneverTheyBegin) {
+  Shoot shoot;
+  shoot.play(0s, 1s, 0s);
+  shoot.cut(1s, true);
+  MovieLayout layout = shoot.files.at(0).layout;
+  Sample sound = shoot.files[0].samples.back();
+  for (const uint32_t track : {2, 3})
+    layout.tracks.push_back({track, TrackFormat::of(opus_format(1), {}, sound.payload.view()).value_or(TrackFormat{})});
+  Fragments fragments;
+  sound.track = 3;
+  auto file = must(fragments.next(Container::mp4, layout, std::vector{shoot.files[0].samples[0], sound})).appended;
+  while (--sound.track > 0) {
+    for (const Fragments::Patch& patch : must(fragments.next(Container::mp4, layout, std::vector{sound})).patches)
+      std::ranges::copy(patch.bytes, file.begin() + static_cast<ptrdiff_t>(patch.offset));
+  }
+  std::vector<int> ids;
+  for (size_t at = 0; (at = framealign::text_of(file).find("tkhd", at + 1)) != std::string::npos;)
+    ids.push_back(static_cast<int>(file[at + 19]));
+  EXPECT_THAT(ids,
+              ElementsAre(1, fragments.tracks[1].id, fragments.tracks[2].id, fragments.tracks[3].id, ::testing::_));
 }
 
 // In frames of 119.88, from the timecode's digits alone.

@@ -202,6 +202,17 @@ class TakesTest(unittest.TestCase):
         last = self.stop(recorder)
         self.assertGreater(numbers_in(self.take / "cam.2.mp4")[-1], last)
 
+    def test_copies_of_a_folder_get_a_hold_each(self) -> None:
+        self.roll(Camera("cam"))
+        recorder = self.record("cam")
+        self.wait_until_it_grows(self.take / "cam.mp4")
+        self.stop(recorder)
+        for copy, name in (("namesake", "record"), ("safety", "safety")):
+            self.studio.shell(f"cp -r take {copy}").wait(PATIENCE)
+            self.studio.shell(f"exec framealign record --to {copy} --name {name} cam")
+        self.record("cam")
+        wait_until(lambda: len(self.cluster.status()["holds"]) == 3, "each has a hold")
+
     def test_a_full_disk_leaves_a_file_that_plays_and_goes_on(self) -> None:
         self.roll(Camera("cam", audio=True))
         limit_kb, file = 150, self.take / "cam.mp4"

@@ -114,6 +114,30 @@ TEST_F(TroubledDisk, ACameraGoesOnFromAKeyframeOnceItsFileIsAsLargeAsTheDiskAllo
   EXPECT_EQ(recording->gaps().rows(), "");
 }
 
+TEST_F(TroubledDisk, AFileThatHasEndedStatesItsLength) {
+  must(restart());
+  write({1, 0, 40});
+  write({1, 40, 100});
+  write({2, 0, 50});
+  EXPECT_THAT(must(read_file(folder / "cam.mp4")), HasSubstr(std::string("mehd\1\0\0\0\0\0\0\0\0\0\xbb\x80", 16)));
+}
+
+TEST_F(TroubledDisk, AnotherTimeZoneBeginsAFile) {
+  must(restart());
+  write({1, 0, 40});
+  const InZone zone("CET-1");
+  must(restart());
+  write({1, 40, 100});
+  EXPECT_EQ(state.cameras[0].parts.back().timecode, "13:00:02:00");
+}
+
+TEST_F(TroubledDisk, FramesThatNoFileTakesAreKeptThoughTheEarlierOnesHaveBeenMoved) {
+  must(restart());
+  write({1, 5, 10});
+  fs::rename(folder / "unwritten", folder / "moved");
+  EXPECT_TRUE(write({1, 10, 15}).written);
+}
+
 // A link that goes stands for a mount that goes: the path then leads to another device.
 TEST_F(TroubledDisk, AFolderIsNotMadeAnewOnAnotherDevice) {
   const fs::path disk = fmt::format("/dev/shm/framealign-disk-{}", ::getpid());

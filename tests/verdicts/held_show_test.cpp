@@ -312,6 +312,29 @@ TEST_F(HeldShow, ACameraThatIsAddedWhileItsRecorderCannotRunIsHeldUntilThatHasIt
   EXPECT_EQ(standings().size(), 1);
 }
 
+TEST_F(HeldShow, ARecordingThatMovesToAnotherMachineKeepsItsStart) {
+  start_cameras(1);
+  const show::Task before = recording("full disk");
+  show::Task after = recording("disk");
+  after.machine = "van";
+  Gateway truck(desk_.start_process(), nodes());
+  Gateway van(desk_.start_process(), nodes());
+  truck.holds.follow({before});
+  world.run_for(20s);
+  truck.holds.follow_moves({before}, {after}, "truck");
+  truck.holds.follow({});
+  world.run_for(3s);
+  van.holds.follow_moves({before}, {after}, "van");
+  van.holds.follow({after});
+  EXPECT_TRUE(van.holds.is_handing_over());
+  world.run_for(3s);
+  EXPECT_FALSE(van.holds.is_handing_over());
+  ASSERT_THAT(standings(), ElementsAre(testing::Field(&HoldStanding::id, show::hold_id_of(after))));
+  EXPECT_GT(standings()[0].lacked_for, 20s);
+  van.holds.follow({recording("third disk")});
+  EXPECT_TRUE(van.holds.is_handing_over());
+}
+
 TEST_F(HeldShow, AGatewayThatStartsLeavesARecordersHoldAlone) {
   start_cameras(1);
   Gateway gateway(desk_.start_process(), nodes());

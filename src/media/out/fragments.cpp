@@ -131,7 +131,8 @@ void Fragments::append_header(Buffer& out, ByteView moov) {
   const std::vector<ByteView> children = children_of(moov);
   for (const ByteView child : children) {
     const int32_t id = type_of(child) == "trak" ? id_of_track(child) : -1;
-    if (id > 0 && id != tracks[0].id && for_tracks.offset == 0) append_sound_tracks(out, children);
+    const bool follows_the_picture = id > 0 ? id != tracks[0].id : type_of(child) == "mvex";
+    if (follows_the_picture && for_tracks.offset == 0) append_sound_tracks(out, children);
     if (id != tracks[0].id && std::ranges::count(tracks, id, &Track::id) > 0) continue;
     const size_t child_start = out.size();
     type_of(child) == "mvex" ? append(out, with_length(child)) : append(out, child);

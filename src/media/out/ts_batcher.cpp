@@ -8,6 +8,7 @@
 #include "media/common/video_syntax.h"
 #include "time/beat/grid.h"
 #include "time/beat/instants.h"
+#include "time/clock/era_change.h"
 #include "time/clock/time_of_day.h"
 
 namespace framealign::media {
@@ -42,7 +43,7 @@ ClusterTime TsTimeline::as_first_given(ClusterTime tick, FrameRate rate) {
 ClusterTime TsTimeline::without_skips(const View& view, ClusterTime time) {
   ClusterTime era_start{};
   for (const Skip& skip : view.skips) {
-    if (origin_ < skip.to && skip.to - skip.length / 2 < time) era_start = std::max(era_start, skip.to);
+    if (origin_ < skip.to && skip.to - skip.length / 2 < time) era_start = std::max(era_start, takes_over_at(skip));
   }
   if (origin_ == ClusterTime{} || era_start == ClusterTime{}) return time;
   const auto [skipped, is_new] = skipped_.try_emplace(era_start);
