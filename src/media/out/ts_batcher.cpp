@@ -42,15 +42,17 @@ ClusterTime TsTimeline::as_first_given(ClusterTime tick, FrameRate rate) {
 
 ClusterTime TsTimeline::without_skips(const View& view, ClusterTime time) {
   ClusterTime era_start{};
+  ClusterTime from = origin_ - kJumpNotice;  // an era goes on for that long after the next has begun
   for (const Skip& skip : view.skips) {
-    if (origin_ < skip.to && skip.to - skip.length / 2 < time) era_start = std::max(era_start, takes_over_at(skip));
+    if (origin_ < skip.to && skip.to - skip.length / 2 < time) era_start = std::max(era_start, skip.to);
+    if (skip.to <= origin_) from = std::max(from, skip.to);
   }
   if (origin_ == ClusterTime{} || era_start == ClusterTime{}) return time;
   const auto [skipped, is_new] = skipped_.try_emplace(era_start);
   if (is_new) {
-    const auto spans = std::views::iota(int64_t{0}, (era_start - origin_) / 1us);
-    const auto passed = std::ranges::partition_point(
-        spans, [&](int64_t span) { return rewound(view, era_start, span * 1us) > origin_; });
+    const auto spans = std::views::iota(int64_t{0}, (era_start - from) / 1us);
+    const auto passed =
+        std::ranges::partition_point(spans, [&](int64_t span) { return rewound(view, era_start, span * 1us) > from; });
     skipped->second = static_cast<int64_t>(spans.end() - passed) * 1us;
   }
   return time - skipped->second;
