@@ -1,0 +1,19 @@
+# Recordings lost their starts, or took their breaks
+
+## Found by
+A model that tested the operator's tools.
+
+## How it showed
+A recording that could not begin lost all that was kept for it if it was mended during an outage, renamed, or moved to another machine. So did one whose clock was set back while it waited for the nodes. One that was turned off and on again went back for the break, and called it expired.
+
+## Cause
+A recorder could ask for its start before its gateway had registered that, and only a namesake on the same machine inherited one. The wait was measured by the time of day. A retired recording's folder looked like a paused one's.
+
+## Fix
+A gateway runs no successor until its start is registered, and a recording that moves is released by its new gateway. The wait is measured by the machine's steady clock. `record.state` says whether the show ended the recording.
+
+## Test
+`HeldShow.ARecordingThatMovesToAnotherMachine…` and `Copying.ARecordingThatIsTurnedOnAgain…`. The clock that is set back has no test in CI.
+
+## Cost
+If the new gateway did not run the earlier show file, the old hold stays open until an operator gives it up.
