@@ -21,11 +21,10 @@ struct PartContents {
   std::vector<OfLog> frames;  // the one that last grew is last
   ClusterTime last_time{};
   Position last_keyframe;
-  bool is_full = false;    // its disk takes no larger file
-  int64_t length = 0;      // in its picture's ticks
-  std::string timecode;    // in its header
-  bool is_ending = false;  // at its next keyframe
-  FRAMEALIGN_FIELDS(part, reel, bytes, frames, last_time, last_keyframe, is_full, length, timecode, is_ending)
+  bool is_full = false;  // its disk takes no larger file
+  int64_t length = 0;    // in its picture's ticks
+  std::string timecode;  // in its header
+  FRAMEALIGN_FIELDS(part, reel, bytes, frames, last_time, last_keyframe, is_full, length, timecode)
 
   void add(OfLog more);
   void add(const PartContents& later);

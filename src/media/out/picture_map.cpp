@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "media/out/timecode.h"
+
 namespace framealign::media {
 namespace {
 
@@ -18,6 +20,11 @@ int64_t PictureMap::Change::frames() const {
   for (const Range& range : come) frames += static_cast<int64_t>(range.size());
   for (const Range& range : gone) frames -= static_cast<int64_t>(range.size());
   return frames;
+}
+
+void PictureMap::Saved::excuse_until(WallTime time) {
+  if (filled.empty() || !plausible_rate(rate_of(filled.back()))) return;
+  filled.back().end = std::max(filled.back().end, static_cast<uint64_t>(frame_number_at(time, rate_of(filled.back()))));
 }
 
 Range PictureMap::frames_at(FrameRate rate, int64_t first, int64_t end) {

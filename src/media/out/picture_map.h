@@ -14,6 +14,8 @@ class PictureMap {
     std::vector<Range> filled;
     std::vector<Range> holes;
     FRAMEALIGN_FIELDS(filled, holes)
+
+    void excuse_until(WallTime time);  // from its last picture: that is no hole
   };
   // Of the list of holes.
   struct Change {

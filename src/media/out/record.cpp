@@ -175,9 +175,7 @@ class Recorder {
     for (Term& term : state_.terms) term.until = std::min(term.until, state_.end);
     if (state_.reached_end) {
       state_.terms.clear();
-      for (CameraState& camera : state_.cameras) {
-        for (PartContents& part : camera.parts) part.is_ending = true;
-      }
+      for (CameraState& camera : state_.cameras) camera.pictures.excuse_until(start.day);
     }
     for (const std::string& cameras : selection_.cameras)
       state_.terms.push_back(

@@ -16,8 +16,7 @@ namespace fs = std::filesystem;
 
 // The machine may have been given another time zone.
 bool must_end(const PartContents* part, const MovieLayout& layout) {
-  return part != nullptr && (part->is_ending || (!part->timecode.empty() &&
-                                                 part->timecode != timecode_of(layout.first_frame, layout.rate())));
+  return part != nullptr && !part->timecode.empty() && part->timecode != timecode_of(layout.first_frame, layout.rate());
 }
 
 }  // namespace
