@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <numeric>
+#include <utility>
 #include <vector>
 
 namespace framealign::media {
@@ -121,7 +122,22 @@ double most_slowness(Duration period) {
 
 bool is_burst(Duration interval, Duration period) { return interval < period / 4; }
 
-void Cadence::add(TimelineTime pts) {
+// The stamps around it may be from either side, so they are spaced evenly.
+void Cadence::take_out_step(Duration step, TimelineTime next) {
+  for (TimelineTime& stamp : stamps_) stamp += step;
+  if (undated_ >= stamps_.size()) return stamps_.clear();
+  const size_t first = stamps_.size() - undated_;
+  const Duration spacing = (next - stamps_[first - 1]) / static_cast<int64_t>(undated_ + 1);
+  for (size_t at = first; at < stamps_.size(); ++at) stamps_[at] = stamps_[at - 1] + spacing;
+}
+
+void Cadence::add(TimelineTime pts, std::optional<MachineTime> captured) {
+  if (captured) {
+    const Duration lead = pts.time_since_epoch() - captured->time_since_epoch();
+    const Duration step = lead - std::exchange(lead_, lead).value_or(lead);
+    if (std::chrono::abs(step) > kPrompt) take_out_step(step, pts);
+  }
+  undated_ = captured ? 0 : undated_ + 1;
   if (!stamps_.empty() && pts < stamps_.back()) stamps_.clear();
   if (stamps_.size() == kMaxStamps) stamps_.pop_front();
   stamps_.push_back(pts);

@@ -29,7 +29,8 @@ class Cadence {
     Duration doubt{};     // how far uneven stamps may have put the period out
   };
 
-  void add(TimelineTime pts);  // in capture order
+  // In capture order. `captured`, if it is known, shows when the clock that the stamps read has been set.
+  void add(TimelineTime pts, std::optional<MachineTime> captured = {});
   // Over the latest stamps: at least so many, spanning at least so long.
   std::optional<Reading> read(size_t frames, Duration span) const;
   // However late most stamps are, the earliest show whether the camera has this period.
@@ -46,9 +47,12 @@ class Cadence {
     bool firm = false;
   };
 
+  void take_out_step(Duration step, TimelineTime next);
   Floor floor_at(Duration period, size_t frames) const;
 
-  std::deque<TimelineTime> stamps_;
+  std::deque<TimelineTime> stamps_;  // as that clock would have given them, had it always been set as it is now
+  std::optional<Duration> lead_;     // of the stamps over the capture times
+  size_t undated_ = 0;               // the latest stamps, in a row
 };
 
 // The rate that a camera is known by: the first of the stated ones that agrees with the reading, or else a usual one.

@@ -148,7 +148,8 @@ void Retimer::bundle_settled(bool whole) {
                            .stamp = options_.declared_delay ? Captured{MachineTime(pts.time_since_epoch())}
                                                             : stamps_.read(picture, true),
                            .arrival = whole ? std::optional(bundle.frames[turn].arrival.at_machine()) : std::nullopt});
-      cadence_.add(pts);
+      const Captured& stamp = unjudged_.back().stamp;
+      cadence_.add(pts, stamp.doubt.empty() ? std::optional(stamp.time) : std::nullopt);
     }
   }
 }
