@@ -55,6 +55,22 @@ TEST_F(LongCut, SoIsATakeThatEndsInside) {
   EXPECT_EQ(replayed().released, take.taken.size());
 }
 
+TEST_F(LongCut, SoIsOneThatBeginsInsideThoughItsNameComesBeforeTheClock) {
+  take.end_take();
+  world.run_for(2s);
+  take.taken.clear();
+  take.saved = 0;
+  cut_for(85s);
+  take.begin_take();
+  world.run_for(15s);
+  const Duration usual = std::exchange(machine.computer.up.delay, 30ms);
+  machine.computer.heal();
+  world.run_for(4s);
+  machine.computer.up.delay = usual;
+  come_back_and_end_take();
+  EXPECT_EQ(replayed().released, take.taken.size());
+}
+
 TEST_F(LongCut, AChangeOfConductorInsideCostsNothing) {
   cut_for(90s);
   const auto conductor = std::ranges::find_if(seats, [](const Seat& seat) { return seat.node->leading(); });

@@ -48,7 +48,8 @@ bool Restamper::holds_any() const {
 
 void Restamper::maintain(bool store_in_reach) {
   const MachineTime now = host_.now();
-  has_had_a_fix_ = has_had_a_fix_ || clock_.at(now).value_or(ClockReading{}).certified;
+  const bool is_locked = clock_.at(now).value_or(ClockReading{}).certified;
+  has_had_a_fix_ |= is_locked;
   if (state_ == State::writing) return write_corrections();
   if (!store_in_reach) {
     // What the backlog has dropped needs no time.
@@ -61,10 +62,12 @@ void Restamper::maintain(bool store_in_reach) {
     }
     return enter(State::cut_off);
   }
-  if (state_ == State::cut_off) enter(holds_any() ? State::returning : State::in_reach);
+  // A take that began in the cut is stamped only once it has its name, which may come before the clock has locked.
+  if (state_ == State::cut_off)
+    enter(holds_any() || (has_had_a_fix_ && !is_locked) ? State::returning : State::in_reach);
   if (state_ != State::returning) return;
 
-  if (!view_is_fresh_ || !clock_.at(now).value_or(ClockReading{}).certified) unready_at_ = now;
+  if (!view_is_fresh_ || !is_locked) unready_at_ = now;
   const bool is_ready = now - unready_at_ >= kSettlingTime;
   if (!is_ready && (now - state_since_ < kLongestWaitForAnswers || clock_.expects_lock())) return;
   for (const auto& [camera, outbox] : outboxes_) restamp(camera, *outbox);
