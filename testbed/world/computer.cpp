@@ -127,7 +127,10 @@ Drive& Computer::add_drive(uint64_t size) {
       std::make_unique<Drive>(world_.scheduler(), size, streams_.part("drive", drives_.size())));
 }
 
+uint64_t Process::boot_id() const { return hash_of(bytes_of(computer_.name()), computer_.power_losses_); }
+
 void Computer::lose_power(const Process* spared) {
+  ++power_losses_;
   powered_ = false;
   for (const auto& process : processes_) {
     if (process.get() != spared) process->end(false);

@@ -33,6 +33,7 @@ class Process final : public Host {
   MachineTime now() const override { return clock_.now(); }
   WallTime wall_now() const override { return clock_.wall_now(); }
   Duration time_suspended() const override { return suspended; }
+  uint64_t boot_id() const override;
   uint64_t random() override { return random_.next(); }
   std::unique_ptr<Timer> make_timer(std::function<void()> fire) override;
   std::unique_ptr<Link> connect(const Address& to, Link::Handler& handler) override;
@@ -142,6 +143,7 @@ class Computer {
   std::map<std::string, uint64_t> processes_started_;  // by name
   std::unordered_map<const Computer*, Random> datagram_streams_;
   bool powered_ = true;
+  uint64_t power_losses_ = 0;
   std::map<size_t, Partition> partitions_;
   size_t next_partition_ = 0;
   std::vector<std::unique_ptr<Drive>> drives_;

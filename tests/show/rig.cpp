@@ -58,7 +58,7 @@ void Machine::start_agent() {
   process_ = &computer.start_process();
   AgentOptions options{agent_name, addresses(), {"agent.sock"}, backlog_};
   options.clock = clock;
-  options.spools = {SpoolSource::of(process_->open(spool))};
+  options.spools = {SpoolSource::of(process_->open(spool), &process_->open(note_file))};
   if (stray_spool != nullptr) options.spools.push_back(SpoolSource::of(process_->open(*stray_spool)));
   if (stray_source) options.spools.push_back(stray_source);
   agent = Agent::start(*process_, options).value();

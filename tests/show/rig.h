@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "agent/uplink/agent.h"
+#include "agent/uplink/note_file.h"
 #include "node/server/node.h"
 #include "playout/output/output.h"
 #include "testbed/world/world.h"
@@ -47,6 +48,7 @@ class Machine : private Link::Handler {
   sim::Computer& computer;
   std::string agent_name = computer.name();
   sim::Drive& spool;  // with no room, unless a test gives it some
+  sim::Drive& note_file = computer.add_drive(NoteFile::kBytes);
   sim::Drive* stray_spool = nullptr;
   std::shared_ptr<SpoolSource> stray_source;
   ClockOptions clock;  // for its agent's next start

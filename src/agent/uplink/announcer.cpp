@@ -88,10 +88,23 @@ void Announcer::on_reminders(const HoldReminders& reminders) {
   }
 }
 
-void Announcer::remind(StoreLink& store) const {
+void Announcer::inherit_holds(const HoldReminders& reminders) {
+  on_reminders(reminders);
+  for (StoreLink* store : listeners()) remind(*store);
+}
+
+LastWord Announcer::last_word_by(MachineTime time) const {
+  return {manifest_.source, std::max(last_watermark_ + 1, static_cast<uint64_t>((time - began_) / 1ms))};
+}
+
+HoldReminders Announcer::open_holds() const {
   HoldReminders reminders;
   std::ranges::copy_if(holds_ | std::views::values, std::back_inserter(reminders.holds), &Hold::is_open);
-  if (!reminders.holds.empty()) store.send(reminders);
+  return reminders;
+}
+
+void Announcer::remind(StoreLink& store) const {
+  if (const HoldReminders reminders = open_holds(); !reminders.holds.empty()) store.send(reminders);
 }
 
 void Announcer::revise(const Outlook& outlook, MachineTime now) {
@@ -109,6 +122,8 @@ void Announcer::revise(const Outlook& outlook, MachineTime now) {
     set(manifest_.predecessors, outlook.lineage->predecessors().sources);
     set(manifest_.generation, outlook.lineage->predecessors().generation);
   }
+  set(manifest_.last_words, std::vector(outlook.last_words.begin(), outlook.last_words.end()));
+  set(manifest_.spool_unusable, outlook.spool_unusable);
   set(manifest_.jumps, jumps_.jumps());
   set(manifest_.predecessors_listed, manifest_.predecessors_listed || (outlook.has_listed_the_spool && lists_all_));
   if (manifest_.began == ClusterTime{}) set(manifest_.began, outlook.began);
@@ -133,9 +148,10 @@ std::vector<StoreLink*> Announcer::listeners() const {
 
 void Announcer::tell(const std::vector<StoreLink*>& stores, ClusterTime through, MachineTime now) {
   next_watermark_ = now + Watermark::kInterval;
+  last_watermark_ = last_word_by(now).watermark;
   CatalogNews news{.watermarks = {{.source = manifest_.source,
                                    .version = manifest_.version,
-                                   .number = ++watermarks_,
+                                   .number = last_watermark_,
                                    .through = lists_all_ ? through : ClusterTime{},
                                    .progress = book_.progress()}}};
   for (StoreLink* store : stores) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 
 #include "agent/uplink/run_book.h"
@@ -17,14 +18,20 @@ class Announcer {
  public:
   struct Outlook {
     SpoolLineage* lineage = nullptr;  // null without a spool
+    std::span<const LastWord> last_words;
     bool has_listed_the_spool = false;
+    bool spool_unusable = false;
     ClusterTime began{};
     ClusterTime through{};
   };
 
   Announcer(SourceId source, std::string machine, const RunBook& book, const View& view,
-            const MemberLinks<StoreLink>& stores)
-      : book_(book), view_(view), stores_(stores), manifest_{.source = source, .machine = std::move(machine)} {}
+            const MemberLinks<StoreLink>& stores, MachineTime now)
+      : book_(book),
+        view_(view),
+        stores_(stores),
+        began_(now),
+        manifest_{.source = source, .machine = std::move(machine)} {}
 
   void note_key(std::vector<std::string> cameras);
   void expect_cameras(std::vector<std::string> names);
@@ -34,6 +41,10 @@ class Announcer {
   bool on_called_closed(const CalledClosed& called);  // whether that was news
   void on_reminders(const HoldReminders& reminders);
   void on_kept(const CatalogKept& kept);
+  void inherit_holds(const HoldReminders& reminders);
+  HoldReminders open_holds() const;
+  // Watermarks are numbered by the millisecond, so that a note can say how far they will have come.
+  LastWord last_word_by(MachineTime time) const;
 
  private:
   struct Told {
@@ -50,6 +61,7 @@ class Announcer {
   const RunBook& book_;
   const View& view_;
   const MemberLinks<StoreLink>& stores_;
+  MachineTime began_;
   Manifest manifest_;  // as last published, except for what `has_news_` stands for
   CatalogRecord record_;
   JumpLog jumps_;
@@ -60,7 +72,7 @@ class Announcer {
   uint64_t book_edition_ = 0;
   uint64_t closing_version_ = 0;  // the first that closes its predecessors
   uint64_t kept_version_ = 0;     // on some node's disk
-  uint64_t watermarks_ = 0;
+  uint64_t last_watermark_ = 0;
   std::map<const StoreLink*, Told> told_;
   std::map<HoldId, Hold> holds_;
   MachineTime next_revision_;

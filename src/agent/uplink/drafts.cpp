@@ -36,6 +36,7 @@ std::ranges::subrange<std::deque<Drafts::Draft>::iterator> Drafts::recovered() {
 void Drafts::date_recovered(Duration longest_pause) {
   MachineTime next_arrived = agent_began_;
   ClusterTime next_day_time(host_.wall_now().time_since_epoch() - (host_.now() - agent_began_));
+  if (spool_ != nullptr) next_day_time -= spool_->inheritance().day_was_set_by();
   for (Draft& draft : recovered() | std::views::reverse) {
     const EntryHeader& header = draft.entry.header;
     const Duration pause = std::exchange(next_day_time, header.capture) - header.capture;

@@ -24,6 +24,10 @@ std::vector<Range> ranges_of(RunId run, const RangeSet& set) {
   return ranges;
 }
 
+bool are_of_one_log_and_run(const ManifestRun& one, const ManifestRun& other) {
+  return one.run == other.run && one.on_air == other.on_air && one.camera == other.camera;
+}
+
 }  // namespace
 
 RunBook::Tally& RunBook::tally_of(const std::string& log, RunId run) {
@@ -33,9 +37,7 @@ RunBook::Tally& RunBook::tally_of(const std::string& log, RunId run) {
   ++edition_;
   tally.listed = {.camera = std::string(camera_of_log(log)), .run = run, .on_air = !is_off_air_log(log)};
   // A second spool may have more of a run that was thought to be saved.
-  const auto same = std::ranges::find_if(saved_, [&](const ManifestRun& saved) {
-    return saved.run == run && saved.on_air == tally.listed.on_air && saved.camera == tally.listed.camera;
-  });
+  const auto same = std::ranges::find_if(saved_, std::bind_front(are_of_one_log_and_run, std::cref(tally.listed)));
   if (same == saved_.end()) return tally;
   tally = {.listed = std::move(*same), .entries = same->end, .first_timed = 0, .latest = same->latest};
   tally.listed.saved = false;
@@ -157,6 +159,8 @@ void RunBook::note_unsaved(const std::string& log, const RangeSet& unsaved) {
   for (auto next = runs->second.begin(); next != runs->second.end();) {
     Tally& tally = next->second;
     tally.unsaved = ranges_of(next->first, unsaved);
+    const bool last_is_saved = tally.unsaved.empty() || tally.unsaved.back().end < tally.entries;
+    tally.acknowledged = last_is_saved ? tally.entries : tally.unsaved.back().first;
     if (tally.listed.open() || !tally.unsaved.empty()) {
       ++next;
     } else {
@@ -165,6 +169,42 @@ void RunBook::note_unsaved(const std::string& log, const RangeSet& unsaved) {
     }
   }
   if (runs->second.empty()) unsaved_.erase(runs);
+}
+
+ManifestRun* RunBook::listing_of(const ManifestRun& run) {
+  if (const auto log = unsaved_.find(log_name(run)); log != unsaved_.end() && log->second.contains(run.run))
+    return &log->second.at(run.run).listed;
+  const auto same = std::ranges::find_if(saved_, std::bind_front(are_of_one_log_and_run, std::cref(run)));
+  return same != saved_.end() ? &*same : nullptr;
+}
+
+// The newest frames leave first, so some may have been acknowledged beyond the last that the spool has.
+void RunBook::inherit(std::vector<ManifestRun> runs) {
+  for (ManifestRun& run : runs | std::views::reverse) {
+    if (ManifestRun* listed = listing_of(run)) {
+      if (listed->cut_short && run.end > listed->end)
+        std::tie(listed->end, listed->cut_short) = std::pair(run.end, run.cut_short);
+    } else if (saved_.size() < Manifest::kMostSavedRuns) {
+      saved_.push_front(std::move(run));
+    }
+    ++edition_;
+  }
+}
+
+std::vector<ManifestRun> RunBook::acknowledged(size_t most_saved) const {
+  std::vector<ManifestRun> all(saved_.end() - static_cast<ptrdiff_t>(std::min(saved_.size(), most_saved)),
+                               saved_.end());
+  for (const auto& [log, runs] : unsaved_) {
+    for (const auto& [id, tally] : runs) {
+      if (tally.acknowledged == 0) continue;
+      ManifestRun& run = all.emplace_back(tally.listed);
+      run.cut_short |= tally.acknowledged < run.end;
+      run.end = tally.acknowledged;
+      run.latest = std::max(run.latest, tally.latest);
+      run.saved = true;
+    }
+  }
+  return all;
 }
 
 void RunBook::keep_saved(ManifestRun run) {

@@ -23,10 +23,14 @@ class RunBook {
   void note_day(const std::string& log, RunId run, uint32_t era, DayAnchor day);
   void note_dropped(const std::string& log, Range entries);
   void note_unsaved(const std::string& log, const RangeSet& unsaved);  // all that the log has yet to save
+  // As acknowledged() gave them to an earlier agent. Call it once all that the spool has of them has been noted.
+  void inherit(std::vector<ManifestRun> runs);
 
   uint64_t edition() const { return edition_; }  // rises whenever list_in() would say something new
   // Fills in `runs` and `unlisted_until`. False if so many runs are unsaved that it left some of those out.
   bool list_in(Manifest& manifest) const;
+  // The latest saved runs, and then the others as if they had been cut short at their last acknowledged entries.
+  std::vector<ManifestRun> acknowledged(size_t most_saved) const;
   std::vector<RunProgress> progress() const;
   // No open run has a frame still to come from before this, unless its encoder has been silent for long.
   ClusterTime open_runs_through(MachineTime now) const;
@@ -35,6 +39,7 @@ class RunBook {
   struct Tally {
     ManifestRun listed;
     uint64_t entries = 0;
+    uint64_t acknowledged = 0;            // up to and including the last that has been, or was dropped
     std::optional<uint64_t> first_timed;  // the least index that has been noted with its times
     ClusterTime last_instant{};
     ClusterTime latest{};
@@ -46,6 +51,7 @@ class RunBook {
   };
 
   Tally& tally_of(const std::string& log, RunId run);
+  ManifestRun* listing_of(const ManifestRun& run);
   void note_times(Tally& tally, const EntryHeader& header);
   void note_era(Tally& tally, const EntryHeader& header, const View& view);
   void end_eras(Tally& tally);

@@ -29,15 +29,24 @@ void Spool::open(Part& part) {
   if (disk && !part.done) part.file = std::make_unique<SpoolFile>(host_, **disk, part.source->name(), owner_);
   if (!part.file) return;
   if (&part == &parts_.front()) lineage_.emplace(host_, **disk, source_);
-  part.opened = host_.now();
+  if (Disk* note = part.source->open_note()) part.note = std::make_unique<NoteFile>(host_, *note);
+  part.opened = part.open_at = host_.now();
   part.with_unread_sources = *disk;
   read_sources(part);
 }
 
+// Without its note, the list would close agents that are still running.
 void Spool::read_sources(Part& part) {
+  if (part.note && !part.note->has_been_read()) return;
   part.open_at = host_.now() + kOpenAgain;
-  if (!lineage_ || lineage_->add_sources_of(*part.with_unread_sources, part.source->name(), part.opened))
-    part.with_unread_sources = nullptr;
+  if (lineage_ && !lineage_->add_sources_of(*part.with_unread_sources, part.source->name(), part.opened)) return;
+  part.with_unread_sources = nullptr;
+  if (!part.note) return;
+  if (const std::optional<AgentNote>& note = part.note->found()) inheritance_.add(*note, part.note->is_the_original());
+}
+
+NoteFile* Spool::note_file() {
+  return parts_.front().with_unread_sources == nullptr ? parts_.front().note.get() : nullptr;
 }
 
 void Spool::maintain(const std::optional<Cluster>& cluster) {
@@ -70,6 +79,7 @@ void Spool::close_if_done(Part& stray) {
   has_unusable_stray_ |= !stray.file->understood();
   if (stray.file->empty()) stray.source->remove();
   stray.file.reset();
+  stray.note.reset();
   stray.source->close();
   stray.done = true;
 }
@@ -93,7 +103,14 @@ bool Spool::may_have_more() const {
 }
 
 bool Spool::has_given_all() const {
-  return own() != nullptr && own()->understood() && !has_unusable_stray_ && !may_have_more() && left_behind_.empty();
+  return !has_unusable_file() && !may_have_more() && left_behind_.empty() && inheritance_.has_waited_for_rivals();
+}
+
+bool Spool::has_unusable_file() const {
+  return has_unusable_stray_ || std::ranges::any_of(parts_, [](const Part& part) {
+           return part.file ? part.file->scanned() && !part.file->understood()
+                            : part.unread && !part.open_problem.empty();
+         });
 }
 
 // A file that cannot be opened will most likely stay so, and recorders of the cameras that run would stand still.

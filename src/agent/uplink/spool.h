@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "agent/uplink/inheritance.h"
+#include "agent/uplink/note_file.h"
 #include "agent/uplink/spool_file.h"
 #include "agent/uplink/spool_lineage.h"
 #include "agent/uplink/spool_source.h"
@@ -31,6 +33,7 @@ class Spool {
   // Call it every tick, with the cluster if a store is in reach. Other clusters' entries stay where they are.
   void maintain(const std::optional<Cluster>& cluster);
   bool joined() const { return cluster_.has_value(); }
+  const std::optional<Cluster>& cluster() const { return cluster_; }
   // Whether more of what earlier agents left may turn up. It is `expected` unless nothing has moved for a long time.
   bool may_have_more() const;
   bool more_is_expected() const;
@@ -40,6 +43,9 @@ class Spool {
 
   bool has_given_all() const;                                          // that earlier agents left for this cluster
   SpoolLineage* lineage() { return lineage_ ? &*lineage_ : nullptr; }  // once its own file is open
+  bool has_unusable_file() const;                                      // that may hold frames
+  Inheritance& inheritance() { return inheritance_; }
+  NoteFile* note_file();  // its own, once that has been inherited from
 
   // These are as in SpoolFile.
   bool can_write() const { return own() != nullptr && own()->can_write(); }
@@ -65,7 +71,8 @@ class Spool {
   struct Part {
     std::shared_ptr<SpoolSource> source;
     std::unique_ptr<SpoolFile> file;  // while it is open
-    MachineTime open_at;              // or when to try its sources again
+    std::unique_ptr<NoteFile> note;
+    MachineTime open_at;  // or when to try its sources again
     std::string open_problem;
     bool unread = true;  // it has not been opened, and may hold frames
     bool done = false;
@@ -84,6 +91,7 @@ class Spool {
   Host& host_;
   SpoolOwner owner_;
   SourceId source_;
+  Inheritance inheritance_{host_, owner_.destination};
   std::vector<Part> parts_;
   std::optional<SpoolLineage> lineage_;
   bool has_unusable_stray_ = false;

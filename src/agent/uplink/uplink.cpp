@@ -72,7 +72,7 @@ Uplink::Uplink(Host& host, Hello hello, SourceId source, const View& view, Clust
       stores_([this, observer = static_cast<StoreLink::Observer*>(this)](const Address& address) {
         return std::make_unique<StoreLink>(host_, address, hello_, *observer);
       }),
-      announcer_(source, hello_.name, book_, view, stores_),
+      announcer_(source, hello_.name, book_, view, stores_, host.now()),
       keeper_(host, spool, backlog, view, outboxes_, drafts_, std::bind_front(&Uplink::on_dropped, this)),
       last_saved_(host.now()),
       timer_(host.make_timer([this] { tick(); })) {
@@ -143,11 +143,25 @@ ClusterTime Uplink::through(MachineTime now) const {
   return std::max(by_earliest_era(clock_, *reading, oldest, now).earliest() - (now - oldest), ClusterTime{});
 }
 
-Announcer::Outlook Uplink::outlook(MachineTime now) const {
+bool Uplink::idle() const {
+  if (!cameras_.empty() || spool_ == nullptr) return cameras_.empty();
+  return !spool_->may_have_more() && spool_->left_behind().empty() && spool_->inheritance().has_waited_for_rivals();
+}
+
+bool Uplink::has_listed_the_spool() const {
   const auto has_orphans = [](const auto& item) { return item.second.drafts.has_orphans(); };
+  return (spool_ == nullptr || spool_->has_given_all()) && std::ranges::none_of(cameras_, has_orphans);
+}
+
+bool Uplink::has_a_store_in_reach() const {
+  return std::ranges::any_of(stores_, [](const auto& each) { return each.second->up(); });
+}
+
+Announcer::Outlook Uplink::outlook(MachineTime now) const {
   return {.lineage = spool_ != nullptr ? spool_->lineage() : nullptr,
-          .has_listed_the_spool =
-              spool_ != nullptr && spool_->has_given_all() && std::ranges::none_of(cameras_, has_orphans),
+          .last_words = spool_ != nullptr ? spool_->inheritance().last_words() : std::span<const LastWord>(),
+          .has_listed_the_spool = has_listed_the_spool(),
+          .spool_unusable = spool_ != nullptr && spool_->has_unusable_file(),
           .began = recovery_.began_by(now),
           .through = std::min(through(now), book_.open_runs_through(now))};
 }
@@ -155,6 +169,7 @@ Announcer::Outlook Uplink::outlook(MachineTime now) const {
 void Uplink::announce(MachineTime now) {
   for (const auto& [slot, log] : cameras_) book_.note_unsaved(log.name, log.outbox.unsaved());
   if (const std::optional<ClockReading> reading = clock_.at(now)) announcer_.note_time(*reading, now);
+  if (spool_ != nullptr) notes_.maintain(*spool_, has_listed_the_spool());
   announcer_.maintain(outlook(now), now);
 }
 
@@ -179,7 +194,11 @@ void Uplink::on_view() {
   for (const Member& member : view_.members) stores_.to(member);
 }
 
-void Uplink::say_goodbye() { announcer_.say_goodbye(outlook(host_.now()), host_.now()); }
+void Uplink::say_goodbye() {
+  announce(host_.now());
+  if (spool_ != nullptr) notes_.write_last(*spool_, has_a_store_in_reach());
+  announcer_.say_goodbye(outlook(host_.now()), host_.now());
+}
 
 void Uplink::route_all() {
   const MachineTime now = host_.now();
@@ -286,7 +305,7 @@ void Uplink::tick() {
   take_over_spool();
   maintain_cameras(now);
   announce(now);
-  restamper_.maintain(std::ranges::any_of(stores_, [](const auto& item) { return item.second->up(); }));
+  restamper_.maintain(has_a_store_in_reach());
   keeper_.maintain(view_.members.size() < kCopies);
   sender_.review(lags_.queue(now));
 }

@@ -6,6 +6,7 @@
 #include "agent/capture/camera_log.h"
 #include "agent/uplink/announcer.h"
 #include "agent/uplink/backlog_keeper.h"
+#include "agent/uplink/note_keeper.h"
 #include "agent/uplink/restamper.h"
 #include "agent/uplink/run_numbers.h"
 #include "agent/uplink/sender.h"
@@ -29,9 +30,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   void note_view_is_fresh(bool is_fresh) { restamper_.note_view_is_fresh(is_fresh); }
   Announcer& announcer() { return announcer_; }
   void say_goodbye();  // which closes its source
-  bool idle() const {
-    return cameras_.empty() && (spool_ == nullptr || (!spool_->may_have_more() && spool_->left_behind().empty()));
-  }
+  bool idle() const;
   MachineTime last_saved() const { return last_saved_; }
   UplinkReport report() const;
   // Adds its links, and where each of the report's cameras goes.
@@ -61,6 +60,8 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   BegunRun begin_run(CameraUplink& camera, const RunPlan& plan);
   ClusterTime through(MachineTime now) const;
   Announcer::Outlook outlook(MachineTime now) const;
+  bool has_listed_the_spool() const;
+  bool has_a_store_in_reach() const;
   void announce(MachineTime now);
   void tick();
   void route(CameraUplink& camera, MachineTime now);
@@ -85,6 +86,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   Restamper restamper_{host_, clock_, view_, spool_, outboxes_};
   OpenLog open_log_ = std::bind_front(&Uplink::camera_named, this);
   SpoolRecovery recovery_{host_, view_, clock_, book_, open_log_};
+  NoteKeeper notes_{host_, clock_, book_, announcer_};
   RunNumbers numbers_{host_, clock_, spool_};
   StoreLags lags_{stores_, clock_, host_.now()};
   size_t opened_here_ = 0;

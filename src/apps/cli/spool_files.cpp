@@ -6,6 +6,7 @@
 
 #include <regex>
 
+#include "agent/uplink/note_file.h"
 #include "apps/settings/resolve.h"
 #include "platform/access/files.h"
 #include "platform/io/file_disk.h"
@@ -35,6 +36,12 @@ class SpoolOnDisk final : public SpoolSource {
         .map([&](std::unique_ptr<Disk>&& disk) { return (disk_ = std::move(disk)).get(); });
   }
 
+  Disk* open_note() override {
+    const DiskSize size{.at_first = NoteFile::kBytes, .at_most = NoteFile::kBytes, .readers = 1};
+    note_ = host_.open_disk(note_path(), size).value_or(nullptr);
+    return note_.get();
+  }
+
   bool may_hold_frames() const override {
     std::error_code error;
     const uintmax_t bytes = fs::file_size(file_, error);
@@ -44,17 +51,25 @@ class SpoolOnDisk final : public SpoolSource {
   void remove() override {
     unlink(fs::path(file_).replace_extension(".agent").c_str());  // which earlier releases kept beside it
     unlink(file_.c_str());
-    // An agent's own list stays, in case no node heard its goodbye. A stray's has been added to that.
-    if (whose_ == Whose::stray) unlink(io::side_file_of(file_, SideFile::sources).c_str());
+    // An agent's own list and note stay, in case no node heard its goodbye. A stray's have been added to those.
+    if (whose_ == Whose::own) return;
+    unlink(io::side_file_of(file_, SideFile::sources).c_str());
+    unlink(note_path().c_str());
   }
 
-  void close() override { disk_.reset(); }
+  void close() override {
+    note_.reset();
+    disk_.reset();
+  }
 
  private:
+  fs::path note_path() const { return file_.string() + ".note"; }
+
   RealHost& host_;
   fs::path file_;
   Whose whose_;
   std::unique_ptr<Disk> disk_;
+  std::unique_ptr<Disk> note_;
 };
 
 Result<> check_may_write_in(const fs::path& folder) {

@@ -54,7 +54,27 @@ void complete(ManifestRun& listed, const ManifestRun& other) {
   }
 }
 
+void put_in_order(RunStanding& standing) {
+  for (RunEra& era : standing.listed.eras) {
+    if (era.latest == ClusterTime{}) era.latest = standing.listed.latest;
+  }
+  std::ranges::sort(standing.listed.dropped, {}, &Range::start);
+  std::ranges::sort(standing.logs);
+  standing.logs.erase(std::ranges::unique(standing.logs).begin(), standing.logs.end());
+}
+
 auto seniority(const Manifest& manifest) { return std::pair(manifest.generation, manifest.source); }
+
+const LastWord* last_word_of(SourceId source, const Manifest& heir) {
+  const auto found = std::ranges::find(heir.last_words, source, &LastWord::source);
+  return found != heir.last_words.end() ? &*found : nullptr;
+}
+
+// Then the heir has only a copy of its spool, and cannot answer for it.
+bool has_run_on(const KnownSource& source, const Manifest& heir) {
+  const LastWord* last = last_word_of(source.manifest.source, heir);
+  return has(source.manifest.outlived, heir.source) || (last != nullptr && source.watermark.number > last->watermark);
+}
 
 // An old copy of a spool tells nothing new of a run that has been saved since.
 bool adds_nothing_to(const ManifestRun& earlier, const ManifestRun& later) {
@@ -154,6 +174,16 @@ std::vector<RecordVersion> Catalog::versions() const {
 }
 
 std::vector<uint64_t> Catalog::closers_of(SourceId source) const {
+  std::vector<uint64_t> closers = claims_to_close(source);
+  if (const auto known = sources_.find(source); known != sources_.end()) {
+    std::erase_if(closers, [&](uint64_t closer) {
+      return sources_.contains(closer) && has_run_on(known->second, sources_.at(closer).manifest);
+    });
+  }
+  return closers;
+}
+
+std::vector<uint64_t> Catalog::claims_to_close(SourceId source) const {
   std::vector<uint64_t> closers;
   if (const auto heirs = heirs_.find(source); heirs != heirs_.end()) {
     for (const SourceId heir : heirs->second) {
@@ -195,8 +225,8 @@ std::optional<SourceId> Catalog::successor_of(SourceId source) const {
   const auto known = sources_.find(source);
   const Manifest* last = nullptr;
   for (const SourceId heir : heirs->second) {
-    if (heir == source || (known != sources_.end() && has(known->second.manifest.outlived, heir))) continue;
     const Manifest& manifest = sources_.at(heir).manifest;
+    if (heir == source || (known != sources_.end() && has_run_on(known->second, manifest))) continue;
     if (last == nullptr || seniority(manifest) > seniority(*last)) last = &manifest;
   }
   return last != nullptr ? std::optional(last->source) : std::nullopt;
@@ -205,6 +235,11 @@ std::optional<SourceId> Catalog::successor_of(SourceId source) const {
 // For a run that was open when its source was closed.
 void Catalog::cut_short(RunStanding& standing) const {
   ManifestRun& run = standing.listed;
+  if (!run.open()) {
+    // Its successor may go by a note that was out of date.
+    if (run.cut_short) run.latest = std::max(run.latest, sources_.at(standing.source).manifest.began);
+    return;
+  }
   run.end = standing.entries;
   run.cut_short = true;
   for (const uint64_t closer : closers_of(standing.source)) {
@@ -217,7 +252,8 @@ void Catalog::cut_short(RunStanding& standing) const {
 bool Catalog::Listing::gives_way_to(const Listing& other) const {
   const Manifest& own = source->manifest;
   const Manifest& later = other.source->manifest;
-  return seniority(later) > seniority(own) && has(later.predecessors, own.source) && !has(own.outlived, later.source) &&
+  if (last_word_of(own.source, later) != nullptr && !later.predecessors_listed) return false;
+  return seniority(later) > seniority(own) && has(later.predecessors, own.source) && !has_run_on(*source, later) &&
          !adds_nothing_to(*run, *other.run);
 }
 
@@ -253,13 +289,9 @@ RunStanding Catalog::standing_of(const std::vector<Listing>& listings) const {
     for (const Range& dropped : listing.run->dropped) standing.to_come.remove(dropped);
     if (&listing != speaker) complete(standing.listed, *listing.run);
   }
-  if (standing.listed.open() && !standing.may_grow) cut_short(standing);
-  for (RunEra& era : standing.listed.eras) {
-    if (era.latest == ClusterTime{}) era.latest = standing.listed.latest;
-  }
-  std::ranges::sort(standing.listed.dropped, {}, &Range::start);
-  std::ranges::sort(standing.logs);
-  standing.logs.erase(std::ranges::unique(standing.logs).begin(), standing.logs.end());
+  const bool was_left_open = std::ranges::any_of(listings, [](const Listing& listing) { return listing.run->open(); });
+  if (was_left_open && !standing.may_grow) cut_short(standing);
+  put_in_order(standing);
   return standing;
 }
 

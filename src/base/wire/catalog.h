@@ -61,6 +61,8 @@ class Catalog {
   SourceState state_of(SourceId source) const;
   bool is_open(SourceId source) const { return state_of(source) == SourceState::open; }
   // The successors and closures that call it closed, and that it has not outlived.
+  std::vector<uint64_t> claims_to_close(SourceId source) const;
+  // Those that do close it. A successor does not, if the source has said more than that one's copy of its spool knows.
   std::vector<uint64_t> closers_of(SourceId source) const;
   // No frame of that source that was captured before this is missing from runs(). The greatest time once it is closed.
   ClusterTime through(SourceId source) const;

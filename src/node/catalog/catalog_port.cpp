@@ -95,7 +95,7 @@ Result<> CatalogPort::take(CatalogRecord& record) {
 Result<> CatalogPort::take(const Watermark& watermark) {
   if (source_ == 0 || watermark.source != source_) return failure("a watermark must follow its source's manifest");
   return catalog_.take(watermark, From::author).map([this](bool /*is_news*/) {
-    if (CalledClosed called{catalog_.catalog().closers_of(source_)}; !called.by.empty()) wire::send(link_, called);
+    if (CalledClosed called{catalog_.catalog().claims_to_close(source_)}; !called.by.empty()) wire::send(link_, called);
     const HoldTerms& terms = catalog_.hold_terms();
     if (std::exchange(hold_terms_told_, terms.edition()) != terms.edition())
       wire::send(link_, terms.reminders_for(link_.peer()));

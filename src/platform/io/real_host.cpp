@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "platform/access/files.h"
 #include "platform/io/authorizer.h"
 #include "platform/io/file_disk.h"
 #include "platform/io/heap_warmer.h"
@@ -50,6 +51,12 @@ class Driver final : public RealHost {
   MachineTime now() const override { return loop_.now(); }
   WallTime wall_now() const override { return loop_.wall_now(); }
   Duration time_suspended() const override { return framealign::time_suspended(); }
+  uint64_t boot_id() const override {
+    static const uint64_t kId = read_file("/proc/sys/kernel/random/boot_id")
+                                    .map([](const std::string& text) { return hash_of(bytes_of(text)); })
+                                    .value_or(0);
+    return kId;
+  }
   uint64_t random() override { return random_(); }
   std::vector<KernelLack> kernel_lacks() override {
     if (now() >= next_look_at_kernel_) {

@@ -1,0 +1,52 @@
+#include "agent/uplink/inheritance.h"
+
+#include <algorithm>
+
+namespace framealign {
+namespace {
+
+constexpr Duration kWatermarkArrivesWithin = 500ms;
+// Each restart of all nodes puts their time 10 s ahead. A greater lead is a clock that was wrong, and must not return.
+constexpr Duration kLongestLead = 1h;
+constexpr Duration kDayGrain = 100ms;  // so that the jitter of reading two clocks is no news
+
+}  // namespace
+
+Duration Inheritance::day_at_boot() const {
+  const Duration day = host_.wall_now().time_since_epoch() - host_.now().time_since_epoch() - host_.time_suspended();
+  return day / kDayGrain * kDayGrain;
+}
+
+void Inheritance::add(AgentNote note, bool is_the_original) {
+  if (!is_the_original) {
+    rivals_speak_by_ = began_ + AgentNote::kHoldsFor + Watermark::kInterval + kWatermarkArrivesWithin;
+  } else if (!note.last_words.empty()) {
+    note.last_words.pop_back();
+  }
+  for (const LastWord& word : note.last_words) {
+    auto known = std::ranges::find(last_words_, word.source, &LastWord::source);
+    if (known == last_words_.end()) known = last_words_.insert(known, word);
+    known->watermark = std::max(known->watermark, word.watermark);
+  }
+  if (note.boot != 0 && note.boot == host_.boot_id()) day_at_boot_ = note.day_at_boot;
+  const Duration lead = note.reached.time.time_since_epoch() - host_.wall_now().time_since_epoch();
+  if (note.destination == destination_ && lead > 0ns && lead < kLongestLead) time_ahead_ = note.reached;
+  untaken_.push_back(std::move(note));
+}
+
+std::vector<AgentNote> Inheritance::take_notes(uint64_t cluster, const std::vector<uint64_t>& former) {
+  std::erase_if(untaken_, [&](const AgentNote& note) {
+    return note.cluster != cluster && std::ranges::count(former, note.cluster) == 0;
+  });
+  return std::exchange(untaken_, {});
+}
+
+AgentNote Inheritance::begin_note() const {
+  AgentNote note = untaken_.empty() ? AgentNote{.destination = destination_} : untaken_.front();
+  note.boot = host_.boot_id();
+  note.day_at_boot = day_at_boot();
+  note.last_words = last_words_;
+  return note;
+}
+
+}  // namespace framealign

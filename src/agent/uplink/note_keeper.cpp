@@ -1,0 +1,64 @@
+#include "agent/uplink/note_keeper.h"
+
+#include <algorithm>
+
+#include "agent/uplink/timing.h"
+
+namespace framealign {
+
+namespace {
+
+using Steps = std::chrono::duration<int64_t, std::ratio<1, 2>>;
+
+}  // namespace
+
+void NoteKeeper::maintain(Spool& spool, bool has_listed_the_spool) {
+  inherit(spool, has_listed_the_spool);
+  NoteFile* file = spool.note_file();
+  if (file == nullptr || !file->can_write() || host_.now() < next_note_) return;
+  next_note_ = host_.now() + AgentNote::kInterval - uplink::kTick / 2;
+  file->write(compose(spool));
+}
+
+void NoteKeeper::write_last(Spool& spool, bool store_in_reach) {
+  next_note_ = MachineTime::max();
+  if (spool.note_file() == nullptr) return;
+  AgentNote note = compose(spool);
+  if (store_in_reach) note.holds.clear();
+  spool.note_file()->write(std::move(note));
+}
+
+void NoteKeeper::inherit(Spool& spool, bool has_listed_the_spool) {
+  if (const std::optional<Occasion> ahead = spool.inheritance().take_time_ahead()) {
+    clock_.note_used(ahead->era, ahead->time);
+    reached_ = *ahead;
+  }
+  const std::optional<Spool::Cluster>& cluster = spool.cluster();
+  if (!cluster) return;
+  for (AgentNote& note : spool.inheritance().take_notes(cluster->identity, cluster->former)) {
+    std::ranges::move(note.runs, std::back_inserter(unlisted_));
+    announcer_.inherit_holds({std::move(note.holds)});
+  }
+  if (has_listed_the_spool) book_.inherit(std::exchange(unlisted_, {}));
+}
+
+AgentNote NoteKeeper::compose(Spool& spool) {
+  const MachineTime now = host_.now();
+  AgentNote note = spool.inheritance().begin_note();
+  const std::vector<SourceId>& listed = spool.lineage()->predecessors().sources;
+  std::erase_if(note.last_words, [&](const LastWord& word) { return std::ranges::count(listed, word.source) == 0; });
+  // In steps, so that an idle agent seldom writes.
+  note.last_words.push_back(announcer_.last_word_by(std::chrono::floor<Steps>(now) + AgentNote::kHoldsFor));
+  const std::optional<Spool::Cluster>& cluster = spool.cluster();
+  if (!cluster) return note;
+  if (const std::optional<ClockReading> reading = clock_.at(now); reading && reading->certified)
+    reached_ = {reading->era, std::chrono::floor<std::chrono::seconds>(reading->estimate)};
+  note.cluster = cluster->identity;
+  note.reached = reached_;
+  note.runs = unlisted_;
+  std::ranges::move(book_.acknowledged(AgentNote::kMostSavedRuns), std::back_inserter(note.runs));
+  note.holds = announcer_.open_holds().holds;
+  return note;
+}
+
+}  // namespace framealign

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "agent/uplink/announcer.h"
+#include "agent/uplink/spool.h"
+#include "time/clock/cluster_clock.h"
+
+namespace framealign {
+
+// Passes on what earlier agents noted, and keeps this agent's own note current. No frame waits for either.
+class NoteKeeper {
+ public:
+  NoteKeeper(Host& host, ClusterClock& clock, RunBook& book, Announcer& announcer)
+      : host_(host), clock_(clock), book_(book), announcer_(announcer) {}
+
+  void maintain(Spool& spool, bool has_listed_the_spool);  // each tick
+  // Holds that end after a goodbye would stay open in the note, so it keeps them only if no node can have been told.
+  void write_last(Spool& spool, bool store_in_reach);
+
+ private:
+  void inherit(Spool& spool, bool has_listed_the_spool);
+  AgentNote compose(Spool& spool);
+
+  Host& host_;
+  ClusterClock& clock_;
+  RunBook& book_;
+  Announcer& announcer_;
+  std::vector<ManifestRun> unlisted_;  // until the spool's own word on them is in the book
+  Occasion reached_;
+  MachineTime next_note_;
+};
+
+}  // namespace framealign
