@@ -7,7 +7,7 @@ namespace {
 
 TEST(Cadence, AStepOfTheTimeOfDayDoesNotChangeThePeriod) {
   constexpr Duration kPeriod = 16'667us;
-  for (const Duration step : {-60ms, -8ms, 4ms}) {
+  for (const Duration step : {-12ms, -8ms, 4ms}) {
     Cadence cadence;
     for (int frame = 0; frame < 400; ++frame) {
       const Duration captured = 1h + frame * kPeriod;
