@@ -64,6 +64,10 @@ Bytes Platter::read(Disk::Extent extent) const {
       return writing.pieces[piece];
     }
   }
+  // A start reads thousands of blank headers in each segment that is not full.
+  static constexpr std::array<std::byte, kBlock> kBlank{};
+  if ((span == spans_.end() || span->first >= end) && extent.size <= kBlock)
+    return {nullptr, ByteView(kBlank).first(extent.size)};
   std::vector<std::byte> composed(extent.size);
   for (; span != spans_.end() && span->first < end; ++span) {
     const uint64_t from = std::max(span->first, extent.offset);
