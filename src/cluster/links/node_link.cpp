@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kHeartbeatInterval = 250ms;
 constexpr Duration kSilenceLimit = 3s;
+constexpr Duration kSlowestAnswer = 2min;
 constexpr Duration kSlowestFrame = 15s;  // after which the node hangs up
 constexpr Duration kConnectLimit = 2s;   // the kernel tries again after 1 s, and then not until 3 s
 constexpr Duration kRetryDelay = 150ms;  // and up to as much again, so that clients do not return in step
@@ -13,6 +14,11 @@ constexpr Duration kRetryDelay = 150ms;  // and up to as much again, so that cli
 bool is_still_sending(const LinkFacts& path, Duration unheard) {
   return path.unsent_bytes > 0 && path.in_flight_bytes > 0 && path.kernel_silence < kSilenceLimit / 2 &&
          unheard < kSlowestFrame;
+}
+
+// The same the other way, as when a large hold comes from several nodes at once.
+bool is_still_receiving(Purpose purpose, const LinkFacts& path, Duration unheard) {
+  return purpose == Purpose::control && path.silence < kSilenceLimit / 2 && unheard < kSlowestAnswer;
 }
 
 }  // namespace
@@ -44,7 +50,8 @@ void NodeLink::maintain(MachineTime now) {
     dial();
     last_heard_ = now;
   } else if (now - last_heard_ > (up_ ? kSilenceLimit : kConnectLimit) &&
-             !(up_ && is_still_sending(facts(), now - last_heard_))) {
+             !(up_ && (is_still_sending(facts(), now - last_heard_) ||
+                       is_still_receiving(hello_.purpose, facts(), now - last_heard_)))) {
     time_out();
   } else if (now >= next_beat_) {
     if (sent_ == sent_at_last_beat_) send(Heartbeat{});
