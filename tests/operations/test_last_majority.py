@@ -16,6 +16,11 @@ class LastMajorityTest(unittest.TestCase):
         self.assertNotEqual(refused.returncode, 0)
         self.assertRegex(refused.stderr, "no majority of the seats")
 
+    def test_drains_at_once_leave_a_majority(self) -> None:
+        cluster = self.enterContext(Cluster(seats=5))
+        drains = [cluster.start(cluster.program, "drain", f"node{number}") for number in (1, 2, 3)]
+        self.assertLess([drain.wait(PATIENCE) for drain in drains].count(0), 3)
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -68,14 +68,15 @@ std::optional<std::string> absent_witness(const Overview& overview, const std::s
 // Its seat passes to a node that has none, and otherwise still counts.
 bool leaves_a_majority(const Overview& overview, const std::string& name) {
   size_t votes = 0;
-  bool has_heir = false;
+  size_t heirs = 0;
+  size_t leaving = 1;
   for (const NodeStatus& node : overview.nodes) {
     if (node.name == name && !node.seat) return true;
-    if (node.name == name || node.state == NodeState::down) continue;
-    votes += node.seat ? 1 : 0;
-    has_heir |= !node.seat;
+    leaving += node.name != name && node.seat && node.state == NodeState::draining ? 1 : 0;
+    if (node.name == name || node.state == NodeState::down || node.state == NodeState::draining) continue;
+    ++(node.seat ? votes : heirs);
   }
-  return 2 * (votes + (has_heir ? 1 : 0)) > overview.seats();
+  return 2 * (votes + std::min(heirs, leaving)) > overview.seats();
 }
 
 // Draining could never end, for want of a place for the second copies.
@@ -101,6 +102,11 @@ void await_exit(RealHost& host, const Address& node) {
   ControlLink link(host, node, {.closed = [&](const std::string& /*reason*/) { answers = false; }});
   const Ticker asking(host, kRetryInterval, [&] { link.send(Heartbeat{}); });
   host.run_until([&] { return !answers; });
+}
+
+std::string_view awaited_by(const Overview& overview, const std::string& name) {
+  if (absent_witness(overview, name)) return "the nodes that it waits for are";
+  return check_can_leave(overview, name) ? "enough other nodes for a majority are" : "two other nodes are";
 }
 
 // What the draining node says of itself.
@@ -158,12 +164,12 @@ int await_departure(RealHost& host, Monitor& monitor, const NodeStatus& node) {
       return kFailure;
     }
     if (find_running(overview, name) != nullptr) last_seen = raw_now();
-    if (check_can_leave(overview, name)) could_leave_at = raw_now();
+    if (check_may_drain(overview, name)) could_leave_at = raw_now();
     if (raw_now() - could_leave_at > kElectionWithin) {
       fmt::print(
           "{} cannot leave until {} up, and is still draining; keep its disk, and start another node, or restart it "
           "to call this off\n",
-          name, absent_witness(overview, name) ? "the nodes that it waits for are" : "two other nodes are");
+          name, awaited_by(overview, name));
       return kFailure;
     }
   }
