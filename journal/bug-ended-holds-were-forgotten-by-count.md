@@ -10,7 +10,7 @@ After 1,080 other crashes, `finish` forgot a crashed output and said safe. After
 Beyond 1,024 ended holds a node forgot some, settled or not. A released hold could go before the agents heard of its end, and they then planted it again.
 
 ## Fix
-Only a hold that `finish` would pass is cut down, to a released one. Released holds are dated, and go oldest first, once every open source has been heard since. At most 8,192 are kept.
+Only a hold that `finish` would pass is cut down, to a released one. Released holds are dated, and go oldest first, once every open source has been heard since. At most 8,192 are kept. A closed source is likewise kept while a hold lacks any of its frames.
 
 ## Test
 `Desk.AHoldThatFinishWouldNotPassIsNeverForgotten` and `Desk.ReleasedHoldsAreForgottenOldestFirstAndOnlyOnceEachAgentHasBeenTold`.

@@ -140,5 +140,16 @@ TEST_F(ReportBoardTest, TheFileOfAMachineThatWasTakenOutOfTheShowLapsesWhenItSto
   EXPECT_EQ(first_look().roll.parts.size(), 1U);
 }
 
+TEST_F(ReportBoardTest, TheNewestShowFileStillCountsOnceItsMachineIsStopped) {
+  const ShowReport older{.name = "truck", .instance = 1, .roll = {WallTime(1h), {{"stage"}}}};
+  board.post(ShowReport{.name = "stage", .instance = 2, .roll = {WallTime(2h), {{"stage"}, {"booth"}}}});
+  board.post(ShowReport{.name = "stage", .instance = 2, .number = 1, .process = {.goodbye = true}});
+  world.run_for(1min);
+  board.post(older);
+  EXPECT_EQ(report().roll.parts.size(), 2U);
+  board.post(ShowReport{.name = "stage", .instance = 3, .roll = older.roll});
+  EXPECT_EQ(report().roll.parts.size(), 1U);
+}
+
 }  // namespace
 }  // namespace framealign

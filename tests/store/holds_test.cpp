@@ -269,5 +269,13 @@ TEST_F(Holds, SuchCopiesGetAShareOfItAndThenItSaysThatItHasNoRoom) {
   EXPECT_FALSE(store_->holdings({}).has_room_for_held);
 }
 
+TEST_F(Holds, TheTimeLeftReachesZeroThoughTheDiskEndsInPartOfASegment) {
+  drive_.size_limit = ((kSegments + 1) * kSegmentBytes) - 1;
+  store_->refuse_when_full();
+  hold();
+  capture(5000);
+  EXPECT_EQ(standing().time_left, 0s);
+}
+
 }  // namespace
 }  // namespace framealign

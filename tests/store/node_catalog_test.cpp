@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "node/catalog/catalog_file.h"
+#include "node/catalog/manifest_rights.h"
 #include "testbed/world/world.h"
 
 namespace framealign {
@@ -113,6 +114,39 @@ TEST_F(NodeCatalogTest, OnlyClosedSourcesAreForgottenOldestFirst) {
   EXPECT_EQ(records(), NodeCatalog::kUsualRecords);
   EXPECT_EQ(node_->catalog().version_of(key_of(1)), 1U);
   EXPECT_EQ(node_->catalog().version_of(key_of(2)), 0U);
+}
+
+TEST_F(NodeCatalogTest, AGuestsAgentMaySpeakOnlyForSourcesOfItsOwnCameras) {
+  const Identity guest{"guest", Role::agent, {"red-*"}};
+  const std::vector<Manifest> manifests{
+      {.source = 1, .version = 1, .machine = "stage", .runs = {{.camera = "wide", .run = 1}}},
+      {.source = 2, .version = 1, .machine = "idle", .key_cameras = {"blue-*"}},
+      {.source = 3, .version = 1, .machine = "own", .runs = {{.camera = "red-1", .run = 1}}}};
+  for (const Manifest& manifest : manifests) {
+    ASSERT_TRUE(node_->take(record_of(manifest)));
+    EXPECT_EQ(may_speak_for(node_->catalog(), manifest.source, guest), manifest.machine == "own");
+  }
+}
+
+TEST_F(NodeCatalogTest, AGuestsAgentsLeaveRoomForOthers) {
+  const Identity guest{"guest", Role::agent, {"red-*"}};
+  Manifest large{.source = 1,
+                 .version = 1,
+                 .machine = "guest",
+                 .may_begin = {std::string(3 << 20, '*')},
+                 .key_cameras = guest.cameras};
+  for (; has_room_for(*node_, record_of(large), guest); ++large.source) ASSERT_TRUE(node_->take(record_of(large)));
+  EXPECT_TRUE(has_room_for(*node_, manifest_of(99), {"stage", Role::agent, {"wide"}}));
+}
+
+TEST_F(NodeCatalogTest, AStoredRunThatNoManifestListsStandsForAForgottenMachine) {
+  ASSERT_TRUE(node_->take(manifest_of(5)));
+  node_->note_unended("old", 1, ClusterTime(4s));
+  node_->note_unended("cam", 1, ClusterTime(6s));
+  EXPECT_EQ(node_->refused(), std::vector<std::string>{"cam"});
+  ASSERT_TRUE(node_->take(
+      record_of(Manifest{.source = 6, .version = 1, .machine = "stage", .runs = {{.camera = "cam", .run = 1}}})));
+  EXPECT_TRUE(node_->refused().empty());
 }
 
 }  // namespace

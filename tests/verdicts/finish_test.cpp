@@ -329,7 +329,7 @@ TEST_F(Finish, SoIsWhatOnlyStatusRemembersOrACatalogRefused) {
   record(600);
   terms_ = {.silent_machines = {"booth", "stage"}, .silent_recorders = {"iso", "old"}};
   node(1).refused = {"wide"};
-  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("no room to note what wide"), HasSubstr("stage went silent"),
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("their note of wide"), HasSubstr("stage went silent"),
                                      HasSubstr("recorder old went silent")));
   terms_.without = {"old", "stage", "wide"};
   EXPECT_TRUE(is_safe());
@@ -381,6 +381,16 @@ TEST_F(Finish, ANodeThatIsNotReadyIsAwaitedAndSoIsAPlaceForSecondCopies) {
   node(0).store.saving = node(1).store.saving = false;
   node(2).store.single_copy_frames = 1;
   EXPECT_THAT(awaited(), ElementsAre("node a is starting", HasSubstr("no other node can take a second")));
+}
+
+TEST_F(Finish, AMachineThatRanOnlyBeforeThisShowHasNotRunItsPart) {
+  manifests_.push_back({.source = 2, .version = 1, .machine = "stage", .said_goodbye = true, .began = kStart - 9h});
+  manifests_[0].began = kStart - 1s;
+  record(600);
+  terms_.machines = {"booth", "stage"};
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("the show file expects stage;")));
+  manifests_[1].began = kStart;
+  EXPECT_TRUE(is_safe());
 }
 
 }  // namespace

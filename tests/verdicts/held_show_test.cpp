@@ -430,6 +430,47 @@ TEST_F(HeldShow, AHoldOfTheMostCamerasReachesTheNodes) {
   EXPECT_TRUE(world.run_until([&] { return keeper.is_stored(); }, 20s));
 }
 
+TEST_F(HeldShow, AWipedNodeOnAThinLinkGetsAHoldOfTenThousandCameras) {
+  Hold hold;
+  for (int camera = 10'000; camera < 20'000; ++camera) {
+    const std::string& name = hold.cameras.emplace_back(fmt::format("north-stand-camera-{}", camera));
+    hold.progress.push_back({name, {{1, 0, 100}}});
+  }
+  Host& host = truck_.start_process();
+  HoldKeeper keeper(host, 7, "iso");
+  wait_until_ready();
+  const View view = seats[0].node->report().view;
+  const Ticker upkeep(host, 50ms, [&] { keeper.maintain(view); });
+  world.run_for(1s);
+  keeper.publish(hold);
+  world.run_for(3s);
+  ASSERT_TRUE(keeper.is_stored());
+  truck_.lose_power();
+
+  seats[2].computer->set_link_mbps(2);
+  restart_node(2, true);
+  world.run_for(30s);
+  EXPECT_EQ(standings(2).size(), 1U);
+  EXPECT_TRUE(seats[2].node->report().ready);
+}
+
+TEST_F(HeldShow, FinishAwaitsAMachineThatOnlyTheRingsRemember) {
+  on_air(add_machine("wide")).stop_encoder();
+  world.run_for(5s);
+  const auto old_catalog = seats[0].drive->contents().side_files[SideFile::catalog];
+  start_cameras(1);
+  world.run_for(5s);
+  machine_->computer.lose_power();
+  for (const Seat& seat : seats) {
+    seat.computer->lose_power();
+    seat.drive->contents().side_files[SideFile::catalog] = old_catalog;
+  }
+  for (size_t node = 0; node < seats.size(); ++node) restart_node(node);
+  EXPECT_THAT(finish().awaited, ElementsAre(HasSubstr("their note of cam0")));
+  EXPECT_EQ(finish({.without = {"cam0"}}).safety, Safety::safe);
+  EXPECT_EQ(finish().safety, Safety::safe);
+}
+
 class HeldOnUnequalRings : public HeldShow {
  protected:
   // Its first holder can grow, and the second has overwritten its copies. Returns the seats in the camera's order.

@@ -176,5 +176,18 @@ TEST_F(Desk, AnEncodersRestartCostsLittleHoweverManyCamerasAHoldNames) {
   EXPECT_LT(std::clock() - began, 4 * CLOCKS_PER_SEC);
 }
 
+TEST_F(Desk, AClosedSourceIsNotForgottenWhileARecordingLacksItsTake) {
+  ASSERT_TRUE(put_hold(truck_, 1));
+  for (SourceId source = 1; source <= NodeCatalog::kUsualRecords + 2; ++source) {
+    Manifest manifest{
+        .source = source, .version = 1, .machine = "booth", .said_goodbye = true, .began = ClusterTime(1s * source)};
+    if (source == 1) manifest.runs = {{.camera = "cam", .run = kRun, .end = 100, .saved = true}};
+    ASSERT_TRUE(catalog_.take(record_of(manifest)));
+  }
+  catalog_.maintain();
+  EXPECT_TRUE(catalog_.catalog().sources().contains(1));
+  EXPECT_FALSE(catalog_.catalog().sources().contains(2));
+}
+
 }  // namespace
 }  // namespace framealign

@@ -90,6 +90,9 @@ int finish(RealHost& host, const ClusterOptions::Resolved& setup, FinishTerms te
   const bool is_admin = may_close(setup.host.key_file);
   Monitor monitor(host, setup.nodes);
   Overview overview = monitor.look();
+  for (const ShowPart& part : overview.roll.parts) {
+    if (part.runner == Runner::agent) terms.machines.insert(part.machine);
+  }
   FinishInquiry inquiry(host, setup.nodes, std::move(terms));
   pass_on_what_status_misses(overview, inquiry);
   std::set<std::string> told;

@@ -140,6 +140,11 @@ void diagnose_cluster(const Overview& overview, ProblemList& problems) {
   for (const NodeStatus& node : overview.nodes) {
     problems.about(Subject::node, node.name);
     diagnose_node(overview, node, problems);
+    if (!node.catalog_problem.empty() && node.store.saving)
+      problems.add(
+          Severity::warning, "catalog_unsaved",
+          fmt::format("node {} cannot save its list of machines and recordings: {}", node.name, node.catalog_problem),
+          "make room on its disk before it restarts");
   }
 }
 

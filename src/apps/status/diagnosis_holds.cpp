@@ -15,7 +15,8 @@ std::string shortfall_of(const HoldStanding& hold) {
 
 std::string prospect_of(const HoldStanding& hold) {
   if (hold.time_left == kNoEndInSight) return "the nodes keep that while their disks have room";
-  if (hold.time_left < 1s) return "the nodes' disks are full, so its oldest frames are being overwritten";
+  if (hold.time_left < 1s)
+    return "the nodes' disks are full, so its oldest frames are being overwritten, or new ones refused";
   return fmt::format("the nodes have room to keep that for another {}", describe(hold.time_left));
 }
 

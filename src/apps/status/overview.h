@@ -36,12 +36,13 @@ struct NodeStatus {
   NodeState state = NodeState::down;
   bool seat = false;
   Votes votes;
-  std::vector<std::string> unreached;  // as in NodeReport
-  bool cut_off = false;                // it answers us, but the conductor does not hear it
-  std::string error;                   // why it is down
-  Duration silence{};                  // since it last answered, if it has
-  std::string page;                    // the URL of its status page
-  std::optional<Address> namesake;     // of a second node that runs under its name
+  std::vector<std::string> unreached;  // these two: as in NodeReport
+  std::string catalog_problem;
+  bool cut_off = false;             // it answers us, but the conductor does not hear it
+  std::string error;                // why it is down
+  Duration silence{};               // since it last answered, if it has
+  std::string page;                 // the URL of its status page
+  std::optional<Address> namesake;  // of a second node that runs under its name
   std::vector<KernelLack> kernel_lacks;
   ClockReport clock;
   StoreReport store;

@@ -50,6 +50,7 @@ void make_printable(NodeReport& report) {
   for (Dismissal& dismissal : report.dismissals) make_printable(dismissal.name);
   make_printable(report.store.ring_loss);
   make_printable(report.page);
+  make_printable(report.catalog_problem);
   for (HoldStanding& hold : report.holds) make_printable(hold.name);
   for (AgentReport& agent : report.agents) clean(agent);
   for (ShowPart& part : report.roll.parts) make_printable(part.machine);

@@ -275,6 +275,7 @@ void Tracker::add_nodes(const std::vector<NodeAnswer>& answers, MachineTime now,
     node.clock = report.clock;
     node.votes = report.votes;
     node.unreached = report.unreached;
+    node.catalog_problem = report.catalog_problem;
     node.store = report.store;
     node.capacity = report.capacity;
     node.ring_limit = report.ring_limit;

@@ -23,6 +23,7 @@ class Judge {
     if (evidence_.asked_at == ClusterTime{} || answering().empty())
       return {.awaited = {"no node with the cluster's time answers"}};
     judge_sources();
+    judge_stopped_machines();
     judge_holds();
     judge_unlisted();
     judge_catalogs();
@@ -83,6 +84,28 @@ class Judge {
     std::ranges::copy_if(terms_.machines, std::inserter(unheard_, unheard_.end()),
                          [&](const std::string& name) { return !machines.contains(name); });
     verdict_.machines.assign(machines.begin(), machines.end());
+  }
+
+  // One that last ran before the present show, as at a rehearsal, may since have started where no node hears it.
+  void judge_stopped_machines() {
+    ClusterTime recorded_from = ClusterTime::max();
+    for (const Hold& hold : terms_.machines.empty() ? std::vector<Hold>() : holds_in(catalog_)) {
+      if (hold.state == HoldState::recording) recorded_from = std::min(recorded_from, hold.from);
+    }
+    ClusterTime last_began{};
+    std::map<std::string, ClusterTime> ran_until;
+    for (const auto& [id, source] : catalog_.sources()) {
+      last_began = std::max(last_began, source.manifest.began);
+      ClusterTime& until = ran_until[source.manifest.machine];
+      until = std::max({until, source.manifest.began, source.watermark.through});
+      for (const ManifestRun& run : source.manifest.runs) until = std::max(until, run.latest);
+      if (catalog_.is_open(id) || is_given_up(id)) until = ClusterTime::max();
+    }
+    for (const auto& [machine, until] : ran_until) {
+      if (terms_.machines.contains(machine) && recorded_from != ClusterTime::max() &&
+          until < std::min(recorded_from, last_began))
+        unheard_.insert(machine);
+    }
   }
 
   void judge_heard(const KnownSource& source, bool is_saving, bool has_open_runs) {
@@ -284,9 +307,8 @@ class Judge {
     for (const NodeReport* node : answering()) {
       for (const std::string& name : node->refused) {
         if (!dismisses(name))
-          await(
-              "the nodes had no room to note what {} holds or lacks; check it yourself, and give it up with --without",
-              name);
+          await("the nodes have lost or refused their note of {}; reconnect its machine, or give it up with --without",
+                name);
       }
     }
     for (const std::string& machine : terms_.silent_machines) {

@@ -60,6 +60,8 @@ std::optional<NodeReport> FinishInquiry::Witness::fresh_report() const {
   if (report.now != ClusterTime{}) report.now += host().now() - reported_at_;  // no earlier than the present
   report.store = report_->store;
   report.holds = report_->holds;
+  report.refused = report_->refused;
+  report.catalog_problem = report_->catalog_problem;
   return report;
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "node/catalog/manifest_rights.h"
+
 namespace framealign {
 namespace {
 
@@ -24,11 +26,14 @@ void restrict_manifest(CatalogRecord& record, const Catalog::CameraFilter& is_al
   if (runs + names > 0) record = make_record(record.key, record.version, *manifest);
 }
 
-void note_key(CatalogRecord& record, const Identity& author) {
+// Notes its key in it, and leaves out the predecessors that the key may not close.
+void bind_to_key(CatalogRecord& record, const Identity& author, const Catalog& catalog) {
   std::optional<Manifest> manifest = body_of<Manifest>(record);
-  if (!manifest || manifest->key_cameras == author.cameras) return;
-  manifest->key_cameras = author.cameras;
-  record = make_record(record.key, record.version, *manifest);
+  if (!manifest) return;
+  const size_t strangers =
+      std::erase_if(manifest->predecessors, [&](SourceId source) { return !may_speak_for(catalog, source, author); });
+  if (std::exchange(manifest->key_cameras, author.cameras) != author.cameras || strangers > 0)
+    record = make_record(record.key, record.version, *manifest);
 }
 
 }  // namespace
@@ -67,7 +72,8 @@ Result<> CatalogPort::handle(HoldReminders& reminders) {
   for (Hold& hold : reminders.holds) {
     const Result<CatalogRecord> record = record_of_reminder(std::move(hold), link_.peer());
     if (!record) return tl::unexpected(record.error());
-    std::ignore = catalog_.take(*record);  // a full catalog must not keep an agent from saving frames
+    // A full catalog must not keep an agent from saving frames.
+    if (catalog_.has_room_for_reminders()) std::ignore = catalog_.take(*record);
   }
   return {};
 }
@@ -77,14 +83,16 @@ Result<> CatalogPort::take(CatalogRecord& record) {
   if (record.key.kind == RecordKind::manifest) {
     if (!peer.may(Action::publish)) return failure("this key may not publish");
     if (source_ != 0 && source_ != record.key.author) return failure("a link speaks for only one source");
+    if (!may_speak_for(catalog_.catalog(), record.key.author, peer) || catalog_.is_a_leap({record.key, record.version}))
+      return failure("this key may not replace that source's manifest");
     source_ = record.key.author;
-    note_key(record, peer);
+    bind_to_key(record, peer, catalog_.catalog());
     restrict_manifest(record, [&](const std::string& camera) { return peer.may(Action::publish, camera); });
   } else if (!peer.may(Action::administer) && !peer.may(Action::act_as_node)) {
     return failure("only an admin's key may close a source or a hold");
   }
   // A full catalog must not keep an agent from saving frames.
-  if (!catalog_.has_room_for(record.key) && record.key.kind == RecordKind::manifest) {
+  if (record.key.kind == RecordKind::manifest && !has_room_for(catalog_, record, peer)) {
     const std::optional<Manifest> manifest = body_of<Manifest>(record);
     if (manifest && manifest->well_formed()) catalog_.note_refused(record.key, manifest->machine);
     return {};

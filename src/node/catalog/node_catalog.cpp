@@ -17,6 +17,17 @@ constexpr double kWrittenBytesPerSecond = 2 << 20;
 
 bool is_of_a_hold(RecordKey key) { return key.kind == RecordKind::hold || key.kind == RecordKind::hold_closure; }
 
+// Earlier ones may have been left out to save room, or be from a release that had no manifests.
+ClusterTime lists_all_runs_since(const Catalog& catalog) {
+  ClusterTime first_began = ClusterTime::max();
+  ClusterTime unlisted_until{};
+  for (const KnownSource& source : catalog.sources() | std::views::values) {
+    if (source.manifest.began != ClusterTime{}) first_began = std::min(first_began, source.manifest.began);
+    unlisted_until = std::max(unlisted_until, source.manifest.unlisted_until);
+  }
+  return std::max(first_began, unlisted_until);
+}
+
 }  // namespace
 
 NodeCatalog::NodeCatalog(Host& host, Disk& disk, uint64_t cluster)
@@ -39,7 +50,7 @@ NodeCatalog::NodeCatalog(Host& host, Disk& disk, uint64_t cluster)
   may_write_ = file.cluster == cluster;
   if (may_write_ || file.contents.records.empty()) {
     load(file.contents);
-    if (file.damaged_places == 0) saved_revision_ = catalog_.revision();
+    needs_saving_ = may_write_;  // only a write can show that the file is out of date for want of room
   } else {
     unowned_ = std::move(file.contents);
   }
@@ -78,11 +89,16 @@ void NodeCatalog::note_refused(RecordKey key, const std::string& name) {
 
 void NodeCatalog::dismiss_refused(const std::vector<std::string>& names) {
   std::erase_if(refused_, [&](const auto& each) { return std::ranges::count(names, each.second) > 0; });
+  std::erase_if(unended_, [&](const auto& each) { return std::ranges::count(names, each.first.first) > 0; });
 }
 
 std::vector<std::string> NodeCatalog::refused() const {
   const auto all = refused_ | std::views::values;
-  const std::set<std::string> names(all.begin(), all.end());
+  std::set<std::string> names(all.begin(), all.end());
+  const ClusterTime since = unended_.empty() ? ClusterTime::max() : lists_all_runs_since(catalog_);
+  for (const auto& [run, last] : unended_) {
+    if (last > since && !catalog_.run(run.first, run.second)) names.insert(run.first);
+  }
   return {names.begin(), names.end()};
 }
 
@@ -163,6 +179,7 @@ void NodeCatalog::forget_oldest_sources() {
   for (const auto& [began, id] : closed) {
     if (!of_sources_.is_over(1)) return;
     if (std::ranges::any_of(catalog_.sources().at(id).manifest.predecessors, is_known)) continue;
+    if (std::ranges::any_of(watchers_, [id](Watcher* watcher) { return watcher->needs(id); })) continue;
     for (const uint64_t closer : catalog_.closers_of(id)) forget({RecordKind::source_closure, closer});
     forget({RecordKind::manifest, id});
     host_.count("catalog_forgot_a_source");

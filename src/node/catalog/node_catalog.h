@@ -23,7 +23,8 @@ class NodeCatalog {
     virtual ~Watcher() = default;
     virtual void on_record(RecordKey key, From from) = 0;
     virtual void on_watermark(SourceId source, From from) = 0;
-    virtual void flush() = 0;  // soon after those, and after each write of the file
+    virtual void flush() = 0;                                  // soon after those, and after each write of the file
+    virtual bool needs(SourceId /*closed*/) { return false; }  // so that it must not be forgotten
   };
 
   // Another cluster's file is neither used nor written over before take_over().
@@ -37,10 +38,17 @@ class NodeCatalog {
   Result<bool> take(const CatalogRecord& record, From from = From::author);
   Result<bool> take(const Watermark& watermark, From from);
   bool has_room_for(RecordKey key) const;
+  bool has_room_for_reminders() const { return !of_holds_.is_over(1); }  // the rest is for recorders
+  // One such word could leave no version for the next.
+  bool is_a_leap(RecordVersion word) const {
+    return word.version > catalog_.version_of(word.key) + (uint64_t{1} << 32);
+  }
   // `finish` is told of it until that record is taken after all, or an admin dismisses the name.
   void note_refused(RecordKey key, const std::string& name);
+  // A camera's last run in the ring, which has no end there. If no manifest lists it, its machine has been forgotten.
+  void note_unended(const std::string& camera, RunId run, ClusterTime last) { unended_[{camera, run}] = last; }
   void dismiss_refused(const std::vector<std::string>& names);
-  std::vector<std::string> refused() const;
+  std::vector<std::string> refused() const;                // and the cameras of forgotten machines
   const std::string& problem() const { return problem_; }  // empty, or why the file is not being written
   void forget(RecordKey key);                              // it comes back from any node that has yet to forget it
   uint64_t version_on_disk(RecordKey key) const;
@@ -74,6 +82,7 @@ class NodeCatalog {
   Usage of_sources_;
   Usage of_holds_;
   std::map<RecordKey, std::string> refused_;
+  std::map<std::pair<std::string, RunId>, ClusterTime> unended_;
   std::string problem_;
   std::optional<CatalogNews> unowned_;  // the contents of a file that is not known to be this cluster's
   std::vector<Watcher*> watchers_;

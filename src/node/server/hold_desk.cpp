@@ -8,11 +8,11 @@
 namespace framealign {
 namespace {
 
-constexpr uint64_t kLongestVersionStep = uint64_t{1} << 32;  // or one word could leave no version for the next
 // A released hold overrules the open copies that agents and absent nodes still have.
 constexpr size_t kFewestReleased = HoldDesk::kMostEnded / 2;
 constexpr size_t kMostReleased = 8 * HoldDesk::kMostEnded;
 constexpr Duration kTimeToTellAgents = 10s;
+constexpr Duration kJudgeAgainAfter = 1min;
 constexpr size_t kMostJudgedAtOnce = 4;
 
 bool is_over(const Hold& hold) { return hold.state == HoldState::released || hold.state == HoldState::given_up; }
@@ -55,6 +55,22 @@ void HoldDesk::flush() {
   if (!std::exchange(has_newly_ended_, false)) return;
   release_settled();
   forget_released();
+}
+
+// Once the rings have overwritten a take, only its manifest shows that a recording lacks it.
+bool HoldDesk::needs(SourceId closed) {
+  if (clock_() < needed_until_[closed]) return true;
+  needed_until_.erase(closed);
+  const Catalog& catalog = catalog_.catalog();
+  const bool is_needed =
+      std::ranges::any_of(catalog.sources().at(closed).manifest.runs, [&](const ManifestRun& listed) {
+        const RunStanding run = catalog.run(listed.camera, listed.run).value_or(RunStanding{});
+        return retention_.any_hold_on(listed.camera, [&](const Hold& hold) {
+          return !unsettled_frames(hold, run, misdated_.last_eras()).empty();
+        });
+      });
+  if (is_needed) needed_until_[closed] = clock_() + kJudgeAgainAfter;
+  return is_needed;
 }
 
 bool HoldDesk::is_settled(HoldId id) {
@@ -166,7 +182,7 @@ Result<> HoldDesk::take(Hold hold, const Identity& sender) {
   if (auto valid = hold.check(); !valid) return valid;
   if (hold.state == HoldState::given_up) return failure("only an operator may give a hold up");
   if (!may_take_over(hold.id, author)) return failure("the hold of that recording belongs to a key with other cameras");
-  if (hold.version > catalog_.catalog().version_of({RecordKind::hold, hold.id}) + kLongestVersionStep)
+  if (catalog_.is_a_leap({{RecordKind::hold, hold.id}, hold.version}))
     return failure("hold {} has an impossible version", hold.name);
   if (hold.state == HoldState::released) {
     hold.cameras = {};

@@ -44,6 +44,7 @@ class HoldDesk : private NodeCatalog::Watcher {
   void on_record(RecordKey key, NodeCatalog::From from) override;
   void on_watermark(SourceId /*source*/, NodeCatalog::From /*from*/) override {}
   void flush() override;
+  bool needs(SourceId closed) override;
   bool may_take_over(HoldId id, const Identity& author) const;
   Result<> check_share(const Hold& hold, size_t bytes) const;
   bool is_settled(HoldId id);
@@ -56,6 +57,7 @@ class HoldDesk : private NodeCatalog::Watcher {
   MisdatedRuns misdated_;
   std::map<HoldId, Known> known_;
   std::multiset<HoldId> authors_;
+  std::map<SourceId, ClusterTime> needed_until_;  // when each is worth judging again
   bool has_newly_ended_ = false;
 };
 

@@ -19,6 +19,7 @@ class MisdatedRuns {
   void note_source(SourceId source) { changed_sources_.insert(source); }
   void flush();
   const EraMap& eras();
+  const EraMap& last_eras() const { return eras_; }  // without the cost of looking again
 
  private:
   struct Watched {

@@ -149,12 +149,23 @@ class ClusterNode final : public Node {
     }
     facts_.take_over(store_.ring().former_clusters());
     catalog_.take_over();
+    note_unended_runs();
     conductor_->note_stored(store_.ring().era(), store_.ring().newest());
     conductor_->note_skips(store_.ring().skips());
     scrub_.emplace(host_, store_);
     repair_.emplace(host_, store_, facts_, view_, options_.name);
     catch_up_.emplace(host_, store_, *repair_, facts_, view_, Hello{.name = options_.name, .instance = instance_});
     if (departure_ == Departure::for_good) repair_->begin_leaving();
+  }
+
+  void note_unended_runs() {
+    for (StoredCamera& log : store_.cameras()) {
+      if (log.saved.empty()) continue;
+      const Range latest = log.saved.ranges().back();
+      const std::optional<Held> last = log.about_saved({latest.run, latest.end - 1});
+      if (last && last->payload_bytes > 0)
+        catalog_.note_unended(std::string(camera_of_log(log.name)), latest.run, last->time);
+    }
   }
 
   void on_view(const View& view) {
@@ -288,7 +299,10 @@ class ClusterNode final : public Node {
   }
 
   bool enough_nodes_stay() const {
-    return std::cmp_greater_equal(std::ranges::count(view_.members, MemberState::up, &Member::state), kCopies);
+    const auto staying = static_cast<size_t>(std::ranges::count(view_.members, MemberState::up, &Member::state));
+    const auto own = std::ranges::find(view_.members, options_.name, &Member::name);
+    const bool has_seat = own != view_.members.end() && own->has_seat;
+    return staying >= kCopies && (!has_seat || 2 * staying > conductor_->votes().seats);
   }
 
   // Only this node tells the others that a disk was lost, and so that an absent member may have only copies.

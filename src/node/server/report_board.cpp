@@ -75,16 +75,24 @@ void ReportBoard::post(OutputReport report) { put(outputs_, std::move(report), h
 void ReportBoard::post(ShowReport report) {
   const MachineTime now = host_.now();
   ShowRoll roll = std::exchange(report.roll, {});
-  if (!report.process.goodbye) note(std::move(roll));
+  const ShowPart sender{report.name, report.runner};
+  for (Roll& each : rolls_ | std::views::values) {
+    if (each.sender == sender) each.was_put_down = report.process.goodbye;
+  }
+  if (!report.process.goodbye) note(std::move(roll), sender);
   put(shows_, std::move(report), now);
 }
 
 // A file that nobody reports any more gives way to one whose key covers its own, or to a later edition of itself.
-void ReportBoard::note(ShowRoll roll) {
+void ReportBoard::note(ShowRoll roll, const ShowPart& sender) {
   const MachineTime now = host_.now();
   const auto is_reported = [&](const Roll& each) { return now - each.at <= kRollLasts; };
   Roll& own = rolls_[roll.key_cameras];
-  if (roll.modified < own.report.modified && is_reported(own)) return;
+  // A machine that is stopped after the show still has the newest file.
+  const auto outranks_it = [&, modified = roll.modified](const Roll& each) {
+    return modified < each.report.modified && (is_reported(each) || each.was_put_down);
+  };
+  if (outranks_it(own)) return;
   if (roll.parts != own.report.parts) {
     for (Roll& other : rolls_ | std::views::values)
       other.is_outdated |= !roll.parts.empty() && other.report.parts == own.report.parts;
@@ -93,8 +101,11 @@ void ReportBoard::note(ShowRoll roll) {
   own.bytes = wire::nested_size(roll);
   own.report = std::move(roll);
   own.at = now;
+  own.sender = sender;
+  own.was_put_down = false;
   std::erase_if(rolls_, [&](const auto& each) {
-    return !is_reported(each.second) && (each.second.is_outdated || key_covers(own.report.key_cameras, each.first));
+    return !is_reported(each.second) && !outranks_it(each.second) &&
+           (each.second.is_outdated || key_covers(own.report.key_cameras, each.first));
   });
 }
 

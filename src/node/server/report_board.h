@@ -35,10 +35,12 @@ class ReportBoard {
   };
 
   struct Roll : Posted<ShowRoll> {
-    bool is_outdated = false;  // a machine that had the same file has changed it
+    ShowPart sender;
+    bool was_put_down = false;  // its last sender has stopped on purpose
+    bool is_outdated = false;   // a machine that had the same file has changed it
   };
 
-  void note(ShowRoll roll);
+  void note(ShowRoll roll, const ShowPart& sender);
 
   const Host& host_;
   std::map<uint64_t, Posted<AgentReport>> agents_;  // by instance

@@ -142,7 +142,9 @@ std::optional<ClusterTime> Retention::review(Honoured& honoured) {
   standing.time_left = kNoEndInSight;
   standing.oldest_lacked = oldest.value_or(ClusterTime{});
   if (!oldest) return std::nullopt;
-  const double seconds = static_cast<double>(ring_.room_before(lowest)) / std::max(bytes_per_second_, 1e-9);
+  const uint64_t room = ring_.room_before(lowest);
+  const uint64_t left = room - std::min(room, ring_.queued_bytes(Ring::Origin::agent));
+  const double seconds = static_cast<double>(left) / std::max(bytes_per_second_, 1e-9);
   if (seconds < to_seconds(24h * 365)) standing.time_left = from_seconds(seconds);
   return lowest;
 }
@@ -190,6 +192,11 @@ bool Retention::keeps_nothing_for(HoldId id) {
   wake_for_what_turned_up();
   const auto found = awake_.find(id);
   return found == awake_.end() || (ring_.recovered() && !review(*found->second));
+}
+
+bool Retention::any_hold_on(const std::string& camera, const std::function<bool(const Hold&)>& test) {
+  return std::ranges::any_of(awake_ | std::views::values,
+                             [&](Honoured* each) { return each->cameras.includes(camera) && test(each->hold); });
 }
 
 Duration Retention::time_left_for(HoldId id) const {

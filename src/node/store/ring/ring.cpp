@@ -534,13 +534,14 @@ size_t Ring::segments_before(ClusterTime rank) const {
   return unused_.size() + static_cast<size_t>(std::ranges::lower_bound(order_, rank, {}, rank_of) - order_.begin());
 }
 
-uint64_t Ring::room_before(ClusterTime rank) const { return (segments_before(rank) * kSegmentBytes) + room_to_grow(); }
+uint64_t Ring::room_before(ClusterTime rank) const {
+  const uint64_t most_bytes = std::max(disk_.size(), capacity() + room_to_grow());
+  return (segments_before(rank) + (most_bytes / kSegmentBytes) - segments_.size()) * kSegmentBytes;
+}
 
 // It leaves room for what is queued, which would otherwise wait unacknowledged.
 bool Ring::is_refusing() const {
-  return refuses_when_full_ && lacked_from_ && !can_grow() &&
-         (segments_before(*lacked_from_) + (disk_.size() / kSegmentBytes) - segments_.size()) * kSegmentBytes <=
-             from_agents_.queued_bytes;
+  return refuses_when_full_ && lacked_from_ && !can_grow() && room_before(*lacked_from_) <= from_agents_.queued_bytes;
 }
 
 void Ring::note_lacked_from(std::optional<ClusterTime> rank) {
