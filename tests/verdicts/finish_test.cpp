@@ -299,6 +299,8 @@ TEST_F(Finish, FramesThatAreOnlyInChunksAreAwaitedAndTheirRecorderIsToldWhatWasG
   node(0).holds = {{.id = 1, .author_is_heard = true}};
   EXPECT_THAT(awaited(), ElementsAre("recorder iso has yet to put 400 frames of cam into its files"));
   EXPECT_EQ(judge().due_closures().size(), 1);
+  terms_.may_close = false;
+  EXPECT_EQ(judge().safety, Safety::incomplete) << "or it would wait for ever";
 }
 
 TEST_F(Finish, RunsThatNobodyListsAnyMoreAreNotTakenForRecorded) {

@@ -11,7 +11,7 @@ namespace framealign::cli {
 namespace {
 
 // Even the shortest timeout waits for these.
-constexpr Duration kShortestLook = 2500ms;  // to tell whether cameras are sending
+constexpr Duration kShortestLook = FinishInquiry::kShortestLook;
 constexpr Duration kLongestConfirmation = 10s;
 constexpr Duration kTimeToKeepClosures = 3s;
 
@@ -87,7 +87,7 @@ void pass_on_what_status_misses(const Overview& overview, FinishInquiry& inquiry
 
 int finish(RealHost& host, const ClusterOptions::Resolved& setup, FinishTerms terms, Duration timeout) {
   const MachineTime began = host.now();
-  const bool is_admin = may_close(setup.host.key_file);
+  const bool is_admin = terms.may_close = may_close(setup.host.key_file);
   Monitor monitor(host, setup.nodes);
   Overview overview = monitor.look();
   for (const ShowPart& part : overview.roll.parts) {
@@ -96,15 +96,7 @@ int finish(RealHost& host, const ClusterOptions::Resolved& setup, FinishTerms te
   FinishInquiry inquiry(host, setup.nodes, std::move(terms));
   pass_on_what_status_misses(overview, inquiry);
   std::set<std::string> told;
-  std::vector<CatalogRecord> published;
   do {
-    const std::vector<CatalogRecord>& urgent = inquiry.verdict().urgent_closures;
-    if (is_admin && host.now() - began > kShortestLook && std::exchange(published, urgent) != urgent &&
-        !urgent.empty()) {
-      // Once a hold is closed, the verdict no longer names what it lacked.
-      for (const std::string& loss : inquiry.verdict().losses) fmt::print("{}\n", loss);
-      inquiry.publish_closures();
-    }
     overview = monitor.look_afresh();
     pass_on_what_status_misses(overview, inquiry);
     for (const std::string& reason : inquiry.verdict().awaited) {
@@ -113,7 +105,7 @@ int finish(RealHost& host, const ClusterOptions::Resolved& setup, FinishTerms te
     }
   } while (is_worth_waiting(inquiry.verdict(), overview, host.now() - began, timeout));
   const FinishVerdict verdict = inquiry.verdict();
-  if (!verdict.due_closures().empty() || verdict.has_due_dismissals()) {
+  if (!verdict.due_closures().empty() || verdict.has_due_dismissals() || !inquiry.closures_are_kept()) {
     if (is_admin) close_for_good(host, inquiry);
     if (!is_admin)
       fmt::print(stderr, "What you gave up counts only this time. With an admin's key it would be closed for good.\n");

@@ -239,7 +239,18 @@ class Judge {
   void give_up(const Hold& hold, const std::optional<std::string>& lacked) {
     if (lacked) verdict_.losses.push_back(fmt::format("Recorder {} stopped early, and lacks {}.", hold.name, *lacked));
     verdict_.closures.push_back(closure_of(hold));
-    if (is_filling_a_disk(hold)) verdict_.urgent_closures.push_back(closure_of(hold));
+    if (!is_filling_a_disk(hold)) return;
+    verdict_.urgent_closures.push_back(closure_of(hold));
+    if (lacked) verdict_.urgent_losses.push_back(verdict_.losses.back());
+  }
+
+  void judge_unfiled(const Hold& hold, const std::string& frames) {
+    const auto is_of_a_source = [](const CatalogRecord& each) { return each.key.kind == RecordKind::source_closure; };
+    if (terms_.may_close || std::ranges::none_of(verdict_.closures, is_of_a_source))
+      return unfiled_.push_back(fmt::format("recorder {} has yet to put {} into its files", hold.name, frames));
+    verdict_.losses.push_back(fmt::format(
+        "Recording {} keeps {} out of its files until an admin's key gives up the silent machine.", hold.name, frames));
+    has_unaccepted_losses_ |= !terms_.accepts_losses;
   }
 
   std::optional<std::string> what_is_lacked(const Hold& hold, const HoldShortfall& shortfall, bool has_stopped) const {
@@ -269,8 +280,7 @@ class Judge {
     } else if (lacked) {
       name_what_is_lacked(hold, *lacked, has_stopped);
     } else if (!shortfall.in_chunks.empty()) {
-      unfiled_.push_back(
-          fmt::format("recorder {} has yet to put {} into its files", hold.name, shortfall.in_chunks.text()));
+      judge_unfiled(hold, shortfall.in_chunks.text());
     } else if (shortfall.has_losses() && terms_.accepts_losses && !hold.is_open()) {
       verdict_.closures.push_back(closure_of(hold));
     }

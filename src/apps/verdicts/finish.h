@@ -25,6 +25,7 @@ struct FinishTerms {
   // Those that status misses. The catalog may not know of them, as after an upgrade.
   std::set<std::string> silent_machines;
   std::set<std::string> silent_recorders;
+  bool may_close = true;  // otherwise nobody else hears of what is given up
 };
 
 struct MemberEvidence {
@@ -61,6 +62,7 @@ struct FinishVerdict {
   std::vector<std::string> recordings;
   std::vector<CatalogRecord> closures;         // that would make the operator's words last
   std::vector<CatalogRecord> urgent_closures;  // of those, the ones that a full disk or a recorder waits for
+  std::vector<std::string> urgent_losses;      // of those holds; no later verdict can name them
   std::set<std::string> dismissals;            // what is given up, and has no record to close
 
   // Only a verdict that has heard every node knows who is truly silent, but a full disk cannot wait for the show to

@@ -104,6 +104,18 @@ void FinishInquiry::look() {
   verdict_ = judge_finish(catalog_, evidence_, terms_);
   if (verdict_.safety == Safety::unknown && !follower_.problem().empty())
     verdict_.awaited.push_back(follower_.problem());
+  close_what_cannot_wait();
+}
+
+void FinishInquiry::close_what_cannot_wait() {
+  for (const std::string& loss : early_losses_) {
+    if (std::ranges::count(verdict_.losses, loss) == 0) verdict_.losses.push_back(loss);
+  }
+  if (!terms_.may_close || host_.now() - began_ < kShortestLook || verdict_.safety >= Safety::incomplete ||
+      std::exchange(closed_early_, verdict_.urgent_closures) == verdict_.urgent_closures)
+    return;
+  std::ranges::copy(verdict_.urgent_losses, std::back_inserter(early_losses_));
+  publish_closures();
 }
 
 // Returns the cluster's time, or zero.

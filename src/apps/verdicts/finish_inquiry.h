@@ -11,6 +11,8 @@ namespace framealign {
 // Gathers the evidence for `finish` from every member, and judges it again and again until it is destroyed.
 class FinishInquiry {
  public:
+  static constexpr Duration kShortestLook = 2500ms;  // to tell who is sending, and who is silent
+
   FinishInquiry(Host& host, std::vector<Address> nodes, FinishTerms terms);
 
   const FinishVerdict& verdict() const { return verdict_; }
@@ -49,6 +51,7 @@ class FinishInquiry {
   void look();
   ClusterTime gather_members();
   void watch_sources();
+  void close_what_cannot_wait();
 
   Host& host_;
   FinishTerms terms_;
@@ -60,6 +63,9 @@ class FinishInquiry {
   std::map<SourceId, Progress> progress_;
   std::vector<int> member_states_;
   FinishVerdict verdict_;
+  MachineTime began_ = host_.now();
+  std::vector<CatalogRecord> closed_early_;
+  std::vector<std::string> early_losses_;
   Ticker looks_;
 };
 
