@@ -346,6 +346,16 @@ TEST_P(StrayStamp, CostsOnlyItsOwnFrame) {
 }
 INSTANTIATE_TEST_SUITE_P(InTheFuture, StrayStamp, ::testing::Combine(::testing::Range(0, kGop), ::testing::Bool()));
 
+TEST_F(IntakeTest, ABundleThatSpansALongStillHasNoStray) {
+  start_granted();
+  play(10 * kGop);
+  const uint64_t next_dts = ticks(sent - 2);
+  next_anchor = sent += 60 * kGop;
+  play(1, [&](EncodedFrame& frame) { frame.dts = next_dts; });
+  play(10 * kGop - 1);
+  EXPECT_EQ(count(EntryKind::aligned), 20 * kGop);
+}
+
 TEST_F(IntakeTest, ACameraWithoutAnchorsIsSavedButNeverAligned) {
   anchored = false;
   start_granted();

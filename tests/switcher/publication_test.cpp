@@ -184,6 +184,27 @@ TEST(Publication, OutlastsEmptyBuffersAndARepeatedStamp) {
   expect_true_stamps(takes[0], frames);
 }
 
+TEST(Publication, BFramesThatAnEncoderHoldsThroughAStillKeepTheirTimes) {
+  for (int64_t last = 50; last < 54; ++last) {
+    std::vector<made::Frame> frames = made::video(Codec::h264, 90, kOpenGops);
+    const auto with_still = [last](int64_t ticks) {
+      return ticks + (ticks > last * made::kPeriodTicks ? 360 * made::kPeriodTicks : 0);
+    };
+    std::vector<Publication::Buffer> buffers = buffers_of({}, frames);
+    for (size_t at = 0; made::Frame & frame : frames) {
+      Publication::Buffer& buffer = buffers[at++];
+      buffer.captured = time_of(frame.pts = with_still(frame.pts));
+      buffer.decoded = time_of(with_still(frame.dts));
+      const SwitcherTime now = time_of(with_still(frame.dts + 9 * made::kPeriodTicks));
+      buffer.now = {now, buffer.now.second + (now - buffer.now.first)};
+    }
+    const std::vector<Take> takes = through_sink(buffers);
+    ASSERT_EQ(takes.size(), 1);
+    EXPECT_EQ(takes[0].frames.size(), frames.size());
+    expect_true_stamps(takes[0], frames);
+  }
+}
+
 TEST(Publication, APictureThatHasLostASliceIsNoKeyframe) {
   std::vector<Publication::Buffer> buffers =
       buffers_of({}, made::video(Codec::h264, 90, "keyint=30:bframes=0:slices=3"));

@@ -105,7 +105,11 @@ bool EncoderSession::accepts(const RawFrame& frame) {
 // One stray stamp must neither hold up its neighbours nor renumber them, so it is put where it arrived.
 void EncoderSession::tame(RawFrame& frame) {
   frame.dts = std::min(frame.dts, frame.pts);
-  const bool stray = frame.pts - frame.dts > kMaxDecodeLead ||
+  // The first picture after a still may be decoded before B-frames from before it.
+  const auto ends_a_still = [&] {
+    return last_dts_ && frame.dts > *last_dts_ && timeline_.capture_of(frame.pts, frame.arrival).known();
+  };
+  const bool stray = (frame.pts - frame.dts > kMaxDecodeLead && !ends_a_still()) ||
                      (last_dts_ && std::chrono::abs(frame.dts - *last_dts_) > period_ * 8 && timeline_.tied() &&
                       !timeline_.capture_of(frame.pts, frame.arrival).known());
   // A second in a row is no stray: the timeline has moved.

@@ -13,7 +13,6 @@ constexpr Duration kOldestGuess = 8s;  // for a frame with no time at all
 constexpr Duration kTracksApart = 3s;  // at most, as they arrive
 constexpr int kFallBehind = 500;       // by one part in this many
 constexpr Duration kSlowestShowsWithin = 5s;
-constexpr Duration kMaxDecodeLead = 5s;
 constexpr std::string_view kOutOfOrder = "the timestamps ran backwards";
 
 uint64_t ticks_of(auto time) { return static_cast<uint64_t>(to_ns(time)); }
@@ -99,7 +98,7 @@ Result<> CameraRun::send(TimedBundle bundle, const CameraRun* picture, MachineTi
       told = publisher_.anchor(slot_, ticks_of(captured.time), captured.time, kStampError);
     }
     const TimelineTime pts(captured.time.time_since_epoch());
-    const TimelineTime dts = std::max(decode_clock_.next(pts), pts - kMaxDecodeLead);
+    const TimelineTime dts = decode_clock_.next(pts);
     Packet& packet = bundle.frames[i];
     const FrameTiming timing{.pts = ticks_of(pts),
                              .dts = ticks_of(dts),
