@@ -99,8 +99,8 @@ struct SoundCase {
   int channels;
 };
 
-// Ten seconds of silence.
-std::vector<Entry> sound_of(const SoundCase& kind) {
+// Ten seconds of silence, or of samples with this in each byte.
+std::vector<Entry> sound_of(const SoundCase& kind, int byte = 0) {
   const AVCodec* codec = avcodec_find_encoder_by_name(kind.encoder);
   const Owned<AVCodecContext> encoder(avcodec_alloc_context3(codec));
   encoder->sample_fmt = codec->sample_fmts[0];
@@ -115,6 +115,7 @@ std::vector<Entry> sound_of(const SoundCase& kind) {
   block->ch_layout = encoder->ch_layout;
   invariant(av_frame_get_buffer(block.get(), 0) == 0);
   av_samples_set_silence(block->data, 0, block->nb_samples, kind.channels, encoder->sample_fmt);
+  std::memset(block->data[0], byte, static_cast<size_t>(block->linesize[0]));
   std::vector<Entry> entries;
   for (block->pts = kind.rate; block->pts < int64_t{11} * kind.rate; block->pts += block->nb_samples)
     encode(*encoder, block.get(), kind.format, entries);
@@ -148,6 +149,15 @@ TEST(SoundDecoder, ResamplesEachCodecToAClockThatDriftsWithNoBreak) {
     for (const Entry& entry : entries) static_cast<void>(decoder.decode(damaged(entry, random), *end));
     start += 1min;
   }
+}
+
+TEST(SoundDecoder, PlaysNothingFromBeforeABreakAfterIt) {
+  const SoundCase kind{"mp2", static_cast<uint32_t>(Codec::mpeg_audio), 48000, 2};
+  SoundDecoder decoder;
+  ASSERT_TRUE(decoder.decode(sound_of(kind, 0x30)[5], SwitcherTime(1h)));
+  const Result<Sound> after = decoder.decode(sound_of(kind)[5], SwitcherTime(1h + 2s));
+  ASSERT_TRUE(after);
+  EXPECT_LT(std::ranges::max(after->samples), 0.01);
 }
 
 }  // namespace

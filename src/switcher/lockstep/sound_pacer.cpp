@@ -12,8 +12,10 @@ constexpr double kMostStretch = 0.005;
 
 SwitcherTime SoundPacer::end() const { return *start_ + std::chrono::round<Duration>(given_); }
 
+bool SoundPacer::starts_afresh(SwitcherTime wanted) const { return !start_ || wanted - end() > kMostToFill; }
+
 SoundPacer::Plan SoundPacer::plan(SwitcherTime wanted) {
-  if (!start_ || wanted - end() > kMostToFill) {
+  if (starts_afresh(wanted)) {
     start_ = wanted;
     given_ = {};
   }

@@ -20,8 +20,9 @@ class SoundPacer {
     double stretch = 0;  // 0.001 makes a thousand samples into 1,001
   };
 
-  Plan plan(SwitcherTime wanted);    // for a block that should start then
-  SwitcherTime give(Samples count);  // the stamp of what came of that
+  bool starts_afresh(SwitcherTime wanted) const;  // after a hole that is too long to fill
+  Plan plan(SwitcherTime wanted);                 // for a block that should start then
+  SwitcherTime give(Samples count);               // the stamp of what came of that
 
  private:
   SwitcherTime end() const;

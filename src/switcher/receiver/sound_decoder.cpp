@@ -68,6 +68,7 @@ Result<> SoundDecoder::resample(const AVFrame& decoded, double stretch, Sound& s
 }
 
 Result<Sound> SoundDecoder::decode(const Entry& frame, SwitcherTime wanted) {
+  if (pacer_.starts_afresh(wanted)) format_.reset();  // or the decoder would overlap this frame with the last
   Result<> outcome = open(frame).and_then([&] {
     return check(avcodec_send_packet(context_.get(), media::packet_of(frame.payload.view()).get()), "decode its sound");
   });
