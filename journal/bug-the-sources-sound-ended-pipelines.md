@@ -17,6 +17,7 @@ It states 48 kHz to a mixer at once, and declares its true latency. Its first bu
 
 ## What was tried
 Stating stereo at once to every element, and the true count before the first buffer, left `wavenc` in stereo.
+Telling the mixer from the source's own thread still ended 1 start in 240 on busy cores. The mixer gets its clock before its base time, and so finds its deadline long past. The source now tells it while the pipeline is being paused.
 
 ## Cost
 A pipeline with sound has 110 ms more latency at sinks that keep time. A camera that starts after its pipeline is mixed to stereo, unless the caps ask for another count.

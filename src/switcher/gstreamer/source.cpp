@@ -77,12 +77,16 @@ class Source {
     }
   }
 
-  // The caps come with each buffer. But a mixer that has none by its deadline settles on a sample rate of its own.
+  // A mixer with no caps settles on a sample rate of its own, and may do so before this source's thread has begun.
   // No other element is told a guess, since some would keep its channels.
-  bool negotiate() {
+  void tell_any_mixer() {
     GstPad* pad = GST_BASE_SRC_PAD(base_);
-    if (gst_pad_has_current_caps(pad) || !gives_sound() || !leads_to_mixer(pad, nullptr)) return true;
-    return gst_base_src_set_caps(base_, sound_caps(channels_nearest(Sound().channels)).get());
+    if (!gives_sound() || !leads_to_mixer(pad, nullptr)) return;
+    const std::unique_ptr<char, void (*)(void*)> id(gst_pad_create_stream_id(pad, element_, nullptr), g_free);
+    GstEvent* start = gst_event_new_stream_start(id.get());
+    gst_event_set_group_id(start, gst_util_group_id_next());
+    gst_pad_push_event(pad, start);
+    gst_base_src_set_caps(base_, sound_caps(channels_nearest(Sound().channels)).get());
   }
 
   Duration latency() const { return kLatency + (gives_sound() ? kWaitForSound + kSoundLookInterval : 0ns); }
@@ -243,7 +247,11 @@ void describe(void* kind, void* /*data*/) {
 
   auto* base = static_cast<GstBaseSrcClass*>(kind);
   base->query = answer;
-  base->negotiate = [](GstBaseSrc* self) -> gboolean { return source_of(self)->negotiate(); };
+  base->negotiate = [](GstBaseSrc* /*self*/) -> gboolean { return TRUE; };  // the caps come with each buffer
+  base->start = [](GstBaseSrc* self) -> gboolean {
+    source_of(self)->tell_any_mixer();
+    return TRUE;
+  };
   base->unlock = [](GstBaseSrc* self) -> gboolean {
     source_of(self)->set_flushing(true);
     return TRUE;
