@@ -60,6 +60,19 @@ TEST(Framing, EveryKeyframeGetsTheParameterSetsThatCameApartOrOnce) {
   }
 }
 
+TEST(Framing, AnIFrameLateInALongGopIsNoKeyframe) {
+  const std::vector<Frame> frames = video(Codec::h264, 400, "keyint=200:bframes=0");
+  Collector out;
+  for (Frame frame : frames) {
+    // Its slice's type goes from P to I.
+    if (frame.pts == frames[350].pts)
+      frame.bytes[read_picture_head(Codec::h264, frame.bytes).slice_at.value_or(0) + 4] = std::byte{0x88};
+    ASSERT_EQ(is_all_intra_h264(frame.bytes), frame.pts == frames[350].pts);
+    out.add(piece_of(frame.bytes, frame.pts));
+  }
+  EXPECT_EQ(std::ranges::count_if(out.pictures, &Packet::key), 2);
+}
+
 TEST(Framing, FramesThatWereStampedInABurstKeepTheOrderInWhichTheyAreShown) {
   for (const Codec codec : {Codec::h264, Codec::hevc}) {
     const std::vector<Frame> frames = video(codec, 60, "keyint=20:bframes=3:b-adapt=0");

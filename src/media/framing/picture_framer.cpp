@@ -10,8 +10,10 @@ namespace framealign::media {
 namespace {
 
 // An encoder that marks its keyframes leaves an I-frame unmarked when later frames refer back past it, which happens
-// soon after a keyframe. One that has marked none for this many frames just does not mark them.
+// soon after a keyframe. One that has marked none for this many frames, and for two of its GOPs, just does not mark
+// them.
 constexpr int64_t kMarksKeysWithin = 120;
+constexpr int64_t kLongestGop = 360;       // marks that are rarer would not be enough to keep a camera on air
 constexpr Duration kTablesWithin = 500ms;  // by the standard
 constexpr size_t kMostUnproved = 256;
 
@@ -111,8 +113,11 @@ void PictureFramer::release_first_field(std::deque<Packet>& out) {
 }
 
 bool PictureFramer::is_key(const PictureHead& head, const CutPicture& picture) {
+  if (head.marked_key() && std::exchange(has_marked_a_key_, true) && since_marked_key_ < kLongestGop)
+    longest_gop_ = std::max(longest_gop_, since_marked_key_);
   since_marked_key_ = head.marked_key() ? 0 : since_marked_key_ + 1;
-  const bool may_be_unmarked = codec_ == Codec::h264 && (head.has_sequence_set || since_marked_key_ > kMarksKeysWithin);
+  const bool marks_none = since_marked_key_ > std::max(kMarksKeysWithin, 2 * longest_gop_);
+  const bool may_be_unmarked = codec_ == Codec::h264 && (head.has_sequence_set || marks_none);
   if (picture.may_be_damaged || !sets_.usable()) return false;
   return head.marked_key() || (may_be_unmarked && !picture.needs_others && is_all_intra_h264(picture.bytes));
 }

@@ -37,6 +37,8 @@ class PictureFramer {
   MachineTime last_arrival_{};
   std::optional<StampFiller::Frame> first_field_;
   int64_t since_marked_key_ = 0;
+  int64_t longest_gop_ = 0;
+  bool has_marked_a_key_ = false;
   bool lost_ = false;
 };
 
