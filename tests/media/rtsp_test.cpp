@@ -77,6 +77,12 @@ class RtspSessionTest : public ::testing::Test {
   RtspSession session_{must(Endpoint::parse("rtsp://a:b@camera/main", {})), 7};
 };
 
+TEST_F(RtspSessionTest, TracksAreFoundByTheLocationIfThereIsNoBase) {
+  answer("OPTIONS");
+  answer("DESCRIBE", "Content-Location: rtsp://camera/elsewhere\r\n", kDescription);
+  answer("SETUP rtsp://camera/elsewhere/track1 ");
+}
+
 TEST_F(RtspSessionTest, PacketsComeByTheChannelsThatTheCameraChose) {
   play();
   must(send(std::string_view("$\4\0\2hi\r\n$\3\0\1x$\11\0\0", 17)));

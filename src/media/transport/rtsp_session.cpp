@@ -130,7 +130,9 @@ Result<> RtspSession::take_answer(const RtspMessage& answer, MachineTime now) {
 Result<> RtspSession::take_description(const RtspMessage& answer) {
   SessionDescription description = SessionDescription::parse(answer.body);
   if (description.media.empty()) return failure("it describes no picture or sound");
-  if (const std::string base = answer.header("content-base"); !base.empty()) url_ = base;
+  for (const char* name : {"content-location", "content-base"}) {
+    if (const std::string base = answer.header(name); base.find("://") != std::string::npos) url_ = base;
+  }
   if (description.control.find("://") != std::string::npos) url_ = description.control;
   for (Medium& medium : description.media) tracks_.push_back({std::move(medium)});
   state_ = State::setting_up;
