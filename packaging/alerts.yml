@@ -50,7 +50,7 @@ groups:
         annotations:
           summary: Camera {{ $labels.camera }} has under 100 ms to spare. Cut its encoder's buffering.
       - alert: OutputLosingFrames
-        expr: max by (output) (increase(framealign_output_gap_frames_total{reason=~"slow_output|missed|shed|expired|lost"}[1m])) > 0
+        expr: max by (output) (increase(framealign_output_gap_frames_total{reason=~"slow_output|missed|shed|expired|lost"}[3m])) > 0
         labels: {severity: warning}
         annotations:
           summary: Output {{ $labels.output }} is losing frames. The status page says why.

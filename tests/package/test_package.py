@@ -138,6 +138,13 @@ class PackageTest(unittest.TestCase):
                 for option in arguments[1::2]:
                     self.assertIn(f"{option} ", accepted)
 
+    def test_units_outlive_a_child_that_is_killed_for_memory_and_wait_for_mounts(self) -> None:
+        agent, gateway = ((self.root / UNITS / f"framealign-{name}.service").read_text()
+                          for name in ["agent", "gateway"])
+        for unit in [agent, gateway]:
+            self.assertIn("\nOOMPolicy=continue\n", unit)
+        self.assertRegex(gateway, "\nAfter=.*remote-fs.target")
+
 
 if __name__ == "__main__":
     unittest.main()

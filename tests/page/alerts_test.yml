@@ -36,3 +36,13 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 4m
         exp_samples: [{labels: '{}', value: 13}]
+  - name: an output loses frames, and Prometheus scrapes at its default interval
+    interval: 1m
+    input_series:
+      - {series: 'framealign_output_gap_frames_total{output="mixer", reason="shed"}', values: 0+600x10}
+    alert_rule_test:
+      - eval_time: 5m30s
+        alertname: OutputLosingFrames
+        exp_alerts:
+          - exp_labels: {severity: warning, output: mixer}
+            exp_annotations: {summary: Output mixer is losing frames. The status page says why.}
