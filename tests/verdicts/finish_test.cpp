@@ -395,5 +395,11 @@ TEST_F(Finish, AMachineThatRanOnlyBeforeThisShowHasNotRunItsPart) {
   EXPECT_TRUE(is_safe());
 }
 
+TEST_F(Finish, AShowFilesCamerasAndLibraryOutputsMustHaveRunToo) {
+  record(600).state = HoldState::released;
+  terms_ = {.cameras = {"cam", "caster"}, .unheard_outputs = {"archiver", "iso"}};
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("the show file expects archiver, caster;")));
+}
+
 }  // namespace
 }  // namespace framealign

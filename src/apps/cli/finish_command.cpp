@@ -29,8 +29,11 @@ Result<> expect_show(const std::filesystem::path& file, FinishTerms& terms) {
       if (member.off) continue;
       if (member.runner == Runner::agent) {
         terms.machines.insert(member.fillings.machine.value_or(""));
+        terms.cameras.insert(member.name());
       } else if (run != member.values.end() && std::ranges::count(run->second.words, kRecordCommand.name) > 0) {
         terms.recordings.insert(member.name());
+      } else if (run != member.values.end() && std::ranges::count(run->second.words, "library") > 0) {
+        terms.unheard_outputs.insert(member.name());
       }
     }
   });
@@ -93,6 +96,9 @@ int finish(RealHost& host, const ClusterOptions::Resolved& setup, FinishTerms te
   for (const ShowPart& part : overview.roll.parts) {
     if (part.runner == Runner::agent) terms.machines.insert(part.machine);
   }
+  for (const auto* outputs : {&overview.outputs, &overview.earlier_outputs}) {
+    for (const OutputStatus& output : *outputs) terms.unheard_outputs.erase(output.report.name);
+  }
   FinishInquiry inquiry(host, setup.nodes, std::move(terms));
   pass_on_what_status_misses(overview, inquiry);
   std::set<std::string> told;
@@ -137,7 +143,7 @@ Run configure_finish(CLI::App& app) {
       ->type_name("NAME");
   app.add_flag("--accept-losses", arguments->terms.accepts_losses,
                "Say safe though a recording lacks frames that are dropped, expired or lost");
-  app.add_option("--show", arguments->show_file, "Also insist on each machine and recording of this show file")
+  app.add_option("--show", arguments->show_file, "Also insist on each machine, camera and recording of this show file")
       ->type_name("FILE");
   arguments->cluster.add_to(app, Role::viewer);
   app.footer("Stop the encoders first, and leave agents and recorders running.");

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "apps/verdicts/shortfall.h"
+#include "base/core/track_name.h"
 #include "cluster/links/placement.h"
 
 namespace framealign {
@@ -24,6 +25,7 @@ class Judge {
       return {.awaited = {"no node with the cluster's time answers"}};
     judge_sources();
     judge_stopped_machines();
+    judge_cameras();
     judge_holds();
     judge_unlisted();
     judge_catalogs();
@@ -86,6 +88,18 @@ class Judge {
     verdict_.machines.assign(machines.begin(), machines.end());
   }
 
+  void judge_cameras() {
+    std::set<std::string> unseen = terms_.cameras;
+    for (const KnownSource& source : catalog_.sources() | std::views::values) {
+      if (unseen.empty() || source.manifest.unlisted_until != ClusterTime{}) return;
+      for (const ManifestRun& run : source.manifest.runs) {
+        unseen.erase(run.camera);
+        unseen.erase(std::string(camera_of(run.camera)));
+      }
+    }
+    unheard_.merge(unseen);
+  }
+
   // One that last ran before the present show, as at a rehearsal, may since have started where no node hears it.
   void judge_stopped_machines() {
     ClusterTime recorded_from = ClusterTime::max();
@@ -139,6 +153,7 @@ class Judge {
       }
     }
     std::ranges::set_difference(terms_.recordings, open, std::inserter(unheard_, unheard_.end()));
+    std::ranges::set_difference(terms_.unheard_outputs, names_of_holds_, std::inserter(unheard_, unheard_.end()));
     std::erase_if(unheard_, [this](const std::string& name) { return terms_.without.contains(name); });
     if (!unheard_.empty())
       await("the show file expects {}; start or mend each, or give it up with --without", fmt::join(unheard_, ", "));

@@ -21,7 +21,9 @@ struct FinishTerms {
   // What a show file expects.
   std::set<std::string> machines;
   std::set<std::string> recordings;
-  std::set<std::string> absent;  // machines that have not run their part of it, as its other machines report
+  std::set<std::string> cameras;
+  std::set<std::string> unheard_outputs;  // of users' own programs, which status has not seen
+  std::set<std::string> absent;           // machines that have not run their part of it, as its other machines report
   // Those that status misses. The catalog may not know of them, as after an upgrade.
   std::set<std::string> silent_machines;
   std::set<std::string> silent_recorders;
