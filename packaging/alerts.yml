@@ -3,7 +3,10 @@ groups:
   - name: framealign
     rules:
       - alert: NodeDown
-        expr: max by (node) (framealign_node_up) == 0
+        # A node that is cut off has no conductor, and still says that it is up.
+        expr: >-
+          max by (node) (framealign_node_up unless on (instance) framealign_conductor_present == 0) == 0
+          or max by (node) (framealign_node_up) == 0
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -46,3 +46,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, output: mixer}
             exp_annotations: {summary: Output mixer is losing frames. The status page says why.}
+  - name: a node is cut off from the cluster, but is still scraped
+    interval: 15s
+    input_series:
+      - {series: 'framealign_conductor_present{instance="a"}', values: 1x20}
+      - {series: 'framealign_node_up{instance="a", node="a"}', values: 1x20}
+      - {series: 'framealign_node_up{instance="a", node="c"}', values: 0x20}
+      - {series: 'framealign_conductor_present{instance="c"}', values: 0x20}
+      - {series: 'framealign_node_up{instance="c", node="a"}', values: 0x20}
+      - {series: 'framealign_node_up{instance="c", node="c"}', values: 1x20}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: NodeDown
+        exp_alerts:
+          - exp_labels: {severity: critical, node: c}
+            exp_annotations: {summary: Node c is down. Start it again.}
