@@ -4,7 +4,7 @@
 A model that tested the clients and connectors.
 
 ## How it showed
-With a declared delay and 60 ms more on the return path, pictures were in groups while 29 ms early.
+With a declared delay and 60 ms more on the return path, pictures were in groups while 29 ms early. An encoder that called during 4 s of congestion and loss stayed 25 ms late for good.
 
 ## Cause
 After its first second, `ingest` took libsrt's delivery time less the latency for the arrival. libsrt moves that time by half of any change in the round trip.
@@ -13,7 +13,7 @@ After its first second, `ingest` took libsrt's delivery time less the latency fo
 With a declared delay, the buffer is watched for good. A round trip that grows while messages wait as long as before shows a queue on the way back. By up to half of that queue, the watched arrival then overrules libsrt's. The same run is now within 0.5 ms.
 
 ## Test
-`SrtArrivals.AQueueOnTheWayBackMovesNoArrivalAndAShortOneOnTheWayHereIsStillHidden`.
+`SrtArrivals.LossAtTheStartDoesNotHideALateHandshake`, and `SrtArrivals.AQueueOnTheWayBackMovesNoArrivalAndAShortOneOnTheWayHereIsStillHidden`.
 
 ## What was tried
 Taking only watched arrivals is simpler, but each short queue or retransmission would then make frames late, which SRT's latency is there to hide. Under so much loss that every message waits for a repair, the queue is underestimated.

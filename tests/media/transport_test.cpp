@@ -486,6 +486,17 @@ TEST(SrtArrivals, ALateHandshakeMovesNoArrivalBeforeOrAfterLibsrtCorrectsIt) {
   EXPECT_EQ(arrivals.pause(), 40ms);
 }
 
+TEST(SrtArrivals, LossAtTheStartDoesNotHideALateHandshake) {
+  constexpr Duration kLatency = 120ms;
+  SrtArrivals arrivals(kLatency, SrtArrivals::Watch::for_good);
+  for (MachineTime came(1s); came < MachineTime(10s); came += 200ms) {
+    const MachineTime due = came + kLatency + 50ms;
+    const bool is_behind_a_loss = came < MachineTime(4s);
+    arrivals.look(1, is_behind_a_loss ? due : came);
+    EXPECT_TRUE(arrivals.take(due).at_machine() == came || is_behind_a_loss);
+  }
+}
+
 // After 6 s, one way takes 60 ms longer. libsrt takes half of that for the way here, and moves its times in steps.
 TEST(SrtArrivals, AQueueOnTheWayBackMovesNoArrivalAndAShortOneOnTheWayHereIsStillHidden) {
   constexpr Duration kLatency = 120ms;
