@@ -17,6 +17,7 @@ At a keyframe that does not follow the last frame, the decoder is flushed. Its l
 
 ## What was tried
 `serve` rewrites such a keyframe, since it cannot reach its readers' decoders. The plugins own theirs, so one call does it.
+With only that, one real run in three still began with 50 damaged pictures. A recovery point whose `frame_num` is zero was not decoded, so it is now sent twice. The first test had missed this, since its noise was all coded as intra.
 
 ## Cost
 With intra refresh, a camera comes on one refresh later.

@@ -62,8 +62,11 @@ TEST(PicturesAfterAGap, OpenGopsOfH264AreWhole) {
   expect_only_true_pictures_after_any_gap(entries_of(Codec::h264, 300, "keyint=30:bframes=3:b-adapt=0:open-gop=1"), 3);
 }
 
+// Noise is predicted only if it is coded coarsely. The recovery points have every value of frame_num.
 TEST(PicturesAfterAGap, NoneIsShownUntilItIsRefreshed) {
-  expect_only_true_pictures_after_any_gap(entries_of(Codec::h264, 150, "keyint=30:bframes=0:intra-refresh=1"), 4);
+  for (const std::string encoder :
+       {"keyint=9:bframes=0", "keyint=16:bframes=0:slices=2", "keyint=15:bframes=2:b-adapt=0"})
+    expect_only_true_pictures_after_any_gap(entries_of(Codec::h264, 260, encoder + ":intra-refresh=1:qp=48"), 9);
 }
 
 }  // namespace

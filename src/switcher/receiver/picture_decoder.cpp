@@ -114,6 +114,11 @@ void PictureDecoder::note_keyframe(const Entry& frame, media::Codec codec) {
   avcodec_flush_buffers(context_.get());
   whole_from_ = frame.header.instant;
   frames_to_refresh_ = head.instant_refresh ? 0 : head.recovers_after.value_or(0);
+  // libavcodec makes up a reference only for a frame_num above zero, and skips a picture that has none. So this one is
+  // decoded twice, or its part of the refresh could be lost.
+  if (frames_to_refresh_ == 0 || codec != media::Codec::h264) return;
+  avcodec_send_packet(context_.get(), media::packet_of(frame.payload.view()).get());
+  take_reordered_pictures();
 }
 
 Result<Picture> PictureDecoder::decode(const Entry& frame) {
