@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/core/recent_rate.h"
 
@@ -11,6 +12,8 @@ namespace {
 constexpr double kShortfall = 0.93;   // a wire that delivers this much of its allowance is not what makes links queue
 constexpr double kAfterQueue = 0.88;  // of what it delivered: low enough to drain the queue
 constexpr Duration kTimeToDrain = 500ms;  // a queue that outlasts it is not of our making
+constexpr int kReviewsAveraged = 8;
+constexpr int kReviewsToForget = 200;  // such a queue
 constexpr double kWeightOfAReview = 0.25;
 constexpr double kCarefulGrowth = 1.006;
 constexpr Duration kCarefulTime = 1s;  // long enough to find the same limit again
@@ -37,7 +40,14 @@ bool WireEstimate::Traffic::live_is_behind() const {
 // On so many links that their common wire may be the cause.
 bool WireEstimate::is_queued(const Traffic& traffic, MachineTime now) {
   // Behind a switch or a shaper the queue is not in the sockets, but then nearly every link waits in it.
-  if (!clear_at_ || traffic.common_wait <= kCommonQueue) clear_at_ = now;
+  if (traffic.common_wait < others_wait_) others_wait_ -= (others_wait_ - traffic.common_wait) / kReviewsToForget;
+  if (!clear_at_ || traffic.common_wait <= others_wait_ + kCommonQueue) clear_at_ = now;
+  // One that stays, though live frames fit and the rest have given way, is others' traffic or a longer path.
+  usual_wait_ += (traffic.common_wait - usual_wait_) / kReviewsAveraged;
+  const bool has_moved = std::chrono::abs(usual_wait_ - moved_to_) > std::max(kCommonQueue, usual_wait_ / 8);
+  if (has_moved) moved_to_ = usual_wait_;
+  if (traffic.live.queued > 0 || has_moved) unsettled_at_ = now;
+  if (now > std::max(*clear_at_, unsettled_at_) + 2 * kTimeToDrain) others_wait_ = traffic.common_wait;
   if (traffic.near == NearLinks::clear) return false;
   const double share_of_live = traffic.limited ? kQueuedShareNearLimit : kQueuedShareOfLive;
   return traffic.live.queued > share_of_live * traffic.live.all ||
@@ -52,7 +62,7 @@ bool WireEstimate::is_outdated(const Traffic& traffic, MachineTime now) const {
 
 void WireEstimate::review(const Traffic& traffic, MachineTime now) {
   if (traffic.limited) limited_at_ = now;
-  if (is_outdated(traffic, now)) *this = {};
+  if (is_outdated(traffic, now)) others_wait_ = std::exchange(*this, {}).others_wait_;
   const bool queued = is_queued(traffic, now);
   const bool measured_afresh = now > lowered_at_ + RecentRate::kWindow;
   const bool draining = queued && now < lowered_at_ + kTimeToDrain;

@@ -56,6 +56,10 @@ class WireEstimate {
   double rate_ = std::numeric_limits<double>::infinity();
   double busy_rate_ = 0;  // delivered while the present queue has stood
   std::optional<MachineTime> clear_at_;
+  Duration others_wait_{};  // the part of the common wait that sending less does not shorten
+  Duration usual_wait_{};
+  Duration moved_to_{};
+  MachineTime unsettled_at_ = MachineTime::min();
   MachineTime queued_at_ = MachineTime::min();
   MachineTime lowered_at_ = MachineTime::min();
   MachineTime limited_at_ = MachineTime::min();
