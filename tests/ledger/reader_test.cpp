@@ -170,6 +170,27 @@ TEST_F(Reader, AFetchLeavesADeadHolderForOneThatWasSlowAMomentAgo) {
   }
 }
 
+TEST_F(Reader, BothHoldersOfALongQueueAreKeptAtWorkOnASlowPath) {
+  constexpr uint64_t kFetches = 50;
+  constexpr uint64_t kEntries = 20;
+  rig.world.run_for(25s);
+  machine.stop_encoder();
+  reading.list({{"camera"}});
+  reading.computer.up.delay = reading.computer.down.delay = 120ms;
+  holder(0).up.mbps = holder(1).up.mbps = 10;
+  const Duration from_one_holder =
+      from_seconds(8.0 * kFetches * kEntries * static_cast<double>(machine.frame_bytes) / 10e6);
+  reading.fetch("camera", {run(), 0, 1});  // even that takes so long that it moves
+  uint64_t fetched = 0;
+  for (uint64_t first = 0; first < kFetches * kEntries; first += kEntries) {
+    reading.reader->fetch("camera", {run(), first, first + kEntries},
+                          [&](const std::vector<Entry>& entries) { fetched += entries.size(); });
+  }
+  const TrueTime began = rig.world.now();
+  ASSERT_TRUE(rig.world.run_until([&] { return fetched == kFetches * kEntries; }, 2min));
+  EXPECT_LT(to_seconds(rig.world.now() - began), to_seconds(from_one_holder));
+}
+
 TEST_F(Reader, ACutOffSourceIsPendingForAsLongAsItIsAway) {
   reading.list({{"camera"}});
   machine.computer.cut_off();

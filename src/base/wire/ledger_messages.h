@@ -113,7 +113,7 @@ inline constexpr size_t kMaxOpenEntryFetches = 8192;  // on one link
 // Each entry that the store can give comes as a FetchedEntry, in any order, and FetchEnded follows.
 struct FetchEntries {
   static constexpr auto kType = MessageType::fetch_entries;
-  uint64_t ticket = 0;  // they rise on a link, and the lowest is served first
+  uint64_t ticket = 0;  // unique on a link; the lowest is served first
   std::string log;
   Range entries;
   bool replay = false;  // it gives way to recorders

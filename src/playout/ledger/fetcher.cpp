@@ -1,6 +1,7 @@
 #include "playout/ledger/fetcher.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace framealign {
 namespace {
@@ -14,10 +15,15 @@ constexpr Duration kShunnedFor = 2s;
 // The only holder's disk may hang. Its entries then count as unavailable for a while, and make room for others.
 constexpr Duration kStuckAfter = 5s;
 
-// It is asked for its inventory ten times a second. Its link takes 3 s to time out.
-bool is_quiet(const LedgerLink& store, MachineTime now) { return now - store.last_heard() > 2 * kLeastWait; }
+// A store serves the lowest ticket first. So a request that has moved passes those of later jobs, which wait for it.
+uint64_t ticket_for(uint64_t job, uint64_t request) {
+  constexpr uint64_t kTicketsForAJob = uint64_t{1} << 24;
+  return (job * kTicketsForAJob) + (request % kTicketsForAJob);
+}
 
 }  // namespace
+
+bool Fetcher::Load::is_at_work(MachineTime now) const { return now - delivered_at < 2 * kLeastWait; }
 
 void Fetcher::fetch(const std::string& camera, Range entries, LedgerReader::Fetched done) {
   Job& job = jobs_[++last_job_] = {{camera, entries.run}, std::move(done)};
@@ -34,8 +40,8 @@ std::optional<Fetcher::Offer> Fetcher::best_offer(const Job& job, Range entries,
   if (evidence == nullptr) return std::nullopt;
   const auto rank = [&](const Offer& offer) {
     const Load& load = loads_[offer.copy->store];
-    return std::tuple(offer.entries.first, now < load.shunned_until, lister_.is_draining(*offer.copy->store),
-                      load.bytes);
+    return std::tuple(offer.entries.first, offer.copy->store->is_silent(now), now < load.shunned_until,
+                      lister_.is_draining(*offer.copy->store), load.bytes);
   };
   std::optional<Offer> best;
   for (const RunEvidence::Copy& copy : evidence->copies()) {
@@ -56,13 +62,14 @@ void Fetcher::ask(uint64_t job_id, Range entries, uint32_t moves) {
   while (const std::optional<Offer> offer = best_offer(job, entries, nullptr, now)) {
     LedgerLink& store = *offer->copy->store;
     const uint64_t bytes = offer->entries.size() * (offer->copy->holding.usual_entry_bytes + sizeof(EntryHeader));
-    requests_[++last_ticket_] = {job_id, &store, offer->entries, bytes, now, now, moves};
+    const uint64_t ticket = ticket_for(job_id, ++requests_made_);
+    requests_[ticket] = {job_id, &store, offer->entries, bytes, now, now, moves};
     ++job.open_requests;
     Load& load = loads_[&store];
     if (load.tickets.empty()) load.oldest_since = now;
-    load.tickets.insert(last_ticket_);
+    load.tickets.insert(ticket);
     load.bytes += bytes;
-    store.send(FetchEntries{last_ticket_, offer->copy->holding.log, offer->entries, replay_});
+    store.send(FetchEntries{ticket, offer->copy->holding.log, offer->entries, replay_});
     entries.first = offer->entries.end;
   }
 }
@@ -107,6 +114,7 @@ void Fetcher::refuse_rest(const Request& request) {
 }
 
 Result<> Fetcher::handle(const LedgerLink& store, const FetchedEntry& fetched, Bytes payload) {
+  loads_[&store].delivered_at = host_.now();
   const auto found = requests_.find(fetched.ticket);
   if (found == requests_.end() || found->second.store != &store) return {};  // it was cancelled
   Request& request = found->second;
@@ -145,15 +153,21 @@ Duration Fetcher::queue_at(const LedgerLink& store, MachineTime now) {
 bool Fetcher::is_overtaken(const Request& request, MachineTime now) {
   const Duration waited = now - request.asked_at;
   const Duration least = kLeastWait * (1 << std::min(request.moves, kMostDoublings));
-  if (waited < least) return false;
+  const bool is_silent = request.store->is_silent(now);
+  if (waited < least && !is_silent) return false;
   const Job& job = jobs_.at(request.job);
   const std::optional<Range> next = job.lacking.first_from(request.entries.start());
   if (!next || next->first >= request.entries.end) return true;  // only the word that it has ended is missing
   const std::optional<Offer> other = best_offer(job, Range::of(next->start()), request.store, now);
-  return other &&
-         (now >= loads_[other->copy->store].shunned_until ||
-          (is_quiet(*request.store, now) && !is_quiet(*other->copy->store, now))) &&
-         waited > least + 2 * queue_at(*other->copy->store, now);
+  if (!other) return false;
+  const LedgerLink& rival = *other->copy->store;
+  if (rival.is_silent(now)) return false;
+  if (is_silent) return true;  // any queue that moves is better than a store that may be dead
+  if (now < loads_[&rival].shunned_until) return false;
+  // One that is at work only shares its queue. On a far path, a link that has been left idle is slow to speed up again.
+  const Load& own = loads_[request.store];
+  if (own.is_at_work(now) && 2 * loads_[&rival].bytes > own.bytes) return false;
+  return waited > least + 2 * queue_at(rival, now);
 }
 
 bool Fetcher::is_stuck(const Request& request, MachineTime now) {
@@ -163,24 +177,21 @@ bool Fetcher::is_stuck(const Request& request, MachineTime now) {
 }
 
 void Fetcher::maintain(MachineTime now) {
-  std::vector<uint64_t> overtaken;
-  std::vector<uint64_t> stuck;
-  for (const auto& [ticket, request] : requests_) {
-    if (is_overtaken(request, now)) {
-      overtaken.push_back(ticket);
-      loads_[request.store].shunned_until = now + kShunnedFor;
-    } else if (is_stuck(request, now)) {
-      stuck.push_back(ticket);
+  const auto tickets = requests_ | std::views::keys;
+  for (const uint64_t ticket : std::vector(tickets.begin(), tickets.end())) {
+    const auto place = requests_.find(ticket);
+    const Request request = place->second;
+    const bool moves = is_overtaken(request, now);
+    if (!moves && !is_stuck(request, now)) continue;
+    Load& load = loads_[request.store];
+    if (!moves) {
       refuse_rest(request);
+    } else if (load.tickets.size() == 1 || !load.is_at_work(now)) {
+      load.shunned_until = now + kShunnedFor;
     }
-  }
-  for (const std::vector<uint64_t>* tickets : {&overtaken, &stuck}) {
-    for (const uint64_t ticket : *tickets) {
-      const auto request = requests_.find(ticket);
-      host_.count(tickets == &stuck ? "ledger_fetch_stuck" : "ledger_fetch_moved");
-      request->second.store->send(CancelFetch{ticket});
-      close(request, request->second.moves + 1);
-    }
+    host_.count(moves ? "ledger_fetch_moved" : "ledger_fetch_stuck");
+    request.store->send(CancelFetch{ticket});
+    close(place, request.moves + 1);
   }
 }
 

@@ -52,6 +52,9 @@ class Fetcher {
     uint64_t bytes = 0;
     MachineTime oldest_since;   // when its oldest request became that
     MachineTime shunned_until;  // it has lately been slower than another holder
+    MachineTime delivered_at;   // an entry, even of a request that has moved on
+
+    bool is_at_work(MachineTime now) const;
   };
   struct Offer {
     const RunEvidence::Copy* copy = nullptr;
@@ -76,7 +79,7 @@ class Fetcher {
   Requests requests_;
   std::map<const LedgerLink*, Load> loads_;  // only looked up
   uint64_t last_job_ = 0;
-  uint64_t last_ticket_ = 0;
+  uint64_t requests_made_ = 0;
   std::vector<Finished> finished_;
 };
 

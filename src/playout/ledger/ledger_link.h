@@ -23,6 +23,15 @@ class LedgerLink final : public NodeLink {
   LedgerLink(Host& host, const Address& address, const Hello& hello, Observer& observer)
       : NodeLink(host, address, hello), observer_(observer) {}
 
+  // Not a packet has come, though it is polled ten times a second. The link takes 3 s to time out.
+  bool is_silent(MachineTime now) const {
+    constexpr Duration kLongestSilence = 400ms;
+    constexpr int kRoundTripsToRepair = 4;
+    if (now - last_heard() <= kLongestSilence) return false;
+    const LinkFacts path = facts();
+    return path.silence > kLongestSilence + kRoundTripsToRepair * path.round_trip;
+  }
+
   LinkReport take_report(MachineTime now) {
     LinkReport report;
     add_path_to(report, now);
