@@ -4,7 +4,7 @@ Models that tested the core and reviewed the design found these. A complete outp
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| A backlog was `lost` after a link flapped, or after a blackout | Its newest frames had reached the disks before their manifest. After 10 s the reader took the run for an earlier release's. | The run is `pending` until each silent machine whose key allows the camera has listed past it. |
+| A backlog was `lost` after a link flapped, or after a blackout | Its newest frames had reached the disks before their manifest. After 10 s the reader took the run for an earlier release's. | The run is `pending` until each silent machine whose key allows the camera has listed past it. If no node knows its machine at all, a complete output still waits, since its headers show that it is no old run. |
 | A recorder that was cut off while nodes joined called their frames `lost` | It asked only the members of its own, older view. | Inventories name their node's members, and nothing is ruled out until the reader knows them all. |
 | Frames were `expired` while a restarting node had them | One ring's horizon spoke for all. | They are `unavailable`. Only a replay calls them `expired`, if the silent ring had passed them too, or fell silent before them. |
 | A replay named no gap for two lost disks | The hole began before the horizon, so all of it was left out as older than the query. | A hole is split at the horizon, and left out only if nothing shows that it reaches the query. |

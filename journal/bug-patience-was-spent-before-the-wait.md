@@ -8,6 +8,8 @@ A model that tested the libraries found three losses of saved frames, after each
 - A replay that had run for longer than its patience skipped the rest of its take at a cut of 8 s.
 - After a still that was longer than the patience, a machine's cut of 10 s made most of that cut's frames `late`.
 
+A model that tested the core found a fourth. While a small uplink saved a growing backlog take by take, the later takes were given up as `late`.
+
 ## Cause
 
 The patience ran from a node's death, or from the last time that a run's listing had grown. Either could be long past when something first got in the way.
@@ -17,6 +19,7 @@ Frames that an agent had counted, and that the stores had not yet been asked abo
 
 - A run's clock starts again whenever it has to wait for someone else: its encoder, its agent or the nodes. A machine's return starts it too.
 - The wait for nodes runs only while the output has come as far as the missing frames. All holes share it until another member falls silent, or each would cost 2 minutes.
+- The wait for a take of a backlog also begins when the output reaches it, unless that camera's backlog has already stood still for a patience.
 - Frames that the stores have yet to be asked about are `pending`, and are never given up. No hole is given up for want of patience before the output reaches it.
 
 Counting a still's wait from when the output reaches it was rejected. Cameras that stall one after another would then put the output 2 minutes further behind each.

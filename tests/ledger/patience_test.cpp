@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "playout/complete/camera_merge.h"
 #include "playout/complete/start_output.h"
 #include "show/encoder.h"
 
@@ -34,6 +35,15 @@ class Waiting : public testing::Test {
   static OutputOptions complete(Duration rewind = {}) {
     return {.cameras = {"stage"}, .mode = OutputMode::complete, .rewind = rewind, .patience = kPatience};
   }
+  // Each asks the stores at another moment between two of the agent's watermarks.
+  std::vector<const Viewer*> start_recorders_out_of_step() {
+    std::vector<const Viewer*> recorders(10);
+    for (const Viewer*& recorder : recorders) {
+      recorder = &rig.add_viewer(complete());
+      rig.world.run_for(310ms);
+    }
+    return recorders;
+  }
   void shoot(Duration length) {
     stage.begin_take();
     rig.world.run_for(length);
@@ -48,15 +58,14 @@ class Waiting : public testing::Test {
 
   Rig rig{uint64_t{8} << 30};
   Machine& machine = rig.on_air(rig.add_machine("neighbour"));
-  Encoder stage{machine, "stage"};
+  Encoder stage{machine, "stage", {.buffering = 600ms}};
 };
 
 TEST_F(Waiting, ANodeThatHasLongBeenDownCostsNoFrame) {
-  const Viewer& recorder = rig.add_viewer(complete());
-  rig.world.run_for(3s);
+  const std::vector<const Viewer*> recorders = start_recorders_out_of_step();
   rig.seats[1].computer->lose_power();
-  shoot(4 * kPatience);
-  expect_every_frame(recorder.groups);
+  shoot(3 * kPatience);
+  for (const Viewer* recorder : recorders) expect_every_frame(recorder->groups);
 }
 
 TEST_F(Waiting, AReplayThatIsBehindOutlastsAShortCut) {
@@ -89,19 +98,57 @@ TEST_F(Waiting, NodesThatHaveLongBeenAwayGetAWholePatienceOnceTheirFramesAreNeed
 }
 
 TEST_F(Waiting, AShortCutAfterALongStillCostsNoFrame) {
-  const Viewer& recorder = rig.add_viewer(complete());
+  const std::vector<const Viewer*> recorders = start_recorders_out_of_step();
+  machine.stop_encoder();
+  stage.begin_take();
   rig.world.run_for(3s);
-  stage.begin_take(-2 * kPatience);  // the camera is open, and has no picture until then
-  rig.world.run_for(2 * kPatience - 1s);
+  stage.hang();
+  rig.world.run_for(2 * kPatience);
   machine.computer.cut_off();
-  rig.world.run_for(8s);
-  for (const Rig::Seat& seat : rig.seats) seat.drive->write_latency = 800ms;
+  stage.end_still();
+  rig.world.run_for(10s);
+  for (const Rig::Seat& seat : rig.seats) seat.drive->full = true;  // so it is heard before it has saved anything
   machine.computer.heal();
-  rig.world.run_for(5s);
-  for (const Rig::Seat& seat : rig.seats) seat.drive->write_latency = 1ms;
+  rig.world.run_for(4s);
+  for (const Rig::Seat& seat : rig.seats) seat.drive->full = false;
+  rig.world.run_for(10s);
   stage.end_take();
   rig.world.run_for(15s);
-  expect_every_frame(recorder.groups);
+  for (const Viewer* recorder : recorders) expect_every_frame(recorder->groups);
+}
+
+TEST(Backlog, ALaterTakeIsNotGivenUpWhileAnEarlierOneIsBeingSaved) {
+  constexpr uint64_t kEntries = 200;
+  const ClusterTime start(1h);
+  const MergeRules rules{.sealed = start, .now = start + 1min};
+  CameraMerge camera({.camera = "stage", .windows = {{start}}}, 0, rules);
+  Patience patience(kPatience);
+  Listing listing{.ready = true};
+  listing.runs[{"stage", 2}] = {
+      .source = 1, .stretches = {{0, kEntries, Standing::pending, start + 5s, start + 9s}}, .entries = kEntries};
+  for (uint64_t second = 1; second < 60; ++second) {
+    listing.sources[1] = {.heard = true, .through = start + 1min, .backlog = 1000 + second};
+    listing.runs[{"stage", 1}] = {.source = 1,
+                                  .stretches = {{0, second, Standing::held, start, start + 1s},
+                                                {second, kEntries, Standing::pending, start + 1s, start + 4s}},
+                                  .entries = kEntries};
+    patience.follow(listing, 3, MachineTime(1s * second));
+    camera.follow(listing, patience);
+  }
+  EXPECT_EQ(camera.outlook().event, ClusterTime::max()) << "it has a gap to give";
+}
+
+TEST_F(Waiting, ACameraWhoseTimeFallsInDoubtDoesNotPauseTheOthers) {
+  const Viewer& recorder = rig.add_viewer({.cameras = {"neighbour", "stage"}, .mode = OutputMode::complete});
+  stage.begin_take();
+  rig.world.run_for(10s);
+  machine.doubt("its source has jumped");
+  for (int second = 0; second < 8; ++second) {
+    const size_t before = recorder.frames();
+    rig.world.run_for(1s);
+    EXPECT_GT(recorder.frames(), before) << second;
+  }
+  EXPECT_GT(recorder.gapped(GapReason::unsynced), 100);
 }
 
 TEST_F(Waiting, AMachineWhoseKeyHasNoneOfItsCamerasNeverHoldsItUp) {

@@ -20,6 +20,10 @@ constexpr Duration kTimeToConfirm = 2s;
 
 bool has_counted_all(const Lane& lane) { return lane.obstacle.first >= lane.supply.listed().entries; }
 
+bool is_giving(const Lane& lane) {
+  return !lane.place.is_left_behind() && (lane.wait != Lane::Wait::passed || !lane.supply.steps().empty());
+}
+
 // Whatever was acknowledged has two copies, so one silent member hides no such frame beyond those that are known.
 bool may_be_nothing(const Lane& lane, const Patience& patience) {
   return lane.obstacle.hindrance == Hindrance::silence && has_counted_all(lane) && !patience.may_lack_whole_sources();
@@ -234,7 +238,7 @@ void CameraMerge::follow(const Listing& listing, const Patience& patience) {
   }
 }
 
-void CameraMerge::follow_progress(Lane& lane, const Patience& patience) const {
+void CameraMerge::follow_progress(Lane& lane, const Patience& patience) {
   const bool is_below_floor = own_reach_of(lane) < rules_.floor;
   if (!is_below_floor && lane.supply.lacking() == 0) {
     lane.wanting_since.reset();
@@ -251,6 +255,7 @@ void CameraMerge::follow_progress(Lane& lane, const Patience& patience) const {
     const uint64_t last = stretches.back().first;
     const bool has_grown = std::exchange(lane.held_until, last) != last;
     const bool has_no_hole = lacking <= lane.supply.listed().entries - std::min(last, lane.supply.listed().entries);
+    if (lacks_less && lane.cause == Lane::Cause::agent) backlog_is_stuck_ = false;
     if (lacks_less || (has_grown && has_no_hole) || !lane.progressed) lane.progressed = patience.mark();
   }
 }
@@ -262,7 +267,9 @@ void CameraMerge::follow_cause(Lane& lane, const Patience& patience) const {
   if (lane.obstacle.hindrance == Hindrance::unconfirmed) return;
   Lane::Cause cause = has_counted_all(lane) ? Lane::Cause::encoder : Lane::Cause::agent;
   if (lane.obstacle.standing == Standing::unavailable) cause = Lane::Cause::nodes;
-  if (std::exchange(lane.cause, cause) != cause || (cause == Lane::Cause::nodes && !has_reached(lane)))
+  // A still is passed as it lasts, and the takes of a backlog that does not move share one wait.
+  const bool runs_once_reached = cause == Lane::Cause::nodes || (cause == Lane::Cause::agent && !backlog_is_stuck_);
+  if (std::exchange(lane.cause, cause) != cause || (runs_once_reached && !has_reached(lane)))
     lane.progressed = patience.mark();
 }
 
@@ -280,6 +287,7 @@ void CameraMerge::review_wait(Lane& lane, const Patience& patience) {
         patience.has_run_out(lane.progressed.value_or(patience.mark()), *obstacle, lane.supply.listed());
     lane.wait = is_over || may_be_nothing(lane, patience) ? Lane::Wait::passed : Lane::Wait::awaiting;
     if (obstacle->hindrance == Hindrance::unconfirmed) return;
+    backlog_is_stuck_ |= is_over && lane.cause == Lane::Cause::agent;
 
     // An output that keeps unaligned frames still has a use for those whose time it has gone past.
     const ClusterTime useful_from = rules_.keep_unaligned ? windows_.front().from : rules_.sealed;
@@ -332,10 +340,7 @@ ClusterTime CameraMerge::reach_of(const Lane& lane) const {
 }
 
 // While a run gives aligned frames, those of any run of lower rank are superseded, so nothing waits for them.
-bool CameraMerge::covers(const Lane& lane) {
-  return lane.place.is_vouched_for && !lane.place.is_left_behind() &&
-         (lane.wait != Lane::Wait::passed || !lane.supply.steps().empty());
-}
+bool CameraMerge::covers(const Lane& lane) { return lane.place.is_vouched_for && is_giving(lane); }
 
 // How far some run leaves no room for another that is unknown.
 ClusterTime CameraMerge::cover() const {
@@ -345,7 +350,10 @@ ClusterTime CameraMerge::cover() const {
     const bool is_about_to = !steps.empty() && steps.front().entry != nullptr &&
                              steps.front().entry->header.is_placed() &&
                              steps.front().time <= rules_.sealed + kNextToOutput;
-    if (covers(lane) || is_about_to) cover = std::max(cover, lane.supply.reach());
+    // Its time is in doubt for now, but it still supersedes any run of lower rank.
+    const bool goes_on = lane.place.on_air && lane.place.first_time != ClusterTime{} &&
+                         lane.era == rules_.present_era && is_giving(lane);
+    if (covers(lane) || goes_on || is_about_to) cover = std::max(cover, lane.supply.reach());
   }
   return cover;
 }

@@ -120,7 +120,7 @@ class CameraMerge {
   bool has_lane_for(RunId run, const ListedRun& listed);  // it makes one if the run is owed
   void go_on_behind_hole(std::list<Lane>::iterator lane, const Patience& patience);
   void follow_encoder(const Patience& patience);
-  void follow_progress(Lane& lane, const Patience& patience) const;
+  void follow_progress(Lane& lane, const Patience& patience);
   void follow_cause(Lane& lane, const Patience& patience) const;
   bool has_reached(const Lane& lane) const;
   void review_wait(Lane& lane, const Patience& patience);
@@ -167,6 +167,7 @@ class CameraMerge {
   std::vector<Window> windows_;  // a closed one stays until all its frames are accounted for
   bool announced_ = true;        // the last window's `added` has been given
   bool drop_wanted_ = false;
+  bool backlog_is_stuck_ = false;
   std::list<Lane> lanes_;                 // from the highest rank
   std::map<RunId, RunPlace> remembered_;  // runs that are finished, or that an earlier subscription had
   ClusterTime forgotten_before_{};        // finished runs that ended before this are no longer remembered

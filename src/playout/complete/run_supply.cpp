@@ -28,6 +28,7 @@ GapReason reason_of(Standing standing) {
 
 void RunSupply::follow(const ListedRun& listed) {
   listed_ = listed;
+  doubt_unproven_losses();
   if (may_split_) keep_to_own_part();
   // The reader has found a later keyframe before the start.
   if (listed.first() > next_) {
@@ -38,6 +39,15 @@ void RunSupply::follow(const ListedRun& listed) {
   // A run that no manifest lists seems to end with the last entry that is saved.
   is_used_up_ = has_seen_end_;
   make_steps();
+}
+
+// The reader takes an old run that no manifest lists for an earlier release's, whose holes will never fill. A header
+// can show that it has a source after all, which no node knows of, and which may come back with the rest.
+void RunSupply::doubt_unproven_losses() {
+  if (listed_.source != 0 || !has_had_a_manifest_) return;
+  for (Stretch& stretch : listed_.stretches) {
+    if (stretch.standing == Standing::lost) stretch.standing = Standing::unavailable;
+  }
 }
 
 void RunSupply::keep_to_own_part() {
@@ -133,9 +143,11 @@ void RunSupply::note_fetched(Range asked, std::vector<Entry> entries) {
   fetching_.remove(asked);
   fetched_ += entries.size();
   for (Entry& entry : entries) {
+    has_had_a_manifest_ |= entry.header.basis != Basis::none;
     if (const uint64_t index = entry.header.index; next_ <= index && index < limit_)
       hand_.emplace(index, std::move(entry));
   }
+  doubt_unproven_losses();
   make_steps();
 }
 

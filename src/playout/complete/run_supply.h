@@ -87,6 +87,7 @@ class RunSupply {
 
  private:
   bool is_had(uint64_t index) const;  // or being fetched
+  void doubt_unproven_losses();
   void keep_to_own_part();
   const Stretch* held_behind_hole() const;
   void make_steps();
@@ -110,6 +111,7 @@ class RunSupply {
   GapReason given_up_reason_ = GapReason::late;
   std::deque<Step> steps_;
   ClusterTime reach_{};
+  bool has_had_a_manifest_ = false;
   bool is_used_up_ = false;
   bool has_seen_end_ = false;
 };
