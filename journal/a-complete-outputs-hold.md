@@ -42,8 +42,7 @@ A gateway's session is also overruled when its client has moved to another gatew
 | Take a new hold when first overruled | A dead predecessor's last version can arrive late, and nobody would then end the old hold. |
 | Take one at the next group | A session that was left behind can still have 64 requests to answer. |
 
-In the test, two outputs of the library part within 2 s, and two clients of a gateway within 10 s. A copy that starts while the first is silent still looks like a resume.
-An output that crashes before it has stored a cursor with its new hold leaves that one open, until an operator gives it up.
+In the test, two outputs of the library part within 2 s, and two clients of a gateway within 10 s. [A later fix](bug-a-copy-took-over-a-recorders-hold.md) parts a copy that starts while the first is silent.
 
 ## What it replaced
 

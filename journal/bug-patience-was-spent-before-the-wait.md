@@ -19,7 +19,7 @@ Frames that an agent had counted, and that the stores had not yet been asked abo
 
 - A run's clock starts again whenever it has to wait for someone else: its encoder, its agent or the nodes. A machine's return starts it too.
 - The wait for nodes runs only while the output has come as far as the missing frames. All holes share it until another member falls silent, or each would cost 2 minutes.
-- The wait for a take of a backlog also begins when the output reaches it, unless that camera's backlog has already stood still for a patience.
+- The wait for a take of a backlog that lies ahead starts again whenever frames that the output is waiting for are saved. Starting it only when the output got there made full disks cost one patience for each camera, and 7 of 12 seeds of a scenario failed.
 - Frames that the stores have yet to be asked about are `pending`, and are never given up. No hole is given up for want of patience before the output reaches it.
 
 Counting a still's wait from when the output reaches it was rejected. Cameras that stall one after another would then put the output 2 minutes further behind each.

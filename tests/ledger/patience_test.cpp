@@ -129,8 +129,8 @@ TEST(Backlog, ALaterTakeIsNotGivenUpWhileAnEarlierOneIsBeingSaved) {
   for (uint64_t second = 1; second < 60; ++second) {
     listing.sources[1] = {.heard = true, .through = start + 1min, .backlog = 1000 + second};
     listing.runs[{"stage", 1}] = {.source = 1,
-                                  .stretches = {{0, second, Standing::held, start, start + 1s},
-                                                {second, kEntries, Standing::pending, start + 1s, start + 4s}},
+                                  .stretches = {{0, kEntries - second, Standing::pending, start, start + 3s},
+                                                {kEntries - second, kEntries, Standing::held, start + 3s, start + 4s}},
                                   .entries = kEntries};
     patience.follow(listing, 3, MachineTime(1s * second));
     camera.follow(listing, patience);

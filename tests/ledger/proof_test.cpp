@@ -155,5 +155,30 @@ TEST_F(Proof, AStillThatOutlastsTheHistoryIsNoLoss) {
   EXPECT_EQ(reading.standing_of("stage", {before.run, before.index + 50}), Standing::held);
 }
 
+TEST_F(Proof, WhatADeadMachineHadCountedIsOlderThanItsLastWatermark) {
+  Machine& other = rig.on_air(rig.add_machine("stage"));
+  rig.world.run_for(5s);
+  other.computer.lose_power();
+  rig.world.run_for(5s);
+  const ClusterTime from = reading.now();
+  turn_the_rings();
+  list_from(from);
+  const ListedRun& run = reading.listing().runs.at({"stage", other.saved.back().run});
+  ASSERT_EQ(run.stretches.front().standing, Standing::expired);
+  EXPECT_LT(run.stretches.front().latest, from);
+}
+
+TEST_F(Proof, ASilentSpareMattersOnceTheCamerasTakeIsOver) {
+  stage.begin_take();
+  rig.on_air(rig.add_machine("spare")).computer.cut_off();
+  const ClusterTime cut_at = reading.now();
+  list_from({});
+  rig.world.run_for(10s);
+  EXPECT_GT(reading.listing().through, cut_at);
+  stage.end_take();
+  rig.world.run_for(5s);
+  EXPECT_LT(reading.listing().through, cut_at);
+}
+
 }  // namespace
 }  // namespace framealign::rig

@@ -28,5 +28,35 @@ TEST_F(References, AssumedFramesAreInToDecodeWithoutDecodeOrder) {
   EXPECT_EQ(decoded, stage.taken);
 }
 
+TEST_F(References, ADropJustAfterAResumeWaitsForTheRestOfTheBundle) {
+  Encoder stage(machine, "stage", {.b_frames = 2});
+  stage.begin_take();
+  OutputOptions options{.cameras = {"stage"}, .mode = OutputMode::complete};
+  Viewer& before = rig.add_viewer(options);
+  rig.world.run_for(5s);
+  const auto has_given_a_b_frame = [&] {
+    const std::vector<Frame>& frames = before.groups.back().frames;
+    return !frames.empty() && frames[0].header.index > frames[0].header.seq;
+  };
+  ASSERT_TRUE(rig.world.run_until(has_given_a_b_frame, 2s));
+  const uint64_t reference = before.groups.back().frames[0].header.bundle_first();
+  options.cursor = before.output->cursor();
+  before.output.reset();
+
+  const Viewer& after = rig.add_viewer(options);
+  EXPECT_TRUE(after.output->awaits_references());
+  after.output->drop_camera("stage");
+  rig.world.run_for(2s);
+  EXPECT_FALSE(after.output->awaits_references());
+  std::set<uint64_t> given;
+  size_t drops = 0;
+  for (const Group& group : after.groups) {
+    drops += group.dropped.size();
+    for (const Frame& frame : group.frames) given.insert(frame.header.index);
+  }
+  EXPECT_EQ(drops, 1);
+  EXPECT_TRUE(given.contains(reference));
+}
+
 }  // namespace
 }  // namespace framealign::rig

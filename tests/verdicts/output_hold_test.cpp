@@ -267,7 +267,8 @@ TEST_F(HeldOutput, TheSessionThatAGatewaysClientLeftBehindLeavesNoHold) {
     first.computer.cut_off();
     truck_.lose_power();
     output_.reset();
-    const Viewer& moved = add_plain_viewer(*this, {.mode = OutputMode::complete, .cursor = cursor}, {second.address()});
+    const Viewer& moved =
+        add_plain_viewer(*this, {.name = "iso", .mode = OutputMode::complete, .cursor = cursor}, {second.address()});
     world.run_for(cut);
     first.computer.heal();
     world.run_for(30s);

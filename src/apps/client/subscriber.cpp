@@ -39,7 +39,7 @@ const Group* Subscriber::next(Duration timeout) {
 
 const Group* Subscriber::last() {
   constexpr Duration kLongestWaitForAView = 1s;
-  const auto has_view = [this] { return output_->view().era != 0; };
+  const auto has_view = [this] { return output_->view().era != 0 && !output_->awaits_references(); };
   // Only one that has resumed from a cursor can have a last group before its first view.
   if (!std::exchange(ended_, true) && !has_view() && !output_->cursor().empty())
     host_->run_until(has_view, host_->now() + kLongestWaitForAView);

@@ -8,6 +8,9 @@
 namespace framealign {
 namespace {
 
+// A dead predecessor's last words can surface late, but only a running rival answers every time.
+constexpr unsigned kMostReclaims = 2;
+
 bool has_same_terms(const Hold& one, const Hold& other) {
   return std::tie(one.cameras, one.from, one.to, one.state, one.ends_with_author) ==
          std::tie(other.cameras, other.from, other.to, other.state, other.ends_with_author);
@@ -37,7 +40,7 @@ Result<> HoldKeeper::Holder::handle(Message& message) {
       if (body.now != ClusterTime{} && plausible_time(body.now))
         owner_.clock_offset_ = body.now.time_since_epoch() - host().now().time_since_epoch();
       if (body.hold.version == 0) return {};
-      return body.hold.check().map([&] { owner_.note_earlier(std::move(body.hold)); });
+      return body.hold.check().map([&] { owner_.note_earlier(std::move(body)); });
     } else {
       if (body.refusal.empty() && body.version > version_sent) owner_.note_version(body.version);
       if (body.refusal.empty() && body.version == version_sent) owner_.was_in_force_ = true;
@@ -55,6 +58,7 @@ HoldKeeper::HoldKeeper(Host& host, HoldId id, std::string name, Identity client)
       holders_([this](const Address& address) { return std::make_unique<Holder>(*this, address); }) {}
 
 void HoldKeeper::maintain(const View& view) {
+  if (is_claiming_) settle_claim();
   holders_.follow(view);
   holders_.maintain(host_.now());
   for (const Member& member : view.members) {
@@ -64,9 +68,40 @@ void HoldKeeper::maintain(const View& view) {
   send_latest();
 }
 
-void HoldKeeper::note_earlier(Hold hold) {
-  const uint64_t version = hold.version;
-  if (!latest_ && (!earlier_ || version > earlier_->version)) earlier_ = std::move(hold);
+void HoldKeeper::settle_claim() {
+  const auto has_answered = [](const auto& item) { return item.second->has_answered; };
+  const auto is_done = [&](const auto& item) {
+    return has_answered(item) || (!item.second->up() && !item.second->problem().empty());
+  };
+  if (!knows_earlier_word() &&
+      (std::ranges::none_of(holders_, has_answered) || !std::ranges::all_of(holders_, is_done)))
+    return;
+  is_claiming_ = false;
+  const bool is_in_use = earlier_ && earlier_->version > ended_at_version_ &&
+                         (earlier_->state == HoldState::recording || earlier_->state == HoldState::replaying);
+  if (is_in_use && earlier_->name != hello_.name) move_to_own_hold();
+}
+
+// The id follows from the old one, so a successor that has only that finds this hold again.
+void HoldKeeper::move_to_own_hold() {
+  host_.log(Severity::warning,
+            "another recorder uses a copy of this one's cursor or folder, so this one takes a new hold");
+  id_ = hash_of(bytes_of(hello_.name), id_) | 1;
+  if (!waiting_) waiting_ = latest_;
+  if (waiting_) waiting_->id = id_;
+  earlier_ = latest_ = std::nullopt;
+  highest_version_ = ended_at_version_ = reclaims_ = 0;
+  was_in_force_ = is_deposed_ = false;
+  is_claiming_ = true;
+  holders_ = MemberLinks<Holder>([this](const Address& address) { return std::make_unique<Holder>(*this, address); });
+}
+
+void HoldKeeper::answer_rival() { ++reclaims_ <= kMostReclaims ? reclaim() : move_to_own_hold(); }
+
+void HoldKeeper::note_earlier(HoldAnswer answer) {
+  const uint64_t version = answer.hold.version;
+  if (answer.author_has_ended) ended_at_version_ = std::max(ended_at_version_, version);
+  if (!latest_ && (!earlier_ || version > earlier_->version)) earlier_ = std::move(answer.hold);
   note_version(version);
 }
 
@@ -119,12 +154,16 @@ void HoldKeeper::publish(Hold hold) {
   hold.version = latest_ ? latest_->version : 0;
   std::ranges::sort(hold.progress, {}, &HeldCamera::name);
   waiting_.reset();
+  // A node would close the link without a word.
+  const bool is_too_large = wire::encoded_size(hold) > CatalogRecord::kMostBodyBytes;
+  own_refusal_ = is_too_large ? "its hold is too large; share its cameras among several recorders" : "";
+  if (is_too_large) return;
   if (hold != latest_) waiting_ = std::move(hold);
   send_latest();
 }
 
 void HoldKeeper::send_latest() {
-  if (is_deposed_) return;
+  if (is_deposed_ || is_claiming_) return;
   if (waiting_ && (!latest_ || !has_same_terms(*waiting_, *latest_) || host_.now() >= next_progress_at_)) {
     next_progress_at_ = host_.now() + kProgressInterval;
     latest_ = std::exchange(waiting_, std::nullopt);
@@ -172,7 +211,7 @@ std::string HoldKeeper::refusal() const {
   for (const auto& [member, holder] : holders_) {
     if (holder->receipt && !holder->receipt->refusal.empty()) return holder->receipt->refusal;
   }
-  return {};
+  return own_refusal_;
 }
 
 }  // namespace framealign

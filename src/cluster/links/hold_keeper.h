@@ -38,10 +38,13 @@ class HoldKeeper {
   std::optional<Duration> time_left() const;
   std::string refusal() const;  // empty, or why a node will not take it
 
-  // From now on it falls silent whenever another author overrules it, until `reclaim`.
-  void yield_to_rivals() { yields_ = true; }
+  // For a hold whose id may have been copied. It falls silent whenever another author overrules it, until `reclaim` or
+  // `answer_rival`. It takes up an inherited hold only from a namesake, or from an author that was seen to end.
+  void part_from_others(bool is_inherited) { std::tie(yields_, is_claiming_) = std::pair(true, is_inherited); }
+  HoldId id() const { return id_; }  // which changes when it parts from another author
   bool is_deposed() const { return is_deposed_; }
   void reclaim();
+  void answer_rival();
 
  private:
   class Holder : public NodeLink {
@@ -61,7 +64,9 @@ class HoldKeeper {
     HoldKeeper& owner_;
   };
 
-  void note_earlier(Hold hold);
+  void note_earlier(HoldAnswer answer);
+  void settle_claim();
+  void move_to_own_hold();
   uint64_t next_version(HoldState state);
   void note_version(uint64_t version);
   void go_above(uint64_t version);
@@ -75,7 +80,11 @@ class HoldKeeper {
   std::optional<Hold> latest_;   // with the version under which it is being sent
   std::optional<Hold> waiting_;  // for kProgressInterval to pass
   uint64_t highest_version_ = 0;
+  uint64_t ended_at_version_ = 0;  // a node saw the author of that one end
+  unsigned reclaims_ = 0;
+  std::string own_refusal_;
   bool yields_ = false;
+  bool is_claiming_ = false;   // it has yet to learn whose hold it is
   bool was_in_force_ = false;  // some node has had our word as its latest
   bool is_deposed_ = false;
   std::optional<Duration> clock_offset_;

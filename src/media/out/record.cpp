@@ -27,7 +27,6 @@ constexpr Duration kLongestRewind = 24h;
 // These decide only when a stopped command exits, and with which code. Repeating it gets whatever came later.
 constexpr Duration kPatienceWhenStopped = 15s;
 constexpr Duration kLastWordWithin = 3s;
-constexpr unsigned kMostReclaims = 2;  // a dead predecessor's last words can surface late
 
 Result<Checkpoint> load_or_begin(const Selection& selection, const RecordOptions& options, WallTime now) {
   const Destination& to = options.to;
@@ -93,9 +92,8 @@ class Recorder {
 
   void speak_for(HoldId hold) {
     state_.hold = hold;
-    reclaims_ = 0;
     keeper_ = std::make_unique<HoldKeeper>(host_, hold, selection_.output.name);
-    if (options_.hold == 0) keeper_->yield_to_rivals();
+    if (options_.hold == 0) keeper_->part_from_others(false);
     if (copier_) copier_->set_keeper(*keeper_);
   }
 
@@ -109,13 +107,8 @@ class Recorder {
 
   Result<> answer_rival() {
     if (!keeper_->is_deposed()) return {};
-    if (++reclaims_ <= kMostReclaims) {
-      keeper_->reclaim();
-      return {};
-    }
-    host_.log(Severity::warning, "another recorder runs from a copy of this folder, so this one takes a new hold");
-    speak_for(host_.random() | 1);
-    return save();
+    keeper_->answer_rival();
+    return std::exchange(state_.hold, keeper_->id()) == keeper_->id() ? Result<>() : save();
   }
 
   Result<> begin() {
@@ -371,7 +364,6 @@ class Recorder {
   Checkpoint& state_;
   FolderLock& lock_;
   std::unique_ptr<HoldKeeper> keeper_;
-  unsigned reclaims_ = 0;
   std::optional<FormerHold> former_hold_;
   ChunkFolder chunks_;
   std::optional<Recording> recording_;

@@ -9,6 +9,7 @@
 namespace framealign {
 namespace {
 
+constexpr RunId kAboveAllRuns = INT64_MAX;
 constexpr size_t kMaxWindows = 256;
 constexpr size_t kMostLanes = 64;  // beyond which no run is parted
 constexpr size_t kRunsAlwaysRemembered = 32;
@@ -19,6 +20,11 @@ constexpr Duration kNextToOutput = 100ms;
 constexpr Duration kTimeToConfirm = 2s;
 
 bool has_counted_all(const Lane& lane) { return lane.obstacle.first >= lane.supply.listed().entries; }
+
+uint64_t machine_of(const RunKey& run, const Listing& listing) {
+  const auto found = listing.machines_of_runs.find(run);
+  return found != listing.machines_of_runs.end() ? found->second : MachineFloor::kAny;
+}
 
 bool is_giving(const Lane& lane) {
   return !lane.place.is_left_behind() && (lane.wait != Lane::Wait::passed || !lane.supply.steps().empty());
@@ -43,6 +49,8 @@ CameraMerge::CameraMerge(TrackState state, uint32_t number, const MergeRules& ru
   decoding_ = places.decoding;
   decoder_at_ = places.decoder_at;
   missed_ = places.missed;
+  missed_uncounted_ = places.missed_uncounted;
+  forgotten_ = ForgottenRuns(places);
   for (const RunPlace& place : places.runs) {
     if (place.is_open && !owes_nothing()) {
       lanes_.emplace_back(place, rules_);
@@ -54,7 +62,7 @@ CameraMerge::CameraMerge(TrackState state, uint32_t number, const MergeRules& ru
 }
 
 TrackState CameraMerge::state() const {
-  CameraPlaces places{{}, forgotten_before_, decoding_, decoder_at_, missed_};
+  CameraPlaces places{{}, forgotten_before_, decoding_, decoder_at_, missed_, forgotten_.floors(), missed_uncounted_};
   for (const auto& [run, place] : remembered_) places.runs.push_back(place);
   for (const Lane& lane : lanes_) {
     RunPlace& place = places.runs.emplace_back(lane.place);
@@ -75,10 +83,14 @@ TrackState CameraMerge::state() const {
 
 // What a dropped camera is still owed is only named, which takes no frames.
 void CameraMerge::add_to(Hold& hold) const {
-  if (!subscribed() && missed_.empty()) return;
-  HeldCamera& held = hold.progress.emplace_back(HeldCamera{.name = camera_.name, .missed = missed_});
-  if (!subscribed()) return;
-  hold.cameras.push_back(pattern_for(camera_.name));
+  std::vector<Position> trail = trail_.earliest_places(rules_.run_for);
+  if (!subscribed() && missed_.empty() && !missed_uncounted_ && trail.empty()) return;
+  if (subscribed() || !trail.empty()) hold.cameras.push_back(pattern_for(camera_.name));
+  HeldCamera& held = hold.progress.emplace_back(HeldCamera{.name = camera_.name,
+                                                           .missed = missed_,
+                                                           .resumes_from = std::move(trail),
+                                                           .missed_uncounted = missed_uncounted_});
+  if (!subscribed()) return void(held.floor = kAboveAllRuns);
   held.from = std::max(windows_.front().from, forgotten_before_);
   hold.from = std::min(hold.from, held.from);
   RangeSet kept;
@@ -161,6 +173,11 @@ bool CameraMerge::reach_back(const Listing& listing, const View& view) {
     // left alone.
     if (!start && eras.front().era < rules_.subscribing_era && forgotten_before_ == ClusterTime{})
       start = listing.eras.earlier_start(eras, occasion_at(view, from), from);
+    // It has turned up after later runs were forgotten.
+    const ClusterTime began = eras.front().first.instant;
+    if (!start && began < forgotten_before_ && eras.back().latest >= windows_.front().from &&
+        !forgotten_.may_include(machine_of(next->first, listing), began))
+      start = std::max(began, windows_.front().from);
     if (start) misdated_.add(run, *start);
   }
   return misdated_.earliest() < asked_from;
@@ -170,10 +187,10 @@ bool CameraMerge::is_in_a_lane(RunId run) const {
   return std::ranges::any_of(lanes_, [&](const Lane& lane) { return lane.place.run == run; });
 }
 
-bool CameraMerge::has_lane_for(RunId run, const ListedRun& listed) {
+bool CameraMerge::has_lane_for(RunId run, const ListedRun& listed, uint64_t machine) {
   if (is_in_a_lane(run)) return true;
-  const bool is_misdated = misdated_.take(run);
-  RunPlace place{.run = run, .on_air = listed.on_air, .owed_from = is_misdated ? ClusterTime{} : forgotten_before_};
+  const bool is_new = misdated_.take(run) || !forgotten_.may_include(machine, listed.earliest);
+  RunPlace place{.run = run, .on_air = listed.on_air, .owed_from = is_new ? ClusterTime{} : forgotten_before_};
   // Nothing dates the end of what died with its agent.
   const Stretch& last = listed.stretches.back();
   const bool is_undated = last.standing == Standing::lost && last.latest == ClusterTime::max();
@@ -215,19 +232,29 @@ void CameraMerge::follow_encoder(const Patience& patience) {
   }
 }
 
+void CameraMerge::follow_unlisted(const Listing& listing) {
+  const ClusterTime unread_from = std::max({listed_through_, rules_.sealed, windows_.back().from});
+  if (subscribed() && unread_from < listing.horizon)
+    owes_untraceable_gap_ |= unread_from < listing.untraceable_until(camera_.name);
+  listed_through_ = std::max({listed_through_, listing.unknown_through, listing.horizon});
+}
+
 void CameraMerge::follow(const Listing& listing, const Patience& patience) {
   if (owes_nothing()) return;
+  follow_unlisted(listing);
   passed_over_.clear();
   for (auto next = listing.passed_over.lower_bound({camera_.name});
        next != listing.passed_over.end() && next->camera == camera_.name; ++next)
     passed_over_.push_back(next->run);
   for (auto next = listing.runs.lower_bound({camera_.name});
        next != listing.runs.end() && next->first.camera == camera_.name; ++next) {
-    if (!has_lane_for(next->first.run, next->second)) passed_over_.push_back(next->first.run);
+    if (!has_lane_for(next->first.run, next->second, machine_of(next->first, listing)))
+      passed_over_.push_back(next->first.run);
   }
   for (Lane& lane : lanes_) {
     const auto listed = listing.runs.find({camera_.name, lane.place.run});
     listed != listing.runs.end() ? lane.supply.follow(listed->second) : lane.supply.note_unlisted();
+    if (lane.place.machine == 0) lane.place.machine = machine_of({camera_.name, lane.place.run}, listing);
     lane.has_vanished = !lane.supply.has_ended() && listing.vanished.contains({camera_.name, lane.place.run});
     review_wait(lane, patience);
   }
@@ -255,7 +282,7 @@ void CameraMerge::follow_progress(Lane& lane, const Patience& patience) {
     const uint64_t last = stretches.back().first;
     const bool has_grown = std::exchange(lane.held_until, last) != last;
     const bool has_no_hole = lacking <= lane.supply.listed().entries - std::min(last, lane.supply.listed().entries);
-    if (lacks_less && lane.cause == Lane::Cause::agent) backlog_is_stuck_ = false;
+    if (lacks_less && lane.cause == Lane::Cause::agent && has_reached(lane)) backlog_moved_ = patience.mark();
     if (lacks_less || (has_grown && has_no_hole) || !lane.progressed) lane.progressed = patience.mark();
   }
 }
@@ -267,10 +294,11 @@ void CameraMerge::follow_cause(Lane& lane, const Patience& patience) const {
   if (lane.obstacle.hindrance == Hindrance::unconfirmed) return;
   Lane::Cause cause = has_counted_all(lane) ? Lane::Cause::encoder : Lane::Cause::agent;
   if (lane.obstacle.standing == Standing::unavailable) cause = Lane::Cause::nodes;
-  // A still is passed as it lasts, and the takes of a backlog that does not move share one wait.
-  const bool runs_once_reached = cause == Lane::Cause::nodes || (cause == Lane::Cause::agent && !backlog_is_stuck_);
-  if (std::exchange(lane.cause, cause) != cause || (runs_once_reached && !has_reached(lane)))
+  if (std::exchange(lane.cause, cause) != cause || (cause == Lane::Cause::nodes && !has_reached(lane)))
     lane.progressed = patience.mark();
+  // Backlogs are saved oldest first, so its turn may have yet to come.
+  if (cause == Lane::Cause::agent && !has_reached(lane))
+    lane.progressed = std::max(lane.progressed, std::optional(std::max(backlog_moved_, rules_.backlog_moved)));
 }
 
 void CameraMerge::review_wait(Lane& lane, const Patience& patience) {
@@ -287,7 +315,6 @@ void CameraMerge::review_wait(Lane& lane, const Patience& patience) {
         patience.has_run_out(lane.progressed.value_or(patience.mark()), *obstacle, lane.supply.listed());
     lane.wait = is_over || may_be_nothing(lane, patience) ? Lane::Wait::passed : Lane::Wait::awaiting;
     if (obstacle->hindrance == Hindrance::unconfirmed) return;
-    backlog_is_stuck_ |= is_over && lane.cause == Lane::Cause::agent;
 
     // An output that keeps unaligned frames still has a use for those whose time it has gone past.
     const ClusterTime useful_from = rules_.keep_unaligned ? windows_.front().from : rules_.sealed;
@@ -380,12 +407,19 @@ ClusterTime CameraMerge::watermark() const {
 // Frames that have been released still need their references.
 bool CameraMerge::is_inside_bundle() const {
   return std::ranges::any_of(lanes_, [&](const Lane& lane) {
-    return lane.place.run == decoding_ && lane.place.seq != lane.place.bundle && !lane.supply.steps().empty();
+    return lane.place.run == decoding_ && lane.place.seq != lane.place.bundle &&
+           (!lane.supply.steps().empty() || (!lane.supply.is_used_up() && lane.wait != Lane::Wait::passed));
+  });
+}
+
+bool CameraMerge::awaits_references() const {
+  return !rules_.decode_order && is_inside_bundle() && std::ranges::none_of(lanes_, [&](const Lane& lane) {
+    return lane.place.run == decoding_ && !lane.supply.steps().empty();
   });
 }
 
 CameraMerge::Outlook CameraMerge::outlook() {
-  Outlook outlook{.wants_sweep = !strays_.empty()};
+  Outlook outlook{.wants_sweep = !strays_.empty() || owes_untraceable_gap_};
   if (owes_nothing()) return outlook;
   skip_unowed();
   const bool can_drop = drop_wanted_ && !is_inside_bundle();
@@ -410,6 +444,10 @@ void CameraMerge::seal(Group& group, const Patience& patience) {
   const ClusterTime instant = group.instant;
   for (const RunId run : std::exchange(strays_, {})) {
     if (run != Gap::kLaterRuns) group.gaps.push_back({&camera_, run, 0, Gap::kToEndOfRun, GapReason::late});
+  }
+  if (std::exchange(owes_untraceable_gap_, false)) {
+    group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::expired});
+    missed_uncounted_ |= !rules_.is_replay;
   }
   if (owes_nothing()) return;
   if (!announced_ && std::min(instant, watermark()) >= windows_.back().from) {
@@ -463,7 +501,7 @@ void CameraMerge::retire_lanes(const Patience& patience, Group& group) {
     RunPlace& place = remembered_[lane.place.run] = lane.place;
     place.is_open = false;
     place.named_before = Gap::kToEndOfRun;
-    place.last_time = std::max(place.last_time, lane.supply.reach());
+    place.last_time = std::max({place.last_time, lane.supply.reach(), lane.supply.listed().earliest});
     // Once it is forgotten, only its listed end tells that it is not new.
     const std::vector<Stretch>& stretches = lane.supply.listed().stretches;
     if (!stretches.empty() && stretches.back().latest != ClusterTime::max())
@@ -478,6 +516,7 @@ void CameraMerge::retire_lanes(const Patience& patience, Group& group) {
     const bool may_turn_up = ended > std::min(patience.true_bound_on_unknown_runs(), rules_.sealed);
     if (may_turn_up && remembered_.size() <= kMostRunsRemembered) break;
     forgotten_before_ = std::max(forgotten_before_, std::min(ended, rules_.sealed));
+    forgotten_.add(oldest->second.machine, oldest->second.last_time + kLongestBundle);
     remembered_.erase(oldest);
   }
 }

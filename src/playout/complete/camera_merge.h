@@ -4,8 +4,10 @@
 #include <map>
 
 #include "base/core/lifetime.h"
+#include "playout/complete/forgotten_runs.h"
 #include "playout/complete/misdated_runs.h"
 #include "playout/complete/patience.h"
+#include "playout/complete/resume_trail.h"
 #include "playout/complete/run_supply.h"
 #include "playout/ledger/ledger_reader.h"
 #include "playout/output/cursor.h"
@@ -23,6 +25,8 @@ struct MergeRules {
   // it saves.
   ClusterTime floor{};
   ClusterTime horizon{};  // they have already overwritten frames up to here
+  Patience::Mark run_for{};
+  Patience::Mark backlog_moved{};  // when an agent last saved frames that the output was waiting for
   TrueOrder order;
   uint32_t present_era = 0;
   uint32_t subscribing_era = 0;  // whose present the subscriptions start from, or 0 if they start at a given instant
@@ -104,6 +108,8 @@ class CameraMerge {
 
   bool is_stuck() const;  // on entries that are not held, just where the output is
   bool is_held_up_by_members() const;
+  bool awaits_references() const;  // of frames that left before it resumed
+  Patience::Mark backlog_moved() const { return backlog_moved_; }
   bool has_runs() const { return !lanes_.empty() || !remembered_.empty(); }
   Duration lag() const { return lag_; }  // how far behind the present it must stay to have its next frame
   const Camera& camera() const { return camera_; }
@@ -117,8 +123,9 @@ class CameraMerge {
 
   // camera_merge.cpp: which runs there are, and how far they let the output go.
   bool is_in_a_lane(RunId run) const;
-  bool has_lane_for(RunId run, const ListedRun& listed);  // it makes one if the run is owed
+  bool has_lane_for(RunId run, const ListedRun& listed, uint64_t machine);  // it makes one if the run is owed
   void go_on_behind_hole(std::list<Lane>::iterator lane, const Patience& patience);
+  void follow_unlisted(const Listing& listing);
   void follow_encoder(const Patience& patience);
   void follow_progress(Lane& lane, const Patience& patience);
   void follow_cause(Lane& lane, const Patience& patience) const;
@@ -167,12 +174,17 @@ class CameraMerge {
   std::vector<Window> windows_;  // a closed one stays until all its frames are accounted for
   bool announced_ = true;        // the last window's `added` has been given
   bool drop_wanted_ = false;
-  bool backlog_is_stuck_ = false;
+  Patience::Mark backlog_moved_{};
   std::list<Lane> lanes_;                 // from the highest rank
   std::map<RunId, RunPlace> remembered_;  // runs that are finished, or that an earlier subscription had
   ClusterTime forgotten_before_{};        // finished runs that ended before this are no longer remembered
   std::vector<RunId> passed_over_;        // by their manifests they could be owed, but they are not
+  ForgottenRuns forgotten_;
+  ClusterTime listed_through_{};  // it has heard of each run from before this, or has given a gap for them
+  bool owes_untraceable_gap_ = false;
   std::vector<MissedRange> missed_;
+  bool missed_uncounted_ = false;
+  ResumeTrail trail_;
   MisdatedRuns misdated_;
   std::vector<RunId> strays_;  // that a cursor of an earlier release still owed a gap
   Position decoder_at_;        // the last entry of the last whole bundle that the decoder was given

@@ -14,7 +14,8 @@ constexpr Duration kFarFuture = 10s;      // such a frame is of an era that ran 
 constexpr size_t kMostLossesListed = 32;  // of a camera, since each cursor has them
 
 std::optional<Loss> loss_for(GapReason reason) {
-  if (reason == GapReason::agent_overflow) return Loss::dropped;
+  if (reason == GapReason::agent_overflow || reason == GapReason::late || reason == GapReason::unavailable)
+    return Loss::dropped;
   if (reason == GapReason::expired) return Loss::expired;
   return reason == GapReason::lost ? std::optional(Loss::lost) : std::nullopt;
 }
@@ -189,6 +190,7 @@ void CameraMerge::take_owed(Lane& lane, Group& group) {
   if (next.entry != nullptr && next.time < windows_.front().from && is_of_a_newer_era(next.entry->header))
     add_gap(lane, 0, next.first_seq, GapReason::unsynced, group);
   begin_step(lane);
+  trail_.note_leaving({lane.place.run, lane.place.bundle}, rules_.run_for);
   const Step& step = lane.supply.steps().front();
   if (step.entry == nullptr) {
     name_missing(lane, group);
@@ -202,7 +204,11 @@ void CameraMerge::take_owed(Lane& lane, Group& group) {
     if (!rules_.decode_order && header.index < references_end(*step.bundle, lane.place))
       offer_pending_references(lane, group);
     add_gap(lane, header.seq, header.seq + 1, *objection, group);
-    if (rules_.keep_unaligned) group.unaligned.push_back(frame);
+    if (rules_.keep_unaligned) {
+      group.unaligned.push_back(frame);
+    } else {
+      note_missed({header.run, header.seq, header.seq + 1}, *objection);
+    }
     return step_over(lane, false);
   }
   invariant(header.instant == group.instant && header.seq >= lane.place.named_before);

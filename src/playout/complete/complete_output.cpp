@@ -85,12 +85,16 @@ class CompleteOutput final : public Output {
     return &group_;
   }
 
+  bool awaits_references() const override {
+    return !is_refused() && std::ranges::any_of(active_, &CameraMerge::awaits_references);
+  }
+
   void say_goodbye() override {
     said_goodbye_ = true;
     send_report();
     if (!hold_) return;
     tell_hold();
-    hold_->put_down();
+    hold_->put_down(groups_at_cursor_ == next_group_);
   }
 
   bool is_saying_goodbye() const override {
@@ -99,6 +103,7 @@ class CompleteOutput final : public Output {
 
   void set_resumes(Resumes resumes) override {
     if (hold_) hold_->set_resumes(resumes);
+    if (resumes != Resumes::never && hold_lacks_cameras_) tell_hold();
   }
 
   std::optional<OutputReport> report() override {
@@ -126,6 +131,7 @@ class CompleteOutput final : public Output {
 
   std::vector<std::byte> cursor() const override {
     if (!started_) return {};
+    groups_at_cursor_ = next_group_;
     Cursor cursor{next_group_, rules_.sealed, era_, options_.delay};
     const UsedTime released = rules_.order.last_released();
     std::tie(cursor.released_era, cursor.released) = std::tie(released.era, released.time);
@@ -151,6 +157,7 @@ class CompleteOutput final : public Output {
       return failure("an output has at most {} cameras", kMaxCamerasPerOutput);
     if (camera == nullptr) camera = &add({.camera = name});
     if (std::ranges::find(to_add_, camera, &Addition::camera) == to_add_.end()) to_add_.push_back({camera, since});
+    hold_lacks_cameras_ |= !camera->subscribed();
     tick_timer_->set(host_.now());
     return {};
   }
@@ -184,6 +191,7 @@ class CompleteOutput final : public Output {
     if (std::string problem = reader_->problem(); !problem.empty()) return problem;
     if (const std::vector<std::string>& forbidden = reader_->listing().forbidden; !forbidden.empty())
       return fmt::format("this key may not watch {}", forbidden.front());
+    if (hold_ && !hold_->problem().empty()) return hold_->problem();
     return now() ? patience_.problem() : "the cluster has no timebase yet; a majority of its seats must be up";
   }
 
@@ -218,7 +226,8 @@ class CompleteOutput final : public Output {
   }
 
   void tell_hold() {
-    if (!hold_ || !has_followed_) return;
+    if (!hold_ || !started_ || !(has_followed_ || hold_lacks_cameras_)) return;
+    if (std::exchange(hold_lacks_cameras_, false) && !closed_) update_subscriptions();
     Hold lacked{.from = rules_.sealed};
     for (const CameraMerge& camera : cameras_) camera.add_to(lacked);
     if (lacked.cameras.empty()) lacked.from = {};  // or each heartbeat would change its terms
@@ -358,7 +367,11 @@ class CompleteOutput final : public Output {
     rules_.unknown_runs_after =
         std::max(patience_.bound_on_unknown_runs(rules_.now),
                  may_hurry ? std::min(rules_.floor, rules_.now - kEncoderAllowance) : ClusterTime{});
-    for (CameraMerge* camera : active_) camera->follow(listing, patience_);
+    rules_.run_for = patience_.mark();
+    for (CameraMerge* camera : active_) {
+      camera->follow(listing, patience_);
+      rules_.backlog_moved = std::max(rules_.backlog_moved, camera->backlog_moved());
+    }
     if (std::ranges::any_of(active_, &CameraMerge::is_held_up_by_members)) patience_.note_held_up_by_members();
     fetch_more();
     if (followed_at_ < next_hold_at_) return;
@@ -485,6 +498,7 @@ class CompleteOutput final : public Output {
   uint64_t cluster_ = 0;
   Origin origin_ = Origin::this_cluster;
   uint64_t next_group_ = 0;
+  mutable std::optional<uint64_t> groups_at_cursor_;  // when one was last taken
   uint32_t era_ = 0;
   uint32_t followed_in_era_ = 0;
   uint32_t newest_era_ = 0;  // of any frame that has come
@@ -492,6 +506,7 @@ class CompleteOutput final : public Output {
   bool has_listed_ = false;
   bool has_followed_ = false;  // a listing of the present query
   bool has_caught_up_ = false;
+  bool hold_lacks_cameras_ = false;
   bool closed_ = false;
   MachineTime era_seen_at_;
   MachineTime followed_at_;

@@ -33,6 +33,7 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
 
   void list(LedgerQuery query) override { lister_.list(std::move(query)); }
   const Listing& listing() const override { return lister_.listing(); }
+  void drop(const RunKey& run) override { lister_.drop(run); }
 
   void fetch(const std::string& camera, Range entries, Fetched done) override {
     fetcher_.fetch(camera, entries, std::move(done));

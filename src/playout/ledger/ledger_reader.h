@@ -34,6 +34,8 @@ class LedgerReader {
   // Replaces the query. The listing is not ready until the nodes have answered it, and then follows the show.
   virtual void list(LedgerQuery query) = 0;
   virtual const Listing& listing() const = 0;
+  // The caller has all of this run, so the listing may leave it out until the next query.
+  virtual void drop(const RunKey& /*run*/) {}
 
   // `done` is called once, with intact entries in decode order. It lacks those that no node that answers could give,
   // and the listing then no longer calls them held. Earlier fetches go first. The entries gather in memory, so ask

@@ -73,7 +73,7 @@ ClusterTime lists_all_runs_before(const Manifest& manifest) {
 auto summary_of(Listing& listing) {
   return std::tie(listing.sources, listing.silent_members, listing.may_lack_sources, listing.forbidden, listing.through,
                   listing.heard_through, listing.unknown_through, listing.horizon, listing.at_risk,
-                  listing.saved_before_restart, listing.oldest);
+                  listing.saved_before_restart, listing.oldest, listing.unlisted);
 }
 
 }  // namespace
@@ -85,6 +85,7 @@ void Lister::list(LedgerQuery query) {
   runs_.clear();
   known_cameras_.clear();
   to_review_.clear();
+  dropped_.clear();
   catalog_revision_.reset();
   first_answer_at_.reset();
   listing_ = {.eras = std::move(listing_.eras)};
@@ -93,6 +94,14 @@ void Lister::list(LedgerQuery query) {
   for (const auto& [name, store] : stores_) {
     if (store->up()) ask_afresh(*store);
   }
+}
+
+void Lister::drop(const RunKey& run) {
+  if (!runs_[run].is_settled()) return;
+  dropped_.insert(run);
+  listing_.runs.erase(run);
+  listing_.eras_of_runs.erase(run);
+  listing_.machines_of_runs.erase(run);
 }
 
 void Lister::ask_afresh(LedgerLink& store) {
@@ -273,11 +282,14 @@ void Lister::recall_silent_members(Circumstances& found, Listing& summary) const
 void Lister::follow_catalog() {
   if (std::exchange(catalog_revision_, catalog_.revision()) == catalog_.revision()) return;
   cameras_of_.clear();
+  placed_.clear();
+  const ClusterTime to = query_.value().to;
   for (const auto& [id, source] : catalog_.sources()) {
     std::set<std::string> cameras;
     for (const ManifestRun& run : source.manifest.runs) {
       if (!cameras_.includes(run.camera) && !companions_.includes(run.camera)) continue;
       cameras.insert(run.camera);
+      if (run.earliest <= to && (run.open() ? catalog_.is_open(id) : run.latest >= to)) placed_.insert(run.camera);
       to_review_.insert({run.camera, run.run});
     }
     cameras_of_[id].assign(cameras.begin(), cameras.end());
@@ -305,14 +317,9 @@ ClusterTime Lister::manifests_through(const std::string& camera) const {
 }
 
 void Lister::survey_sources(MachineTime now, Listing& summary) const {
-  // A camera that an open source has had is taken to be on that machine, and any other may begin on any machine.
-  std::set<std::string_view> placed;
-  for (const auto& [id, cameras] : cameras_of_) {
-    if (catalog_.is_open(id)) placed.insert(cameras.begin(), cameras.end());
-  }
   const bool any_may_matter =
       cameras_.has_patterns() || std::ranges::any_of(cameras_.names(), [&](const std::string& name) {
-        return !placed.contains(name) && std::ranges::count(summary.forbidden, name) == 0;
+        return !placed_.contains(name) && std::ranges::count(summary.forbidden, name) == 0;
       });
   summary.through = summary.heard_through = summary.unknown_through =
       std::max(asked_at_ - kUnknownSourceAllowance, ClusterTime{});
@@ -338,6 +345,26 @@ void Lister::survey_sources(MachineTime now, Listing& summary) const {
   }
 }
 
+void Lister::survey_unlisted(Listing& summary) const {
+  for (const KnownSource& source : catalog_.sources() | std::views::values) {
+    const Manifest& manifest = source.manifest;
+    const ClusterTime until = std::min(manifest.unlisted_until, summary.horizon);
+    if (until > manifest.began) summary.unlisted.push_back({until, manifest.may_begin, manifest.key_cameras});
+  }
+}
+
+// No entry that a silent source's last watermark counts is later than that watermark.
+ClusterTime Lister::counted_by(SourceId source) {
+  const KnownSource& known = catalog_.sources().at(source);
+  if (!known.heard_at || round_.cluster_time == ClusterTime{} || catalog_.is_heard(source, round_.began))
+    return ClusterTime::max();
+  auto& [number, time] = dated_watermarks_[source];
+  if (std::exchange(number, known.watermark.number) != known.watermark.number)
+    time = std::max(round_.cluster_time - (round_.began - *known.heard_at) + Watermark::kInterval,
+                    known.watermark.through + kWatermarkOverdue);
+  return time;
+}
+
 bool Lister::review(const View& view) {
   const MachineTime now = host_.now();
   if (!query_ || (!listing_.ready && !has_heard_enough(view, now))) return false;
@@ -355,6 +382,7 @@ bool Lister::review(const View& view) {
   follow_catalog();
   listing_.eras.follow(catalog_, view, jumps_.jumps());
   survey_sources(now, summary);
+  survey_unlisted(summary);
   circumstances.manifests_through = std::bind_front(&Lister::manifests_through, this);
   listing_.members_silent_since = summary.members_silent_since;
   if (std::exchange(review_all_, false) || summary.silent_members != listing_.silent_members) {
@@ -381,10 +409,13 @@ bool Lister::review(const View& view) {
 }
 
 bool Lister::review_run(const RunKey& key, const Circumstances& now) {
+  if (dropped_.contains(key)) return false;
   std::optional<RunEvidence::SourceWord> word;
   if (std::optional<RunStanding> standing = catalog_.run(key.camera, key.run)) {
     const ClusterTime through = catalog_.through(standing->source);
-    word = {std::move(*standing), through};
+    const ClusterTime counted = counted_by(standing->source);
+    listing_.machines_of_runs[key] = hash_of(bytes_of(catalog_.sources().at(standing->source).manifest.machine)) | 1;
+    word = {std::move(*standing), through, counted};
   }
   RunEvidence& evidence = runs_[key];
   std::optional<ListedRun> run = evidence.review(key, word, now);

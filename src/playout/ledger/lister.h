@@ -18,6 +18,7 @@ class Lister {
   Lister(Host& host, const LedgerLinks& stores) : host_(host), stores_(stores) {}
 
   void list(LedgerQuery query);
+  void drop(const RunKey& run);
   void poll(std::optional<ClusterTime> cluster_now);  // each store that has answered the last time
   void note_time(const ClockReading& reading) { jumps_.note(reading, host_.now()); }
   void set_replay(bool replay) { review_all_ |= std::exchange(is_replay_, replay) != replay; }
@@ -58,7 +59,9 @@ class Lister {
   void recall_silent_members(Circumstances& found, Listing& summary) const;
   ClusterTime manifests_through(const std::string& camera) const;
   void survey_sources(MachineTime now, Listing& summary) const;
+  void survey_unlisted(Listing& summary) const;
   void follow_catalog();
+  ClusterTime counted_by(SourceId source);
   bool review_run(const RunKey& key, const Circumstances& now);
   Position end_of_run_before(const RunStanding& run) const;
   bool may_allow_a_camera(const std::vector<std::string>& allowed) const;
@@ -78,8 +81,11 @@ class Lister {
   JumpLog jumps_;
   std::optional<uint64_t> catalog_revision_;
   std::map<SourceId, std::vector<std::string>> cameras_of_;
+  std::set<std::string> placed_;  // a run of theirs goes on past the query's end, so no other machine matters for them
+  std::map<SourceId, std::pair<uint64_t, ClusterTime>> dated_watermarks_;  // each with its number
   std::map<RunKey, RunEvidence> runs_;
   std::set<RunKey> to_review_;  // those with news, and those that are not settled
+  std::set<RunKey> dropped_;
   bool review_all_ = false;
   bool is_replay_ = false;
   bool has_new_refusals_ = false;

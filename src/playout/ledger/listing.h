@@ -111,6 +111,14 @@ struct ListedSource {
   bool operator==(const ListedSource&) const = default;
 };
 
+// A source has left runs out of its manifest, to bound its size, and the rings may have overwritten them too.
+struct UntraceableRuns {
+  ClusterTime until{};
+  std::vector<std::string> may_begin;  // these two: as in that manifest
+  std::vector<std::string> key_cameras;
+  bool operator==(const UntraceableRuns&) const = default;
+};
+
 // What exists, as far as the nodes that answer can tell.
 struct Listing {
   // Each member has answered this query, or has had its chance. Until then the rest is empty.
@@ -135,6 +143,8 @@ struct Listing {
   std::map<RunKey, std::vector<RunEra>>
       eras_of_runs;  // each of its cameras' that a manifest lists, as far as it is held
   EraMap eras;
+  std::map<RunKey, uint64_t> machines_of_runs;  // for those too: a hash of its name, which is not 0
+  std::vector<UntraceableRuns> unlisted;
 
   // To tell a user what does exist, whatever the query.
   std::vector<std::string> known_cameras;  // that this key may watch
@@ -142,6 +152,9 @@ struct Listing {
   ClusterTime at_risk{};                   // and up to here they soon will be
   ClusterTime saved_before_restart{};      // the newest frame that a member had on disk when it started
   ClusterTime oldest{};                    // the oldest frame that is held; zero if there is none
+
+  // Runs of that camera from before this may have come and gone with no trace, unless an earlier listing had them.
+  ClusterTime untraceable_until(const std::string& camera) const;
 };
 
 }  // namespace framealign

@@ -166,8 +166,8 @@ ClusterTime RunEvidence::known_end_of(const Stretch& stretch, const std::optiona
   const auto has_overwritten_it = [&](const Copy& copy) { return copy.holding.overwritten_before >= stretch.end; };
   if (stretch.end <= expired_before_query_ || std::ranges::any_of(copies_, has_overwritten_it)) return {};
   if (stretch.latest == ClusterTime::max()) return {};
-  if (stretch.end < reach_) return stretch.latest;
-  if (!word || word->standing.listed.cut_short) return {};
+  if (stretch.end <= reach_) return stretch.latest;
+  if (!word || word->standing.listed.open() || word->standing.listed.cut_short) return {};
   const std::vector<RunEra>& eras = word->standing.listed.eras;
   return stretch.latest - (eras.empty() ? 0ns : eras.back().doubt);
 }
@@ -214,8 +214,11 @@ void RunEvidence::date(Stretch& stretch, const std::optional<SourceWord>& word) 
     }
   }
   if (stretch.first >= reach_) stretch.earliest = std::max(stretch.earliest, last_time_);
+  if (stretch.end <= reach_) stretch.latest = std::min(stretch.latest, last_time_);
   if (word) {
     const ManifestRun& run = word->standing.listed;
+    if (stretch.latest == ClusterTime::max() && stretch.end <= word->standing.entries && (run.open() || run.cut_short))
+      stretch.latest = run.latest == ClusterTime{} ? word->counted_by : std::min(word->counted_by, run.latest);
     if (stretch.earliest == ClusterTime{}) stretch.earliest = std::min(run.earliest, stretch.latest);
     if (stretch.latest == ClusterTime::max() && run.latest != ClusterTime{}) stretch.latest = run.latest;
   }
@@ -293,7 +296,7 @@ std::vector<Stretch> RunEvidence::stretches_of(Range wanted, const Accounts& acc
     if (is_old && horizon_is_before_query && stretches.empty() && stretch.end <= first_within_ &&
         known_end_of(stretch, word) < from_) {
       // A still may end later, and its next frame then says nothing of these.
-      if (!rest) expired_before_query_ = std::max(expired_before_query_, std::min(stretch.end, accounts.known_end));
+      if (!rest) expired_before_query_ = std::max(expired_before_query_, stretch.end);
     } else {
       append(stretches, stretch);
     }

@@ -41,6 +41,7 @@ class RunEvidence {
   struct SourceWord {
     RunStanding standing;
     ClusterTime through{};
+    ClusterTime counted_by = ClusterTime::max();  // no entry that it counts is later
   };
 
   void note_holding(LedgerLink& store, RunHolding holding);

@@ -61,21 +61,34 @@ struct RunPlace {
   ClusterTime last_time{};
   FrameRate rate;
   uint64_t limit = UINT64_MAX;  // it stays behind for a hole before this index, where another place has gone on
+  uint64_t machine = 0;         // a hash of the name of the one that listed it, if that is known
   FRAMEALIGN_FIELDS(run, on_air, owed_from, is_open, bundle, seq, broken_from, decoded, named_before, is_entered,
-                    is_vouched_for, has_ended, first_time, last_time, rate, wire::kMayEnd, limit)
+                    is_vouched_for, has_ended, first_time, last_time, rate, wire::kMayEnd, limit, wire::kMayEnd,
+                    machine)
 
   bool is_left_behind() const { return limit != UINT64_MAX; }
   bool is_finished() const { return named_before == UINT64_MAX; }
 };
 
+// That machine's finished runs which began before this may have been left out of a cursor.
+struct MachineFloor {
+  static constexpr uint64_t kAny = 0;
+  uint64_t machine = kAny;
+  ClusterTime before{};
+  FRAMEALIGN_FIELDS(machine, before)
+};
+
 // A run that is not here is owed, whatever its id.
 struct CameraPlaces {
   std::vector<RunPlace> runs;
-  ClusterTime forgotten_before{};   // finished runs that ended before this are left out
-  RunId decoding = 0;               // the run of the last frame that was released
-  Position decoder_at;              // the last entry of its last bundle, if the decoder has had all that it needs
-  std::vector<MissedRange> missed;  // the first frames that it has lacked for good, which its hold goes on listing
-  FRAMEALIGN_FIELDS(runs, forgotten_before, decoding, decoder_at, wire::kMayEnd, missed)
+  ClusterTime forgotten_before{};    // finished runs that ended before this are left out
+  RunId decoding = 0;                // the run of the last frame that was released
+  Position decoder_at;               // the last entry of its last bundle, if the decoder has had all that it needs
+  std::vector<MissedRange> missed;   // the first frames that it has lacked for good, which its hold goes on listing
+  std::vector<MachineFloor> floors;  // if there is none, `forgotten_before` holds for any machine
+  bool missed_uncounted = false;     // it may lack runs that nobody lists any more
+  FRAMEALIGN_FIELDS(runs, forgotten_before, decoding, decoder_at, wire::kMayEnd, missed, wire::kMayEnd, floors,
+                    missed_uncounted)
 };
 
 inline constexpr size_t kKeptRuns = 16;  // of a camera, however long ago they were passed

@@ -64,6 +64,8 @@ class Output {
   virtual const Group* next() = 0;
   // Ends the subscription with one last group, which drops every camera and names what is still unaccounted for.
   virtual const Group* close() = 0;
+  // It has resumed inside a bundle, and close() could not yet give the references of the frames that have left.
+  virtual bool awaits_references() const { return false; }
   // Tells status that it is ending on purpose, as close() does. One that ends without either is missed.
   virtual void say_goodbye() {}
   virtual bool is_saying_goodbye() const { return false; }  // its loop should run a moment longer, for its hold's sake
