@@ -113,6 +113,14 @@ void Retention::review() {
   ring_.note_lacked_from(lowest);
 }
 
+std::optional<Retention::Whereabouts> Retention::whereabouts_of(StoredCamera& log, Position position) {
+  const std::optional<Held> held = log.about_saved(position);
+  if (!held) return std::nullopt;
+  if (const Shelf::Piece* piece = log.shelf.find(position))
+    return Whereabouts{chapters_.first_beside(piece->segment), piece->oldest};
+  return Whereabouts{held->offset / kSegmentBytes, held->time};
+}
+
 // Returns the lowest rank among the segments that it lacks. That goes by the first entry of each range, which is
 // nearly always the first to have been written. The ring asks again about each segment before it reuses it.
 std::optional<ClusterTime> Retention::review(Honoured& honoured) {
@@ -126,16 +134,15 @@ std::optional<ClusterTime> Retention::review(Honoured& honoured) {
     const RangeSet kept = kept_in(honoured, log, lacked);
     standing.lacked_entries += lacked.size();
     for (const Range& range : kept.ranges()) {
-      const std::optional<Held> first = log.about_saved(range.start());
+      const std::optional<Whereabouts> first = whereabouts_of(log, range.start());
       if (!first) continue;
-      const Shelf::Piece* piece = log.shelf.find(range.start());
-      const uint64_t segment =
-          piece != nullptr ? chapters_.first_beside(piece->segment) : first->offset / kSegmentBytes;
-      const ClusterTime time = piece != nullptr ? piece->oldest : first->time;
-      lowest = std::min(lowest, ring_.segment(segment).rank);
-      first_saved_at =
-          std::min(first_saved_at, std::max(time, ring_.segment(segment).first_rank));  // it may be a backlog
-      oldest = std::min(time, oldest.value_or(time));
+      lowest = std::min(lowest, ring_.segment(first->segment).rank);
+      oldest = std::min(first->time, oldest.value_or(first->time));
+    }
+    // What is kept only for an older cursor does not put its output behind.
+    for (const Range& range : lacked.ranges()) {
+      if (const std::optional<Whereabouts> first = whereabouts_of(log, range.start()))  // it may be a backlog
+        first_saved_at = std::min(first_saved_at, std::max(first->time, ring_.segment(first->segment).first_rank));
     }
   }
   standing.lacked_for = ring_.newest() - first_saved_at;

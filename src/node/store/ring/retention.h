@@ -35,6 +35,10 @@ class Retention {
   bool any_hold_on(const std::string& camera, const std::function<bool(const Hold&)>& test);
 
  private:
+  struct Whereabouts {
+    uint64_t segment = 0;
+    ClusterTime time;
+  };
   struct Honoured {
     Hold hold;
     HoldStanding standing;
@@ -50,6 +54,7 @@ class Retention {
     return kept_in(honoured, log, lacked_in(honoured, log));
   }
   void wake_for_what_turned_up();
+  std::optional<Whereabouts> whereabouts_of(StoredCamera& log, Position position);
   void review();
   std::optional<ClusterTime> review(Honoured& honoured);
   void measure_writing(MachineTime now);
