@@ -13,7 +13,7 @@ A control link took smaller messages than the catalog did.
 It carries any record that the catalog takes.
 
 ## Test
-`HeldShow.AHoldOfTheMostCamerasReachesTheNodes`.
+`test_wide_hold.py`. A first test in virtual time passed without the fix, since simulated links have no limit.
 
 ## Cost
 A control link can buffer 5 MiB.

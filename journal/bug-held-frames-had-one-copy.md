@@ -15,5 +15,8 @@ They are always counted, and go to each peer that says that it has room. A ring 
 ## Test
 `HeldOnUnequalRings`, and `Holds.ARingThatCannotGrowTakesOldCopiesOnlyIfARecordingLacksThem`.
 
+## What was tried
+Counting them for every hold kept `finish` from saying safe once fixed rings had turned behind an output that was stopped with its cursor. A model that tested the fix found that. If no peer has room, such an output's frames now count only for a drain.
+
 ## Cost
 Such copies can take an eighth of a fixed ring's history. While they have no room, a node that has restarted is not ready and `finish` waits, until the recorder runs or is given up. `Holdings` and `HoldStanding` each gain a field.

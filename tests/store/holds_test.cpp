@@ -271,9 +271,11 @@ TEST_F(Holds, SuchCopiesGetAShareOfItAndThenItSaysThatItHasNoRoom) {
 
 TEST_F(Holds, TheTimeLeftReachesZeroThoughTheDiskEndsInPartOfASegment) {
   drive_.size_limit = ((kSegments + 1) * kSegmentBytes) - 1;
-  store_->refuse_when_full();
   hold();
   capture(5000);
+  EXPECT_EQ(standing().time_left, 0s);
+  store_->refuse_when_full();
+  capture(2000);
   EXPECT_EQ(standing().time_left, 0s);
 }
 

@@ -418,18 +418,6 @@ TEST_F(HeldShow, ARecordingThatFillsTheDisksCanBeGivenUpDuringTheShow) {
   EXPECT_GT(machine_->saved.size(), machine_->taken.size() - 50);
 }
 
-TEST_F(HeldShow, AHoldOfTheMostCamerasReachesTheNodes) {
-  wait_until_ready();
-  Host& host = truck_.start_process();
-  HoldKeeper keeper(host, 7, "iso");
-  const Ticker upkeep(host, 50ms, [&] { keeper.maintain(seats[0].node->report().view); });
-  Hold hold;
-  for (size_t camera = 0; camera < kMaxCamerasPerOutput; ++camera)
-    hold.cameras.push_back(fmt::format("{:0128}", camera));
-  keeper.publish(hold);
-  EXPECT_TRUE(world.run_until([&] { return keeper.is_stored(); }, 20s));
-}
-
 TEST_F(HeldShow, AWipedNodeOnAThinLinkGetsAHoldOfTenThousandCameras) {
   Hold hold;
   for (int camera = 10'000; camera < 20'000; ++camera) {
@@ -473,8 +461,8 @@ TEST_F(HeldShow, FinishAwaitsAMachineThatOnlyTheRingsRemember) {
 
 class HeldOnUnequalRings : public HeldShow {
  protected:
-  // Its first holder can grow, and the second has overwritten its copies. Returns the seats in the camera's order.
-  std::vector<size_t> outlast_the_second_copies() {
+  // Returns the seats in the camera's order.
+  std::vector<size_t> begin_recording() {
     start_recorder();
     start_cameras(1);
     const View view = seats[0].node->report().view;
@@ -483,6 +471,11 @@ class HeldOnUnequalRings : public HeldShow {
       const auto is_it = [&](const Seat& seat) { return seat.computer->name() == member->name; };
       ranked.push_back(static_cast<size_t>(std::ranges::find_if(seats, is_it) - seats.begin()));
     }
+    return ranked;
+  }
+  // Its first holder can grow, and the second has overwritten its copies.
+  std::vector<size_t> outlast_the_second_copies() {
+    std::vector<size_t> ranked = begin_recording();
     seats[ranked[0]].drive->size_limit = uint64_t{1} << 40;
     machine_->frame_bytes = 200'000;
     world.run_for(5s);
@@ -503,6 +496,34 @@ TEST_F(HeldOnUnequalRings, HeldFramesAreShortOfCopiesUntilSomePeerHasRoom) {
   world.run_for(1min);
   EXPECT_EQ(holder.report().store.single_copy_frames, 0);
   EXPECT_FALSE(standings(ranked[0]).at(0).lacks_room_for_copies);
+}
+
+TEST_F(HeldOnUnequalRings, AFixedRingThatHasTurnedGetsCopiesOfAShortTake) {
+  const std::vector<size_t> ranked = begin_recording();
+  for (const size_t holder : {ranked[0], ranked[1]}) seats[holder].drive->size_limit = uint64_t{1} << 40;
+  world.run_for(5s);
+  kill_recorder();
+  world.run_for(5s);
+  stop_cameras();
+  Machine& others = on_air(add_machine("unrecorded"));
+  for (int camera = 0; camera < 12; ++camera) others.add_camera(fmt::format("unrecorded{}", camera));
+  world.run_for(2min);
+  others.stop_encoder();
+  seats[ranked[0]].computer->lose_power();
+  world.run_for(1min);
+  EXPECT_GT(standings(ranked[2]).at(0).lacked_entries, 200);
+  EXPECT_EQ(standings(ranked[2]).at(0).lacked_entries, standings(ranked[1]).at(0).lacked_entries);
+}
+
+TEST_F(HeldOnUnequalRings, FinishDoesNotAwaitRoomForAnOutputThatWasStoppedOnPurpose) {
+  outlast_the_second_copies();
+  Host& host = desk_.start_process();
+  HoldKeeper keeper(host, 7, "iso");
+  const Ticker upkeep(host, 50ms, [&] { keeper.maintain(seats[0].node->report().view); });
+  keeper.publish({.cameras = {"cam0"}, .state = HoldState::put_down});
+  world.run_for(30s);
+  const FinishVerdict verdict = finish();
+  EXPECT_EQ(verdict.safety, Safety::safe) << testing::PrintToString(verdict.awaited);
 }
 
 TEST_F(HeldOnUnequalRings, ANodeDoesNotLeaveWithTheirOnlyCopies) {

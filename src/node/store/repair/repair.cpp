@@ -176,9 +176,17 @@ RangeSet Repair::see_to(StoredCamera& camera, const std::vector<Peer>& peers, Ma
   RangeSet lacking = wanted.without(confirmed_elsewhere(camera, peers, as_of));
   RangeSet overdue = lacking.shared_with(settled);
   if (overdue.empty()) return lacking;
+  RangeSet stuck = without_room(camera, overdue, old, peers);
+  if (!stuck.empty() && !counts_for_nothing()) {
+    // Nobody may ever resume an output that was stopped on purpose, so on full disks only a drain waits for it.
+    ClusterTime horizon{};
+    for (const Peer& peer : peers) horizon = std::max(horizon, memory_.horizon_of(peer.member->name));
+    const RangeSet excused = stuck.without(saved_since(camera, stuck.without(old), horizon + 1ns))
+                                 .without(store_.retention().lacked_in(camera, false));
+    for (RangeSet* entries : {&lacking, &overdue, &stuck}) entries->remove(excused);
+  }
   census_.short_of_copies += overdue.size();
-  if (RangeSet stuck = without_room(camera, overdue, old, peers); !stuck.empty())
-    homeless[camera.id] = std::move(stuck);
+  if (!stuck.empty()) homeless[camera.id] = std::move(stuck);
   if (store_.disk().readable()) plan(camera, std::move(overdue), old, peers);
   return lacking;
 }

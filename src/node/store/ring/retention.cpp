@@ -170,10 +170,12 @@ bool Retention::lacks_any_of(const Ring::Segment& segment) {
   return false;
 }
 
-RangeSet Retention::lacked_in(const StoredCamera& log) {
+RangeSet Retention::lacked_in(const StoredCamera& log, bool with_put_down) {
   wake_for_what_turned_up();
   RangeSet lacked;
-  for (Honoured* honoured : awake_ | std::views::values) lacked.add(kept_in(*honoured, log));
+  for (Honoured* honoured : awake_ | std::views::values) {
+    if (with_put_down || honoured->hold.state != HoldState::put_down) lacked.add(kept_in(*honoured, log));
+  }
   return lacked;
 }
 

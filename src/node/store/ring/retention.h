@@ -27,7 +27,7 @@ class Retention {
   void note_homeless(const std::map<uint32_t, RangeSet>& entries);  // by camera id: no peer has room for their copies
   void maintain(MachineTime now);
   bool lacks_any_of(const Ring::Segment& segment);
-  RangeSet lacked_in(const StoredCamera& log);
+  RangeSet lacked_in(const StoredCamera& log, bool with_put_down = true);
   bool may_lack(const StoredCamera& log, const EntryHeader& entry);  // which the store need not have
   std::vector<HoldStanding> standings() const;  // of the open holds, and of complete ones that lack something
   Duration time_left_for(HoldId id) const;

@@ -279,9 +279,10 @@ Ring::WriteQueue& Ring::lane_for_copies(const Write& copy) {
 }
 
 bool Ring::has_room_for_held() const {
-  const bool has_had_its_share =
-      !old_backlog_.queue.empty() && host_.now() - old_backlog_.queue.front().queued_at > kStuckQueue;
-  return can_grow() || (!pressed_ && !has_had_its_share);
+  const auto is_stuck = [this](const WriteQueue& lane) {
+    return !lane.queue.empty() && host_.now() - lane.queue.front().queued_at > kStuckQueue;
+  };
+  return can_grow() || !(pressed_ || is_stuck(old_backlog_) || is_stuck(from_repair_));
 }
 
 bool Ring::old_backlog_must_wait() const { return old_backlog_.queued_bytes > 2 * kMaxRepairBatchBytes; }
