@@ -16,8 +16,17 @@
 namespace framealign::sim {
 namespace {
 
+// A count of events is the same on every machine and in every build.
+constexpr double kLeastEvents = 5e6;
+constexpr double kEventsPerCameraSecond = 1e4;
+// Only CPU time can catch a handler that is slow, or never returns.
 constexpr double kLeastCpuSeconds = 30;
 constexpr double kCpuSecondsPerCameraSecond = 0.05;
+#ifdef __SANITIZE_ADDRESS__
+constexpr double kBuildSlowdown = 5;
+#else
+constexpr double kBuildSlowdown = 1;
+#endif
 constexpr size_t kMostDetailBytes = 2000;
 
 Trial trial_of(const Outcome& outcome) {
@@ -47,13 +56,16 @@ Trial trial_of(const Outcome& outcome) {
 [[noreturn]] void run_child(const Scenario& scenario, int file) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   dup2(file, STDERR_FILENO);
-  const auto seconds = static_cast<rlim_t>(kLeastCpuSeconds + kCpuSecondsPerCameraSecond * scenario.duration_s *
-                                                                  scenario.count_of(TargetKind::camera));
+  const double camera_seconds = scenario.duration_s * scenario.count_of(TargetKind::camera);
+  const auto most_events = static_cast<uint64_t>(kLeastEvents + kEventsPerCameraSecond * camera_seconds);
+  const auto seconds =
+      static_cast<rlim_t>(kBuildSlowdown * (kLeastCpuSeconds + kCpuSecondsPerCameraSecond * camera_seconds));
   const rlimit cpu{seconds, seconds + 1};
   const rlimit no_core{0, 0};
   setrlimit(RLIMIT_CPU, &cpu);
   setrlimit(RLIMIT_CORE, &no_core);
-  const std::vector<std::byte> encoded = wire::encode(trial_of(simulate(scenario).value()));
+  const Result<Outcome> outcome = simulate(scenario, {.most_events = most_events});
+  const std::vector<std::byte> encoded = wire::encode(outcome ? trial_of(*outcome) : Trial{"endless", outcome.error()});
   _exit(pwrite(file, encoded.data(), encoded.size(), 0) == static_cast<ssize_t>(encoded.size()) ? 0 : 1);
 }
 

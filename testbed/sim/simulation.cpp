@@ -33,11 +33,15 @@ class Simulation final : RowSink {
     };
   }
 
-  Result<Outcome> run() {
+  Result<Outcome> run(uint64_t most_events) {
+    const auto is_over_budget = [&] { return world_.scheduler().events_fired() > most_events; };
     while (const auto next = director_.advance()) {
       if (!recovery_ && director_.audit() != nullptr) watch_capture();
       if (plan_.cameras.size() >= kCamerasForHugePages) prefer_huge_pages();
-      world_.run_until(*next);
+      if (world_.run_until(is_over_budget, *next - world_.now())) {
+        return failure("the simulation had used up its {} events at {:.3f} s", most_events,
+                       to_seconds(world_.now().time_since_epoch()));
+      }
       if (inspects()) copies_.look();
       if (recordings_) recordings_->look();
     }
@@ -113,7 +117,7 @@ class Simulation final : RowSink {
 
 Result<Outcome> simulate(const Scenario& scenario, const SimOptions& options) {
   const std::clock_t began = std::clock();
-  Result<Outcome> outcome = Simulation(scenario, options).run();
+  Result<Outcome> outcome = Simulation(scenario, options).run(options.most_events);
   if (outcome) outcome->cpu_s = static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC;
   return outcome;
 }

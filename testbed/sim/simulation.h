@@ -13,6 +13,7 @@ namespace framealign::sim {
 struct SimOptions {
   std::optional<std::filesystem::path> record;
   std::optional<Severity> log;  // prints lines of at least this severity to stderr, and each event
+  uint64_t most_events = UINT64_MAX;
 };
 
 struct Outcome {
@@ -28,7 +29,7 @@ struct Outcome {
   std::string json() const;
 };
 
-// Runs a scenario in virtual time. The error is a record folder that could not be made.
+// Runs a scenario in virtual time. The error is a record folder that could not be made, or too many events.
 Result<Outcome> simulate(const Scenario& scenario, const SimOptions& options = {});
 
 }  // namespace framealign::sim

@@ -362,19 +362,26 @@ class TakesTest(unittest.TestCase):
                                 numbers_in(self.cluster.folder / "next/cam-1.mp4")[0])
 
     def test_a_large_clip_keeps_sound_that_starts_late_in_the_same_file(self) -> None:
+        # Encoded beforehand, since a lossless encoder falls behind on a busy machine.
+        encoder = self.studio.shell(
+            f"{' '.join(FFMPEG)} -v fatal -f lavfi -i color=s=640x360:r=30,noise=alls=100:allf=t -frames:v 30 "
+            "-c:v libx264 -preset ultrafast -qp 0 -g 30 second.mp4")
+        self.assertEqual(encoder.wait(PATIENCE), 0)
+        self.studio.punctual = True
         camera = Camera("cam")
         self.roll(camera)
         start = datetime.now().strftime("%H:%M:%S.%f")
         heavy = self.studio.shell(
-            f"{' '.join(FFMPEG)} -v fatal -re -f lavfi -i color=s=640x360:r=30,noise=alls=100:allf=t -frames:v 600 "
-            "-c:v libx264 -preset ultrafast -qp 0 -g 30 -threads 2 -f mpegts - | "
+            f"{' '.join(FFMPEG)} -v fatal -re -stream_loop 19 -i second.mp4 -c copy -f mpegts - | "
             "framealign ingest heavy --declared-delay-ms 100 2>/dev/null")
         self.assertEqual(heavy.wait(PATIENCE), 0)
         self.studio.signal(self.studio.encoders["cam"], signal.SIGKILL)
         time.sleep(0.5)
         camera.audio = True
         self.studio.start_encoder(camera)
-        time.sleep(8)
+        wait_until(lambda: any(row["name"] == "cam.audio" and row["state"] == "on_air"
+                               for row in self.cluster.status()["cameras"]), "the sound is on air")
+        time.sleep(6)  # A clip may leave out sound that began in its last 5 s.
         clip = self.cluster.folder / "clip"
         clipped = self.cluster.run("clip", "cam", "heavy", "--to", str(clip), "--start", start, "--end",
                                    datetime.now().strftime("%H:%M:%S.%f"))

@@ -1,5 +1,6 @@
 """Disks that are wiped, deleted, mixed up or counted twice, with real processes."""
 import os
+import re
 import shutil
 import time
 import unittest
@@ -38,12 +39,19 @@ class CopiesTest(ShowTest):
 
     def assert_a_replay_has_what_was_shown(self) -> None:
         rewind = str(round(time.monotonic() - self.began + 3))
-        replay = groups_in(
-            self.cluster.run("watch", "--json", "--complete", "--rewind", rewind, "--for", "8", *CAMERAS).stdout)
+        log = self.cluster.folder / "replay"
+        with log.open("w") as file:
+            self.cluster.start(self.cluster.program, "watch", "--json", "--complete", "--rewind", rewind, *CAMERAS,
+                               stdout=file)
+
+        def replayed(camera: str) -> set[int]:
+            whole_lines = log.read_text().rpartition("\n")[0]
+            return set(numbers_in(groups_in(whole_lines), camera))
+
         for camera in CAMERAS:
             shown = set(numbers_in(self.shown, camera))
             self.assertGreater(len(shown), 50)
-            self.assertLessEqual(shown, set(numbers_in(replay, camera)))
+            wait_until(lambda: shown <= replayed(camera), f"the replay has all that was shown of {camera}")
 
     def test_wiping_each_node_once_the_last_is_ready_loses_nothing(self) -> None:
         self.end_the_show()
@@ -75,8 +83,9 @@ class CopiesTest(ShowTest):
                 self.ring_of(node).unlink()
             else:
                 os.truncate(self.ring_of(node), 4096)
-            wait_until(lambda: "has lost its ring" in cluster.run("status").stdout, "status says so")
-            self.assertRegex(cluster.run("status").stdout, f"ERROR +node {node} has lost its ring: .* was {word}")
+            error = f"ERROR +node {node} has lost its ring: .* was {word}"
+            wait_until(lambda: re.search(error, cluster.run("status").stdout), "status says so")
+            self.assertRegex(cluster.run("status").stdout, error, "and it stays")
             wait_until(lambda: not cluster.fetch(node, "readyz"), "it is not ready")
             self.assertIn("safe to pull the power", cluster.run("finish").stdout)
             self.wipe(node)

@@ -4,14 +4,13 @@ import resource
 import shutil
 import socket
 import subprocess
-import time
 import unittest
 import urllib.error
 import urllib.request
 from pathlib import Path
 from typing import Any
 
-from cluster import PATIENCE, Cluster, wait_until
+from cluster import PATIENCE, Cluster, throughout, wait_until
 from small_show import groups_in, numbers_in
 
 LONGER_THAN_AN_ELECTION = 4
@@ -51,8 +50,7 @@ class SeparateMachines(Cluster):
             status = json.loads(self.fetch(node, "status.json") or '{"nodes": []}')
             return [row for row in status["nodes"] if row["name"] == node and row["ring_bytes"] > 0]
 
-        wait_until(rows, f"{node} reports on itself")
-        return rows()[0]
+        return wait_until(rows, f"{node} reports on itself")[0]
 
 
 class KeysTest(unittest.TestCase):
@@ -65,9 +63,10 @@ class KeysTest(unittest.TestCase):
         record = cluster.folder / "record"
         with record.open("w") as file:
             recorder = cluster.start(cluster.program, "watch", "--json", "--complete", "cam-0", stdout=file)
-        thief = cluster.status()["conductor"]
+        wait_until(lambda: '"seq"' in record.read_text(), "the recorder has a frame")
+        thief = wait_until(lambda: cluster.status()["conductor"], "a node conducts")
         first, second = (name for name in cluster.nodes if name != thief)
-        for _ in range(2):
+        for _attempt in range(2):
             revoked = cluster.run("key", "revoke", f"node-{thief}")
             self.assertEqual(revoked.returncode, 0, revoked.stdout)
         wait_until(lambda: cluster.status()["conductor"] in (first, second), "another node conducts")
@@ -75,9 +74,10 @@ class KeysTest(unittest.TestCase):
         cluster.stop_node(thief, clear_machine=True)
         cluster.start_node(thief)
         size = record.stat().st_size
-        time.sleep(LONGER_THAN_AN_ELECTION)
-        self.assertEqual(cluster.own_page_of(thief)["cameras"], 0)
-        self.assertFalse(cluster.fetch(thief, "readyz"))
+        cluster.own_page_of(thief)
+        for _ in throughout(LONGER_THAN_AN_ELECTION):
+            self.assertEqual(cluster.own_page_of(thief)["cameras"], 0)
+            self.assertFalse(cluster.fetch(thief, "readyz"))
         wait_until(lambda: record.stat().st_size > size + 20_000, "the recorder has gone on")
         recorder.terminate()
         self.assertEqual(recorder.wait(PATIENCE), 0)
@@ -88,9 +88,10 @@ class KeysTest(unittest.TestCase):
         cluster.stop_node(second)
         cluster.stop_node(first, clear_data=True)
         cluster.start_node(first)
-        time.sleep(LONGER_THAN_AN_ELECTION)
-        self.assertFalse(cluster.status()["conductor"])
-        self.assertEqual(cluster.own_page_of(thief)["cameras"], 0)
+        cluster.own_page_of(first)
+        for _ in throughout(LONGER_THAN_AN_ELECTION):
+            self.assertFalse(cluster.status()["conductor"])
+            self.assertEqual(cluster.own_page_of(thief)["cameras"], 0)
 
     def test_repeating_an_unfinished_revocation_spares_the_new_key(self) -> None:
         cluster = self.cluster

@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 import sys
+import tempfile
 import time
 import unittest
 from collections.abc import Iterator
@@ -11,7 +12,7 @@ from fractions import Fraction
 from pathlib import Path
 
 import framealign
-from cluster import BUILD, PATIENCE, Cluster
+from cluster import BUILD, PATIENCE, Cluster, wait_until
 from framealign._publisher import exact_rate
 
 
@@ -26,14 +27,15 @@ def frames_from(subscriber: framealign.Subscriber) -> Iterator[list[framealign.F
 
 class InstalledTest(unittest.TestCase):
     def test_examples_built_against_an_installation_publish_and_get_groups(self) -> None:
-        cluster = self.enterContext(Cluster())
-        prefix, built = cluster.folder / "prefix", cluster.folder / "built"
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        prefix, built = folder / "prefix", folder / "built"
         examples = prefix / "share/framealign/examples"
         steps: list[list[str | Path]] = [["--install", BUILD, "--prefix", prefix],
                                          ["-S", examples, "-B", built, "-GNinja", f"-DCMAKE_PREFIX_PATH={prefix}"],
                                          ["--build", built]]
         for step in steps:
             subprocess.run(["cmake", *step], check=True, stdout=subprocess.DEVNULL)
+        cluster = self.enterContext(Cluster())
         cluster.environment["PYTHONPATH"] = str(prefix / "lib/python3/dist-packages")
 
         def example(name: str, language: str) -> list[str | Path]:
@@ -43,11 +45,15 @@ class InstalledTest(unittest.TestCase):
         for language in languages:
             with (cluster.folder / language).open("w") as log:
                 cluster.start(*example("subscribe", language), *languages, stdout=log)
+        wait_until(lambda: len(cluster.status()["outputs"]) == len(languages), "the subscribers are connected")
         publishers = [cluster.start(*example("publish", language), language) for language in languages]
         self.assertEqual([publisher.wait(PATIENCE) for publisher in publishers], [0, 0, 0])
+
+        def heard_in(language: str) -> list[str]:
+            return sorted(set(re.findall(r"group \d+: (\w+) has 8 bytes", (cluster.folder / language).read_text())))
+
         for language in languages:
-            heard = re.findall(r"group \d+: (\w+) has 8 bytes", (cluster.folder / language).read_text())
-            self.assertEqual(sorted(set(heard)), languages)
+            wait_until(lambda: heard_in(language) == languages, f"the subscriber in {language} has every camera")
 
 
 class PythonTest(unittest.TestCase):

@@ -8,10 +8,10 @@ import tempfile
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, ClassVar, Self, TypeVar, cast
 
 from ports import claim_port
 
@@ -19,14 +19,26 @@ BUILD = Path(os.environ.get("FRAMEALIGN_BUILD", Path(__file__).parents[2] / "bui
 PATIENCE = 90  # seconds; only a failing test waits this long
 STATUS_PORT_OFFSET = 1000
 LIBRARY_PYTHON = ["env", *shlex.split(os.environ.get("LIBRARY_ENVIRONMENT", "")), sys.executable]
+Seen = TypeVar("Seen")
 
 
-def wait_until(holds: Callable[[], object], what: str) -> None:
+def wait_until(holds: Callable[[], Seen], what: str) -> Seen:
+    """Gives what it saw, since a second look may see something else."""
     deadline = time.monotonic() + PATIENCE
-    while not holds():
+    while not (seen := holds()):
         if time.monotonic() > deadline:
             raise TimeoutError(f"gave up waiting until {what}")
         time.sleep(0.1)
+    return seen
+
+
+def throughout(seconds: float) -> Iterator[None]:
+    """For a loop that checks that a state stays. Its last round comes after the time is up."""
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        yield
+        time.sleep(0.1)
+    yield
 
 
 def cpu_seconds(pid: int) -> float:
@@ -54,6 +66,8 @@ def processes_under(ancestor: int) -> dict[int, str]:
 class Cluster:
     """Three seats unless told otherwise, with keys. Whatever is started through it is ended with it."""
 
+    running: ClassVar[list["Cluster"]] = []
+
     def __init__(self, program: Path = BUILD / "framealign", ring_gb: float = 0.3, seats: int = 3) -> None:
         self.program = program
         self.ring_gb = ring_gb
@@ -63,9 +77,13 @@ class Cluster:
         self.environment = {**os.environ, "FRAMEALIGN_SETTINGS": str(self.settings)}
         self.ports = {f"node{number}": free_node_port() for number in range(1, seats + 1)}
         self.nodes: dict[str, subprocess.Popen[str]] = {}
+        self.launched: list[subprocess.Popen[Any]] = []
 
     def __enter__(self) -> Self:
-        with self.cleanup:
+        with self.cleanup, ExitStack() as on_failure:
+            on_failure.callback(lambda: print(self.describe(), file=sys.stderr))
+            Cluster.running.append(self)
+            self.cleanup.callback(Cluster.running.remove, self)
             seats = ",".join(f"127.0.0.1:{port}" for port in self.ports.values())
             self.run("init", str(self.folder), "--nodes", seats).check_returncode()
             with self.settings.open("a") as file:
@@ -77,6 +95,7 @@ class Cluster:
             for name in self.ports:
                 self.wait_until_ready(name)
             wait_until(lambda: any(m["clock"]["certified"] for m in self.status()["machines"]), "the agent is locked")
+            on_failure.pop_all()
             self.cleanup = self.cleanup.pop_all()
         return self
 
@@ -85,6 +104,7 @@ class Cluster:
 
     def start(self, *command: str | Path, stdout: Any = None) -> subprocess.Popen[str]:
         process = subprocess.Popen(command, env=self.environment, stdout=stdout, text=True)
+        self.launched.append(process)
         self.cleanup.enter_context(process)
         self.cleanup.callback(process.kill)
         return process
@@ -105,6 +125,13 @@ class Cluster:
 
     def status(self) -> Any:
         return json.loads(self.run("status", "--json").stdout)
+
+    def describe(self) -> str:
+        """What has become of each process, and the status."""
+        lines = [("running: " if process.poll() is None else f"exit code {process.returncode}: ")
+                 + " ".join(map(str, cast(list[str | Path], process.args))) for process in self.launched]
+        status = self.run("status")
+        return "\n".join([*lines, "status:", status.stdout + status.stderr])
 
     def page(self, node: str) -> str:
         return f"http://127.0.0.1:{self.ports[node] + STATUS_PORT_OFFSET}/"

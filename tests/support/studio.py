@@ -136,6 +136,7 @@ class Studio:
         path = f"{self.cluster.program.parent}:{os.environ['PATH']}"
         process = subprocess.Popen(["bash", "-c", command], cwd=self.folder, stdin=subprocess.DEVNULL, process_group=0,
                                    env={**self.cluster.environment, "PATH": path, **(environment or {})})
+        self.cluster.launched.append(process)
         self.cluster.cleanup.enter_context(process)
         self.cluster.cleanup.callback(self.signal, process, signal.SIGKILL)
         return process
