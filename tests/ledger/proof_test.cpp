@@ -168,6 +168,20 @@ TEST_F(Proof, WhatADeadMachineHadCountedIsOlderThanItsLastWatermark) {
   EXPECT_LT(run.stretches.front().latest, from);
 }
 
+TEST_F(Proof, ATakeThatExpiredBeforeTheQueryStaysOutOfItOnceTheRingsPassItsStart) {
+  Machine& other = rig.on_air(rig.add_machine("stage"));
+  rig.world.run_for(5s);
+  const Position frame = other.saved.front();
+  other.kill_agent();
+  turn_the_rings();
+  const ClusterTime from = reading.now();
+  list_from(from);
+  other.start_agent();
+  turn_the_rings();
+  ASSERT_GT(reading.listing().horizon, from);
+  EXPECT_EQ(reading.standing_of("stage", frame), std::nullopt);
+}
+
 TEST_F(Proof, ASilentSpareMattersOnceTheCamerasTakeIsOver) {
   stage.begin_take();
   rig.on_air(rig.add_machine("spare")).computer.cut_off();

@@ -293,9 +293,10 @@ std::vector<Stretch> RunEvidence::stretches_of(Range wanted, const Accounts& acc
       judge_missing(*rest, accounts, now);
       std::tie(stretch.end, stretch.latest) = std::pair(rest->first, now.horizon + kLongestBundle);
     }
-    if (is_old && horizon_is_before_query && stretches.empty() && stretch.end <= first_within_ &&
-        known_end_of(stretch, word) < from_) {
-      // A still may end later, and its next frame then says nothing of these.
+    const bool is_before_query =
+        stretch.end <= expired_before_query_ || (horizon_is_before_query && known_end_of(stretch, word) < from_);
+    if (is_old && is_before_query && stretches.empty() && stretch.end <= first_within_) {
+      // That stays true when the rings pass the query's start, or when a still ends.
       if (!rest) expired_before_query_ = std::max(expired_before_query_, stretch.end);
     } else {
       append(stretches, stretch);
