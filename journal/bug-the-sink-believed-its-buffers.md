@@ -24,4 +24,4 @@ A depayloader marks a picture that has lost slices just as it marks one after a 
 `ingest` ends a bundle of B-frames by its DTS alone, since its stamps may be late. That would have held the sink's frames for up to two more periods, so exact stamps end a bundle by the period too.
 
 ## Cost
-A camera's first four frames wait until they bear out the stated rate, or for up to a second if they do not. Each frame's bound is 0.2 ms wider. Each sink has one more thread.
+A camera's first four frames, or two below 10 fps, wait until they bear out the stated rate, or for up to a second if they do not. Each frame's bound is 0.2 ms wider. Each sink has one more thread.

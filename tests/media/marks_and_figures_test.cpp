@@ -31,5 +31,16 @@ TEST(CameraRun, TellsTheDelayOfItsSlowestFrame) {
   EXPECT_EQ(run->slowest(), 480ms);
 }
 
+TEST(ExactStamps, ASlowCamerasFirstFrameWaitsOnlyForItsSecond) {
+  const auto host = must(RealHost::create());
+  StampReader stamps(*host, true);
+  Retimer retimer(stamps, {.rate = FrameRate{2, 1}, .exact_stamps = true});
+  retimer.start_run(0);
+  for (const Duration time : {1000ms, 1500ms})
+    retimer.add({.timing = {.pts = TimelineTime(time), .stamp = {.exact = Moment{MachineTime(time)}}},
+                 .arrival = {MachineTime(time)}});
+  EXPECT_TRUE(retimer.take());
+}
+
 }  // namespace
 }  // namespace framealign::media

@@ -14,7 +14,8 @@ constexpr Duration kRateShowsWithin = 1s;
 constexpr size_t kLeastFrames = 4;
 constexpr size_t kMostFirstFrames = 512;
 // Exact stamps need only bear out the given rate, and a still does not hold them up for longer than this.
-constexpr int kNearGivenRate = 32;  // a jitter buffer takes seconds to settle
+constexpr int kNearGivenRate = 32;       // a jitter buffer takes seconds to settle
+constexpr Duration kSlowPeriod = 100ms;  // of which one is enough
 constexpr Duration kFirstStill = 500ms;
 constexpr Duration kFirstStillWithNoRate = 10s;
 // From then on, the rate is read this often, over this much.
@@ -157,7 +158,7 @@ void Retimer::bundle_settled(bool whole) {
 bool Retimer::bears_out_given_rate() const {
   if (!options_.exact_stamps || !options_.rate) return false;
   const Duration period = options_.rate->period();
-  const std::optional<Cadence::Reading> reading = cadence_.read(kLeastFrames, 0ns);
+  const std::optional<Cadence::Reading> reading = cadence_.read(period > kSlowPeriod ? 2 : kLeastFrames, 0ns);
   return reading && reading->full && reading->steady &&
          std::chrono::abs(reading->period - period) < period / kNearGivenRate;
 }
