@@ -17,6 +17,7 @@ With a declared delay, the buffer is watched for good. A round trip that grows w
 
 ## What was tried
 Taking only watched arrivals is simpler, but each short queue or retransmission would then make frames late, which SRT's latency is there to hide. Under so much loss that every message waits for a repair, the queue is underestimated.
+At first a queue was forgotten as soon as it had gone. libsrt moves seconds later, so short queues that came again and again put a camera off air. One now counts for 40 s.
 
 ## Cost
 Such an `ingest` wakes every millisecond. Its CPU was not measured.

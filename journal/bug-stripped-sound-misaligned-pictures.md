@@ -17,6 +17,7 @@ It also waits if a quarter of the frames are over 10 ms behind the quickest, and
 
 ## What was tried
 Without the upper limit, MPEG-TS in RTP stayed out of groups, since its pictures wait for the next to fill their last packet. A test of whole streams caught that.
+Asking that half of the frames be that late would spare more plain jitter, but left 8 of the 12 wrong.
 
 ## Cost
 A camera with no sound, on a path that jitters by about 13 to 35 ms, is `assumed` for its first 30 s.

@@ -497,6 +497,16 @@ TEST(SrtArrivals, LossAtTheStartDoesNotHideALateHandshake) {
   }
 }
 
+TEST(SrtArrivals, AQueueOnTheWayBackMovesNoArrivalAfterItHasGone) {
+  constexpr Duration kLatency = 120ms;
+  SrtArrivals arrivals(kLatency, SrtArrivals::Watch::for_good);
+  for (MachineTime came(1s); came < MachineTime(30s); came += 200ms) {
+    arrivals.look(1, came);
+    arrivals.note_round_trip(came > MachineTime(5s) && came < MachineTime(7s) ? 120ms : 20ms);
+    EXPECT_EQ(arrivals.take(came + kLatency - (came > MachineTime(16s) ? 6ms : 0ms)).at_machine(), came);
+  }
+}
+
 // After 6 s, one way takes 60 ms longer. libsrt takes half of that for the way here, and moves its times in steps.
 TEST(SrtArrivals, AQueueOnTheWayBackMovesNoArrivalAndAShortOneOnTheWayHereIsStillHidden) {
   constexpr Duration kLatency = 120ms;

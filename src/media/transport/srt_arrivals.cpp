@@ -10,6 +10,7 @@ constexpr Duration kCloseLook = 1ms;
 constexpr Duration kHarmless = 500us;
 constexpr Duration kVerdictInterval = 1s;
 constexpr Duration kSpell = 250ms;
+constexpr Duration kMovesWithin = 40s;  // of a queue, even one that has gone
 // Waking costs more than reading. So messages gather for as long again as the latency that the user chose, up to this.
 constexpr Duration kMostGathering = 40ms;
 constexpr Duration kLeastGathering = 5ms;
@@ -32,7 +33,9 @@ void SrtArrivals::end_spell(MachineTime now) {
   least_round_trip_ = std::min(least_round_trip_, last.round_trip);
   const Duration shortened = std::max(latency_ - last.waited, 0ns);
   const Duration still_to_move = std::max((last.round_trip - least_round_trip_) / 2 - shortened, 0ns);
-  may_be_early_by_ = std::min(may_be_early_by_, shortened) + still_to_move;
+  const Duration early = std::min(may_be_early_by_, shortened) + still_to_move;
+  if (early > may_be_early_by_ / 2) may_move_until_ = now + kMovesWithin;
+  may_be_early_by_ = now < may_move_until_ ? std::max(may_be_early_by_, early) : early;
 }
 
 Arrival SrtArrivals::take(MachineTime due) {

@@ -42,6 +42,7 @@ class SrtArrivals {
   Spell spell_;
   Duration least_round_trip_ = 1h;
   Duration may_be_early_by_{};  // libsrt's times
+  MachineTime may_move_until_{};
 };
 
 }  // namespace framealign::media
