@@ -12,7 +12,8 @@ constexpr Duration kMostError = 1h;    // that the protocol can state
 constexpr Duration kOldestGuess = 8s;  // for a frame with no time at all
 constexpr Duration kTracksApart = 3s;  // at most, as they arrive
 constexpr int kFallBehind = 500;       // by one part in this many
-constexpr Duration kSlowestShowsWithin = 5s;
+constexpr Duration kSettlesWithin = 3s;
+constexpr Duration kSlowestShowsWithin = 6s;
 constexpr std::string_view kOutOfOrder = "the timestamps ran backwards";
 
 uint64_t ticks_of(auto time) { return static_cast<uint64_t>(to_ns(time)); }
@@ -32,7 +33,8 @@ CameraRun::CameraRun(Publisher& publisher, Publisher::Slot slot, const OpenCamer
       slot_(slot),
       camera_(camera),
       basis_(basis),
-      decode_clock_(reorder_depth, camera.rate.period()) {}
+      decode_clock_(reorder_depth, camera.rate.period()),
+      whole_within_((reorder_depth + 1) * camera.rate.period()) {}
 
 CameraRun::~CameraRun() { invariant(publisher_.close_camera(slot_).has_value()); }
 
@@ -59,14 +61,20 @@ void CameraRun::place(Captured& captured, MachineTime arrival) {
   last_ = captured.time;
 }
 
-// A bundle's earliest picture waits for all the others, and for the start of the next. Those that came before the run
-// began have also waited for that, which no later one will.
+// A bundle's earliest picture waits for all the others, and for those that show that it is whole. At a run's start,
+// and after late stamps, frames wait for more, which says nothing of the encoder.
 void CameraRun::note_delays(const TimedBundle& bundle) {
   delay_ = bundle.frames.front().arrival.time - bundle.times.back().time;
   const MachineTime arrived = bundle.frames.back().arrival.time;
   const Captured& earliest = bundle.times.front();
-  if (arrived > opened_ + kSlowestShowsWithin || !earliest.doubt.empty()) return;
-  slowest_ = std::max(slowest_, (arrived > opened_ ? publisher_.now() : arrived) - earliest.time);
+  if (!earliest.doubt.empty()) return;
+  if (!first_believed_) first_believed_ = arrived;
+  const Duration since = arrived - *first_believed_;
+  if (since < kSettlesWithin) {
+    slowest_ = arrived - earliest.time;
+  } else if (since < kSlowestShowsWithin) {
+    slowest_ = std::max(slowest_, std::min(publisher_.now(), arrived + whole_within_) - earliest.time);
+  }
 }
 
 Result<> CameraRun::send(TimedBundle bundle, const CameraRun* picture, MachineTime silence_ended) {

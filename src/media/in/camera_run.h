@@ -52,7 +52,8 @@ class CameraRun {
   std::string_view doubt_;
   std::string_view assumption_;
   Duration delay_{};
-  MachineTime opened_ = publisher_.now();
+  Duration whole_within_;  // of its last frame, a bundle is known to be
+  std::optional<MachineTime> first_believed_;
   Duration slowest_{};
 };
 
