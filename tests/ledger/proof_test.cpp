@@ -2,6 +2,7 @@
 
 #include "cluster/links/placement.h"
 #include "ledger/reading.h"
+#include "playout/complete/run_supply.h"
 
 // A frame is `lost` or `expired` only if its source cannot send it, and no member can have it.
 namespace framealign::rig {
@@ -70,6 +71,15 @@ TEST_F(Proof, ARunThatNoManifestListsIsPendingWhileItsMachineIsSilent) {
   EXPECT_EQ(later.listing().runs.begin()->second.source, 0);
   EXPECT_THAT(later.ever_said, testing::ElementsAre(Standing::held, Standing::pending));
   EXPECT_EQ(later.standing_of("stage", backlog.taken.back()), Standing::pending);
+}
+
+TEST(RunOfNoManifest, ItsHoleIsLostOnlyIfAnEarlierReleaseSavedIt) {
+  for (const Basis basis : {Basis::none, Basis::measured}) {
+    RunSupply supply({.run = 1}, false);
+    supply.follow({.stretches = {{0, 10, Standing::lost}, {10, 11, Standing::held}}, .entries = 11});
+    supply.note_fetched({1, 10, 11}, {Entry{{.run = 1, .index = 10, .seq = 10, .basis = basis}}});
+    EXPECT_EQ(supply.steps().empty(), basis == Basis::measured);
+  }
 }
 
 TEST_F(Proof, AReaderThatWasAwayWhileNodesJoinedAsksThemToo) {
