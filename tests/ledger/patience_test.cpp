@@ -120,7 +120,7 @@ TEST_F(Waiting, AShortCutAfterALongStillCostsNoFrame) {
 TEST(Backlog, ALaterTakeIsNotGivenUpWhileAnEarlierOneIsBeingSaved) {
   constexpr uint64_t kEntries = 200;
   const ClusterTime start(1h);
-  const MergeRules rules{.sealed = start, .now = start + 1min};
+  MergeRules rules{.sealed = start, .now = start + 1min};
   CameraMerge camera({.camera = "stage", .windows = {{start}}}, 0, rules);
   Patience patience(kPatience);
   Listing listing{.ready = true};
@@ -135,6 +135,9 @@ TEST(Backlog, ALaterTakeIsNotGivenUpWhileAnEarlierOneIsBeingSaved) {
     patience.follow(listing, 3, MachineTime(1s * second));
     camera.follow(listing, patience);
   }
+  listing.runs[{"stage", 1}].stretches = {{0, kEntries, Standing::held, start, start + 4s}};
+  rules.sealed = start + 4950ms;
+  camera.follow(listing, patience);
   EXPECT_EQ(camera.outlook().event, ClusterTime::max()) << "it has a gap to give";
 }
 
