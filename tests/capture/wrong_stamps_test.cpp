@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <random>
 
 #include "base/core/limits.h"
 #include "capture/bench.h"
@@ -191,6 +192,14 @@ TEST_F(WrongStamps, NorDoesOneJustAfterAnAnchor) {
   EXPECT_EQ(aligned_from(420), 380U);
 }
 
+TEST_F(WrongStamps, NorDoesOneOnABusyMachine) {
+  pause = camera.rate.period();
+  anchors_the_jump = false;
+  handed_over = [this](int frame) { return captured(frame) + buffering + frame * 5 % 12 * 1ms; };
+  play(800);
+  EXPECT_EQ(aligned_from(420), 380U);
+}
+
 TEST_F(WrongStamps, NorDoesOneUnderADeclaredDelay) {
   pause = camera.rate.period();
   camera.declared_delay = buffering;
@@ -205,6 +214,25 @@ TEST_F(WrongStamps, AnAnchoredEncoderThatSlowsOrStumblesLosesNothing) {
   };
   play(800);
   EXPECT_EQ(aligned_from(0), 800U);
+}
+
+TEST_F(WrongStamps, AnEncoderThatFallsBehindAtEachKeyframeIsSoonBelieved) {
+  anchors_the_jump = false;
+  handed_over = [this](int frame) { return captured(frame) + buffering + std::max(70ms - frame % 120 * 700us, 0us); };
+  play(1200);
+  EXPECT_EQ(aligned_from(180), 1020U);
+  for (const EntryHeader& entry : std::span(logs.entries).subspan(180)) ASSERT_LT(entry.age_us, 100'000U);
+}
+
+TEST_F(WrongStamps, JitterUnderADeclaredDelayIsNoSlowdown) {
+  camera.declared_delay = buffering;
+  std::mt19937_64 random(1);
+  handed_over = [&](int frame) {
+    return captured(frame) + buffering + from_seconds(std::max(std::normal_distribution(7e-3, 3e-3)(random), 0.0));
+  };
+  play(36'000);
+  EXPECT_GT(aligned_from(0), 35'000U);
+  logs.entries.clear();  // few of these frames have the declared delay
 }
 
 class SlowerEncoder : public WrongStamps, public ::testing::WithParamInterface<std::tuple<int, double>> {};

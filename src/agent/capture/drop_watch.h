@@ -14,11 +14,11 @@ class DropWatch {
   DropWatch(Duration period, Duration tick) : period_(period), tick_(tick) {}
 
   void note_frame(TimelineTime pts, TimelineTime dts, MachineTime arrival);  // in decode order
-  void note_anchor(TimelineTime stamp);
+  void note_anchor(TimelineTime stamp, bool shows_a_jump);
   void forget_arrivals();  // the stamps no longer mean what they did
 
   bool may_follow_a_drop(TimelineTime pts, MachineTime arrival) const {
-    return late_ && arrival >= late_->since && pts > anchored_through_;
+    return late_ && late_->is_suspect && arrival >= late_->since && pts > anchored_through_;
   }
   // How late such frames come. Zero unless several have come at their usual pace, which a hiccup does not explain.
   Duration steady_lateness() const;
@@ -27,13 +27,16 @@ class DropWatch {
   struct LateFrames {
     TimelineTime first{};
     MachineTime since{};
+    bool is_suspect = false;
     MachineTime until{};
     Duration least_lag = Duration::max();
     int64_t count = 0;
   };
 
   bool counts_frames(TimelineTime dts);
-  void measure_jitter(Duration lag, MachineTime arrival);
+  void count_lateness(bool is_late, MachineTime arrival);
+  bool is_usually_steady(MachineTime now) const;
+  void clear_late_frames();
   Duration least_lag() const { return std::min(least_lag_, former_least_lag_); }
 
   Duration period_;
@@ -42,9 +45,11 @@ class DropWatch {
   std::optional<TimelineTime> last_dts_;
   Duration reads_a_clock_for_{};
   MachineTime last_arrival_{};
-  std::optional<Duration> last_lag_;
-  std::optional<Duration> last_bursts_lag_;
-  Duration jitter_ = period_ / 2;  // the usual change of lag; none is taken to be steady until it has been seen to be
+  bool last_was_late_ = false;
+  int bursts_ = 0;
+  double late_share_ = 0;  // of those
+  MachineTime last_false_alarm_ = MachineTime::min();
+  MachineTime unsteady_until_ = MachineTime::min();
   // Of arrivals behind their stamps, in the present span of time and the one before.
   Duration least_lag_ = Duration::max();
   Duration former_least_lag_ = Duration::max();

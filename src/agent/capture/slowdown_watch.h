@@ -31,12 +31,16 @@ class SlowdownWatch {
   };
 
   void compare(const Lag& earlier, const Lag& later);
+  bool has_eased_off(const Lag& latest) const;
+  Duration scatter() const;
 
   Span span_;
   std::optional<Lag> last_;
-  std::deque<double> slopes_;  // between the latest spans
+  std::deque<double> slopes_;      // between the latest spans
+  std::deque<Duration> scatters_;  // of their two least lags
   Duration slower_by_{};
-  Duration doubt_{};  // of that
+  Lag last_quick_;  // these two: as it became slower
+  double quick_drift_ = 0;
 };
 
 }  // namespace framealign

@@ -74,7 +74,7 @@ void Timeline::add_anchor(const Anchor& anchor, MachineTime now) {
   latest_exposure_ = unwrap_exposure(anchor.ticks);
   fit_.add(latest_exposure_, {anchor.time, anchor.error});
   jumps_.note_anchor(latest_exposure_, {anchor.time, anchor.error + rounding_});
-  drops_.note_anchor(latest_exposure_);
+  drops_.note_anchor(latest_exposure_, fit_.at(latest_exposure_).value_or(Moment{}).error > period_ / 2);
 }
 
 std::optional<TimelineTime> Timeline::note_arrival(TimelineTime pts, TimelineTime dts, MachineTime arrival) {
@@ -111,7 +111,7 @@ void Timeline::note_hand_over(TimelineTime pts, MachineTime arrival) {
     const bool ends_the_wait = before_silence_ && before_silence_->arrival == quickest_->arrival;
     if (ends_the_wait || arrival < expected - kQuickestError) last_gain_ = arrival;
     quickest_ = {pts, arrival};
-    drops_.note_anchor(pts);
+    drops_.note_anchor(pts, /*shows_a_jump=*/false);
   }
   if (arrival >= last_gain_ + kQuickestSeenAfter && quickest_->arrival >= last_gain_) before_silence_.reset();
 }
