@@ -71,6 +71,18 @@ TEST_F(LongCut, SoIsOneThatBeginsInsideThoughItsNameComesBeforeTheClock) {
   EXPECT_EQ(replayed().released, take.taken.size());
 }
 
+TEST_F(LongCut, ANodeThatIsCutOffWithItChangesNothing) {
+  sim::Computer& node = *std::ranges::find_if(seats, [](const Seat& seat) { return !seat.node->leading(); })->computer;
+  const sim::Partition island{
+      [&](const sim::Computer& other) { return &other != &node && &other != &machine.computer; }};
+  node.cut_off(island);
+  machine.computer.cut_off(island);
+  world.run_for(150s);
+  node.heal();
+  come_back_and_end_take();
+  EXPECT_EQ(replayed().released, take.taken.size());
+}
+
 TEST_F(LongCut, AChangeOfConductorInsideCostsNothing) {
   cut_for(90s);
   const auto conductor = std::ranges::find_if(seats, [](const Seat& seat) { return seat.node->leading(); });

@@ -105,7 +105,7 @@ void Outbox::let_go(Position position, std::optional<uint64_t> spooled_at, Machi
   const Range range = Range::of(position);
   if (held_.contains(range)) {
     held_.remove(range);
-    backlog_.add(range);
+    if (!is_provisional(position)) backlog_.add(range);
     unspooled_.add(range);
   }
   if (spooled_at && !note_spooled(position, *spooled_at, now)) spool_->release(*spooled_at);
@@ -118,7 +118,7 @@ std::vector<Outbox::Waiting*> Outbox::provisional_and_later() {
   return entries;
 }
 
-void Outbox::end_provisional() { backlog_.add(unsaved_.shared_with(std::exchange(provisional_, {}))); }
+void Outbox::end_provisional() { backlog_.add(unsaved_.shared_with(std::exchange(provisional_, {})).without(held_)); }
 
 Outbox::Waiting* Outbox::next(Urgency urgency, MachineTime now) {
   if (urgency == Urgency::live) return next_live(now);

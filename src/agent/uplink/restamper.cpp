@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/links/placement.h"
+
 namespace framealign {
 namespace {
 
@@ -46,12 +48,14 @@ bool Restamper::holds_any() const {
   return std::ranges::any_of(outboxes_ | std::views::values, &Outbox::has_provisional);
 }
 
-void Restamper::maintain(bool store_in_reach) {
+void Restamper::maintain(size_t stores_in_reach) {
   const MachineTime now = host_.now();
   const bool is_locked = clock_.at(now).value_or(ClockReading{}).certified;
   has_had_a_fix_ |= is_locked;
   if (state_ == State::writing) return write_corrections();
-  if (!store_in_reach) {
+  // A node that is cut off with this machine can neither acknowledge frames nor give the time.
+  const bool could_save = stores_in_reach >= std::clamp<size_t>(view_.members.size(), 1, kCopies);
+  if (!could_save && !(stores_in_reach > 0 && is_locked && holds_any())) {
     // What the backlog has dropped needs no time.
     for (auto& [camera, captures] : captures_) {
       const auto outbox = outboxes_.find(camera);

@@ -23,7 +23,7 @@ class Restamper {
   void note_end(const std::string& camera, const EntryHeader& header);
 
   void note_view_is_fresh(bool is_fresh) { view_is_fresh_ = is_fresh; }
-  void maintain(bool store_in_reach);
+  void maintain(size_t stores_in_reach);
   ClusterTime restamped_until(const std::string& camera) const;
 
  private:

@@ -153,8 +153,8 @@ bool Uplink::has_listed_the_spool() const {
   return (spool_ == nullptr || spool_->has_given_all()) && std::ranges::none_of(cameras_, has_orphans);
 }
 
-bool Uplink::has_a_store_in_reach() const {
-  return std::ranges::any_of(stores_, [](const auto& each) { return each.second->up(); });
+size_t Uplink::stores_in_reach() const {
+  return static_cast<size_t>(std::ranges::count_if(stores_, [](const auto& each) { return each.second->up(); }));
 }
 
 Announcer::Outlook Uplink::outlook(MachineTime now) const {
@@ -196,7 +196,7 @@ void Uplink::on_view() {
 
 void Uplink::say_goodbye() {
   announce(host_.now());
-  if (spool_ != nullptr) notes_.write_last(*spool_, has_a_store_in_reach());
+  if (spool_ != nullptr) notes_.write_last(*spool_, stores_in_reach() > 0);
   announcer_.say_goodbye(outlook(host_.now()), host_.now());
 }
 
@@ -305,7 +305,7 @@ void Uplink::tick() {
   take_over_spool();
   maintain_cameras(now);
   announce(now);
-  restamper_.maintain(has_a_store_in_reach());
+  restamper_.maintain(stores_in_reach());
   keeper_.maintain(view_.members.size() < kCopies);
   sender_.review(lags_.queue(now));
 }

@@ -61,7 +61,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   ClusterTime through(MachineTime now) const;
   Announcer::Outlook outlook(MachineTime now) const;
   bool has_listed_the_spool() const;
-  bool has_a_store_in_reach() const;
+  size_t stores_in_reach() const;
   void announce(MachineTime now);
   void tick();
   void route(CameraUplink& camera, MachineTime now);
