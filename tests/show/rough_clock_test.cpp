@@ -49,6 +49,14 @@ std::vector<EntryHeader> decoded(const Viewer& viewer, const std::string& camera
   return all;
 }
 
+TEST(ClockThatIsTooFarToLock, DoesNotHoldItsFramesBackForLong) {
+  Rig rig;
+  Machine& machine = rig.add_machine();
+  machine.computer.up.delay = machine.computer.down.delay = 20ms;
+  rig.world.run_for(5s);
+  EXPECT_LT(machine.agent->uplink_report().unsaved_frames, 15U);
+}
+
 TEST_P(RoughClock, PlaysWithItsSoundThroughAPowerLossOnlyWhereItIsAskedFor) {
   Machine& machine = add_far_machine();
   Encoder pictures(machine, "far", {.b_frames = 2});

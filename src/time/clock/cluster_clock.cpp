@@ -23,6 +23,7 @@ constexpr Duration kLongestNodeBound = 1s;
 constexpr Duration kOverdue = 3s;
 constexpr Duration kSecondOpinion = 120ms;
 constexpr Duration kLockWithin = 15s;
+constexpr Duration kDistanceShowsWithin = 1s;
 constexpr Duration kLongestQuiet = 6s;  // a clear path needs four seconds, and a move to another node one more
 // A skip is measured this near to the jump, where the two rates matter least, and still before any output gets there.
 constexpr Duration kMeasureAhead = 200ms;
@@ -118,7 +119,8 @@ class ProbingClock final : public ClusterClock {
 
   bool expects_lock() const override {
     const MachineTime now = host_.now();
-    return (first_answer_ == MachineTime::min() || now < lock_expected_until_) && !is_certified(now);
+    return (first_answer_ == MachineTime::min() || now < lock_expected_until_) && !is_certified(now) &&
+           !is_too_far_to_lock(now);
   }
 
   bool needs_quiet_link() const override {
@@ -171,6 +173,11 @@ class ProbingClock final : public ClusterClock {
 
  private:
   bool is_certified(MachineTime now) const { return estimator_ && !has_slept() && estimator_->at(now).certified; }
+
+  bool is_too_far_to_lock(MachineTime now) const {
+    return estimator_ && !options_.declared_asymmetry && !has_had_a_short_trip_ &&
+           now > first_answer_ + kDistanceShowsWithin;
+  }
 
   // A steady one-way queue that was there from the start looks just like a longer path.
   bool has_learned_a_long_round_trip() const {
@@ -312,6 +319,7 @@ class ProbingClock final : public ClusterClock {
     last_answer_ = host_.now();
     if (trip.on_usual_path) note_touch(reply->lineage);
     least_round_trip_ = std::min(least_round_trip_, trip.delay());
+    has_had_a_short_trip_ |= to_seconds(trip.delay()) < 2 * timing::kWidestBound;
     if (estimator_ && reply->bound == 0ns) picker_.on_conductors_load(reply->load, estimator_->bound_to_mend());
     if (estimator_) {
       if (stamps) recall_crystal(*stamps, trip);
@@ -521,6 +529,7 @@ class ProbingClock final : public ClusterClock {
   Duration era_allowance_ = kMostOutOfTouch;                             // for being out of touch
   timing::IdleRoundTrip idle_round_trip_{options_.declared_round_trip};  // as the last estimator knew it
   bool has_locked_ = false;
+  bool has_had_a_short_trip_ = false;
   UsedTime used_;
   UsedTime stamped_;  // the latest, by this process, or one whose frames it has taken over
 
