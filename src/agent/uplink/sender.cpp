@@ -105,7 +105,7 @@ Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Urgen
     return Outcome::done;
   }
   const bool urgent = urgency == Urgency::live;
-  if (!urgent && (!budget_.allows_backlog() || shortage_.in_lull(now))) return Outcome::no_budget;
+  if (is_held_back(urgency, now)) return Outcome::no_budget;
   if (urgency == Urgency::backlog && !std::ranges::all_of(targets, &StoreLink::room_to_spare))
     return Outcome::disk_busy;
 
@@ -139,6 +139,11 @@ Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Urgen
   budget_.spend(waiting.entry.payload.size() * (direct.size() + (relay ? 1 : 0)));
   outbox.note_sent(waiting, relay, now);
   return Outcome::done;
+}
+
+bool Sender::is_held_back(Urgency urgency, MachineTime now) const {
+  if (urgency == Urgency::live) return false;
+  return !budget_.allows_backlog() || shortage_.in_lull(now) || (urgency == Urgency::backlog && clock_lull_.is_on());
 }
 
 size_t Sender::bytes_in(Duration span) const {
@@ -199,6 +204,7 @@ void Sender::review(Duration lag) {
   const std::optional<double> live_limit = shortage_.live_limit();
   const Shortage::Sample latest = sample(now);
   shortage_.update(latest, now);
+  clock_lull_.update(clock_.at(now), shortage_.one_copy() && latest.behind && latest.carried > 0, now);
   renew_starved_links(latest, now);
   if (shortage_.one_copy() && !one_copy) host_.count("uplink_one_copy");
   if (shortage_.live_limit() != live_limit) choose_live_cameras(now);

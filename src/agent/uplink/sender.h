@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "agent/uplink/backlog_budget.h"
+#include "agent/uplink/clock_lull.h"
 #include "agent/uplink/outbox.h"
 #include "agent/uplink/shortage.h"
 #include "base/core/recent_rate.h"
@@ -37,6 +38,7 @@ class Sender {
   void send(std::span<Outbox* const> outboxes, bool live_only);
   Outcome serve(Urgency urgency, std::span<Outbox* const> outboxes, MachineTime now);
   Outcome send_one(Outbox& outbox, Outbox::Waiting& waiting, Urgency urgency, MachineTime now);
+  bool is_held_back(Urgency urgency, MachineTime now) const;
   size_t bytes_in(Duration span) const;  // of the cameras' frames
   bool uplink_overflows(MachineTime now) const;
   bool sends_once(const Outbox::Waiting& waiting, bool urgent, MachineTime now) const;
@@ -51,6 +53,7 @@ class Sender {
   std::vector<Outbox*> outboxes_;
   BacklogBudget budget_;
   Shortage shortage_;
+  ClockLull clock_lull_;
   uint64_t carried_bytes_ = 0;
   RecentRate carried_;
   double input_rate_ = 0;
