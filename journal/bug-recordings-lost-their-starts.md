@@ -13,7 +13,7 @@ A recorder could ask for its start before its gateway had registered that, and o
 A gateway runs no successor until its start is registered, and a recording that moves is released by its new gateway. The wait is measured by the machine's steady clock. `record.state` says whether the show ended the recording.
 
 ## Test
-`HeldShow.ARecordingThatMovesToAnotherMachine…` and `Copying.ARecordingThatIsTurnedOnAgain…`. The clock that is set back has no test in CI.
+`HeldShow.ARecordingThatMovesToAnotherMachine…` and `Copying.ARecordingThatIsTurnedOnAgain…`. `test_takes.py` has the clock, and `test_show_recordings.py` a take that came and went in an outage, which its gateway used to drop.
 
 ## Cost
 If the new gateway did not run the earlier show file, the old hold stays open until an operator gives it up.

@@ -98,6 +98,22 @@ class ShowRecordingsTest(unittest.TestCase):
     def test_so_does_a_folder_that_has_been_emptied(self) -> None:
         self.assert_next_day_follows_on("archive", "take")
 
+    def test_a_take_that_comes_and_goes_while_no_node_answers_is_recorded(self) -> None:
+        self.roll(Camera("cam"))
+        for node in self.cluster.nodes.values():
+            node.send_signal(signal.SIGSTOP)
+        self.write_show("take")
+        self.start_gateway()
+        wait_until((self.cluster.folder / "take/record.state").exists, "it waits for the nodes")
+        time.sleep(2)
+        last = self.studio.number_now()
+        (self.cluster.folder / "show.toml").write_text("# nothing\n")
+        self.gateway.send_signal(signal.SIGHUP)
+        time.sleep(3)
+        for node in self.cluster.nodes.values():
+            node.send_signal(signal.SIGCONT)
+        self.wait_until_it_has(self.file, last)
+
     def test_a_renamed_recording_leaves_no_hold(self) -> None:
         self.roll(Camera("cam"))
         self.begin_recording()

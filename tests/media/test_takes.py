@@ -205,6 +205,21 @@ class TakesTest(unittest.TestCase):
         last = self.stop(recorder)
         self.assertGreater(numbers_in(self.take / "cam.2.mp4")[-1], last)
 
+    def test_a_clock_that_is_set_back_while_no_node_answers_does_not_move_the_start(self) -> None:
+        self.roll(Camera("cam"))
+        for node in self.cluster.nodes.values():
+            node.send_signal(signal.SIGSTOP)
+        step_at = time.time() + 8
+        self.studio.shell("exec framealign record --to take cam",
+                          preloading("shifted_clocks", wall_shift_s=3600, wall_step_at_s=step_at, wall_step_s=-3600))
+        wait_until((self.take / "record.state").exists, "it waits for the nodes")
+        asked = self.studio.number_now()
+        time.sleep(max(step_at + 1 - time.time(), 0))
+        for node in self.cluster.nodes.values():
+            node.send_signal(signal.SIGCONT)
+        self.wait_until_it_grows(self.take / "cam.mp4")
+        self.assertLessEqual(numbers_in(self.take / "cam.mp4")[0], asked)
+
     def test_copies_of_a_folder_get_a_hold_each(self) -> None:
         self.roll(Camera("cam"))
         recorder = self.record("cam")

@@ -13,6 +13,7 @@ constexpr size_t kMostListedBytes = size_t{1} << 20;
 static_assert(2 * kMostListedBytes < CatalogRecord::kMostBodyBytes);
 // A guess has no true bound, and must not make its run a part of every recording.
 constexpr Duration kWidestDoubt = 10s;
+constexpr Duration kLeastDoubtToList = 20ms;  // a recorder's own clock is no better
 
 // The last range covers the rest too, which only has a reader wait for what it may have already.
 std::vector<Range> ranges_of(RunId run, const RangeSet& set) {
@@ -102,10 +103,34 @@ void RunBook::note_era(Tally& tally, const EntryHeader& header, const View& view
     era = eras.insert(eras.end(), {header.era, {header.bundle_time}});
     ++edition_;
   }
+  note_guess(tally, era->guesses, header);
   // A clock hears of an era before the view does.
   if (era->first.wall != WallTime{} || view.era < header.era) return;
   era->first.wall = std::max(time_of_day(view, era->first.instant, era->era).value_or(WallTime{}), WallTime{});
   edition_ += era->first.wall != WallTime{} ? 1 : 0;
+}
+
+// They end only once the run has passed their doubt, so a camera that flickers does not keep changing the manifest.
+void RunBook::note_guess(Tally& tally, std::vector<Guesses>& all, const EntryHeader& header) {
+  const bool are_open = !all.empty() && all.back().until == ClusterTime{};
+  const Duration doubt = header.capture + std::chrono::microseconds(header.bound_us) - header.instant;
+  const bool is_orphan = header.bound_us == UINT32_MAX;  // its whole era is in doubt
+  if (header.kind != EntryKind::unsynced || header.is_placed() || is_orphan || doubt < kLeastDoubtToList) {
+    if (!are_open || header.bundle_time <= tally.guesses_reach) return;
+    all.back().until = tally.guesses_reach;
+    ++edition_;
+    return;
+  }
+  if (!are_open) all.push_back({header.bundle_time});
+  if (all.size() > RunEra::kMostGuesses) {
+    all[1] = {all[0].from, all[1].until, std::max(all[0].doubt, all[1].doubt)};
+    all.erase(all.begin());
+  }
+  const Guesses before = all.back();
+  all.back().from = std::min(before.from, header.bundle_time);
+  all.back().doubt = std::clamp<Duration>(std::chrono::ceil<std::chrono::seconds>(doubt), before.doubt, kWidestDoubt);
+  tally.guesses_reach = std::max(tally.guesses_reach, header.instant + all.back().doubt);
+  edition_ += all.back() != before ? 1 : 0;
 }
 
 // All but the one that an open run is still in.

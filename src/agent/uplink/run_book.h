@@ -46,6 +46,7 @@ class RunBook {
     std::map<uint32_t, ClusterTime> latest_by_era;
     // Of the entries that only the machine's time of day dates: the first one's instant, plus a period for each.
     std::optional<ClusterTime> orphans_end_by_rate;
+    ClusterTime guesses_reach{};  // no frame of a guessed time was captured after this
     MachineTime last_entry_at;
     std::vector<Range> unsaved;
   };
@@ -54,6 +55,7 @@ class RunBook {
   ManifestRun* listing_of(const ManifestRun& run);
   void note_times(Tally& tally, const EntryHeader& header);
   void note_era(Tally& tally, const EntryHeader& header, const View& view);
+  void note_guess(Tally& tally, std::vector<Guesses>& all, const EntryHeader& header);
   void end_eras(Tally& tally);
   void keep_saved(ManifestRun run);
 

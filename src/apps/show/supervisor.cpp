@@ -243,10 +243,19 @@ Program Supervisor::command_for(const Task& task) const {
 
 fs::path Supervisor::pipe_of(const Task& task) const { return camera_pipe(options_.agent_socket, task.name); }
 
+// It has yet to hear a node, but its folder says when it was asked for, so it is owed that time all the same.
+bool Supervisor::awaits_the_nodes(const Running& running) const {
+  std::error_code reported_by_the_recorder;
+  return running.records && !running.is_unfinished && !running.is_finishing && !is_stopping_ &&
+         !running.command.is_idle() && running.command.failure().empty() &&
+         fs::exists(options_.folder / running.last_task.place / "record.state", reported_by_the_recorder);
+}
+
 void Supervisor::tend() {
   for (auto& [key, running] : running_) {
     if (holds_back_ && !is_stopping_ && running.records && !(running.task && running.is_unfinished)) continue;
     if (running.task && running.command.has_begun()) running.is_unfinished = running.has_begun = true;
+    if (!running.task && awaits_the_nodes(running)) running.is_unfinished = true;
     if (!running.task) wind_down(running);
     running.command.tend();
     running.encoder.tend();

@@ -57,6 +57,7 @@ class Supervisor {
   void keep_pipe(Running& running);
   void wind_down(Running& running);
   void stand_in_or_finish(Running& running) const;
+  bool awaits_the_nodes(const Running& running) const;
   void load_takes();
   void save_takes();
   Program command_for(const Task& task) const;

@@ -18,9 +18,14 @@ bool are_ranges_of(RunId run, const std::vector<Range>& ranges, size_t most) {
          });
 }
 
+bool are_plausible(const Guesses& guesses) {
+  return plausible_time(guesses.from) && plausible_time(guesses.until) && plausible_time(ClusterTime(guesses.doubt));
+}
+
 bool is_plausible(const RunEra& era) {
   return Occasion{era.era, era.first.instant, era.first.wall}.well_formed() && plausible_time(era.latest) &&
-         plausible_time(ClusterTime(era.doubt));
+         plausible_time(ClusterTime(era.doubt)) && era.guesses.size() <= RunEra::kMostGuesses &&
+         std::ranges::all_of(era.guesses, are_plausible);
 }
 
 bool is_well_formed(const ManifestRun& run) {

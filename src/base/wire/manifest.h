@@ -47,13 +47,25 @@ struct Jump {
   bool operator==(const Jump&) const = default;
 };
 
+// Entries whose times are guesses. A guess is the earliest that a frame can have been captured.
+struct Guesses {
+  ClusterTime from{};   // the first one's time
+  ClusterTime until{};  // none was captured after this; zero while more may come
+  Duration doubt{};     // nor later than this after its time
+  FRAMEALIGN_FIELDS(from, until, doubt)
+  bool operator==(const Guesses&) const = default;
+};
+
 // The entries of a run that have their times from one era.
 struct RunEra {
+  static constexpr size_t kMostGuesses = 8;
+
   uint32_t era = 0;
   DayAnchor first;
-  ClusterTime latest{};  // none was captured after this; zero while more may come
-  Duration doubt{};      // they may have been captured this much later than their headers say
-  FRAMEALIGN_FIELDS(era, first, latest, doubt)
+  ClusterTime latest{};          // none was captured after this; zero while more may come
+  Duration doubt{};              // they may have been captured this much later than their headers say
+  std::vector<Guesses> guesses;  // in order; the first may stand for several
+  FRAMEALIGN_FIELDS(era, first, latest, doubt, wire::kMayEnd, guesses)
   bool operator==(const RunEra&) const = default;
 };
 

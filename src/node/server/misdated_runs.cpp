@@ -15,6 +15,7 @@ void MisdatedRuns::note_hold(const Hold& hold) {
              .cameras = hold.cameras,
              .from = hold.from,
              .to = hold.to,
+             .state = hold.state,
              .key_cameras = hold.key_cameras,
              .start = hold.start,
              .end = hold.end};

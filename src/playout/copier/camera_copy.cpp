@@ -95,6 +95,7 @@ void CameraCopy::survey(const Listing& listing) {
     time_holes(log, found.pieces);
     log.outside = std::move(found.outside);
     log.later = std::move(found.later);
+    log.in_reserve = std::move(found.in_reserve);
     log.presumed_later = std::move(found.presumed_later);
     pieces_.insert(pieces_.end(), found.pieces.begin(), found.pieces.end());
   }
@@ -316,18 +317,32 @@ bool CameraCopy::has_passed_the_end() const {
 
 bool CameraCopy::is_whole() const { return std::ranges::all_of(pieces_, &Piece::is_gone); }
 
+// Pictures between a hole and the next keyframe are worth waiting for only as long as the hole is.
+RangeSet CameraCopy::chunks_for_files(const std::string& name, const ReelPlan& plan) const {
+  const Log& log = logs_.at(name);
+  RangeSet entries = log.stock.in_chunks();
+  for (const RangeSet* others : {&log.written, &log.outside, &log.later}) entries.remove(*others);
+  for (const Piece& piece : pieces_) {
+    if (!piece.is_here() || *piece.log != name) continue;
+    entries.remove(
+        {piece.entries.run, piece.entries.first, start_of(piece, plan).value_or(piece.entries.limit()).index});
+  }
+  return entries;
+}
+
 std::vector<HeldCamera> CameraCopy::progress(bool wants_later) const {
+  const ReelPlan plan = this->plan();
   std::vector<HeldCamera> all;
   for (const auto& [name, log] : logs_) {
     RangeSet kept = log.stock.in_chunks();
     kept.add(log.written);
     kept.add(log.outside);
+    kept.add(log.in_reserve);
     if (!wants_later) kept.add(log.later);
     HeldCamera& progress = all.emplace_back(HeldCamera{name, kept.ranges()});
     if (!wants_later) progress.presumed_later = log.presumed_later.ranges();
-    RangeSet unfiled = log.stock.in_chunks();
-    for (const RangeSet* others : {&log.written, &log.outside, &log.later}) unfiled.remove(*others);
-    progress.in_chunks = unfiled.ranges();
+    for (const Range& range : log.in_reserve.ranges()) progress.resumes_from.push_back(range.start());
+    progress.in_chunks = chunks_for_files(name, plan).ranges();
     for (const Lack& lack : record_.lacks) {
       if (lack.log == name && is_gone(lack.standing)) progress.missed.push_back({lack.entries, loss_of(lack.standing)});
     }

@@ -70,6 +70,7 @@ class CameraCopy {
     RangeSet outside;
     RangeSet later;
     RangeSet presumed_later;
+    RangeSet in_reserve;
     Stock stock;
     std::map<Position, std::pair<Sighting, MachineTime>> holes;  // and since when each has looked so
   };
@@ -82,6 +83,7 @@ class CameraCopy {
   void time_holes(Log& log, std::vector<Piece>& pieces) const;
   ReelPlan plan() const { return {camera_, record_.reels, pieces_, context_.passes_holes}; }
   std::optional<Position> start_of(const Piece& piece, const ReelPlan& plan) const;
+  RangeSet chunks_for_files(const std::string& name, const ReelPlan& plan) const;
   bool hand_on_some();
   void note_bad_chunk(const Log& log, Position position, const std::string& why);
   void hand_on(const Piece& piece, Position from, ClusterTime through, const ReelPlan& plan);

@@ -63,7 +63,16 @@ void Copier::set_terms(std::vector<Term> terms) {
 void Copier::end_at(ClusterTime end, uint32_t era) {
   asked_end_ = {era, end};
   is_pausing_ = false;
-  move_end_to(past_the_jumps(reader_.view(), end));
+  move_end_to(carried_end_ = past_the_jumps(reader_.view(), end));
+}
+
+// Guessed and overlapping jumps can add up to far too much. An end that has passed cannot be later than now.
+void Copier::carry_end_over_jumps() {
+  if (const ClusterTime end = past_the_jumps(reader_.view(), asked_end_.time); end > carried_end_)
+    move_end_to(carried_end_ = end);
+  const std::optional<ClockReading> now = reader_.now();
+  if (!now || has_missed_a_jump()) return;
+  if (const ClusterTime latest = std::max(now->latest(), asked_end_.time); end_ > latest) move_end_to(latest);
 }
 
 void Copier::move_end_to(ClusterTime end) {
@@ -135,7 +144,7 @@ void Copier::restate_occasions(uint32_t era) {
 
 void Copier::tick() {
   if (keeper_ != nullptr) keeper_->maintain(reader_.view());
-  if (const ClusterTime end = past_the_jumps(reader_.view(), asked_end_.time); end > end_) move_end_to(end);
+  carry_end_over_jumps();
   if (!reader_.listing().ready || reader_.listing().heard_through != ClusterTime{}) last_saw_ = context_.host.now();
   if (const std::optional<ClockReading> now = reader_.now()) restate_occasions(now->era);
   if (!is_listed()) return;

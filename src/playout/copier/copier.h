@@ -71,6 +71,7 @@ class Copier {
   };
   using Cameras = std::map<std::string, Camera>;
 
+  void carry_end_over_jumps();
   void move_end_to(ClusterTime end);
   void ask_query();
   ClusterTime latest_end_of_runs() const;
@@ -104,7 +105,8 @@ class Copier {
   std::map<RunKey, uint64_t> places_;          // of runs whose files began earlier than their times now suggest
   bool has_new_places_ = false;                // that the query lacks
   Occasion asked_end_{.time = ClusterTime::max()};
-  ClusterTime end_ = ClusterTime::max();  // that, or later if cluster time has jumped since
+  ClusterTime carried_end_ = ClusterTime::max();  // that, or later if cluster time has jumped since
+  ClusterTime end_ = ClusterTime::max();          // that, unless it was carried beyond the present
   ClusterTime query_end_ = ClusterTime::max();
   bool is_pausing_ = false;
   Cameras cameras_;

@@ -75,7 +75,9 @@ Period Scope::period_of(const std::string& camera) const {
 bool Scope::reach_back(const Listing& listing) {
   const uint32_t first_era = first_term().start.era;
   const bool has_one_era = std::ranges::all_of(terms_, [&](const Term& term) { return term.start.era == first_era; });
-  const auto is_usual = [&](const RunEra& era) { return has_one_era && era.era == first_era && era.doubt == 0ns; };
+  const auto is_usual = [&](const RunEra& era) {
+    return has_one_era && era.era == first_era && era.doubt == 0ns && era.guesses.empty();
+  };
   std::map<std::string, Period> periods;
   bool has_moved = false;
   for (const auto& [key, eras] : listing.eras_of_runs) {
@@ -84,7 +86,7 @@ bool Scope::reach_back(const Listing& listing) {
     if (!camera) continue;
     if (!periods.contains(*camera)) periods[*camera] = period_of(*camera);
     Period& period = periods[*camera];
-    if (const std::optional<ClusterTime> start = listing.eras.earlier_start(eras, period.start, period.since)) {
+    if (const std::optional<ClusterTime> start = listing.eras.earliest_start(eras, period.start, period.since)) {
       earlier_starts_[*camera] = period.since = *start;
       has_moved = true;
     }

@@ -168,7 +168,10 @@ class Surveyor {
       }
       at = piece->entries.limit();
       reached = piece->is_here() ? stock_.time_of({run, at.index - 1}) : piece->time;
-      if (may_prove_needless(*piece, listed)) continue;
+      if (may_prove_needless(*piece, listed)) {
+        survey_.in_reserve.add(piece->entries);
+        continue;
+      }
       if (listed != nullptr) describe(*piece, *listed);
       piece->era = era_of(*piece);
       if (is_outside(*piece, stretches, is_awake)) {
@@ -177,6 +180,9 @@ class Surveyor {
         survey_.pieces.push_back(*piece);
       }
     }
+    // Frames of doubtful time may have been taken beyond the listing's end, so that no piece shows where that is.
+    if (listed != nullptr && listed->stretches.back().end < listed->entries)
+      survey_.later.add({run, std::max(at.index, listed->stretches.back().end), kNoEnd});
   }
 
   // `stretches` begin with the piece's own.

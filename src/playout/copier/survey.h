@@ -33,6 +33,7 @@ struct LogSurvey {
   RangeSet outside;           // listed, and no part of the recording
   RangeSet later;             // after the period
   RangeSet presumed_later;    // only silence puts these there
+  RangeSet in_reserve;        // a lead-in that only a hole which is still open may need
 };
 
 // Sets a log's listing against what the copier has of it.

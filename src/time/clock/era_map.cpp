@@ -115,6 +115,21 @@ std::optional<ClusterTime> EraMap::earlier_start(std::span<const RunEra> eras, c
   return earliest < usual - kSameTime ? std::optional(earliest) : std::nullopt;
 }
 
+std::optional<ClusterTime> EraMap::earliest_start(std::span<const RunEra> eras, const Occasion& start,
+                                                  ClusterTime usual) const {
+  std::optional<ClusterTime> earliest = earlier_start(eras, start, usual);
+  for (const RunEra& era : eras) {
+    const ClusterTime own = in_era(start, era.era).value_or(start.time);
+    for (const Guesses& guesses : era.guesses) {
+      const ClusterTime from = std::max({guesses.from, own - guesses.doubt, ClusterTime(1ns)});
+      const bool may_reach_it =
+          guesses.until != ClusterTime{} ? own <= guesses.until : era.latest == ClusterTime{} || from <= era.latest;
+      if (may_reach_it && from < std::min(own, earliest.value_or(usual))) earliest = from;
+    }
+  }
+  return earliest;
+}
+
 std::optional<ClusterTime> EraMap::later_end(std::span<const RunEra> eras, const Occasion& end,
                                              ClusterTime usual) const {
   ClusterTime latest = usual;

@@ -35,10 +35,13 @@ class EraMap {
   // frames may belong to the period, if there is one. An era that has no end is taken to have reached it.
   std::optional<ClusterTime> earlier_start(std::span<const RunEra> eras, const Occasion& start,
                                            ClusterTime usual) const;
+  // The same for a recording, which also takes frames whose guessed times may be too early.
+  std::optional<ClusterTime> earliest_start(std::span<const RunEra> eras, const Occasion& start,
+                                            ClusterTime usual) const;
   std::optional<ClusterTime> later_end(std::span<const RunEra> eras, const Occasion& end, ClusterTime usual) const;
   // Whether a run may have frames that the hold wants, under times that lie outside its own.
   bool has_misdated_frames_for(const Hold& hold, std::span<const RunEra> eras) const {
-    return earlier_start(eras, hold.start, hold.from) || later_end(eras, hold.end, hold.to);
+    return earliest_start(eras, hold.start, hold.from) || later_end(eras, hold.end, hold.to);
   }
 
  private:

@@ -7,8 +7,13 @@ namespace framealign {
 bool may_be_in(const Hold& hold, const ManifestRun& run, const EraMap& eras) {
   const ClusterTime start = hold.start_of(run.camera);
   // A camera's own start is as far out as the hold's.
-  const Duration lead = hold.from - eras.earlier_start(run.eras, hold.start, hold.from).value_or(hold.from);
-  return run.may_overlap(start - lead, eras.later_end(run.eras, hold.end, hold.to).value_or(hold.to));
+  const Duration lead = hold.from - eras.earliest_start(run.eras, hold.start, hold.from).value_or(hold.from);
+  const ClusterTime end = eras.later_end(run.eras, hold.end, hold.to).value_or(hold.to);
+  // A run's `earliest` allows for a clock that was not yet locked. A recorder that has ended goes by the frames' times.
+  const auto is_later = [&](const RunEra& era) { return era.first.instant > end; };
+  const bool began_later =
+      !run.eras.empty() && run.eras.size() < ManifestRun::kMostEras && std::ranges::all_of(run.eras, is_later);
+  return run.may_overlap(start - lead, end) && (hold.state != HoldState::complete || !began_later);
 }
 
 bool is_misdated_for(const Hold& hold, const ManifestRun& run, const EraMap& eras) {
