@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/wire/owed.h"
 #include "made_ledger.h"
 #include "playout/copier/memory_folder.h"
 #include "testbed/world/world.h"
@@ -72,7 +73,8 @@ class Copying : public ::testing::Test {
   }
   bool hold_keeps(const std::string& log, Range range) {
     const Hold hold = copier->hold();
-    return hold.progress_of(log) != nullptr && hold.progress_of(log)->settled().contains(range);
+    return hold.progress_of(log) != nullptr && hold.progress_of(log)->settled().contains(range) &&
+           owed_on_resuming(hold.progress_of(log), set_of({range})).empty();
   }
 
   sim::World world;
@@ -376,7 +378,7 @@ TEST_F(Copying, ARunFollowsOnFromOneThatHasGoneOnBehindAHole) {
 TEST_F(Copying, ItsHoldTellsChunksFromFilesAndNamesTheSourcesThatItAwaits) {
   add_run("cam", 1, 100).set(25, 55, pending);
   run_for(12s);
-  EXPECT_THAT(copier->hold().progress.at(0).in_chunks, ElementsAre(Range{1, 55, 100}));
+  EXPECT_THAT(copier->hold().progress.at(0).in_chunks, ElementsAre(Range{1, 60, 100}));
   add_run("cam", 1, 100);
   ledger.sources[1].matters = true;
   run_for(2s);
@@ -393,6 +395,36 @@ TEST_F(Copying, ARecordingThatIsTurnedOnAgainLeavesOutItsBreakAndKeepsItsLosses)
   run_for(20s);
   EXPECT_THAT(reels_of("cam"), ElementsAre("1:0-10 1:20-40 1:150-200"));
   EXPECT_THAT(folder.records()["cam"].lacks, ElementsAre(::testing::Field(&Lack::entries, Range{1, 10, 20})));
+}
+
+TEST_F(Copying, FinishedTakesLeaveTheListingAndStayKept) {
+  for (RunId run = 1; run <= 10; ++run) add_run("cam", run, 10, {.start = run * 1s, .has_ended = true});
+  ledger.runs[{"cam", 2}].set(5, 10, lost);
+  run_for(13s);
+  EXPECT_EQ(ledger.dropped.size(), 5);
+  EXPECT_FALSE(ledger.dropped.contains({"cam", 2}));
+  EXPECT_TRUE(hold_keeps("cam", {1, 0, 10}));
+}
+
+TEST_F(Copying, AHoldOfVeryManyTakesHasAFloorBelowWhatItLacks) {
+  Reel& reel = folder.records()["cam"].reels.emplace_back();
+  for (RunId run = 1; run <= 20'000; ++run) reel.spans.push_back({"cam", {run, 0, 10}});
+  start();
+  add_run("cam", 19'991, 20).set(10, 20, pending);
+  run_for(1s);
+  EXPECT_EQ(copier->hold().progress.at(0).floor, 19'991);
+  EXPECT_EQ(copier->hold().progress[0].kept.size(), 10);
+}
+
+TEST_F(Copying, OnlyARecorderThatWasAwayMayHaveMissedTakesThatNobodyLists) {
+  run_for(10s);
+  ledger.untraceable_until = kStart + 5s;
+  run_for(1s);
+  EXPECT_THAT(copier->hold().progress, IsEmpty());
+  options.seen_through = kStart + 2s;
+  start();
+  run_for(1s);
+  EXPECT_TRUE(copier->hold().progress.at(0).missed_uncounted);
 }
 
 TEST_F(Copying, AClipPassesHolesInOneFile) {

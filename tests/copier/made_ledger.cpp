@@ -50,6 +50,8 @@ const Listing& Ledger::listing() const {
   if (std::exchange(listed_at_, host_.now()) == host_.now()) return listing_;
   const ClusterTime present = now().value_or(ClockReading{}).estimate;
   listing_ = {.ready = true, .sources = sources, .through = present, .heard_through = present};
+  listing_.horizon = untraceable_until;
+  listing_.unlisted = {{untraceable_until, {"*"}, {"*"}}};
   for (const auto& [id, source] : sources) {
     if (!source.closed && !source.heard) listing_.through = {};
   }
@@ -57,7 +59,7 @@ const Listing& Ledger::listing() const {
     const auto takes_it = [&camera = key.camera](const std::string& each) { return selects(each, camera); };
     if (std::ranges::none_of(query_.cameras, takes_it) && std::ranges::none_of(query_.companions, takes_it)) continue;
     const std::vector<Stretch> stretches = stretches_of(key, run, present);
-    if (stretches.empty()) continue;
+    if (stretches.empty() || dropped.contains(key)) continue;
     listing_.runs[key] = {run.source, true, run.follows, stretches, 8, run.entries.size()};
     listing_.runs[key].first_within = run.first_within;
   }

@@ -33,6 +33,8 @@ class Ledger : public LedgerReader {
   std::map<RunKey, Run> runs;
   std::map<uint64_t, ListedSource> sources{{1, {.machine = "first", .heard = true}}};
   size_t entries_fetched = 0;
+  std::set<RunKey> dropped;
+  ClusterTime untraceable_until{};
 
   void list(LedgerQuery query) override {
     query_ = std::move(query);
@@ -40,6 +42,7 @@ class Ledger : public LedgerReader {
   }
   const Listing& listing() const override;
   void fetch(const std::string& camera, Range entries, Fetched done) override;
+  void drop(const RunKey& run) override { dropped.insert(run); }
   void set_replay(bool /*replay*/) override {}
   void report(const OutputReport& /*report*/) override {}
   std::optional<ClockReading> now() const override;

@@ -103,7 +103,9 @@ void GapIndex::add_seqs(const Kind& kind, uint64_t first, uint64_t last, std::st
   stretches.emplace(first, std::move(joined));
 }
 
-void GapIndex::add_plain(std::string row) { plain_rows_.try_emplace(std::move(row), ++revision_); }
+void GapIndex::add_plain(std::string row) {
+  if (plain_rows_.try_emplace(std::move(row), revision_ + 1).second) ++revision_;
+}
 
 void GapIndex::add_left_out(std::string_view log, const EntryHeader& header, std::string timecode,
                             std::string_view reason) {

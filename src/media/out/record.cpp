@@ -94,7 +94,6 @@ class Recorder {
     state_.hold = hold;
     keeper_ = std::make_unique<HoldKeeper>(host_, hold, selection_.output.name);
     if (options_.hold == 0) keeper_->part_from_others(false);
-    if (copier_) copier_->set_keeper(*keeper_);
   }
 
   // Under the same name, it may be the recording itself on another disk.
@@ -135,7 +134,8 @@ class Recorder {
     copier_.emplace(host_, client_.reader(), keeper_.get(), chunks_, *recording_,
                     CopierOptions{.terms = state_.terms,
                                   .sound = sound_names(selection_.with_sound),
-                                  .settled_through = state_.settled_through});
+                                  .settled_through = state_.settled_through,
+                                  .seen_through = std::max(state_.seen_through, state_.written_through)});
     for (const CameraState& camera : state_.cameras) copier_->take_up(camera.name);
     if (state_.end != ClusterTime{}) copier_->end_at(state_.end, state_.era_of_end);
     return save().map(options_.on_begun);
@@ -350,6 +350,8 @@ class Recorder {
       std::tie(state_.end, state_.era_of_end) = std::tie(copier_->end().time, copier_->end().era);
     const Result<> done = lock_.hold().and_then([&] { return copier_->checkpoint(last); });
     if (copier_->written_through() != ClusterTime{}) state_.written_through = copier_->written_through();
+    state_.terms = copier_->terms();
+    state_.seen_through = copier_->seen_through();
     state_.settled_through = copier_->settled_through();
     if (const std::string refusal = keeper_->refusal(); std::exchange(refusal_, refusal) != refusal && !refusal.empty())
       host_.log(Severity::warning, fmt::format("the nodes will not keep frames for this recording: {}", refusal));

@@ -62,8 +62,10 @@ struct Checkpoint {
   std::vector<HoldId> former_holds;  // that it had under other names, and has yet to release
   uint64_t inode = 0;                // of its folder; 0 if unknown
   bool is_retired = false;           // its show ended it, and did not just pause it
+  ClusterTime seen_through{};        // as the copier has it
   FRAMEALIGN_FIELDS(container, with_sound, asked_from, start, written_through, end, reached_end, cluster, hold, terms,
-                    cameras, era_of_end, wire::kMayEnd, settled_through, former_holds, inode, is_retired)
+                    cameras, era_of_end, wire::kMayEnd, settled_through, former_holds, inode, is_retired, wire::kMayEnd,
+                    seen_through)
 };
 
 std::vector<std::byte> encode_checkpoint(const Checkpoint& checkpoint);

@@ -164,6 +164,11 @@ Result<> Recording::write(std::span<Cut> cuts, bool last) {
 }
 
 Result<> Recording::write_gaps() {
+  for (const Term& term : state_.terms) {
+    if (term.untraced_from == ClusterTime{}) continue;
+    const std::array unknown{Lack{term.cameras, {0, 0, Stretch::kToEndOfRun}, Standing::expired, term.untraced_from}};
+    gaps_.add_file(CameraReels(term.cameras, {}, calendar_, gaps_).rows_of(unknown), {});
+  }
   const fs::path file = to_.folder / GapIndex::kFileName;
   if (std::error_code absent; written_revision_ == gaps_.revision() && fs::exists(file, absent)) return {};
   std::string text = std::string(GapIndex::kHeader) + gaps_.rows();

@@ -299,6 +299,21 @@ std::map<RunKey, uint64_t> CameraCopy::places_passed_by(const Listing& listing, 
   return places;
 }
 
+std::vector<RunKey> CameraCopy::finished_runs(const Listing& listing) const {
+  constexpr size_t kRunsLeft = 4;
+  std::vector<RunKey> finished;
+  for (const auto& [name, log] : logs_) {
+    const size_t others = finished.size();
+    for (auto each = listing.runs.lower_bound({name}); each != listing.runs.end() && each->first.camera == name;
+         ++each) {
+      const auto& [key, run] = *each;
+      if (log.written.contains({key.run, 0, std::max(run.entries, run.stretches.back().end)})) finished.push_back(key);
+    }
+    finished.resize(finished.size() - std::min(kRunsLeft, finished.size() - others));
+  }
+  return finished;
+}
+
 size_t CameraCopy::bytes_in_memory() const {
   size_t bytes = 0;
   for (const Log& log : logs_ | std::views::values) bytes += log.stock.bytes_in_memory();

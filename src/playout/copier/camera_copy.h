@@ -44,6 +44,7 @@ class CameraCopy {
 
   // Where each run that has been begun goes on, if it is listed only from later.
   std::map<RunKey, uint64_t> places_passed_by(const Listing& listing, const Period& period) const;
+  std::vector<RunKey> finished_runs(const Listing& listing) const;  // but for the last few, which others may follow
   size_t bytes_in_memory() const;
   const std::string& failure() const { return failure_; }  // unless empty: why it can hand on no more
   bool expects_more() const;                               // of what is here, held, or coming

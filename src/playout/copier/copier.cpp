@@ -29,15 +29,6 @@ ClusterTime past_the_jumps(const View& view, ClusterTime end) {
   return end;
 }
 
-void settle_whole_run(std::vector<HeldCamera>& progress, const RunKey& key) {
-  auto camera = std::ranges::lower_bound(progress, key.camera, {}, &HeldCamera::name);
-  if (camera == progress.end() || camera->name != key.camera) camera = progress.insert(camera, {key.camera});
-  RangeSet kept;
-  for (const Range& range : camera->kept) kept.add(range);
-  kept.add({key.run, 0, Stretch::kToEndOfRun});
-  camera->kept = kept.ranges();
-}
-
 }  // namespace
 
 Copier::Copier(Host& host, LedgerReader& reader, HoldKeeper* keeper, ChunkStore& store, Sink& sink,
@@ -47,6 +38,7 @@ Copier::Copier(Host& host, LedgerReader& reader, HoldKeeper* keeper, ChunkStore&
       scope_({}, std::move(options.sound)),
       context_{host, store, sink, options.patience, options.is_one_off},
       settled_through_(options.settled_through),
+      seen_through_(options.seen_through),
       last_saw_(host.now()),
       ticker_(host, kTick, [this] { tick(); }) {
   set_terms(std::move(options.terms));
@@ -167,6 +159,8 @@ void Copier::look() {
     if (camera && cameras_.at(*camera).copy) cameras_.at(*camera).copy->add_log(key.camera);
   }
   for (auto& camera : cameras_) advance(camera);
+  scope_.note_untraced_takes(reader_.listing(), seen_through_);
+  if (failures().empty()) seen_through_ = std::max(seen_through_, reader_.listing().heard_through);
   outlook_ = judge();
 }
 
@@ -311,6 +305,7 @@ void Copier::note_outcome(const Sink::Cut& cut) {
   auto& camera = *cameras_.find(cut.camera);
   if (!cut.written) return cut.is_mended ? close(camera.second) : fail(camera, cut.written.error());
   if (camera.second.copy->note_written(cut)) camera.second.failure.clear();
+  for (const RunKey& run : camera.second.copy->finished_runs(reader_.listing())) reader_.drop(run);
 }
 
 void Copier::note_written_through(ClusterTime through, std::span<const Sink::Cut> cuts) {
@@ -384,35 +379,5 @@ std::vector<std::string> Copier::failures() const {
 }
 
 bool Copier::has_only_failures() const { return !cameras_.empty() && failures().size() == cameras_.size(); }
-
-Hold Copier::hold() {
-  const LedgerQuery query = scope_.query();
-  Hold hold{.cameras = query.cameras, .from = query.from, .to = is_pausing_ ? Hold::kOpenEnded : query.to};
-  hold.start = scope_.first_term().start;
-  hold.written_through = std::max(hold.from, settled_through_);
-  if (hold.to == end_) hold.end = end_occasion();
-  std::ranges::copy(query.companions, std::back_inserter(hold.cameras));
-  for (const Camera& camera : cameras_ | std::views::values)
-    std::ranges::copy(camera.progress, std::back_inserter(hold.progress));
-  std::map<std::string, std::vector<Range>> unwanted;
-  for (const RunKey& key : reader_.listing().runs | std::views::keys) {
-    if (!scope_.camera_of(key.camera)) unwanted[key.camera].push_back({key.run, 0, Stretch::kToEndOfRun});
-  }
-  std::erase_if(hold.progress, [&](const HeldCamera& camera) { return unwanted.contains(camera.name); });
-  for (auto& [log, runs] : unwanted) hold.progress.push_back({log, std::move(runs)});
-  std::ranges::stable_sort(hold.progress, {}, &HeldCamera::name);
-  hold.progress.erase(std::ranges::unique(hold.progress, {}, &HeldCamera::name).begin(), hold.progress.end());
-  // `finish` goes by manifests, so it would await these for ever.
-  const Listing& listing = reader_.listing();
-  for (const RunKey& key : listing.passed_over) settle_whole_run(hold.progress, key);
-  for (const auto& [key, eras] : listing.eras_of_runs) {
-    if (!listing.runs.contains(key) && listing.eras.has_misdated_frames_for(hold, eras))
-      settle_whole_run(hold.progress, key);
-  }
-  for (const auto& [id, source] : listing.sources) {
-    if (source.matters && !source.closed && source.through < hold.to) hold.awaited.push_back({id, source.machine});
-  }
-  return hold;
-}
 
 }  // namespace framealign

@@ -21,7 +21,8 @@ struct CopierOptions {
   // How long a camera's later frames wait for a hole that makes no progress. That decides only which reel they go in.
   Duration patience = 2min;
   bool is_one_off = false;  // it will never be repeated, so it passes holes, and keeps nothing that it cannot write
-  ClusterTime settled_through{};  // by an earlier run
+  ClusterTime settled_through{};  // these two: by an earlier run
+  ClusterTime seen_through{};
 };
 
 // Copies what the cluster has of some cameras to a sink. It fetches whatever is held and not yet kept, in any order.
@@ -41,7 +42,6 @@ class Copier {
   void set_terms(std::vector<Term> terms);
   void end_at(ClusterTime end, uint32_t era = 0);    // of every term; the greatest time takes that back
   void pause_at(ClusterTime end, uint32_t era = 0);  // the same, but its hold still wants what comes later
-  void set_keeper(HoldKeeper& keeper) { keeper_ = &keeper; }
   void set_patience(Duration patience) { context_.patience = patience; }
 
   // To be kept for the next run, since it restates them in later eras.
@@ -55,6 +55,7 @@ class Copier {
   Outlook outlook() const { return outlook_; }  // once it is not `copying`, only the last checkpoint is left to do
   ClusterTime written_through() const { return written_through_; }  // of the sources that are heard
   ClusterTime settled_through() const { return settled_through_; }  // of the silent ones too
+  ClusterTime seen_through() const { return seen_through_; }        // it has been told of each run before this
   uint64_t entries_fetched() const { return entries_fetched_; }
   std::vector<std::string> failures() const;  // why the sink takes nothing of some cameras just now
   bool has_only_failures() const;
@@ -120,6 +121,7 @@ class Copier {
   Outlook outlook_ = Outlook::copying;
   ClusterTime written_through_{};
   ClusterTime settled_through_;
+  ClusterTime seen_through_;
   MachineTime last_saw_;  // that enough members answered to know of every source
   Ticker ticker_;
   Lifetime lifetime_;

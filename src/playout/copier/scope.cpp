@@ -94,6 +94,19 @@ bool Scope::reach_back(const Listing& listing) {
   return has_moved;
 }
 
+void Scope::note_untraced_takes(const Listing& listing, ClusterTime seen_through) {
+  if (listing.unlisted.empty()) return;
+  for (Term& term : terms_) {
+    const ClusterTime from = std::max(term.since, seen_through);
+    if (term.untraced_from != ClusterTime{} || from >= std::min({term.until, end_, listing.horizon})) continue;
+    const auto is_untraced = [&](const std::string& camera) {
+      return framealign::selects(term.cameras, camera) && listing.untraceable_until(camera) > from;
+    };
+    if (listing.untraceable_until(term.cameras) > from || std::ranges::any_of(listing.known_cameras, is_untraced))
+      term.untraced_from = from;
+  }
+}
+
 std::optional<ClusterTime> Scope::earlier_start_of(const std::string& log) {
   if (earlier_starts_.empty()) return std::nullopt;
   const auto earlier = earlier_starts_.find(camera_of(log).value_or(""));

@@ -16,7 +16,9 @@ struct Term {
   ClusterTime until = ClusterTime::max();
   Occasion start;             // what `since` stands for, if that is known
   ClusterTime earlier_end{};  // of a term that was finished before this one
-  FRAMEALIGN_FIELDS(cameras, since, until, start, wire::kMayEnd, earlier_end)
+  ClusterTime
+      untraced_from{};  // unless zero: takes from then on may have been overwritten and unlisted before it looked
+  FRAMEALIGN_FIELDS(cameras, since, until, start, wire::kMayEnd, earlier_end, wire::kMayEnd, untraced_from)
   bool operator==(const Term&) const = default;
 };
 
@@ -36,6 +38,7 @@ class Scope {
   void end_at(ClusterTime end, Occasion occasion) { std::tie(end_, end_occasion_) = std::tie(end, occasion); }
   // Moves back the start of each camera that has frames of its period under earlier times. True if it moved any.
   bool reach_back(const Listing& listing);
+  void note_untraced_takes(const Listing& listing, ClusterTime seen_through);
   void restate_starts(const EraMap& eras, uint32_t present) {
     for (Term& term : terms_) term.start = eras.for_others(term.start, present);
   }

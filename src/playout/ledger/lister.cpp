@@ -70,6 +70,13 @@ ClusterTime lists_all_runs_before(const Manifest& manifest) {
   return time;
 }
 
+// The last agent's encoders may bring a new one frames that are older than its first watermarks.
+ClusterTime surely_listed_through(const ListedSource& source, const Manifest& manifest) {
+  constexpr Duration kHeldThroughRestart = 10s;
+  const bool is_starting = source.heard && source.through != ClusterTime{} && source.through < manifest.began;
+  return is_starting ? std::max(source.through - kHeldThroughRestart, ClusterTime(1ns)) : source.through;
+}
+
 auto summary_of(Listing& listing) {
   return std::tie(listing.sources, listing.silent_members, listing.may_lack_sources, listing.forbidden, listing.through,
                   listing.heard_through, listing.unknown_through, listing.horizon, listing.at_risk,
@@ -340,8 +347,9 @@ void Lister::survey_sources(MachineTime now, Listing& summary) const {
         !cameras.empty() || source.heard || may_share_any(query_.value().cameras, known.manifest.may_begin);
     if (!source.heard) source.silent_since = known.heard_at;
     if (!source.matters) continue;
-    summary.through = std::min(summary.through, source.through);
-    if (source.heard) summary.heard_through = std::min(summary.heard_through, source.through);
+    const ClusterTime through = surely_listed_through(source, known.manifest);
+    summary.through = std::min(summary.through, through);
+    if (source.heard) summary.heard_through = std::min(summary.heard_through, through);
   }
 }
 

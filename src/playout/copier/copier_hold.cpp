@@ -1,0 +1,85 @@
+#include <algorithm>
+#include <ranges>
+
+#include "base/wire/owed.h"
+#include "playout/copier/copier.h"
+
+// What a copier tells the nodes.
+namespace framealign {
+namespace {
+
+// A floor also covers any run of a machine that nobody has heard yet, so only a hold that has grown this large has one.
+constexpr size_t kMostRanges = 16'384;
+
+HeldCamera& progress_of(std::vector<HeldCamera>& progress, const std::string& name) {
+  const auto camera = std::ranges::lower_bound(progress, name, {}, &HeldCamera::name);
+  return camera != progress.end() && camera->name == name ? *camera : *progress.insert(camera, {name});
+}
+
+void settle_whole_run(std::vector<HeldCamera>& progress, const RunKey& key) {
+  HeldCamera& camera = progress_of(progress, key.camera);
+  RangeSet kept = set_of(camera.kept);
+  kept.add({key.run, 0, Stretch::kToEndOfRun});
+  camera.kept = kept.ranges();
+}
+
+void raise_floor(HeldCamera& camera, const Listing& listing) {
+  if (camera.kept.empty()) return;
+  RangeSet kept = set_of(camera.kept);
+  const RangeSet settled = camera.settled();
+  camera.floor = camera.kept.back().run;
+  const auto last = listing.runs.lower_bound({camera.name, camera.floor});
+  const auto unsettled = std::find_if(listing.runs.lower_bound({camera.name}), last, [&](const auto& each) {
+    return !settled.contains({each.first.run, 0, std::max(each.second.entries, each.second.stretches.back().end)});
+  });
+  if (unsettled != last) camera.floor = unsettled->first.run;
+  kept.remove_before({camera.floor, 0});
+  camera.kept = kept.ranges();
+}
+
+void bound_size_of(Hold& hold, const Listing& listing) {
+  size_t ranges = 0;
+  for (const HeldCamera& camera : hold.progress) ranges += camera.kept.size();
+  const auto is_silent = [](const ListedSource& source) { return source.matters && !source.closed && !source.heard; };
+  if (ranges <= kMostRanges || !listing.ready || std::ranges::any_of(listing.sources | std::views::values, is_silent))
+    return;
+  for (HeldCamera& camera : hold.progress) raise_floor(camera, listing);
+}
+
+}  // namespace
+
+Hold Copier::hold() {
+  const LedgerQuery query = scope_.query();
+  Hold hold{.cameras = query.cameras, .from = query.from, .to = is_pausing_ ? Hold::kOpenEnded : query.to};
+  hold.start = scope_.first_term().start;
+  hold.written_through = std::max(hold.from, settled_through_);
+  if (hold.to == end_) hold.end = end_occasion();
+  std::ranges::copy(query.companions, std::back_inserter(hold.cameras));
+  for (const Camera& camera : cameras_ | std::views::values)
+    std::ranges::copy(camera.progress, std::back_inserter(hold.progress));
+  std::map<std::string, std::vector<Range>> unwanted;
+  for (const RunKey& key : reader_.listing().runs | std::views::keys) {
+    if (!scope_.camera_of(key.camera)) unwanted[key.camera].push_back({key.run, 0, Stretch::kToEndOfRun});
+  }
+  std::erase_if(hold.progress, [&](const HeldCamera& camera) { return unwanted.contains(camera.name); });
+  for (auto& [log, runs] : unwanted) hold.progress.push_back({log, std::move(runs)});
+  std::ranges::stable_sort(hold.progress, {}, &HeldCamera::name);
+  hold.progress.erase(std::ranges::unique(hold.progress, {}, &HeldCamera::name).begin(), hold.progress.end());
+  // `finish` goes by manifests, so it would await these for ever.
+  const Listing& listing = reader_.listing();
+  for (const RunKey& key : listing.passed_over) settle_whole_run(hold.progress, key);
+  for (const auto& [key, eras] : listing.eras_of_runs) {
+    if (!listing.runs.contains(key) && listing.eras.has_misdated_frames_for(hold, eras))
+      settle_whole_run(hold.progress, key);
+  }
+  for (const auto& [id, source] : listing.sources) {
+    if (source.matters && !source.closed && source.through < hold.to) hold.awaited.push_back({id, source.machine});
+  }
+  for (const Term& term : scope_.terms()) {
+    if (term.untraced_from != ClusterTime{}) progress_of(hold.progress, term.cameras).missed_uncounted = true;
+  }
+  bound_size_of(hold, listing);
+  return hold;
+}
+
+}  // namespace framealign
