@@ -21,5 +21,8 @@ The gateway left begun holds to the recorder, which returned without closing the
 ## Test
 `test_show_recordings.py`, `HeldShow.ACameraThatIsAdded…` and `Copying.ACameraThatIsPutBack…`.
 
+## What was tried
+A model that tested this fix found two faults in it. A missing folder always released its hold, though its disk might only be unmounted. Now that needs a successor, or a clean stop. And a mistyped camera kept the second hold open for ever. Now that hold ends, and `finish` names any frames that it had.
+
 ## Cost
 A successor can repeat a GOP, or more if a machine was silent as its predecessor stopped. A run that goes on through a camera's break is recorded whole. `record.state` has appended fields.

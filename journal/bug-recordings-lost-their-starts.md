@@ -10,10 +10,10 @@ A recording that could not begin lost all that was kept for it if it was mended 
 A recorder could ask for its start before its gateway had registered that, and only a namesake on the same machine inherited one. The wait was measured by the time of day. A retired recording's folder looked like a paused one's.
 
 ## Fix
-A gateway runs no successor until its start is registered, and a recording that moves is released by its new gateway. The wait is measured by the machine's steady clock. `record.state` says whether the show ended the recording.
+A gateway runs no successor until its start is registered, and either gateway of a recording that moves passes that on. Leaving this to the new one kept the old hold open for good, if that gateway was started later. The wait is measured by the machine's steady clock. `record.state` says whether the show ended the recording.
 
 ## Test
 `HeldShow.ARecordingThatMovesToAnotherMachine…` and `Copying.ARecordingThatIsTurnedOnAgain…`. `test_takes.py` has the clock, and `test_show_recordings.py` a take that came and went in an outage, which its gateway used to drop.
 
 ## Cost
-If the new gateway did not run the earlier show file, the old hold stays open until an operator gives it up.
+A successor on another machine that begins before the reload lacks the earlier frames, and `finish` says so.

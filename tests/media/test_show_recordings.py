@@ -114,6 +114,29 @@ class ShowRecordingsTest(unittest.TestCase):
             node.send_signal(signal.SIGCONT)
         self.wait_until_it_has(self.file, last)
 
+    def remove_with_its_folder(self) -> None:
+        self.file.parent.rename(self.cluster.folder / "away")
+        (self.cluster.folder / "show.toml").write_text("# nothing\n")
+        self.start_gateway()
+
+    def test_a_whole_take_that_is_archived_and_removed_leaves_no_hold(self) -> None:
+        self.roll(Camera("cam"))
+        self.begin_recording()
+        self.stop_gateway()
+        self.remove_with_its_folder()
+        wait_until(lambda: not self.cluster.status()["holds"], "no hold is left")
+
+    def test_a_removed_take_that_is_behind_waits_for_its_folder(self) -> None:
+        self.roll(Camera("cam"))
+        self.begin_recording()
+        self.gateway.kill()
+        time.sleep(2)
+        last = self.studio.number_now()
+        self.remove_with_its_folder()
+        self.wait_for_problem("bring it back")
+        (self.cluster.folder / "away").rename(self.file.parent)
+        self.wait_until_it_has(self.file, last)
+
     def test_a_renamed_recording_leaves_no_hold(self) -> None:
         self.roll(Camera("cam"))
         self.begin_recording()

@@ -302,6 +302,9 @@ TEST_F(HeldShow, ACameraThatIsAddedWhileItsRecorderCannotRunIsHeldUntilThatHasIt
   recorder_.emplace(truck_.start_process(), nodes(), folder_, Term{"wide", from_}, show::hold_id_of(narrow));
   world.run_for(3s);
   kill_recorder();
+  narrow.words.emplace_back("mistyped");
+  gateway.holds.follow({narrow});
+  world.run_for(4s);
   gateway.holds.follow({recording("disk")});
   world.run_for(6s);
   stop_cameras();
@@ -324,9 +327,7 @@ TEST_F(HeldShow, ARecordingThatMovesToAnotherMachineKeepsItsStart) {
   truck.holds.follow_moves({before}, {after}, "truck");
   truck.holds.follow({});
   world.run_for(3s);
-  van.holds.follow_moves({before}, {after}, "van");
   van.holds.follow({after});
-  EXPECT_TRUE(van.holds.is_handing_over());
   world.run_for(3s);
   EXPECT_FALSE(van.holds.is_handing_over());
   ASSERT_THAT(standings(), ElementsAre(testing::Field(&HoldStanding::id, show::hold_id_of(after))));

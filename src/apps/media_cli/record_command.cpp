@@ -11,6 +11,7 @@ struct Arguments {
   DestinationOptions to;
   double rewind_s = 0;
   HoldId hold = 0;
+  bool may_be_gone = false;
 };
 
 void declare(CLI::App& app, Arguments& arguments) {
@@ -20,6 +21,7 @@ void declare(CLI::App& app, Arguments& arguments) {
   app.add_option("--rewind-s", arguments.rewind_s, "Start a new recording this long ago")
       ->check(CLI::Range(0.0, to_seconds(24h)));
   app.add_option("--hold", arguments.hold)->group("");  // from a gateway
+  app.add_flag("--may-be-gone", arguments.may_be_gone)->group("");
 }
 
 std::optional<std::vector<std::string>> take_new_cameras() {
@@ -30,6 +32,7 @@ std::optional<std::vector<std::string>> take_new_cameras() {
 Result<int> run(const Arguments& arguments) {
   media::RecordOptions options{arguments.to.resolve(), from_seconds(arguments.rewind_s), arguments.hold};
   options.is_retired = is_retired;
+  options.may_be_gone = arguments.may_be_gone;
   options.on_begun = report_begun;
   if (is_supervised()) options.take_new_cameras = take_new_cameras;
   return arguments.selection.resolve()

@@ -28,10 +28,13 @@ bool AddedCameras::maintain(const View& view) {
   if (!recorders.knows_earlier_word() || !own.knows_earlier_word() || !asked_at) return true;
   const Hold before = own.earlier_word().value_or(Hold{.state = HoldState::released});
   const std::vector<std::string> lacking = lacking_in(recorders.earlier_word().value_or(Hold{}), before);
-  if (!has_spoken_ && (lacking.empty() ? before.is_open() : has_looked_)) {
-    own.publish({.cameras = with_sound_ ? with_their_sound(lacking) : lacking,
-                 .from = before.is_open() ? std::min(before.from, *asked_at) : *asked_at,
-                 .state = lacking.empty() ? HoldState::released : HoldState::expected});
+  const bool awaits_recorder = std::ranges::find_first_of(lacking, cameras_) != lacking.end();
+  if (!has_spoken_ && (awaits_recorder ? has_looked_ : before.is_open())) {
+    Hold hold{.cameras = with_sound_ ? with_their_sound(lacking) : lacking,
+              .from = before.is_open() ? std::min(before.from, *asked_at) : *asked_at,
+              .state = lacking.empty() ? HoldState::released : HoldState::expected};
+    if (!lacking.empty() && !awaits_recorder) std::tie(hold.to, hold.state) = std::pair(*asked_at, HoldState::complete);
+    own.publish(std::move(hold));
     has_spoken_ = true;
   }
   if (has_spoken_ && !own.is_stored() && own.refusal().empty()) return true;
@@ -40,7 +43,7 @@ bool AddedCameras::maintain(const View& view) {
   has_spoken_ = false;
   has_looked_ = true;
   next_look_ = host_.now() + kLookInterval;
-  return !lacking.empty();
+  return awaits_recorder;
 }
 
 // A camera that has been taken out again stays, since no recorder has what it captured meanwhile.

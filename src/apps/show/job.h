@@ -32,6 +32,7 @@ class Job {
 
   void want(std::optional<Program> program, Duration not_for = {});
   void tend();
+  bool has_ended_well() const { return has_ended_well_; }
   bool is_idle() const { return !wanted_ && !child_; }
   bool has_begun() const { return child_ && child_->has_answered(); }  // by its own word; see apps/cli/reload.h
 
@@ -50,6 +51,7 @@ class Job {
   Program running_;
   std::unique_ptr<Child> child_;
   MachineTime started_{};
+  bool has_ended_well_ = false;
   bool was_reloaded_ = false;
   std::optional<MachineTime> kill_at_;  // it has been asked to stop
   MachineTime next_start_{};

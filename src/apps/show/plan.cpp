@@ -53,6 +53,15 @@ std::string key_of(const Task& task) { return is_recording(task) ? task.name + '
 
 HoldId hold_id_of(const Task& recording) { return show_hold_id(recording.machine, key_of(recording)); }
 
+std::vector<std::string> cameras_of(const Task& task) {
+  const auto end_of_options = std::ranges::find(task.words, "--");
+  return {std::ranges::next(end_of_options, 1, task.words.end()), task.words.end()};
+}
+
+bool replaces(const Task& task, const Task& former) {
+  return task.name == former.name || cameras_of(task) == cameras_of(former);
+}
+
 std::vector<std::string> uncovered_cameras(const Plan& plan, const Task& recording, const Identity& key) {
   const std::ranges::subrange selection(std::ranges::find(recording.words, "--"), recording.words.end());
   std::vector<std::string> cameras;

@@ -37,6 +37,8 @@ bool is_recording(const Task& task);
 // A recording that moves to another folder is a new one, which must not wait for the old one to end.
 std::string key_of(const Task& task);
 HoldId hold_id_of(const Task& recording);
+std::vector<std::string> cameras_of(const Task& task);  // of a recording
+bool replaces(const Task& task, const Task& former);    // a recording has the name or the cameras of one that has gone
 
 // The show's cameras that a recording's patterns match and its key does not cover.
 std::vector<std::string> uncovered_cameras(const Plan& plan, const Task& recording, const Identity& key);

@@ -7,11 +7,6 @@
 namespace framealign::show {
 namespace {
 
-std::vector<std::string> cameras_of(const Task& task) {
-  const auto end_of_options = std::ranges::find(task.words, "--");
-  return {std::ranges::next(end_of_options, 1, task.words.end()), task.words.end()};
-}
-
 bool has_sound(const Task& task) { return std::ranges::count(task.words, "--no-audio") == 0; }
 
 Duration rewind_of(const Task& task) {
@@ -19,10 +14,6 @@ Duration rewind_of(const Task& task) {
   const auto word =
       std::ranges::find_if(task.words, [&](const std::string& each) { return each.starts_with(kOption); });
   return word != task.words.end() ? from_seconds(std::strtod(word->c_str() + kOption.size(), nullptr)) : 0ns;
-}
-
-bool replaces(const Task& task, const Task& former) {
-  return task.name == former.name || cameras_of(task) == cameras_of(former);
 }
 
 std::vector<Task> recordings_only_in(std::vector<Task> tasks, const std::vector<Task>& others) {
@@ -46,11 +37,14 @@ void ShowHolds::follow_moves(const std::vector<Task>& before, const std::vector<
                              const std::string& machine) {
   const std::vector<Task> come = recordings_only_in(after, before);
   for (const Task& gone : recordings_only_in(before, after)) {
-    bool comes_here = false;
-    bool goes_elsewhere = false;
-    for (const Task& task : come) (task.machine == machine ? comes_here : goes_elsewhere) |= replaces(task, gone);
+    const auto replaces_it = [&](const Task& task) { return replaces(task, gone); };
+    const bool comes_here =
+        std::ranges::any_of(come, [&](const Task& task) { return task.machine == machine && replaces_it(task); });
     if (comes_here && gone.machine != machine) succeed({gone});
-    if (goes_elsewhere && !comes_here) recordings_.erase(hold_id_of(gone));
+    const auto heir = std::ranges::find_if(come, replaces_it);
+    if (comes_here || gone.machine != machine || heir == come.end()) continue;
+    Recording elsewhere{.task = *heir, .asked_at = host_.now(), .is_elsewhere = true};
+    enter(recordings_[hold_id_of(*heir)] = std::move(elsewhere), Stage::registering);
   }
 }
 
@@ -65,7 +59,8 @@ void ShowHolds::follow(const std::vector<Task>& tasks) {
   std::map<HoldId, const Task*> wanted;
   for (const Task& task : tasks | std::views::filter(is_recording)) wanted[hold_id_of(task)] = &task;
   for (auto& [id, recording] : recordings_) {
-    if (!wanted.contains(id) && recording.stage != Stage::withdrawing) enter(recording, Stage::withdrawing);
+    if (!wanted.contains(id) && !recording.is_elsewhere && recording.stage != Stage::withdrawing)
+      enter(recording, Stage::withdrawing);
   }
   for (const auto& [id, task] : wanted) {
     const auto [place, is_new] = recordings_.try_emplace(id, Recording{*task, host_.now()});
@@ -81,7 +76,7 @@ void ShowHolds::follow(const std::vector<Task>& tasks) {
 
 void ShowHolds::enter(Recording& recording, Stage stage) {
   recording.stage = stage;
-  recording.has_spoken = false;
+  recording.has_spoken = recording.has_handed_over = false;
   recording.keeper = stage == Stage::registered
                          ? nullptr
                          : std::make_unique<HoldKeeper>(host_, hold_id_of(recording.task), recording.task.name);
@@ -104,6 +99,7 @@ bool ShowHolds::advance(Recording& recording) {
   const bool is_leaving = recording.stage == Stage::withdrawing;
   if (!recording.has_spoken) {
     if (!is_leaving && awaits_predecessor(recording)) return true;
+    if (is_leaving && !hand_over(recording)) return true;
     is_leaving ? withdraw_hold(recording) : register_hold(recording);
   }
   if (const std::string refusal = keeper->refusal(); !refusal.empty()) {
@@ -113,19 +109,21 @@ bool ShowHolds::advance(Recording& recording) {
   }
   enter(recording, Stage::registered);
   recording.inherited_start.reset();
-  return !is_leaving;
+  return !is_leaving && !recording.is_elsewhere;
 }
 
 bool ShowHolds::awaits_predecessor(const Recording& recording) const {
   return std::ranges::any_of(recordings_ | std::views::values, [&](const Recording& each) {
-    return each.stage == Stage::withdrawing && !each.has_spoken && replaces(recording.task, each.task);
+    return each.stage == Stage::withdrawing && !each.has_handed_over && replaces(recording.task, each.task);
   });
 }
 
 void ShowHolds::register_hold(Recording& recording) {
   const std::optional<Hold>& earlier = recording.keeper->earlier_word();
   const Task& task = recording.task;
+  if (recording.is_elsewhere && !recording.inherited_start) return;
   if (earlier && earlier->state == HoldState::recording) {
+    if (recording.is_elsewhere) return note_successor_began(task, earlier->from);
     added_.erase(earlier->id);
     added_.try_emplace(earlier->id, host_, earlier->id, task.name, cameras_of(task), has_sound(task));
     return;
@@ -140,22 +138,38 @@ void ShowHolds::register_hold(Recording& recording) {
   recording.has_spoken = true;
 }
 
-void ShowHolds::hand_over(const Recording& former, ClusterTime start) {
+// True once its successors have their starts.
+bool ShowHolds::hand_over(Recording& former) {
+  const Hold word = former.keeper->earlier_word().value_or(Hold{.state = HoldState::released});
+  ClusterTime start = word.state == HoldState::expected ? word.from : ClusterTime::max();
+  if (former.is_left_over && word.is_open() && word.to == Hold::kOpenEnded && word.written_through != ClusterTime{})
+    start = word.written_through;
+  former.has_handed_over = true;
+  bool is_done = true;
   for (Recording& other : recordings_ | std::views::values) {
-    if (other.stage != Stage::registering || !replaces(other.task, former.task)) continue;
+    if (start == ClusterTime::max() || other.stage != Stage::registering || !replaces(other.task, former.task))
+      continue;
     other.inherited_start = std::min(start, other.inherited_start.value_or(start));
+    is_done = false;
+  }
+  return is_done;
+}
+
+void ShowHolds::note_successor_began(const Task& task, ClusterTime start) {
+  for (Recording& former : recordings_ | std::views::values) {
+    if (former.stage == Stage::withdrawing && replaces(task, former.task)) former.owed_until = start;
   }
 }
 
 // A recording that has begun is run once more, and ends its own hold. After a reload it overlaps its successor.
 void ShowHolds::withdraw_hold(Recording& recording) {
   const std::optional<Hold>& earlier = recording.keeper->earlier_word();
-  if (!earlier || !earlier->is_open()) return;
-  if (recording.is_left_over && earlier->to == Hold::kOpenEnded && earlier->written_through != ClusterTime{})
-    hand_over(recording, earlier->written_through);
-  if (earlier->state != HoldState::expected) return;
-  hand_over(recording, earlier->from);
-  recording.keeper->publish({.from = earlier->from, .state = HoldState::released});
+  if (!earlier || earlier->state != HoldState::expected) return;
+  Hold last{.from = earlier->from, .state = HoldState::released};
+  if (recording.owed_until > earlier->from)
+    last = {
+        .cameras = earlier->cameras, .from = earlier->from, .to = recording.owed_until, .state = HoldState::complete};
+  recording.keeper->publish(std::move(last));
   recording.has_spoken = true;
 }
 

@@ -33,14 +33,18 @@ class ShowHolds {
     std::unique_ptr<HoldKeeper> keeper;  // only while it has something to say
     bool has_spoken = false;
     bool is_left_over = false;  // by the last gateway, or by another machine's
+    bool is_elsewhere = false;  // it succeeds one of these, and is only given its start
+    bool has_handed_over = false;
     std::optional<ClusterTime> inherited_start;
+    ClusterTime owed_until{};  // if its successor began without its start
   };
 
   void enter(Recording& recording, Stage stage);
   bool advance(Recording& recording);
   void register_hold(Recording& recording);
-  void withdraw_hold(Recording& recording);
-  void hand_over(const Recording& former, ClusterTime start);
+  static void withdraw_hold(Recording& recording);
+  bool hand_over(Recording& former);
+  void note_successor_began(const Task& task, ClusterTime start);
   bool awaits_predecessor(const Recording& recording) const;
 
   Host& host_;

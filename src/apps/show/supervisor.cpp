@@ -32,7 +32,8 @@ constexpr auto kPipeKeeperScript = "exec 2>&-; read -r _; exec sleep 30";
 struct SavedTakes {
   std::vector<Task> unfinished;
   std::vector<std::string> standing_in;  // their keys
-  FRAMEALIGN_FIELDS(unfinished, wire::kMayEnd, standing_in)
+  std::vector<std::string> whole;
+  FRAMEALIGN_FIELDS(unfinished, wire::kMayEnd, standing_in, wire::kMayEnd, whole)
 };
 
 // A pipe stays when its camera is retired: an encoder that opened its path would otherwise fill the disk.
@@ -120,6 +121,7 @@ void Supervisor::load_takes() {
     running.since = host_.now();
     running.is_unfinished = true;
     running.stands_in = std::ranges::count(takes.standing_in, key_of(task)) > 0;
+    running.is_whole = std::ranges::count(takes.whole, key_of(task)) > 0;
   }
 }
 
@@ -137,6 +139,7 @@ void Supervisor::save_takes() {
   SavedTakes takes{unfinished()};
   for (const auto& [key, running] : running_) {
     if (running.is_unfinished && running.stands_in) takes.standing_in.push_back(key);
+    if (running.is_unfinished && running.is_whole) takes.whole.push_back(key);
   }
   const std::vector<std::byte> bytes = wire::encode(takes);
   if (!saved_takes_ || std::exchange(*saved_takes_, bytes) == bytes) return;
@@ -185,6 +188,12 @@ void Supervisor::stand_in_or_finish(Running& running) const {
     if (running.command.is_idle()) running.command.want(command_for(running.last_task));
   } else {
     Program program = command_for(running.last_task);
+    const auto succeeds_it = [&](const auto& other) {
+      const std::optional<Task>& task = other.second.task;
+      return other.second.records && task && replaces(*task, running.last_task);
+    };
+    if (running.is_whole || std::ranges::any_of(running_, succeeds_it))
+      program.words.emplace(program.words.begin(), "--may-be-gone");
     program.words.emplace(program.words.begin(), cli::kRetiredWord);
     program.runs_to_its_end = running.is_finishing = true;
     running.command.want(std::move(program));
@@ -258,6 +267,7 @@ void Supervisor::tend() {
     if (!running.task && awaits_the_nodes(running)) running.is_unfinished = true;
     if (!running.task) wind_down(running);
     running.command.tend();
+    running.is_whole = !running.task && (running.is_whole || running.command.has_ended_well());
     running.encoder.tend();
     const bool needs_pipe = (running.task && running.task->reads_pipe) || !running.encoder.is_idle();
     if (!needs_pipe) running.pipe = Descriptor();

@@ -43,6 +43,7 @@ class Supervisor {
     bool is_unfinished = false;  // a recording that has begun, and has not been seen to reach its end
     bool stands_in = false;      // for its successor, which has yet to begin
     bool is_finishing = false;
+    bool is_whole = false;   // up to when it was stopped
     bool has_begun = false;  // since it was last given its task
     MachineTime since{};
     Descriptor pipe;  // held open, so that neither end notices when the other restarts
