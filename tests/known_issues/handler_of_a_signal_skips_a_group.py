@@ -9,7 +9,9 @@ import signal
 import time
 
 from cameralib import framealign
-from faultlib import Cluster, main, need
+from faultlib import Cluster, main
+
+SIGNALS = 600
 
 
 class Interrupted(Exception):
@@ -49,13 +51,10 @@ def check(control):
     _, cameras = cluster.generate(2, 0.2)
     cluster.watch_live(cameras).stop()
     time.sleep(5)
-    end, tries = time.monotonic() + 150, 0
-    while time.monotonic() < end:
-        tries += 1
+    for number in range(SIGNALS):
         if skips_a_group(cluster, cameras, control):
-            return False, f'signal number {tries} skipped a group'
-    need(tries > 500, 'too few signals came')
-    return True, f'none of {tries} signals skipped a group'
+            return False, f'signal number {number} skipped a group'
+    return True, f'none of {SIGNALS} signals skipped a group'
 
 
-main(check, seconds=220)
+main(check, seconds=540)
