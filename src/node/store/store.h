@@ -39,7 +39,9 @@ class Store : private Ring::Observer {
 
   Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Result<>)> on_recovered, RingOwner owner = {});
 
-  Result<StoredCamera*> open_camera(const std::string& name, Use use) { return cameras_.open(name, use); }
+  Result<StoredCamera*> open_camera(const std::string& name, Use use, const Identity& key = {}) {
+    return cameras_.open(name, use, key);
+  }
   void forget_if_unused(StoredCamera& camera) { cameras_.forget_if_unused(camera); }
   StoredCamera* find_camera(const std::string& name) { return cameras_.find(name); }
   std::deque<StoredCamera>& cameras() { return cameras_.all(); }

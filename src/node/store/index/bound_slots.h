@@ -17,7 +17,7 @@ class BoundSlots {
   // So that both stores can forget those logs.
   void release_spent(WriterLink& link) {
     std::erase_if(bound_, [&](const auto& item) {
-      const bool is_spent = item.second->holds_nothing() && is_off_air_log(item.second->name);
+      const bool is_spent = item.second->holds_nothing();
       if (is_spent) link.send(Release{item.first});
       return is_spent;
     });

@@ -14,9 +14,8 @@ ClaimAnswer NameClaim::decide(const Claim& claim, const Claimant& claimant, bool
     answer.reason = fmt::format(R"(agent "{}" already has the camera name "{}")", owner_.name, claim.camera);
   } else if (asking && !listened_long_enough) {
     answer.verdict = ClaimVerdict::too_soon;
-  } else if (!asking && tenure_of(claim.run) < tenure_of(newest_)) {
-    answer.verdict = ClaimVerdict::superseded;
-    answer.reason = fmt::format("another agent took over the camera name \"{}\"", claim.camera);
+  } else if (auto superseded = answer_if_superseded(claim.slot, claim.camera, claim.run)) {
+    answer = std::move(*superseded);
   } else {
     owner_ = claimant;
     owners_tenure_ = tenure_of(claim.run);
@@ -25,6 +24,12 @@ ClaimAnswer NameClaim::decide(const Claim& claim, const Claimant& claimant, bool
     note_run(claim.run);
   }
   return answer;
+}
+
+std::optional<ClaimAnswer> NameClaim::answer_if_superseded(uint32_t slot, const std::string& camera, RunId run) const {
+  if (run == 0 || tenure_of(run) >= tenure_of(newest_)) return std::nullopt;
+  return ClaimAnswer{slot, run, ClaimVerdict::superseded, newest_,
+                     fmt::format("another agent took over the camera name \"{}\"", camera)};
 }
 
 void NameClaim::note_release(const Claimant& agent, RunId run) {

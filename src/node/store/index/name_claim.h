@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/wire/catalog.h"
@@ -18,6 +19,8 @@ class NameClaim {
 
   // `listened_long_enough`: an agent that has the name would have told this store by now.
   ClaimAnswer decide(const Claim& claim, const Claimant& claimant, bool listened_long_enough);
+  // What to tell the agent that has this run, if another has had the name since.
+  std::optional<ClaimAnswer> answer_if_superseded(uint32_t slot, const std::string& camera, RunId run) const;
   void note_run(RunId run);
   void set_state(uint64_t writer, AgentState state);    // ignored unless that session has the name
   void note_release(const Claimant& agent, RunId run);  // of that run's tenure, whichever session it comes by

@@ -57,18 +57,39 @@ Result<WriterSession::Slot*> WriterSession::find_slot(uint32_t number) {
   return &*found;
 }
 
+void WriterSession::refuse(const Claim& claim, std::string reason) {
+  wire::send(link_, ClaimAnswer{claim.slot, claim.run, ClaimVerdict::forbidden, 0, std::move(reason)});
+}
+
+// A link can outlast the silence that cost its agent a name, and then that agent has no cause to claim it again.
+void WriterSession::tell_of_lost_names() {
+  for (Slot& slot : slots_) {
+    const auto answer = slot.camera->claim.answer_if_superseded(slot.number, slot.camera->name, slot.granted_run);
+    if (!answer) continue;
+    wire::send(link_, *answer);
+    slot.granted_run = 0;
+  }
+}
+
 Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
   if (from_agent_ && !may_publish(link_, claim.camera)) {
-    wire::send(link_, ClaimAnswer{claim.slot, claim.run, ClaimVerdict::forbidden, 0,
-                                  fmt::format("this key may not publish the camera \"{}\"", claim.camera)});
+    refuse(claim, fmt::format("this key may not publish the camera \"{}\"", claim.camera));
     return {};
   }
   const Result<Slot*> bound = find_slot(claim.slot);
   const size_t limit = from_agent_ ? kMaxAgentSlots : kMaxCamerasPerNode;
-  if (slots_.size() >= limit && !bound) return failure("a link has at most {} cameras", limit);
+  refused_slots_.erase(claim.slot);
+  if (slots_.size() + refused_slots_.size() >= limit && !bound) return failure("a link has at most {} cameras", limit);
   if (claim.run >= kRunLimit) return failure("a run id must be below 2^63");
-  const auto opened = store_.open_camera(claim.camera, Store::Use::writing);
-  if (!opened) return failure("{}", opened.error());
+  if (auto valid = check_log_name(claim.camera); !valid) return valid;
+  const auto opened =
+      store_.open_camera(claim.camera, from_agent_ ? Store::Use::writing : Store::Use::copying, link_.peer());
+  if (!opened && bound) return failure("slot {} already has another camera", claim.slot);
+  if (!opened) {
+    refused_slots_.insert(claim.slot);
+    refuse(claim, opened.error());
+    return {};
+  }
   StoredCamera& camera = **opened;
   if (bound && (*bound)->camera->id != camera.id) return failure("slot {} already has another camera", claim.slot);
   if (!bound)
@@ -77,6 +98,8 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
     if (!bound) store_.note_sender(camera, claimant_.writer, claim.slot);
     ClaimAnswer answer = camera.claim.decide(claim, claimant_, store_.listening_for() > kAgentSilence);
     wire::send(link_, answer);
+    // It also claims the older runs of its spool, which say nothing of the tenure that it has now.
+    if (answer.verdict == ClaimVerdict::granted) find_slot(claim.slot).value()->granted_run = claim.run;
     camera.tell_presence();
   }
   return {};
@@ -88,11 +111,12 @@ Result<> WriterSession::handle(const Release& release, Bytes& /*payload*/) {
     store_.forget_sender(*(*bound)->camera, claimant_.writer, release.slot);
   }
   if (from_agent_ && release.run != 0 && release.run < kRunLimit && may_publish(link_, release.camera)) {
-    if (const Result<StoredCamera*> camera = store_.open_camera(release.camera, Store::Use::writing)) {
+    if (const auto camera = store_.open_camera(release.camera, Store::Use::writing, link_.peer())) {
       (*camera)->claim.note_release(claimant_, release.run);
       (*camera)->tell_presence();
     }
   }
+  refused_slots_.erase(release.slot);
   std::erase_if(slots_, [&](const Slot& slot) { return slot.number == release.slot; });
   return {};
 }
@@ -102,6 +126,10 @@ Result<> WriterSession::handle(const Put& put, Bytes& payload) { return take(put
 Result<> WriterSession::handle(const Relay& relay, Bytes& payload) { return take(relay.put, payload, &relay); }
 
 Result<> WriterSession::take(const Put& put, Bytes& payload, const Relay* relay) {
+  if (refused_slots_.contains(put.slot)) {
+    on_outcome(put.slot, put.header.position(), false);
+    return {};
+  }
   const auto slot = find_slot(put.slot);
   if (!slot) return failure("{}", slot.error());
   (*slot)->flowing_until = last_heard_ + kLongestStall;
@@ -130,6 +158,7 @@ Result<> WriterSession::take(const Put& put, Bytes& payload, const Relay* relay)
 }
 
 Result<> WriterSession::handle(const Expect& expect, Bytes& /*payload*/) {
+  if (refused_slots_.contains(expect.slot)) return {};
   if (expected_.size() == kMostExpected) expected_.pop_front();
   return find_slot(expect.slot).map([&](const Slot* /*slot*/) {
     expected_.push_back({expect, host_.now() + kExpectFor});
@@ -149,6 +178,7 @@ void WriterSession::confirm_expected() {
 }
 
 Result<> WriterSession::handle(const Dropped& dropped, Bytes& /*payload*/) {
+  if (refused_slots_.contains(dropped.frames.slot)) return {};
   return find_slot(dropped.frames.slot).map([&](const Slot* slot) {
     const PinnedCamera& camera = slot->camera;
     camera->dropped.add(dropped.frames.range);
@@ -197,6 +227,7 @@ void WriterSession::on_commit() {
 void WriterSession::on_tick(MachineTime now) {
   if (std::exchange(received_at_last_tick_, receipt_.received) != receipt_.received) last_heard_ = now;
   if (!silent_ && std::min(now - last_heard_, store_.listening_for()) > kAgentSilence) set_silent(true);
+  if (from_agent_) tell_of_lost_names();
   if (!expected_.empty()) on_commit();
   const bool has_news =
       receipt_.received > confirmed_ || !receipt_.unsaved.empty() || !receipt_.forgotten.empty() ||

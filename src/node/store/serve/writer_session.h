@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "cluster/links/session.h"
@@ -31,6 +32,7 @@ class WriterSession : public Session, private Store::Writer {
     uint32_t number = 0;
     PinnedCamera camera;
     MachineTime flowing_until;
+    RunId granted_run = 0;  // in which its agent believes that it has the name
   };
   struct Expected {
     Expect entry;
@@ -53,6 +55,8 @@ class WriterSession : public Session, private Store::Writer {
   static Result<> handle(const Padding& /*padding*/, Bytes& /*payload*/) { return {}; }
 
   Result<> take(const Put& put, Bytes& payload, const Relay* relay);
+  void refuse(const Claim& claim, std::string reason);
+  void tell_of_lost_names();
   void confirm_expected();
   Result<Slot*> find_slot(uint32_t number);
   bool can_wait_for_commit(MachineTime now) const;
@@ -69,7 +73,8 @@ class WriterSession : public Session, private Store::Writer {
   bool from_agent_;
   AgeOf age_of_;
   NameClaim::Claimant claimant_;
-  std::vector<Slot> slots_;  // by number
+  std::vector<Slot> slots_;           // by number
+  std::set<uint32_t> refused_slots_;  // for want of room; their agent may send before it has heard so
   std::deque<Expected> expected_;
   Receipt receipt_;
   uint64_t confirmed_ = 0;
