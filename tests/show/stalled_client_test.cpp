@@ -136,5 +136,16 @@ TEST(PlainClient, MayGoOnChangingItsCameras) {
   EXPECT_THAT(seen, testing::Each(testing::Pair(testing::_, 1)));
 }
 
+TEST(StalledRecorder, IsHeldForFromItsWatch) {
+  Rig rig;
+  rig.on_air(rig.add_machine());
+  const GatewaySite site(rig, "gateway");
+  const Dawdler client(rig.world.add_computer("client").start_process(), site.address(), true);
+  rig.world.run_for(20s);
+  const auto holds = rig.seats[0].node->report().holds;
+  ASSERT_EQ(holds.size(), 1U);
+  EXPECT_EQ(holds[0].state, HoldState::recording);
+}
+
 }  // namespace
 }  // namespace framealign::rig

@@ -44,6 +44,11 @@ HoldId hold_of(ByteView cursor) { return decode_cursor(cursor).value_or(Cursor{}
 
 }  // namespace
 
+// A client that never had a cursor cannot come back for its frames.
+ClientSession::~ClientSession() {
+  if (keeps_its_place_ && !client_has_cursor_) pass_hold_to({});
+}
+
 Result<> ClientSession::on_message(Message& message) {
   return wire::dispatch<Ready, Heartbeat, Watch, ChangeCameras, Rank, Lookup, Goodbye>(
       message, [this]<class T>(const T& request) -> Result<> {
@@ -91,6 +96,8 @@ void ClientSession::rest_if_stalled() {
   const Duration stall = now - std::max(last_needed_, last_sent_at_);
   // The deputy's links must be up by the time that the output's close.
   if (stall < kLongestClientStall / 2) return deputy_.reset();
+  // So must the nodes' knowledge that its hold outlasts them.
+  if (!std::exchange(keeps_its_place_, true)) output_->set_resumes(Resumes::unless_a_replay);
   if (const auto report = deputy_ ? std::nullopt : output_->report())
     deputy_.emplace(host_, options_.nodes, Hello{.name = report->name, .instance = report->instance}, [] {});
   if (stall < kLongestClientStall) return;
@@ -127,6 +134,7 @@ void ClientSession::pass_hold_to(ByteView cursor) {
   }
   options_.cursor.assign(cursor.begin(), cursor.end());
   client_has_cursor_ = !cursor.empty();
+  keeps_its_place_ = false;
 }
 
 // An output waits minutes for a dropped camera of which it has heard nothing, in case its machine is only cut off. Past
@@ -165,7 +173,7 @@ Result<> ClientSession::start_if_wanted() {
   if (!output) return tl::unexpected(output.error());
   end_output();
   output_ = std::move(*output);
-  output_->set_resumes(client_has_cursor_ ? Resumes::unless_a_replay : Resumes::never);
+  output_->set_resumes(client_has_cursor_ || keeps_its_place_ ? Resumes::unless_a_replay : Resumes::never);
   held_back_ = true;
   last_needed_ = host_.now();
   for (const auto& [camera, wanted] : changes_) {
@@ -342,7 +350,7 @@ void ClientSession::send(const Group& group, const ClockReading& now) {
                  .due = group.due,
                  .era = group.era,
                  .waited = sent_at - ready_times_.front(),
-                 .shelf_life = group.frames.empty() ? kForever : group.instant - too_old_at(now),
+                 .shelf_life = unsent_.empty() ? kForever : group.instant - too_old_at(now),
                  .sent = now.estimate,
                  .gaps = std::exchange(given_up_, {}),
                  .late = names_of(group.late),

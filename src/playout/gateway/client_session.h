@@ -24,6 +24,9 @@ class ClientSession final : public Session {
   // the first Ready, so that clients which were leaked take no links to the nodes.
   ClientSession(Host& host, Link& link, SharedPull& pull, HoldReleases& releases, OutputOptions options, bool crowded)
       : host_(host), link_(link), pull_(pull), releases_(releases), options_(std::move(options)), crowded_(crowded) {}
+  ClientSession(const ClientSession&) = delete;
+  ClientSession& operator=(const ClientSession&) = delete;
+  ~ClientSession() override;
 
   Result<> on_message(Message& message) override;
   Result<> check() override;
@@ -69,6 +72,7 @@ class ClientSession final : public Session {
   std::optional<uint32_t> attempt_;  // of the last Watch
   bool knows_all_reasons_ = false;
   bool client_has_cursor_ = false;
+  bool keeps_its_place_ = false;           // it has stalled, so this session may resume on its behalf
   std::set<std::string> admitted_;         // since then
   std::set<std::string> wanted_;           // of those, the ones that it has not dropped
   size_t drops_ = 0;                       // since dropped cameras were last forgotten

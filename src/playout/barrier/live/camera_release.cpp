@@ -267,6 +267,9 @@ void CameraRelease::carry_out(LogWalk& walk, const InHand& item, Verdict verdict
   if (verdict.fate == Fate::release && header.kind == EntryKind::unsynced) {
     account_.give_beside_group(group, header);
     if (rules_.keep_doubtful) group.unaligned.push_back({&camera_, header, item.entry.payload});
+    // Later members of its GOP need it.
+    if (!rules_.decode_order && header.index >= walk.progress().decoded)
+      group.to_decode.push_back({&camera_, header, item.entry.payload});
   } else if (verdict.fate == Fate::release) {
     invariant(header.kind == EntryKind::aligned && item.has_payload && header.instant > rules_.sealed);
     account_.release(group, item.entry);
