@@ -90,6 +90,23 @@ TEST(ShortQuietSpell, LeavesNoFalseRateBehind) {
   }
 }
 
+TEST(LongSilence, IsTimedThroughoutAsTightlyAsItsTwoEndsAllow) {
+  const auto trip_at = [](Duration time) {
+    const ClusterTime answered(1h + time + 100us);
+    return timing::RoundTrip{MachineTime(time), answered, answered, MachineTime(time + 200us)};
+  };
+  timing::Estimator estimator({}, trip_at(0s));
+  for (Duration time = 100ms; time < 153s; time += 100ms) {
+    if (time % 1s == 0s) estimator.end_second(MachineTime(time));
+    if (time < 30s || time > 150s) estimator.add(trip_at(time));
+  }
+  for (Duration time = 30s; time < 150s; time += 100ms) {
+    const timing::Estimate estimate = estimator.at(MachineTime(time));
+    ASSERT_TRUE(estimate.certified) << to_seconds(time);
+    ASSERT_LT(to_ms(estimate.bound), 1) << to_seconds(time);
+  }
+}
+
 // The two conditions give the very same stamps, so no estimator can stay on air in one and be right in the other.
 void expect_twins(const Condition& broken, Condition healthy, double change_ppm) {
   constexpr uint64_t kSeedWithFallingRate = 1;

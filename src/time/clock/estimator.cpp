@@ -313,7 +313,8 @@ ClusterTime Estimator::cluster_time(MachineTime time, double offset) const {
 
 Estimate Estimator::at(MachineTime time) const {
   Fix::Value value = history_.at(seconds_at(time));
-  if (!value.certified) value = bridges_.at(seconds_at(time)).value_or(value);
+  const std::optional<Fix::Value> bridged = bridges_.at(seconds_at(time));
+  if (bridged && (!value.certified || bridged->bound < value.bound)) value = *bridged;
   const Span steady = value.steady_limits.value_or(value.limits);
   return {.time = cluster_time(time, value.offset),
           .bound = from_seconds(std::min(value.bound, kLargestBound)),
