@@ -107,7 +107,8 @@ typedef struct {
 } fa_group;
 
 fa_subscriber* fa_subscribe(const fa_subscriber_options* options);
-/* Sleeps until a group is due. FA_NO after the timeout. Come back soon: live groups that wait too long become gaps. */
+/* Sleeps until a group is due. FA_NO after the timeout. Come back soon: live groups that wait too long become gaps.
+ * While it connects to a node, it may stay for a twentieth of the time since the last call, and at most 100 ms. */
 fa_result fa_next(fa_subscriber* subscriber, int64_t timeout_ns, const fa_group** group);
 /* Ends the subscription. The last group names every frame that is still unaccounted for. fa_next() then fails. */
 fa_result fa_last(fa_subscriber* subscriber, const fa_group** group);
@@ -125,7 +126,8 @@ fa_result fa_set_patience(fa_subscriber* subscriber, int64_t patience_ns);
  * that were added later go first. Each is 0 at first. */
 fa_result fa_set_importance(fa_subscriber* subscriber, const char* camera, int importance);
 /* The place just after the last group. The bytes last until the next call of this function. Once a complete output
- * has given a cursor, the nodes keep its frames even while it is away, until it or a successor calls fa_last(). */
+ * has given a cursor, the nodes keep its frames even while it is away, until it or a successor calls fa_last().
+ * Its first call, and fa_last(), wait up to 1 s for the nodes to note that. */
 const void* fa_cursor(fa_subscriber* subscriber, size_t* size);
 /* The same for a binding's own use: it does not make the nodes keep anything. */
 const void* fa_peek_cursor(fa_subscriber* subscriber, size_t* size);
@@ -171,7 +173,7 @@ fa_result fa_open_camera_as(fa_publisher* publisher, const fa_camera_options* op
                             uint32_t* camera);
 /* `time_ns` is fa_now() at the exposure whose PTS is `ticks`, taken before the encoder. One a second is enough. */
 fa_result fa_anchor(fa_publisher* publisher, uint32_t camera, uint64_t ticks, int64_t time_ns);
-/* In decode order. The data is copied. FA_NO if it was left out, for want of an agent or a first keyframe. */
+/* In decode order. The data is copied. FA_NO if it was left out, for want of an agent or an earlier keyframe. */
 fa_result fa_send(fa_publisher* publisher, uint32_t camera, const void* data, size_t size, uint64_t pts, uint64_t dts,
                   bool key);
 /* After the encoder restarted, or its timestamps jumped: before the first new anchor, or else before the first new

@@ -46,9 +46,9 @@ TEST_F(PublisherTest, ALaterFrameThatIsSavedDoesNotHideThoseThatTheAgentDropped)
   EXPECT_FALSE(publisher->finish(0s));
 }
 
-TEST_F(PublisherTest, WhatIsShownBeforeTheFirstKeyframeIsNoLoss) {
+TEST_F(PublisherTest, WhatIsShownBeforeTheFirstKeyframeIsRefusedAndIsNoLoss) {
   ASSERT_TRUE(send(0, true));
-  ASSERT_TRUE(send((uint64_t{1} << 33) - 1500, false));
+  ASSERT_FALSE(send((uint64_t{1} << 33) - 1500, false));
   ASSERT_TRUE(send(1500, false));
   save({1, 3});
   EXPECT_TRUE(publisher->finish(0s));

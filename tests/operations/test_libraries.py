@@ -12,7 +12,7 @@ from fractions import Fraction
 from pathlib import Path
 
 import framealign
-from cluster import BUILD, PATIENCE, Cluster, wait_until
+from cluster import BUILD, LIBRARY_PYTHON, PATIENCE, Cluster, wait_until
 from framealign._publisher import exact_rate
 
 
@@ -72,6 +72,28 @@ class PythonTest(unittest.TestCase):
         first = int.from_bytes(groups[0][0].data, "little")
         for number, frames in enumerate(groups, first):
             self.assertEqual([frame.data for frame in frames], [number.to_bytes(1000, "little")] * 2)
+
+    def test_a_recorder_that_is_only_polled_now_and_then_gets_groups(self) -> None:
+        cluster = self.enterContext(Cluster())
+        cluster.start_cameras(1)
+        with framealign.Subscriber(["cam-0"], settings=cluster.settings, complete=True) as subscriber:
+            for _ in range(60):
+                if any(group.frames for group in iter(lambda: subscriber.next(0), None)):
+                    return
+                time.sleep(1)
+            self.fail(subscriber.problem())
+
+    def test_the_nodes_hold_for_a_recorder_that_dies_with_its_first_cursor(self) -> None:
+        cluster = self.enterContext(Cluster())
+        cluster.start_cameras(1)
+        program = """import framealign, os
+recorder = framealign.Subscriber(["cam-0"], complete=True)
+for _ in range(120):
+    recorder.next(90)
+recorder.cursor()
+os._exit(0)"""
+        self.assertEqual(cluster.start(*LIBRARY_PYTHON, "-c", program).wait(PATIENCE), 0)
+        wait_until(lambda: any(not hold["recorder_connected"] for hold in cluster.status()["holds"]), "its hold outlasts it")
 
     def test_a_publisher_comes_back_after_its_agent_restarts(self) -> None:
         cluster = self.enterContext(Cluster())

@@ -189,7 +189,7 @@ fa_result fa_set_importance(fa_subscriber* subscriber, const char* camera, int i
 const void* fa_cursor(fa_subscriber* subscriber, size_t* size) {
   return guarded<const void*>(nullptr, [&] {
     const void* cursor = fa_peek_cursor(subscriber, size);
-    if (cursor != nullptr && *size > 0) subscriber->inner->output().set_resumes(Resumes::always);
+    if (cursor != nullptr && *size > 0) subscriber->inner->expect_a_successor();
     return cursor;
   });
 }

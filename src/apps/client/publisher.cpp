@@ -118,24 +118,25 @@ Result<bool> Publisher::send(Slot slot, FrameTiming timing, Bytes payload) {
     const bool usable = link_ && (timing.key || !source->awaits_keyframe);
     frames_lost_ |= !usable && (!link_ || source->cut_off);
     source->gop_is_whole = usable && (timing.key || source->gop_is_whole);
+    const bool will_be_taken = usable && source->note_sent(tag, timing);
     if (usable) {
-      source->note_sent(tag, timing);
       const EncodedFrame frame{slot,         tag,         timing.pts, timing.dts, timing.key, hash_of(payload.view()),
                                timing.basis, timing.error};
       wire::send(*link_, frame, std::move(payload));
     }
     push();
-    return usable && link_ && connections_ == connection;
+    return will_be_taken && link_ && connections_ == connection;
   });
 }
 
 // In an open GOP, the frames shown just before a run's first keyframe cannot be decoded, and the agent leaves them out.
-void Publisher::Source::note_sent(uint64_t tag, FrameTiming timing) {
+bool Publisher::Source::note_sent(uint64_t tag, FrameTiming timing) {
   cut_off = false;
-  if (first_key && !awaits_keyframe && !timing.key && precedes(timing.pts, *first_key, setup.wrap_bits)) return;
+  if (first_key && !awaits_keyframe && !timing.key && precedes(timing.pts, *first_key, setup.wrap_bits)) return false;
   first_key = std::exchange(awaits_keyframe, false) ? std::optional(timing.pts) : std::nullopt;
   unanswered_tag = tag;
   ++untaken;
+  return true;
 }
 
 bool Publisher::finish(Duration timeout) {

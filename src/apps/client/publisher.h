@@ -84,7 +84,7 @@ class Publisher final : private Link::Handler {
     bool gop_is_whole = false;  // no frame since the last keyframe is known to be lost
     Position last_taken;
 
-    void note_sent(uint64_t tag, FrameTiming timing);
+    bool note_sent(uint64_t tag, FrameTiming timing);  // whether the agent will take it
   };
 
   Publisher(PublisherOptions options, std::unique_ptr<RealHost> host);

@@ -18,12 +18,34 @@ Result<std::unique_ptr<Subscriber>> Subscriber::open(const OutputOptions& option
 }
 
 Subscriber::~Subscriber() {
-  constexpr Duration kLongestGoodbye = 1s;
-  if (output_ && output_->is_saying_goodbye())
-    host_->run_until([this] { return !output_->is_saying_goodbye(); }, host_->now() + kLongestGoodbye);
+  if (output_ && !ended_ && output_->is_saying_goodbye()) let_nodes_note_hold();
 }
 
+void Subscriber::let_nodes_note_hold() {
+  constexpr Duration kLongestWait = 1s;
+  host_->run_until([this] { return !output_->has_unstored_hold(); }, host_->now() + kLongestWait);
+}
+
+void Subscriber::expect_a_successor() {
+  if (std::exchange(expects_a_successor_, true)) return;
+  output_->set_resumes(Resumes::always);
+  if (!ended_) let_nodes_note_hold();
+}
+
+// Connecting takes a dozen turns of the loop, and a node does not wait for them if each is a poll apart.
 const Group* Subscriber::next(Duration timeout) {
+  constexpr int kTimeAwayPerLinger = 20;
+  constexpr Duration kLongestLinger = 100ms;
+  const MachineTime called_at = host_->now();
+  const MachineTime linger_until = called_at + std::min((called_at - left_at_) / kTimeAwayPerLinger, kLongestLinger);
+  const Group* group = wait_for_group(timeout);
+  if (group == nullptr && host_->now() < linger_until)
+    host_->run_until([this] { return !host_->is_dialing() || interrupted_; }, linger_until);
+  left_at_ = host_->now();
+  return group;
+}
+
+const Group* Subscriber::wait_for_group(Duration timeout) {
   const MachineTime deadline = deadline_after(*host_, timeout);
   if (ended_ || output_->is_refused()) return nullptr;
   // An application that is always behind must still let the loop serve its sockets and signals.
@@ -41,9 +63,12 @@ const Group* Subscriber::last() {
   constexpr Duration kLongestWaitForAView = 1s;
   const auto has_view = [this] { return output_->view().era != 0 && !output_->awaits_references(); };
   // Only one that has resumed from a cursor can have a last group before its first view.
-  if (!std::exchange(ended_, true) && !has_view() && !output_->cursor().empty())
+  const bool is_first_call = !std::exchange(ended_, true);
+  if (is_first_call && !has_view() && !output_->cursor().empty())
     host_->run_until(has_view, host_->now() + kLongestWaitForAView);
-  return output_->close();
+  const Group* group = output_->close();
+  if (is_first_call) let_nodes_note_hold();
+  return group;
 }
 
 void Subscriber::log_problem(std::string_view otherwise) {

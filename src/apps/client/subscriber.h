@@ -23,6 +23,8 @@ class Subscriber {
   const Group* next(Duration timeout);
   // Output::close(), once the cluster has had a moment to tell the last group's time of day. No group comes after it.
   const Group* last();
+  // The program has taken a cursor. The first call gives the nodes a moment to hear that its hold outlasts it.
+  void expect_a_successor();
   bool has_ended() const { return ended_; }
   Result<> check_accepted() const { return output_->is_refused() ? failure("{}", output_->problem()) : Result<>(); }
   void interrupt();  // from any thread
@@ -35,11 +37,15 @@ class Subscriber {
 
  private:
   explicit Subscriber(std::unique_ptr<RealHost> host) : host_(std::move(host)) {}
+  const Group* wait_for_group(Duration timeout);
+  void let_nodes_note_hold();
 
   std::unique_ptr<RealHost> host_;
   std::unique_ptr<Output> output_;
   bool may_have_group_ = false;
   bool ended_ = false;
+  bool expects_a_successor_ = false;
+  MachineTime left_at_ = host_->now();  // when next() last returned
   std::atomic<bool> interrupted_ = false;
   std::string logged_problem_;
   MachineTime next_look_for_problems_ = MachineTime::min();

@@ -81,6 +81,9 @@ void Dialer::on_connected() {
                                            [this](Result<Channel> proven) { finish(std::move(proven)); });
 }
 
-void Dialer::finish(Result<Channel> channel) { std::exchange(done_, {})(std::move(channel)); }
+void Dialer::finish(Result<Channel> channel) {
+  dialing_.reset();
+  std::exchange(done_, {})(std::move(channel));
+}
 
 }  // namespace framealign::io

@@ -21,6 +21,7 @@ class Dialer {
   void finish(Result<Channel> channel);
 
   Loop& loop_;
+  std::shared_ptr<const void> dialing_ = loop_.mark_dialing();
   const TlsContext* tls_;
   Address to_;
   ChannelCallback done_;

@@ -44,6 +44,8 @@ class Loop {
   // The steps of a turn.
   // Sleeps until there is work, a timer is due, or `limit`.
   void wait(MachineTime limit);
+  std::shared_ptr<const void> mark_dialing() const { return dialers_; }  // until the mark is destroyed
+  bool is_dialing() const { return dialers_.use_count() > 1; }
   bool just_in_time() const { return just_in_time_; }  // the turn began as a timer fell due
   bool timer_fell_due() const { return next_timer() > turn_began_ && next_timer() <= now(); }  // during this turn
   MachineTime turn_began() const { return turn_began_; }
@@ -82,6 +84,7 @@ class Loop {
   bool busy_ = false;
   bool just_in_time_ = false;
   std::shared_ptr<const void> prompt_readers_ = std::make_shared<char>();
+  std::shared_ptr<const void> dialers_ = std::make_shared<char>();
   Duration last_poll_ = raw_now();  // on the raw clock
   Duration overwork_{};
   MachineTime turn_began_;

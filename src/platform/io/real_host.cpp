@@ -117,6 +117,8 @@ class Driver final : public RealHost {
     return false;
   }
 
+  bool is_dialing() const override { return loop_.is_dialing(); }
+
   void stop() override {
     stopping_ = true;
     loop_.post([] {});

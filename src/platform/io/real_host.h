@@ -68,6 +68,7 @@ class RealHost : public Host {
     run_until([] { return false; }, deadline);
   }
   void run() { run_until(MachineTime::max()); }
+  virtual bool is_dialing() const = 0;  // some link has yet to connect, or to finish its handshake
 
   // From any thread.
   virtual void stop() = 0;  // ends the current run, or else the next one

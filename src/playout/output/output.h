@@ -69,6 +69,7 @@ class Output {
   // Tells status that it is ending on purpose, as close() does. One that ends without either is missed.
   virtual void say_goodbye() {}
   virtual bool is_saying_goodbye() const { return false; }  // its loop should run a moment longer, for its hold's sake
+  virtual bool has_unstored_hold() const { return false; }  // the nodes have yet to confirm its latest word
   // The nodes keep frames for an output that resumes even after its process has ended, until close(). One that was
   // opened from a cursor resumes, and any other does not, until this says otherwise.
   virtual void set_resumes(Resumes /*resumes*/) {}
