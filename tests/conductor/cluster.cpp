@@ -125,6 +125,7 @@ void Cluster::check() {
     if (!node->leading()) continue;
     ASSERT_GT(readings.back().estimate, last_led_.estimate) << "time ran backwards";
     last_led_ = readings.back();
+    if (first_era == 0) first_era = last_led_.era;
   }
   ASSERT_LE(leaders, 1);
   std::erase_if(readings, [](const ClockReading& reading) { return !reading.certified; });

@@ -72,6 +72,7 @@ class Cluster : public testing::TestWithParam<uint64_t> {
   sim::Process* witness_process = nullptr;
   std::unique_ptr<ClusterClock> witness;
   Duration witness_uncertified{};
+  uint32_t first_era = 0;
 
  private:
   sim::Computer& add_computer(const std::string& name);

@@ -74,6 +74,36 @@ TEST_P(Day, NoTimecodeChangesWhileARingHasItsFrame) {
   EXPECT_EQ(follower()->view().version, trimmed.version);
 }
 
+TEST_P(Day, AConductorThatBeganItFromAWrongClockIsOutvoted) {
+  for (const size_t which : {0, 1}) follower(which).computer.clock.step_wall(10min);
+  run_for(5s);
+  EXPECT_LT(std::chrono::abs(published() - follower().computer.clock.wall_now()), 10ms);
+  const size_t segments = follower()->view().day.size();
+  run_for(10s);
+  EXPECT_EQ(follower()->view().day.size(), segments);
+}
+
+TEST_P(Day, AnotherClockThatIsALittleOffDoesNotLetALoneStepIn) {
+  follower(0).computer.clock.step_wall(-400ms);
+  run_for(2s);
+  leader()->computer.clock.step_wall(10min);
+  run_for(10s);
+  EXPECT_LT(std::chrono::abs(published() - follower(1).computer.clock.wall_now()), 250ms);
+}
+
+TEST_P(Day, AConductorsClockThatIsSlewedBackDoesNotDragIt) {
+  run_for(90s);
+  leader()->computer.clock.step_wall(2s);
+  for (int step = 0; step < 250; ++step) {
+    run_for(100ms);
+    leader()->computer.clock.step_wall(-8ms);
+  }
+  for (int look = 0; look < 10; ++look) {
+    run_for(10s);
+    EXPECT_LT(std::chrono::abs(published() - follower().computer.clock.wall_now()), 100ms);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Day, testing::Range<uint64_t>(1, 6));
 
 }  // namespace

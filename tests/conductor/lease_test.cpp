@@ -54,7 +54,8 @@ class Lease : public Cluster {
     witness_uncertified = {};
     return *leader();
   }
-  void expect_an_unbroken_era(uint32_t era = 1) {
+  void expect_an_unbroken_era() { expect_an_unbroken_era(first_era); }
+  void expect_an_unbroken_era(uint32_t era) {
     run_for(3s);
     ASSERT_NE(leader(), nullptr);
     EXPECT_EQ((*leader())->view().era, era);
@@ -177,7 +178,7 @@ TEST_P(Lease, APromotedSurvivorLeadsAlone) {
   ASSERT_TRUE(survivor->promote());
   run_for(3s);
   const uint32_t era = survivor->view().era;
-  EXPECT_GT(era, 1U);
+  EXPECT_GT(era, first_era);
   EXPECT_EQ(witness_reading().era, era);
   run_for(3min);
   EXPECT_TRUE(survivor->leading());
@@ -273,7 +274,7 @@ TEST_P(Lease, HandoversOverALopsidedPathLeaveNoBoundShort) {
   ASSERT_TRUE(await_leader(2s));
   for (TestNode& node : nodes) node.computer.up.delay = 50us;
   run_for(50s);
-  EXPECT_EQ((*leader())->view().era, 1U);
+  EXPECT_EQ((*leader())->view().era, first_era);
   EXPECT_TRUE(witness_reading().certified);
   run_for(90s);
   EXPECT_LT(follower()->now()->bound, 500us);

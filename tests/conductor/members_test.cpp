@@ -80,7 +80,7 @@ TEST_P(Members, AReplacementTakesOverASeatAtANewAddress) {
   nodes[2].lose_power();
   run_for(3s);
   ASSERT_NE(leader(), nullptr);
-  EXPECT_EQ((*leader())->view().era, 1U);
+  EXPECT_EQ((*leader())->view().era, first_era);
 }
 
 TEST_P(Members, TheSeatOfOneThatLeavesPassesToASpare) {
@@ -107,7 +107,7 @@ TEST_P(Members, TheSeatOfOneThatLeavesPassesToASpare) {
     old.start(seats);
     run_for(6s);
   }
-  EXPECT_EQ((*leader())->view().era, 1U);
+  EXPECT_EQ((*leader())->view().era, first_era);
 }
 
 TEST_P(Members, SettingsThatNameTheHeirMeanTheSameSeats) {
@@ -140,7 +140,7 @@ TEST_P(Members, SettingsThatNameTheHeirMeanTheSameSeats) {
   retire(nodes[1]);
   restart_wiped(nodes[3]);
   expect_to_survive_without(nodes[0]);
-  EXPECT_EQ((*leader())->view().era, 1U);
+  EXPECT_EQ((*leader())->view().era, first_era);
 }
 
 TEST_P(Members, ANodeWhoseSettingsNameOtherSeatsIsNotReady) {

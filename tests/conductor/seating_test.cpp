@@ -55,7 +55,7 @@ TEST_P(Seating, SeatsThatDieInTurnAreReplaced) {
     run_for(kSeatGoneAfter + 6s);
     ASSERT_NE(leader(), nullptr) << "after death " << death;
   }
-  EXPECT_EQ((*leader())->view().era, 1U);
+  EXPECT_EQ((*leader())->view().era, first_era);
 }
 
 TEST_P(Seating, AReplacedSeatAndAnotherAreNoMajority) {
@@ -172,7 +172,7 @@ TEST_P(Seating, SeatsSpreadOverRacksThatAreDeclaredLater) {
   for (const char* rack : {"a", "b", "c"}) EXPECT_LE(racks_of_seats().count(rack), 2U);
   for (size_t index = 0; index < 5; ++index) nodes[index].lose_power();
   ASSERT_TRUE(await_leader(3s));
-  EXPECT_EQ((*leader())->view().era, 1U);
+  EXPECT_EQ((*leader())->view().era, first_era);
 }
 
 TEST_P(Seating, AnyNodeMayDieWhileASeatMoves) {

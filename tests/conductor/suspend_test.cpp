@@ -32,7 +32,7 @@ class Suspend : public Cluster {
 
 TEST_P(Suspend, AnotherSeatContinuesTheTime) {
   expect_the_time_to_run_on(3, 500ms);
-  EXPECT_EQ(witness_reading().era, 1U);
+  EXPECT_EQ(witness_reading().era, first_era);
 }
 
 TEST_P(Suspend, ALoneSeatBeginsANewEra) { expect_the_time_to_run_on(1, GetParam() * 3s); }

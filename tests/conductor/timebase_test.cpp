@@ -21,6 +21,13 @@ class Eras : public Cluster {
     }
     return last;
   }
+  WallTime median_wall_time() {
+    std::vector<WallTime> times;
+    times.reserve(nodes.size());
+    for (const TestNode& node : nodes) times.push_back(node.computer.clock.wall_now());
+    std::ranges::sort(times);
+    return times[times.size() / 2];
+  }
   void start_all() {
     for (TestNode& node : nodes) node.start(seats);
   }
@@ -29,16 +36,15 @@ class Eras : public Cluster {
 TEST_P(Eras, AWallClockStepMovesOnlyTheTimeOfDay) {
   TestNode& first = *leader();
   const ClusterTime before = first->now()->estimate;
-  first.computer.clock.step_wall(-2h);
+  for (TestNode& node : nodes) node.computer.clock.step_wall(-2h);
   run_for(3s);
   EXPECT_LT(std::chrono::abs(first->now()->estimate - before - 3s), 1ms);
   const auto told = time_of_day(follower()->view(), follower()->now()->estimate);
-  EXPECT_LT(std::chrono::abs(*told - first.process->wall_now()), 3ms);
+  EXPECT_LT(std::chrono::abs(*told - median_wall_time()), 3ms);
 }
 
 TEST_P(Eras, ATimecodeNeverChangesAndNoHandoverStepsIt) {
   std::vector<std::pair<ClusterTime, WallTime>> told;
-  const sim::Computer& first = leader()->computer;
   for (int handover = 0; handover < 3; ++handover) {
     TestNode& old = *leader();
     old.kill();
@@ -50,7 +56,7 @@ TEST_P(Eras, ATimecodeNeverChangesAndNoHandoverStepsIt) {
     }
   }
   for (const auto& [time, wall] : told) ASSERT_EQ(time_of_day((*leader())->view(), time), wall);
-  EXPECT_LT(std::chrono::abs(told.back().second - first.clock.wall_now()), 300ms);
+  EXPECT_LT(std::chrono::abs(told.back().second - median_wall_time()), 300ms);
   EXPECT_LT((*leader())->view().day.size(), 12U);
 }
 
@@ -63,7 +69,7 @@ TEST_P(Eras, AHundredHandoversKeepOneEraAndItsRate) {
     old.start(seats);
     run_for(3s + random() % 5000 * 1ms);
   }
-  EXPECT_EQ((*leader())->view().era, 1U);
+  EXPECT_EQ((*leader())->view().era, first_era);
   EXPECT_EQ(witness_uncertified, 0s);
   const ClusterTime before = (*leader())->now()->estimate;
   run_for(10s);
@@ -126,7 +132,7 @@ TEST_P(Eras, StrayDatagramsChangeNothing) {
     if (number % 4 != 0) std::ranges::generate(bytes, [&] { return static_cast<std::byte>(random()); });
     bytes[0] = static_cast<std::byte>(number % 2 == 0 ? 1 : 16 + random() % 2);
     if (number == 1001) {
-      bytes = wire::encode(TimeProbe{.era = 2, .used = first->now()->estimate + 1h});
+      bytes = wire::encode(TimeProbe{.era = first_era + 1, .used = first->now()->estimate + 1h});
       bytes.resize(wire::encoded_size(TimeReply{}));
     }
     for (const Member& seat : seats) socket->send(seat.address, bytes);
@@ -146,7 +152,7 @@ TEST_P(Eras, AJoinedNodeCarriesTheTimeAcrossARestartOfEverySeat) {
     nodes[seat].start(seats);
   }
   ASSERT_TRUE(await_leader(4s));
-  EXPECT_EQ((*leader())->view().era, 1U);
+  EXPECT_EQ((*leader())->view().era, first_era);
   EXPECT_EQ(state_of(joined), MemberState::up);
 }
 
@@ -179,7 +185,7 @@ TEST_P(Eras, BeatsReportedToAFollowerOutliveTheConductor) {
     for (; span > 0s; span -= 250ms) {
       std::vector<CameraPhase> phases(cameras, {kRate, last_exposure(), 1ms});
       for (uint64_t name = 0; CameraPhase & phase : phases) phase.camera = name++;
-      reported_to->on_phase_report(1, {1, phases});
+      reported_to->on_phase_report(1, {first_era, phases});
       run_for(250ms);
     }
   };

@@ -126,7 +126,7 @@ TEST_F(Blackout, FramesOfAnAgentThatRestartedInTheOutageHaveTheirTrueTimeOfDay) 
   const WallTime restarted = wall_now();
   rig.world.run_for(12s);
   start_nodes();
-  ASSERT_TRUE(rig.world.run_until([&] { return live.output->view().era > 1; }, 5s));
+  ASSERT_TRUE(rig.world.run_until([&] { return is_begun_afresh(live.output->view().era); }, 5s));
   live.computer.lose_power();  // with a watcher's key, it could not have told the nodes of the skip either
   rig.world.run_for(8s);
   const Viewer& replay = rig.add_viewer({.mode = OutputMode::complete, .rewind = 60s});

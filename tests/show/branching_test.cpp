@@ -106,7 +106,7 @@ TEST_F(Branching, TwoErasNeverMeetAtOneInstant) {
   rig_.world.run_for(3s);
   promote_the_last();
   seats_.back()->computer->heal();
-  ASSERT_TRUE(rig_.world.run_until([&] { return seats_[0]->node->cluster_now()->era > 1; }, 5s));
+  ASSERT_TRUE(rig_.world.run_until([&] { return !is_first_era(seats_[0]->node->cluster_now()->era); }, 5s));
   rig_.world.run_for(10s);
   right_.computer.heal();
   rig_.world.run_for(30s);

@@ -209,7 +209,7 @@ bool EncoderSession::awaits_word_of_a_drop(MachineTime now) const {
 // A new era has no beats at first, and the nominal grid would split genlocked exposures.
 bool EncoderSession::expects_beat(const ClockReading& reading, MachineTime now) const {
   if (reading.change.jumps && reading.estimate < reading.change.from) return false;
-  if (reading.era <= context_.era && now >= context_.expect_beats_until) return false;
+  if (!context_.is_new(reading.era) && now >= context_.expect_beats_until) return false;
   return context_.view.era != reading.era || !has_beat(context_.view, camera_.rate);
 }
 

@@ -128,7 +128,7 @@ class IntakeImpl final : public Intake {
 
   void watch_for_era(MachineTime now) {
     const std::optional<ClockReading> reading = context_.clock.at(now);
-    if (!reading || reading->era <= context_.era) return;
+    if (!reading || !context_.is_new(reading->era)) return;
     context_.era = reading->era;
     context_.expect_beats_until = now + kFirstBeatWithin;
   }

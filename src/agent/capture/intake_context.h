@@ -27,6 +27,8 @@ struct IntakeContext {
   MachineTime expect_beats_until{};
   EraViews era_views{view};
   WakingClock waking_clock{host, clock};
+
+  bool is_new(uint32_t present) const { return present > era && !is_first_era(present); }  // and replaces another
 };
 
 }  // namespace framealign

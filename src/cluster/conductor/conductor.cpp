@@ -348,9 +348,7 @@ class NodeConductor final : public Conductor {
     resign_if_lapsed();
     invariant(in_office() == time_.defines_the_time());
     time_.note_present(election_.live_leader() != nullptr);
-    const auto reading = time_.now(true);
-    const bool has_time = reading && reading->certified && reading->era == view_.era;
-    day_error_ = has_time ? DayKeeper::error_of(view_, reading->estimate, host_.wall_now()) : std::nullopt;
+    measure_day_error();
     peers_.forget_the_long_silent();
     if (!election_.won() || in_office()) election_.campaign(status());
     if (election_.promoted() && time_.has_heard_of_a_later_era()) resign("other nodes are conducting after all");
@@ -449,11 +447,18 @@ class NodeConductor final : public Conductor {
     return published.lines.empty() || all == published ? DayMap{} : all;
   }
 
+  void measure_day_error() {
+    const auto reading = time_.now(true);
+    const bool has_time = reading && reading->certified && reading->era == view_.era;
+    day_error_ = has_time ? DayKeeper::error_of(view_, reading->estimate, host_.wall_now()) : std::nullopt;
+  }
+
   DayKeeper::OtherClocks other_clocks() const {
     DayKeeper::OtherClocks others{.nodes = 1};
     for (const Peer& peer : peers_.live()) {
       ++others.nodes;
-      if (peer.status.knows_day_error) others.errors.push_back(peer.status.day_error);
+      if (peer.status.knows_day_error && peer.status.edition >= day_planned_in_)
+        others.errors.push_back(peer.status.day_error);
     }
     others.nodes = std::max(others.nodes, election_.seats().count());
     return others;
@@ -569,10 +574,13 @@ class NodeConductor final : public Conductor {
   }
 
   void publish(View view) {
+    if (view.day.empty() || view_.day.empty() || view.day.back() != view_.day.back())
+      day_planned_in_ = Edition::of(view);
     view_ = std::move(view);
     note_day(day_map_of(view_));
     election_.follow(view_);
     tell_clock();
+    if (day_error_) measure_day_error();  // its beacons give that with this view's edition
     links_.pass_view_down();
     if (on_view_) on_view_(view_);
   }
@@ -597,6 +605,7 @@ class NodeConductor final : public Conductor {
   DayMap known_day_;
   ClusterTime horizon_{};
   std::optional<Duration> day_error_;
+  Edition day_planned_in_;  // an error against an earlier plan would be mended twice
   beat::Fitter fitter_;
   beat::SampleBox to_relay_;
   uint64_t briefed_epoch_ = 0;  // whose conductor has been told the recent phases

@@ -42,6 +42,15 @@ void leave_room_for_the_old_time(View& view) {
   line.reaches_back_to = std::max(line.reaches_back_to, std::min(old_time_ends, line.start));
 }
 
+// The largest error that most nodes' clocks show, or exceed. One that cannot tell counts as showing none.
+Duration agreed_error(Duration own, DayKeeper::OtherClocks others) {
+  std::vector<Duration>& errors = others.errors;
+  errors.push_back(own);
+  errors.resize(std::max(errors.size(), others.nodes));
+  std::ranges::sort(errors);
+  return std::clamp(0ns, errors[(errors.size() - 1) / 2], errors[errors.size() / 2]);
+}
+
 }  // namespace
 
 void DayKeeper::begin_line(View& view, uint32_t era, ClusterTime now, WallTime wall,
@@ -62,16 +71,6 @@ std::optional<Duration> DayKeeper::error_of(const View& view, ClusterTime now, W
   return planned ? std::optional(wall + kNotice - *planned) : std::nullopt;
 }
 
-// Most nodes agree with this clock, or it has been set and most of them do not keep the time of day either.
-bool DayKeeper::must_step(const OtherClocks& others) const {
-  const auto supports_it = [&](Duration error) {
-    const bool agrees = error >= own_error_ - kStep && error <= own_error_ + kStep;
-    return (error < -kStep || error > kStep) && (agrees || was_set_);
-  };
-  return own_error_ != 0ns &&
-         2 * (1 + static_cast<size_t>(std::ranges::count_if(others.errors, supports_it))) > others.nodes;
-}
-
 void DayKeeper::revise(View& view, ClusterTime now, WallTime wall, const OtherClocks& others) {
   const std::vector<DayLine>& lines = view.day_lines;
   // A line that has turned up from some forgotten era must not time the present.
@@ -82,28 +81,19 @@ void DayKeeper::revise(View& view, ClusterTime now, WallTime wall, const OtherCl
   }
   const DayMap before = day_map_of(view);
   leave_room_for_the_old_time(view);
-  follow_wall_clock(view, now, wall, others);
+  follow(view, now, agreed_error(error_of(view, now, wall).value_or(0ns), others));
   // A new conductor's word outranks whatever the last one wrote to its own disk alone.
   if (!std::exchange(line_, lines.back().start) || day_map_of(view) != before) mark_revised(view, now);
 }
 
-void DayKeeper::follow_wall_clock(View& view, ClusterTime now, WallTime wall, const OtherClocks& others) {
-  const Reading reading{now, wall.time_since_epoch() - now.time_since_epoch()};
+void DayKeeper::follow(View& view, ClusterTime now, Duration error) {
   const ClusterTime start = std::max(now + kNotice, view.day_lines.back().start + 1ns);
-  const Duration difference = wall + (start - now) - *time_of_day(view, start);
+  const WallTime agreed = *time_of_day(view, start) + error;
+  const Reading reading{now, agreed.time_since_epoch() - start.time_since_epoch()};
   const Duration moved = reading.lead - std::exchange(last_lead_, reading.lead);
-  if (!reference_ || std::chrono::abs(moved) > kStep) {
-    own_error_ = std::chrono::abs(difference) > kStep ? difference : 0ns;
-    was_set_ = reference_ && own_error_ != 0ns;
-  }
   if (!reference_ || std::chrono::abs(moved) > kTolerance) reference_ = reading;
-  if (must_step(others)) {
-    was_set_ = false;
-    own_error_ = {};
-    return append(view, start, wall + (start - now), 0);
-  }
+  if (std::chrono::abs(error) > kStep) return append(view, start, agreed, 0);
 
-  const Duration error = std::clamp(difference - own_error_, -kStep, kStep);
   const Duration baseline = now - reference_->time;
   if (std::chrono::abs(error) <= kTolerance || view.day.back().start > now || baseline < kLeastBaseline) return;
   const double wall_rate =

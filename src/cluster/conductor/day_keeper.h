@@ -7,13 +7,13 @@
 
 namespace framealign::conductor {
 
-// Keeps the published time of day near the conductor's wall clock. It only appends, so a frame's timecode never
-// changes.
+// Keeps the published time of day near the median of the nodes' wall clocks. It only appends, so a frame's timecode
+// never changes.
 class DayKeeper {
  public:
   struct OtherClocks {
     size_t nodes = 0;              // this one and those that cannot tell too
-    std::vector<Duration> errors;  // of the others that can
+    std::vector<Duration> errors;  // of the others that can, against the plan as it is now
   };
 
   // For a time that has just begun, above `last_used`, which is empty if none is known. From where it takes over, the
@@ -25,23 +25,20 @@ class DayKeeper {
   // Of a wall clock, against the time of day as it is planned.
   static std::optional<Duration> error_of(const View& view, ClusterTime now, WallTime wall);
 
-  // Call several times a second. The time of day steps to this wall clock only with most of the nodes behind that.
+  // Call several times a second.
   void revise(View& view, ClusterTime now, WallTime wall, const OtherClocks& others);
 
  private:
   struct Reading {
     ClusterTime time{};
-    Duration lead{};  // of the wall clock over cluster time
+    Duration lead{};  // of the median wall clock over cluster time
   };
 
-  void follow_wall_clock(View& view, ClusterTime now, WallTime wall, const OtherClocks& others);
-  bool must_step(const OtherClocks& others) const;
+  void follow(View& view, ClusterTime now, Duration error);
 
   std::optional<ClusterTime> line_;   // the start of the one that it revises
   std::optional<Reading> reference_;  // for measuring the wall clock's rate
   Duration last_lead_{};
-  Duration own_error_{};  // a wall clock that was far off when this node took over, or was set alone, moves no timecode
-  bool was_set_ = false;
 };
 
 }  // namespace framealign::conductor

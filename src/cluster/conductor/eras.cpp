@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint32_t kMembersApart = 128;
 constexpr uint32_t kSecondsApart = kInstantGrain.count() / kEraStride - 1;  // so instants still tell the two apart
+constexpr uint32_t kFirstEras = kFirstFreshEra / kFirstEraStride - 1;
 static_assert(kFirstFreshEra % kEraStride != 0);
 
 }  // namespace
@@ -15,16 +16,16 @@ bool is_promoted_era(uint32_t era) { return era % kEraStride == 0; }
 
 uint32_t next_elected_era(uint32_t highest_known) {
   uint32_t era = highest_known + 1;
-  while (is_begun_afresh(era) || is_promoted_era(era)) ++era;
+  while (is_begun_afresh(era) || is_first_era(era) || is_promoted_era(era)) ++era;
   return era;
 }
 
 uint32_t next_begun_era(uint32_t highest_known, WallTime now) {
-  if (highest_known == 0) return 1;
-  const auto second = static_cast<uint32_t>(now.time_since_epoch() / 1s) % kSecondsApart;
+  const auto second = static_cast<uint32_t>(now.time_since_epoch() / 1s);
+  if (highest_known == 0) return 1 + (1 + second % kFirstEras) * kFirstEraStride;
   uint32_t era = std::max(highest_known + 1, kFirstFreshEra);
   while (!is_begun_afresh(era)) ++era;
-  return era + second * kEraStride;
+  return era + second % kSecondsApart * kEraStride;
 }
 
 uint32_t next_promoted_era(uint32_t highest_known, size_t member) {

@@ -253,7 +253,7 @@ class Barrier final : public Output, private Feeds::Observer {
     for (const auto& store : feeds_.links()) {
       if (store->up() && store->asked() == 0) on_store_up(*store);  // it came up before there was a view
     }
-    judge_again_if(rules_.order.learn_fresh_starts(fresh_starts(view())));
+    judge_again_if(rules_.order.learn_fresh_starts(view()));
     judge_again_if(rules_.order.learn(view().skips));
   }
 

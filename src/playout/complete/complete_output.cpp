@@ -97,9 +97,8 @@ class CompleteOutput final : public Output {
     hold_->put_down(groups_at_cursor_ == next_group_);
   }
 
-  bool is_saying_goodbye() const override {
-    return said_goodbye_ && hold_ && !is_refused() && hold_->has_unstored_word();
-  }
+  bool is_saying_goodbye() const override { return said_goodbye_ && has_unstored_hold(); }
+  bool has_unstored_hold() const override { return hold_ && !is_refused() && hold_->has_unstored_word(); }
 
   void set_resumes(Resumes resumes) override {
     if (hold_) hold_->set_resumes(resumes);
@@ -340,7 +339,7 @@ class CompleteOutput final : public Output {
   void follow_reader() {
     followed_at_ = host_.now();
     check_origin();
-    rules_.order.learn_fresh_starts(fresh_starts(view()));
+    rules_.order.learn_fresh_starts(view());
     rules_.order.learn(view().skips);
     if (closed_ || !read_time()) return;
     if (const auto skip = reader_->measure_skip()) rules_.order.note_measured(*skip);

@@ -29,8 +29,10 @@ constexpr bool follows(const Skip& skip, const EntryHeader& frame) {
 
 bool TrueOrder::learn(std::span<const Skip> published) { return merge_skips(published_, published) && combine(); }
 
-bool TrueOrder::learn_fresh_starts(std::vector<ClusterTime> starts) {
-  return std::exchange(fresh_starts_, std::move(starts)) != fresh_starts_;
+bool TrueOrder::learn_fresh_starts(const View& view) {
+  const std::vector<ClusterTime> starts = std::exchange(fresh_starts_, fresh_starts(view));
+  const std::vector<FirstEra> eras = std::exchange(first_eras_, first_eras(view));
+  return starts != fresh_starts_ || eras != first_eras_;
 }
 
 // Frames have been judged by whichever measurement came first, so that one stands. Ours may also span two jumps.
@@ -88,10 +90,20 @@ bool TrueOrder::admits(const EntryHeader& frame) const {
   if (frame.era < coming_.era && frame.instant > coming_.time) return false;
   if (frame.era == entered_.era && frame.instant < entered_.time) return false;
   if (released_era_ != 0 && frame.era != released_era_ && frame.era < known_from_era_) return false;
-  if (is_unlisted(frame.era)) return false;
+  if (is_unlisted(frame.era) || is_of_a_forgotten_time(frame)) return false;
   return std::ranges::all_of(skips_, [&](const Skip& skip) {
     if (is_of_another_history(skip, frame.instant)) return frame.era != skip.era;
     return frame.era < skip.era ? is_before(skip, frame) : is_after(skip, frame);
+  });
+}
+
+// A machine that was cut off while every node lost its disk goes on with a time that nothing ties to the new one.
+bool TrueOrder::is_of_a_forgotten_time(const EntryHeader& frame) const {
+  return std::ranges::any_of(first_eras_, [&](const FirstEra& first) {
+    if (frame.era == first.era || frame.era == 0 || frame.instant < first.from || frame.instant >= first.until)
+      return false;
+    const bool may_be_a_branch = frame.era > first.era && !is_begun_afresh(frame.era) && !is_first_era(frame.era);
+    return !may_be_a_branch && std::ranges::find(first.successors, frame.era) == first.successors.end();
   });
 }
 

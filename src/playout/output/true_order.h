@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/wire/entry.h"
+#include "time/clock/day_map.h"
 #include "time/clock/era_change.h"
 #include "time/clock/probe_server.h"
 
@@ -16,7 +17,7 @@ namespace framealign {
 class TrueOrder {
  public:
   bool learn(std::span<const Skip> published);
-  bool learn_fresh_starts(std::vector<ClusterTime> starts);
+  bool learn_fresh_starts(const View& view);
   bool note_measured(const Skip& skip);  // by this output's own clock
   // These two are for a recorder. A live output has one era at a time, so unmeasured skips do not concern it.
   bool note_present(uint32_t era, ClusterTime now);
@@ -38,6 +39,7 @@ class TrueOrder {
  private:
   bool combine();
   bool is_of_another_history(const Skip& skip, ClusterTime time) const;
+  bool is_of_a_forgotten_time(const EntryHeader& frame) const;
   bool is_unlisted(uint32_t era) const;
   bool is_before(const Skip& skip, const EntryHeader& frame) const;
   bool is_after(const Skip& skip, const EntryHeader& frame) const;
@@ -53,6 +55,7 @@ class TrueOrder {
   UsedTime coming_;         // with the last instant of the eras before it
   UsedTime entered_;        // with its first instant that follows what was released before
   std::vector<ClusterTime> fresh_starts_;
+  std::vector<FirstEra> first_eras_;
 };
 
 }  // namespace framealign

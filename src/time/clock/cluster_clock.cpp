@@ -345,8 +345,9 @@ class ProbingClock final : public ClusterClock {
     return stamps;
   }
 
-  // A seat with no memory may begin our era again, on a line that owes nothing to ours.
+  // A seat with no memory may begin our era again, or another first one, on a line that owes nothing to ours.
   bool begins_our_era_again(const Lineage& offered) const {
+    if (lineage_.era != 0 && offered.era > lineage_.era && is_first_era(offered.era)) return true;
     return offered.era == lineage_.era && offered.epoch > lineage_.epoch && offered.jumps == 0ns;
   }
 

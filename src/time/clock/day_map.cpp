@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/wire/entry.h"
+#include "time/clock/era_change.h"
 
 namespace framealign {
 namespace {
@@ -98,6 +99,20 @@ std::vector<ClusterTime> fresh_starts(const View& view) {
     if (line.is_fresh_start) starts.push_back(line.reaches_back_to);
   }
   return starts;
+}
+
+std::vector<FirstEra> first_eras(const View& view) {
+  std::vector<FirstEra> firsts;
+  for (const DayLine& line : view.day_lines) {
+    for (FirstEra& earlier : firsts) {
+      earlier.until = std::min(earlier.until, line.start);
+      earlier.successors.push_back(line.era);
+    }
+    // A fresh start is disowned if a higher era turns up, and still had no jump.
+    const bool had_no_jump = line.is_fresh_start || &line == &view.day_lines.front();
+    if (is_first_era(line.era) && had_no_jump) firsts.push_back({line.era, line.start});
+  }
+  return firsts;
 }
 
 }  // namespace framealign

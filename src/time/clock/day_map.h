@@ -15,7 +15,17 @@ DayMap trimmed(DayMap map, ClusterTime horizon);
 // Adds what an earlier view told of the past, in case every node has forgotten it.
 void keep_the_past(View& view, const View& earlier);
 
-// Where the cluster began with no memory of any time before. Eras count from 1 again there.
+// Where the cluster began with no memory of any time before. Eras' numbers may begin lower there.
 std::vector<ClusterTime> fresh_starts(const View& view);
+
+// An era that began with no jump, since no earlier one was known.
+struct FirstEra {
+  uint32_t era = 0;
+  ClusterTime from{};
+  ClusterTime until = ClusterTime::max();  // where the next line begins
+  std::vector<uint32_t> successors;        // that began the later lines; their frames may reach back into this one
+  bool operator==(const FirstEra&) const = default;
+};
+std::vector<FirstEra> first_eras(const View& view);
 
 }  // namespace framealign

@@ -31,6 +31,10 @@ constexpr bool is_begun_afresh(uint32_t era) {
   return era >= kFirstFreshEra && (era - kFirstFreshEra) % kEraStride == 0;
 }
 
+// And such a number to an era that knows of none before it, so that one which all nodes have forgotten has another.
+inline constexpr uint32_t kFirstEraStride = 8;
+constexpr bool is_first_era(uint32_t era) { return era > 1 && era < kFirstFreshEra && era % kFirstEraStride == 1; }
+
 inline constexpr size_t kMaxSkips = 16;
 constexpr ClusterTime takes_over_at(const Skip& skip) { return skip.to + kJumpNotice; }
 constexpr Duration most_of(const Skip& skip) {

@@ -1,0 +1,48 @@
+#include <gtest/gtest.h>
+
+#include "show/rig.h"
+
+namespace framealign::rig {
+namespace {
+
+// The new first era's number can be above the old one's or below it, by how long the show has run.
+class SecondFirstEra : public testing::TestWithParam<int>, protected Rig {};
+INSTANTIATE_TEST_SUITE_P(AfterSeconds, SecondFirstEra, testing::Values(5, 60, 110));
+
+TEST_P(SecondFirstEra, TakesNoFrameOfAMachineThatWentOnWithTheForgottenTime) {
+  Machine& cut_off = on_air(add_machine("old"));
+  cut_off.frame_bytes = 100;
+  world.run_for(GetParam() * 1s);
+  cut_off.computer.cut_off();
+  for (Seat& seat : seats) {
+    seat.computer->lose_power();
+    seat.drive->contents() = {};
+    seat.computer->restore_power();
+    seat.computer->clock.step_wall(300ms);
+  }
+  for (size_t seat = 0; seat < seats.size(); ++seat) start_node(seat);
+  const Machine& newcomer = on_air(add_machine("new"));
+  const Position first_in_the_cut = cut_off.taken.rbegin()->first;
+  world.run_for(10s);
+  const Position last_in_the_cut = cut_off.taken.rbegin()->first;
+  const auto meanwhile = *std::prev(newcomer.taken.end(), 100);
+  cut_off.computer.heal();
+  world.run_for(15s);
+
+  const Viewer& replay = add_viewer({.cameras = {"old", "new"}, .mode = OutputMode::complete, .rewind = 30s});
+  const auto afterwards = *cut_off.taken.rbegin();
+  world.run_for(15s);
+  size_t grouped = 0;
+  size_t unnamed = 0;
+  for (auto frame = cut_off.taken.find(first_in_the_cut); frame->first < last_in_the_cut; ++frame) {
+    grouped += replay.got(frame->first, frame->second) ? 1 : 0;
+    unnamed += replay.mentions(frame->first) == 0 ? 1 : 0;
+  }
+  EXPECT_EQ(grouped, 0U);
+  EXPECT_EQ(unnamed, 0U);
+  EXPECT_TRUE(replay.got(meanwhile.first, meanwhile.second));
+  EXPECT_TRUE(replay.got(afterwards.first, afterwards.second));
+}
+
+}  // namespace
+}  // namespace framealign::rig
