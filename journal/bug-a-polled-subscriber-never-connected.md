@@ -14,7 +14,7 @@ Such a call makes one turn of the loop, and connecting takes about a dozen. The 
 
 ## Fix
 
-A link that is being dialed does not count its program's sleep. While one is, a call with no group stays for up to a twentieth of the time that the program was away, and at most 100 ms.
+While a link is being dialed, a call with no group stays for up to a twentieth of the time that the program was away, and at most 100 ms.
 
 ## Test
 
@@ -22,8 +22,8 @@ A link that is being dialed does not count its program's sleep. While one is, a 
 
 ## What was tried
 
-Leaving out the sleep cannot be enough for slow polls, since a node ends a handshake after 5 s.
+Links also left their program's sleep out of the 2 s. An output that began in a cut then gave false `slow_output` gaps on 200 of 200 seeds, probably because it kept a dead dial for longer, so that was undone.
 
 ## Cost
 
-While a node is being dialed, `next(0)` can take that long.
+While a node is being dialed, `next(0)` can take that long. By reading, one that is polled only every second on a far path can still fail to connect.

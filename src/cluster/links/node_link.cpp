@@ -44,9 +44,6 @@ void NodeLink::note_lossy_path() {
 }
 
 void NodeLink::maintain(MachineTime now) {
-  // A node that is being dialed waits for our next step, so the time in which our program slept is not its silence.
-  const Duration away = now - std::exchange(last_maintained_, now);
-  if (!up_ && away > 2 * kHeartbeatInterval) last_heard_ = std::min(now, last_heard_ + away - kHeartbeatInterval);
   if (std::exchange(heard_, false)) last_heard_ = now;
   if (!link_) {
     if (now < retry_at_) return;

@@ -87,7 +87,6 @@ class NodeLink : private Link::Handler {
   uint64_t sent_at_last_beat_ = 0;
   MachineTime changed_at_;
   MachineTime last_heard_;
-  MachineTime last_maintained_ = changed_at_;
   MachineTime next_beat_;
   MachineTime retry_at_;
   std::string problem_;
