@@ -45,6 +45,8 @@ TEST_P(Eras, AWallClockStepMovesOnlyTheTimeOfDay) {
 
 TEST_P(Eras, ATimecodeNeverChangesAndNoHandoverStepsIt) {
   std::vector<std::pair<ClusterTime, WallTime>> told;
+  const auto at_first = time_of_day(follower()->view(), follower()->now()->estimate);
+  ASSERT_LT(std::chrono::abs(*at_first - median_wall_time()), 300ms);
   for (int handover = 0; handover < 3; ++handover) {
     TestNode& old = *leader();
     old.kill();

@@ -39,19 +39,12 @@ class CopiesTest(ShowTest):
 
     def assert_a_replay_has_what_was_shown(self) -> None:
         rewind = str(round(time.monotonic() - self.began + 3))
-        log = self.cluster.folder / "replay"
-        with log.open("w") as file:
-            self.cluster.start(self.cluster.program, "watch", "--json", "--complete", "--rewind", rewind, *CAMERAS,
-                               stdout=file)
-
-        def replayed(camera: str) -> set[int]:
-            whole_lines = log.read_text().rpartition("\n")[0]
-            return set(numbers_in(groups_in(whole_lines), camera))
-
+        replay = groups_in(
+            self.cluster.run("watch", "--json", "--complete", "--rewind", rewind, "--for", "8", *CAMERAS).stdout)
         for camera in CAMERAS:
             shown = set(numbers_in(self.shown, camera))
             self.assertGreater(len(shown), 50)
-            wait_until(lambda: shown <= replayed(camera), f"the replay has all that was shown of {camera}")
+            self.assertLessEqual(shown, set(numbers_in(replay, camera)))
 
     def test_wiping_each_node_once_the_last_is_ready_loses_nothing(self) -> None:
         self.end_the_show()

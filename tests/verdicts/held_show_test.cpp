@@ -419,6 +419,18 @@ TEST_F(HeldShow, ARecordingThatFillsTheDisksCanBeGivenUpDuringTheShow) {
   EXPECT_GT(machine_->saved.size(), machine_->taken.size() - 50);
 }
 
+TEST_F(HeldShow, AHoldOfTheMostCamerasReachesTheNodes) {
+  wait_until_ready();
+  Host& host = truck_.start_process();
+  HoldKeeper keeper(host, 7, "iso");
+  const Ticker upkeep(host, 50ms, [&] { keeper.maintain(seats[0].node->report().view); });
+  Hold hold;
+  for (size_t camera = 0; camera < kMaxCamerasPerOutput; ++camera)
+    hold.cameras.push_back(fmt::format("{:0128}", camera));
+  keeper.publish(hold);
+  EXPECT_TRUE(world.run_until([&] { return keeper.is_stored(); }, 20s));
+}
+
 TEST_F(HeldShow, AWipedNodeOnAThinLinkGetsAHoldOfTenThousandCameras) {
   Hold hold;
   for (int camera = 10'000; camera < 20'000; ++camera) {
