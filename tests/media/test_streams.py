@@ -5,6 +5,7 @@ import shlex
 import subprocess
 import time
 import unittest
+from array import array
 from contextlib import closing
 from pathlib import Path
 
@@ -32,6 +33,13 @@ def decoded(file: Path, stream: str = "v:0") -> list[tuple[float, str]]:
                              text=True).stdout
     rows = [line.split(",") for line in listing.splitlines() if not line.startswith("#")]
     return [(int(row[2]) / 90000, row[5]) for row in rows]
+
+
+def leading_silence(file: Path) -> float:
+    """In seconds, by the count of samples."""
+    samples = subprocess.run([*FFMPEG, "-v", "fatal", "-i", file, "-map", "0:a:0", "-ac", "1", "-ar", "48000", "-f",
+                              "s16le", "-"], capture_output=True).stdout
+    return next(place for place, sample in enumerate(array("h", samples)) if abs(sample) > 1000) / 48000
 
 
 def streams_in(file: Path) -> list[tuple[str, int]]:
@@ -219,7 +227,8 @@ class StreamsTest(unittest.TestCase):
                 self.assert_sound(name, streams, SECONDS - 4 if name == "late" else SECONDS)
         self.assert_pictures("late", late)
         picture_start, sound_start = (decoded(self.file_of("late"), stream)[0][0] for stream in ("v:0", "a:0"))
-        self.assertAlmostEqual(sound_start - picture_start, 4, delta=0.05)
+        self.assertAlmostEqual(sound_start, picture_start, delta=0.05)
+        self.assertAlmostEqual(sound_start + leading_silence(self.file_of("late")) - picture_start, 4, delta=0.05)
 
     def test_restarts_programs_variable_rates_and_intra_refresh(self) -> None:
         halves = [self.make(f"half{crf}.ts", f"{PICTURE} -ss {start} -t 5 {X264} -bf 0 -crf {crf}")

@@ -93,7 +93,7 @@ for _ in range(120):
 recorder.cursor()
 os._exit(0)"""
         self.assertEqual(cluster.start(*LIBRARY_PYTHON, "-c", program).wait(PATIENCE), 0)
-        wait_until(lambda: any(not hold["recorder_connected"] for hold in cluster.status()["holds"]), "its hold outlasts it")
+        wait_until(lambda: any(not hold["recorder_connected"] for hold in cluster.status()["holds"]), "it is held")
 
     def test_a_publisher_comes_back_after_its_agent_restarts(self) -> None:
         cluster = self.enterContext(Cluster())
