@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "base/core/limits.h"
+#include "cluster/links/hold_keeper.h"
+#include "playout/complete/start_output.h"
 #include "show/encoder.h"
 
 // Every state from which a program may resume has a hold of its own on the nodes.
@@ -85,6 +87,59 @@ TEST_F(KeptForAnOutput, ItsOwnHoldThoughAnotherStartsFromItsCursorWhileItIsSilen
   record("copy", cursor).output->close();
   rig.world.run_for(2s);
   EXPECT_THAT(holders(), testing::ElementsAre("original"));
+}
+
+TEST_F(KeptForAnOutput, ItsOwnHoldThoughANamesakeStartsFromItsCursorWhileItIsPaused) {
+  sim::Process& process = rig.world.add_computer("truck").start_process();
+  const OutputOptions options{
+      .name = "iso", .nodes = {rig.seats[0].computer->address()}, .cameras = {"camera"}, .mode = OutputMode::complete};
+  const std::unique_ptr<Output> original = start_output(process, options, [] {}).value();
+  original->set_resumes(Resumes::always);
+  rig.world.run_for(5s);
+  process.pause();
+  rig.world.run_for(20s);
+  record("iso", original->cursor());
+  EXPECT_EQ(rig.seats[0].node->report().holds.size(), 2);
+}
+
+TEST_F(KeptForAnOutput, OneHoldThoughItResumesElsewhereTheMomentThatItLosesPower) {
+  const Viewer& original = record("iso");
+  original.computer.lose_power();
+  record("iso", original.output->cursor());
+  EXPECT_EQ(rig.seats[0].node->report().holds.size(), 1);
+}
+
+TEST_F(KeptForAnOutput, AHoldEachThoughNamesakesSpeakInStep) {
+  struct Author {
+    Author(Host& host, HoldId id, const View& view)
+        : keeper(host, id, "iso"),
+          upkeep(host, 200ms, [this, &view] { keeper.maintain(view); }),
+          words(host, 1s, [this] {
+            if (keeper.is_deposed()) keeper.answer_rival();
+            keeper.publish({.cameras = {"camera"}, .written_through = written += 1s});
+          }) {
+      keeper.part_from_others(false);
+    }
+    HoldKeeper keeper;
+    ClusterTime written;
+    Ticker upkeep;
+    Ticker words;
+  };
+  const View view = rig.seats[0].node->report().view;
+  sim::Computer& truck = rig.world.add_computer("truck");
+  size_t all = 0;
+  for (HoldId id = 1; id < 20; ++id) {
+    std::deque<Author> authors;
+    for (size_t count = 0; count < 2 + id % 2; ++count) {
+      authors.emplace_back(truck.start_process(), id, view);
+      rig.world.run_for(id / 2 * id / 2 * 20us);
+    }
+    rig.world.run_for(20s);
+    std::set<HoldId> ids;
+    for (const Author& author : authors) ids.insert(author.keeper.id());
+    ASSERT_EQ(ids.size(), authors.size()) << id;
+    ASSERT_EQ(rig.seats[0].node->report().holds.size(), all += authors.size()) << id;
+  }
 }
 
 TEST_F(KeptForAnOutput, OneHoldThoughItsSuccessorHasAnotherName) {

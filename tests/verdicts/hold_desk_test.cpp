@@ -147,9 +147,9 @@ TEST_F(Desk, AGuestCanNeitherEraseAnEndedHoldNorUseUpAHoldsVersions) {
 
 TEST_F(Desk, ItSaysWhetherAnAuthorIsConnectedOrWasSeenToEnd) {
   ASSERT_TRUE(put_hold(truck_, 1));
-  desk_.note_author_came(1);
+  desk_.note_author_came(1, nullptr);
   EXPECT_TRUE(desk_.answer(1, truck_).author_is_connected);
-  desk_.note_author_went(1);
+  desk_.note_author_went(1, nullptr);
   EXPECT_FALSE(desk_.answer(1, truck_).author_has_ended);
   desk_.note_author_died(1, version_);
   EXPECT_TRUE(desk_.answer(1, truck_).author_has_ended);

@@ -70,6 +70,15 @@ struct AwaitedSource {
   bool operator==(const AwaitedSource&) const = default;
 };
 
+// Cameras that a recording is owed, by name or pattern and with their sound, and for which time.
+struct Debt {
+  std::string cameras;
+  ClusterTime since{};
+  ClusterTime until = ClusterTime::max();
+  FRAMEALIGN_FIELDS(cameras, since, until)
+  bool operator==(const Debt&) const = default;
+};
+
 // It has one author at a time, and the highest version wins. An old copy only makes a node keep more.
 struct Hold {
   static constexpr auto kLayout = wire::Layout::growable;
@@ -91,8 +100,12 @@ struct Hold {
   Occasion end;
   ClusterTime written_through{};       // its files have all that came from before this; zero says nothing
   std::vector<AwaitedSource> awaited;  // `finish` awaits these too, even if the nodes have forgotten them
+  uint64_t author = 0;                 // random, so that two who use one version can tell whose word a node has
+  std::vector<Debt> debts;  // for whoever goes on in another folder; if empty, all `cameras` are owed since `from`
+  HoldId reminds_of = 0;    // unless 0: it is an agent's word of that hold
   FRAMEALIGN_FIELDS(id, version, name, cameras, from, to, state, progress, key_name, key_cameras, wire::kMayEnd,
-                    ends_with_author, start, end, wire::kMayEnd, written_through, awaited)
+                    ends_with_author, start, end, wire::kMayEnd, written_through, awaited, wire::kMayEnd, author, debts,
+                    reminds_of)
   bool operator==(const Hold&) const = default;
 
   bool is_open() const {
@@ -137,7 +150,8 @@ struct HoldStanding {
 struct AskHold {
   static constexpr auto kType = MessageType::ask_hold;
   HoldId id = 0;
-  FRAMEALIGN_FIELDS(id)
+  bool probes_author = false;  // for `author_is_alive`, which can take a second to find out
+  FRAMEALIGN_FIELDS(id, wire::kMayEnd, probes_author)
 };
 
 struct HoldAnswer {
@@ -146,14 +160,20 @@ struct HoldAnswer {
   ClusterTime now{};                 // zero if the node does not know
   bool author_is_connected = false;  // to this node, on another link
   bool author_has_ended = false;     // this node saw the author of that version hang up; silence is no such fact
-  FRAMEALIGN_FIELDS(hold, now, wire::kMayEnd, author_is_connected, author_has_ended)
+  bool author_is_alive =
+      false;  // its machine has acknowledged a word to it since the question, so it is at most paused
+  // If the hold has no `written_through`: what this node can tell of that. Zero if it cannot.
+  ClusterTime lacks_from{};
+  FRAMEALIGN_FIELDS(hold, now, wire::kMayEnd, author_is_connected, author_has_ended, wire::kMayEnd, author_is_alive,
+                    lacks_from)
 };
 
 // HoldReceipt answers it.
 struct PutHold {
   static constexpr auto kType = MessageType::put_hold;
   Hold hold;
-  FRAMEALIGN_FIELDS(hold)
+  bool by_proxy = false;  // from a gateway, which can outlive its client
+  FRAMEALIGN_FIELDS(hold, wire::kMayEnd, by_proxy)
 };
 
 struct HoldReceipt {
@@ -163,7 +183,8 @@ struct HoldReceipt {
   uint64_t version_on_disk = 0;        // a receipt is sent again once this has caught up
   Duration time_left = kNoEndInSight;  // until this node's disk is full, and it overwrites what the hold lacks
   std::string refusal;                 // empty if it was taken
-  FRAMEALIGN_FIELDS(id, version, version_on_disk, time_left, refusal)
+  uint64_t author = 0;                 // of that version; 0 if unknown
+  FRAMEALIGN_FIELDS(id, version, version_on_disk, time_left, refusal, wire::kMayEnd, author)
 };
 
 // Agents carry holds through the loss of every node's disk, on their publish links. A node tells of each change to

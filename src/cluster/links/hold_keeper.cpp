@@ -29,7 +29,7 @@ void HoldKeeper::Holder::on_up() {
 
 void HoldKeeper::Holder::ask() {
   asked_at = host().now();
-  send(AskHold{owner_.id_});
+  send(AskHold{owner_.id_, owner_.is_claiming_});
 }
 
 Result<> HoldKeeper::Holder::handle(Message& message) {
@@ -42,8 +42,7 @@ Result<> HoldKeeper::Holder::handle(Message& message) {
       if (body.hold.version == 0) return {};
       return body.hold.check().map([&] { owner_.note_earlier(std::move(body)); });
     } else {
-      if (body.refusal.empty() && body.version > version_sent) owner_.note_version(body.version);
-      if (body.refusal.empty() && body.version == version_sent) owner_.was_in_force_ = true;
+      if (body.refusal.empty()) owner_.note_receipt(body, version_sent);
       receipt = std::move(body);
     }
     return {};
@@ -79,7 +78,7 @@ void HoldKeeper::settle_claim() {
   is_claiming_ = false;
   const bool is_in_use = earlier_ && earlier_->version > ended_at_version_ &&
                          (earlier_->state == HoldState::recording || earlier_->state == HoldState::replaying);
-  if (is_in_use && earlier_->name != hello_.name) move_to_own_hold();
+  if (is_in_use && (earlier_->name != hello_.name || has_a_living_rival_)) move_to_own_hold();
 }
 
 // The id follows from the old one, so a successor that has only that finds this hold again.
@@ -91,7 +90,7 @@ void HoldKeeper::move_to_own_hold() {
   if (waiting_) waiting_->id = id_;
   earlier_ = latest_ = std::nullopt;
   highest_version_ = ended_at_version_ = reclaims_ = 0;
-  was_in_force_ = is_deposed_ = false;
+  was_in_force_ = is_deposed_ = has_a_living_rival_ = false;
   is_claiming_ = true;
   holders_ = MemberLinks<Holder>([this](const Address& address) { return std::make_unique<Holder>(*this, address); });
 }
@@ -101,8 +100,21 @@ void HoldKeeper::answer_rival() { ++reclaims_ <= kMostReclaims ? reclaim() : mov
 void HoldKeeper::note_earlier(HoldAnswer answer) {
   const uint64_t version = answer.hold.version;
   if (answer.author_has_ended) ended_at_version_ = std::max(ended_at_version_, version);
+  has_a_living_rival_ |= answer.author_is_alive;
   if (!latest_ && (!earlier_ || version > earlier_->version)) earlier_ = std::move(answer.hold);
   note_version(version);
+}
+
+void HoldKeeper::note_receipt(const HoldReceipt& receipt, uint64_t version_sent) {
+  const bool is_anothers = receipt.author != 0 && receipt.author != hello_.instance;
+  if (receipt.version < version_sent) return;
+  if (receipt.version == version_sent && !is_anothers) {
+    was_in_force_ = true;
+    return;
+  }
+  // Each of two that speak in step can come first at some node, and only one of them may give way.
+  if (yields_ && receipt.version == highest_version_ && receipt.author > hello_.instance) is_deposed_ = was_in_force_;
+  note_version(receipt.version);
 }
 
 void HoldKeeper::note_version(uint64_t version) {
@@ -149,6 +161,7 @@ std::optional<ClusterTime> HoldKeeper::cluster_time_at(MachineTime time) const {
 void HoldKeeper::publish(Hold hold) {
   hold.id = id_;
   hold.name = hello_.name;
+  hold.author = hello_.instance;
   hold.key_name = client_.key_name;
   hold.key_cameras = client_.cameras;
   hold.version = latest_ ? latest_->version : 0;
@@ -172,7 +185,7 @@ void HoldKeeper::send_latest() {
   if (!latest_) return;
   for (const auto& [member, holder] : holders_) {
     if (holder->up() && std::exchange(holder->version_sent, latest_->version) != latest_->version)
-      holder->send(PutHold{*latest_});
+      holder->send(PutHold{*latest_, is_a_proxy_});
   }
 }
 

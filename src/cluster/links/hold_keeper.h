@@ -39,9 +39,11 @@ class HoldKeeper {
   std::string refusal() const;  // empty, or why a node will not take it
 
   // For a hold whose id may have been copied. It falls silent whenever another author overrules it, until `reclaim` or
-  // `answer_rival`. It takes up an inherited hold only from a namesake, or from an author that was seen to end.
+  // `answer_rival`. It takes up an inherited hold only from an author that was seen to end, or from a namesake that may
+  // be dead.
   void part_from_others(bool is_inherited) { std::tie(yields_, is_claiming_) = std::pair(true, is_inherited); }
-  HoldId id() const { return id_; }  // which changes when it parts from another author
+  void speak_by_proxy() { is_a_proxy_ = true; }  // so a namesake may take the hold up while this process lives
+  HoldId id() const { return id_; }              // which changes when it parts from another author
   bool is_deposed() const { return is_deposed_; }
   void reclaim();
   void answer_rival();
@@ -68,6 +70,7 @@ class HoldKeeper {
   void settle_claim();
   void move_to_own_hold();
   uint64_t next_version(HoldState state);
+  void note_receipt(const HoldReceipt& receipt, uint64_t version_sent);
   void note_version(uint64_t version);
   void go_above(uint64_t version);
   void send_latest();
@@ -83,10 +86,12 @@ class HoldKeeper {
   uint64_t ended_at_version_ = 0;  // a node saw the author of that one end
   unsigned reclaims_ = 0;
   std::string own_refusal_;
+  bool is_a_proxy_ = false;
   bool yields_ = false;
   bool is_claiming_ = false;   // it has yet to learn whose hold it is
   bool was_in_force_ = false;  // some node has had our word as its latest
   bool is_deposed_ = false;
+  bool has_a_living_rival_ = false;
   std::optional<Duration> clock_offset_;
   MachineTime next_progress_at_{};
   MemberLinks<Holder> holders_;

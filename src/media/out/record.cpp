@@ -90,10 +90,10 @@ class Recorder {
     return state_.start != ClusterTime{} || options_.hold == 0 || keeper_->knows_earlier_word();
   }
 
-  void speak_for(HoldId hold) {
+  void speak_for(HoldId hold, bool is_inherited) {
     state_.hold = hold;
     keeper_ = std::make_unique<HoldKeeper>(host_, hold, selection_.output.name);
-    if (options_.hold == 0) keeper_->part_from_others(false);
+    if (options_.hold == 0) keeper_->part_from_others(is_inherited);
   }
 
   // Under the same name, it may be the recording itself on another disk.
@@ -105,13 +105,12 @@ class Recorder {
   bool may_be_a_copy() const { return options_.hold == 0 && state_.inode != 0 && state_.inode != lock_.inode(); }
 
   Result<> answer_rival() {
-    if (!keeper_->is_deposed()) return {};
-    keeper_->answer_rival();
+    if (keeper_->is_deposed()) keeper_->answer_rival();
     return std::exchange(state_.hold, keeper_->id()) == keeper_->id() ? Result<>() : save();
   }
 
   Result<> begin() {
-    speak_for(state_.hold);
+    speak_for(state_.hold, may_be_a_copy());
     asked_from_ = host_.now() - (is_turned_on_again() ? 0ns : std::max(host_.wall_now() - state_.asked_from, 0ns));
     if (auto saved = state_.start == ClusterTime{} ? save() : Result<>(); !saved) return saved;
     while (!client_.wait([this] { return knows_its_start(); }, kLookInterval)) {
@@ -121,7 +120,9 @@ class Recorder {
     if (state_.cluster != 0 && client_.reader().continues(state_.cluster) == false)
       return failure("{} holds a recording from another cluster; choose a new folder", options_.to.folder.string());
     state_.cluster = client_.reader().cluster();
-    if (is_a_copy()) speak_for(host_.random() | 1);
+    if (is_a_copy()) speak_for(host_.random() | 1, false);
+    keeper_->maintain(client_.reader().view());
+    state_.hold = keeper_->id();
     state_.inode = lock_.inode();
     std::optional<Occasion> start;
     if (state_.start == ClusterTime{}) std::tie(state_.start, start) = find_start(keeper_->earlier_word());

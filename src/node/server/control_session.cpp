@@ -25,6 +25,7 @@ ControlSession::ControlSession(Node& node, Conductor& conductor, std::optional<R
       peer_host_(Address::parse(link.peer_address()).value_or(Address{}).host) {}
 
 Result<> ControlSession::on_message(Message& message) {
+  hold_.note_heard();
   if (hold_.handles(message)) return hold_.on_message(message);  // the catalog limits the size of these two
   if (CatalogPort::handles(message)) return catalog_.on_message(message);
   if (message.body.size() > kMaxRequestBytes) return failure("a report has at most {} bytes", kMaxRequestBytes);

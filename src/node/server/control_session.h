@@ -18,6 +18,7 @@ class ControlSession : public Session {
 
   Result<> on_message(Message& message) override;
   Result<> check() override;
+  bool needs_heartbeats() const override { return !hold_.author_is_paused(); }
   void on_hung_up() override { hold_.on_hung_up(); }
   void offer_view(ByteView encoded_view);
 

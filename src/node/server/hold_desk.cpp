@@ -200,6 +200,17 @@ Result<> HoldDesk::take(Hold hold, const Identity& sender) {
   return taken;
 }
 
+std::vector<HoldDesk::Author*> HoldDesk::authors_of(HoldId id) const {
+  const auto [first, last] = authors_.equal_range(id);
+  const auto authors = std::ranges::subrange(first, last) | std::views::values;
+  return {authors.begin(), authors.end()};
+}
+
+void HoldDesk::note_author_went(HoldId id, Author* author) {
+  authors_.erase(
+      std::ranges::find(authors_.lower_bound(id), authors_.end(), author, [](auto& each) { return each.second; }));
+}
+
 void HoldDesk::note_author_died(HoldId id, uint64_t version) {
   const auto known = known_.find(id);
   if (known == known_.end() || known->second.terms.version != version) return;
@@ -225,7 +236,8 @@ HoldAnswer HoldDesk::answer(HoldId id, const Identity& asker, bool is_its_author
 std::vector<HoldStanding> HoldDesk::standings() const {
   std::vector<HoldStanding> standings = retention_.standings();
   for (HoldStanding& standing : standings)
-    standing.author_is_heard = standing.state == HoldState::recording && authors_.contains(standing.id);
+    standing.author_is_heard =
+        standing.state == HoldState::recording && std::ranges::any_of(authors_of(standing.id), &Author::is_heard);
   return standings;
 }
 

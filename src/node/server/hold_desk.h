@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <map>
-#include <set>
 
 #include "node/catalog/node_catalog.h"
 #include "node/server/misdated_runs.h"
@@ -18,6 +17,13 @@ class HoldDesk : private NodeCatalog::Watcher {
   static constexpr size_t kMostEndedBytes = size_t{4} << 20;
   using Clock = std::function<ClusterTime()>;  // zero if the node has no cluster time
 
+  struct Author {
+    virtual ~Author() = default;
+    virtual bool is_heard() const = 0;
+    virtual void probe() = 0;
+    virtual bool has_passed_its_probe() const = 0;  // the last one
+  };
+
   HoldDesk(NodeCatalog& catalog, Retention& retention, const View& view, Clock clock);
   HoldDesk(const HoldDesk&) = delete;
   HoldDesk& operator=(const HoldDesk&) = delete;
@@ -29,8 +35,10 @@ class HoldDesk : private NodeCatalog::Watcher {
   std::vector<HoldStanding> standings() const;
   NodeCatalog& catalog() const { return catalog_; }
 
-  void note_author_came(HoldId id) { authors_.insert(id); }
-  void note_author_went(HoldId id) { authors_.erase(authors_.find(id)); }
+  uint64_t last_author_of(HoldId id) const { return known_.contains(id) ? known_.at(id).terms.author : 0; }
+  std::vector<Author*> authors_of(HoldId id) const;  // that are connected
+  void note_author_came(HoldId id, Author* author) { authors_.emplace(id, author); }
+  void note_author_went(HoldId id, Author* author);
   void note_author_died(HoldId id, uint64_t version);  // after it had spoken that one
 
  private:
@@ -56,7 +64,7 @@ class HoldDesk : private NodeCatalog::Watcher {
   Clock clock_;
   MisdatedRuns misdated_;
   std::map<HoldId, Known> known_;
-  std::multiset<HoldId> authors_;
+  std::multimap<HoldId, Author*> authors_;
   std::map<SourceId, ClusterTime> needed_until_;  // when each is worth judging again
   bool has_newly_ended_ = false;
 };

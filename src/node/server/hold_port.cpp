@@ -3,11 +3,14 @@
 namespace framealign {
 namespace {
 constexpr unsigned kChecksForANewEstimate = 4;
-}
+constexpr unsigned kChecksForAProbe = 3;
+constexpr unsigned kChecksBetweenProbes = 20;  // of an author that is silent
+constexpr unsigned kChecksUntilUnheard = 60;
+}  // namespace
 
 HoldPort::~HoldPort() {
   if (is_watching_) desk_.catalog().remove_watcher(*this);
-  if (is_author_) desk_.note_author_went(receipt_.id);
+  if (is_author_) desk_.note_author_went(receipt_.id, this);
 }
 
 bool HoldPort::handles(const Message& message) const {
@@ -23,6 +26,10 @@ Result<> HoldPort::on_message(const Message& message) {
 
 Result<> HoldPort::handle(const AskHold& request) {
   asked_ = request.id;
+  if (request.probes_author && !probes_until_ && desk_.answer(request.id, link_.peer()).author_is_connected) {
+    probes_until_ = checks_ + kChecksForAProbe;
+    std::ranges::for_each(rivals_for(request.id), &Author::probe);
+  }
   flush();
   return {};
 }
@@ -31,9 +38,10 @@ Result<> HoldPort::handle(PutHold& request) {
   if (receipt_.id != 0 && receipt_.id != request.hold.id) return failure("a link speaks for only one hold");
   receipt_.id = request.hold.id;
   version_spoken_ = request.hold.version;
+  is_a_proxy_ = request.by_proxy;
   const Result<> taken = desk_.take(std::move(request.hold), link_.peer());
   receipt_.refusal = taken ? "" : taken.error();
-  if (taken && !std::exchange(is_author_, true)) desk_.note_author_came(receipt_.id);
+  if (taken && !std::exchange(is_author_, true)) desk_.note_author_came(receipt_.id, this);
   send_receipt();
   return {};
 }
@@ -53,22 +61,59 @@ void HoldPort::send_receipt() {
   receipt_.version = desk_.catalog().catalog().version_of(key);
   receipt_.version_on_disk = desk_.catalog().version_on_disk(key);
   receipt_.time_left = desk_.time_left_for(receipt_.id);
+  receipt_.author = desk_.last_author_of(receipt_.id);
   wire::send(link_, receipt_);
+}
+
+std::vector<HoldDesk::Author*> HoldPort::rivals_for(HoldId id) const {
+  std::vector<Author*> authors = desk_.authors_of(id);
+  std::erase(authors, static_cast<const Author*>(this));
+  return authors;
+}
+
+bool HoldPort::is_heard() const { return silent_checks_ <= kChecksUntilUnheard; }
+
+// The kernel acknowledges for a paused process, and hangs up for a dead one.
+void HoldPort::probe() {
+  if (is_a_proxy_ || (delivered_before_probe_ && !has_passed_its_probe())) return;
+  delivered_before_probe_ = link_.facts().delivered_bytes;
+  send_receipt();
+}
+
+bool HoldPort::has_passed_its_probe() const {
+  const LinkFacts path = link_.facts();
+  return path.delivered_bytes > delivered_before_probe_.value_or(UINT64_MAX) &&
+         path.unsent_bytes + path.in_flight_bytes == 0;
+}
+
+void HoldPort::answer() {
+  if (!asked_) return;
+  const std::vector<Author*> probed = probes_until_ ? rivals_for(*asked_) : std::vector<Author*>();
+  const bool is_alive = std::ranges::any_of(probed, &Author::has_passed_its_probe);
+  if (!is_alive && !probed.empty() && checks_ < probes_until_) return;
+  HoldAnswer answer = desk_.answer(*asked_, link_.peer(), is_author_ && receipt_.id == *asked_);
+  answer.author_is_alive = is_alive;
+  wire::send(link_, answer);
+  asked_.reset();
+  probes_until_.reset();
 }
 
 void HoldPort::flush() {
   const NodeCatalog& catalog = desk_.catalog();
-  if (asked_ && catalog.has_read_its_file()) {
-    wire::send(link_, desk_.answer(*asked_, link_.peer(), is_author_ && receipt_.id == *asked_));
-    asked_.reset();
-  }
+  if (catalog.has_read_its_file()) answer();
   if (receipt_.id != 0 && receipt_.version_on_disk != catalog.version_on_disk({RecordKind::hold, receipt_.id}))
     send_receipt();
 }
 
 // An author that is stuck says nothing new, and needs the estimate most.
 void HoldPort::check() {
-  if (is_author_ && ++checks_ % kChecksForANewEstimate == 0 && receipt_.time_left != desk_.time_left_for(receipt_.id))
+  ++checks_;
+  if (probes_until_) flush();
+  if (is_author_ && ++silent_checks_ % kChecksBetweenProbes == 0) {
+    is_paused_ = has_passed_its_probe();
+    probe();
+  }
+  if (is_author_ && checks_ % kChecksForANewEstimate == 0 && receipt_.time_left != desk_.time_left_for(receipt_.id))
     send_receipt();
 }
 

@@ -42,6 +42,7 @@ void OutputHold::follow(Hold lacked, bool is_replay) {
 }
 
 void OutputHold::set_resumes(Resumes resumes) {
+  if (resumes == Resumes::unless_a_replay) keeper_.speak_by_proxy();
   if (std::exchange(resumes_, resumes) != resumes) publish();
 }
 
