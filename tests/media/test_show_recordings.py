@@ -98,6 +98,34 @@ class ShowRecordingsTest(unittest.TestCase):
     def test_so_does_a_folder_that_has_been_emptied(self) -> None:
         self.assert_next_day_follows_on("archive", "take")
 
+    def write_recordings(self, **cameras: str) -> None:
+        (self.cluster.folder / "show.toml").write_text("".join(
+            f'[[output]]\nname = "{to}"\nmachine = "truck"\nrun = "record"\nto = "{to}"\ncameras = {each.split()}\n'
+            for to, each in cameras.items()))
+
+    def assert_side_loses_nothing(self, old: str, new: str, **cameras: str) -> None:
+        self.roll(Camera("cam"), Camera("side"))
+        self.start_gateway()
+        self.wait_until_it_has(self.file, self.studio.number_now())
+        self.wait_until_it_has(self.cluster.folder / old / "side.mp4", self.studio.number_now() + 3 * FPS)
+        self.stop_gateway()
+        (self.cluster.folder / old).rename(self.cluster.folder / "archive")
+        time.sleep(4)
+        self.write_recordings(**cameras)
+        self.start_gateway()
+        self.wait_until_it_has(self.cluster.folder / new / "side.mp4", self.studio.number_now())
+        wait_until(lambda: len(self.cluster.status()["holds"]) == len(cameras), "only their holds are left")
+        numbers = {each for file in self.cluster.folder.glob("*/side.mp4") for each in numbers_in(file)}
+        self.assertEqual(set(range(min(numbers), max(numbers))) - numbers, set())
+
+    def test_a_camera_that_is_split_out_of_an_emptied_folder_loses_nothing(self) -> None:
+        self.write_recordings(take="cam side")
+        self.assert_side_loses_nothing("take", "other", take="cam", other="side")
+
+    def test_nor_does_one_that_is_merged_into_a_new_recording(self) -> None:
+        self.write_recordings(take="cam", other="s*")
+        self.assert_side_loses_nothing("other", "both", both="cam side")
+
     def test_a_take_that_comes_and_goes_while_no_node_answers_is_recorded(self) -> None:
         self.roll(Camera("cam"))
         for node in self.cluster.nodes.values():

@@ -12,6 +12,7 @@ struct Arguments {
   double rewind_s = 0;
   HoldId hold = 0;
   bool may_be_gone = false;
+  bool owes_more = false;
 };
 
 void declare(CLI::App& app, Arguments& arguments) {
@@ -22,6 +23,7 @@ void declare(CLI::App& app, Arguments& arguments) {
       ->check(CLI::Range(0.0, to_seconds(24h)));
   app.add_option("--hold", arguments.hold)->group("");  // from a gateway
   app.add_flag("--may-be-gone", arguments.may_be_gone)->group("");
+  app.add_flag("--owes-more", arguments.owes_more)->group("");
 }
 
 std::optional<std::vector<std::string>> take_new_cameras() {
@@ -33,6 +35,7 @@ Result<int> run(const Arguments& arguments) {
   media::RecordOptions options{arguments.to.resolve(), from_seconds(arguments.rewind_s), arguments.hold};
   options.is_retired = is_retired;
   options.may_be_gone = arguments.may_be_gone;
+  options.owes_more = arguments.owes_more;
   options.on_begun = report_begun;
   if (is_supervised()) options.take_new_cameras = take_new_cameras;
   return arguments.selection.resolve()

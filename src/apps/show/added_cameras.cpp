@@ -3,25 +3,25 @@
 #include <algorithm>
 #include <set>
 
+#include "base/wire/debts.h"
+
 namespace framealign::show {
 namespace {
 
 constexpr Duration kLookInterval = 2s;
-constexpr std::string_view kSound = ".audio*";
 
 }  // namespace
 
 std::vector<std::string> with_their_sound(const std::vector<std::string>& cameras) {
   std::vector<std::string> all;
-  for (const std::string& camera : cameras) all.insert(all.end(), {camera, camera + std::string(kSound)});
+  for (const std::string& camera : cameras) all.insert(all.end(), {camera, camera + std::string(kAnySound)});
   return all;
 }
 
 bool AddedCameras::maintain(const View& view) {
   if (host_.now() < next_look_) return true;
   HoldKeeper& recorders = recorders_ ? *recorders_ : recorders_.emplace(host_, recording_, name_);
-  HoldKeeper& own =
-      own_ ? *own_ : own_.emplace(host_, show_hold_id("added cameras", std::to_string(recording_)), name_);
+  HoldKeeper& own = own_ ? *own_ : own_.emplace(host_, hold_of_added_cameras(recording_), name_);
   recorders.maintain(view);
   own.maintain(view);
   const std::optional<ClusterTime> asked_at = own.cluster_time_at(asked_at_);
@@ -31,7 +31,7 @@ bool AddedCameras::maintain(const View& view) {
   const bool awaits_recorder = std::ranges::find_first_of(lacking, cameras_) != lacking.end();
   if (!has_spoken_ && (awaits_recorder ? has_looked_ : before.is_open())) {
     Hold hold{.cameras = with_sound_ ? with_their_sound(lacking) : lacking,
-              .from = before.is_open() ? std::min(before.from, *asked_at) : *asked_at,
+              .from = before.is_honoured() ? std::min(before.from, *asked_at) : *asked_at,
               .state = lacking.empty() ? HoldState::released : HoldState::expected};
     if (!lacking.empty() && !awaits_recorder) std::tie(hold.to, hold.state) = std::pair(*asked_at, HoldState::complete);
     own.publish(std::move(hold));
@@ -46,12 +46,12 @@ bool AddedCameras::maintain(const View& view) {
   return awaits_recorder;
 }
 
-// A camera that has been taken out again stays, since no recorder has what it captured meanwhile.
+// A camera that has been taken out again stays, until its recorder takes on what it captured meanwhile.
 std::vector<std::string> AddedCameras::lacking_in(const Hold& recorders, const Hold& own) const {
   if (recorders.version == 0 || recorders.state != HoldState::recording) return {};
   std::set<std::string> lacking(cameras_.begin(), cameras_.end());
   for (const std::string& camera : own.cameras) {
-    if (own.is_open() && !camera.ends_with(kSound)) lacking.insert(camera);
+    if (own.is_honoured() && !camera.ends_with(kAnySound)) lacking.insert(camera);
   }
   for (const std::string& camera : recorders.cameras) lacking.erase(camera);
   return {lacking.begin(), lacking.end()};

@@ -58,8 +58,9 @@ std::vector<std::string> cameras_of(const Task& task) {
   return {std::ranges::next(end_of_options, 1, task.words.end()), task.words.end()};
 }
 
-bool replaces(const Task& task, const Task& former) {
-  return task.name == former.name || cameras_of(task) == cameras_of(former);
+bool has_its_folder(const Task& recording, const Task& former) {
+  const auto folder_of = [](const Task& task) { return (std::filesystem::path(task.place) / "").lexically_normal(); };
+  return recording.machine == former.machine && folder_of(recording) == folder_of(former);
 }
 
 std::vector<std::string> uncovered_cameras(const Plan& plan, const Task& recording, const Identity& key) {

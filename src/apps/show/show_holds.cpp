@@ -7,6 +7,9 @@
 namespace framealign::show {
 namespace {
 
+// A node of an earlier release keeps no debts, so its answer may never match.
+constexpr unsigned kMostWords = 4;
+
 bool has_sound(const Task& task) { return std::ranges::count(task.words, "--no-audio") == 0; }
 
 Duration rewind_of(const Task& task) {
@@ -23,36 +26,62 @@ std::vector<Task> recordings_only_in(std::vector<Task> tasks, const std::vector<
   return tasks;
 }
 
+bool is_heir(const Task& task, const Task& former) {
+  Debts debts;
+  for (const std::string& cameras : cameras_of(former)) debts.push_back({cameras});
+  return task.name == former.name || has_its_folder(task, former) || !share_of(debts, cameras_of(task)).empty();
+}
+
+void add(Debts& debts, const Debts& more) { std::ranges::copy(not_among(more, debts), std::back_inserter(debts)); }
+
+Hold hold_for(const Debts& debts, const Task& task, HoldState state) {
+  Hold hold{.from = ClusterTime::max(), .state = state, .debts = debts};
+  std::set<std::string> named;
+  for (const Debt& debt : debts) {
+    hold.from = std::min(hold.from, debt.since);
+    if (named.insert(debt.cameras).second) hold.cameras.push_back(debt.cameras);
+  }
+  if (has_sound(task)) hold.cameras = with_their_sound(hold.cameras);
+  return hold;
+}
+
 }  // namespace
 
 void ShowHolds::succeed(const std::vector<Task>& recordings) {
-  for (const Task& task : recordings) {
-    const auto [place, is_new] = recordings_.try_emplace(
-        hold_id_of(task), Recording{.task = task, .asked_at = host_.now(), .is_left_over = true});
+  for (const Task& task : recordings | std::views::filter(is_recording)) {
+    const auto [place, is_new] =
+        recordings_.try_emplace(hold_id_of(task), Recording{.task = task, .is_left_over = true});
     if (is_new) enter(place->second, Stage::withdrawing);
   }
 }
 
 void ShowHolds::follow_moves(const std::vector<Task>& before, const std::vector<Task>& after,
                              const std::string& machine) {
+  elsewhere_ = after;
+  std::erase_if(elsewhere_, [&](const Task& task) { return !is_recording(task) || task.machine == machine; });
   const std::vector<Task> come = recordings_only_in(after, before);
   for (const Task& gone : recordings_only_in(before, after)) {
-    const auto replaces_it = [&](const Task& task) { return replaces(task, gone); };
-    const bool comes_here =
-        std::ranges::any_of(come, [&](const Task& task) { return task.machine == machine && replaces_it(task); });
-    if (comes_here && gone.machine != machine) succeed({gone});
-    const auto heir = std::ranges::find_if(come, replaces_it);
-    if (comes_here || gone.machine != machine || heir == come.end()) continue;
-    Recording elsewhere{.task = *heir, .asked_at = host_.now(), .is_elsewhere = true};
-    enter(recordings_[hold_id_of(*heir)] = std::move(elsewhere), Stage::registering);
+    const auto is_its_heir_here = [&](const Task& task) { return task.machine == machine && is_heir(task, gone); };
+    if (gone.machine == machine) continue;
+    // Its own gateway may never have heard of one that this gateway has registered.
+    if (recordings_.erase(hold_id_of(gone)) == 0 && std::ranges::none_of(come, is_its_heir_here)) continue;
+    succeed({gone});
+    recordings_.at(hold_id_of(gone)).is_elsewhere = true;
   }
 }
 
 bool ShowHolds::is_handing_over() const {
   return std::ranges::any_of(recordings_ | std::views::values, [this](const Recording& each) {
     return each.is_left_over ||
-           (each.stage == Stage::registering && (each.inherited_start || awaits_predecessor(each)));
+           (each.stage == Stage::registering && (!each.inherited.empty() || awaits_predecessor(each)));
   });
+}
+
+LastRun ShowHolds::last_run_of(const Task& former, bool is_whole) const {
+  const auto found = withdrawn_.find(hold_id_of(former));
+  const Heirs heirs = found != withdrawn_.end() ? found->second : Heirs::none;
+  if (heirs == Heirs::have_all || (is_whole && heirs != Heirs::lack_some)) return LastRun::may_be_gone;
+  return heirs == Heirs::none ? LastRun::needs_its_folder : LastRun::owes_more;
 }
 
 void ShowHolds::follow(const std::vector<Task>& tasks) {
@@ -63,23 +92,45 @@ void ShowHolds::follow(const std::vector<Task>& tasks) {
       enter(recording, Stage::withdrawing);
   }
   for (const auto& [id, task] : wanted) {
-    const auto [place, is_new] = recordings_.try_emplace(id, Recording{*task, host_.now()});
+    const auto [place, is_new] = recordings_.try_emplace(id, Recording{*task});
     Recording& recording = place->second;
-    if (recording.stage == Stage::withdrawing) recording.asked_at = host_.now();
     if (is_new || recording.stage == Stage::withdrawing || recording.task.words != task->words) {
       recording.task = *task;
       recording.is_left_over = false;
+      withdrawn_.erase(id);
       enter(recording, Stage::registering);
     }
+  }
+  call_heirs_elsewhere();
+}
+
+void ShowHolds::call_heirs_elsewhere() {
+  for (const Task& task : elsewhere_) {
+    Recording heir{.task = task, .is_elsewhere = true};
+    const auto known = recordings_.find(hold_id_of(task));
+    if (known != recordings_.end() && known->second.stage == Stage::withdrawing) recordings_.erase(known);
+    if (!awaits_predecessor(heir)) continue;
+    Recording& recording = recordings_.try_emplace(hold_id_of(task), std::move(heir)).first->second;
+    recording.task = task;
+    enter(recording, Stage::registering);
   }
 }
 
 void ShowHolds::enter(Recording& recording, Stage stage) {
+  // One that has yet to be registered keeps its start.
+  if (!recording.keeper || recording.stage != stage) {
+    recording.asked_at = host_.now();
+    recording.asked.reset();
+  }
   recording.stage = stage;
-  recording.has_spoken = recording.has_handed_over = false;
-  recording.keeper = stage == Stage::registered
-                         ? nullptr
-                         : std::make_unique<HoldKeeper>(host_, hold_id_of(recording.task), recording.task.name);
+  recording.words = 0;
+  recording.has_handed_over = false;
+  ask_nodes(recording);
+}
+
+void ShowHolds::ask_nodes(Recording& recording) {
+  recording.has_spoken = false;
+  recording.keeper = std::make_unique<HoldKeeper>(host_, hold_id_of(recording.task), recording.task.name);
 }
 
 void ShowHolds::maintain(const View& view) {
@@ -95,82 +146,116 @@ void ShowHolds::maintain(const View& view) {
 // Returns whether it is still of interest.
 bool ShowHolds::advance(Recording& recording) {
   const HoldKeeper* keeper = recording.keeper.get();
-  if (keeper == nullptr || !keeper->knows_earlier_word() || !keeper->cluster_time_at(recording.asked_at)) return true;
+  if (keeper == nullptr || !keeper->knows_earlier_word()) return true;
+  if (!recording.asked) recording.asked = keeper->cluster_time_at(recording.asked_at);
+  if (!recording.asked) return true;
+  const ClusterTime asked = *recording.asked;
   const bool is_leaving = recording.stage == Stage::withdrawing;
-  if (!recording.has_spoken) {
-    if (!is_leaving && awaits_predecessor(recording)) return true;
-    if (is_leaving && !hand_over(recording)) return true;
-    is_leaving ? withdraw_hold(recording) : register_hold(recording);
+  if (!recording.has_spoken && is_leaving) {
+    if (!std::exchange(recording.has_handed_over, true)) hand_over(recording, asked);
+    if (std::ranges::count(heirs_of(recording), Stage::registering, &Recording::stage) > 0) return true;
+    withdraw_hold(recording, asked);
+  } else if (!recording.has_spoken) {
+    if (awaits_predecessor(recording)) return true;
+    register_hold(recording, asked);
   }
   if (const std::string refusal = keeper->refusal(); !refusal.empty()) {
     host_.log(Severity::error, fmt::format("the nodes keep nothing for {}: {}", recording.task.name, refusal));
-  } else if (recording.has_spoken && !keeper->is_stored()) {
-    return true;
+  } else if (recording.has_spoken) {
+    if (!keeper->is_stored()) return true;
+    if (!is_leaving) ask_nodes(recording);  // its recorder or another gateway may have spoken first
+    return !is_leaving;
   }
-  enter(recording, Stage::registered);
-  recording.inherited_start.reset();
-  return !is_leaving && !recording.is_elsewhere;
+  recording.stage = Stage::registered;
+  recording.keeper.reset();
+  recording.inherited.clear();
+  return !is_leaving;
+}
+
+std::vector<ShowHolds::Recording*> ShowHolds::heirs_of(const Recording& former) {
+  std::vector<Recording*> heirs;
+  for (Recording& other : recordings_ | std::views::values) {
+    if (other.stage != Stage::withdrawing && is_heir(other.task, former.task)) heirs.push_back(&other);
+  }
+  return heirs;
 }
 
 bool ShowHolds::awaits_predecessor(const Recording& recording) const {
   return std::ranges::any_of(recordings_ | std::views::values, [&](const Recording& each) {
-    return each.stage == Stage::withdrawing && !each.has_handed_over && replaces(recording.task, each.task);
+    return each.stage == Stage::withdrawing && !each.has_handed_over && is_heir(recording.task, each.task);
   });
 }
 
-void ShowHolds::register_hold(Recording& recording) {
-  const std::optional<Hold>& earlier = recording.keeper->earlier_word();
+void ShowHolds::watch_added_cameras(const Task& task) {
+  const HoldId id = hold_id_of(task);
+  added_.erase(id);
+  added_.try_emplace(id, host_, id, task.name, cameras_of(task), has_sound(task));
+}
+
+void ShowHolds::register_hold(Recording& recording, ClusterTime asked) {
+  const Hold word = recording.keeper->earlier_word().value_or(Hold{.state = HoldState::released});
   const Task& task = recording.task;
-  if (recording.is_elsewhere && !recording.inherited_start) return;
-  if (earlier && earlier->state == HoldState::recording) {
-    if (recording.is_elsewhere) return note_successor_began(task, earlier->from);
-    added_.erase(earlier->id);
-    added_.try_emplace(earlier->id, host_, earlier->id, task.name, cameras_of(task), has_sound(task));
+  recording.debts = word.is_open() ? debts_of(word) : Debts();
+  if (word.state == HoldState::recording) {
+    if (!recording.is_elsewhere) watch_added_cameras(task);
     return;
   }
-  const ClusterTime asked_at = recording.keeper->cluster_time_at(recording.asked_at).value_or(ClusterTime{});
-  ClusterTime from = std::max(asked_at - rewind_of(recording.task), ClusterTime{});
-  if (earlier && earlier->state == HoldState::expected) from = std::min(from, earlier->from);
-  from = std::min(from, recording.inherited_start.value_or(from));
-  recording.keeper->publish({.cameras = has_sound(task) ? with_their_sound(cameras_of(task)) : cameras_of(task),
-                             .from = from,
-                             .state = HoldState::expected});
+  if (recording.is_elsewhere && not_among(recording.inherited, recording.debts).empty()) return;
+  const std::vector<std::string> own = cameras_of(task);
+  Debts debts = recording.debts;
+  for (Debt& debt : debts) {
+    if (std::ranges::count(own, debt.cameras) == 0) debt.until = std::min(debt.until, asked);
+  }
+  Debts asked_for;
+  for (const std::string& cameras : own)
+    asked_for.push_back({cameras, std::max(asked - rewind_of(task), ClusterTime{})});
+  add(debts, asked_for);
+  add(debts, recording.inherited);
+  if (debts == recording.debts || ++recording.words > kMostWords) return;
+  recording.keeper->publish(hold_for(debts, task, HoldState::expected));
   recording.has_spoken = true;
 }
 
-// True once its successors have their starts.
-bool ShowHolds::hand_over(Recording& former) {
+// One that is running goes on until its heirs have begun. So does one whose hold does not say where its files stop.
+void ShowHolds::hand_over(Recording& former, ClusterTime asked) {
   const Hold word = former.keeper->earlier_word().value_or(Hold{.state = HoldState::released});
-  ClusterTime start = word.state == HoldState::expected ? word.from : ClusterTime::max();
-  if (former.is_left_over && word.is_open() && word.to == Hold::kOpenEnded && word.written_through != ClusterTime{})
-    start = word.written_through;
-  former.has_handed_over = true;
-  bool is_done = true;
-  for (Recording& other : recordings_ | std::views::values) {
-    if (start == ClusterTime::max() || other.stage != Stage::registering || !replaces(other.task, former.task))
-      continue;
-    other.inherited_start = std::min(start, other.inherited_start.value_or(start));
-    is_done = false;
-  }
-  return is_done;
-}
-
-void ShowHolds::note_successor_began(const Task& task, ClusterTime start) {
-  for (Recording& former : recordings_ | std::views::values) {
-    if (former.stage == Stage::withdrawing && replaces(task, former.task)) former.owed_until = start;
+  if (!former.is_elsewhere && !added_.contains(hold_id_of(former.task))) watch_added_cameras(former.task);
+  former.debts = between(debts_left_by(word, cameras_of(former.task)), {}, asked);
+  if (word.state != HoldState::recording) add(former.debts, former.inherited);
+  const bool has_stopped = former.is_left_over && word.to == Hold::kOpenEnded && word.written_through != ClusterTime{};
+  if (word.state == HoldState::recording && !has_stopped) return;
+  for (Recording* heir : heirs_of(former)) {
+    // Nothing else can write what was meant for that folder, or for a recording that never began.
+    const bool takes_all = has_its_folder(heir->task, former.task) ||
+                           (word.state != HoldState::recording && heir->task.name == former.task.name);
+    add(heir->inherited, takes_all ? former.debts : share_of(former.debts, cameras_of(heir->task)));
+    if (!heir->inherited.empty()) enter(*heir, Stage::registering);
   }
 }
 
-// A recording that has begun is run once more, and ends its own hold. After a reload it overlaps its successor.
-void ShowHolds::withdraw_hold(Recording& recording) {
-  const std::optional<Hold>& earlier = recording.keeper->earlier_word();
-  if (!earlier || earlier->state != HoldState::expected) return;
-  Hold last{.from = earlier->from, .state = HoldState::released};
-  if (recording.owed_until > earlier->from)
-    last = {
-        .cameras = earlier->cameras, .from = earlier->from, .to = recording.owed_until, .state = HoldState::complete};
-  recording.keeper->publish(std::move(last));
-  recording.has_spoken = true;
+// A recording that has begun is run once more, and ends its own hold.
+void ShowHolds::withdraw_hold(Recording& former, ClusterTime asked) {
+  Debts wanted;
+  Debts taken;
+  Heirs heirs = Heirs::none;
+  for (const Recording* heir : heirs_of(former)) {
+    const Debts share = share_of(former.debts, cameras_of(heir->task));
+    if (heirs != Heirs::lack_some)
+      heirs = not_among(share, heir->debts).empty() ? Heirs::have_their_shares : Heirs::lack_some;
+    add(wanted, share);
+    add(taken, heir->debts);
+  }
+  if (heirs == Heirs::have_their_shares && not_among(former.debts, taken).empty()) heirs = Heirs::have_all;
+  if (!former.is_elsewhere) withdrawn_[hold_id_of(former.task)] = heirs;
+  const std::optional<Hold>& word = former.keeper->earlier_word();
+  if (!word || word->state != HoldState::expected) return;
+  Hold last{.from = word->from, .state = HoldState::released};
+  if (const Debts lacked = not_among(wanted, taken); !lacked.empty()) {
+    last = hold_for(lacked, former.task, HoldState::complete);
+    last.to = asked;
+  }
+  former.keeper->publish(std::move(last));
+  former.has_spoken = true;
 }
 
 }  // namespace framealign::show

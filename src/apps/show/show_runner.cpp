@@ -62,9 +62,10 @@ void ShowRunner::finish(RealHost& callers_host, const std::function<bool()>& hur
 }
 
 void ShowRunner::run() {
-  supervisor_.emplace(*host_,
-                      Supervisor::Options{cli::media_program(), options_.file.parent_path(), options_.agent_socket,
-                                          options_.words, options_.last_good.string() + ".takes"});
+  supervisor_.emplace(
+      *host_,
+      Supervisor::Options{cli::media_program(), options_.file.parent_path(), options_.agent_socket, options_.words,
+                          options_.last_good.string() + ".takes", std::bind_front(&ShowHolds::last_run_of, &holds_)});
   while (phase_ == Phase::running) {
     if (std::exchange(must_load_, false)) load();
     tend();
@@ -121,6 +122,7 @@ void ShowRunner::send_report() {
 
 void ShowRunner::load() {
   if (!follower_ && options_.may_be_absent && says_nothing(options_.file)) {
+    take_over_recordings();
     follow({});  // an earlier show may have left recordings to finish
     std::error_code usually_absent;
     if (fs::remove(options_.last_good, usually_absent) || !supervisor_->report().empty()) begin_reporting();
@@ -139,12 +141,22 @@ void ShowRunner::load() {
     if (!saved) host_->log(Severity::warning, "cannot keep a copy of the show: " + saved.error());
     return;
   }
-  if (!has_plan_) {
-    const Result<std::string> kept = read_private_file(options_.last_good);
-    if (const auto old = kept ? wire::decode<Plan>(bytes_of(*kept)) : std::nullopt) adopt(*old);
-  }
+  if (const std::optional<Plan> old = has_plan_ ? std::nullopt : last_good_plan()) adopt(*old);
   report_.problem = fmt::format("{}; it runs {}", plan.error(), has_plan_ ? "the last good file" : "none of the show");
   host_->log(Severity::error, report_.problem);
+}
+
+std::optional<Plan> ShowRunner::last_good_plan() const {
+  const Result<std::string> kept = read_private_file(options_.last_good);
+  return kept ? wire::decode<Plan>(bytes_of(*kept)) : std::nullopt;
+}
+
+// One that never began is only in the last plan.
+void ShowRunner::take_over_recordings() {
+  const Plan last = last_good_plan().value_or(Plan{});
+  holds_.succeed(supervisor_->unfinished());
+  holds_.succeed(share_of(last));
+  all_tasks_ = last.tasks;
 }
 
 void ShowRunner::begin_reporting() {
@@ -208,8 +220,9 @@ void ShowRunner::adopt(const Plan& plan) {
   host_->log(tasks.empty() && !plan.tasks.empty() ? Severity::warning : Severity::info,
              fmt::format("this machine is called {}, and has {} {}{} in {}", options_.machine, tasks.size(),
                          block_name(options_.runner), tasks.size() == 1 ? "" : "s", options_.file.string()));
-  if (!has_plan_) holds_.succeed(supervisor_->unfinished());
-  holds_.follow_moves(std::exchange(all_tasks_, plan.tasks), plan.tasks, options_.machine);
+  if (!has_plan_) take_over_recordings();
+  if (options_.runner == Runner::gateway)
+    holds_.follow_moves(std::exchange(all_tasks_, plan.tasks), plan.tasks, options_.machine);
   holds_.follow(tasks);
   follow(tasks);
   has_plan_ = true;

@@ -43,6 +43,8 @@ class ShowRunner {
 
   void run();
   void load();
+  std::optional<Plan> last_good_plan() const;
+  void take_over_recordings();
   void begin_reporting();
   std::vector<Task> share_of(const Plan& plan) const;
   Result<Plan> ask_for_plan();

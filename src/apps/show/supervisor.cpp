@@ -188,12 +188,9 @@ void Supervisor::stand_in_or_finish(Running& running) const {
     if (running.command.is_idle()) running.command.want(command_for(running.last_task));
   } else {
     Program program = command_for(running.last_task);
-    const auto succeeds_it = [&](const auto& other) {
-      const std::optional<Task>& task = other.second.task;
-      return other.second.records && task && replaces(*task, running.last_task);
-    };
-    if (running.is_whole || std::ranges::any_of(running_, succeeds_it))
-      program.words.emplace(program.words.begin(), "--may-be-gone");
+    const LastRun last_run = options_.last_run_of(running.last_task, running.is_whole);
+    if (last_run != LastRun::needs_its_folder)
+      program.words.emplace(program.words.begin(), last_run == LastRun::owes_more ? "--owes-more" : "--may-be-gone");
     program.words.emplace(program.words.begin(), cli::kRetiredWord);
     program.runs_to_its_end = running.is_finishing = true;
     running.command.want(std::move(program));

@@ -19,6 +19,7 @@ class Supervisor {
     Address agent_socket;
     std::vector<std::string> words;  // for every command, unless its task has that option
     std::filesystem::path takes;     // where it lists the recordings that have yet to reach their ends
+    std::function<LastRun(const Task& recording, bool is_whole)> last_run_of;
   };
 
   Supervisor(RealHost& host, Options options) : host_(host), options_(std::move(options)) {}

@@ -57,6 +57,10 @@ Result<> Hold::check() const {
     return failure("hold {} has over {} cameras", name, kMaxCamerasPerOutput);
   if (std::ranges::adjacent_find(progress, std::ranges::greater_equal(), &HeldCamera::name) != progress.end())
     return failure("hold {} lists its cameras out of order", name);
+  const auto is_impossible = [](const Debt& debt) {
+    return !plausible_time(debt.since) || (debt.until != kOpenEnded && !plausible_time(debt.until));
+  };
+  if (std::ranges::any_of(debts, is_impossible)) return failure("hold {} has an impossible time", name);
   for (const AwaitedSource& source : awaited) {
     if (auto valid = check_name(source.machine); !valid)
       return failure("a machine of hold {}: {}", name, valid.error());

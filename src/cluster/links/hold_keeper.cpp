@@ -12,8 +12,8 @@ namespace {
 constexpr unsigned kMostReclaims = 2;
 
 bool has_same_terms(const Hold& one, const Hold& other) {
-  return std::tie(one.cameras, one.from, one.to, one.state, one.ends_with_author) ==
-         std::tie(other.cameras, other.from, other.to, other.state, other.ends_with_author);
+  return std::tie(one.cameras, one.from, one.to, one.state, one.ends_with_author, one.debts) ==
+         std::tie(other.cameras, other.from, other.to, other.state, other.ends_with_author, other.debts);
 }
 
 }  // namespace
@@ -100,6 +100,7 @@ void HoldKeeper::answer_rival() { ++reclaims_ <= kMostReclaims ? reclaim() : mov
 void HoldKeeper::note_earlier(HoldAnswer answer) {
   const uint64_t version = answer.hold.version;
   if (answer.author_has_ended) ended_at_version_ = std::max(ended_at_version_, version);
+  lacks_from_ = std::min(answer.lacks_from, lacks_from_.value_or(answer.lacks_from));
   has_a_living_rival_ |= answer.author_is_alive;
   if (!latest_ && (!earlier_ || version > earlier_->version)) earlier_ = std::move(answer.hold);
   note_version(version);

@@ -25,6 +25,9 @@ class HoldKeeper {
   // The latest of that, such as the start that a gateway registered.
   const std::optional<Hold>& earlier_word() const { return earlier_; }
 
+  // For an earlier release's word, which has no `written_through`: what the nodes can tell of that. Zero if nothing.
+  ClusterTime lacks_from() const { return lacks_from_.value_or(ClusterTime{}); }
+
   // By the latest answer that had it, which is enough to date a start by. Empty until then.
   std::optional<ClusterTime> cluster_time_at(MachineTime time) const;
 
@@ -80,6 +83,7 @@ class HoldKeeper {
   Hello hello_;
   Identity client_;
   std::optional<Hold> earlier_;
+  std::optional<ClusterTime> lacks_from_;
   std::optional<Hold> latest_;   // with the version under which it is being sent
   std::optional<Hold> waiting_;  // for kProgressInterval to pass
   uint64_t highest_version_ = 0;

@@ -72,6 +72,7 @@ class Recorder {
     while (!is_done()) {
       client_.wait([this] { return copier_->is_full(); }, kLookInterval);
       if (auto followed = lock_.hold().and_then([this] { return follow_orders(); }); !followed) return followed;
+      take_on_added_cameras();
       release_former_holds();
       if (host_.now() < due && !copier_->is_full()) continue;
       if (auto saved = checkpoint(false); !saved) return saved;
@@ -85,7 +86,8 @@ class Recorder {
  private:
   bool knows_its_start() const {
     if (!client_.now() || client_.reader().cluster() == 0) return false;
-    if ((may_be_a_copy() || is_turned_on_again()) && !keeper_->knows_earlier_word()) return false;
+    if ((may_be_a_copy() || is_turned_on_again() || !state_.former_holds.empty()) && !keeper_->knows_earlier_word())
+      return false;
     if (state_.cluster != 0) return client_.reader().continues(state_.cluster).has_value();
     return state_.start != ClusterTime{} || options_.hold == 0 || keeper_->knows_earlier_word();
   }
@@ -124,13 +126,18 @@ class Recorder {
     keeper_->maintain(client_.reader().view());
     state_.hold = keeper_->id();
     state_.inode = lock_.inode();
-    std::optional<Occasion> start;
-    if (state_.start == ClusterTime{}) std::tie(state_.start, start) = find_start(keeper_->earlier_word());
-    if (is_turned_on_again()) begin_after_the_break();
-    if (!options_.is_retired()) state_.end = {};
+    const Hold word = show_hold();
+    const bool is_new = state_.start == ClusterTime{};
+    if (is_new) begin_afresh(word);
+    if (is_turned_on_again()) begin_after_the_break(word);
+    if (is_new || word.state == HoldState::expected)
+      take_on(state_.terms, debts_left_by(word, selection_.cameras), client_.reader().view());
+    for (const Term& term : state_.terms) state_.start = std::min(state_.start, term.since);
+    if (!options_.is_retired() || (options_.owes_more && !state_.is_retired)) state_.end = {};
     state_.is_retired = options_.is_retired();
     state_.reached_end = false;
-    follow_selection(start);
+    follow_selection();
+    if (options_.hold != 0) added_.emplace(host_, hold_of_added_cameras(options_.hold), selection_.output.name);
     recording_.emplace(host_, client_.calendar(), options_.to, state_);
     copier_.emplace(host_, client_.reader(), keeper_.get(), chunks_, *recording_,
                     CopierOptions{.terms = state_.terms,
@@ -144,16 +151,25 @@ class Recorder {
 
   // A gateway registers a show's recording before it starts it, in case the command cannot even make its folder. If
   // the hold is further on, the files have been moved away, and the new ones begin where those stop.
-  std::pair<ClusterTime, Occasion> find_start(const std::optional<Hold>& registered) const {
+  Hold show_hold() const {
+    Hold word = keeper_->earlier_word().value_or(Hold{});
+    if (options_.hold == 0 || word.version == 0) return {.state = HoldState::released};
+    if (word.written_through == ClusterTime{}) word.written_through = keeper_->lacks_from();
+    return word;
+  }
+
+  void begin_afresh(const Hold& word) {
+    if (word.state == HoldState::recording) asked_from_ += options_.rewind;  // its earlier files have that
+    const auto [since, start] = find_start(ClusterTime::max());
+    state_.start = since;
+    select_cameras(state_.terms, selection_.cameras, since, since, start);
+  }
+
+  std::pair<ClusterTime, Occasion> find_start(ClusterTime owed) const {
     const View& view = client_.reader().view();
     const ClockReading now = client_.reader().now().value_or(ClockReading{});
     const Duration ago = host_.now() - asked_from_;
     const ClusterTime asked = rewound(view, now.estimate, ago);
-    ClusterTime owed = asked;
-    if (options_.hold != 0 && registered && registered->is_open()) {
-      if (registered->state == HoldState::expected) owed = registered->from;
-      if (registered->written_through != ClusterTime{}) owed = registered->written_through;
-    }
     if (owed < asked) return {std::max(owed, ClusterTime(1ns)), occasion_at(view, owed)};
     return {std::max(asked, ClusterTime(1ns)), occasion_before(view, now, ago)};
   }
@@ -162,9 +178,8 @@ class Recorder {
     return state_.is_retired && state_.end != ClusterTime{} && options_.hold != 0 && !options_.is_retired();
   }
 
-  void begin_after_the_break() {
-    const std::optional<Hold>& word = keeper_->earlier_word();
-    const auto [since, start] = find_start(word && word->state == HoldState::expected ? word : std::nullopt);
+  void begin_after_the_break(const Hold& word) {
+    const auto [since, start] = find_start(word.state == HoldState::expected ? word.from : ClusterTime::max());
     if (since <= state_.end) return;
     for (Term& term : state_.terms) term.until = std::min(term.until, state_.end);
     if (state_.reached_end) {
@@ -178,23 +193,26 @@ class Recorder {
   }
 
   // A camera that is no longer selected is recorded up to the moment of that change.
-  void follow_selection(std::optional<Occasion> start = {}) {
+  void follow_selection() {
     const ClusterTime since = std::max(state_.start, state_.written_through);
     warn_of_uncovered_patterns();
     client_.warn_of_uncovered_sound(selection_.cameras);
-    const ClusterTime now = client_.now().value_or(since);
-    for (Term& term : state_.terms) {
-      if (std::ranges::find(selection_.cameras, term.cameras) == selection_.cameras.end())
-        term.until = std::min(term.until, now);
+    select_cameras(state_.terms, selection_.cameras, client_.now().value_or(since), since,
+                   occasion_at(client_.reader().view(), since));
+  }
+
+  // The show may have given it cameras, and taken them out again, while it could not run.
+  void take_on_added_cameras() {
+    if (!added_) return;
+    added_->maintain(client_.reader().view());
+    if (!added_->knows_earlier_word()) return;
+    if (const std::optional<Hold>& word = added_->earlier_word(); word && word->is_honoured()) {
+      take_on(state_.terms, debts_of(*word), client_.reader().view());
+      follow_selection();
+      copier_->set_terms(state_.terms);
+      if (!word->is_open()) taken_on_ = word->id;
     }
-    for (const std::string& cameras : selection_.cameras) {
-      const auto goes_on = [&](const Term& term) {
-        return term.cameras == cameras && term.until == ClusterTime::max();
-      };
-      if (std::ranges::none_of(state_.terms, goes_on))
-        state_.terms.push_back(
-            {cameras, since, ClusterTime::max(), start.value_or(occasion_at(client_.reader().view(), since))});
-    }
+    added_.reset();
   }
 
   // Until its own hold is stored, they are what keeps the frames that it lacks.
@@ -352,6 +370,8 @@ class Recorder {
     const Result<> done = lock_.hold().and_then([&] { return copier_->checkpoint(last); });
     if (copier_->written_through() != ClusterTime{}) state_.written_through = copier_->written_through();
     state_.terms = copier_->terms();
+    if (done && taken_on_ != 0 && copier_->written_through() != ClusterTime{})
+      state_.former_holds.insert(state_.former_holds.begin(), std::exchange(taken_on_, 0));
     state_.seen_through = copier_->seen_through();
     state_.settled_through = copier_->settled_through();
     if (const std::string refusal = keeper_->refusal(); std::exchange(refusal_, refusal) != refusal && !refusal.empty())
@@ -367,6 +387,8 @@ class Recorder {
   Checkpoint& state_;
   FolderLock& lock_;
   std::unique_ptr<HoldKeeper> keeper_;
+  std::optional<HoldKeeper> added_;  // until it has heard what that holds
+  HoldId taken_on_ = 0;              // that hold, until this one's has listed its cameras
   std::optional<FormerHold> former_hold_;
   ChunkFolder chunks_;
   std::optional<Recording> recording_;
@@ -418,6 +440,7 @@ Result<bool> end_without_writing(const Selection& selection, const RecordOptions
   return LedgerClient::open(selection, false).and_then([&](const std::unique_ptr<LedgerClient>& client) {
     FormerHold hold(*client, options.hold, selection.output.name);
     return hold.is_open().and_then([&](bool is_open) -> Result<bool> {
+      if (is_open && !state && options.owes_more) return false;
       if (is_open && !state && !options.may_be_gone) {
         return failure("{} has gone, and may lack frames; bring it back, or give it up with `finish --without`",
                        options.to.folder.string());

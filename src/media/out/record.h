@@ -15,8 +15,10 @@ struct RecordOptions {
   // Whether the show has moved on. The recording then goes up to that moment, however long that takes, and ends.
   std::function<bool()> is_retired = [] { return false; };
   std::function<void()> on_begun = [] {};  // its start is on the disk
-  // It is retired, and was whole or has a successor. Otherwise a missing folder may be on a disk that is not mounted.
+  // It is retired, and lacks nothing that its heirs do not owe. Otherwise a missing folder may be on an unmounted disk.
   bool may_be_gone = false;
+  // It is retired, and its heirs lack something. So it goes up to the present, in a new folder if its own has gone.
+  bool owes_more = false;
 };
 
 // Records every saved frame of the cameras until it is stopped. A pattern among them takes each camera that it matches,

@@ -17,12 +17,14 @@ constexpr size_t kMostJudgedAtOnce = 4;
 
 bool is_over(const Hold& hold) { return hold.state == HoldState::released || hold.state == HoldState::given_up; }
 
-// Each running agent has been told of the holds that had ended by then.
-ClusterTime agents_know_until(const Catalog& catalog) {
+ClusterTime listed_through(const Catalog& catalog) {
   ClusterTime time = ClusterTime::max();
   for (const SourceId source : catalog.sources() | std::views::keys) time = std::min(time, catalog.through(source));
-  return time - kTimeToTellAgents;
+  return time;
 }
+
+// Each running agent has been told of the holds that had ended by then.
+ClusterTime agents_know_until(const Catalog& catalog) { return listed_through(catalog) - kTimeToTellAgents; }
 
 }  // namespace
 
@@ -229,6 +231,8 @@ HoldAnswer HoldDesk::answer(HoldId id, const Identity& asker, bool is_its_author
     answer.hold = known->second.terms;  // its author knows its progress better
     answer.author_is_connected = authors_.count(id) > (is_its_author ? 1U : 0U);
     answer.author_has_ended = known->second.author_has_ended;
+    if (answer.hold.state == HoldState::recording && answer.hold.written_through == ClusterTime{})
+      answer.lacks_from = std::min({answer.now, listed_through(catalog_.catalog()), retention_.lacks_from(id)});
   }
   return answer;
 }

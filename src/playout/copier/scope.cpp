@@ -21,6 +21,35 @@ std::string as_pattern(const std::string& name_or_pattern) {
 
 }  // namespace
 
+Debts debts_of(const std::vector<Term>& terms) {
+  Debts debts;
+  for (const Term& term : terms) debts.push_back({term.cameras, term.since, term.until});
+  return debts;
+}
+
+void take_on(std::vector<Term>& terms, const Debts& debts, const View& view) {
+  for (const Debt& debt : not_among(between(debts, ClusterTime(1ns)), debts_of(terms))) {
+    auto term = std::ranges::find_if(terms, [&](const Term& each) {
+      return each.cameras == debt.cameras && each.since <= debt.until && debt.since <= each.until;
+    });
+    if (term == terms.end()) term = terms.insert(term, {debt.cameras, ClusterTime::max(), debt.until});
+    if (debt.since < term->since)
+      std::tie(term->since, term->start) = std::pair(debt.since, occasion_at(view, debt.since));
+    term->until = std::max(term->until, debt.until);
+  }
+}
+
+void select_cameras(std::vector<Term>& terms, const std::vector<std::string>& cameras, ClusterTime now,
+                    ClusterTime since, const Occasion& start) {
+  for (Term& term : terms) {
+    if (std::ranges::find(cameras, term.cameras) == cameras.end()) term.until = std::min(term.until, now);
+  }
+  for (const std::string& each : cameras) {
+    const auto goes_on = [&](const Term& term) { return term.cameras == each && term.until == ClusterTime::max(); };
+    if (std::ranges::none_of(terms, goes_on)) terms.push_back({each, since, ClusterTime::max(), start});
+  }
+}
+
 void Scope::set_terms(std::vector<Term> terms) {
   terms_ = std::move(terms);
   cameras_of_logs_.clear();

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/wire/debts.h"
 #include "playout/copier/survey.h"
 
 namespace framealign {
@@ -21,6 +22,12 @@ struct Term {
   FRAMEALIGN_FIELDS(cameras, since, until, start, wire::kMayEnd, earlier_end, wire::kMayEnd, untraced_from)
   bool operator==(const Term&) const = default;
 };
+
+Debts debts_of(const std::vector<Term>& terms);
+void take_on(std::vector<Term>& terms, const Debts& debts, const View& view);
+// Ends the terms of other cameras `now`. New cameras begin at `since`, for which `start` stands.
+void select_cameras(std::vector<Term>& terms, const std::vector<std::string>& cameras, ClusterTime now,
+                    ClusterTime since, const Occasion& start);
 
 // A log whose name is a camera's and one of these suffixes is that camera's sound.
 struct SoundNames {

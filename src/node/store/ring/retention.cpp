@@ -203,6 +203,10 @@ bool Retention::keeps_nothing_for(HoldId id) {
   return found == awake_.end() || (ring_.recovered() && !review(*found->second));
 }
 
+ClusterTime Retention::lacks_from(HoldId id) {
+  return keeps_nothing_for(id) ? ClusterTime::max() : awake_.at(id)->standing.oldest_lacked;
+}
+
 bool Retention::any_hold_on(const std::string& camera, const std::function<bool(const Hold&)>& test) {
   return std::ranges::any_of(awake_ | std::views::values,
                              [&](Honoured* each) { return each->cameras.includes(camera) && test(each->hold); });

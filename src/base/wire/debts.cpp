@@ -1,0 +1,89 @@
+#include "base/wire/debts.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/core/camera_choice.h"
+#include "base/core/track_name.h"
+
+namespace framealign {
+namespace {
+
+bool includes(const std::string& wider, const std::string& cameras) {
+  return is_pattern(cameras) ? is_pattern(wider) && key_covers({wider}, {cameras}) : selects(wider, cameras);
+}
+
+bool includes_with_sound(const std::string& wider, const std::string& cameras) {
+  return includes(wider, cameras) || includes(wider, std::string(camera_of(cameras)));
+}
+
+bool may_overlap(const std::string& one, const std::string& other) {
+  static constexpr std::string_view kSpecial = "*?[]\\";
+  const auto head = [](std::string_view pattern) { return pattern.substr(0, pattern.find_first_of(kSpecial)); };
+  const auto tail = [](std::string_view pattern) { return pattern.substr(pattern.find_last_of(kSpecial) + 1); };
+  return is_pattern(one) && is_pattern(other) &&
+         (head(one).starts_with(head(other)) || head(other).starts_with(head(one))) &&
+         (tail(one).ends_with(tail(other)) || tail(other).ends_with(tail(one)));
+}
+
+}  // namespace
+
+Debts debts_of(const Hold& hold) {
+  if (!hold.debts.empty()) return between(hold.debts, hold.from, hold.to);
+  const std::set<std::string_view> all(hold.cameras.begin(), hold.cameras.end());
+  Debts debts;
+  for (const std::string_view cameras : all) {
+    if (!cameras.ends_with(kAnySound) || !all.contains(cameras.substr(0, cameras.size() - kAnySound.size())))
+      debts.push_back({std::string(cameras), hold.from, hold.to});
+  }
+  return debts;
+}
+
+Debts debts_left_by(const Hold& hold, const std::vector<std::string>& cameras) {
+  if (!hold.is_open()) return {};
+  Debts debts = hold.is_reminder() ? share_of(debts_of(hold), cameras) : debts_of(hold);
+  for (const std::string& each : cameras) {
+    const auto goes_on = [&](const Debt& debt) { return debt.until == hold.to && includes(debt.cameras, each); };
+    if (std::ranges::none_of(debts, goes_on)) debts.push_back({each, hold.from, hold.to});
+  }
+  return between(std::move(debts), hold.written_through);
+}
+
+Debts between(Debts debts, ClusterTime since, ClusterTime until) {
+  for (Debt& debt : debts) {
+    debt.since = std::max(debt.since, since);
+    debt.until = std::min(debt.until, until);
+  }
+  std::erase_if(debts, [](const Debt& debt) { return debt.since >= debt.until; });
+  return debts;
+}
+
+Debts share_of(const Debts& debts, const std::vector<std::string>& cameras) {
+  Debts share;
+  for (const Debt& debt : debts) {
+    if (std::ranges::any_of(cameras,
+                            [&](const std::string& each) { return includes_with_sound(each, debt.cameras); })) {
+      share.push_back(debt);
+      continue;
+    }
+    for (const std::string& each : cameras) {
+      if (includes_with_sound(debt.cameras, each) || may_overlap(debt.cameras, each))
+        share.push_back({each, debt.since, debt.until});
+    }
+  }
+  return share;
+}
+
+Debts not_among(Debts debts, Debts others) {
+  std::ranges::sort(others, {}, &Debt::since);
+  std::erase_if(debts, [&](const Debt& debt) {
+    ClusterTime reach = debt.since;
+    for (const Debt& other : others) {
+      if (other.since <= reach && reach < other.until && includes(other.cameras, debt.cameras)) reach = other.until;
+    }
+    return reach >= debt.until;
+  });
+  return debts;
+}
+
+}  // namespace framealign
