@@ -25,9 +25,40 @@ class SourcePicturesTest(unittest.TestCase):
         self.assertTrue(b"interlace-mode=(string)mixed" in stream.read_bytes())
 
     def test_pictures_and_sound_go_on_after_a_flushing_seek(self) -> None:
-        pipeline = Pipeline(self.cluster, """videotestsrc ! fakesink sync=true
+        self.go_on_after_a_seek("""videotestsrc ! fakesink sync=true
             framealignsrc camera=plain ! fakesink name=pictures sync=true
             framealignsrc camera=plain.audio ! fakesink name=sound sync=true""")
+
+    def test_what_is_on_its_way_at_a_flushing_seek_holds_nothing_up(self) -> None:
+        self.go_on_after_a_seek("""videotestsrc ! fakesink sync=true
+            framealignsrc camera=plain ! queue ! fakesink name=pictures sync=true
+            framealignsrc camera=plain.audio ! queue ! fakesink name=sound sync=true""")
+
+    def test_a_picture_inside_a_slow_element_at_a_flushing_seek_holds_nothing_up(self) -> None:
+        pipeline = Pipeline(self.cluster, """videotestsrc ! fakesink sync=true
+            framealignsrc camera=plain ! identity sleep-time=200000 ! fakesink name=pictures sync=true""")
+        pipeline.wait_until(lambda: len(pipeline.mixes) > 50, "it has played for 10 s")
+        pipeline.tell("rewind")
+        start, before = time.monotonic(), len(pipeline.mixes)
+        pipeline.wait_until(lambda: len(pipeline.mixes) > before + 10, "the pictures go on")
+        self.assertLess(time.monotonic() - start, 8)
+        pipeline.tell("rewind")
+        self.assertEqual(pipeline.quit(), 0)
+
+    def test_a_flushing_seek_leaves_a_file_beside_the_screen_whole(self) -> None:
+        stream = self.cluster.folder / "stream"
+        self.go_on_after_a_seek(f"""framealignsrc camera=plain ! tee name=t ! queue ! fakesink name=pictures sync=true
+            t. ! queue ! fakesink sync=true
+            framealignsrc camera=plain.audio ! tee name=s ! queue ! fakesink name=sound sync=true
+            s. ! queue ! filesink location={stream} videotestsrc ! fakesink sync=true""")
+        self.assertGreater(stream.stat().st_size, 8 * 48000 * 4)
+
+    def test_a_mix_goes_on_after_a_flushing_seek_of_its_other_input(self) -> None:
+        self.go_on_after_a_seek(compositor(["plain"], "plain.audio", "").replace("black", "black sink_1::alpha=0") +
+                                " videotestsrc ! video/x-raw,width=16,height=16 ! mix.sink_1")
+
+    def go_on_after_a_seek(self, description: str) -> None:
+        pipeline = Pipeline(self.cluster, description)
         pipeline.wait_until_aligned([0], seconds=8)
         pipeline.tell("rewind")
         time.sleep(1)

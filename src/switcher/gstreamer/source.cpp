@@ -1,9 +1,10 @@
 // framealignsrc
-#include <gst/audio/gstaudioaggregator.h>
 #include <gst/base/gstpushsrc.h>
-#include <gst/video/gstvideoaggregator.h>
+
+#include <atomic>
 
 #include "apps/settings/resolve.h"
+#include "switcher/gstreamer/branch.h"
 #include "switcher/gstreamer/streams.h"
 
 namespace framealign::switcher::gstreamer {
@@ -20,16 +21,8 @@ struct Choices {
   bool keeps_last_picture = false;
 };
 
-// With no deinterlacer on the way.
-gboolean leads_to_mixer(GstPad* pad, void* /*unused*/) {
-  const Held<GstPad> peer(gst_pad_get_peer(pad));
-  if (!peer) return FALSE;
-  if (GST_IS_AUDIO_AGGREGATOR_PAD(peer.get()) || GST_IS_VIDEO_AGGREGATOR_PAD(peer.get())) return TRUE;
-  const Held<GstElement> next(gst_pad_get_parent_element(peer.get()));
-  const char* kind = next ? gst_element_get_metadata(next.get(), GST_ELEMENT_METADATA_KLASS) : nullptr;
-  const bool deinterlaces = kind != nullptr && std::string_view(kind).find("Deinterlace") != std::string_view::npos;
-  return !deinterlaces && gst_pad_forward(peer.get(), leads_to_mixer, nullptr);
-}
+class Source;
+Source*& source_of(void* instance);
 
 class Source {
  public:
@@ -70,6 +63,7 @@ class Source {
       problem_.set(element_, camera_, stream_->problem());
       if (next) {
         if (!gst_base_src_set_caps(base_, next->caps.get())) return GST_FLOW_NOT_NEGOTIATED;
+        stamped_until_ = std::max(stamped_until_.load(), running_);
         *buffer = next->buffer.release();
         return GST_FLOW_OK;
       }
@@ -77,11 +71,34 @@ class Source {
     }
   }
 
+  // No element is told of a new base time, and the source's own thread may be held up downstream, so this looks.
+  void watch_base_time() {
+    const Held<GstClock> clock(gst_system_clock_obtain());
+    watch_ = gst_clock_new_periodic_id(clock.get(), gst_clock_get_time(clock.get()), to_gst(kLatency));
+    const auto look = [](GstClock* /*clock*/, GstClockTime /*time*/, GstClockID /*id*/, void* element) -> gboolean {
+      const auto clear = [](GstElement* self, void* /*unused*/) { source_of(self)->clear_the_way(); };
+      Source& source = *source_of(element);
+      if (source.is_ahead() && !source.is_clearing_.exchange(true))
+        gst_element_call_async(GST_ELEMENT_CAST(element), clear, nullptr, nullptr);
+      return TRUE;
+    };
+    gst_clock_id_wait_async(watch_, look, gst_object_ref(element_), gst_object_unref);
+  }
+
+  void end_watch() {
+    is_ending_ = false;
+    if (watch_ == nullptr) return;
+    gst_clock_id_unschedule(watch_);
+    gst_clock_id_unref(std::exchange(watch_, nullptr));
+  }
+
+  void note_end() { is_ending_ = true; }
+
   // A mixer with no caps settles on a sample rate of its own, and may do so before this source's thread has begun.
   // No other element is told a guess, since some would keep its channels.
   void tell_any_mixer() {
     GstPad* pad = GST_BASE_SRC_PAD(base_);
-    if (!gives_sound() || !leads_to_mixer(pad, nullptr)) return;
+    if (!gives_sound() || !leads_to_mixer(pad)) return;
     const std::unique_ptr<char, void (*)(void*)> id(gst_pad_create_stream_id(pad, element_, nullptr), g_free);
     GstEvent* start = gst_event_new_stream_start(id.get());
     gst_event_set_group_id(start, gst_util_group_id_next());
@@ -100,12 +117,27 @@ class Source {
   void stop() {
     stream_.reset();
     clock_.reset();
+    stamped_until_ = Duration::min();
   }
 
  private:
   Choices choices() const {
     const std::scoped_lock lock(mutex_);
     return choices_;
+  }
+
+  // Running time has gone back, so a buffer that is on its way would keep its branch waiting for as long.
+  bool is_ahead() const {
+    const Duration stamped_until = stamped_until_;
+    const Held<GstClock> clock(gst_element_get_clock(element_));
+    return clock && time_on(clock.get()) - base_time_of(element_) + kLatency < stamped_until;
+  }
+
+  void clear_the_way() {
+    flush_what_waits(element_, GST_BASE_SRC_PAD(base_));
+    stamped_until_ = Duration::min();
+    if (is_ending_) gst_element_send_event(element_, gst_event_new_eos());  // a flush takes that away too
+    is_clearing_ = false;
   }
 
   // The pipeline has a clock only once it plays, and may choose another after a pause.
@@ -154,7 +186,7 @@ class Source {
     const bool is_sound = !pictures || gives_sound();
     // A compositor ends the pipeline if only some of its pictures are interlaced.
     const bool may_tell_of_fields =
-        !leads_to_mixer(GST_BASE_SRC_PAD(base_), nullptr) && wanted_of("video/x-raw, interlace-mode=mixed");
+        !leads_to_mixer(GST_BASE_SRC_PAD(base_)) && wanted_of("video/x-raw, interlace-mode=mixed");
     return Feed::open(element_, chosen.connection, camera_, is_sound ? Feed::Kind::sound : Feed::Kind::pictures)
         .map([&](std::unique_ptr<Feed>&& feed) {
           stream_ = is_sound
@@ -184,10 +216,15 @@ class Source {
   bool flushing_ = false;
   GstClockID alarm_ = nullptr;
 
+  GstClockID watch_ = nullptr;
+  std::atomic<bool> is_clearing_ = false;
+  std::atomic<bool> is_ending_ = false;
+
   std::string camera_;
   Held<GstClock> clock_;
   std::unique_ptr<Stream> stream_;
   Duration running_{};  // at the last look
+  std::atomic<Duration> stamped_until_ = Duration::min();
 };
 
 struct Instance {
@@ -202,6 +239,13 @@ gboolean answer(GstBaseSrc* base, GstQuery* query) {
     return static_cast<GstBaseSrcClass*>(g_type_class_peek(GST_TYPE_PUSH_SRC))->query(base, query);
   gst_query_set_latency(query, TRUE, to_gst(source_of(base)->latency()), to_gst(kLongestBacklog));
   return TRUE;
+}
+
+gboolean take_event(GstBaseSrc* base, GstEvent* event) {
+  if (GST_EVENT_TYPE(event) == GST_EVENT_SEEK &&
+      flush_for_seeking_mixer(GST_ELEMENT_CAST(base), GST_BASE_SRC_PAD(base), event))
+    return TRUE;
+  return static_cast<GstBaseSrcClass*>(g_type_class_peek(GST_TYPE_PUSH_SRC))->event(base, event);
 }
 
 void describe_properties(GObjectClass* kind) {
@@ -244,12 +288,18 @@ void describe(void* kind, void* /*data*/) {
   add_pad(element, GST_PAD_SRC, fmt::format("{}; {}", kPictureCaps, kSoundCaps).c_str());
   // A sound card's clock would stand still until it got sound, which is timed by the clock.
   element->provide_clock = [](GstElement* /*self*/) { return gst_system_clock_obtain(); };
+  element->send_event = [](GstElement* self, GstEvent* event) {
+    if (GST_EVENT_TYPE(event) == GST_EVENT_EOS && GST_BASE_SRC_IS_STARTED(self)) source_of(self)->note_end();
+    return static_cast<GstElementClass*>(g_type_class_peek(GST_TYPE_PUSH_SRC))->send_event(self, event);
+  };
 
   auto* base = static_cast<GstBaseSrcClass*>(kind);
   base->query = answer;
+  base->event = take_event;
   base->negotiate = [](GstBaseSrc* /*self*/) -> gboolean { return TRUE; };  // the caps come with each buffer
   base->start = [](GstBaseSrc* self) -> gboolean {
     source_of(self)->tell_any_mixer();
+    source_of(self)->watch_base_time();
     return TRUE;
   };
   base->unlock = [](GstBaseSrc* self) -> gboolean {
@@ -261,6 +311,7 @@ void describe(void* kind, void* /*data*/) {
     return TRUE;
   };
   base->stop = [](GstBaseSrc* self) -> gboolean {
+    source_of(self)->end_watch();
     source_of(self)->stop();
     return TRUE;
   };
