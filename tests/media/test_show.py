@@ -10,7 +10,7 @@ from statistics import median
 import framealign
 
 from cluster import Cluster, processes_under, wait_until
-from studio import FPS, Camera, Studio, numbers_in
+from studio import FPS, Camera, Studio, free_port, numbers_in
 
 
 class ShowTest(unittest.TestCase):
@@ -106,6 +106,27 @@ class ShowTest(unittest.TestCase):
                 self.assertEqual([n for n in numbers if n <= last], list(range(numbers[0], last + 1)))
                 if name == "player-4":
                     self.assertEqual(numbers[0], numbers_in(cluster.folder / f"{camera.stream_port}.ts")[0])
+
+    def test_routes_outlast_a_new_port(self) -> None:
+        cluster = self.enterContext(Cluster())
+        cluster.environment["XDG_STATE_HOME"] = str(cluster.folder)
+
+        def write_show(port: int) -> None:
+            (cluster.folder / "show.toml").write_text(
+                '[[output]]\nname = "feeds"\nmachine = "truck"\nrun = "router"\n'
+                f'listen = "127.0.0.1:{port}"\ndestination = {{ program = "wide" }}\n')
+
+        def routes_at(port: int) -> str:
+            return wait_until(lambda: cluster.run("route", "--at", f"127.0.0.1:{port}").stdout, "the router answers")
+
+        write_show(first := free_port())
+        (cluster.folder / "framealign").mkdir(exist_ok=True)
+        (cluster.folder / f"framealign/feeds.{first}.routes").write_text("program\tclose\twide\n")  # as in 19e255a8
+        gateway = cluster.start(cluster.program, "gateway", "--name", "truck", "--listen", f"unix:{cluster.folder}/g")
+        self.assertEqual(routes_at(first), "program shows close\n")
+        write_show(second := free_port())
+        gateway.send_signal(signal.SIGHUP)
+        self.assertEqual(routes_at(second), "program shows close\n")
 
 
 if __name__ == "__main__":

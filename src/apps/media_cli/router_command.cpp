@@ -54,6 +54,16 @@ void declare(CLI::App& app, Arguments& arguments) {
   app.footer("It needs a node's key, to check its readers' keys. `framealign srt-url` gives each reader its address.");
 }
 
+// Routers that are started by hand may share a name, so their ports tell them apart. Those of a show file cannot.
+std::filesystem::path usual_routes_file(const std::string& name, uint16_t port) {
+  std::filesystem::path of_its_port = router_routes(name, port);
+  if (!is_supervised()) return of_its_port;
+  std::filesystem::path of_any_port = router_routes(name, 0);
+  std::error_code error;
+  if (!std::filesystem::exists(of_any_port, error)) std::filesystem::rename(of_its_port, of_any_port, error);
+  return of_any_port;
+}
+
 Result<int> run(const Arguments& arguments) {
   Result<media::Endpoint> at = media::Endpoint::parse("udp://" + arguments.listen, {});
   if (!at) return tl::unexpected(at.error());
@@ -63,7 +73,7 @@ Result<int> run(const Arguments& arguments) {
   if (!selection) return tl::unexpected(selection.error());
   arguments.stream.rank_into(*selection);
   media::RouterOptions options{*at, arguments.stream.delay(), *destinations_of(arguments), arguments.routes_file};
-  if (options.routes_file.empty()) options.routes_file = router_routes(selection->output.name, at->address.port);
+  if (options.routes_file.empty()) options.routes_file = usual_routes_file(selection->output.name, at->address.port);
   options.changed_destinations = []() -> std::optional<media::Routes> {
     const std::optional<Arguments> fresh = take_reload<Arguments>(declare);
     return fresh ? std::optional(*destinations_of(*fresh)) : std::nullopt;
