@@ -66,5 +66,16 @@ TEST_F(FreezeReport, AnEncoderThatRestartsAtOnceMakesNoGapButAFreeze) {
   EXPECT_NEAR(to_ms(freeze.to - freeze.from), to_ms(longest_wait_for_a_picture()), 1);
 }
 
+TEST_F(FreezeReport, ACameraThatIsDroppedAndAddedAgainHasNoFreeze) {
+  for (const Duration away : {9s, 1s, 4s}) {
+    viewer->output->drop_camera("stage");
+    rig.world.run_for(away + 7ms);
+    EXPECT_THAT(reported(), testing::IsEmpty());
+    ASSERT_TRUE(viewer->output->add_camera("stage"));
+    rig.world.run_for(4s);
+    EXPECT_THAT(reported(), testing::IsEmpty());
+  }
+}
+
 }  // namespace
 }  // namespace framealign::rig

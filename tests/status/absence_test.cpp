@@ -132,5 +132,13 @@ TEST_F(Absence, AMistypedCameraShowsButSoundThatWasOnlyHopedForDoesNot) {
               ElementsAre(says("desk asks for stag-2, which no agent sends; check the name (there is a stage-2)")));
 }
 
+TEST_F(Absence, SoundAloneAnswersToTheNameOfItsCamera) {
+  show.agents[0].cameras[0].name = "commentary.audio";
+  show.add_output("iso").watched = {{"commentary", Supply::unknown}, {"commentary.audio"}};
+  EXPECT_THAT(show.step().problems, IsEmpty());
+  show.outputs.back().watched.pop_back();
+  EXPECT_THAT(show.step().problems, ElementsAre(says("iso asks for commentary, which no agent sends")));
+}
+
 }  // namespace
 }  // namespace framealign

@@ -52,7 +52,8 @@ TEST_F(BlackoutTest, EventsAreKept) {
   show.step(20);
   show.tracker = Tracker(stored());
   show.now += 1min;
-  EXPECT_THAT(show.step().incidents, ElementsAre(Field(&Incident::what, HasSubstr("node2 is down"))));
+  EXPECT_THAT(show.step().incidents,
+              ElementsAre(Field(&Incident::cause, "nodes_down"), Field(&Incident::what, HasSubstr("node2 is down"))));
 }
 
 TEST_F(BlackoutTest, WhoeverWasAtWorkIsMissed) {
@@ -124,6 +125,47 @@ TEST_F(BlackoutTest, ADamagedFileIsIgnored) {
   stored();
   std::fstream(path).seekp(20).put('!');
   EXPECT_FALSE(LogbookFile(path).read());
+}
+
+TEST_F(BlackoutTest, TheOutageIsOneEventThatExplainsItsFreezes) {
+  show.add_output("desk");
+  show.step(5);
+  const WallTime began = show.time_of_day();
+  show.tracker = Tracker(stored());
+  show.now += 20s;
+  show.step(3);
+  show.miss(show.outputs.back(), {"stage-0", GapReason::source_ended}, 1s);
+  const Overview overview = show.step(30);
+  ASSERT_THAT(overview.incidents, ElementsAre(Field(&Incident::what, HasSubstr("nodes were down"))));
+  EXPECT_EQ(std::pair(overview.incidents[0].began, overview.incidents[0].until), std::pair(began, began + 21s));
+  EXPECT_THAT(overview.incidents[0].hits, ElementsAre(Field(&Hit::output, "desk")));
+}
+
+TEST_F(BlackoutTest, OneNodesRestartIsNoOutageOfAll) {
+  Tracker page(stored());
+  show.step(20);
+  EXPECT_THAT(start_with(page, show.tracker).incidents, IsEmpty());
+}
+
+TEST_F(BlackoutTest, AnOutageIsTakenBackWhenAnotherPageProvesToHaveWatchedThroughout) {
+  Tracker page(stored());
+  show.step(20);
+  const std::string last_handed_over = show.tracker.logbook(show.now).encode();
+  show.step(2);
+  page.update(show.answers(), show.now);
+  std::vector<NodeAnswer> answers = show.answers();
+  answers[1].report.value().logbook = last_handed_over;
+  EXPECT_THAT(page.update(answers, show.now).incidents, IsEmpty());
+}
+
+TEST_F(BlackoutTest, TheNightBetweenTwoShowsIsNoOutage) {
+  for (const CameraReport& camera : std::exchange(show.agents[0].cameras, {}))
+    show.agents[0].closed.push_back({camera.name, 0s, true});
+  show.agents[0].process.goodbye = show.outputs[0].process.goodbye = true;
+  show.step();
+  show.tracker = Tracker(stored());
+  lose_power();
+  EXPECT_THAT(show.step().incidents, IsEmpty());
 }
 
 }  // namespace

@@ -176,5 +176,54 @@ TEST_F(BlameTest, AMachineIsNamedIfMostOfItsEncodersBuffer) {
   EXPECT_TRUE(overview.problems[0].concerns.contains({Subject::machine, "pc-0"}));
 }
 
+TEST_F(BlameTest, AnEncoderThatRestartsWithLessBufferingHasNotStalled) {
+  camera().worst_age = camera().usual_age = 2s;
+  show.step(15);
+  camera().worst_age = camera().usual_age = 50ms;
+  EXPECT_THAT(show.step(15).incidents, ElementsAre(testing::Field(&Incident::cause, "buffering")));
+}
+
+TEST_F(BlameTest, LateFramesOfAnEncoderThatComesBackWithMoreBufferingGoToThat) {
+  Freeze& freeze = show.miss(desk(), {"stage-0", GapReason::source_ended}, 0s);
+  const auto go_on = [&](int seconds, uint64_t frames_a_second) {
+    for (; seconds > 0; --seconds) {
+      freeze.to = show.time_of_day();
+      freeze.frames += frames_a_second;
+      show.step();
+    }
+  };
+  camera().frames = 0;
+  go_on(4, 0);
+  const WallTime back = show.time_of_day();
+  camera().frames = 60;
+  camera().worst_age = camera().usual_age = 2s;
+  freeze.reason = GapReason::late;
+  go_on(25, 60);
+  camera().worst_age = camera().usual_age = 50ms;
+  const Overview overview = show.step(30);
+  ASSERT_EQ(overview.incidents.size(), 2U);
+  EXPECT_EQ(overview.incidents[0].cause, "buffering");
+  EXPECT_EQ(overview.incidents[0].began, back + 1s);
+  EXPECT_THAT(overview.incidents[0].hits, ElementsAre(FieldsAre("desk", 1500, 28s)));
+  EXPECT_THAT(overview.incidents[1].hits, ElementsAre(FieldsAre("desk", 0, testing::Le(5s))));
+}
+
+TEST_F(BlameTest, AnEncoderThatPausesAsTheMajorityGoesIsBlamedItself) {
+  show.dead_node = "node2";
+  show.step(18);
+  show.nodes.pop_back();
+  show.nodes[0].view.conductor.clear();
+  show.step();
+  camera().frames = 0;
+  show.step(2);
+  camera().frames = 60;
+  show.miss(desk(), {"stage-0", GapReason::late, 30}, 2s);
+  std::vector<std::string> blamed;
+  for (const Incident& incident : show.step(10).incidents) {
+    if (!incident.hits.empty()) blamed.push_back(incident.cause);
+  }
+  EXPECT_THAT(blamed, ElementsAre("no_frames"));
+}
+
 }  // namespace
 }  // namespace framealign

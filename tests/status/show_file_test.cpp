@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "apps/status/preshow.h"
+#include "apps/status/render.h"
 #include "status/made_up_show.h"
 #include "status/says.h"
 
@@ -115,6 +116,26 @@ TEST_F(ShowFile, OnlyAMachineWhoseOwnPartIsOutOfDateIsNamed) {
   gateway().problem = "show.toml:4: a mistake";
   EXPECT_THAT(show.step().problems,
               ElementsAre(says("the gateway on truck refused its show file: show.toml:4: a mistake")));
+}
+
+auto counts_as_not_running(int parts) {
+  return testing::HasSubstr(fmt::format("\nframealign_not_running {}\n", parts));
+}
+
+TEST_F(ShowFile, AMachineThatIsShutDownRaisesTheAlertWhileOthersCapture) {
+  show.agents[0].process.goodbye = agent().process.goodbye = true;
+  show.step();
+  show.agents[0].silence = agent().silence = 1ms;
+  EXPECT_THAT(render_metrics(show.step(10), {}), counts_as_not_running(1));
+  show.agents[1].cameras.clear();
+  EXPECT_THAT(render_metrics(show.step(10), {}), counts_as_not_running(0));
+}
+
+TEST_F(ShowFile, ARefusedFileRaisesTheAlertIfNoEarlierOneRuns) {
+  gateway().problem = "line 3 is cut short";
+  EXPECT_THAT(render_metrics(show.step(10), {}), counts_as_not_running(0));
+  gateway().tasks.clear();
+  EXPECT_THAT(render_metrics(show.step(10), {}), counts_as_not_running(1));
 }
 
 }  // namespace

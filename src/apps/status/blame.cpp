@@ -57,7 +57,14 @@ std::shared_ptr<Episode> direct_cause_of(const Freeze& freeze, WallTime told, co
                  [&](const Episode& episode) { return stopped(episode, freeze.camera) || stopped(episode, picture); });
 }
 
+std::shared_ptr<Episode> outage_behind(const Freeze& freeze, const Episodes& episodes) {
+  return nearest(freeze, episodes, [&](const Episode& episode) {
+    return episode.incident.cause == kNodesDown && freeze.from > episode.incident.began - kDatingError;
+  });
+}
+
 std::shared_ptr<Episode> wider_cause_of(const Freeze& freeze, const std::string& output, const Episodes& episodes) {
+  if (auto outage = outage_behind(freeze, episodes)) return outage;  // in which an output cannot tell what was sent
   if (freeze.nothing_was_sent()) return nullptr;
   if (auto cause = of_the_output(freeze, output, episodes)) return cause;
   for (const Subject subject : {Subject::node, Subject::cluster}) {

@@ -87,6 +87,8 @@ void CameraBook::hear(const CameraReport& report, const AgentReport& agent, Mach
   if (camera.agent == agent.instance && !camera.closed) note_dropout(camera, report, at);
   const auto bytes = static_cast<double>(report.bytes);
   camera.bytes_per_second += (bytes - camera.bytes_per_second) * (camera.last_frame ? kBitRateSmoothing : 1);
+  // Ages that went with other settings of the encoder would pass for a stall.
+  if (std::chrono::abs(report.usual_age - camera.report.usual_age) >= kSuddenFall) camera.recent_ages.clear();
   camera.report = report;
   camera.machine = agent.name;
   camera.agent = agent.instance;

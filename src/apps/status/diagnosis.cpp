@@ -193,6 +193,7 @@ std::vector<Problem> dropouts_in(const Overview& overview) {
     problem.began_ago = camera.silence + camera.dropout + 1s;  // a report covers the second before it
     problem.ended_ago = camera.silence;
     problem.off_air = {camera.name};
+    problem.is_first_hand = true;
   }
   return problems.take();
 }

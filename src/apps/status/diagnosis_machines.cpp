@@ -13,7 +13,6 @@ namespace {
 constexpr Duration kSlowUplink = 100ms;
 constexpr Duration kLongBacklog = 3s;
 constexpr Duration kTimeToLock = 15s;
-constexpr Duration kSuddenFall = 300ms;
 constexpr const char* kOrDismiss = ", or dismiss this";
 
 using Cameras = std::vector<const CameraStatus*>;
@@ -73,6 +72,7 @@ class MachineDiagnosis {
       const Cameras& cameras = cameras_[machine.name];
       if (machine.vanished) miss(machine, cameras);
       if (!machine.online) continue;
+      machines_online_.insert(machine.name);
       examine_clock(machine, cameras);
       examine_uplink(machine, cameras);
       diagnose_reach(overview_, machine, problems_);
@@ -153,10 +153,12 @@ class MachineDiagnosis {
         stall = at_agent - camera->usual_age;
       }
       if (stall >= kSuddenFall) {  // its links' queues then hold the same wait again
-        return &problems_.add_alike(
+        Problem& problem = problems_.add_alike(
             {}, Severity::error, "slow_machine",
             fmt::format("{} stalled on {}, and fell {} behind", some_of(held_up), machine.label, describe(at_agent)),
             "check that machine's load");
+        problem.is_first_hand = true;
+        return &problem;
       }
       return &problems_.add_alike({}, Severity::error, "slow_machine",
                                   fmt::format("{} gets frames to a node only after {}{}", machine.label, describe(age),
@@ -217,6 +219,7 @@ class MachineDiagnosis {
         fmt::format("{} buffers {}{}", camera.name, describe(*camera.age),
                     is_most_of_machine ? " on " + camera.machine : ""),
         fmt::format("it needs under {}, so cut its encoder's look-ahead or B-frames", describe(kGuaranteedAge)));
+    problem.is_first_hand = true;
     if (is_most_of_machine) problem.concerns.emplace(Subject::machine, camera.machine);
     return problem;
   }
@@ -231,13 +234,14 @@ class MachineDiagnosis {
           fmt::format("check its encoder on {}{}", camera.machine, camera.closed ? kOrDismiss : ""));
       if (camera.closed) problem.dismiss = {camera.name};
       problem.began_ago = camera.silence;
+      problem.is_first_hand = machines_online_.contains(camera.machine);
       return &problem;
     }
     const std::string state(name_of(camera.state));
-    Problem& problem =
-        problems_.add_alike(camera.state == starting ? camera.reason : camera.machine + without_digits(camera.reason),
-                            camera.state == starting ? Severity::warning : Severity::error, state,
-                            fmt::format("{} is {}: {}", camera.name, state, camera.reason), {});
+    Problem& problem = problems_.add_alike(
+        camera.state == starting ? camera.reason : camera.machine + without_digits(camera.reason),
+        camera.state == starting ? Severity::warning : Severity::error, state,
+        fmt::format("{} is {}{}{}", camera.name, state, camera.reason.empty() ? "" : ": ", camera.reason), {});
     problem.is_routine = camera.state == starting;
     return &problem;
   }
@@ -245,6 +249,7 @@ class MachineDiagnosis {
   const Overview& overview_;
   ProblemList& problems_;
   std::map<std::string, Cameras> cameras_;  // by machine
+  std::set<std::string> machines_online_;
   bool cluster_saves_ = false;
   std::set<std::string> explained_;  // cameras that their machine's problem accounts for
 };

@@ -193,9 +193,15 @@ class OutputDiagnosis {
     }
   }
 
+  bool is_sound_alone(const std::string& name, const OutputReport& report) const {
+    const std::string sound = name + ".audio";
+    return cameras_.contains(sound) && std::ranges::count(report.watched, sound, &WatchedCamera::name) > 0;
+  }
+
   void examine_subscriptions(const OutputStatus& output) {
     for (const std::string& name : output.cameras_with(Supply::unknown)) {
-      if (cameras_.contains(name) || is_sound_of_another(name, output.report)) continue;
+      if (cameras_.contains(name) || is_sound_of_another(name, output.report) || is_sound_alone(name, output.report))
+        continue;
       if (!overview_.is_dismissed(name, output.silence + output.latest.uptime)) unknown_[name].push_back(output.label);
     }
     std::vector<std::string> forbidden = output.cameras_with(Supply::forbidden);

@@ -8,6 +8,8 @@
 
 namespace framealign {
 
+inline constexpr std::string_view kNodesDown = "nodes_down";  // the cause of an incident that no observer saw
+
 // An incident, with what this observer has seen of it. Only the incident goes in a logbook.
 struct Episode {
   Incident incident;

@@ -80,6 +80,7 @@ void History::record(const Overview& overview) {
   CamerasByName cameras;
   for (const CameraStatus& camera : overview.cameras) cameras[camera.name] = &camera;
   for (const auto& alike : worth_recording(overview, cameras)) record(alike, overview, cameras);
+  std::erase_if(put_off_, [&](const auto& entry) { return entry.second.last != overview.time_of_day; });
   if (!overview.majority_answers()) record_nodes_without_majority(overview);
   note_expected_cameras(overview);
   blame(overview);
@@ -97,7 +98,7 @@ std::vector<std::vector<Problem>> History::worth_recording(const Overview& overv
   for (const auto* problems : {&overview.blips, &overview.problems}) {
     for (const Problem& problem : *problems) {
       // Without a majority, it may be this observer that is cut off, and the rest only seems to have gone.
-      const bool is_sure = overview.majority_answers() || problem.cause == "no_majority";
+      const bool is_sure = overview.majority_answers() || problem.is_first_hand || problem.cause == "no_majority";
       if (!is_sure || problem.is_routine || (after_a_failure && follows_from_a_failure(problem))) continue;
       if (problem.cause == "missed") continue;  // it has no cause, and its freezes may yet find one
       std::vector<Problem>& parts = worthy.emplace_back(problem.parts);
@@ -150,12 +151,15 @@ void History::record(std::span<const Problem> alike, const Overview& overview, c
     if (auto known = find(problem.key, now - problem.began_ago, now - problem.ended_ago)) {
       if (known->incident.key.ends_with(kUnconfirmed)) known->incident.key = problem.key;
       shares[known].push_back(problem);
-    } else if (!is_part_of_a_silence(problem, now)) {
+    } else if (is_part_of_a_silence(problem, now)) {
+      put_off_.try_emplace(problem.key, Sightings{now}).first->second.last = now;
+    } else {
       fresh.push_back(&problem);
     }
   }
   for (const Problem* problem : fresh) {
-    const WallTime began = now - problem->began_ago;
+    const auto seen = put_off_.find(problem->key);
+    const WallTime began = std::min(now - problem->began_ago, seen != put_off_.end() ? seen->second.first : now);
     const WallTime until = now - problem->ended_ago;
     const auto joint = problem->shared_key.empty() ? nullptr : find(problem->shared_key, began, until);
     const bool joins = fresh.size() >= kFoldFrom || (joint && began - joint->incident.began < kOfflineAfter);
@@ -233,6 +237,26 @@ std::shared_ptr<Episode> History::episode_of_its_own(const Freeze& freeze) {
   return episode;
 }
 
+std::shared_ptr<Episode> History::last_resort_for(const Freeze& freeze, const std::string& output) {
+  // Those who were watching when it began have looked further, and a second guess would list it twice.
+  if (freeze.from < counting_since_) return outage_behind(freeze, episodes_);
+  auto cause = wider_cause_of(freeze, output, episodes_);
+  return cause ? cause : episode_of_its_own(freeze);
+}
+
+// An encoder that comes back too slow to be live makes one freeze with its absence, in which no frame was late.
+void History::pass_on_to_buffering(const Freeze& freeze, const std::string& output, KnownFreeze& known) const {
+  const Incident& silence = known.cause->incident;
+  if (!(is_a_silence(silence.cause) || silence.cause == "restarting") || freeze.to < silence.until + kOfflineAfter)
+    return;
+  auto buffering = find(problem_key("buffering", Subject::camera, camera_of(freeze.camera)), freeze.to, freeze.to);
+  if (!buffering || buffering->incident.until <= silence.until || buffering->incident.began > freeze.to) return;
+  Hit& hit = known.cause->hit_of(output);
+  hit.frames -= std::min(hit.frames, std::exchange(known.frames_charged, 0));
+  hit.freeze = std::min(hit.freeze, silence.until - silence.began);
+  known.cause = std::move(buffering);
+}
+
 void History::blame(const Overview& overview) {
   const WallTime now = overview.time_of_day;
   auto before = std::exchange(freezes_, {});
@@ -243,13 +267,10 @@ void History::blame(const Overview& overview) {
       freezes_.insert(before.extract(id));
       KnownFreeze& known = freezes_.try_emplace(id, KnownFreeze{now}).first->second;
       if (!known.cause) known.cause = direct_cause_of(freeze, known.first_heard, output.label, episodes_);
-      // Those who were watching when it began have looked further, and a second guess would list it twice.
-      if (!known.cause && freeze.from >= counting_since_ &&
-          std::chrono::abs(now - known.first_heard) > kWaitForACause) {
-        known.cause = wider_cause_of(freeze, output.label, episodes_);
-        if (!known.cause) known.cause = episode_of_its_own(freeze);
-      }
+      if (!known.cause && std::chrono::abs(now - known.first_heard) > kWaitForACause)
+        known.cause = last_resort_for(freeze, output.label);
       if (!known.cause) continue;
+      pass_on_to_buffering(freeze, output.label, known);
       Hit& hit = known.cause->hit_of(output.label);
       hit.frames += freeze.frames - std::min(freeze.frames, known.frames_charged);
       hit.freeze = std::max(hit.freeze, freeze.to - freeze.from);
@@ -300,6 +321,15 @@ void History::merge(const Logbook& logbook) {
   drop_refuted_outages();
 }
 
+void History::note_outage(BlindSpell outage) {
+  if (find(problem_key("no_majority", Subject::cluster, {}), outage.to, outage.to)) return;  // a survivor saw it
+  Incident& incident = episode_for(problem_key(kNodesDown, Subject::cluster, {}), outage.from, outage.to)->incident;
+  incident.cause = kNodesDown;
+  incident.severity = Severity::error;
+  incident.what = "the nodes were down, all or most of them";
+  drop_refuted_outages();
+}
+
 void History::note_majority(MajoritySpell spell) {
   if (spell.to < spell.from) return;
   std::erase_if(majority_spells_, [&](const MajoritySpell& known) {
@@ -316,9 +346,13 @@ void History::note_majority(MajoritySpell spell) {
 void History::drop_refuted_outages() {
   std::erase_if(episodes_, [this](const auto& episode) {
     const Incident& incident = episode->incident;
-    const bool is_in_doubt = incident.cause == "no_majority" || incident.key.ends_with(kUnconfirmed);
+    const bool is_unseen = incident.cause == kNodesDown;
+    const bool is_in_doubt = is_unseen || incident.cause == "no_majority" || incident.key.ends_with(kUnconfirmed);
     return is_in_doubt && std::ranges::any_of(majority_spells_, [&](const MajoritySpell& spell) {
-             return spell.from <= incident.began && incident.until <= spell.to;
+             // Pages that end together have last written within moments of each other.
+             const WallTime until =
+                 is_unseen ? std::min(incident.until, incident.began + kOfflineAfter) : incident.until;
+             return spell.from <= incident.began && until <= spell.to;
            });
   });
 }

@@ -17,7 +17,8 @@ class History {
   static constexpr size_t kMostIncidents = 300;
 
   void record(const Overview& overview);
-  void merge(const Logbook& logbook);  // another observer's
+  void merge(const Logbook& logbook);   // another observer's
+  void note_outage(BlindSpell outage);  // in mid-show, and nobody is known to have watched
   // True once for each incident whose start only others saw, when their count of it has become final.
   bool take_wish_to_compare(WallTime now);
   std::vector<Incident> latest_first() const;
@@ -31,6 +32,10 @@ class History {
     std::shared_ptr<Episode> cause;
     uint64_t frames_charged = 0;
   };
+  struct Sightings {
+    WallTime first;
+    WallTime last;
+  };
 
   std::shared_ptr<Episode> find(const std::string& key, WallTime began, WallTime until) const;
   std::shared_ptr<Episode> episode_for(const std::string& key, WallTime began, WallTime until);
@@ -42,6 +47,8 @@ class History {
   void record_nodes_without_majority(const Overview& overview);
   void note_expected_cameras(const Overview& overview);
   std::shared_ptr<Episode> episode_of_its_own(const Freeze& freeze);
+  std::shared_ptr<Episode> last_resort_for(const Freeze& freeze, const std::string& output);
+  void pass_on_to_buffering(const Freeze& freeze, const std::string& output, KnownFreeze& known) const;
   void blame(const Overview& overview);
   void forget_old(WallTime now);
   void note_majority(MajoritySpell spell);
@@ -52,6 +59,7 @@ class History {
   std::optional<WallTime> majority_at_;  // if it answered at the last look
   std::vector<MajoritySpell> majority_spells_;
   Episodes episodes_;
+  std::map<std::string, Sightings> put_off_;  // by key: problems that may yet prove to be part of a silence
   std::map<FreezeId, KnownFreeze> freezes_;
   std::map<std::string, WallTime> expected_since_;  // by camera: since it was last unknown, or stopped on purpose
 };

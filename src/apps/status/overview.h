@@ -17,6 +17,7 @@ namespace framealign {
 inline constexpr Duration kOfflineAfter = 3s;          // reports come once a second
 inline constexpr Duration kCutoffAge = kDefaultDelay;  // as kGuaranteedAge, if nothing fails
 inline constexpr Duration kUsualTrail = 7s;            // the most that a recorder stays behind when nothing holds it up
+inline constexpr Duration kSuddenFall = 300ms;         // behind a camera's usual age
 inline constexpr Duration kMarginStep = 5s;
 inline constexpr size_t kMarginSteps = 60;
 
@@ -148,6 +149,7 @@ struct Problem {
   Duration began_ago{};              // as far as the reports tell
   Duration ended_ago{};              // it is still shown for a few seconds after that
   bool is_routine = false;           // and so not worth a place in the history
+  bool is_first_hand = false;        // its own machine tells of it, so even an observer that is cut off can be sure
 };
 
 struct Hit {

@@ -21,6 +21,7 @@ Problem fold(std::vector<Problem> alike) {
     joint.off_air.insert(problem.off_air.begin(), problem.off_air.end());
     joint.dismiss.insert(joint.dismiss.end(), problem.dismiss.begin(), problem.dismiss.end());
     joint.began_ago = std::min(joint.began_ago, problem.began_ago);
+    joint.is_first_hand &= problem.is_first_hand;
     joint.ended_ago = std::min(joint.ended_ago, problem.ended_ago);
   }
   joint.what += fmt::format(", and likewise {}", some_of(names));

@@ -71,8 +71,15 @@ void add_cluster(Metrics& metrics, const Overview& overview) {
 void add_not_running(Metrics& metrics, const Overview& overview) {
   std::set<std::pair<Subject, std::string>> absent;
   for (const Problem& problem : overview.problems) {
-    if (problem.cause == "not_started" || problem.cause == "not_running" || problem.cause == "restarting")
+    const bool stopped_in_mid_show = problem.cause == "stopped" && overview.bytes_per_second > 0;
+    if (stopped_in_mid_show || problem.cause == "not_started" || problem.cause == "not_running" ||
+        problem.cause == "restarting")
       absent.insert(problem.concerns.begin(), problem.concerns.end());
+  }
+  for (const RunnerStatus& runner : overview.runners) {
+    const ShowReport& report = runner.report;
+    if (runner.online && !report.problem.empty() && report.tasks.empty())
+      absent.emplace(report.runner == Runner::agent ? Subject::machine : Subject::output, report.name);
   }
   metrics.label({});
   metrics.add("not_running", "Machines, cameras and outputs that the show file expects, and that do not run.",

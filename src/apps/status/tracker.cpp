@@ -231,6 +231,11 @@ void Tracker::hear_stored(MachineTime now) {
     }
     stored.blind = blind_;
     hear(stored, now);
+    const auto was_at_work = [](const AgentReport& agent) {
+      return !agent.process.goodbye && agent.silence < kOfflineAfter;
+    };
+    if (std::ranges::any_of(stored.agents, was_at_work) && stored.written < time_of_day(now))
+      history_.note_outage({stored.written, std::min(blind_.to, time_of_day(now))});
   }
   if (blind_.to == WallTime::max()) compare_at_ = now + kTimeToShare;
   blind_.to = std::min(blind_.to, time_of_day(now));

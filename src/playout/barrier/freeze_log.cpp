@@ -8,21 +8,23 @@
 namespace framealign {
 namespace {
 constexpr int kLeastSilentFrames = 8;  // sources skip fewer in ordinary use
+constexpr FrameRate kNoRate{0, 1};
 }  // namespace
 
 void FreezeLog::take(const Group& group) {
   latest_ = {group.instant, group.era};
   for (const Gap& gap : group.gaps) {
     if (gap.is_assumed) {
-      note_picture(*gap.camera, latest_, {});
+      note_picture(*gap.camera, latest_, kNoRate);
     } else {
       note_missed(gap, group.kept_of(gap).size());
     }
   }
-  for (const Frame& frame : group.unaligned) note_picture(*frame.camera, {frame.header.instant, frame.header.era}, {});
+  for (const Frame& frame : group.unaligned)
+    note_picture(*frame.camera, {frame.header.instant, frame.header.era}, kNoRate);
   for (const Frame& frame : group.frames) note_picture(*frame.camera, latest_, frame.header.rate);
   for (const Camera* camera : group.dropped) {
-    note_picture(*camera, latest_, {});
+    note_picture(*camera, latest_, kNoRate);
     track_of(*camera).is_dropped = true;
   }
   for (const Camera* camera : group.added) track_of(*camera).is_dropped = false;
