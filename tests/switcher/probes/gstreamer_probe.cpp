@@ -73,6 +73,7 @@ int main(int count, char** arguments) {
   for (std::string line; std::getline(std::cin, line);) {
     if (line == "rewind") {
       gst_element_seek_simple(pipeline, GST_FORMAT_TIME, GST_SEEK_FLAG_FLUSH, 0);
+      gst_element_get_state(pipeline, nullptr, nullptr, GST_CLOCK_TIME_NONE);  // an EOS before that hangs stock sources
     } else {
       gst_element_set_state(pipeline, states[line]);
     }
