@@ -176,12 +176,23 @@ void Ledger::count_on_spool(const Span& death) {
     const bool had_time = later_by(taken, time_to_spool(fact)) < death.from;
     const bool slept = pause && later_by(pause->until, time_to_spool(fact)) >= death.from;
     if (!had_time || slept) continue;
-    fact.saved = true;
+    fact.saved = fact.only_spooled = true;
     fact.saved_at = std::max(death.until, fact.handed + kMaxLiveAge);  // nothing shows that it was in time to be live
   }
 }
 
+// An agent that was due back can be killed for good before it starts.
+void Ledger::write_off_spool() {
+  const std::optional<Span> for_good = machine_.deaths.last_overlap({kNever, kNever});
+  if (!for_good) return;
+  for (Fact& fact : facts_) {
+    if (fact.only_spooled && machine_.deaths.first_overlap({fact.handed, kNever})->from == for_good->from)
+      fact.saved = fact.only_spooled = false;
+  }
+}
+
 void Ledger::retire(uint64_t place, TrueTime time, TrueTime overdue) {
+  write_off_spool();
   for (const Span& death : machine_.deaths.all()) {
     if (death.from <= last_death_ || later_by(death.from, kLastRowsAfterDeath) > findings_.now) continue;
     count_on_spool(death);

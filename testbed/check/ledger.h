@@ -32,6 +32,7 @@ struct Fact {
   ClusterTime instant{};   // as first released
   bool key = false;
   bool saved = false;  // acknowledged, or left in the spool of an agent that comes back
+  bool only_spooled = false;
 
   bool taken() const { return name.run != 0; }
 };
@@ -80,6 +81,7 @@ class Ledger {
   Run* find_run(RunId id) { return const_cast<Run*>(std::as_const(*this).find_run(id)); }
   bool begins_or_continues_run(const TakenRow& row);
   void count_on_spool(const Span& death);
+  void write_off_spool();
   void check_saved(const Fact& fact);
   void check_nothing_skipped(TrueTime next_captured, TrueTime next_handed);
 

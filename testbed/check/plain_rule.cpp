@@ -4,6 +4,7 @@
 #include <set>
 #include <unordered_set>
 
+#include "agent/uplink/agent_note.h"
 #include "base/wire/manifest.h"
 #include "cluster/links/placement.h"
 
@@ -44,7 +45,7 @@ void PlainRule::take(const CaptureBatch& batch) {
     Camera& camera = cameras_.at(row.camera);
     const auto end = camera.hashes.lower_bound({row.run, row.end});
     for (auto each = camera.hashes.lower_bound({row.run, row.first}); each != end; ++each)
-      camera.frames.at(each->second).acknowledged = true;
+      camera.frames.at(each->second).acknowledged = row.heard;
   }
 }
 
@@ -96,13 +97,16 @@ bool PlainRule::has_lost_its_disks(const Frame& frame) const {
   return std::cmp_greater_equal(std::ranges::count_if(last_loss_ | std::views::values, is_later), kCopies);
 }
 
-// Only its agent and its two disks knew of a frame that no watermark had counted.
+// A frame is counted in its agent's next note, and by every node from the next watermark.
 bool PlainRule::has_left_no_trace(uint32_t camera, const Frame& frame, const IsOnADisk& is_on_a_disk) const {
-  if (frame.handed <= all_lost_) return true;
-  const std::set<TrueTime>& deaths = cameras_[camera].agent_deaths;
-  const auto death = deaths.lower_bound(frame.handed);
-  return death != deaths.end() && *death - frame.handed <= Watermark::kInterval && has_lost_its_disks(frame) &&
-         !is_on_a_disk(camera, frame.position);
+  const Camera& source = cameras_[camera];
+  const auto death = source.agent_deaths.lower_bound(frame.handed);
+  const TrueTime died = death == source.agent_deaths.end() ? checking::kNever : *death;
+  const bool is_in_no_note = source.machine_is_gone || died <= *frame.acknowledged + AgentNote::kInterval;
+  const bool is_on_no_node =
+      frame.handed <= all_lost_ || (died <= frame.handed + Watermark::kInterval && has_lost_its_disks(frame) &&
+                                    !is_on_a_disk(camera, frame.position));
+  return is_in_no_note && is_on_no_node;
 }
 
 bool PlainRule::is_excused(uint32_t camera, const Frame& frame, const IsOnADisk& is_on_a_disk) const {

@@ -36,6 +36,7 @@ class PlainRule {
   void note_lost_disk(uint32_t node, TrueTime when) { last_loss_[node] = when; }
   void note_all_disks_lost(TrueTime when) { all_lost_ = when; }  // each at or after this
   void note_agent_died(uint32_t camera, TrueTime when) { cameras_.at(camera).agent_deaths.insert(when); }
+  void note_machine_is_gone(uint32_t camera) { cameras_.at(camera).machine_is_gone = true; }
   void note_full_disk(TrueTime when) { last_full_ = when; }
   // Somebody asked, and was told that this recording had all that the agents had been handed by then.
   void note_called_safe(uint32_t recording, TrueTime asked, TrueTime told, const std::vector<Kept>& frames);
@@ -47,12 +48,13 @@ class PlainRule {
     Position position;
     TrueTime captured{};
     TrueTime handed{};
-    bool acknowledged = false;
+    std::optional<TrueTime> acknowledged;
   };
   struct Camera {
     std::map<Position, uint64_t> hashes;
     std::unordered_map<uint64_t, Frame> frames;  // by hash
     std::set<TrueTime> agent_deaths;
+    bool machine_is_gone = false;  // for good, and its agent's note with it
   };
   struct Claims {
     std::map<TrueTime, TrueTime> told;                 // by when it was asked

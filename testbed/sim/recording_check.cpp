@@ -39,10 +39,11 @@ void RecordingCheck::note_event(const EventInfo& info) {
   if (info.event.kind == EventKind::add_node) ++nodes_;
   faults_end_ = std::max(faults_end_, info.until == checking::kNever ? info.from : info.until);
   if (is_for_good) gone_for_good_.emplace(party, info.from);
-  const bool kills_an_agent = party.kind == TargetKind::machine &&
-                              (info.event.kind == EventKind::kill || info.event.kind == EventKind::power_loss);
+  const bool kills = info.event.kind == EventKind::kill || info.event.kind == EventKind::power_loss;
   for (const CameraPlan& camera : plan_.cameras) {
-    if (kills_an_agent && camera.machine == party.index) rule_.note_agent_died(camera.index, info.from);
+    if (party != Party{TargetKind::machine, camera.machine}) continue;
+    if (kills) rule_.note_agent_died(camera.index, info.from);
+    if (is_for_good) rule_.note_machine_is_gone(camera.index);
   }
   events_.push_back(info);
   if (party.kind != TargetKind::node || (!is_for_good && info.event.disk == DiskFate::kept)) return;

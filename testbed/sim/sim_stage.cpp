@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "agent/uplink/note_file.h"
 #include "platform/io/real_host.h"
 
 namespace framealign::sim {
@@ -60,6 +61,7 @@ SimStage::SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks)
     build(site, Peers::machines, machine.name, machine.clock);
     site.spool = &site.computer->add_drive(Disk::kBlockBytes);
     site.spool->size_limit = kSpoolRoom;
+    site.note = &site.computer->add_drive(NoteFile::kBytes);
     site.computer->up.delay = std::max(machine.uplink_delay - node_delay, 0ns);
     site.computer->down.delay = std::max(machine.downlink_delay - node_delay, 0ns);
   }
@@ -151,7 +153,7 @@ void SimStage::start_machine(uint32_t index) {
   MachineSite& site = machines_[index];
   site.process = &site.computer->start_process({}, {.key_name = "agent", .role = Role::agent});
   AgentOptions options = agent_options(plan_, index, addresses_, encoder_socket());
-  options.spools = {SpoolSource::of(site.process->open(*site.spool))};
+  options.spools = {SpoolSource::of(site.process->open(*site.spool), &site.process->open(*site.note))};
   auto agent = Agent::start(*site.process, options);
   if (agent) {
     site.agent = std::move(*agent);

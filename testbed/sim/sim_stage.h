@@ -76,6 +76,7 @@ class SimStage final : public Stage {
   struct MachineSite : Site {
     Process* encoders = nullptr;
     Drive* spool = nullptr;
+    Drive* note = nullptr;
     std::unique_ptr<Generator> generator;
     std::unique_ptr<Agent> agent;
     bool aligned = false;

@@ -15,10 +15,11 @@ constexpr RunId kRun = 7;
 class PlainRuleTest : public testing::Test {
  protected:
   PlainRuleTest() {
-    CaptureBatch batch{.saved = {{.run = kRun, .first = 0, .end = 9}}};
+    CaptureBatch batch;
     for (uint64_t index = 0; index < 10; ++index) {
       const TrueTime captured = kStart + 1s * index;
       batch.taken.push_back({0, kRun, index, index, captured, captured + 20ms, 100 + index});
+      if (index < 9) batch.saved.push_back({.run = kRun, .first = index, .end = index + 1, .heard = captured + 30ms});
       recording.frames.push_back({0, 100 + index});
     }
     rule.take(batch);
@@ -92,7 +93,7 @@ TEST_F(PlainRuleTest, SafeIsFalseIfAnEarlierFrameCameOnlyAfterwards) {
   EXPECT_THAT(breaches(), ElementsAre("unsafe"));
 }
 
-TEST_F(PlainRuleTest, OnlyTheLossOfEveryDiskExcusesAFalseSafe) {
+TEST_F(PlainRuleTest, OnlyTheLossOfEveryDiskAndOfTheMachineExcusesAFalseSafe) {
   lose(3);
   recording.has_healed = false;
   EXPECT_THAT(breaches(), IsEmpty());
@@ -102,6 +103,8 @@ TEST_F(PlainRuleTest, OnlyTheLossOfEveryDiskExcusesAFalseSafe) {
   rule.note_all_disks_lost(kStart + 2s);
   EXPECT_THAT(breaches(), ElementsAre("unsafe"));
   rule.note_all_disks_lost(kStart + 5s);
+  EXPECT_THAT(breaches(), ElementsAre("unsafe"));
+  rule.note_machine_is_gone(0);
   EXPECT_THAT(breaches(), IsEmpty());
 }
 
@@ -113,6 +116,8 @@ TEST_F(PlainRuleTest, SoDoesTheDeathOfAnAgentThatHadYetToCountAFrameWhoseDisksWe
   rule.note_agent_died(0, kStart + 4500ms);
   EXPECT_THAT(breaches(), ElementsAre("unsafe"));
   rule.note_agent_died(0, kStart + 3500ms);
+  EXPECT_THAT(breaches(), ElementsAre("unsafe"));
+  rule.note_agent_died(0, kStart + 3150ms);
   EXPECT_THAT(breaches(), IsEmpty());
 }
 
