@@ -30,12 +30,23 @@ void RacksCheck::note_event(const EventInfo& info) {
        checking::later_by(info.until, checking::kNodeRecovery)});
 }
 
+// Only a conductor can admit a node, and there may be none for as long as two racks stay at fault.
+bool RacksCheck::has_yet_to_join(const NodePlan& node, TrueTime time) const {
+  if (node.index < plan_.first_nodes) return false;
+  if (faults_[node.index].all().empty()) return true;
+  const TrueTime expected = faults_[node.index].all().front().until;
+  std::set<uint32_t> at_fault_ever_since;
+  for (uint32_t other = 0; other < plan_.first_nodes; ++other) {
+    const auto fault = faults_[other].first_overlap({expected, expected});
+    if (fault && fault->until >= time) at_fault_ever_since.insert(domain_of(other, plan_.scenario.cluster.racks));
+  }
+  return at_fault_ever_since.size() > 1;
+}
+
 bool RacksCheck::was_alone(uint32_t rack, TrueTime time) const {
   return std::ranges::all_of(plan_.nodes, [&](const NodePlan& node) {
-    const checking::Spans& faults = faults_[node.index];
-    const bool has_yet_to_join = node.index >= plan_.first_nodes && faults.all().empty();
-    return domain_of(node.index, plan_.scenario.cluster.racks) == rack || has_yet_to_join ||
-           faults.overlaps({time, time});
+    return domain_of(node.index, plan_.scenario.cluster.racks) == rack || faults_[node.index].overlaps({time, time}) ||
+           has_yet_to_join(node, time);
   });
 }
 

@@ -30,6 +30,7 @@ class RacksCheck {
   };
 
   bool applies() const { return plan_.scenario.cluster.racks > 1U; }
+  bool has_yet_to_join(const NodePlan& node, TrueTime time) const;
   bool was_alone(uint32_t rack, TrueTime time) const;
 
   const Plan& plan_;
