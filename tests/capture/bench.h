@@ -47,6 +47,8 @@ class ManualHost final : public Host {
     now_ = std::max(now_, end);
   }
 
+  void pause_for(Duration span) { now_ += span; }
+
   Listener::Accept accept;
   Duration suspended{};
 

@@ -47,7 +47,7 @@ class IntakeTest : public ::testing::Test {
       const MachineTime handed = captured(sent + 3) + buffering;
       for (; anchored && captured(next_anchor) <= handed; next_anchor += 60) {
         host.run_until(captured(next_anchor));
-        encoder->send(Anchor{0, ticks(next_anchor), captured(next_anchor)});
+        encoder->send(Anchor{0, ticks(next_anchor), captured(next_anchor) - anchors_are_early_by});
       }
       host.run_until(handed);
       const Bytes payload = Bytes::copy_of(bytes_of(std::to_string(shown)));
@@ -111,6 +111,7 @@ class IntakeTest : public ::testing::Test {
   MachineTime origin = host.now() + 10ms;
   Duration buffering = 300ms;
   bool anchored = true;
+  Duration anchors_are_early_by{};
   int sent = 0;
   int next_anchor = 0;
 };
@@ -219,11 +220,52 @@ TEST_F(IntakeTest, AFreeRunningCameraWaitsForNoBeat) {
   EXPECT_EQ(count(EntryKind::aligned), kGop);
 }
 
-TEST_F(IntakeTest, ARunStartsAtAKeyframe) {
+TEST_F(IntakeTest, ALiveRunStartsAtAKeyframeAndEarlierFramesAreSavedOffAir) {
   start_granted();
   sent = 5;
   play(7 + kGop);
-  EXPECT_EQ(logs.entries.size(), kGop);
+  EXPECT_EQ(count(EntryKind::aligned), 7 + kGop);
+  const auto is_live = [&](const EntryHeader& entry) {
+    return entry.kind != EntryKind::end && !logs.off_air.contains(entry.run);
+  };
+  ASSERT_EQ(std::ranges::count_if(logs.entries, is_live), kGop);
+  EXPECT_TRUE(std::ranges::find_if(logs.entries, is_live)->key);
+}
+
+TEST_F(IntakeTest, AnchorsThatAreOldFromTheStartDateNoFrame) {
+  anchors_are_early_by = 1min;
+  start_granted();
+  play(30 * kGop);
+  ASSERT_EQ(count(EntryKind::unsynced), 30 * kGop);
+  EXPECT_GT(logs.entries.front().instant, ScriptedClock::truth(origin) - 3s);
+  EXPECT_THAT(state().reason, HasSubstr("this machine's clock"));
+}
+
+TEST_F(IntakeTest, NorDoTheyOnceTheyAreMended) {
+  anchors_are_early_by = 1min;
+  start_granted();
+  play(7 * kGop);
+  anchors_are_early_by = {};
+  play(30 * kGop);
+  EXPECT_GT(logs.entries.front().instant, ScriptedClock::truth(origin) - 3s);
+  for (const EntryHeader& entry : logs.entries) ASSERT_GT(entry.capture, ScriptedClock::truth(origin) - 3s);
+  EXPECT_EQ(logs.entries.back().kind, EntryKind::aligned);
+}
+
+TEST_F(IntakeTest, AnchorsThatWaitedForAPausedAgentAreBelieved) {
+  start_granted();
+  host.pause_for(1min);
+  encoder->send(camera);
+  play(10 * kGop);
+  encoder->send(CloseCamera{});
+  EXPECT_EQ(count(EntryKind::aligned), 10 * kGop);
+}
+
+TEST_F(IntakeTest, SoAreOldOnesThatCatchUpWithoutAJump) {
+  origin -= 20s;
+  start_granted();
+  play(110 * kGop);
+  EXPECT_EQ(count(EntryKind::aligned), 110 * kGop);
 }
 
 TEST_F(IntakeTest, ALostLinkEndsTheRunWithWhatWasPending) {

@@ -48,7 +48,7 @@ void Encoder::hand_over() {
   for (uint64_t place = 0; place < size; ++place) {
     const uint64_t index = frames_ + place;
     const uint64_t seq = frames_ + (place + size - 1) % size;
-    if (index % kFramesPerAnchor == 0)
+    if (options_.has_anchors && index % kFramesPerAnchor == 0)
       wire::send(*link_, Anchor{.ticks = (index + lead) * kTicksPerFrame, .time = start_ + kRate.period() * index});
     const Bytes payload = Bytes::stand_in(bytes_of(fmt::format("{} {}", camera_, seq)), options_.frame_bytes);
     wire::send(*link_,

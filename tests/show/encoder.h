@@ -16,6 +16,7 @@ class Encoder : private Link::Handler {
     size_t frame_bytes = 5000;
     Basis basis = Basis::none;
     Duration error{};
+    bool has_anchors = true;
   };
   static constexpr int64_t kFramesPerSecond = 50;
 

@@ -50,7 +50,10 @@ void CameraFeed::forget(const Link& link) {
 void CameraFeed::pump(MachineTime now) {
   const bool was_revoked = std::exchange(revoked_, false);
   for (const auto& take : takes_) {
-    if (claim_ == ClaimState::forbidden || (was_revoked && take->is_on_air())) take->end_run(*log_, stamper_, now);
+    if (claim_ == ClaimState::forbidden || (was_revoked && take->is_on_air())) {
+      take->withdraw_drafts(*log_);
+      take->end_run(*log_, stamper_, now);
+    }
     if (claim_ == ClaimState::forbidden) take->discard(*log_);
   }
   if (!context_.clock_answered) context_.clock_answered = context_.clock.at(now).has_value();
@@ -63,7 +66,7 @@ void CameraFeed::pump(MachineTime now) {
     last_busy_ = now;
   }
   if (std::ranges::none_of(takes_, &EncoderSession::has_waiting_frames)) return;
-  if (!can_write()) draft_waiting_frames(now);
+  can_write() ? keep_waiting_frames_safe(now) : draft_waiting_frames(now);
   for (const auto& take : takes_) take->shed_overflow(*log_, now);
   retry_->set(now + kRetryInterval);
 }
@@ -73,6 +76,15 @@ void CameraFeed::draft_waiting_frames(MachineTime now) {
   const bool is_due = context_.closing || now - waiting_since().value_or(now) >= kDraftAfter;
   if (!is_due && !takes_.front()->has_drafts()) return;
   for (const auto& take : takes_) take->draft_waiting_frames(*log_);
+}
+
+// The first take's frames wait for their times. A later take has no run to draft its own in, so the first gives way.
+void CameraFeed::keep_waiting_frames_safe(MachineTime now) {
+  EncoderSession& first = *takes_.front();
+  for (const auto& take : takes_) {
+    if (!take->has_waiting_frames() || now - take->waiting_since() < kDraftAfter) continue;
+    take->has_open_run() || take->has_drafts() ? take->draft_waiting_frames(*log_) : first.stop_waiting();
+  }
 }
 
 void CameraFeed::tick(MachineTime now) {

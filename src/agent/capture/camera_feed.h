@@ -38,6 +38,7 @@ class CameraFeed final : CameraLog::Observer {
   void on_run_called_ended() override;
   std::optional<MachineTime> waiting_since() const override;
   void draft_waiting_frames(MachineTime now);
+  void keep_waiting_frames_safe(MachineTime now);
   bool is_refused() const { return claim_ == ClaimState::refused || claim_ == ClaimState::forbidden; }
   void update_condition(EncoderSession& take, MachineTime now);
 

@@ -49,9 +49,9 @@ class CameraLog {
   virtual void note_unplaced(const EntryHeader& /*header*/, const CaptureTime& /*capture*/) {}
   virtual ClusterTime restamped_until() const { return {}; }  // later entries must not come before this
 
-  // A frame that has to wait for the name or for a clock is given here first, so that it survives the agent. It has its
-  // place in a reserved run for good, but no times yet. Each is then appended or dropped, oldest first, and reserved
-  // runs begin in the order of their ids.
+  // A frame that has to wait for the name or for its time is given here first, so that it survives the agent. It has
+  // its place in the open run or a reserved one, but no times yet. Each is then appended or dropped, oldest first, and
+  // reserved runs begin in the order of their ids.
   virtual RunId reserve_run() = 0;
   virtual void add_draft(Entry draft, MachineTime arrived) = 0;
   enum class Cause : uint8_t { no_room, forbidden };

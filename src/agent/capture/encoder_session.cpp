@@ -39,7 +39,7 @@ EncoderSession::EncoderSession(IntakeContext& context, const OpenCamera& camera,
       camera_(camera),
       link_(&link),
       period_(camera.rate.period()),
-      timeline_(camera, context.host.now()),
+      timeline_(camera, context.pauses.earliest_sending(context.host.now())),
       bundler_(period_, camera.continues ? Bundler::First::may_have_leaders : Bundler::First::alone),
       goes_on_(camera.continues),
       opened_(context.host.now()),
@@ -77,6 +77,7 @@ void EncoderSession::add_frame(const EncodedFrame& frame, Bytes payload, Machine
                .doubted = !doubt_.empty(),
                .basis = frame.basis,
                .error = frame.error};
+  if (frame.basis != Basis::none) timeline_.believe_old_anchors();  // its encoder has judged them
   tame(raw);
   if (!raw.doubted) {
     if (const auto reused_from = timeline_.note_arrival(raw.pts, raw.dts, now)) doubt_held_frames(*reused_from);
@@ -225,12 +226,13 @@ bool EncoderSession::awaits_first_beat(const RawFrame& frame, MachineTime now) c
 // Sent now, the frame would be unsynced or misplaced for good. It waits until it would be late, or as long again if it
 // came late.
 bool EncoderSession::worth_waiting(const RawFrame& frame, MachineTime now) const {
+  if (!may_wait_ || context_.closing) return false;
   const bool expect_believed = open_ && written_ == 0 && now < frame.arrival + kBurstComesWithin;
   if (expect_believed && std::ranges::all_of(ready_, &RawFrame::doubted)) return true;
   if (awaits_first_beat(frame, now)) return true;
   const bool expect_anchor = open_ && !timeline_.tied() && now - opened_ < kFirstAnchorWithin;
   const ClockReading reading = context_.clock.at(now).value_or(ClockReading{});
-  const bool expect_lock = !context_.closing && !reading.certified && context_.clock.expects_lock();
+  const bool expect_lock = !reading.certified && context_.clock.expects_lock();
   if (!expect_anchor && !expect_lock && !expects_beat(reading, now)) return false;
   if (frame.doubted || context_.waiting_limit.exceeded_by(context_.waiting_bytes, now - frame.arrival)) return false;
   const CaptureTime capture = timeline_.capture_of(frame.pts, frame.arrival);
@@ -278,16 +280,20 @@ EntryHeader EncoderSession::untimed_header(const RawFrame& frame, RunId run, uin
 }
 
 void EncoderSession::draft_waiting_frames(CameraLog& log) {
-  if (run_open_) return;
-  if (reserved_ == 0) reserved_ = log.reserve_run();
+  if (!run_open_ && reserved_ == 0) reserved_ = log.reserve_run();
+  const RunId run = run_open_ ? run_ : reserved_;
   while (drafted_ < ready_.size()) {
     const uint64_t first = written_ + drafted_;
     const uint8_t size = ready_[drafted_].bundle_size;
     for (uint8_t offset = 0; offset < size; ++offset) {
       const RawFrame& frame = ready_[drafted_++];
-      log.add_draft({untimed_header(frame, reserved_, first, offset), frame.payload}, frame.arrival);
+      log.add_draft({untimed_header(frame, run, first, offset), frame.payload}, frame.arrival);
     }
   }
+}
+
+void EncoderSession::withdraw_drafts(CameraLog& log) {
+  for (; run_open_ && drafted_ > 0; --drafted_) log.note_dropped(run_, CameraLog::Cause::forbidden);
 }
 
 void EncoderSession::write_bundle(CameraLog& log, Stamper& stamper, MachineTime now) {

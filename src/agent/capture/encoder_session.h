@@ -30,6 +30,7 @@ class EncoderSession {
 
   // From the encoder.
   void follow(const Timeline& restarted) { timeline_.follow(restarted); }
+  void go_on_with(const Timeline& unbroken) { timeline_ = unbroken; }
   // If another has come since, the frames up to its first keyframe are saved off air.
   void go_on_only_from(RunId run) { goes_on_from_ = run; }
   void add_anchor(const Anchor& anchor);
@@ -43,7 +44,10 @@ class EncoderSession {
   bool is_on_air() const { return run_open_ && on_air_; }
   void end_run(CameraLog& log, const Stamper& stamper, MachineTime now);
   void end_run_at_next_keyframe() { run_must_end_ = true; }
-  void draft_waiting_frames(CameraLog& log);  // until the name is granted or refused
+  void draft_waiting_frames(CameraLog& log);
+  void withdraw_drafts(CameraLog& log);  // of the open run, if it must end before them
+  void stop_waiting() { may_wait_ = false; }
+  bool has_open_run() const { return run_open_; }
   bool has_drafts() const { return reserved_ != 0; }
   void shed_overflow(CameraLog& log, MachineTime now);
   void discard(CameraLog& log);  // everything held; the next run starts at a keyframe
@@ -105,6 +109,7 @@ class EncoderSession {
   bool goes_on_;  // its next run follows the camera's last frame
 
   bool open_ = true;
+  bool may_wait_ = true;
   MachineTime opened_;
   std::optional<MachineTime> phase_known_since_;
   std::string doubt_;

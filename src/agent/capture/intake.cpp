@@ -117,6 +117,7 @@ class IntakeImpl final : public Intake {
   }
 
   void tick() {
+    context_.pauses.note_running(context_.host.now());
     const MachineTime now = context_.host.now();
     watch_for_era(now);
     context_.era_views.keep_newest();

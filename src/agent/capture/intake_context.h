@@ -5,6 +5,7 @@
 #include "agent/capture/backlog_limit.h"
 #include "agent/capture/camera_log.h"
 #include "agent/capture/era_views.h"
+#include "agent/capture/pause_watch.h"
 #include "agent/capture/waking_clock.h"
 #include "base/core/host.h"
 #include "time/clock/cluster_clock.h"
@@ -19,6 +20,7 @@ struct IntakeContext {
   CameraLogs& logs;
   BacklogLimit waiting_limit;
   MachineTime began = host.now();
+  PauseWatch pauses{began};
   size_t waiting_bytes = 0;
   RunId last_take = 0;
   bool clock_answered = false;

@@ -37,13 +37,14 @@ int64_t whole_ticks_per_frame(const OpenCamera& camera) {
 
 }  // namespace
 
-Timeline::Timeline(const OpenCamera& camera, MachineTime now)
+Timeline::Timeline(const OpenCamera& camera, MachineTime opened)
     : counter_(camera.ticks_per_second, camera.wrap_bits),
       period_(camera.rate.period()),
       ticks_per_frame_(whole_ticks_per_frame(camera)),
       offset_(camera.offset),
       declared_delay_(camera.declared_delay),
-      earliest_capture_(now - kMaxAgeAtStart),
+      earliest_capture_(opened - kMaxAgeAtStart),
+      opened_(opened),
       jumps_(period_, counter_.tick()),
       drops_(period_, counter_.tick()) {}
 
@@ -72,9 +73,14 @@ void Timeline::add_anchor(const Anchor& anchor, MachineTime now) {
   foreign_anchors_ = anchor.time > now + kMaxAnchorLead || anchor.time < earliest_capture_;
   if (foreign_anchors_) return;
   latest_exposure_ = unwrap_exposure(anchor.ticks);
+  const MachineTime timely_from = (fit_.empty() ? opened_ : now) - kAnchorsFreshFor;
   fit_.add(latest_exposure_, {anchor.time, anchor.error});
+  const Duration error = fit_.at(latest_exposure_).value_or(Moment{}).error;
+  // After a jump to the present, the old anchors were wrong, and not just late.
+  if (anchor.time >= timely_from && !std::exchange(has_timely_anchor_, true) && error > anchor.error + kRoughError)
+    earliest_capture_ = timely_from;
   jumps_.note_anchor(latest_exposure_, {anchor.time, anchor.error + rounding_});
-  drops_.note_anchor(latest_exposure_, fit_.at(latest_exposure_).value_or(Moment{}).error > period_ / 2);
+  drops_.note_anchor(latest_exposure_, error > period_ / 2);
 }
 
 std::optional<TimelineTime> Timeline::note_arrival(TimelineTime pts, TimelineTime dts, MachineTime arrival) {
@@ -120,7 +126,9 @@ Duration Timeline::drift_since_quickest(TimelineTime pts) const {
   return from_seconds(to_seconds(pts - quickest_->pts) * slowdown_.drift());
 }
 
-bool Timeline::tied() const { return !fit_.empty() || last_arrival_ - first_arrival_ >= kQuickestSeenAfter; }
+bool Timeline::tied() const {
+  return fit_.empty() ? last_arrival_ - first_arrival_ >= kQuickestSeenAfter : has_timely_anchor_;
+}
 
 Moment Timeline::Quickest::hand_over_of(TimelineTime frame) const {
   const Duration span = frame - pts;
@@ -139,7 +147,7 @@ Moment Timeline::by_declared_delay(TimelineTime pts) const {
 }
 
 CaptureTime Timeline::capture_of(TimelineTime pts, MachineTime arrival) const {
-  if (!tied()) return {.problem = foreign_anchors_ ? kForeignAnchors : kNoAnchors};
+  if (!tied()) return {.problem = foreign_anchors_ || !fit_.empty() ? kForeignAnchors : kNoAnchors};
   Moment moment = fit_.empty() ? by_declared_delay(pts) : *fit_.at(pts);
   moment.time -= offset_;
   if (moment.error > kHalfWindow) {

@@ -30,7 +30,8 @@ struct CaptureTime {
 // One encoder timeline, and its tie to the machine's clock: anchors, or else a declared delay.
 class Timeline {
  public:
-  Timeline(const OpenCamera& camera, MachineTime now);
+  // `opened`: the earliest that the encoder can have done so.
+  Timeline(const OpenCamera& camera, MachineTime opened);
 
   // Frames of the timeline that this one restarts may still be inside the encoder.
   void follow(const Timeline& restarted);
@@ -38,6 +39,7 @@ class Timeline {
   TimelineTime unwrap(uint64_t ticks);
   TimelineTime unwrap_exposure(uint64_t ticks);  // a PTS
   void add_anchor(const Anchor& anchor, MachineTime now);
+  void believe_old_anchors() { has_timely_anchor_ |= !fit_.empty(); }
   // In decode order. After a jump back, frames that came earlier can no longer be timed from the stamp that it gives.
   std::optional<TimelineTime> note_arrival(TimelineTime pts, TimelineTime dts, MachineTime arrival);
   const JumpWatch& jumps() const { return jumps_; }
@@ -71,6 +73,8 @@ class Timeline {
   Duration declared_delay_;
 
   MachineTime earliest_capture_;  // a stamp from before this is on some other clock
+  MachineTime opened_;
+  bool has_timely_anchor_ = false;  // until then, old ones may be on a clock that is behind
 
   AnchorFit fit_;
   JumpWatch jumps_;

@@ -12,7 +12,7 @@
 
 namespace framealign {
 
-// One camera's frames that wait for its name or for a clock. They have their places in a run, so whoever saves them
+// One camera's frames that wait for its name or for their times. They have their places in a run, so whoever saves them
 // saves the same entries, but no cluster times. They go to the spool like any others. One that outlives its take is an
 // orphan: nobody can vouch for its time, so it is saved as unsynced. A spooled draft that has been given its times
 // goes to no store before they are in the spool too, unless it can be live or the disk refuses.
