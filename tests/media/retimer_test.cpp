@@ -42,10 +42,11 @@ void expect_twins(const Verdict& one, const Verdict& other) {
   EXPECT_NEAR(one.live_share, other.live_share, 1e-3);
 }
 
-Verdict with_declared_delay(int frames, const std::function<Sent(int)>& sent_as, bool hidden_drops = false) {
+Verdict with_declared_delay(int frames, const std::function<Sent(int)>& sent_as, bool hidden_drops = false,
+                            std::optional<FrameRate> rate = {}) {
   const auto host = must(RealHost::create());
   StampReader stamps(*host, false);
-  Retimer retimer(stamps, {.declared_delay = kDelay, .hidden_drops = hidden_drops});
+  Retimer retimer(stamps, {.rate = rate, .declared_delay = kDelay, .hidden_drops = hidden_drops});
   retimer.start_run(0);
   const MachineTime origin(1h);
   Verdict verdict;
@@ -170,6 +171,16 @@ TEST(DeclaredDelay, StampsThatCountSixtyWhileNtscComesAreFollowed) {
       with_declared_delay(6000, [](int frame) { return Sent{frame * 1.001 / 60, frame / 60.0, frame % 7 * 1e-4}; });
   EXPECT_GT(verdict.live_share, 0.999);
   EXPECT_LT(verdict.worst_live_ms, 1);
+}
+
+TEST(DeclaredDelay, AGivenRateTellsAPathThatSlowsFromNtsc) {
+  const auto slowing = [](int frame) { return Sent{frame / 60.0, frame / 60.0, frame * 0.001 / 60}; };
+  const Verdict path = with_declared_delay(6000, slowing, false, FrameRate{60, 1});
+  EXPECT_LT(path.worst_live_ms, 4);
+  EXPECT_LT(path.worst_unstated_ms, 2);
+  EXPECT_GT(path.played_share, 0.99);
+  const auto ntsc = [](int frame) { return Sent{frame * 1.001 / 60, frame / 60.0}; };
+  EXPECT_GT(with_declared_delay(6000, ntsc, false, FrameRate{60000, 1001}).live_share, 0.999);
 }
 
 TEST(DeclaredDelay, StampsThatCountAnotherRateAreNeverLiveAndAreRecordedInTrueTime) {

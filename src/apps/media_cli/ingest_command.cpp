@@ -42,7 +42,7 @@ struct Arguments {
 void declare(CLI::App& app, Arguments& arguments) {
   app.add_option("camera", arguments.camera, "The camera's name")->type_name("NAME")->required();
   arguments.from.add_to(app, "--from", "-, a named pipe, an SDP file, or udp, srt, rtp, rtsp or rtmp://HOST:PORT");
-  app.add_option("--fps", arguments.fps, "The camera's frame rate, such as 50 or 59.94. Default: it is measured")
+  app.add_option("--fps", arguments.fps, "The camera's exact frame rate, such as 50 or 59.94. Default: it is measured")
       ->check([](const std::string& text) {
         const Result<FrameRate> rate = parse_frame_rate(text);
         return rate ? "" : rate.error();

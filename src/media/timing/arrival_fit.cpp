@@ -67,7 +67,8 @@ constexpr std::string_view kSlower =
     "frames keep coming later than they did; if the path or the encoder stays this slow, measure the delay again and "
     "restart the encoder; if only the camera's dropped frames can cause it, give --hidden-drops";
 constexpr std::string_view kLaterThanDrift =
-    "the quickest frames come later than the camera's clock explains; if this lasts, measure the delay again and "
+    "the quickest frames come later than the camera's clock explains; if this lasts, see that any --fps is exact, such "
+    "as 59.94, measure the delay again and "
     "restart the encoder; if the path can never slow, give --hidden-drops";
 constexpr std::string_view kSlide = "too few pictures have come since a still to show the least delay";
 
@@ -273,7 +274,7 @@ void ArrivalFit::adopt(const Line& line, const Point& point) {
   if (slower_by_ > 0ns || (!silences_.is_bridging() && quick_frames_have_stopped(*line_))) silences_.note_silence();
   if (slower_by_ == 0ns)
     silences_.follow({first, line.at(first)}, {point.stamp, line.at(point.stamp)}, line_->error,
-                     most_slowness(period()));
+                     most_slowness(period(), given_rate_));
   silence_ = {};
   fitted_at_ = point.arrival;
   const auto count = std::ssize(points_);

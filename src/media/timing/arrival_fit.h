@@ -24,7 +24,8 @@ class ArrivalFit {
   };
 
   // With `steps_are_drops`, frames that stay later by whole periods, or by seconds, follow a drop and no slower path.
-  explicit ArrivalFit(bool steps_are_drops = false) : steps_are_drops_(steps_are_drops) {}
+  explicit ArrivalFit(bool steps_are_drops = false, std::optional<FrameRate> given_rate = {})
+      : steps_are_drops_(steps_are_drops), given_rate_(given_rate) {}
 
   // In capture order. Each frame comes out once, in the same order.
   void add(const Frame& frame, std::deque<Captured>& out);
@@ -77,6 +78,7 @@ class ArrivalFit {
   void release(MachineTime time, std::string_view doubt, std::deque<Captured>& out);
 
   bool steps_are_drops_;
+  std::optional<FrameRate> given_rate_;
   std::deque<Frame> held_;
   std::deque<Point> points_;
   std::optional<Line> line_;  // the last that was proved

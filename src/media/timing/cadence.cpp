@@ -115,7 +115,8 @@ bool is_whole_periods(Duration span, Duration period) {
   return periods > 0 && std::chrono::abs(span - periods * period) < kUsualDelay;
 }
 
-double most_slowness(Duration period) {
+double most_slowness(Duration period, std::optional<FrameRate> given) {
+  if (given && given->frames % given->seconds == 0) return kMostCrystalError;
   const auto whole = static_cast<uint32_t>(std::max(std::round(1 / to_seconds(period)), 1.0));
   return kMostCrystalError + (has_ntsc_form(whole) && misfit({whole, 1}, period) < kNtsc / 2 ? kNtsc : 0);
 }

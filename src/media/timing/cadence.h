@@ -17,7 +17,8 @@ bool is_burst(Duration interval, Duration period);
 inline constexpr double kMostCrystalError = 400e-6;  // the camera's and this machine's together
 inline constexpr double kNtsc = 1000e-6;             // either form of a rate may be stated for the other
 // By what share a healthy camera's period can be longer than this one, which its stream states or its stamps count.
-double most_slowness(Duration period);
+// A rate that the user has `given` is exact.
+double most_slowness(Duration period, std::optional<FrameRate> given = {});
 
 // Measures a camera's frame rate from its stamps.
 class Cadence {

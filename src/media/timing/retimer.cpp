@@ -85,7 +85,7 @@ void Retimer::note_jump() {
   flush();
   bundler_ = new_bundler();
   decode_clock_.reset();
-  fit_ = ArrivalFit(options_.hidden_drops);
+  fit_ = ArrivalFit(options_.hidden_drops, options_.rate);
   cadence_ = {};
   evidence_.skip();
   last_pts_.reset();

@@ -133,7 +133,7 @@ class Retimer {
   LatenessWatch lateness_;
   std::deque<Turn> smoothing_;
   std::deque<Captured> smoothed_;
-  ArrivalFit fit_{options_.hidden_drops};
+  ArrivalFit fit_{options_.hidden_drops, options_.rate};
   std::deque<Captured> fitted_;
   std::deque<Captured> times_;
   std::optional<Tie> tie_;
