@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
+
+#include <fstream>
 
 #include "io/harness.h"
 
@@ -65,6 +68,30 @@ TEST_F(DiskTest, TheSideFileLastsAsLongAsTheDisk) {
   std::filesystem::remove(folder / "ring");
   disk = must(host->open_disk(folder / "ring", {kSize}));
   EXPECT_TRUE(must(disk->side_file(SideFile::facts)).empty());
+}
+
+TEST_F(DiskTest, ItsIdentityChangesOnceABackupIsCopiedOverItsFacts) {
+  if (setxattr((folder / "ring").c_str(), "user.test", "", 0, 0) != 0) GTEST_SKIP() << "no extended attributes here";
+  const auto keep = [&](std::string_view facts) {
+    bool replaced = false;
+    disk->replace_side_file(SideFile::facts, Bytes::copy_of(bytes_of(facts)),
+                            [&](const Result<>& done) { replaced = done.has_value(); });
+    ASSERT_TRUE(run_until({host.get()}, [&] { return replaced; }));
+  };
+  const auto identity_after_restart = [&] {
+    disk.reset();
+    disk = must(host->open_disk(folder / "ring", {kSize}));
+    return disk->file_identity();
+  };
+  const uint64_t first = disk->file_identity();
+  keep("old");
+  keep("new");
+  EXPECT_EQ(identity_after_restart(), first);
+  std::ofstream(folder / "ring.facts") << "old";
+  const uint64_t restored = identity_after_restart();
+  EXPECT_NE(restored, first);
+  keep("admitted again");
+  EXPECT_EQ(identity_after_restart(), restored);
 }
 
 TEST_F(DiskTest, IsLockedWhileOpenAndNeverCut) {

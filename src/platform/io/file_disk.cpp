@@ -14,6 +14,7 @@
 #include <numeric>
 
 #include "platform/access/files.h"
+#include "platform/io/file_identity.h"
 #include "platform/io/payload_pool.h"
 
 namespace framealign::io {
@@ -196,7 +197,10 @@ std::map<SideFile, Result<Bytes>> read_side_files(const std::filesystem::path& d
 class FileDisk final : public Disk {
  public:
   FileDisk(Loop& loop, std::string path, Descriptor file, uint64_t size, DiskSize allowed)
-      : loop_(loop), path_(std::move(path)), file_(std::move(file)), size_(size), allowed_(allowed) {}
+      : loop_(loop), path_(std::move(path)), file_(std::move(file)), size_(size), allowed_(allowed) {
+    const Result<Bytes> facts = FileDisk::side_file(SideFile::facts);
+    if (facts && was_overwritten(side_file_of(path_, SideFile::facts), facts->view())) renew_identity(file_.get());
+  }
   FileDisk(const FileDisk&) = delete;
   FileDisk& operator=(const FileDisk&) = delete;
 
@@ -208,14 +212,7 @@ class FileDisk final : public Disk {
 
   uint64_t size() const override { return size_; }
 
-  // Not by its device, whose number can change at a reboot.
-  uint64_t file_identity() const override {
-    struct statx facts{};
-    if (statx(file_.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &facts) != 0) return 0;
-    const std::array<uint64_t, 3> parts{facts.stx_ino, static_cast<uint64_t>(facts.stx_btime.tv_sec),
-                                        facts.stx_btime.tv_nsec};
-    return hash_of(std::as_bytes(std::span(parts)));
-  }
+  uint64_t file_identity() const override { return identity_of(file_.get()); }
 
   void verify(std::function<void(Result<>)> done) override {
     run(writer_, std::move(done), [this, size = size_] { return still_whole(size); });
@@ -272,7 +269,10 @@ class FileDisk final : public Disk {
   void replace_side_file(SideFile which, Bytes contents, std::function<void(Result<>)> done) override {
     // Its syncs may wait for the whole file system, and commits must not wait for that.
     run(readers_, std::move(done), [this, which, contents = std::move(contents)] {
-      return write_private_file(side_file_of(path_, which), text_of(contents.view()), IfExists::replace);
+      const std::filesystem::path file = side_file_of(path_, which);
+      Result<> written = write_private_file(file, text_of(contents.view()), IfExists::replace);
+      if (written && which == SideFile::facts) seal(file, contents.view());
+      return written;
     });
   }
 
