@@ -137,9 +137,9 @@ TEST(GroupText, TellsOfFramesMarksAndGaps) {
                     .frames = {{&quoted, {.run = (RunId{1} << 60) + 1, .seq = 5, .key = true}}},
                     .gaps = {{&slow, 3, 10, Gap::kToEndOfRun, GapReason::source_ended}},
                     .late = {&slow}};
-  EXPECT_EQ(as_text(group, {}),
+  EXPECT_EQ(as_text(group, View{}),
             "- 7 late: slow\n- 7 gap: slow#10 to the end of its run, source_ended\n- 7 within 0.00 ms: a\"b#5K\n");
-  const auto line = nlohmann::json::parse(as_json_line(group, {}));
+  const auto line = nlohmann::json::parse(as_json_line(group, View{}));
   EXPECT_EQ(line["frames"][0]["camera"], "a\"b");
   EXPECT_EQ(line["frames"][0]["run"], "1152921504606846977");
   EXPECT_TRUE(line["gaps"][0]["last_seq"].is_null());

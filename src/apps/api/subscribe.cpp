@@ -4,7 +4,7 @@
 #include "apps/api/failure.h"
 #include "apps/client/subscriber.h"
 #include "apps/settings/resolve.h"
-#include "time/clock/time_of_day.h"
+#include "playout/output/group_times.h"
 
 using namespace framealign;
 using namespace framealign::api;
@@ -46,10 +46,10 @@ List plain_list(const std::vector<Item>& items, std::vector<Plain>& kept) {
 // A group as C sees it. It points into the output's own.
 class PlainGroup {
  public:
-  const fa_group* fill(const Group& group, const View& view) {
+  const fa_group* fill(const Group& group, const Calendar& calendar) {
     group_ = {.number = group.number,
               .instant_ns = to_ns(group.instant),
-              .time_of_day_ns = to_ns(time_of_day(view, group.instant, group.era).value_or(WallTime{})),
+              .time_of_day_ns = to_ns(time_of_day_of(group, calendar)),
               .frames = plain_list<fa_frames>(group.frames, frames_),
               .gaps = plain_list<fa_gaps>(group.gaps, gaps_),
               .late = plain_list<fa_names>(group.late, late_),
@@ -58,6 +58,11 @@ class PlainGroup {
               .dropped = plain_list<fa_names>(group.dropped, dropped_),
               .to_decode = plain_list<fa_frames>(group.to_decode, to_decode_),
               .unaligned = plain_list<fa_frames>(group.unaligned, unaligned_)};
+    for (size_t each = 0; each < unaligned_.size(); ++each) {
+      fa_frame& frame = unaligned_[each];
+      const Duration lead = lead_over(group.unaligned[each].header, group, calendar);
+      for (int64_t* time : {&frame.instant_ns, &frame.tick_ns, &frame.capture_ns}) *time += lead.count();
+    }
     return &group_;
   }
 
@@ -125,7 +130,7 @@ struct fa_subscriber {
   }
 
   fa_result give_in(PlainGroup& plain, const Group* next, const fa_group** out) const {
-    *out = next != nullptr ? plain.fill(*next, inner->output().view()) : nullptr;
+    *out = next != nullptr ? plain.fill(*next, inner->output().calendar()) : nullptr;
     return yes_if(next != nullptr);
   }
 };

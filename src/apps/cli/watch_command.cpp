@@ -80,8 +80,8 @@ class Watcher {
     heard_ = true;
     if (is_heartbeat(*group) && !arguments_.heartbeats) return {};
     if (!group->frames.empty()) ++groups_with_frames_;
-    const View& view = subscriber_.output().view();
-    const std::string text = arguments_.json ? as_json_line(*group, view) : as_text(*group, view);
+    const Calendar calendar = subscriber_.output().calendar();
+    const std::string text = arguments_.json ? as_json_line(*group, calendar) : as_text(*group, calendar);
     if (std::fputs(text.c_str(), stdout) < 0 || std::fflush(stdout) != 0) return failure("cannot write the output");
     if (arguments_.cursor_file.empty()) return {};
     subscriber_.output().set_resumes(Resumes::always);

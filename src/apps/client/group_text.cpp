@@ -5,7 +5,7 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
-#include "time/clock/time_of_day.h"
+#include "playout/output/group_times.h"
 
 namespace framealign {
 namespace {
@@ -16,10 +16,9 @@ constexpr std::array kMarks{std::pair{"added", &Group::added}, std::pair{"droppe
                             std::pair{"late", &Group::late}, std::pair{"blind", &Group::blind}};
 
 // `format` is strftime's, and microseconds follow it.
-std::string utc_of(const Group& group, const View& view, std::string_view format) {
-  const std::optional<WallTime> time = time_of_day(view, group.instant, group.era);
-  if (!time) return "-";
-  const Duration since_1970 = time->time_since_epoch();
+std::string utc_of(const Group& group, const Calendar& calendar, std::string_view format) {
+  const Duration since_1970 = time_of_day_of(group, calendar).time_since_epoch();
+  if (since_1970 == 0ns) return "-";
   return fmt::format(fmt::runtime(fmt::format("{{:{}}}.{{:06}}Z", format)), fmt::gmtime(since_1970 / 1s),
                      since_1970 % 1s / 1us);
 }
@@ -72,8 +71,8 @@ bool is_heartbeat(const Group& group) {
          std::ranges::all_of(kMarks, [&](const auto& mark) { return (group.*mark.second).empty(); });
 }
 
-std::string as_text(const Group& group, const View& view) {
-  const std::string start = fmt::format("{} {}", utc_of(group, view, "%T"), group.number);
+std::string as_text(const Group& group, const Calendar& calendar) {
+  const std::string start = fmt::format("{} {}", utc_of(group, calendar, "%T"), group.number);
   std::string text;
   for (const auto& [mark, cameras] : kMarks) {
     if ((group.*cameras).empty()) continue;
@@ -95,11 +94,11 @@ std::string as_text(const Group& group, const View& view) {
   return text.empty() ? start + " empty\n" : text;
 }
 
-std::string as_json_line(const Group& group, const View& view) {
+std::string as_json_line(const Group& group, const Calendar& calendar) {
   Json line{{"group", group.number},
             {"era", group.era},
             {"instant_ns", to_ns(group.instant)},
-            {"time", utc_of(group, view, "%FT%T")},
+            {"time", utc_of(group, calendar, "%FT%T")},
             {"frames", list_of(group.frames)},
             {"gaps", list_of(group.gaps)}};
   for (const auto& [mark, cameras] : kMarks) line[mark] = list_of(group.*cameras);

@@ -183,6 +183,7 @@ class CompleteOutput final : public Output {
 
   std::optional<ClockReading> now() const override { return reader_->now(); }
   const View& view() const override { return reader_->view(); }
+  Calendar calendar() const override { return {view(), &reader_->listing().eras}; }
   bool is_refused() const override { return origin_ == Origin::another_cluster; }
 
   std::string problem() const override {

@@ -12,6 +12,7 @@
 #include "playout/output/group.h"
 #include "playout/output/timing.h"
 #include "time/clock/cluster_clock.h"
+#include "time/clock/era_map.h"
 
 namespace framealign {
 
@@ -92,6 +93,7 @@ class Output {
 
   virtual std::optional<ClockReading> now() const = 0;
   virtual const View& view() const = 0;
+  virtual Calendar calendar() const { return view(); }
   virtual std::string problem() const = 0;           // empty, or why no node can be used, such as a refused key
   virtual bool is_refused() const { return false; }  // for good, so no group will come; problem() says why
 };
