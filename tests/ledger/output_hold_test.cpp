@@ -1,7 +1,8 @@
+#include "playout/complete/output_hold.h"
+
 #include <gmock/gmock.h>
 
 #include "base/core/limits.h"
-#include "cluster/links/hold_keeper.h"
 #include "playout/complete/start_output.h"
 #include "show/encoder.h"
 
@@ -151,13 +152,19 @@ TEST_F(KeptForAnOutput, OneHoldThoughItsSuccessorHasAnotherName) {
   EXPECT_THAT(holders(), testing::ElementsAre("tuesday"));
 }
 
-TEST_F(KeptForAnOutput, NothingIfItsHoldIsTooLargeAndItSaysSo) {
-  OutputOptions options{.mode = OutputMode::complete};
+TEST_F(KeptForAnOutput, TheMostCamerasWithTheLongestNames) {
+  OutputOptions options{.name = "wide", .mode = OutputMode::complete};
   for (size_t number = 0; number < kMaxCamerasPerOutput; ++number)
     options.cameras.push_back(fmt::format("{:0128}", number));
-  const Viewer& recorder = rig.add_viewer(options);
-  EXPECT_TRUE(
-      rig.world.run_until([&] { return recorder.output->problem().find("too large") != std::string::npos; }, 5s));
+  rig.add_viewer(options);
+  EXPECT_TRUE(rig.world.run_until([&] { return holders().contains("wide"); }, 5s));
+}
+
+TEST_F(KeptForAnOutput, NothingIfItsHoldIsTooLargeAndItSaysSo) {
+  OutputHold hold(rig.world.add_computer("truck").start_process(), 1, {.name = "wide"}, false);
+  hold.follow({.cameras = {std::string(CatalogRecord::kMostBodyBytes, 'a')}}, false);
+  hold.maintain({});
+  EXPECT_THAT(hold.problem(), testing::HasSubstr("too large"));
 }
 
 }  // namespace

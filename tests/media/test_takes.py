@@ -252,6 +252,15 @@ class TakesTest(unittest.TestCase):
         self.wait_until_it_grows(self.take / "cam-0.mp4", 5)
         self.stop(recorder)
 
+    def test_sound_that_the_key_lacks_fails_the_command_unless_it_is_unwanted(self) -> None:
+        self.roll(Camera("cam", audio=True))
+        key = self.cluster.run("key", "issue", "desk", "--role", "output", "--cameras", "cam").stdout.strip()
+        for folder, words, code in ("named", "cam", 2), ("matched", "'c*'", 2), ("mute", "--no-audio 'c*'", 0):
+            recorder = self.studio.shell(f"exec framealign record --key {key} --to {folder} {words}")
+            self.wait_until_it_grows(self.cluster.folder / folder / "cam.mp4")
+            self.studio.signal(recorder, signal.SIGTERM)
+            self.assertEqual(recorder.wait(PATIENCE), code, folder)
+
     def test_sound_may_be_named(self) -> None:
         self.roll(Camera("cam", audio=True))
         both = self.record("cam cam.audio")

@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "io/harness.h"
 #include "media/out/folder_lock.h"
@@ -136,6 +137,17 @@ TEST_F(TroubledDisk, FramesThatNoFileTakesAreKeptThoughTheEarlierOnesHaveBeenMov
   write({1, 5, 10});
   fs::rename(folder / "unwritten", folder / "moved");
   EXPECT_TRUE(write({1, 10, 15}).written);
+}
+
+TEST_F(TroubledDisk, NoFolderIsBegunWhereADiskHasYetToBeMounted) {
+  std::ofstream(folder / "fstab") << "/dev/a / ext4 defaults\nproc /proc proc defaults\n/dev/b "
+                                  << (folder / "media").string() << " ext4 nofail\n";
+  fs::create_directory(folder / "media");
+  fs::create_symlink(folder / "media", folder / "show");
+  for (const char* path : {"media", "media/day/take", "show/take"})
+    EXPECT_FALSE(check_mounted(folder / path, folder / "fstab"));
+  EXPECT_TRUE(check_mounted(folder / "media-2/take", folder / "fstab"));
+  EXPECT_TRUE(check_mounted("/proc/take", folder / "fstab"));
 }
 
 // A link that goes stands for a mount that goes: the path then leads to another device.

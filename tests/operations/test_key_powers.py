@@ -61,6 +61,17 @@ class KeyPowersTest(unittest.TestCase):
         made = make_admin_from(cluster, fields_of(cluster.folder / "keys/node.key")["cluster"])
         self.assertIn("the key was refused", cluster.run("status", "--key", made).stdout)
 
+    def test_a_machine_that_returns_with_a_narrower_key_closes_its_own_record(self):
+        cluster = self.enterContext(Cluster())
+        words = cluster.program, "agent", "--name", "booth", "--socket", "booth.sock"
+        agent = cluster.start(*words)
+        wait_until(lambda: "booth" in cluster.run("finish", "--timeout", "0").stdout, "the nodes know of it")
+        agent.kill()
+        agent.wait(PATIENCE)
+        key = cluster.run("key", "issue", "booth", "--role", "agent", "--cameras", "red-*").stdout.strip()
+        cluster.start(*words, "--key", key)
+        wait_until(lambda: cluster.run("finish", "--timeout", "5").returncode == 0, "it is safe")
+
     def test_an_output_gets_no_higher_priority_than_its_key_allows(self):
         cluster = self.enterContext(Cluster())
         cluster.start_cameras(1)

@@ -121,10 +121,12 @@ TEST_F(NodeCatalogTest, AGuestsAgentMaySpeakOnlyForSourcesOfItsOwnCameras) {
   const std::vector<Manifest> manifests{
       {.source = 1, .version = 1, .machine = "stage", .runs = {{.camera = "wide", .run = 1}}},
       {.source = 2, .version = 1, .machine = "idle", .key_cameras = {"blue-*"}},
+      {.source = 4, .version = 1, .machine = "idle with a wide key", .spool_secret = 5},
+      {.source = 5, .version = 1, .machine = "own", .spool_secret = 7},
       {.source = 3, .version = 1, .machine = "own", .runs = {{.camera = "red-1", .run = 1}}}};
   for (const Manifest& manifest : manifests) {
     ASSERT_TRUE(node_->take(record_of(manifest)));
-    EXPECT_EQ(may_speak_for(node_->catalog(), manifest.source, guest), manifest.machine == "own");
+    EXPECT_EQ(may_speak_for(node_->catalog(), manifest.source, guest, 7), manifest.machine == "own");
   }
 }
 

@@ -395,6 +395,52 @@ TEST_F(Finish, AMachineThatRanOnlyBeforeThisShowHasNotRunItsPart) {
   EXPECT_TRUE(is_safe());
 }
 
+TEST_F(Finish, NorHasAMachineOrACameraOfAnEarlierDayOfTheSameRecording) {
+  const ManifestRun run{
+      .camera = "close", .run = kRun, .earliest = kStart - 9h, .latest = kStart - 8h, .end = 9, .saved = true};
+  manifests_.push_back(
+      {.source = 2, .version = 1, .machine = "stage", .said_goodbye = true, .began = kStart - 9h, .runs = {run}});
+  manifests_[0].began = kStart - 1s;
+  record(600).from = kStart - 10h;
+  terms_ = {.machines = {"booth", "stage"}, .cameras = {"cam", "close"}};
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("the show file expects close, stage;")));
+  manifests_[0].began = kStart - 9h;
+  EXPECT_TRUE(is_safe());
+}
+
+TEST_F(Finish, AnAgentThatIsOnlyRestartedAfterTheShowBeginsNoNewOne) {
+  manifests_[0].began = kStart - 1s;
+  manifests_[0].said_goodbye = true;
+  manifests_.push_back({.source = 2, .version = 1, .machine = "stage", .said_goodbye = true, .began = kEnd + 17s});
+  record(600);
+  terms_ = {.machines = {"booth", "stage"}, .cameras = {"cam"}};
+  EXPECT_TRUE(is_safe());
+}
+
+TEST_F(Finish, AGuestStandsInForNeitherARecordingNorACamera) {
+  holds_ = {{.id = 1, .version = 2, .name = "iso", .cameras = {"*"}, .key_cameras = {"red-*"}}};
+  manifests_.push_back({.source = 2,
+                        .version = 1,
+                        .machine = "guest",
+                        .said_goodbye = true,
+                        .unlisted_until = kEnd,
+                        .key_cameras = {"red-*"}});
+  holds_[0].written_through = kEnd;
+  terms_ = {.recordings = {"iso"}, .cameras = {"cam", "caster"}, .recorded = {{"iso", {"cam*"}}}};
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("the show file expects caster, iso;")));
+}
+
+TEST_F(Finish, SoundThatARecordingsKeyLacksIsALoss) {
+  Hold& hold = record(600);
+  hold.cameras = {"cam", "cam.audio*"};
+  hold.key_cameras = {"cam"};
+  EXPECT_TRUE(is_safe());
+  manifests_[0].runs.emplace_back(manifests_[0].runs[0]).camera = "cam.audio";
+  EXPECT_THAT(judge().losses, ElementsAre("Recording iso lacks all of cam.audio, which its key does not cover."));
+  hold.cameras = {"cam*"};
+  EXPECT_TRUE(is_safe());
+}
+
 TEST_F(Finish, AShowFilesCamerasAndLibraryOutputsMustHaveRunToo) {
   record(600).state = HoldState::released;
   terms_ = {.cameras = {"cam", "caster"}, .unheard_outputs = {"archiver", "iso"}};

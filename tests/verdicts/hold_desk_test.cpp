@@ -145,6 +145,41 @@ TEST_F(Desk, AGuestCanNeitherEraseAnEndedHoldNorUseUpAHoldsVersions) {
   EXPECT_FALSE(desk_.take({.id = 2, .version = (uint64_t{1} << 63) - 1, .name = "iso"}, guest_));
 }
 
+TEST_F(Desk, ARecordingThatIsTurnedOnAgainIsStillOwedWhatTurnsUpFromBeforeItsBreak) {
+  Hold hold{.id = 1,
+            .version = 2,
+            .name = "iso",
+            .cameras = {"cam*"},
+            .to = ClusterTime(1000h),
+            .state = HoldState::complete};
+  ASSERT_TRUE(desk_.take(hold, truck_));
+  hold = {.id = 1,
+          .version = 3,
+          .name = "iso",
+          .cameras = {"cam*"},
+          .from = ClusterTime(1001h),
+          .state = HoldState::expected};
+  ASSERT_TRUE(desk_.take(hold, truck_));
+  put(100);
+  world_.run_for(1s);
+  EXPECT_THAT(desk_.standings(), testing::Contains(testing::Field(&HoldStanding::lacked_entries, 100)));
+}
+
+TEST_F(Desk, AnAgentRemindsOnlyOfItsOwnCamerasAndUntilTheRecorderSpeaks) {
+  const Hold terms{.id = 1, .name = "iso", .cameras = {"*"}, .author = mark_of_key("truck")};
+  ASSERT_TRUE(catalog_.take(record_of_reminder(terms, {"guest", Role::agent, {"lobby*"}}).value()));
+  put(100);
+  world_.run_for(1s);
+  EXPECT_EQ(desk_.standings().at(0).lacked_entries, 0);
+  const CatalogRecord booths = record_of_reminder(terms, {"booth", Role::agent, {"cam*"}}).value();
+  ASSERT_TRUE(catalog_.take(booths));
+  for (const HoldId id : {terms.id, booths.key.author}) std::ignore = put_hold(guest_, id, HoldState::released);
+  world_.run_for(1s);
+  EXPECT_THAT(desk_.standings(), testing::Contains(testing::Field(&HoldStanding::lacked_entries, 100)));
+  ASSERT_TRUE(put_hold(truck_, 1));
+  EXPECT_EQ(desk_.standings().size(), 1);
+}
+
 TEST_F(Desk, ItSaysWhetherAnAuthorIsConnectedOrWasSeenToEnd) {
   ASSERT_TRUE(put_hold(truck_, 1));
   desk_.note_author_came(1, nullptr);

@@ -121,6 +121,7 @@ void Announcer::revise(const Outlook& outlook, MachineTime now) {
   if (outlook.lineage != nullptr) {
     set(manifest_.predecessors, outlook.lineage->predecessors().sources);
     set(manifest_.generation, outlook.lineage->predecessors().generation);
+    set(manifest_.spool_secret, outlook.lineage->predecessors().secret);
   }
   set(manifest_.last_words, std::vector(outlook.last_words.begin(), outlook.last_words.end()));
   set(manifest_.spool_unusable, outlook.spool_unusable);

@@ -59,6 +59,7 @@ bool SpoolLineage::add_sources_of(Disk& spool, const std::string& spool_name, Ma
     if (last_tenure_ == 0 && found->last_tenure <= first_run_at(moment_of(kLatestClusterTime), 0))
       last_tenure_ = found->last_tenure;
     predecessors_.generation = std::max(predecessors_.generation, found->generation);
+    if (predecessors_.secret == 0) predecessors_.secret = found->secret;
   } else {
     host_.count("spool_sources_damaged");
     host_.log(Severity::warning,
@@ -67,6 +68,7 @@ bool SpoolLineage::add_sources_of(Disk& spool, const std::string& spool_name, Ma
                           spool_name, found.error()));
   }
   has_read_own_ |= &spool == &spool_;
+  if (has_read_own_ && predecessors_.secret == 0) predecessors_.secret = host_.secret_random() | 1;
   is_due_ = true;
   maintain();
   return true;
@@ -81,7 +83,7 @@ void SpoolLineage::note_tenure(RunId run) { is_due_ |= tenure_of(std::exchange(l
 
 void SpoolLineage::maintain() {
   if (!has_read_own_ || !is_due_ || is_writing_ || host_.now() < retry_at_) return;
-  SpoolSources all{predecessors_.generation + 1, predecessors_.sources, last_tenure_};
+  SpoolSources all{predecessors_.generation + 1, predecessors_.sources, last_tenure_, predecessors_.secret};
   keep_last(all.sources, kept_in_file_);
   all.sources.push_back(own_);
   is_due_ = false;

@@ -15,7 +15,8 @@ struct SpoolSources {
   uint64_t generation = 0;  // how many there have been
   std::vector<SourceId> sources;
   RunId last_tenure = 0;  // a run of it, for an agent that must number frames before it has reached any node
-  FRAMEALIGN_FIELDS(generation, sources, wire::kMayEnd, last_tenure)
+  uint64_t secret = 0;    // as Manifest::spool_secret
+  FRAMEALIGN_FIELDS(generation, sources, wire::kMayEnd, last_tenure, wire::kMayEnd, secret)
 
   static Result<SpoolSources> from_file(ByteView file);  // none if it is empty
   Bytes file() const;

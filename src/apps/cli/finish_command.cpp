@@ -22,6 +22,17 @@ struct FinishArguments {
   FinishTerms terms;
 };
 
+// Its gateway reports any mistake in them.
+std::vector<std::string> cameras_of(const show::Member& output) {
+  std::vector<std::string> cameras;
+  if (!output.values.contains("cameras")) return cameras;
+  for (const std::string& written : output.values.at("cameras").words) {
+    if (const auto spellings = show::fill_in_known(written, output.fillings).and_then(show::spell_out))
+      std::ranges::transform(*spellings, std::back_inserter(cameras), &show::Spelling::name);
+  }
+  return cameras;
+}
+
 Result<> expect_show(const std::filesystem::path& file, FinishTerms& terms) {
   return show::read_members(file).map([&](const std::vector<show::Member>& members) {
     for (const show::Member& member : members) {
@@ -32,6 +43,7 @@ Result<> expect_show(const std::filesystem::path& file, FinishTerms& terms) {
         terms.cameras.insert(member.name());
       } else if (run != member.values.end() && std::ranges::count(run->second.words, kRecordCommand.name) > 0) {
         terms.recordings.insert(member.name());
+        terms.recorded[member.name()] = cameras_of(member);
       } else if (run != member.values.end() && std::ranges::count(run->second.words, "library") > 0) {
         terms.unheard_outputs.insert(member.name());
       }

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "apps/verdicts/present_show.h"
 #include "apps/verdicts/shortfall.h"
+#include "base/core/camera_choice.h"
 #include "base/core/track_name.h"
 #include "cluster/links/placement.h"
 
@@ -24,8 +26,9 @@ class Judge {
     if (evidence_.asked_at == ClusterTime{} || answering().empty())
       return {.awaited = {"no node with the cluster's time answers"}};
     judge_sources();
-    judge_stopped_machines();
-    judge_cameras();
+    const ClusterTime show_began = start_of_present_show(catalog_, terms_.machines);
+    judge_stopped_machines(show_began);
+    judge_cameras(show_began);
     judge_holds();
     judge_unlisted();
     judge_catalogs();
@@ -83,16 +86,21 @@ class Judge {
         await("{} cannot read a spool that may hold frames; mend it, or give it up with --without", machine);
       }
     }
-    std::ranges::copy_if(terms_.machines, std::inserter(unheard_, unheard_.end()),
-                         [&](const std::string& name) { return !machines.contains(name); });
     verdict_.machines.assign(machines.begin(), machines.end());
   }
 
-  void judge_cameras() {
+  void judge_cameras(ClusterTime show_began) {
     std::set<std::string> unseen = terms_.cameras;
-    for (const KnownSource& source : catalog_.sources() | std::views::values) {
-      if (unseen.empty() || source.manifest.unlisted_until != ClusterTime{}) return;
-      for (const ManifestRun& run : source.manifest.runs) {
+    for (const auto& [id, source] : catalog_.sources()) {
+      const Manifest& manifest = source.manifest;
+      if (!catalog_.is_open(id) && ran_until(source) < show_began) continue;
+      if (manifest.unlisted_until > show_began) {
+        std::erase_if(unseen, [&](const std::string& camera) {
+          return key_allows(manifest.key_cameras, camera) && key_allows(manifest.may_begin, camera);
+        });
+      }
+      for (const ManifestRun& run : manifest.runs) {
+        if (!run.may_overlap(show_began, ClusterTime::max())) continue;
         unseen.erase(run.camera);
         unseen.erase(std::string(camera_of(run.camera)));
       }
@@ -101,25 +109,25 @@ class Judge {
   }
 
   // One that last ran before the present show, as at a rehearsal, may since have started where no node hears it.
-  void judge_stopped_machines() {
-    ClusterTime recorded_from = ClusterTime::max();
-    for (const Hold& hold : terms_.machines.empty() ? std::vector<Hold>() : holds_in(catalog_)) {
-      if (hold.state == HoldState::recording) recorded_from = std::min(recorded_from, hold.from);
-    }
-    ClusterTime last_began{};
-    std::map<std::string, ClusterTime> ran_until;
+  void judge_stopped_machines(ClusterTime show_began) {
+    std::set<std::string> stopped = terms_.machines;
     for (const auto& [id, source] : catalog_.sources()) {
-      last_began = std::max(last_began, source.manifest.began);
-      ClusterTime& until = ran_until[source.manifest.machine];
-      until = std::max({until, source.manifest.began, source.watermark.through});
-      for (const ManifestRun& run : source.manifest.runs) until = std::max(until, run.latest);
-      if (catalog_.is_open(id) || is_given_up(id)) until = ClusterTime::max();
+      if (catalog_.is_open(id) || is_given_up(id) || ran_until(source) >= show_began)
+        stopped.erase(source.manifest.machine);
     }
-    for (const auto& [machine, until] : ran_until) {
-      if (terms_.machines.contains(machine) && recorded_from != ClusterTime::max() &&
-          until < std::min(recorded_from, last_began))
-        unheard_.insert(machine);
-    }
+    unheard_.merge(stopped);
+  }
+
+  // Any key may give its hold any name. A show's own recording names what its key lacks, which then counts as a loss.
+  bool is_the_shows(const Hold& hold) const {
+    const auto recorded = terms_.recorded.find(hold.name);
+    if (recorded == terms_.recorded.end()) return true;
+    const CameraChoice wanted(recorded->second);
+    const std::set<std::string> named = forbidden_to(hold, catalog_, evidence_.eras);
+    return std::ranges::all_of(terms_.cameras, [&](const std::string& camera) {
+      return !wanted.includes(camera) || key_allows(hold.key_cameras, camera) || named.contains(camera) ||
+             unheard_.contains(camera);
+    });
   }
 
   void judge_heard(const KnownSource& source, bool is_saving, bool has_open_runs) {
@@ -148,7 +156,7 @@ class Judge {
         judge_damaged(*record, hold.error());
       } else if (hold->state != HoldState::released && hold->state != HoldState::given_up) {
         checked.insert(hold->name);
-        if (hold->is_open()) open.insert(hold->name);
+        if (hold->is_open() && is_the_shows(*hold)) open.insert(hold->name);
         judge(*hold);
       }
     }

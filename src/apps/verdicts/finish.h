@@ -27,7 +27,8 @@ struct FinishTerms {
   // Those that status misses. The catalog may not know of them, as after an upgrade.
   std::set<std::string> silent_machines;
   std::set<std::string> silent_recorders;
-  bool may_close = true;  // otherwise nobody else hears of what is given up
+  bool may_close = true;                                     // otherwise nobody else hears of what is given up
+  std::map<std::string, std::vector<std::string>> recorded;  // the names and patterns of each of `recordings`
 };
 
 struct MemberEvidence {

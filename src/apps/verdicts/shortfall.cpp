@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/core/track_name.h"
+#include "base/wire/debts.h"
 #include "base/wire/owed.h"
 #include "time/clock/held_runs.h"
 
@@ -62,19 +63,27 @@ void count_unsettled(const Hold& hold, const RunStanding& run, const ShortfallFa
   shortfall.lost[Loss::dropped].add(camera, frames.size() - lacked.size());
 }
 
-// A pattern takes only what the key covers, and sound is asked for in case.
-std::set<std::string> forbidden_to(const Hold& hold, const ShortfallFacts& facts) {
+}  // namespace
+
+// A pattern takes only the pictures that the key covers.
+std::set<std::string> forbidden_to(const Hold& hold, const Catalog& catalog, const EraMap& eras) {
+  if (key_covers(hold.key_cameras, {"*"})) return {};
+  const CameraChoice asked(hold.cameras);
+  std::vector<std::string> of_sound = hold.cameras;
+  std::erase_if(of_sound, [](const std::string& each) { return !each.ends_with(kAnySound); });
+  const CameraChoice sound(of_sound);
+  const auto is_forbidden = [&](const std::string& log) {
+    const std::string picture = camera_of(log);
+    return !key_allows(hold.key_cameras, log) &&
+           (picture == log ? asked.names().contains(log)
+                           : sound.includes(log) && key_allows(hold.key_cameras, picture));
+  };
   std::set<std::string> cameras;
-  for (const std::string& camera : hold.cameras) {
-    if (camera_of(camera) != camera || key_allows(hold.key_cameras, camera)) continue;
-    for (const RunStanding& run : facts.catalog.runs_of(camera)) {
-      if (may_be_in(hold, run.listed, facts.eras) && !frames_of(run).empty()) cameras.insert(camera);
-    }
+  for (const RunStanding& run : catalog.runs(is_forbidden)) {
+    if (may_be_in(hold, run.listed, eras) && !frames_of(run).empty()) cameras.insert(run.listed.camera);
   }
   return cameras;
 }
-
-}  // namespace
 
 std::string Tally::text() const {
   uint64_t frames = 0;
@@ -86,7 +95,7 @@ std::string Tally::text() const {
 }
 
 HoldShortfall shortfall_of(const Hold& hold, const ShortfallFacts& facts) {
-  HoldShortfall shortfall{.forbidden = forbidden_to(hold, facts)};
+  HoldShortfall shortfall{.forbidden = forbidden_to(hold, facts.catalog, facts.eras)};
   for (const HeldCamera& camera : hold.progress) {
     for (const MissedRange& missed : camera.missed) count_missed(camera, missed, facts, shortfall);
     shortfall.in_chunks.add(camera.name, set_of(camera.in_chunks).size());

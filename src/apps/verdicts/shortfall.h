@@ -43,5 +43,7 @@ struct ShortfallFacts {
 };
 
 HoldShortfall shortfall_of(const Hold& hold, const ShortfallFacts& facts);
+// The cameras with frames that it asks for, and that its key does not cover.
+std::set<std::string> forbidden_to(const Hold& hold, const Catalog& catalog, const EraMap& eras);
 
 }  // namespace framealign

@@ -161,6 +161,8 @@ class Host {
   // Processes that have the same one have the same `now`. 0 if it is not known.
   virtual uint64_t boot_id() const { return 0; }
   virtual uint64_t random() = 0;
+  // On a real host, nobody can work it out from those. A simulation has nobody to hide it from.
+  virtual uint64_t secret_random() { return static_cast<uint64_t>(now().time_since_epoch().count()); }
   virtual std::vector<KernelLack> kernel_lacks() { return {}; }
 
   virtual std::unique_ptr<Timer> make_timer(std::function<void()> fire) = 0;

@@ -128,9 +128,10 @@ struct Manifest {
   // For predecessors whose spool it may have only a copy of. It does not close one that has said more than this.
   std::vector<LastWord> last_words;
   bool spool_unusable = false;  // it cannot read a spool that may hold frames
+  uint64_t spool_secret = 0;    // by which a successor with another key proves itself; nodes tell it only to nodes
   FRAMEALIGN_FIELDS(source, version, machine, predecessors, generation, predecessors_listed, said_goodbye, outlived,
                     began, unlisted_until, runs, jumps, may_begin, wire::kMayEnd, key_cameras, last_words,
-                    spool_unusable)
+                    spool_unusable, wire::kMayEnd, spool_secret)
   bool operator==(const Manifest&) const = default;
 
   bool well_formed() const;
@@ -196,7 +197,7 @@ struct RecordVersion {
 
 struct CatalogRecord {
   static constexpr auto kLayout = wire::Layout::growable;
-  static constexpr size_t kMostBodyBytes = size_t{4} << 20;
+  static constexpr size_t kMostBodyBytes = size_t{8} << 20;
 
   RecordKey key;
   uint64_t version = 0;  // from 1

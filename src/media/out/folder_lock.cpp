@@ -1,6 +1,7 @@
 #include "media/out/folder_lock.h"
 
 #include <fcntl.h>
+#include <mntent.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
@@ -33,7 +34,32 @@ std::set<dev_t> devices_under(const std::filesystem::path& folder, dev_t its_own
   return devices;
 }
 
+std::set<std::filesystem::path> mount_points_in(const std::filesystem::path& table) {
+  std::set<std::filesystem::path> points;
+  FILE* file = ::setmntent(table.c_str(), "re");
+  if (file == nullptr) return points;
+  std::vector<char> line(size_t{4} * PATH_MAX);
+  for (mntent entry{}; ::getmntent_r(file, &entry, line.data(), static_cast<int>(line.size())) != nullptr;)
+    points.insert((std::filesystem::path(entry.mnt_dir) / "").lexically_normal());
+  ::endmntent(file);
+  return points;
+}
+
 }  // namespace
+
+Result<> check_mounted(const std::filesystem::path& folder, const std::filesystem::path& table) {
+  const auto listed = mount_points_in(table);
+  const auto mounted = mount_points_in("/proc/self/mounts");
+  std::error_code gives_no_path;
+  const auto given = std::filesystem::absolute(folder, gives_no_path).lexically_normal();
+  for (auto path : {given, std::filesystem::weakly_canonical(given, gives_no_path)}) {
+    for (; !mounted.empty() && path != path.parent_path(); path = path.parent_path()) {
+      if (listed.contains(path / "") && !mounted.contains(std::filesystem::weakly_canonical(path, gives_no_path) / ""))
+        return failure("{} has a disk for {}, which is not mounted", table.string(), path.string());
+    }
+  }
+  return {};
+}
 
 bool FolderLock::disk_is_unmounted() const {
   const std::vector<dev_t> devices = devices_of(folder_);

@@ -9,6 +9,9 @@
 
 namespace framealign::media {
 
+// Fails if that table mounts a disk at or above the folder, and none is there.
+Result<> check_mounted(const std::filesystem::path& folder, const std::filesystem::path& table = "/etc/fstab");
+
 // Keeps a recording's folder to one recorder.
 class FolderLock {
  public:

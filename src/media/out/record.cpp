@@ -455,6 +455,9 @@ Result<bool> end_without_writing(const Selection& selection, const RecordOptions
 Result<> record(const Selection& selection, const RecordOptions& options) {
   const Destination& to = options.to;
   if (auto named = selection.places(); !named) return tl::unexpected(named.error());
+  if (auto mounted = check_mounted(to.folder);
+      !mounted && !options.may_be_gone && !peek_at_checkpoint(to.folder).value_or(std::nullopt))
+    return mounted;
   const Result<bool> is_over = options.is_retired() ? end_without_writing(selection, options) : false;
   if (is_over != false) return is_over.map([](bool /*it_is*/) {});
   io::raise_open_file_limit();                  // each camera has one

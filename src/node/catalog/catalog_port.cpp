@@ -14,7 +14,7 @@ constexpr size_t kMostQueuedBytes = size_t{1} << 20;
 constexpr size_t kNewsBytes = size_t{256} << 10;
 
 // Leaves out the cameras that fail `is_allowed`. A malformed manifest stays as it is.
-void restrict_manifest(CatalogRecord& record, const Catalog::CameraFilter& is_allowed) {
+void restrict_manifest(CatalogRecord& record, const Catalog::CameraFilter& is_allowed, bool keeps_secret) {
   std::optional<Manifest> manifest = body_of<Manifest>(record);
   if (!manifest) return;
   const size_t runs = std::erase_if(manifest->runs, [&](const ManifestRun& run) { return !is_allowed(run.camera); });
@@ -23,15 +23,17 @@ void restrict_manifest(CatalogRecord& record, const Catalog::CameraFilter& is_al
   };
   const size_t names =
       std::erase_if(manifest->may_begin, is_forbidden_name) + std::erase_if(manifest->key_cameras, is_forbidden_name);
-  if (runs + names > 0) record = make_record(record.key, record.version, *manifest);
+  const bool had_secret = !keeps_secret && std::exchange(manifest->spool_secret, 0) != 0;
+  if (runs + names > 0 || had_secret) record = make_record(record.key, record.version, *manifest);
 }
 
 // Notes its key in it, and leaves out the predecessors that the key may not close.
 void bind_to_key(CatalogRecord& record, const Identity& author, const Catalog& catalog) {
   std::optional<Manifest> manifest = body_of<Manifest>(record);
   if (!manifest) return;
-  const size_t strangers =
-      std::erase_if(manifest->predecessors, [&](SourceId source) { return !may_speak_for(catalog, source, author); });
+  const size_t strangers = std::erase_if(manifest->predecessors, [&](SourceId source) {
+    return !may_speak_for(catalog, source, author, manifest->spool_secret);
+  });
   if (std::exchange(manifest->key_cameras, author.cameras) != author.cameras || strangers > 0)
     record = make_record(record.key, record.version, *manifest);
 }
@@ -70,6 +72,7 @@ Result<> CatalogPort::handle(HoldReminders& reminders) {
   if (!link_.peer().may(Action::publish)) return failure("this key may not publish");
   if (reminders.holds.size() > HoldReminders::kMost) return failure("it tells of too many holds");
   for (Hold& hold : reminders.holds) {
+    if (catalog_.catalog().version_of({RecordKind::hold, hold.id}) > 0) continue;
     const Result<CatalogRecord> record = record_of_reminder(std::move(hold), link_.peer());
     if (!record) return tl::unexpected(record.error());
     // A full catalog must not keep an agent from saving frames.
@@ -83,11 +86,14 @@ Result<> CatalogPort::take(CatalogRecord& record) {
   if (record.key.kind == RecordKind::manifest) {
     if (!peer.may(Action::publish)) return failure("this key may not publish");
     if (source_ != 0 && source_ != record.key.author) return failure("a link speaks for only one source");
-    if (!may_speak_for(catalog_.catalog(), record.key.author, peer) || catalog_.is_a_leap({record.key, record.version}))
+    const uint64_t secret = body_of<Manifest>(record).value_or(Manifest{}).spool_secret;
+    if (!may_speak_for(catalog_.catalog(), record.key.author, peer, secret) ||
+        catalog_.is_a_leap({record.key, record.version}))
       return failure("this key may not replace that source's manifest");
     source_ = record.key.author;
     bind_to_key(record, peer, catalog_.catalog());
-    restrict_manifest(record, [&](const std::string& camera) { return peer.may(Action::publish, camera); });
+    restrict_manifest(
+        record, [&](const std::string& camera) { return peer.may(Action::publish, camera); }, /*keeps_secret=*/true);
   } else if (!peer.may(Action::administer) && !peer.may(Action::act_as_node)) {
     return failure("only an admin's key may close a source or a hold");
   }
@@ -156,8 +162,8 @@ bool CatalogPort::may_see(const std::string& camera) const {
 
 CatalogRecord CatalogPort::visible_part_of(const CatalogRecord& record) const {
   CatalogRecord visible = record;
-  if (record.key.kind == RecordKind::manifest && !link_.peer().may(Action::view_status))
-    restrict_manifest(visible, std::bind_front(&CatalogPort::may_see, this));
+  if (record.key.kind == RecordKind::manifest && !link_.peer().may(Action::act_as_node))
+    restrict_manifest(visible, std::bind_front(&CatalogPort::may_see, this), /*keeps_secret=*/false);
   return visible;
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/core/camera_choice.h"
+
 namespace framealign {
 namespace {
 
@@ -15,14 +17,15 @@ Hold terms_of(Hold hold, uint64_t version) {
           .from = hold.from,
           .to = hold.to,
           .start = hold.start,
-          .end = hold.end};
+          .end = hold.end,
+          .author = hold.is_reminder() ? hold.author : mark_of_key(hold.key_name)};
 }
 
 }  // namespace
 
 void HoldTerms::note(const Catalog& catalog, HoldId id) {
   Result<Hold> hold = hold_in(catalog, id);
-  if (!hold || hold->ends_with_author) return;
+  if (!hold || hold->ends_with_author || hold->reminds_of != 0) return;
   if (hold->version == 0) {
     terms_.erase(id);
     return;
@@ -52,8 +55,12 @@ HoldReminders HoldTerms::reminders_for(const Identity& agent) const {
 
 Result<CatalogRecord> record_of_reminder(Hold hold, const Identity& agent) {
   hold.state = HoldState::recording;
+  hold.version = 1;
   hold = terms_of(std::move(hold), 1);
   hold.key_name = agent.key_name;
+  hold.key_cameras = agent.cameras;
+  if (!key_covers(agent.cameras, {"*"}))
+    hold.reminds_of = std::exchange(hold.id, hash_of(wire::encode(agent.cameras), hold.id) | 1);
   invariant(hold.is_reminder());
   return hold.check().map([&] { return record_of(hold); });
 }

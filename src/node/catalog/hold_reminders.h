@@ -25,7 +25,10 @@ class HoldTerms {
   uint64_t edition_ = 0;
 };
 
-// What a node that has never heard of the hold makes of an agent's word.
+// A reminder has this for its `author`.
+inline uint64_t mark_of_key(const std::string& name) { return hash_of(bytes_of(name)) | 1; }
+
+// What a node that has never heard of the hold makes of an agent's word. It holds only that agent's cameras.
 Result<CatalogRecord> record_of_reminder(Hold hold, const Identity& agent);
 
 }  // namespace framealign

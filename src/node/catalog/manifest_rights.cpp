@@ -9,14 +9,15 @@ bool allows_all(const std::vector<std::string>& key_cameras) { return key_covers
 
 }  // namespace
 
-bool may_speak_for(const Catalog& catalog, SourceId source, const Identity& agent) {
+bool may_speak_for(const Catalog& catalog, SourceId source, const Identity& agent, uint64_t spool_secret) {
   const auto known = catalog.sources().find(source);
   if (known == catalog.sources().end()) return true;
   const Manifest& manifest = known->second.manifest;
   if (key_covers(agent.cameras, manifest.key_cameras)) return true;
   // A machine may have been given a narrower key, and a node of an earlier release calls each key a wide one.
   const auto is_allowed = [&](const ManifestRun& run) { return key_allows(agent.cameras, run.camera); };
-  return manifest.runs.empty() ? allows_all(manifest.key_cameras) : std::ranges::all_of(manifest.runs, is_allowed);
+  if (!manifest.runs.empty()) return std::ranges::all_of(manifest.runs, is_allowed);
+  return manifest.spool_secret != 0 ? manifest.spool_secret == spool_secret : allows_all(manifest.key_cameras);
 }
 
 bool has_room_for(const NodeCatalog& catalog, const CatalogRecord& manifest, const Identity& agent) {

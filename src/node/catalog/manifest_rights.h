@@ -6,7 +6,7 @@
 namespace framealign {
 
 // Whether it may replace that source's manifest, or close the source as its heir.
-bool may_speak_for(const Catalog& catalog, SourceId source, const Identity& agent);
+bool may_speak_for(const Catalog& catalog, SourceId source, const Identity& agent, uint64_t spool_secret);
 // The agents of a narrow key get a share of the room, so that they cannot crowd out others.
 bool has_room_for(const NodeCatalog& catalog, const CatalogRecord& manifest, const Identity& agent);
 

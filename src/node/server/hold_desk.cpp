@@ -17,6 +17,10 @@ constexpr size_t kMostJudgedAtOnce = 4;
 
 bool is_over(const Hold& hold) { return hold.state == HoldState::released || hold.state == HoldState::given_up; }
 
+bool reminds_of_key(const Hold& hold, const std::string& key_name) {
+  return hold.is_reminder() && (hold.author == 0 || hold.author == mark_of_key(key_name));
+}
+
 ClusterTime listed_through(const Catalog& catalog) {
   ClusterTime time = ClusterTime::max();
   for (const SourceId source : catalog.sources() | std::views::keys) time = std::min(time, catalog.through(source));
@@ -44,6 +48,8 @@ void HoldDesk::on_record(RecordKey key, NodeCatalog::From /*from*/) {
   Result<Hold> hold = hold_in(catalog_.catalog(), key.author);
   if (!hold || hold->version == 0) return;  // the last sound word stays in force
   has_newly_ended_ |= !hold->is_open();
+  reminders_.erase({hold->reminds_of, hold->id});
+  if (hold->reminds_of != 0 && hold->is_open()) reminders_.emplace(hold->reminds_of, hold->id);
   misdated_.note_hold(*hold);
   std::vector<HeldCamera> progress = std::exchange(hold->progress, {});
   known_[key.author] = {*hold, catalog_.catalog().records().at({RecordKind::hold, key.author}).body.size()};
@@ -53,6 +59,7 @@ void HoldDesk::on_record(RecordKey key, NodeCatalog::From /*from*/) {
 }
 
 void HoldDesk::flush() {
+  release_reminders();
   misdated_.flush();
   if (!std::exchange(has_newly_ended_, false)) return;
   release_settled();
@@ -88,6 +95,31 @@ bool HoldDesk::is_settled(HoldId id) {
   return std::ranges::all_of(catalog_.catalog().runs(std::bind_front(&HeldCameras::includes, &cameras)),
                              [&](const RunStanding& run) { return unsettled_frames(*hold, run, eras).empty(); }) &&
          retention_.keeps_nothing_for(id);
+}
+
+void HoldDesk::release_reminders() {
+  std::vector<CatalogRecord> released;
+  for (const auto& [original, id] : reminders_) {
+    if (!known_.contains(original)) continue;
+    const Hold& word = known_.at(original).terms;
+    Hold reminder = known_.at(id).terms;
+    if (!reminds_of_key(reminder, word.key_name) && !key_covers(word.key_cameras, reminder.key_cameras)) continue;
+    reminder.version += 2;
+    reminder.state = HoldState::released;
+    reminder.end = {.time = clock_()};
+    released.push_back(record_of(reminder));
+  }
+  for (const CatalogRecord& record : released) std::ignore = catalog_.take(record);
+}
+
+// A recording that is turned on again has the same id, but frames from before its break may still turn up.
+void HoldDesk::set_aside_if_ended(const Hold& next) {
+  const auto known = known_.find(next.id);
+  if (known == known_.end() || known->second.terms.state != HoldState::complete) return;
+  Result<Hold> ended = hold_in(catalog_.catalog(), next.id);
+  if (!ended || !next.is_open() || next.version <= ended->version || next.from <= ended->to) return;
+  ended->id = hash_of(wire::encode(ended->to), next.id) | 1;
+  std::ignore = catalog_.take(record_of(*ended));
 }
 
 void HoldDesk::release_settled() {
@@ -150,7 +182,7 @@ bool HoldDesk::may_take_over(HoldId id, const Identity& author) const {
   const auto may_record = [&](const std::string& cameras) {
     return is_pattern(cameras) ? key_covers(author.cameras, {cameras}) : key_allows(author.cameras, cameras);
   };
-  return hold.is_reminder() || is_over(hold) || key_covers(author.cameras, hold.key_cameras) ||
+  return reminds_of_key(hold, author.key_name) || is_over(hold) || key_covers(author.cameras, hold.key_cameras) ||
          (hold.state == HoldState::expected && std::ranges::any_of(hold.cameras, may_record)) ||
          std::ranges::all_of(hold.cameras, may_record);
 }
@@ -181,6 +213,7 @@ Result<> HoldDesk::take(Hold hold, const Identity& sender) {
   const Identity author = is_for_a_client ? Identity{hold.key_name, Role::output, hold.key_cameras} : sender;
   hold.key_name = author.key_name;
   hold.key_cameras = author.cameras;
+  hold.reminds_of = 0;
   if (auto valid = hold.check(); !valid) return valid;
   if (hold.state == HoldState::given_up) return failure("only an operator may give a hold up");
   if (!may_take_over(hold.id, author)) return failure("the hold of that recording belongs to a key with other cameras");
@@ -194,6 +227,7 @@ Result<> HoldDesk::take(Hold hold, const Identity& sender) {
   }
   const CatalogRecord record = record_of(hold);
   Result<> taken = check_share(hold, record.body.size()).and_then([&] {
+    set_aside_if_ended(hold);
     return catalog_.take(record).map([](bool /*is_news*/) {});
   });
   // An earlier version stays in force, and `finish` goes by that.
@@ -234,6 +268,10 @@ HoldAnswer HoldDesk::answer(HoldId id, const Identity& asker, bool is_its_author
     if (answer.hold.state == HoldState::recording && answer.hold.written_through == ClusterTime{})
       answer.lacks_from = std::min({answer.now, listed_through(catalog_.catalog()), retention_.lacks_from(id)});
   }
+  const auto reminder = reminders_.lower_bound({id, 0});
+  if (!known_.contains(id) && reminder != reminders_.end() && reminder->first == id &&
+      may_take_over(reminder->second, asker))
+    answer.hold = known_.at(reminder->second).terms;
   return answer;
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "node/catalog/node_catalog.h"
 #include "node/server/misdated_runs.h"
@@ -56,6 +57,8 @@ class HoldDesk : private NodeCatalog::Watcher {
   bool may_take_over(HoldId id, const Identity& author) const;
   Result<> check_share(const Hold& hold, size_t bytes) const;
   bool is_settled(HoldId id);
+  void release_reminders();
+  void set_aside_if_ended(const Hold& next);
   void release_settled();
   void forget_released();
 
@@ -64,6 +67,7 @@ class HoldDesk : private NodeCatalog::Watcher {
   Clock clock_;
   MisdatedRuns misdated_;
   std::map<HoldId, Known> known_;
+  std::set<std::pair<HoldId, HoldId>> reminders_;  // a hold, and an open one that `reminds_of` it
   std::multimap<HoldId, Author*> authors_;
   std::map<SourceId, ClusterTime> needed_until_;  // when each is worth judging again
   bool has_newly_ended_ = false;

@@ -58,6 +58,10 @@ class Driver final : public RealHost {
     return kId;
   }
   uint64_t random() override { return random_(); }
+  uint64_t secret_random() override {
+    std::random_device device;
+    return std::uniform_int_distribution<uint64_t>()(device);
+  }
   std::vector<KernelLack> kernel_lacks() override {
     if (now() >= next_look_at_kernel_) {
       kernel_lacks_ = find_kernel_lacks();

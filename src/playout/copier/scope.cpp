@@ -152,7 +152,7 @@ LedgerQuery Scope::query() const {
   for (const Term& term : terms_) {
     if (!named.insert(term.cameras).second) continue;
     query.cameras.push_back(term.cameras);
-    if (!sound_.is_wanted || sound_.suffixes.empty() || term.cameras.ends_with('*')) continue;
+    if (!sound_.is_wanted || sound_.suffixes.empty()) continue;
     const std::string sound = as_pattern(term.cameras) + sound_.suffixes.front() + '*';
     if (check_name(sound)) query.companions.push_back(sound);
   }

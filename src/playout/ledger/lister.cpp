@@ -157,8 +157,12 @@ Result<> Lister::handle(LedgerLink& store, Inventory& inventory) {
   }
   if (!inventory.is_last) return {};
   known_cameras_.insert(inventory.new_cameras.begin(), inventory.new_cameras.end());
-  if (inventory.number != dialogue.listed_in) inventory.forbidden = std::move(dialogue.summary.forbidden);
-  std::erase_if(inventory.forbidden, [this](const std::string& name) { return !cameras_.includes(name); });
+  std::set<std::string> forbidden(inventory.forbidden.begin(), inventory.forbidden.end());
+  if (inventory.number != dialogue.listed_in)
+    forbidden.insert(dialogue.summary.forbidden.begin(), dialogue.summary.forbidden.end());
+  std::erase_if(forbidden,
+                [this](const auto& name) { return !cameras_.names().contains(name) && !companions_.includes(name); });
+  inventory.forbidden.assign(forbidden.begin(), forbidden.end());
   dialogue.summary = std::move(inventory);
   dialogue.answered_at = host_.now();
   dialogue.answered = *std::exchange(dialogue.open, std::nullopt);

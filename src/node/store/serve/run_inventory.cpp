@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/core/limits.h"
+#include "base/core/track_name.h"
 #include "base/wire/manifest.h"
 
 namespace framealign {
@@ -75,7 +76,10 @@ std::vector<Inventory> RunInventory::answer(uint64_t number) {
     if (!told.log && !camera.saved.empty()) {
       const std::string name(camera_of_log(camera.name));
       told.log.emplace(camera);
-      if (!peer_.may(Action::watch, name)) continue;
+      if (!peer_.may(Action::watch, name)) {
+        if (peer_.may(Action::watch, camera_of(name)) && choice_.includes(name)) summary.forbidden.push_back(name);
+        continue;
+      }
       summary.new_cameras.push_back(name);
       told.selected = choice_.includes(name);
       told.from = starts_.try_emplace(name, query_.from).first->second;

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "base/wire/catalog.h"
+
+// Tells the present show from a rehearsal, or from an earlier day.
+namespace framealign {
+
+ClusterTime ran_until(const KnownSource& source);
+// Whatever stopped before this has had no part in it. Zero if nothing shows an earlier one.
+ClusterTime start_of_present_show(const Catalog& catalog, const std::set<std::string>& machines);
+
+}  // namespace framealign
