@@ -165,6 +165,17 @@ class ShowRecordingsTest(unittest.TestCase):
         (self.cluster.folder / "away").rename(self.file.parent)
         self.wait_until_it_has(self.file, last)
 
+    def test_a_copy_of_a_folder_leaves_the_originals_hold(self) -> None:
+        self.roll(Camera("cam"))
+        recorder = self.studio.shell("exec framealign record --to original --name original 'cam*'")
+        self.wait_until_it_has(self.cluster.folder / "original/cam.mp4", self.studio.number_now())
+        wait_until(lambda: self.cluster.status()["holds"], "it has a hold")
+        self.studio.signal(recorder, signal.SIGKILL)
+        self.studio.shell("cp -r original take").wait(PATIENCE)
+        self.begin_recording()
+        self.wait_until_it_has(self.file, self.studio.number_now() + 4 * FPS)
+        self.assertEqual(len(self.cluster.status()["holds"]), 2)
+
     def test_a_renamed_recording_leaves_no_hold(self) -> None:
         self.roll(Camera("cam"))
         self.begin_recording()

@@ -336,6 +336,39 @@ TEST_F(HeldShow, ARecordingThatMovesToAnotherMachineKeepsItsStart) {
   EXPECT_TRUE(van.holds.is_handing_over());
 }
 
+TEST_F(HeldShow, ARecordingThatNeverBeganIsStillOwedItsShowOnceItIsTurnedOff) {
+  start_cameras(1);
+  Gateway gateway(desk_.start_process(), nodes());
+  gateway.holds.follow({recording("disk")});
+  world.run_for(20s);
+  gateway.holds.follow({});
+  stop_cameras();
+  EXPECT_THAT(finish().awaited, ElementsAre(HasSubstr("recorder iso has ended, and lacks")));
+  gateway.holds.follow({recording("disk")});
+  world.run_for(3s);
+  ASSERT_EQ(standings().size(), 1);
+  EXPECT_GT(std::max(standings(0)[0].lacked_entries, standings(1)[0].lacked_entries), 900);
+}
+
+TEST_F(HeldShow, RecordingsThatAreAskedForWhileAllNodesAreDownKeepTheirStart) {
+  start_cameras(1);
+  machine_->spool.size_limit = uint64_t{1} << 30;
+  Gateway gateway(desk_.start_process(), nodes());
+  world.run_for(5s);
+  const ClusterTime asked = seats[0].node->report().now;
+  for (const Seat& seat : seats) seat.computer->lose_power();
+  for (const char* folder : {"first", "second"}) {
+    gateway.holds.follow({recording(folder)});
+    world.run_for(10s);
+  }
+  for (size_t node = 0; node < seats.size(); ++node) restart_node(node);
+  world.run_for(30s);
+  ASSERT_EQ(standings().size(), 1);
+  HoldKeeper asker(desk_.start_process(), standings()[0].id, "iso");
+  world.run_until([&] { return asker.maintain(gateway.follower.view()), asker.knows_earlier_word(); }, 3s);
+  EXPECT_NEAR(to_seconds(asker.earlier_word().value().from - asked), 0, 0.1);
+}
+
 TEST_F(HeldShow, AGatewayThatStartsLeavesARecordersHoldAlone) {
   start_cameras(1);
   Gateway gateway(desk_.start_process(), nodes());

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/wire/debts.h"
+#include "time/clock/time_of_day.h"
 
 namespace framealign::show {
 namespace {
@@ -11,6 +12,11 @@ namespace {
 constexpr Duration kLookInterval = 2s;
 
 }  // namespace
+
+std::optional<ClusterTime> time_before(const HoldKeeper& keeper, const View& view, MachineTime now, MachineTime then) {
+  const std::optional<ClusterTime> present = keeper.cluster_time_at(now);
+  return present && view.era != 0 ? std::optional(rewound(view, *present, now - then)) : std::nullopt;
+}
 
 std::vector<std::string> with_their_sound(const std::vector<std::string>& cameras) {
   std::vector<std::string> all;
@@ -24,7 +30,7 @@ bool AddedCameras::maintain(const View& view) {
   HoldKeeper& own = own_ ? *own_ : own_.emplace(host_, hold_of_added_cameras(recording_), name_);
   recorders.maintain(view);
   own.maintain(view);
-  const std::optional<ClusterTime> asked_at = own.cluster_time_at(asked_at_);
+  const std::optional<ClusterTime> asked_at = time_before(own, view, host_.now(), asked_at_);
   if (!recorders.knows_earlier_word() || !own.knows_earlier_word() || !asked_at) return true;
   const Hold before = own.earlier_word().value_or(Hold{.state = HoldState::released});
   const std::vector<std::string> lacking = lacking_in(recorders.earlier_word().value_or(Hold{}), before);

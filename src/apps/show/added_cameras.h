@@ -34,6 +34,9 @@ class AddedCameras {
   bool has_looked_ = false;  // and given the recorder a moment since
 };
 
+// By the keeper's clock, across any jumps of the cluster's time since. Empty until a node has told it the time.
+std::optional<ClusterTime> time_before(const HoldKeeper& keeper, const View& view, MachineTime now, MachineTime then);
+
 std::vector<std::string> with_their_sound(const std::vector<std::string>& cameras);
 
 }  // namespace framealign::show

@@ -26,13 +26,18 @@ std::vector<Task> recordings_only_in(std::vector<Task> tasks, const std::vector<
   return tasks;
 }
 
-bool is_heir(const Task& task, const Task& former) {
+Debts asked_by(const Task& task, ClusterTime since) {
   Debts debts;
-  for (const std::string& cameras : cameras_of(former)) debts.push_back({cameras});
-  return task.name == former.name || has_its_folder(task, former) || !share_of(debts, cameras_of(task)).empty();
+  for (const std::string& cameras : cameras_of(task)) debts.push_back({cameras, std::max(since, ClusterTime{})});
+  return debts;
 }
 
-void add(Debts& debts, const Debts& more) { std::ranges::copy(not_among(more, debts), std::back_inserter(debts)); }
+bool is_heir(const Task& task, const Task& former) {
+  return task.name == former.name || has_its_folder(task, former) ||
+         !share_of(asked_by(former, {}), cameras_of(task)).empty();
+}
+
+void add(Debts& all, const Debts& more) { std::ranges::copy(not_among(more, all), std::back_inserter(all)); }
 
 Hold hold_for(const Debts& debts, const Task& task, HoldState state) {
   Hold hold{.from = ClusterTime::max(), .state = state, .debts = debts};
@@ -119,7 +124,11 @@ void ShowHolds::call_heirs_elsewhere() {
 void ShowHolds::enter(Recording& recording, Stage stage) {
   // One that has yet to be registered keeps its start.
   if (!recording.keeper || recording.stage != stage) {
-    recording.asked_at = host_.now();
+    const bool is_unheard = recording.keeper && !recording.asked;
+    if (is_unheard && stage == Stage::withdrawing) recording.unregistered_for = host_.now() - recording.asked_at;
+    const bool never_left = is_unheard && stage == Stage::registering && recording.unregistered_for > 0ns;
+    recording.asked_at = never_left ? recording.asked_at - recording.unregistered_for : host_.now();
+    if (stage == Stage::registering) recording.unregistered_for = {};
     recording.asked.reset();
   }
   recording.stage = stage;
@@ -140,14 +149,14 @@ void ShowHolds::maintain(const View& view) {
     if (recording.keeper) recording.keeper->maintain(view);
   }
   for (auto next = recordings_.begin(); next != recordings_.end();)
-    next = advance(next->second) ? std::next(next) : recordings_.erase(next);
+    next = advance(next->second, view) ? std::next(next) : recordings_.erase(next);
 }
 
 // Returns whether it is still of interest.
-bool ShowHolds::advance(Recording& recording) {
+bool ShowHolds::advance(Recording& recording, const View& view) {
   const HoldKeeper* keeper = recording.keeper.get();
   if (keeper == nullptr || !keeper->knows_earlier_word()) return true;
-  if (!recording.asked) recording.asked = keeper->cluster_time_at(recording.asked_at);
+  if (!recording.asked) recording.asked = time_before(*keeper, view, host_.now(), recording.asked_at);
   if (!recording.asked) return true;
   const ClusterTime asked = *recording.asked;
   const bool is_leaving = recording.stage == Stage::withdrawing;
@@ -195,6 +204,8 @@ void ShowHolds::watch_added_cameras(const Task& task) {
 void ShowHolds::register_hold(Recording& recording, ClusterTime asked) {
   const Hold word = recording.keeper->earlier_word().value_or(Hold{.state = HoldState::released});
   const Task& task = recording.task;
+  const bool never_began =
+      word.state == HoldState::complete && word.written_through == ClusterTime{} && !word.debts.empty();
   recording.debts = word.is_open() ? debts_of(word) : Debts();
   if (word.state == HoldState::recording) {
     if (!recording.is_elsewhere) watch_added_cameras(task);
@@ -202,14 +213,11 @@ void ShowHolds::register_hold(Recording& recording, ClusterTime asked) {
   }
   if (recording.is_elsewhere && not_among(recording.inherited, recording.debts).empty()) return;
   const std::vector<std::string> own = cameras_of(task);
-  Debts debts = recording.debts;
+  Debts debts = never_began ? debts_of(word) : recording.debts;
   for (Debt& debt : debts) {
     if (std::ranges::count(own, debt.cameras) == 0) debt.until = std::min(debt.until, asked);
   }
-  Debts asked_for;
-  for (const std::string& cameras : own)
-    asked_for.push_back({cameras, std::max(asked - rewind_of(task), ClusterTime{})});
-  add(debts, asked_for);
+  add(debts, asked_by(task, asked - rewind_of(task)));
   add(debts, recording.inherited);
   if (debts == recording.debts || ++recording.words > kMostWords) return;
   recording.keeper->publish(hold_for(debts, task, HoldState::expected));
@@ -221,7 +229,10 @@ void ShowHolds::hand_over(Recording& former, ClusterTime asked) {
   const Hold word = former.keeper->earlier_word().value_or(Hold{.state = HoldState::released});
   if (!former.is_elsewhere && !added_.contains(hold_id_of(former.task))) watch_added_cameras(former.task);
   former.debts = between(debts_left_by(word, cameras_of(former.task)), {}, asked);
-  if (word.state != HoldState::recording) add(former.debts, former.inherited);
+  if (word.state != HoldState::recording) {
+    add(former.debts, former.inherited);
+    add(former.debts, between(asked_by(former.task, asked - former.unregistered_for), {}, asked));
+  }
   const bool has_stopped = former.is_left_over && word.to == Hold::kOpenEnded && word.written_through != ClusterTime{};
   if (word.state == HoldState::recording && !has_stopped) return;
   for (Recording* heir : heirs_of(former)) {
@@ -233,7 +244,7 @@ void ShowHolds::hand_over(Recording& former, ClusterTime asked) {
   }
 }
 
-// A recording that has begun is run once more, and ends its own hold.
+// A recording that has begun is run once more, and ends its own hold. Any other is still owed what no heir took on.
 void ShowHolds::withdraw_hold(Recording& former, ClusterTime asked) {
   Debts wanted;
   Debts taken;
@@ -249,6 +260,10 @@ void ShowHolds::withdraw_hold(Recording& former, ClusterTime asked) {
   if (!former.is_elsewhere) withdrawn_[hold_id_of(former.task)] = heirs;
   const std::optional<Hold>& word = former.keeper->earlier_word();
   if (!word || word->state != HoldState::expected) return;
+  // Of a pattern, only what its heirs want can be named.
+  const std::vector<std::string> wanted_cameras = hold_for(wanted, former.task, {}).cameras;
+  std::ranges::copy_if(former.debts, std::back_inserter(wanted),
+                       [&](const Debt& debt) { return share_of({debt}, wanted_cameras).empty(); });
   Hold last{.from = word->from, .state = HoldState::released};
   if (const Debts lacked = not_among(wanted, taken); !lacked.empty()) {
     last = hold_for(lacked, former.task, HoldState::complete);

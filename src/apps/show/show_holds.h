@@ -39,6 +39,7 @@ class ShowHolds {
     Stage stage = Stage::registering;
     std::unique_ptr<HoldKeeper> keeper;  // only while it has something to say
     std::optional<ClusterTime> asked;    // that moment, once the nodes have answered
+    Duration unregistered_for{};         // if it left the show before any node answered
     unsigned words = 0;
     bool has_spoken = false;
     bool is_left_over = false;  // by the last gateway, or by another machine's
@@ -51,7 +52,7 @@ class ShowHolds {
   void enter(Recording& recording, Stage stage);
   void ask_nodes(Recording& recording);
   void call_heirs_elsewhere();
-  bool advance(Recording& recording);
+  bool advance(Recording& recording, const View& view);
   void register_hold(Recording& recording, ClusterTime asked);
   void watch_added_cameras(const Task& task);
   void hand_over(Recording& former, ClusterTime asked);

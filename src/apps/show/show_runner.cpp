@@ -104,7 +104,7 @@ void ShowRunner::tend() {
   const MachineTime now = host_->now();
   if (follower_) {
     follower_->maintain(now);
-    holds_.maintain(follower_->view());
+    if (follower_->in_touch()) holds_.maintain(follower_->view());  // an old view would misdate them
   }
   if (follower_ && follower_->in_touch() && now >= next_report_) {
     next_report_ = now + kReportInterval;

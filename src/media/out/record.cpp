@@ -405,7 +405,8 @@ Result<> go_on_from_the_folder(LedgerClient& client, Selection& selection, const
   if (!state) return tl::unexpected(state.error());
   if (options.hold != 0 && state->hold != options.hold) {
     std::erase(state->former_holds, options.hold);
-    if (state->hold != 0) state->former_holds.push_back(state->hold);
+    const bool may_be_a_copy = state->inode != 0 && state->inode != lock.inode();
+    if (state->hold != 0 && !may_be_a_copy) state->former_holds.push_back(state->hold);
     state->hold = options.hold;
   }
   if (state->hold == 0) state->hold = client.host().random() | 1;
