@@ -1,8 +1,9 @@
 """Python's signal handlers run, and raise, in the middle of the package's own code."""
 import sys
 import time
+import traceback
 import unittest
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 import framealign
 from cluster import PATIENCE, Cluster
@@ -24,6 +25,24 @@ class AsAGroupIsCopied:
         if frame.f_code.co_name == "frames_of" and frame.f_locals["frames"].count > 0:
             sys.settrace(None)
             self.handler()
+
+
+@contextmanager
+def wherever_a_signal_is_handled(handler):
+    """Inside next(), that is as each function begins, and after each call of a built-in one."""
+    def profile(frame, event, _argument):
+        callers = [caller.f_code for caller, _line in traceback.walk_stack(frame)]
+        if event in ("call", "c_return") and framealign.Subscriber.next.__code__ in callers:
+            handler()
+    sys.setprofile(profile)
+    try:
+        yield
+    finally:
+        sys.setprofile(None)
+
+
+def next_group_by(cursor):
+    return int.from_bytes(cursor[16:24], "little")
 
 
 def interrupt():
@@ -84,6 +103,14 @@ class SignalTest(unittest.TestCase):
                 group = subscriber.next(0.1)
                 self.assertFalse(group and group.frames)
         self.assert_none_is_missing()
+
+    def test_a_handlers_cursor_is_never_after_a_group_that_the_program_has_yet_to_get(self):
+        subscriber, cursors = self.subscribe(), []
+        self.take(subscriber, 3)
+        with wherever_a_signal_is_handled(lambda: cursors.append(subscriber.cursor())):
+            group = subscriber.next(PATIENCE)
+        self.assertEqual({next_group_by(cursor) for cursor in cursors}, {group.number})
+        self.assertEqual(next_group_by(subscriber.cursor()), group.number + 1)
 
     def test_a_handler_may_save_the_cursor_and_close(self):
         subscriber, cursors = self.subscribe(), []

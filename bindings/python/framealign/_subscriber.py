@@ -1,6 +1,7 @@
 import atexit
 import math
 import sys
+import threading
 import time
 from collections.abc import Iterable, Iterator
 from ctypes import POINTER, byref, c_char_p, c_size_t, string_at
@@ -81,6 +82,11 @@ def joined(unseen: Group | None, last: Group) -> Group:
                               for field in ("frames", "gaps", "dropped", "to_decode", "unaligned")})
 
 
+class Leaving(threading.local):
+    """A group that this thread has claimed, and has yet to return to the program."""
+    group: Group | None = None
+
+
 class Subscriber(_c.Owner):
     """A subscription to some cameras. Iterate over it for their groups. Spans of time are in seconds."""
 
@@ -103,7 +109,8 @@ class Subscriber(_c.Owner):
         self._taking = False
         self._has_ended = False
         self._given = POINTER(_c.Group)()  # by the library, and not yet copied
-        self._unseen: Group | None = None  # copied, and not yet returned
+        self._unseen: Group | None = None  # copied, and not yet claimed
+        self._leaving = Leaving()
         self._cursor_before = b""
         self.set_priority(priority)
 
@@ -169,7 +176,7 @@ class Subscriber(_c.Owner):
         """
         def place() -> bytes:
             latest = self._library_cursor(library.fa_cursor)
-            return self._cursor_before if self._given or self._unseen else latest
+            return self._cursor_before if self._given or self._unseen or self._leaving.group else latest
         return self._use(place)
 
     def problem(self) -> str:
@@ -181,22 +188,25 @@ class Subscriber(_c.Owner):
         return self._use(lambda: string_at(self._call(function, byref(size)), size.value))
 
     def _take(self, function: Any, *arguments: Any) -> Group | None:
-        group = None
+        leaving = self._leaving
         try:
             with self._lock:
                 interrupts = self._taking
                 if interrupts and function is not library.fa_last:
                     raise _c.Error("a signal's handler cannot take the next group while the program does")
+                self._unseen, leaving.group = leaving.group or self._unseen, None
                 try:
                     self._taking = True
                     self._use(lambda: self._fetch(function, *arguments))
                 finally:
                     self._taking = interrupts
-                self._require_open()
-                group, self._unseen = self._unseen, None
+                leaving.group, self._unseen = self._unseen, None
+            self._require_open()
         except BaseException:
-            self._unseen = group or self._unseen
+            self._unseen, leaving.group = leaving.group or self._unseen, None
             raise
+        # A handler can run after any call, the lock's release too, so there is none from here to the program.
+        group, leaving.group = leaving.group, None
         return group
 
     def _fetch(self, function: Any, *arguments: Any) -> None:
