@@ -88,5 +88,21 @@ TEST(TimeOfDay, ARewindCountsASkipOnceThoughALaterMeasurementSpansIt) {
   EXPECT_EQ(rewound(view, kStart + 47s, 6s), kStart + 21s);
 }
 
+TEST(TimeOfDay, ARewindCountsTheJumpsThatTheListOfSkipsHasNoRoomFor) {
+  const WallTime wall(500'000h);
+  View view{.day = {{kStart, wall}}};
+  view.day_lines = {{.start = kStart, .era = 1}};
+  constexpr uint32_t kJumps = 2 * kMaxSkips;
+  for (uint32_t jump = 1; jump <= kJumps; ++jump) {
+    const ClusterTime start = kStart + jump * 15s;
+    const uint32_t era = kFirstFreshEra + (jump * kEraStride);
+    merge_skips(view.skips, std::vector<Skip>{{start - kJumpNotice, 10s, era, true}});
+    view.day.push_back({start, wall + jump * 5s});
+    view.day_lines.push_back({.start = start, .era = era});
+  }
+  for (uint32_t back = 0; back <= kJumps; ++back)
+    EXPECT_EQ(rewound(view, kStart + kJumps * 15s + 2s, back * 5s), kStart + (kJumps - back) * 15s + 2s) << back;
+}
+
 }  // namespace
 }  // namespace framealign

@@ -29,6 +29,20 @@ Duration likely_length(const View& view, const Skip& skip) {
   return step <= most_of(skip) ? step : skip.length;
 }
 
+// The list of skips is short, but each jump that it has left out still begins a line of the day.
+std::vector<Skip> all_skips(const View& view) {
+  std::vector<Skip> skips = without_overlaps(view.skips);
+  for (size_t index = 1; index < view.day_lines.size(); ++index) {
+    const DayLine& line = view.day_lines[index];
+    const auto is_its = [&](const Skip& skip) { return skip.era == line.era || takes_over_at(skip) == line.start; };
+    if (line.is_fresh_start || std::ranges::any_of(view.skips, is_its)) continue;
+    const Skip skip{
+        .to = line.start - kJumpNotice, .era = line.era, .longest = line.start - view.day_lines[index - 1].start};
+    skips.insert(std::ranges::upper_bound(skips, skip.to, {}, &Skip::to), skip);
+  }
+  return skips;
+}
+
 // A machine that is cut off goes on with its era's line after later ones have begun. This is where that line ended.
 std::optional<ClusterTime> end_of_overtaken_line(const View& view, ClusterTime time, uint32_t era) {
   const std::vector<DayLine>& lines = view.day_lines;
@@ -109,7 +123,7 @@ std::optional<ClusterTime> cluster_time_of(const View& view, WallTime time_of_da
 
 ClusterTime rewound(const View& view, ClusterTime now, Duration span) {
   ClusterTime start = now - span;
-  const std::vector<Skip> skips = without_overlaps(view.skips);
+  const std::vector<Skip> skips = all_skips(view);
   ClusterTime counted_from = now;  // a clock that missed an era has measured two skips as one
   for (const Skip& skip : skips | std::views::reverse) {
     if (start >= skip.to || skip.to > counted_from) continue;
