@@ -104,20 +104,17 @@ TEST_F(SilenceTwins, AReplayAfterARestartOfAllNodesWithAMachineThatIsOffOrCutOff
   gone_.machine.computer.lose_power();
   for (Twin* twin : {&gone_, &away_}) twin->start_nodes();
   const Viewer& next_day = gone_.watch({.rewind = 1min});
-  const Viewer& brisk = away_.watch({.rewind = 1min});
-  const Viewer& patient = away_.watch({.rewind = 1min, .patience = 5min});
-  run_both_for(2s);
+  const Viewer& meanwhile = away_.watch({.rewind = 1min});
+  run_both_for(12s);
+  for (const Viewer* replay : {&next_day, &meanwhile})
+    EXPECT_THAT(replay->output->problem(), HasSubstr("waiting for machine machine0"));
   EXPECT_GE(next_day.frames(), gone_.stage.saved);
-  run_both_for(10s);
-  for (const Viewer* replay : {&next_day, &brisk})
-    EXPECT_THAT(replay->output->problem(),
-                HasSubstr("machine0 is silent, so frames that it has yet to save may be late"));
   away_.heal();
-  const Fates passed(brisk.groups, away_.stage.taken);
-  EXPECT_TRUE(passed.reasons.contains(GapReason::late));
-  EXPECT_EQ(passed.unmentioned + passed.repeated, 0);
-  EXPECT_EQ(patient.gapped(GapReason::late), 0);
-  EXPECT_GT(patient.frames(), brisk.frames());
+  const Fates fates(meanwhile.groups, away_.stage.taken);
+  EXPECT_FALSE(fates.reasons.contains(GapReason::late));
+  EXPECT_EQ(fates.unmentioned + fates.repeated, 0);
+  gone_.rig.world.run_for(kDefaultPatience);
+  EXPECT_LT(gone_.lag_of(next_day), 6s);
 }
 
 TEST_F(SilenceTwins, AnEncoderThatHasEndedAndOneThatHoldsFramesOfACameraThatItHasYetToOpen) {

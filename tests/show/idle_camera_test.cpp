@@ -69,7 +69,7 @@ class IdleCamera : public testing::Test {
   Encoder stage{machine, "stage"};
 };
 
-TEST_F(IdleCamera, AReplayDoesNotWaitForAMachineThatWasStoppedAfterTheNodes) {
+TEST_F(IdleCamera, AReplayWaitsOnlyItsPatienceForAMachineThatWasStoppedAfterTheNodes) {
   Encoder screen(machine, "screen");
   screen.begin_take();
   stage.begin_take();
@@ -82,13 +82,13 @@ TEST_F(IdleCamera, AReplayDoesNotWaitForAMachineThatWasStoppedAfterTheNodes) {
   for (Machine* each : {&healthy, &machine}) each->computer.lose_power();
   for (size_t seat = 0; seat < rig.seats.size(); ++seat) rig.start_node(seat);
   rig.world.run_for(5s);
-  const Viewer& replay = record({.cameras = {"screen", "stage"}, .rewind = 60s});
+  const Viewer& replay = record({.cameras = {"screen", "stage"}, .rewind = 60s, .patience = 4s});
   rig.world.run_for(5s);
   expect_all_released(replay);
 }
 
 // The slower camera's last frames were still in its encoder.
-TEST_F(IdleCamera, NorForTheOpenRunsOfMachinesThatWentDownWithTheNodes) {
+TEST_F(IdleCamera, AReplayWaitsOnlyItsPatienceForTheOpenRunsOfMachinesThatWentDownWithTheNodes) {
   Encoder slow(machine, "slow", {.b_frames = 2, .buffering = 2s});
   slow.begin_take();
   stage.begin_take();
@@ -98,7 +98,7 @@ TEST_F(IdleCamera, NorForTheOpenRunsOfMachinesThatWentDownWithTheNodes) {
   stage.taken.resize(stage.saved);
   for (size_t seat = 0; seat < rig.seats.size(); ++seat) rig.start_node(seat);
   rig.world.run_for(5s);
-  const Viewer& replay = record({.cameras = {"slow", "stage"}, .rewind = 60s});
+  const Viewer& replay = record({.cameras = {"slow", "stage"}, .rewind = 60s, .patience = 4s});
   rig.world.run_for(8s);
   expect_all_released(replay);
 }

@@ -275,7 +275,6 @@ void CameraMerge::follow_progress(Lane& lane, const Patience& patience) {
   lane.is_hurried =
       is_below_floor && (own_reach_of(lane) > rules_.horizon || lane.obstacle.hindrance == Hindrance::overwritten ||
                          patience.mark() - lane.wanting_since.value_or(patience.mark()) >= kTimeToConfirm);
-  lane.excused_through = patience.excused_through(lane.supply.listed().source);
   if (const std::vector<Stretch>& stretches = lane.supply.listed().stretches; !stretches.empty()) {
     const uint64_t lacking = lane.supply.lacking();
     const bool lacks_less = std::exchange(lane.lacking, lacking) > lacking;
@@ -362,7 +361,7 @@ ClusterTime CameraMerge::reach_of(const Lane& lane) const {
   // The frames behind a hole are held, and only one that keeps unaligned frames can afford to pass them.
   const bool may_pass = rules_.keep_unaligned || obstacle->end == Stretch::kToEndOfRun;
   if (lane.wait == Lane::Wait::passed && obstacle->first == lane.obstacle.first && may_pass) return ClusterTime::max();
-  const ClusterTime excused = std::max(lane.excused_through, lane.is_hurried ? rules_.floor : ClusterTime{});
+  const ClusterTime excused = lane.is_hurried ? rules_.floor : ClusterTime{};
   return std::max(own_reach_of(lane), may_pass ? excused : std::min(excused, obstacle->latest - 1ms));
 }
 

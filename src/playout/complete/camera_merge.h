@@ -63,8 +63,7 @@ struct Lane {
   uint64_t lacking = 0;     // as of the last listing
   uint64_t held_until = 0;  // likewise: where its last stretch begins
   Cause cause = Cause::encoder;
-  std::optional<Patience::Mark> progressed;  // or when that cause arose
-  ClusterTime excused_through{};
+  std::optional<Patience::Mark> progressed;     // or when that cause arose
   std::optional<Patience::Mark> wanting_since;  // it has lacked entries, or been below the floor
   uint32_t era = 0;                             // of its last step that was taken
   bool is_hurried = false;    // it is below the floor, and not merely waiting to hear that its entries have expired

@@ -15,7 +15,6 @@ constexpr Duration kLeastWhileHeard = 5s;
 constexpr Duration kInstantLead = kHalfWindow + 1ms;
 
 constexpr Duration kTimeToReconnect = 4s;
-constexpr Duration kLongestBundle = 200ms;
 // With the reader's own allowance, this covers a machine that is cut off for a moment just as it starts.
 constexpr Duration kNewSourceSlack = 1500ms;
 
@@ -61,7 +60,6 @@ void Patience::follow(const Listing& listing, size_t members, MachineTime now) {
   last_step_ = listing.silent_members.size() < members ? std::min(step, kLongestStep) : 0ns;
   run_for_ += last_step_;
   follow_members(listing, members, now);
-  saved_before_restart_ = listing.saved_before_restart;
 
   std::erase_if(sources_, [&](const auto& each) {
     const auto listed = listing.sources.find(each.first);
@@ -73,7 +71,7 @@ void Patience::follow(const Listing& listing, size_t members, MachineTime now) {
     if (listed.closed) continue;
     const Mark last_heard = run_for_ - (now - listed.silent_since.value_or(now));
     Source& source =
-        sources_.try_emplace(id, Source{listed.through, listed.backlog, false, false, false, last_heard, last_heard})
+        sources_.try_emplace(id, Source{listed.through, listed.backlog, false, false, last_heard, last_heard})
             .first->second;
     const bool has_returned = listed.heard && !source.heard;
     if (listed.through != source.through || has_returned) source.advanced = run_for_;
@@ -81,12 +79,11 @@ void Patience::follow(const Listing& listing, size_t members, MachineTime now) {
     if (listed.backlog < source.backlog || has_returned) source.saved_more = run_for_;
     std::tie(source.through, source.backlog, source.heard) = std::tie(listed.through, listed.backlog, listed.heard);
     source.is_replaced = is_replaced(listed, listing);
-    source.is_forgotten = !listed.heard && !listed.silent_since;
+    const bool is_forgotten = !listed.heard && !listed.silent_since;  // no node has its watermark
     true_bound_ = std::min(true_bound_, source.through);
     source.machine = listed.matters ? listed.machine : "";
-    const ClusterTime listed_through =
-        is_replay_ && source.is_forgotten ? start_of_newest_run(id, listing) : ClusterTime{};
-    if (!is_passed(source)) bound_ = std::min(bound_, std::max({source.through, listed_through, excused_through(id)}));
+    const ClusterTime listed_through = is_replay_ && is_forgotten ? start_of_newest_run(id, listing) : ClusterTime{};
+    if (!is_passed(source)) bound_ = std::min(bound_, std::max(source.through, listed_through));
   }
 }
 
@@ -94,16 +91,10 @@ bool Patience::is_brisk() const {
   return is_replay_ && limit_ <= kDefaultPatience && run_for_ - std::max(members_returned_, Mark{}) >= kTimeToReconnect;
 }
 
-ClusterTime Patience::excused_through(uint64_t source) const {
-  const auto open = sources_.find(source);
-  if (!is_brisk() || open == sources_.end() || !open->second.is_forgotten) return {};
-  return saved_before_restart_ + kLongestBundle;
-}
-
 std::string Patience::problem() const {
   for (const auto& [id, source] : sources_) {
     if (source.heard || source.machine.empty() || run_for_ - source.advanced < kTimeToReconnect) continue;
-    if (is_passed(source) || excused_through(id) != ClusterTime{})
+    if (is_passed(source))
       return fmt::format("machine {} is silent, so frames that it has yet to save may be late", source.machine);
     return fmt::format("waiting for machine {}, which is silent and may have unsaved frames", source.machine);
   }

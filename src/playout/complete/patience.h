@@ -17,10 +17,8 @@ class Patience {
 
   void set_limit(Duration limit) { limit_ = limit; }
   void follow(const Listing& listing, size_t members, MachineTime now);
-  // Somebody waits for a replay, so it does not wait for sources that nobody knows of. Nor is what was saved before the
-  // nodes restarted kept from it by a machine that they have not heard since, unless its patience has been raised.
+  // Somebody waits for a replay, so it does not wait for sources that nobody knows of.
   void set_replay(bool replay) { is_replay_ = replay; }
-  ClusterTime excused_through(uint64_t source) const;
 
   std::string problem() const;  // the silent machine that it waits for, or has gone on without
 
@@ -38,8 +36,7 @@ class Patience {
     ClusterTime through{};
     uint64_t backlog = 0;
     bool heard = false;
-    bool is_replaced = false;   // it is silent, and machines that are heard have all its cameras
-    bool is_forgotten = false;  // no node has its watermark
+    bool is_replaced = false;  // it is silent, and machines that are heard have all its cameras
     Mark advanced{};
     Mark saved_more{};    // or came back
     std::string machine;  // if it matters
@@ -54,7 +51,6 @@ class Patience {
   Duration limit_;
   bool is_replay_ = false;
   bool goes_on_blind_ = false;  // without the silent members, until enough of them are back
-  ClusterTime saved_before_restart_{};
   Mark run_for_{};
   Duration last_step_{};
   std::optional<MachineTime> followed_at_;

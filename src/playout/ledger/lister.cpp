@@ -79,8 +79,8 @@ ClusterTime surely_listed_through(const ListedSource& source, const Manifest& ma
 
 auto summary_of(Listing& listing) {
   return std::tie(listing.sources, listing.silent_members, listing.may_lack_sources, listing.forbidden, listing.through,
-                  listing.heard_through, listing.unknown_through, listing.horizon, listing.at_risk,
-                  listing.saved_before_restart, listing.oldest, listing.unlisted);
+                  listing.heard_through, listing.unknown_through, listing.horizon, listing.at_risk, listing.oldest,
+                  listing.unlisted);
 }
 
 }  // namespace
@@ -228,7 +228,6 @@ Circumstances Lister::survey_members(const View& view, MachineTime now, Listing&
     const Dialogue& dialogue = entry->second;
     summary.forbidden = dialogue.summary.forbidden;
     summary.horizon = std::max(summary.horizon, dialogue.summary.horizon);
-    summary.saved_before_restart = std::max(summary.saved_before_restart, dialogue.summary.found_until);
     at_risk.push_back(dialogue.summary.at_risk);
     if (const ClusterTime oldest = dialogue.summary.oldest; oldest != ClusterTime{})
       summary.oldest = summary.oldest == ClusterTime{} ? oldest : std::min(summary.oldest, oldest);

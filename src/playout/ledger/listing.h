@@ -150,7 +150,6 @@ struct Listing {
   std::vector<std::string> known_cameras;  // that this key may watch
   ClusterTime horizon{};                   // frames up to here may have been overwritten
   ClusterTime at_risk{};                   // and up to here they soon will be
-  ClusterTime saved_before_restart{};      // the newest frame that a member had on disk when it started
   ClusterTime oldest{};                    // the oldest frame that is held; zero if there is none
 
   // Runs of that camera from before this may have come and gone with no trace, unless an earlier listing had them.
