@@ -176,6 +176,38 @@ class ShowRecordingsTest(unittest.TestCase):
         self.wait_until_it_has(self.file, self.studio.number_now() + 4 * FPS)
         self.assertEqual(len(self.cluster.status()["holds"]), 2)
 
+    def test_a_take_that_is_caught_up_by_hand_is_still_owed_the_rest(self) -> None:
+        self.roll(Camera("cam"))
+        self.begin_recording()
+        self.stop_gateway()
+        recorder = self.studio.shell("exec framealign record --to take 'cam*'")
+        self.wait_until_it_has(self.file, self.studio.number_now())
+        self.studio.signal(recorder, signal.SIGTERM)
+        recorder.wait(PATIENCE)
+        self.assertEqual(len(self.cluster.status()["holds"]), 1)
+
+    def test_a_take_that_is_turned_on_while_no_node_answers_keeps_that_start_through_a_restart(self) -> None:
+        self.roll(Camera("cam"))
+        self.begin_recording()
+        self.write_show("take", "off = true\n")
+        self.gateway.send_signal(signal.SIGHUP)
+        wait_until(lambda: not self.cluster.status()["holds"], "its hold has ended")
+        wait_until(lambda: not any("record" in each for each in processes_under(self.gateway.pid).values()), "it ends")
+        for node in self.cluster.nodes.values():
+            node.send_signal(signal.SIGSTOP)
+        state = self.cluster.folder / "take/record.state"
+        before = state.read_bytes()
+        self.write_show("take")
+        self.gateway.send_signal(signal.SIGHUP)
+        wait_until(lambda: state.read_bytes() != before, "it has noted its start")
+        first = self.studio.number_now()
+        time.sleep(4)
+        self.stop_gateway()
+        self.start_gateway()
+        for node in self.cluster.nodes.values():
+            node.send_signal(signal.SIGCONT)
+        wait_until(lambda: any(first in numbers_in(each) for each in self.file.parent.glob("*.mp4")), "it has that")
+
     def test_a_renamed_recording_leaves_no_hold(self) -> None:
         self.roll(Camera("cam"))
         self.begin_recording()

@@ -36,9 +36,10 @@ void merge_eras(std::vector<RunEra>& eras, const std::vector<RunEra>& others) {
     const auto same = std::ranges::find(eras, other.era, &RunEra::era);
     if (same == eras.end()) {
       eras.push_back(other);
-    } else if (other.first.instant < same->first.instant && other.first.wall != WallTime{}) {
-      same->first = other.first;
+      continue;
     }
+    if (other.first.instant < same->first.instant && other.first.wall != WallTime{}) same->first = other.first;
+    if (same->latest != ClusterTime{}) same->latest = std::max(same->latest, other.latest);
   }
   std::ranges::stable_sort(eras, {}, [](const RunEra& era) { return era.first.instant; });
 }

@@ -86,7 +86,9 @@ class Recorder {
  private:
   bool knows_its_start() const {
     if (!client_.now() || client_.reader().cluster() == 0) return false;
-    if ((may_be_a_copy() || is_turned_on_again() || !state_.former_holds.empty()) && !keeper_->knows_earlier_word())
+    const bool is_run_by_hand = state_.is_a_shows && options_.hold == 0;
+    if ((may_be_a_copy() || is_run_by_hand || is_turned_on_again() || !state_.former_holds.empty()) &&
+        !keeper_->knows_earlier_word())
       return false;
     if (state_.cluster != 0) return client_.reader().continues(state_.cluster).has_value();
     return state_.start != ClusterTime{} || options_.hold == 0 || keeper_->knows_earlier_word();
@@ -111,10 +113,16 @@ class Recorder {
     return std::exchange(state_.hold, keeper_->id()) == keeper_->id() ? Result<>() : save();
   }
 
+  Result<> note_when_it_was_asked() {
+    if (is_turned_on_again() && state_.turned_on_at == WallTime{}) state_.turned_on_at = host_.wall_now();
+    const WallTime asked = is_turned_on_again() ? state_.turned_on_at : state_.asked_from;
+    asked_from_ = host_.now() - std::max(host_.wall_now() - asked, 0ns);
+    return state_.start == ClusterTime{} || is_turned_on_again() ? save() : Result<>();
+  }
+
   Result<> begin() {
     speak_for(state_.hold, may_be_a_copy());
-    asked_from_ = host_.now() - (is_turned_on_again() ? 0ns : std::max(host_.wall_now() - state_.asked_from, 0ns));
-    if (auto saved = state_.start == ClusterTime{} ? save() : Result<>(); !saved) return saved;
+    if (auto saved = note_when_it_was_asked(); !saved) return saved;
     while (!client_.wait([this] { return knows_its_start(); }, kLookInterval)) {
       if (client_.stopping()) return shortfall("may end early");
       keeper_->maintain(client_.reader().view());
@@ -125,6 +133,7 @@ class Recorder {
     if (is_a_copy()) speak_for(host_.random() | 1, false);
     keeper_->maintain(client_.reader().view());
     state_.hold = keeper_->id();
+    state_.is_a_shows &= !may_be_a_copy() && keeper_->earlier_word().value_or(Hold{}).is_open();
     state_.inode = lock_.inode();
     const Hold word = show_hold();
     const bool is_new = state_.start == ClusterTime{};
@@ -134,8 +143,10 @@ class Recorder {
       take_on(state_.terms, debts_left_by(word, selection_.cameras), client_.reader().view());
     for (const Term& term : state_.terms) state_.start = std::min(state_.start, term.since);
     if (!options_.is_retired() || (options_.owes_more && !state_.is_retired)) state_.end = {};
+    state_.is_a_shows = options_.hold != 0 || (state_.is_a_shows && !state_.is_retired);
     state_.is_retired = options_.is_retired();
     state_.reached_end = false;
+    state_.turned_on_at = {};
     follow_selection();
     if (options_.hold != 0) added_.emplace(host_, hold_of_added_cameras(options_.hold), selection_.output.name);
     recording_.emplace(host_, client_.calendar(), options_.to, state_);
@@ -246,8 +257,8 @@ class Recorder {
     state_.is_retired = options_.is_retired();
     state_.end = ends ? *now : ClusterTime{};
     state_.era_of_end = ends ? client_.reader().now().value_or(ClockReading{}).era : 0;
-    if (options_.hold != 0 && ends && !options_.is_retired()) {
-      copier_->pause_at(*now, state_.era_of_end);  // its gateway is stopping, and the show still wants the rest
+    if (state_.is_a_shows && ends && !options_.is_retired()) {
+      copier_->pause_at(*now, state_.era_of_end);  // the show still wants the rest
     } else {
       copier_->end_at(ends ? *now : ClusterTime::max(), state_.era_of_end);
     }

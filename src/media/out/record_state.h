@@ -63,9 +63,11 @@ struct Checkpoint {
   uint64_t inode = 0;                // of its folder; 0 if unknown
   bool is_retired = false;           // its show ended it, and did not just pause it
   ClusterTime seen_through{};        // as the copier has it
+  bool is_a_shows = false;           // its hold is one that a gateway gave it
+  WallTime turned_on_at{};           // as `asked_from`, for one that is retired and has yet to begin again
   FRAMEALIGN_FIELDS(container, with_sound, asked_from, start, written_through, end, reached_end, cluster, hold, terms,
                     cameras, era_of_end, wire::kMayEnd, settled_through, former_holds, inode, is_retired, wire::kMayEnd,
-                    seen_through)
+                    seen_through, wire::kMayEnd, is_a_shows, turned_on_at)
 };
 
 std::vector<std::byte> encode_checkpoint(const Checkpoint& checkpoint);

@@ -18,6 +18,13 @@ auto skips_between(const View& view, uint32_t one, uint32_t other) {
                                std::ranges::upper_bound(view.skips, std::max(one, other), {}, &Skip::era));
 }
 
+// For an era that no clock has related to the start's. A start that was rewound across jumps is in neither's time.
+ClusterTime start_by_day(const RunEra& era, const Occasion& start, ClusterTime usual) {
+  const bool can_be_dated = start.day != WallTime{} && era.first.wall != WallTime{};
+  return can_be_dated && usual < start.time - kSameTime ? std::min(start.time, era.first.time_at(start.day))
+                                                        : start.time;
+}
+
 }  // namespace
 
 Occasion occasion_before(const View& view, const ClockReading& now, Duration span) {
@@ -108,7 +115,7 @@ std::optional<ClusterTime> EraMap::earlier_start(std::span<const RunEra> eras, c
   if (start == Occasion{}) return std::nullopt;
   ClusterTime earliest = usual;
   for (const RunEra& era : eras) {
-    const ClusterTime own = in_era(start, era.era).value_or(start.time);
+    const ClusterTime own = in_era(start, era.era).value_or(start_by_day(era, start, usual));
     if (era.latest == ClusterTime{} || own <= era.latest) earliest = std::min(earliest, own - era.doubt);
   }
   earliest = std::max(earliest, ClusterTime(1ns));
@@ -119,7 +126,7 @@ std::optional<ClusterTime> EraMap::earliest_start(std::span<const RunEra> eras, 
                                                   ClusterTime usual) const {
   std::optional<ClusterTime> earliest = earlier_start(eras, start, usual);
   for (const RunEra& era : eras) {
-    const ClusterTime own = in_era(start, era.era).value_or(start.time);
+    const ClusterTime own = in_era(start, era.era).value_or(start_by_day(era, start, usual));
     for (const Guesses& guesses : era.guesses) {
       const ClusterTime from = std::max({guesses.from, own - guesses.doubt, ClusterTime(1ns)});
       const bool may_reach_it =
