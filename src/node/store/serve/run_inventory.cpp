@@ -63,6 +63,18 @@ RunInventory::RunInventory(Store& store, const Identity& peer, ListRuns query)
   for (const auto& [camera, from] : query_.starts) starts_[camera] = from;
 }
 
+void RunInventory::introduce(StoredCamera& camera, Told& told, Inventory& summary) {
+  const std::string name(camera_of_log(camera.name));
+  told.log.emplace(camera);
+  if (!peer_.may(Action::watch, name)) {
+    if (peer_.may(Action::watch, camera_of(name)) && choice_.includes(name)) summary.forbidden.push_back(name);
+    return;
+  }
+  summary.new_cameras.push_back(name);
+  told.selected = choice_.includes(name);
+  told.from = starts_.try_emplace(name, query_.from).first->second;
+}
+
 std::vector<Inventory> RunInventory::answer(uint64_t number) {
   Inventory summary{.number = number, .draining = store_.draining()};
   if (number == query_.number) {
@@ -73,17 +85,7 @@ std::vector<Inventory> RunInventory::answer(uint64_t number) {
   told_.resize(store_.cameras().size());
   for (StoredCamera& camera : store_.cameras()) {
     Told& told = told_[camera.id];
-    if (!told.log && !camera.saved.empty()) {
-      const std::string name(camera_of_log(camera.name));
-      told.log.emplace(camera);
-      if (!peer_.may(Action::watch, name)) {
-        if (peer_.may(Action::watch, camera_of(name)) && choice_.includes(name)) summary.forbidden.push_back(name);
-        continue;
-      }
-      summary.new_cameras.push_back(name);
-      told.selected = choice_.includes(name);
-      told.from = starts_.try_emplace(name, query_.from).first->second;
-    }
+    if (!told.log && !camera.saved.empty()) introduce(camera, told, summary);
     if (told.selected && !add_changes(camera, told, runs)) summary.coverage = Coverage::loading;
     if (told.log && camera.saved.empty()) told = {};
   }

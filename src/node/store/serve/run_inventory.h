@@ -28,6 +28,7 @@ class RunInventory {
     std::map<RunId, RunPlaces> starts;  // that no further entry can move, so that their chapters may be shelved again
   };
 
+  void introduce(StoredCamera& camera, Told& told, Inventory& summary);
   bool add_changes(StoredCamera& camera, Told& told, std::vector<RunHolding>& runs);  // false while it has to load
   std::optional<RunHolding> describe(StoredCamera& camera, Told& told, std::span<const Range> saved);
   // Each is empty while a chapter is being loaded.
