@@ -19,7 +19,7 @@ One invariant: whatever a recording was owed of a camera is in some folder, or s
 - A gateway also takes over the recordings of its last plan.
 
 ## Test
-`ShowEdits.LoseNoFrameAndLeaveNoHold` draws edits, stops, crashes and archived folders in virtual time. `test_show_recordings.py` has a split and a merge on real processes.
+`ShowEdits.LoseNoFrameAndLeaveNoHold` draws edits, stops, crashes and archived folders in virtual time. `test_show_recordings.py` has a split and a merge on real processes. `HeldShow.ARecordingWhoseHoldIsOfAnEarlierReleaseIsStillOwedItsDowntime` has the upgrade.
 
 ## Cost
 An heir that has begun cannot take on a past, so some frames can be in two folders, and an archived folder can be made again. With a hold of 19e255a8 and an emptied folder, what full disks overwrote meanwhile is not named.

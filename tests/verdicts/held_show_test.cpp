@@ -369,6 +369,35 @@ TEST_F(HeldShow, RecordingsThatAreAskedForWhileAllNodesAreDownKeepTheirStart) {
   EXPECT_NEAR(to_seconds(asker.earlier_word().value().from - asked), 0, 0.1);
 }
 
+TEST_F(HeldShow, ARecordingWhoseHoldIsOfAnEarlierReleaseIsStillOwedItsDowntime) {
+  start_cameras(1);
+  const HoldId id = show::hold_id_of(recording("monday"));
+  start_recorder(id);
+  world.run_for(20s);
+  Hold old = recorder_->copier.hold();
+  old.written_through = {};
+  kill_recorder();
+  Gateway gateway(desk_.start_process(), nodes());
+  HoldKeeper author(desk_.start_process(), id, "iso");
+  author.publish(old);
+  ASSERT_TRUE(world.run_until([&] { return author.maintain(gateway.follower.view()), author.is_stored(); }, 3s));
+  world.run_for(20s);
+
+  gateway.holds.succeed({recording("monday")});
+  gateway.holds.follow({recording("tuesday")});
+  world.run_for(3s);
+  EXPECT_EQ(gateway.holds.last_run_of(recording("monday"), true), show::LastRun::owes_more);
+  HoldKeeper asker(desk_.start_process(), id, "iso");
+  world.run_until([&] { return asker.maintain(gateway.follower.view()), asker.knows_earlier_word(); }, 3s);
+  from_ = asker.lacks_from();
+  const uint64_t next = folder_.files().at("cam0").back().handed.entry.header.index + 1;
+  folder_ = {};
+  start_recorder(id);
+  world.run_for(5s);
+  EXPECT_THAT(folder_.files().at("cam0").front().handed.entry.header.index,
+              testing::AllOf(testing::Le(next), testing::Gt(next - 50)));
+}
+
 TEST_F(HeldShow, AGatewayThatStartsLeavesARecordersHoldAlone) {
   start_cameras(1);
   Gateway gateway(desk_.start_process(), nodes());
