@@ -357,6 +357,25 @@ TEST_F(Copying, ACameraThatIsPutBackIsOwedAllButItsBreak) {
   EXPECT_THAT(folder.records()["cam"].lacks, IsEmpty());
 }
 
+// These two show known issues.
+TEST_F(Copying, DISABLED_ARunningCameraThatIsPutBackLeavesOutItsBreak) {
+  options.terms = {{"cam", kStart, kStart + 4s}, {"cam", kStart + 12s}};
+  start();
+  add_run("cam", 1, 150);
+  run_for(16s);
+  EXPECT_LT(folder.files().at("cam").size(), 100);
+}
+
+TEST_F(Copying, DISABLED_SoundThatComesAfterASparesGoesWithItsPictures) {
+  ledger.sources[2] = {.machine = "spare", .heard = true};
+  add_run("cam", 1, 30, {.has_ended = true});
+  for (const char* log : {"cam", "cam.audio"}) add_run(log, 2, 20, {.source = 2, .start = 5s});
+  run_for(10s);
+  add_run("cam.audio", 1, 30, {.has_ended = true});
+  run_for(5s);
+  EXPECT_EQ(reels_of("cam.audio"), reels_of("cam"));
+}
+
 TEST_F(Copying, ASpareThatOverlapsBrieflyGetsAReelOfItsOwn) {
   ledger.sources[2] = {.machine = "spare", .heard = true};
   add_run("cam", 1, 30, {.has_ended = true});

@@ -103,6 +103,14 @@ TEST_F(KeptForAnOutput, ItsOwnHoldThoughANamesakeStartsFromItsCursorWhileItIsPau
   EXPECT_EQ(rig.seats[0].node->report().holds.size(), 2);
 }
 
+// A known issue: the nodes see the same as in the next test.
+TEST_F(KeptForAnOutput, DISABLED_ItsOwnHoldThoughANamesakeStartsFromItsCursorWhileItIsCutOff) {
+  const Viewer& original = record("iso");
+  original.computer.cut_off();
+  record("iso", original.output->cursor());
+  EXPECT_EQ(rig.seats[0].node->report().holds.size(), 2);
+}
+
 TEST_F(KeptForAnOutput, OneHoldThoughItResumesElsewhereTheMomentThatItLosesPower) {
   const Viewer& original = record("iso");
   original.computer.lose_power();
