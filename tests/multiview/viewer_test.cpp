@@ -284,5 +284,33 @@ TEST_F(ViewerTest, TooManyReplaysAreRefusedUntilSomeAreIdle) {
   EXPECT_EQ(page.frames[1], counting(0, 11));
 }
 
+TEST_F(ViewerTest, AKeyThatHasEveryReplayGivesWayToAnother) {
+  std::vector<FeedRequest> feeds;
+  for (uint32_t id = 1; id <= kMaxReplayReels; ++id) feeds.push_back({id, "red-2", true, instant_of(1000ULL * id)});
+  Page guest(feeds, {"guest", Role::output, {"*"}});
+  guest.allow_until(1'000'000);
+  guest.read(shelf);
+  EXPECT_THAT(guest.troubles, IsEmpty());
+  Page director({{1, "red-1", true, instant_of(0)}}, {"director", Role::output, {"*"}});
+  for (const uint64_t frame : {10, 20}) {
+    replay_until(frame, director);
+    guest.read(shelf);
+  }
+  EXPECT_THAT(director.troubles, IsEmpty());
+  EXPECT_EQ(director.frames[1], counting(0, 21));
+  EXPECT_THAT(guest.troubles, testing::Contains(testing::Pair(testing::_, testing::Contains("busy"))).Times(1));
+}
+
+TEST_F(ViewerTest, AReplayKeepsWhatItsPageHasYetToReadWhenItsTimeLeaps) {
+  Page page({{1, "red-1", true, instant_of(0)}});
+  page.allow_until(90);
+  page.read(shelf);
+  Reel& reel = *shelf.replays.front();
+  for (const uint64_t number : counting(0, 60)) give(reel, number);
+  give(reel, 560);
+  page.read(shelf);
+  EXPECT_THAT(page.frames[1], testing::IsSupersetOf(counting(0, 60)));
+}
+
 }  // namespace
 }  // namespace framealign::multiview

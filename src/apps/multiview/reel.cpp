@@ -121,7 +121,8 @@ void Reel::add(Item item) {
 }
 
 void Reel::trim() {
-  const ClusterTime horizon = through_ - (replay_from_ ? kReplayKept : kLiveKept);
+  // One group can take a replay far past its readers.
+  const ClusterTime horizon = replay_from_ ? std::min(through_, wanted_until) - kReplayKept : through_ - kLiveKept;
   uint64_t first = start_for(horizon);
   if (last_shown_ < horizon) {  // no picture is needed any more, but the reason is
     while (first + 1 < end() && at(first + 1).record.time() <= horizon) ++first;

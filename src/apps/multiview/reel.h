@@ -42,6 +42,7 @@ class Reel {
   Duration last_wanted{};  // as raw_now()
   Duration last_wanted_in_full{};
   ClusterTime wanted_until{};
+  std::string wanted_by;        // the name of its last reader's key
   bool opened_in_full = false;  // by a full-rate tile
   bool abandoned = false;       // nothing more will come
 

@@ -25,8 +25,10 @@ struct Directory {
 // All that the threads share. Pullers fill its reels, and viewers read them, each while holding the mutex.
 struct Shelf {
   std::shared_ptr<Reel> live_reel(const std::string& camera);
-  // One that reaches this time, or a new one. Null if too many are in use.
-  std::shared_ptr<Reel> replay_reel(const std::string& camera, ClusterTime from, Duration now);
+  // One that reaches this time, or a new one. Null if too many are in use, and that key has its share of them.
+  std::shared_ptr<Reel> replay_reel(const std::string& camera, ClusterTime from, Duration now,
+                                    std::string_view key_name = {});
+  void take_one_from_the_greediest(std::string_view for_key);
   void abandon_unwanted(Duration since);
 
   std::mutex mutex;

@@ -25,11 +25,12 @@ bool Feed::find_place(Shelf& shelf, Duration now) {
   const std::string& camera = shelf.directory->true_name(request_.camera);
   std::shared_ptr<Reel> reel = reel_.lock();
   if (!reel || reel->abandoned || reel->camera() != camera || (next_ && *next_ < reel->begin())) {
-    reel = request_.from ? shelf.replay_reel(camera, through_, now) : shelf.live_reel(camera);
+    reel = request_.from ? shelf.replay_reel(camera, through_, now, key_name_) : shelf.live_reel(camera);
     reel_ = reel;
     next_.reset();
   }
   if (!reel) return false;
+  reel->wanted_by = key_name_;
   if (std::exchange(reel->last_wanted, now) == Duration{}) reel->opened_in_full = request_.full_rate;
   if (request_.full_rate) reel->last_wanted_in_full = now;
   if (request_.from) {
@@ -79,7 +80,7 @@ void Viewer::follow(const Plan& plan) {
   std::map<uint32_t, Feed> before = std::exchange(feeds_, {});
   for (const FeedRequest& request : plan.feeds) {
     feeds_.insert(before.extract(request.id));
-    feeds_.try_emplace(request.id, request);
+    feeds_.try_emplace(request.id, request, identity_.key_name);
   }
   if (told_) find_forbidden();
 }

@@ -17,7 +17,8 @@ struct Batch {
 // One tile's place in its camera's reel.
 class Feed {
  public:
-  explicit Feed(FeedRequest request) : request_(std::move(request)), through_(request_.from.value_or(ClusterTime{})) {}
+  Feed(FeedRequest request, std::string key_name)
+      : request_(std::move(request)), key_name_(std::move(key_name)), through_(request_.from.value_or(ClusterTime{})) {}
 
   void read(Shelf& shelf, ClusterTime until, Duration now, Batch& batch);
   void refuse(std::string_view trouble, Batch& batch);
@@ -28,6 +29,7 @@ class Feed {
   void send(const Reel::Item& item, Batch& batch);
 
   FeedRequest request_;
+  std::string key_name_;
   std::weak_ptr<Reel> reel_;
   std::optional<uint64_t> next_;
   ClusterTime through_;  // as the page has been told

@@ -129,6 +129,7 @@ export class Decoder {
     this.next = Math.max(this.next, feed.frames[0]?.number ?? 0);
     while (this.newest < this.wantedUntil && hasRoom()) {
       const frame = feed.numbered(this.next);
+      if (frame?.key && frame.index - 1 !== this.last?.index) this.flush(); // the next take may be seconds away
       if (!frame || (!this.last && frame.time > this.wantedUntil)) break;
       if (frame.key && canPlay(codecOf(frame)) === null) break;
       this.next++;

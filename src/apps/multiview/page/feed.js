@@ -1,4 +1,5 @@
 // One tile's encoded frames. All times on this page are cluster time, in microseconds.
+import {Timeline} from './timeline.js';
 
 /**
  * @typedef {object} Frame
@@ -18,12 +19,17 @@ const JITTER = 1e3;
 let lastId = 0;
 
 export class Feed {
-  /** @param {string} camera @param {boolean} full or keyframes only @param {number | null} from null: live */
-  constructor(camera, full, from) {
-    this.request = {id: ++lastId, camera, full, from};
+  /**
+   * @param {string} camera @param {boolean} full or keyframes only @param {number | null} from null: live
+   * @param {Timeline} timeline
+   */
+  constructor(camera, full, from, timeline = new Timeline()) {
+    this.timeline = from === null ? new Timeline() : timeline; // the live clock jumps when the cameras do
+    this.from = from;
+    this.request = {id: ++lastId, camera, full, from: from && timeline.earliestFor(from)};
     /** @type {Frame[]} in decode order */
     this.frames = [];
-    /** @type {{time: number, trouble: string, clock?: string, framesBefore: number}[]} */
+    /** @type {{time: number, trouble: string, clock?: string, framesBefore: number, isSkipped: boolean}[]} */
     this.troubles = [];
     this.end = 0; // the next frame's number
     this.bytes = 0;
@@ -32,17 +38,28 @@ export class Feed {
   }
 
   /** @param {import('./link.js').StreamRecord} record */
-  take({time, head, data}) {
+  take({time: told, head, data}) {
+    const time = this.timeline.pastSkip(told);
+    // Past its last frame in skipped time, the camera may yet have others after the jump.
+    const skip = this.timeline.skipAt(told);
     if (!head) {
-      this.through = time;
+      this.through = skip ? Math.min(time, Math.max(this.frameAt(Infinity)?.time ?? 0, skip.to)) : time;
     } else if ('trouble' in head) {
-      this.troubles.push({time, ...head, framesBefore: this.end});
+      this.troubles.push({time, ...head, framesBefore: this.end, isSkipped: Boolean(skip)});
     } else {
       if (this.end === 0) this.start = Math.min(this.start, time);
+      this.troubles = this.troubles.filter((trouble) => !trouble.isSkipped || trouble.time < time);
       this.frames.push({...head, time, data, number: this.end++});
       this.bytes += data.length;
       while (this.bytes > MOST_BYTES) this.dropFirst(1);
     }
+  }
+
+  // A replay takes seconds to give up on a dead camera, which the live feed has done already.
+  /** @param {Feed} earlier */
+  takeSilenceOf(earlier) {
+    const absence = earlier.from === null && this.from !== null && earlier.absenceAt(this.from);
+    if (absence && absence.trouble === 'no_signal') this.troubles.push({...absence, framesBefore: 0});
   }
 
   /** @param {number} count */
@@ -85,8 +102,8 @@ export class Feed {
   /** @param {number} time */
   exposureAt(time) {
     const frame = this.frameAt(time);
-    if (!frame || time < frame.time + frame.period - JITTER) return frame;
-    return (this.frameAfter(time)?.time ?? Infinity) < frame.time + 1.6 * frame.period ? frame : undefined;
+    if (!frame || this.timeline.between(frame.time, time) < frame.period - JITTER) return frame;
+    return this.timeline.between(frame.time, this.frameAfter(time)?.time ?? Infinity) < 1.6 * frame.period ? frame : undefined;
   }
 
   /** @param {number} time */

@@ -150,7 +150,8 @@ function onKey(event) {
 function scrub(released) {
   if (!released && performance.now() - scrubbedAt < SCRUB_INTERVAL_MS) return;
   scrubbedAt = performance.now();
-  player.cue(player.oldest + scrubber.valueAsNumber * (player.edge - player.oldest));
+  const {timeline, oldest, edge} = player;
+  player.cue(timeline.after(oldest, scrubber.valueAsNumber * timeline.between(oldest, edge)));
 }
 
 /** @param {number} span */
@@ -160,7 +161,7 @@ function drawTransport() {
   const stale = signIn.open ? '' : player.staleness();
   let mode = player.live ? 'live' : 'replay';
   if (player.paused) mode = 'paused';
-  if (signIn.open) mode = 'off';
+  if (signIn.open || cameras.length === 0) mode = 'off';
   mark(document.body, 'data-mode', stale ? 'stale' : mode);
   mark(wall, 'aria-busy', player.cueing !== null);
   write(byId('mode', HTMLElement), stale ? 'stale' : mode);
@@ -170,7 +171,8 @@ function drawTransport() {
   write(byId('reach', HTMLElement), player.oldest > 0 ? minutesOf(player.timeline.between(player.oldest, player.edge)).slice(0, -2) : '');
   speedButtons.forEach((button, place) => mark(button, 'aria-pressed', SPEEDS[place] === player.speed));
   if (document.activeElement !== timecode) timecode.value = player.timecode(lead());
-  const share = player.live ? 1 : (player.position - player.oldest) / (player.edge - player.oldest);
+  const [passed, whole] = [player.position, player.edge].map((time) => player.timeline.between(player.oldest, time));
+  const share = player.live ? 1 : passed / whole;
   if (!holdsScrubber && Math.abs(scrubber.valueAsNumber - share) > 2e-4) scrubber.valueAsNumber = share;
 }
 
@@ -190,7 +192,8 @@ for (const button of document.querySelectorAll('button')) {
   if (key) button.onclick = () => act(ACTIONS[key]);
 }
 
-let dragged = 0;
+/** @type {number | null} */
+let dragged = null;
 tiles.forEach((tile, place) => {
   const onto = (/** @type {() => void} */ action) => () => act(() => {
     select(place);
@@ -200,8 +203,9 @@ tiles.forEach((tile, place) => {
     draggable: true,
     onclick: onto(() => {}),
     ondragstart: () => { dragged = place; },
+    ondragend: () => { dragged = null; },
     ondragover: () => false,
-    ondrop: onto(() => layout.swap(dragged, place)),
+    ondrop: onto(() => layout.swap(dragged ?? place, place)),
   });
   tile.canvas.ondblclick = onto(ACTIONS.z);
   tile.nameButton.onclick = onto(ACTIONS.c);

@@ -1,4 +1,5 @@
 // The wall's one clock. It decides which moment all tiles show, live or in replay, and changes them all in one paint.
+import {Feed} from './feed.js';
 import {Link} from './link.js';
 import {clockAfter, spanToTimecode} from './timecode.js';
 import {Timeline} from './timeline.js';
@@ -14,6 +15,7 @@ const MOST_CUEING_MS = 1500;
 const STALE_AFTER_MS = 1000;
 const CLOCK_DRIFT = 1e-3;
 const CLOCK_SLACK = 8e3; // the live clock keeps the screen's pace until it is this far out, since the offset wavers
+const HUNDREDTH = 1e4;
 const CREDIT_STEP = 0.5e6;
 const [PLAYING_AHEAD, PAUSED_AHEAD, REPLAY_KEPT] = [2e6, 0.5e6, 2e6];
 
@@ -53,7 +55,7 @@ export class Player {
       this.tiles.find((tile) => tile.feed?.request.id === record.feed)?.feed?.take(record);
     } else if (record.head) {
       this.oldest = record.head.oldest;
-      this.timeline = new Timeline(record.head.skips);
+      if (JSON.stringify(record.head.skips) !== JSON.stringify(this.timeline.skips)) this.timeline = new Timeline(record.head.skips);
       this.onNews(record.head);
     } else if (record.time !== this.edge && record.time > 0) { // a multiview that has just started has no edge
       this.edge = record.time;
@@ -71,12 +73,12 @@ export class Player {
     const earliest = this.live ? this.oldest : Math.min(this.oldest, this.position); // the history may have overtaken it
     this.live = false;
     this.sought = '';
-    this.clock = Math.round(Math.min(Math.max(time, earliest), this.edge));
+    this.clock = Math.round(Math.min(this.timeline.pastSkip(Math.max(time, earliest)), this.timeline.pastSkip(this.edge)));
     this.cueing = this.cueing ?? performance.now();
   }
 
   get position() {
-    return this.cueing === null ? this.shown : this.clock;
+    return this.cueing === null ? this.shown || Math.max(this.edge - LIVE_LAG, 0) : this.clock;
   }
 
   /** @param {boolean} paused */
@@ -107,9 +109,11 @@ export class Player {
   // False if that is no timecode, or not in history.
   /** @param {string} timecode @param {Tile} lead */
   seek(timecode, lead) {
-    const span = lead.lastShown && spanToTimecode(timecode, lead.lastShown);
-    if (!lead.lastShown || span === null) return false;
-    const time = this.timeline.after(lead.lastShown.time, span);
+    const absence = this.datedAbsence();
+    const known = lead.lastShown ?? (absence?.clock ? {time: absence.time, timecode: absence.clock, period: HUNDREDTH} : null);
+    const span = known && spanToTimecode(timecode, known);
+    if (!known || span === null) return false;
+    const time = this.timeline.after(this.timeline.pastSkip(known.time), span);
     if (time < this.oldest || time > this.edge) return false;
     this.pause(true);
     this.cue(time);
@@ -117,11 +121,15 @@ export class Player {
     return true;
   }
 
+  datedAbsence() {
+    return this.tiles.map(({feed}) => feed?.absenceAt(this.position)).find((each) => each?.clock);
+  }
+
   // The wall's timecode, or just its time of day where no tile has a picture.
   /** @param {Tile} lead */
   timecode(lead) {
     if (lead.state === 'locked' || lead.state === 'keyframe') return lead.shown?.timecode ?? '';
-    const absence = this.tiles.map(({feed}) => feed?.absenceAt(this.position)).find((each) => each?.clock);
+    const absence = this.datedAbsence();
     return absence?.clock ? clockAfter(absence.clock, this.timeline.between(absence.time, this.position)) : '';
   }
 
@@ -129,7 +137,7 @@ export class Player {
   /** @param {{camera: string | null, full: boolean}[]} wishes one for each tile @param {Tile} lead @param {number} now */
   tick(wishes, lead, now) {
     this.advanceClock(now);
-    this.passSkippedTime();
+    if (!this.live && this.timeline.skipAt(this.clock)) this.cue(this.clock);
     this.tiles.forEach((tile, place) => this.tune(tile, wishes[place].camera, wishes[place].full));
     const until = this.live ? 0 : this.clock + (this.paused ? PAUSED_AHEAD : PLAYING_AHEAD);
     this.link.want({feeds: this.tiles.flatMap((tile) => tile.feed?.request ?? []), until: Math.ceil(until / CREDIT_STEP) * CREDIT_STEP});
@@ -170,15 +178,6 @@ export class Player {
     }
   }
 
-  // A camera goes on into that time until it hears of the new era, so its pictures there come first.
-  passSkippedTime() {
-    const skip = this.timeline.skipAt(this.clock);
-    if (this.live || this.cueing !== null || !skip) return;
-    const hasMore = this.tiles.some(({feed}) => feed?.request.full &&
-      (feed.exposureAt(this.clock) || (feed.frameAfter(this.clock)?.time ?? Infinity) < skip.to));
-    if (!hasMore) this.cue(this.clock + skip.length);
-  }
-
   /** @param {Tile} tile @param {string | null} camera @param {boolean} wantsFull */
   tune(tile, camera, wantsFull) {
     // A paused wall shows every tile on the exposure. What cannot be played is not worth sending.
@@ -187,8 +186,9 @@ export class Player {
     const time = Math.floor(this.position);
     const fits = feed && feed.request.camera === camera && feed.request.full === full &&
       (feed.request.from === null) === this.live &&
-      (this.live || (time >= feed.start && time <= Math.max(feed.through, feed.request.from ?? 0) + PLAYING_AHEAD));
-    if (!fits) tile.tune(camera, full, this.live ? null : time);
+      (this.live || (feed.timeline === this.timeline && time >= feed.start &&
+        this.timeline.between(Math.max(feed.through, feed.from ?? 0), time) <= PLAYING_AHEAD));
+    if (!fits) tile.tune(camera === null ? null : new Feed(camera, full, this.live ? null : time, this.timeline));
   }
 
   // The latest moment up to the clock for which every locked tile has its picture.

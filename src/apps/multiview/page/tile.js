@@ -1,7 +1,6 @@
 // One camera's place on the wall: its picture, its caption, and a label whenever it is not on the wall's exposure.
 import {Decoder} from './decoder.js';
 import {element, mark, write} from './dom.js';
-import {Feed} from './feed.js';
 
 /** @type {Record<string, string>} */
 const LABELS = {
@@ -62,16 +61,18 @@ export class Tile {
     this.width = width;
   }
 
-  /** @param {string | null} camera @param {boolean} full @param {number | null} from null: live */
-  tune(camera, full, from) {
+  /** @param {import('./feed.js').Feed | null} feed */
+  tune(feed) {
+    const camera = feed?.request.camera ?? null;
     if ((camera ?? '') !== this.name.textContent) {
       this.paint(null, null);
       this.unplayable = false;
       this.enter(camera === null ? 'empty' : 'waiting');
     }
     write(this.name, camera ?? '');
+    if (this.feed?.request.camera === camera) feed?.takeSilenceOf(this.feed);
     this.decoder?.close();
-    this.decoder = camera === null ? null : new Decoder(new Feed(camera, full, from));
+    this.decoder = feed && new Decoder(feed);
   }
 
   /** @param {import('./feed.js').Frame | null} frame @param {ImageBitmap | null} picture */

@@ -24,7 +24,7 @@ export function clockAfter(hundredths, span) {
 
 /**
  * From a known frame to the middle of that timecode's, on the nearest day; or null if it is no timecode.
- * @param {string} text @param {import('./feed.js').Frame} known
+ * @param {string} text @param {{timecode: string, period: number}} known
  */
 export function spanToTimecode(text, known) {
   const [sought, here] = [partsOf(text), partsOf(known.timecode)];

@@ -1,0 +1,19 @@
+# An encoder's death froze every tile of a replay
+
+## Found by
+A model that tested the two pages.
+
+## How it showed
+At the death of an encoder with B-frames, all tiles stood still and skipped 18 frames.
+
+## Cause
+The page flushed a decoder only if its feed ended in an absence. If the next take's keyframe had come already, the last pictures stayed in the decoder, and the wall waited for them.
+
+## Fix
+It also flushes before a keyframe that does not follow the last frame.
+
+## Test
+`test_a_takes_last_pictures_are_flushed_though_the_next_take_has_come` in `tests/page/test_multiview_parts.py`.
+
+## Cost
+None.
