@@ -134,7 +134,7 @@ class PageTest(BrowserTest):
         self.assertTrue(0 <= panel["top"] < panel["bottom"] <= 800, panel)
         self.assertTrue(name["left"] < frame["left"] < name["right"] <= frame["right"], (name, frame))
         self.assertEqual(self.browser.execute_script("""
-            return [...document.querySelectorAll('#outputs tr > :last-child')]
+            return [...document.querySelectorAll('#outputs tr > :not(:first-child)')]
             .filter((cell) => cell.scrollWidth > cell.clientWidth || cell.getBoundingClientRect().right > 390)"""), [])
 
         self.browser.execute_script("scrollTo(0, 2000)")
@@ -209,6 +209,9 @@ class RealNodeTest(BrowserTest):
         refused_at = self.text("#problems")
         self.wait_until(lambda: self.text("#problems") != refused_at)
         self.assertEqual(self.text("#verdict"), "1 problem")
+        self.assertIn("takes an admin", self.text("#refusal"))
+        self.assertEqual(cluster.run("dismiss", "stage").returncode, 0)
+        self.wait_until(lambda: self.count("#refusal[hidden]") == 1)
         self.assertEqual(cluster.run("key", "revoke", "guest").returncode, 0)
         self.wait_until(lambda: self.text("#verdict") == "Signed out")
         self.assertEqual(self.text("main"), "")

@@ -168,5 +168,13 @@ TEST_F(BlackoutTest, TheNightBetweenTwoShowsIsNoOutage) {
   EXPECT_THAT(show.step().incidents, IsEmpty());
 }
 
+TEST_F(BlackoutTest, ANodeThatStaysDownThroughItHasOneEvent) {
+  show.dead_node = "node2";
+  show.step(10);
+  show.tracker = Tracker(stored());
+  show.now += 20s;
+  EXPECT_EQ(std::ranges::count(show.step(10).incidents, "node_down", &Incident::cause), 1);
+}
+
 }  // namespace
 }  // namespace framealign

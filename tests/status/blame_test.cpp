@@ -225,5 +225,23 @@ TEST_F(BlameTest, AnEncoderThatPausesAsTheMajorityGoesIsBlamedItself) {
   EXPECT_THAT(blamed, ElementsAre("no_frames"));
 }
 
+TEST_F(BlameTest, OnePauseOfAnOutputIsOneEvent) {
+  desk().silence = 1ms;
+  show.step(6);
+  desk().silence = 0ns;
+  show.miss(desk(), {"stage-0", GapReason::slow_output, 300}, 5s);
+  const Overview overview = show.step(30);
+  ASSERT_EQ(overview.incidents.size(), 1U);
+  EXPECT_THAT(overview.incidents[0].hits, ElementsAre(FieldsAre("desk", 300, 5s)));
+}
+
+TEST_F(BlameTest, TheEventOfAHoldKeepsItsWorstWords) {
+  for (const Duration left : {60s, 0s, 40s}) {
+    show.nodes[0].holds = {{1, "iso", HoldState::recording, 120, {}, 2min, left, true}};
+    show.step(2);
+  }
+  EXPECT_THAT(show.step().incidents, ElementsAre(testing::Field(&Incident::what, HasSubstr("being overwritten"))));
+}
+
 }  // namespace
 }  // namespace framealign

@@ -70,6 +70,16 @@ TEST(Racks, TheOthersMustCarryTheShow) {
                           HasSubstr("with one rack down, node node3 needs 240 MB/s")));
 }
 
+TEST(Racks, OneWhoseNodesAreAllDownIsNamed) {
+  MadeUpShow show = show_in("xyzxyz");
+  show.step(2);
+  const auto names_the_rack = Contains(Field(&Problem::what, "rack z is down, with node3, node6 and 1 of the 3 seats"));
+  show.dead_node = "node3";
+  EXPECT_THAT(show.step().problems, testing::Not(names_the_rack));
+  show.nodes.pop_back();
+  EXPECT_THAT(show.step().problems, names_the_rack);
+}
+
 TEST(Racks, StatusAndCheckSayThatOnlyOneIsLeft) {
   MadeUpShow show = show_in("xyzx");
   show.nodes[1].store.saving = show.nodes[2].store.saving = false;

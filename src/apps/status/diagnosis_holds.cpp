@@ -37,6 +37,7 @@ void diagnose_holds(const Overview& overview, ProblemList& problems) {
         hold.author_is_heard ? "check its disk and link, or give the rings more room"
                              : fmt::format("start it, or give it up with `framealign finish --without {}`", hold.name));
     if (!is_urgent) problem.dismiss = {hold.name};
+    problem.time_left = hold.time_left;
     problem.is_routine = !is_urgent;
     problems.leave_out("recorder_behind", Subject::output, hold.name);
   }

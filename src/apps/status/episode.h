@@ -19,6 +19,7 @@ struct Episode {
   std::set<std::pair<Subject, std::string>> concerns;
   std::set<std::string> off_air;
   std::map<std::string, Hit> hits;  // by output
+  Duration least_time_left = Duration::max();
   bool joined_late = false;
 
   Hit& hit_of(const std::string& output) { return hits.try_emplace(output, Hit{output}).first->second; }

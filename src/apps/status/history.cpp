@@ -56,7 +56,9 @@ void add_to(Episode& episode, const Problem& problem, WallTime now) {
   episode.concerns.insert(problem.concerns.begin(), problem.concerns.end());
   episode.off_air.insert(problem.off_air.begin(), problem.off_air.end());
   // It keeps the words of its worst moment.
-  const bool at_its_worst = problem.concerns.size() >= concerned && problem.ended_ago < kOfflineAfter;
+  episode.least_time_left = std::min(episode.least_time_left, problem.time_left);
+  const bool at_its_worst = problem.concerns.size() >= concerned && problem.time_left == episode.least_time_left &&
+                            problem.ended_ago < kOfflineAfter;
   if (incident.what.empty() || problem.severity > incident.severity ||
       (problem.severity == incident.severity && at_its_worst)) {
     incident.what = problem.what;
@@ -135,9 +137,12 @@ std::shared_ptr<Episode> History::episode_for(const std::string& key, WallTime b
 // A machine or a camera that comes back is behind, or unsure of its time, for a moment. What lasts is recorded later.
 bool History::is_part_of_a_silence(const Problem& problem, WallTime now) const {
   if (is_a_silence(problem.cause)) return false;
+  const WallTime last_seen = now - problem.ended_ago;
+  const bool is_slowness = problem.cause == "slow_machine" || problem.cause == "slow_output";
   return std::ranges::any_of(episodes_, [&](const auto& episode) {
-    if (!is_a_silence(episode->incident.cause) || now - episode->incident.until >= kSameIncidentWithin) return false;
-    if (problem.cause == "slow_machine" && std::ranges::includes(episode->concerns, problem.concerns)) return true;
+    if (!is_a_silence(episode->incident.cause) || last_seen - episode->incident.until >= kSameIncidentWithin)
+      return false;
+    if (is_slowness && std::ranges::includes(episode->concerns, problem.concerns)) return true;
     return !problem.off_air.empty() && std::ranges::includes(episode->off_air, problem.off_air);
   });
 }
@@ -321,7 +326,11 @@ void History::merge(const Logbook& logbook) {
   drop_refuted_outages();
 }
 
-void History::note_outage(BlindSpell outage) {
+void History::note_outage(BlindSpell outage, const Overview& overview) {
+  for (const NodeStatus& node : overview.nodes) {
+    const auto before = find(problem_key("node_down", Subject::node, node.name), outage.from, outage.from);
+    if (before && node.state == NodeState::down) extend(before->incident, outage.to, outage.to);
+  }
   if (find(problem_key("no_majority", Subject::cluster, {}), outage.to, outage.to)) return;  // a survivor saw it
   Incident& incident = episode_for(problem_key(kNodesDown, Subject::cluster, {}), outage.from, outage.to)->incident;
   incident.cause = kNodesDown;

@@ -17,8 +17,8 @@ class History {
   static constexpr size_t kMostIncidents = 300;
 
   void record(const Overview& overview);
-  void merge(const Logbook& logbook);   // another observer's
-  void note_outage(BlindSpell outage);  // in mid-show, and nobody is known to have watched
+  void merge(const Logbook& logbook);                             // another observer's
+  void note_outage(BlindSpell outage, const Overview& overview);  // in mid-show, and nobody is known to have watched
   // True once for each incident whose start only others saw, when their count of it has become final.
   bool take_wish_to_compare(WallTime now);
   std::vector<Incident> latest_first() const;

@@ -144,12 +144,13 @@ struct Problem {
   std::string shared_key;      // of the line that it joins once a few are alike; empty if it joins none
   std::vector<Problem> parts;  // if it is such a line
   std::set<std::pair<Subject, std::string>> concerns;
-  std::set<std::string> off_air;     // the cameras whose picture it stops
-  std::vector<std::string> dismiss;  // the names whose dismissal ends it; none if it cannot be dismissed
-  Duration began_ago{};              // as far as the reports tell
-  Duration ended_ago{};              // it is still shown for a few seconds after that
-  bool is_routine = false;           // and so not worth a place in the history
-  bool is_first_hand = false;        // its own machine tells of it, so even an observer that is cut off can be sure
+  std::set<std::string> off_air;         // the cameras whose picture it stops
+  std::vector<std::string> dismiss;      // the names whose dismissal ends it; none if it cannot be dismissed
+  Duration began_ago{};                  // as far as the reports tell
+  Duration ended_ago{};                  // it is still shown for a few seconds after that
+  Duration time_left = Duration::max();  // until it costs frames
+  bool is_routine = false;               // and so not worth a place in the history
+  bool is_first_hand = false;            // its own machine tells of it, so even an observer that is cut off can be sure
 };
 
 struct Hit {

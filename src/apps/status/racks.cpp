@@ -93,6 +93,18 @@ std::vector<std::string> notes_on_layout(const Overview& overview) {
 
 void diagnose_racks(const Overview& overview, ProblemList& problems) {
   const std::vector<Domain> domains = domains_of(overview);
+  for (const Domain& domain : domains) {
+    const auto is_down = [&](const std::string& name) { return overview.node(name)->state == NodeState::down; };
+    if (!domain.is_rack || domain.nodes.size() < 2 || !std::ranges::all_of(domain.nodes, is_down)) continue;
+    problems.about(Subject::cluster, domain.label);
+    problems
+        .add(Severity::error, "rack_down",
+             fmt::format("{} is down, with {} and {} of the {} seats", domain.label, some_of(domain.nodes),
+                         domain.seats, overview.seats()),
+             "check its power and its switch")
+        .is_routine = true;  // each of its nodes has an event
+  }
+  problems.about(Subject::cluster, {});
   const size_t saving = count_nodes(overview, saves);
   const auto last = std::ranges::find(domains, saving, &Domain::saving);
   if (domains.size() == 1 || saving < kCopies || last == domains.end()) return;

@@ -156,7 +156,7 @@ Overview Tracker::update(const std::vector<NodeAnswer>& answers, MachineTime now
     if (const auto logbook = Logbook::decode(answer.report->logbook)) hear(*logbook, now);
   }
   if (overview.majority_answers()) {
-    hear_stored(now);
+    hear_stored(overview, now);
     last_with_majority_ = time_of_day(now);
   } else if (last_with_majority_) {
     blind_ = {.from = *last_with_majority_};  // it may be the one that is cut off
@@ -219,7 +219,7 @@ bool Tracker::take_wish_for_logbooks(MachineTime now) {
 
 // Who was missing, or running, is news only if no other page has watched since, or stored something later. A majority
 // has one that did.
-void Tracker::hear_stored(MachineTime now) {
+void Tracker::hear_stored(const Overview& overview, MachineTime now) {
   if (stored_) {
     Logbook stored = *std::exchange(stored_, std::nullopt);
     if (stored.written < blind_.from || stored.written >= blind_.to) {
@@ -235,7 +235,7 @@ void Tracker::hear_stored(MachineTime now) {
       return !agent.process.goodbye && agent.silence < kOfflineAfter;
     };
     if (std::ranges::any_of(stored.agents, was_at_work) && stored.written < time_of_day(now))
-      history_.note_outage({stored.written, std::min(blind_.to, time_of_day(now))});
+      history_.note_outage({stored.written, std::min(blind_.to, time_of_day(now))}, overview);
   }
   if (blind_.to == WallTime::max()) compare_at_ = now + kTimeToShare;
   blind_.to = std::min(blind_.to, time_of_day(now));

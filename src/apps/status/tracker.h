@@ -49,7 +49,7 @@ class Tracker {
   void hear(const OutputReport& report, MachineTime at, bool from_logbook);
   void hear(const Logbook& logbook, MachineTime now);
   void hear(const Dismissal& dismissal);
-  void hear_stored(MachineTime now);
+  void hear_stored(const Overview& overview, MachineTime now);
   void review(MachineTime now, Overview& overview);
   void add_machines(MachineTime now, Overview& overview) const;
   void add_recent_gaps(MachineTime now, OutputStatus& output);

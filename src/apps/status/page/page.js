@@ -110,8 +110,8 @@ function drawFigures(status) {
   const share = (list, test) => `${count(list.filter(test).length)} of ${count(list.length)}`;
   const up = status.nodes.filter((node) => node.state !== 'down').length;
   const room = status.history_capacity_ms ?? 0; // at the present bit rate, so a quieter past can be longer
-  const capacity = room === 0 ? '' : `${room < status.history_ms ? ', falling to' : ' of'} ${span(room)}`;
-  let copies = status.nodes.every((node) => node.state === 'up') ? 'two' : 'none in repair';
+  const capacity = room === 0 ? '' : `${room < status.history_ms && span(room) !== span(status.history_ms) ? ', falling to' : ' of'} ${span(room)}`;
+  let copies = status.nodes.every((node) => node.state === 'up') ? 'two' : 'nothing to repair';
   if (status.single_copy_frames > 0) copies = `repairing ${count(status.single_copy_frames)}`;
   const figures = {
     'On air': share(status.cameras.filter((camera) => camera.state !== 'stopped'), (camera) => camera.state === 'on_air'),
@@ -132,6 +132,7 @@ function drawProblems(problems) {
     ...problem.dismiss ? [element('button', {value: problem.dismiss, disabled: view.stale}, 'Dismiss')] : []));
   if (problems.length > MOST_ROWS) items.push(element('li', {}, `and ${count(problems.length - MOST_ROWS)} more`));
   replace(byId('problems'), items);
+  if (!problems.some((problem) => problem.dismiss === byId('refusal').dataset.path)) byId('refusal').hidden = true;
 }
 
 // The newest margin is at the right. The dashed line is the cutoff.
@@ -229,8 +230,8 @@ function linkTable(links) {
   if (links.length === 0) return [];
   const rows = links.map(({name, link}) => (link.up ? ['', name, `${link.round_trip_ms.toFixed(1)} ms`, percent(link.loss),
     `${link.queue_ms} ms${link.yielded ? ', gave way' : ''}`, spareOf([link]), rate(link.mbps)] : ['error', name, 'down']));
-  return [element('table', {}, ...tableRows(['Link with', 'Round trip', 'Loss', 'Queue', 'To spare', 'Carries'], rows)),
-    'Loss, queue and time to spare are the worst of the last 15 to 30 s.'];
+  return [element('table', {}, ...tableRows(['Link with', 'TCP round trip', 'Loss', 'Queue', 'To spare', 'Carries'], rows)),
+    'Loss, queue and time to spare are the worst of the last 15 to 30 s. TCP counts the wait for an acknowledgement too.'];
 }
 
 const presenceOf = (/** @type {Process} */ process) => (process.missing ? 'missing' : 'ended');
@@ -262,6 +263,7 @@ const DETAILS = {
       machine.host && `At ${machine.host}.`,
       `Cameras: ${someOf(cameras.slice(0, 16), cameras.length) || 'none'}.`,
       machine.online && `Clock: ${bound(machine.clock)}, drifting ${machine.clock.drift_ppm.toFixed(1)} ppm.`,
+      machine.online && `Its probes' round trip is ${machine.clock.round_trip_ms.toFixed(2)} ms.`,
       machine.online && machine.one_copy && 'Its uplink has room for only one copy, so a node passes on the second.',
       ...linksOf(machine)];
   },
@@ -426,6 +428,7 @@ async function dismiss(path) {
   } catch {
     refusal = 'This node does not answer.';
   }
+  byId('refusal').dataset.path = path;
   Object.assign(byId('refusal'), {hidden: !refusal, textContent: `Not dismissed. ${refusal}`});
 }
 

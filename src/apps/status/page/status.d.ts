@@ -1,5 +1,5 @@
 // What the page reads of status.json, which render_json.cpp writes.
-type Clock = {certified: boolean, bound_ms: number, drift_ppm: number};
+type Clock = {certified: boolean, bound_ms: number, round_trip_ms: number, drift_ppm: number};
 type Gap = {camera: string, reason: string, frames: number};
 type Hit = {output: string, frames: number, freeze_ms: number};
 type NodeLink = {
