@@ -97,7 +97,23 @@ struct SoundCase {
   uint32_t format;
   int rate;
   int channels;
+  const char* layout = nullptr;  // if it is not the usual one
 };
+
+void wrap_in_adts(const AVCodecContext& encoder, std::vector<Entry>& entries) {
+  for (Entry& entry : entries) {
+    AVFormatContext* muxer = nullptr;
+    invariant(avformat_alloc_output_context2(&muxer, nullptr, "adts", nullptr) == 0);
+    invariant(avcodec_parameters_from_context(avformat_new_stream(muxer, nullptr)->codecpar, &encoder) == 0);
+    invariant(avio_open_dyn_buf(&muxer->pb) == 0 && avformat_write_header(muxer, nullptr) >= 0);
+    invariant(av_write_frame(muxer, media::packet_of(entry.payload.view()).get()) == 0);
+    uint8_t* bytes = nullptr;
+    const auto size = static_cast<size_t>(avio_close_dyn_buf(muxer->pb, &bytes));
+    entry.payload = Bytes::copy_of(std::as_bytes(std::span(bytes, size)));
+    av_free(bytes);
+    avformat_free_context(muxer);
+  }
+}
 
 // Ten seconds of silence, or of samples with this in each byte.
 std::vector<Entry> sound_of(const SoundCase& kind, int byte = 0) {
@@ -108,17 +124,19 @@ std::vector<Entry> sound_of(const SoundCase& kind, int byte = 0) {
   encoder->time_base = {1, kind.rate};
   encoder->bit_rate = 192'000;
   av_channel_layout_default(&encoder->ch_layout, kind.channels);
+  if (kind.layout != nullptr) invariant(av_channel_layout_from_string(&encoder->ch_layout, kind.layout) == 0);
   invariant(avcodec_open2(encoder.get(), nullptr, nullptr) == 0);
   const Owned<AVFrame> block(av_frame_alloc());
   block->format = encoder->sample_fmt;
   block->nb_samples = encoder->frame_size;
   block->ch_layout = encoder->ch_layout;
   invariant(av_frame_get_buffer(block.get(), 0) == 0);
-  av_samples_set_silence(block->data, 0, block->nb_samples, kind.channels, encoder->sample_fmt);
+  av_samples_set_silence(block->extended_data, 0, block->nb_samples, kind.channels, encoder->sample_fmt);
   std::memset(block->data[0], byte, static_cast<size_t>(block->linesize[0]));
   std::vector<Entry> entries;
   for (block->pts = kind.rate; block->pts < int64_t{11} * kind.rate; block->pts += block->nb_samples)
     encode(*encoder, block.get(), kind.format, entries);
+  if (codec->id == AV_CODEC_ID_AAC) wrap_in_adts(*encoder, entries);
   return entries;
 }
 
@@ -158,6 +176,23 @@ TEST(SoundDecoder, PlaysNothingFromBeforeABreakAfterIt) {
   const Result<Sound> after = decoder.decode(sound_of(kind)[5], SwitcherTime(1h + 2s));
   ASSERT_TRUE(after);
   EXPECT_LT(std::ranges::max(after->samples), 0.01);
+}
+
+TEST(SoundDecoder, PlaysAacThatListsItsChannels) {
+  av_log_set_level(AV_LOG_QUIET);
+  for (const auto& [layout, channels] :
+       {std::pair("5.1(side)", 6), {"6.1", 7}, {"octagonal", 8}, {"hexadecagonal", 16}}) {
+    SoundDecoder decoder;
+    const std::vector<Entry> entries =
+        sound_of({"aac", static_cast<uint32_t>(Codec::aac), 8000, channels, layout}, 0x3e);
+    float loudest = 0;
+    for (int place = 0; place < 8; ++place) {
+      const Result<Sound> sound = decoder.decode(entries[place], SwitcherTime(1h + 128ms * place));
+      ASSERT_TRUE(sound) << layout << ": " << sound.error();
+      loudest = std::max(loudest, std::ranges::max(sound->samples));
+    }
+    EXPECT_GT(loudest, 0.01) << layout;
+  }
 }
 
 }  // namespace

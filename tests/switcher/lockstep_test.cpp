@@ -382,5 +382,16 @@ TEST(SoundPacer, SkipsSoundThatStepsBackAndStartsAfreshAfterALongHole) {
   EXPECT_EQ(pacer.give(Samples(100ms)), start + 1s);
 }
 
+TEST(SoundOfAMix, KeepsItsTimeBetweenTheTicksOfTwoRates) {
+  Lockstep lockstep;
+  std::vector<SwitcherTime> times;
+  for (int step = 0; step < 240; ++step) {
+    const SwitcherTime time(1h + Duration(1s) * step / 120);
+    if (step % 2 == 0 || step % 5 == 0) lockstep.tick(time, Duration(1s) / (step % 2 == 0 ? 60 : 24));
+    times.push_back(lockstep.time_of_sound({}));
+  }
+  EXPECT_LT(std::ranges::max(times) - std::ranges::min(times), 4ms);
+}
+
 }  // namespace
 }  // namespace framealign::switcher

@@ -66,7 +66,12 @@ void Lockstep::tick(SwitcherTime time, Duration period) {
   ClusterTime held_from = ClusterTime::max();
   for (auto& [name, camera] : cameras_) held_from = std::min(held_from, camera.lane.holds_from(time));
   const ClusterTime instant = picker_.pick(time - allowance_.value(), held_from);
-  longest_wait_for_a_tick_ = period;
+  // Sources of several rates tick in turn, and sound must keep one time for all.
+  if (period <= shortest_tick_ || time > shortest_tick_at_ + kLongestFreeze) {
+    shortest_tick_ = period;
+    shortest_tick_at_ = time;
+  }
+  longest_wait_for_a_tick_ = shortest_tick_;
   for (auto& [name, camera] : cameras_) {
     look_at(name, camera, instant, time);
     // A picture that waits for longer than its own period is never shown.

@@ -71,6 +71,8 @@ class Lockstep {
   Surroundings surroundings_;
   GroupPicker picker_;
   DecodingAllowance allowance_;
+  Duration shortest_tick_ = Duration::max();
+  SwitcherTime shortest_tick_at_{};
   Duration longest_wait_for_a_tick_ = FrameRate{}.period();
 };
 

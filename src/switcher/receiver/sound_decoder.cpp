@@ -18,6 +18,15 @@ int channels_for(int decoded) {
   return decoded == 3 ? 2 : 6;
 }
 
+// AAC that lists its channels is decoded with only their count, and the resampler must know where each belongs.
+void name_channels(AVChannelLayout& layout) {
+  constexpr int kNamedChannels = 18;
+  const int count = layout.nb_channels;
+  if (layout.order == AV_CHANNEL_ORDER_UNSPEC) av_channel_layout_default(&layout, count);
+  if (layout.order == AV_CHANNEL_ORDER_UNSPEC && count <= kNamedChannels)
+    av_channel_layout_from_mask(&layout, (uint64_t{1} << count) - 1);
+}
+
 }  // namespace
 
 void SoundDecoder::FreeResampler::operator()(SwrContext* resampler) const { swr_free(&resampler); }
@@ -76,6 +85,7 @@ Result<Sound> SoundDecoder::decode(const Entry& frame, SwitcherTime wanted) {
   Sound sound;
   const Owned<AVFrame> decoded(av_frame_alloc());
   while (context_ && avcodec_receive_frame(context_.get(), decoded.get()) == 0) {
+    name_channels(decoded->ch_layout);
     if (outcome) outcome = resample(*decoded, plan.stretch, sound);
   }
   if (!outcome) return tl::unexpected(outcome.error());
