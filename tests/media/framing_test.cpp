@@ -65,9 +65,9 @@ TEST(Framing, AnIFrameLateInALongGopIsNoKeyframe) {
   Collector out;
   for (Frame frame : frames) {
     // Its slice's type goes from P to I.
-    if (frame.pts == frames[350].pts)
-      frame.bytes[read_picture_head(Codec::h264, frame.bytes).slice_at.value_or(0) + 4] = std::byte{0x88};
-    ASSERT_EQ(is_all_intra_h264(frame.bytes), frame.pts == frames[350].pts);
+    const bool is_intra = frame.pts == frames[150].pts || frame.pts == frames[350].pts;
+    if (is_intra) frame.bytes[read_picture_head(Codec::h264, frame.bytes).slice_at.value_or(0) + 4] = std::byte{0x88};
+    ASSERT_EQ(is_all_intra_h264(frame.bytes), is_intra);
     out.add(piece_of(frame.bytes, frame.pts));
   }
   EXPECT_EQ(std::ranges::count_if(out.pictures, &Packet::key), 2);

@@ -69,6 +69,21 @@ class ReplayTest(unittest.TestCase):
                                 "nor a timecode": ["steady", "--start", "noon"]}.items():
             self.assertIn(reason, cluster.run("serve", *options).stderr)
 
+    def test_sound_that_ingest_refuses_holds_up_no_replay(self) -> None:
+        cluster = self.enterContext(Cluster())
+        studio = Studio(cluster)
+        studio.shell("ffmpeg -v fatal -f lavfi -i 'testsrc2=s=128x72:r=30,realtime[out0];sine=r=48000[out1]' "
+                     "-c:v libx264 -tune zerolatency -g 15 -c:a eac3 -max_interleave_delta 1 -muxdelay 0 -f mpegts "
+                     "-flush_packets 1 - | framealign ingest cam --declared-delay-ms 200")
+        wait_until(lambda: any(each["state"] == "on_air" for each in cluster.status()["cameras"]), "it is on air")
+
+        def plays_promptly() -> bool:
+            began = time.time()
+            start, end = (time.strftime("%T", time.localtime(began - ago)) for ago in (8, 7))
+            played = studio.shell(f"framealign serve cam --start {start} --end {end} >/dev/null 2>&1").wait(PATIENCE)
+            return played == 0 and time.time() - began < 5
+        wait_until(plays_promptly, "a replay takes less than its patience")
+
 
 if __name__ == "__main__":
     unittest.main()

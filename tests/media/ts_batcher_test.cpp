@@ -4,6 +4,7 @@
 
 #include "made_streams.h"
 #include "media/common/sound_syntax.h"
+#include "media/out/silence.h"
 #include "testbed/world/world.h"
 
 namespace framealign::media {
@@ -231,6 +232,31 @@ TEST(TsBatcher, EveryPidOfSoundGoesOnInOneVersionOfTheTableThroughAnyChangesOfCo
     EXPECT_EQ(frames_by_pid.size(), layouts.size()) << index;
   }
   EXPECT_EQ(versions.size(), 1);
+}
+
+TEST(SilenceFiller, GoesByTheLengthOfEachOpusFrame) {
+  const Camera track{"cam.audio"};
+  const EntryHeader header{.capture = ClusterTime(100s), .rate = {48000, 960}, .format = opus_format(1)};
+  SilenceFiller filler;
+  filler.note({&track, header, Bytes::copy_of(bytes_of("\x18\x01\x02"sv))});  // of 60 ms
+  Group group;
+  filler.fill(header.capture + 60ms, track, group);
+  EXPECT_EQ(group.to_decode.size(), 0U);
+}
+
+TEST(TsBatcher, ASparesFramesAreNotMissed) {
+  const Camera camera{"cam"};
+  sim::World world;
+  int lines = 0;
+  world.on_log = [&](const sim::Process& /*process*/, Severity /*severity*/, std::string_view /*text*/) { ++lines; };
+  TsTimeline timeline;
+  TsBatcher batcher(
+      {camera.name}, [](const Camera& /*camera*/) { return Selection::Place{}; }, timeline,
+      world.add_computer("output").start_process());
+  for (const auto& [reason, expected] : {std::pair(GapReason::superseded, 0), {GapReason::lost, 1}}) {
+    batcher.take({.gaps = {{.camera = &camera, .reason = reason}}}, {});
+    EXPECT_EQ(lines, expected);
+  }
 }
 
 }  // namespace

@@ -113,10 +113,13 @@ void PictureFramer::release_first_field(std::deque<Packet>& out) {
 }
 
 bool PictureFramer::is_key(const PictureHead& head, const CutPicture& picture) {
-  if (head.marked_key() && std::exchange(has_marked_a_key_, true) && since_marked_key_ < kLongestGop)
+  if (head.marked_key()) ++marked_keys_;
+  if (head.marked_key() && marked_keys_ > 1 && since_marked_key_ < kLongestGop)
     longest_gop_ = std::max(longest_gop_, since_marked_key_);
   since_marked_key_ = head.marked_key() ? 0 : since_marked_key_ + 1;
-  const bool marks_none = since_marked_key_ > std::max(kMarksKeysWithin, 2 * longest_gop_);
+  const bool is_in_first_gop = marked_keys_ == 1;  // whose length is not known yet
+  const bool marks_none =
+      since_marked_key_ > (is_in_first_gop ? kLongestGop : std::max(kMarksKeysWithin, 2 * longest_gop_));
   const bool may_be_unmarked = codec_ == Codec::h264 && (head.has_sequence_set || marks_none);
   if (picture.may_be_damaged || !sets_.usable()) return false;
   return head.marked_key() || (may_be_unmarked && !picture.needs_others && is_all_intra_h264(picture.bytes));

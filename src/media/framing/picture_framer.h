@@ -38,7 +38,7 @@ class PictureFramer {
   std::optional<StampFiller::Frame> first_field_;
   int64_t since_marked_key_ = 0;
   int64_t longest_gop_ = 0;
-  bool has_marked_a_key_ = false;
+  int64_t marked_keys_ = 0;
   bool lost_ = false;
 };
 

@@ -23,7 +23,8 @@ constexpr Duration kWaitForAbsentSound = 5s;  // that a complete output may make
 constexpr Duration kMostLateStart = 2s;       // of a replay that is still the one that was asked for
 
 struct ReplaySpan : PastSpan {
-  std::vector<Term> overtaken;  // as OvertakenCameras takes them
+  std::vector<Term> overtaken;        // as OvertakenCameras takes them
+  std::set<std::string> empty_sound;  // tracks with no frames; the output would wait for one that `ingest` refuses
 };
 
 LedgerQuery query_for(const Selection& selection, const PastSpan& span) {
@@ -76,12 +77,27 @@ Result<> check_that_it_exists(LedgerClient& client, const Selection& selection, 
   return {};
 }
 
+std::set<std::string> find_empty_sound(const Listing& listing, const Selection& selection) {
+  std::set<std::string> tracks;
+  for (const std::string& camera : selection.cameras) {
+    for (size_t track = 1; track < kMaxTracks; ++track) tracks.insert(track_name(camera, track));
+  }
+  for (const std::string& named : selection.cameras) tracks.erase(named);
+  for (const auto& [key, run] : listing.runs) {
+    if (run.entries > 0) tracks.erase(key.camera);
+  }
+  return tracks;
+}
+
 Result<ReplaySpan> list_replay(LedgerClient& client, const Selection& selection, const PastSpan& asked) {
   LedgerQuery query = query_for(selection, asked);
   return client.list(query).and_then([&] {
     ReplaySpan span{asked, find_overtaken(client, selection, asked)};
     for (const Term& term : span.overtaken) query.from = std::min(query.from, term.since);
-    return (span.overtaken.empty() ? Result<>() : client.list(query)).map([&] { return span; });
+    return (span.overtaken.empty() ? Result<>() : client.list(query)).map([&] {
+      span.empty_sound = find_empty_sound(client.listing(), selection);
+      return span;
+    });
   });
 }
 
@@ -160,7 +176,8 @@ class Replay {
 
   Result<> find_new_sound() {
     if (!std::exchange(has_news_, false)) return {};
-    for (const RunKey& key : sound_finder_->listing().runs | std::views::keys) {
+    for (const auto& [key, run] : sound_finder_->listing().runs) {
+      if (run.entries == 0 && span_.empty_sound.contains(key.camera)) continue;
       if (auto expected = feed_.expect(key.camera, span_.start); !expected) return expected;
     }
     return {};
@@ -237,7 +254,7 @@ Result<> replay(Selection selection, const Endpoint& to, const PastTimes& times,
   options.start = span->start;
   options.patience = kPatience;
   options.decode_order = options.instant_picture = true;
-  const auto feed = Feed::open(selection, options);
+  const auto feed = Feed::open(selection, options, span->empty_sound);
   if (!feed) return tl::unexpected(feed.error());
   Replay player(selection, **feed, to, *span, speed);
   Result<> played = player.take_over_overtaken_cameras(selection).and_then([&] { return player.run(); });

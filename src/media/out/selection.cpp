@@ -46,10 +46,12 @@ bool Selection::has_with_its_picture(const std::string& sound) const {
   return with_sound && camera_of(sound) != sound && selects(camera_of(sound));
 }
 
-Result<std::unique_ptr<Feed>> Feed::open(const Selection& selection, OutputOptions options) {
+Result<std::unique_ptr<Feed>> Feed::open(const Selection& selection, OutputOptions options,
+                                         const std::set<std::string>& absent) {
   auto places = selection.places();
   if (!places) return tl::unexpected(places.error());
   auto feed = std::make_unique<Feed>();
+  feed->absent_.insert(absent.begin(), absent.end());
   for (const auto& [name, place] : *places) {
     if (feed->asks_at_once(name, place)) options.cameras.push_back(name);
   }
@@ -105,7 +107,7 @@ uint32_t Feed::rough_ms(const std::string& camera) const {
 }
 
 bool Feed::asks_at_once(const std::string& name, Selection::Place place) {
-  if (place.camera < kCamerasAskedForAllSound || place.track <= 1) return true;
+  if (place.camera < kCamerasAskedForAllSound || place.track <= 1) return !absent_.contains(name);
   absent_.insert(name);
   return false;
 }

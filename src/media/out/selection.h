@@ -39,7 +39,9 @@ struct Selection {
 class Feed {
  public:
   // `options` starts as the selection's own.
-  static Result<std::unique_ptr<Feed>> open(const Selection& selection, OutputOptions options);
+  // It asks for the tracks in `absent` only once it is told to expect them.
+  static Result<std::unique_ptr<Feed>> open(const Selection& selection, OutputOptions options,
+                                            const std::set<std::string>& absent = {});
 
   // Null after a short wait, so that the caller can look about. It logs what keeps frames from coming.
   const Group* next();

@@ -29,7 +29,9 @@ Result<OutputOptions> live_stream_options(const Selection& selection, const Endp
 
 Result<> serve(const Selection& selection, const Endpoint& to, Duration delay) {
   if (auto fits = check_stream(selection, to); !fits) return fits;
-  const auto feed = live_stream_options(selection, to, delay).and_then(std::bind_front(Feed::open, selection));
+  const auto feed = live_stream_options(selection, to, delay).and_then([&](const OutputOptions& live) {
+    return Feed::open(selection, live);
+  });
   if (!feed) return tl::unexpected(feed.error());
 
   Outlet outlet(to, selection.host.logger);

@@ -61,7 +61,9 @@ Bytes silence_like(const Frame& sound) {
 void SilenceFiller::note(const Frame& sound) {
   last_ = sound;
   silence_.reset();
-  sent_until_ = sound.header.capture + sound.header.rate.period();
+  // Opus may change its frames' length within a run.
+  if (const auto head = read_sound_head(sound.header.format, sound.payload.view())) last_->header.rate = head->rate;
+  sent_until_ = sound.header.capture + last_->header.rate.period();
 }
 
 void SilenceFiller::fill(ClusterTime until, const Camera& track, Group& group) {

@@ -232,7 +232,9 @@ void TsBatcher::note_gap(const Gap& gap) {
   if (!place || place->track != 0) return;
   Source& source = sources_[place->camera];
   source.has_picture = true;
-  if (source.missing || gap.is_assumed || gap.reason == GapReason::awaiting_keyframe) return;
+  if (source.missing || gap.is_assumed || gap.reason == GapReason::awaiting_keyframe ||
+      gap.reason == GapReason::superseded)
+    return;
   source.missing = gap.reason;
   host_.log(Severity::warning, fmt::format("{} is missing frames: {}", gap.camera->name, name_of(gap.reason)));
 }

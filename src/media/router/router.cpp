@@ -366,8 +366,9 @@ Result<> run_router(const Selection& selection, const RouterOptions& options) {
   Selection no_cameras = selection;
   no_cameras.cameras.clear();
   no_cameras.output.importance.clear();
-  const auto feed =
-      live_stream_options(no_cameras, options.at, options.delay).and_then(std::bind_front(Feed::open, no_cameras));
+  const auto feed = live_stream_options(no_cameras, options.at, options.delay).and_then([&](const OutputOptions& live) {
+    return Feed::open(no_cameras, live);
+  });
   if (!feed) return tl::unexpected(feed.error());
 
   Router router(selection, options, key->secret, **feed, (*feed)->host());
