@@ -393,10 +393,12 @@ class CompleteOutput final : public Output {
     fetched_at_ = host_.now();
     const uint64_t share = std::min(kBytesReadAhead / std::max<uint64_t>(active_.size(), 1), kMostBytesOfOneCamera);
     const ClusterTime reached = std::clamp(watermark_, rules_.sealed, std::max(rules_.sealed, rules_.now));
+    // A group waits for a whole fetch of each camera, and after a node's failure a recorder may get only a trickle.
+    const Duration longest_fetch = !is_replay() && is_within(kLeastHistory) ? kTickInterval : Duration::max();
     // They take turns, since a group needs all of them and the stores serve fetches in order.
     for (std::vector<CameraMerge*> hungry = active_; !hungry.empty();)
       std::erase_if(hungry, [&](CameraMerge* camera) {
-        return !camera->fetch(*reader_, {share, reached + kReadAhead}, on_fetched_);
+        return !camera->fetch(*reader_, {share, reached + kReadAhead, longest_fetch}, on_fetched_);
       });
   }
 

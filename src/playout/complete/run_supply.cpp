@@ -24,6 +24,12 @@ GapReason reason_of(Standing standing) {
   return standing == Standing::expired ? GapReason::expired : GapReason::lost;
 }
 
+uint64_t entries_within(Duration span, const Stretch& held) {
+  if (held.latest - held.earliest <= span) return kMostAtOnce;
+  const double share = to_seconds(span) / to_seconds(held.latest - held.earliest);
+  return 1 + static_cast<uint64_t>(share * static_cast<double>(held.end - held.first));
+}
+
 }  // namespace
 
 void RunSupply::follow(const ListedRun& listed) {
@@ -131,7 +137,8 @@ std::optional<Range> RunSupply::next_fetch(const Limits& limits) {
     for (; first < stretch.end && is_had(first); ++first) ++taken;
     if (taken + std::min(window / 4, at_once) > most) break;
     uint64_t end = first;
-    while (end < stretch.end && end - first < std::min({most - taken, most / 2, at_once}) && !is_had(end)) ++end;
+    const uint64_t count = std::min({most - taken, most / 2, at_once, entries_within(limits.longest_fetch, stretch)});
+    while (end < stretch.end && end - first < count && !is_had(end)) ++end;
     if (first == end) continue;
     fetching_.add({run_, first, end});
     return Range{run_, first, end};

@@ -44,6 +44,7 @@ class RunSupply {
   struct Limits {
     uint64_t bytes = 0;
     ClusterTime until{};  // no fetch begins at a later stretch
+    Duration longest_fetch = Duration::max();  // from its first frame to its last
   };
 
   // `may_split`: other supplies may have other parts of the run.
