@@ -165,6 +165,18 @@ TEST_F(PairedLinks, ALinkThatWaitsBehindAnothersBurstStaysWhereItIs) {
   EXPECT_EQ(world.count_of("link_paired"), 0);
 }
 
+// The step first looks like a cut, and the spare that is dialed for that is turned down.
+TEST_F(PairedLinks, APathThatGrowsInOneStepIsRenewedAtOnce) {
+  connect(false);
+  a.up.congestion.floor = a.down.congestion.floor = 75ms;
+  for (int message = 0; message < 60; ++message, world.run_for(10ms)) client.send(*link, 500);
+  ASSERT_EQ(world.count_of("link_paired"), 0);
+  EXPECT_TRUE(link->renew_if_path_has_grown());
+  EXPECT_FALSE(link->renew_if_path_has_grown());
+  world.run_for(500ms);
+  EXPECT_EQ(world.count_of("link_paired"), 2);
+}
+
 TEST_F(PairedLinks, ClosingSendsWhatWasQueued) {
   connect(true);
   client.send(*link, 500000);

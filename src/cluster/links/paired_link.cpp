@@ -95,7 +95,7 @@ void PairedLink::ask_for_spare() {
 
 bool PairedLink::renew_if_path_has_grown() {
   const MachineTime now = host_.now();
-  if (token_ == 0 || now < dial_until_ + kLongestDialing) return false;
+  if (token_ == 0 || now < renew_until_ + kLongestDialing) return false;
   const Duration round_trip = sending_->link->facts().round_trip;
   if (!has_grown(newest().link->facts(), round_trip)) return false;
   host_.count("link_renewed");
