@@ -49,11 +49,13 @@ WireEstimate::NearLinks as_near_link(const LinkMeter& meter) {
   return meter.whole_wait() > WireEstimate::kCommonQueue || meter.queue_time() > kQueued ? queued : clear;
 }
 
-void add_link(WireEstimate::Share& share, const LinkMeter& meter, bool outranked) {
+void add_link(WireEstimate::Share& share, const LinkMeter& meter, bool outranked, double widest_clear) {
   share.all += meter.rate();
+  // A full wire would hold up any other link that is about as wide.
+  const bool is_singled_out = widest_clear > meter.rate() / 2;
   // A paced link queues for many reasons, and one that gives way could gain nothing from a lower allowance.
   const bool tells_of_wire =
-      meter.pace() == 0 || (!outranked && !meter.held_by_pace() && meter.queue_time() > kPacedWindow);
+      meter.pace() == 0 || (!outranked && !is_singled_out && !meter.held_by_pace() && meter.queue_time() > kPacedWindow);
   if (meter.queue_time() > kQueued && tells_of_wire && !is_warming_up(meter)) share.queued += meter.rate();
 }
 
@@ -275,6 +277,16 @@ bool SendScheduler::is_top_crowded_out(double latest_rate, MachineTime now) cons
          });
 }
 
+double SendScheduler::widest_clear_link(MachineTime now) const {
+  double rate = 0;
+  for (const Flow* flow : flows_) {
+    const LinkMeter& meter = flow->meter_;
+    if (now <= meter.measured_at() + kMeasuredLately && as_near_link(meter) == WireEstimate::NearLinks::clear)
+      rate = std::max(rate, meter.rate());
+  }
+  return rate;
+}
+
 void SendScheduler::review() {
   const MachineTime now = host_.now();
   const double step = 1 + (to_seconds(WireEstimate::kReviewInterval) / to_seconds(kEasingTime));
@@ -283,15 +295,16 @@ void SendScheduler::review() {
   traffic.took_turns = std::exchange(took_turns_, false);
   std::vector<Duration> waits;
   peers_at_top_ = 0;
+  const double widest_clear = widest_clear_link(now);
   const Precedence highest = std::exchange(never_limited_, Precedence::least_live);
   for (const Flow* flow : flows_) {
     if (now > flow->meter_.measured_at() + kMeasuredLately) continue;
-    add_link(traffic.links, flow->meter_, flow->precedence_ < highest);
+    add_link(traffic.links, flow->meter_, flow->precedence_ < highest, widest_clear);
     traffic.near = std::max(traffic.near, as_near_link(flow->meter_));
     if (flow->meter_.rate() > 0 && !flow->meter_.held_by_pace() && !is_warming_up(flow->meter_))
       waits.push_back(flow->meter_.whole_wait());
     if (!is_live(flow->precedence_)) continue;
-    add_link(traffic.live, flow->meter_, flow->precedence_ < highest);
+    add_link(traffic.live, flow->meter_, flow->precedence_ < highest, widest_clear);
     never_limited_ = std::max(never_limited_, flow->precedence_);
     if (flow->precedence_ == highest) ++peers_at_top_;
   }

@@ -83,6 +83,7 @@ class SendScheduler {
   double measure_together(MachineTime now);
   Precedence find_contested(double all) const;
   bool is_top_crowded_out(double latest_rate, MachineTime now) const;
+  double widest_clear_link(MachineTime now) const;  // bytes a second, of the near links that have no queue
   void review();
 
   Host& host_;
