@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A complete output with a cursor is killed and forgotten, and the rings grow to their limit for its hold. When a node
-then dies, the others take no repairs, so new frames stay on one disk.
+then dies, a ring that is nearly full, and has overwritten nothing yet, takes no repairs. So frames stay on one disk.
 
 --control starts no such output.
 """

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "node/store/ring/ring_format.h"
 #include "show/rig.h"
 
 namespace framealign::rig {
@@ -47,6 +48,47 @@ TEST(TrailingRecorder, AReplayDoesNotHoldRepairUp) {
   rig.world.run_for(25s);
   ASSERT_GT(replay.frames(), 1000);
   for (const size_t seat : {0, 2}) EXPECT_EQ(rig.seats[seat].node->report().store.single_copy_frames, 0);
+}
+
+TEST(TrailingRecorder, OneThatIsForgottenUntilTheRingsOverwriteItsFramesDoesNotHoldRepairUp) {
+  Rig rig(uint64_t{1} << 30);
+  Machine& machine = rig.on_air(rig.add_machine("0"));
+  std::vector<std::string> cameras{"0"};
+  for (int camera = 1; camera < 12; ++camera) machine.add_camera(cameras.emplace_back(std::to_string(camera)));
+  machine.frame_bytes = 40'000;
+  Viewer& forgotten = rig.add_viewer({.cameras = cameras, .mode = OutputMode::complete});
+  rig.world.run_for(5s);
+  forgotten.computer.cut_off();
+  rig.world.run_for(100s);
+  ASSERT_GT(rig.world.count_of("ring_overwrote_lacked_frames"), 0);
+  rig.seats[1].computer->lose_power();
+  rig.world.run_for(1s);
+  machine.stop_encoder();
+  rig.world.run_for(40s);
+  // Each ring's last segments have frames that the other has just overwritten.
+  for (const size_t seat : {0, 2})
+    EXPECT_LT(rig.seats[seat].node->report().store.single_copy_frames, 3 * kSegmentBytes / machine.frame_bytes);
+}
+
+// Copies of all that it lacks would overwrite a third of it.
+TEST(TrailingRecorder, SuchRepairOverwritesNoMoreThanTheUsualHistoryNeeds) {
+  Rig rig(uint64_t{1} << 30);
+  Machine& machine = rig.on_air(rig.add_machine("0"));
+  std::vector<std::string> cameras{"0"};
+  for (int camera = 1; camera < 6; ++camera) machine.add_camera(cameras.emplace_back(std::to_string(camera)));
+  Viewer& forgotten = rig.add_viewer({.cameras = cameras, .mode = OutputMode::complete});
+  rig.world.run_for(5s);
+  forgotten.computer.cut_off();
+  machine.frame_bytes = 80'000;
+  rig.world.run_for(150s);
+  machine.frame_bytes = 100;
+  rig.world.run_for(kDefaultHistory + 5s);
+  const uint64_t reused = rig.world.count_of("ring_segment_reused");
+  ASSERT_GT(reused, 0);
+  rig.seats[1].computer->lose_power();
+  rig.world.run_for(40s);
+  EXPECT_GT(rig.world.count_of("frame_repaired"), 5000);
+  EXPECT_LE(rig.world.count_of("ring_segment_reused"), reused + 4);
 }
 
 }  // namespace

@@ -176,7 +176,10 @@ RangeSet Repair::see_to(StoredCamera& camera, const std::vector<Peer>& peers, Ma
   RangeSet lacking = wanted.without(confirmed_elsewhere(camera, peers, as_of));
   RangeSet overdue = lacking.shared_with(settled);
   if (overdue.empty()) return lacking;
-  RangeSet stuck = without_room(camera, overdue, old, peers);
+  // A full ring overwrites what a recording lacks for each copy, so it is sent only the usual history.
+  RangeSet needs_room = overdue.without(saved_since(camera, overdue, store_.ring().newest() - kDefaultHistory));
+  needs_room.add(old);
+  RangeSet stuck = without_room(camera, overdue, needs_room, peers);
   if (!stuck.empty() && !counts_for_nothing()) {
     // Nobody may ever resume an output that was stopped on purpose, so on full disks only a drain waits for it.
     ClusterTime horizon{};
@@ -187,7 +190,7 @@ RangeSet Repair::see_to(StoredCamera& camera, const std::vector<Peer>& peers, Ma
   }
   census_.short_of_copies += overdue.size();
   if (!stuck.empty()) homeless[camera.id] = std::move(stuck);
-  if (store_.disk().readable()) plan(camera, std::move(overdue), old, peers);
+  if (store_.disk().readable()) plan(camera, std::move(overdue), needs_room, peers);
   return lacking;
 }
 

@@ -442,13 +442,19 @@ bool Ring::grows() {
 }
 
 // Empty if the lane must wait. What a recording lacks goes only once the disk is full, and only for new frames.
+// Once those have begun to overwrite it, so may their second copies.
 std::optional<uint64_t> Ring::choose_segment(WriteQueue& lane) {
   if (&lane == &old_backlog_ && old_backlog_segments_.size() >= std::max<size_t>(segments_.size() / kRiskyShare, 2))
     return choose_for_old_backlog();
   if (!unused_.empty()) return unused_.front();
   if (!knows_next_segment() || (&lane == &from_repair_ && !is_worth_a_segment(lane))) return std::nullopt;
-  if (!observer_.is_lacked(segments_[order_.front()])) return order_.front();
-  if (grows() || &lane != &from_agents_ || refuses_when_full_) return std::nullopt;
+  if (!observer_.is_lacked(segments_[order_.front()])) {
+    overwrites_lacked_ = false;
+    return order_.front();
+  }
+  const bool cannot_wait = &lane == &from_agents_ || (&lane == &from_repair_ && overwrites_lacked_);
+  if (grows() || !cannot_wait || refuses_when_full_) return std::nullopt;
+  overwrites_lacked_ = true;
   host_.count("ring_overwrote_lacked_frames");
   return order_.front();
 }

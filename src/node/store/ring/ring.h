@@ -84,11 +84,10 @@ class Ring : private RingScan::Observer {
   void note_lacked_from(std::optional<ClusterTime> rank);
   bool can_grow() const { return room_to_grow() >= kSegmentBytes; }
   uint64_t room_before(ClusterTime rank) const;  // what can be written, growth included, until that rank is reused
-  // It cannot grow, and what a recording lacks will soon be reused. Only frames that cannot wait are written then.
   void refuse_when_full() { refuses_when_full_ = true; }  // in place of overwriting what a recording lacks
   bool is_refusing() const;
-  bool is_pressed() const { return pressed_; }
-  bool has_room_for_held() const;  // for copies from before its horizon, which a recording lacks
+  bool copies_must_wait() const { return pressed_ && !overwrites_lacked_; }  // the recording may yet lose nothing
+  bool has_room_for_held() const;  // for copies from before its horizon or the usual history
   // A backlog that is older than the history gets a share of the ring, and then overwrites only itself.
   ClusterTime end_of_old() const;  // zero while nothing is that old
   bool is_older_than_history(ClusterTime time) const { return end_of_old() != ClusterTime{} && time <= end_of_old(); }
@@ -208,7 +207,8 @@ class Ring : private RingScan::Observer {
   uint64_t old_backlog_bytes_ = 0;    // of those
   MachineTime last_backlog_at_{};
   std::optional<ClusterTime> lacked_from_;
-  bool pressed_ = false;
+  bool pressed_ = false;            // it cannot grow, and what a recording lacks will soon be reused
+  bool overwrites_lacked_ = false;  // as it did in the last segment that it reused
   bool refuses_when_full_ = false;
   uint64_t last_sequence_ = 0;
   uint64_t written_ = 0;

@@ -55,7 +55,7 @@ void WriteGate::note_problem(std::string problem) {
 }
 
 bool WriteGate::has_room_for_repair() const {
-  return !ring_.is_pressed() && !line_.until() && has_room_for_backlog() &&
+  return !ring_.copies_must_wait() && !line_.until() && has_room_for_backlog() &&
          ring_.oldest_wait(host_.now(), Ring::Origin::repair) < kBusyDisk &&
          ring_.queued_bytes(Ring::Origin::repair) <= kRepairQueueBytes / 2;
 }
