@@ -57,7 +57,9 @@ void Patience::follow_members(const Listing& listing, size_t members, MachineTim
 
 void Patience::follow(const Listing& listing, size_t members, MachineTime now) {
   const Duration step = now - std::exchange(followed_at_, now).value_or(now);
-  last_step_ = listing.silent_members.size() < members ? std::min(step, kLongestStep) : 0ns;
+  // Members that are catching up count as silent, but they serve frames.
+  const bool can_move_on = listing.silent_members.size() < members || listing.unknown_through != ClusterTime{};
+  last_step_ = can_move_on ? std::min(step, kLongestStep) : 0ns;
   run_for_ += last_step_;
   follow_members(listing, members, now);
 
