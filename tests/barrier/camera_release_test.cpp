@@ -377,12 +377,13 @@ TEST(CameraRelease, AGuessedFrameIsNamedIfItMayBeInsideTheSubscription) {
   EXPECT_EQ(live.story, "[10-10 unsynced] ");
 }
 
-TEST(CameraRelease, ANewerRunEndsTheOlderOne) {
+// Its machine may only be cut off, with the rest in its spool.
+TEST(CameraRelease, TheRestOfARunThatANewerOneDisplacesIsLate) {
   LiveTrack live;
   live.give(0, 1);
   live.give(0, 1, first_run_of(10), 5);
   live.seal_before(6);
-  EXPECT_EQ(live.story, "0 [1-end source_ended] 0 ");
+  EXPECT_EQ(live.story, "0 [1-end late] 0 ");
 }
 
 TEST(CameraRelease, ANewerRunWithEarlierTimesStillEndsTheOlderOneWithAGap) {
@@ -391,7 +392,7 @@ TEST(CameraRelease, ANewerRunWithEarlierTimesStillEndsTheOlderOneWithAGap) {
   live.seal_before(51);
   live.give(0, 1, first_run_of(10), 5);
   live.seal_before(52);
-  EXPECT_EQ(live.story, "0 [1-end source_ended] ");
+  EXPECT_EQ(live.story, "0 [1-end late] ");
 }
 
 TEST(CameraRelease, NamesARunThatTurnsUpAfterItsSuccessor) {

@@ -44,8 +44,6 @@ known_issue(join_on_a_tight_link 10 framealign sim tests/scenarios/output-joins-
 known_issue(lan_loss_on_an_older_kernel 60)
 known_issue(lan_turns_far_and_lossy 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/lan_turns_far_and_lossy.toml)
 known_issue(last_group_misses_a_camera_not_yet_opened 50)
-known_issue(live_output_calls_a_backlog_source_ended 50)
-known_issue(live_output_names_earlier_takes 50)
 known_issue(no_alert_for_a_gateway_that_runs_nothing 80)
 known_issue(no_alert_for_a_machine_that_is_shut_down 80)
 known_issue(no_instant_picture_deep_in_a_gop 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=CompleteOutput.DISABLED_*)

@@ -425,5 +425,29 @@ TEST_F(Spare, AMachineThatStaysAwayHoldsUpNoReplayAndCostsARecorderNoFrameOfTheS
   EXPECT_EQ(Fates(recorder.groups, frames).released, frames.size());
 }
 
+TEST_F(IdleCamera, RepairOfEarlierTakesGivesALiveOutputNoGap) {
+  for (size_t seat = 0; seat < rig.seats.size(); ++seat) {
+    const std::string name = fmt::format("takes{}", seat);
+    Encoder camera(machine, name);
+    camera.begin_take();
+    for (int take = 0; take < 2; ++take) {
+      rig.world.run_for(1s);
+      camera.begin_run();
+    }
+    rig.world.run_for(5s);
+    const Viewer& live = rig.add_viewer({.cameras = {name}});
+    rig.world.run_for(3s);
+    rig.seats[seat].computer->lose_power();
+    rig.world.run_for(15s);
+    ASSERT_GT(live.frames(), 500);
+    for (const Group& group : live.groups) {
+      for (const Gap& gap : group.gaps) EXPECT_EQ(gap.run, camera.taken.back().run) << name_of(gap.reason);
+    }
+    camera.end_take();
+    rig.start_node(seat);
+    rig.world.run_for(15s);
+  }
+}
+
 }  // namespace
 }  // namespace framealign::rig

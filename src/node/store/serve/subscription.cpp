@@ -239,13 +239,21 @@ void Subscription::deliver(const Entry& entry, ArrivalAge age, std::optional<Lef
                   left_out ? Bytes() : entry.payload, now);
 }
 
+// Repair brings such runs. Only a time that is vouched for, and of the present era, proves that one was over.
+bool Subscription::is_of_an_earlier_take(Position position) const {
+  const Entry* entry = camera.index.find(position)->in_memory;
+  return from_.run < position.run && position.run < next_.run && entry != nullptr &&
+         (entry->header.is_placed() || entry->header.kind == EntryKind::end) &&
+         camera.era_ends.upper_bound(entry->header.era) == camera.era_ends.end() && entry->header.instant < from_time_;
+}
+
 void Subscription::on_entry(Position position, ClusterTime time) {
   if (position >= next_) {
     if (!at_end_ && position == camera.newest) return;  // it has stopped before an earlier one
     if (last_time_ > sender_.credit().until && time != last_time_) return;
     if (is_young(*camera.index.find(position), sender_.credit()) && sender_.batches(time)) return set_at_end(false);
     catch_up(context_.host.now());
-  } else if (position >= from_ || time >= from_time_) {
+  } else if (time >= from_time_ || (position >= from_ && !is_of_an_earlier_take(position))) {
     notice(position, *camera.index.find(position));
     // An older run can turn up after the reader has subscribed, from the disk or by repair.
     if (position.run < next_.run && time >= from_time_ && position.run != told_run_) tell_of_run(position.run);

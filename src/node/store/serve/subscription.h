@@ -54,6 +54,7 @@ class Subscription : private StoredCamera::Watcher {
   void tell_of_earlier_runs();
   void tell_of_arrivals(Range range);
   ClusterTime limit(MachineTime now) const;
+  bool is_of_an_earlier_take(Position position) const;  // than the subscription
   bool undecodable(Position position);
   void notice_cold_stretch(Position start);
   void set_at_end(bool at_end);

@@ -308,8 +308,7 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
   const GapReason reason = GapReason::late;
 
   if (!same_run) {
-    const bool displaced = tenure_of(progress.run) < tenure_of(hole.resume.run);
-    blame_.name_rest_of_run(progress, displaced ? GapReason::source_ended : reason, group);
+    blame_.name_rest_of_run(progress, reason, group);
     name_runs_before(hole.resume.run, progress.run, blame_.reason_for_unseen(reason, progress.last_time, hole.reach),
                      group);
   }
