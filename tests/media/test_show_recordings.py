@@ -176,6 +176,32 @@ class ShowRecordingsTest(unittest.TestCase):
         self.wait_until_it_has(self.file, self.studio.number_now() + 4 * FPS)
         self.assertEqual(len(self.cluster.status()["holds"]), 2)
 
+    def test_but_a_folder_that_is_carried_over_under_its_name_leaves_none(self) -> None:
+        self.roll(Camera("cam"))
+        recorder = self.studio.shell("exec framealign record --to original --name iso 'cam*'")
+        self.wait_until_it_has(self.cluster.folder / "original/cam.mp4", self.studio.number_now())
+        wait_until(lambda: self.cluster.status()["holds"], "it has a hold")
+        self.studio.signal(recorder, signal.SIGKILL)
+        self.studio.shell("cp -r original take").wait(PATIENCE)
+        self.begin_recording()
+        self.assert_ends_safe_with_one_hold()
+
+    def test_what_a_used_folder_cannot_take_on_is_still_held(self) -> None:
+        self.roll(Camera("cam"))
+        self.block_next_folder()
+        self.start_gateway()
+        wait_until(lambda: self.cluster.status()["holds"], "it is registered")
+        time.sleep(5)
+        recorder = self.studio.shell("exec framealign record --to take 'cam*'")
+        self.wait_until_it_has(self.file, self.studio.number_now())
+        self.studio.signal(recorder, signal.SIGTERM)
+        recorder.wait(PATIENCE)
+        self.write_show("take")
+        self.gateway.send_signal(signal.SIGHUP)
+        self.wait_until_it_has(self.file, self.studio.number_now())
+        wait_until(lambda: "recorder iso has ended, and lacks" in self.cluster.run("finish", "--timeout", "0").stdout,
+                   "`finish` names it")
+
     def test_a_take_that_is_caught_up_by_hand_is_still_owed_the_rest(self) -> None:
         self.roll(Camera("cam"))
         self.begin_recording()

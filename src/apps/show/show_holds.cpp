@@ -39,17 +39,6 @@ bool is_heir(const Task& task, const Task& former) {
 
 void add(Debts& all, const Debts& more) { std::ranges::copy(not_among(more, all), std::back_inserter(all)); }
 
-Hold hold_for(const Debts& debts, const Task& task, HoldState state) {
-  Hold hold{.from = ClusterTime::max(), .state = state, .debts = debts};
-  std::set<std::string> named;
-  for (const Debt& debt : debts) {
-    hold.from = std::min(hold.from, debt.since);
-    if (named.insert(debt.cameras).second) hold.cameras.push_back(debt.cameras);
-  }
-  if (has_sound(task)) hold.cameras = with_their_sound(hold.cameras);
-  return hold;
-}
-
 }  // namespace
 
 void ShowHolds::succeed(const std::vector<Task>& recordings) {
@@ -220,7 +209,7 @@ void ShowHolds::register_hold(Recording& recording, ClusterTime asked) {
   add(debts, asked_by(task, asked - rewind_of(task)));
   add(debts, recording.inherited);
   if (debts == recording.debts || ++recording.words > kMostWords) return;
-  recording.keeper->publish(hold_for(debts, task, HoldState::expected));
+  recording.keeper->publish(hold_for(debts, has_sound(task), HoldState::expected));
   recording.has_spoken = true;
 }
 
@@ -261,12 +250,12 @@ void ShowHolds::withdraw_hold(Recording& former, ClusterTime asked) {
   const std::optional<Hold>& word = former.keeper->earlier_word();
   if (!word || word->state != HoldState::expected) return;
   // Of a pattern, only what its heirs want can be named.
-  const std::vector<std::string> wanted_cameras = hold_for(wanted, former.task, {}).cameras;
+  const std::vector<std::string> wanted_cameras = hold_for(wanted, has_sound(former.task), {}).cameras;
   std::ranges::copy_if(former.debts, std::back_inserter(wanted),
                        [&](const Debt& debt) { return share_of({debt}, wanted_cameras).empty(); });
   Hold last{.from = word->from, .state = HoldState::released};
   if (const Debts lacked = not_among(wanted, taken); !lacked.empty()) {
-    last = hold_for(lacked, former.task, HoldState::complete);
+    last = hold_for(lacked, has_sound(former.task), HoldState::complete);
     last.to = asked;
   }
   former.keeper->publish(std::move(last));

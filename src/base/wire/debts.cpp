@@ -49,6 +49,18 @@ Debts debts_left_by(const Hold& hold, const std::vector<std::string>& cameras) {
   return between(std::move(debts), hold.written_through);
 }
 
+Hold hold_for(const Debts& debts, bool with_sound, HoldState state) {
+  Hold hold{.from = ClusterTime::max(), .state = state, .debts = debts};
+  std::set<std::string> named;
+  for (const Debt& debt : debts) {
+    hold.from = std::min(hold.from, debt.since);
+    if (!named.insert(debt.cameras).second) continue;
+    hold.cameras.push_back(debt.cameras);
+    if (with_sound) hold.cameras.push_back(debt.cameras + std::string(kAnySound));
+  }
+  return hold;
+}
+
 Debts between(Debts debts, ClusterTime since, ClusterTime until) {
   for (Debt& debt : debts) {
     debt.since = std::max(debt.since, since);

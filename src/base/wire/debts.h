@@ -17,6 +17,7 @@ inline HoldId hold_of_added_cameras(HoldId recording) {
 Debts debts_of(const Hold& hold);  // whether or not its files have them yet
 // Those that an open hold's files lack. Its recording now has these `cameras`, which it may have yet to list.
 Debts debts_left_by(const Hold& hold, const std::vector<std::string>& cameras);
+Hold hold_for(const Debts& debts, bool with_sound, HoldState state);
 Debts between(Debts debts, ClusterTime since, ClusterTime until = ClusterTime::max());
 // The part that concerns those names and patterns. Where two patterns may overlap, it errs toward more.
 Debts share_of(const Debts& debts, const std::vector<std::string>& cameras);

@@ -25,6 +25,17 @@ Result<bool> FormerHold::is_open() {
   });
 }
 
+Result<bool> FormerHold::is_named(const std::string& name) {
+  return is_open().map([&](bool /*it_is*/) { return keeper_.earlier_word().value_or(Hold{}).name == name; });
+}
+
+Result<> FormerHold::leave_owing(const Debts& debts, bool with_sound) {
+  Hold hold = hold_for(debts, with_sound, HoldState::complete);
+  hold.to = std::ranges::max(debts, {}, &Debt::until).until;
+  keeper_.publish(std::move(hold));
+  return wait_until([this] { return keeper_.is_stored() || !keeper_.refusal().empty(); });
+}
+
 Result<> FormerHold::wait_until(const std::function<bool()>& done) {
   constexpr Duration kLookInterval = 50ms;
   while (!done()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/wire/debts.h"
 #include "cluster/links/hold_keeper.h"
 #include "media/out/ledger_client.h"
 
@@ -15,6 +16,8 @@ class FormerHold {
   // These wait for the nodes.
   Result<> release();
   Result<bool> is_open();
+  Result<bool> is_named(const std::string& name);
+  Result<> leave_owing(const Debts& debts, bool with_sound);
 
  private:
   Result<> wait_until(const std::function<bool()>& done);

@@ -137,6 +137,7 @@ class Recorder {
     state_.inode = lock_.inode();
     const Hold word = show_hold();
     const bool is_new = state_.start == ClusterTime{};
+    if (auto left = leave_what_it_has_passed(word); !left) return left;
     if (is_new) begin_afresh(word);
     if (is_turned_on_again()) begin_after_the_break(word);
     if (is_new || word.state == HoldState::expected)
@@ -167,6 +168,18 @@ class Recorder {
     if (options_.hold == 0 || word.version == 0) return {.state = HoldState::released};
     if (word.written_through == ClusterTime{}) word.written_through = keeper_->lacks_from();
     return word;
+  }
+
+  // Files cannot be given frames from before their start, so another hold keeps those, and `finish` names them.
+  Result<> leave_what_it_has_passed(const Hold& word) {
+    if (word.state != HoldState::expected) return {};
+    Debts passed;
+    for (const Term& term : state_.terms)
+      std::ranges::copy(between(share_of(debts_of(word), {term.cameras}), {}, term.since), std::back_inserter(passed));
+    passed = not_among(std::move(passed), debts_of(state_.terms));
+    if (passed.empty()) return {};
+    return FormerHold(client_, hash_of(wire::encode(passed), word.id) | 1, selection_.output.name)
+        .leave_owing(passed, selection_.with_sound);
   }
 
   void begin_afresh(const Hold& word) {
@@ -416,8 +429,11 @@ Result<> go_on_from_the_folder(LedgerClient& client, Selection& selection, const
   if (!state) return tl::unexpected(state.error());
   if (options.hold != 0 && state->hold != options.hold) {
     std::erase(state->former_holds, options.hold);
-    const bool may_be_a_copy = state->inode != 0 && state->inode != lock.inode();
-    if (state->hold != 0 && !may_be_a_copy) state->former_holds.push_back(state->hold);
+    const bool may_be_a_copy = state->hold != 0 && state->inode != 0 && state->inode != lock.inode();
+    const std::string& name = selection.output.name;
+    const Result<bool> is_its_own = may_be_a_copy ? FormerHold(client, state->hold, name).is_named(name) : true;
+    if (!is_its_own) return tl::unexpected(is_its_own.error());
+    if (state->hold != 0 && *is_its_own) state->former_holds.push_back(state->hold);
     state->hold = options.hold;
   }
   if (state->hold == 0) state->hold = client.host().random() | 1;
