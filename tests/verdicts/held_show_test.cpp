@@ -350,6 +350,19 @@ TEST_F(HeldShow, ARecordingThatNeverBeganIsStillOwedItsShowOnceItIsTurnedOff) {
   EXPECT_GT(std::max(standings(0)[0].lacked_entries, standings(1)[0].lacked_entries), 900);
 }
 
+TEST_F(HeldShow, SoItIsOwedTheRestOfAPatternOfWhichAnotherRecordingTakesOneCamera) {
+  start_cameras(2);
+  Gateway gateway(desk_.start_process(), nodes());
+  gateway.holds.follow({recording("disk")});
+  world.run_for(20s);
+  show::Task narrow = recording("other disk");
+  narrow.name = "narrow";
+  narrow.words.back() = "cam0";
+  gateway.holds.follow({narrow});
+  stop_cameras();
+  EXPECT_THAT(finish().awaited, Contains(HasSubstr(" frames of cam1;")));
+}
+
 TEST_F(HeldShow, RecordingsThatAreAskedForWhileAllNodesAreDownKeepTheirStart) {
   start_cameras(1);
   machine_->spool.size_limit = uint64_t{1} << 30;

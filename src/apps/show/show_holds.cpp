@@ -4,6 +4,8 @@
 #include <ranges>
 #include <set>
 
+#include "base/core/name_pattern.h"
+
 namespace framealign::show {
 namespace {
 
@@ -38,6 +40,21 @@ bool is_heir(const Task& task, const Task& former) {
 }
 
 void add(Debts& all, const Debts& more) { std::ranges::copy(not_among(more, all), std::back_inserter(all)); }
+
+// A hold can leave only named cameras out of a pattern.
+std::vector<HeldCamera> cameras_taken_from(const Debts& lacked, const Debts& taken) {
+  std::set<std::string> names;
+  for (const Debt& debt : taken) {
+    const Debts share = share_of(lacked, {debt.cameras});
+    if (!is_pattern(debt.cameras) && !share.empty() && not_among(share, taken).empty())
+      names.insert({debt.cameras, debt.cameras + ".audio"});
+  }
+  std::vector<HeldCamera> cameras;
+  for (const std::string& name : names) {
+    if (check_name(name)) cameras.push_back({.name = name, .floor = INT64_MAX});
+  }
+  return cameras;
+}
 
 }  // namespace
 
@@ -235,28 +252,23 @@ void ShowHolds::hand_over(Recording& former, ClusterTime asked) {
 
 // A recording that has begun is run once more, and ends its own hold. Any other is still owed what no heir took on.
 void ShowHolds::withdraw_hold(Recording& former, ClusterTime asked) {
-  Debts wanted;
   Debts taken;
   Heirs heirs = Heirs::none;
   for (const Recording* heir : heirs_of(former)) {
     const Debts share = share_of(former.debts, cameras_of(heir->task));
     if (heirs != Heirs::lack_some)
       heirs = not_among(share, heir->debts).empty() ? Heirs::have_their_shares : Heirs::lack_some;
-    add(wanted, share);
     add(taken, heir->debts);
   }
   if (heirs == Heirs::have_their_shares && not_among(former.debts, taken).empty()) heirs = Heirs::have_all;
   if (!former.is_elsewhere) withdrawn_[hold_id_of(former.task)] = heirs;
   const std::optional<Hold>& word = former.keeper->earlier_word();
   if (!word || word->state != HoldState::expected) return;
-  // Of a pattern, only what its heirs want can be named.
-  const std::vector<std::string> wanted_cameras = hold_for(wanted, has_sound(former.task), {}).cameras;
-  std::ranges::copy_if(former.debts, std::back_inserter(wanted),
-                       [&](const Debt& debt) { return share_of({debt}, wanted_cameras).empty(); });
   Hold last{.from = word->from, .state = HoldState::released};
-  if (const Debts lacked = not_among(wanted, taken); !lacked.empty()) {
+  if (const Debts lacked = not_among(former.debts, taken); !lacked.empty()) {
     last = hold_for(lacked, has_sound(former.task), HoldState::complete);
     last.to = asked;
+    last.progress = cameras_taken_from(lacked, taken);
   }
   former.keeper->publish(std::move(last));
   former.has_spoken = true;
