@@ -43,7 +43,7 @@ class RunSupply {
  public:
   struct Limits {
     uint64_t bytes = 0;
-    ClusterTime until{};  // no fetch begins at a later stretch
+    ClusterTime until{};                       // no fetch begins at a later stretch
     Duration longest_fetch = Duration::max();  // from its first frame to its last
   };
 
