@@ -15,5 +15,8 @@ It also flushes before a keyframe that does not follow the last frame.
 ## Test
 `test_a_takes_last_pictures_are_flushed_though_the_next_take_has_come` in `tests/page/test_multiview_parts.py`.
 
+## What was tried
+Five deaths on real processes, with two tiles, did not repeat the freeze before the fix or after it. So the cause rests on reading, and on the test's made-up codec.
+
 ## Cost
 None.
