@@ -199,6 +199,14 @@ TEST_F(Copying, ARunWithNoKeyframeDoesNotJoinOneThatLacksItsEnd) {
   EXPECT_THAT(reels_of("cam-whole"), ElementsAre("1:0-15 +2:0-9"));
 }
 
+TEST_F(Copying, AnOffAirRunWhoseManifestIsLateDoesNotFollowOn) {
+  ledger.sources[0] = {.heard = true};
+  add_run("cam", 1, 15, {.has_ended = true});
+  add_run("cam", 2, 9, {.source = 0, .start = 2s, .first_key = 5, .awaits_its_manifest = true});
+  run_for(1s);
+  EXPECT_THAT(reels_of("cam"), ElementsAre("1:0-15 2:0-9"));
+}
+
 TEST_F(Copying, ASilentMachineThatCouldHaveBegunACameraKeepsARecordingOpen) {
   ledger.sources[2] = {.machine = "cut off"};
   add_run("cam", 1, 20, {.has_ended = true});

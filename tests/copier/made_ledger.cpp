@@ -62,6 +62,7 @@ const Listing& Ledger::listing() const {
     if (stretches.empty() || dropped.contains(key)) continue;
     listing_.runs[key] = {run.source, true, run.follows, stretches, 8, run.entries.size()};
     listing_.runs[key].first_within = run.first_within;
+    listing_.runs[key].awaits_its_manifest = run.awaits_its_manifest;
   }
   return listing_;
 }

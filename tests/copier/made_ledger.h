@@ -24,6 +24,7 @@ class Ledger : public LedgerReader {
     EntryKind kind = EntryKind::aligned;
     std::vector<Standing> entries;  // none is the run's end
     uint64_t first_within = Stretch::kToEndOfRun;
+    bool awaits_its_manifest = false;
 
     void set(uint64_t first, uint64_t end, Standing standing);
   };

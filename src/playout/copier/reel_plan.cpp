@@ -153,7 +153,8 @@ bool ReelPlan::follows_on(const Piece& piece, const EntryHeader& header, const R
   if (const Position before = piece.follows; before.run != 0)
     return last->entries.run == before.run && last->entries.end > before.index;
   // An earlier release listed no runs. Its encoders went on with no keyframe only if all of their last run was saved.
-  return piece.source == 0 && !header.key && std::ranges::none_of(pieces_, [&](const Piece& other) {
+  return piece.source == 0 && !piece.awaits_its_manifest && !header.key &&
+         std::ranges::none_of(pieces_, [&](const Piece& other) {
            return other.log == piece.log && other.entries.start() == last->entries.limit() &&
                   (other.entries.end != Stretch::kToEndOfRun || !other.is_gone());
          });

@@ -135,6 +135,7 @@ class Surveyor {
     const std::optional<Range> done = next_in_run(handed_, {piece.entries.run, 0});
     piece.opens_run = piece.entries.first <= listed.first() && (!done || done->first > piece.entries.first);
     piece.follows = piece.entries.first == 0 ? listed.follows : Position{};
+    piece.awaits_its_manifest = listed.awaits_its_manifest;
     piece.usual_entry_bytes = listed.usual_entry_bytes;
     const auto source = listing_.sources.find(piece.source = listed.source);
     piece.is_heard = source != listing_.sources.end() && source->second.heard;

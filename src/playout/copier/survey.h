@@ -22,6 +22,7 @@ struct Piece {
   uint64_t source = 0;
   bool is_heard = false;    // its source
   bool is_stalled = false;  // nothing about it has changed for as long as the copier's patience
+  bool awaits_its_manifest = false;
 
   bool is_here() const { return !standing; }
   bool is_gone() const { return standing && framealign::is_gone(*standing); }

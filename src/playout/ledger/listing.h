@@ -86,6 +86,7 @@ struct ListedRun {
   ClusterTime earliest{};  // by its manifest, or zero
   // Held entries from this index on may be from after the query's start, whatever their times say.
   uint64_t first_within = Stretch::kToEndOfRun;
+  bool awaits_its_manifest = false;  // it is held off air, so it is not from a release that had none
   bool operator==(const ListedRun&) const = default;
 
   uint64_t first() const { return stretches.front().first; }
