@@ -86,8 +86,12 @@ bool ReaderLink::out_of_touch_at(ClusterTime instant) const {
 }
 
 void ReaderLink::renew(MachineTime now) {
-  if (now > std::max(changed_at(), last_overfilled_) + kTimeToSettle && renew_if_path_has_grown())
-    renewed_by_ = now + std::min(kRoundTripsToRenew * facts().round_trip, kLongestRenewal);
+  if (now <= std::max(changed_at(), last_overfilled_) + kTimeToSettle || !renew_if_path_has_grown()) return;
+  const Duration round_trip = facts().round_trip;
+  renewed_by_ = now + std::min(kRoundTripsToRenew * round_trip, kLongestRenewal);
+  // Or the longer path would pass for a queue of our own for good. If it is a queue, a quicker answer shows that.
+  handshake_round_trip_ = round_trip;
+  lag_.take_distance(round_trip);
 }
 
 bool ReaderLink::warming_up(MachineTime now) const {
