@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "apps/show/blocks.h"
 #include "apps/show/plan.h"
 
 namespace framealign::show {
@@ -64,6 +65,18 @@ TEST(Roll, ChangesOnlyForTheMachineWhosePartHasChangedAndNeverWithAPassword) {
   plan.tasks[1].words = {"--offset-ms=4"};
   EXPECT_EQ(plan.roll().parts.at(0).digest, before.parts.at(0).digest);
   EXPECT_NE(plan.roll().parts.at(1).digest, before.parts.at(1).digest);
+}
+
+TEST(Roll, KeepsTheMachinesOfAShowThatHasEnded) {
+  std::vector<Member> members(2);
+  for (Member& member : members) member.runner = Runner::agent;
+  members[0].off = true;
+  EXPECT_FALSE(has_ended(members));
+  members[1].off = true;
+  EXPECT_TRUE(has_ended(members));
+  const ShowRoll roll = Plan{.finishing_machines = {"one", "one"}}.roll();
+  ASSERT_EQ(roll.parts.size(), 1);
+  EXPECT_EQ(roll.parts[0].machine, "one");
 }
 
 TEST(Roll, ChangesWithAUrlsPathOrQueryAndSaysLittleOfThem) {

@@ -35,9 +35,10 @@ std::vector<std::string> cameras_of(const show::Member& output) {
 
 Result<> expect_show(const std::filesystem::path& file, FinishTerms& terms) {
   return show::read_members(file).map([&](const std::vector<show::Member>& members) {
+    const bool is_over = show::has_ended(members);
     for (const show::Member& member : members) {
       const auto run = member.values.find("run");
-      if (member.off) continue;
+      if (member.off && (!is_over || member.runner != Runner::agent)) continue;
       if (member.runner == Runner::agent) {
         terms.machines.insert(member.fillings.machine.value_or(""));
         terms.cameras.insert(member.name());

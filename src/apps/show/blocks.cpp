@@ -142,4 +142,8 @@ Result<Racks> read_racks(const std::filesystem::path& file) {
   return read_blocks(file, members, racks).map([&] { return std::move(racks); });
 }
 
+bool has_ended(const std::vector<Member>& members) {
+  return std::ranges::all_of(members, [](const Member& each) { return each.off || each.runner != Runner::agent; });
+}
+
 }  // namespace framealign::show

@@ -42,6 +42,7 @@ ShowRoll Plan::roll() const {
     if (const uint32_t paths = checksum_of_paths(whole); paths != 0) text += '\n' + std::to_string(paths);
     digests[{task.machine, task.runner}] += static_cast<uint32_t>(hash_of(bytes_of(text)));
   }
+  for (const std::string& machine : finishing_machines) digests.try_emplace({machine, Runner::agent});
   ShowRoll roll{modified};
   for (const auto& [part, digest] : digests) roll.parts.push_back({part.first, part.second, digest});
   return roll;

@@ -28,7 +28,8 @@ struct Task {
 struct Plan {
   WallTime modified{};
   std::vector<Task> tasks;
-  FRAMEALIGN_FIELDS(modified, tasks)
+  std::vector<std::string> finishing_machines;  // of a show that has ended, whose spools may still hold some of it
+  FRAMEALIGN_FIELDS(modified, tasks, finishing_machines)
 
   ShowRoll roll() const;
 };

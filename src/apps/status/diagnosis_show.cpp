@@ -127,8 +127,8 @@ class ShowDiagnosis {
           .is_routine = true;
       return;
     }
-    // One that went silent has a line already, or has been dismissed.
-    if (runner != nullptr && !runner->latest.goodbye) return;
+    // One that went silent has a line already, or has been dismissed. One with no tasks left may stop.
+    if (runner != nullptr && (!runner->latest.goodbye || part.digest == 0)) return;
     const Duration absence = runner != nullptr ? runner->silence : overview_.time_of_day - overview_.roll.modified;
     if (overview_.is_dismissed(part.machine, absence)) return;
     Problem& problem =
