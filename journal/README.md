@@ -132,6 +132,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [Random streams](a-random-stream-for-each-part.md) | One for each process, link and disk, so that a fix moves no other test's draws |
 | [The plain rule](the-plain-rule.md) | Recordings are checked by one rule with two excuses, and `record` and `finish` run in the simulator |
 | [Verdicts that judged nothing](verdicts-that-judged-nothing.md) | A scenario sets the margin, no timely frame is a failure, and arrivals are counted with no excuses |
+| [Checks that were loosened](checks-that-were-loosened.md) | Of twenty changed checks, three were wrong before, and seventeen are still weaker |
 | [Faults without root](faults-without-root.md) | A layer above the sockets, steered through shared memory |
 | [Links that tell the truth](links-that-tell-the-truth.md) | Real packets in drills, and a model of Linux's TCP in the simulator |
 | [CI's time](ci-time.md) | A core for each test in virtual time, and real-time tests side by side, apart from those that a late stamp fails |
