@@ -12,15 +12,19 @@ A camera that began half a second before a keyframe had no saved picture before 
 
 A live run must begin at a keyframe, so the library and the agent both dropped what came before.
 
-## Fix
+## The attempt, which was undone
 
-The library sends them, and the agent saves them in an off-air run of their own, as it did after a lost packet. The timeline and its anchors go on into the live run, which still begins at the keyframe.
-Frames of an open GOP that follow the first keyframe and are shown before it are still left out, and `send` says so.
+1de197b5 had the library send them, and the agent save them in an off-air run of their own, so each such start had two more runs. A model that tested it found three new bugs:
+
+- With no fault, `record` joined those pictures to an earlier take, so an MP4 had pictures without their references. [That is fixed](bug-a-late-manifest-joined-two-takes.md).
+- It did so too when they came from a crashed agent's spool, since drafts do not say that their run follows a loss.
+- If 24 cameras opened in mid-GOP and their agent crashed within that second, a complete output stood still for 10 s and falsely said `superseded`. The new runs were probably in no manifest yet.
+
+Seven tests of whole shows failed as well, and passed only once their rig began its cameras at keyframes. In one, `LongAbsenceTest`, ten of the oldest frames lacked copies, which was not traced. A reviewer refused that change of workload.
+
+The pictures in question cannot be decoded, and `send` says that they were not taken. So the old bug was the lesser, and both the change and the rig's were undone.
+A second attempt needs drafts that keep what their run follows, and new runs that are listed before they are sent.
 
 ## Test
 
-`IntakeTest.ALiveRunStartsAtAKeyframeAndEarlierFramesAreSavedOffAir`.
-
-## Cost
-
-Such a start has two more runs. `send` is now true for those frames, so it no longer tells a program that a keyframe is wanted.
+`pictures_before_a_first_keyframe_are_not_saved`, which is expected to fail.

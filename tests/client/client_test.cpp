@@ -46,7 +46,7 @@ TEST(Publisher, GivesUpAnAgentThatDoesNotReadAndDoesNotCallThatSaved) {
   const auto publisher = Publisher::open({.agent = agent, .max_queued_bytes = size_t{4} << 20}).value();
   const Publisher::Slot camera = publisher->add_camera({.name = "cam"}).value();
   const Bytes megabyte = Bytes::adopt(std::vector<std::byte>(size_t{1} << 20));
-  EXPECT_TRUE(publisher->send(camera, {.key = false}, megabyte).value());
+  EXPECT_FALSE(publisher->send(camera, {.key = false}, megabyte).value());
 
   uint64_t sent = 0;
   while (sent < 100 && publisher->send(camera, {sent, sent, true}, megabyte).value()) ++sent;
@@ -66,7 +66,7 @@ TEST(Publisher, AClosedCamerasUnansweredFramesAreNotCalledSaved) {
   EXPECT_FALSE(publisher->finish(0s));
 }
 
-TEST(Publisher, TheRestOfAGopGoesToTheNextAgentAndMustBeSavedToo) {
+TEST(Publisher, FramesLeftOutAfterTheAgentCameBackCountAsLost) {
   const auto host = RealHost::create().value();
   Server agent(*host, {scratch_path("agent")});
   const auto publisher = Publisher::open({.agent = agent.address}).value();
@@ -81,7 +81,7 @@ TEST(Publisher, TheRestOfAGopGoesToTheNextAgentAndMustBeSavedToo) {
 
   ASSERT_TRUE(run_until(hosts, [&] { return agent.peers.size() == 2; }));
   EXPECT_EQ(publisher->counts().saved, 1U);
-  EXPECT_TRUE(publisher->send(camera, {1, 1, false}, frame).value());
+  EXPECT_FALSE(publisher->send(camera, {1, 1, false}, frame).value());
   EXPECT_FALSE(publisher->finish(0s));
 }
 

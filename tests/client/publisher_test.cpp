@@ -133,7 +133,7 @@ TEST_F(ContinuingPublisherTest, OneWithAFrameThatWasNotConfirmedDoesNot) {
   ASSERT_TRUE(send(1, false));
   restart_agent();
   EXPECT_EQ(follows(), Position{});
-  EXPECT_TRUE(send(2, false));  // to be saved off air
+  EXPECT_FALSE(send(2, false));
 }
 
 TEST_F(PublisherTest, OneThatWasIdleWhileItsAgentRestartedLosesNothing) {

@@ -49,7 +49,6 @@ Machine::Machine(sim::World& world, const std::string& name, std::string camera,
 }
 
 void Machine::start_encoder() {
-  started_cameras_ = 0;
   link_ = host_.connect({"agent.sock"}, *this);
   wire::send(*link_, Hello{.purpose = Purpose::encode, .name = "encoder"});
   wire::send(*link_, OpenCamera{.name = camera_, .rate = declared_rate});
@@ -83,8 +82,7 @@ void Machine::hand_over() {
   const uint64_t ticks = frame * kTicksPerFrame;
   const MachineTime exposure = start_ + kRate.period() * frame;
   const Bytes payload = payload_of(frame);
-  if (frame % kGop == 0) started_cameras_ = cameras_;
-  for (uint32_t slot = 0; slot < started_cameras_; ++slot) {
+  for (uint32_t slot = 0; slot < cameras_; ++slot) {
     if (frame % kGop == 0) wire::send(*link_, Anchor{.slot = slot, .ticks = ticks, .time = exposure});
     wire::send(*link_, EncodedFrame{slot, frame, ticks, ticks, frame % kGop == 0, hash_of(payload.view())}, payload);
   }

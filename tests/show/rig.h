@@ -76,7 +76,6 @@ class Machine : private Link::Handler {
   std::unique_ptr<Link> link_;
   MachineTime start_;
   uint32_t cameras_ = 1;
-  uint32_t started_cameras_ = 0;  // each begins at a keyframe
   uint64_t frames_ = 0;
   std::unique_ptr<Timer> timer_;
 };

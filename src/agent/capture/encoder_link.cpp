@@ -103,8 +103,6 @@ Result<> EncoderLink::handle(const EncodedFrame& frame, Bytes& payload) {
   if (hash_of(payload.view()) != frame.hash) return failure("frame {} does not match its hash", frame.tag);
   return find_slot(frame.slot).map([&](Slot* slot) {
     if (!attach(*slot)) return;
-    if (slot->stage != Stage::decodable) enter(*slot, frame.key ? Stage::decodable : Stage::before_keyframe);
-    if (slot->take == nullptr) return;
     const MachineTime now = host_.now();
     slot->take->add_frame(frame, std::move(payload), now);
     slot->feed->pump(now);
@@ -145,7 +143,6 @@ bool EncoderLink::attach(Slot& slot) {
   });
   const auto last_run = last_runs_.extract(slot.camera.name);
   if (take && last_run && slot.camera.continues) (*take)->go_on_only_from(last_run.mapped());
-  slot.stage = slot.camera.continues ? Stage::decodable : Stage::no_frames;
   slot.camera.continues = false;  // a later try would have missed frames
   if (take) {
     slot.take = *take;
@@ -155,21 +152,6 @@ bool EncoderLink::attach(Slot& slot) {
     wire::send(*link_, CameraState{slot.camera.slot, CameraCondition::refused, slot.refusal});
   }
   return take.has_value();
-}
-
-// Frames before the first keyframe are a take of their own, which is only saved. The timeline goes on through it.
-void EncoderLink::enter(Slot& slot, Stage stage) {
-  const bool is_undecodable = stage == Stage::before_keyframe;
-  if ((std::exchange(slot.stage, stage) == Stage::before_keyframe) == is_undecodable) return;
-  OpenCamera camera = slot.camera;
-  camera.continues = is_undecodable;
-  camera.follows = is_undecodable ? OpenCamera::kAfterLoss : Position{};
-  const Timeline timeline = slot.take->timeline();
-  slot.take->close();
-  slot.take = slot.feed->open_take(camera, *link_).value_or(nullptr);
-  if (slot.take == nullptr) return;
-  slot.take->go_on_with(timeline);
-  slot.take->set_doubt(slot.doubt);
 }
 
 void EncoderLink::detach(Slot& slot, bool on_purpose) {

@@ -26,7 +26,6 @@ class EncoderLink final : public Link::Handler {
   void report_refusals(std::vector<CameraReport>& reports) const;  // of names that are busy on this machine
 
  private:
-  enum class Stage : uint8_t { no_frames, before_keyframe, decodable };
   struct Slot {
     OpenCamera camera;
     CameraFeed* feed = nullptr;
@@ -34,7 +33,6 @@ class EncoderLink final : public Link::Handler {
         nullptr;  // null while the name is busy here, as when a restarted encoder overtakes its old link
     std::string refusal;
     std::string doubt;
-    Stage stage = Stage::no_frames;  // of its take
   };
 
   Result<> greet(const Message& message);
@@ -47,7 +45,6 @@ class EncoderLink final : public Link::Handler {
   static Result<> handle(const Heartbeat& /*heartbeat*/, Bytes& /*payload*/) { return {}; }
   Result<Slot*> find_slot(uint32_t number);
   bool attach(Slot& slot);
-  void enter(Slot& slot, Stage stage);
   void detach(Slot& slot, bool on_purpose);
   void refuse(const std::string& reason);
 

@@ -30,7 +30,6 @@ class EncoderSession {
 
   // From the encoder.
   void follow(const Timeline& restarted) { timeline_.follow(restarted); }
-  void go_on_with(const Timeline& unbroken) { timeline_ = unbroken; }
   // If another has come since, the frames up to its first keyframe are saved off air.
   void go_on_only_from(RunId run) { goes_on_from_ = run; }
   void add_anchor(const Anchor& anchor);

@@ -115,8 +115,8 @@ Result<bool> Publisher::send(Slot slot, FrameTiming timing, Bytes payload) {
     const uint64_t tag = ++counts_.offered;
     poll();
     const uint64_t connection = connections_;
-    const bool usable = link_ != nullptr;
-    frames_lost_ |= !usable;
+    const bool usable = link_ && (timing.key || !source->awaits_keyframe);
+    frames_lost_ |= !usable && (!link_ || source->cut_off);
     source->gop_is_whole = usable && (timing.key || source->gop_is_whole);
     const bool will_be_taken = usable && source->note_sent(tag, timing);
     if (usable) {
@@ -131,9 +131,9 @@ Result<bool> Publisher::send(Slot slot, FrameTiming timing, Bytes payload) {
 
 // In an open GOP, the frames shown just before a run's first keyframe cannot be decoded, and the agent leaves them out.
 bool Publisher::Source::note_sent(uint64_t tag, FrameTiming timing) {
+  cut_off = false;
   if (first_key && !awaits_keyframe && !timing.key && precedes(timing.pts, *first_key, setup.wrap_bits)) return false;
-  first_key = awaits_keyframe && timing.key ? std::optional(timing.pts) : std::nullopt;
-  awaits_keyframe &= !timing.key;
+  first_key = std::exchange(awaits_keyframe, false) ? std::optional(timing.pts) : std::nullopt;
   unanswered_tag = tag;
   ++untaken;
   return true;
@@ -226,6 +226,7 @@ void Publisher::on_closed(const std::string& reason) {
   for (auto& [slot, source] : sources_) {
     source.unanswered_tag = source.untaken = 0;
     source.gop_is_whole &= !may_have_lost_frames && options_.continues_after_restarts;
+    source.cut_off |= !source.awaits_keyframe;
   }
   link_.reset();
   retry_->set(next_connection_at_);

@@ -33,7 +33,7 @@ struct PublisherCounts {
   uint64_t saved = 0;    // on two nodes' disks
 };
 
-// An encoder's end of the agent's socket. It reconnects by itself, and each camera is live from its next keyframe.
+// An encoder's end of the agent's socket. It reconnects by itself, and each camera then resumes at its next keyframe.
 // It has no thread: it works only inside its own calls, which must not be made from a callback of its host.
 class Publisher final : private Link::Handler {
  public:
@@ -54,8 +54,8 @@ class Publisher final : private Link::Handler {
   Result<> anchor(Slot slot, uint64_t ticks, MachineTime time, Duration error = Anchor().error);
   // While there is a reason, frames are saved as unsynced: the encoder knows that their stamps are wrong.
   Result<> doubt(Slot slot, std::string_view reason);
-  // In decode order. False if it was left out: there is no agent, or it follows the first keyframe and is shown before
-  // it. It waits only a moment for a busy agent.
+  // In decode order. False if it was left out: there is no agent, or the camera awaits a keyframe. It waits only a
+  // moment for a busy agent.
   Result<bool> send(Slot slot, FrameTiming timing, Bytes payload);
   // Closes every camera, and waits. True if all that send() accepted is saved, and no frame was left out for want of an
   // agent.
@@ -76,6 +76,7 @@ class Publisher final : private Link::Handler {
     std::optional<Anchor> last_anchor;
     std::string doubt;
     bool awaits_keyframe = true;
+    bool cut_off = false;         // it lost its agent in the middle of a GOP
     uint64_t unanswered_tag = 0;  // the last frame sent, until the agent takes it
     uint64_t untaken = 0;  // up to that one. The agent takes frames in order, and says nothing of those that it drops.
     std::optional<uint64_t> first_key;  // its PTS, until a frame that is shown later has been sent
