@@ -8,6 +8,7 @@
 
 #include "media/out/timecode.h"
 #include "media/out/track_clock.h"
+#include "media/timing/cadence.h"
 #include "media/timing/clock_evidence.h"
 #include "media/timing/clock_history.h"
 #include "media/timing/decode_clock.h"
@@ -117,6 +118,27 @@ TEST(ClockHistory, ReadsStampsFromBothSidesOfAStep) {
       EXPECT_LT(std::chrono::abs(*when - exposure(frame)), 50us) << frame;
     }
     EXPECT_FALSE(history.when(reading(299), exposure(305))) << "ffmpeg repeats this stamp after a step back";
+  }
+}
+
+TEST(ClockHistory, ASlewBendsNeitherStampsNorTheirCadence) {
+  for (const double slew : {0.005, -0.02, 1 / 12.0, -1 / 12.0}) {
+    const auto reading = [&](int frame) {
+      return 9h + frame * kPeriod + from_seconds(to_seconds(kPeriod) * std::clamp(frame - 100, 0, 300) * slew);
+    };
+    ClockHistory history;
+    Cadence cadence;
+    int timed = 0;
+    for (int frame = -10; frame < 500; ++frame) {
+      history.add(exposure(frame + 10), reading(frame + 10));
+      const auto when = history.when(reading(frame), exposure(frame));
+      cadence.add(TimelineTime(reading(frame)), when);
+      if (!when || frame < 50) continue;
+      ++timed;
+      ASSERT_LT(to_ms(std::chrono::abs(*when - exposure(frame))), 0.1) << slew << " " << frame;
+      ASSERT_NEAR(to_ms(cadence.read(32, 0ns)->period), to_ms(kPeriod), 0.02) << slew << " " << frame;
+    }
+    EXPECT_GT(timed, 440) << slew;
   }
 }
 

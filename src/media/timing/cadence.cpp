@@ -14,6 +14,8 @@ constexpr size_t kMaxStamps = 512;
 constexpr Duration kUsualDelay = 1500us;
 constexpr Duration kPrompt = 500us;
 constexpr size_t kPromptOneIn = 6;
+constexpr int kMostDrift = 1000;           // one part in this many
+constexpr Duration kLeastStep = 12us;      // over a tick of 90 kHz
 constexpr Duration kShortestPeriod = 2ms;  // closer stamps are from a burst
 constexpr Duration kLongestPeriod = 100s;
 constexpr size_t kBaselineFrames = 30;
@@ -136,7 +138,9 @@ void Cadence::add(TimelineTime pts, std::optional<MachineTime> captured) {
   if (captured) {
     const Duration lead = pts.time_since_epoch() - captured->time_since_epoch();
     const Duration step = lead - std::exchange(lead_, lead).value_or(lead);
-    if (std::chrono::abs(step) > kPrompt) take_out_step(step, pts);
+    // A clock that slews takes a small step at every frame.
+    const Duration drift = stamps_.empty() ? 0ns : (pts - stamps_.back()) / kMostDrift;
+    if (std::chrono::abs(step) > std::clamp(drift, kLeastStep, kPrompt)) take_out_step(step, pts);
   }
   undated_ = captured ? 0 : undated_ + 1;
   if (!stamps_.empty() && pts < stamps_.back()) stamps_.clear();

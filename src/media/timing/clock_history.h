@@ -25,10 +25,18 @@ class ClockHistory {
   struct Sample {
     MachineTime time{};
     Duration reading{};
+
+    Duration gain_since(const Sample& earlier) const { return (reading - earlier.reading) - (time - earlier.time); }
   };
   using Stretch = std::deque<Sample>;  // between two steps
 
+  bool follows_last(const Sample& next) const;
+  void measure_slew(const Sample& next);
+  static MachineTime time_between(const Sample& before, const Sample& after, Duration reading);
+
   std::deque<Stretch> stretches_;
+  Sample slew_measured_at_;
+  double slew_ = 0;  // as a share of the time that passes
 };
 
 }  // namespace framealign::media
