@@ -83,6 +83,22 @@ TEST_P(Day, AConductorThatBeganItFromAWrongClockIsOutvoted) {
   EXPECT_EQ(follower()->view().day.size(), segments);
 }
 
+TEST_P(Day, ANewEraDoesNotBeginItFromOneWrongClock) {
+  for (size_t wrong = 0; wrong < nodes.size(); ++wrong) {
+    for (TestNode& node : nodes) node.kill();
+    nodes[wrong].computer.clock.step_wall(-10min);
+    for (TestNode& node : nodes) node.start(seats);
+    ASSERT_TRUE(await_leader(10s));
+    for (int look = 0; look < 20; ++look) {
+      const TestNode& conductor = *leader();
+      const WallTime said = *time_of_day(conductor->view(), conductor->now()->estimate);
+      ASSERT_LT(std::chrono::abs(said - nodes[(wrong + 1) % nodes.size()].computer.clock.wall_now()), 10ms);
+      run_for(250ms);
+    }
+    nodes[wrong].computer.clock.step_wall(10min);
+  }
+}
+
 TEST_P(Day, AnotherClockThatIsALittleOffDoesNotLetALoneStepIn) {
   follower(0).computer.clock.step_wall(-400ms);
   run_for(2s);

@@ -174,6 +174,24 @@ TEST_P(BlankDisks, DisksOfAnEarlierReleaseVoteAtOnce) {
   EXPECT_TRUE(await_leader(10s));
 }
 
+class Retiring : public BlankDisks {};
+
+TEST_P(Retiring, ASeatStaysWhileOneThatHasJustDiedLeavesNoMajorityWithoutIt) {
+  TestNode& retiring = follower();
+  TestNode& dead = GetParam() % 2 == 0 ? *leader() : follower(1);
+  dead.lose_power();
+  run_for(500ms);  // the view still has it up
+  retiring->leave();
+  run_for(15s);
+  EXPECT_NE(leader(), nullptr);
+  EXPECT_FALSE(retiring->has_left());
+  dead.start(seats);
+  EXPECT_TRUE(run_until([&] { return retiring->has_left(); }, 10s));
+  run_for(5s);
+  EXPECT_NE(leader(), nullptr);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Retiring, testing::Range<uint64_t>(1, 7));
 INSTANTIATE_TEST_SUITE_P(Seeds, BlankDisks, testing::Range<uint64_t>(1, 11));
 
 }  // namespace

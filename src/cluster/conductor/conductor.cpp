@@ -35,6 +35,7 @@ static_assert(kClearFor < kSlowLinkPatience);
 constexpr Duration kRestAfterAbdicating = 5s;
 // A node stops voting as it leaves, so the conductor must be there to pass its seat on.
 constexpr Duration kJustHeard = 120ms;
+constexpr Duration kEveryPeerCallsWithin = 2 * kTicksPerSlowCall * kTick;
 // A seat whose clock cannot lock must vote in the end, or its link would cost the cluster its majority.
 constexpr Duration kLongestWaitForTime = 3s;
 constexpr Duration kLongestFarewell = 10s;
@@ -262,7 +263,8 @@ class NodeConductor final : public Conductor {
         .holders_hash = election_.seats().holders_hash(),
         .ignores = peers_.ignored_instances(),
         .rack = options_.rack,
-        .settings_hash = election_.seats().settings_hash()};
+        .settings_hash = election_.seats().settings_hash(),
+        .wall = host_.wall_now()};
     election_.franchise().describe(own);
     const bool resting = host_.now() < rest_until_;
     // The seats wait for a peer that knows the time, so it must be able to conduct or else to teach them.
@@ -385,8 +387,17 @@ class NodeConductor final : public Conductor {
     resign("its link is too slow for the others to take the time from");
   }
 
+  // The view takes a lease or more to show a death.
+  bool majority_stays() const {
+    const auto staying = std::ranges::count_if(peers_.live(), [&](const Peer& peer) {
+      const bool will_vote = peer.status.may_vote || !election_.seats().seat_of(peer.status.name);
+      return will_vote && peer.status.intent != Intent::leave && host_.now() - peer.heard < kEveryPeerCallsWithin;
+    });
+    return 2 * static_cast<size_t>(staying) > election_.seats().count();
+  }
+
   void leave_if_heard() {
-    if (!wants_to_leave_ || left_at_) return;
+    if (!wants_to_leave_ || left_at_ || (election_.is_seat() && !majority_stays())) return;
     const Peer* leader = election_.live_leader();
     if (!leading() && (leader == nullptr || host_.now() - leader->heard > kJustHeard)) return;
     intent_ = Intent::leave;
@@ -464,6 +475,17 @@ class NodeConductor final : public Conductor {
     return others;
   }
 
+  WallTime agreed_wall() const {
+    const WallTime own = host_.wall_now();
+    DayKeeper::OtherClocks others{.nodes = other_clocks().nodes};
+    for (const Peer& peer : peers_.live()) {
+      const WallTime theirs = peer.status.wall;
+      if (theirs != WallTime{} && plausible_time(ClusterTime(theirs.time_since_epoch())))
+        others.errors.push_back(theirs + (host_.now() - peer.heard) - own);
+    }
+    return DayKeeper::agreed_wall(own, others);
+  }
+
   void take_relay(const PhaseRelay& relay) {
     if (!relay.day.lines.empty()) note_day(relay.day);
     time_.note_skips(relay.skips);
@@ -523,7 +545,7 @@ class NodeConductor final : public Conductor {
       next.beats.clear();
       next.sharing = {};
       if (!continued && next.era != 0 && next.era < highest) DayKeeper::disown_fresh_start(next);
-      DayKeeper::begin_line(next, line.lineage.era, line.cluster, host_.wall_now() - (host_.now() - line.machine),
+      DayKeeper::begin_line(next, line.lineage.era, line.cluster, agreed_wall() - (host_.now() - line.machine),
                             highest != 0 ? std::optional(last_used) : std::nullopt);
     }
     next.era = line.lineage.era;

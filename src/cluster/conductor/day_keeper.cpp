@@ -61,6 +61,11 @@ void DayKeeper::begin_line(View& view, uint32_t era, ClusterTime now, WallTime w
   add_line(view, line, now, wall);
 }
 
+WallTime DayKeeper::agreed_wall(WallTime own, const OtherClocks& others) {
+  const Duration error = agreed_error(0ns, others);
+  return std::chrono::abs(error) > kStep ? own + error : own;
+}
+
 void DayKeeper::disown_fresh_start(View& view) {
   if (view.day_lines.empty() || !std::exchange(view.day_lines.back().is_fresh_start, false)) return;
   mark_revised(view, {});

@@ -17,9 +17,11 @@ class DayKeeper {
   };
 
   // For a time that has just begun, above `last_used`, which is empty if none is known. From where it takes over, the
-  // time of day is this machine's.
+  // time of day goes on from `wall`.
   static void begin_line(View& view, uint32_t era, ClusterTime now, WallTime wall,
                          std::optional<ClusterTime> last_used);
+  // This machine's time of day, unless most are far from it. The others' errors are against that.
+  static WallTime agreed_wall(WallTime own, const OtherClocks& others);
   // For an era that others went on using, unknown to the conductor, after the view's last line began.
   static void disown_fresh_start(View& view);
   // Of a wall clock, against the time of day as it is planned.
