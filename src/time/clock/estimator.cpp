@@ -61,6 +61,7 @@ void Estimator::add(const RoundTrip& trip) {
   advance(returned);
   note_round_trip(sample.round_trip());
   if (!measure(sample)) {
+    idle_round_trip_ = idle_round_trip_.unlearned();  // it may be what was wrong
     restart_after_step(std::min(last_heard_, sent) - kStaleAnchor);
     measure(sample);
   }
@@ -143,7 +144,6 @@ void Estimator::restart_after_step(double since) {
   history_.withdraw_since(since, measured_.now());
   bridges_.forget_last_pier();
   measured_ = OffsetRange(measured_.now());
-  idle_round_trip_ = idle_round_trip_.unlearned();
   drop_witnesses();
 }
 
