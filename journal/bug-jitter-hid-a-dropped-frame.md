@@ -1,4 +1,4 @@
-# An encoder's jitter hid a dropped frame
+# An encoder's jitter hides a dropped frame
 
 ## Found by
 
@@ -6,21 +6,21 @@ A model that tested the watch for dropped frames.
 
 ## How it showed
 
-An encoder whose delay varied by a period dropped a frame while its PTS counted on. Its frames were in the wrong groups until the next anchor.
+An encoder whose delay varies by a period drops a frame while its PTS counts on. Its frames are in the wrong groups until the next anchor.
 
 ## Cause
 
-The watch was off for any encoder that often came most of a period late.
+The watch is off for any encoder that often comes most of a period late.
 
 ## Fix
 
-For such an encoder, a frame is suspect if it is later than all but one in 32 of the last 256. It is held, as a steady encoder's is, until a quick frame or an anchor comes.
-With jitter of more than a period, the first frames after a drop can still look usual. The watch stays off if late frames come in long streaks, where a false alarm would hold them for long.
+None yet.
 
 ## Test
 
-`WrongStamps.NorDoesOneOfAnEncoderWhoseDelayVariesByAPeriod`.
+`tests/known_issues/hidden_drop_of_an_unsteady_encoder.py`.
 
-## Cost
+## What was tried
 
-About one frame in 32 of such an encoder waits for the next quick one, usually for a period.
+For such an encoder, a frame that was later than all but one in 32 of the last 256 was held until a quick frame or an anchor came. In virtual time, that misplaced no frame with 16 ms of jitter at 60 fps.
+But a false alarm holds just the frames that have the least time left. In `sim --explore 1 --seed 137`, one that left its encoder 132 ms before it was due became `late`. So it was not kept. A hold of at most two periods is untried.

@@ -200,15 +200,6 @@ TEST_F(WrongStamps, NorDoesOneOnABusyMachine) {
   EXPECT_EQ(aligned_from(420), 380U);
 }
 
-TEST_F(WrongStamps, NorDoesOneOfAnEncoderWhoseDelayVariesByAPeriod) {
-  pause = camera.rate.period();
-  anchors_the_jump = false;
-  handed_over = [this](int frame) { return captured(frame) + buffering + frame * 7 % 17 * 1ms; };
-  play(800);
-  EXPECT_EQ(aligned_from(0) - aligned_from(300), 300U);
-  EXPECT_EQ(aligned_from(420), 380U);
-}
-
 TEST_F(WrongStamps, NorDoesOneUnderADeclaredDelay) {
   pause = camera.rate.period();
   camera.declared_delay = buffering;

@@ -58,12 +58,15 @@ TEST_P(Members, OneThatLeavesIsTakenOffTheList) {
 TEST_P(Members, OneThatLeavesAsTheConductorDiesStaysToElectTheNext) {
   run_for(5s);
   TestNode& leaver = follower();
-  leader()->lose_power();
+  TestNode& dead = *leader();
+  dead.lose_power();
   run_for(300ms);
   leaver->leave();
   run_for(500ms);
   EXPECT_FALSE(leaver->has_left());
   EXPECT_TRUE(await_leader(1s));
+  dead.start(seats);  // one seat alone would be no majority
+  ASSERT_TRUE(run_until([&] { return dead->could_take_over(); }, 10s));
   EXPECT_TRUE(run_until([&] { return leaver->has_left(); }, 1s));
 }
 

@@ -13,7 +13,6 @@ constexpr int64_t kSteadyFrames = 3;
 constexpr int kLeastBursts = 24;
 constexpr int kBurstsRemembered = 256;
 constexpr double kMostLateShare = 0.12;
-constexpr int kOutliersOneIn = 32;
 constexpr int kPeriodsInALongAlarm = 5;
 constexpr Duration kLongestUsualGop = 11s;
 
@@ -30,22 +29,13 @@ bool DropWatch::counts_frames(TimelineTime dts) {
 void DropWatch::count_lateness(bool is_late, MachineTime arrival) {
   const bool was_late = std::exchange(last_was_late_, is_late);
   if (arrival - std::exchange(last_arrival_, arrival) < period_ / 4) return;
-  if (is_alarmed()) return;  // one drop must not hide the next
+  if (late_ && late_->is_suspect && late_->count > kSteadyFrames) return;  // one drop must not hide the next
   bursts_ = std::min(bursts_ + 1, kBurstsRemembered);
   late_share_ += ((was_late ? 1 : 0) - late_share_) / bursts_;
 }
 
 bool DropWatch::is_usually_steady(MachineTime now) const {
   return bursts_ >= kLeastBursts && late_share_ < kMostLateShare && now > unsteady_until_;
-}
-
-bool DropWatch::is_alarmed() const { return late_ && late_->is_suspect && late_->count > kSteadyFrames; }
-
-// Only where a quick frame soon ends a false alarm.
-bool DropWatch::stands_out_from_jitter(Duration lag, MachineTime now) const {
-  if (bursts_ < kLeastBursts || late_share_ < kMostLateShare || now - kLongestUsualGop < last_long_alarm_) return false;
-  const auto as_late = std::ranges::count_if(recent_lags_, [&](Duration other) { return other >= lag; });
-  return as_late * kOutliersOneIn < std::ssize(recent_lags_);
 }
 
 // They followed no drop. Some encoders fall behind like that at every keyframe.
@@ -55,7 +45,6 @@ void DropWatch::clear_late_frames() {
     if (was_long || late_->since - kLongestUsualGop < last_false_alarm_)
       unsteady_until_ = late_->until + kLongestUsualGop;
     last_false_alarm_ = late_->until;
-    if (was_long) last_long_alarm_ = late_->until;
   }
   late_.reset();
 }
@@ -70,13 +59,9 @@ void DropWatch::note_frame(TimelineTime pts, TimelineTime dts, MachineTime arriv
   } else if (late_ || pts > anchored_through_) {
     if (!late_) late_ = {pts, arrival, is_usually_steady(arrival)};
     late_->until = arrival;
-    late_->is_suspect =
-        late_->is_suspect || (late_->count < kPeriodsInALongAlarm && stands_out_from_jitter(lag, arrival));
     late_->least_lag = std::min(late_->least_lag, lag);
     ++late_->count;
   }
-  if (!is_alarmed()) recent_lags_.push_back(lag);
-  if (recent_lags_.size() > kBurstsRemembered) recent_lags_.pop_front();
   if (late_ || arrival - span_began_ < kSpan) return;
   span_began_ = arrival;
   former_least_lag_ = std::exchange(least_lag_, lag);
@@ -87,16 +72,12 @@ void DropWatch::note_anchor(TimelineTime stamp, bool shows_a_jump) {
   anchored_through_ = stamp;
   if (!late_ || stamp < late_->first) return;
   const Duration lag = late_->least_lag;
-  if (shows_a_jump) {
-    for (Duration& recent : recent_lags_) recent += lag - least_lag();
-  }
   shows_a_jump ? late_.reset() : clear_late_frames();
   least_lag_ = former_least_lag_ = lag;
 }
 
 void DropWatch::forget_arrivals() {
   least_lag_ = former_least_lag_ = Duration::max();
-  recent_lags_.clear();
   late_.reset();
 }
 

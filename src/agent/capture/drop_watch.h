@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 
 #include "agent/capture/anchor_fit.h"
@@ -9,7 +8,7 @@ namespace framealign {
 
 // Stamps that count frames hide one that the source dropped, and every frame after it comes a period later than they
 // say. A slow encoder looks the same, until a frame comes quickly again or an anchor tells the two apart. Where
-// frames usually vary by most of a period, only one that is later than nearly all others shows anything.
+// frames usually vary by most of a period, lateness shows nothing.
 class DropWatch {
  public:
   DropWatch(Duration period, Duration tick) : period_(period), tick_(tick) {}
@@ -37,8 +36,6 @@ class DropWatch {
   bool counts_frames(TimelineTime dts);
   void count_lateness(bool is_late, MachineTime arrival);
   bool is_usually_steady(MachineTime now) const;
-  bool stands_out_from_jitter(Duration lag, MachineTime now) const;
-  bool is_alarmed() const;
   void clear_late_frames();
   Duration least_lag() const { return std::min(least_lag_, former_least_lag_); }
 
@@ -53,8 +50,6 @@ class DropWatch {
   double late_share_ = 0;  // of those
   MachineTime last_false_alarm_ = MachineTime::min();
   MachineTime unsteady_until_ = MachineTime::min();
-  MachineTime last_long_alarm_ = MachineTime::min();  // that was false
-  std::deque<Duration> recent_lags_;
   // Of arrivals behind their stamps, in the present span of time and the one before.
   Duration least_lag_ = Duration::max();
   Duration former_least_lag_ = Duration::max();
