@@ -54,8 +54,8 @@ void add_link(WireEstimate::Share& share, const LinkMeter& meter, bool outranked
   // A full wire would hold up any other link that is about as wide.
   const bool is_singled_out = widest_clear > meter.rate() / 2;
   // A paced link queues for many reasons, and one that gives way could gain nothing from a lower allowance.
-  const bool tells_of_wire =
-      meter.pace() == 0 || (!outranked && !is_singled_out && !meter.held_by_pace() && meter.queue_time() > kPacedWindow);
+  const bool tells_of_wire = meter.pace() == 0 || (!outranked && !is_singled_out && !meter.held_by_pace() &&
+                                                   meter.queue_time() > kPacedWindow);
   if (meter.queue_time() > kQueued && tells_of_wire && !is_warming_up(meter)) share.queued += meter.rate();
 }
 
