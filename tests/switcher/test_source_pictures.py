@@ -7,6 +7,11 @@ from gallery import Looped, Pipeline, Stage, compositor
 from studio import take_precedence
 
 
+def beside_another_input(options: str) -> str:
+    return (compositor(["plain"], "plain.audio", "").replace("black", "black sink_1::alpha=0") +
+            f" videotestsrc {options} ! video/x-raw,width=16,height=16 ! mix.sink_1")
+
+
 class SourcePicturesTest(unittest.TestCase):
     def setUp(self) -> None:
         take_precedence()
@@ -54,8 +59,24 @@ class SourcePicturesTest(unittest.TestCase):
         self.assertGreater(stream.stat().st_size, 8 * 48000 * 4)
 
     def test_a_mix_goes_on_after_a_flushing_seek_of_its_other_input(self) -> None:
-        self.go_on_after_a_seek(compositor(["plain"], "plain.audio", "").replace("black", "black sink_1::alpha=0") +
-                                " videotestsrc ! video/x-raw,width=16,height=16 ! mix.sink_1")
+        self.go_on_after_a_seek(beside_another_input(""))
+
+    def test_a_mix_does_not_run_ahead_while_its_other_input_is_slow_to_seek(self) -> None:
+        pipeline = Pipeline(self.cluster, beside_another_input("name=slow_to_seek"))
+        pipeline.wait_until_aligned([0], seconds=3)
+        leads_ns = [0]
+
+        def note_lead() -> bool:
+            leads_ns.append(max(mix.time_ns for mix in pipeline.mixes) - time.monotonic_ns())
+            return pipeline.mixes[-1].time_ns > until_ns
+
+        for _ in range(4):
+            pipeline.tell("rewind")
+            until_ns = time.monotonic_ns() + 3 * 10**9
+            pipeline.wait_until(note_lead, "the mix goes on")
+            self.assertLess(max(leads_ns) / 1e9, 0.1, "the mix is ahead of the clock, and stands still for as long")
+        pipeline.wait_until_aligned([0])
+        self.assertEqual(pipeline.quit(), 0)
 
     def go_on_after_a_seek(self, description: str) -> None:
         pipeline = Pipeline(self.cluster, description)

@@ -100,6 +100,17 @@ bool leads_to_mixer(GstPad* pad) {
          (!is_of_kind(input.get(), "Deinterlace") && gst_pad_forward(input.get(), onward, nullptr));
 }
 
+bool leads_to_seeking_mixer(GstPad* pad) {
+  const Held<GstPad> input(gst_pad_get_peer(pad));
+  const auto onward = [](GstPad* output, void* mixes) -> gboolean {
+    const bool has_stopped =
+        *static_cast<bool*>(mixes) && gst_pad_is_active(output) && gst_pad_get_task_state(output) == GST_TASK_STOPPED;
+    return has_stopped || leads_to_seeking_mixer(output);
+  };
+  bool mixes = is_of_a_mixer(input.get());
+  return input && gst_pad_forward(input.get(), onward, &mixes);
+}
+
 void flush_what_waits(GstElement* source, GstPad* pad) {
   if (Ways ways; leads_to_a_wait(pad, ways)) flush(source, pad, ways.to_spare, gst_util_seqnum_next(), false);
 }

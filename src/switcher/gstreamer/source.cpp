@@ -12,6 +12,7 @@ namespace {
 
 // A buffer leaves at its own running time. This is for it to get through the pipeline, on a machine that is busy.
 constexpr Duration kLatency = 50ms;
+constexpr Duration kSeekLookInterval = 5ms;
 
 enum class Property : uint8_t { camera = 1, delay_ms, rough, settings, key, output_name, keep_last_picture, problem };
 
@@ -55,6 +56,11 @@ class Source {
     while (true) {
       if (const GstFlowReturn flow = gst_base_src_wait_playing(base_); flow != GST_FLOW_OK) return flow;
       if (const Result<> opened = follow_clock(); !opened) return post_error(element_, opened.error());
+      // With a stamp from before its seek, a mixer would race there, and then stand still until the clock caught up.
+      if (leads_to_seeking_mixer(GST_BASE_SRC_PAD(base_))) {
+        if (!sleep_until(time_on(clock_.get()) + kSeekLookInterval)) return GST_FLOW_FLUSHING;
+        continue;
+      }
       const SwitcherTime base_time = base_time_of(element_);
       const SwitcherTime now = time_on(clock_.get());
       // As after a flushing seek anywhere in the pipeline.
@@ -93,6 +99,11 @@ class Source {
   }
 
   void note_end() { is_ending_ = true; }
+
+  bool follow_mixer(GstEvent* seek) {
+    const std::scoped_lock lock(flush_mutex_);
+    return flush_for_seeking_mixer(element_, GST_BASE_SRC_PAD(base_), seek);
+  }
 
   // A mixer with no caps settles on a sample rate of its own, and may do so before this source's thread has begun.
   // No other element is told a guess, since some would keep its channels.
@@ -133,10 +144,13 @@ class Source {
     return clock && time_on(clock.get()) - base_time_of(element_) + kLatency < stamped_until;
   }
 
+  // A seeking mixer goes on once the last flush of each input is its own, so this one waits for a later look.
   void clear_the_way() {
-    flush_what_waits(element_, GST_BASE_SRC_PAD(base_));
-    stamped_until_ = Duration::min();
-    if (is_ending_) gst_element_send_event(element_, gst_event_new_eos());  // a flush takes that away too
+    if (const std::scoped_lock lock(flush_mutex_); !leads_to_seeking_mixer(GST_BASE_SRC_PAD(base_))) {
+      flush_what_waits(element_, GST_BASE_SRC_PAD(base_));
+      stamped_until_ = Duration::min();
+      if (is_ending_) gst_element_send_event(element_, gst_event_new_eos());  // a flush takes that away too
+    }
     is_clearing_ = false;
   }
 
@@ -216,6 +230,7 @@ class Source {
   bool flushing_ = false;
   GstClockID alarm_ = nullptr;
 
+  std::mutex flush_mutex_;
   GstClockID watch_ = nullptr;
   std::atomic<bool> is_clearing_ = false;
   std::atomic<bool> is_ending_ = false;
@@ -242,9 +257,7 @@ gboolean answer(GstBaseSrc* base, GstQuery* query) {
 }
 
 gboolean take_event(GstBaseSrc* base, GstEvent* event) {
-  if (GST_EVENT_TYPE(event) == GST_EVENT_SEEK &&
-      flush_for_seeking_mixer(GST_ELEMENT_CAST(base), GST_BASE_SRC_PAD(base), event))
-    return TRUE;
+  if (GST_EVENT_TYPE(event) == GST_EVENT_SEEK && source_of(base)->follow_mixer(event)) return TRUE;
   return static_cast<GstBaseSrcClass*>(g_type_class_peek(GST_TYPE_PUSH_SRC))->event(base, event);
 }
 

@@ -1,5 +1,6 @@
 // Runs the pipeline that its argument describes, and reads the mix at its fakesinks `pictures` and `sound`. Each line
-// of standard input is "pause", "play", "stop" or "rewind", and its end ends the stream.
+// of standard input is "pause", "play", "stop" or "rewind", and its end ends the stream. An element named
+// `slow_to_seek` holds each seek up, as a file on a far server would.
 #include <gst/gst.h>
 #include <gst/video/video.h>
 
@@ -52,6 +53,17 @@ void listen(GstElement* pipeline, const char* name, GCallback callback) {
   gst_object_unref(sink);
 }
 
+void delay_seeks(GstElement* pipeline) {
+  GstElement* slow = gst_bin_get_by_name(GST_BIN_CAST(pipeline), "slow_to_seek");
+  if (slow == nullptr) return;
+  const auto delay = [](GstPad* /*pad*/, GstPadProbeInfo* info, void* /*unused*/) {
+    if (GST_EVENT_TYPE(gst_pad_probe_info_get_event(info)) == GST_EVENT_SEEK) g_usleep(G_USEC_PER_SEC / 4);
+    return GST_PAD_PROBE_OK;
+  };
+  gst_pad_add_probe(GST_PAD_CAST(slow->srcpads->data), GST_PAD_PROBE_TYPE_EVENT_UPSTREAM, delay, nullptr, nullptr);
+  gst_object_unref(slow);
+}
+
 }  // namespace
 
 int main(int count, char** arguments) {
@@ -64,6 +76,7 @@ int main(int count, char** arguments) {
   }
   listen(pipeline, "pictures", G_CALLBACK(on_picture));
   listen(pipeline, "sound", G_CALLBACK(on_sound));
+  delay_seeks(pipeline);
   GstBus* bus = gst_element_get_bus(pipeline);
   gst_bus_set_sync_handler(bus, on_message, nullptr, nullptr);
 
