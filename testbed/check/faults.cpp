@@ -333,6 +333,7 @@ void Faults::rebuild_cluster() {
     if (const std::optional<Span> span = nodes.add(info, unit)) cluster_.one_node.add(*span);
     if (event.disk != DiskFate::kept)
       cluster_.disk_lost_at[event.target.first] = cluster_.rack_lost_disk_at[unit] = info.from;
+    if (is_death(event.kind)) cluster_.deaths[event.target.first].add(span_of(info, 0s));
     if (NarrowLink::is_ordinary(event))
       cluster_.queues[event.target.first].add(info, {.round_trip = longest_round_trip(run_)}, 0s);
   }
@@ -375,11 +376,23 @@ bool Faults::coasted_too_long(uint32_t camera, Span span) const {
          blind_until - queue->from > std::min(queue->from - measuring_since, kLongestCoast);
 }
 
+// A node that restarts while the others' queues stand has its time through one of them.
 Duration Faults::floor_at_every_node(TrueTime time) const {
-  if (cluster_.queues.empty() || cluster_.queues.size() < run_.nodes) return {};
-  Duration least = Duration::max();
-  for (const auto& [node, link] : cluster_.queues) least = std::min(least, link.floor_at(time));
-  return least;
+  std::optional<Duration> least;
+  TrueTime standing_since = TrueTime::min();
+  for (const auto& [node, link] : cluster_.queues) {
+    const Duration floor = link.floor_at(time);
+    if (floor == 0ns) continue;
+    least = std::min(least.value_or(floor), floor);
+    standing_since = std::max(standing_since, link.floor_since(time));
+  }
+  for (uint32_t node = 0; least && node < run_.nodes; ++node) {
+    const auto link = cluster_.queues.find(node);
+    if (link != cluster_.queues.end() && link->second.floor_at(time) > 0ns) continue;
+    const auto deaths = cluster_.deaths.find(node);
+    if (deaths == cluster_.deaths.end() || !deaths->second.overlaps({standing_since, time})) return {};
+  }
+  return least.value_or(0ns);
 }
 
 // An agent that restarts, or an era that begins, must wait for round trips that meet no queue.

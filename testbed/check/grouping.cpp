@@ -13,6 +13,9 @@ constexpr Duration kLongestPeriod = 21ms;
 constexpr Duration kTickSlack = 1ms;  // a tick may move to join another family's
 constexpr Duration kTickRounding = 10us;
 constexpr Duration kMostAllowances = 700us;  // in a bound, for a handover and for its anchors
+// Nobody knows an encoder's drift before its take's second anchor, so the bound grows by about a millisecond until then.
+constexpr Duration kBeforeSecondAnchor = 1s;
+constexpr int kMostDriftOneIn = 1000;
 
 Duration period_of(FrameRate rate) { return rate.period() / (((rate.period() - 1ns) / kLongestPeriod) + 1); }
 
@@ -23,17 +26,19 @@ void GroupingJudge::on_frame(const OutputBatch& group, const Ledger& ledger, con
   const Span span{fact.captured, std::max(fact.handed, group.received)};
   const bool locked = !ledger.clock_in_doubt(span) && !findings_.faults.cluster().unsettled.overlaps(span);
   if (camera.phase == Phase::genlock) check_together(group, ledger, fact, locked);
-  if (locked && camera.well_locked && !is_too_loose_for_four_windows(camera, span, stated_bound))
+  const Duration into_run = ledger.period() * fact.name.seq;
+  const Duration unknown_drift = into_run <= kBeforeSecondAnchor ? into_run / kMostDriftOneIn : 0ns;
+  if (locked && camera.well_locked && !is_too_loose_for_four_windows(camera, span, stated_bound, unknown_drift))
     check_few_groups(group, camera.rate);
 }
 
 // Four windows hold every interval of a period only if they overlap by an interval's width. The product's word for that
 // width counts only where the scenario explains it.
-bool GroupingJudge::is_too_loose_for_four_windows(const CameraInfo& camera, Span span, Duration stated_bound) const {
+bool GroupingJudge::is_too_loose_for_four_windows(const CameraInfo& camera, Span span, Duration stated_bound, Duration unknown_drift) const {
   const Duration widest =
       kHalfWindow - kTickRounding - period_of(camera.rate) / static_cast<int64_t>(2 * kGroupsPerPeriod);
   return stated_bound > widest &&
-         (camera.round_trip / 2 + kMostAllowances > widest || findings_.faults.cluster().narrow_node.overlaps(span));
+         (camera.round_trip / 2 + kMostAllowances + unknown_drift > widest || findings_.faults.cluster().narrow_node.overlaps(span));
 }
 
 void GroupingJudge::check_together(const OutputBatch& group, const Ledger& ledger, const Fact& fact, bool locked) {

@@ -48,6 +48,14 @@ Duration NarrowLink::floor_at(TrueTime time) const {
   return total;
 }
 
+TrueTime NarrowLink::floor_since(TrueTime time) const {
+  TrueTime since = TrueTime::min();
+  for (const HoldUp& each : hold_ups_) {
+    if (each.floor > 0ns && each.span.from <= time && time <= each.span.until) since = std::max(since, each.span.from);
+  }
+  return since;
+}
+
 Duration NarrowLink::hold_up(Span span) const {
   Duration total{};
   if (!slowed(span)) return total;

@@ -1,15 +1,24 @@
 #include "testbed/sim/racks_check.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/links/placement.h"
 #include "testbed/check/faults.h"
 #include "testbed/check/payloads.h"
 
 namespace framealign::sim {
+namespace {
+
+bool takes_the_vote(const framealign::Event& event) {
+  if (event.kind == EventKind::partition) return event.from <= Peers::nodes;
+  return event.kind == EventKind::kill || event.kind == EventKind::power_loss || event.kind == EventKind::pause;
+}
+
+}  // namespace
 
 RacksCheck::RacksCheck(const Plan& plan, SimStage& stage)
-    : plan_(plan), unacknowledged_(plan.cameras.size()), faults_(plan.nodes.size()) {
+    : plan_(plan), unacknowledged_(plan.cameras.size()), faults_(plan.nodes.size()), without_vote_(plan.nodes.size()) {
   if (!applies()) return;
   for (const NodePlan& node : plan.nodes) {
     const uint32_t rack = domain_of(node.index, plan.scenario.cluster.racks);
@@ -25,22 +34,29 @@ void RacksCheck::note_event(const EventInfo& info) {
   const EventKind kind = info.event.kind;
   if (info.event.target.kind != TargetKind::node || kind == EventKind::step_clock || kind == EventKind::change_drift)
     return;
+  const TrueTime recovered = checking::later_by(info.until, checking::kNodeRecovery);
   faults_[info.event.target.first].add(
-      {kind == EventKind::add_node ? TrueTime{} : info.from - from_seconds(info.event.notice_s),
-       checking::later_by(info.until, checking::kNodeRecovery)});
+      {kind == EventKind::add_node ? TrueTime{} : info.from - from_seconds(info.event.notice_s), recovered});
+  if (takes_the_vote(info.event)) without_vote_[info.event.target.first].add({info.from, recovered});
 }
 
-// Only a conductor can admit a node, and there may be none for as long as two racks stay at fault.
+bool RacksCheck::was_out_throughout(uint32_t rack, checking::Span span) const {
+  return std::ranges::all_of(plan_.nodes | std::views::take(plan_.first_nodes), [&](const NodePlan& node) {
+    if (domain_of(node.index, plan_.scenario.cluster.racks) != rack) return true;
+    const auto out = without_vote_[node.index].first_overlap({span.from, span.from});
+    return out && out->until >= span.until;
+  });
+}
+
+// Only a conductor can admit a node, and one rack elects none once all the others are out.
 bool RacksCheck::has_yet_to_join(const NodePlan& node, TrueTime time) const {
   if (node.index < plan_.first_nodes) return false;
   if (faults_[node.index].all().empty()) return true;
-  const TrueTime expected = faults_[node.index].all().front().until;
-  std::set<uint32_t> at_fault_ever_since;
-  for (uint32_t other = 0; other < plan_.first_nodes; ++other) {
-    const auto fault = faults_[other].first_overlap({expected, expected});
-    if (fault && fault->until >= time) at_fault_ever_since.insert(domain_of(other, plan_.scenario.cluster.racks));
-  }
-  return at_fault_ever_since.size() > 1;
+  const checking::Span since_expected{faults_[node.index].all().front().until, time};
+  const uint32_t racks = plan_.scenario.cluster.racks.value_or(1);
+  const auto out = std::ranges::count_if(std::views::iota(0U, racks),
+                                         [&](uint32_t rack) { return was_out_throughout(rack, since_expected); });
+  return out > 1 && out + 1 >= racks;
 }
 
 bool RacksCheck::was_alone(uint32_t rack, TrueTime time) const {

@@ -30,6 +30,7 @@ class RacksCheck {
   };
 
   bool applies() const { return plan_.scenario.cluster.racks > 1U; }
+  bool was_out_throughout(uint32_t rack, checking::Span span) const;
   bool has_yet_to_join(const NodePlan& node, TrueTime time) const;
   bool was_alone(uint32_t rack, TrueTime time) const;
 
@@ -37,6 +38,7 @@ class RacksCheck {
   std::unordered_map<uint64_t, std::set<uint32_t>> racks_by_payload_;
   std::vector<std::map<Position, uint64_t>> unacknowledged_;  // by camera: each frame's hash
   std::vector<checking::Spans> faults_;                       // by node
+  std::vector<checking::Spans> without_vote_;  // by node: it was stopped, or cut off from the others
   std::vector<Suspect> suspects_;
 };
 

@@ -50,6 +50,7 @@ known_issue(path_that_lengthens 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/pat
 known_issue(pictures_before_a_first_keyframe_are_not_saved 80)
 known_issue(preview_misses_kept_frames 10 framealign sim scenarios/shortage/switcher-outranks-previews.toml --explore 30 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(queue_through_handovers_unsyncs 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/queue_through_handovers_unsyncs.toml)
+known_issue(rack_fails_during_a_drain 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/rack_fails_during_a_drain.toml)
 known_issue(renamed_recording_rewinds_again 80)
 known_issue(shallow_switch_sheds_cameras 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/shallow_switch_sheds_cameras.toml)
 known_issue(slow_output_is_called_missed 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/slow_output_is_called_missed.toml)

@@ -9,8 +9,9 @@ ClaimAnswer NameClaim::decide(const Claim& claim, const Claimant& claimant, bool
   const bool asking = claim.run == 0;
   const bool rival_alive = state_ == AgentState::alive && owner_.source != claimant.source;
   if (asking && rival_alive) {
-    answer.verdict = ClaimVerdict::taken;
     answer.namesake = owner_.name == claimant.name;
+    const bool may_be_its_dead_predecessor = answer.namesake && (owner_is_quiet_ || !listened_long_enough);
+    answer.verdict = may_be_its_dead_predecessor ? ClaimVerdict::too_soon : ClaimVerdict::taken;
     answer.reason = fmt::format(R"(agent "{}" already has the camera name "{}")", owner_.name, claim.camera);
   } else if (asking && !listened_long_enough) {
     answer.verdict = ClaimVerdict::too_soon;
@@ -20,6 +21,7 @@ ClaimAnswer NameClaim::decide(const Claim& claim, const Claimant& claimant, bool
     owner_ = claimant;
     owners_tenure_ = tenure_of(claim.run);
     state_ = AgentState::alive;
+    owner_is_quiet_ = false;
     sole_store_ = claim.sole;
     note_run(claim.run);
   }
@@ -52,6 +54,10 @@ void NameClaim::note_run(RunId run) {
   if (state_ == AgentState::released && tenure_of(run) > tenure_of(newest_)) state_ = AgentState::unknown;
   newest_ = std::max(newest_, run);
   if (run >= first_run_of(tenure_of(run))) newest_begun_ = std::max(newest_begun_, run);
+}
+
+void NameClaim::note_quiet(uint64_t writer, bool quiet) {
+  if (owner_.writer == writer) owner_is_quiet_ = quiet;
 }
 
 void NameClaim::set_state(uint64_t writer, AgentState state) {

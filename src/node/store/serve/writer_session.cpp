@@ -227,6 +227,9 @@ void WriterSession::on_commit() {
 void WriterSession::on_tick(MachineTime now) {
   if (std::exchange(received_at_last_tick_, receipt_.received) != receipt_.received) last_heard_ = now;
   if (!silent_ && std::min(now - last_heard_, store_.listening_for()) > kAgentSilence) set_silent(true);
+  if (const bool quiet = now - last_heard_ > kAgentSilence / 2; std::exchange(quiet_, quiet) != quiet) {
+    for (const Slot& slot : slots_) slot.camera->claim.note_quiet(claimant_.writer, quiet);
+  }
   if (from_agent_) tell_of_lost_names();
   if (!expected_.empty()) on_commit();
   const bool has_news =

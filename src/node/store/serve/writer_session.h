@@ -83,6 +83,7 @@ class WriterSession : public Session, private Store::Writer {
   MachineTime hurry_until_;
   MachineTime last_heard_;
   MachineTime last_receipt_;
+  bool quiet_ = false;
   bool silent_ = false;
 };
 

@@ -56,6 +56,16 @@ bool is_held_by_pace(const ReaderLink& link, MachineTime now) {
          static_cast<double>(link.figures().carried) > kAtPace * link.pace;
 }
 
+// A camera changes its source only for a frame that is missing, so that can stay a dead store for long.
+const ReaderLink* sender_of(const Feed& feed, MachineTime now) {
+  const ReaderLink* source = feed.supply.source();
+  if (source == nullptr || source->up()) return source;
+  for (const CameraFetcher::Holder& holder : feed.supply.holders()) {
+    if (!holder.store->silent(now)) return holder.store;
+  }
+  return source;
+}
+
 bool all_links_lag(Feeds& feeds, MachineTime now) {
   return std::ranges::all_of(feeds.links(), [&](const auto& link) {
     return link->subscriptions == 0 || link->wait(now) > (1 + kRoundTripsToRepair) * link->distance() + kCrowded;
@@ -233,7 +243,7 @@ void Shedding::share_pace(Feeds& feeds, MachineTime now) const {
   double spare = budget_.pace();
   for (size_t rank = 0; rank < ranked_.size(); ++rank) {
     const Feed& feed = *ranked_[rank];
-    const auto part = std::ranges::find(parts, feed.supply.source(), &Part::link);
+    const auto part = std::ranges::find(parts, sender_of(feed, now), &Part::link);
     if (part == parts.end()) continue;
     const double need = cameras_[rank].shed ? 0 : cameras_[rank].rate;
     part->need += need;

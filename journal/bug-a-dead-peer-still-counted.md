@@ -1,0 +1,24 @@
+# A dead agent kept its name, and a dead store its share of a trial
+
+**Found by** exploring new seeds. Both were first fixed in c2175ba2, whose work was set aside, and are ported from there.
+
+## A restarted agent's frames went off the air
+
+A machine lost power for 45 ms, and a node then paused for 1.5 s. The new agent asked for its camera's name. It allows stores 2.5 s to notice that its predecessor is dead, but a store counts silence only while it listens, so that one still said `taken`.
+The agent saved its frames off air, and live outputs neither got nor named them.
+
+**Fix.** A store says `too_soon` to a namesake if it has lately been paused, or has not heard the owner for a second. Only an owner that it hears makes it say `taken`.
+
+**Test.** `agent-restarts-and-a-node-pauses`. Of its first 150 seeds 32 failed, and none does now.
+
+The known issues had blamed the checker for calling off-air frames missing. But no scenario has two machines for one camera, so a run that goes off air in one is the product's fault, and the checker is right to say so.
+
+## An output shed cameras for 4 s after its shortage
+
+An output that reads both holders never misses a frame when one dies, so the dead store stayed its cameras' source. In a later shortage, the trials gave those cameras' share of the padding to the dead link, and the working one seemed full.
+
+**Fix.** The share goes to a holder that answers.
+
+**Test.** `shed-cameras-have-a-dead-source`. Of its first 150 seeds 23 failed, and none does now.
+
+**Cost.** None was seen.
