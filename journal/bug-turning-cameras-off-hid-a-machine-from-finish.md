@@ -6,10 +6,10 @@
 
 **Cause.** Only the show file can tell of a machine that no node has heard. Both the file's roll and `finish --show` left out cameras that were off.
 
-**Fix.** A file whose cameras are all off is a show that has ended, and expects all their machines. The status does not warn when such a machine is then stopped.
+**Fix.** The roll and `finish --show` have the machine of every camera in the file, whether it is off or not. The status does not warn of a machine whose cameras are off while others are on, so `off` still retires one. A file whose cameras are all off is a show that has ended, and expects the cameras too.
 
-**Test.** `Roll.KeepsTheMachinesOfAShowThatHasEnded`, which cannot be built without the fix. The tester's script is the proof on real processes.
+**Test.** `Roll.KeepsTheMachinesOfAShowThatHasEnded`, `Roll.KeepsAMachineWhoseCamerasAloneAreOff` and `ShowFile.AMachineWhoseCamerasAreOffIsNoProblemButFinishAwaitsIt`. On real processes, `finish` awaited such a machine with and without `--show`, and not when it had reached the nodes.
 
-**Tried.** Expecting the machine of every camera that is off would break the documented use of `off` to retire one. So a machine whose cameras are off while others stay on still counts as retired.
+**Tried.** The first fix covered only a file whose cameras were all off, so turning off just the cut-off machine's cameras still hid it.
 
-**Cost.** A camera or machine that was retired before the show is expected again at its end, and takes `finish --without`, unless its block is deleted.
+**Cost.** A machine that was retired before the show takes `finish --without`, unless its cameras' blocks are deleted.

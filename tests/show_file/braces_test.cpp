@@ -2,16 +2,18 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <set>
 
 #include "apps/show/blocks.h"
-#include "apps/show/plan.h"
+#include "apps/show/planner.h"
+#include "io/harness.h"
 
 namespace framealign::show {
 namespace {
 
-using testing::ElementsAre;
-using testing::HasSubstr;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 
 std::vector<std::string> names_of(std::string_view pattern) {
   std::vector<std::string> names;
@@ -77,6 +79,15 @@ TEST(Roll, KeepsTheMachinesOfAShowThatHasEnded) {
   const ShowRoll roll = Plan{.finishing_machines = {"one", "one"}}.roll();
   ASSERT_EQ(roll.parts.size(), 1);
   EXPECT_EQ(roll.parts[0].machine, "one");
+}
+
+TEST(Roll, KeepsAMachineWhoseCamerasAloneAreOff) {
+  const testing::TempFolder folder;
+  std::ofstream(folder / "show.toml") << R"(
+    camera = [{name = "wide", machine = "booth", run = "library"}, {name = "close", machine = "stage", off = true}])";
+  const ShowRoll roll = make_plan(folder / "show.toml").value().roll();
+  ASSERT_EQ(roll.parts.size(), 2);
+  EXPECT_EQ(roll.parts[1], (ShowPart{"stage", Runner::agent}));
 }
 
 TEST(Roll, ChangesWithAUrlsPathOrQueryAndSaysLittleOfThem) {

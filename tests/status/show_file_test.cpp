@@ -2,6 +2,7 @@
 
 #include "apps/status/preshow.h"
 #include "apps/status/render.h"
+#include "apps/status/show_book.h"
 #include "status/made_up_show.h"
 #include "status/says.h"
 
@@ -44,6 +45,13 @@ TEST_F(ShowFile, ACameraThatNeverComesIsListedAndFailsTheCheckUntilItIsDismissed
   EXPECT_THAT(check_preshow(show.first_look(), {}), Contains(testing::Field(&Finding::reasons, testing::SizeIs(1))));
   show.dismiss(overview.problems.at(0).dismiss);
   EXPECT_THAT(show.step(5).problems, IsEmpty());
+}
+
+TEST_F(ShowFile, AMachineWhoseCamerasAreOffIsNoProblemButFinishAwaitsIt) {
+  roll().parts.push_back({"retired", Runner::agent});
+  const Overview overview = show.step(20);
+  EXPECT_THAT(overview.problems, IsEmpty());
+  EXPECT_THAT(machines_that_have_not_run(overview), ElementsAre("retired"));
 }
 
 TEST_F(ShowFile, SoundAloneIsTheCameraThatWasExpected) {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "base/wire/debts.h"
+
 namespace framealign {
 namespace {
 
@@ -414,6 +416,39 @@ TEST_F(Finish, AnAgentThatIsOnlyRestartedAfterTheShowBeginsNoNewOne) {
   manifests_.push_back({.source = 2, .version = 1, .machine = "stage", .said_goodbye = true, .began = kEnd + 17s});
   record(600);
   terms_ = {.machines = {"booth", "stage"}, .cameras = {"cam"}};
+  EXPECT_TRUE(is_safe());
+}
+
+TEST_F(Finish, ARecordingThatNeverReadATakeLacksOnlyItsOwnPartOfIt) {
+  holds_ = {{1, 2, "iso", {"cam*"}, kStart + 1s, kStart + 3s, HoldState::complete}};
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("lacks about 120 frames of cam;")));
+  go_on_capturing(1560);
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("lacks about 120 frames of cam;")));
+  holds_[0].to = holds_[0].from;
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("lacks about 1 frames of cam;")));
+}
+
+TEST_F(Finish, ANameGivesUpTheEarlierRecordingsThatHaveItAndNotTheLatest) {
+  record(100).written_through = kStart + 2s;
+  record(300).written_through = kStart + 5s;
+  terms_.without = {"iso"};
+  EXPECT_THAT(awaited(),
+              ElementsAre(HasSubstr("lacks 300 frames of cam; run it again, or give it up with --without 2")));
+  std::tie(holds_[0].state, holds_[0].to) = std::pair(HoldState::complete, kEnd);
+  EXPECT_FALSE(is_safe());
+  holds_[1] = {2, 1, "iso", {"cam*"}, kStart + 5s, Hold::kOpenEnded, HoldState::expected};
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("--without 2")));
+  terms_.without = {"iso", "2"};
+  EXPECT_TRUE(is_safe());
+  EXPECT_EQ(judge().closures.size(), 2);
+}
+
+TEST_F(Finish, ANameIsEnoughBesideTheRecordingsAddedCamerasAndANamesakeThatLacksNothing) {
+  record(100).written_through = kStart + 2s;
+  Hold& whole = record(600);
+  std::tie(whole.state, whole.to) = std::pair(HoldState::complete, kEnd);
+  holds_.push_back({hold_of_added_cameras(1), 1, "iso", {"close"}, kEnd, Hold::kOpenEnded, HoldState::expected});
+  terms_.without = {"iso"};
   EXPECT_TRUE(is_safe());
 }
 

@@ -336,6 +336,37 @@ TEST_F(HeldShow, ARecordingThatMovesToAnotherMachineKeepsItsStart) {
   EXPECT_TRUE(van.holds.is_handing_over());
 }
 
+TEST_F(HeldShow, OnlyANewRecordingIsRewound) {
+  start_cameras(1);
+  world.run_for(40s);
+  Gateway gateway(desk_.start_process(), nodes());
+  show::Task task = recording("disk");
+  task.words.insert(task.words.begin(), "--rewind-s=30");
+  const auto seconds_rewound = [&] {
+    const ClusterTime asked = seats[0].node->report().now;
+    gateway.holds.follow({task});
+    world.run_for(3s);
+    HoldKeeper asker(desk_.start_process(), show::hold_id_of(task), task.name);
+    world.run_until([&] { return asker.maintain(gateway.follower.view()), asker.knows_earlier_word(); }, 3s);
+    return to_seconds(asked - asker.earlier_word().value().from);
+  };
+  EXPECT_NEAR(seconds_rewound(), 30, 0.1);
+  start_recorder(show::hold_id_of(task));
+  world.run_for(5s);
+  task.name = "renamed";
+  EXPECT_NEAR(seconds_rewound(), 0, 0.1);
+
+  start_recorder(show::hold_id_of(task));
+  world.run_for(5s);
+  gateway.holds.follow({});
+  recorder_->copier.end_at(seats[0].node->report().now);
+  world.run_for(10500ms);
+  ASSERT_TRUE(recorder_->copier.checkpoint(true));
+  world.run_for(100ms);
+  kill_recorder();
+  EXPECT_NEAR(seconds_rewound(), 10.6, 0.1) << "one that is turned on again goes back only to its end";
+}
+
 TEST_F(HeldShow, ARecordingThatNeverBeganIsStillOwedItsShowOnceItIsTurnedOff) {
   start_cameras(1);
   Gateway gateway(desk_.start_process(), nodes());

@@ -38,10 +38,10 @@ Result<> expect_show(const std::filesystem::path& file, FinishTerms& terms) {
     const bool is_over = show::has_ended(members);
     for (const show::Member& member : members) {
       const auto run = member.values.find("run");
-      if (member.off && (!is_over || member.runner != Runner::agent)) continue;
+      if (member.off && member.runner != Runner::agent) continue;
       if (member.runner == Runner::agent) {
         terms.machines.insert(member.fillings.machine.value_or(""));
-        terms.cameras.insert(member.name());
+        if (!member.off || is_over) terms.cameras.insert(member.name());
       } else if (run != member.values.end() && std::ranges::count(run->second.words, kRecordCommand.name) > 0) {
         terms.recordings.insert(member.name());
         terms.recorded[member.name()] = cameras_of(member);

@@ -24,7 +24,7 @@ struct Member {
 Result<std::vector<Member>> read_members(const std::filesystem::path& file);
 // The rack of each node that the file names.
 Result<std::map<std::string, std::string>> read_racks(const std::filesystem::path& file);
-// A show is ended by turning every camera off. That does not retire its machines, as turning off some does.
+// A show is ended by turning every camera off. That does not retire them, as turning off some does.
 bool has_ended(const std::vector<Member>& members);
 
 }  // namespace framealign::show

@@ -28,7 +28,7 @@ struct Task {
 struct Plan {
   WallTime modified{};
   std::vector<Task> tasks;
-  std::vector<std::string> finishing_machines;  // of a show that has ended, whose spools may still hold some of it
+  std::vector<std::string> finishing_machines;  // of cameras that are off, whose spools may still hold some of the show
   FRAMEALIGN_FIELDS(modified, tasks, finishing_machines)
 
   ShowRoll roll() const;

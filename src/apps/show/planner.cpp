@@ -239,9 +239,8 @@ Result<Plan> make_plan(const std::filesystem::path& file) {
   }
   std::map<std::pair<std::string, std::string>, std::string> holders;  // by machine and place
   std::map<std::string, std::string> machines;                         // as first spelt, by the name in lower case
-  const bool is_over = has_ended(*members);
   for (const Member& member : *members) {
-    if (is_over && member.runner == Runner::agent)
+    if (member.off && member.runner == Runner::agent)
       plan.finishing_machines.push_back(member.fillings.machine.value_or(""));
     if (member.off) continue;
     TaskPlanner planner(file, member, cameras);

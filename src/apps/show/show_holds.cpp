@@ -223,7 +223,8 @@ void ShowHolds::register_hold(Recording& recording, ClusterTime asked) {
   for (Debt& debt : debts) {
     if (std::ranges::count(own, debt.cameras) == 0) debt.until = std::min(debt.until, asked);
   }
-  add(debts, asked_by(task, asked - rewind_of(task)));
+  if (word.state == HoldState::complete && !never_began) recording.goes_on_at = std::max(recording.goes_on_at, word.to);
+  add(debts, asked_by(task, std::clamp(recording.goes_on_at, asked - rewind_of(task), asked)));
   add(debts, recording.inherited);
   if (debts == recording.debts || ++recording.words > kMostWords) return;
   recording.keeper->publish(hold_for(debts, has_sound(task), HoldState::expected));
@@ -238,6 +239,9 @@ void ShowHolds::hand_over(Recording& former, ClusterTime asked) {
   if (word.state != HoldState::recording) {
     add(former.debts, former.inherited);
     add(former.debts, between(asked_by(former.task, asked - former.unregistered_for), {}, asked));
+  }
+  for (Recording* heir : heirs_of(former)) {
+    if (has_its_folder(heir->task, former.task)) heir->goes_on_at = asked;
   }
   const bool has_stopped = former.is_left_over && word.to == Hold::kOpenEnded && word.written_through != ClusterTime{};
   if (word.state == HoldState::recording && !has_stopped) return;

@@ -45,8 +45,9 @@ class ShowHolds {
     bool is_left_over = false;  // by the last gateway, or by another machine's
     bool is_elsewhere = false;
     bool has_handed_over = false;
-    Debts inherited;  // and not yet registered
-    Debts debts;      // by the nodes' word; of one that is withdrawing, only those that its files lack
+    ClusterTime goes_on_at = ClusterTime::min();  // in a used folder, whose files no rewind can reach behind
+    Debts inherited;                              // and not yet registered
+    Debts debts;  // by the nodes' word; of one that is withdrawing, only those that its files lack
   };
 
   void enter(Recording& recording, Stage stage);

@@ -129,6 +129,8 @@ class ShowDiagnosis {
     }
     // One that went silent has a line already, or has been dismissed. One with no tasks left may stop.
     if (runner != nullptr && (!runner->latest.goodbye || part.digest == 0)) return;
+    const auto has_cameras = [](const ShowPart& each) { return each.runner == Runner::agent && each.digest != 0; };
+    if (part.digest == 0 && std::ranges::any_of(overview_.roll.parts, has_cameras)) return;  // it is retired
     const Duration absence = runner != nullptr ? runner->silence : overview_.time_of_day - overview_.roll.modified;
     if (overview_.is_dismissed(part.machine, absence)) return;
     Problem& problem =

@@ -9,6 +9,7 @@
 #include "apps/verdicts/shortfall.h"
 #include "base/core/camera_choice.h"
 #include "base/core/track_name.h"
+#include "base/wire/debts.h"
 #include "cluster/links/placement.h"
 
 namespace framealign {
@@ -16,6 +17,8 @@ namespace {
 
 constexpr Duration kPauseBetweenFrames = 2 * Watermark::kInterval;  // a source that lists none for so long has stopped
 constexpr Duration kDiskFullSoon = 15min;
+
+std::string text_of(HoldId id) { return fmt::format("{:x}", id); }
 
 class Judge {
  public:
@@ -29,6 +32,7 @@ class Judge {
     const ClusterTime show_began = start_of_present_show(catalog_, terms_.machines);
     judge_stopped_machines(show_began);
     judge_cameras(show_began);
+    find_successors();
     judge_holds();
     judge_unlisted();
     judge_catalogs();
@@ -146,6 +150,63 @@ class Judge {
     }
   }
 
+  // Each folder and machine that a recording has had keeps its name, and the operator means those that it has left.
+  void find_successors() {
+    verdict_.successors = terms_.successors;
+    std::map<std::string, std::vector<Hold>> by_name;
+    for (Hold& hold : holds_in(catalog_)) {
+      if (hold.is_honoured() && terms_.without.contains(hold.name)) by_name[hold.name].push_back(std::move(hold));
+    }
+    for (const std::vector<Hold>& holds : by_name | std::views::values) {
+      const Hold* latest = latest_recording_among(holds);
+      const auto is_another = [&](const Hold& hold) {
+        return &hold != latest && hold.id != hold_of_added_cameras(latest->id) && !is_connected(hold) &&
+               (hold.is_open() || what_is_lacked(hold, shortfall_of(hold), true));
+      };
+      if (latest != nullptr && std::ranges::any_of(holds, is_another)) verdict_.successors.insert(latest->id);
+    }
+  }
+
+  // Of those that are open. A library's output says nothing of files, and is none.
+  const Hold* latest_recording_among(const std::vector<Hold>& holds) const {
+    const auto rank_of = [this](const Hold& hold) {
+      return std::tuple(is_connected(hold), std::max(hold.from, hold.written_through),
+                        hold.state == HoldState::expected);
+    };
+    std::set<HoldId> of_added_cameras;
+    for (const Hold& hold : holds) of_added_cameras.insert(hold_of_added_cameras(hold.id));
+    const Hold* latest = nullptr;
+    for (const Hold& hold : holds) {
+      const bool has_files = hold.state == HoldState::recording && hold.written_through != ClusterTime{};
+      if (!has_files && (hold.state != HoldState::expected || of_added_cameras.contains(hold.id))) continue;
+      if (latest == nullptr || rank_of(hold) > rank_of(*latest)) latest = &hold;
+    }
+    return latest;
+  }
+
+  // What `--without` takes for it.
+  std::string handle_of(const Hold& hold) const {
+    for (const HoldId successor : verdict_.successors) {
+      if (hold.id == successor || hold.id == hold_of_added_cameras(successor)) return text_of(successor);
+    }
+    return hold.name;
+  }
+
+  bool is_named(const Hold& hold) const {
+    return terms_.without.contains(handle_of(hold)) || terms_.without.contains(text_of(hold.id));
+  }
+
+  std::string option_for(const Hold& hold) const {
+    const std::string handle = handle_of(hold);
+    return handle == hold.name ? "--without"
+                               : fmt::format("--without {}, since its name gives up only earlier ones", handle);
+  }
+
+  HoldShortfall shortfall_of(const Hold& hold) const {
+    return framealign::shortfall_of(
+        hold, {catalog_, evidence_.eras, std::bind_front(&Judge::is_given_up, this), nodes_keep_more_for(hold)});
+  }
+
   void judge_holds() {
     std::set<std::string> checked;
     std::set<std::string> open;
@@ -170,7 +231,7 @@ class Judge {
 
   void judge_damaged(const CatalogRecord& record, const std::string& error) {
     if (catalog_.version_of({RecordKind::hold_closure, record.key.author}) >= record.version) return;
-    const std::string name = fmt::format("{:x}", record.key.author);
+    const std::string name = text_of(record.key.author);
     if (terms_.without.contains(name))
       return verdict_.closures.push_back(closure_of({.id = record.key.author, .version = record.version}));
     await("{}; run its recorder again, or give it up with --without {}", error, name);
@@ -285,20 +346,20 @@ class Judge {
   }
 
   void judge(const Hold& hold) {
-    HoldShortfall shortfall = shortfall_of(
-        hold, {catalog_, evidence_.eras, std::bind_front(&Judge::is_given_up, this), nodes_keep_more_for(hold)});
+    HoldShortfall shortfall = shortfall_of(hold);
     write_off_with_nodes(hold, shortfall);
     name_losses(hold, shortfall);
-    const bool is_named = terms_.without.contains(hold.name);
     const bool has_stopped = !is_connected(hold);
     const std::optional<std::string> lacked = what_is_lacked(hold, shortfall, has_stopped);
-    if (has_stopped && is_named) return give_up(hold, lacked);
+    if (has_stopped && is_named(hold)) return give_up(hold, lacked);
     judge_forgotten_sources(hold);
-    has_unaccepted_losses_ |= shortfall.has_losses() && !terms_.accepts_losses && !is_named;
+    has_unaccepted_losses_ |= shortfall.has_losses() && !terms_.accepts_losses && !is_named(hold);
     if (any_node_says(hold, &HoldStanding::lacks_room_for_copies))
-      await("recording {} leaves no room for second copies; run it, add a node, or give it up with --without",
-            hold.name);
-    if (hold.state == HoldState::expected) {
+      await("recording {} leaves no room for second copies; run it, add a node, or give it up with {}", hold.name,
+            option_for(hold));
+    if (hold.state == HoldState::expected && handle_of(hold) != hold.name) {
+      await("recorder {} has yet to begin; mend it, or give it up with {}", hold.name, option_for(hold));
+    } else if (hold.state == HoldState::expected) {
       unheard_.insert(hold.name);
     } else if (lacked) {
       name_what_is_lacked(hold, *lacked, has_stopped);
@@ -321,8 +382,8 @@ class Judge {
       await("recorder {} went silent before the end, and lacks {}; it kept no cursor, so give it up with --without",
             hold.name, what);
     } else if (has_stopped) {
-      await("recorder {} {}, and lacks {}; run it again, or give it up with --without", hold.name,
-            hold.is_open() ? "went silent before the end" : "has ended", what);
+      await("recorder {} {}, and lacks {}; run it again, or give it up with {}", hold.name,
+            hold.is_open() ? "went silent before the end" : "has ended", what, option_for(hold));
     } else {
       await("recorder {} is reading to the end", hold.name);
     }

@@ -29,6 +29,7 @@ struct FinishTerms {
   std::set<std::string> silent_recorders;
   bool may_close = true;                                     // otherwise nobody else hears of what is given up
   std::map<std::string, std::vector<std::string>> recorded;  // the names and patterns of each of `recordings`
+  std::set<HoldId> successors;                               // as an earlier verdict of this inquiry found them
 };
 
 struct MemberEvidence {
@@ -67,6 +68,7 @@ struct FinishVerdict {
   std::vector<CatalogRecord> urgent_closures;  // of those, the ones that a full disk or a recorder waits for
   std::vector<std::string> urgent_losses;      // of those holds; no later verdict can name them
   std::set<std::string> dismissals;            // what is given up, and has no record to close
+  std::set<HoldId> successors;                 // of namesakes that are given up; only its id gives up such a one
 
   // Only a verdict that has heard every node knows who is truly silent, but a full disk cannot wait for the show to
   // end.

@@ -104,6 +104,8 @@ void FinishInquiry::look() {
   verdict_ = judge_finish(catalog_, evidence_, terms_);
   if (verdict_.safety == Safety::unknown && !follower_.problem().empty())
     verdict_.awaited.push_back(follower_.problem());
+  if (host_.now() - began_ >= kShortestLook)
+    terms_.successors.insert(verdict_.successors.begin(), verdict_.successors.end());
   close_what_cannot_wait();
 }
 

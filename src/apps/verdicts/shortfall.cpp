@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <cmath>
 #include <ranges>
 
 #include "base/core/track_name.h"
@@ -49,16 +50,32 @@ void count_missed(const HeldCamera& camera, const MissedRange& missed, const Sho
   shortfall.lost[missed.loss].add(camera.name, frames.size() - unsaved);
 }
 
+// Only a recorder that has read a run knows at which frames its own time begins and ends.
+double part_within(const Hold& hold, const RunStanding& run, const Catalog& catalog) {
+  const ManifestRun& listed = run.listed;
+  const ClusterTime first = listed.eras.empty() ? listed.earliest : listed.eras.front().first.instant;
+  const ClusterTime last = listed.open() ? catalog.sources().at(run.source).watermark.through : listed.latest;
+  if (first == ClusterTime{} || last <= first) return 1;
+  const Duration within = std::min(last, hold.to) - std::max(first, hold.start_of(listed.camera));
+  return to_seconds(std::max(within, 0ns)) / to_seconds(last - first);
+}
+
 void count_unsettled(const Hold& hold, const RunStanding& run, const ShortfallFacts& facts, HoldShortfall& shortfall) {
   RangeSet frames = unsettled_frames(hold, run, facts.eras);
   if (frames.empty()) return;
   const std::string& camera = run.listed.camera;
+  const double part = frames.size() == frames_of(run).size() ? part_within(hold, run, facts.catalog) : 1;
   if (facts.is_given_up(run.source)) {
     shortfall.given_up.add(camera, frames.shared_with(run.to_come).size());
     frames.remove(run.to_come);
   }
   const RangeSet lacked = frames.without(set_of(run.listed.dropped));
-  shortfall.lacked.add(camera, lacked.size());
+  if (part < 1 && !lacked.empty()) {
+    const double about = std::round(part * static_cast<double>(lacked.size()));
+    shortfall.lacked.add_about(camera, static_cast<uint64_t>(std::max(about, 1.0)));
+  } else {
+    shortfall.lacked.add(camera, lacked.size());
+  }
   shortfall.awaits_a_source |= !lacked.shared_with(run.to_come).empty();
   shortfall.lost[Loss::dropped].add(camera, frames.size() - lacked.size());
 }
@@ -89,7 +106,7 @@ std::string Tally::text() const {
   uint64_t frames = 0;
   for (const uint64_t each : by_camera_ | std::views::values) frames += each;
   const size_t others = by_camera_.size() - std::min(by_camera_.size(), kMostNamed);
-  return fmt::format("{} frames of {}{}", frames,
+  return fmt::format("{}{} frames of {}{}", is_rough_ ? "about " : "", frames,
                      fmt::join(by_camera_ | std::views::keys | std::views::take(kMostNamed), ", "),
                      others > 0 ? fmt::format(" and {} more", others) : "");
 }

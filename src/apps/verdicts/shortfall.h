@@ -15,11 +15,16 @@ class Tally {
   void add(const std::string& camera, uint64_t frames) {
     if (frames > 0) by_camera_[camera] += frames;
   }
+  void add_about(const std::string& camera, uint64_t frames) {
+    add(camera, frames);
+    is_rough_ = true;
+  }
   bool empty() const { return by_camera_.empty(); }
   std::string text() const;
 
  private:
   std::map<std::string, uint64_t> by_camera_;
+  bool is_rough_ = false;
 };
 
 // What one recording's files lack.
