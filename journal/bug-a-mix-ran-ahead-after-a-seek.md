@@ -15,6 +15,7 @@ Its own flush also waits for that, and never overlaps the seek's. A mixer goes o
 
 ## Test
 `test_a_mix_does_not_run_ahead_while_its_other_input_is_slow_to_seek`, which holds the other input's seek up for 250 ms. Without the fix, the mix was 4.4 s ahead of the clock at the first seek.
+On four cores with four busy loops, all stalled for up to 300 ms every 2 s, the test that CI refused failed 3 times in 24 before, by 9 to 10 s. Afterwards all six tests of seeks passed 20 times in 20.
 
 ## What was weighed
 A drain query also waits for the mixer, but passes on to sinks that may be waiting for their first buffer.

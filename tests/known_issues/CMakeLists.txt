@@ -22,7 +22,6 @@ known_issue(camera_added_on_a_starved_link 10 framealign sim tests/scenarios/cam
 known_issue(camera_is_recorded_through_its_break 3 tests/copier/copier_tests --gtest_also_run_disabled_tests --gtest_filter=Copying.DISABLED_ARunningCamera*)
 known_issue(camera_that_opens_late_is_called_late 50)
 known_issue(changing_cameras_beside_a_lossy_node 10 framealign sim tests/scenarios/one-lossy-node-is-no-shortage.toml --explore 200 --seed 1 --no-shrink --stop-at-first --jobs 1)
-known_issue(clip_of_sound_counts_at_60_fps 80)
 known_issue(cluster_waits_for_a_retired_seat 10 framealign sim --explore 1 --seed 308 --recordings --no-shrink --jobs 1)
 known_issue(copy_takes_a_cut_off_namesakes_hold 3 tests/ledger/ledger_tests --gtest_also_run_disabled_tests --gtest_filter=KeptForAnOutput.DISABLED_*)
 known_issue(exposure_splits_after_a_break 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/exposure_splits_after_a_break.toml)

@@ -132,10 +132,46 @@ TEST(Retimer, StampsThatWanderOrTickCoarselyKeepTheirCamerasRate) {
             seed < 10 ? capture / 10ms * 10ms : capture + 1us * static_cast<int64_t>(random() % 6000);
         retimer.add(
             {.timing = {.pts = TimelineTime(stamp)}, .arrival = {MachineTime(1h + capture)}, .key = frame == 0});
-        ASSERT_FALSE(retimer.needs_new_rate()) << frames << " with seed " << seed;
+        const bool mends_its_form = retimer.rate() != rate && retimer.best_rate() == rate;
+        ASSERT_TRUE(!retimer.needs_new_rate() || mends_its_form) << frames << " with seed " << seed;
       }
       const double error = to_seconds(retimer.rate().period()) * frames - 1;
       ASSERT_NEAR(error, 0, is_stated ? 1e-6 : 0.0011) << frames << " with seed " << seed;
+    }
+  }
+}
+
+// The rate of each timeline in a minute and a half, which `ingest` begins whenever it is asked to.
+std::vector<FrameRate> rates_of_uneven_stamps(Duration period, uint64_t seed) {
+  const auto host = must(RealHost::create());
+  StampReader stamps(*host, false);
+  std::mt19937_64 random(seed);
+  std::optional<Retimer> retimer;
+  std::vector<FrameRate> rates;
+  for (Duration capture = 1s + 1ms * static_cast<int64_t>(seed); capture < 90s; capture += period) {
+    const bool begins = !retimer || retimer->needs_new_rate();
+    if (begins) {
+      retimer.emplace(stamps, TimingOptions{.declared_delay = kDelay}, retimer ? retimer->best_rate() : std::nullopt);
+      retimer->start_run(0);
+      rates.emplace_back();
+    }
+    const Duration stamp =
+        seed == 0 ? capture / 10ms * 10ms : capture + 1us * static_cast<int64_t>(random() % (2000 * seed));
+    retimer->add({.timing = {.pts = TimelineTime(stamp)}, .arrival = {MachineTime(1h + capture)}, .key = begins});
+    while (retimer->take()) rates.back() = retimer->rate();
+  }
+  return rates;
+}
+
+TEST(Retimer, UnevenStampsShowInTheEndWhetherTheirRateIsNtsc) {
+  for (const FrameRate rate : {FrameRate{30, 1}, {30000, 1001}, {60, 1}, {60000, 1001}, {25, 1}}) {
+    for (const int64_t crystal_ppm : {-100, 100}) {
+      for (uint64_t seed = 0; seed < 4; ++seed) {
+        SCOPED_TRACE(fmt::format("{}/{} at {} ppm, seed {}", rate.frames, rate.seconds, crystal_ppm, seed));
+        const auto rates = rates_of_uneven_stamps(rate.period() + rate.period() * crystal_ppm / 1'000'000, seed);
+        EXPECT_EQ(rates.back(), rate);
+        EXPECT_LE(rates.size(), 2);
+      }
     }
   }
 }

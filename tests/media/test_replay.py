@@ -1,5 +1,7 @@
 """`serve` and `clip` go back to a timecode that a recording's gaps.csv printed."""
 import csv
+import re
+import shlex
 import signal
 import subprocess
 import time
@@ -8,7 +10,7 @@ import unittest
 import numpy
 
 from cluster import PATIENCE, Cluster, wait_until
-from studio import FPS, Camera, Studio, free_port, raw_now
+from studio import FFMPEG, FPS, TS_MUXER, Camera, Studio, free_port, raw_now
 from switcher import TICKS_PER_FRAME, Decoder
 
 
@@ -19,6 +21,25 @@ def shifted(timecode: str, frames: int) -> str:
 
 
 class ReplayTest(unittest.TestCase):
+    def test_sound_that_is_clipped_alone_counts_its_cameras_frames(self) -> None:
+        cluster = self.enterContext(Cluster())
+        Studio(cluster).shell(
+            f"{shlex.join(FFMPEG)} -v error -f lavfi -i 'testsrc2=s=128x72:r=25,realtime[out0];sine=r=48000[out1]' "
+            f"-c:v libx264 -tune zerolatency -g 25 -c:a mp2 -max_interleave_delta 1 {TS_MUXER} - | "
+            "framealign ingest cam --declared-delay-ms 200 --fps 25")
+        wait_until(lambda: cluster.run("clip", "cam.audio", "--last-s", "2", "--to", f"{cluster.folder}/{raw_now()}")
+                   and any(cluster.folder.glob("*/*audio.mp4")), "its sound is saved")
+        time.sleep(3)
+        start, end = (time.strftime("%T", time.localtime(time.time() + offset)) for offset in (-1, 1))
+        for place, (name, fraction) in enumerate([("cam", ".8"), ("cam.audio", ".8"), ("cam.audio", ":20")]):
+            folder = cluster.folder / f"clip{place}"
+            clipped = cluster.run("clip", name, "--start", start + fraction, "--end", end, "--to", str(folder))
+            self.assertEqual(clipped.returncode, 0, clipped.stderr)
+            file = folder / (name.replace(".", "%2E") + ".mp4")
+            said = subprocess.run(["ffprobe", file], capture_output=True, text=True).stderr
+            self.assertEqual(set(re.findall(r"\d\d:\d\d:\d\d:\d\d", said)), {start + ":20"}, said)
+            self.assertEqual("timecode at 25 fps" in said, name != "cam")
+
     def test_a_hole_is_clipped_and_replayed_from_another_angle(self) -> None:
         cluster = self.enterContext(Cluster())
         studio = Studio(cluster, punctual=True)

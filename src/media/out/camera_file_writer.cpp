@@ -248,7 +248,7 @@ void CameraFileWriter::start_part(MovieLayout::Track first, ClusterTime time, Cl
   bytes_ = 0;
   surpluses_ = {};
   state_.takes_new_sound = true;
-  state_.layout = {{std::move(first)}};
+  state_.layout.tracks = {std::move(first)};
   // Sound is not moved to a frame's tick, so its file starts at the tick before.
   const Duration early = starts_with_sound ? state_.layout.rate().period() / 2 : 0ns;
   state_.layout.first_frame =

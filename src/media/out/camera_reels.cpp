@@ -26,7 +26,8 @@ size_t CameraReels::track_of(const Handed& handed) const {
 }
 
 void CameraReels::take(size_t reel, const Handed& handed) {
-  while (reels_.size() <= reel) add({.camera = camera_}, {});
+  while (reels_.size() <= reel)
+    add({.camera = camera_, .layout = {.rate_without_picture = rate_without_picture_.value_or(FrameRate{})}}, {});
   const Camera* log = &logs_.try_emplace(handed.log, Camera{handed.log}).first->second;
   reels_[reel].waiting[log].push_back(handed);
   if (handed.entry.header.kind == EntryKind::end) return;
@@ -58,6 +59,7 @@ std::string CameraReels::rows_of(std::span<const Lack> lacks) const {
     if (const TrackFormat* picture = strand.writer.state().layout.format_of(0); picture != nullptr && !known)
       known = picture->rate;
   }
+  if (!known) known = rate_without_picture_;
   const FrameRate rate = known.value_or(FrameRate{});
   std::string rows;
   for (const Lack& lack : lacks) {

@@ -22,6 +22,7 @@ class CameraReels {
         start_of_recording_(start_of_recording) {}
 
   CameraFileWriter& add(CameraFileWriter::State state, Reel written);
+  void count_sound_at(FrameRate rate) { rate_without_picture_ = rate; }  // in the reels that take() begins
   void take(size_t reel, const Handed& handed);
   std::vector<CameraFileWriter::Passage> cut(size_t reel, ClusterTime through, bool last);
 
@@ -44,6 +45,7 @@ class CameraReels {
   Calendar calendar_;
   GapIndex& gaps_;
   ClusterTime start_of_recording_;
+  std::optional<FrameRate> rate_without_picture_;
   std::map<std::string, Camera> logs_;
   std::deque<Strand> reels_;
 };

@@ -12,6 +12,7 @@
 #include "media/out/chunk_folder.h"
 #include "media/out/held_picture.h"
 #include "media/out/sample_store.h"
+#include "media/out/timecode.h"
 #include "playout/copier/copier.h"
 
 namespace framealign::media {
@@ -22,14 +23,17 @@ constexpr Duration kCutInterval = 250ms;
 constexpr Duration kLongestLead = 20s;
 constexpr size_t kMaxHeldBytes = size_t{256} << 20;
 
+using PictureRates = std::map<std::string, FrameRate>;  // by track of sound that is clipped without its picture
+
 // A file's tracks are fixed once it is begun, and sound may start at any time. So files are written at the end.
 class ClipFiles : public Sink {
  public:
-  ClipFiles(const Destination& to, ClipBounds bounds, Calendar calendar)
-      : to_(to), bounds_(bounds), calendar_(calendar) {}
+  ClipFiles(const Destination& to, ClipBounds bounds, Calendar calendar, const PictureRates& rates)
+      : to_(to), bounds_(bounds), calendar_(calendar), rates_(rates) {}
 
   Result<CameraRecord> open(const std::string& camera) override {
-    cameras_.emplace(camera, Gathered{{camera, bounds_, calendar_, gaps_}});
+    Gathered& gathered = cameras_.emplace(camera, Gathered{{camera, bounds_, calendar_, gaps_}}).first->second;
+    if (rates_.contains(camera)) gathered.reels.count_sound_at(rates_.at(camera));
     return {};
   }
 
@@ -128,6 +132,7 @@ class ClipFiles : public Sink {
   const Destination& to_;
   ClipBounds bounds_;
   Calendar calendar_;
+  const PictureRates& rates_;
   GapIndex gaps_;
   std::map<std::string, Gathered> cameras_;
   size_t bytes_ = 0;
@@ -150,12 +155,12 @@ class Clipper {
  public:
   // With intra refresh, its frames must be `read` from some time before its start.
   Clipper(LedgerClient& client, const Selection& selection, const Destination& to, ClipBounds bounds, ClipBounds read,
-          Duration patience)
+          Duration patience, const PictureRates& rates)
       : client_(client),
         selection_(selection),
         end_(read.end),
         patience_(patience),
-        files_(to, bounds, client.calendar()),
+        files_(to, bounds, client.calendar(), rates),
         chunks_(to.folder),
         copier_(client.host(), client.reader(), nullptr, chunks_, files_,
                 {terms_from(read.start), sound_names(selection.with_sound), patience, true}) {}
@@ -220,11 +225,18 @@ class Clipper {
 
 Result<> clip_within(LedgerClient& client, const Selection& selection, const Destination& to, ClipBounds bounds,
                      Duration patience) {
+  PictureRates rates;
+  for (const std::string& name : selection.cameras) {
+    const Result<std::optional<FrameRate>> rate =
+        rate_of_its_picture(client, name, std::min(bounds.start, client.now().value_or(bounds.start)));
+    if (!rate) return tl::unexpected(rate.error());
+    if (*rate) rates[name] = rate_for_files(**rate);
+  }
   if (auto listed = client.list({selection.cameras, bounds.start}); !listed) return listed;
   client.warn_of_uncovered_sound(selection.cameras);
   ClipBounds read = in_any_era(bounds, client);
   for (bool first_try = true;; first_try = false) {
-    Clipper clipper(client, selection, to, bounds, read, patience);
+    Clipper clipper(client, selection, to, bounds, read, patience, rates);
     Result<> clipped = clipper.run(first_try);
     if (!first_try || !clipped || clipper.lead_needed() == 0ns) {
       client.report(selection.cameras,

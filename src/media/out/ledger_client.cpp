@@ -67,7 +67,8 @@ Result<std::unique_ptr<LedgerClient>> LedgerClient::open(const Selection& select
   client->signals_ = client->host_->watch_signals({SIGINT, SIGTERM},
                                                   [self = client.get()](int /*signal*/) { ++self->signals_caught_; });
   client->identity_ = {.name = output.name, .instance = client->host_->random(), .complete = true, .replay = is_replay};
-  if (selection.with_sound) client->sound_key_ = selection.identity();
+  client->key_ = selection.identity();
+  if (selection.with_sound) client->sound_key_ = client->key_;
   client->began_ = client->host_->now();
   return client;
 }

@@ -22,6 +22,7 @@ class LedgerClient {
   // A signal ends it too. It logs what keeps frames from coming, and returns whether `done()` held.
   bool wait(const std::function<bool()>& done, Duration longest);
   Result<> list(LedgerQuery query);  // and wait for the answer
+  bool may_watch(const std::string& camera) const { return !key_ || key_->may(Action::watch, camera); }
   bool stopping() const { return signals_caught_ > 0; }
   bool stopping_at_once() const { return signals_caught_ > 1; }
 
@@ -42,6 +43,7 @@ class LedgerClient {
   int signals_caught_ = 0;
   std::string logged_problem_;
   OutputReport identity_;
+  std::optional<Identity> key_;
   std::optional<Identity> sound_key_;  // if it takes sound
   MachineTime began_;
   uint64_t newly_missing_ = 0;

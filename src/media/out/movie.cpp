@@ -33,7 +33,7 @@ const TrackFormat* MovieLayout::format_of(size_t track) const {
   return found == tracks.end() ? nullptr : &found->format;
 }
 
-FrameRate MovieLayout::rate() const { return format_of(0) == nullptr ? FrameRate{} : format_of(0)->rate; }
+FrameRate MovieLayout::rate() const { return format_of(0) == nullptr ? rate_without_picture : format_of(0)->rate; }
 int64_t MovieLayout::ticks_per_frame() const { return rate().seconds * scale_of(rate()); }
 
 AVRational MovieLayout::tick_of(size_t track) const {
@@ -61,7 +61,12 @@ Result<> MovieMuxer::start(const TrackIds& ids, bool with_timecode, Dictionary::
   }
   // A timecode track must belong to a picture.
   const bool has_picture = ids[0] != 0 && layout_.format_of(0) != nullptr;
-  if (!has_picture && !timecode.empty()) av_dict_set(&muxer_.context().metadata, "comment", timecode.c_str(), 0);
+  if (!has_picture && !timecode.empty()) {
+    const std::string rate =
+        fmt::format("timecode at {:.4g} fps", 1 / to_seconds(timecode_rate(layout_.rate()).period()));
+    av_dict_set(&muxer_.context().metadata, "comment", timecode.c_str(), 0);
+    av_dict_set(&muxer_.context().metadata, "description", rate.c_str(), 0);
+  }
   options["movie_timescale"] = std::to_string(layout_.tick_of(0).den);  // so that edits are exact
   options["use_stream_ids_as_track_ids"] = "1";
   return muxer_.start(options);

@@ -26,6 +26,7 @@ struct MovieLayout {
   std::vector<Track> tracks;  // by number
   int64_t first_frame = 0;    // the number of the frame at PTS 0; see timecode.h
   FRAMEALIGN_FIELDS(tracks, first_frame)
+  FrameRate rate_without_picture;  // only a clip knows its camera's
 
   const TrackFormat* format_of(size_t track) const;  // null if it has no such track
   FrameRate rate() const;                            // that numbers its frames, even if it has only sound

@@ -31,8 +31,8 @@ std::optional<std::pair<RunId, Stretch>> first_held(const Listing& listing, cons
   return first;
 }
 
-// Of the camera's first saved frame from about that time on.
-Result<FrameRate> rate_at(LedgerClient& client, const std::string& camera, ClusterTime time) {
+// The camera's first saved frame from about that time on, if there is one.
+Result<std::optional<EntryHeader>> frame_at(LedgerClient& client, const std::string& camera, ClusterTime time) {
   const ClusterTime from = std::max(time - kRateLookBack, ClusterTime(1ns));
   if (auto listed = client.list({{camera}, from, ClusterTime::max(), false}); !listed)
     return tl::unexpected(listed.error());
@@ -42,12 +42,30 @@ Result<FrameRate> rate_at(LedgerClient& client, const std::string& camera, Clust
                           [fetched](std::vector<Entry> entries) { *fetched = std::move(entries); });
     client.wait([&] { return fetched->has_value(); }, kAnswerWithin);
   }
-  if (*fetched && !(*fetched)->empty()) return (*fetched)->front().header.rate;
-  return failure("a timecode counts the first camera's frames, but history has no pictures then from {}. {}", camera,
-                 what_exists(client));
+  return *fetched && !(*fetched)->empty() ? std::optional((*fetched)->front().header) : std::nullopt;
+}
+
+// At which its timecodes count.
+Result<FrameRate> rate_at(LedgerClient& client, const std::string& camera, ClusterTime time) {
+  return frame_at(client, camera, time).and_then([&](const std::optional<EntryHeader>& frame) -> Result<FrameRate> {
+    if (!frame) {
+      return failure("a timecode counts the first camera's frames, but history has no pictures then from {}. {}",
+                     camera, what_exists(client));
+    }
+    if (!is_sound(frame->format)) return frame->rate;
+    return rate_of_its_picture(client, camera, time).map([](auto rate) { return rate.value_or(FrameRate{}); });
+  });
 }
 
 }  // namespace
+
+Result<std::optional<FrameRate>> rate_of_its_picture(LedgerClient& client, const std::string& track, ClusterTime time) {
+  const std::string camera = camera_of(track);
+  if (camera == track || !client.may_watch(camera)) return std::nullopt;
+  return frame_at(client, camera, time).map([](const std::optional<EntryHeader>& frame) {
+    return frame && !is_sound(frame->format) ? std::optional(frame->rate) : std::nullopt;
+  });
+}
 
 std::string clock_text(const View& view, ClusterTime time) {
   const auto since_1970 = time_of_day(view, time).value_or(WallTime{}).time_since_epoch();

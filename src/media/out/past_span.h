@@ -31,4 +31,7 @@ std::optional<ClusterTime> first_picture(const Listing& listing, const std::stri
 std::string what_exists(LedgerClient& client);
 std::string clock_text(const View& view, ClusterTime time);  // HH:MM:SS, in the local time zone
 
+// For a track of sound. Empty if the history has no pictures of its camera from then on that this key may watch.
+Result<std::optional<FrameRate>> rate_of_its_picture(LedgerClient& client, const std::string& track, ClusterTime time);
+
 }  // namespace framealign::media

@@ -10,7 +10,8 @@
 namespace framealign::media {
 namespace {
 
-constexpr size_t kMaxStamps = 512;
+constexpr size_t kMaxStamps = 2048;
+constexpr size_t kLeastForAForm = 512;
 constexpr Duration kUsualDelay = 1500us;
 constexpr Duration kPrompt = 500us;
 constexpr size_t kPromptOneIn = 6;
@@ -183,6 +184,21 @@ std::optional<Cadence::Reading> Cadence::read(size_t frames, Duration span) cons
   const auto lately = static_cast<ptrdiff_t>(std::min(stamps_.size(), 2 * stamps.size()));
   if (reading.steady) tell_from_ntsc(reading, std::vector(stamps_.end() - lately, stamps_.end()));
   return reading;
+}
+
+// A frame that is left out spoils a line, so the short ones are tried too.
+std::optional<FrameRate> Cadence::other_form_than(FrameRate rate) const {
+  const auto whole = static_cast<uint32_t>(std::round(1 / to_seconds(rate.period())));
+  if (whole == 0 || !has_ntsc_form(whole)) return std::nullopt;
+  const FrameRate other = rate == FrameRate{whole, 1} ? FrameRate{whole * 1000, 1001} : FrameRate{whole, 1};
+  for (size_t count = kLeastForAForm; count <= stamps_.size(); count += kLeastForAForm) {
+    const std::optional<Reading> line =
+        read_uneven(std::vector(stamps_.end() - static_cast<ptrdiff_t>(count), stamps_.end()));
+    if (!line) break;
+    const double room = kMostCrystalError + to_seconds(line->doubt) / to_seconds(line->period);
+    if (misfit(rate, line->period) > room && misfit(other, line->period) < kMostCrystalError) return other;
+  }
+  return std::nullopt;
 }
 
 bool Cadence::comes_in_bursts(Duration period, size_t frames) const {

@@ -41,6 +41,8 @@ class Cadence {
   std::optional<Duration> period_despite_bursts() const;
   // So many are as early as those that a rate which varies about this period is ruled out too.
   bool proves(Duration period, size_t frames) const { return floor_at(period, frames).firm; }
+  // Uneven stamps take many seconds to tell 30 from 29.97. If they have ruled this form out, the other.
+  std::optional<FrameRate> other_form_than(FrameRate rate) const;
 
  private:
   struct Floor {

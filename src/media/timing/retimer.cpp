@@ -20,6 +20,7 @@ constexpr Duration kFirstStill = 500ms;
 constexpr Duration kFirstStillWithNoRate = 10s;
 // From then on, the rate is read this often, over this much.
 constexpr int64_t kFramesBetweenReadings = 16;
+constexpr int64_t kFramesBetweenForms = 128;
 constexpr size_t kLaterFrames = 32;
 constexpr Duration kLaterSpan = 1500ms;
 constexpr int kSmootherFollows = 850;           // a period that differs by one part in this many
@@ -230,6 +231,8 @@ void Retimer::follow_cadence(const Turn& turn) {
     reading_.steady = reading->steady;
     wrong_rate_since_ = contradicts_rate(*reading) ? std::optional(wrong_rate_since_.value_or(turn.pts)) : std::nullopt;
   }
+  if (turns_ % kFramesBetweenForms == 0 && !other_form_ && !is_rate_stated())
+    other_form_ = cadence_.other_form_than(rate());
   const bool smooths = software_stamps_ && reading_.steady;
   if (smoother_ && (!smooths || smoother_->period() != reading_.period)) {
     smoother_->flush(smoothed_);
@@ -264,19 +267,20 @@ bool Retimer::contradicts_rate(const Cadence::Reading& reading) const {
   if (!reading.steady) return reading.period < period / 2;
   if (reading.period < period * 19 / 20) return true;
   // The first frames may have been too few to tell 60 from 59.94, or too uneven to tell anything.
-  const bool was_stated = rate_ == options_.rate || rate_ == stated_rate_;
   const bool leaves_frames_out = reading.period > period * 3 / 2 && is_whole_periods(reading.period, period);
   const FrameRate measured = nominal_rate(reading, {});
   const bool is_odd = measured.seconds == 100;  // its last place is noise
   const bool differs = is_odd ? reading.period > period + period / kSameRate : measured != rate_;
-  return !was_stated && !leaves_frames_out && differs;
+  const bool is_within_doubt = std::chrono::abs(reading.period - period) < reading.doubt;
+  return !is_rate_stated() && !leaves_frames_out && differs && !is_within_doubt;
 }
 
 bool Retimer::needs_new_rate() const {
-  return wrong_rate_since_ && last_pts_ && *last_pts_ - *wrong_rate_since_ > kWrongRateFor;
+  return other_form_ || (wrong_rate_since_ && last_pts_ && *last_pts_ - *wrong_rate_since_ > kWrongRateFor);
 }
 
 std::optional<FrameRate> Retimer::best_rate() const {
+  if (other_form_) return other_form_;
   return needs_new_rate() ? nominal_rate(cadence_.read(kLaterFrames, kWrongRateFor), {}) : rate_;
 }
 

@@ -92,6 +92,7 @@ class Retimer {
   void judge_turns();
   void follow_cadence(const Turn& turn);
   Duration period_after(Duration measured) const;
+  bool is_rate_stated() const { return rate_ == options_.rate || rate_ == stated_rate_; }
   bool contradicts_rate(const Cadence::Reading& reading) const;
   void pass_smoothed();
   void count_lateness(Captured& time, const Turn& turn);
@@ -125,6 +126,7 @@ class Retimer {
   int64_t turns_ = 0;
   std::optional<TimelineTime> last_pts_;
   std::optional<TimelineTime> wrong_rate_since_;
+  std::optional<FrameRate> other_form_;  // of the rate, once the stamps have proved it
   ClockEvidence evidence_;
   AgeWatch ages_;
 
