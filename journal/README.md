@@ -157,3 +157,4 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [Protocol 2](protocol-2.md) | A length on every nested struct between peers, and the old layout for files and other programs |
 | [Keys that cannot make keys](keys-that-cannot-make-keys.md) | A short signed voucher for each key, which TLS, datagrams and passwords all carry |
 | [Events come from what outputs lacked](events-come-from-what-outputs-lacked.md) | Outputs and recorders report each freeze, with its times |
+| [Work that was set aside](work-that-was-set-aside.md) | Keep it in the history, and port only its bug fixes |

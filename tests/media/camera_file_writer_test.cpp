@@ -186,6 +186,46 @@ TEST(CameraFileWriter, AStepOfTheTimeOfDayMovesNothingWithinAFile) {
   }
 }
 
+void expect_one_picture_each_period(const CameraFileWriter::Passage& file) {
+  for (int64_t due = 0; const Sample& sample : file.samples) {
+    if (sample.track != 0) continue;
+    ASSERT_EQ(sample.pts, file.layout.ticks_per_frame() * due++);
+  }
+}
+
+TEST(CameraFileWriter, AFileKeepsItsTimeOfDayWhenTheNodesForgetIt) {
+  for (const Duration error : {-5000ms, -67ms, 67ms, 5000ms}) {
+    for (const bool restarts : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} ms, restart {}", error / 1ms, restarts));
+      Shoot shoot;
+      shoot.play(0s, 3s, 0s);
+      shoot.cut(3s);
+      shoot.view.day = {{kStart + 1min, kNoon + 1min + error}};
+      shoot.view.day_lines = {{.start = kStart + 1min, .era = 2}};
+      if (restarts)
+        shoot.writer.emplace(CameraFileWriter::State(shoot.writer->state()), std::nullopt, shoot.view, shoot.gaps);
+      shoot.play(3s, 7s, 0s);
+      shoot.cut(7s, true);
+      ASSERT_THAT(shoot.counts(0), ElementsAre(175));
+      EXPECT_THAT(shoot.counts(1), ElementsAre(::testing::AnyOf(350, 351)));
+      expect_one_picture_each_period(shoot.files[0]);
+    }
+  }
+}
+
+TEST(CameraFileWriter, AFileThatBeganByAGuessEndsWhenANodeBringsTheTimeOfDayBack) {
+  Shoot shoot;
+  shoot.play(0s, 3s);
+  shoot.cut(3s);
+  shoot.view.day = {{kStart, kNoon - 200ms}};
+  shoot.view.day_lines = {{.start = kStart, .era = 1}};
+  shoot.play(3s, 6s);
+  shoot.cut(6s, true);
+  ASSERT_THAT(shoot.counts(0), ElementsAre(100, 50));
+  expect_one_picture_each_period(shoot.files[0]);
+  EXPECT_EQ(time_of_frame(shoot.files[1].layout.first_frame, shoot.rate), kNoon + 3800ms);
+}
+
 TEST(CameraFileWriter, ANewErasJumpStartsNoFile) {
   Shoot shoot;
   shoot.view.day.push_back({kStart + 13s, kNoon + 3s});

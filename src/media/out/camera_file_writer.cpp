@@ -61,8 +61,38 @@ Duration CameraFileWriter::steps_until(ClusterTime time) const {
   return steps_between(anchor_, time - *lead, former_era) + (std::chrono::abs(step) > kLeastStepAtAJump ? step : 0ns);
 }
 
+// How far the calendar has moved the anchor since it was written, as when the nodes lose or regain their memory.
+Duration CameraFileWriter::redating() const {
+  return anchor_era_ != 0 && anchor_era_ == era_ ? calendar_.time_of_day(anchor_, era_) - anchor_day_ : 0ns;
+}
+
 WallTime CameraFileWriter::time_of_day_at(ClusterTime time) const {
-  return calendar_.time_of_day(time, era_) - steps_until(time);
+  return calendar_.time_of_day(time, era_) - steps_until(time) - redating();
+}
+
+bool CameraFileWriter::has_true_time_at(ClusterTime time) const {
+  const bool is_misdated = std::chrono::abs(redating()) > kLeastStep && calendar_.is_remembered(time, era_);
+  return !is_misdated && steps_until(time) == 0ns;
+}
+
+// A file that goes on knows its time of day better than a guess does.
+void CameraFileWriter::anchor_at(ClusterTime time, bool goes_on) {
+  const bool keeps_its_own = goes_on && !calendar_.is_remembered(time, era_);
+  anchor_day_ = keeps_its_own ? time_of_day_at(time) : calendar_.time_of_day(time, era_);
+  std::tie(anchor_, anchor_era_) = std::pair(time, era_);
+}
+
+// After a restart, the file's last picture tells what time of day the nodes gave it before they forgot.
+void CameraFileWriter::recall_anchor(const EntryHeader& next) {
+  const MovieLayout& layout = state_.layout;
+  const int64_t pts = state_.tracks[0].clock.greatest_pts;
+  if (pts == TrackClock::kNever || !next.is_placed() || std::chrono::abs(next.capture - anchor_) >= kLeastJump ||
+      calendar_.is_remembered(anchor_, next.era))
+    return;
+  const WallTime day = calendar_.time_of_day(anchor_, next.era);
+  const int64_t behind = layout.first_frame + pts / layout.ticks_per_frame() - frame_number_at(day, layout.rate());
+  anchor_day_ = day + layout.rate().period() * behind;
+  anchor_era_ = next.era;
 }
 
 std::string CameraFileWriter::timecode_at(const EntryHeader& frame, ClusterTime time) const {
@@ -78,6 +108,7 @@ void CameraFileWriter::add(const Frame& frame, size_t track, bool follows_on) {
   if (track == 0 && state_.slots.known_tick == ClusterTime{} && !header.is_placed() &&
       has_beat(calendar_.view(), header.rate))
     state_.slots.known_tick = next_tick(calendar_.view(), header.rate, header.capture);
+  if (anchor_era_ == 0 && follows_on && !has_pictures_) recall_anchor(header);
   has_pictures_ = has_pictures_ || track == 0;
   const Position stands_at = follows_on ? orders_[track].next : header.position();
   const bool is_decodable = orders_[track].admit(header, follows_on);
@@ -119,6 +150,7 @@ std::vector<CameraFileWriter::Passage> CameraFileWriter::cut(ClusterTime now, bo
 
 // What still waits must come again after a restart. That is sound, or pictures from a keyframe on.
 void CameraFileWriter::note_progress() {
+  if (greatest_slot_ != ClusterTime{}) state_.slots.known_tick = greatest_slot_;
   const bool is_intact = !pictures_.empty() && follows_on(pictures_.front());
   for (size_t track = 0; track < kMaxTracks; ++track) state_.tracks[track].order = orders_[track];
   for (const Pending& sound : sounds_ | std::views::reverse)
@@ -233,7 +265,7 @@ bool CameraFileWriter::goes_on_at(ClusterTime time, size_t track) const {
   const MovieLayout& layout = state_.layout;
   const Duration step = step_to(time, track);
   return !part_is_over_ && !part_is_ending_ && bytes_ < most_bytes_ && !sound_runs_long(time) &&
-         steps_until(time) == 0ns && step > -kStepBack && step < kLongestHole &&
+         has_true_time_at(time) && step > -kStepBack && step < kLongestHole &&
          timecode_counts_on(layout.first_frame, frame_number_at(time_of_day_at(time), layout.rate()), layout.rate());
 }
 
@@ -243,7 +275,8 @@ void CameraFileWriter::start_part(MovieLayout::Track first, ClusterTime time, Cl
   const bool starts_with_sound = !starts_a_clip && (first.number != 0 || earliest < time);
   ++state_.part;
   part_is_over_ = part_is_ending_ = false;
-  std::tie(anchor_, anchor_era_) = std::pair(time, era_);
+  anchor_at(time, false);
+  greatest_slot_ = {};
   part_is_new_ = true;
   bytes_ = 0;
   surpluses_ = {};

@@ -93,7 +93,11 @@ class CameraFileWriter {
   static Duration refresh_time(const Frame& keyframe);
   Duration steps_between(ClusterTime from, ClusterTime to, uint32_t era) const;
   Duration steps_until(ClusterTime time) const;
+  Duration redating() const;
   WallTime time_of_day_at(ClusterTime time) const;
+  bool has_true_time_at(ClusterTime time) const;
+  void anchor_at(ClusterTime time, bool goes_on);
+  void recall_anchor(const EntryHeader& next);
   std::string timecode_at(const EntryHeader& frame, ClusterTime time) const;
   Bounds bounds_in(uint32_t era) const;
   ClusterTime capture_of(const EntryHeader& frame) const { return calendar_.time_in(era_, frame.capture, frame.era); }
@@ -149,7 +153,9 @@ class CameraFileWriter {
   std::vector<Leftover> leftovers_;
   ClusterTime anchor_;       // the file keeps the time of day of this moment, its last keyframe, through any step
   uint32_t anchor_era_ = 0;  // 0 after a restart
-  uint32_t era_ = 0;         // of the frame that is being written
+  WallTime anchor_day_{};
+  ClusterTime greatest_slot_{};  // in the file, for a restart to find its anchor by
+  uint32_t era_ = 0;             // of the frame that is being written
   bool part_is_over_ = false;
   bool part_is_ending_ = false;
   bool part_is_new_ = false;  // this cut has started it

@@ -33,7 +33,7 @@ bool CameraFileWriter::write_keyframe(ClusterTime now, bool last) {
     write_first_keyframe(next, *format, continues && state_.fits && !part_is_over_);
     return true;
   }
-  if (fits) std::tie(anchor_, anchor_era_) = std::pair(slot, era_);
+  if (fits) anchor_at(slot, true);
   state_.fits = fits;
   gop_is_damaged_ = false;
   pictures_.front().frame.payload = keyframe.payload;
@@ -134,6 +134,7 @@ void CameraFileWriter::write_picture(const Pending& picture, ClusterTime slot) {
   left_out_ = 0;
   shows_pictures_ = shows_pictures_ || is_shown(header);
   emit(state_.tracks[0].clock.next(header, frame.payload, (number - state_.layout.first_frame) * duration, duration));
+  greatest_slot_ = header.is_placed() ? std::max(greatest_slot_, slot) : ClusterTime{};
   note_written(frame, slot);
   if (!header_has_sets_of(head)) passages_.back().sets_vary = true;
 }

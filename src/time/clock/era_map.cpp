@@ -157,6 +157,11 @@ WallTime Calendar::time_of_day(ClusterTime time, uint32_t era) const {
   return framealign::time_of_day(*view_, time, era).value_or(WallTime{});
 }
 
+bool Calendar::is_remembered(ClusterTime time, uint32_t era) const {
+  const auto covers = [&](const DayLine& line) { return line.era == era || (line.era < era && line.start <= time); };
+  return !anchor_if_forgotten(era) && std::ranges::any_of(view_->day_lines, covers);
+}
+
 uint32_t Calendar::era_at(ClusterTime time) const {
   const std::vector<DayLine>& lines = view_->day_lines;
   if (lines.empty()) return 0;

@@ -73,6 +73,8 @@ class Calendar {
   const View& view() const { return *view_; }
   std::optional<DayAnchor> anchor_if_forgotten(uint32_t era) const;
   WallTime time_of_day(ClusterTime time, uint32_t era) const;  // zero until the cluster has had a timebase
+  // By the nodes. Any other time of day rests on one machine's word, or on a guess.
+  bool is_remembered(ClusterTime time, uint32_t era) const;
   // The same moment by the time of `era`, which may be earlier or later than `its_era`. Where that is 0, `time` is of
   // the era that the cluster had then.
   ClusterTime time_in(uint32_t era, ClusterTime time, uint32_t its_era = 0) const;
