@@ -13,10 +13,11 @@ namespace framealign::beat {
 inline constexpr ClusterTime kStart{1'800'000'000s};
 inline constexpr Duration kSharedPeriod = 100ms;
 inline constexpr uint64_t kDistantMachine = 4;
+inline constexpr uint64_t kOtherDistantMachine = 40;
 
 // Cameras with exact stamps report to a fitter. Their rates meet ten times a second.
-class ExactCameras : public testing::Test {
- protected:
+class Venue {
+ public:
   struct Source {
     FrameRate rate;
     uint64_t machine = 0;
@@ -37,6 +38,10 @@ class ExactCameras : public testing::Test {
     fitter_ = {};
     allowance_ = allowance;
   }
+  // For genlocked cameras whose rates meet at another place in the shared period than their phases.
+  void meet_at(Duration place) { meeting_ = place; }
+  // All that the fitter was told.
+  const auto& reports() const { return reports_; }
   void settle() { splits_within(14s); }
   Sharing sharing_of(FrameRate rate) const { return sharing_at(view_, tempo_of(rate).family, now_); }
 
@@ -46,10 +51,13 @@ class ExactCameras : public testing::Test {
       std::set<ClusterTime> instants;
       for (size_t index = 0; index < cameras_.size(); ++index) {
         const Source& camera = cameras_[index];
-        const Duration bound = allowance_ + (camera.machine == kDistantMachine ? 1750us : 250us);
-        fitter_.hear({{{index, camera.machine, {camera.rate, last_exposure(camera), bound, camera.declared}}}}, now_);
+        const bool is_distant = camera.machine == kDistantMachine || camera.machine == kOtherDistantMachine;
+        const Duration bound = allowance_ + (is_distant ? 1750us : 250us);
+        const CameraPhase phase{camera.rate, last_exposure(camera), bound, camera.declared};
+        fitter_.hear({{{index, camera.machine, phase}}}, now_);
+        reports_.emplace_back(camera.machine, phase.rate, phase.exposure, phase.bound, phase.genlock);
         if (!camera.genlocked) continue;
-        const ClusterTime exposed = now_ + from_seconds(camera.phase);
+        const ClusterTime exposed = now_ + meeting_.value_or(from_seconds(camera.phase));
         instants.insert(choose_instant(view_, camera.rate, exposed - bound, exposed + bound, {}).value().instant);
       }
       fitter_.revise(view_, now_);
@@ -66,10 +74,14 @@ class ExactCameras : public testing::Test {
   }
 
   std::vector<Source> cameras_;
+  std::optional<Duration> meeting_;
+  std::vector<std::tuple<uint64_t, FrameRate, ClusterTime, Duration, Genlock>> reports_;
   Duration allowance_ = 300us;
   ClusterTime now_ = kStart;
   Fitter fitter_;
   View view_;
 };
+
+class ExactCameras : public testing::Test, public Venue {};
 
 }  // namespace framealign::beat

@@ -56,4 +56,3 @@ known_issue(start_on_a_tiny_link 5 framealign sim tests/scenarios/throttled-outp
 known_issue(throttled_node_withholds_at_the_start 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/throttled_node_withholds_at_the_start.toml)
 known_issue(throttled_outputs_shed_through_faults 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/throttled_outputs_shed_through_faults.toml)
 known_issue(unaligned_frames_are_misdated_after_a_wipe_and_a_restart 80)
-known_issue(undeclared_genlock_splits 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/undeclared_genlock_splits.toml)

@@ -62,13 +62,14 @@ struct Sharing {
   Duration earliest{};                  // how far a tick can move and still suit every camera
   Duration latest{};                    // both are zero if the beat may be following free-running cameras alone
   Genlock basis = Genlock::undeclared;  // of the cameras that the beat follows
-  Duration utmost_earliest{};           // how far a tick can move and still suit those declared genlocked
+  Duration utmost_earliest{};           // how far a tick can move and still suit those that are surely genlocked
   Duration utmost_latest{};
   bool is_sure = false;  // declarations, a party or the house signal show that the beat follows genlocked cameras
   BeatFindings findings;
   Duration most_allowance = Duration::max();  // beyond the usual one, with which its cameras still fit their ticks
+  Duration even_room = Duration::max();       // a tick that moves further crowds free-running cameras into five groups
   FRAMEALIGN_FIELDS(family, start, level, doubt, earliest, latest, basis, utmost_earliest, utmost_latest, is_sure,
-                    findings, most_allowance)
+                    findings, most_allowance, wire::kPeersOnly, wire::kMayEnd, even_room)
   bool operator==(const Sharing&) const = default;
 };
 

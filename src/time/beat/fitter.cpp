@@ -156,6 +156,10 @@ void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
     if (const auto fit = fits.find(beat.family); fit != fits.end()) parties.push_back({&beat, fit->second});
   }
   houses_.join(parties, now);
+  // Long paths blur a party's phases, but not the rate that it shares with another.
+  for (Party& party : parties) {
+    party.fit.on_house |= party.fit.members > 1 && party.leader != nullptr && party.leader->fit.credible;
+  }
   // Handovers need that much of the room, or may.
   for (Party& party : parties) party.fit.spare_in_house -= std::max(allowance, out_of_touch_allowance_of(view));
   for (const Party& party : parties) {

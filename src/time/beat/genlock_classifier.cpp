@@ -183,13 +183,14 @@ const Camera& GenlockClassifier::closest_to(const Camera& head) const {
 Fit GenlockClassifier::party_of(const Camera& head) const {
   Fit fit = fit_party(head, cameras_, {is_declared_party(head), !strangers_.empty()});
   if (!free_.empty()) fit.earliest = fit.latest = 0ns;
+  for (const Camera& camera : free_) fit.leave_room_for_outsider(camera);
   if (all_run_free()) {
     fit.basis = Genlock::free_running;
     fit.credible = false;
     fit.majority = true;  // so there is no party to wait for
   } else if (fit.basis == Genlock::undeclared) {
     const bool is_plain = fit.members > 1
-                              ? fit.undeclared_outsiders == 0 || fit.members >= kLeastSureParty
+                              ? (fit.undeclared_outsiders == 0 && fit.tick_holds_all) || fit.members >= kLeastSureParty
                               : cameras_.size() == 1 && (strangers_.empty() || cameras_.front().meets_house);
     fit.findings = {.in_doubt = !is_plain && std::ssize(cameras_) > declared_,
                     .disputed = fit.members == 1 && is_disputed(head)};

@@ -17,6 +17,9 @@ constexpr Duration kWidestLikelyBound = 3400us;
 constexpr Duration kLongestFavour = 600us;
 // With these odds a camera counts as half a member, when a party's line is averaged.
 constexpr double kHalfMemberOdds = 5;
+// A period that is shortened by more holds five groups, which only a declaration is worth.
+constexpr Duration kLongestGuessedMove = 950us;
+constexpr Duration kBoundsRipple = 150us;  // above the usual bound, between probes on an idle path
 constexpr Duration kTieSlack = 100us;
 constexpr double kYoungFitSeconds = 4;  // turns a young fit's doubt about the rate into one about the phase
 
@@ -105,7 +108,9 @@ class PartyFitter {
     const auto [phase, doubt] = place_tick();
     fit_.credible = terms_.by_declaration || (truth().is_known() && family_.size() > 1);
     fit_.line.origin += from_seconds(phase);
-    fit_.path_doubt = from_seconds(doubt);
+    // Among outsiders, the one near camera that seems to place a distant party may only be passing by.
+    const bool may_be_passing = !terms_.by_declaration && !all_are_members() && truth().is_known();
+    fit_.path_doubt = from_seconds(may_be_passing ? std::max(doubt, truth().doubt_without_surest(phase)) : doubt);
     const Room& usual = vouched_.usual_room;  // a free-running camera that passes by must not begin an era
     fit_.spare =
         kBoundsGrowth + from_seconds(std::min({phase - usual.earliest, usual.latest - phase, to_seconds(kHalfWindow)}));
@@ -113,11 +118,13 @@ class PartyFitter {
       fit_.basis = Genlock::genlocked;
       fit_.utmost_earliest = from_seconds(declared_.usual_room.earliest - phase);
       fit_.utmost_latest = from_seconds(declared_.usual_room.latest - phase);
-    } else if (vouched_.truth.is_known()) {
-      fit_.sure_earliest = from_seconds(vouched_.usual_room.earliest - phase);
-      fit_.sure_latest = from_seconds(vouched_.usual_room.latest - phase);
+    } else {
+      note_guessed_room(phase);
     }
+    fit_.tick_holds_all =
+        std::max(all_.usual_room.earliest - phase, phase - all_.usual_room.latest) <= to_seconds(kBoundsGrowth);
     if (all_are_members()) {
+      fit_.even_room = kHalfWindow;
       fit_.earliest = from_seconds(all_.usual_room.earliest - phase);
       fit_.latest = from_seconds(all_.usual_room.latest - phase);
     }
@@ -140,6 +147,7 @@ class PartyFitter {
     const bool is_fitted = kin.odds >= kHalfMemberOdds || is_stray_member(kin, head_, camera);
     const bool has_mate = is_fitted && is_vouched_for(camera, family_);
     if (!terms_.by_declaration || is_declared || has_mate) add_to_averages(kin, camera);
+    if (!is_declared && !has_mate) fit_.leave_room_for_outsider(camera);
     if (!is_fitted) {
       fit_.undeclared_outsiders += camera.declared == Genlock::undeclared ? 1 : 0;
       return;
@@ -172,6 +180,16 @@ class PartyFitter {
     fit_.slowest = camera.tempo.level;
     fit_.slowest_rate = camera.rate;
     fit_.line.origin = camera.line.origin - from_seconds(kin.lateness);
+  }
+
+  void note_guessed_room(double phase) {
+    const Room& room = (vouched_.truth.is_known() ? vouched_ : all_).usual_room;
+    const double most = to_seconds(kLongestGuessedMove);
+    fit_.utmost_earliest = from_seconds(std::max(room.earliest - phase, -most));
+    fit_.utmost_latest = from_seconds(std::min(room.latest - phase, most));
+    if (!vouched_.truth.is_known()) return;
+    fit_.sure_earliest = from_seconds(room.earliest - phase);
+    fit_.sure_latest = from_seconds(room.latest - phase);
   }
 
   bool all_are_members() const { return fitted_ == family_.size(); }
@@ -215,6 +233,13 @@ class PartyFitter {
 };
 
 }  // namespace
+
+void Fit::leave_room_for_outsider(const Camera& camera) {
+  constexpr Duration kWidestQuarter = 5250us;  // four windows cannot cover a longer period, so it has eight
+  Duration spacing = spacing_at(family, std::max(camera.tempo.level, 0) + 2);
+  if (spacing > kWidestQuarter) spacing /= 2;
+  even_room = std::clamp(2 * (kHalfWindow - camera.usual_bound - kBoundsRipple) - spacing, 0ns, even_room);
+}
 
 Fit fit_party(const Camera& head, std::span<const Camera> family, PartyTerms terms) {
   return PartyFitter(head, family, terms).finish();

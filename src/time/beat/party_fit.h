@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/limits.h"
 #include "time/beat/camera.h"
 
 namespace framealign::beat {
@@ -19,8 +20,9 @@ struct Fit {
   // How far its ticks can move and still fit. Not at all if free-running cameras need them evenly spaced.
   Duration earliest{};
   Duration latest{};
-  Duration utmost_earliest{};  // the same for those declared genlocked, whatever it does to the others
+  Duration utmost_earliest{};  // the same for those that are surely genlocked, whatever it does to the others
   Duration utmost_latest{};
+  Duration even_room = kHalfWindow;  // how far they can move before the others need a fifth group
   // Where an undeclared party's sure members fit, whatever it does to the others.
   Duration sure_earliest = -Duration::max();
   Duration sure_latest = Duration::max();
@@ -30,6 +32,7 @@ struct Fit {
   BeatFindings findings;
   size_t members = 0;
   size_t undeclared_outsiders = 0;
+  bool tick_holds_all = true;    // that were fitted, at their usual bounds
   bool majority = false;         // the party is most of its family
   bool credible = false;         // it is not just free-running cameras that keep step by chance
   bool on_house = false;         // its exposures coincide with those of another family's party
@@ -38,6 +41,7 @@ struct Fit {
 
   int64_t doubt_grade() const { return path_doubt / 200us; }  // so that noise does not decide between equals
   bool can_move() const { return earliest < latest; }
+  void leave_room_for_outsider(const Camera& camera);
 };
 
 struct PartyTerms {

@@ -194,7 +194,8 @@ Sharing sharing_for(const Fit& fit, const Sharing& last, bool last_is_settled) {
                  .utmost_latest = std::clamp(fit.utmost_latest, 0ns, kMostRoom),
                  .is_sure = fit.credible || fit.on_house || (fit.someone_missing && last_is_settled && last.is_sure),
                  .findings = fit.settled ? fit.findings : last.findings,
-                 .most_allowance = last.most_allowance};
+                 .most_allowance = last.most_allowance,
+                 .even_room = std::min(fit.even_room, kMostRoom)};
   // The evidence may be with a camera that is cut off, or with the last conductor.
   const bool keeps_standing = fit.someone_missing && last_is_settled && last.earliest < last.latest;
   if (!fit.credible && !fit.on_house && !fit.can_move() && !keeps_standing) wanted.earliest = wanted.latest = 0ns;
@@ -256,10 +257,14 @@ void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTim
   const Duration change = std::max(
       {std::chrono::abs(wanted.doubt - last.doubt), std::chrono::abs(wanted.earliest - last.earliest),
        std::chrono::abs(wanted.latest - last.latest), std::chrono::abs(wanted.utmost_earliest - last.utmost_earliest),
-       std::chrono::abs(wanted.utmost_latest - last.utmost_latest)});
-  const bool differs = change > kLeaderTolerance || wanted.basis != last.basis || wanted.is_sure != last.is_sure;
-  const bool is_surer = standing_of(wanted.basis) > standing_of(sharing_at(view, fit.family, now + kShortNotice).basis);
-  const Duration least_doubt = std::min(last.doubt, sharing_at(view, fit.family, now + kShortNotice).doubt);
+       std::chrono::abs(wanted.utmost_latest - last.utmost_latest), wanted.even_room - last.even_room});
+  const bool is_more_crowded = wanted.even_room < last.even_room - kTightestRoom;
+  const bool differs =
+      change > kLeaderTolerance || is_more_crowded || wanted.basis != last.basis || wanted.is_sure != last.is_sure;
+  const Sharing soon = sharing_at(view, fit.family, now + kShortNotice);
+  const bool is_surer =
+      standing_of(wanted.basis) > standing_of(soon.basis) || (wanted.is_sure && !soon.is_sure && !fit.someone_missing);
+  const Duration least_doubt = std::min(last.doubt, soon.doubt);
   // Ticks that a missing camera has placed are no more in doubt until they move.
   const bool doubt_is_urgent =
       wanted.doubt > least_doubt + kLeaderTolerance &&

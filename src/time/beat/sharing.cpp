@@ -33,12 +33,14 @@ struct Leeway {
   Room room;
   Room comfortable;
   Room snug{ClusterTime::min(), ClusterTime::max()};  // a distant party needs it, so others give up their comfort first
+  Room even{ClusterTime::min(), ClusterTime::max()};  // for free-running cameras, which come between those two
 
   Leeway overlap(const Leeway& other) const {
-    return {room.overlap(other.room), comfortable.overlap(other.comfortable), snug.overlap(other.snug)};
+    return {room.overlap(other.room), comfortable.overlap(other.comfortable), snug.overlap(other.snug),
+            even.overlap(other.even)};
   }
   ClusterTime nearest_to(ClusterTime time) const {
-    return room.nearest_to(snug.nearest_to(comfortable.nearest_to(time)));
+    return room.nearest_to(snug.nearest_to(even.nearest_to(comfortable.nearest_to(time))));
   }
 };
 
@@ -48,7 +50,7 @@ struct Tick {
   Duration doubt{};
   Duration half_spacing{};
   Leeway leeway;
-  Leeway utmost;  // for the sake of another declared tick
+  Leeway utmost;  // for the sake of another sure tick
   Room safe{ClusterTime::min(), ClusterTime::max()};
   bool declared = false;
   bool is_sure = false;
@@ -68,15 +70,20 @@ struct Tick {
     };
     const Duration back = std::min(-sharing.earliest, half_spacing);
     const Duration ahead = std::min(sharing.latest, half_spacing);
+    const Room even = around(0ns, 0ns, sharing.even_room);
     leeway = {around(back - 1ns, ahead - 1ns, kLeastRoom - 1ns),
-              around(back - kComfort, ahead - kComfort, kSharingReach)};
+              around(back - kComfort, ahead - kComfort, kSharingReach).overlap(even)};
+    leeway.even = even;
     if (is_sure && back < kLeastRoom) leeway.snug.first = time - back;
     if (is_sure && ahead < kLeastRoom) leeway.snug.last = time + ahead;
     utmost = leeway;
     if (is_sure) safe = around(back - kHandoverReserve, ahead - kHandoverReserve, 0ns);
-    if (!declared) return;
     const Duration most_back = std::min(-sharing.utmost_earliest, half_spacing);
     const Duration most_ahead = std::min(sharing.utmost_latest, half_spacing);
+    if (!declared) {
+      utmost.room = around(std::max(back, most_back) - 1ns, std::max(ahead, most_ahead) - 1ns, kLeastRoom - 1ns);
+      return;
+    }
     const Room comfortable = around(most_back - kComfort, most_ahead - kComfort, 0ns);
     leeway = leeway.overlap({around(most_back, most_ahead, kLeastDeclaredRoom), comfortable});
     utmost = {around(most_back - 1ns, most_ahead - 1ns, kLeastRoom / 2), comfortable};
@@ -180,14 +187,17 @@ class Meeting {
         Party both{std::min(a.oldest, b.oldest), a.beats | b.beats, a.leeway.overlap(b.leeway),
                    a.utmost.overlap(b.utmost), a.safe.overlap(b.safe)};
         // One exposure in one group comes before evenly spaced groups for free-running cameras.
+        const bool is_far = are_far_apart(ticks_[first], ticks_[second]);
         if (rank.first == Evidence::declared && both.leeway.room.empty()) both.leeway = both.utmost;
+        if (rank.first == Evidence::sure && !is_far && both.leeway.room.overlap(both.leeway.even).empty())
+          both.leeway = both.utmost;
         if (rank.first >= Evidence::lone)
           both.leeway.room = both.leeway.room.overlap(safe_room_of(a)).overlap(safe_room_of(b));
         // A beat that may follow no genlocked camera is not worth another's comfort.
         const bool fits =
             !both.leeway.room.empty() && !(rank.first == Evidence::chance && both.leeway.comfortable.empty());
         const bool is_needless_risk =
-            are_far_apart(ticks_[first], ticks_[second]) && both.leeway.room.overlap(both.leeway.snug).empty();
+            is_far && both.leeway.room.overlap(both.leeway.snug).overlap(both.leeway.even).empty();
         if (!fits || is_needless_risk || (best && rank >= best_rank)) continue;
         best.emplace(both, std::max(a.oldest, b.oldest));
         best_rank = rank;
@@ -216,6 +226,7 @@ Sharing sharing_at(const View& view, uint64_t family, ClusterTime time) {
   sharing.latest = std::clamp(sharing.latest, 0ns, kMostRoom);
   sharing.utmost_earliest = std::clamp(sharing.utmost_earliest, -kMostRoom, 0ns);
   sharing.utmost_latest = std::clamp(sharing.utmost_latest, 0ns, kMostRoom);
+  sharing.even_room = std::clamp(sharing.even_room, 0ns, kMostRoom);
   return sharing;
 }
 

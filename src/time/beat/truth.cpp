@@ -46,4 +46,12 @@ Truth::Estimate Truth::estimate(double average) const {
   return {lateness, std::max({lateness - common.earliest, common.latest - lateness, 0.0})};
 }
 
+double Truth::doubt_without_surest(double lateness) const {
+  const auto width = [](const PhaseInterval& claim) { return claim.latest - claim.earliest; };
+  Truth others = *this;
+  if (claims_.size() > 1) others.claims_.erase(std::ranges::min_element(others.claims_, {}, width));
+  const Estimate theirs = others.estimate(lateness);
+  return theirs.doubt + std::abs(theirs.lateness - lateness);
+}
+
 }  // namespace framealign::beat

@@ -16,6 +16,8 @@ class Truth {
   bool is_known() const { return !claims_.empty(); }
   // The members' average, unless the best timed of them know better.
   Estimate estimate(double average) const;
+  // How far from `lateness` it can be, if the best timed of several members is none.
+  double doubt_without_surest(double lateness) const;
 
  private:
   struct PhaseInterval {

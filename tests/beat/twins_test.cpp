@@ -1,0 +1,78 @@
+// Pairs of venues that send the same stamps, though other cameras are genlocked in each.
+#include "beat/exact_cameras.h"
+
+namespace framealign::beat {
+namespace {
+
+constexpr FrameRate k50{50, 1};
+constexpr FrameRate k60{60, 1};
+
+// A split must come with the doubt that fails `check`.
+int count_twins_that_split(std::array<Venue, 2>& twins, FrameRate rate) {
+  int split = 0;
+  for (Venue& venue : twins) {
+    venue.settle();
+    if (venue.splits_within(30s) == 0) continue;
+    ++split;
+    EXPECT_TRUE(venue.sharing_of(rate).findings.in_doubt);
+  }
+  EXPECT_TRUE(twins[0].reports() == twins[1].reports());
+  return split;
+}
+
+// 50 fps can meet the house's 60 at any of six phases.
+TEST(GenlockTwins, ALoneCameraAndAFreeOneThatAlsoMeetsTheHouse) {
+  int split = 0;
+  for (int house_ticks = 1; house_ticks < 6; ++house_ticks) {
+    SCOPED_TRACE(house_ticks);
+    const std::array<Duration, 2> meetings{0ns, k60.period() * house_ticks};
+    std::array<Venue, 2> twins;
+    for (size_t genlocked = 0; genlocked < twins.size(); ++genlocked) {
+      Venue& venue = twins[genlocked];
+      for (uint64_t camera = 0; camera < 6; ++camera) venue.add_genlocked(k60, 1 + camera / 2);
+      for (size_t lone = 0; lone < meetings.size(); ++lone)
+        venue.add({k50, 5 + lone, lone == genlocked, Genlock::undeclared, to_seconds(meetings[lone])});
+      venue.meet_at(meetings[genlocked]);
+    }
+    split += count_twins_that_split(twins, k50);
+  }
+  EXPECT_GT(split, 0);
+}
+
+TEST(GenlockTwins, TwoPairsWhoseCamerasEachHaveAMachine) {
+  int split = 0;
+  for (Duration apart = 500us; apart < k60.period(); apart += 500us) {
+    SCOPED_TRACE(to_ms(apart));
+    std::array<Venue, 2> twins;
+    for (size_t genlocked = 0; genlocked < twins.size(); ++genlocked) {
+      for (const uint64_t machine : {uint64_t{1}, kDistantMachine})
+        twins[genlocked].add({k60, machine, genlocked == 0});
+      for (const uint64_t machine : {uint64_t{2}, kOtherDistantMachine})
+        twins[genlocked].add({k60, machine, genlocked == 1, Genlock::undeclared, to_seconds(apart)});
+    }
+    split += count_twins_that_split(twins, k60);
+  }
+  EXPECT_GT(split, 0);
+}
+
+TEST(GenlockTwins, ADeclaredPairAndOneThatKeepsStepByChance) {
+  int split = 0;
+  for (Duration apart = 500us; apart < k60.period(); apart += 500us) {
+    SCOPED_TRACE(to_ms(apart));
+    Venue right;
+    Venue wrong;
+    for (Venue* venue : {&right, &wrong}) {
+      for (int camera = 0; camera < 2; ++camera) venue->add({k60, 1, venue == &right, Genlock::genlocked});
+      for (const uint64_t machine : {uint64_t{2}, kOtherDistantMachine})
+        venue->add({k60, machine, venue == &wrong, Genlock::undeclared, to_seconds(apart)});
+      venue->settle();
+    }
+    EXPECT_EQ(right.splits_within(30s), 0);
+    split += wrong.splits_within(30s) > 0 ? 1 : 0;
+    EXPECT_TRUE(right.reports() == wrong.reports());
+  }
+  EXPECT_GT(split, 0);
+}
+
+}  // namespace
+}  // namespace framealign::beat
