@@ -479,7 +479,8 @@ TEST(CameraRelease, AnInstantPictureNamesNoFrameAgainAfterARestartFromItsCursor)
   live.restart_from_cursor();
   live.seal_before(40);
   live.close();
-  EXPECT_EQ(live.story, "0 1 2 3 4 5 6 7 8 9 [11-end late] ");
+  EXPECT_EQ(live.story, "0 1 2 3 4 5 6 7 8 9 [11-end late] [0-end late] ");  // the second is of run 0
+  EXPECT_EQ(live.gaps.back().run, Gap::kLaterRuns);
 }
 
 TEST(CameraRelease, AnInstantPictureIgnoresAStoreThatOffersAnEarlierRun) {

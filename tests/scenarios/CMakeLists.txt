@@ -13,6 +13,9 @@ set_tests_properties(scenario.plain_recorder_never_says_missed PROPERTIES LABELS
 add_test(NAME scenario.small-link-of-a-high-priority
          COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/sweeps/small-link-of-a-high-priority.toml --explore 30 --seed 1 --jobs 1 --no-shrink)
 set_tests_properties(scenario.small-link-of-a-high-priority PROPERTIES LABELS explore)
+add_test(NAME scenario.cameras-are-added-on-starved-links
+         COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/camera-is-added-on-a-starved-link.toml --explore 20 --seed 1 --jobs 1 --no-shrink)
+set_tests_properties(scenario.cameras-are-added-on-starved-links PROPERTIES LABELS explore)
 foreach(name gateways rack-loses-power)
   add_test(NAME scenario.${name} COMMAND framealign sim ${PROJECT_SOURCE_DIR}/scenarios/failures/${name}.toml)
   set_tests_properties(scenario.${name} PROPERTIES LABELS scenarios)

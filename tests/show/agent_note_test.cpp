@@ -99,6 +99,32 @@ TEST_F(Note, TheNextAgentListsWhatWasAcknowledgedThoughEveryNodeHasForgottenIt) 
   }
 }
 
+TEST_F(Note, AResumedOutputHasAGapForTakesThatNeitherTheNodesNorTheNoteRemember) {
+  OutputOptions options{.cameras = {"brief"}, .mode = OutputMode::complete};
+  const auto put_down = [&](Viewer& viewer) {
+    rig.world.run_for(10s);
+    options.cursor = viewer.output->cursor();
+    viewer.computer.lose_power();
+    return viewer.groups;
+  };
+  put_down(rig.add_viewer(options));
+  restart_nodes({});
+  EXPECT_EQ(Fates(put_down(rig.add_viewer(options)), {}).blanket_gaps, 0U);
+
+  Encoder take(machine, "brief");
+  for (size_t count = 0; count <= AgentNote::kMostSavedRuns; ++count) {
+    take.begin_take();
+    rig.world.run_for(500ms);
+    take.end_take();
+    rig.world.run_for(500ms);
+  }
+  lose_every_disk_and_restart_the_machine();
+  const Fates fates(put_down(rig.add_viewer(options)), take.taken);
+  EXPECT_GT(fates.unmentioned, 0U);
+  EXPECT_EQ(fates.blanket_gaps, 1U);
+  EXPECT_EQ(Fates(put_down(rig.add_viewer(options)), {}).blanket_gaps, 0U);
+}
+
 TEST_F(Note, AHoldOutlastsEveryDiskAndEveryAgent) {
   leave_a_hold();
   lose_every_disk_and_restart_the_machine();

@@ -347,7 +347,19 @@ TEST_F(CutOffMachine, ACalmChangeOfTakesGivesNoGapOfRunZero) {
   Viewer& live = watch({});
   earlier_take();
   earlier_take();
+  stage.begin_take();
+  rig.world.run_for(4s);
   EXPECT_EQ(Fates(live.groups, {}).blanket_gaps + blanket_gaps_at_close(live), 0);
+}
+
+TEST_F(CutOffMachine, TheLastGroupCoversAnEncoderThatHasYetToOpenItsCamera) {
+  Viewer& live = watch({.delay = 300ms});
+  EXPECT_EQ(blanket_gaps_at_close(live), 1);
+  const std::vector<GapTotal> losses = live.output->report().value().gaps;
+  EXPECT_EQ(std::ranges::count(losses, "stage", &GapTotal::camera), 0);
+  stage.begin_take(2s);
+  rig.world.run_for(2s);
+  EXPECT_GT(stage.saved, 100);
 }
 
 TEST_F(CutOffMachine, ARecorderWaitsForACameraThatIsBetweenTakes) {

@@ -27,6 +27,7 @@ class Encoder : private Link::Handler {
   void begin_run();                    // a new timeline, on the same one
   void end_take();
   void set_error(Duration error) { options_.error = error; }
+  void set_anchors(bool has_anchors) { options_.has_anchors = has_anchors; }
   void hang() { timer_->cancel(); }
   void hand_over_one() {  // while it hangs
     hand_over();

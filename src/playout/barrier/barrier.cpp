@@ -89,6 +89,7 @@ class Barrier final : public Output, private Feeds::Observer {
       away_until_ = now->cluster.estimate - delay_;
     const bool is_behind = next.seal->too_old || now->cluster.estimate > group_.due + kUsualMargin ||
                            (group_.era == era_ && group_.instant > rules_.sealed + kLongestStep);
+    review_own_links(now->machine);
     for (Feed* feed : feeds_.active()) follow_lapse(*feed, was_away, is_behind, now->machine);
     if (next.seal->too_old) rules_.sealed = group_.instant;
     for (Feed* feed : feeds_.active()) {
@@ -367,7 +368,7 @@ class Barrier final : public Output, private Feeds::Observer {
     with_time([&](const Now& now) { store.advance(credit(now), now.machine); });
   }
 
-  void follow_lapse(Feed& feed, bool was_away, bool is_behind, MachineTime now) const {
+  void follow_lapse(Feed& feed, bool was_away, bool is_behind, MachineTime now) {
     CameraRelease& track = feed.track;
     track.note_unheard_from(feed.supply.unlisted_runs().from, feed.supply.unlisted_runs().of_its_own_source);
     const ClusterTime instant = group_.instant;
@@ -394,15 +395,25 @@ class Barrier final : public Output, private Feeds::Observer {
     return now - (group_.instant - track.state().lapse.from);
   }
 
-  void gather_testimony(Feed& feed, bool stood_still, MachineTime now) const {
+  // A proof needs a word from the stores, which worse links no longer bring. So it stands until one answers promptly.
+  void review_own_links(MachineTime now) {
+    const auto is_well = [&](const auto& link) { return link->subscriptions > 0 && answers_promptly(*link, now); };
+    links_at_fault_ = shedding_.links_are_full() || (links_at_fault_ && std::ranges::none_of(feeds_.links(), is_well));
+    const auto queues = [&](const auto& link) { return link->subscriptions > 0 && has_a_queue(*link, now); };
+    if (std::ranges::count_if(feeds_.links(), queues) < 2) return;  // one may be that node's fault
+    for (Feed* feed : feeds_.active()) feed->track.blame().note_frames_held_up(group_.instant);
+  }
+
+  void gather_testimony(Feed& feed, bool stood_still, MachineTime now) {
     CameraRelease& track = feed.track;
     const ClusterTime instant = group_.instant;
-    if (stood_still || shedding_.links_are_full()) track.blame().note_output_hindered(std::max(instant, away_until_));
+    if (stood_still || links_at_fault_) track.blame().note_output_hindered(std::max(instant, away_until_));
     if (!closed_ && !track.blame().in_lapse() && !track.misses_next_frame()) return;
     track.blame().note_spoken_through(spoken_through(feed.supply, now));
     track.blame().note_spoken_past_hand(have_spoken_past(feed.supply, track.hand().last_by(instant)));
-    if (track.blame().in_lapse() && missed_a_running_store(feed.supply, lost_touch_at(track, now), now))
-      track.blame().note_output_hindered(instant);
+    if (!track.blame().in_lapse() || !missed_a_running_store(feed.supply, lost_touch_at(track, now), now)) return;
+    track.blame().note_output_hindered(instant);
+    links_at_fault_ = true;
   }
 
   void begin_group(ClusterTime instant, ClusterTime due, uint32_t era) {
@@ -414,7 +425,7 @@ class Barrier final : public Output, private Feeds::Observer {
     rules_.sealed = group_.instant;
     era_ = group_.era;
     frames_released_ += group_.frames.size();
-    gaps_.count(group_);
+    gaps_.count(group_, OutputMode::live);
     feeds_.retire_finished();
   }
 
@@ -467,6 +478,7 @@ class Barrier final : public Output, private Feeds::Observer {
   GapTally gaps_;
   uint64_t ticks_ = 0;
   MachineTime last_tick_ = host_.now();
+  bool links_at_fault_ = false;  // for all its cameras alike
   bool started_ = false;
   bool woken_ = false;
   bool closed_ = false;

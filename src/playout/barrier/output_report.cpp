@@ -28,11 +28,14 @@ std::vector<WatchedCamera> watched_by(const Feeds& feeds) {
 
 }  // namespace
 
-void GapTally::count(const Group& group) {
+void GapTally::count(const Group& group, OutputMode mode) {
   freezes_.take(group);
   for (const Gap& gap : group.gaps) {
     invariant(gap.first_seq <= gap.last_seq);
-    if (gap.is_assumed) continue;
+    // A live output ends every idle camera with such a gap, which shows no loss.
+    const bool is_a_precaution =
+        mode == OutputMode::live && gap.run == Gap::kLaterRuns && gap.reason == GapReason::late;
+    if (gap.is_assumed || is_a_precaution) continue;
     GapTotal& total = totals_[{gap.camera->number, gap.reason}];
     if (total.camera.empty()) total = {gap.camera->name, gap.reason};
     const size_t kept = group.kept_of(gap).size();

@@ -10,7 +10,7 @@ namespace framealign {
 // The frames that an output has named since it started.
 class GapTally {
  public:
-  void count(const Group& group);
+  void count(const Group& group, OutputMode mode);
   std::vector<GapTotal> totals() const;
   std::vector<Freeze> freezes(const View& view, MachineTime now) { return freezes_.report(view, now); }
 

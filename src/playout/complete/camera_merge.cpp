@@ -418,7 +418,7 @@ bool CameraMerge::awaits_references() const {
 }
 
 CameraMerge::Outlook CameraMerge::outlook() {
-  Outlook outlook{.wants_sweep = !strays_.empty() || owes_untraceable_gap_};
+  Outlook outlook{.wants_sweep = !strays_.empty() || owes_untraceable_gap_ || owes_forgotten_gap_};
   if (owes_nothing()) return outlook;
   skip_unowed();
   const bool can_drop = drop_wanted_ && !is_inside_bundle();
@@ -448,6 +448,7 @@ void CameraMerge::seal(Group& group, const Patience& patience) {
     group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::expired});
     missed_uncounted_ |= !rules_.is_replay;
   }
+  name_forgotten_runs(group);
   if (owes_nothing()) return;
   if (!announced_ && std::min(instant, watermark()) >= windows_.back().from) {
     if (windows_.size() == 1) began_by_era_ = rules_.present_era;
@@ -480,6 +481,11 @@ void CameraMerge::seal(Group& group, const Patience& patience) {
     (patience.may_lack_whole_sources() ? group.blind : group.late).push_back(&camera_);
   retire_lanes(patience, group);
   retire_windows(patience);
+}
+
+void CameraMerge::name_forgotten_runs(Group& group) {
+  if (std::exchange(owes_forgotten_gap_, false))
+    group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost});
 }
 
 // Nothing tells how many more frames the run had, or whether its machine still has them.
@@ -547,6 +553,7 @@ void CameraMerge::retire_windows(const Patience& patience) {
 void CameraMerge::close(Group& group, Closing how, const Patience& patience) {
   unsubscribe();
   if (subscribed()) group.dropped.push_back(&camera_);
+  name_forgotten_runs(group);
   if (owes_nothing()) return;
   account_through(group.instant - 1ns, group);
   for (Lane& lane : lanes_) {

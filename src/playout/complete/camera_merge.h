@@ -97,6 +97,7 @@ class CameraMerge {
   void add_to(LedgerQuery& query) const;
   bool reach_back(const Listing& listing, const View& view);  // says whether it needs a listing from earlier on
   void follow(const Listing& listing, const Patience& patience);
+  void note_runs_forgotten() { owes_forgotten_gap_ = true; }  // by the nodes, so none may be left to tell of them
   // Asks for a little of each run, and says whether there was any.
   bool fetch(LedgerReader& reader, const RunSupply::Limits& limits,
              const std::function<void(uint32_t era)>& on_fetched);
@@ -138,6 +139,7 @@ class CameraMerge {
   ClusterTime cover() const;
   ClusterTime watermark() const;
   bool is_inside_bundle() const;
+  void name_forgotten_runs(Group& group);
   void name_vanished(Lane& lane, Group& group) const;
   void retire_lanes(const Patience& patience, Group& group);
   void retire_windows(const Patience& patience);
@@ -181,6 +183,7 @@ class CameraMerge {
   ForgottenRuns forgotten_;
   ClusterTime listed_through_{};  // it has heard of each run from before this, or has given a gap for them
   bool owes_untraceable_gap_ = false;
+  bool owes_forgotten_gap_ = false;
   std::vector<MissedRange> missed_;
   bool missed_uncounted_ = false;
   ResumeTrail trail_;

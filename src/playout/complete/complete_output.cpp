@@ -354,7 +354,9 @@ class CompleteOutput final : public Output {
     if (is_outdated) return list_active_cameras();
 
     has_followed_ = true;
-    followed_in_era_ = rules_.present_era;
+    if (nodes_have_forgotten(std::exchange(followed_in_era_, rules_.present_era))) {
+      for (CameraMerge* camera : active_) camera->note_runs_forgotten();
+    }
     has_caught_up_ = has_caught_up_ || is_within(kEncoderAllowance + kRecorderTrail);
     rules_.is_replay = is_replay();
     reader_->set_replay(is_replay());
@@ -377,6 +379,13 @@ class CompleteOutput final : public Output {
     if (followed_at_ < next_hold_at_) return;
     next_hold_at_ = followed_at_ + kHoldInterval;
     tell_hold();
+  }
+
+  // Then they have lost their disks since, and an agent that has restarted too recalls only some of its runs.
+  bool nodes_have_forgotten(uint32_t era) const {
+    if (era == 0 || era == rules_.present_era || view().day_lines.empty()) return false;
+    const DayLine& first = view().day_lines.front();
+    return first.era > era || (first.is_fresh_start && first.era != era && first.start > rules_.sealed);
   }
 
   // Going on saves nothing unless the rings are about to overwrite frames that it has yet to fetch.
@@ -465,7 +474,7 @@ class CompleteOutput final : public Output {
     era_ = std::max(era_, group_.era);
     if (!group_.frames.empty()) rules_.order.note_released(group_.era, group_.instant);
     frames_released_ += group_.frames.size();
-    gaps_.count(group_);
+    gaps_.count(group_, OutputMode::complete);
     std::erase_if(active_, [](const CameraMerge* camera) { return camera->owes_nothing(); });
   }
 

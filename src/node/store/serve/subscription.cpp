@@ -62,9 +62,12 @@ void Subscription::tell_of_earlier_runs() {
   // A store that has restarted knows only the runs that its ring still has, but their agents have listed them all.
   for (const RunStanding& standing : context_.sources.catalog().runs_of(camera.name)) {
     const ManifestRun& run = standing.listed;
-    if (run.on_air && run.run != from_.run && standing.entries > 0 && !camera.run_ends.contains(run.run) &&
-        std::max(run.earliest, run.latest) >= from_time_)
+    if (!run.on_air || run.run == from_.run) continue;
+    if (std::max(run.earliest, run.latest) < from_time_) {
+      if (from_.run == 0 && standing.is_final()) runs_over_.push_back(run.run);
+    } else if (standing.entries > 0 && !camera.run_ends.contains(run.run)) {
       tell_of_run(run.run);
+    }
   }
 }
 
@@ -239,8 +242,9 @@ void Subscription::deliver(const Entry& entry, ArrivalAge age, std::optional<Lef
                   left_out ? Bytes() : entry.payload, now);
 }
 
-// Repair brings such runs. Only a time that is vouched for, and of the present era, proves that one was over.
+// Repair brings such runs. Of times, only one that is vouched for, and of the present era, proves that a run was over.
 bool Subscription::is_of_an_earlier_take(Position position) const {
+  if (std::ranges::count(runs_over_, position.run) > 0) return true;
   const Entry* entry = camera.index.find(position)->in_memory;
   return from_.run < position.run && position.run < next_.run && entry != nullptr &&
          (entry->header.is_placed() || entry->header.kind == EntryKind::end) &&

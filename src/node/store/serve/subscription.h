@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "node/catalog/silent_sources.h"
 #include "node/store/serve/live_sender.h"
@@ -72,6 +73,7 @@ class Subscription : private StoredCamera::Watcher {
   ClusterTime last_time_{};  // of the entry before `next_`
   std::optional<Presence> told_;
   RunId told_run_ = 0;
+  std::vector<RunId> runs_over_;  // their agents had saved all of them before the subscription began
   bool shed_ = false;
   Position broken_from_;
   Position broken_until_;

@@ -75,7 +75,8 @@ void Blame::note_store_began(Duration ago) {
 // The stores' word is held up too, so it may come a little after the hindrance, or as late as the lapse's end.
 void Blame::take_blame_if_hindered(ClusterTime falling_due) {
   if (in_lapse() && lapse_is_our_own()) hindered_at_ = std::max(hindered_at_, std::optional(falling_due));
-  if (hindered_at_ && falling_due <= *hindered_at_ + kPromisedMargin && !in_time_.empty())
+  const std::optional<ClusterTime> latest = std::max(hindered_at_, held_up_at_);
+  if (latest && falling_due <= *latest + kPromisedMargin && !in_time_.empty())
     hindered_before_ = in_time_.ranges().back().limit();
 }
 

@@ -33,7 +33,9 @@ class Blame {
   void note_spoken_through(ClusterTime time) { spoken_through_ = time; }         // stores have said which came in time
   void note_spoken_past_hand(bool they_have) { spoken_past_hand_ = they_have; }  // so of the frames that are due in it
   void note_output_hindered(ClusterTime falling_due) { hindered_at_ = falling_due; }  // by its process or its links
-  void enter_era() { hindered_at_.reset(); }  // its instants do not tell how long ago that was
+  // By a passing queue, which says nothing of frames that no store has told of.
+  void note_frames_held_up(ClusterTime falling_due) { held_up_at_ = falling_due; }
+  void enter_era() { hindered_at_ = held_up_at_ = std::nullopt; }  // its instants do not tell how long ago that was
   void forget_passed();
   void forget_arrivals();
 
@@ -71,6 +73,7 @@ class Blame {
   ClusterTime spoken_through_ = ClusterTime::max();
   bool spoken_past_hand_ = false;
   std::optional<ClusterTime> hindered_at_;
+  std::optional<ClusterTime> held_up_at_;
   Position hindered_before_;  // by seq: those that came in time were on their way while the output was hindered
   EncoderLag past_due_;
   EncoderLag past_promise_;  // beyond `oldest_in_time`

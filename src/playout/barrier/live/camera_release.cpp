@@ -390,10 +390,9 @@ bool CameraRelease::knows_next_frame(RunId newest_run) const {
   return between_runs && newest_run <= progress.run && !(own_machine_is_unheard_ && unheard_from_ <= rules_.sealed);
 }
 
-// A run can begin on a machine that is cut off, or inside an encoder that is too slow for a live output.
+// A run can begin on a machine that is cut off, or inside a slow encoder, which need not have opened its camera yet.
 bool CameraRelease::may_have_unheard_runs() const {
-  const bool is_behind = hand_.reach() + state_.progress.rate.period() < rules_.sealed;
-  return is_behind && (unheard_from_ <= rules_.sealed || agent_is_alive_);
+  return hand_.reach() + state_.progress.rate.period() < rules_.sealed;
 }
 
 // A window that cannot be accounted for stays until the output closes. A gap to the end of the run would settle it, but
