@@ -26,6 +26,22 @@ class Forgetting : public testing::Test {
     }
     rig.world.run_for(8s);
   }
+  std::unique_ptr<Encoder> shoot_unheard(Machine& other) {
+    other.computer.cut_off();
+    other.stop_encoder();
+    auto early = std::make_unique<Encoder>(other, "stage", Encoder::Options{.frame_bytes = 200});
+    early->begin_take();
+    rig.world.run_for(4s);
+    early->end_take();
+    return early;
+  }
+  uint64_t most_lacked() const {
+    uint64_t most = 0;
+    for (const Rig::Seat& seat : rig.seats) {
+      for (const HoldStanding& hold : seat.node->report().holds) most = std::max(most, hold.lacked_entries);
+    }
+    return most;
+  }
   void fill_the_manifest() {
     std::deque<Encoder> others;
     for (int number = 0; number < 40; ++number)
@@ -55,19 +71,51 @@ class Forgetting : public testing::Test {
 TEST_F(Forgetting, ATakeFromAnUnknownMachineIsNamedThoughManyLaterOnesCameFirst) {
   const Viewer& recorder = record({.keep_unaligned = true});
   Machine& unknown = rig.add_machine("elsewhere");
-  unknown.computer.cut_off();
-  unknown.stop_encoder();
-  Encoder early(unknown, "stage", {.frame_bytes = 200});
-  early.begin_take();
-  rig.world.run_for(4s);
-  early.end_take();
+  const std::unique_ptr<Encoder> early = shoot_unheard(unknown);
   shoot(47);
   ASSERT_NE(places_of(recorder).forgotten_before, ClusterTime{});
   unknown.computer.heal();
   rig.world.run_for(20s);
-  ASSERT_GT(early.taken.size(), 100);
-  EXPECT_EQ(Fates(recorder.groups, early.taken).unaligned, early.taken.size());
+  ASSERT_GT(early->taken.size(), 100);
+  EXPECT_EQ(Fates(recorder.groups, early->taken).unaligned, early->taken.size());
   EXPECT_EQ(Fates(recorder.groups, stage.taken).released, stage.taken.size());
+}
+
+TEST_F(Forgetting, TheNodesKeepSuchATakeForARecorderThatIsAway) {
+  for (const Rig::Seat& seat : rig.seats) seat.drive->size_limit = uint64_t{1} << 40;
+  const Viewer& before = record({.keep_unaligned = true});
+  before.output->set_resumes(Resumes::always);
+  Machine& unknown = rig.add_machine("elsewhere");
+  const std::unique_ptr<Encoder> early = shoot_unheard(unknown);
+  shoot(47);
+  rig.world.run_for(30s);
+  const std::vector<std::byte> cursor = before.output->cursor();
+  before.computer.lose_power();
+  EXPECT_EQ(most_lacked(), 0);
+  unknown.computer.heal();
+  rig.world.run_for(20s);
+  EXPECT_GE(most_lacked(), early->taken.size());
+  for (int turn = 0; turn < 5; ++turn) turn_the_rings();
+  const Viewer& after = record({.keep_unaligned = true, .cursor = cursor});
+  rig.world.run_for(20s);
+  EXPECT_EQ(Fates(after.groups, early->taken).unaligned, early->taken.size());
+  EXPECT_EQ(most_lacked(), 0);
+}
+
+// A known issue.
+TEST_F(Forgetting, DISABLED_ATakeFromAnotherSpoolOfTheSameMachineIsNamedThoughManyLaterOnesCameFirst) {
+  const Viewer& recorder = record({.keep_unaligned = true});
+  Machine& namesake = rig.add_machine("elsewhere");
+  namesake.computer.cut_off();
+  namesake.kill_agent();
+  namesake.agent_name = machine.agent_name;
+  namesake.start_agent();
+  const std::unique_ptr<Encoder> early = shoot_unheard(namesake);
+  shoot(47);
+  namesake.computer.heal();
+  rig.world.run_for(20s);
+  ASSERT_GT(early->taken.size(), 100);
+  EXPECT_EQ(Fates(recorder.groups, early->taken).unaligned, early->taken.size());
 }
 
 TEST_F(Forgetting, ARecorderThatKeptUpHearsNoMoreOfTakesThatLeaveTheManifestAndTheRings) {

@@ -7,6 +7,8 @@
 #include "io/harness.h"
 #include "media/out/folder_lock.h"
 #include "media/out/recording.h"
+#include "playout/copier/camera_copy.h"
+#include "playout/copier/memory_folder.h"
 #include "shoot.h"
 #include "testbed/world/world.h"
 
@@ -137,6 +139,34 @@ TEST_F(TroubledDisk, FramesThatNoFileTakesAreKeptThoughTheEarlierOnesHaveBeenMov
   write({1, 5, 10});
   fs::rename(folder / "unwritten", folder / "moved");
   EXPECT_TRUE(write({1, 10, 15}).written);
+}
+
+TEST_F(TroubledDisk, SoundThatComesOnceASpareHasBegunAnotherFileGetsOneOfItsOwn) {
+  must(restart());
+  MemoryFolder chunks;
+  CameraCopy::Context context{host, chunks, *recording, 2min};
+  CameraCopy copy("cam", {}, context);
+  const auto bring = [&](const std::string& log, RunId run, Duration from, uint32_t format, const Bytes& bytes) {
+    shoot.run = run;
+    const FrameRate rate = log == "cam" ? shoot.rate : FrameRate{50, 1};
+    std::vector<Entry> entries;
+    for (uint64_t index = 0; index < 50; ++index)
+      entries.push_back(
+          {shoot.header_at(from + static_cast<int64_t>(index) * rate.period(), index, format, rate), bytes});
+    copy.add_log(log);
+    copy.take({log, {run, 0, 50}}, std::move(entries));
+    copy.advance({}, {}, SIZE_MAX);
+    std::array cuts{copy.cut(kStart + 1min)};
+    must(recording->write(cuts, true));
+    copy.note_written(cuts[0]);
+  };
+  for (const auto& [run, codec] : {std::pair(1, Codec::h264), std::pair(2, Codec::hevc)})
+    bring("cam", run, run * 5s, static_cast<uint32_t>(codec),
+          Bytes::adopt(made::video(codec, 1, "bframes=0").at(0).bytes));
+  bring("cam.audio", 1, 5s, opus_format(1), Bytes::copy_of(bytes_of("\xf8\xff\xfe")));
+  EXPECT_FALSE(fs::exists(folder / "unwritten"));
+  ASSERT_EQ(state.cameras[0].last_part(), 3);
+  EXPECT_EQ(state.cameras[0].contents_of(3)->frames.at(0).entries, (Range{1, 0, 50}));
 }
 
 TEST_F(TroubledDisk, NoFolderIsBegunWhereADiskHasYetToBeMounted) {

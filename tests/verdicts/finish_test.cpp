@@ -428,6 +428,16 @@ TEST_F(Finish, ARecordingThatNeverReadATakeLacksOnlyItsOwnPartOfIt) {
   EXPECT_THAT(awaited(), ElementsAre(HasSubstr("lacks about 1 frames of cam;")));
 }
 
+TEST_F(Finish, AnOutputThatHasForgottenLaterTakesIsStillOwedThatOfAnotherMachine) {
+  manifests_[0].runs[0].eras = {{.era = 1, .first = {kStart}, .latest = kEnd}};
+  Hold& hold = record(0);
+  hold.from = kEnd + 5s;
+  hold.progress = {{.name = "cam", .from = hold.from, .forgotten = {{3, hold.from}}, .first_from = kStart}};
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("lacks 600 frames of cam;")));
+  hold.progress[0].forgotten[0].machine = hash_of(bytes_of("booth")) | 1;
+  EXPECT_TRUE(is_safe());
+}
+
 TEST_F(Finish, ANameGivesUpTheEarlierRecordingsThatHaveItAndNotTheLatest) {
   record(100).written_through = kStart + 2s;
   record(300).written_through = kStart + 5s;

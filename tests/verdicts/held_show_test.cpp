@@ -336,6 +336,30 @@ TEST_F(HeldShow, ARecordingThatMovesToAnotherMachineKeepsItsStart) {
   EXPECT_TRUE(van.holds.is_handing_over());
 }
 
+TEST_F(HeldShow, ARunningOneIsHeldForItsNewMachineFromWhenTheOldOneHearsOfTheMove) {
+  start_cameras(1);
+  const show::Task before = recording("disk");
+  show::Task after = before;
+  after.machine = "van";
+  Gateway truck(desk_.start_process(), nodes());
+  truck.holds.follow({before});
+  world.run_for(3s);
+  start_recorder(show::hold_id_of(before));
+  world.run_for(5s);
+  const ClusterTime moved = seats[0].node->report().now;
+  truck.holds.follow_moves({before}, {after}, "truck");
+  truck.holds.follow({});
+  world.run_for(12s);
+  EXPECT_FALSE(truck.holds.is_handing_over());
+  Gateway van(desk_.start_process(), nodes());
+  van.holds.follow_moves({before}, {after}, "van");
+  van.holds.follow({after});
+  world.run_for(3s);
+  HoldKeeper asker(desk_.start_process(), show::hold_id_of(after), "iso");
+  world.run_until([&] { return asker.maintain(van.follower.view()), asker.knows_earlier_word(); }, 3s);
+  EXPECT_LE(to_seconds(asker.earlier_word().value().from - moved), 0.1);
+}
+
 TEST_F(HeldShow, OnlyANewRecordingIsRewound) {
   start_cameras(1);
   world.run_for(40s);

@@ -71,6 +71,10 @@ void ShowHolds::follow_moves(const std::vector<Task>& before, const std::vector<
   elsewhere_ = after;
   std::erase_if(elsewhere_, [&](const Task& task) { return !is_recording(task) || task.machine == machine; });
   const std::vector<Task> come = recordings_only_in(after, before);
+  new_elsewhere_.clear();
+  for (const Task& task : come) {
+    if (task.machine != machine) new_elsewhere_.insert(hold_id_of(task));
+  }
   for (const Task& gone : recordings_only_in(before, after)) {
     const auto is_its_heir_here = [&](const Task& task) { return task.machine == machine && is_heir(task, gone); };
     if (gone.machine == machine) continue;
@@ -123,6 +127,7 @@ void ShowHolds::call_heirs_elsewhere() {
     if (!awaits_predecessor(heir)) continue;
     Recording& recording = recordings_.try_emplace(hold_id_of(task), std::move(heir)).first->second;
     recording.task = task;
+    recording.is_new_elsewhere |= new_elsewhere_.contains(hold_id_of(task));
     enter(recording, Stage::registering);
   }
 }
@@ -231,7 +236,8 @@ void ShowHolds::register_hold(Recording& recording, ClusterTime asked) {
   recording.has_spoken = true;
 }
 
-// One that is running goes on until its heirs have begun. So does one whose hold does not say where its files stop.
+// One that is running goes on until its heirs here have begun. So does one whose hold does not say where its files
+// stop. Another machine's gateway may read the file much later, so a new heir there is owed the time from now on.
 void ShowHolds::hand_over(Recording& former, ClusterTime asked) {
   const Hold word = former.keeper->earlier_word().value_or(Hold{.state = HoldState::released});
   if (!former.is_elsewhere && !added_.contains(hold_id_of(former.task))) watch_added_cameras(former.task);
@@ -240,16 +246,16 @@ void ShowHolds::hand_over(Recording& former, ClusterTime asked) {
     add(former.debts, former.inherited);
     add(former.debts, between(asked_by(former.task, asked - former.unregistered_for), {}, asked));
   }
+  const bool has_stopped = former.is_left_over && word.to == Hold::kOpenEnded && word.written_through != ClusterTime{};
+  const bool goes_on = word.state == HoldState::recording && !has_stopped;
+  const Debts left = goes_on ? between(asked_by(former.task, asked), {}, asked + 1ns) : former.debts;
   for (Recording* heir : heirs_of(former)) {
     if (has_its_folder(heir->task, former.task)) heir->goes_on_at = asked;
-  }
-  const bool has_stopped = former.is_left_over && word.to == Hold::kOpenEnded && word.written_through != ClusterTime{};
-  if (word.state == HoldState::recording && !has_stopped) return;
-  for (Recording* heir : heirs_of(former)) {
+    if (goes_on && !heir->is_new_elsewhere) continue;
     // Nothing else can write what was meant for that folder, or for a recording that never began.
     const bool takes_all = has_its_folder(heir->task, former.task) ||
                            (word.state != HoldState::recording && heir->task.name == former.task.name);
-    add(heir->inherited, takes_all ? former.debts : share_of(former.debts, cameras_of(heir->task)));
+    add(heir->inherited, takes_all ? left : share_of(left, cameras_of(heir->task)));
     if (!heir->inherited.empty()) enter(*heir, Stage::registering);
   }
 }

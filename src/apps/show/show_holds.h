@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "apps/show/added_cameras.h"
 #include "apps/show/plan.h"
@@ -44,6 +45,7 @@ class ShowHolds {
     bool has_spoken = false;
     bool is_left_over = false;  // by the last gateway, or by another machine's
     bool is_elsewhere = false;
+    bool is_new_elsewhere = false;  // by the file that has removed its predecessor here
     bool has_handed_over = false;
     ClusterTime goes_on_at = ClusterTime::min();  // in a used folder, whose files no rewind can reach behind
     Debts inherited;                              // and not yet registered
@@ -63,6 +65,7 @@ class ShowHolds {
 
   Host& host_;
   std::vector<Task> elsewhere_;  // the other machines' recordings
+  std::set<HoldId> new_elsewhere_;
   std::map<HoldId, Recording> recordings_;
   std::map<HoldId, AddedCameras> added_;
   std::map<HoldId, Heirs> withdrawn_;

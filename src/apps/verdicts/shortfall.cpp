@@ -55,7 +55,7 @@ double part_within(const Hold& hold, const RunStanding& run, const Catalog& cata
   const ManifestRun& listed = run.listed;
   const ClusterTime first = listed.eras.empty() ? listed.earliest : listed.eras.front().first.instant;
   const ClusterTime last = listed.open() ? catalog.sources().at(run.source).watermark.through : listed.latest;
-  if (first == ClusterTime{} || last <= first) return 1;
+  if (first == ClusterTime{} || last <= first || has_turned_up_late(hold, run)) return 1;
   const Duration within = std::min(last, hold.to) - std::max(first, hold.start_of(listed.camera));
   return to_seconds(std::max(within, 0ns)) / to_seconds(last - first);
 }

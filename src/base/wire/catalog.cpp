@@ -285,7 +285,9 @@ RunStanding Catalog::standing_of(const std::vector<Listing>& listings) const {
   }
   invariant(speaker != nullptr);
   standing.listed = *speaker->run;
-  standing.source = (saver != nullptr ? saver : speaker)->source->manifest.source;
+  const Manifest& manifest = (saver != nullptr ? saver : speaker)->source->manifest;
+  standing.source = manifest.source;
+  standing.machine = hash_of(bytes_of(manifest.machine)) | 1;
   for (const Listing& listing : listings) {
     for (const Range& dropped : listing.run->dropped) standing.to_come.remove(dropped);
     if (&listing != speaker) complete(standing.listed, *listing.run);

@@ -18,6 +18,13 @@ std::string_view name_of(Loss loss) {
   return kNames.at(static_cast<size_t>(loss));
 }
 
+bool may_be_forgotten(const std::vector<MachineFloor>& floors, uint64_t machine, ClusterTime began) {
+  return std::ranges::any_of(floors, [&](const MachineFloor& floor) {
+    const bool may_be_its = floor.machine == machine || floor.machine == MachineFloor::kAny;
+    return machine == MachineFloor::kAny || (may_be_its && began < floor.before);
+  });
+}
+
 RangeSet HeldCamera::settled() const {
   RangeSet settled;
   for (const Range& range : kept) settled.add(range);
@@ -67,7 +74,10 @@ Result<> Hold::check() const {
   }
   for (const HeldCamera& camera : progress) {
     if (auto valid = check_name(camera.name); !valid) return failure("a camera of hold {}: {}", name, valid.error());
-    if (!plausible_time(camera.from)) return failure("hold {} has an impossible time", name);
+    if (!plausible_time(camera.from) || !plausible_time(camera.first_from))
+      return failure("hold {} has an impossible time", name);
+    if (camera.forgotten.size() > MachineFloor::kMostMachines + 1)
+      return failure("hold {} lists too many machines", name);
     const auto is_bad = [](const MissedRange& range) {
       return range.loss > Loss::forbidden || range.entries.first > range.entries.end;
     };

@@ -42,6 +42,19 @@ struct MissedRange {
   bool operator==(const MissedRange&) const = default;
 };
 
+// That machine's finished runs which began before this may have been left out of a cursor.
+struct MachineFloor {
+  static constexpr uint64_t kAny = 0;
+  static constexpr size_t kMostMachines = 64;  // any others share a floor
+  uint64_t machine = kAny;
+  ClusterTime before{};
+  FRAMEALIGN_FIELDS(machine, before)
+  bool operator==(const MachineFloor&) const = default;
+};
+
+// Whether a run of that machine may be one of those.
+bool may_be_forgotten(const std::vector<MachineFloor>& floors, uint64_t machine, ClusterTime began);
+
 struct HeldCamera {
   std::string name;
   std::vector<Range> kept;          // safe on the recorder's disk, or no part of the recording
@@ -55,8 +68,11 @@ struct HeldCamera {
   std::vector<Position> resumes_from;
   RunId floor = 0;                // each run below it counts as kept, so `kept` need not list those
   bool missed_uncounted = false;  // it also lacks for good some runs that nobody lists any more
+  // If there are any, `from` has moved on past forgotten runs. Any other run since `first_from` is still owed.
+  std::vector<MachineFloor> forgotten;
+  ClusterTime first_from{};
   FRAMEALIGN_FIELDS(name, kept, missed, wire::kMayEnd, from, presumed_later, wire::kMayEnd, in_chunks, resumes_from,
-                    floor, missed_uncounted)
+                    floor, missed_uncounted, wire::kMayEnd, forgotten, first_from)
   bool operator==(const HeldCamera&) const = default;
 
   RangeSet settled() const;  // kept or missed

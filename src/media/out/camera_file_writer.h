@@ -56,6 +56,7 @@ class CameraFileWriter {
 
   // Each track's in decode order. It `follows_on` if nothing of its stream is missing since the last.
   void add(const Frame& frame, size_t track, bool follows_on);
+  bool has_passed(const EntryHeader& sound);  // its file of pictures begins later, so it would leave that out
   // Everything that is ready. A keyframe that may start a file waits a little for its sound, and sound that this file
   // cannot take waits for the next. Nothing waits past the `last` cut: it is written, or gets a row.
   std::vector<Passage> cut(ClusterTime now, bool last);

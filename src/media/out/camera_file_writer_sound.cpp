@@ -43,6 +43,21 @@ bool CameraFileWriter::sound_has_changed() const {
   });
 }
 
+bool CameraFileWriter::has_passed(const EntryHeader& sound) {
+  const MovieLayout& layout = state_.layout;
+  if (layout.format_of(0) == nullptr) return false;
+  const uint32_t era_being_written = std::exchange(era_, sound.era);
+  const auto is_earlier = [&](const EntryHeader& frame) {
+    return time_of_day_at(capture_of(frame)) < time_of_frame(layout.first_frame, layout.rate());
+  };
+  // Pictures that are as early begin another file.
+  const bool has_passed = is_earlier(sound) && std::ranges::none_of(pictures_, [&](const Pending& picture) {
+                            return is_earlier(picture.frame.header);
+                          });
+  era_ = era_being_written;
+  return has_passed;
+}
+
 // What has waited since `give_up_through` waits no more.
 void CameraFileWriter::write_sound_before(ClusterTime until, ClusterTime give_up_through) {
   std::array<bool, kMaxTracks> waits{};

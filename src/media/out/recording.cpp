@@ -70,6 +70,11 @@ void Recording::take(const std::string& camera, size_t reel, const Handed& hande
   cameras_.at(camera).reels.take(reel, handed);
 }
 
+bool Recording::has_passed(const std::string& camera, size_t reel, const EntryHeader& sound) {
+  CameraReels& reels = cameras_.at(camera).reels;
+  return reel < reels.size() && reels.writer(reel).has_passed(sound);
+}
+
 void Recording::tether_files(const std::string& camera) {
   const std::vector<ReelState>& reels = state_.cameras[cameras_.at(camera).place].reels;
   for (size_t reel = 0; reel < reels.size(); ++reel) {

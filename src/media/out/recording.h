@@ -16,6 +16,7 @@ class Recording : public Sink {
   // It goes on from the files, where those are ahead of the checkpoint.
   Result<CameraRecord> open(const std::string& camera) override;
   void take(const std::string& camera, size_t reel, const Handed& handed) override;
+  bool has_passed(const std::string& camera, size_t reel, const EntryHeader& sound) override;
   Result<> write(std::span<Cut> cuts, bool last) override;
 
   const GapIndex& gaps() const { return gaps_; }

@@ -7,7 +7,13 @@
 namespace framealign {
 
 void MisdatedRuns::note_hold(const Hold& hold) {
-  if (!hold.is_honoured() || hold.start == Occasion{}) {
+  std::vector<HeldCamera> forgetful;
+  for (const HeldCamera& camera : hold.progress) {
+    if (camera.forgotten.empty()) continue;
+    forgetful.push_back(
+        {.name = camera.name, .from = camera.from, .forgotten = camera.forgotten, .first_from = camera.first_from});
+  }
+  if (!hold.is_honoured() || (hold.start == Occasion{} && forgetful.empty())) {
     watched_.erase(hold.id);
     return;
   }
@@ -20,6 +26,9 @@ void MisdatedRuns::note_hold(const Hold& hold) {
              .start = hold.start,
              .end = hold.end};
   Watched& watched = watched_[hold.id];
+  // Such a start moves with each take, but only past runs that the output has. So only new runs need a look.
+  watched.forgetful.progress = std::move(forgetful);
+  if (hold.start == Occasion{}) terms.from = {};
   if (watched.terms == terms) return;
   if (!has_same_cameras(watched.terms, terms)) watched.cameras = HeldCameras(terms);
   watched.terms = std::move(terms);
@@ -69,16 +78,17 @@ void MisdatedRuns::flush() {
 }
 
 void MisdatedRuns::review(Watched& watched, const std::vector<RunStanding>& runs) {
-  const auto is_wanted = [&](const ManifestRun& run) {
-    return is_misdated_for(watched.terms, run, eras_) && watched.cameras.includes(run.camera);
+  const auto is_wanted = [&](const RunStanding& run) {
+    const bool is_misdated = watched.terms.start != Occasion{} && is_misdated_for(watched.terms, run.listed, eras_);
+    return (is_misdated || has_turned_up_late(watched.forgetful, run)) && watched.cameras.includes(run.listed.camera);
   };
   // The end of a source dates its runs, though they have not changed.
   size_t changes = std::erase_if(watched.runs, [&](const auto& key) {
     const std::optional<RunStanding> run = catalog_.run(key.first, key.second);
-    return !run || !is_wanted(run->listed);
+    return !run || !is_wanted(*run);
   });
   for (const RunStanding& run : runs) {
-    if (is_wanted(run.listed) && watched.runs.emplace(run.listed.camera, run.listed.run).second) ++changes;
+    if (is_wanted(run) && watched.runs.emplace(run.listed.camera, run.listed.run).second) ++changes;
   }
   if (changes == 0) return;
   Retention::RunsByCamera wanted;

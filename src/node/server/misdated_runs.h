@@ -8,8 +8,8 @@
 
 namespace framealign {
 
-// Tells a store which runs its holds want whatever their times are, since other eras date them. It runs on the path of
-// live frames, so it looks only at the runs and holds that have changed.
+// Tells a store which runs its holds want whatever their times are, since other eras date them, or they have turned
+// up late. It runs on the path of live frames, so it looks only at the runs and holds that have changed.
 class MisdatedRuns {
  public:
   MisdatedRuns(const Catalog& catalog, const View& view, Retention& retention)
@@ -24,6 +24,7 @@ class MisdatedRuns {
  private:
   struct Watched {
     Hold terms;
+    Hold forgetful;  // only the cameras whose start has moved on
     HeldCameras cameras;
     std::set<std::pair<std::string, RunId>> runs;
     bool is_new = true;

@@ -92,6 +92,8 @@ void CameraMerge::add_to(Hold& hold) const {
                                                            .missed_uncounted = missed_uncounted_});
   if (!subscribed()) return void(held.floor = kAboveAllRuns);
   held.from = std::max(windows_.front().from, forgotten_before_);
+  if (held.from > windows_.front().from)
+    std::tie(held.forgotten, held.first_from) = std::tie(forgotten_.floors(), windows_.front().from);
   hold.from = std::min(hold.from, held.from);
   RangeSet kept;
   for (const RunId run : passed_over_) kept.add({run, 0, Stretch::kToEndOfRun});

@@ -17,24 +17,17 @@ class ForgottenRuns {
   }
 
   void add(uint64_t machine, ClusterTime ended) {
-    if (floors_.size() >= kMostMachines) machine = MachineFloor::kAny;
+    if (floors_.size() >= MachineFloor::kMostMachines) machine = MachineFloor::kAny;
     auto floor = std::ranges::find(floors_, machine, &MachineFloor::machine);
     if (floor == floors_.end()) floor = floors_.insert(floor, {machine});
     floor->before = std::max(floor->before, ended);
   }
 
-  bool may_include(uint64_t machine, ClusterTime began) const {
-    return std::ranges::any_of(floors_, [&](const MachineFloor& floor) {
-      const bool may_be_its = floor.machine == machine || floor.machine == MachineFloor::kAny;
-      return machine == MachineFloor::kAny || (may_be_its && began < floor.before);
-    });
-  }
+  bool may_include(uint64_t machine, ClusterTime began) const { return may_be_forgotten(floors_, machine, began); }
 
   const std::vector<MachineFloor>& floors() const { return floors_; }
 
  private:
-  static constexpr size_t kMostMachines = 64;
-
   std::vector<MachineFloor> floors_;
 };
 

@@ -168,7 +168,7 @@ void CameraCopy::hand_on(const Piece& piece, Position from, ClusterTime through,
     if (header.kind == EntryKind::end) {
       if (next == from && (reel == ReelPlan::kNewReel || !plan.is_picture(piece))) reel = 0;
     } else if (!plan.is_picture(piece)) {
-      reel = plan.reel_for_sound(piece, header);
+      reel = plan.reel_for_sound(piece, header, context_.sink);
     }
     if (reel >= record_.reels.size()) {
       reel = record_.reels.size();

@@ -124,7 +124,7 @@ bool ReelPlan::waits_for_another_source(size_t reel, const Piece& sound) const {
          (pictures != nullptr && pictures->source != sound.source && !pictures->is_heard);
 }
 
-size_t ReelPlan::reel_for_sound(const Piece& piece, const EntryHeader& header) const {
+size_t ReelPlan::reel_for_sound(const Piece& piece, const EntryHeader& header, Sink& sink) const {
   const ClusterTime time = header.bundle_time;
   using Rank = std::optional<std::tuple<bool, bool, ClusterTime, ClusterTime>>;
   const auto rank_of = [&](size_t number) -> Rank {
@@ -139,7 +139,9 @@ size_t ReelPlan::reel_for_sound(const Piece& piece, const EntryHeader& header) c
                       before != nullptr ? std::min(before->last_time, time) : ClusterTime{},
                       sound != nullptr ? sound->last_time : ClusterTime{});
   };
-  const auto has_room = [&](size_t reel) { return has_room_for(reels_[reel], piece, header); };
+  const auto has_room = [&](size_t reel) {
+    return has_room_for(reels_[reel], piece, header) && !sink.has_passed(camera_, reel, header);
+  };
   const size_t with_its_pictures = best_of(reels_.size(), rank_of);
   if (with_its_pictures == kNewReel || has_room(with_its_pictures)) return with_its_pictures;
   return best_of(reels_.size(), [&](size_t reel) {

@@ -26,7 +26,7 @@ class ReelPlan {
   // Of a piece that is here: its entries up to this time may go, from the one of time `first` on.
   std::optional<ClusterTime> may_go_through(const Piece& piece, ClusterTime first) const;
   size_t reel_for_picture(const Piece& piece, const EntryHeader& first) const;
-  size_t reel_for_sound(const Piece& piece, const EntryHeader& header) const;
+  size_t reel_for_sound(const Piece& piece, const EntryHeader& header, Sink& sink) const;
   bool follows_on(const Piece& piece, const EntryHeader& header, const Reel& reel) const;
   ClusterTime awaits_nothing_before(size_t reel) const;
 

@@ -66,6 +66,10 @@ class Sink {
   virtual Result<CameraRecord> open(const std::string& camera) = 0;
   // Each entry comes once, and in decode order. Reels are numbered from 0 as they first appear.
   virtual void take(const std::string& camera, size_t reel, const Handed& handed) = 0;
+  // Whether that reel has gone on into a file which begins after this frame of sound.
+  virtual bool has_passed(const std::string& /*camera*/, size_t /*reel*/, const EntryHeader& /*sound*/) {
+    return false;
+  }
   // Fails only if no camera can go on. One that fails alone is opened again later.
   virtual Result<> write(std::span<Cut> cuts, bool last) = 0;
 };

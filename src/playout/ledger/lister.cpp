@@ -425,7 +425,7 @@ bool Lister::review_run(const RunKey& key, const Circumstances& now) {
   if (std::optional<RunStanding> standing = catalog_.run(key.camera, key.run)) {
     const ClusterTime through = catalog_.through(standing->source);
     const ClusterTime counted = counted_by(standing->source);
-    listing_.machines_of_runs[key] = hash_of(bytes_of(catalog_.sources().at(standing->source).manifest.machine)) | 1;
+    listing_.machines_of_runs[key] = standing->machine;
     word = {std::move(*standing), through, counted};
   }
   RunEvidence& evidence = runs_[key];

@@ -70,14 +70,6 @@ struct RunPlace {
   bool is_finished() const { return named_before == UINT64_MAX; }
 };
 
-// That machine's finished runs which began before this may have been left out of a cursor.
-struct MachineFloor {
-  static constexpr uint64_t kAny = 0;
-  uint64_t machine = kAny;
-  ClusterTime before{};
-  FRAMEALIGN_FIELDS(machine, before)
-};
-
 // A run that is not here is owed, whatever its id.
 struct CameraPlaces {
   std::vector<RunPlace> runs;

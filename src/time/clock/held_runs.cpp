@@ -20,13 +20,22 @@ bool is_misdated_for(const Hold& hold, const ManifestRun& run, const EraMap& era
   return eras.has_misdated_frames_for(hold, run.eras) && may_be_in(hold, run, eras);
 }
 
+bool has_turned_up_late(const Hold& hold, const RunStanding& run) {
+  const HeldCamera* camera = hold.progress_of(run.listed.camera);
+  const std::vector<RunEra>& eras = run.listed.eras;
+  if (camera == nullptr || camera->forgotten.empty() || eras.empty()) return false;
+  const ClusterTime began = eras.front().first.instant;
+  return began < camera->from && eras.back().latest >= camera->first_from &&
+         !may_be_forgotten(camera->forgotten, run.machine, began);
+}
+
 RangeSet frames_of(const RunStanding& run) {
   const bool has_end_entry = !run.listed.open() && !run.listed.cut_short && run.entries > 0;
   return set_of({{run.listed.run, 0, run.entries - (has_end_entry ? 1 : 0)}});
 }
 
 RangeSet unsettled_frames(const Hold& hold, const RunStanding& run, const EraMap& eras) {
-  if (!may_be_in(hold, run.listed, eras)) return {};
+  if (!may_be_in(hold, run.listed, eras) && !has_turned_up_late(hold, run)) return {};
   const HeldCamera* progress = hold.progress_of(run.listed.camera);
   RangeSet frames = owed(progress, frames_of(run));
   if (progress == nullptr || frames.empty()) return frames;

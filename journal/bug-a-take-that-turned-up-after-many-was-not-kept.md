@@ -1,0 +1,17 @@
+# A take that turned up after many later ones was not kept
+
+**Found by** a model that read the complete output's code.
+
+**How it showed.** In virtual time: a machine that no node knew brought a take after 47 later ones, while a complete output was away. The nodes overwrote it, and `finish` did not wait.
+
+**Cause.** An output remembers its last 32 runs of a camera, and its hold's start moves on past the others. Its cursor has a floor for each machine, which tells a late run from a forgotten one, but the hold did not.
+
+**Fix.** The hold carries those floors. Nodes and `finish` apply the output's own rule to them.
+
+**Test.** `Forgetting.TheNodesKeepSuchATakeForARecorderThatIsAway` and `Finish.AnOutputThatHasForgottenLaterTakesIsStillOwedThatOfAnotherMachine`.
+
+**Cost.** Each camera of a hold has two appended fields. Nodes of an earlier release ignore them.
+
+## Still open
+
+A take from a second spool under the same machine's name is taken for forgotten, and skipped by complete outputs. `record` forgets no runs, and is not affected.
