@@ -308,5 +308,29 @@ TEST(Fitter, IgnoresImplausibleSamplesAndBoundsItsFamilies) {
   EXPECT_EQ(view.beats.size(), kMaxFamilies);
 }
 
+TEST(Fitter, AKeyThatHasEveryPlaceGivesUpHalfToAnother) {
+  constexpr uint64_t kGuest = 1;
+  constexpr uint64_t kShow = 2;
+  const auto rate_of = [](uint64_t key, uint32_t each) { return FrameRate{101 + 2 * each, key == kGuest ? 3U : 5U}; };
+  Fitter fitter;
+  SampleBox relay;
+  View view;
+  for (ClusterTime now = kStart; now < kStart + 30s; now += kStep) {
+    for (const uint64_t key : {kGuest, kShow}) {
+      for (uint32_t each = 0; each < kMaxFamilies && (key == kGuest || now > kStart + 15s); ++each) {
+        const FrameRate rate = rate_of(key, each);
+        relay.add(samples_of(key, {1, {{rate, now - (now - kStart) % rate.period(), kBound}}}, key), 1);
+      }
+    }
+    fitter.hear(relay.take(), now);
+    fitter.revise(view, now);
+  }
+  for (const uint64_t key : {kGuest, kShow}) {
+    size_t beats = 0;
+    for (uint32_t each = 0; each < kMaxFamilies; ++each) beats += has_beat(view, rate_of(key, each)) ? 1 : 0;
+    EXPECT_EQ(beats, kMaxFamilies / 2) << key;
+  }
+}
+
 }  // namespace
 }  // namespace framealign::beat

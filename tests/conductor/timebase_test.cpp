@@ -187,7 +187,7 @@ TEST_P(Eras, BeatsReportedToAFollowerOutliveTheConductor) {
     for (; span > 0s; span -= 250ms) {
       std::vector<CameraPhase> phases(cameras, {kRate, last_exposure(), 1ms});
       for (uint64_t name = 0; CameraPhase & phase : phases) phase.camera = name++;
-      reported_to->on_phase_report(1, {first_era, phases});
+      reported_to->on_phase_report(1, {first_era, phases}, {});
       run_for(250ms);
     }
   };

@@ -116,8 +116,8 @@ class NodeConductor final : public Conductor {
   void note_horizon(ClusterTime horizon) override { horizon_ = horizon; }
   void note_skips(std::span<const Skip> skips) override { time_.note_skips(skips); }
 
-  void on_phase_report(uint64_t agent_instance, const PhaseReport& report) override {
-    take_phases(report.era, beat::samples_of(agent_instance, report));
+  void on_phase_report(uint64_t agent_instance, const PhaseReport& report, const KeyId& key) override {
+    take_phases(report.era, beat::samples_of(agent_instance, report, hash_of(key)));
   }
 
   Link::Handler* adopt(std::unique_ptr<Link> link, const Hello& hello) override {

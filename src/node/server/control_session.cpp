@@ -63,7 +63,9 @@ Result<> ControlSession::handle(const FollowView& request) {
 Result<> ControlSession::handle(const PhaseReport& report) {
   if (report.cameras.size() > kMaxCamerasPerAgent)
     return failure("an agent has at most {} cameras", kMaxCamerasPerAgent);
-  return require(Action::publish, "publish").map([&] { conductor_.on_phase_report(instance_, report); });
+  return require(Action::publish, "publish").map([&] {
+    conductor_.on_phase_report(instance_, report, link_.peer().key_id);
+  });
 }
 
 template <class Report>

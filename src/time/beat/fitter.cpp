@@ -76,7 +76,9 @@ void Fitter::hear(const PhaseBatch& batch, ClusterTime now) {
   for (const PhaseSample& sample : batch.samples) {
     if (!plausible(sample.phase, now)) continue;
     const uint64_t family = tempo_of(sample.phase.rate).family;
-    if (families_.size() >= kMaxFamilies && !families_.contains(family)) continue;
+    const auto [has_place, displaced] = places_.admit(family, sample.key);
+    if (!has_place) continue;
+    if (displaced) families_.erase(*displaced);
     families_.try_emplace(family, now).first->second.hear(sample, now);
   }
 }
@@ -147,7 +149,10 @@ void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
   if (now - last_fit_ < (starting ? kFirstFitInterval : kFitInterval)) return;
   last_fit_ = now;
 
-  for (auto& [id, family] : families_) family.forget_the_silent(now);
+  for (auto& [id, family] : families_) {
+    family.forget_the_silent(now);
+    if (family.empty()) places_.release(id);
+  }
   std::erase_if(families_, [](const auto& entry) { return entry.second.empty(); });
   const std::map<uint64_t, Fit> fits = fit_families(view, now);
   order_unsettled(beats, fixed_places_, fits);

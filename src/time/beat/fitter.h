@@ -21,6 +21,7 @@ class Fitter {
   bool make_room(std::vector<Beat>& beats, ClusterTime now) const;
 
   std::map<uint64_t, Family> families_;
+  FamilyPlaces places_;
   Houses houses_;
   size_t fixed_places_ = 0;  // of the beats that an earlier conductor left
   ClusterTime started_{};

@@ -6,14 +6,15 @@
 
 namespace framealign::beat {
 
-PhaseBatch samples_of(uint64_t agent_instance, const PhaseReport& report) {
+PhaseBatch samples_of(uint64_t agent_instance, const PhaseReport& report, uint64_t key) {
   constexpr uint64_t kDeclaredFavour = 64;  // so that a few declared cameras among thousands are in the sample
   std::vector<PhaseSample> samples;
   samples.reserve(report.cameras.size());
   for (const CameraPhase& phase : report.cameras) {
     const uint64_t identity[] = {phase.camera, phase.rate.frames, phase.rate.seconds};
     const uint64_t hash = hash_of(std::as_bytes(std::span(identity)), agent_instance);
-    samples.push_back({phase.genlock == Genlock::genlocked ? hash / kDeclaredFavour : hash, agent_instance | 1, phase});
+    samples.push_back(
+        {phase.genlock == Genlock::genlocked ? hash / kDeclaredFavour : hash, agent_instance | 1, phase, key});
   }
   return {std::move(samples), report.untimed > 0};
 }
@@ -22,7 +23,9 @@ void SampleBox::add(const PhaseBatch& batch, size_t cameras_per_family) {
   more_are_coming_ |= batch.more_are_coming;
   for (const PhaseSample& sample : batch.samples) {
     const uint64_t family = tempo_of(sample.phase.rate).family;
-    if (families_.size() >= kMaxFamilies && !families_.contains(family)) continue;
+    const auto [has_place, displaced] = places_.admit(family, sample.key);
+    if (!has_place) continue;
+    if (displaced) families_.erase(*displaced);
     auto& cameras = families_[family];
     cameras[sample.camera] = sample;
     if (cameras.size() > cameras_per_family) cameras.erase(std::prev(cameras.end()));
@@ -36,6 +39,7 @@ PhaseBatch SampleBox::take() {
     for (const auto& [camera, sample] : cameras) samples.push_back(sample);
   }
   families_.clear();
+  places_ = {};
   if (!samples.empty()) taken_.push_back({samples});
   if (taken_.size() > kRemembered) taken_.pop_front();
   return {std::move(samples), std::exchange(more_are_coming_, false)};

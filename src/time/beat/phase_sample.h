@@ -5,16 +5,16 @@
 #include <vector>
 
 #include "base/wire/view.h"
+#include "time/beat/family_places.h"
 
 namespace framealign::beat {
-
-inline constexpr size_t kMaxFamilies = 16;
 
 struct PhaseSample {
   uint64_t camera = 0;  // a hash, so the cameras with the lowest ones are a fair sample that every node agrees on
   uint64_t agent = 0;
   CameraPhase phase;
-  FRAMEALIGN_FIELDS(camera, agent, phase)
+  uint64_t key = 0;  // a hash of its agent's
+  FRAMEALIGN_FIELDS(camera, agent, phase, wire::kPeersOnly, wire::kMayEnd, key)
 };
 
 struct PhaseBatch {
@@ -23,7 +23,7 @@ struct PhaseBatch {
   FRAMEALIGN_FIELDS(samples, more_are_coming)
 };
 
-PhaseBatch samples_of(uint64_t agent_instance, const PhaseReport& report);
+PhaseBatch samples_of(uint64_t agent_instance, const PhaseReport& report, uint64_t key = 0);
 
 // Keeps the latest sample of a bounded number of cameras in each family. It also remembers what was taken from it
 // lately, so that a new conductor need not listen for seconds before it knows the cameras' rate.
@@ -35,6 +35,7 @@ class SampleBox {
 
  private:
   std::map<uint64_t, std::map<uint64_t, PhaseSample>> families_;
+  FamilyPlaces places_;
   bool more_are_coming_ = false;
   std::deque<PhaseBatch> taken_;
 };
