@@ -120,6 +120,13 @@ TEST_F(ContinuingPublisherTest, AGopThatLostNothingGoesOnWithTheNextAgent) {
   EXPECT_TRUE(send(1, false));
 }
 
+TEST_F(ContinuingPublisherTest, ItDoesSoThoughAnotherCameraHadUnconfirmedFrames) {
+  const Publisher::Slot sound = publisher->add_camera({.name = "cam.audio"}).value();
+  ASSERT_TRUE(publisher->send(sound, {.key = true}, Bytes::copy_of(bytes_of("sound"))).value());
+  restart_agent();
+  EXPECT_TRUE(send(1, false));
+}
+
 TEST_F(ContinuingPublisherTest, SoDoesOneWhoseCameraWasClosedMeanwhile) {
   must(publisher->close_camera(camera));
   must(publisher->add_camera({.name = "other"}));

@@ -146,11 +146,11 @@ bool Publisher::finish(Duration timeout) {
   }
   // The agent may take nothing of a camera that it has refused, and says no more about it once it is closed.
   const auto over = [this] {
-    return in_flight_ == 0 && std::ranges::all_of(sources_ | std::views::values, [](const Source& source) {
+    return in_flight_.empty() && std::ranges::all_of(sources_ | std::views::values, [](const Source& source) {
              return source.unanswered_tag == 0 || source.state.condition == CameraCondition::refused;
            });
   };
-  return host_->run_until(over, deadline) && all_answered() && !frames_lost_;
+  return host_->run_until(over, deadline) && unconfirmed_cameras().empty() && !frames_lost_;
 }
 
 // A link that died while the encoder made no call shows only now, and the agent may long be back.
@@ -203,9 +203,13 @@ void Publisher::push() {
   if (link_ && link_->queued_bytes() > options_.max_queued_bytes) on_closed("it has stopped reading");
 }
 
-bool Publisher::all_answered() const {
-  return in_flight_ == 0 &&
-         std::ranges::all_of(sources_, [](const auto& entry) { return entry.second.unanswered_tag == 0; });
+std::set<std::string> Publisher::unconfirmed_cameras() const {
+  std::set<std::string> cameras;
+  for (const InFlight& each : in_flight_ | std::views::values) cameras.insert(each.camera);
+  for (const Source& source : sources_ | std::views::values) {
+    if (source.unanswered_tag != 0) cameras.insert(source.setup.name);
+  }
+  return cameras;
 }
 
 void Publisher::on_message(Message& message) {
@@ -218,14 +222,14 @@ void Publisher::on_message(Message& message) {
 }
 
 void Publisher::on_closed(const std::string& reason) {
-  const bool may_have_lost_frames = !all_answered();
-  frames_lost_ |= may_have_lost_frames;
-  if (may_have_lost_frames) whole_gops_.clear();
+  const std::set<std::string> may_have_lost_frames = unconfirmed_cameras();
+  frames_lost_ |= !may_have_lost_frames.empty();
+  for (const std::string& camera : may_have_lost_frames) whole_gops_.erase(camera);
   problem_ = fmt::format("no agent at {}: {}", options_.agent.text(), reason);
-  in_flight_ = 0;
+  in_flight_.clear();
   for (auto& [slot, source] : sources_) {
     source.unanswered_tag = source.untaken = 0;
-    source.gop_is_whole &= !may_have_lost_frames && options_.continues_after_restarts;
+    source.gop_is_whole &= !may_have_lost_frames.contains(source.setup.name) && options_.continues_after_restarts;
     source.cut_off |= !source.awaits_keyframe;
   }
   link_.reset();
@@ -247,10 +251,12 @@ void Publisher::on(const CameraState& state) {
 
 void Publisher::on(const FrameTaken& taken) {
   ++counts_.taken;
-  ++in_flight_;
+  InFlight& in_flight = in_flight_[taken.slot];
+  ++in_flight.frames;
   const auto found = sources_.find(taken.slot);
   if (found == sources_.end()) return;
   Source& source = found->second;
+  in_flight.camera = source.setup.name;
   source.last_taken = {taken.run, taken.index};
   source.untaken -= std::min<uint64_t>(source.untaken, 1);
   if (source.unanswered_tag != taken.tag) return;
@@ -259,9 +265,12 @@ void Publisher::on(const FrameTaken& taken) {
 }
 
 void Publisher::on(const FramesSaved& saved) {
-  const uint64_t frames = std::min(in_flight_, saved.end - saved.first);
+  const auto found = in_flight_.find(saved.slot);
+  if (found == in_flight_.end()) return;
+  const uint64_t frames = std::min(found->second.frames, saved.end - saved.first);
   counts_.saved += frames;
-  in_flight_ -= frames;
+  found->second.frames -= frames;
+  if (found->second.frames == 0) in_flight_.erase(found);
 }
 
 }  // namespace framealign

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/wire/encoder_messages.h"
@@ -87,6 +88,12 @@ class Publisher final : private Link::Handler {
     bool note_sent(uint64_t tag, FrameTiming timing);  // whether the agent will take it
   };
 
+  // Taken on this link, and not yet saved. It can outlive its Source.
+  struct InFlight {
+    std::string camera;
+    uint64_t frames = 0;
+  };
+
   Publisher(PublisherOptions options, std::unique_ptr<RealHost> host);
   Result<Source*> find(Slot slot);
   void forget_closed_sources();
@@ -94,7 +101,7 @@ class Publisher final : private Link::Handler {
   void connect();
   void announce(Source& source);
   void push();
-  bool all_answered() const;
+  std::set<std::string> unconfirmed_cameras() const;
 
   void on_message(Message& message) override;
   void on_closed(const std::string& reason) override;
@@ -115,7 +122,7 @@ class Publisher final : private Link::Handler {
   std::map<std::string, Position> whole_gops_;  // where those of forgotten sources ended
   Slot next_slot_ = 0;
   PublisherCounts counts_;
-  uint64_t in_flight_ = 0;  // taken on this link, and not yet saved
+  std::map<Slot, InFlight> in_flight_;
   bool closings_are_planned_ = true;
   bool frames_lost_ =
       false;  // there was no agent, or one dropped frames, or went away with some that it had not confirmed
