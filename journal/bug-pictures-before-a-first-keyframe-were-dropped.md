@@ -22,6 +22,9 @@ A live run must begin at a keyframe, so the library and the agent both dropped w
 
 Seven tests of whole shows failed as well, and passed only once their rig began its cameras at keyframes. In one, `LongAbsenceTest`, ten of the oldest frames lacked copies, which was not traced. A reviewer refused that change of workload.
 
+`test_a_still_does_not_go_on_from_pictures_that_died_with_the_agent` also failed once while the change was in. The recorder fetched the 90 pictures before the keyframe, and nothing of the run that the keyframe began, which is the step that only this change had.
+The cause was not traced. With all cores taken away at random for up to 1.2 s, it passed 52 times of 52 with the change, and 52 of 52 without it.
+
 The pictures in question cannot be decoded, and `send` says that they were not taken. So the old bug was the lesser, and both the change and the rig's were undone.
 A second attempt needs drafts that keep what their run follows, and new runs that are listed before they are sent.
 

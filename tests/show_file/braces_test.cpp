@@ -69,6 +69,15 @@ TEST(Roll, ChangesOnlyForTheMachineWhosePartHasChangedAndNeverWithAPassword) {
   EXPECT_NE(plan.roll().parts.at(1).digest, before.parts.at(1).digest);
 }
 
+TEST(Plan, OneThatEndsWithItsTasksOpens) {
+  // As 19e255a8 stored it: a time, and one task of a machine "m" whose other fields are empty.
+  std::string stored(8, '\0');
+  stored += std::string("\1\0\0\0\1\0\0\0c\1\0\0\0m", 14) + std::string(22, '\0');
+  const std::optional<Plan> plan = wire::decode<Plan>(bytes_of(stored));
+  ASSERT_TRUE(plan);
+  EXPECT_EQ(plan.value_or(Plan{}).tasks.at(0).machine, "m");
+}
+
 TEST(Roll, KeepsTheMachinesOfAShowThatHasEnded) {
   std::vector<Member> members(2);
   for (Member& member : members) member.runner = Runner::agent;

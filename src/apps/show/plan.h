@@ -29,7 +29,7 @@ struct Plan {
   WallTime modified{};
   std::vector<Task> tasks;
   std::vector<std::string> finishing_machines;  // of cameras that are off, whose spools may still hold some of the show
-  FRAMEALIGN_FIELDS(modified, tasks, finishing_machines)
+  FRAMEALIGN_FIELDS(modified, tasks, wire::kMayEnd, finishing_machines)
 
   ShowRoll roll() const;
 };
