@@ -28,7 +28,6 @@ known_issue(failover_on_full_links 5 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/
 known_issue(false_unsynced_after_blackouts 10 framealign sim --explore 1 --seed 9327 --blackouts --no-shrink --jobs 1)
 known_issue(far_narrow_link_withholds_frames 10 framealign sim tests/scenarios/far-narrow-link-through-other-faults.toml --explore 15 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(forgotten_output_stops_repair 160)
-known_issue(handovers_in_a_long_cut_leave_frames_unsynced 170)
 known_issue(heavy_cameras_on_a_lossy_uplink 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/heavy_cameras_on_a_lossy_uplink.toml)
 known_issue(heavy_recorders_fall_behind 10 framealign sim --explore 1 --seed 3100441 --no-shrink --jobs 1)
 known_issue(hidden_drop_of_an_unsteady_encoder 50)
@@ -53,4 +52,3 @@ known_issue(start_on_a_tiny_link 5 framealign sim tests/scenarios/throttled-outp
 known_issue(take_from_a_second_spool_is_skipped 3 tests/ledger/ledger_tests --gtest_also_run_disabled_tests --gtest_filter=Forgetting.DISABLED_*)
 known_issue(throttled_node_withholds_at_the_start 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/throttled_node_withholds_at_the_start.toml)
 known_issue(throttled_outputs_shed_through_faults 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/throttled_outputs_shed_through_faults.toml)
-known_issue(unaligned_frames_are_misdated_after_a_wipe_and_a_restart 80)
