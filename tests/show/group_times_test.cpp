@@ -71,6 +71,23 @@ TEST_F(GroupTimes, UnalignedFramesOfAMachineThatMissedARestartAreGivenInTheirGro
   expect_true_times(replay, 45);
 }
 
+TEST_F(GroupTimes, SoAreThoseOfOneThatMissedALossOfAllDisksAndARestart) {
+  machine.computer.cut_off();
+  for (const bool lose_disks : {true, false}) {
+    world.run_for(4s);
+    restart_nodes(100ms, lose_disks);
+  }
+  world.run_for(6s);
+  machine.computer.heal();
+  world.run_for(8s);
+  restart_nodes(100ms);
+  world.run_for(6s);
+  const Viewer& replay =
+      add_viewer({.cameras = {"stage"}, .mode = OutputMode::complete, .rewind = 60s, .keep_unaligned = true});
+  world.run_for(8s);
+  expect_true_times(replay, 30);
+}
+
 using LiveOutputs = GroupTimes;
 
 TEST_F(LiveOutputs, KeepTheTimeOfDayThroughRestartsOfAllNodes) {

@@ -25,6 +25,13 @@ ClusterTime start_by_day(const RunEra& era, const Occasion& start, ClusterTime u
                                                         : start.time;
 }
 
+// Whether an era that has no line in the view is no branch of one either. The view may then date its first frame
+// rightly by chance, and later ones by lines that have jumped since.
+bool is_foreign(const View& view, uint32_t era, ClusterTime first_instant) {
+  if (view.day_lines.empty() || !is_first_era(view.day_lines.front().era)) return false;
+  return is_first_era(era) || is_begun_afresh(era) || first_instant < view.day_lines.front().start;
+}
+
 }  // namespace
 
 Occasion occasion_before(const View& view, const ClockReading& now, Duration span) {
@@ -83,8 +90,8 @@ void EraMap::find_forgotten(const View& view) {
   forgotten_.clear();
   for (const auto& [era, anchor] : anchors_) {
     const std::optional<WallTime> by_view = time_of_day(view, anchor.instant, era);
-    if (era != 0 && by_view && std::chrono::abs(*by_view - anchor.wall) > kSameTimeOfDay &&
-        std::ranges::count(view.day_lines, era, &DayLine::era) == 0)
+    if (era == 0 || !by_view || std::ranges::count(view.day_lines, era, &DayLine::era) > 0) continue;
+    if (std::chrono::abs(*by_view - anchor.wall) > kSameTimeOfDay || is_foreign(view, era, anchor.instant))
       forgotten_.emplace(era, anchor);
   }
 }

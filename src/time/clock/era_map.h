@@ -28,7 +28,7 @@ class EraMap {
   // How far era `to` is ahead of era `from`, if clocks have measured the jumps between them.
   std::optional<Duration> lead(uint32_t from, uint32_t to) const;
 
-  // The time of day in each era that the view dates wrongly.
+  // The time of day in each era that the view cannot date.
   const std::map<uint32_t, DayAnchor>& forgotten() const { return forgotten_; }
 
   // Of a run, for a period that begins at `start`, which most cameras call `usual`: an earlier time from which its
