@@ -57,6 +57,25 @@ TEST_F(Note, AFreshCopyOfARunningAgentsFolderClosesNothing) {
   EXPECT_EQ(output.gapped(GapReason::source_ended), 0U);
 }
 
+TEST_F(Note, NorDoesOneFromAReleaseThatWroteNone) {
+  const Viewer& output = rig.add_viewer({.mode = OutputMode::complete});
+  rig.world.run_for(3s);
+  Machine& copy = copy_machine();
+  copy.note_file.contents() = {};
+  copy.start_agent();
+  EXPECT_FALSE(rig.world.run_until([&] { return !catalog().is_open(first); }, 15s));
+  EXPECT_EQ(output.gapped(GapReason::source_ended), 0U);
+}
+
+TEST_F(Note, AnAgentThatCrashedWithoutOneIsStillClosed) {
+  rig.world.run_for(3s);
+  machine.kill_agent();
+  machine.note_file.contents() = {};
+  machine.start_agent();
+  rig.world.run_for(7s);
+  EXPECT_EQ(catalog().state_of(first), SourceState::succeeded);
+}
+
 TEST_F(Note, ASpareFromABackupDoesNotCloseAMachineThatIsCutOff) {
   recorder = &rig.add_viewer({.mode = OutputMode::complete});
   Machine& spare = copy_machine();

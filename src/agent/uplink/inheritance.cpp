@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "agent/uplink/timing.h"
+
 namespace framealign {
 namespace {
 
@@ -17,9 +19,20 @@ Duration Inheritance::day_at_boot() const {
   return day / kDayGrain * kDayGrain;
 }
 
+void Inheritance::wait_for_rivals(Duration until_they_are_past_us) {
+  const MachineTime heard_by = began_ + until_they_are_past_us + Watermark::kInterval + kWatermarkArrivesWithin;
+  rivals_speak_by_ = std::max(rivals_speak_by_, heard_by);
+}
+
+void Inheritance::add_without_note(SourceId writer) {
+  if (std::ranges::count(last_words_, writer, &LastWord::source) > 0) return;
+  last_words_.push_back({writer, LastWord::kUnknown});
+  wait_for_rivals(uplink::kUnannouncedFrames);
+}
+
 void Inheritance::add(AgentNote note, bool is_the_original) {
   if (!is_the_original) {
-    rivals_speak_by_ = began_ + AgentNote::kHoldsFor + Watermark::kInterval + kWatermarkArrivesWithin;
+    wait_for_rivals(AgentNote::kHoldsFor);
   } else if (!note.last_words.empty()) {
     note.last_words.pop_back();
   }

@@ -14,6 +14,8 @@ class Inheritance {
 
   // Unless it `is_the_original`, its writer may have run on, and may be running still.
   void add(AgentNote note, bool is_the_original);
+  // The same for one that left no note, as those of earlier releases did not.
+  void add_without_note(SourceId writer);
   const std::vector<LastWord>& last_words() const { return last_words_; }
   // Whether such a writer has had the time to tell the nodes more than its note allows.
   bool has_waited_for_rivals() const { return host_.now() >= rivals_speak_by_; }
@@ -29,6 +31,7 @@ class Inheritance {
 
  private:
   Duration day_at_boot() const;
+  void wait_for_rivals(Duration until_they_are_past_us);
 
   Host& host_;
   uint64_t destination_;

@@ -39,10 +39,16 @@ void Spool::open(Part& part) {
 void Spool::read_sources(Part& part) {
   if (part.note && !part.note->has_been_read()) return;
   part.open_at = host_.now() + kOpenAgain;
+  const auto last_agent = [this] { return lineage_ ? lineage_->last_predecessor() : std::nullopt; };
+  const std::optional<SourceId> known = last_agent();
   if (lineage_ && !lineage_->add_sources_of(*part.with_unread_sources, part.source->name(), part.opened)) return;
   part.with_unread_sources = nullptr;
   if (!part.note) return;
-  if (const std::optional<AgentNote>& note = part.note->found()) inheritance_.add(*note, part.note->is_the_original());
+  if (const std::optional<AgentNote>& note = part.note->found()) {
+    inheritance_.add(*note, part.note->is_the_original());
+  } else if (const std::optional<SourceId> writer = last_agent(); writer && writer != known) {
+    inheritance_.add_without_note(*writer);
+  }
 }
 
 NoteFile* Spool::note_file() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,9 @@ class SpoolLineage {
   void maintain();  // writes the file until that succeeds
 
   const SpoolSources& predecessors() const { return predecessors_; }
+  std::optional<SourceId> last_predecessor() const {
+    return predecessors_.sources.empty() ? std::nullopt : std::optional(predecessors_.sources.back());
+  }
   bool has_tried_to_write() const { return has_tried_; }
 
  private:

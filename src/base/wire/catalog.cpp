@@ -74,7 +74,10 @@ const LastWord* last_word_of(SourceId source, const Manifest& heir) {
 // Then the heir has only a copy of its spool, and cannot answer for it.
 bool has_run_on(const KnownSource& source, const Manifest& heir) {
   const LastWord* last = last_word_of(source.manifest.source, heir);
-  return has(source.manifest.outlived, heir.source) || (last != nullptr && source.watermark.number > last->watermark);
+  if (has(source.manifest.outlived, heir.source)) return true;
+  if (last == nullptr) return false;
+  if (last->watermark != LastWord::kUnknown) return source.watermark.number > last->watermark;
+  return heir.began != ClusterTime{} && source.watermark.through > heir.began;
 }
 
 // An old copy of a spool tells nothing new of a run that has been saved since.

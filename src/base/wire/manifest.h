@@ -97,6 +97,7 @@ struct ManifestRun {
 
 // The highest number that a source can have given a watermark, if it ended where its spool does.
 struct LastWord {
+  static constexpr uint64_t kUnknown = UINT64_MAX;  // it left no note
   SourceId source = 0;
   uint64_t watermark = 0;
   FRAMEALIGN_FIELDS(source, watermark)
