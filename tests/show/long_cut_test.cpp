@@ -34,6 +34,33 @@ class LongCut : public testing::Test, protected Rig {
     ASSERT_EQ(take.saved, take.taken.size());
   }
 
+  void restart(size_t seat) {
+    seats[seat].computer->lose_power();
+    start_node(seat);
+  }
+
+  void restart_conductors(int times) {
+    for (; times > 0; --times) {
+      world.run_for(12s);
+      const auto conductor = std::ranges::find_if(seats, [](const Seat& seat) { return seat.node->leading(); });
+      ASSERT_NE(conductor, seats.end());
+      restart(static_cast<size_t>(conductor - seats.begin()));
+    }
+  }
+
+  void expect_no_times_once_the_clock_wanders() {
+    const MachineTime start = machine.computer.clock.now();
+    const double second = to_seconds(machine.computer.clock.at(world.now() + 1s) - start);
+    machine.computer.clock.follow([from = world.now(), start, second](TrueTime time) {
+      return start + from_seconds(to_seconds(time - from) * (second + 40e-6));
+    });
+    world.run_for(100s);
+    come_back_and_end_take();
+    const Fates fates = replayed();
+    EXPECT_GT(fates.only_named, 100 * Encoder::kFramesPerSecond);
+    EXPECT_EQ(fates.released + fates.only_named, take.taken.size());
+  }
+
   Machine& machine = add_machine();
   Encoder take{machine, "stage", {.b_frames = 2, .frame_bytes = 500}};
 };
@@ -94,18 +121,34 @@ TEST_F(LongCut, AChangeOfConductorInsideCostsNothing) {
   EXPECT_EQ(replayed().released, take.taken.size());
 }
 
+TEST_F(LongCut, NorDoNineRestartsOfTheConductorThatAnotherNodeHasSeen) {
+  machine.computer.cut_off();
+  restart_conductors(9);
+  world.run_for(27s);
+  come_back_and_end_take();
+  EXPECT_EQ(replayed().released, take.taken.size());
+}
+
+TEST_F(LongCut, DISABLED_NorDoNineThatNoNodeHasRunThrough) {
+  machine.computer.cut_off();
+  restart_conductors(9);
+  for (size_t seat = 0; seat < seats.size(); ++seat) {
+    restart(seat);
+    world.run_for(9s);
+  }
+  come_back_and_end_take();
+  EXPECT_EQ(replayed().released, take.taken.size());
+}
+
 TEST_F(LongCut, AClockThatWanderedVouchesForNothingAfterItsCoasting) {
   cut_for(100s);
-  const MachineTime start = machine.computer.clock.now();
-  const double second = to_seconds(machine.computer.clock.at(world.now() + 1s) - start);
-  machine.computer.clock.follow([from = world.now(), start, second](TrueTime time) {
-    return start + from_seconds(to_seconds(time - from) * (second + 40e-6));
-  });
-  world.run_for(100s);
-  come_back_and_end_take();
-  const Fates fates = replayed();
-  EXPECT_GT(fates.only_named, 100 * Encoder::kFramesPerSecond);
-  EXPECT_EQ(fates.released + fates.only_named, take.taken.size());
+  expect_no_times_once_the_clock_wanders();
+}
+
+TEST_F(LongCut, NorDoesOneWhoseWanderTheHandoversCouldHide) {
+  machine.computer.cut_off();
+  restart_conductors(9);
+  expect_no_times_once_the_clock_wanders();
 }
 
 TEST_F(LongCut, TheNextAgentSendsTheNewTimes) {

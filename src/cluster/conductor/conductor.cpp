@@ -350,6 +350,7 @@ class NodeConductor final : public Conductor {
     resign_if_lapsed();
     invariant(in_office() == time_.defines_the_time());
     time_.note_present(election_.live_leader() != nullptr);
+    probe_server_.note_line(time_.is_in_touch() ? time_.timebase() : std::nullopt);
     measure_day_error();
     peers_.forget_the_long_silent();
     if (!election_.won() || in_office()) election_.campaign(status());

@@ -143,9 +143,8 @@ bool Timekeeper::is_overtaken(const Timebase& timebase) const {
 }
 
 Duration Timekeeper::allowance(const Timebase& line) const {
-  const MachineTime now = host_.now();
-  if (own_) return allowance_in_touch(view_, line.at(now));
-  if (now - conductor_heard_ < kOutOfTouchAfter) return line.lineage.allowance;
+  if (own_) return allowance_in_touch(view_, line.at(host_.now()));
+  if (is_in_touch()) return line.lineage.allowance;
   return std::max(line.lineage.allowance, out_of_touch_allowance_of(view_));
 }
 

@@ -39,6 +39,7 @@ class Timekeeper {
 
   // Empty unless this node can vouch for the time in the newest era that it has heard of.
   std::optional<Timebase> timebase() const;
+  bool is_in_touch() const { return own_ || host_.now() - conductor_heard_ < kOutOfTouchAfter; }
   uint8_t grade() const;         // see Status::time_grade
   bool can_be_followed() const;  // what it passes on never rests on coasting, so that may be too wide to learn from
   std::optional<ClockReading> now(bool lease_holds) const;

@@ -1,7 +1,9 @@
 #include "time/clock/bridges.h"
 
 #include <algorithm>
-#include <utility>
+#include <tuple>
+
+#include "time/clock/line_log.h"
 
 namespace framealign::timing {
 namespace {
@@ -11,10 +13,20 @@ constexpr double kSettlingSeconds = 3;   // the first answers may have met the q
 
 }  // namespace
 
-bool Bridges::Bridge::holds() const {
+// Infinite unless the later fix falls where coasting predicted.
+double Bridges::Bridge::bound_at(double moment) const {
   const double length = to.time - from.time;
   const double miss = std::abs(to.offset - from.offset - from.rate * length);
-  return miss <= from.error.error + to.error.error + jumps + (from.error.growth + rate_jumps) * length;
+  const double share = (moment - from.time) / length;
+  const auto bound_with = [&](double shift, double turn) {
+    if (miss > from.error.error + to.error.error + shift + (from.error.growth + turn) * length) return Cone{}.error;
+    // At worst the rate was at one extreme until this moment, and at the other after it.
+    const double sag = (2 * kRateWander + turn) * share * (to.time - moment);
+    return std::lerp(from.error.error, to.error.error, share) + shift + sag;
+  };
+  const double announced = bound_with(jumps, rate_jumps);
+  if (!bend) return announced;
+  return std::min(announced, bound_with(*bend + rate_jumps * to_seconds(LineLog::kLongestGap), 0));
 }
 
 void Bridges::add(const Pier& pier) {
@@ -22,8 +34,11 @@ void Bridges::add(const Pier& pier) {
   if (silence > kShortestSilence && silence <= to_seconds(kLongestBridge)) {
     bridges_.push_back({*last_, pier, jumps_, rate_jumps_});
   } else if (last_ && !bridges_.empty() && jumps_ == 0) {
-    Pier& end = bridges_.back().to;
-    if (pier.time < end.time + kSettlingSeconds && pier.error.error < end.error.error * 3 / 4) end = pier;
+    const Bridge last = bridges_.back();
+    if (pier.time < last.to.time + kSettlingSeconds && pier.error.error < last.to.error.error * 3 / 4) {
+      if (!last.bend) bridges_.pop_back();  // what a node has said holds only up to the earlier pier
+      bridges_.push_back({last.from, pier, last.jumps, last.rate_jumps});
+    }
   }
   while (!bridges_.empty() && bridges_.front().to.time < pier.time - to_seconds(kLongestHindsight))
     bridges_.pop_front();
@@ -38,21 +53,30 @@ void Bridges::allow_for_handover(double jump, double rate_jump) {
 
 void Bridges::forget_last_pier() { last_.reset(); }
 
+std::optional<Bridges::Pier> Bridges::in_question(double now) const {
+  if (bridges_.empty()) return std::nullopt;
+  const Bridge& last = bridges_.back();
+  return last.jumps > 0 && !last.bend && now < last.to.time + kSettlingSeconds ? std::optional(last.from)
+                                                                               : std::nullopt;
+}
+
+void Bridges::note_bend(double asked, double bend) {
+  if (bridges_.empty() || asked < bridges_.back().to.time) return;
+  bridges_.back().bend = std::min(bridges_.back().bend.value_or(bend), bend);
+}
+
 std::optional<Fix::Value> Bridges::at(double moment) const {
-  const auto bridge = std::ranges::find_if(
-      bridges_, [&](const Bridge& each) { return each.from.time <= moment && moment <= each.to.time; });
-  if (bridge == bridges_.end() || !bridge->holds()) return std::nullopt;
-  const auto& [from, to, jumps, rate_jumps] = *bridge;
-  const double share = (moment - from.time) / (to.time - from.time);
-  // At worst the rate was at one extreme until this moment, and at the other after it.
-  const double sag = (2 * kRateWander + rate_jumps) * share * (to.time - moment);
-  const double bound = std::lerp(from.error.error, to.error.error, share) + jumps + sag;
-  if (!(bound < kWidestBound)) return std::nullopt;
-  return Fix::Value{.offset = std::lerp(from.offset, to.offset, share),
-                    .bound = bound,
-                    .steady_bound = bound,
-                    .certified = true,
-                    .limits = {{bound, bound}}};
+  double bound = kWidestBound;
+  std::optional<double> offset;
+  for (const Bridge& bridge : bridges_) {
+    const auto& [from, to] = std::tie(bridge.from, bridge.to);
+    if (moment < from.time || moment > to.time || !(bridge.bound_at(moment) < bound)) continue;
+    bound = bridge.bound_at(moment);
+    offset = std::lerp(from.offset, to.offset, (moment - from.time) / (to.time - from.time));
+  }
+  if (!offset) return std::nullopt;
+  return Fix::Value{
+      .offset = *offset, .bound = bound, .steady_bound = bound, .certified = true, .limits = {{bound, bound}}};
 }
 
 }  // namespace framealign::timing

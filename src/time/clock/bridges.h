@@ -22,6 +22,12 @@ class Bridges {
   void allow_for_handover(double jump, double rate_jump);
   void forget_last_pier();  // the clock has stepped since
 
+  // The start of a silence that has just ended, and had handovers. A node may know that they moved the time by less
+  // than they announced.
+  std::optional<Pier> in_question(double now) const;
+  // From that start until `asked`, the time kept to a straight band of this width.
+  void note_bend(double asked, double bend);
+
   std::optional<Fix::Value> at(double moment) const;
 
  private:
@@ -30,8 +36,9 @@ class Bridges {
     Pier to;
     double jumps = 0;  // of the handovers in between
     double rate_jumps = 0;
+    std::optional<double> bend;
 
-    bool holds() const;
+    double bound_at(double moment) const;
   };
 
   std::optional<Pier> last_;

@@ -4,6 +4,7 @@
 #include <deque>
 #include <utility>
 
+#include "base/wire/bend_messages.h"
 #include "time/clock/assumed_round_trip.h"
 #include "time/clock/crystals.h"
 #include "time/clock/estimator.h"
@@ -22,6 +23,7 @@ constexpr Duration kLongestRoundTrip = 5s;
 constexpr Duration kLongestNodeBound = 1s;
 constexpr Duration kOverdue = 3s;
 constexpr Duration kSecondOpinion = 120ms;
+constexpr Duration kAskForBendAgain = 90ms;  // several times before an agent stamps the cut's frames
 constexpr Duration kLockWithin = 15s;
 constexpr Duration kDistanceShowsWithin = 1s;
 constexpr Duration kLongestQuiet = 6s;  // a clear path needs four seconds, and a move to another node one more
@@ -33,6 +35,7 @@ struct SentProbe {
   MachineTime time{};
   Address node;
   bool is_roll_call = false;
+  bool asks_for_bend = false;
   bool answered = false;
 };
 
@@ -250,6 +253,7 @@ class ProbingClock final : public ClusterClock {
     if (!node) return;
     send_probe({.node = std::move(*node)});
     if (auto called = picker_.next_roll_call()) send_probe({.node = std::move(*called), .is_roll_call = true});
+    ask_for_bend();
 
     // Random instants cannot fall into step with the frames' bursts.
     const MachineTime now = host_.now();
@@ -257,12 +261,25 @@ class ProbingClock final : public ClusterClock {
     probe_timer_->set(now + interval / 2 + Duration(host_.random() % static_cast<uint64_t>(interval.count())));
   }
 
-  void send_probe(SentProbe probe) {
+  // Only an agent stamps frames again, and only a node that ran through the whole cut can answer.
+  void ask_for_bend() {
+    const MachineTime now = host_.now();
+    if (!estimator_ || options_.coarse || !options_.own_node.empty() || now < next_bend_question_) return;
+    const std::optional<ClusterTime> since = estimator_->bend_in_question(now);
+    if (!since) return;
+    next_bend_question_ = now + kAskForBendAgain;
+    for (Address& node : picker_.all())
+      send_probe({.node = std::move(node), .is_roll_call = true, .asks_for_bend = true}, {*since});
+  }
+
+  void send_probe(SentProbe probe, const BendQuestion& question = {}) {
     const UsedTime used = newest_used();
     std::vector<std::byte> bytes = wire::encode(TimeProbe{
         .nonce = ++nonce_, .era = used.era, .used = used.time, .skip = skip_to_tell(), .jumped_era = jumped_era()});
+    if (probe.asks_for_bend) std::ranges::copy(wire::encode(question), std::back_inserter(bytes));
     // The reply is no longer than the probe, and an output can do without crystals.
-    bytes.resize(wire::encoded_size(TimeReply{}) + (options_.coarse ? 0 : wire::encoded_size(CrystalStamps{})));
+    bytes.resize(wire::encoded_size(TimeReply{}) + (options_.coarse ? 0 : wire::encoded_size(CrystalStamps{})) +
+                 (probe.asks_for_bend ? wire::encoded_size(BendAnswer{}) : 0));
     probe.nonce = nonce_;
     probe.time = host_.now();
     socket_->send(probe.node, bytes);
@@ -299,6 +316,7 @@ class ProbingClock final : public ClusterClock {
     RoundTrip trip{sent_[index].time, reply->received, reply->sent, datagram.received, reply->bound};
     if (trip.returned < trip.sent) return;
     const std::optional<CrystalStamps> stamps = measure_crystal(datagram.bytes, trip);
+    if (sent_[index].asks_for_bend) note_bend(datagram.bytes, reply->lineage, trip.sent);
     if (sent_[index].is_roll_call || !is_plausible(*reply)) return;
 
     // Only a conductor with no memory of this era's start can be behind a view for so long. Its era must end.
@@ -343,6 +361,14 @@ class ProbingClock final : public ClusterClock {
     if (!stamps || !timing::is_plausible(*stamps, trip)) return {};
     crystals_.add(*stamps, trip, (estimator_ ? estimator_->idle_round_trip() : idle_round_trip_).value());
     return stamps;
+  }
+
+  // A node that has yet to follow the last handover knows nothing of that one.
+  void note_bend(ByteView reply, const Lineage& theirs, MachineTime asked) {
+    const size_t start = wire::encoded_size(TimeReply{}) + wire::encoded_size(CrystalStamps{});
+    const auto answer = wire::decode<BendAnswer>(reply.subspan(std::min(start, reply.size())));
+    if (!estimator_ || !answer || !within(answer->bend, kLongestNodeBound)) return;
+    if (theirs.era == lineage_.era && theirs.epoch == lineage_.epoch) estimator_->note_bend(asked, answer->bend);
   }
 
   // A seat with no memory may begin our era again, or another first one, on a line that owes nothing to ours.
@@ -519,6 +545,7 @@ class ProbingClock final : public ClusterClock {
   std::unique_ptr<Timer> probe_timer_;
   Ticker second_ticker_;
   bool probing_ = false;
+  MachineTime next_bend_question_ = MachineTime::min();
   uint64_t nonce_ = host_.random();
   std::deque<SentProbe> sent_;
 

@@ -253,6 +253,12 @@ void Estimator::allow_for_handover(Duration jump, double rate_jump, double stead
   path_.allow_for_jump(to_seconds(jump));
 }
 
+std::optional<ClusterTime> Estimator::bend_in_question(MachineTime now) const {
+  const std::optional<Bridges::Pier> start = bridges_.in_question(seconds_at(now));
+  if (!start) return std::nullopt;
+  return cluster_time(origin_ + from_seconds(start->time), start->offset);
+}
+
 Estimator Estimator::parted_at(MachineTime now) const {
   Estimator parted = *this;
   if (!at(now).certified) return parted;

@@ -72,6 +72,10 @@ class Estimator {
   void end_second(MachineTime now);  // call about once a second
   void allow_for_handover(Duration jump, double rate_jump, double steady_rate_jump);
 
+  // When a silence began, if it has just ended and the nodes should be asked how far its handovers bent the time.
+  std::optional<ClusterTime> bend_in_question(MachineTime now) const;
+  void note_bend(MachineTime asked, Duration bend) { bridges_.note_bend(seconds_at(asked), to_seconds(bend)); }
+
   // A copy that will hear no more, and so may coast as through any silence if it can vouch for the present.
   Estimator parted_at(MachineTime now) const;
 

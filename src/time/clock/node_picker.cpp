@@ -104,6 +104,12 @@ std::optional<Address> NodePicker::next_roll_call() {
   return nodes_[next_called_ % nodes_.size()];
 }
 
+std::vector<Address> NodePicker::all() const {
+  std::vector<Address> nodes = nodes_;
+  if (rationed_) nodes.push_back(*rationed_);
+  return nodes;
+}
+
 void NodePicker::on_any_reply(const Address& node) {
   if (node == usual_) return;
   spare_ = node;

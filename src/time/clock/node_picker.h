@@ -27,6 +27,7 @@ class NodePicker {
   // hear it, nor know the next conductor's crystal. The answer is not for the time, which a node that has gone wrong
   // could spoil.
   std::optional<Address> next_roll_call();
+  std::vector<Address> all() const;
   void on_any_reply(const Address& node);
   bool depends_on_one_node() const;
   // `width` is how much room the answer left for the offset. It shows who `conducts` a second before a view does,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/wire/bend_messages.h"
 #include "base/wire/crystal_stamps.h"
 
 namespace framealign {
@@ -22,6 +23,11 @@ uint64_t ProbeServer::crystal() {
     ++crystal_;
   }
   return crystal_;
+}
+
+std::optional<Duration> ProbeServer::bend_asked_for(ByteView probe, const Timebase& timebase) const {
+  const auto question = wire::decode<BendQuestion>(probe.subspan(wire::encoded_size(TimeProbe{})));
+  return question ? lines_.bend_since(question->since, host_.now(), timebase) : std::nullopt;
 }
 
 std::optional<TimeProbe> ProbeServer::answer(const Datagram& datagram, const std::optional<Timebase>& timebase) {
@@ -46,6 +52,8 @@ std::optional<TimeProbe> ProbeServer::answer(const Datagram& datagram, const std
   }
   std::vector<std::byte> bytes = wire::encode(reply);
   std::ranges::copy(wire::encode(stamps), std::back_inserter(bytes));
+  if (const auto bend = timebase ? bend_asked_for(datagram.bytes, *timebase) : std::nullopt)
+    std::ranges::copy(wire::encode(BendAnswer{*bend}), std::back_inserter(bytes));
   // A shorter probe asks for fewer fields.
   bytes.resize(std::min(bytes.size(), datagram.bytes.size()));
   datagram.reply(bytes);

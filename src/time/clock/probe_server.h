@@ -5,6 +5,7 @@
 
 #include "base/core/host.h"
 #include "base/core/recent_rate.h"
+#include "time/clock/line_log.h"
 #include "time/clock/timebase.h"
 
 namespace framealign {
@@ -27,15 +28,19 @@ class ProbeServer {
   //
   // The conductor passes its own line while its lease holds; any other node passes `ClusterClock::timebase(now)`.
   std::optional<TimeProbe> answer(const Datagram& datagram, const std::optional<Timebase>& timebase);
+  // Call often, with that line while the node is in touch with a conductor.
+  void note_line(const std::optional<Timebase>& timebase) { lines_.note(host_.now(), timebase); }
 
  private:
   uint64_t crystal();
+  std::optional<Duration> bend_asked_for(ByteView probe, const Timebase& timebase) const;
 
   const Host& host_;
   uint64_t crystal_;
   Duration suspended_ = host_.time_suspended();
   uint64_t answered_ = 0;
   RecentRate load_;
+  timing::LineLog lines_;
 };
 
 }  // namespace framealign
