@@ -24,3 +24,9 @@ A volume's snapshot restores the seal and the inode too, and is still an assumpt
 ## Cost
 
 Two extended attributes. No file changes its format.
+
+## Why a snapshot cannot be noticed
+
+Take three seats at the moment of the snapshot. In one case all three lose power, and two come back. In the other, the second is switched off and replaced, and later the first is rolled back, and those two start while cut off from the rest.
+In both, the two have the same bytes on their disks and hear only each other, and an outage can be of any length. They must elect a conductor in the first case, so they do in the second. Seats that all start empty are the twins of a new cluster in the same way.
+The only safe rule would be that no majority may restart without every seat, so one dead machine would stop a show after any blackout. `BlankDisks.DISABLED_NorDoesOneThatIsRolledBackToASnapshot` shows the second conductor.

@@ -17,3 +17,7 @@ With a declared delay, the timeline outlasts a connection. It goes on if the nex
 
 ## Cost
 Such a camera is `unsynced` until its path is quick again, or its encoder restarts, as over UDP.
+
+## With fresh stamps
+No observer can decide that. `Twins.AReconnectionOverASlowerPathAndACameraThatHasRestarted` gives the same stamps at the same moments for a path that is 40 ms slower, and for a camera that restarted 40 ms later. To doubt both would leave no way to bring a camera back.
+`DeclaredDelay.DISABLED_AReconnectionOverASlowerPathWithFreshStampsIsNotAlignedWrongly` shows the error.

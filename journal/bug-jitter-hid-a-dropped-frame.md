@@ -24,3 +24,13 @@ None yet.
 
 For such an encoder, a frame that was later than all but one in 32 of the last 256 was held until a quick frame or an anchor came. In virtual time, that misplaced no frame with 16 ms of jitter at 60 fps.
 But a false alarm holds just the frames that have the least time left. In `sim --explore 1 --seed 137`, one that left its encoder 132 ms before it was due became `late`. So it was not kept. A hold of at most two periods is untried.
+
+We then counted a frame as late from seven eighths of a period, in place of three quarters. These are the runs of 50 with a misplaced frame, at 60 fps:
+
+| Jitter, ms | 14 | 16 | 20 | 40 |
+| --- | --- | --- | --- | --- |
+| Three quarters | 0 | 50 | 50 | 50 |
+| Seven eighths | 0 | 1 | 50 | 50 |
+
+That only moves the limit by 2 ms, and halves the margin for a steady encoder's drop, so it was not kept. No threshold can pass a whole period: a quick frame after a drop then has the same stamp and arrival as a slow one with no drop.
+Only the next anchor tells them apart, and to wait for it makes every such camera up to a second later. `WrongStamps.DISABLED_NorDoesOneOfAnUnsteadyEncoder` shows the bug in virtual time.

@@ -27,3 +27,8 @@ Always placing them just before the new agent's start was weighed. It would misp
 ## Cost
 
 After a true outage of over 2 minutes these frames, which are `unsynced` anyway, are placed at its end. A step forward of under 2 minutes still goes unseen if the camera has no earlier frames.
+
+## Across a reboot
+
+No observer can date these frames better. `Twins.ALongRebootAndAShortOneThatSetsTheTimeOfDay` has a machine that was off for 60 s, and one that was off for 5 s while its clock was set 55 s forward. Neither had reached a node, both leave the same spool, and both return at the same moment.
+The frames are saved, and are `unsynced` with no basis and no bound, so it is now [an assumption](../docs/assumptions.md#cameras).

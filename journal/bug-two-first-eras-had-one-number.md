@@ -27,3 +27,11 @@ It was first numbered like an era that jumps, which has 255 numbers. Conductors 
 ## Cost
 
 Status no longer shows era 1 for a new cluster. The two numbers are still equal 1 time in 124, and a higher branch of the forgotten era is not refused. No format changes.
+
+## When the two numbers are equal
+
+`DISABLED_OfTheSameNumber/SecondFirstEra` begins the two eras 124 s apart, and all 500 frames of the cut then join groups.
+
+A run's id holds the moment at which its camera got its name, so we had outputs refuse a first era's frames from runs that are older than that era. That test then passed.
+But an agent that starts before a new cluster's nodes numbers its run by the time of day, and keeps that run. Started 30 s early, it got no frame to a live output. That is plain use, so the change was undone.
+A cure needs frames or manifests that name their era's start, and not only its number.

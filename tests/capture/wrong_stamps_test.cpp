@@ -200,6 +200,15 @@ TEST_F(WrongStamps, NorDoesOneOnABusyMachine) {
   EXPECT_EQ(aligned_from(420), 380U);
 }
 
+TEST_F(WrongStamps, DISABLED_NorDoesOneOfAnUnsteadyEncoder) {
+  pause = camera.rate.period();
+  anchors_the_jump = false;
+  std::mt19937_64 random(1);
+  handed_over = [&](int frame) { return captured(frame) + buffering + random() % 16'000 * 1us; };
+  play(800);
+  EXPECT_EQ(aligned_from(420), 380U);
+}
+
 TEST_F(WrongStamps, NorDoesOneUnderADeclaredDelay) {
   pause = camera.rate.period();
   camera.declared_delay = buffering;
@@ -233,6 +242,15 @@ TEST_F(WrongStamps, JitterUnderADeclaredDelayIsNoSlowdown) {
   play(36'000);
   EXPECT_GT(aligned_from(0), 35'000U);
   logs.entries.clear();  // few of these frames have the declared delay
+}
+
+TEST_F(WrongStamps, DISABLED_AnEncoderThatTakesAMinuteToBeQuickAgainIsAligned) {
+  camera.declared_delay = buffering;
+  handed_over = [this](int frame) {
+    return captured(frame) + buffering + (frame < 600 ? 0ns : std::max<Duration>(10ms - (frame - 600) * 2800ns, 0ns));
+  };
+  play(7000);
+  EXPECT_EQ(aligned_from(6000), 1000U);
 }
 
 class SlowerEncoder : public WrongStamps, public ::testing::WithParamInterface<std::tuple<int, double>> {};

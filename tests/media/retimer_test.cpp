@@ -611,6 +611,33 @@ TEST(Twins, APathThatReturnsSlowerAndAClockThatWanderedInTheOutage) {
   EXPECT_NEAR(with_hidden_drops(3000, clock).live_share, 1, 1e-6);
 }
 
+// After 10 s the stream stops for 9 s, and its stamps then start afresh.
+Verdict around_a_reconnection(double later_phase, double slower) {
+  return with_declared_delay(900, [=](int frame) {
+    const double time = frame / 30.0;
+    return frame < 300 ? Sent{time, time} : Sent{time + 9 + later_phase, time + 1000, slower};
+  });
+}
+
+TEST(Twins, AReconnectionOverASlowerPathAndACameraThatHasRestarted) {
+  const Verdict restarted = around_a_reconnection(0.04, 0);
+  expect_twins(restarted, around_a_reconnection(0, 0.04));
+  EXPECT_GT(restarted.live_share, 0.95);
+  EXPECT_LT(restarted.worst_live_ms, 1);
+}
+
+TEST(DeclaredDelay, DISABLED_AReconnectionOverASlowerPathWithFreshStampsIsNotAlignedWrongly) {
+  EXPECT_LT(around_a_reconnection(0, 0.04).worst_live_ms, 4);
+}
+
+TEST(DeclaredDelay, DISABLED_ACameraOnAPathThatJittersBy25MsIsSoonAligned) {
+  std::mt19937_64 random(1);
+  const Verdict verdict = with_declared_delay(900, [&](int frame) {
+    return Sent{frame / 30.0, frame / 30.0, std::uniform_real_distribution(0.0, 0.025)(random)};
+  });
+  EXPECT_GT(verdict.live_share, 0.5);
+}
+
 TEST(DeclaredDelay, APathThatCreepsMoreQuicklyThanAnyClockDriftsIsOnlyAssumed) {
   for (const double fps : {25.0, 30 / 1.001}) {
     for (const double creep : {600e-6, 1200e-6}) {

@@ -8,6 +8,8 @@ namespace {
 // The new first era's number can be above the old one's or below it, by how long the show has run.
 class SecondFirstEra : public testing::TestWithParam<int>, protected Rig {};
 INSTANTIATE_TEST_SUITE_P(AfterSeconds, SecondFirstEra, testing::Values(5, 60, 110));
+// The two eras then begin 124 s apart, and so have one number.
+INSTANTIATE_TEST_SUITE_P(DISABLED_OfTheSameNumber, SecondFirstEra, testing::Values(114));
 
 TEST_P(SecondFirstEra, TakesNoFrameOfAMachineThatWentOnWithTheForgottenTime) {
   Machine& cut_off = on_air(add_machine("old"));

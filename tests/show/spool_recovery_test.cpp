@@ -294,6 +294,42 @@ TEST_P(TimeOfDayIsSet, WhileDraftsAreWritten) {
 
 INSTANTIATE_TEST_SUITE_P(By, TimeOfDayIsSet, testing::Values(-7200, 60, 7200));
 
+// A machine that has never reached a node takes 20 s of frames, and loses power. It is back after 90 s in all.
+EntryHeader first_frame_of_a_machine_whose_clock_is(Duration slow_by) {
+  Rig rig;
+  rig.world.run_for(10s + slow_by);
+  Machine& machine = rig.add_machine();
+  machine.spool.size_limit = kRoom;
+  machine.computer.cut_off();
+  machine.computer.clock.step_wall(-slow_by);
+  rig.world.run_for(20s);
+  machine.computer.lose_power();
+  machine.computer.clock.step_wall(slow_by);
+  rig.world.run_for(60s - slow_by);
+  machine.computer.restore_power();
+  machine.computer.heal();
+  machine.start_agent();
+  rig.world.run_for(10s);
+  const Viewer& replay = rig.add_viewer({.mode = OutputMode::complete, .rewind = 100s, .keep_unaligned = true});
+  rig.world.run_for(10s);
+  const auto first = std::ranges::find_if(replay.groups, [](const Group& group) { return !group.unaligned.empty(); });
+  if (first == replay.groups.end()) return {};
+  EXPECT_EQ(hash_of(first->unaligned[0].payload.view()), machine.hash_of_frame(0));
+  return first->unaligned[0].header;
+}
+
+// Both leave the same spool, and come back at the same moment with the right time of day.
+TEST(Twins, ALongRebootAndAShortOneThatSetsTheTimeOfDay) {
+  const EntryHeader right = first_frame_of_a_machine_whose_clock_is(0s);
+  const EntryHeader slow = first_frame_of_a_machine_whose_clock_is(55s);
+  EXPECT_LT(std::chrono::abs(right.capture - slow.capture), 100ms);
+  for (const EntryHeader& frame : {right, slow}) {
+    EXPECT_EQ(frame.kind, EntryKind::unsynced);
+    EXPECT_EQ(frame.basis, Basis::none);
+    EXPECT_EQ(frame.bound_us, UINT32_MAX);
+  }
+}
+
 TEST_F(NamelessAgent, OneWhoseSpoolWasCutShortSavesTheRestOnce) {
   constexpr uint64_t kLeft = uint64_t{12} << 20;
   Machine& machine = start_cut_off();
