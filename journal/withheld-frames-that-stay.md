@@ -1,6 +1,6 @@
 # Withheld frames that stay
 
-Each of these known issues was traced in the simulator, in one to three seeds, by printing each link's queue, lag, rate and pace at each review. No attempt below was kept.
+Each of these known issues was traced in the simulator, in one to three seeds, by printing each link's queue, lag, rate and pace at each review. No attempt below was kept. The first two have since been [mostly fixed](bug-a-hole-made-frames-come-twice.md).
 
 | Test | What the trace showed | Attempt | Seeds that fail, before and after |
 | --- | --- | --- | --- |

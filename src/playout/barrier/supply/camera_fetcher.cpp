@@ -44,6 +44,12 @@ bool frames_are_on_their_way(const ReaderLink& source, MachineTime now) {
   return (queued && source.flowing(now)) || (source.far() && source.figures().lossy() && !source.silent(now));
 }
 
+RangeSet part_before(const RangeSet& entries, Position end) {
+  RangeSet rest = entries;
+  rest.remove_before(end);
+  return entries.without(rest);
+}
+
 // Any two stores that are as far apart as any may be the camera's holders.
 bool may_have_both_copies(const std::vector<CameraFetcher::Holder>& holders, const auto& is_picked) {
   Dispersal all;
@@ -312,6 +318,9 @@ std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, Machine
   }
 
   RangeSet wanted = on_offer_from(*first, limit);
+  // A hole behind the source's place is no reason to fetch what it has yet to send, which would then all come twice.
+  // A far source may be only speeding up, and then a second link does help.
+  if (!source_failed && source.subscribed && source_->flowing(now) && !source_->far()) wanted = part_before(wanted, source.reached);
   for (const Holder& holder : holders_) {
     if (!holder.asked.empty() && now < chance_ends(holder, holder.waiting_since, kFetchTimeout, needed_by, now)) {
       wanted.remove(holder.asked);

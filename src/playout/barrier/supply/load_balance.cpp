@@ -26,14 +26,14 @@ bool queue_is_our_own(const ReaderLink& source, const ReaderLink& quietest, Mach
 
 // Each gives the part of the source's cameras that should go to `other`.
 double share_for_queue(const ReaderLink& source, const ReaderLink& other) {
-  // A link that keeps its pace has a queue only because the output is short, and any other would have the same.
-  if (source.output_is_short && source.pace > 0 &&
-      static_cast<double>(source.figures().carried) > kAtPace * source.pace)
-    return 0;
+  // The queue is then the output's own, and any other link would have the same.
+  const bool keeps_its_pace = source.pace > 0 && static_cast<double>(source.figures().carried) > kAtPace * source.pace;
+  if (source.output_is_short && (keeps_its_pace || (!is_contended(source) && !source.far()))) return 0;
   const Duration longer = source.figures().queue - other.figures().queue;
   if (longer < kLongQueue) return 0;
   // A link that loses its share of a full wire collapses, and must be left before its queue is long enough to shed for.
-  const bool has_refuge = other.figures().queue == 0ns && !other.figures().lossy();
+  // Another full wire is no refuge: all cameras would go to and fro, and each move sends some frames twice.
+  const bool has_refuge = other.figures().queue == 0ns && !other.figures().lossy() && !is_contended(other);
   // One that is held back for a higher priority has not collapsed, and would be held back at the other node too.
   const bool has_collapsed = is_contended(source) && !source.figures().yielded;
   const double haste = has_collapsed && has_refuge ? to_seconds(longer) / to_seconds(kLongQueue) : 1;
