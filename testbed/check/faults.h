@@ -62,7 +62,7 @@ struct ClusterFaults {
   Spans cannot_save;  // the same, with bad disks counted too
   Spans copies_lost;  // two nodes lost their disks with no time for repair in between
   std::map<uint32_t, NarrowLink> queues;      // the ordinary ones, by node
-  std::map<uint32_t, Spans> deaths;  // by node
+  std::map<uint32_t, Spans> deaths;           // by node
   std::map<uint32_t, TrueTime> disk_lost_at;  // the last time, by node
   std::map<uint32_t, TrueTime> rack_lost_disk_at;
   Spans fewer_racks;  // two were at fault, so a frame may have had both copies in a third

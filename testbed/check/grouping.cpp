@@ -13,7 +13,8 @@ constexpr Duration kLongestPeriod = 21ms;
 constexpr Duration kTickSlack = 1ms;  // a tick may move to join another family's
 constexpr Duration kTickRounding = 10us;
 constexpr Duration kMostAllowances = 700us;  // in a bound, for a handover and for its anchors
-// Nobody knows an encoder's drift before its take's second anchor, so the bound grows by about a millisecond until then.
+// Nobody knows an encoder's drift before its take's second anchor, so the bound grows by about a millisecond until
+// then.
 constexpr Duration kBeforeSecondAnchor = 1s;
 constexpr int kMostDriftOneIn = 1000;
 
@@ -34,11 +35,12 @@ void GroupingJudge::on_frame(const OutputBatch& group, const Ledger& ledger, con
 
 // Four windows hold every interval of a period only if they overlap by an interval's width. The product's word for that
 // width counts only where the scenario explains it.
-bool GroupingJudge::is_too_loose_for_four_windows(const CameraInfo& camera, Span span, Duration stated_bound, Duration unknown_drift) const {
+bool GroupingJudge::is_too_loose_for_four_windows(const CameraInfo& camera, Span span, Duration stated_bound,
+                                                  Duration unknown_drift) const {
   const Duration widest =
       kHalfWindow - kTickRounding - period_of(camera.rate) / static_cast<int64_t>(2 * kGroupsPerPeriod);
-  return stated_bound > widest &&
-         (camera.round_trip / 2 + kMostAllowances + unknown_drift > widest || findings_.faults.cluster().narrow_node.overlaps(span));
+  return stated_bound > widest && (camera.round_trip / 2 + kMostAllowances + unknown_drift > widest ||
+                                   findings_.faults.cluster().narrow_node.overlaps(span));
 }
 
 void GroupingJudge::check_together(const OutputBatch& group, const Ledger& ledger, const Fact& fact, bool locked) {

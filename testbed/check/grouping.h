@@ -28,7 +28,8 @@ class GroupingJudge {
   };
 
   void check_together(const OutputBatch& group, const Ledger& ledger, const Fact& fact, bool locked);
-  bool is_too_loose_for_four_windows(const CameraInfo& camera, Span span, Duration stated_bound, Duration unknown_drift) const;
+  bool is_too_loose_for_four_windows(const CameraInfo& camera, Span span, Duration stated_bound,
+                                     Duration unknown_drift) const;
   void check_few_groups(const OutputBatch& group, FrameRate rate);
 
   Findings& findings_;

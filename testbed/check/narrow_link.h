@@ -27,7 +27,7 @@ class NarrowLink {
   bool slowed(Span span) const { return queues_.overlaps(span) || outages_.overlaps(span); }
   Duration hold_up(Span span) const;
   Duration floor_at(TrueTime time) const;          // what every packet waits
-  TrueTime floor_since(TrueTime time) const;  // when the latest part of that began
+  TrueTime floor_since(TrueTime time) const;       // when the latest part of that began
   const Spans& queues() const { return queues_; }  // when round trips may say little about a clock
 
  private:

@@ -38,7 +38,7 @@ class RacksCheck {
   std::unordered_map<uint64_t, std::set<uint32_t>> racks_by_payload_;
   std::vector<std::map<Position, uint64_t>> unacknowledged_;  // by camera: each frame's hash
   std::vector<checking::Spans> faults_;                       // by node
-  std::vector<checking::Spans> without_vote_;  // by node: it was stopped, or cut off from the others
+  std::vector<checking::Spans> without_vote_;                 // by node: it was stopped, or cut off from the others
   std::vector<Suspect> suspects_;
 };
 

@@ -23,7 +23,7 @@ class NameClaim {
   std::optional<ClaimAnswer> answer_if_superseded(uint32_t slot, const std::string& camera, RunId run) const;
   void note_run(RunId run);
   void set_state(uint64_t writer, AgentState state);    // ignored unless that session has the name
-  void note_quiet(uint64_t writer, bool quiet);  // likewise; it has missed heartbeats, but is not yet silent
+  void note_quiet(uint64_t writer, bool quiet);         // likewise; it has missed heartbeats, but is not yet silent
   void note_release(const Claimant& agent, RunId run);  // of that run's tenure, whichever session it comes by
   bool end_if_closed(const Catalog& catalog);           // whether it has freed the name of a silent source
 

@@ -320,7 +320,8 @@ std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, Machine
   RangeSet wanted = on_offer_from(*first, limit);
   // A hole behind the source's place is no reason to fetch what it has yet to send, which would then all come twice.
   // A far source may be only speeding up, and then a second link does help.
-  if (!source_failed && source.subscribed && source_->flowing(now) && !source_->far()) wanted = part_before(wanted, source.reached);
+  if (!source_failed && source.subscribed && source_->flowing(now) && !source_->far())
+    wanted = part_before(wanted, source.reached);
   for (const Holder& holder : holders_) {
     if (!holder.asked.empty() && now < chance_ends(holder, holder.waiting_since, kFetchTimeout, needed_by, now)) {
       wanted.remove(holder.asked);
