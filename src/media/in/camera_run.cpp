@@ -93,6 +93,7 @@ Result<> CameraRun::send(TimedBundle bundle, const CameraRun* picture, MachineTi
   const bool keeps_pace = is_guessed && timeline_lead_ && *timeline_lead_ - lead < kTracksApart;
   timeline_lead_ = keeps_pace ? std::max(*timeline_lead_, lead) : lead;
   note_delays(bundle);
+  decode_clock_.begin_at(TimelineTime(bundle.times.front().time.time_since_epoch()));
   for (size_t i = 0; i < bundle.frames.size(); ++i) {
     const Captured& captured = bundle.times[bundle.ranks[i]];
     doubt_ = captured.doubt;

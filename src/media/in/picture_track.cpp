@@ -132,13 +132,24 @@ bool PictureTrack::starts_timeline(const Packet& picture, bool jumped, bool cont
   return picture.after_loss && picture.arrival.time - last_.arrival.time > kPausedAfter;
 }
 
+// Whether the stamps have jumped.
+bool PictureTrack::note_step_to(const Packet& picture) {
+  const Duration step = picture.timing.dts() - last_.timing.dts();
+  // An encoder that holds pictures shows a still in their arrivals first, and in their stamps only later.
+  const Duration behind = stamps_behind_ + (picture.arrival.time - last_.arrival.time) - step;
+  const bool catches_up = retimer_ && !options_.timing.declared_delay && behind > -kStillAfter;
+  const bool only_paused = step > 0ns && (options_.timing.exact_stamps || catches_up);
+  const Duration may_step_back = picture.timing.has_dts ? kDtsMayStepBack : kReorderSpan;
+  // A keyframe is shown after every frame before it. Any other may step back only as far as frames are reordered.
+  const bool jumped = (!only_paused && stamps_jumped(last_, picture, may_step_back)) ||
+                      (picture.key && picture.timing.pts <= greatest_pts_);
+  stamps_behind_ = retimer_ && !jumped ? std::max<Duration>(behind, 0ns) : 0ns;
+  return jumped;
+}
+
 Result<> PictureTrack::add_frame(Packet picture) {
   if (picture.after_loss) note_loss_before(picture);
-  const bool has_dts = picture.timing.has_dts;
-  const bool only_paused = options_.timing.exact_stamps && picture.timing.dts() > last_.timing.dts();
-  // A keyframe is shown after every frame before it. Any other may step back only as far as frames are reordered.
-  const bool jumped = (!only_paused && stamps_jumped(last_, picture, has_dts ? kDtsMayStepBack : kReorderSpan)) ||
-                      (picture.key && picture.timing.pts <= greatest_pts_);
+  const bool jumped = note_step_to(picture);
   const bool continues = std::exchange(may_continue_, false) && !jumped;
   if (starts_timeline(picture, jumped, continues)) {
     if (auto ended = end_timeline(); !ended) return ended;

@@ -36,6 +36,7 @@ class PictureTrack {
   Result<> finish_framing();
   void note_loss_before(const Packet& picture);
   bool starts_timeline(const Packet& picture, bool jumped, bool continues) const;
+  bool note_step_to(const Packet& picture);
   Result<> add_frame(Packet picture);
   void start_run(const Packet& first, bool continues);
   Result<> send_timed();
@@ -54,6 +55,7 @@ class PictureTrack {
   std::optional<FrameRate> last_rate_;
   std::optional<Tie> tie_;
   Packet last_;                                // without its payload
+  Duration stamps_behind_{};                   // their arrivals, by more than they have been
   std::optional<Packet> before_reconnection_;  // until the next keyframe
   TimelineTime greatest_pts_{};
   TimelineTime last_key_{};

@@ -12,8 +12,13 @@ class DecodeClock {
  public:
   DecodeClock(int depth, Duration period) : depth_(depth), period_(period) {}
 
+  // Before the first frame, if another is shown before it. Later calls do nothing.
+  void begin_at(TimelineTime earliest) {
+    for (; depth_ > 0; --depth_) unused_.insert(earliest - depth_ * period_);
+  }
+
   TimelineTime next(TimelineTime pts) {
-    for (; depth_ > 0; --depth_) unused_.insert(pts - depth_ * period_);
+    begin_at(pts);
     unused_.insert(pts);
     // A PTS that the DTS has passed shows that the stream reorders more deeply than it said.
     if (last_ && pts < *last_ && unused_.size() < kMaxDepth) return pts;

@@ -77,7 +77,7 @@ void Retimer::start_run(int reorder_depth, bool continues) {
   bundler_.flush(settled_);
   bundle_settled(false);
   bundler_ = new_bundler();
-  decode_clock_.reset();
+  if (!continues) decode_clock_.reset();
   starts_run_ = depth_ = reorder_depth;
   continues_ = continues;
 }

@@ -1,0 +1,83 @@
+// Stills of an encoder that holds pictures and reorders them.
+#include <gmock/gmock.h>
+
+#include "io/harness.h"
+#include "made_streams.h"
+#include "media/in/picture_track.h"
+
+namespace framealign::media {
+namespace {
+
+using namespace framealign::testing;
+
+constexpr int64_t kHeld = 10;  // pictures
+
+struct Screen {
+  Screen(int64_t its_moving, Duration its_still) : moving(its_moving), still(its_still) {
+    options.camera = "screen";
+    StampReader stamps(publisher->host(), false);
+    PictureTrack track(*publisher, options, stamps, [](const std::string& /*remark*/) {});
+    for (int64_t turn = 0; const made::Frame& frame : tape) {
+      if (turn + kHeld == moving && still > kLongSilence) must(track.tend(publisher->now() + still));
+      const Duration in_stream = frame.pts * Duration(1s) / kVideoTicksPerSecond;
+      const MachineTime captured = capture_of((in_stream + 1ms) / kRate.period());
+      const MachineTime decoded = capture_of(turn - 2);
+      captures.push_back(captured);
+      must(track.add({.format = static_cast<uint32_t>(Codec::h264),
+                      .bytes = frame.bytes,
+                      .timing = Timing{.pts = TimelineTime(captured - start + 1h),
+                                       .decode_lead = captured - decoded,
+                                       .stamp = {.exact = Moment{captured}},
+                                       .has_dts = true},
+                      .arrival = {capture_of(turn++ + kHeld)},
+                      .end = Piece::End::of_frame}));
+      host->run_until(host->now());
+    }
+    must(track.end_of_stream());
+    EXPECT_TRUE(run_until({host.get(), &publisher->host()}, [&] { return sent().size() == tape.size(); }));
+  }
+
+  MachineTime capture_of(int64_t picture) const {
+    return start + kRate.period() * picture + (picture >= moving ? still : 0ns);
+  }
+  std::vector<EncodedFrame> sent() const {
+    std::vector<EncodedFrame> frames;
+    for (const auto& peer : agent.peers) {
+      for (const auto& message : peer.received) {
+        if (message.type == static_cast<uint8_t>(EncodedFrame::kType))
+          frames.push_back(wire::decode<EncodedFrame>(bytes_of(message.body)).value_or(EncodedFrame{}));
+      }
+    }
+    return frames;
+  }
+
+  static constexpr FrameRate kRate{30, 1};
+  int64_t moving;
+  Duration still;
+  TempFolder folder;
+  std::unique_ptr<RealHost> host = RealHost::create().value();
+  Server agent{*host, {folder / "agent"}};
+  std::unique_ptr<Publisher> publisher = Publisher::open({.agent = agent.address}).value();
+  MachineTime start = publisher->now();
+  IngestOptions options;
+  std::vector<made::Frame> tape = made::video(Codec::h264, 120, "keyint=30:bframes=3:b-adapt=0:scenecut=0");
+  std::vector<MachineTime> captures;  // in decode order
+};
+
+TEST(HeldStill, EachPictureKeepsItsTimeAndDecodingNeverGoesBack) {
+  for (const Duration still : {2s, 11s}) {
+    for (int64_t moving = 70; moving < 74; ++moving) {
+      SCOPED_TRACE(fmt::format("{} s after {} pictures", still / 1s, moving));
+      const Screen screen(moving, still);
+      const std::vector<EncodedFrame> sent = screen.sent();
+      ASSERT_EQ(sent.size(), screen.captures.size());
+      for (size_t turn = 1; turn < sent.size(); ++turn) {
+        ASSERT_NEAR(to_ms(MachineTime(Duration(sent[turn].pts)) - screen.captures[turn]), 0, 2) << turn;
+        ASSERT_TRUE(sent[turn].slot != sent[turn - 1].slot || sent[turn].dts > sent[turn - 1].dts) << turn;
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace framealign::media
