@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "playout/output/cursor.h"
 #include "show/encoder.h"
 
@@ -146,6 +148,75 @@ TEST_F(Merge, GoesOnFromACursorWithOnePlaceForEachCamera) {
   std::vector<Group> groups = before.groups;
   groups.insert(groups.end(), after.groups.begin(), after.groups.end());
   EXPECT_EQ(Fates(groups, frames).released, frames.size());
+}
+
+// Nor did those releases keep manifests, so after an upgrade only such a cursor shows that a machine may have more.
+class Upgrade : public Merge {
+ protected:
+  void SetUp() override {
+    Viewer& before = rig.add_viewer({.cameras = {"healthy", "stage"}});
+    rig.world.run_for(3s);
+    cursor = before.output->cursor();
+    before.output.reset();
+    first_owed = stage.taken.size();
+    machine.computer.cut_off();
+    rig.world.run_for(5s);
+    stage.end_take();
+    rig.world.run_for(3s);
+    machine.computer.lose_power();
+    for (const Rig::Seat& seat : rig.seats) {
+      seat.computer->lose_power();
+      seat.drive->contents().side_files.erase(SideFile::catalog);
+    }
+    restart_nodes();
+  }
+
+  std::vector<std::byte> cursor;
+  size_t first_owed = 0;
+};
+
+TEST_F(Upgrade, ARecorderWaitsForTheSpoolOfAMachineThatStartsLate) {
+  const Viewer& after = record({.cursor = cursor});
+  rig.world.run_for(40s);
+  machine.computer.restore_power();
+  machine.computer.heal();
+  machine.start_agent();
+  rig.world.run_for(20s);
+  const std::vector<Position> frames = settled(stage, first_owed);
+  EXPECT_EQ(Fates(after.groups, frames).released, frames.size());
+  EXPECT_TRUE(keeps_up(after));
+}
+
+TEST_F(Upgrade, AndGoesOnAfterItsPatienceIfThatNeverStarts) {
+  const Viewer& after = record({.cursor = cursor});
+  rig.world.run_for(kDefaultPatience + 20s);
+  EXPECT_TRUE(keeps_up(after));
+}
+
+TEST_F(Merge, ACameraThatIsDroppedWhileItsHoldersAreDownIsOwedNothingAfterTheDrop) {
+  std::deque<Encoder> cameras;
+  OutputOptions options{.mode = OutputMode::complete};
+  for (int number = 0; number < 8; ++number)
+    cameras.emplace_back(machine, options.cameras.emplace_back(std::to_string(number))).begin_take();
+  rig.world.run_for(3s);
+  Viewer& recorder = rig.add_viewer(options);
+  rig.world.run_for(5s);
+  const size_t groups_before = recorder.groups.size();
+  recorder.computer.cut_off();
+  rig.world.run_for(3s);
+  for (const size_t seat : {0, 1}) rig.seats[seat].computer->lose_power();
+  recorder.computer.heal();
+  rig.world.run_for(5s);
+  for (const std::string& camera : options.cameras) recorder.output->drop_camera(camera);
+  rig.world.run_for(8s);
+  for (const size_t seat : {0, 1}) rig.start_node(seat);
+  rig.world.run_for(15s);
+  size_t drops = 0;
+  for (const Group& group : recorder.groups | std::views::drop(groups_before)) {
+    drops += group.dropped.size();
+    for (const Gap& gap : group.gaps) ADD_FAILURE() << name_of(gap.reason) << " from " << gap.first_seq;
+  }
+  EXPECT_EQ(drops, cameras.size());
 }
 
 TEST_F(Merge, FramesOfAbsentHoldersAreUnavailableOnceItsPatienceIsOver) {

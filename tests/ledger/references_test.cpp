@@ -6,6 +6,11 @@
 namespace framealign::rig {
 namespace {
 
+bool has_given_a_b_frame(const Viewer& viewer) {
+  const std::vector<Frame>& frames = viewer.groups.back().frames;
+  return !frames.empty() && frames[0].header.index > frames[0].header.seq;
+}
+
 class References : public testing::Test {
  protected:
   Rig rig;
@@ -34,11 +39,7 @@ TEST_F(References, ADropJustAfterAResumeWaitsForTheRestOfTheBundle) {
   OutputOptions options{.cameras = {"stage"}, .mode = OutputMode::complete};
   Viewer& before = rig.add_viewer(options);
   rig.world.run_for(5s);
-  const auto has_given_a_b_frame = [&] {
-    const std::vector<Frame>& frames = before.groups.back().frames;
-    return !frames.empty() && frames[0].header.index > frames[0].header.seq;
-  };
-  ASSERT_TRUE(rig.world.run_until(has_given_a_b_frame, 2s));
+  ASSERT_TRUE(rig.world.run_until([&] { return has_given_a_b_frame(before); }, 2s));
   const uint64_t reference = before.groups.back().frames[0].header.bundle_first();
   options.cursor = before.output->cursor();
   before.output.reset();
@@ -55,6 +56,27 @@ TEST_F(References, ADropJustAfterAResumeWaitsForTheRestOfTheBundle) {
     for (const Frame& frame : group.frames) given.insert(frame.header.index);
   }
   EXPECT_EQ(drops, 1);
+  EXPECT_TRUE(given.contains(reference));
+}
+
+TEST_F(References, ALiveOutputThatResumesLateStillGivesTheRestOfTheBundle) {
+  Encoder stage(machine, "stage", {.b_frames = 2});
+  stage.begin_take();
+  OutputOptions options{.cameras = {"stage"}};
+  Viewer& before = rig.add_viewer(options);
+  rig.world.run_for(5s);
+  ASSERT_TRUE(rig.world.run_until([&] { return has_given_a_b_frame(before); }, 2s));
+  const uint64_t reference = before.groups.back().frames[0].header.bundle_first();
+  options.cursor = before.output->cursor();
+  before.output.reset();
+  rig.world.run_for(2s);
+
+  const Viewer& after = rig.add_viewer(options);
+  rig.world.run_for(3s);
+  std::set<uint64_t> given;
+  for (const Group& group : after.groups) {
+    for (const Frame& frame : group.to_decode) given.insert(frame.header.index);
+  }
   EXPECT_TRUE(given.contains(reference));
 }
 

@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <array>
+#include <ranges>
+
 #include "playout/ledger/ledger_reader.h"
 #include "show/encoder.h"
 
@@ -10,7 +13,7 @@ namespace {
 using testing::HasSubstr;
 
 struct Twin {
-  Twin() {
+  explicit Twin(uint64_t ring_bytes = uint64_t{4} << 30) : rig(ring_bytes) {
     reader->list({.cameras = {"stage"}});
     stage.begin_take();
     rig.world.run_for(5s);
@@ -36,7 +39,7 @@ struct Twin {
     rig.world.run_for(1min);
   }
 
-  Rig rig{uint64_t{4} << 30};
+  Rig rig;
   Machine& machine = rig.on_air(rig.add_machine("neighbour"));
   Encoder stage{machine, "stage", {.buffering = 1500ms}};
   std::unique_ptr<LedgerReader> reader = LedgerReader::open(rig.world.add_computer("desk").start_process(),
@@ -127,6 +130,53 @@ TEST_F(SilenceTwins, AnEncoderThatHasEndedAndOneThatHoldsFramesOfACameraThatItHa
   const Fates fates(away_.recorder.groups, away_.stage.taken);
   EXPECT_TRUE(fates.reasons.contains(GapReason::late));
   EXPECT_EQ(fates.unmentioned + fates.repeated, 0);
+}
+
+TEST_F(SilenceTwins, AnEncoderThatHangsAndOneWhosePictureIsStill) {
+  for (Twin* twin : {&gone_, &away_}) twin->stage.hang();
+  run_both_for(15s);
+  const Viewer& hung = gone_.rig.add_viewer({.cameras = {"stage"}, .instant_picture = true});
+  const Viewer& still = away_.rig.add_viewer({.cameras = {"stage"}, .instant_picture = true});
+  run_both_for(3s);
+  for (const Viewer* live : {&hung, &still}) {
+    EXPECT_EQ(live->frames(), 0);
+    const Group& first = live->groups.front();
+    ASSERT_FALSE(first.to_decode.empty());
+    EXPECT_LT(first.to_decode.back().header.instant, first.instant - 10s);  // its own, so the program sees its age
+  }
+  const size_t saved = away_.stage.saved;
+  away_.stage.end_still();
+  away_.rig.world.run_for(5s);
+  EXPECT_GT(away_.stage.saved, saved);
+}
+
+// Waiting would cost the other camera its frames, and for nothing if the machine is dead.
+TEST(SilenceTwinsOnFullDisks, ADeadMachineAndOneThatIsCutOffForLongerThanTheRingsLast) {
+  constexpr uint64_t kRingBytes = uint64_t{512} << 20;
+  std::array<Twin, 2> twins{Twin(kRingBytes), Twin(kRingBytes)};
+  auto& [gone, away] = twins;
+  std::vector<const Viewer*> recorders;
+  for (Twin& twin : twins) {
+    twin.machine.spool.size_limit = uint64_t{4} << 30;
+    twin.rig.on_air(twin.rig.add_machine("healthy")).frame_bytes = 300'000;
+    recorders.push_back(&twin.rig.add_viewer({.cameras = {"stage", "healthy"}, .mode = OutputMode::complete}));
+    twin.rig.world.run_for(3s);
+    twin.stage.taken.clear();
+    twin.machine.computer.cut_off();
+  }
+  gone.machine.computer.lose_power();
+  for (Twin& twin : twins) twin.rig.world.run_for(55s);
+  ASSERT_GT(away.rig.world.count_of("ring_segment_reused"), 0);
+  EXPECT_TRUE(gone.observations() == away.observations());
+  away.heal();
+  const Fates fates(recorders[1]->groups, away.stage.taken);
+  EXPECT_TRUE(fates.reasons.contains(GapReason::late));
+  EXPECT_EQ(fates.unmentioned + fates.repeated, 0);
+  const auto is_of_healthy = [](const Gap& gap) { return gap.camera->name == "healthy"; };
+  for (const Viewer* recorder : recorders) {
+    for (const Group& group : recorder->groups | std::views::drop(Encoder::kFramesPerSecond))
+      EXPECT_TRUE(std::ranges::none_of(group.gaps, is_of_healthy));
+  }
 }
 
 }  // namespace

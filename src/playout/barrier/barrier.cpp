@@ -1,9 +1,11 @@
 #include "playout/barrier/barrier.h"
 
 #include <algorithm>
+#include <list>
 #include <map>
 
 #include "cluster/links/view_follower.h"
+#include "playout/barrier/live/owed_references.h"
 #include "playout/barrier/live/schedule.h"
 #include "playout/barrier/output_report.h"
 #include "playout/barrier/supply/shedding.h"
@@ -102,6 +104,7 @@ class Barrier final : public Output, private Feeds::Observer {
         group_.late.push_back(&feed->track.camera());
       }
     }
+    owed_references_.remove_if([this](OwedReferences& owed) { return owed.add_to(group_); });
     finish_group();
     return &group_;
   }
@@ -229,9 +232,16 @@ class Barrier final : public Output, private Feeds::Observer {
       Feed& feed = feeds_.add(std::move(state));
       if (cursor.present_era != 0) feed.track.note_subscribed_by(cursor.present_era);
       if (!feed.track.owes_nothing()) feeds_.activate(feed);
+      if (!rules_.decode_order && feed.track.state().progress.inside_bundle()) owe_references(feed.track);
     }
     started_ = true;
     return {};
+  }
+
+  void owe_references(const CameraRelease& track) {
+    owed_references_.emplace_back(track, rules_, [this, &track](Position frame, FrameFinder::Done done) {
+      feeds_.find_frame(track.camera().name, frame.run, frame.index, std::move(done));
+    });
   }
 
   std::optional<Now> read_time() {
@@ -466,6 +476,7 @@ class Barrier final : public Output, private Feeds::Observer {
   Schedule schedule_;
   Shedding shedding_;
   std::vector<Feed*> to_add_;
+  std::list<OwedReferences> owed_references_;
   std::optional<Now> recent_;
   Group group_;
   mutable Cursor cursor_;     // kept only for its memory: a gateway asks for a cursor with every group

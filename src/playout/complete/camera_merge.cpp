@@ -53,7 +53,7 @@ CameraMerge::CameraMerge(TrackState state, uint32_t number, const MergeRules& ru
   forgotten_ = ForgottenRuns(places);
   for (const RunPlace& place : places.runs) {
     if (place.is_open && !owes_nothing()) {
-      lanes_.emplace_back(place, rules_);
+      lanes_.emplace_back(place, rules_).awaits_upgrade = place.machine == 0;
     } else {
       remembered_[place.run] = place;
     }
@@ -225,6 +225,13 @@ void CameraMerge::go_on_behind_hole(std::list<Lane>::iterator lane, const Patien
   lane->supply.end_at(lane->place.limit = *index);
 }
 
+// An agent lists its spool before it begins another run.
+void CameraMerge::follow_upgrade(Lane& lane, const Patience& patience) const {
+  const auto has_a_manifest = [](const Lane& each) { return each.supply.listed().source != 0; };
+  lane.awaits_upgrade = lane.awaits_upgrade && !lane.has_vanished && !lane.supply.has_ended() &&
+                        std::ranges::none_of(lanes_, has_a_manifest) && !patience.has_run_out({}, {}, {});
+}
+
 void CameraMerge::follow_encoder(const Patience& patience) {
   if (!lanes_.empty() && lanes_.front().supply.awaits_encoder()) {
     handover_ = Handover{lanes_.front().place.run, lanes_.front().supply.sure_reach(), patience.mark()};
@@ -258,6 +265,7 @@ void CameraMerge::follow(const Listing& listing, const Patience& patience) {
     listed != listing.runs.end() ? lane.supply.follow(listed->second) : lane.supply.note_unlisted();
     if (lane.place.machine == 0) lane.place.machine = machine_of({camera_.name, lane.place.run}, listing);
     lane.has_vanished = !lane.supply.has_ended() && listing.vanished.contains({camera_.name, lane.place.run});
+    follow_upgrade(lane, patience);
     review_wait(lane, patience);
   }
   if (rules_.keep_unaligned) {
@@ -357,6 +365,7 @@ ClusterTime CameraMerge::own_reach_of(const Lane& lane) const {
 
 // As far as the output is concerned.
 ClusterTime CameraMerge::reach_of(const Lane& lane) const {
+  if (lane.supply.is_used_up() && lane.awaits_upgrade) return std::max(lane.supply.reach(), rules_.floor);
   if (lane.supply.is_used_up() || lane.place.is_left_behind()) return ClusterTime::max();
   const Stretch* obstacle = lane.supply.obstacle();
   if (obstacle == nullptr || obstacle->standing == Standing::held) return lane.supply.reach();
@@ -533,18 +542,20 @@ void CameraMerge::retire_lanes(const Patience& patience, Group& group) {
 void CameraMerge::retire_windows(const Patience& patience) {
   while (!owes_nothing() && !windows_.front().open()) {
     const ClusterTime to = windows_.front().to;
+    // An output that waits for a run drops it a few nanoseconds past its reach, which leaves no room for a frame.
+    const ClusterTime reach_needed = to - kInstantGrain;
     const auto is_past_it = [&](const Lane& lane) {
       // Only a header tells whether a later time is that of a later era, which may have stamped an earlier frame.
       const std::deque<Step>& steps = lane.supply.steps();
       if (steps.empty())
         return (lane.supply.is_used_up() && !lane.has_vanished) ||
-               (own_reach_of(lane) >= to &&
+               (own_reach_of(lane) >= reach_needed &&
                 (lane.place.is_vouched_for || lane.supply.first_needed() >= lane.supply.listed().entries));
       const bool is_vouched_for = steps.front().entry != nullptr && rules_.vouch_for(steps.front().entry->header);
       return steps.front().time >= to && (is_vouched_for || claim_on(lane) == Claim::beyond);
     };
-    if (std::max(patience.true_bound_on_unknown_runs(), cover()) < to || !std::ranges::all_of(lanes_, is_past_it))
-      return;
+    const bool knows_all_runs = patience.true_bound_on_unknown_runs() >= to || cover() >= reach_needed;
+    if (!knows_all_runs || !std::ranges::all_of(lanes_, is_past_it)) return;
     windows_.erase(windows_.begin());
     began_by_era_ = rules_.present_era;
     for (Lane& lane : lanes_) lane.place.is_entered = false;

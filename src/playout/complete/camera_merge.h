@@ -68,6 +68,8 @@ struct Lane {
   uint32_t era = 0;                             // of its last step that was taken
   bool is_hurried = false;    // it is below the floor, and not merely waiting to hear that its entries have expired
   bool has_vanished = false;  // the nodes know nothing of its run, whose end it has not seen
+  // Its cursor had it open, with no manifest, as earlier releases did. Its machine may have more of it in a spool.
+  bool awaits_upgrade = false;
   Lifetime lifetime;
 };
 
@@ -126,6 +128,7 @@ class CameraMerge {
   bool has_lane_for(RunId run, const ListedRun& listed, uint64_t machine);  // it makes one if the run is owed
   void go_on_behind_hole(std::list<Lane>::iterator lane, const Patience& patience);
   void follow_unlisted(const Listing& listing);
+  void follow_upgrade(Lane& lane, const Patience& patience) const;
   void follow_encoder(const Patience& patience);
   void follow_progress(Lane& lane, const Patience& patience);
   void follow_cause(Lane& lane, const Patience& patience) const;

@@ -213,6 +213,11 @@ void CameraMerge::take_owed(Lane& lane, Group& group) {
   }
   invariant(header.instant == group.instant && header.seq >= lane.place.named_before);
   lane.place.named_before = header.seq + 1;
+  // Another run's frame empties the decoder.
+  for (Lane& other : lanes_) {
+    if (!rules_.decode_order && other.place.run == decoding_ && decoding_ != header.run)
+      offer_pending_references(other, group);
+  }
   if (header.basis == Basis::assumed) {
     // It is due like any other frame, but is no member.
     group.gaps.push_back({&camera_, header.run, header.seq, header.seq, GapReason::unsynced, true});

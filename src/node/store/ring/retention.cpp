@@ -96,12 +96,16 @@ void Retention::measure_writing(MachineTime now) {
 void Retention::review() {
   wake_for_what_turned_up();
   std::optional<ClusterTime> lowest;
+  Duration time_left = kNoEndInSight;
   for (auto next = awake_.begin(); next != awake_.end();) {
     Honoured& honoured = *next->second;
     const std::optional<ClusterTime> rank = review(honoured);
     // Nobody may ever take it up, so it must not stop a full disk's repairs for good.
     const bool is_forlorn = honoured.hold.state == HoldState::put_down && honoured.standing.time_left < 1s;
-    if (rank && !is_forlorn) lowest = std::min(*rank, lowest.value_or(*rank));
+    if (rank && !is_forlorn) {
+      lowest = std::min(*rank, lowest.value_or(*rank));
+      time_left = std::min(time_left, honoured.standing.time_left);
+    }
     if (rank || honoured.hold.is_open() || !honoured.wanted_at_any_time.empty()) {
       ++next;
       continue;
@@ -110,7 +114,7 @@ void Retention::review() {
     honoured.cameras.forget_answers();
     next = awake_.erase(next);
   }
-  ring_.note_lacked_from(lowest);
+  ring_.note_lacked_from(lowest, time_left);
 }
 
 std::optional<Retention::Whereabouts> Retention::whereabouts_of(StoredCamera& log, Position position) {

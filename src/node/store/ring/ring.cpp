@@ -551,8 +551,12 @@ bool Ring::is_refusing() const {
   return refuses_when_full_ && lacked_from_ && !can_grow() && room_before(*lacked_from_) <= from_agents_.queued_bytes;
 }
 
-void Ring::note_lacked_from(std::optional<ClusterTime> rank) {
+// The last quarter of a large disk can take hours to fill, for which new frames must not stay on one disk.
+bool Ring::copies_must_wait() const { return pressed_ && !overwrites_lacked_ && time_left_ < kDefaultHistory; }
+
+void Ring::note_lacked_from(std::optional<ClusterTime> rank, Duration time_left) {
   lacked_from_ = rank;
+  time_left_ = time_left;
   keep_what_is_lacked();
 }
 

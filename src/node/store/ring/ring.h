@@ -81,12 +81,13 @@ class Ring : private RingScan::Observer {
   void note_horizon(ClusterTime horizon);  // of the disk that this one replaces
 
   // The lowest rank of a segment that some recording lacks. The ring grows in good time to keep it.
-  void note_lacked_from(std::optional<ClusterTime> rank);
+  // `time_left`: until it is reused, at the present rate of writing.
+  void note_lacked_from(std::optional<ClusterTime> rank, Duration time_left);
   bool can_grow() const { return room_to_grow() >= kSegmentBytes; }
   uint64_t room_before(ClusterTime rank) const;  // what can be written, growth included, until that rank is reused
   void refuse_when_full() { refuses_when_full_ = true; }  // in place of overwriting what a recording lacks
   bool is_refusing() const;
-  bool copies_must_wait() const { return pressed_ && !overwrites_lacked_; }  // the recording may yet lose nothing
+  bool copies_must_wait() const;   // the recording may yet lose nothing
   bool has_room_for_held() const;  // for copies from before its horizon or the usual history
   // A backlog that is older than the history gets a share of the ring, and then overwrites only itself.
   ClusterTime end_of_old() const;  // zero while nothing is that old
@@ -207,6 +208,7 @@ class Ring : private RingScan::Observer {
   uint64_t old_backlog_bytes_ = 0;    // of those
   MachineTime last_backlog_at_{};
   std::optional<ClusterTime> lacked_from_;
+  Duration time_left_{};
   bool pressed_ = false;            // it cannot grow, and what a recording lacks will soon be reused
   bool overwrites_lacked_ = false;  // as it did in the last segment that it reused
   bool refuses_when_full_ = false;
