@@ -434,6 +434,21 @@ TEST_F(Copying, FinishedTakesLeaveTheListingAndStayKept) {
   EXPECT_TRUE(hold_keeps("cam", {1, 0, 10}));
 }
 
+// A known issue. A recorder keeps this in memory, and writes it whole every second.
+TEST_F(Copying, DISABLED_WhatItKeepsLevelsOffOverVeryManyTakes) {
+  auto bytes_after_25000_more = [this, run = RunId{0}]() mutable {
+    for (int batch = 0; batch < 50; ++batch) {
+      ledger.runs.clear();
+      const Duration now = ledger.now().value().estimate - kStart;
+      for (int take = 0; take < 500; ++take) add_run("cam", ++run, 1, {.start = now + take * 1ms, .has_ended = true});
+      run_for(2s);
+    }
+    return wire::encoded_size(folder.records()["cam"].reels.at(0));
+  };
+  const size_t half = bytes_after_25000_more();
+  EXPECT_LT(bytes_after_25000_more(), half * 11 / 10);
+}
+
 TEST_F(Copying, AHoldOfVeryManyTakesHasAFloorBelowWhatItLacks) {
   Reel& reel = folder.records()["cam"].reels.emplace_back();
   for (RunId run = 1; run <= 20'000; ++run) reel.spans.push_back({"cam", {run, 0, 10}});

@@ -111,6 +111,19 @@ TEST_F(KeptForAnOutput, DISABLED_ItsOwnHoldThoughANamesakeStartsFromItsCursorWhi
   EXPECT_EQ(rig.seats[0].node->report().holds.size(), 2);
 }
 
+// Another: its successor has only the old cursor, and finds that hold free.
+TEST_F(KeptForAnOutput, DISABLED_NoHoldThoughACopyCrashesBeforeItStoresItsCursor) {
+  const Viewer& original = record("original");
+  const std::vector<std::byte> cursor = original.output->cursor();
+  record("copy", cursor).computer.lose_power();
+  original.output->close();
+  rig.world.run_for(2s);
+  original.computer.lose_power();
+  record("copy", cursor).output->close();
+  rig.world.run_for(2s);
+  EXPECT_THAT(holders(), testing::IsEmpty());
+}
+
 TEST_F(KeptForAnOutput, OneHoldThoughItResumesElsewhereTheMomentThatItLosesPower) {
   const Viewer& original = record("iso");
   original.computer.lose_power();

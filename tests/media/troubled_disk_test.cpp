@@ -150,6 +150,7 @@ TEST_F(TroubledDisk, SoundThatComesOnceASpareHasBegunAnotherFileGetsOneOfItsOwn)
     shoot.run = run;
     const FrameRate rate = log == "cam" ? shoot.rate : FrameRate{50, 1};
     std::vector<Entry> entries;
+    entries.reserve(50);
     for (uint64_t index = 0; index < 50; ++index)
       entries.push_back(
           {shoot.header_at(from + static_cast<int64_t>(index) * rate.period(), index, format, rate), bytes});

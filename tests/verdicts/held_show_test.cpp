@@ -418,6 +418,20 @@ TEST_F(HeldShow, SoItIsOwedTheRestOfAPatternOfWhichAnotherRecordingTakesOneCamer
   EXPECT_THAT(finish().awaited, Contains(HasSubstr(" frames of cam1;")));
 }
 
+TEST_F(HeldShow, ButNotTheShowsCamerasThatNarrowerPatternsTakeOn) {
+  start_cameras(2);
+  Gateway gateway(desk_.start_process(), nodes());
+  gateway.holds.follow({recording("disk")});
+  world.run_for(20s);
+  show::Task narrow = recording("other disk");
+  narrow.name = "narrow";
+  narrow.words = {"--", "cam0*", "cam1*"};
+  gateway.holds.follow_moves({recording("disk")}, {{.name = "cam0"}, {.name = "cam1"}, narrow}, "truck");
+  gateway.holds.follow({narrow});
+  stop_cameras();
+  EXPECT_THAT(finish().awaited, ElementsAre(HasSubstr("the show file expects narrow;")));
+}
+
 TEST_F(HeldShow, RecordingsThatAreAskedForWhileAllNodesAreDownKeepTheirStart) {
   start_cameras(1);
   machine_->spool.size_limit = uint64_t{1} << 30;
@@ -464,6 +478,55 @@ TEST_F(HeldShow, ARecordingWhoseHoldIsOfAnEarlierReleaseIsStillOwedItsDowntime) 
   world.run_for(5s);
   EXPECT_THAT(folder_.files().at("cam0").front().handed.entry.header.index,
               testing::AllOf(testing::Le(next), testing::Gt(next - 50)));
+}
+
+TEST_F(HeldShow, ACameraThatNoHeirTakesIsOwedTheTimeSinceItsGatewayStopped) {
+  start_cameras(2);
+  start_recorder(show::hold_id_of(recording("monday")));
+  world.run_for(5s);
+  kill_recorder();
+  world.run_for(10s);
+  show::Task narrow = recording("tuesday");
+  narrow.words.back() = "cam0";
+  Gateway gateway(desk_.start_process(), nodes());
+  gateway.holds.succeed({recording("monday")});
+  gateway.holds.follow({narrow});
+  world.run_for(3s);
+  EXPECT_EQ(gateway.holds.last_run_of(recording("monday"), true), show::LastRun::owes_more);
+}
+
+TEST_F(HeldShow, SoIsSoundThatItsHeirDoesNotRecord) {
+  start_cameras(1);
+  start_recorder(show::hold_id_of(recording("monday")));
+  world.run_for(5s);
+  kill_recorder();
+  show::Task mute = recording("tuesday");
+  mute.words.insert(mute.words.begin(), "--no-audio");
+  Gateway gateway(desk_.start_process(), nodes());
+  gateway.holds.succeed({recording("monday")});
+  gateway.holds.follow({mute});
+  world.run_for(3s);
+  EXPECT_EQ(gateway.holds.last_run_of(recording("monday"), false), show::LastRun::owes_more);
+}
+
+TEST_F(HeldShow, ASilentMachinesBacklogIsLeftToTheOldFolderSoThatTheNewOneRepeatsNothing) {
+  start_cameras(1);
+  const Machine& silent = on_air(add_machine("cam1"));
+  start_recorder(show::hold_id_of(recording("monday")));
+  world.run_for(5s);
+  silent.computer.cut_off();
+  world.run_for(60s);
+  kill_recorder();
+  const ClusterTime stopped = seats[0].node->report().now;
+  world.run_for(10s);
+  Gateway gateway(desk_.start_process(), nodes());
+  gateway.holds.succeed({recording("monday")});
+  gateway.holds.follow({recording("tuesday")});
+  world.run_for(3s);
+  EXPECT_EQ(gateway.holds.last_run_of(recording("monday"), false), show::LastRun::owes_more);
+  HoldKeeper asker(desk_.start_process(), show::hold_id_of(recording("tuesday")), "iso");
+  world.run_until([&] { return asker.maintain(gateway.follower.view()), asker.knows_earlier_word(); }, 3s);
+  EXPECT_NEAR(to_seconds(stopped - asker.earlier_word().value().from), 4, 4);
 }
 
 TEST_F(HeldShow, AGatewayThatStartsLeavesARecordersHoldAlone) {
@@ -600,6 +663,34 @@ TEST_F(HeldShow, FinishAwaitsAMachineThatOnlyTheRingsRemember) {
   EXPECT_THAT(finish().awaited, ElementsAre(HasSubstr("their note of cam0")));
   EXPECT_EQ(finish({.without = {"cam0"}}).safety, Safety::safe);
   EXPECT_EQ(finish().safety, Safety::safe);
+}
+
+// Known issues: the nodes see the same if that machine stays off, or never was.
+TEST_F(HeldShow, DISABLED_FinishAwaitsAShowsOnlyMachineThatBootsCutOffOnALaterDay) {
+  start_cameras(1);
+  machine_->spool.size_limit = uint64_t{1} << 30;
+  stop_cameras();
+  bool has_stopped = false;
+  machine_->agent->finish([&] { has_stopped = true; });
+  ASSERT_TRUE(world.run_until([&] { return has_stopped; }, 20s));
+  machine_->kill_agent();
+  const FinishTerms show{.machines = {machine_->agent_name}, .cameras = {"cam0"}};
+  ASSERT_EQ(finish(show).safety, Safety::safe);
+  world.run_for(10min);
+  machine_->computer.cut_off();
+  machine_->start_agent();
+  machine_->start_encoder();
+  world.run_for(10s);
+  EXPECT_NE(finish(show).safety, Safety::safe);
+}
+
+TEST_F(HeldShow, DISABLED_FinishAwaitsAMachineThatDiedBeforeEveryDiskWasLost) {
+  on_air(add_machine("wide")).stop_encoder();
+  start_cameras(1);
+  machine_->computer.lose_power();
+  for (size_t node = 0; node < seats.size(); ++node) restart_node(node, true);
+  wait_until_ready();
+  EXPECT_NE(finish().safety, Safety::safe);
 }
 
 class HeldOnUnequalRings : public HeldShow {

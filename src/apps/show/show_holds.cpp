@@ -42,12 +42,13 @@ bool is_heir(const Task& task, const Task& former) {
 void add(Debts& all, const Debts& more) { std::ranges::copy(not_among(more, all), std::back_inserter(all)); }
 
 // A hold can leave only named cameras out of a pattern.
-std::vector<HeldCamera> cameras_taken_from(const Debts& lacked, const Debts& taken) {
+std::vector<HeldCamera> cameras_taken_from(const Debts& lacked, const Debts& taken, std::set<std::string> known) {
+  for (const Debt& debt : taken) known.insert(debt.cameras);
   std::set<std::string> names;
-  for (const Debt& debt : taken) {
-    const Debts share = share_of(lacked, {debt.cameras});
-    if (!is_pattern(debt.cameras) && !share.empty() && not_among(share, taken).empty())
-      names.insert({debt.cameras, debt.cameras + ".audio"});
+  for (const std::string& camera : known) {
+    const Debts share = share_of(lacked, {camera});
+    if (!is_pattern(camera) && !share.empty() && not_among(share, taken).empty())
+      names.insert({camera, camera + ".audio"});
   }
   std::vector<HeldCamera> cameras;
   for (const std::string& name : names) {
@@ -68,6 +69,10 @@ void ShowHolds::succeed(const std::vector<Task>& recordings) {
 
 void ShowHolds::follow_moves(const std::vector<Task>& before, const std::vector<Task>& after,
                              const std::string& machine) {
+  shows_cameras_.clear();
+  for (const Task& task : after) {
+    if (task.runner == Runner::agent) shows_cameras_.insert(task.name);
+  }
   elsewhere_ = after;
   std::erase_if(elsewhere_, [&](const Task& task) { return !is_recording(task) || task.machine == machine; });
   const std::vector<Task> come = recordings_only_in(after, before);
@@ -95,7 +100,7 @@ bool ShowHolds::is_handing_over() const {
 LastRun ShowHolds::last_run_of(const Task& former, bool is_whole) const {
   const auto found = withdrawn_.find(hold_id_of(former));
   const Heirs heirs = found != withdrawn_.end() ? found->second : Heirs::none;
-  if (heirs == Heirs::have_all || (is_whole && heirs != Heirs::lack_some)) return LastRun::may_be_gone;
+  if (heirs == Heirs::have_all || (is_whole && heirs == Heirs::none)) return LastRun::may_be_gone;
   return heirs == Heirs::none ? LastRun::needs_its_folder : LastRun::owes_more;
 }
 
@@ -249,13 +254,15 @@ void ShowHolds::hand_over(Recording& former, ClusterTime asked) {
   const bool has_stopped = former.is_left_over && word.to == Hold::kOpenEnded && word.written_through != ClusterTime{};
   const bool goes_on = word.state == HoldState::recording && !has_stopped;
   const Debts left = goes_on ? between(asked_by(former.task, asked), {}, asked + 1ns) : former.debts;
+  // What a silent machine holds from before that stays with the old folder, unless its own machine may be dead too.
+  const Debts later = between(left, former.is_elsewhere ? ClusterTime{} : std::min(word.heard_through, asked - 1ns));
   for (Recording* heir : heirs_of(former)) {
     if (has_its_folder(heir->task, former.task)) heir->goes_on_at = asked;
     if (goes_on && !heir->is_new_elsewhere) continue;
     // Nothing else can write what was meant for that folder, or for a recording that never began.
     const bool takes_all = has_its_folder(heir->task, former.task) ||
                            (word.state != HoldState::recording && heir->task.name == former.task.name);
-    add(heir->inherited, takes_all ? left : share_of(left, cameras_of(heir->task)));
+    add(heir->inherited, takes_all ? left : share_of(later, cameras_of(heir->task)));
     if (!heir->inherited.empty()) enter(*heir, Stage::registering);
   }
 }
@@ -266,8 +273,8 @@ void ShowHolds::withdraw_hold(Recording& former, ClusterTime asked) {
   Heirs heirs = Heirs::none;
   for (const Recording* heir : heirs_of(former)) {
     const Debts share = share_of(former.debts, cameras_of(heir->task));
-    if (heirs != Heirs::lack_some)
-      heirs = not_among(share, heir->debts).empty() ? Heirs::have_their_shares : Heirs::lack_some;
+    const bool has_it = not_among(share, heir->debts).empty() && (has_sound(heir->task) || !has_sound(former.task));
+    if (heirs != Heirs::lack_some) heirs = has_it ? Heirs::have_their_shares : Heirs::lack_some;
     add(taken, heir->debts);
   }
   if (heirs == Heirs::have_their_shares && not_among(former.debts, taken).empty()) heirs = Heirs::have_all;
@@ -278,7 +285,7 @@ void ShowHolds::withdraw_hold(Recording& former, ClusterTime asked) {
   if (const Debts lacked = not_among(former.debts, taken); !lacked.empty()) {
     last = hold_for(lacked, has_sound(former.task), HoldState::complete);
     last.to = asked;
-    last.progress = cameras_taken_from(lacked, taken);
+    last.progress = cameras_taken_from(lacked, taken, shows_cameras_);
   }
   former.keeper->publish(std::move(last));
   former.has_spoken = true;

@@ -66,6 +66,7 @@ class ShowHolds {
   Host& host_;
   std::vector<Task> elsewhere_;  // the other machines' recordings
   std::set<HoldId> new_elsewhere_;
+  std::set<std::string> shows_cameras_;
   std::map<HoldId, Recording> recordings_;
   std::map<HoldId, AddedCameras> added_;
   std::map<HoldId, Heirs> withdrawn_;

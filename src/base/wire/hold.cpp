@@ -8,6 +8,22 @@
 #include "base/wire/owed.h"
 
 namespace framealign {
+namespace {
+
+Result<> check_camera(const HeldCamera& camera, const std::string& name) {
+  if (auto valid = check_name(camera.name); !valid) return failure("a camera of hold {}: {}", name, valid.error());
+  if (!plausible_time(camera.from) || !plausible_time(camera.first_from))
+    return failure("hold {} has an impossible time", name);
+  if (camera.forgotten.size() > MachineFloor::kMostMachines + 1)
+    return failure("hold {} lists too many machines", name);
+  const auto is_bad = [](const MissedRange& range) {
+    return range.loss > Loss::forbidden || range.entries.first > range.entries.end;
+  };
+  if (std::ranges::any_of(camera.missed, is_bad)) return failure("hold {} has an impossible loss", name);
+  return {};
+}
+
+}  // namespace
 
 HoldId show_hold_id(std::string_view machine, std::string_view name) {
   return hash_of(bytes_of(name), hash_of(bytes_of(machine))) | 1;
@@ -58,7 +74,8 @@ Result<> Hold::check() const {
   if (id == 0 || version == 0 || version >= uint64_t{1} << 63) return failure("a hold needs an id and a version");
   if (auto valid = check_name(name); !valid) return failure("the hold's name: {}", valid.error());
   if (state > HoldState::put_down) return failure("hold {} has an unknown state", name);
-  if (!plausible_time(from) || (to != kOpenEnded && !plausible_time(to)) || !start.well_formed() || !end.well_formed())
+  if (!plausible_time(from) || !plausible_time(heard_through) || (to != kOpenEnded && !plausible_time(to)) ||
+      !start.well_formed() || !end.well_formed())
     return failure("hold {} has an impossible time", name);
   if (std::max({cameras.size(), progress.size(), key_cameras.size()}) > kMaxCamerasPerOutput)
     return failure("hold {} has over {} cameras", name, kMaxCamerasPerOutput);
@@ -73,15 +90,7 @@ Result<> Hold::check() const {
       return failure("a machine of hold {}: {}", name, valid.error());
   }
   for (const HeldCamera& camera : progress) {
-    if (auto valid = check_name(camera.name); !valid) return failure("a camera of hold {}: {}", name, valid.error());
-    if (!plausible_time(camera.from) || !plausible_time(camera.first_from))
-      return failure("hold {} has an impossible time", name);
-    if (camera.forgotten.size() > MachineFloor::kMostMachines + 1)
-      return failure("hold {} lists too many machines", name);
-    const auto is_bad = [](const MissedRange& range) {
-      return range.loss > Loss::forbidden || range.entries.first > range.entries.end;
-    };
-    if (std::ranges::any_of(camera.missed, is_bad)) return failure("hold {} has an impossible loss", name);
+    if (auto valid = check_camera(camera, name); !valid) return valid;
   }
   return {};
 }

@@ -117,11 +117,12 @@ struct Hold {
   ClusterTime written_through{};       // its files have all that came from before this; zero says nothing
   std::vector<AwaitedSource> awaited;  // `finish` awaits these too, even if the nodes have forgotten them
   uint64_t author = 0;                 // random, so that two who use one version can tell whose word a node has
-  std::vector<Debt> debts;  // for whoever goes on in another folder; if empty, all `cameras` are owed since `from`
-  HoldId reminds_of = 0;    // unless 0: it is an agent's word of that hold
+  std::vector<Debt> debts;      // for whoever goes on in another folder; if empty, all `cameras` are owed since `from`
+  HoldId reminds_of = 0;        // unless 0: it is an agent's word of that hold
+  ClusterTime heard_through{};  // unless zero: its files reach this far, but for what silent machines hold
   FRAMEALIGN_FIELDS(id, version, name, cameras, from, to, state, progress, key_name, key_cameras, wire::kMayEnd,
                     ends_with_author, start, end, wire::kMayEnd, written_through, awaited, wire::kMayEnd, author, debts,
-                    reminds_of)
+                    reminds_of, wire::kMayEnd, heard_through)
   bool operator==(const Hold&) const = default;
 
   bool is_open() const {

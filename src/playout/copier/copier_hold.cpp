@@ -37,12 +37,15 @@ void raise_floor(HeldCamera& camera, const Listing& listing) {
   camera.kept = kept.ranges();
 }
 
+bool has_a_silent_source(const Listing& listing) {
+  return std::ranges::any_of(listing.sources | std::views::values,
+                             [](const ListedSource& each) { return each.matters && !each.closed && !each.heard; });
+}
+
 void bound_size_of(Hold& hold, const Listing& listing) {
   size_t ranges = 0;
   for (const HeldCamera& camera : hold.progress) ranges += camera.kept.size();
-  const auto is_silent = [](const ListedSource& source) { return source.matters && !source.closed && !source.heard; };
-  if (ranges <= kMostRanges || !listing.ready || std::ranges::any_of(listing.sources | std::views::values, is_silent))
-    return;
+  if (ranges <= kMostRanges || !listing.ready || has_a_silent_source(listing)) return;
   for (HeldCamera& camera : hold.progress) raise_floor(camera, listing);
 }
 
@@ -77,6 +80,7 @@ Hold Copier::hold() {
   for (const auto& [id, source] : listing.sources) {
     if (source.matters && !source.closed && source.through < hold.to) hold.awaited.push_back({id, source.machine});
   }
+  if (has_a_silent_source(listing) && written_through_ > hold.written_through) hold.heard_through = written_through_;
   for (const Term& term : scope_.terms()) {
     if (term.untraced_from != ClusterTime{}) progress_of(hold.progress, term.cameras).missed_uncounted = true;
   }
