@@ -184,6 +184,36 @@ TEST_P(Seating, AnyNodeMayDieWhileASeatMoves) {
   EXPECT_NE(leader(), nullptr);
 }
 
+TEST_P(Seating, TheConductorMayDieJustAsADrainedSeatLeaves) {
+  start_with_spares(3, 1);
+  TestNode& drained = GetParam() % 2 == 0 ? *leader() : seated_follower();
+  drained->begin_retiring();
+  run_for(2s + GetParam() * 7ms);
+  ASSERT_NE(leader(), nullptr);
+  leader()->lose_power();
+  drained->leave();
+  run_for(15s);
+  EXPECT_NE(leader(), nullptr);
+  EXPECT_TRUE(drained->has_left());
+}
+
+TEST_P(Seating, AnyNodeMayDieWhileARetiringSeatMoves) {
+  start_with_spares(3, 1);
+  seated_follower()->begin_retiring();
+  run_for(GetParam() * 20ms);
+  nodes[GetParam() % nodes.size()].lose_power();
+  run_for(10s);
+  EXPECT_NE(leader(), nullptr);
+}
+
+TEST_P(Seating, ASeatThatDrainsForARestartStays) {
+  start_with_spares(3, 1);
+  TestNode& restarting = seated_follower();
+  restarting->begin_draining();
+  run_for(5s);
+  EXPECT_TRUE(has_seat(restarting));
+}
+
 TEST_P(Seating, ARackThatReturnsWithEmptyDisksGetsItsSeatBack) {
   start_with_spares(3, 3);
   declare("abcabc");

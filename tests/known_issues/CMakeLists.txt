@@ -55,7 +55,6 @@ known_issue(path_that_lengthens 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/pat
 known_issue(pictures_before_a_first_keyframe_are_not_saved 80)
 known_issue(preview_misses_kept_frames 10 framealign sim scenarios/shortage/switcher-outranks-previews.toml --explore 30 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(queue_through_handovers_unsyncs 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/queue_through_handovers_unsyncs.toml)
-known_issue(rack_fails_during_a_drain 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/rack_fails_during_a_drain.toml)
 known_issue(record_begins_under_a_mount_point 80)
 known_issue(recorder_grows_with_its_takes 3 tests/copier/copier_tests --gtest_also_run_disabled_tests --gtest_filter=Copying.DISABLED_WhatItKeeps*)
 known_issue(rolled_back_seat_elects_a_second_conductor 3 tests/conductor/conductor_tests --gtest_also_run_disabled_tests --gtest_filter=*/BlankDisks.DISABLED_*)

@@ -126,6 +126,10 @@ class NodeConductor final : public Conductor {
 
   void move_to_rack(std::string rack) override { options_.rack = std::move(rack); }
   void begin_draining() override { announce(Intent::drain); }
+  void begin_retiring() override {
+    retires_ = true;
+    begin_draining();
+  }
   void leave() override {
     wants_to_leave_ = true;
     tick_soon();
@@ -264,7 +268,8 @@ class NodeConductor final : public Conductor {
         .ignores = peers_.ignored_instances(),
         .rack = options_.rack,
         .settings_hash = election_.seats().settings_hash(),
-        .wall = host_.wall_now()};
+        .wall = host_.wall_now(),
+        .retires = retires_};
     election_.franchise().describe(own);
     const bool resting = host_.now() < rest_until_;
     // The seats wait for a peer that knows the time, so it must be able to conduct or else to teach them.
@@ -633,6 +638,7 @@ class NodeConductor final : public Conductor {
   beat::SampleBox to_relay_;
   uint64_t briefed_epoch_ = 0;  // whose conductor has been told the recent phases
   Intent intent_ = Intent::stay;
+  bool retires_ = false;
   bool wants_to_leave_ = false;
   std::optional<MachineTime> left_at_;
   Duration least_round_trip_ = Duration::max();  // to any other node

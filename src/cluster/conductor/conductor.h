@@ -47,6 +47,7 @@ class Conductor {
 
   virtual void move_to_rack(std::string rack) = 0;
   virtual void begin_draining() = 0;  // shows as draining, and hands the lease over if it has it
+  virtual void begin_retiring() = 0;  // the same, but it will not be back, so a spare node gets its seat
   virtual void leave() = 0;           // asks to be taken off the member list, once there is a conductor to do that
   virtual bool has_left() const = 0;
   virtual Result<> promote() = 0;  // an engineer's order to lead without a majority

@@ -17,7 +17,7 @@ const Member* find_member(std::span<const Member> members, std::string_view name
 void Seating::revise(const View& next, bool leads_by_order) {
   std::erase_if(absent_since_, [&](const auto& item) { return !seats_.seat_of(item.first); });
   for (size_t seat = 0; seat < seats_.count(); ++seat) review_seat(seat, next, leads_by_order);
-  review_spread(next);
+  review_moves(next);
   plan_.last_naming = seats_.last_naming();
   plan_.vacancies_stay = seats_.has_vacancy() && best_spare(0, next.members, false) == nullptr;
   for (auto& [seat, vacancy] : vacated_) {
@@ -49,22 +49,26 @@ void Seating::review_seat(size_t seat, const View& next, bool leads_by_order) {
   if (leads_by_order || (is_chartered && franchise_.majority_has_kept_charter())) name(seat, spare->name, next);
 }
 
-// One seat at a time, and only while every seat is there, since its heir cannot vote for a lease.
-void Seating::review_spread(const View& next) {
+// One seat at a time, and only while every other seat is there, since its heir cannot vote for a lease.
+void Seating::review_moves(const View& next) {
   const std::vector<SeatMove> before = std::exchange(plan_.moves, {});
   const auto is_there = [&](const std::string& holder) {
     const Member* member = find_member(next.members, holder);
     return member != nullptr && (holder == next.conductor || is_dependable(*member));
   };
-  if (!std::ranges::all_of(seats_.holders(), is_there)) return;
+  const auto missing = seats_.count() - static_cast<size_t>(std::ranges::count_if(seats_.holders(), is_there));
   for (size_t seat = 0; seat < seats_.count(); ++seat) {
-    const Member& holder = *find_member(next.members, seats_.holders()[seat]);
-    const auto crowd = crowding(holder, seat, next.members);
-    const Member* spare = crowd.first > 0 ? best_spare(seat, next.members, true) : nullptr;
-    if (spare == nullptr || holder.name == next.conductor || crowding(*spare, seat, next.members) >= crowd) continue;
-    const bool is_asked = !before.empty() && before[0].from == holder.name && before[0].to.name == spare->name &&
+    const Member* holder = find_member(next.members, seats_.holders()[seat]);
+    if (holder == nullptr || holder->name == next.conductor) continue;
+    const Peer* peer = peers_.find_live(holder->name);
+    const bool retires = holder->state == MemberState::draining && peer != nullptr && peer->status.retires;
+    const auto crowd = crowding(*holder, seat, next.members);
+    if (retires ? missing > 1 : missing > 0 || crowd.first == 0) continue;
+    const Member* spare = best_spare(seat, next.members, true);
+    if (spare == nullptr || (!retires && crowding(*spare, seat, next.members) >= crowd)) continue;
+    const bool is_asked = !before.empty() && before[0].from == holder->name && before[0].to.name == spare->name &&
                           before[0].to.named_in > seats_.named_in(seat);
-    plan_.moves = is_asked ? before : std::vector<SeatMove>{{holder.name, naming(seat, spare->name, next)}};
+    plan_.moves = is_asked ? before : std::vector<SeatMove>{{holder->name, naming(seat, spare->name, next)}};
     return;
   }
 }

@@ -16,7 +16,8 @@ inline constexpr Duration kSeatGoneAfter = 30s;
 //
 // A seat must never have two holders that vote, so it passes in one of three ways:
 // - A holder that leaves has stopped voting, and its heir is named at once.
-// - A holder that is there is asked by the charter, and names the heir itself once it has that on disk.
+// - A holder that is there is asked by the charter, and names the heir itself once it has that on disk. So is one
+//   that retires, since the conductor might not outlive its leaving.
 // - A silent holder's seat is first made vacant. It is filled once a majority has that on disk, since every majority
 //   then includes a seat that refuses the old holder.
 class Seating {
@@ -35,7 +36,7 @@ class Seating {
   };
 
   void review_seat(size_t seat, const View& next, bool leads_by_order);
-  void review_spread(const View& next);
+  void review_moves(const View& next);
   bool is_gone(const Member& holder);
   bool is_dependable(const Member& member) const;
   // Of those in the domain that has the fewest other seats.

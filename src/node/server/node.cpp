@@ -77,6 +77,7 @@ class ClusterNode final : public Node {
       conductor_->begin_draining();
     }
     departure_ = departure;
+    if (departure == Departure::for_good) conductor_->begin_retiring();
     if (departure == Departure::for_good && repair_) repair_->begin_leaving();
   }
 
