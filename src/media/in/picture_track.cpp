@@ -187,6 +187,7 @@ void PictureTrack::start_run(const Packet& first, bool continues) {
     has_new_rate_ = false;
   }
   is_silent_ = false;
+  follows_a_still_ = continues;
   if (first.key) depth_ = reorder_depth(static_cast<Codec>(first.format), first.payload.view());
   // Not every stream states its depth. Of one that does not, the transport's DTS may tell.
   if (depth_ == 0 && first.timing.decode_lead > 0ns) depth_ = kUsualDepth;
@@ -197,9 +198,8 @@ Result<> PictureTrack::send_timed() {
   while (std::optional<TimedBundle> bundle = retimer_ ? retimer_->take() : std::nullopt) {
     if (bundle->starts_run) {
       const Packet& first = bundle->frames.front();
-      const bool needs_last_run = !first.key || bundle->ranks.front() > 0;
-      if (auto started = outlet_.start_run(first.format, retimer_->rate(), *bundle->starts_run, needs_last_run);
-          !started)
+      const bool continues = std::exchange(follows_a_still_, false) || !first.key || bundle->ranks.front() > 0;
+      if (auto started = outlet_.start_run(first.format, retimer_->rate(), *bundle->starts_run, continues); !started)
         return started;
     }
     tie_ = retimer_->tie();

@@ -59,11 +59,12 @@ class PictureTrack {
   std::optional<Packet> before_reconnection_;  // until the next keyframe
   TimelineTime greatest_pts_{};
   TimelineTime last_key_{};
-  bool broken_ = true;         // since the last keyframe
-  bool is_silent_ = false;     // the run has ended, but its timeline may go on
-  bool may_continue_ = false;  // only silence has broken it
-  bool has_new_rate_ = false;  // since this timeline began
-  int depth_ = 0;              // of reordering
+  bool broken_ = true;            // since the last keyframe
+  bool is_silent_ = false;        // the run has ended, but its timeline may go on
+  bool may_continue_ = false;     // only silence has broken it
+  bool follows_a_still_ = false;  // the run that is about to be opened
+  bool has_new_rate_ = false;     // since this timeline began
+  int depth_ = 0;                 // of reordering
   MachineTime last_piece_{};
   MachineTime last_heard_{};  // on any track
   MachineTime last_usable_{};

@@ -112,7 +112,13 @@ void CameraFileWriter::add(const Frame& frame, size_t track, bool follows_on) {
   has_pictures_ = has_pictures_ || track == 0;
   const Position stands_at = follows_on ? orders_[track].next : header.position();
   const bool is_decodable = orders_[track].admit(header, follows_on);
-  if (has_passed_the_end(header, track)) return;
+  if (has_passed_the_end(header, track)) {
+    if (track == 0 && !pictures_.empty()) {
+      const EntryHeader& last = pictures_.back().frame.header;
+      holds_through_the_end_ |= stands_at == Position{last.run, last.index + 1};
+    }
+    return;
+  }
   if (header.capture < bounds_in(header.era).start && (track != 0 || !is_decodable)) return;
   if (is_decodable) return (track == 0 ? pictures_ : sounds_).push_back({frame, track, stands_at});
   // An open GOP's first keyframe brings some that were shown before it, and before the recording.
@@ -212,23 +218,27 @@ bool CameraFileWriter::is_outside(const EntryHeader& frame) const {
 // A backlog comes track by track, so sound's wait for a picture counts from when it came. A clip can wait to its end.
 bool CameraFileWriter::ready_to_start(ClusterTime now, bool last) {
   const auto shown = std::ranges::find_if(pictures_, [&](const Pending& each) { return is_shown(each.frame.header); });
+  if (shown == pictures_.end() && last && holds_through_the_end_) {
+    drop_needless_lead_in(pictures_.back().frame.header.era);
+    return shows_pictures_ = true;
+  }
   if (shown == pictures_.end()) {
     if (last) pictures_.clear();
     return last || (!bounds_ && (sounds_.empty() || now >= sounds_.front().since + kOtherTracksShowWithin));
   }
   const ClusterTime start = bounds_in(shown->frame.header.era).start;
   if (!last && now < std::max(pictures_.front().frame.header.instant, start) + kSoundShowsWithin) return false;
-  if (bounds_) drop_needless_lead_in();
+  if (!bounds_) return true;
+  const EntryHeader first = shown->frame.header;
+  if (first.key && shown->stands_at == Position{first.run, 0}) pictures_.erase(pictures_.begin(), shown);
+  drop_needless_lead_in(first.era);
   return true;
 }
 
 // A clip's pictures are decoded from the last keyframe that makes the first of them whole.
-void CameraFileWriter::drop_needless_lead_in() {
-  const auto shown = std::ranges::find_if(pictures_, [&](const Pending& each) { return is_shown(each.frame.header); });
-  era_ = shown->frame.header.era;
+void CameraFileWriter::drop_needless_lead_in(uint32_t era) {
+  era_ = era;
   const ClusterTime start = bounds_in(era_).start;
-  if (const EntryHeader& header = shown->frame.header; header.key && shown->stands_at == Position{header.run, 0})
-    pictures_.erase(pictures_.begin(), shown);
   const Frame* first = nullptr;
   bool is_whole = false;
   for (const Pending& picture : pictures_) {

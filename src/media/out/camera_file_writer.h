@@ -106,7 +106,7 @@ class CameraFileWriter {
   bool is_shown(const EntryHeader& picture) const;
   bool has_passed_the_end(const EntryHeader& frame, size_t track);
   bool is_outside(const EntryHeader& frame) const;
-  void drop_needless_lead_in();
+  void drop_needless_lead_in(uint32_t era);
   Duration step_to(ClusterTime time, size_t track = 0) const;
   bool goes_on_at(ClusterTime time, size_t track = 0) const;
   void start_part(MovieLayout::Track first, ClusterTime time, ClusterTime earliest);
@@ -163,6 +163,7 @@ class CameraFileWriter {
   bool gop_is_damaged_ = false;
   bool has_pictures_ = false;
   bool shows_pictures_ = false;
+  bool holds_through_the_end_ = false;  // a clip's last picture is followed, with nothing lost, by one after its end
   std::optional<Position> next_picture_;
   Duration lead_needed_{};
   ClusterTime start_of_recording_{};

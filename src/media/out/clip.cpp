@@ -24,6 +24,8 @@ constexpr Duration kLongestLead = 20s;
 constexpr size_t kMaxHeldBytes = size_t{256} << 20;
 
 using PictureRates = std::map<std::string, FrameRate>;  // by track of sound that is clipped without its picture
+// By camera. Only the frame that ends a still tells it from an encoder that has stopped, so that is read too.
+using EndsOfStills = std::map<std::string, ClusterTime>;
 
 // A file's tracks are fixed once it is begun, and sound may start at any time. So files are written at the end.
 class ClipFiles : public Sink {
@@ -155,7 +157,7 @@ class Clipper {
  public:
   // With intra refresh, its frames must be `read` from some time before its start.
   Clipper(LedgerClient& client, const Selection& selection, const Destination& to, ClipBounds bounds, ClipBounds read,
-          Duration patience, const PictureRates& rates)
+          Duration patience, const PictureRates& rates, const EndsOfStills& stills)
       : client_(client),
         selection_(selection),
         end_(read.end),
@@ -163,7 +165,7 @@ class Clipper {
         files_(to, bounds, client.calendar(), rates),
         chunks_(to.folder),
         copier_(client.host(), client.reader(), nullptr, chunks_, files_,
-                {terms_from(read.start), sound_names(selection.with_sound), patience, true}) {}
+                {terms_from(read.start, stills), sound_names(selection.with_sound), patience, true}) {}
   Clipper(const Clipper&) = delete;
   Clipper& operator=(const Clipper&) = delete;
   ~Clipper() { chunks_.remove_all(); }
@@ -190,10 +192,11 @@ class Clipper {
   uint64_t entries_fetched() const { return copier_.entries_fetched(); }
 
  private:
-  std::vector<Term> terms_from(ClusterTime from) const {
+  std::vector<Term> terms_from(ClusterTime from, const EndsOfStills& stills) const {
     std::vector<Term> terms;
     terms.reserve(selection_.cameras.size());
-    for (const std::string& camera : selection_.cameras) terms.push_back({camera, from, end_});
+    for (const std::string& camera : selection_.cameras)
+      terms.push_back({camera, from, stills.contains(camera) ? stills.at(camera) + 1ns : end_});
     return terms;
   }
 
@@ -235,8 +238,9 @@ Result<> clip_within(LedgerClient& client, const Selection& selection, const Des
   if (auto listed = client.list({selection.cameras, bounds.start}); !listed) return listed;
   client.warn_of_uncovered_sound(selection.cameras);
   ClipBounds read = in_any_era(bounds, client);
+  const EndsOfStills stills = ends_of_stills(client, read.end);
   for (bool first_try = true;; first_try = false) {
-    Clipper clipper(client, selection, to, bounds, read, patience, rates);
+    Clipper clipper(client, selection, to, bounds, read, patience, rates, stills);
     Result<> clipped = clipper.run(first_try);
     if (!first_try || !clipped || clipper.lead_needed() == 0ns) {
       client.report(selection.cameras,

@@ -16,7 +16,7 @@ void HeldPicture::note(const Sample& sample) {
 }
 
 Sample HeldPicture::place(Sample sample) const {
-  if (sample.track != 0 || sample.pts >= 0 || first_shown_pts_.value_or(0) == 0) return sample;
+  if (sample.track != 0 || sample.pts >= 0 || first_shown_pts_ == 0) return sample;
   sample.pts -= last_hidden_pts_;
   if (sample.dts <= last_dts_) sample.dts += std::min(-last_hidden_pts_, room_for_dts_);
   return sample;

@@ -16,7 +16,7 @@ class HeldPicture {
  private:
   int64_t last_hidden_pts_ = TrackClock::kNever;
   int64_t last_dts_ = TrackClock::kNever;  // before any picture that is shown
-  int64_t room_for_dts_ = 0;
+  int64_t room_for_dts_ = INT64_MAX;
   std::optional<int64_t> first_shown_pts_;
 };
 

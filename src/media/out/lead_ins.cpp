@@ -10,7 +10,7 @@ std::vector<Frame> LeadIns::pass(std::vector<Frame> frames) {
   std::vector<Frame> passed;
   for (Frame& frame : frames) {
     std::vector<Frame>& held = held_[frame.camera];
-    const bool continues = frame.header.index == 0 && !frame.header.key;
+    const bool continues = frame.header.index == 0 && (!frame.header.key || carry_on_.contains(frame.header.run));
     if (!held.empty() && held.back().header.run != frame.header.run && !continues) held.clear();
     const bool is_moving = frame.header.instant > start_ - kLongestPause;
     held.push_back(std::move(frame));

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "playout/output/group.h"
@@ -13,12 +15,13 @@ class LeadIns {
  public:
   static constexpr Duration kLongestPause = 2s;  // between two frames of a camera that is moving
 
-  explicit LeadIns(ClusterTime start) : start_(start) {}
+  explicit LeadIns(ClusterTime start, std::set<RunId> carry_on = {}) : start_(start), carry_on_(std::move(carry_on)) {}
 
   std::vector<Frame> pass(std::vector<Frame> frames);  // in decode order
 
  private:
   ClusterTime start_;
+  std::set<RunId> carry_on_;  // runs that are known to go on from the last, even with a keyframe
   std::map<const Camera*, std::vector<Frame>> held_;
 };
 

@@ -111,6 +111,39 @@ std::optional<ClusterTime> first_picture(const Listing& listing, const std::stri
   return first;
 }
 
+std::map<std::string, ClusterTime> ends_of_stills(LedgerClient& client, ClusterTime after) {
+  struct Answers {
+    size_t awaited = 0;
+    std::map<std::string, std::map<ClusterTime, bool>> goes_on;  // by camera, and the time of a run's next frame
+  };
+  const auto answers = std::make_shared<Answers>();
+  std::map<std::string, std::map<ClusterTime, std::pair<RunId, const ListedRun*>>> runs;
+  for (const auto& [key, run] : client.listing().runs) {
+    const Stretch* next = run.stretch_at(run.first_within);
+    if (next != nullptr && next->standing == Standing::held) runs[key.camera][next->earliest] = {key.run, &run};
+  }
+  for (const auto& [camera, in_order] : runs) {
+    // The first may have only its end left.
+    for (const auto& [id, run] : in_order | std::views::values | std::views::take(2)) {
+      ++answers->awaited;
+      client.reader().fetch(
+          camera, Range::of({id, run->first_within}),
+          [answers, name = camera, follows = run->follows.run != 0](const std::vector<Entry>& entries) {
+            --answers->awaited;
+            if (entries.empty() || entries.front().header.kind == EntryKind::end) return;
+            const EntryHeader& next = entries.front().header;
+            answers->goes_on[name][next.bundle_time] = follows || next.index > 0;
+          });
+    }
+  }
+  client.wait([&] { return answers->awaited == 0; }, kAnswerWithin);
+  std::map<std::string, ClusterTime> ends;
+  for (const auto& [camera, frames] : answers->goes_on) {
+    if (const auto [time, goes_on] = *frames.begin(); goes_on && time >= after) ends[camera] = time;
+  }
+  return ends;
+}
+
 Result<PastSpan> find_span(LedgerClient& client, const std::string& first_camera, const PastTimes& times) {
   if (!client.wait([&] { return client.now().has_value(); }, kAnswerWithin))
     return client.stopping() ? failure("stopped")

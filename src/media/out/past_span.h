@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -27,6 +28,8 @@ Result<PastSpan> find_span(LedgerClient& client, const std::string& first_camera
 
 // The earliest time, from `from` on, at which a listed camera has a picture or is about to save one.
 std::optional<ClusterTime> first_picture(const Listing& listing, const std::string& camera, ClusterTime from);
+// Of the listed cameras that stand still from the listing's start until `after`, the times at which they move again.
+std::map<std::string, ClusterTime> ends_of_stills(LedgerClient& client, ClusterTime after);
 // For a user who has asked for something else: how far back the history goes, and its cameras.
 std::string what_exists(LedgerClient& client);
 std::string clock_text(const View& view, ClusterTime time);  // HH:MM:SS, in the local time zone

@@ -25,6 +25,7 @@ constexpr Duration kMostLateStart = 2s;       // of a replay that is still the o
 struct ReplaySpan : PastSpan {
   std::vector<Term> overtaken;        // as OvertakenCameras takes them
   std::set<std::string> empty_sound;  // tracks with no frames; the output would wait for one that `ingest` refuses
+  std::set<RunId> carry_on;           // as LeadIns takes them
 };
 
 LedgerQuery query_for(const Selection& selection, const PastSpan& span) {
@@ -96,6 +97,9 @@ Result<ReplaySpan> list_replay(LedgerClient& client, const Selection& selection,
     for (const Term& term : span.overtaken) query.from = std::min(query.from, term.since);
     return (span.overtaken.empty() ? Result<>() : client.list(query)).map([&] {
       span.empty_sound = find_empty_sound(client.listing(), selection);
+      for (const auto& [key, run] : client.listing().runs) {
+        if (run.follows.run != 0) span.carry_on.insert(key.run);
+      }
       return span;
     });
   });
@@ -123,7 +127,7 @@ class Replay {
         timeline_(span.start, speed),
         batcher_(selection.cameras, std::bind_front(&Feed::place_of, &feed), timeline_, feed.host(),
                  TsBatcher::Opening::kept),
-        lead_ins_(span.start) {
+        lead_ins_(span.start, span.carry_on) {
     if (!selection.with_sound) return;
     const OutputOptions& output = selection.output;
     if (auto reader =

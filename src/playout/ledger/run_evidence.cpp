@@ -344,8 +344,8 @@ std::optional<ListedRun> RunEvidence::review(const RunKey& key, const std::optio
   }
   result.awaits_its_manifest =
       !word && std::ranges::any_of(copies_, [](const auto& each) { return is_off_air_log(each.holding.log); });
-  needs_earlier_run_ =
-      now.query.from_keyframe && result.first() == 0 && !keyframe_before_ && !has_place && opens_without_keyframe_;
+  needs_earlier_run_ = now.query.from_keyframe && result.first() == 0 && !keyframe_before_ && !has_place &&
+                       (opens_without_keyframe_ || result.follows.run != 0);
   return result;
 }
 
