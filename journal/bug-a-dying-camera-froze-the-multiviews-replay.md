@@ -20,3 +20,6 @@ Five deaths on real processes, with two tiles, did not repeat the freeze before 
 
 ## Cost
 None.
+
+## Later
+Twelve more deaths were replayed in a browser with four full tiles, as in the first report, which had the freeze at two deaths of four. The healthy tile never stood still for over 32 ms, and skipped one picture in all.

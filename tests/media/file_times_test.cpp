@@ -102,6 +102,17 @@ int64_t worst_count_of(const CameraFileWriter::Passage& file) {
   return worst;
 }
 
+TEST(FileTimes, DISABLED_AShortHoleInSoundOfGuessedTimeIsFilled) {
+  Shoot shoot;
+  shoot.kind = EntryKind::unsynced;
+  for (Duration at = 0s; at < 4s; at += kSoundPeriod) {
+    if (at % shoot.rate.period() == 0ns) shoot.add_picture(at);
+    if (at < 2s || at >= 2200ms) shoot.add_sound(at);
+  }
+  shoot.cut(4s, true);
+  EXPECT_THAT(shoot.counts(1), ElementsAre(200));
+}
+
 TEST(FileTimes, SoundThatBeginsLateHasSilenceBeforeIt) {
   for (const Duration late : {100ms, 900ms, 5000ms}) {
     Shoot shoot;

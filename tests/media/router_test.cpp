@@ -1,3 +1,4 @@
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -218,6 +219,71 @@ TEST(Silence, IsMadeInEachFormatOfSound) {
     EXPECT_EQ(head->rate, read_sound_head(its_format, bytes_of(frame))->rate);
   }
   EXPECT_TRUE(silence_like({nullptr, {.format = format(Codec::aac)}, Bytes::copy_of(bytes_of("noise"))}).empty());
+}
+
+// The start of a frame of every rate, length and set of channels that `ingest` takes.
+std::vector<std::pair<uint32_t, std::vector<unsigned>>> every_form_of_sound() {
+  std::vector<std::pair<uint32_t, std::vector<unsigned>>> all;
+  const auto add = [&](Codec codec, const std::vector<unsigned>& start) {
+    all.emplace_back(static_cast<uint32_t>(codec), start);
+  };
+  for (unsigned each = 0; each < 13 * 7; ++each) {
+    const unsigned channels = each % 7 + 1;
+    add(Codec::aac, {0xff, 0xf1, 0x40 | each / 7 << 2 | channels >> 2, (channels & 3) << 6, 0x10, 0x1f, 0xfc});
+  }
+  // Two pairs and a low channel, which only a list can state.
+  add(Codec::aac, {0xff, 0xf1, 0x4c, 0x00, 0xfa, 0x1f, 0xfc, 0xa0, 0x98, 0x80, 0xa0, 0x04, 0x22, 0x00, 0x00});
+  for (const unsigned version_and_layer : {0xfd, 0xfb, 0xfc, 0xfa, 0xf5, 0xf3, 0xe5, 0xe3}) {
+    for (unsigned each = 0; each < 3 * 2; ++each)
+      add(Codec::mpeg_audio, {0xff, version_and_layer, 0x62 | each / 2 << 2, each % 2 * 0xc0});
+  }
+  for (unsigned each = 0; each < 3 * 256; ++each)
+    add(Codec::ac3, {0x0b, 0x77, 0, 0, each / 256 << 6 | 0x14, 0x40, each % 256});
+  for (int channels = 1; channels <= 8; ++channels) {
+    for (unsigned frames = 1; frames <= 6; ++frames) {
+      for (const unsigned mode : {0xe3, 0xeb, 0xf3, 0xfb})
+        all.emplace_back(opus_format(channels), std::vector{mode, frames});
+    }
+  }
+  return all;
+}
+
+// Zero if it cannot be decoded, or is not silent.
+uint32_t silent_samples_in(const TrackFormat& track, ByteView bytes) {
+  const Owned<AVCodecParameters> parameters(avcodec_parameters_alloc());
+  track.describe(*parameters);
+  const AVCodec* codec = avcodec_find_decoder(parameters->codec_id);
+  const Owned<AVCodecContext> decoder(avcodec_alloc_context3(codec));
+  avcodec_parameters_to_context(decoder.get(), parameters.get());
+  decoder->err_recognition = AV_EF_EXPLODE;
+  decoder->request_sample_fmt = AV_SAMPLE_FMT_FLTP;
+  const Owned<AVFrame> frame(av_frame_alloc());
+  if (avcodec_open2(decoder.get(), codec, nullptr) < 0 ||
+      avcodec_send_packet(decoder.get(), packet_of(bytes).get()) < 0 ||
+      avcodec_receive_frame(decoder.get(), frame.get()) < 0 ||
+      frame->ch_layout.nb_channels != parameters->ch_layout.nb_channels)
+    return 0;
+  const auto format = static_cast<AVSampleFormat>(frame->format);
+  for (uint8_t* plane : std::span(frame->extended_data, static_cast<size_t>(frame->ch_layout.nb_channels))) {
+    for (int at = 0; at < frame->nb_samples; ++at) {
+      const float level = format == AV_SAMPLE_FMT_FLTP ? reinterpret_cast<float*>(plane)[at]
+                                                       : static_cast<float>(reinterpret_cast<int16_t*>(plane)[at]);
+      if (std::abs(level) > 1e-5F) return 0;
+    }
+  }
+  return static_cast<uint32_t>(frame->nb_samples);
+}
+
+TEST(Silence, IsMadeForEveryRateLengthAndSetOfChannels) {
+  for (const auto& [format, start] : every_form_of_sound()) {
+    std::vector<std::byte> frame(2000);
+    std::ranges::transform(start, frame.begin(), [](unsigned each) { return static_cast<std::byte>(each); });
+    const Bytes silence = silence_like({nullptr, {.format = format}, Bytes::copy_of(frame)});
+    SCOPED_TRACE(fmt::format("{:x} {::x}", format, start));
+    ASSERT_FALSE(silence.empty());
+    const TrackFormat track = TrackFormat::of(format, {}, frame).value();
+    EXPECT_EQ(silent_samples_in(track, silence.view()), track.rate.seconds);
+  }
 }
 
 TEST(Doorkeeper, AdmitsAKeyOnlyToWhatItCovers) {

@@ -200,6 +200,16 @@ TEST_F(ViewerTest, AnOldKeyframeIsLabelledAtOnceFromItsOwnEnd) {
   }
 }
 
+TEST_F(ViewerTest, AJumpOfTheTimeIsNoAbsenceUnlessTheCameraStaysAway) {
+  Reel reel(camera.name, std::nullopt);
+  reel.take({.instant = instant_of(25), .era = 1, .frames = {frame_at(25)}, .to_decode = {frame_at(25)}}, {});
+  reel.take({.instant = instant_of(525), .era = 2}, {});
+  reel.take({.instant = instant_of(526), .era = 2}, {});
+  EXPECT_EQ(reel.end(), 1);
+  reel.take({.instant = instant_of(529), .era = 2}, {});
+  EXPECT_EQ(reel.end(), 2);
+}
+
 TEST_F(ViewerTest, ALateCamerasLabelFollowsEachPartOfItsLeadIn) {
   Reel reel(camera.name, std::nullopt);
   reel.take({.instant = instant_of(1000), .to_decode = {frame_at(25)}}, {});

@@ -224,6 +224,7 @@ class RealNodeTest(BrowserTest):
         self.wait_until(lambda: self.text("#verdict") == "No answer")
         self.assertNotIn("node1", self.text("#stale"))
         self.assertIn("node3", self.text("#stale"))
+        self.assertEqual(self.count("#stale a[target=_blank]"), 1)
 
 
 class MetricsTest(SiteTest):

@@ -90,6 +90,23 @@ TEST_F(GroupTimes, SoAreThoseOfOneThatMissedALossOfAllDisksAndARestart) {
 
 using LiveOutputs = GroupTimes;
 
+TEST_F(LiveOutputs, MarkNoCameraForTheJumpOfANewEra) {
+  const Viewer& live = add_viewer({.cameras = {"stage"}});
+  for (const Duration outage : {0s, 3s, 0s, 8s}) {
+    world.run_for(10s);
+    restart_nodes(outage, false);
+  }
+  world.run_for(10s);
+  int jumps = 0;
+  for (size_t at = 1; at < live.groups.size(); ++at) {
+    const Group& group = live.groups[at];
+    if (group.era == live.groups[at - 1].era || live.groups[at - 1].frames.empty()) continue;
+    ++jumps;
+    EXPECT_TRUE(group.blind.empty() && group.late.empty()) << "group " << group.number;
+  }
+  EXPECT_GT(jumps, 1);
+}
+
 TEST_F(LiveOutputs, KeepTheTimeOfDayThroughRestartsOfAllNodes) {
   const Viewer& live = add_viewer({.cameras = {"stage"}});
   for (const bool lose_disks : {false, false, true}) {

@@ -100,6 +100,21 @@ TEST_F(BlameTest, TheNodeThatCostsTheMajorityHasAnEventAndNeitherIsBlamedForALat
   EXPECT_THAT(events["missed_framesstage-0"].hits, ElementsAre(FieldsAre("desk", 30, 500ms)));
 }
 
+TEST_F(BlameTest, DISABLED_NodesThatCostTheMajorityTogetherHaveAnEventEach) {
+  const std::vector<NodeReport> nodes = show.nodes;
+  show.dead_node = "node2";
+  show.nodes.pop_back();
+  show.nodes[0].view.conductor.clear();
+  show.step(20);
+  show.nodes = nodes;
+  show.dead_node.clear();
+  std::map<std::string, Duration> down;
+  for (const Incident& incident : show.step(60).incidents) {
+    if (incident.cause == "node_down") down[incident.names.at(0)] += incident.until - incident.began;
+  }
+  EXPECT_THAT(down, ElementsAre(FieldsAre("node2", 20s), FieldsAre("node3", 20s)));
+}
+
 TEST_F(BlameTest, FramesThatAnOutputCannotExplainGoToTheNodeThatFailedThen) {
   show.dead_node = "node2";
   show.miss(desk(), {"stage-0", GapReason::missed, 30}, 500ms);

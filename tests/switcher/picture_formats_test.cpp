@@ -27,6 +27,15 @@ TEST(PictureFormats, EveryPictureTellsOfItsFields) {
   }
 }
 
+TEST(PictureFormats, DISABLED_FieldsOfHevcAreNotCalledProgressive) {
+  PictureDecoder decoder;
+  for (const media::made::Frame& frame : media::made::video(media::Codec::hevc, 8, "interlace=tff:bframes=0")) {
+    const EntryHeader header{.format = static_cast<uint32_t>(media::Codec::hevc), .key = frame.key};
+    const Picture picture = decoder.decode({header, Bytes::copy_of(frame.bytes)}).value();
+    EXPECT_TRUE(!picture || picture->interlaced_frame != 0);
+  }
+}
+
 TEST(PictureFormats, PixelsAreMadeSquareOnlyOnRequest) {
   EXPECT_EQ(pictures_of("sar=3/2", Pixels::square).front()->width, 96);
   EXPECT_EQ(pictures_of("sar=3/2").front()->width, 64);

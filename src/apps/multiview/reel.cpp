@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <ranges>
+#include <utility>
 
 #include "apps/multiview/timing.h"
 #include "media/out/timecode.h"
@@ -57,6 +58,9 @@ void Reel::take(const Group& group, const View& view) {
     if (is_ours(gap) && !gap.is_assumed) note(gap, group.instant);
   }
   if (start_ == ClusterTime{}) start_ = last_shown_ = group.instant;
+  // A new era may begin with a jump, which is no absence.
+  const uint32_t former_era = std::exchange(era_, group.era);
+  if (!replay_from_ && former_era != 0 && former_era != era_ && trouble_.empty()) last_shown_ = group.instant;
 
   // The frames that lead up to the start may have ended long before it.
   auto frames = group.to_decode | std::views::filter(is_ours);

@@ -67,6 +67,7 @@ class Reel {
   ClusterTime whole_from_{};
   ClusterTime start_{};
   ClusterTime through_{};
+  uint32_t era_ = 0;
   ClusterTime last_shown_{};
   ClusterTime latest_frame_{};  // B-frames' references come ahead of their time
   ClusterTime trouble_from_{};

@@ -33,7 +33,11 @@ const TrackFormat* MovieLayout::format_of(size_t track) const {
   return found == tracks.end() ? nullptr : &found->format;
 }
 
-FrameRate MovieLayout::rate() const { return format_of(0) == nullptr ? rate_without_picture : format_of(0)->rate; }
+FrameRate MovieLayout::rate() const {
+  const TrackFormat* picture = format_of(0);
+  return picture == nullptr ? rate_without_picture : picture->rate;
+}
+
 int64_t MovieLayout::ticks_per_frame() const { return rate().seconds * scale_of(rate()); }
 
 AVRational MovieLayout::tick_of(size_t track) const {

@@ -7,7 +7,7 @@
 
 namespace framealign::media {
 
-// A frame of silence that can follow this frame of sound, any number of times. Empty if libavcodec cannot make one.
+// A frame of silence that can follow this frame of sound, any number of times. Empty if that frame is malformed.
 Bytes silence_like(const Frame& sound);
 
 // Fills the holes in one track with silence like its last frame.

@@ -86,24 +86,15 @@ class Barrier final : public Output, private Feeds::Observer {
     begin_group(next.seal->instant, next.seal->due, next.seal->era);
     const bool was_away = group_.instant > rules_.sealed + kTimeToNoticeALapse;
     // A jump of the time looks like an absence, unless the last group was well before it.
-    if (was_away && (group_.era == era_ ||
-                     rules_.order.precedes_jumps(era_, rules_.sealed + kTimeToNoticeALapse, rules_.jumped_era)))
-      away_until_ = now->cluster.estimate - delay_;
+    const bool only_jumps = was_away && group_.era != era_ &&
+                            !rules_.order.precedes_jumps(era_, rules_.sealed + kTimeToNoticeALapse, rules_.jumped_era);
+    if (was_away && !only_jumps) away_until_ = now->cluster.estimate - delay_;
     const bool is_behind = next.seal->too_old || now->cluster.estimate > group_.due + kUsualMargin ||
                            (group_.era == era_ && group_.instant > rules_.sealed + kLongestStep);
     review_own_links(now->machine);
     for (Feed* feed : feeds_.active()) follow_lapse(*feed, was_away, is_behind, now->machine);
     if (next.seal->too_old) rules_.sealed = group_.instant;
-    for (Feed* feed : feeds_.active()) {
-      const bool blind_to_its_debts =
-          feed->track.has_closed_window() && (feed->supply.blind(now->machine) || !feed->supply.heard_enough());
-      if (!feed->track.seal(group_, feed->supply.newest_run(), blind_to_its_debts)) continue;
-      if (!feed->track.blame().encoder_is_slow() && feed->supply.blind_to(group_.instant)) {
-        group_.blind.push_back(&feed->track.camera());
-      } else if (!feed->track.came_in_time(group_.instant)) {
-        group_.late.push_back(&feed->track.camera());
-      }
-    }
+    for (Feed* feed : feeds_.active()) seal(*feed, only_jumps, now->machine);
     owed_references_.remove_if([this](OwedReferences& owed) { return owed.add_to(group_); });
     finish_group();
     return &group_;
@@ -429,6 +420,20 @@ class Barrier final : public Output, private Feeds::Observer {
   void begin_group(ClusterTime instant, ClusterTime due, uint32_t era) {
     invariant(instant > rules_.sealed);
     group_.begin(next_group_++, instant, due, era);
+  }
+
+  void seal(Feed& feed, bool only_jumps, MachineTime now) {
+    const Progress& progress = feed.track.state().progress;
+    // Across a jump of the time, a camera and its stores seem far behind though nothing is due yet.
+    const bool is_in_step = only_jumps && progress.last_time + progress.rate.period() > rules_.sealed;
+    const bool blind_to_its_debts =
+        feed.track.has_closed_window() && (feed.supply.blind(now) || !feed.supply.heard_enough());
+    if (!feed.track.seal(group_, feed.supply.newest_run(), blind_to_its_debts) || is_in_step) return;
+    if (!feed.track.blame().encoder_is_slow() && feed.supply.blind_to(group_.instant)) {
+      group_.blind.push_back(&feed.track.camera());
+    } else if (!feed.track.came_in_time(group_.instant)) {
+      group_.late.push_back(&feed.track.camera());
+    }
   }
 
   void finish_group() {

@@ -360,7 +360,7 @@ const currentOf = (/** @type {List} */ list) => {
   return buttons.find((button) => button.value === view.current[list]) || buttons[0];
 };
 
-// A page on loopback can be reached only from its own machine.
+// A page on loopback can be reached only from its own machine. A link may be dead by now, so it leaves this list open.
 function drawStale() {
   document.body.classList.toggle('is-stale', view.stale);
   byId('stale').hidden = !view.stale;
@@ -370,7 +370,7 @@ function drawStale() {
   const links = (view.status ? view.status.nodes : [])
     .filter(({state, page}) => state !== 'down' && /^https?:\/\/[\w.:[\]-]+\/$/.test(page))
     .filter(({page}) => new URL(page).host !== location.host && (isLocal(location) || !isLocal(new URL(page))))
-    .flatMap(({name, page}) => [new Text(' '), element('a', {href: page}, name)]);
+    .flatMap(({name, page}) => [new Text(' '), element('a', {href: page, target: '_blank'}, name)]);
   const since = view.received ? ` since ${view.received.toLocaleTimeString()}` : '';
   replace(byId('stale'), [
     new Text(`This node has not answered${since}.${links.length > 0 ? ' These nodes were up then, and serve this page too:' : ''}`), ...links]);
