@@ -28,6 +28,7 @@ install(FILES systemd/modules-load.conf DESTINATION lib/modules-load.d RENAME fr
 install(FILES alerts.yml framealign.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/framealign)
 install(DIRECTORY ../examples ../scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/framealign)
 install(DIRECTORY ../docs/ TYPE DOC)
+install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
 install(TARGETS framealign_gstreamer DESTINATION lib/${CMAKE_LIBRARY_ARCHITECTURE}/gstreamer-1.0)
 
 # libobs is under the GPL, so the plugin is a package of its own.

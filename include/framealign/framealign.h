@@ -42,7 +42,7 @@ typedef struct {
   int64_t rewind_ns;    /* start this far in the past; implies `complete` */
   const void* cursor;   /* from fa_cursor(). It replaces the cameras, the delay and the starting point */
   size_t cursor_size;
-  bool complete;        /* wait for every saved frame, however late */
+  bool complete;        /* wait for every saved frame, within fa_set_patience() */
   bool decode_order;    /* fill `to_decode` */
   bool instant_picture; /* `to_decode` starts each camera from the keyframe before it was added */
   bool keep_unaligned;  /* fill `unaligned` */
@@ -70,7 +70,7 @@ typedef struct {
 /* These frames will not come. */
 typedef struct {
   const char* camera;
-  uint64_t run; /* 0 if the output closed while cut off: any later runs, of which it could not hear */
+  uint64_t run; /* 0 stands for any runs that the output could not hear of, and can come in any group */
   uint64_t first_seq;
   uint64_t last_seq; /* or FA_TO_END_OF_RUN */
   const char* reason;
@@ -99,7 +99,7 @@ typedef struct {
   fa_frames frames;       /* at most one for each camera */
   fa_gaps gaps;
   fa_names late;       /* the group left without these */
-  fa_names blind;      /* no node that holds these can be heard */
+  fa_names blind;      /* these may be reaching nodes that have not been heard for over a second */
   fa_names added;      /* the first group with these */
   fa_names dropped;    /* the first group without these */
   fa_frames to_decode; /* what to feed the decoders now, in order */
@@ -131,7 +131,7 @@ fa_result fa_set_importance(fa_subscriber* subscriber, const char* camera, int i
 const void* fa_cursor(fa_subscriber* subscriber, size_t* size);
 /* The same for a binding's own use: it does not make the nodes keep anything. */
 const void* fa_peek_cursor(fa_subscriber* subscriber, size_t* size);
-/* Why no node can be used, or "". It keeps trying. */
+/* Why no node can be used, or which silent machine a complete output waits for, or "". It keeps trying. */
 const char* fa_subscriber_problem(fa_subscriber* subscriber);
 /* It says goodbye, so status does not miss the output. */
 void fa_subscriber_free(fa_subscriber* subscriber);
@@ -183,7 +183,7 @@ fa_result fa_close_camera(fa_publisher* publisher, uint32_t camera);
 /* Why the camera is not aligned, or "". */
 const char* fa_camera_problem(fa_publisher* publisher, uint32_t camera);
 /* Closes every camera, and waits. FA_YES once all that fa_send() accepted is on two nodes' disks, unless frames were
- * left out for want of an agent. FA_NO too if the agent dropped some, as it does while a camera is refused. */
+ * left out for want of an agent. FA_NO too if the agent dropped some, as it does if its key forbids a camera. */
 fa_result fa_finish(fa_publisher* publisher, int64_t timeout_ns);
 void fa_publisher_free(fa_publisher* publisher);
 

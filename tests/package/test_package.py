@@ -40,6 +40,7 @@ class PackageTest(unittest.TestCase):
     def test_it_has_what_the_docs_name_and_depends_on_what_it_links(self) -> None:
         for name in ["usr/include/framealign/framealign.h", "usr/share/framealign/framealign.toml",
                      "usr/share/framealign/alerts.yml", "usr/share/framealign/scenarios/demo.toml",
+                     "usr/share/doc/framealign/CHANGELOG.md", "usr/share/doc/framealign/README.md",
                      "usr/share/doc/framealign/running.md", "usr/share/doc/framealign/show.md",
                      "usr/lib/sysctl.d/10-framealign.conf",
                      "usr/lib/modules-load.d/framealign.conf",
