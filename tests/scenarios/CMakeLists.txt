@@ -16,6 +16,10 @@ set_tests_properties(scenario.small-link-of-a-high-priority PROPERTIES LABELS ex
 add_test(NAME scenario.cameras-are-added-on-starved-links
          COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/camera-is-added-on-a-starved-link.toml --explore 20 --seed 1 --jobs 1 --no-shrink)
 set_tests_properties(scenario.cameras-are-added-on-starved-links PROPERTIES LABELS explore)
+# Only exploring limits a show's events.
+add_test(NAME scenario.automatic-delay-does-not-spin
+         COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/sweeps/automatic-delay-does-not-spin.toml --explore 1 --jobs 1 --no-shrink)
+set_tests_properties(scenario.automatic-delay-does-not-spin PROPERTIES LABELS explore)
 foreach(name gateways rack-loses-power)
   add_test(NAME scenario.${name} COMMAND framealign sim ${PROJECT_SOURCE_DIR}/scenarios/failures/${name}.toml)
   set_tests_properties(scenario.${name} PROPERTIES LABELS scenarios)

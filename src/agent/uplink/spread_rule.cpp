@@ -8,12 +8,19 @@ constexpr Duration kWaitForAnotherDomain = 5s;
 
 }  // namespace
 
-bool SpreadRule::review(MachineTime now) {
-  listed_ = widest_among(view_.members, [](const Member& member) { return member.state == MemberState::up; });
-  const Separation in_reach = widest_among(view_.members, [this](const Member& member) {
+Separation SpreadRule::widest_in_reach() const {
+  return widest_among(view_.members, [this](const Member& member) {
     const StoreLink* store = stores_.find(member.name);
     return store != nullptr && (store->health() == StoreHealth::good || (store->answers() && store->behind()));
   });
+}
+
+// The new store may yet say that it cannot save, so the wait for another domain does not start again.
+void SpreadRule::note_connection() { needed_ = std::max(needed_, widest_in_reach()); }
+
+bool SpreadRule::review(MachineTime now) {
+  listed_ = widest_among(view_.members, [](const Member& member) { return member.state == MemberState::up; });
+  const Separation in_reach = widest_in_reach();
   const bool is_short = in_reach != Separation::none && in_reach < listed_;
   short_since_ = is_short ? std::optional(short_since_.value_or(now)) : std::nullopt;
   // Readers take it that one silent domain hides no source, so this one must first be known in another.

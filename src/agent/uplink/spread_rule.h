@@ -13,12 +13,15 @@ class SpreadRule {
   SpreadRule(const View& view, const MemberLinks<StoreLink>& stores) : view_(view), stores_(stores) {}
 
   bool review(MachineTime now);  // whether needed() has changed
+  void note_connection();        // before any frame is routed to that store
   void note_manifest_kept(const StoreLink& store) { manifest_.add(store.location()); }
 
   Separation needed() const { return needed_; }
   bool settles_for_less() const { return needed_ < listed_; }  // than the view offers
 
  private:
+  Separation widest_in_reach() const;
+
   const View& view_;
   const MemberLinks<StoreLink>& stores_;
   Dispersal manifest_;

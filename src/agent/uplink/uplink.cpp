@@ -243,6 +243,7 @@ void Uplink::bring_up_to_date(CameraUplink& camera, StoreLink& store) {
 }
 
 void Uplink::on_connection_change(StoreLink& /*store*/) {
+  spread_.note_connection();
   take_over_spool();
   route_all();
 }

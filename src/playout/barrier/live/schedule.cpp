@@ -55,7 +55,7 @@ std::optional<MachineTime> Schedule::ready_time(const EntryHeader& header, const
 }
 
 Schedule::Next Schedule::next(const Now& now) {
-  if (listening_until_) return {.retry = *listening_until_ + kAdvanceInterval};
+  if (listening_until_) return {.retry = std::max(*listening_until_ + kAdvanceInterval, now.machine + kConnectingPoll)};
   if (still_connecting(now.machine)) return {.retry = now.machine + kConnectingPoll};
   parts_.rules.due_at_age = parts_.delay;
   const ClusterTime latest_due = now.cluster.estimate - parts_.delay;
