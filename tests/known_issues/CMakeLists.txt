@@ -31,7 +31,6 @@ known_issue(early_anchors_pass_for_buffering 3 tests/capture/capture_tests --gte
 known_issue(every_machine_boots_cut_off 3 tests/verdicts/verdicts_tests --gtest_also_run_disabled_tests --gtest_filter=HeldShow.DISABLED_FinishAwaitsAShows*)
 known_issue(exposure_splits_after_a_break 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/exposure_splits_after_a_break.toml)
 known_issue(failover_on_full_links 5 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/failover_on_full_links.toml --explore 300 --seed 1 --no-shrink --stop-at-first --jobs 1)
-known_issue(false_expired_after_blackouts 5 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/false_expired_after_blackouts.toml)
 known_issue(false_unsynced_after_blackouts 10 framealign sim --explore 1 --seed 9327 --blackouts --no-shrink --jobs 1)
 known_issue(far_narrow_link_withholds_frames 10 framealign sim tests/scenarios/far-narrow-link-through-other-faults.toml --explore 15 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(first_era_has_a_forgotten_ones_number 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=DISABLED_OfTheSameNumber/*)
