@@ -128,17 +128,21 @@ void Copier::take_up(const std::string& camera) {
   if (is_new) entry->second.period = scope_.period_of(camera);
 }
 
-void Copier::restate_occasions(uint32_t era) {
+void Copier::restate_occasions(const ClockReading& now) {
   const EraMap& eras = reader_.listing().eras;
-  scope_.restate_starts(eras, era);
-  if (const Occasion end = eras.for_others(end_occasion(), era); end.time > asked_end_.time) asked_end_ = end;
+  scope_.restate_starts(eras, now.era);
+  Occasion end = eras.for_others(end_occasion(), now.era);
+  // If every clock that knew the end's era has restarted, only the time of day tells where it lies in this one.
+  if (end.era != 0 && end.era != now.era && reader_.listing().ready && !eras.lead(end.era, now.era))
+    end = {now.era, std::min(Calendar(reader_.view(), &eras).time_in(now.era, end.time, end.era), now.latest())};
+  if (end.time > asked_end_.time) asked_end_ = end;
 }
 
 void Copier::tick() {
   if (keeper_ != nullptr) keeper_->maintain(reader_.view());
+  if (const std::optional<ClockReading> now = reader_.now()) restate_occasions(*now);
   carry_end_over_jumps();
   if (!reader_.listing().ready || reader_.listing().heard_through != ClusterTime{}) last_saw_ = context_.host.now();
-  if (const std::optional<ClockReading> now = reader_.now()) restate_occasions(now->era);
   if (!is_listed()) return;
   look();
   for (auto& camera : cameras_) enqueue(camera);

@@ -79,7 +79,7 @@ class Copier {
   Occasion end_occasion() const { return asked_end_.era == 0 ? Occasion{} : asked_end_; }
   bool is_listed();
 
-  void restate_occasions(uint32_t era);
+  void restate_occasions(const ClockReading& now);
   void tick();
   void look();
   void find_chunks();
