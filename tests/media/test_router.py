@@ -1,5 +1,6 @@
 """Stock ffmpeg reads from `framealign router`."""
 import re
+import shlex
 import signal
 import subprocess
 import unittest
@@ -7,7 +8,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from cluster import PATIENCE, Cluster, wait_until
-from studio import FPS, Camera, Studio, free_port, take_precedence
+from studio import FFMPEG, FPS, TS_MUXER, Camera, Studio, free_port, take_precedence
 from switcher import ROUTER_DELAY_NS, TICKS_PER_FRAME, Decoder, Router, marked
 
 
@@ -141,10 +142,10 @@ class RouterTest(unittest.TestCase):
         router.process.terminate()
         router.process.wait()
 
-        def write_show(program: str) -> None:
+        def write_show(program: str, more: str = "") -> None:
             (self.studio.folder / "show.toml").write_text(
                 f'[[output]]\nname = "r"\nmachine = "truck"\nrun = "router"\nlisten = "{router.at}"\n'
-                f'routes = "routes"\ndestination = {{ program = "{program}", preview = "red-1" }}\n')
+                f'routes = "routes"\ndestination = {{ {more}program = "{program}", preview = "red-1" }}\n')
 
         write_show("red-1")
         self.addCleanup((self.studio.folder / "show.toml").unlink)
@@ -157,6 +158,16 @@ class RouterTest(unittest.TestCase):
         wait_until(lambda: decoder.pictures[-1].mark == self.marks["blue-1"], "the reader has the new camera")
         self.assertEqual(router.route().stdout, "preview shows red-2\nprogram shows blue-1\n")
         self.assert_unbroken(decoder, {})
+
+        # A route that is refused leaves a cut waiting for its camera.
+        write_show("red-3", 'spare = "red-1", ')
+        gateway.send_signal(signal.SIGHUP)
+        wait_until(lambda: "spare" in router.route().stdout, "it has reloaded")
+        self.assertIn("no live picture", router.route("program", "typo").stderr)
+        self.studio.shell(f"{shlex.join(FFMPEG)} -v error -re -f lavfi -i testsrc2=s=128x72:r={FPS} -c:v libx264 "
+                          f"-tune zerolatency -g 30 {TS_MUXER} - | "
+                          "framealign ingest red-3 --declared-delay-ms 50 --free-running")
+        wait_until(lambda: "program shows red-3" in router.route().stdout, "the cut is made")
 
     def test_routes_survive_a_crash_and_bad_ones_change_nothing(self) -> None:
         router = Router(self.studio, "--destination program=red-1")

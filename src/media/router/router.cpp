@@ -39,6 +39,7 @@ struct Stream {
   Splicer splicer;
   std::string first_camera;  // of a destination, as the options last named it
   std::multimap<Audience, Channel> channels;
+  bool awaits_first_camera = false;  // a reload has named it, and no route has been made since
   std::optional<Request> request;
   Group inbox;  // its cameras' part of the present group
 
@@ -104,7 +105,8 @@ class Router {
     stream.inbox.gaps.clear();
     if (!taken) {
       host_.log(Severity::warning, fmt::format("{} stays on {}: {}", name, stream.splicer.on_air(), taken.error()));
-      refuse(stream, taken.error());
+      if (!stream.request) stream.awaits_first_camera = false;
+      give_up_route(stream, taken.error());
     }
     if (stream.splicer.on_air() == before) return;
     host_.log(Severity::info, fmt::format("{} shows {}", name, stream.splicer.on_air()));
@@ -170,6 +172,7 @@ class Router {
   void follow_options(const std::string& name, Stream& stream) {
     refuse(stream, "a reload has pointed it at " + stream.first_camera);
     stream.splicer.point_at(stream.first_camera);
+    stream.awaits_first_camera = true;
     if (stream.splicer.settled()) return save_route(name, stream);
     host_.log(Severity::info, fmt::format("{} goes to {} at its next keyframe", name, stream.first_camera));
   }
@@ -310,6 +313,7 @@ class Router {
 
   void save_route(const std::string& name, Stream& stream) {
     const Route route{name, stream.splicer.on_air()};
+    if (stream.splicer.settled() || route.camera == stream.first_camera) stream.awaits_first_camera = false;
     RouteDesk::Answer answer;
     if (stream.request && stream.splicer.settled()) answer = std::exchange(stream.request, std::nullopt)->answer;
     saved_.save(name, {route.camera, stream.first_camera}, [this, route, answer](const Result<>& saved) {
@@ -328,9 +332,14 @@ class Router {
     const bool has_pictures = stream.splicer.wanted_has_pictures();
     const Duration patience = has_pictures ? kKeyframeShowsWithin : kPicturesShowWithin;
     if (host_.now() < stream.request->since + patience) return;
-    stream.splicer.point_at(stream.splicer.on_air());
-    refuse(stream, fmt::format("{} gave no {} in {} s", stream.request->camera,
-                               has_pictures ? "keyframe" : "live picture", patience / 1s));
+    give_up_route(stream, fmt::format("{} gave no {} in {} s", stream.request->camera,
+                                      has_pictures ? "keyframe" : "live picture", patience / 1s));
+  }
+
+  static void give_up_route(Stream& stream, const std::string& reason) {
+    if (!stream.request) return;
+    stream.splicer.point_at(stream.awaits_first_camera ? stream.first_camera : stream.splicer.on_air());
+    refuse(stream, reason);
   }
 
   static void refuse(Stream& stream, const std::string& reason) {
