@@ -20,5 +20,9 @@ The idea and the tests come from [the work that was set aside](work-that-was-set
 ## Test
 `CameraFileWriter.AFileKeepsItsTimeOfDayWhenTheNodesForgetIt` and `AFileThatBeganByAGuessEndsWhenANodeBringsTheTimeOfDayBack`. Both failed before.
 
+## A regression
+The first version made the stored tick that of the last picture to be shown. Releases before it stored that of the last to be decoded, so the fix's tester saw their files with B-frames slip after a wipe.
+The stored tick now keeps its old meaning, and the next picture tells where the bundle ended. `ItRecallsThatTimeWhereverInABundleItStopped` covers that. A drop just there can still cost up to a bundle's length.
+
 ## Cost and limits
 After a restart the file recalls its time only if its next frame is on the beat and within 5 s of the last. Otherwise a jump between two forgotten eras could pass for time that had gone by.

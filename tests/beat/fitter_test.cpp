@@ -308,6 +308,15 @@ TEST(Fitter, IgnoresImplausibleSamplesAndBoundsItsFamilies) {
   EXPECT_EQ(view.beats.size(), kMaxFamilies);
 }
 
+TEST(FamilyPlaces, KeysThatEachHaveHalfStillMakeRoomForAThird) {
+  FamilyPlaces places;
+  for (uint64_t family = 0; family < kMaxFamilies; ++family) ASSERT_TRUE(places.admit(family, family % 2).has_place);
+  const FamilyPlaces::Admission third = places.admit(100, 2);
+  EXPECT_TRUE(third.has_place);
+  const uint64_t displaced = third.displaced.value_or(100);
+  EXPECT_FALSE(places.admit(displaced, displaced % 2).has_place);
+}
+
 TEST(Fitter, AKeyThatHasEveryPlaceGivesUpHalfToAnother) {
   constexpr uint64_t kGuest = 1;
   constexpr uint64_t kShow = 2;

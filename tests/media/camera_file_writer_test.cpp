@@ -213,6 +213,36 @@ TEST(CameraFileWriter, AFileKeepsItsTimeOfDayWhenTheNodesForgetIt) {
   }
 }
 
+TEST(CameraFileWriter, ItRecallsThatTimeWhereverInABundleItStopped) {
+  static const Bytes bytes = Bytes::adopt(made::video(Codec::h264, 1, "bframes=0").at(0).bytes);
+  for (uint64_t stops_at = 40; stops_at < 43; ++stops_at) {
+    Shoot shoot;
+    const Duration period = shoot.rate.period();
+    for (uint64_t index = 0; index < 61; ++index) {
+      if (index == stops_at) {
+        shoot.cut(3s);
+        shoot.view.day = {{kStart + 1min, kNoon + 65s}};
+        shoot.view.day_lines = {{.start = kStart + 1min, .era = 2}};
+        shoot.writer.emplace(CameraFileWriter::State(shoot.writer->state()), std::nullopt, shoot.view, shoot.gaps);
+      }
+      // After the keyframe, each picture is followed by two that are shown before it.
+      const uint64_t offset = index == 0 ? 0 : (index - 1) % 3;
+      const uint64_t seq = index == 0 ? 0 : (offset == 0 ? index + 2 : index - 1);
+      EntryHeader header = shoot.header_at(period * seq, index, static_cast<uint32_t>(Codec::h264), shoot.rate);
+      header.seq = seq;
+      header.key = index == 0;
+      header.bundle_offset = static_cast<uint8_t>(offset);
+      header.bundle_size = index == 0 ? 1 : 3;
+      header.bundle_time = kStart + period * (index - offset);
+      shoot.writer->add({&shoot.camera, header, bytes}, 0, index > 0);
+    }
+    shoot.cut(4s, true);
+    ASSERT_THAT(shoot.counts(0), ElementsAre(61));
+    std::ranges::sort(shoot.files[0].samples, {}, &Sample::pts);
+    expect_one_picture_each_period(shoot.files[0]);
+  }
+}
+
 TEST(CameraFileWriter, AFileThatBeganByAGuessEndsWhenANodeBringsTheTimeOfDayBack) {
   Shoot shoot;
   shoot.play(0s, 3s);

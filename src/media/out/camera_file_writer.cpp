@@ -89,6 +89,11 @@ void CameraFileWriter::recall_anchor(const EntryHeader& next) {
   if (pts == TrackClock::kNever || !next.is_placed() || std::chrono::abs(next.capture - anchor_) >= kLeastJump ||
       calendar_.is_remembered(anchor_, next.era))
     return;
+  // The anchor is the picture that was decoded last. The file ends with the last of its bundle to be shown.
+  const Duration period = next.rate.period();
+  const int64_t size = std::ssize(state_.tracks[0].clock.bundle_pts);
+  const ClusterTime next_bundle = next.bundle_time + period * (next.bundle_offset == 0 ? 0 : size);
+  anchor_ += period * std::max<int64_t>(std::min((next_bundle - anchor_ + period / 2) / period, size) - 1, 0);
   const WallTime day = calendar_.time_of_day(anchor_, next.era);
   const int64_t behind = layout.first_frame + pts / layout.ticks_per_frame() - frame_number_at(day, layout.rate());
   anchor_day_ = day + layout.rate().period() * behind;
@@ -108,7 +113,7 @@ void CameraFileWriter::add(const Frame& frame, size_t track, bool follows_on) {
   if (track == 0 && state_.slots.known_tick == ClusterTime{} && !header.is_placed() &&
       has_beat(calendar_.view(), header.rate))
     state_.slots.known_tick = next_tick(calendar_.view(), header.rate, header.capture);
-  if (anchor_era_ == 0 && follows_on && !has_pictures_) recall_anchor(header);
+  if (track == 0 && !has_pictures_ && anchor_era_ == 0 && follows_on) recall_anchor(header);
   has_pictures_ = has_pictures_ || track == 0;
   const Position stands_at = follows_on ? orders_[track].next : header.position();
   const bool is_decodable = orders_[track].admit(header, follows_on);
@@ -156,7 +161,6 @@ std::vector<CameraFileWriter::Passage> CameraFileWriter::cut(ClusterTime now, bo
 
 // What still waits must come again after a restart. That is sound, or pictures from a keyframe on.
 void CameraFileWriter::note_progress() {
-  if (greatest_slot_ != ClusterTime{}) state_.slots.known_tick = greatest_slot_;
   const bool is_intact = !pictures_.empty() && follows_on(pictures_.front());
   for (size_t track = 0; track < kMaxTracks; ++track) state_.tracks[track].order = orders_[track];
   for (const Pending& sound : sounds_ | std::views::reverse)
@@ -286,7 +290,6 @@ void CameraFileWriter::start_part(MovieLayout::Track first, ClusterTime time, Cl
   ++state_.part;
   part_is_over_ = part_is_ending_ = false;
   anchor_at(time, false);
-  greatest_slot_ = {};
   part_is_new_ = true;
   bytes_ = 0;
   surpluses_ = {};

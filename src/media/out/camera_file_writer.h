@@ -155,8 +155,7 @@ class CameraFileWriter {
   ClusterTime anchor_;       // the file keeps the time of day of this moment, its last keyframe, through any step
   uint32_t anchor_era_ = 0;  // 0 after a restart
   WallTime anchor_day_{};
-  ClusterTime greatest_slot_{};  // in the file, for a restart to find its anchor by
-  uint32_t era_ = 0;             // of the frame that is being written
+  uint32_t era_ = 0;  // of the frame that is being written
   bool part_is_over_ = false;
   bool part_is_ending_ = false;
   bool part_is_new_ = false;  // this cut has started it

@@ -134,7 +134,6 @@ void CameraFileWriter::write_picture(const Pending& picture, ClusterTime slot) {
   left_out_ = 0;
   shows_pictures_ = shows_pictures_ || is_shown(header);
   emit(state_.tracks[0].clock.next(header, frame.payload, (number - state_.layout.first_frame) * duration, duration));
-  greatest_slot_ = header.is_placed() ? std::max(greatest_slot_, slot) : ClusterTime{};
   note_written(frame, slot);
   if (!header_has_sets_of(head)) passages_.back().sets_vary = true;
 }

@@ -12,12 +12,12 @@ FamilyPlaces::Admission FamilyPlaces::admit(uint64_t family, uint64_t key) {
   }
   std::optional<uint64_t> displaced;
   if (sole_users_.size() >= kMaxFamilies) {
-    const auto is_over_its_half = [&](const auto& entry) {
-      const auto places = static_cast<size_t>(std::ranges::count(sole_users_ | std::views::values, entry.second));
-      return entry.second && entry.second != key && places > kMaxFamilies / 2;
+    const auto places_of = [&](std::optional<uint64_t> user) {
+      return user ? std::ranges::count(sole_users_ | std::views::values, user) : 0;
     };
-    const auto place = std::ranges::find_if(sole_users_, is_over_its_half);
-    if (place == sole_users_.end()) return {};
+    const auto place =
+        std::ranges::max_element(sole_users_, {}, [&](const auto& each) { return places_of(each.second); });
+    if (places_of(place->second) <= places_of(key) + 1) return {};
     displaced = place->first;
     sole_users_.erase(place);
   }

@@ -9,7 +9,7 @@ namespace framealign::beat {
 
 inline constexpr size_t kMaxFamilies = 16;
 
-// Shares the places for families of rates among keys. One may have them all, but only half while another needs one.
+// Shares the places for families of rates among keys. When all are taken, the key that has most gives one up.
 class FamilyPlaces {
  public:
   struct Admission {
