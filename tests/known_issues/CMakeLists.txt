@@ -53,6 +53,7 @@ known_issue(machine_dies_before_a_wipe 3 tests/verdicts/verdicts_tests --gtest_a
 known_issue(narrow_link_holds_back_a_lesser_output 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/narrow_link_holds_back_a_lesser_output.toml --explore 100 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(no_instant_picture_deep_in_a_gop 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=CompleteOutput.DISABLED_*)
 known_issue(nodes_that_fail_together_have_no_events 3 tests/status/status_tests --gtest_also_run_disabled_tests --gtest_filter=BlameTest.DISABLED_Nodes*)
+known_issue(old_file_that_lost_its_end 3 tests/media/media_tests --gtest_also_run_disabled_tests --gtest_filter=TroubledDisk.DISABLED_SoIsOne*)
 known_issue(outage_on_a_tight_uplink 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/outage_on_a_tight_uplink.toml --explore 10 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(output_ahead_of_a_forgetful_cluster 3 framealign sim --explore 1 --seed 5001272 --blackouts --no-shrink --jobs 1)
 known_issue(output_closes_early_after_lost_racks 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/output_closes_early_after_lost_racks.toml)

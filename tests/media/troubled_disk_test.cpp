@@ -98,6 +98,18 @@ TEST_F(TroubledDisk, AnEarlierFileThatHasLostItsEndIsMadeGood) {
   EXPECT_THAT(written(), ElementsAre(Range{1, 0, 100}));
 }
 
+TEST_F(TroubledDisk, DISABLED_SoIsOneThatAnEarlierReleaseEnded) {
+  must(restart());
+  write({1, 0, 40});
+  const uint64_t first_write = fs::file_size(folder / "cam.mp4");
+  write({1, 40, 100});
+  write({2, 0, 50});
+  fs::resize_file(folder / "cam.mp4", first_write + 100);
+  state.cameras.at(0).parts.clear();  // 19e255a8 did not store them
+  must(restart());
+  EXPECT_THAT(written(), ElementsAre(Range{1, 0, 40}, Range{2, 0, 50}));
+}
+
 TEST_F(TroubledDisk, ACameraGoesOnFromAKeyframeOnceItsFileIsAsLargeAsTheDiskAllows) {
   must(restart());
   rlimit usual{};
