@@ -11,7 +11,8 @@ The agent saved its frames off air, and live outputs neither got nor named them.
 
 **Test.** `agent-restarts-and-a-node-pauses`. Of its first 150 seeds 32 failed, and none does now.
 
-The known issues had blamed the checker for calling off-air frames missing. But no scenario has two machines for one camera, so a run that goes off air in one is the product's fault, and the checker is right to say so.
+The checker was right to call those frames missing, since no scenario has two machines for one camera. It still misjudges a run that goes off air for a wrong time of day, as `checker_misjudges_an_off_air_run` shows:
+its ledger takes a camera's run numbers to rise. No attempt was made to change that.
 
 ## An output shed cameras for 4 s after its shortage
 

@@ -235,6 +235,15 @@ void Drive::finish_write() {
   write.finished({});
 }
 
+std::vector<Bytes> Drive::pieces_that_start_in(const Platter::Writing& writing, uint64_t from, uint64_t to) {
+  std::vector<Bytes> pieces;
+  for (size_t piece = 0; piece < writing.pieces.size(); ++piece) {
+    const uint64_t start = writing.offset + writing.starts[piece];
+    if (from <= start && start < to) pieces.push_back(writing.pieces[piece]);
+  }
+  return pieces;
+}
+
 void Drive::tear_pending_writes() {
   for (const PendingWrite& write : pending_) {
     const uint64_t blocks = (write.writing->end - write.writing->offset) / kBlock;
@@ -242,6 +251,7 @@ void Drive::tear_pending_writes() {
       if (full || random_.chance(0.5)) continue;
       const auto boundary = [&](size_t n) { return write.writing->offset + blocks * n / kTornParts * kBlock; };
       contents_.apply(write.writing, boundary(part), boundary(part + 1));
+      if (on_written) on_written(pieces_that_start_in(*write.writing, boundary(part), boundary(part + 1)));
     }
   }
   pending_.clear();

@@ -79,6 +79,7 @@ class Drive {
   void start_write(PendingWrite write);
   void time_first_write();
   void finish_write();
+  static std::vector<Bytes> pieces_that_start_in(const Platter::Writing& writing, uint64_t from, uint64_t to);
 
   Scheduler& scheduler_;
   Random random_;

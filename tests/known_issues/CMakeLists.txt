@@ -24,6 +24,7 @@ known_issue(camera_is_recorded_through_its_break 3 tests/copier/copier_tests --g
 known_issue(camera_that_opens_late_is_called_late 50)
 known_issue(catching_up_breaks_live_cameras 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/catching_up_breaks_live_cameras.toml)
 known_issue(changing_cameras_beside_a_lossy_node 10 framealign sim tests/scenarios/one-lossy-node-is-no-shortage.toml --explore 200 --seed 1 --no-shrink --stop-at-first --jobs 1)
+known_issue(checker_misjudges_an_off_air_run 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/checker_misjudges_an_off_air_run.toml)
 known_issue(cluster_waits_for_a_retired_seat 10 framealign sim --explore 1 --seed 308 --recordings --no-shrink --jobs 1)
 known_issue(copy_takes_a_cut_off_namesakes_hold 3 tests/ledger/ledger_tests --gtest_also_run_disabled_tests --gtest_filter=KeptForAnOutput.DISABLED_ItsOwnHold*)
 known_issue(crashed_copy_leaves_a_hold 3 tests/ledger/ledger_tests --gtest_also_run_disabled_tests --gtest_filter=KeptForAnOutput.DISABLED_NoHold*)

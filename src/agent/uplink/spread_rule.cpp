@@ -5,6 +5,7 @@ namespace {
 
 // After a cut, links come back one by one. Frames wait in the spool meanwhile.
 constexpr Duration kWaitForAnotherDomain = 5s;
+constexpr Duration kShortestPause = 500ms;
 
 }  // namespace
 
@@ -22,6 +23,9 @@ bool SpreadRule::review(MachineTime now) {
   listed_ = widest_among(view_.members, [](const Member& member) { return member.state == MemberState::up; });
   const Separation in_reach = widest_in_reach();
   const bool is_short = in_reach != Separation::none && in_reach < listed_;
+  // What the links showed before a pause says nothing of the time since.
+  const Duration away = now - std::exchange(reviewed_at_, now);
+  if (short_since_ && away > kShortestPause) *short_since_ += away;
   short_since_ = is_short ? std::optional(short_since_.value_or(now)) : std::nullopt;
   // Readers take it that one silent domain hides no source, so this one must first be known in another.
   const bool is_known_elsewhere = manifest_.widest() >= listed_;

@@ -27,6 +27,7 @@ class SpreadRule {
   Dispersal manifest_;
   Separation listed_ = Separation::disks;
   Separation needed_ = Separation::domains;
+  MachineTime reviewed_at_;
   std::optional<MachineTime> short_since_;
 };
 
