@@ -19,3 +19,8 @@ A namesake that is cut off gives the nodes the same observations as one that has
 
 ## Cost
 Within 15 s of a power loss, a resumed output's first word to the nodes comes up to 0.75 s later. Its frames do not wait. A hung output that is killed only after its successor has begun leaves its hold open, until `finish --without`.
+
+## A failed attempt at the namesake that is cut off
+A newcomer took a hold of its own whenever the last author was not seen to end. `copy_takes_a_cut_off_namesakes_hold` then passed. But an output that resumes after a power loss, and a client that moves to another gateway, each left a hold that nobody would end, so the rings grew and `finish` waited. Three tests failed, and it was taken back.
+
+No rule can serve both. `OneHoldThoughItResumesElsewhereTheMomentThatItLosesPower` and the disabled test before it differ only in whether the first computer is off or cut off, and either way it sends nothing. Only the user knows, and says so by giving a copy another name. This stays a known issue and no assumption, since the default is not the safe one.

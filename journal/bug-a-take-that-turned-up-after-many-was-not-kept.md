@@ -15,3 +15,9 @@
 ## Still open
 
 A take from a second spool under the same machine's name is taken for forgotten, and skipped by complete outputs. `record` forgets no runs, and is not affected.
+
+`take_from_a_second_spool_is_skipped` shows it.
+
+**Tried:** a floor for each agent process in place of each machine. That test then passes, but two worse things fail. An output that resumes from a stored cursor gave 690 frames a second time, since its floors no longer matched. And after 100 restarts of one agent the floors were used up, so a take of an unknown machine was skipped, which works today. A floor for each tenure has the same limit sooner, since each take has its own.
+
+**Untried:** an id for each spool in its manifests, with floors that go by that and fall back to the name.

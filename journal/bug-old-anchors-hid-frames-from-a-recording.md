@@ -23,3 +23,6 @@ The agent notes its own pauses. A first anchor from over 15 s before the camera 
 ## Cost
 
 An encoder that really held its first frames and anchors for over 15 s before it opened its camera has them dated late, with no basis.
+
+## Why no observer can decide the rest
+An encoder whose anchors are 10 s early, and an honest one that has held its frames and anchors for 10 s, send the same bytes at the same times. Dating both by arrival would misalign the honest one, as in `IntakeTest.SoAreOldOnesThatCatchUpWithoutAJump`. A lower limit than 15 s only moves the doubt. `early_anchors_pass_for_buffering` shows the first, and `--rewind-s 15` gets its frames.

@@ -29,6 +29,7 @@ known_issue(cluster_waits_for_a_retired_seat 10 framealign sim --explore 1 --see
 known_issue(copy_takes_a_cut_off_namesakes_hold 3 tests/ledger/ledger_tests --gtest_also_run_disabled_tests --gtest_filter=KeptForAnOutput.DISABLED_ItsOwnHold*)
 known_issue(crashed_copy_leaves_a_hold 3 tests/ledger/ledger_tests --gtest_also_run_disabled_tests --gtest_filter=KeptForAnOutput.DISABLED_NoHold*)
 known_issue(early_anchors_pass_for_buffering 3 tests/capture/capture_tests --gtest_also_run_disabled_tests --gtest_filter=IntakeTest.DISABLED_NorDoOnes*)
+known_issue(emptied_folder_repeats_beside_a_silent_machine 3 tests/verdicts/verdicts_tests --gtest_also_run_disabled_tests --gtest_filter=HeldShow.DISABLED_AnEmptiedFolder*)
 known_issue(every_machine_boots_cut_off 3 tests/verdicts/verdicts_tests --gtest_also_run_disabled_tests --gtest_filter=HeldShow.DISABLED_FinishAwaitsAShows*)
 known_issue(exposure_splits_after_a_break 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/exposure_splits_after_a_break.toml)
 known_issue(failover_on_full_links 5 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/failover_on_full_links.toml --explore 300 --seed 1 --no-shrink --stop-at-first --jobs 1)

@@ -1,6 +1,7 @@
 """A show file's recordings go on, and are finished, whatever is reloaded or restarted."""
 import os
 import signal
+import tempfile
 import time
 import unittest
 from pathlib import Path
@@ -242,6 +243,39 @@ class ShowRecordingsTest(unittest.TestCase):
         self.gateway.send_signal(signal.SIGHUP)
         self.wait_until_it_has(self.file, self.studio.number_now() + 6 * FPS)
         self.assert_ends_safe_with_one_hold()
+
+    def test_nor_does_it_leave_its_old_name_missing_if_a_machine_is_silent(self) -> None:
+        booth = self.studio.shell("exec framealign agent --name booth --socket booth.sock")
+        wait_until(lambda: "booth" in self.cluster.run("finish", "--timeout", "0").stdout, "the nodes know of it")
+        self.roll(Camera("cam"))
+        self.begin_recording()
+        self.studio.signal(booth, signal.SIGSTOP)
+        show = self.cluster.folder / "show.toml"
+        show.write_text(show.read_text().replace("iso", "main"))
+        self.gateway.send_signal(signal.SIGHUP)
+        wait_until(lambda: [hold["name"] for hold in self.cluster.status()["holds"]] == ["main"], "it has gone on")
+        self.studio.signal(booth, signal.SIGCONT)
+        self.assert_ends_safe_with_one_hold()
+
+    # A link that goes stands for a mount that goes: the path then leads to another device.
+    def test_a_take_that_is_replaced_while_its_disk_is_unmounted_ends_then(self) -> None:
+        disk, away = self.cluster.folder / "disk", self.cluster.folder / "away"
+        disk.symlink_to(self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm")))
+        if disk.stat().st_dev == self.cluster.folder.stat().st_dev:
+            self.skipTest("it needs two file systems")
+        self.roll(Camera("cam"))
+        self.write_show("disk/take")
+        self.start_gateway()
+        self.wait_until_it_has(disk / "take/cam.mp4", self.studio.number_now())
+        disk.rename(away)
+        self.write_show("take")
+        self.gateway.send_signal(signal.SIGHUP)
+        self.wait_until_it_has(self.file, self.studio.number_now())
+        self.wait_until_it_has(self.file, self.studio.number_now() + 15 * FPS)
+        mounted = self.studio.number_now()
+        away.rename(disk)
+        self.assert_ends_safe_with_one_hold()
+        self.assertLess(max(numbers_in(disk / "take/cam.mp4")), mounted - 2 * FPS)
 
     def test_a_new_format_in_the_same_folder_is_refused_and_the_recording_goes_on(self) -> None:
         self.roll(Camera("cam"))

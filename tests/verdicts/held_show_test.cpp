@@ -480,6 +480,31 @@ TEST_F(HeldShow, ARecordingWhoseHoldIsOfAnEarlierReleaseIsStillOwedItsDowntime) 
               testing::AllOf(testing::Le(next), testing::Gt(next - 50)));
 }
 
+TEST_F(HeldShow, SoIsOneThatIsRenamedMeanwhile) {
+  start_cameras(1);
+  show::Task renamed = recording("disk");
+  renamed.name = "main";
+  from_ = seats[0].node->report().now;
+  start_recorder(show::hold_id_of(recording("disk")));
+  world.run_for(20s);
+  Hold old = recorder_->copier.hold();
+  old.written_through = {};
+  kill_recorder();
+  const ClusterTime stopped = seats[0].node->report().now;
+  Gateway gateway(desk_.start_process(), nodes());
+  HoldKeeper author(desk_.start_process(), show::hold_id_of(recording("disk")), "iso");
+  author.publish(old);
+  ASSERT_TRUE(world.run_until([&] { return author.maintain(gateway.follower.view()), author.is_stored(); }, 3s));
+  world.run_for(20s);
+
+  gateway.holds.succeed({recording("disk")});
+  gateway.holds.follow({renamed});
+  world.run_for(3s);
+  HoldKeeper asker(desk_.start_process(), show::hold_id_of(renamed), "main");
+  world.run_until([&] { return asker.maintain(gateway.follower.view()), asker.knows_earlier_word(); }, 3s);
+  EXPECT_NEAR(to_seconds(stopped - asker.earlier_word().value().from), 2, 2);
+}
+
 TEST_F(HeldShow, ACameraThatNoHeirTakesIsOwedTheTimeSinceItsGatewayStopped) {
   start_cameras(2);
   start_recorder(show::hold_id_of(recording("monday")));
@@ -663,6 +688,23 @@ TEST_F(HeldShow, FinishAwaitsAMachineThatOnlyTheRingsRemember) {
   EXPECT_THAT(finish().awaited, ElementsAre(HasSubstr("their note of cam0")));
   EXPECT_EQ(finish({.without = {"cam0"}}).safety, Safety::safe);
   EXPECT_EQ(finish().safety, Safety::safe);
+}
+
+// A known issue. It needs that time for the silent machine's backlog, and has only one for all cameras.
+TEST_F(HeldShow, DISABLED_AnEmptiedFolderRepeatsNothingThoughAMachineIsSilent) {
+  start_cameras(1);
+  const Machine& silent = on_air(add_machine("cam1"));
+  start_recorder();
+  world.run_for(5s);
+  silent.computer.cut_off();
+  world.run_for(30s);
+  from_ = debts_left_by(recorder_->copier.hold(), {"cam*"}).at(0).since;
+  const uint64_t last = folder_.files().at("cam0").back().handed.entry.header.index;
+  kill_recorder();
+  folder_ = {};
+  start_recorder();
+  world.run_for(5s);
+  EXPECT_GT(folder_.files().at("cam0").front().handed.entry.header.index + 300, last);
 }
 
 // Known issues: the nodes see the same if that machine stays off, or never was.

@@ -256,8 +256,17 @@ void ShowHolds::hand_over(Recording& former, ClusterTime asked) {
   const Debts left = goes_on ? between(asked_by(former.task, asked), {}, asked + 1ns) : former.debts;
   // What a silent machine holds from before that stays with the old folder, unless its own machine may be dead too.
   const Debts later = between(left, former.is_elsewhere ? ClusterTime{} : std::min(word.heard_through, asked - 1ns));
+  const bool is_of_an_earlier_release =
+      former.is_left_over && word.written_through == ClusterTime{} && !word.is_reminder();
   for (Recording* heir : heirs_of(former)) {
-    if (has_its_folder(heir->task, former.task)) heir->goes_on_at = asked;
+    if (has_its_folder(heir->task, former.task)) {
+      heir->goes_on_at = asked;
+      // Its last run cannot fetch the downtime into a folder that is now the heir's.
+      if (goes_on && is_of_an_earlier_release) {
+        add(heir->inherited, between(former.debts, former.keeper->lacks_from()));
+        enter(*heir, Stage::registering);
+      }
+    }
     if (goes_on && !heir->is_new_elsewhere) continue;
     // Nothing else can write what was meant for that folder, or for a recording that never began.
     const bool takes_all = has_its_folder(heir->task, former.task) ||

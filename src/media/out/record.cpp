@@ -303,7 +303,8 @@ class Recorder {
     chunks_.remove_if_empty();
     warn_of_absent_cameras();
     if (auto saved = save(); !saved) return saved;
-    report(state_.reached_end);
+    // A show's hold tells what it lacks, and another name may go on with its folder.
+    report(state_.reached_end || (options_.hold != 0 && keeper_->is_taken()));
     const std::string what = what_it_lacks();
     if (!client_.stopping_at_once()) client_.wait([this] { return keeper_->is_stored(); }, kLastWordWithin);
     if (!state_.reached_end) return shortfall(what);
@@ -424,9 +425,12 @@ class Recorder {
 };
 
 Result<> go_on_from_the_folder(LedgerClient& client, Selection& selection, const RecordOptions& options,
-                               FolderLock& lock) {
+                               FolderLock& lock, const std::optional<ClockReading>& retired_at) {
   Result<Checkpoint> state = load_or_begin(selection, options, client.host().wall_now());
   if (!state) return tl::unexpected(state.error());
+  if (retired_at && state->start != ClusterTime{} && state->end == ClusterTime{})
+    std::tie(state->end, state->era_of_end, state->is_retired) =
+        std::tuple(retired_at->estimate, retired_at->era, true);
   if (options.hold != 0 && state->hold != options.hold) {
     std::erase(state->former_holds, options.hold);
     const bool may_be_a_copy = state->hold != 0 && state->inode != 0 && state->inode != lock.inode();
@@ -443,13 +447,17 @@ Result<> go_on_from_the_folder(LedgerClient& client, Selection& selection, const
 // Under a gateway, a command that ended would be started again, and would record under the mount point.
 Result<> record_while_mounted(LedgerClient& client, Selection selection, const RecordOptions& options,
                               FolderLock& lock) {
+  std::optional<ClockReading> retired_at;  // while its folder could not note that
   while (true) {
-    Result<> outcome = go_on_from_the_folder(client, selection, options, lock);
+    Result<> outcome = go_on_from_the_folder(client, selection, options, lock, std::exchange(retired_at, {}));
     if (outcome || !lock.disk_is_unmounted()) return outcome;
     client.host().log(Severity::error, outcome.error() + "; the nodes keep its frames until it is back");
     while (lock.disk_is_unmounted()) {
       if (client.stopping()) return failure("{}; repeat the command to get the rest", outcome.error());
       client.wait([] { return false; }, kCheckpointInterval);
+      if (options.take_new_cameras) selection.cameras = options.take_new_cameras().value_or(selection.cameras);
+      if (!retired_at) retired_at = client.reader().now();
+      if (!options.is_retired()) retired_at.reset();
     }
     lock = FolderLock(options.to.folder);
     if (auto held = lock.hold(); !held) return held;
