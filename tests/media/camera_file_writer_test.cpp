@@ -227,7 +227,7 @@ TEST(CameraFileWriter, ItRecallsThatTimeWhereverInABundleItStopped) {
       }
       // After the keyframe, each picture is followed by two that are shown before it.
       const uint64_t offset = index == 0 ? 0 : (index - 1) % 3;
-      const uint64_t seq = index == 0 ? 0 : (offset == 0 ? index + 2 : index - 1);
+      const uint64_t seq = index == 0 ? 0 : index - offset + (offset + 2) % 3;
       EntryHeader header = shoot.header_at(period * seq, index, static_cast<uint32_t>(Codec::h264), shoot.rate);
       header.seq = seq;
       header.key = index == 0;
