@@ -6,6 +6,8 @@ from cluster import Cluster
 from gallery import Looped, Pipeline, Stage, compositor
 from studio import take_precedence
 
+PATTERN = "videotestsrc ! video/x-raw,width=16,height=16"
+
 
 def beside_another_input(options: str) -> str:
     return (compositor(["plain"], "plain.audio", "").replace("black", "black sink_1::alpha=0") +
@@ -78,7 +80,24 @@ class SourcePicturesTest(unittest.TestCase):
         pipeline.wait_until_aligned([0])
         self.assertEqual(pipeline.quit(), 0)
 
-    def go_on_after_a_seek(self, description: str) -> None:
+    def test_a_mixer_that_never_ends_its_seek_holds_up_no_other_branch(self) -> None:
+        self.go_on_after_a_seek(f"""framealignsrc camera=plain ! tee name=t ! queue ! fakesink name=pictures sync=true
+            t. ! queue ! valve drop=true ! compositor name=preview ! fakesink async=false {PATTERN} ! preview.
+            framealignsrc camera=plain.audio ! fakesink name=sound""", ends=False)
+
+    def test_two_mixers_of_one_source_go_on_after_a_seek_in_a_pause(self) -> None:
+        pipeline = Pipeline(self.cluster, f"""framealignsrc camera=plain ! tee name=t
+            t. ! queue ! compositor name=mix sink_1::alpha=0 ! video/x-raw,format=I420 !
+            fakesink name=pictures sync=true
+            t. ! queue ! compositor name=preview ! fakesink sync=true {PATTERN} ! mix. {PATTERN} ! preview.""")
+        pipeline.wait_until(lambda: len(pipeline.mixes) > 200, "it plays")
+        for word in ("pause", "seek", "play"):
+            pipeline.tell(word)
+            time.sleep(0.5)
+        since_ns = time.monotonic_ns()
+        pipeline.wait_until(lambda: sum(mix.is_aligned([0]) for mix in pipeline.since(since_ns)) > 60, "it goes on")
+
+    def go_on_after_a_seek(self, description: str, ends: bool = True) -> None:
         pipeline = Pipeline(self.cluster, description)
         pipeline.wait_until_aligned([0], seconds=8)
         pipeline.tell("rewind")
@@ -89,7 +108,8 @@ class SourcePicturesTest(unittest.TestCase):
         pipeline.wait_until_aligned([0])
         pipeline.wait_until(lambda: pipeline.beeps, "the sound is back")
         self.assertLess(time.monotonic() - start, 5)
-        self.assertEqual(pipeline.quit(), 0)
+        if ends:
+            self.assertEqual(pipeline.quit(), 0)
 
 
 if __name__ == "__main__":

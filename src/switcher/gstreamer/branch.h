@@ -6,8 +6,6 @@
 namespace framealign::switcher::gstreamer {
 
 bool leads_to_mixer(GstPad* pad);  // with no deinterlacer on the way
-// A mixer has passed on a flushing seek, and has not gone on yet. Running time starts again just before it does.
-bool leads_to_seeking_mixer(GstPad* pad);
 
 // Discards the buffers on their way to the mixers and sinks that would wait for their stamps. The flush reaches no
 // muxer, encoder or file, which would lose what they have.

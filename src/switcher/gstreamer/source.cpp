@@ -12,7 +12,6 @@ namespace {
 
 // A buffer leaves at its own running time. This is for it to get through the pipeline, on a machine that is busy.
 constexpr Duration kLatency = 50ms;
-constexpr Duration kSeekLookInterval = 5ms;
 
 enum class Property : uint8_t { camera = 1, delay_ms, rough, settings, key, output_name, keep_last_picture, problem };
 
@@ -56,11 +55,6 @@ class Source {
     while (true) {
       if (const GstFlowReturn flow = gst_base_src_wait_playing(base_); flow != GST_FLOW_OK) return flow;
       if (const Result<> opened = follow_clock(); !opened) return post_error(element_, opened.error());
-      // With a stamp from before its seek, a mixer would race there, and then stand still until the clock caught up.
-      if (leads_to_seeking_mixer(GST_BASE_SRC_PAD(base_))) {
-        if (!sleep_until(time_on(clock_.get()) + kSeekLookInterval)) return GST_FLOW_FLUSHING;
-        continue;
-      }
       const SwitcherTime base_time = base_time_of(element_);
       const SwitcherTime now = time_on(clock_.get());
       // As after a flushing seek anywhere in the pipeline.
@@ -144,13 +138,11 @@ class Source {
     return clock && time_on(clock.get()) - base_time_of(element_) + kLatency < stamped_until;
   }
 
-  // A seeking mixer goes on once the last flush of each input is its own, so this one waits for a later look.
   void clear_the_way() {
-    if (const std::scoped_lock lock(flush_mutex_); !leads_to_seeking_mixer(GST_BASE_SRC_PAD(base_))) {
-      flush_what_waits(element_, GST_BASE_SRC_PAD(base_));
-      stamped_until_ = Duration::min();
-      if (is_ending_) gst_element_send_event(element_, gst_event_new_eos());  // a flush takes that away too
-    }
+    const std::scoped_lock lock(flush_mutex_);
+    flush_what_waits(element_, GST_BASE_SRC_PAD(base_));
+    stamped_until_ = Duration::min();
+    if (is_ending_) gst_element_send_event(element_, gst_event_new_eos());  // a flush takes that away too
     is_clearing_ = false;
   }
 

@@ -1,6 +1,6 @@
 // Runs the pipeline that its argument describes, and reads the mix at its fakesinks `pictures` and `sound`. Each line
-// of standard input is "pause", "play", "stop" or "rewind", and its end ends the stream. An element named
-// `slow_to_seek` holds each seek up, as a file on a far server would.
+// of standard input is "pause", "play", "stop", "rewind" or "seek", which does not wait, and its end ends the stream.
+// An element named `slow_to_seek` holds each seek up, as a file on a far server would.
 #include <gst/gst.h>
 #include <gst/video/video.h>
 
@@ -84,9 +84,10 @@ int main(int count, char** arguments) {
       {"pause", GST_STATE_PAUSED}, {"play", GST_STATE_PLAYING}, {"stop", GST_STATE_NULL}};
   gst_element_set_state(pipeline, GST_STATE_PLAYING);
   for (std::string line; std::getline(std::cin, line);) {
-    if (line == "rewind") {
+    if (line == "rewind" || line == "seek") {
       gst_element_seek_simple(pipeline, GST_FORMAT_TIME, GST_SEEK_FLAG_FLUSH, 0);
-      gst_element_get_state(pipeline, nullptr, nullptr, GST_CLOCK_TIME_NONE);  // an EOS before that hangs stock sources
+      // An EOS before the state has settled hangs stock sources.
+      if (line == "rewind") gst_element_get_state(pipeline, nullptr, nullptr, GST_CLOCK_TIME_NONE);
     } else {
       gst_element_set_state(pipeline, states[line]);
     }
