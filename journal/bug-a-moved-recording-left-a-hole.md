@@ -13,3 +13,5 @@
 **Also considered.** Letting the old one run until the heir has begun, which would keep a machine recording that the operator is about to switch off.
 
 **Cost.** The nodes keep the show for the heir until its gateway has the file. A recording elsewhere that already runs gets an added camera only from its own reload, as any does.
+
+**Still open.** If the new `to` is changed before its machine first reads the file, and the old gateway never reads that change, nobody withdraws the first hold. Its time is truly in no folder, so `finish` rightly waits, and says so (`Finish.TellsARecordingThatNeverBeganFromItsRunningNamesake`). But the nodes keep the later show too, until it is given up. The old bug lost those frames unseen, so the fix stays.

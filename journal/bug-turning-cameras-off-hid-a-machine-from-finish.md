@@ -13,3 +13,5 @@
 **Tried.** The first fix covered only a file whose cameras were all off, so turning off just the cut-off machine's cameras still hid it.
 
 **Cost.** A machine that was retired before the show takes `finish --without`, unless its cameras' blocks are deleted.
+
+**Still open.** That is so on every later day (`retired_machine_is_awaited_on_every_later_day`, which fails on d271e5fb too). Remembering a goodbye or a `--without` was considered and left: the machine may be put back on a later day and boot cut off, and once that show has ended its file and the catalog are the same as for one that stayed retired.

@@ -453,6 +453,16 @@ TEST_F(Finish, ANameGivesUpTheEarlierRecordingsThatHaveItAndNotTheLatest) {
   EXPECT_EQ(judge().closures.size(), 2);
 }
 
+TEST_F(Finish, TellsARecordingThatNeverBeganFromItsRunningNamesake) {
+  record(600).written_through = kEnd;
+  node(0).holds = {{.id = 1, .author_is_heard = true}};
+  holds_.push_back({2, 1, "iso", {"cam*"}, kStart - 5s, Hold::kOpenEnded, HoldState::expected});
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("an earlier recording called iso never began")));
+  terms_.without = {"iso"};
+  EXPECT_TRUE(is_safe());
+  EXPECT_THAT(judge().closures, ElementsAre(closure_of(holds_[1])));
+}
+
 TEST_F(Finish, ANameIsEnoughBesideTheRecordingsAddedCamerasAndANamesakeThatLacksNothing) {
   record(100).written_through = kStart + 2s;
   Hold& whole = record(600);

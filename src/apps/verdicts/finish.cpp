@@ -154,8 +154,8 @@ class Judge {
   void find_successors() {
     verdict_.successors = terms_.successors;
     std::map<std::string, std::vector<Hold>> by_name;
-    for (Hold& hold : holds_in(catalog_)) {
-      if (hold.is_honoured() && terms_.without.contains(hold.name)) by_name[hold.name].push_back(std::move(hold));
+    for (const Hold& hold : holds_) {
+      if (hold.is_honoured() && terms_.without.contains(hold.name)) by_name[hold.name].push_back(hold);
     }
     for (const std::vector<Hold>& holds : by_name | std::views::values) {
       const Hold* latest = latest_recording_among(holds);
@@ -357,16 +357,28 @@ class Judge {
     if (any_node_says(hold, &HoldStanding::lacks_room_for_copies))
       await("recording {} leaves no room for second copies; run it, add a node, or give it up with {}", hold.name,
             option_for(hold));
-    if (hold.state == HoldState::expected && handle_of(hold) != hold.name) {
-      await("recorder {} has yet to begin; mend it, or give it up with {}", hold.name, option_for(hold));
-    } else if (hold.state == HoldState::expected) {
-      unheard_.insert(hold.name);
+    if (hold.state == HoldState::expected) {
+      await_its_start(hold);
     } else if (lacked) {
       name_what_is_lacked(hold, *lacked, has_stopped);
     } else if (!shortfall.in_chunks.empty()) {
       judge_unfiled(hold, shortfall.in_chunks.text());
     } else if (shortfall.has_losses() && terms_.accepts_losses && !hold.is_open()) {
       verdict_.closures.push_back(closure_of(hold));
+    }
+  }
+
+  void await_its_start(const Hold& hold) {
+    const auto has_succeeded_it = [&](const Hold& other) {
+      return other.name == hold.name && other.from > hold.from && is_connected(other);
+    };
+    if (handle_of(hold) != hold.name) {
+      await("recorder {} has yet to begin; mend it, or give it up with {}", hold.name, option_for(hold));
+    } else if (std::ranges::any_of(holds_, has_succeeded_it)) {
+      await("an earlier recording called {} never began, so its time may be in no folder; give it up with --without",
+            hold.name);
+    } else {
+      unheard_.insert(hold.name);
     }
   }
 
@@ -486,6 +498,7 @@ class Judge {
   const Catalog& catalog_;
   const FinishEvidence& evidence_;
   const FinishTerms& terms_;
+  const std::vector<Hold> holds_ = holds_in(catalog_);
   FinishVerdict verdict_;
   std::set<std::string> unheard_ = terms_.absent;  // of the show file's machines and recordings
   std::set<std::string> names_of_holds_;
