@@ -26,4 +26,4 @@ A longer note only moves the limit, and cannot cover the last 200 ms. The gap wa
 
 ## Cost
 
-The gap comes even if the notes were whole. An output that keeps running through the loss remembers the earlier map, and gets none.
+The gap comes even if the notes were whole. An output that keeps running through the loss remembers the earlier map, and gets none, which `cut_off_output_hides_forgotten_takes` shows.

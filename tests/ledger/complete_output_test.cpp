@@ -219,6 +219,71 @@ TEST_F(Merge, ACameraThatIsDroppedWhileItsHoldersAreDownIsOwedNothingAfterTheDro
   EXPECT_EQ(drops, cameras.size());
 }
 
+TEST_F(Merge, DISABLED_TheEndOfATakeDoesNotPauseTheOtherCameras) {
+  const Viewer& recorder = record();
+  stage.end_take();
+  for (int second = 0; second < 8; ++second) {
+    const size_t frames = recorder.frames();
+    rig.world.run_for(1s);
+    EXPECT_GT(recorder.frames(), frames) << second;
+  }
+}
+
+TEST(FullRings, ARecorderDoesNotWaitAgainForACrashedTakeWhenTheyOverwriteIt) {
+  Rig rig(uint64_t{512} << 20);
+  Machine& healthy = rig.on_air(rig.add_machine("healthy"));
+  Machine& doomed = rig.on_air(rig.add_machine("doomed"));
+  const Viewer& recorder = rig.add_viewer({.cameras = {"healthy", "doomed"}, .mode = OutputMode::complete});
+  rig.world.run_for(3s);
+  rig.seats[2].computer->lose_power();
+  rig.world.run_for(5s);
+  doomed.kill_agent();
+  doomed.start_agent();
+  rig.world.run_for(15s);
+  healthy.frame_bytes = 300'000;
+  const auto is_behind = [&] { return recorder.groups.back().instant < rig.seats[0].node->report().now - 8s; };
+  for (int second = 0; second < 80; ++second) {
+    rig.world.run_for(1s);
+    ASSERT_FALSE(is_behind()) << second;
+  }
+  EXPECT_GT(rig.world.count_of("ring_segment_reused"), 10);
+}
+
+class RefusingRings : public testing::Test {
+ protected:
+  RefusingRings() {
+    for (size_t seat = 0; seat < rig.seats.size(); ++seat) {
+      rig.seats[seat].computer->lose_power();
+      rig.seats[seat].when_full = WhenFull::refuse;
+      rig.start_node(seat);
+    }
+    for (const char* camera : {"filler", "0", "1", "2"}) {
+      machines.push_back(&rig.add_machine(camera));
+      machines.back()->spool.size_limit = uint64_t{16} << 30;
+      rig.on_air(*machines.back());
+    }
+    recorder = &rig.add_viewer({.cameras = {"0", "1", "2"}, .mode = OutputMode::complete, .patience = 24h});
+    recorder->output->set_resumes(Resumes::always);
+    rig.world.run_for(5s);
+    for (const char* camera : {"a", "b", "c"}) machines[0]->add_camera(camera);
+    machines[0]->frame_bytes = 60'000;
+  }
+
+  Rig rig{uint64_t{512} << 20};
+  std::vector<Machine*> machines;
+  Viewer* recorder = nullptr;
+};
+
+TEST_F(RefusingRings, DISABLED_ARecorderThatCatchesUpWaitsForWhatIsInTheSpools) {
+  recorder->computer.cut_off();
+  rig.world.run_for(140s);
+  const ClusterTime healed = rig.seats[0].node->report().now;
+  recorder->computer.heal();
+  rig.world.run_for(3min);
+  EXPECT_EQ(recorder->gapped(GapReason::late) + recorder->gapped(GapReason::expired), 0);
+  EXPECT_GT(recorder->groups.back().instant, healed);
+}
+
 TEST_F(Merge, FramesOfAbsentHoldersAreUnavailableOnceItsPatienceIsOver) {
   rig.add_node("d");
   rig.add_node("e");

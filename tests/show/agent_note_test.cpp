@@ -37,6 +37,17 @@ class Note : public SpoolTest {
     come_back(machine);
   }
 
+  std::vector<Position> make_more_takes_than_a_note_has() {
+    Encoder take(machine, "brief");
+    for (size_t count = 0; count <= AgentNote::kMostSavedRuns; ++count) {
+      take.begin_take();
+      rig.world.run_for(500ms);
+      take.end_take();
+      rig.world.run_for(500ms);
+    }
+    return take.taken;
+  }
+
   void leave_a_hold() {
     Viewer& output = rig.add_viewer({.mode = OutputMode::complete});
     output.output->set_resumes(Resumes::always);
@@ -130,18 +141,24 @@ TEST_F(Note, AResumedOutputHasAGapForTakesThatNeitherTheNodesNorTheNoteRemember)
   restart_nodes({});
   EXPECT_EQ(Fates(put_down(rig.add_viewer(options)), {}).blanket_gaps, 0U);
 
-  Encoder take(machine, "brief");
-  for (size_t count = 0; count <= AgentNote::kMostSavedRuns; ++count) {
-    take.begin_take();
-    rig.world.run_for(500ms);
-    take.end_take();
-    rig.world.run_for(500ms);
-  }
+  const std::vector<Position> taken = make_more_takes_than_a_note_has();
   lose_every_disk_and_restart_the_machine();
-  const Fates fates(put_down(rig.add_viewer(options)), take.taken);
+  const Fates fates(put_down(rig.add_viewer(options)), taken);
   EXPECT_GT(fates.unmentioned, 0U);
   EXPECT_EQ(fates.blanket_gaps, 1U);
   EXPECT_EQ(Fates(put_down(rig.add_viewer(options)), {}).blanket_gaps, 0U);
+}
+
+TEST_F(Note, DISABLED_SoHasOneThatWasCutOff) {
+  Viewer& output = rig.add_viewer({.cameras = {"brief"}, .mode = OutputMode::complete});
+  rig.world.run_for(10s);
+  output.computer.cut_off();
+  const std::vector<Position> taken = make_more_takes_than_a_note_has();
+  lose_every_disk_and_restart_the_machine();
+  output.computer.heal();
+  rig.world.run_for(30s);
+  const Fates fates(output.groups, taken);
+  EXPECT_TRUE(fates.unmentioned == 0 || fates.blanket_gaps > 0);
 }
 
 TEST_F(Note, AHoldOutlastsEveryDiskAndEveryAgent) {

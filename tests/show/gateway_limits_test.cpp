@@ -35,6 +35,22 @@ TEST_F(GatewayLimits, AClientMayGoThroughCamerasThatDoNotExist) {
   EXPECT_GE(client.frames(), 49);
 }
 
+TEST_F(GatewayLimits, DISABLED_LeakedRecordersLeaveAHoldForTheNext) {
+  constexpr size_t kLeaked = 2100;
+  Host& leaker = rig.world.add_computer("leaker").start_process();
+  std::deque<Caller> leaked;
+  while (leaked.size() < kLeaked) {
+    const Hello hello{.purpose = Purpose::watch, .name = fmt::format("leak-{}", leaked.size())};
+    wire::send(*leaked.emplace_back(leaker, site.address(), hello).link,
+               Watch{.cameras = {"absent"}, .complete = true, .delay = kDefaultDelay});
+    rig.world.run_for(1ms);
+  }
+  rig.world.run_for(3s);
+  const Viewer& recorder = add_plain_viewer(rig, {.mode = OutputMode::complete}, {site.address()});
+  rig.world.run_for(3s);
+  EXPECT_EQ(recorder.output->problem(), "");
+}
+
 TEST_F(GatewayLimits, LeakedClientsDoNotUseUpItsLinksToTheNodes) {
   constexpr size_t kLeaked = 600;
   Host& leaker = rig.world.add_computer("leaker").start_process();

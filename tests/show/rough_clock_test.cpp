@@ -99,6 +99,27 @@ TEST_P(RoughClock, StartsWithAnInstantPictureButNeverPlaysAGuess) {
   EXPECT_EQ(decoded(asks, "camera").size(), before);
 }
 
+TEST_P(RoughClock, ALiveOutputThatKeepsUnalignedFramesGetsThemButNoGuess) {
+  Machine& machine = add_far_machine();
+  Encoder pictures(machine, "far");
+  Encoder unanchored(machine, "guessed", {.has_anchors = false});
+  const Viewer& asks = add_viewer({.cameras = {"far", "guessed"}, .keep_unaligned = true});
+  play({&pictures, &unanchored}, [] {});
+  EXPECT_EQ(Fates(asks.groups, pictures.taken).unaligned, pictures.taken.size());
+  EXPECT_EQ(Fates(asks.groups, unanchored.taken).unaligned, 0);
+}
+
+TEST(RoughFrames, DISABLED_PlayInAReplayToo) {
+  Rig rig;
+  Encoder pictures(rig.on_air(rig.add_machine()), "far", {.basis = Basis::measured, .error = 30ms});
+  pictures.begin_take();
+  rig.world.run_for(5s);
+  const Viewer& replay = rig.add_viewer(
+      {.cameras = {"far"}, .mode = OutputMode::complete, .rewind = 3s, .decode_order = true, .decode_rough = true});
+  rig.world.run_for(5s);
+  EXPECT_GT(decoded(replay, "far").size(), 100U);
+}
+
 INSTANTIATE_TEST_SUITE_P(, RoughClock,
                          testing::Values(Path{"SixDeclared", 23ms, 17ms, 6ms}, Path{"TenDeclared", 15ms, 25ms, 10ms},
                                          Path{"Undeclared", 45ms, 25ms, std::nullopt}),

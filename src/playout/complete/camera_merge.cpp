@@ -322,7 +322,11 @@ void CameraMerge::review_wait(Lane& lane, const Patience& patience) {
     follow_cause(lane, patience);
     const bool is_over =
         patience.has_run_out(lane.progressed.value_or(patience.mark()), *obstacle, lane.supply.listed());
-    lane.wait = is_over || may_be_nothing(lane, patience) ? Lane::Wait::passed : Lane::Wait::awaiting;
+    // It went on when that could be nothing, and the rings have turned since.
+    const bool was_nothing = obstacle->hindrance == Hindrance::overwritten && lane.place.is_entered &&
+                             lane.supply.first_needed() >= lane.supply.listed().entries &&
+                             lane.supply.reach() + kEncoderAllowance < rules_.sealed;
+    lane.wait = is_over || was_nothing || may_be_nothing(lane, patience) ? Lane::Wait::passed : Lane::Wait::awaiting;
     if (obstacle->hindrance == Hindrance::unconfirmed) return;
 
     // An output that keeps unaligned frames still has a use for those whose time it has gone past.

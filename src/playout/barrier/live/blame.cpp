@@ -72,6 +72,12 @@ void Blame::note_store_began(Duration ago) {
   ages_forgotten_through_ = std::max(ages_forgotten_through_, rules_.sealed - std::max(ago - kMaxLiveAge, 0ns));
 }
 
+// Earlier instants no longer tell how long ago something was, and stores took the old era's last frames for late.
+void Blame::enter_era(ClusterTime present) {
+  hindered_at_ = held_up_at_ = std::nullopt;
+  if (in_lapse()) ages_forgotten_through_ = std::max(ages_forgotten_through_, present);
+}
+
 // The stores' word is held up too, so it may come a little after the hindrance, or as late as the lapse's end.
 void Blame::take_blame_if_hindered(ClusterTime falling_due) {
   if (in_lapse() && lapse_is_our_own()) hindered_at_ = std::max(hindered_at_, std::optional(falling_due));

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/core/limits.h"
+#include "playout/barrier/live/rough_frames.h"
 #include "playout/output/timing.h"
 
 namespace framealign {
@@ -40,7 +41,7 @@ void CameraRelease::unsubscribe() {
 
 void CameraRelease::enter_era(ClusterTime present) {
   windows_.enter_era(present);
-  blame_.enter_era();
+  blame_.enter_era(present);
   outlook_.reset();
 }
 
@@ -280,7 +281,8 @@ void CameraRelease::carry_out(LogWalk& walk, const InHand& item, Verdict verdict
 void CameraRelease::name_with_frame(const InHand& item, GapReason reason, Group& group) {
   const EntryHeader& header = item.entry.header;
   account_.add_gap(group, header.run, header.seq, header.seq, reason);
-  const bool is_doubtful = header.basis != Basis::none && !header.is_placed() && header.instant > rules_.sealed;
+  const bool is_bounded = header.basis != Basis::none || has_a_true_bound(header);
+  const bool is_doubtful = is_bounded && !header.is_placed() && header.instant > rules_.sealed;
   if (item.has_payload && rules_.keep_doubtful && is_doubtful)
     group.unaligned.push_back({&camera_, header, item.entry.payload});
 }

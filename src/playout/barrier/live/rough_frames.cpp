@@ -5,10 +5,13 @@
 
 namespace framealign {
 
-void place_if_rough(EntryHeader& frame, const View& view) {
+bool has_a_true_bound(const EntryHeader& frame) {
   constexpr Duration kLeastBoundOfAGuess = 1s;
-  const bool is_guess = std::chrono::microseconds(frame.bound_us) >= kLeastBoundOfAGuess;
-  if (frame.kind != EntryKind::unsynced || frame.is_placed() || is_guess) return;
+  return std::chrono::microseconds(frame.bound_us) < kLeastBoundOfAGuess;
+}
+
+void place_if_rough(EntryHeader& frame, const View& view) {
+  if (frame.kind != EntryKind::unsynced || frame.is_placed() || !has_a_true_bound(frame)) return;
   // Stores and credit go by the agent's instant, which errs early. An earlier one could be due before it was sent.
   const auto chosen = choose_instant(view, frame.rate, frame.capture, frame.capture, frame.instant + kInstantGrain);
   if (!chosen) return;
