@@ -10,4 +10,6 @@
 
 **Test.** `HeldShow.ACameraThatNoHeirTakesIsOwedTheTimeSinceItsGatewayStopped` and `SoIsSoundThatItsHeirDoesNotRecord`, and the tester's two scripts.
 
-**Cost.** The old folder then also gets the time between of the cameras that an heir has, and is made again if it was archived.
+**Cost.** The old folder then also gets the time between of the cameras that an heir has, and is made again if it was archived after a crash.
+
+**A regression, and what it leaves open.** At first the folder was made again after a clean stop too. On a second day with one camera fewer and the first day's disk taken away, the old recording then failed for ever, and the nodes kept the whole day for it. Asking the nodes whether it lacks anything would not help if the cameras start before the gateway. So a folder that was whole and has gone is let off, as before, and a dropped camera's time since the stop is then in no folder (`dropped_camera_of_an_archived_folder_loses_the_downtime`).

@@ -517,7 +517,8 @@ TEST_F(HeldShow, ACameraThatNoHeirTakesIsOwedTheTimeSinceItsGatewayStopped) {
   gateway.holds.succeed({recording("monday")});
   gateway.holds.follow({narrow});
   world.run_for(3s);
-  EXPECT_EQ(gateway.holds.last_run_of(recording("monday"), true), show::LastRun::owes_more);
+  EXPECT_EQ(gateway.holds.last_run_of(recording("monday"), false), show::LastRun::owes_more);
+  EXPECT_EQ(gateway.holds.last_run_of(recording("monday"), true), show::LastRun::owes_more_if_there);
 }
 
 TEST_F(HeldShow, SoIsSoundThatItsHeirDoesNotRecord) {
@@ -531,6 +532,7 @@ TEST_F(HeldShow, SoIsSoundThatItsHeirDoesNotRecord) {
   gateway.holds.succeed({recording("monday")});
   gateway.holds.follow({mute});
   world.run_for(3s);
+  EXPECT_EQ(gateway.holds.last_run_of(recording("monday"), true), show::LastRun::owes_more_if_there);
   EXPECT_EQ(gateway.holds.last_run_of(recording("monday"), false), show::LastRun::owes_more);
 }
 

@@ -178,7 +178,9 @@ class ShowEdits : public testing::TestWithParam<int>, protected Rig {
       return std::ranges::count(show_, each.first, show::hold_id_of) == 0;
     };
     for (auto& [id, take] : takes_ | std::views::filter(is_former)) {
-      const LastRun last_run = gateway_->holds.last_run_of(take.task, are_whole);
+      LastRun last_run = gateway_->holds.last_run_of(take.task, are_whole);
+      if (last_run == LastRun::owes_more_if_there)
+        last_run = take.folder != nullptr ? LastRun::owes_more : LastRun::may_be_gone;
       if (take.recorder) continue;
       if (take.folder != nullptr && last_run == LastRun::owes_more) take.folder->end = {};
       if (take.folder != nullptr || last_run == LastRun::owes_more) start(take);

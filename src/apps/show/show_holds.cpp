@@ -101,6 +101,7 @@ LastRun ShowHolds::last_run_of(const Task& former, bool is_whole) const {
   const auto found = withdrawn_.find(hold_id_of(former));
   const Heirs heirs = found != withdrawn_.end() ? found->second : Heirs::none;
   if (heirs == Heirs::have_all || (is_whole && heirs == Heirs::none)) return LastRun::may_be_gone;
+  if (is_whole && heirs == Heirs::have_their_shares) return LastRun::owes_more_if_there;
   return heirs == Heirs::none ? LastRun::needs_its_folder : LastRun::owes_more;
 }
 
@@ -280,13 +281,16 @@ void ShowHolds::hand_over(Recording& former, ClusterTime asked) {
 void ShowHolds::withdraw_hold(Recording& former, ClusterTime asked) {
   Debts taken;
   Heirs heirs = Heirs::none;
+  bool leave_out_sound = false;
   for (const Recording* heir : heirs_of(former)) {
     const Debts share = share_of(former.debts, cameras_of(heir->task));
-    const bool has_it = not_among(share, heir->debts).empty() && (has_sound(heir->task) || !has_sound(former.task));
-    if (heirs != Heirs::lack_some) heirs = has_it ? Heirs::have_their_shares : Heirs::lack_some;
+    if (heirs != Heirs::lack_some)
+      heirs = not_among(share, heir->debts).empty() ? Heirs::have_their_shares : Heirs::lack_some;
+    leave_out_sound |= has_sound(former.task) && !has_sound(heir->task);
     add(taken, heir->debts);
   }
-  if (heirs == Heirs::have_their_shares && not_among(former.debts, taken).empty()) heirs = Heirs::have_all;
+  if (heirs == Heirs::have_their_shares && !leave_out_sound && not_among(former.debts, taken).empty())
+    heirs = Heirs::have_all;
   if (!former.is_elsewhere) withdrawn_[hold_id_of(former.task)] = heirs;
   const std::optional<Hold>& word = former.keeper->earlier_word();
   if (!word || word->state != HoldState::expected) return;

@@ -189,8 +189,10 @@ void Supervisor::stand_in_or_finish(Running& running) const {
   } else {
     Program program = command_for(running.last_task);
     const LastRun last_run = options_.last_run_of(running.last_task, running.is_whole);
-    if (last_run != LastRun::needs_its_folder)
-      program.words.emplace(program.words.begin(), last_run == LastRun::owes_more ? "--owes-more" : "--may-be-gone");
+    if (last_run == LastRun::owes_more || last_run == LastRun::owes_more_if_there)
+      program.words.emplace(program.words.begin(), "--owes-more");
+    if (last_run == LastRun::may_be_gone || last_run == LastRun::owes_more_if_there)
+      program.words.emplace(program.words.begin(), "--may-be-gone");
     program.words.emplace(program.words.begin(), cli::kRetiredWord);
     program.runs_to_its_end = running.is_finishing = true;
     running.command.want(std::move(program));

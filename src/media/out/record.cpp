@@ -476,7 +476,7 @@ Result<bool> end_without_writing(const Selection& selection, const RecordOptions
   return LedgerClient::open(selection, false).and_then([&](const std::unique_ptr<LedgerClient>& client) {
     FormerHold hold(*client, options.hold, selection.output.name);
     return hold.is_open().and_then([&](bool is_open) -> Result<bool> {
-      if (is_open && !state && options.owes_more) return false;
+      if (is_open && !state && options.owes_more && !options.may_be_gone) return false;
       if (is_open && !state && !options.may_be_gone) {
         return failure("{} has gone, and may lack frames; bring it back, or give it up with `finish --without`",
                        options.to.folder.string());

@@ -17,7 +17,8 @@ struct RecordOptions {
   std::function<void()> on_begun = [] {};  // its start is on the disk
   // It is retired, and lacks nothing that its heirs do not owe. Otherwise a missing folder may be on an unmounted disk.
   bool may_be_gone = false;
-  // It is retired, and its heirs lack something. So it goes up to the present, in a new folder if its own has gone.
+  // It is retired, and its heirs lack something. So it goes up to the present, in a new folder if its own has gone
+  // and may not be.
   bool owes_more = false;
 };
 
