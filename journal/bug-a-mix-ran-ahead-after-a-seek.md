@@ -15,7 +15,7 @@ It also keeps the source's own flush out. A mixer goes on only if each input's l
 
 ## Test
 `test_a_mix_does_not_run_ahead_while_its_other_input_is_slow_to_seek`, which holds the other input's seek up for 250 ms. Without the fix, the mix was 4.4 s ahead of the clock at the first seek.
-On four cores with four busy loops, all stalled for up to 300 ms every 2 s, the test that CI refused failed 3 times in 24 before, by 9 to 10 s. Afterwards all six tests of seeks passed 20 times in 20.
+On four cores with four busy loops, all stalled for up to 300 ms every 2 s, the test that CI refused failed 3 times in 24 before, by 9 to 10 s. Afterwards all eight tests of seeks passed 20 times in 20.
 
 ## What was tried
 The first fix had the source wait while any mixer downstream was stopped. A model that tested it put a closed valve before one mixer, which then never ends its seek, and every branch stood still. `test_a_mixer_that_never_ends_its_seek_holds_up_no_other_branch` has that case.
