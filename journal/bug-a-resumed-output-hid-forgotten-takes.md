@@ -14,7 +14,7 @@ The note has the last 64 takes, but for its last 200 ms. The output took the lis
 
 ## Fix
 
-The nodes' map of the day begins after the era in which the cursor was taken only if they have lost their disks since. The output then gives each camera one `lost` gap of run 0.
+The nodes' map of the day begins after the era in which the cursor was taken only if they have lost their disks since. The output then gives each camera one `lost` gap of run 0, and its hold tells `finish`, which the first version left out.
 
 ## Test
 
@@ -26,4 +26,4 @@ A longer note only moves the limit, and cannot cover the last 200 ms. The gap wa
 
 ## Cost
 
-The gap comes even if the notes were whole. An output that keeps running through the loss remembers the earlier map, and gets none, which `cut_off_output_hides_forgotten_takes` shows.
+The gap comes even if the notes were whole, and `finish` then needs `--accept-losses`. An output that keeps running through the loss remembers the earlier map, and gets none, which `cut_off_output_hides_forgotten_takes` shows.

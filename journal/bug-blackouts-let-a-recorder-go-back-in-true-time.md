@@ -30,3 +30,8 @@ Our first fix for the B-frame broke its bundle, which cost the frames that had l
 
 ## Cost
 Past 16 restarts of all nodes within the history, the frames of eras under 5.4 s long become `unsynced`, as was always meant.
+
+## Trying it again
+
+It no longer shows. 240 simulated shows each had 13 to 18 power losses of all nodes in about a minute, three in four onto empty or old disks, and most also cut off a machine or an output.
+Their live outputs, recorders and replays all kept true order, as did those of `sim --explore 500 --seed 77000 --blackouts`. It was not tried again on real processes.

@@ -14,13 +14,15 @@ Copies waited whenever the held frames were within a quarter of the ring from be
 
 ## Fix
 
-They wait only once under 2 minutes are left. Until then such a ring takes copies of the usual history, and never overwrites a held frame for one.
+They wait only once under 2 minutes, an eighth of the ring or 512 MiB are left. Until then such a ring takes copies of the usual history, and never overwrites a held frame for one.
 
 ## Test
 
-`TrailingRecorder.OneThatIsForgottenDoesNotHoldRepairUpWhileNearlyFullRingsHaveTimeLeft`.
+`TrailingRecorder.OneThatIsForgottenDoesNotHoldRepairUpWhileNearlyFullRingsHaveTimeLeft` and `RepairLeavesOneThatIsAwayAnEighthOfEachRing`.
 
 ## What was tried
+
+The first version went by time alone. A model that tested it killed a node in a lull, when any room seems to last, and repair filled small rings to their last segment.
 
 `forgotten_output_stops_repair` still fails, and no fix can pass it. Three rings that are nearly full hold half as much again as two can, so held frames must stay on one disk or be destroyed.
 Keeping a third of each disk back for that would make a recording lose frames for certain, with room to spare.
@@ -30,4 +32,4 @@ The test now also asks both rings for every frame after the later of their horiz
 
 ## Cost
 
-Those copies shorten the time that a stopped recording has left, though not below 2 minutes.
+Those copies can take half of the last quarter, which a stopped recording would otherwise have had.

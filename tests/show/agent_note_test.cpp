@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "playout/output/cursor.h"
 #include "show/catalog_watch.h"
 #include "show/encoder.h"
 #include "show/spool_fixtures.h"
@@ -144,6 +145,8 @@ TEST_F(Note, AResumedOutputHasAGapForTakesThatNeitherTheNodesNorTheNoteRemember)
   const std::vector<Position> taken = make_more_takes_than_a_note_has();
   lose_every_disk_and_restart_the_machine();
   const Fates fates(put_down(rig.add_viewer(options)), taken);
+  const CameraPlaces places = decode_cursor(options.cursor).value().tracks.at(0).places.value();
+  EXPECT_TRUE(places.missed_uncounted);  // which its hold tells `finish`
   EXPECT_GT(fates.unmentioned, 0U);
   EXPECT_EQ(fates.blanket_gaps, 1U);
   EXPECT_EQ(Fates(put_down(rig.add_viewer(options)), {}).blanket_gaps, 0U);

@@ -140,6 +140,28 @@ TEST(TrailingRecorder, OneThatIsForgottenDoesNotHoldRepairUpWhileNearlyFullRings
   EXPECT_EQ(rig.world.count_of("ring_segment_reused"), reused);
 }
 
+// In a lull any room seems to last, but the show may go on.
+TEST(TrailingRecorder, RepairLeavesOneThatIsAwayAnEighthOfEachRing) {
+  constexpr uint64_t kRingBytes = uint64_t{1} << 30;
+  Rig rig(kRingBytes);
+  Machine& machine = rig.on_air(rig.add_machine("0"));
+  std::vector<std::string> cameras{"0"};
+  for (int camera = 1; camera < 6; ++camera) machine.add_camera(cameras.emplace_back(std::to_string(camera)));
+  Viewer& away = rig.add_viewer({.cameras = cameras, .mode = OutputMode::complete});
+  rig.world.run_for(5s);
+  away.computer.cut_off();
+  machine.frame_bytes = 200'000;
+  const auto used = [&] {
+    return std::max(rig.seats[0].node->report().store.used_bytes, rig.seats[2].node->report().store.used_bytes);
+  };
+  while (used() <= kRingBytes / 4 * 3) rig.world.run_for(100ms);
+  machine.stop_encoder();
+  rig.world.run_for(15s);
+  rig.seats[1].computer->lose_power();
+  rig.world.run_for(1min);
+  EXPECT_LE(used(), kRingBytes / 8 * 7);
+}
+
 TEST(TrailingRecorder, DISABLED_GetsABacklogThatIsLargerThanFullRings) {
   Rig rig(uint64_t{512} << 20);
   rig.on_air(rig.add_machine("healthy")).frame_bytes = 200'000;

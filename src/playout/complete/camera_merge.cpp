@@ -499,8 +499,9 @@ void CameraMerge::seal(Group& group, const Patience& patience) {
 }
 
 void CameraMerge::name_forgotten_runs(Group& group) {
-  if (std::exchange(owes_forgotten_gap_, false))
-    group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost});
+  if (!std::exchange(owes_forgotten_gap_, false)) return;
+  group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost});
+  missed_uncounted_ |= !rules_.is_replay;
 }
 
 // Nothing tells how many more frames the run had, or whether its machine still has them.

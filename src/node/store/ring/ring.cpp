@@ -552,7 +552,13 @@ bool Ring::is_refusing() const {
 }
 
 // The last quarter of a large disk can take hours to fill, for which new frames must not stay on one disk.
-bool Ring::copies_must_wait() const { return pressed_ && !overwrites_lacked_ && time_left_ < kDefaultHistory; }
+// In a lull any room seems to last, so they also leave the recording a share of the ring.
+bool Ring::copies_must_wait() const {
+  if (!pressed_ || overwrites_lacked_) return false;
+  const uint64_t kept = std::max(capacity() / kRiskyShare, kGrowthBytes);
+  return time_left_ < kDefaultHistory ||
+         room_before(lacked_from_.value_or(newest_)) <= kept + from_repair_.queued_bytes;
+}
 
 void Ring::note_lacked_from(std::optional<ClusterTime> rank, Duration time_left) {
   lacked_from_ = rank;
