@@ -1,3 +1,5 @@
+#include "cluster/conductor/members.h"
+
 #include <algorithm>
 
 #include "conductor/cluster.h"
@@ -12,6 +14,18 @@ class Members : public Cluster {
     run_for(5s);
   }
 };
+
+TEST(RecalledMembers, CountOnlyWhereNothingElseListsTheMembers) {
+  const std::vector<Member> recalled{{"a", {"one", 1}}, {"renamed", {"one", 1}}, {"", {"two", 1}}, {"d", {"four", 1}}};
+  const View blank{.members = {recalled[0]}};
+  View view = blank;
+  EXPECT_TRUE(conductor::add_recalled_members(view, recalled));
+  EXPECT_EQ(view.members, (std::vector<Member>{recalled[0], {"d", {"four", 1}, MemberState::absent}}));
+  EXPECT_TRUE(view.newer_than(blank));
+  EXPECT_FALSE(conductor::add_recalled_members(view, recalled));
+  for (View informed : {View{.era = 9}, View{.version = 1'800'000'000'000'000'000}})
+    EXPECT_FALSE(conductor::add_recalled_members(informed, recalled));
+}
 
 TEST_P(Members, AHundredJoinAndTheViewThenRests) {
   while (nodes.size() < 100) join();

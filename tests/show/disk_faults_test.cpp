@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/wire/recalled_members.h"
 #include "node/store/ring/ring_format.h"
 #include "show/promote.h"
 #include "show/rig.h"
@@ -264,6 +265,43 @@ TEST_F(DiskFaultsTest, AddedNodesAreRememberedThroughABlackout) {
               testing::Contains(Member{"added", seats[added].computer->address(), MemberState::absent}));
   start_node(added);
   EXPECT_TRUE(becomes_ready(1));
+}
+
+TEST_F(DiskFaultsTest, AnAgentRemembersThemThroughALossOfEverySeatsDisk) {
+  const size_t added = add_node("added");
+  ASSERT_TRUE(becomes_ready(added));
+  world.run_for(1s);
+  for (const Seat& seat : seats) seat.computer->lose_power();
+  for (const size_t index : order_) wipe(index);
+  const size_t saved = machine_.saved.size();
+  EXPECT_FALSE(becomes_ready(1));
+  EXPECT_THAT(report_of(1).store.catching_up_with, testing::ElementsAre("added"));
+  EXPECT_GT(machine_.saved.size(), saved + 1000);
+  start_node(added);
+  EXPECT_TRUE(becomes_ready(1));
+}
+
+TEST_F(DiskFaultsTest, AGuestsAgentCannotMakeThemUp) {
+  for (const size_t index : order_) wipe(index);
+  std::deque<Caller> agents;
+  for (const std::string cameras : {"guest-*", "*"}) {
+    Host& host = machine_.computer.start_process("agent", {.role = Role::agent, .cameras = {cameras}});
+    const Caller& agent =
+        agents.emplace_back(host, seats[0].computer->address(), Hello{.purpose = Purpose::control, .name = "agent"});
+    wire::send(*agent.link, RecalledMembers{{{"of " + cameras, {"far", static_cast<uint16_t>(agents.size())}}}});
+  }
+  world.run_for(10s);
+  const std::vector<Member> members = report_of(1).view.members;
+  EXPECT_EQ(std::ranges::count(members, "of guest-*", &Member::name), 0);
+  EXPECT_EQ(std::ranges::count(members, "of *", &Member::name), 1);
+}
+
+TEST_F(DiskFaultsTest, DISABLED_TheyAreRememberedThoughNoAgentRuns) {
+  ASSERT_TRUE(becomes_ready(add_node("added")));
+  end_the_show(1s);
+  for (const Seat& seat : seats) seat.computer->lose_power();
+  for (const size_t index : order_) wipe(index);
+  EXPECT_FALSE(becomes_ready(1));
 }
 
 TEST_F(DiskFaultsTest, ANodeThatIsGoneIsNotAwaitedOnceTheRingsHaveOutlivedItsFrames) {

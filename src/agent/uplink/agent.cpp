@@ -29,7 +29,9 @@ class CaptureAgent final : public Agent {
         follower_(host, options.nodes, hello_, [this] { on_view(); }),
         spool_(open_spool(host, options, source_)),
         uplink_(host, hello_, source_, follower_.view(), *clock_, options.backlog, spool_.get()),
-        upkeep_(host, kAgentTick, [this] { maintain(); }) {}
+        upkeep_(host, kAgentTick, [this] { maintain(); }) {
+    follower_.remind_nodes_of_members();
+  }
 
   Result<> open(const AgentOptions& options) {
     uplink_.announcer().note_key(options.key_cameras);

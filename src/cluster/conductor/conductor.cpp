@@ -120,6 +120,10 @@ class NodeConductor final : public Conductor {
     take_phases(report.era, beat::samples_of(agent_instance, report, hash_of(key)));
   }
 
+  void recall_members(std::span<const Member> members) override {
+    if (View next = view_; add_recalled_members(next, members)) publish(std::move(next));
+  }
+
   Link::Handler* adopt(std::unique_ptr<Link> link, const Hello& hello) override {
     return links_.adopt(std::move(link), hello);
   }

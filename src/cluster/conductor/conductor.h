@@ -42,6 +42,8 @@ class Conductor {
   virtual void note_horizon(ClusterTime horizon) = 0;        // its ring has overwritten the frames before this
   virtual void note_skips(std::span<const Skip> skips) = 0;  // that its disk has kept
   virtual void on_phase_report(uint64_t agent_instance, const PhaseReport& report, const KeyId& key) = 0;
+  // They count only while no disk and no conductor has told this node of the members.
+  virtual void recall_members(std::span<const Member> members) = 0;
   // Takes over a link whose Hello said Purpose::conduct; its peer may act as a node. Null if the link was dropped.
   virtual Link::Handler* adopt(std::unique_ptr<Link> link, const Hello& hello) = 0;
 

@@ -43,4 +43,18 @@ std::vector<Member> revise_members(const std::vector<Member>& members, const Sta
   return revised;
 }
 
+// The version counts them, so that a seat which has heard of more is the better informed. A disk's is far higher.
+bool add_recalled_members(View& view, std::span<const Member> recalled) {
+  if (view.era != 0 || view.version > kMaxMembers) return false;
+  const uint64_t before = view.version;
+  for (const Member& node : recalled) {
+    const auto is_it = [&](const Member& member) { return member.name == node.name || member.address == node.address; };
+    const bool is_valid = check_name(node.name) && !node.address.is_local_socket() && !node.address.host.empty();
+    if (!is_valid || view.members.size() >= kMaxMembers || std::ranges::any_of(view.members, is_it)) continue;
+    view.members.push_back({node.name, node.address, MemberState::absent});
+    ++view.version;
+  }
+  return view.version != before;
+}
+
 }  // namespace framealign::conductor

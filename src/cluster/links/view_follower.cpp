@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/wire/recalled_members.h"
 #include "time/clock/day_map.h"
 
 namespace framealign {
@@ -29,6 +30,7 @@ Result<> ViewFollower::Source::handle(Message& message) {
       last_current = host().now();
       was_ever_current = true;
     }
+    if (owner_.reminds_ && view.era == 0 && owner_.view_.era != 0) send(RecalledMembers{owner_.view_.members});
     owner_.take(std::move(view));
     return {};
   });

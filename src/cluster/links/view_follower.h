@@ -20,6 +20,7 @@ class ViewFollower {
   ViewFollower(Host& host, std::vector<Address> seeds, Hello hello, std::function<void()> on_view);
 
   void maintain(MachineTime now);
+  void remind_nodes_of_members() { reminds_ = true; }  // for an agent
   const View& view() const { return view_; }
   bool in_touch() const;        // otherwise the view may be old
   Duration distance() const;    // the longest idle round trip to a node that it follows
@@ -60,6 +61,7 @@ class ViewFollower {
   std::vector<Address> seeds_;
   uint64_t turn_;
   View view_;
+  bool reminds_ = false;
   std::map<Address, std::string> problems_;  // the latest of each node, since one last answered
   std::vector<std::unique_ptr<Source>> sources_;
   std::unique_ptr<Source> candidate_;  // in another domain, while the sources share one

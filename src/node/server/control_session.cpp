@@ -1,5 +1,6 @@
 #include "node/server/control_session.h"
 
+#include "base/core/camera_choice.h"
 #include "base/core/limits.h"
 
 namespace framealign {
@@ -30,7 +31,7 @@ Result<> ControlSession::on_message(Message& message) {
   if (CatalogPort::handles(message)) return catalog_.on_message(message);
   if (message.body.size() > kMaxRequestBytes) return failure("a report has at most {} bytes", kMaxRequestBytes);
   return wire::dispatch<Heartbeat, FollowView, PhaseReport, AgentReport, OutputReport, ShowReport, ListCameras,
-                        StatusRequest, KeepLogbook, Dismiss, Command, CatchUpRequest>(
+                        StatusRequest, KeepLogbook, Dismiss, Command, CatchUpRequest, RecalledMembers>(
       message, [this](auto& body) { return handle(body); });
 }
 
@@ -66,6 +67,13 @@ Result<> ControlSession::handle(const PhaseReport& report) {
   return require(Action::publish, "publish").map([&] {
     conductor_.on_phase_report(instance_, report, link_.peer().key_id);
   });
+}
+
+// A guest could otherwise keep the cluster from ever being ready.
+Result<> ControlSession::handle(const RecalledMembers& recalled) {
+  if (link_.peer().may(Action::publish) && key_covers(link_.peer().cameras, {"*"}))
+    conductor_.recall_members(recalled.members);
+  return {};
 }
 
 template <class Report>

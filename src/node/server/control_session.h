@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/wire/recalled_members.h"
 #include "cluster/conductor/conductor.h"
 #include "cluster/links/session.h"
 #include "node/catalog/catalog_port.h"
@@ -26,6 +27,7 @@ class ControlSession : public Session {
   Result<> handle(const Heartbeat& heartbeat);
   Result<> handle(const FollowView& request);
   Result<> handle(const PhaseReport& report);
+  Result<> handle(const RecalledMembers& recalled);
   Result<> handle(AgentReport& report);
   Result<> handle(OutputReport& report);
   Result<> handle(ShowReport& report);
