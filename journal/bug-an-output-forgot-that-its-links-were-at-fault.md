@@ -18,12 +18,12 @@ The proof belongs to the output, and stands until some store answers promptly. Q
 
 ## Test
 
-The scenarios `camera-is-added-on-a-starved-link` over 20 seeds, `node-dies-as-an-output-is-cut-off` and `frames-queue-on-two-links-of-an-output`. The first show now passes all 200 seeds, and the last 59 of 60.
+The scenarios `camera-is-added-on-a-starved-link` over 20 seeds, `node-dies-as-an-output-is-cut-off` and `frames-queue-on-two-links-of-an-output`. The first show now passes all 200 seeds, and the last 192 of 200.
 
 ## What was tried
 
 Counting frames that reached a store under 25 ms before they were due as on their way changed none of those shows, and was taken out.
-A queue that comes and goes between two credits is still not seen, so `slow_output_is_called_missed` stays, with the one seed that fails. Stores would have to stamp each message for that.
+A queue that comes and goes between two credits is still not seen, so `slow_output_is_called_missed` stays, as a sweep of that show. Stores would have to stamp each message for that.
 
 ## Cost
 

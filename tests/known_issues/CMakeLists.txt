@@ -87,7 +87,7 @@ known_issue(seat_dies_as_another_leaves 3 tests/conductor/conductor_tests --gtes
 known_issue(servers_need_a_nodes_key 20)
 known_issue(shallow_switch_sheds_cameras 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/shallow_switch_sheds_cameras.toml)
 known_issue(short_hole_in_rough_sound_is_not_filled 3 tests/media/media_tests --gtest_also_run_disabled_tests --gtest_filter=FileTimes.DISABLED_AShortHole*)
-known_issue(slow_output_is_called_missed 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/slow_output_is_called_missed.toml)
+known_issue(slow_output_is_called_missed 100 framealign sim tests/scenarios/frames-queue-on-two-links-of-an-output.toml --explore 300 --seed 61 --no-shrink --stop-at-first --jobs 1)
 known_issue(slow_recovery_stays_out_of_groups 3 tests/capture/capture_tests --gtest_also_run_disabled_tests --gtest_filter=WrongStamps.DISABLED_AnEncoderThatTakes*)
 known_issue(slower_path_with_fresh_stamps 3 tests/media/media_tests --gtest_also_run_disabled_tests --gtest_filter=DeclaredDelay.DISABLED_AReconnection*)
 known_issue(small_link_freezes_kept_camera 10 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/small_link_freezes_kept_camera.toml --explore 500 --seed 1 --no-shrink --stop-at-first --jobs 1)
