@@ -31,6 +31,7 @@ known_issue(cluster_waits_for_a_retired_seat 10 framealign sim --explore 1 --see
 known_issue(copy_takes_a_cut_off_namesakes_hold 3 tests/ledger/ledger_tests --gtest_also_run_disabled_tests --gtest_filter=KeptForAnOutput.DISABLED_ItsOwnHold*)
 known_issue(crashed_copy_leaves_a_hold 3 tests/ledger/ledger_tests --gtest_also_run_disabled_tests --gtest_filter=KeptForAnOutput.DISABLED_NoHold*)
 known_issue(cut_off_output_hides_forgotten_takes 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=Note.DISABLED_SoHasOne*)
+known_issue(dead_agents_socket_fails_finish 120)
 known_issue(dropped_camera_of_an_archived_folder_loses_the_downtime 100)
 known_issue(early_anchors_pass_for_buffering 3 tests/capture/capture_tests --gtest_also_run_disabled_tests --gtest_filter=IntakeTest.DISABLED_NorDoOnes*)
 known_issue(emptied_folder_repeats_beside_a_silent_machine 3 tests/verdicts/verdicts_tests --gtest_also_run_disabled_tests --gtest_filter=HeldShow.DISABLED_AnEmptiedFolder*)
