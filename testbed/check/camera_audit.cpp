@@ -365,11 +365,8 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
     }
     case GapReason::slow_output: {
       // A machine in trouble may reach only the slow node in time, whose cable is then one of the output's links.
-      // Two slow nodes look just like its own slow link, which is to blame for any frame that was not late.
-      const Duration margin =
-          faults_.cluster().crowded.overlaps({fact.handed, due}) ? kUsualMargin : margin_for_reasons();
       const bool at_a_slow_node =
-          fact.handed + margin <= due && faults_.cluster().narrow_node.overlaps({fact.handed, due});
+          fact.handed + margin_for_reasons() <= due && faults_.cluster().narrow_node.overlaps({fact.handed, due});
       // With two nodes out of reach, an output cannot tell their fault from its own link's.
       return unless(output_.faults.link.slowed(until_missed) || (output_.info.transit > 0ns && fact.handed < due) ||
                         output_.faults.trouble.overlaps(until_missed) || nodes_were_out || at_a_slow_node,

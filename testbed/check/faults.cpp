@@ -139,6 +139,13 @@ Spans with_fewer_members(const RunInfo& run, uint32_t enough) {
   return result;
 }
 
+// The seats are spread evenly over the domains.
+size_t most_seats_in(size_t domains, const RunInfo& run) {
+  const size_t seats = seats_for(run.nodes);
+  const size_t all = run.racks > 1U ? run.racks.value_or(1) : run.nodes;
+  return domains * (seats / all) + std::min(domains, seats % all);
+}
+
 // A wiped seat has no vote until a majority admits it, or every seat is there. So it and an absent one are two faults.
 void add_waits_for_admission(const RunInfo& run, const SpansByNode& down, Spans& leaderless) {
   const uint32_t seats = seats_for(run.nodes);
@@ -153,7 +160,7 @@ void add_waits_for_admission(const RunInfo& run, const SpansByNode& down, Spans&
             info.from < away.until && later_by(info.until, kNodeRecovery) > away.from)
           wiped.emplace(unit, info.from);
       }
-      if (absent >= seats || wiped.empty() || (wiped.size() < seats / 2 && run.racks <= 1U)) continue;
+      if (absent >= seats || wiped.empty() || most_seats_in(wiped.size() + 1, run) <= seats / 2) continue;
       const TrueTime last_wipe = std::ranges::max(wiped | std::views::values);
       leaderless.add({std::max(away.from, last_wipe), later_by(away.until, kClusterRecovery)});
     }
