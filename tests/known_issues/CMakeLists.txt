@@ -51,6 +51,7 @@ known_issue(first_era_has_a_forgotten_ones_number 3 tests/show/show_tests --gtes
 known_issue(first_frame_of_a_take_has_no_late_mark 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/first_frame_of_a_take_has_no_late_mark.toml)
 known_issue(forgotten_output_stops_repair 160)
 known_issue(guest_passes_for_a_machine 50)
+known_issue(handovers_on_busy_hosts_begin_eras 3 tests/sim/sim_tests --gtest_also_run_disabled_tests --gtest_filter=BusyCloud.DISABLED_*)
 known_issue(heavy_cameras_on_a_lossy_uplink 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/heavy_cameras_on_a_lossy_uplink.toml)
 known_issue(heavy_output_on_a_path_that_turns_bad 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/heavy_output_on_a_path_that_turns_bad.toml --explore 10 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(heavy_recorders_fall_behind 10 framealign sim --explore 1 --seed 3100441 --no-shrink --jobs 1)
