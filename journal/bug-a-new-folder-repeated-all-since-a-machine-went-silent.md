@@ -15,3 +15,5 @@
 **Cost.** One appended field. The gateway's downtime is in both folders.
 
 **Still open.** If the old folder has gone, or is on another machine, some folder must begin at the silent machine's last word to get its backlog, and repeats the other cameras from there.
+
+**A regression.** At first the backlog was left to the old folder even if its disk had gone, and then went nowhere. The gateway now looks for that folder first (`HeldShow.ButItGoesToTheNewOneIfTheOldHasGone`). One that is there but cannot be written keeps the backlog waiting on the nodes until it is mended.

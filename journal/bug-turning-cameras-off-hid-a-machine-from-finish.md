@@ -14,4 +14,4 @@
 
 **Cost.** A machine that was retired before the show takes `finish --without`, unless its cameras' blocks are deleted.
 
-**Still open.** That is so on every later day (`retired_machine_is_awaited_on_every_later_day`, which fails on d271e5fb too). Remembering a goodbye or a `--without` was considered and left: the machine may be put back on a later day and boot cut off, and once that show has ended its file and the catalog are the same as for one that stayed retired.
+**Still open.** That is so on every later day (`retired_machine_is_awaited_on_every_later_day`). It was so before for a show that ends with all cameras off, and is now so however it ends. A false "safe" is worse, so the fix stays. Remembering a goodbye or a `--without` was considered and left: the machine may be put back on a later day and boot cut off, and once that show has ended its file and the catalog are the same as for one that stayed retired.

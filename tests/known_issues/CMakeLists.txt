@@ -82,6 +82,7 @@ known_issue(path_that_lengthens 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/pat
 known_issue(pictures_before_a_first_keyframe_are_not_saved 80)
 known_issue(piped_reader_misses_a_new_codec 50)
 known_issue(preview_misses_kept_frames 10 framealign sim scenarios/shortage/switcher-outranks-previews.toml --explore 30 --seed 1 --no-shrink --stop-at-first --jobs 1)
+known_issue(pulled_power_leaves_yesterdays_recording_owed 100)
 known_issue(queue_through_handovers_unsyncs 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/queue_through_handovers_unsyncs.toml)
 known_issue(record_begins_under_a_mount_point 80)
 known_issue(recorder_crowds_out_a_live_output 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/recorder_crowds_out_a_live_output.toml --explore 10 --seed 1 --no-shrink --stop-at-first --jobs 1)

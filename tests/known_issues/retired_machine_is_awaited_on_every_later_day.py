@@ -47,7 +47,7 @@ def check(control):
     need(wait_for(lambda: files_of(show.path('second'), 'wide'), 40), 'the second recording did not begin')
     time.sleep(5)
     note(f'problems: {show.problems()}')
-    reload(cameras + record_block(['*'], 'second') + OVER, stage, gateway)
+    need(stop_all([stage]) == [0], 'the agent did not stop')
     first, _ = show.tell('finish', '--timeout', 10)
     need(show.tell('finish', '--timeout', 10, '--without', 'booth')[0] == 0, 'something else is awaited')
     again, _ = show.tell('finish', '--timeout', 10)

@@ -31,7 +31,7 @@ class HeldShow : public testing::Test, protected Rig {
   struct Gateway {
     Gateway(Host& host, std::vector<Address> nodes)
         : follower(host, std::move(nodes), Hello{.name = "truck"}, [] {}),
-          holds(host),
+          holds(host, [](const show::Task& task) { return task.place != "gone"; }),
           upkeep(host, 50ms, [this, &host] {
             follower.maintain(host.now());
             holds.maintain(follower.view());
@@ -554,6 +554,21 @@ TEST_F(HeldShow, ASilentMachinesBacklogIsLeftToTheOldFolderSoThatTheNewOneRepeat
   HoldKeeper asker(desk_.start_process(), show::hold_id_of(recording("tuesday")), "iso");
   world.run_until([&] { return asker.maintain(gateway.follower.view()), asker.knows_earlier_word(); }, 3s);
   EXPECT_NEAR(to_seconds(stopped - asker.earlier_word().value().from), 4, 4);
+}
+
+TEST_F(HeldShow, ButItGoesToTheNewOneIfTheOldHasGone) {
+  start_cameras(1);
+  const Machine& silent = on_air(add_machine("cam1"));
+  start_recorder(show::hold_id_of(recording("gone")));
+  world.run_for(5s);
+  silent.computer.cut_off();
+  world.run_for(30s);
+  kill_recorder();
+  Gateway gateway(desk_.start_process(), nodes());
+  gateway.holds.succeed({recording("gone")});
+  gateway.holds.follow({recording("tuesday")});
+  world.run_for(3s);
+  EXPECT_EQ(gateway.holds.last_run_of(recording("gone"), false), show::LastRun::may_be_gone);
 }
 
 TEST_F(HeldShow, AGatewayThatStartsLeavesARecordersHoldAlone) {

@@ -255,8 +255,9 @@ void ShowHolds::hand_over(Recording& former, ClusterTime asked) {
   const bool has_stopped = former.is_left_over && word.to == Hold::kOpenEnded && word.written_through != ClusterTime{};
   const bool goes_on = word.state == HoldState::recording && !has_stopped;
   const Debts left = goes_on ? between(asked_by(former.task, asked), {}, asked + 1ns) : former.debts;
-  // What a silent machine holds from before that stays with the old folder, unless its own machine may be dead too.
-  const Debts later = between(left, former.is_elsewhere ? ClusterTime{} : std::min(word.heard_through, asked - 1ns));
+  // What a silent machine holds from before that stays with the old folder, if that can still take it.
+  const bool keeps_backlog = !former.is_elsewhere && folder_is_there_ && folder_is_there_(former.task);
+  const Debts later = between(left, keeps_backlog ? std::min(word.heard_through, asked - 1ns) : ClusterTime{});
   const bool is_of_an_earlier_release =
       former.is_left_over && word.written_through == ClusterTime{} && !word.is_reminder();
   for (Recording* heir : heirs_of(former)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -18,7 +19,10 @@ namespace framealign::show {
 // cameras.
 class ShowHolds {
  public:
-  explicit ShowHolds(Host& host) : host_(host) {}
+  using FolderTest = std::function<bool(const Task& recording)>;  // whether its folder is in place
+
+  explicit ShowHolds(Host& host, FolderTest folder_is_there = {})
+      : host_(host), folder_is_there_(std::move(folder_is_there)) {}
 
   // Before the first `follow`: the recordings that the last gateway ran. Their new heirs begin where their files stop.
   void succeed(const std::vector<Task>& recordings);
@@ -64,6 +68,7 @@ class ShowHolds {
   bool awaits_predecessor(const Recording& recording) const;
 
   Host& host_;
+  FolderTest folder_is_there_;
   std::vector<Task> elsewhere_;  // the other machines' recordings
   std::set<HoldId> new_elsewhere_;
   std::set<std::string> shows_cameras_;

@@ -151,6 +151,11 @@ std::optional<Plan> ShowRunner::last_good_plan() const {
   return kept ? wire::decode<Plan>(bytes_of(*kept)) : std::nullopt;
 }
 
+bool ShowRunner::folder_is_there(const Task& recording) const {
+  std::error_code counts_as_gone;
+  return fs::exists(options_.file.parent_path() / recording.place / "record.state", counts_as_gone);
+}
+
 // One that never began is only in the last plan.
 void ShowRunner::take_over_recordings() {
   const Plan last = last_good_plan().value_or(Plan{});

@@ -44,6 +44,7 @@ class ShowRunner {
   void run();
   void load();
   std::optional<Plan> last_good_plan() const;
+  bool folder_is_there(const Task& recording) const;
   void take_over_recordings();
   void begin_reporting();
   std::vector<Task> share_of(const Plan& plan) const;
@@ -59,7 +60,7 @@ class ShowRunner {
   std::unique_ptr<WatchHandle> hangups_;
   std::optional<Supervisor> supervisor_;
   std::optional<ViewFollower> follower_;  // from when there is a file
-  ShowHolds holds_{*host_};
+  ShowHolds holds_{*host_, std::bind_front(&ShowRunner::folder_is_there, this)};
   std::vector<Task> all_tasks_;  // of every machine
   ShowReport report_;
   MachineTime began_ = host_->now();
