@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""One node is down. A machine is cut off for a few seconds, and its agent crashes in the first of them. When the link is
+"""One node is down. A machine is cut off briefly, and its agent crashes at once. Once the link is
 back, a new agent closes the old one, and a complete output goes on. The machine's kernel then resends what the dead
 agent's sockets still held, and the nodes take it. The output calls those frames `late`, though they were never
 acknowledged, and `finish` fails for good with "lacks N frames: dropped" (P19, P198, P229). With all nodes up they are
