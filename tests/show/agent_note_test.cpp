@@ -79,6 +79,15 @@ TEST_F(Note, NorDoesOneFromAReleaseThatWroteNone) {
   EXPECT_EQ(output.gapped(GapReason::source_ended), 0U);
 }
 
+TEST_F(Note, DISABLED_NotEvenWhileTheOriginalIsCutOff) {
+  rig.world.run_for(3s);
+  Machine& copy = copy_machine();
+  copy.note_file.contents() = {};
+  cut_off(machine, 5s);
+  copy.start_agent();
+  EXPECT_FALSE(rig.world.run_until([&] { return !catalog().is_open(first); }, 15s));
+}
+
 TEST_F(Note, AnAgentThatCrashedWithoutOneIsStillClosed) {
   rig.world.run_for(3s);
   machine.kill_agent();
