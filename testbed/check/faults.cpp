@@ -383,7 +383,7 @@ bool Faults::coasted_too_long(uint32_t camera, Span span) const {
          blind_until - queue->from > std::min(queue->from - measuring_since, kLongestCoast);
 }
 
-// A node that restarts while the others' queues stand has its time through one of them.
+// If all nodes with clear paths are down at once while the others' queues stand, they have their time through those.
 Duration Faults::floor_at_every_node(TrueTime time) const {
   std::optional<Duration> least;
   TrueTime standing_since = TrueTime::min();
@@ -393,11 +393,15 @@ Duration Faults::floor_at_every_node(TrueTime time) const {
     least = std::min(least.value_or(floor), floor);
     standing_since = std::max(standing_since, link.floor_since(time));
   }
+  Span all_down{standing_since, time};
   for (uint32_t node = 0; least && node < run_.nodes; ++node) {
     const auto link = cluster_.queues.find(node);
     if (link != cluster_.queues.end() && link->second.floor_at(time) > 0ns) continue;
     const auto deaths = cluster_.deaths.find(node);
-    if (deaths == cluster_.deaths.end() || !deaths->second.overlaps({standing_since, time})) return {};
+    const std::optional<Span> down =
+        deaths == cluster_.deaths.end() ? std::nullopt : deaths->second.last_overlap(all_down);
+    if (!down) return {};
+    all_down = {std::max(all_down.from, down->from), std::min(all_down.until, down->until)};
   }
   return least.value_or(0ns);
 }

@@ -38,6 +38,7 @@ known_issue(distant_machine_is_unsynced_after_a_blackout 3 framealign sim ${CMAK
 known_issue(dropped_camera_of_an_archived_folder_loses_the_downtime 100)
 known_issue(early_anchors_pass_for_buffering 3 tests/capture/capture_tests --gtest_also_run_disabled_tests --gtest_filter=IntakeTest.DISABLED_NorDoOnes*)
 known_issue(emptied_folder_repeats_beside_a_silent_machine 3 tests/verdicts/verdicts_tests --gtest_also_run_disabled_tests --gtest_filter=HeldShow.DISABLED_AnEmptiedFolder*)
+known_issue(emptied_seats_ignore_their_successors 80)
 known_issue(end_of_a_take_pauses_a_recorder 3 tests/ledger/ledger_tests --gtest_also_run_disabled_tests --gtest_filter=Merge.DISABLED_TheEndOfATake*)
 known_issue(every_machine_boots_cut_off 3 tests/verdicts/verdicts_tests --gtest_also_run_disabled_tests --gtest_filter=HeldShow.DISABLED_FinishAwaitsAShows*)
 known_issue(exposure_splits_after_a_break 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/exposure_splits_after_a_break.toml)
