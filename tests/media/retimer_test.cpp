@@ -988,5 +988,16 @@ TEST(StampSmoother, ACameraThatLeavesOutManyFramesIsFollowed) {
   }
 }
 
+TEST(LatenessWatch, FramesWithNoTimeAreNoStillThatLateStampsCouldFollow) {
+  constexpr FrameRate kRate{60, 1};
+  LatenessWatch watch;
+  watch.set_rate(kRate);
+  const auto add = [&](int frame, Duration late) { return watch.add(MachineTime(1h) + kRate.period() * frame + late); };
+  for (int frame = 0; frame < 360; ++frame) add(frame, 0ms);
+  for (int frame = 360; frame < 368; ++frame) watch.pass_over({});
+  for (int frame = 368; frame < 390; ++frame) EXPECT_GT(add(frame, 5ms), 4ms);
+  for (int frame = 391; frame < 900; ++frame) ASSERT_LT(add(frame, 0ms), 1ms);
+}
+
 }  // namespace
 }  // namespace framealign::media

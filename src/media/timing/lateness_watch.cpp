@@ -51,6 +51,7 @@ LatenessWatch::Pace LatenessWatch::pace() const {
 
 // A screen may take up any phase after a still.
 void LatenessWatch::pass_over(MachineTime stamp) {
+  if (stamp == MachineTime{}) return;
   if (stamp - std::exchange(last_seen_, stamp) > std::max(kShortestStill, 2 * rate_.period())) last_.reset();
 }
 
