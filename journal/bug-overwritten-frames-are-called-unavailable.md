@@ -7,7 +7,7 @@
 A recorder was away for 28 s on rings that are too small, and a node restarted meanwhile. It called about 9,700 old frames `unavailable`, and three `late`. 19e255a8 calls about as many `expired`, and passes. d271e5fb fails too.
 
 ## Likely cause
-[The fix of gaps without proof](bug-frames-were-called-gone-without-proof.md) says `unavailable` while a member that may have the frames is silent. Every node was up here, so the recorder probably gave up before it had heard them all, because the rings were about to overwrite more. This was read, and not traced.
+[The fix of gaps without proof](bug-frames-were-called-gone-without-proof.md) says `unavailable` while a member that may have the frames is silent. A restarted node counts as silent until it has read its ring back, which takes at least 15 s, and this one had had 9 s. The recorder did not wait for it, because the rings were about to overwrite more. This was read, and not traced.
 
 ## What was tried
 No fix. Undoing that change would bring back `expired` for frames that a restarting node still has, which loses them.
