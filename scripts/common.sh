@@ -5,6 +5,9 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 readonly KIB_PER_COMPILER=1200000
 
+# With both of these, the compiler's cache serves a checkout in any folder.
+export CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1
+
 as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi
 }

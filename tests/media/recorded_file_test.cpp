@@ -6,6 +6,7 @@
 
 #include "io/harness.h"
 #include "made_streams.h"
+#include "support/checkout.h"
 
 namespace framealign::media {
 namespace {
@@ -149,7 +150,7 @@ TEST(RecordedFile, ItsHeaderSaysWhenParameterSetsVary) {
 // Its file, with 133 pictures and 101 frames of sound, is one write ahead of its record.state.
 TEST(RecordedFile, OneThatAnEarlierReleaseLeftInACrashGoesOnFromItsMark) {
   const TempFolder folder;
-  fs::copy(EARLIER_RECORDING, folder / "");
+  fs::copy(in_checkout("tests/media/recording-of-272142c"), folder / "");
   Checkpoint state = must(load_checkpoint(folder / "")).value_or(Checkpoint{});
   EXPECT_NE(state.cluster, 0);
   EXPECT_THAT(state.terms, ::testing::ElementsAre(Term{"cam*", state.start}));

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "support/checkout.h"
+
 namespace framealign {
 namespace {
 
@@ -138,7 +140,7 @@ TEST(Scenario, NamesTheKeyAndLineOfEachMistake) {
 
 TEST(Scenario, EveryShippedOneLoads) {
   size_t files = 0;
-  for (const auto& entry : std::filesystem::recursive_directory_iterator(SCENARIOS_FOLDER)) {
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(in_checkout("scenarios"))) {
     if (entry.path().extension() != ".toml") continue;
     const Result<Scenario> scenario = load_scenario(entry.path());
     EXPECT_TRUE(scenario) << scenario.error();

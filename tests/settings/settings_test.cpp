@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "apps/settings/resolve.h"
+#include "support/checkout.h"
 
 namespace framealign {
 namespace {
@@ -39,9 +40,11 @@ std::string complaint_about(const std::string& text) {
   return settings ? "accepted" : settings.error();
 }
 
-std::string reference_text() { return (std::ostringstream() << std::ifstream(REFERENCE_FILE).rdbuf()).str(); }
+std::filesystem::path reference_file() { return in_checkout("packaging/framealign.toml"); }
 
-TEST(Settings, TheCommentedFileHoldsTheDefaults) { EXPECT_TRUE(read_settings(REFERENCE_FILE).value() == Settings{}); }
+std::string reference_text() { return (std::ostringstream() << std::ifstream(reference_file()).rdbuf()).str(); }
+
+TEST(Settings, TheCommentedFileHoldsTheDefaults) { EXPECT_TRUE(read_settings(reference_file()).value() == Settings{}); }
 
 TEST(Settings, TheCommentedFileShowsEveryKey) {
   const std::string reference = reference_text();

@@ -4,6 +4,7 @@
 
 #include "agent/uplink/spool_file.h"
 #include "show/spool_fixtures.h"
+#include "support/checkout.h"
 
 // What an agent makes of the spool that it finds, when the disk, the clock or the cluster is not as it was.
 namespace framealign::rig {
@@ -237,7 +238,7 @@ TEST_F(NewKeys, OthersAreNotAndItCountsAsUnsaved) {
 class StoredSpool : public SpoolTest, public testing::WithParamInterface<std::pair<const char*, size_t>> {};
 
 TEST_P(StoredSpool, IsSentWhole) {
-  std::ifstream file(std::string(STORED_FOLDER "/") + GetParam().first, std::ios::binary);
+  std::ifstream file(in_checkout("tests/show/stored") / GetParam().first, std::ios::binary);
   const std::string text(std::istreambuf_iterator<char>(file), {});
   const ByteView bytes = bytes_of(text);
   restart_nodes({.cluster = wire::decode<SpoolHead>(bytes).value().cluster, .adopts = true});

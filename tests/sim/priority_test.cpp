@@ -1,12 +1,13 @@
 #include <gtest/gtest.h>
 
+#include "support/checkout.h"
 #include "testbed/sim/simulation.h"
 
 namespace framealign::sim {
 namespace {
 
 Scenario shortage(const std::string& name) {
-  return load_scenario(std::filesystem::path(SCENARIOS_FOLDER) / "shortage" / (name + ".toml")).value();
+  return load_scenario(in_checkout("scenarios/shortage") / (name + ".toml")).value();
 }
 
 // The checker excuses the previews, so the timely frames are the switchers'.

@@ -7,6 +7,7 @@
 #include "base/files/descriptor.h"
 #include "node/store/ring/scrub.h"
 #include "store/store_fixture.h"
+#include "support/checkout.h"
 
 namespace framealign {
 namespace {
@@ -284,7 +285,7 @@ TEST_F(StoreTest, KeepsItsIdentityAndRefusesAnotherClusterUnlessAdopted) {
 
 // The first 16 blocks of a ring that a node of release 0.1.0 wrote, in a show of two cameras.
 TEST_F(StoreTest, OpensARealRingWithNoLabelWhole) {
-  const std::string ring = read_file(OLD_RING).value();
+  const std::string ring = read_file(in_checkout("tests/store/ring-0.1.0")).value();
   overwrite_start_of_disk({bytes_of(ring).begin(), bytes_of(ring).end()});
   restart({.cluster = 1});
   const Scrub scrub(*process_, *store_);
