@@ -27,6 +27,7 @@ add_custom_target(plugins)  # the same, for OBS and GStreamer
 foreach(area base platform time cluster agent node playout media apps switcher)
   add_each_subdirectory(src/${area})
 endforeach()
+add_subdirectory(src/client)
 add_each_subdirectory(testbed)
 add_subdirectory(examples)
 add_subdirectory(packaging)

@@ -30,6 +30,7 @@ endfunction()
 # Compiles the folder `page` into fa_NAME as the function NAME_page(), so that a program needs nothing beside itself.
 function(framealign_page name)
   file(GLOB files CONFIGURE_DEPENDS page/*.html page/*.css page/*.js)
+  list(APPEND files ${ARGN})
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
   foreach(file IN LISTS files)
     file(READ ${file} content)
@@ -76,4 +77,13 @@ function(framealign_real_time_test label test)
   add_test(NAME ${test} COMMAND /usr/bin/python3 -B ${ARGN})
   set_tests_properties(${test} PROPERTIES LABELS "${label};real_time" COST 1 ENVIRONMENT
     "FRAMEALIGN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_BINARY_DIR}/python")
+endfunction()
+
+# Preloads the sanitizer's runtime into only the Python that loads the library, since stock programs must not get it.
+function(framealign_sanitize_library_python)
+  if(CMAKE_BUILD_TYPE STREQUAL Sanitize)
+    get_property(tests DIRECTORY PROPERTY TESTS)
+    set_property(TEST ${tests} APPEND PROPERTY ENVIRONMENT
+      "LIBRARY_ENVIRONMENT=LD_PRELOAD=libasan.so.8:libstdc++.so.6 ASAN_OPTIONS=detect_leaks=0")
+  endif()
 endfunction()

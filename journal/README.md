@@ -16,6 +16,8 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [Two hops in a cloud](two-hops-in-a-cloud.md) | Ration probes to the conductor, and move the line only as far as coasting allows |
 | [Jitter or a queue](jitter-or-a-queue.md) | Put the doubt that jitter leaves into the bound, and refuse only what looks like a one-way queue |
 | [Busy hosts](clocks-on-busy-hosts.md) | Certify any hard bound that fits a window, and let needy clocks share the conductor's spare answers |
+| [House time](house-time.md) | A reference only takes the path out of each round trip, and agents serve NTP |
+| [Capture time from the stream](capture-time-from-the-stream.md) | Blame an encoder's clock only for a step that its arrivals did not share, or a steady trend |
 | [Crystals](crystals.md) | Measure each node's own clock, so that handovers do not add up their doubts |
 | [Elections](elections-off-the-frame-path.md) | A lease with no disk, and a conductor that decides nothing about any frame |
 | [Blank disks](a-blank-disk-does-not-vote.md) | They vote once a majority has admitted them, or while every seat is present |
@@ -49,6 +51,9 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [After a node's death](no-resend-after-a-failure.md) | Stores repair at a pace, and agents do not send acknowledged frames again |
 | [Repair](repair-in-disk-order.md) | In the order of the disk, with large reads |
 | [A retired node's seat](seats-of-retired-nodes.md) | It passes to an heir |
+| [Two networks](two-networks.md) | Live links come in twins, so that no frame waits for a timer, and other links call again by the other network |
+| [A standby source](a-standby-source.md) | Its agent takes the name at a keyframe, once the stores say that the first is silent |
+| [Site relays](site-relays.md) | A store's live side, fed as an output is. One of a pair pulls, and the other copies it. |
 | [Racks](racks.md) | Domains take turns in the ranking, and two copies are as far apart as the working nodes allow |
 | [Seats that pass on](seats-that-pass-on.md) | A silent seat is made vacant and then filled, and a working one names its own heir |
 
@@ -63,9 +68,14 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [Hiding a dead node](hiding-a-dead-node.md) | One holder sends, the other gives notice, and the output fetches what does not come |
 | [TCP or datagrams](tcp-or-datagrams.md) | TCP. SRT took seven times the CPU, and collapsed on a full link. |
 | [Driving TCP](tcp-for-a-show.md) | Send each frame as soon as a store has it, over BBR that is restarted and capped |
+| [The lane's sockets](lane-sockets.md) | A connected UDP socket for each lane, at the node's usual port |
+| [One frame on a LAN](one-frame-on-a-lan.md) | The only large wait left is `ingest`'s hold, which stays the default |
+| [Slewed clocks](bug-a-clock-was-outside-its-bound-after-a-handover.md#a-second-cause-slews) | Stated bounds allow for a sudden change of 100 ppm |
 | [A spare connection](a-spare-connection.md) | A near, lossy link moves to a second connection while the first waits for its timer |
 | [Far and lossy at once](far-and-lossy.md) | Trust the kernel's counts only once they are traced; warm links early; pace those that overflow |
 | [Joining over a cold link](joining-over-a-cold-link.md) | A camera begins 12 round trips later, and a gateway pads its first heartbeats |
+| [The live lane](the-live-lane.md) | An ordered stream over our own packets replaces TCP for live frames, and the five decisions above with it |
+| [Lanes that share a link](lanes-that-share-a-link.md) | An output tells each store what the others bring, and paces its machine's recorders |
 | [Shortages](shortages.md) | The node schedules its wire, the output sheds whole cameras by what it measures, and padding finds room again |
 | [Shedding](shedding-by-trials.md) | An output measures its links while they are kept full, and sets the pace of each |
 | [Full links](full-links.md) | Pass over a full link only for one with room, or second copies keep every queue full |
@@ -88,6 +98,10 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 
 | Decision | What was chosen |
 | --- | --- |
+| [Mixed rates in a project](mixed-rates-in-a-project.md) | A recording notes where a slow camera's timecodes are half a frame off |
+| [An archive of packs](an-archive-of-packs.md) | One pack a second under a tree of indexes, which readers ask as they ask a node |
+| [Plain files in place](plain-files-in-place.md) | Append a full header, then switch to it in one sector; projects go by the files' timecodes |
+| [A fair-play delay](a-fair-play-delay.md) | A paced complete output, and keys that only the servers of the past accept |
 | [Ordinary streams](ordinary-streams.md) | libav demuxes and parses, under our own transport, framing and timing |
 | [Stock encoders' stamps](pacing-stock-stamps.md) | A stamp can be late but never early, so take the sooner of it and one period after the last frame |
 | [One port for many readers](one-port-for-many-readers.md) | Several libsrt listeners share a UDP port, and a reader's passphrase comes from its key |
@@ -114,13 +128,19 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [The status page](status-as-a-client.md) | A client of every node, even inside one |
 | [What status remembers](what-status-remembers.md) | Processes say goodbye, and every node's page keeps the history |
 | [More than three nodes](what-held-only-for-three-nodes.md) | Agents look past draining stores, and status goes by each node's own figures |
+| [Replay channels](replay-channels.md) | A deck encodes replays on the live beat, from tapes that are loaded a second at a time |
+| [Marks and the API](marks-in-the-catalog.md) | Records in the catalog, with one hold from the first mark to the last |
 | [The multiview](a-multiview-from-reels.md) | Browsers read shared reels, and the page keeps the clock |
 | [HTTP](http-without-a-server-library.md) | A parser, not a server library |
 | [CPU](cpu-for-a-show.md) | Let input gather, read in large blocks, and pass payloads by reference |
 | [Cheap encryption](cheap-encryption.md) | Keep each link's own keys, with a faster cipher and no copies, and do not encrypt a frame once for all |
 | [Threads](threads-for-large-shows.md) | Logic keeps one thread, and hands large writes to others |
 | [A node short of CPU](a-node-short-of-cpu.md) | Keep the loop for logic, and share each turn's writing so that a short CPU looks like a full wire |
+| [A node's other cores](a-nodes-other-cores.md) | One store, with every socket's work on any core, in place of shards |
+| [Overload](overload-is-a-slope.md) | The node itself puts work off, and then leaves streams out by priority |
+| [Finals day on an idle machine](finals-day-on-an-idle-machine.md) | Old and new builds are judged from their records alone, and three of four large shows still fail |
 | [A node's memory](a-nodes-memory.md) | Frames are cut from shared blocks, and the show bounds their total |
+| [The manual](a-manual-for-a-crew.md) | One page each for figures, assumptions and terms, and examples that were run from the packages |
 
 ## Testing
 
@@ -128,6 +148,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | --- | --- |
 | [The checker](checking-without-trusting-the-product.md) | It sees only what clients sent and got, and the faults |
 | [A second checker](a-second-checker-from-the-protocol-page.md) | Python, written from the protocol page alone |
+| [New promises from outside](new-promises-checked-from-outside.md) | Judge standbys by exposures, `record` by its bytes, and a line by its router |
 | [The simulator](simulator.md) | The shipped logic in virtual time, with stand-in payloads |
 | [Random streams](a-random-stream-for-each-part.md) | One for each process, link and disk, so that a fix moves no other test's draws |
 | [The plain rule](the-plain-rule.md) | Recordings are checked by one rule with two excuses, and `record` and `finish` run in the simulator |
@@ -144,6 +165,8 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | --- | --- |
 | [What exploring found](what-exploring-found.md) | The bugs, and the seeds that still fail |
 | [Frames that no gap named](frames-that-no-gap-named.md) | A run's start never passes an owed frame, and a run that vanishes is named |
+| [B-frames without their reference](b-frames-without-their-reference.md) | A bundle that has begun is finished first, and patience runs while any member serves |
+| [Three releases compared](three-releases-compared.md) | One rule judges each from its records |
 | [Ten times, on real machines](ten-times-on-real-machines.md) | What loopback and the simulator had not shown |
 | [Clock figures](clock-figures.md) | Every condition of the clock study, and whole clusters |
 | [Figures from before the deadline scheduler](figures-before-the-deadline-scheduler.md) | Failover, size and CPU with CUBIC and a lead of 750 ms |
@@ -155,6 +178,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | Decision | What was chosen |
 | --- | --- |
 | [Protocol 2](protocol-2.md) | A length on every nested struct between peers, and the old layout for files and other programs |
+| [Upgrading on air](upgrading-on-air.md) | Nodes keep to the old protocol until one command, and encoders keep frames through an agent's restart |
 | [Keys that cannot make keys](keys-that-cannot-make-keys.md) | A short signed voucher for each key, which TLS, datagrams and passwords all carry |
 | [Events come from what outputs lacked](events-come-from-what-outputs-lacked.md) | Outputs and recorders report each freeze, with its times |
 | [Work that was set aside](work-that-was-set-aside.md) | Keep it in the history, and port only its bug fixes |

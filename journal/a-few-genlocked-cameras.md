@@ -70,3 +70,29 @@ a majority's rate is four deviations from its beat's. Of 600 modelled shows with
 | Up to 2 ppm | 13 | 61 | 13 |
 | Up to 10 ppm | 73 | 85 | 58 |
 | Up to 30 ppm | 326 | 129 | 137 |
+
+## Right party, wrong standing
+
+Three of 150 undeclared venues still split or filled five groups. We had taken that for the price of guessing, but in each one every beat followed the right cameras. What failed was the joining of ticks across rates.
+To see more cases, we drew 1,200 venues with no faults, tiny frames and 3 s on air, which costs 0.15 s each.
+
+| Cause | Change |
+| --- | --- |
+| One passing free camera on a short path shrank a lopsided party's doubt from 0.45 to 0.05 ms, so its twin was out of reach | Among outsiders, the doubt must hold without the best-timed member |
+| Two sure parties were 1.35 ms apart, and free cameras let each tick move 0.5 ms | For another sure tick, one may move 0.95 ms. More would put five groups in a period. |
+| A tick at 48 fps moved 0.4 ms for no genlocked camera, and quarters were then too far apart for bounds of 1.4 ms | The view says how far each family's free cameras let a tick move |
+| A party that proved sure a second after settling waited 80 s for that standing | It waits 2 s, unless one of its cameras is missing |
+| Distant cameras on separate machines are too blurred to vouch for each other | Two or more that share a sure family's rate count as sure |
+
+Eleven of the 1,200 split before, 9 after the first three changes, and 5 after all. Each of those 5 has genlocked cameras that are alone on their machines, with over 0.35 ms of doubt about their paths.
+In three, one such camera hides among free-running ones, and a free camera that passes by gives the same stamps. In the other two, the splits came in the seconds before the party proved sure, or where 60 and 59.94 fps cross.
+On 1,200 venues that nothing was tuned to, 5 split before and 4 after, by at most 6 exposures each. So most of what is left is the guess itself.
+
+The last change brought the five groups back, since two chance pairs then counted as sure and met halfway. A tick whose free cameras have room now takes the whole move.
+
+## Twins, and a doubt that was missing
+
+The guess is an assumption only if `check` says when it may be wrong. Twins with the same stamps tested that. For a lone 50 fps camera beside a free one that also meets the house, every split came with that doubt.
+For two pairs, each of a near and a distant camera, it did not at 11 of 33 phases: those 3.2 to 5.7 ms apart. A distant camera's wide bound joined all four into one party with no outsider, though no tick could hold them all.
+
+Doubting any party whose intervals do not all meet would also fail `check` for genlocked cameras whose stamps lag by a millisecond, and which split nothing. So a small party is in doubt once its own tick cannot hold a member. No tick moved.

@@ -23,3 +23,18 @@ While its jitter straddles the boundary, a free-running camera may slip back and
 
 ## A second cause
 On a busy machine, one clip in 445 still differed, and that run was not kept. Reading showed one way for that: an `unsynced` frame has no tick, so a file that began with one counted from its capture, while the recording counted from its last tick. Such a file now takes a tick from the view's beat.
+
+## The cause of the one in 445
+That reading was a wrong guess, or at best a small part. Every earlier test had looked at the samples that go into a file. `FileTimes` reads the file back with libavformat, and failed at once.
+
+A clip hides its lead-in with an edit that begins at the clip's start. If no picture has just that time, libavformat moves the first one that it shows up to the edit's start, and all the others with it. Sound stays where it is.
+A camera that is 200 ppm slow leaves one slot in 5,000 empty, so about one clip in 5,000 was a frame early, and more where a busy encoder drops frames. The same held for any camera whose clip began in a hole or a still: its pictures were early by all the rest of that hole.
+
+| Option | Verdict |
+| --- | --- |
+| Show the last hidden picture at the start | Every reader gets the rest right, but that picture then has a timecode that is not its own |
+| Start that camera's file at its first picture | A clip's files would no longer start together |
+| **An empty edit for the hole, and then one from the first picture** | Every picture has its own time. A player that showed the last picture through the hole now shows nothing there, as `gaps.csv` says |
+
+The same test found that `unsynced` keyframes still kept the margin's memory, so a clip and a recording could differ throughout such a stretch. Now every keyframe starts afresh, including one that a clip with intra refresh does not mark.
+An `unsynced` one takes its tick from the view, which keeps beats for 11 minutes. A later clip extends the oldest that is left, so frames that `gaps.csv` calls `unsynced` can still differ by one.

@@ -32,3 +32,6 @@ has just taken over holds nothing from before the start, so it has no such keyfr
 ## Cost
 
 An output holds each camera's whole lead-in, of up to 1,200 frames, until its first group. With two of a camera's stores silent and no keyframe in hand, its start waits up to 10 s for them.
+
+That limit later cost a still screen with a long GOP its first pictures, though its frames are tiny. What it guards is memory, so a ledger reader now takes up to 18,000 frames while they are under 128 MB, and 1,200 of any size.
+A live output keeps the old limit, since it must fetch its lead-in beside frames that have a deadline.

@@ -39,3 +39,28 @@ That was not the whole cause. Two faults of `ingest` were: [a period that stuck,
 | `fields()` as a template | 3.3 s | 9.9 s | **Chosen.** Its deduced return type had made two tuples for every message, in every file. |
 
 These are single runs on a busy machine. `scripts/tidy` also remembers each file that has passed, by its text, every header that it includes, its options and the checks. The known issues left the gate, since they took 7 minutes and could not fail it.
+
+## A verdict that depended on the machine
+
+**Problem.** CI failed on one machine and passed on another, with the same commit and seeds. The explorer called a simulation endless once it had used 30 s of CPU and 50 ms for each camera-second.
+Under sanitizers the simulator is 11 times slower, and seed 74, with its heavy cameras, came close enough to that for a busy machine to decide.
+
+| Option | Verdict |
+| --- | --- |
+| A larger limit under sanitizers | No. The next heavy show would find the new edge. |
+| A limit on events | No. It repeats exactly, but cannot see a loop inside one event. |
+| 60 s of CPU for each step of 100 ms, and an hour of virtual time past the show's end | **Chosen.** An ordinary step takes milliseconds, so only a real hang comes near it. |
+
+The old limit also caught shows that were merely slow, and the new one does not. That is a matter for a benchmark.
+
+## Idle cores
+
+The sanitized step ended with a few long explorations running alone, and the real-time steps left most cores idle. The sanitized tests now start longest first, by the times of the ordinary run.
+Real-time tests get two cores each in place of four, while those that measure stamps, draw with OBS or run whole drills keep their eight. We had rejected that before without trying it.
+On a machine with a load of 40 to 60, the only real-time failures were two real breakages, and the sanitized real-time step took 292 s against about 390.
+
+## A test that depended on the date
+
+One run of CI crossed midnight, and a test of paired timecodes passed before it and failed after. We first took it for the sanitizer, and then for a drop-frame minute. It failed at every time of three days in eight.
+The test began at the real time of day, and had found a real bug. Labels that count pairs at 59.94 fps were counted from the 29.97 frame nearest midnight, which on such days is a picture away from the 59.94 one.
+They are now counted in pictures. The tests of that file start at a fixed time, and this one runs on seven days in a row.

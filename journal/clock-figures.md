@@ -1,6 +1,6 @@
 # Clock figures in full
 
-[The manual](../docs/clocks.md#figures) has the summary. The runs of whole clusters were made before links got their deadline scheduler, and before the simulator ran TCP.
+[The manual](../docs/performance.md#clocks) has the summary. The runs of whole clusters were made before links got their deadline scheduler, and before the simulator ran TCP.
 
 **The estimator alone**, simulated: `build/tests/clock/clock_study --first-seed 110000 --seeds 40`, an hour for each seed and
 condition. A row of several shows the worst. It prints more rows; `tests/clock/study/conditions.cpp` defines them. A congested

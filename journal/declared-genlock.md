@@ -21,6 +21,10 @@ A false declaration can still take the beat from honest cameras. `scripts/explor
 The wrong guess was that agreement is rare. A young fit's rate agrees with nearly anything, and two distant cameras agree within 3.4 ms of
 16.7. Sixteen false declarations nearly always hold a pair. Where most are false, the family now falls back to the guess.
 
+That rule still loses when two of a machine's three false declarations agree. Two of about 3,600 explored shows had such a pair, about 0.5 ms apart, and undeclared cameras split for their first 2 to 4 s.
+A true pair whose anchors differ by that much sends the same stamps, as `GenlockTwins.ADeclaredPairAndOneThatKeepsStepByChance` shows for an exact pair. Preferring the undeclared party would punish the engineer who was right.
+So this is an assumption, and the checker excuses only undeclared cameras, in shows that have a false pair within 1 ms and 40 ppm. That is about what the conductor accepts after ten seconds. We first tried 0.6 ms and 25 ppm, which covered only one of the two shows.
+
 ## Who reports
 
 The conductor sees a nameless sample of at most 256 cameras a family, so each agent holds its own cameras against the published beat. The

@@ -33,3 +33,8 @@ One run each, with ffmpeg cameras at 60 fps, a `watch` and a `record`.
 | `ingest` paused for 3 s | Two events | One, with 133 frames and 2.2 s |
 | ffmpeg paused for 4 s | Three events, and the recorder is listed though it kept every picture | One, with 279 frames and 4.65 s |
 | An encoder killed, and back in 0.3 s | None | One, with the recording's 17 pictures |
+
+## Without a majority
+
+An encoder that paused just after the second of three nodes died had its freeze charged to that node. The history recorded nothing but the lost majority at such times, since the observer itself might be cut off, so the freeze found no nearer cause.
+But a machine that is being heard is a witness whatever the nodes do. What it reports of its own cameras is now recorded without a majority. Silence of a whole machine still is not.

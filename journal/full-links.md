@@ -1,6 +1,6 @@
 # Outputs on links that are nearly full
 
-This was measured with CUBIC and frames sent a fixed time ahead. Stores now [send by deadline](../docs/architecture.md#reading).
+This was measured with CUBIC and frames sent a fixed time ahead. Stores now [send by deadline](../docs/architecture.md#one-failover).
 
 ## Problem
 

@@ -63,6 +63,18 @@ They run 100 ppm fast, their two machines are at +80 and -40 ppm, and the conduc
 
 The second run missed two goals: its sound, and two frames at p99. The script cannot tell decoding from the rest, so it counts both against the plugins.
 
+Two later runs, with the lane, both missed a goal.
+
+| Ten minutes | Beside other clusters on the same cores | With none |
+| --- | --- | --- |
+| OBS: frames with equal numbers | **35,966** of 36,055 | All 36,055 |
+| To the mix at p99; over two frames | **54.7** ms; 3,431 | **35.3** ms; 656 |
+| GStreamer: frames with equal numbers | **35,938** of 36,073 | All 36,066 |
+| To the mix at p99; over two frames | **52.4** ms; 3,667 | 31.0 ms; none |
+| Sound from its picture, in either | Within 11.1 ms | Within 9.1 ms |
+
+In the first, every output stalled for about a second, two minutes after the power loss. That was not traced. In the second, 654 of OBS's 656 slow frames fell in one half minute, in which a sleeping process on each core also woke over 16 ms late.
+
 ## Wrong guesses
 
 - OBS crashed on exit once in about 80 runs, and hung twice, and the plugin's threads were suspected. A backtrace of a hang showed OBS 29 closing its window inside its handler for SIGINT, which had interrupted a write to X. With Ctrl+Q, 90 of 90 exits were clean. The crash itself was never caught.

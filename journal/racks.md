@@ -72,4 +72,7 @@ The drills were encrypted, with 12 cameras on 6 to 12 nodes. Each had three core
 
 With six cores, and a later build, two more drills withheld nothing. `rack-loses-power` had a freeze of 6.4 ms. Twelve nodes that lost a rack five times, and got it back empty each time, had one of 3.8 ms.
 
-A further 200 shows of `--racks` found [one bug](bug-a-reader-began-inside-a-bundle.md), which is fixed. Their worst freeze was 5.9 s, which the checker accepted, and which was not traced.
+On three cores, six nodes lost a rack for the full five minutes, got it back empty, and lost another. They withheld none of 501,516 frames, with a freeze of 4.9 ms.
+
+A further 200 shows of `--racks` found [one bug](bug-a-reader-began-inside-a-bundle.md), which is fixed. Their worst freeze was 5.9 s, which we noted as accepted by the checker.
+That note was probably wrong. The checker reports every freeze of over 2 s where it measures it, and the summary takes its worst figure from failed shows too. On a later build the same 200 shows all held, with a worst freeze of 3.8 ms.

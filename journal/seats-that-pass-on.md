@@ -39,7 +39,9 @@ But if that rack fails too, and only the first returns, the cluster needs `promo
 A retired node that is started again no longer has its vote at once. A conductor has to give it the seat, as to any other node.
 
 Two cases stay beyond any rule. A seat that is restored from a backup has forgotten the vacancy, and is a majority with the old holder if both are cut off from the rest.
-And once every disk is lost, nobody remembers that a seat was retired, so the cluster waits for it like a new one. Two more of the failing seeds were of that kind, and still fail.
+And once every disk is lost, nobody remembers that a seat was retired, so the cluster waits for it like a new one. Two more of the failing seeds seemed to be of that kind.
+A test of twins now shows that the wait is right. Two blank seats have the same view and the same votes whether the third was retired, or is cut off and conducts with their two heirs. So status warns beforehand, while the settings name a retired seat.
+Seed 308 had not failed for that wait at all. Its operator promoted a node within 3 s, and the checker then expected `finish` to know of an agent, since it counted the retired node's disk as one that was left.
 
 ## What the first version missed
 

@@ -144,7 +144,21 @@ Another 120,000 seeds, and some thousands of shows with repeated blackouts, foun
 
 ## What still fails
 
-The aim is no failure in 20,000 seeds, and it has not been met. `framealign sim --explore 20000 --seed 97000001` at 489fbc0 failed 58, in 4,000 core-seconds. The checker
+The aim is no failure in 20,000 seeds, and it has not been met. The latest sweeps were smaller:
+
+| Build | Seeds | Failed |
+| --- | --- | --- |
+| de7aa182 | 3,000 from 7400001 | 11: nine false reasons and two splits |
+| 2bf47f78, with [measured waits](whose-fault-a-gap-is.md#measuring-the-wait) | 700 from 8200001, and 1,300 from 8210001 | 2: a split, and a cluster that stayed without a conductor |
+| A few commits later | 2,500 from 7700001 | 3: two false `slow_output`, of which one is since fixed, and withheld frames on a small link |
+
+Each that is not about clocks or beats is fixed, or is among [the known issues](../docs/known-issues.md). Three seeds that withheld frames on a throttled uplink (6000130, 6001218, and 30055 of `--networks`) had one cause:
+the agent's lane with the oldest frame got about 100 kB a second, while another sent newer frames or the backlog.
+
+Two seeds took so much CPU that we suspected a storm of messages or timers. Both profiles are flat. Seed 74 takes 7 s, in lanes' packets and the allocator. In 6001146 every node is throttled to 0.8 Mbps for good, so its 12 s of heavy cameras take two simulated hours to save.
+It then fails, as the checker finds a recorder's frame older than any that could still be owed. We took that for the checker's short memory, but did not confirm it.
+
+Earlier, `framealign sim --explore 20000 --seed 97000001` at 489fbc0 failed 58, in 4,000 core-seconds. The checker
 had just dropped several excuses: under the one before, 48,000 seeds failed 94.
 
 | Seeds | Breach | What is known |
@@ -227,3 +241,14 @@ The draws stay behind a flag, since one failure in eight would hide new ones. Th
 A first sweep gave 79 of 600. In 17 of those the checker called a far output's `late` false, if the frame was saved 32 ms before it was due. No news crosses such a path that fast, so that margin now adds the output's path, up to the 120 ms that it had always been.
 
 With a random stream for each part, all eight planted bugs are still caught, by seed 231 at the latest. A ninth drops frames only at delays of 100 ms or less, and `--scale` catches it at seed 1.
+
+## Thirteen thousand new seeds
+
+These ran once at commit 0f2eac9. None of the failures has been traced.
+
+| Flags | Failed | Seeds |
+| --- | --- | --- |
+| `--recordings` | 0 of 1,000 | |
+| None | 14 of 10,000 | False reasons: 9100762, 9101582, 9104862, 9107573, 9108268, 9108677, 9109434. Splits: 9100510, 9103993. Withheld: 9103478, 9105561, 9107496. A saved frame called `expired`: 9100666. Nothing saved after a drain and the loss of every disk: 9102348. |
+| `--edges` | 9 of 2,000 | False reasons or marks: 9200151, 9200978. Splits: 9200315, 9200526, 9205108. Five groups: 9200490. Withheld: 9205796. Saved frames called `late`: 9205450, 9205451. |
+| `--racks --networks --sites` | 5 of 300 | False reasons: 9400007, 9400019, 9400259. A split: 9400018. A freeze: 9400021. |

@@ -138,3 +138,56 @@ Letting the checker count a starved link as a cut would have hidden both, so it 
 
 In seed 3100441, a complete output said `missed`, which no code of a complete output can say. The plain protocol has no last group, so the simulator's client makes one from its cursor with the live output's code. It now turns `missed` into a recorder's reason.
 That seed still fails, since its outputs are minutes behind when the show ends.
+
+## Proof that was thrown away
+
+The remaining 13 of those 200 seeds, and explorer seeds 3001189, 3101297 and 5000230, all said `missed` where the checker wanted more. We had taken them for one bug. Printing each link's lag beside each gap showed three.
+
+| Show | What the trace showed | What was done |
+| --- | --- | --- |
+| The starved link, and 5000230 | The output once had proof against its links, since two stores spoke while their answers were overdue. The links then timed out, or a third node died, and a link that is down has no lag. A camera that was added later began with no proof. | The proof belongs to the output and not to a camera, and stands until some store answers promptly. |
+| 3001189 | Frames reached a node 40 ms before they were due, and waited behind a keyframe on the output's link. Credits are 50 ms apart, and a link counted as full from 60 ms, so no lag had shown yet. | The late frame is the proof. Either no other holder's notice got there sooner, or the holder that was asked for it was slow too. One node's fault gives neither. |
+| 3101297 | A node was cut off 99 ms before the frame was due. The gateway had restarted, but had given groups again before the frame left its encoder. | `missed` was true. The checker now asks for `slow_output` only if the output had not resumed by then. |
+
+With the first change, 2 of the 200 seeds still failed, and 1 of 400 more. Full links as shedding sees them count as proof too, and so does meeting the same two processes again after a timeout.
+We considered lowering the 60 ms. One of those frames was due while every link still showed no lag at all, so no threshold would have done.
+
+## Measuring the wait
+
+False reasons came back once more: 4 in 2,000 explorer seeds, and three from other draws. Five were `slow_output` at a healthy output, and four of those had one cause.
+An output that has not seen room for second copies does not ask another holder, and we had let that stand for "two stores were slow". But it is the absence of a proof, and holds on a link of 96 Gbps whenever cameras pause or are too light to make trains.
+The `missed` ones had the opposite cause. Our only measure of a link was the answer to a credit, once in 150 ms, and the output looked at it only as it made a group.
+
+Each proof so far had inferred a wait from who was asked, and when. The wait is now measured. A store stamps each frame and each notice with the time at which it was ready to leave, in four bytes of its own clock, and the output compares that with the link's quickest message.
+The inference, `two_stores_were_slow_with`, is deleted. What blames the output's links is in `OwnLinks`, and always takes two nodes that are as far apart as any:
+
+| Proof | Why one node cannot give it |
+| --- | --- |
+| A message waited 12.5 ms, while messages from at least half of the sending nodes waited 8 ms | Two different paths had a queue at once |
+| A message waited 12.5 ms, frames filled over half of the link's time, and trains from another node are as slow | The narrowest place is common to both paths |
+| A node that runs answers late, and no other answers at all | The others' words can sit behind its own, until their links time out |
+
+| Show | Failed before | Now |
+| --- | --- | --- |
+| `keyframes-queue-on-a-narrow-output-link` | About 1 seed in 9 | 2 of 28 with the stamps, and 0 of 24 with the second row below |
+| `camera-is-added-on-a-starved-link`, seeds 3000970 to 3000999 | At least 2 | 0 |
+
+| Tried, or guessed | Result |
+| --- | --- |
+| One threshold of 12.5 ms for both nodes | Lanes keep the queue at the sender. A keyframe waited 124 ms while the other node's notices waited 8 to 10. Below 8, a driver's own gathering of input, 5 ms, would count. |
+| That the last `missed` gaps also lacked proof against the link | They had it. The frames had reached one store 24 or 25 ms before they were due, and the other store had yet to speak, so they were neither `late` nor in time. A frame that a store had before it was due is now "on its way" too. |
+| Count the store's own figure for its queue as a wait | The fifth false `slow_output` showed that figure to be wrong. Three idle stores each reported 82 ms. The meter counted 8 bytes for an envelope where a lane has 13, so a message that was still unsent made the one before it look unsent too. The output then took its links for full, and put off its fetches for 130 ms. The count is mended, and only stamps count as waits. |
+| Blame the output when its only sending link is narrow | Not done. A node's throttled cable looks the same, and `missed` is true of both. |
+
+Sweeps after that change found four more, three of them behind gateways.
+
+| Symptom | Cause | Now |
+| --- | --- | --- |
+| `late` for timely frames after a gateway's restart, in 30 of 30 seeds and now in none | Each store begins with its last frame before the time asked for, and a former holder's was 3 s old. The relay took itself to have everything since, so it did not reach back for its next client. | It looks for a hole after that frame |
+| `slow_output` for seconds after an output's trouble had ended | A lapse stands for as long as a relay cannot speak for it, and all of it was blamed on the output | Frames that were not yet on their way are `missed` |
+| `source_ended` for a stretch that later frames of the run followed | The rest of a replaced agent's run was divided, and each part kept that reason | Only the open end has it |
+| `slow_output` in a plain recorder's last group | The simulator's client makes up that group, and guessed | It says `closed` |
+
+One is left, in seed 8320121 of `--paths`. A lapse of 100 ms at a far, lossy gateway takes seven frames of a stalled encoder. That seed passed before the stamps, so we guessed that they had made such lapses the output's own.
+Measured waits now blame only frames that a store has told of, but the seed still fails. The likely cure is for a relay to say from when it has had each reader's frames, so that the lapse need not stand.
+When replays fill the nodes' own wires, waits toward two nodes are real, but are not at the output's end. Only a node could say so, and its `wire_full` is true only for readers that must give way.

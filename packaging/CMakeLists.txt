@@ -20,7 +20,7 @@ file(CREATE_LINK ${library} ${CMAKE_CURRENT_BINARY_DIR}/libframealign.so SYMBOLI
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/libframealign.so DESTINATION ${python_folder})
 
 install(FILES systemd/framealign-agent.service systemd/framealign-gateway.service systemd/framealign-node@.service
-  DESTINATION lib/systemd/system)
+  systemd/framealign-relay.service DESTINATION lib/systemd/system)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME framealign.conf)
 install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME framealign.conf)
 install(FILES systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 10-framealign.conf)
@@ -28,7 +28,11 @@ install(FILES systemd/modules-load.conf DESTINATION lib/modules-load.d RENAME fr
 install(FILES alerts.yml framealign.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/framealign)
 install(DIRECTORY ../examples ../scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/framealign)
 install(DIRECTORY ../docs/ TYPE DOC)
+<<<<<<< HEAD
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
+=======
+install(FILES ../CHANGELOG.md TYPE DOC)
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 install(TARGETS framealign_gstreamer DESTINATION lib/${CMAKE_LIBRARY_ARCHITECTURE}/gstreamer-1.0)
 
 # libobs is under the GPL, so the plugin is a package of its own.

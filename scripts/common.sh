@@ -44,7 +44,8 @@ compile() {
   ninja -C "$1" -j "$(job_count)" "${@:2}"
 }
 
-# run_tests FOLDER [CTEST OPTION...]. Many tests run in real time, so each gets a few cores to itself.
+# run_tests FOLDER [CTEST OPTION...]. Many tests run in real time, so each gets two cores to itself.
 run_tests() {
-  ctest --test-dir "$1" --output-on-failure --no-tests=error --timeout 600 -j "$((($(job_count) + 3) / 4))" "${@:2}"
+  LSAN_OPTIONS="suppressions=$PWD/tests/support/library-leaks.txt:print_suppressions=0" \
+    ctest --test-dir "$1" --output-on-failure --no-tests=error --timeout 600 -j "$((($(job_count) + 1) / 2))" "${@:2}"
 }

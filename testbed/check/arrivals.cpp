@@ -42,6 +42,7 @@ void Arrivals::settle(TrueTime until) {
 
 void Arrivals::pass(const Fact& fact, bool arrived) {
   if (!fact.taken()) return;
+  if (!arrived && ledger_.air().is_spare(fact)) return first_missed_at_.reset();
   std::erase_if(wanted_, [&](const Span& span) { return span.until < fact.captured; });
   const auto span = std::ranges::find_if(wanted_, [&](const Span& wanted) { return wanted.from <= fact.captured; });
   const bool wanted = span != wanted_.end();

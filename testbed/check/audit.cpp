@@ -13,6 +13,9 @@ class RunAudit final : public Audit {
 
   void take(CaptureBatch batch) override {
     if (record_) record_->add(batch);
+    for (const TakenRow& row : batch.taken) {
+      if (!row.on_air && row.index == 0) run_.off_air_runs.emplace(row.camera, row.run);
+    }
     checker_.take(std::move(batch));
   }
 

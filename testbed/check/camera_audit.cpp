@@ -1,5 +1,7 @@
 #include "testbed/check/camera_audit.h"
 
+#include <set>
+
 #include "base/core/limits.h"
 #include "cluster/links/placement.h"
 #include "playout/output/timing.h"
@@ -14,8 +16,34 @@ constexpr Duration kLookBack = 2s;          // from where a subscription certain
 constexpr Duration kFirstFrames = 500ms;    // of a run
 constexpr uint64_t kNoHole = UINT64_MAX;
 
+std::string_view unless(bool plausible, std::string_view objection) {
+  return plausible ? std::string_view() : objection;
+}
+
 // The reference that a B-frame lacks may be the one that was unsynced.
 bool blames_clock(GapReason reason) { return reason == GapReason::unsynced || reason == GapReason::awaiting_keyframe; }
+
+// A frame counts as saved from when the next agent was to find it in the spool. A later fault may have undone that.
+bool died_in_its_spool(const Fact& fact, const MachineFaults& machine) {
+  const std::optional<Span> for_good = machine.deaths.first_overlap({kNever, kNever});
+  return for_good && for_good->from + kHandOverSlack < fact.saved_at;
+}
+
+// The assumption of replays: the frame is from before the output began, and its machine has been silent since every
+// node restarted, and for 4 s more.
+bool replay_may_pass(const Fact& fact, const OutputInfo& output, const MachineFaults& machine, const RunInfo& run) {
+  constexpr Duration kReplayWaits = 4s;
+  const std::optional<Span> silence = machine.outages.last_overlap({fact.captured, fact.saved_at});
+  if (output.rewind == 0s || run.start + output.start < fact.captured || !silence) return false;
+  std::set<uint32_t> restarted;
+  for (const EventInfo& info : run.events) {
+    const bool dies = info.event.kind == EventKind::kill || info.event.kind == EventKind::power_loss;
+    if (info.event.target.kind == TargetKind::node && dies && fact.captured < info.from &&
+        silence->from <= info.until && later_by(info.until, kReplayWaits) <= fact.saved_at)
+      restarted.insert(info.event.target.first);
+  }
+  return restarted.size() >= run.nodes;
+}
 
 }  // namespace
 
@@ -72,11 +100,27 @@ void CameraAudit::on_frame(uint64_t place) {
     findings_.report(Breach::disordered, received, "{} was released out of capture order", describe(fact));
     return;
   }
+  if (!output_.live() && ledger_.air().partner()) check_exposure_is_new(fact);
   // Where a first group came long after its instant, only its frames show when the subscription began.
   if (!output_.live()) subscriptions_.back().from = std::min(subscriptions_.back().from, fact.captured);
   arrivals_.want_from(fact.captured);
   arrivals_.on_frame(place);
   for (next_ = std::max(next_, ledger_.begin()); next_ <= place; ++next_) pass(ledger_.at(next_), next_ == place);
+}
+
+bool CameraAudit::had_from_partner(Span captured) const {
+  const auto partner = output_.exposures.find(ledger_.air().partner().value_or(UINT32_MAX));
+  return partner != output_.exposures.end() && partner->second.overlaps(captured);
+}
+
+void CameraAudit::check_exposure_is_new(const Fact& fact) {
+  const Duration same = ledger_.period() / 4 - findings_.reference_error;
+  if (same > 0ns && had_from_partner({fact.captured - same, fact.captured + same}))
+    findings_.report(Breach::repeated, output_.received, "{} is an exposure that the other source had given",
+                     describe(fact));
+  Spans& own = output_.exposures[ledger_.camera()];
+  own.add({fact.captured, fact.captured});
+  if (fact.key) own.forget_before(fact.captured - 2 * std::max(findings_.run.history, kDefaultPatience));
 }
 
 void CameraAudit::on_gap(const OutputRow& row) {
@@ -128,8 +172,8 @@ void CameraAudit::settle(TrueTime passed, TrueTime overdue) {
   }
   if (ledger_.begin() == ledger_.end() || !ledger_.at(ledger_.begin()).taken()) return;
   const Fact& oldest = ledger_.at(ledger_.begin());
-  released_.forget_before(oldest.name);
-  gaps_.forget_before(oldest.name);
+  released_.forget_before(ledger_.least_name());
+  gaps_.forget_before(ledger_.least_name());
   late_marks_.forget_before(oldest.captured);
 }
 
@@ -162,10 +206,15 @@ const Span* CameraAudit::subscription_of(const Fact& fact) const {
 void CameraAudit::pass(const Fact& fact, bool released) {
   if (!fact.taken()) return;
   const bool after_hole = follow_gop(fact, released);
+  if (output_.live() && (!fact.on_air || ledger_.air().is_displaced(fact))) frozen_since_.reset();
+  if (output_.live() && !fact.on_air) {
+    if (released) findings_.report(Breach::unheeded, output_.received, "{} was released off air", describe(fact));
+    return;
+  }
   const bool was_frozen = frozen_since_.has_value();
   const Span* subscription = subscription_of(fact);
-  const bool releasable =
-      subscription != nullptr && fact.gop_start >= subscription->from && fact.needs_until <= subscription->until;
+  const bool releasable = subscription != nullptr && (released || !ledger_.air().is_displaced(fact)) &&
+                          fact.gop_start >= subscription->from && fact.needs_until <= subscription->until;
   if (output_.live()) {
     judge_live(fact, releasable, released);
     // The mark may be in the next group, and there is none after a subscription's last frame.
@@ -191,6 +240,11 @@ void CameraAudit::pass(const Fact& fact, bool released) {
 bool CameraAudit::follow_gop(const Fact& fact, bool released) {
   if (fact.key) {
     first_hole_ = kNoHole;
+    gop_broke_in_last_run_ = false;
+    last_released_.reset();
+  } else if (fact.name.seq == 0 && !fact.on_air) {  // a source leaves the air in the middle of a GOP
+    gop_broke_in_last_run_ = first_hole_ != kNoHole;
+    if (gop_broke_in_last_run_) first_hole_ = 0;
     last_released_.reset();
   }
   const bool was_whole = !last_released_ || *last_released_ < first_hole_;
@@ -204,11 +258,13 @@ bool CameraAudit::follow_gop(const Fact& fact, bool released) {
   const bool stranded = !output_.live() && findings_.now >= findings_.run.end &&
                         (output_.closed_waiting || faults_.cluster().trouble.overlaps({kNever, kNever}));
   const bool interrupted = !released && (stranded || output_.faults.trouble.overlaps({fact.captured, findings_.now}));
-  if (was_whole && last_released_ && *last_released_ >= first_hole_ && !interrupted) {
+  // Or a recorder's change of source, after which the reference goes only to the decoder.
+  const bool was_displaced = !released && !output_.live() && may_be_superseded(fact);
+  if (was_whole && last_released_ && *last_released_ >= first_hole_ && !interrupted && !was_displaced) {
     findings_.report(Breach::undecodable, output_.received, "{}: decode index {} was released, but not one before it",
                      describe(fact), *last_released_);
   }
-  return first_hole_ < fact.index;
+  return first_hole_ < fact.index || gop_broke_in_last_run_;
 }
 
 void CameraAudit::judge_live(const Fact& fact, bool releasable, bool released) {
@@ -248,7 +304,7 @@ bool CameraAudit::left_in_time(const Fact& fact) const {
   const MachineFaults& machine = faults_.machine(camera.machine);
   const ClusterFaults& cluster = faults_.cluster();
   if (machine.stoppages.overlaps(at_source) || cluster.trouble.overlaps(at_source) ||
-      output_.faults.stoppages.overlaps(at_output))
+      output_.faults.stoppages.overlaps(at_output) || faults_.may_yield_cpu(output_.info, at_source))
     return false;
   // B-frames cannot be numbered until the next frame is out, and a capped link is slow to clear a stall's burst.
   const CameraFaults& encoder = faults_.camera(ledger_.camera());
@@ -298,7 +354,11 @@ void CameraAudit::check_late_mark(const Fact& fact) {
   if (fact.handed < due + kHalfWindow + ledger_.period() &&
       released_.find({fact.name.run, fact.name.seq + 1}) != nullptr)
     return;
-  if (faults_.camera(ledger_.camera()).openings.overlaps({due, due})) return;
+  if (faults_.camera(ledger_.camera()).openings.overlaps({due, due}) || ledger_.air().is_displaced(fact)) return;
+  // It cannot await a source that has yet to take over, and has the next frame in hand just before a change.
+  if (ledger_.air().changes_in({fact.captured - (fact.handed - due), due}) ||
+      ledger_.air().was_yet_to_take_over(fact, due))
+    return;
   if (ledger_.clock_in_doubt(waiting) || output_.faults.trouble.overlaps({due, due + kHandOverSlack})) return;
   findings_.report(Breach::mismarked, due, "{} left its encoder after it was due, but no group marked the camera late",
                    describe(fact));
@@ -326,8 +386,9 @@ bool CameraAudit::output_knew_of_its_trouble(const Fact& fact) const {
   const OutputFaults& faults = output_.faults;
   const Span on_its_way{fact.captured, due_time(fact)};
   const auto at = [](TrueTime time) { return Span{time, time}; };
+  const bool was_back_for_it = fact.captured < output_.resumed && output_.resumed < fact.handed;
   // Each of these spans goes on for a time to resume, after its fault has ended.
-  const bool restarted = faults.restarts.overlaps(on_its_way) &&
+  const bool restarted = !was_back_for_it && faults.restarts.overlaps(on_its_way) &&
                          faults.restarts.overlaps({on_its_way.from + kTimeToResume, on_its_way.until + kTimeToResume});
   const Spans& seen = faults_.camera(ledger_.camera()).stalls.overlaps(on_its_way) ? faults.stoppages : faults.trouble;
   return faults.pause_starts.overlaps(on_its_way) || restarted ||
@@ -343,6 +404,14 @@ bool CameraAudit::was_plainly_late(const Fact& fact, Span until_named) const {
          !faults_.cluster().one_node.overlaps(until_named);
 }
 
+// Its bundle overlaps frames of the other source, which outrank it or were given in its place.
+bool CameraAudit::may_be_superseded(const Fact& fact) const {
+  const AirLog& air = ledger_.air();
+  if (had_from_partner({fact.captured - ledger_.period() - kHalfWindow, fact.captured + kHalfWindow})) return true;
+  if (!fact.on_air) return air.partner_has_frames_in({fact.captured, fact.needs_until});
+  return air.is_displaced(fact) || (!output_.live() && air.partner_was_on_air_at(fact.captured));
+}
+
 // What shows a gap's reason to be false, if anything does.
 std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, const Debt& debt) const {
   const CameraInfo& camera = ledger_.info();
@@ -352,12 +421,11 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
   const bool nodes_were_out = faults_.cluster().trouble.overlaps(until_named);
   const bool output_was_out = output_.faults.trouble.overlaps(until_named);
   const bool saved_whole = fact.saved && !ledger_.bundle_may_be_broken(debt.place);
-  const auto unless = [](bool plausible, std::string_view objection) {
-    return plausible ? std::string_view() : objection;
-  };
   switch (reason) {
     case GapReason::late:
     case GapReason::source_ended: {
+      // The output named it on turning to the other source, before any store had it.
+      if (reason == GapReason::source_ended && output_.live() && ledger_.air().is_displaced(fact)) return {};
       // An early acknowledgement proves that the frame reached a node in time, whatever befell the output.
       const Duration margin = margin_for_reasons() + findings_.reference_error;
       return unless(!saved_whole || ledger_.bundle_saved_at(debt.place) + margin > due || nodes_were_out,
@@ -373,11 +441,15 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
                     "nothing was wrong with the output");
     }
     case GapReason::shed:
-      return unless(link_was_small({fact.captured - kMaxFreeze, due}), "no link was too small");
+      return unless(link_was_small({fact.captured - kMaxFreeze, due}) ||
+                        faults_.cluster().short_of_cpu.overlaps({fact.captured, due}),
+                    "no link was too small");
     case GapReason::awaiting_keyframe:
       return unless(debt.after_hole || fact.index != fact.name.seq || (camera.b_frames > 1 && !fact.key),
                     "it lacked no reference");
-    case GapReason::superseded:  // no scenario has two machines for one camera, so only a wrong time can do that
+    case GapReason::superseded:
+      if (may_be_superseded(fact)) return {};
+      [[fallthrough]];  // a wrong time can make two runs overlap
     case GapReason::unsynced:
       // An output that was out of touch may not yet have heard of a new era.
       return unless(
@@ -396,18 +468,25 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
     case GapReason::unavailable:
     case GapReason::missed: {
       if (output_.live() != (reason == GapReason::missed)) return "that reason is for the other kind of output";
-      if (output_.live() && !nodes_were_out && !output_knew_of_its_trouble(fact)) {
-        return unless(!was_plainly_late(fact, until_named), "it left its encoder after it was due");
-      }
-      // An output that comes back can ask the stores, for as long as they have the frame.
-      const bool found_no_store =
-          output_.faults.stoppages.overlaps({kNever, kNever}) || until_named.longer_than(findings_.run.history);
-      return unless(!saved_whole || fact.saved_at > due || (output_was_out && found_no_store) || nodes_were_out ||
-                        faults_.cluster().copies_lost.overlaps(until_named),
-                    "a node that could be reached had it");
+      return objection_to_unproven(fact, until_named, saved_whole);
     }
   }
   return {};
+}
+
+std::string_view CameraAudit::objection_to_unproven(const Fact& fact, Span until_named, bool saved_whole) const {
+  const bool nodes_were_out = faults_.cluster().trouble.overlaps(until_named);
+  const bool output_was_out = output_.faults.trouble.overlaps(until_named);
+  if (output_.faults.site_trouble.overlaps(until_named)) return {};
+  if (output_.live() && !nodes_were_out && !output_knew_of_its_trouble(fact)) {
+    return unless(!was_plainly_late(fact, until_named), "it left its encoder after it was due");
+  }
+  // An output that comes back can ask the stores, for as long as they have the frame.
+  const bool found_no_store =
+      output_.faults.stoppages.overlaps({kNever, kNever}) || until_named.longer_than(findings_.run.history);
+  return unless(!saved_whole || fact.saved_at > due_time(fact) || (output_was_out && found_no_store) ||
+                    nodes_were_out || faults_.cluster().copies_lost.overlaps(until_named),
+                "a node that could be reached had it");
 }
 
 void CameraAudit::note_freeze(TrueTime until) {
@@ -438,7 +517,7 @@ bool CameraAudit::close_debt(const Debt& debt, bool overdue) {
                      "{} left {:.0f} ms early with only its clock in doubt, but got {}", describe(fact),
                      to_ms(due_time(fact) - fact.handed), describe_gap(fact));
   }
-  if (!fact.saved) return true;
+  if (!fact.saved || died_in_its_spool(fact, faults_.machine(ledger_.info().machine))) return true;
   // An output that is killed for good says nothing more, and its cursor tells how far it had got.
   if (gap == nullptr && output_.faults.dead_from == kNever) {
     if (std::exchange(last_missing_, debt.place) + 1 == debt.place) {
@@ -478,6 +557,11 @@ bool CameraAudit::recorder_excused(const Fact& fact, const Debt& debt, const Fra
   if (beyond_reach(fact, debt.passed, findings_.run.history) || saved_too_late || outwaited) return true;
   if (ledger_.bundle_may_be_broken(debt.place)) return true;
   if (gap == nullptr) return false;
+  if (gap->reason == GapReason::superseded && may_be_superseded(fact)) return true;
+  if (gap->reason == GapReason::late &&
+      (ledger_.air().is_spare(fact) ||
+       replay_may_pass(fact, output_.info, faults_.machine(ledger_.info().machine), findings_.run)))
+    return true;
   if (gap->reason == GapReason::expired) {
     const Span waiting{fact.captured, debt.passed};
     const bool fell_behind = output_.info.rewind > 0s || output_.faults.trouble.overlaps(waiting) ||
@@ -487,7 +571,9 @@ bool CameraAudit::recorder_excused(const Fact& fact, const Debt& debt, const Fra
   // Its instant may lie far ahead of its capture, so a recorder can pass later frames before it comes to read this one.
   const bool lost_unread =
       gap->reason == GapReason::lost && faults_.cluster().copies_lost.overlaps({fact.captured, output_.received});
-  return (blames_clock(gap->reason) || lost_unread) && ledger_.clock_in_doubt(at_source) &&
+  // A wrong time can put it among the other source's frames.
+  const bool may_be_misplaced = gap->reason == GapReason::superseded && !fact.on_air;
+  return (blames_clock(gap->reason) || lost_unread || may_be_misplaced) && ledger_.clock_in_doubt(at_source) &&
          !faults_.must_coast(ledger_.camera(), fact.captured, at_source.until);
 }
 

@@ -18,11 +18,13 @@ struct OutputState {
   const OutputFaults& faults;
   Duration delay{};     // live: the one in force
   TrueTime received{};  // the latest group's
+  TrueTime resumed{};   // the first group's, after its latest restart
   uint64_t group = 0;
   bool had_timely_frames = false;
   bool closed_waiting = false;          // for a machine whose fault never ends
   Traffic traffic;                      // of every camera that it has had
   std::map<TrueTime, Duration> delays;  // an automatic delay, by the capture time from which it applied
+  std::map<uint32_t, Spans> exposures;  // complete: the captures that it has had from each source that has a partner
 
   void note_delay(Duration in_force);
   Duration delay_for(TrueTime captured) const;
@@ -86,6 +88,10 @@ class CameraAudit {
   void check_reason(const Fact& fact, const Debt& debt, GapReason reason);
   bool output_knew_of_its_trouble(const Fact& fact) const;
   bool was_plainly_late(const Fact& fact, Span until_named) const;
+  std::string_view objection_to_unproven(const Fact& fact, Span until_named, bool saved_whole) const;
+  bool had_from_partner(Span captured) const;
+  void check_exposure_is_new(const Fact& fact);
+  bool may_be_superseded(const Fact& fact) const;
   bool link_was_small(Span span) const;
   std::string_view objection_to(GapReason reason, const Fact& fact, const Debt& debt) const;
   void note_freeze(TrueTime until);
@@ -117,6 +123,7 @@ class CameraAudit {
 
   // In the current GOP, by decode index.
   uint64_t first_hole_ = 0;
+  bool gop_broke_in_last_run_ = false;
   std::optional<uint64_t> last_released_;
 
   std::optional<TrueTime> frozen_since_;

@@ -86,6 +86,7 @@ Result<> CameraPlayer::on_taken(const FrameTaken& taken) {
   row.run = taken.run;
   row.seq = taken.seq;
   row.index = taken.index;
+  row.on_air = taken.on_air;
   unanswered_.pop_front();
   return {};
 }

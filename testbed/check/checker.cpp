@@ -21,6 +21,9 @@ constexpr Duration kDrainLimit = 5min + 15s;  // more than a recorder waits once
 Checker::Checker(const RunInfo& run, Duration reference_error)
     : run_(run), findings_(run, reference_error), machines_finished_(run.machines()), last_news_(run.end) {
   for (uint32_t camera = 0; camera < run.cameras.size(); ++camera) ledgers_.emplace_back(findings_, camera);
+  for (checking::Ledger& ledger : ledgers_) {
+    if (const auto first = ledger.info().standby_of) checking::AirLog::pair(ledgers_[*first].air(), ledger.air());
+  }
   for (uint32_t output = 0; output < run.outputs.size(); ++output) outputs_.emplace_back(findings_, ledgers_, output);
   for (const OutputInfo& output : run.outputs) last_news_ = std::max(last_news_, run.start + output.start);
 }

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "cluster/links/placement.h"
+#include "testbed/check/network_faults.h"
 
 namespace framealign::checking {
 namespace {
@@ -24,10 +25,6 @@ bool is_bad_disk(EventKind kind) {
   return kind == EventKind::slow_disk || kind == EventKind::full_disk || kind == EventKind::unreadable_disk;
 }
 
-bool hinders_traffic(EventKind kind) {
-  return is_death(kind) || kind == EventKind::pause || kind == EventKind::partition || NarrowLink::narrows(kind);
-}
-
 bool outruns_probes(const EventInfo& info) {
   const double ppm = std::abs(info.event.ppm);
   return ppm > kFollowedPpm && ppm > kFollowedPpmPerSecond * to_seconds(info.until - info.from);
@@ -43,8 +40,16 @@ Traffic traffic_of(std::span<const CameraInfo> cameras, size_t copies) {
   return traffic;
 }
 
+void add_shortage(OutputFaults& faults, const OutputInfo& output, Span span, double mbps) {
+  faults.trouble.add(span);
+  // At a site, any other output's cameras may come first.
+  faults.shortages.add(span,
+                       output.site ? 0 : mbps / (output.both_holders || output.shares_link ? double{kCopies} : 1));
+}
+
 // Machines and outputs talk only to nodes.
 bool cuts_nothing(const Event& event) {
+  if (event.target.kind == TargetKind::relay) return false;
   return event.kind == EventKind::partition && event.target.kind != TargetKind::node && event.from > Peers::nodes;
 }
 
@@ -193,6 +198,10 @@ Spans without_a_majority(const RunInfo& run, const SpansByNode& down) {
 
 }  // namespace
 
+bool hinders_traffic(EventKind kind) {
+  return is_death(kind) || kind == EventKind::pause || kind == EventKind::partition || NarrowLink::narrows(kind);
+}
+
 Spans with_two_racks_at_fault(std::span<const EventInfo> events, std::optional<uint32_t> racks) {
   if (racks <= 1U) return {};
   NodeSpans nodes;
@@ -226,6 +235,7 @@ Faults::Faults(const RunInfo& run)
 void Faults::update(size_t event) {
   const EventInfo& info = run_.events[event];
   const Target& target = info.event.target;
+  if (info.event.kind == EventKind::unplug) return rebuild_cluster();
   if (cuts_nothing(info.event)) return;
   std::vector<size_t>& events = events_by_target_[{target.kind, target.first}];
   if (events.empty() || events.back() < event) events.push_back(event);
@@ -233,6 +243,8 @@ void Faults::update(size_t event) {
   if (target.kind == TargetKind::machine) rebuild_machine(target.first);
   if (target.kind == TargetKind::camera) rebuild_camera(target.first);
   if (target.kind == TargetKind::output) rebuild_output(target.first);
+  if (target.kind != TargetKind::relay && target.kind != TargetKind::line) return;
+  for (uint32_t output = 0; output < outputs_.size(); ++output) rebuild_output(output);
 }
 
 template <class Visit>
@@ -307,27 +319,50 @@ void Faults::rebuild_camera(uint32_t index) {
 void Faults::rebuild_output(uint32_t index) {
   OutputFaults& faults = outputs_[index] = {};
   const OutputInfo& output = run_.outputs[index];
-  const auto note_shortage = [&](Span span, double mbps) {
-    faults.trouble.add(span);
-    faults.shortages.add(span, mbps / (output.both_holders || output.shares_link ? double{kCopies} : 1));
-  };
-  if (output.slow_link) note_shortage({run_.start + output.start, kNever}, output.link_mbps);
+  if (output.slow_link) add_shortage(faults, output, {run_.start + output.start, kNever}, output.link_mbps);
   if (output.slow_link) faults.trouble.add({TrueTime{}, kNever});
-  for_events_on(TargetKind::output, index, [&](const EventInfo& info) {
-    if (is_brief_outage(info)) return faults.link.add_outage(info, output.round_trip);
-    Traffic traffic = traffic_of(run_.cameras, kCopies);  // it may be pulling from both holders
-    traffic.round_trip = std::max(traffic.round_trip, output.round_trip);
-    const Span span = span_of(info, kTimeToResume);
-    if (info.event.kind == EventKind::throttle && info.event.mbps < kOrdinaryHeadroom * traffic.mbps)
-      return note_shortage(span, info.event.mbps);
-    if (!NarrowLink::narrows(info.event.kind) || !faults.link.add(info, traffic, kTimeToResume)) {
-      faults.trouble.add(span);
-      faults.stoppages.add(span);
-    }
-    if (info.event.kind == EventKind::pause && !info.event.gateway) faults.pause_starts.add({info.from, info.from});
-    if (is_death(info.event.kind) && info.until != kNever) faults.restarts.add(span);
-    if (is_death(info.event.kind) && info.until == kNever) faults.dead_from = std::min(faults.dead_from, info.from);
-  });
+  const auto note = [&](const EventInfo& info) { add_event(faults, output, info); };
+  if (output.site) {
+    for_events_on(TargetKind::line, *output.site, note);
+    if (output.mode == OutputMode::live) add_faults_of_relays(faults, *output.site);
+    faults.site_trouble = faults.trouble;
+  }
+  for_events_on(TargetKind::output, index, note);
+}
+
+void Faults::add_event(OutputFaults& faults, const OutputInfo& output, const EventInfo& info) const {
+  if (is_brief_outage(info)) return faults.link.add_outage(info, output.round_trip);
+  Traffic traffic = traffic_of(run_.cameras, kCopies);  // it may be pulling from both holders
+  traffic.round_trip = std::max(traffic.round_trip, output.round_trip);
+  const Span span = span_of(info, kTimeToResume);
+  if (info.event.kind == EventKind::throttle && info.event.mbps < kOrdinaryHeadroom * traffic.mbps)
+    return add_shortage(faults, output, span, info.event.mbps);
+  if (!NarrowLink::narrows(info.event.kind) || !faults.link.add(info, traffic, kTimeToResume)) {
+    faults.trouble.add(span);
+    faults.stoppages.add(span);
+  }
+  if (info.event.kind == EventKind::pause && !info.event.gateway) faults.pause_starts.add({info.from, info.from});
+  if (is_death(info.event.kind) && info.until != kNever) faults.restarts.add(span);
+  if (is_death(info.event.kind) && info.until == kNever) faults.dead_from = std::min(faults.dead_from, info.from);
+}
+
+// One relay's death or pause excuses nothing. That it runs and is cut off takes its partner longer to tell.
+void Faults::add_faults_of_relays(OutputFaults& faults, uint32_t site) const {
+  SpansByNode down;
+  std::vector<Span> cuts;
+  for (uint32_t relay = site * kRelaysPerSite; relay < (site + 1) * kRelaysPerSite; ++relay) {
+    for_events_on(TargetKind::relay, relay, [&](const EventInfo& info) {
+      down[relay].add(span_of(info, kNodeRecovery));
+      if (info.event.kind == EventKind::partition && info.event.from == Peers::nodes)
+        cuts.push_back({info.from, std::min(info.until, info.from + kTimeToResume) + kTimeToResume});
+    });
+  }
+  Spans stopped = too_many(down, {}, 0s);
+  for (const Span& span : cuts) stopped.add(span);
+  for (const Span& span : stopped.all()) {
+    faults.trouble.add(span);
+    faults.stoppages.add(span);
+  }
 }
 
 void Faults::rebuild_cluster() {
@@ -338,6 +373,7 @@ void Faults::rebuild_cluster() {
     if (event.target.kind != TargetKind::node) continue;
     const uint32_t unit = domain_of(event.target.first, run_.racks);
     if (const std::optional<Span> span = nodes.add(info, unit)) cluster_.one_node.add(*span);
+    if (event.kind == EventKind::slow_cpu) cluster_.short_of_cpu.add(span_of(info, kTimeToResume));
     if (event.disk != DiskFate::kept)
       cluster_.disk_lost_at[event.target.first] = cluster_.rack_lost_disk_at[unit] = info.from;
     if (is_death(event.kind)) cluster_.deaths[event.target.first].add(span_of(info, 0s));
@@ -353,7 +389,10 @@ void Faults::rebuild_cluster() {
   for (const Span& span : shaken.all()) cluster_.unsettled.add({span.from, later_by(span.until, kBeatRecovery)});
   allow_for_resuming(unready, shaken, cluster_.trouble);
   cluster_.cannot_save = too_many(not_saving, fragile, kClusterRecovery);
-  const Spans leaderless = without_a_majority(run_, down);
+  const NetworkFaults networks(run_.events);
+  for (const Span& span : networks.beside_a_nodes_fault.all()) cluster_.trouble.add(span);
+  Spans leaderless = without_a_majority(run_, down);
+  for (const Span& span : networks.both.all()) leaderless.add(span);
   for (const Span& span : leaderless.all()) {
     cluster_.trouble.add(span);
     cluster_.unsettled.add({span.from, later_by(span.until, kBeatRecovery - kClusterRecovery)});
@@ -362,6 +401,17 @@ void Faults::rebuild_cluster() {
   cluster_.fewer_racks = with_two_racks_at_fault(run_.events, run_.racks);
   cluster_.copies_lost = too_many(emptied, cluster_.fewer_racks, 0s);
   if (run_.nodes < kCopies) cluster_.cannot_save.add(fragile.all().front());
+}
+
+bool Faults::may_yield_cpu(const OutputInfo& output, Span span) const {
+  if (!cluster_.short_of_cpu.overlaps(span)) return false;
+  bool outranks_some = false;
+  for (const OutputInfo& other : run_.outputs) {
+    if (other.mode != OutputMode::live) continue;
+    if (other.priority > output.priority) return true;
+    outranks_some |= other.priority < output.priority;
+  }
+  return !outranks_some;
 }
 
 // A clock coasts on what it has measured of its rate, so for no longer than it had been measuring undisturbed.

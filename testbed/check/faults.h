@@ -48,19 +48,21 @@ struct OutputFaults {
   Shortages shortages;
   NarrowLink link;
   Spans pause_starts;
+  Spans site_trouble;           // the part of its trouble that was its line's or its relays', which it cannot see
   Spans restarts;               // from its death until it has resumed
   TrueTime dead_from = kNever;  // killed, with no restart
 };
 
 // Where there are several racks, all the nodes of one count as one node here.
 struct ClusterFaults {
-  Spans one_node;     // excuses nothing; it is when failover is measured
-  Spans narrow_node;  // a node's link was congested or throttled; it too excuses no frame
-  Spans trouble;      // more than one node was down, or one of fewer than three
-  Spans crowded;      // more than one node was down or had an ordinary queue or loss, which frames may have to cross
-  Spans unsettled;    // the same, until beats have settled
-  Spans cannot_save;  // the same, with bad disks counted too
-  Spans copies_lost;  // two nodes lost their disks with no time for repair in between
+  Spans one_node;      // excuses nothing; it is when failover is measured
+  Spans narrow_node;   // a node's link was congested or throttled; it too excuses no frame
+  Spans short_of_cpu;  // a node was, or had yet to take all cameras back
+  Spans trouble;       // more than one node was down, or one of fewer than three
+  Spans crowded;       // more than one node was down or had an ordinary queue or loss, which frames may have to cross
+  Spans unsettled;     // the same, until beats have settled
+  Spans cannot_save;   // the same, with bad disks counted too
+  Spans copies_lost;   // two nodes lost their disks with no time for repair in between
   std::map<uint32_t, NarrowLink> queues;      // the ordinary ones, by node
   std::map<uint32_t, Spans> deaths;           // by node
   std::map<uint32_t, TrueTime> disk_lost_at;  // the last time, by node
@@ -70,6 +72,8 @@ struct ClusterFaults {
   size_t disks_lost_since(TrueTime time) const;
   Duration hold_up(Span span) const;  // on the way in to a node and out of it, where no node need be clear
 };
+
+bool hinders_traffic(EventKind kind);  // by both networks, if there are two
 
 // And until repair has had time to spread the copies again.
 Spans with_two_racks_at_fault(std::span<const EventInfo> events, std::optional<uint32_t> racks);
@@ -84,6 +88,8 @@ class Faults {
   const OutputFaults& output(uint32_t index) const { return outputs_[index]; }
   const ClusterFaults& cluster() const { return cluster_; }
 
+  // Whether the nodes lacked CPU, and this is not one of the live outputs to which others must give way.
+  bool may_yield_cpu(const OutputInfo& output, Span span) const;
   // Whether, at some point of `span`, this camera's frames had been unable to be saved for longer than `limit`.
   bool cut_off_too_long(uint32_t camera, Span span, Duration limit) const;
   // Whether the era may be new, and no camera of that family of rates had run in it before this take.
@@ -101,6 +107,8 @@ class Faults {
   bool is_brief_outage(const EventInfo& info) const;
   void rebuild_machine(uint32_t index);
   void rebuild_camera(uint32_t index);
+  void add_event(OutputFaults& faults, const OutputInfo& output, const EventInfo& info) const;
+  void add_faults_of_relays(OutputFaults& faults, uint32_t site) const;
   void rebuild_output(uint32_t index);
   void rebuild_cluster();
 

@@ -24,15 +24,18 @@ Ledger::Ledger(Findings& findings, uint32_t camera)
       last_retired_(findings.run.start) {}
 
 bool Ledger::begins_or_continues_run(const TakenRow& row) {
-  if (row.run > (runs_.empty() ? 0 : runs_.back().id)) {
+  // An off-air run may be numbered by a wrong time of day.
+  if (!has_run(row.run) && (!row.on_air || row.run > last_on_air_)) {
     whole_end_ = begin_ + facts_.size();
-    runs_.push_back({.id = row.run, .first_place = whole_end_});
+    runs_.push_back({.id = row.run, .first_place = whole_end_, .on_air = row.on_air});
+    if (row.on_air) last_on_air_ = row.run;
   }
   if (runs_.empty()) return false;
   const Run& run = runs_.back();
   const uint64_t place = run.first_place + row.seq;
-  return row.run == run.id && row.index == run.taken && (row.key || run.taken > 0) &&
-         row.seq < run.taken + kMaxBundleFrames && place >= whole_end_ && (row.seq >= run.places || !at(place).taken());
+  return row.run == run.id && row.index == run.taken && row.on_air == run.on_air &&
+         (row.key || run.taken > 0 || !run.on_air) && row.seq < run.taken + kMaxBundleFrames && place >= whole_end_ &&
+         (row.seq >= run.places || !at(place).taken());
 }
 
 void Ledger::add(const TakenRow& row) {
@@ -54,7 +57,9 @@ void Ledger::add(const TakenRow& row) {
                  .gop_start = row.key ? row.captured : last_taken_.gop_start,
                  .needs_until = row.key ? row.captured : std::max(row.captured, last_taken_.needs_until),
                  .worst_lag = row.key ? lag : std::max(lag, last_taken_.worst_lag),
-                 .key = row.key};
+                 .key = row.key,
+                 .on_air = row.on_air};
+  air_.add(row);
   at(run.first_place + row.seq) = last_taken_;
   ++findings_.figures().saved.whole;
 }
@@ -83,6 +88,14 @@ const Ledger::Run* Ledger::find_run(RunId id) const {
     if (run.id == id) return &run;
   }
   return nullptr;
+}
+
+FrameName Ledger::least_name() {
+  FrameName least = at(begin_).name;
+  for (const Run& run : runs_) {
+    if (run.first_place > begin_) least = std::min(least, {run.id, 0});
+  }
+  return least;
 }
 
 std::optional<uint64_t> Ledger::place_of(FrameName name) const {
@@ -204,6 +217,7 @@ void Ledger::retire(uint64_t place, TrueTime time, TrueTime overdue) {
     if (fact.captured >= overdue && (fact.captured >= time || may_yet_be_saved(fact))) break;
     check_nothing_skipped(fact.captured, fact.handed);
     check_saved(fact);
+    air_.check(fact);
   }
   while (runs_.size() > kRunsKept && runs_[kRunsKept].first_place <= begin_) runs_.pop_front();
 }

@@ -4,8 +4,7 @@
 #include <utility>
 #include <vector>
 
-#include "testbed/check/findings.h"
-#include "testbed/check/rows.h"
+#include "testbed/check/air_log.h"
 
 namespace framealign::checking {
 
@@ -31,6 +30,7 @@ struct Fact {
   Duration worst_lag{};    // the longest that it or a reference spent in the encoder
   ClusterTime instant{};   // as first released
   bool key = false;
+  bool on_air = true;
   bool saved = false;  // acknowledged, or left in the spool of an agent that comes back
   bool only_spooled = false;
 
@@ -55,6 +55,10 @@ class Ledger {
   std::optional<uint64_t> place_of(FrameName name) const;  // may be before begin()
   uint64_t first_place_from(TrueTime time) const;
 
+  bool has_run(RunId id) const { return find_run(id) != nullptr; }
+  FrameName least_name();  // of the frames that have not retired
+  AirLog& air() { return air_; }
+
   uint32_t camera() const { return camera_; }
   const CameraInfo& info() const { return info_; }
   Duration period() const { return period_; }
@@ -75,6 +79,7 @@ class Ledger {
     uint64_t places = 0;
     uint64_t taken = 0;
     TrueTime first_saved_at = kNever;
+    bool on_air = true;
   };
 
   const Run* find_run(RunId id) const;
@@ -90,6 +95,8 @@ class Ledger {
   const CameraInfo& info_;
   const MachineFaults& machine_;
   Duration period_;
+  AirLog air_{findings_, camera_};
+  RunId last_on_air_ = 0;
   std::deque<Run> runs_;
   std::deque<Fact> facts_;
   uint64_t begin_ = 0;

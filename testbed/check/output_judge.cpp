@@ -37,12 +37,32 @@ void OutputJudge::judge_queued(TrueTime before, TrueTime give_up) {
       findings_.report(Breach::altered, batch.received, "output {}: group {} names a camera that does not exist",
                        state_.index, batch.group);
     }
+    for (OutputRow& row : batch.rows) row.camera = source_of(row);
     if (!knows_frames(batch) && batch.received >= give_up) return;
+    repeat_for_standbys(batch);
     if (batch.is_group) {
       judge_group(batch);
     } else {
       judge_requests(batch);
     }
+  }
+}
+
+// An output knows a camera's two sources by one name, and only the run tells them apart.
+uint32_t OutputJudge::source_of(const OutputRow& row) {
+  const std::optional<uint32_t> partner = ledgers_[row.camera].air().partner();
+  return partner && ledgers_[*partner].has_run(row.run) ? *partner : row.camera;
+}
+
+void OutputJudge::repeat_for_standbys(OutputBatch& batch) {
+  for (size_t place = 0, rows = batch.rows.size(); place < rows; ++place) {
+    OutputRow row = batch.rows[place];
+    const std::optional<uint32_t> partner = ledgers_[row.camera].air().partner();
+    if (!partner || row.kind == RowKind::frame || ledgers_[row.camera].has_run(row.run)) continue;
+    row.camera = *partner;
+    batch.rows.insert(batch.rows.begin() + static_cast<ptrdiff_t>(++place), row);
+    places_.emplace(places_.begin() + static_cast<ptrdiff_t>(place));
+    ++rows;
   }
 }
 
@@ -61,8 +81,10 @@ bool OutputJudge::knows_frames(const OutputBatch& batch) {
 CameraAudit& OutputJudge::track_of(uint32_t camera) {
   CameraAudit*& track = track_by_camera_[camera];
   if (track != nullptr) return *track;
-  state_.traffic.mbps += ledgers_[camera].info().mbps;
-  state_.traffic.keyframe_megabits += ledgers_[camera].info().keyframe_megabits;
+  if (const CameraInfo& info = ledgers_[camera].info(); !info.standby_of || !state_.live()) {
+    state_.traffic.mbps += info.mbps;
+    state_.traffic.keyframe_megabits += info.keyframe_megabits;
+  }
   track = &tracks_.try_emplace(camera, findings_, state_, ledgers_[camera]).first->second;
   return *track;
 }
@@ -132,6 +154,9 @@ void OutputJudge::check_order(const OutputBatch& group) {
   }
   last_instant_ = group.instant;
   state_.group = group.group;
+  const std::optional<Span> restart = state_.faults.restarts.last_overlap({state_.received, group.received});
+  if (restart && state_.received < restart->until - kTimeToResume && restart->until - kTimeToResume <= group.received)
+    state_.resumed = group.received;
   state_.received = group.received;
 }
 

@@ -32,6 +32,8 @@ class OutputJudge {
     TrueTime received{};
   };
 
+  uint32_t source_of(const OutputRow& row);
+  void repeat_for_standbys(OutputBatch& batch);
   bool knows_frames(const OutputBatch& batch);
   CameraAudit& track_of(uint32_t camera);
   void judge_requests(const OutputBatch& batch);

@@ -61,14 +61,20 @@ void PlainRule::judge(const std::vector<Recording>& recordings, const IsOnADisk&
   for (uint32_t number = 0; number < recordings.size(); ++number) {
     const Recording& recording = recordings[number];
     std::unordered_set<uint64_t> had;
-    for (const auto& [camera, hash] : recording.frames) {
+    for (auto [camera, hash] : recording.frames) {
+      if (camera < cameras_.size() && !cameras_[camera].frames.contains(hash))
+        camera = cameras_[camera].standby.value_or(camera);
       if (camera >= cameras_.size() || !cameras_[camera].frames.contains(hash)) {
         report.add(Breach::altered, number, camera, {.captured = start_}, "was never captured");
       } else if (!had.insert(hash).second) {
         report.add(Breach::repeated, number, camera, cameras_[camera].frames.at(hash), "is in it more than once");
       }
     }
+    std::vector<uint32_t> sources = recording.cameras;
     for (const uint32_t camera : recording.cameras) {
+      if (const std::optional<uint32_t> standby = cameras_[camera].standby) sources.push_back(*standby);
+    }
+    for (const uint32_t camera : sources) {
       for (const uint64_t hash : cameras_[camera].hashes | std::views::values)
         judge_frame(number, recording, camera, hash, had.contains(hash), is_on_a_disk, report);
     }

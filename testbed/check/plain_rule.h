@@ -35,6 +35,7 @@ class PlainRule {
   void take(const CaptureBatch& batch);
   void note_lost_disk(uint32_t node, TrueTime when) { last_loss_[node] = when; }
   void note_all_disks_lost(TrueTime when) { all_lost_ = when; }  // each at or after this
+  void note_standby(uint32_t camera, uint32_t standby) { cameras_.at(camera).standby = standby; }
   void note_agent_died(uint32_t camera, TrueTime when) { cameras_.at(camera).agent_deaths.insert(when); }
   void note_machine_is_gone(uint32_t camera) { cameras_.at(camera).machine_is_gone = true; }
   void note_full_disk(TrueTime when) { last_full_ = when; }
@@ -54,7 +55,11 @@ class PlainRule {
     std::map<Position, uint64_t> hashes;
     std::unordered_map<uint64_t, Frame> frames;  // by hash
     std::set<TrueTime> agent_deaths;
+<<<<<<< HEAD
     bool machine_is_gone = false;  // for good, and its agent's note with it
+=======
+    std::optional<uint32_t> standby;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   };
   struct Claims {
     std::map<TrueTime, TrueTime> told;                 // by when it was asked

@@ -21,7 +21,8 @@ struct TakenRow {
   uint64_t hash = 0;
   uint32_t bytes = 0;
   bool key = false;
-  FRAMEALIGN_FIELDS(camera, run, seq, index, captured, handed, hash, bytes, key)
+  bool on_air = true;
+  FRAMEALIGN_FIELDS(camera, run, seq, index, captured, handed, hash, bytes, key, on_air)
 };
 
 // The generator heard that decode indexes [first, end) are saved.

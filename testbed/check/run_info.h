@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,7 @@ struct CameraInfo {
   bool can_lock = true;      // round trips can vouch for its clock
   bool well_locked = true;   // and tightly so
   bool declared_free = false;
+  std::optional<uint32_t> standby_of;
 };
 
 struct OutputInfo {
@@ -44,6 +46,8 @@ struct OutputInfo {
   double link_mbps = 0;    // if it is capped
   bool both_holders = false;
   bool shares_link = false;  // with other clients of its gateway, which rank and shed for themselves
+  int8_t priority = 0;
+  std::optional<uint32_t> site;
 };
 
 struct EventInfo {
@@ -67,6 +71,7 @@ struct RunInfo {
   std::vector<CameraInfo> cameras;
   std::vector<OutputInfo> outputs;
   std::vector<EventInfo> events;
+  std::set<std::pair<uint32_t, RunId>> off_air_runs;  // with their cameras
   std::vector<ProcessUse> processes;
   std::vector<std::string> failures;
   std::optional<TrueTime> finished;  // when the clients stopped

@@ -52,10 +52,12 @@ Json json_of(const CameraInfo& camera, size_t index) {
           {"slow_link", camera.slow_link},
           {"can_lock", camera.can_lock},
           {"well_locked", camera.well_locked},
-          {"declared_free", camera.declared_free}};
+          {"declared_free", camera.declared_free},
+          {"standby_of", camera.standby_of ? int64_t{*camera.standby_of} : kUnused}};
 }
 
 CameraInfo camera_in(const Json& json) {
+  const int64_t standby_of = json.value("standby_of", kUnused);
   return {.machine = json.at("machine"),
           .rate = or_throw(parse_frame_rate(json.at("fps").get<std::string>())),
           .phase = named<Phase>(json.at("phase"), kPhaseNames),
@@ -70,7 +72,8 @@ CameraInfo camera_in(const Json& json) {
           .slow_link = json.value("slow_link", false),
           .can_lock = json.value("can_lock", true),
           .well_locked = json.value("well_locked", true),
-          .declared_free = json.value("declared_free", false)};
+          .declared_free = json.value("declared_free", false),
+          .standby_of = standby_of < 0 ? std::nullopt : std::optional(static_cast<uint32_t>(standby_of))};
 }
 
 // Whole milliseconds are written as integers.
@@ -89,11 +92,14 @@ Json json_of(const OutputInfo& output, size_t index) {
           {"slow_link", output.slow_link},
           {"link_mbps", output.link_mbps},
           {"both_holders", output.both_holders},
-          {"shares_link", output.shares_link}};
+          {"shares_link", output.shares_link},
+          {"priority", output.priority},
+          {"site", output.site ? Json(*output.site) : Json(kUnused)}};
 }
 
 OutputInfo output_in(const Json& json) {
   const double delay_ms = json.at("delay_ms");
+  const int64_t site = json.value("site", int64_t{-1});
   return {.name = json.at("name"),
           .mode = named<OutputMode>(json.at("mode"), kOutputModeNames),
           .delay = delay_ms < 0 ? std::nullopt : std::optional(duration_in(delay_ms)),
@@ -104,7 +110,9 @@ OutputInfo output_in(const Json& json) {
           .slow_link = json.value("slow_link", false),
           .link_mbps = json.value("link_mbps", 0.0),
           .both_holders = json.value("both_holders", false),
-          .shares_link = json.value("shares_link", false)};
+          .shares_link = json.value("shares_link", false),
+          .priority = json.value("priority", int8_t{0}),
+          .site = site < 0 ? std::nullopt : std::optional(static_cast<uint32_t>(site))};
 }
 
 Json json_of(const EventInfo& info, size_t /*index*/) {
@@ -116,9 +124,10 @@ Json json_of(const EventInfo& info, size_t /*index*/) {
   if (event.disk != DiskFate::kept) json["disk"] = word_for(event.disk, kDiskFateNames);
   if (event.gateway) json["gateway"] = true;
   if (event.closes) json["closes"] = true;
-  if (event.kind == EventKind::partition)
+  if (event.kind == EventKind::unplug) json["network"] = event.network;
+  if (event.kind == EventKind::partition || event.kind == EventKind::unplug)
     json.update({{"from", word_for(event.from, kPeersNames)}, {"one_way", event.one_way}});
-  if (event.kind == EventKind::throttle) json["mbps"] = event.mbps;
+  if (event.kind == EventKind::throttle || event.kind == EventKind::slow_cpu) json["mbps"] = event.mbps;
   if (event.kind == EventKind::change_drift) json["ppm"] = event.ppm;
   if (event.kind == EventKind::congest) {
     json.update({{"floor_ms", event.floor_ms}, {"queue_ms", event.queue_ms}, {"loss", event.loss}});
@@ -137,7 +146,8 @@ EventInfo event_in(const Json& json) {
                     .mbps = json.value("mbps", 0.0),
                     .ppm = json.value("ppm", 0.0),
                     .gateway = json.value("gateway", false),
-                    .closes = json.value("closes", false)},
+                    .closes = json.value("closes", false),
+                    .network = json.value("network", 0U)},
           .from = time_in(json.at("from_ns")),
           .until = json.at("until_ns") == kUnused ? TrueTime::max() : time_in(json.at("until_ns"))};
 }
@@ -169,8 +179,12 @@ Result<> check_references(const RunInfo& run) {
       (run.machines() == 0 && !run.cameras.empty())) {
     return failure("cameras must be listed in the order of their machines, which count from 0");
   }
-  const std::array<size_t, kTargetKindNames.size()> counts{run.nodes + run.events.size(), run.machines(),
-                                                           run.cameras.size(), run.outputs.size(), run.recordings};
+  for (size_t index = 0; index < run.cameras.size(); ++index) {
+    if (run.cameras[index].standby_of >= index) return failure("a standby must be listed after its camera");
+  }
+  const std::array<size_t, kTargetKindNames.size()> counts{
+      run.nodes + run.events.size(),       run.machines(),    run.cameras.size(), run.outputs.size(), run.recordings,
+      kRelaysPerSite * run.outputs.size(), run.outputs.size()};
   for (const EventInfo& info : run.events) {
     const Target& target = info.event.target;
     if (target.first >= counts.at(static_cast<size_t>(target.kind))) return failure("there is no {}", target.text());
@@ -196,6 +210,7 @@ std::string to_json(const RunInfo& run) {
                   {"outputs", list_of(run.outputs)},
                   {"events", list_of(run.events)},
                   {"cameras", list_of(run.cameras)},
+                  {"off_air_runs", run.off_air_runs},
                   {"processes", list_of(run.processes)},
                   {"failures", run.failures}};
   return json.dump(1, ' ', false, Json::error_handler_t::replace) + "\n";
@@ -217,6 +232,7 @@ Result<RunInfo> parse_run_json(std::string_view text) {
                 .cameras = list_in(json.at("cameras"), camera_in),
                 .outputs = list_in(json.at("outputs"), output_in),
                 .events = list_in(json.at("events"), event_in),
+                .off_air_runs = json.value("off_air_runs", RunInfo().off_air_runs),
                 .processes = list_in(json.at("processes"), process_in),
                 .failures = json.value("failures", std::vector<std::string>())};
     if (const uint32_t racks = json.value("racks", 0U); racks > 0) run.racks = racks;

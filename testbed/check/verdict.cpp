@@ -116,7 +116,7 @@ std::string arrival_lines(const Figures& figures) {
   std::string text = fmt::format("  with no excuses: {}; on air: {}; frames in gaps: {}\n",
                                  share_of(figures.delivered, "subscribed frames", "arrived"), percent(figures.on_air),
                                  fmt::join(gaps, ", "));
-  const Hole& hole = figures.longest_hole;
+  const PictureHole& hole = figures.longest_hole;
   if (hole.length == 0s) return text;
   return text + fmt::format("  longest hole: output {} lacked camera {} for {:.3f} s, from {:.3f} s\n", hole.output,
                             hole.camera, to_seconds(hole.length), to_seconds(hole.at));

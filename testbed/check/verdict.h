@@ -63,7 +63,7 @@ struct Share {
 };
 
 // Frames in a row that an output subscribed to, and did not get.
-struct Hole {
+struct PictureHole {
   Duration length{};
   Duration at{};  // from the start of capture
   uint32_t output = 0;
@@ -90,7 +90,7 @@ struct Figures {
   Share recorded;   // and at recorders
   Share kept;       // of the acknowledged frames that recordings owe
   size_t recordings = 0;
-  Hole longest_hole;
+  PictureHole longest_hole;
   std::map<std::string, uint64_t> gap_frames;  // by reason
 };
 

@@ -80,6 +80,7 @@ class RecordedGenerator final : public RecordedClient {
     Position& position = positions_[row.camera];
     if (position.run != row.run) position = {row.run, 0};
     row.index = position.index++;
+    row.on_air = !run_.off_air_runs.contains({row.camera, row.run});
     if (status()) next_ = row;
   }
 

@@ -28,6 +28,7 @@ void add_cable(Conditions& sum, std::optional<double> link_mbps, const CableKeys
   if (cable.link_queue_ms) sum.link_queue = from_ms(*cable.link_queue_ms);
   for (Conditions::Queueing* lane : {&sum.sending, &sum.receiving}) {
     lane->queue += from_ms(cable.jitter_ms);
+    lane->reordered = cable.reordered;
     lane->burst = from_ms(cable.loss_burst_ms);
     if (lane->burst > 0ns) {
       lane->burst_loss = cable.loss;
@@ -46,12 +47,18 @@ void add_event(Conditions& sum, TargetKind kind, const Event& event) {
     case EventKind::partition:
       sum.cuts.push_back({event.from, event.one_way});
       break;
+    case EventKind::unplug:
+      sum.cuts.push_back({event.from, event.one_way, event.network});
+      break;
     case EventKind::congest:
       if (event.direction != Direction::down) add_queue(node ? sum.receiving : sum.sending, event);
       if (event.direction != Direction::up) add_queue(node ? sum.sending : sum.receiving, event);
       break;
     case EventKind::throttle:
       sum.link_mbps = least_of(sum.link_mbps, event.mbps);
+      break;
+    case EventKind::slow_cpu:
+      sum.cpu_mbps = least_of(sum.cpu_mbps, event.mbps);
       break;
     case EventKind::slow_disk:
       sum.disk_mbps = least_of(sum.disk_mbps, event.mbps);
@@ -118,6 +125,8 @@ void Director::open() {
   act_began_ = stage_.now();
   for (uint32_t node = 0; node < plan_.first_nodes; ++node) start({TargetKind::node, node});
   for (const MachinePlan& machine : plan_.machines) start({TargetKind::machine, machine.index});
+  for (const SitePlan& site : plan_.sites) update_conditions({TargetKind::line, site.index});
+  for (const RelayPlan& relay : plan_.relays) start({TargetKind::relay, relay.index});
   for (const OutputPlan& output : plan_.outputs) {
     if (output.through_gateway) start({TargetKind::output, output.index, true});
   }
@@ -338,7 +347,9 @@ void Director::update_conditions(Party party) {
     add_cable(sum, plan_.machines[party.index].link_mbps, plan_.machines[party.index].cable);
   } else if (party.kind == TargetKind::recording) {
     add_cable(sum, plan_.recordings[party.index].link_mbps, {});
-  } else {
+  } else if (party.kind == TargetKind::line) {
+    add_cable(sum, plan_.sites[party.index].link_mbps, plan_.sites[party.index].cable);
+  } else if (party.kind == TargetKind::output && !plan_.outputs[party.index].site) {
     add_cable(sum, plan_.outputs[party.index].link_mbps, plan_.outputs[party.index].cable);
   }
   stage_.set_conditions(party, sum);

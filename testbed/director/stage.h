@@ -23,7 +23,10 @@ struct Party {
 struct Conditions {
   struct Cut {
     Peers from = Peers::all;
-    bool one_way = false;  // only what the party sends is lost
+    bool one_way = false;             // only what the party sends is lost
+    std::optional<uint32_t> network;  // the only one that it is cut off from
+
+    bool applies_to(Network each) const { return !network || network == each; }
   };
   struct Queueing {
     Duration floor{};
@@ -32,6 +35,7 @@ struct Conditions {
     double loss = 0;
     double burst_loss = 0;  // the share of time in which every packet vanishes,
     Duration burst{};       // for this long at a time
+    double reordered = 0;
   };
 
   bool paused = false;
@@ -40,6 +44,7 @@ struct Conditions {
   Queueing receiving;
   std::optional<double> link_mbps;  // each way: the least of the plan's cap and any throttles
   std::optional<Duration> link_queue;
+  std::optional<double> cpu_mbps;
   std::optional<double> disk_mbps;
   bool disk_full = false;
   bool disk_unreadable = false;

@@ -12,10 +12,13 @@ StationId station_of(const Plan& plan, Party party) {
   invariant(kind != TargetKind::camera);
   if (kind == TargetKind::node) return index;
   if (kind == TargetKind::machine) return static_cast<StationId>(plan.nodes.size()) + index;
-  return static_cast<StationId>(plan.nodes.size() + plan.machines.size()) + index;
+  size_t before = plan.nodes.size() + plan.machines.size();
+  if (kind != TargetKind::output) before += plan.outputs.size();
+  if (kind == TargetKind::line) before += plan.relays.size();
+  return static_cast<StationId>(before) + index;
 }
 
-size_t station_count(const Plan& plan) { return plan.nodes.size() + plan.machines.size() + plan.outputs.size(); }
+size_t station_count(const Plan& plan) { return station_of(plan, {TargetKind::line}) + plan.sites.size(); }
 
 const ClockModel& StationClocks::model() const {
   for (const size_t count = board_.clock_change_count; changes_seen_ < count; ++changes_seen_) {

@@ -36,11 +36,10 @@ struct ConductorsTime {
 
 // All that the drill steers through shared memory. A change takes hold in every process at once, paused ones too.
 struct Board {
-  static constexpr size_t kMaxStations = 16384;
   static constexpr size_t kMaxClockChanges = 65536;
 
   Published<TrueLine> true_line;
-  std::array<Station, kMaxStations> stations;
+  std::array<Station, kMostNetworks * kMaxStations> stations;
   std::array<DiskState, kMaxStations> disks;  // nodes' alone
   Published<ConductorsTime> conductors_time;
   std::array<Published<ClockTruth>, kMaxStations> clock_truths;  // machines' alone
@@ -51,7 +50,7 @@ struct Board {
   void announce(const ClockChange& change);
 };
 
-// Nodes come first, then machines, then outputs.
+// Nodes come first, then machines, outputs, relays and lines.
 StationId station_of(const Plan& plan, Party party);
 size_t station_count(const Plan& plan);
 

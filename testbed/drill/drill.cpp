@@ -10,8 +10,6 @@ namespace framealign::drill {
 namespace {
 
 constexpr uint16_t kNodePort = 7300;
-// Each packet costs the switch two system calls, and a gigabit about one core.
-constexpr double kMostSwitchedMbps = 2500;
 
 Result<std::unique_ptr<DrillContext>> open_venue(const Plan& plan, const DrillOptions& options) {
   uint64_t disk_bytes = 0;
@@ -27,19 +25,26 @@ Result<> prepare_for_packets(const Plan& plan, const DrillOptions& options) {
   if (options.status || options.strangers > 0) return failure("--status and --strangers need the nodes on loopback");
   if (options.network == FaultLayer::automatic) {
     if (!needs_impaired_network(plan)) return failure("the scenario has none");
-    if (network_mbps(plan) > kMostSwitchedMbps) return failure("the show carries more than {} Mbps", kMostSwitchedMbps);
+    if (network_mbps(plan) > kMostMbpsByPackets)
+      return failure("the show carries more than {} Mbps", kMostMbpsByPackets);
   }
   return gain_right_to_make_networks();
 }
 
 Result<StageOptions> stage_on_loopback(const Plan& plan, const DrillOptions& options, PortReservations& ports) {
   StageOptions stage{.keys = plan.scenario.cluster.tls ? DrillKeys::for_new_cluster() : DrillKeys()};
-  for (size_t node = 0; node < plan.nodes.size(); ++node) {
+  for (size_t node = 0; node < plan.scenario.cluster.networks * plan.nodes.size(); ++node) {
+    const bool has_page = options.status && node < plan.nodes.size();
     const Result<Address> address = ports.reserve();
-    const Result<Address> page = options.status ? ports.reserve() : address;
+    const Result<Address> page = has_page ? ports.reserve() : address;
     if (!address || !page) return tl::unexpected(address ? page.error() : address.error());
     stage.nodes.push_back(*address);
-    if (options.status) stage.status_pages.push_back(*page);
+    if (has_page) stage.status_pages.push_back(*page);
+  }
+  while (stage.relays.size() < plan.relays.size()) {
+    const Result<Address> address = ports.reserve();
+    if (!address) return tl::unexpected(address.error());
+    stage.relays.push_back(*address);
   }
   return stage;
 }
@@ -48,14 +53,23 @@ Result<StageOptions> stage_on_loopback(const Plan& plan, const DrillOptions& opt
 StageOptions stage_on_switch(const Plan& plan, PacketSwitch& packets) {
   StageOptions stage{.packets = &packets, .keys = DrillKeys::for_new_cluster()};
   stage.keys.encrypt = plan.scenario.cluster.tls;
-  for (StationId node = 0; node < plan.nodes.size(); ++node)
-    stage.nodes.push_back({PacketSwitch::host_of(node), kNodePort});
+  for (const Network network : std::span(kNetworks).first(plan.scenario.cluster.networks)) {
+    for (StationId node = 0; node < plan.nodes.size(); ++node)
+      stage.nodes.push_back({PacketSwitch::host_of(on_network(network, node)), kNodePort});
+  }
+  for (const RelayPlan& relay : plan.relays) {
+    const StationId station = on_network(network_of(plan, relay), station_of(plan, {TargetKind::relay, relay.index}));
+    stage.relays.push_back({PacketSwitch::host_of(station), kNodePort});
+  }
   return stage;
 }
 
 }  // namespace
 
 Result<std::optional<Verdict>> run_drill(const Plan& plan, const DrillOptions& options) {
+  const std::optional<uint32_t> each = plan.scenario.cluster.node_cores;
+  const Result<std::vector<Cores>> cores = each ? set_cores_aside(plan.nodes.size(), *each) : std::vector<Cores>();
+  if (!cores) return tl::unexpected(cores.error());
   const Result<> real_packets = prepare_for_packets(plan, options);
   if (!real_packets && options.network == FaultLayer::packets)
     return failure("cannot impair real packets: {}", real_packets.error());
@@ -68,7 +82,8 @@ Result<std::optional<Verdict>> run_drill(const Plan& plan, const DrillOptions& o
       real_packets ? venue.build_switch().map([&](PacketSwitch* packets) { return stage_on_switch(plan, *packets); })
                    : stage_on_loopback(plan, options, ports);
   if (!prepared) return tl::unexpected(prepared.error());
-  const StageOptions& stage = *prepared;
+  StageOptions stage = *prepared;
+  stage.node_cores = *cores;
   if (const Result<> built = venue.build_stage(stage, options.verbose); !built) return tl::unexpected(built.error());
   venue.console().say(fmt::format("{}: {} cameras on {} machines, {} outputs, {} nodes; the first node is at {}",
                                   plan.scenario.name, plan.cameras.size(), plan.machines.size(), plan.outputs.size(),
@@ -80,6 +95,8 @@ Result<std::optional<Verdict>> run_drill(const Plan& plan, const DrillOptions& o
   } else {
     venue.console().say("network: loopback, with no faults");
   }
+  if (!real_packets && !needs_lanes(plan))
+    venue.console().say("live frames: by TCP, as on one machine; lanes between machines take more CPU");
   for (size_t node = 0; node < stage.status_pages.size(); ++node) {
     venue.console().say(fmt::format("node:{} shows the cluster at http://{}/", node, stage.status_pages[node].text()));
   }

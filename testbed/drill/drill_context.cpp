@@ -35,7 +35,10 @@ bool DrillContext::wait(Duration span) {
 }
 
 Result<PacketSwitch*> DrillContext::build_switch() {
-  return PacketSwitch::create(std::span(board().stations).first(station_count(plan_)), plan_.scenario.seed)
+  const std::span<Station> stations = board().stations;
+  const size_t count = station_count(plan_);
+  return PacketSwitch::create(stations.first(count), plan_.scenario.seed,
+                              stations.subspan(kMaxStations, plan_.scenario.cluster.networks > 1 ? count : 0))
       .map([this](auto made) { return (switch_ = std::move(made)).get(); });
 }
 

@@ -47,11 +47,11 @@ class ImpairedDatagrams : public DatagramSocket {
     }
     const auto delay = draw_fate(*peer, bytes.size());
     if (delay == 0ns) {
-      socket_->send(to, with_trailer(bytes, {vantage_.self}));
+      socket_->send(to, with_trailer(bytes, {vantage_.facing(*peer)}));
     } else if (delay) {
       const Duration arrival = raw_now() + *delay;
-      hold(arrival, [this, to, arrival, copy = Bytes::copy_of(bytes)] {
-        socket_->send(to, with_trailer(copy.view(), {vantage_.self, arrival - raw_now()}));
+      hold(arrival, [this, to, arrival, self = vantage_.facing(*peer), copy = Bytes::copy_of(bytes)] {
+        socket_->send(to, with_trailer(copy.view(), {self, arrival - raw_now()}));
       });
     }
   }
@@ -85,7 +85,7 @@ class ImpairedDatagrams : public DatagramSocket {
     }
     const std::function<void(ByteView)> reply = [&](ByteView bytes) {
       if (const auto delay = draw_fate(peer, bytes.size()))
-        datagram.reply(with_trailer(bytes, {vantage_.self, *delay}));
+        datagram.reply(with_trailer(bytes, {vantage_.facing(peer), *delay}));
     };
     receive_({datagram.bytes.first(size), received, datagram.sender, reply});
   }

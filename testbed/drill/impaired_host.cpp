@@ -21,6 +21,9 @@ class ImpairedLink : public Link {
   void limit_rate(std::optional<double> bytes_per_second) override { stream_->limit_rate(bytes_per_second); }
   void read_promptly() override { stream_->read_promptly(); }
   void read_every(Duration period) override { stream_->read_every(period); }
+  std::unique_ptr<PacketPort> open_lane(uint64_t id, PacketPort::Handler& handler) override {
+    return stream_->open_lane(id, handler);
+  }
   const Identity& peer() const override { return stream_->peer(); }
   std::string peer_address() const override { return stream_->peer_address(); }
 

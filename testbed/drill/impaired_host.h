@@ -18,6 +18,8 @@ class ImpairedHost : public Host {
   std::unique_ptr<Timer> make_timer(std::function<void()> fire) override {
     return vantage_.host.make_timer(std::move(fire));
   }
+  Strain strain() const override { return vantage_.host.strain(); }
+  CpuUse cpu_use() const override { return vantage_.host.cpu_use(); }
   void log(Severity severity, std::string_view text) override { vantage_.host.log(severity, text); }
   void count(std::string_view event) override { vantage_.host.count(event); }
 

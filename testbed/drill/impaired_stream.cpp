@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/wire/codec.h"
+#include "testbed/drill/impaired_port.h"
 
 namespace framealign::drill {
 namespace {
@@ -53,18 +54,15 @@ ImpairedStream::ImpairedStream(Vantage& vantage, Address to, StationId peer)
 ImpairedStream::ImpairedStream(Vantage& vantage, std::unique_ptr<Link> accepted)
     : vantage_(vantage), timer_(vantage.host.make_timer([this] { pump(); })), socket_(std::move(accepted)) {}
 
-// Reading a whole path for each message would cost a node a tenth of its loop.
-bool ImpairedStream::path_is_clear(StationId peer) {
-  const uint64_t version = vantage_.version_of_path_to(peer);
-  if (version != clear_at_version_ && !vantage_.path_to(peer).clear()) return false;
-  clear_at_version_ = version;
-  return true;
+std::unique_ptr<PacketPort> ImpairedStream::open_lane(uint64_t id, PacketPort::Handler& handler) {
+  if (!socket_) return nullptr;
+  return peer_ ? open_impaired_lane(vantage_, *peer_, *socket_, id, handler) : socket_->open_lane(id, handler);
 }
 
 void ImpairedStream::send(uint8_t type, ByteView body, Bytes payload) {
   if (over_) return;
   const bool nothing_held = socket_ && !closed_ && !holding();
-  if (nothing_held && (!peer_ || path_is_clear(*peer_))) {
+  if (nothing_held && (!peer_ || vantage_.path_is_clear(*peer_, clear_at_version_))) {
     socket_->send(type, body, std::move(payload));
     return;
   }
@@ -204,7 +202,7 @@ Duration ImpairedStream::back_off(Duration now) {
 void ImpairedStream::dial() {
   peer_power_losses_ = vantage_.power_losses(*peer_);
   socket_ = vantage_.host.connect(to_, *this);
-  wire::send(*socket_, Introduction{vantage_.self, vantage_.power_losses(vantage_.self)});
+  wire::send(*socket_, Introduction{vantage_.facing(*peer_), vantage_.power_losses(vantage_.self)});
 }
 
 }  // namespace framealign::drill

@@ -31,6 +31,7 @@ class ImpairedStream : public Link::Handler {
   void read_every(Duration period) {
     if (socket_) socket_->read_every(period);
   }
+  std::unique_ptr<PacketPort> open_lane(uint64_t id, PacketPort::Handler& handler);
   const Identity& peer() const;
   std::string peer_address() const;
   // The owner has let go. `finished` is called once the rest has been delivered, or never will be.
@@ -48,7 +49,6 @@ class ImpairedStream : public Link::Handler {
     Duration arrival{};
   };
 
-  bool path_is_clear(StationId peer);
   void pump();
   std::optional<Duration> advance(Duration now);  // each of these gives the time at which to go on
   std::optional<Duration> transmit(const Path& path, Duration now);

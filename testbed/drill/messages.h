@@ -11,9 +11,9 @@
 // Between the drill and the processes that it starts, on a local socket. Both ends are the same program.
 namespace framealign::drill {
 
-enum class PartKind : uint8_t { node, agent, generator, output, gateway };
+enum class PartKind : uint8_t { node, agent, generator, output, gateway, relay };
 inline constexpr auto kPartKindNames =
-    std::to_array<std::string_view>({"node", "agent", "generator", "output", "gateway"});
+    std::to_array<std::string_view>({"node", "agent", "generator", "output", "gateway", "relay"});
 
 struct PartId {
   PartKind kind = PartKind::node;
@@ -24,11 +24,13 @@ struct PartId {
   std::string text() const { return fmt::format("{} {}", role(), index); }
   Party party() const {
     if (kind == PartKind::node) return {TargetKind::node, index};
+    if (kind == PartKind::relay) return {TargetKind::relay, index};
     if (kind == PartKind::gateway) return {TargetKind::output, index, true};
     return {kind == PartKind::output ? TargetKind::output : TargetKind::machine, index};
   }
   static PartId of(Party party) {
     if (party.kind == TargetKind::node) return {PartKind::node, party.index};
+    if (party.kind == TargetKind::relay) return {PartKind::relay, party.index};
     if (party.gateway) return {PartKind::gateway, party.index};
     return {party.kind == TargetKind::output ? PartKind::output : PartKind::agent, party.index};
   }
@@ -54,8 +56,10 @@ struct Briefing {
   DrillKeys keys;
   TrueTime capture_start{};  // for an output
   std::vector<std::byte> cursor;
+  std::vector<uint32_t> cores;  // its own, if it has any
+  std::vector<Address> relays;
   FRAMEALIGN_FIELDS(part, scenario, nodes, status_pages, beyond_loopback, board, origin, impaired_network, faulty_disk,
-                    logs, keys, capture_start, cursor)
+                    logs, keys, capture_start, cursor, cores, relays)
 };
 
 enum class Control : uint8_t {

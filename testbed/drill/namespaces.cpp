@@ -16,7 +16,6 @@ namespace framealign::drill {
 namespace {
 
 constexpr const char* kTunDevice = "/dev/net/tun";
-constexpr std::string_view kCableName = "cable";
 constexpr uint32_t kNetmask = 0xffff0000;
 constexpr int kQueuedPackets = 20'000;  // so that the switch's own lateness loses nothing
 
@@ -26,15 +25,15 @@ ifreq request_for(std::string_view device) {
   return request;
 }
 
-bool set_address(int socket, unsigned long command, uint32_t address) {
-  ifreq request = request_for(kCableName);
+bool set_address(int socket, std::string_view device, unsigned long command, uint32_t address) {
+  ifreq request = request_for(device);
   const sockaddr_in value{.sin_family = AF_INET, .sin_addr = {htonl(address)}};
   std::memcpy(&request.ifr_addr, &value, sizeof value);
   return ioctl(socket, command, &request) == 0;
 }
 
-bool set_number(int socket, unsigned long command, int number) {
-  ifreq request = request_for(kCableName);
+bool set_number(int socket, std::string_view device, unsigned long command, int number) {
+  ifreq request = request_for(device);
   request.ifr_mtu = number;
   return ioctl(socket, command, &request) == 0;
 }
@@ -45,21 +44,31 @@ bool set_flags(int descriptor, unsigned long command, std::string_view device, s
   return ioctl(descriptor, command, &request) == 0;
 }
 
-Result<TestHost> move_thread_to_new_host(uint32_t address) {
-  if (unshare(CLONE_NEWNET) != 0) return failure("cannot make a network namespace: {}", errno_text());
-  auto network = Descriptor::open("/proc/thread-self/ns/net", O_RDONLY);
-  if (!network) return tl::unexpected(network.error());
+Result<Descriptor> add_cable(const std::string& device, uint32_t address) {
   Descriptor cable(open(kTunDevice, O_RDWR | O_NONBLOCK | O_CLOEXEC));
   if (!cable) return failure("cannot open {}: {}", kTunDevice, errno_text());
   const Descriptor control(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   const int handle = control.get();
-  const bool made = set_flags(cable.get(), TUNSETIFF, kCableName, IFF_TUN | IFF_NO_PI) &&
-                    set_number(handle, SIOCSIFMTU, kMtu) && set_address(handle, SIOCSIFADDR, address) &&
-                    set_address(handle, SIOCSIFNETMASK, kNetmask) && set_flags(handle, SIOCSIFFLAGS, "lo", IFF_UP) &&
-                    set_flags(handle, SIOCSIFFLAGS, kCableName, IFF_UP | IFF_NOARP);
+  const bool made =
+      set_flags(cable.get(), TUNSETIFF, device, IFF_TUN | IFF_NO_PI) && set_number(handle, device, SIOCSIFMTU, kMtu) &&
+      set_address(handle, device, SIOCSIFADDR, address) && set_address(handle, device, SIOCSIFNETMASK, kNetmask) &&
+      set_flags(handle, SIOCSIFFLAGS, "lo", IFF_UP) && set_flags(handle, SIOCSIFFLAGS, device, IFF_UP | IFF_NOARP);
   if (!made) return failure("cannot set up a tun device: {}", errno_text());
-  set_number(handle, SIOCSIFTXQLEN, kQueuedPackets);  // some kernels let only root do this
-  return TestHost{std::move(*network), std::move(cable)};
+  set_number(handle, device, SIOCSIFTXQLEN, kQueuedPackets);  // some kernels let only root do this
+  return cable;
+}
+
+Result<TestHost> move_thread_to_new_host(const std::vector<uint32_t>& addresses) {
+  if (unshare(CLONE_NEWNET) != 0) return failure("cannot make a network namespace: {}", errno_text());
+  auto network = Descriptor::open("/proc/thread-self/ns/net", O_RDONLY);
+  if (!network) return tl::unexpected(network.error());
+  TestHost host{std::move(*network)};
+  for (const uint32_t address : addresses) {
+    auto cable = add_cable(fmt::format("cable{}", host.cables.size()), address);
+    if (!cable) return tl::unexpected(cable.error());
+    host.cables.push_back(std::move(*cable));
+  }
+  return host;
 }
 
 Result<> write_own(const std::string& file, const std::string& text) {
@@ -90,7 +99,7 @@ Result<> try_in_child(bool own_user_namespace) {
   if (child < 0) return failure("cannot start a process: {}", errno_text());
   if (child == 0) {
     const auto host = (own_user_namespace ? enter_user_namespace() : Result<>()).and_then([] {
-      return move_thread_to_new_host(kAnyAddress);
+      return move_thread_to_new_host({kAnyAddress});
     });
     _exit(host || writing.write(bytes_of(host.error())) ? 0 : 1);
   }
@@ -106,8 +115,8 @@ Result<> try_in_child(bool own_user_namespace) {
 
 }  // namespace
 
-Result<TestHost> make_test_host(uint32_t address) {
-  return std::async(std::launch::async, move_thread_to_new_host, address).get();
+Result<TestHost> make_test_host(const std::vector<uint32_t>& addresses) {
+  return std::async(std::launch::async, move_thread_to_new_host, addresses).get();
 }
 
 Result<> gain_right_to_make_networks() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "base/files/descriptor.h"
 
@@ -8,14 +9,14 @@ namespace framealign::drill {
 
 inline constexpr int kMtu = 1500;
 
-// A network namespace whose one cable is a tun device. It lasts while these are open, or a process is in it.
+// A network namespace whose cables are tun devices. It lasts while these are open, or a process is in it.
 struct TestHost {
   Descriptor network;
-  Descriptor cable;  // never blocks
+  std::vector<Descriptor> cables;  // they never block
 };
 
-// `address` is in host order, and the cable leads to the rest of its /16.
-Result<TestHost> make_test_host(uint32_t address);
+// Each address is in host order, and has a cable that leads to the rest of its /16.
+Result<TestHost> make_test_host(const std::vector<uint32_t>& addresses);
 
 // A process that lacks the privilege moves into a user namespace of its own, so it must not have started a thread.
 // On failure it is left as it was.

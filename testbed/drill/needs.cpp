@@ -19,9 +19,7 @@ bool restores_old_disk(const PlannedEvent& planned) {
   return planned.event.target.kind == TargetKind::node && planned.event.disk == DiskFate::old && planned.length;
 }
 
-}  // namespace
-
-bool needs_impaired_network(const Plan& plan) {
+bool has_rough_paths(const Plan& plan) {
   using enum EventKind;
   const auto impairs = [](const CableKeys& cable) { return cable.loss > 0 || cable.jitter_ms > 0; };
   const auto conditioned = [&](const auto& party) {
@@ -29,9 +27,17 @@ bool needs_impaired_network(const Plan& plan) {
   };
   const ClusterBlock& cluster = plan.scenario.cluster;
   return cluster.link_mbps || impairs(cluster.cable) || std::ranges::any_of(plan.machines, conditioned) ||
-         std::ranges::any_of(plan.outputs, conditioned) ||
-         count_events(plan, {power_loss, partition, congest, throttle}) > 0;
+         std::ranges::any_of(plan.outputs, conditioned) || count_events(plan, {congest, throttle}) > 0;
 }
+
+}  // namespace
+
+bool needs_impaired_network(const Plan& plan) {
+  using enum EventKind;
+  return has_rough_paths(plan) || count_events(plan, {power_loss, partition, unplug}) > 0;
+}
+
+bool needs_lanes(const Plan& plan) { return has_rough_paths(plan) || network_mbps(plan) <= kMostMbpsByPackets; }
 
 bool needs_faulty_disks(const Plan& plan) {
   using enum EventKind;
@@ -71,12 +77,14 @@ uint64_t disk_bytes_for(const Plan& plan, const NodePlan& node) {
 }
 
 Result<> check_fits_board(const Plan& plan) {
-  if (station_count(plan) > Board::kMaxStations) {
-    return failure("a drill can have {} nodes, machines and outputs in all; use sim", Board::kMaxStations);
+  if (station_count(plan) > kMaxStations) {
+    return failure("a drill can have {} nodes, machines and outputs in all; use sim", kMaxStations);
   }
   if (count_events(plan, {EventKind::step_clock, EventKind::change_drift}) > Board::kMaxClockChanges) {
     return failure("a drill can change clocks {} times; use sim", Board::kMaxClockChanges);
   }
+  if (count_events(plan, {EventKind::slow_cpu}) > 0)
+    return failure("a drill's nodes have real cores, so it cannot do slow_cpu; set node_cores, or use sim");
   return {};
 }
 

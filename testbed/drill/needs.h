@@ -8,6 +8,10 @@
 namespace framealign::drill {
 
 bool needs_impaired_network(const Plan& plan);
+// Each packet costs the switch two system calls, and a gigabit about one core.
+inline constexpr double kMostMbpsByPackets = 2500;
+// On loopback one machine pays for both ends of every packet, so a large show whose paths are clean goes by TCP there.
+bool needs_lanes(const Plan& plan);
 bool needs_faulty_disks(const Plan& plan);
 bool has_added_delay(const MachinePlan& machine);  // beyond the default round trip, which loopback stands in for
 bool has_added_delay(const OutputPlan& output);

@@ -9,11 +9,22 @@ namespace framealign::drill {
 namespace {
 
 constexpr double kPacketBytes = 1448;
+constexpr Duration kUsualQueue = 100ms;
 
 double draw_share(std::mt19937_64& random) { return std::uniform_real_distribution<>()(random); }
 
 bool reaches(const Wiring& from, const Wiring& to) {
   return !from.dark && !to.dark && (from.out.cut_from & to.kind) == 0 && (to.in.cut_from & from.kind) == 0;
+}
+
+Wiring wiring_of(const Station& station, const Station& edge) {
+  const Wiring own = station.wiring.load();
+  if (&edge == &station) return own;
+  Wiring wiring = edge.wiring.load();
+  std::tie(wiring.kind, wiring.dark) = std::tie(own.kind, own.dark);
+  wiring.out.cut_from |= own.out.cut_from;
+  wiring.in.cut_from |= own.in.cut_from;
+  return wiring;
 }
 
 Duration least_delay(const ImpairedPath& lane) { return lane.delay + lane.congestion.floor; }
@@ -37,14 +48,18 @@ Duration enqueue(std::atomic<int64_t>& free_ns, double bits_per_second, Duration
 }  // namespace
 
 Path::Path(Station& from, Station& to)
-    : from_(from), to_(to), sender_(from.wiring.load()), receiver_(to.wiring.load()) {}
+    : from_(from.edge_toward(to)),
+      to_(to.edge_toward(from)),
+      sender_(wiring_of(from, from_)),
+      receiver_(wiring_of(to, to_)) {}
 
 bool Path::open() const { return reaches(sender_, receiver_); }
 bool Path::open_back() const { return reaches(receiver_, sender_); }
 
 bool Path::clear() const {
   const auto idle = [](const ImpairedPath& lane) {
-    return least_delay(lane) + lane.congestion.queue == 0ns && lane.congestion.loss + lane.congestion.burst_loss == 0;
+    return least_delay(lane) + lane.congestion.queue == 0ns &&
+           lane.congestion.loss + lane.congestion.burst_loss + lane.congestion.reordered == 0;
   };
   return open() && open_back() && bits_per_second() == 0 && idle(sender_.out) && idle(receiver_.in);
 }
@@ -62,11 +77,11 @@ Duration Path::backlog(Duration now) const {
   return std::max({now, Duration(from_.out_free_ns.load()), Duration(to_.in_free_ns.load())}) - now;
 }
 
-bool Path::overflows(Duration now, Duration usual_limit) const {
+bool Path::admits_packet(std::mt19937_64& random, Duration now) const {
   const auto full = [&](const Wiring& wiring, const std::atomic<int64_t>& free_ns) {
-    return wiring.bits_per_second > 0 && Duration(free_ns.load()) - now > wiring.queue_limit.value_or(usual_limit);
+    return wiring.bits_per_second > 0 && Duration(free_ns.load()) - now > wiring.queue_limit.value_or(kUsualQueue);
   };
-  return full(sender_, from_.out_free_ns) || full(receiver_, to_.in_free_ns);
+  return open() && !draw_loss(random, now, 1) && !full(sender_, from_.out_free_ns) && !full(receiver_, to_.in_free_ns);
 }
 
 // Both queues are joined now. Booking the second for a later moment would block it for everyone until then.
@@ -78,6 +93,12 @@ Duration Path::transmit(Duration now, size_t bytes) const {
 Duration Path::draw_delay(std::mt19937_64& random, bool probe) const {
   return sender_.out.delay + draw_wait(random, sender_.out.congestion, probe) + receiver_.in.delay +
          draw_wait(random, receiver_.in.congestion, probe);
+}
+
+Duration Path::draw_detour(std::mt19937_64& random) const {
+  const double share = sender_.out.congestion.reordered + receiver_.in.congestion.reordered;
+  if (share == 0 || draw_share(random) >= share) return {};
+  return from_seconds(to_seconds(sim::kLongestDetour) * draw_share(random));
 }
 
 bool Path::draw_loss(std::mt19937_64& random, Duration now, size_t bytes) const {

@@ -15,6 +15,13 @@ namespace framealign::drill {
 
 using StationId = uint32_t;
 
+// With two networks, each station's cable to the second is a station too, this far on.
+inline constexpr StationId kMaxStations = 16384;
+constexpr StationId on_network(Network network, StationId station) {
+  return station % kMaxStations + network * kMaxStations;
+}
+constexpr Network network_with(StationId station) { return static_cast<Network>(station / kMaxStations); }
+
 // One direction of one station's link.
 struct ImpairedPath {
   Duration delay{};
@@ -24,6 +31,7 @@ struct ImpairedPath {
 
 struct Wiring {
   uint8_t kind = 0;  // one bit
+  Network network = 0;
   ImpairedPath out;
   ImpairedPath in;
   double bits_per_second = 0;           // each way; 0 for no cap
@@ -33,8 +41,13 @@ struct Wiring {
   uint32_t power_losses = 0;
 };
 
-// A node, machine or output.
+// A node, machine, output or relay, or a site's line.
 struct Station {
+  Station* line() { return to_line != 0 ? this + to_line : nullptr; }
+  uint64_t version() { return wiring.version() + (to_line != 0 ? line()->wiring.version() : 0); }
+  Station& edge_toward(Station& peer) { return line() != nullptr && line() != peer.line() ? *line() : *this; }
+
+  StationId to_line = 0;  // how much further on its site's line is, which carries all that leaves the site
   Published<Wiring> wiring;
   std::atomic<int64_t> out_free_ns{0};  // when a capped link will have carried all that is queued on it
   std::atomic<int64_t> in_free_ns{0};
@@ -52,10 +65,11 @@ class Path {
   Duration round_trip() const;     // without queues
 
   Duration backlog(Duration now) const;
-  bool overflows(Duration now, Duration usual_limit) const;  // a queue is too long to take another packet
+  bool admits_packet(std::mt19937_64& random, Duration now) const;  // past any cut, loss and full queue
   // Queues the bytes on both ends' links, behind every other process's, and gives the time at which they have left.
   Duration transmit(Duration now, size_t bytes) const;
   Duration draw_delay(std::mt19937_64& random, bool probe) const;
+  Duration draw_detour(std::mt19937_64& random) const;                        // in which later packets overtake one
   bool draw_loss(std::mt19937_64& random, Duration now, size_t bytes) const;  // of any of the packets that they fill
 
  private:

@@ -15,9 +15,11 @@ namespace framealign::drill {
 // any other address goes nowhere.
 class PacketSwitch {
  public:
-  // After gain_right_to_make_networks(). `stations` outlives it.
-  static Result<std::unique_ptr<PacketSwitch>> create(std::span<Station> stations, uint64_t seed);
-  explicit PacketSwitch(std::span<Station> stations) : stations_(stations) {}
+  // After gain_right_to_make_networks(). The stations outlive it. `second` is empty, or has them all on a second
+  // network.
+  static Result<std::unique_ptr<PacketSwitch>> create(std::span<Station> stations, uint64_t seed,
+                                                      std::span<Station> second = {});
+  PacketSwitch(std::span<Station> first, std::span<Station> second) : stations_{first, second} {}
   PacketSwitch(const PacketSwitch&) = delete;
   PacketSwitch& operator=(const PacketSwitch&) = delete;
   ~PacketSwitch();
@@ -30,7 +32,9 @@ class PacketSwitch {
  private:
   class Port;
 
-  std::span<Station> stations_;
+  Result<TestHost> make_host(StationId station) const;
+
+  std::array<std::span<Station>, kMostNetworks> stations_;
   std::vector<TestHost> hosts_;
   std::vector<std::jthread> threads_;  // one for what each station sends
 };

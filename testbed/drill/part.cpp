@@ -11,9 +11,11 @@
 #include "testbed/check/viewer.h"
 #include "testbed/drill/board.h"
 #include "testbed/drill/clock_gauge.h"
+#include "testbed/drill/cores.h"
 #include "testbed/drill/impaired_host.h"
 #include "testbed/drill/keys.h"
 #include "testbed/drill/messages.h"
+#include "testbed/drill/needs.h"
 #include "testbed/plain/output_gateway.h"
 
 namespace framealign::drill {
@@ -27,12 +29,13 @@ Address encoder_socket(uint32_t machine) { return {fmt::format("machine-{}.socke
 
 const ClockPlan& clock_plan(const Plan& plan, PartId part) {
   if (part.kind == PartKind::node) return plan.nodes.at(part.index).clock;
+  if (part.kind == PartKind::relay) return plan.relays.at(part.index).clock;
   if (part.party().kind == TargetKind::output) return plan.outputs.at(part.index).clock;
   return plan.machines.at(part.index).clock;
 }
 
 Role role_of(PartKind kind) {
-  if (kind == PartKind::node) return Role::node;
+  if (kind == PartKind::node || kind == PartKind::relay) return Role::node;
   return kind == PartKind::output || kind == PartKind::gateway ? Role::output : Role::agent;
 }
 
@@ -69,6 +72,7 @@ class Part : public Link::Handler, public RowSink {
   Result<> open_host() {
     if (briefing_.part.kind != PartKind::generator)
       host_options_ = HostOptions::tuned_for(role_of(briefing_.part.kind));
+    host_options_.lanes_within_machine = needs_lanes(plan_);
     host_options_.clocks = clocks_;
     host_options_.logger = [this](Severity severity, std::string_view text) {
       if (briefing_.logs && control_ && severity > Severity::debug) wire::send(*control_, LogLine{std::string(text)});
@@ -87,7 +91,12 @@ class Part : public Link::Handler, public RowSink {
 
   void impair_network() {
     Vantage vantage{*real_host_, board_.stations, station_, {}, std::mt19937_64(real_host_->random())};
-    for (StationId node = 0; node < briefing_.nodes.size(); ++node) vantage.nodes[briefing_.nodes[node]] = node;
+    const auto nodes = static_cast<StationId>(plan_.nodes.size());
+    for (StationId each = 0; each < briefing_.nodes.size(); ++each)
+      vantage.nodes[briefing_.nodes[each]] = on_network(static_cast<Network>(each / nodes), each % nodes);
+    for (const RelayPlan& relay : plan_.relays)
+      vantage.nodes[briefing_.relays.at(relay.index)] =
+          on_network(network_of(plan_, relay), station_of(plan_, {TargetKind::relay, relay.index}));
     impaired_host_ = std::make_unique<ImpairedHost>(std::move(vantage));
   }
 
@@ -96,6 +105,8 @@ class Part : public Link::Handler, public RowSink {
     return [&board = board_] { return board.true_now(); };
   }
 
+  OutputOptions subscription() const { return output_options(plan_, index_, briefing_.nodes, briefing_.relays); }
+
   Result<> start() {
     switch (briefing_.part.kind) {
       case PartKind::node:
@@ -103,17 +114,18 @@ class Part : public Link::Handler, public RowSink {
       case PartKind::agent:
         return start_agent();
       case PartKind::gateway:
-        return OutputGateway::start(host(), plan_, index_, briefing_.nodes).map([&](auto gateway) {
+        return OutputGateway::start(host(), plan_, index_, subscription()).map([&](auto gateway) {
           gateway_ = std::move(gateway);
         });
+      case PartKind::relay:
+        return SiteRelay::start(host(), relay_options(plan_, index_, briefing_.nodes, briefing_.relays))
+            .map([&](auto relay) { relay_ = std::move(relay); });
       case PartKind::generator:
         start_generator();
         break;
       case PartKind::output:
-        viewer_ = Viewer::start(host(), plan_,
-                                {index_, output_options(plan_, index_, briefing_.nodes), true_clock(),
-                                 briefing_.capture_start, briefing_.cursor},
-                                *this);
+        viewer_ = Viewer::start(
+            host(), plan_, {index_, subscription(), true_clock(), briefing_.capture_start, briefing_.cursor}, *this);
         break;
     }
     return {};
@@ -127,8 +139,10 @@ class Part : public Link::Handler, public RowSink {
     real_disk_ = std::move(*disk);
     if (briefing_.faulty_disk) faulty_disk_.emplace(*real_host_, *real_disk_, board_.disks.at(index_));
     NodeOptions options = node_options(plan_, index_, briefing_.nodes);
-    if (briefing_.beyond_loopback)
+    if (briefing_.beyond_loopback) {
       options.listen.host = options.listen.host.find(':') == std::string::npos ? "0.0.0.0" : "::";
+      if (options.second_address.port == options.listen.port) options.second_listen.reset();
+    }
     auto node =
         Node::start(host(), faulty_disk_ ? *faulty_disk_ : *real_disk_, options, [this](const Result<>& outcome) {
           left_ = outcome.has_value();
@@ -198,6 +212,7 @@ class Part : public Link::Handler, public RowSink {
   std::unique_ptr<Generator> generator_;
   std::unique_ptr<Viewer> viewer_;
   std::unique_ptr<OutputGateway> gateway_;
+  std::unique_ptr<SiteRelay> relay_;
   std::optional<Ticker> reporter_;
 };
 
@@ -216,6 +231,7 @@ Result<> run_part(const std::filesystem::path& briefing_name) {
   if (!briefing) return tl::unexpected(briefing.error());
   const PartId part = briefing->part;
   prctl(PR_SET_NAME, fmt::format("{}-{}", part.role(), part.index).c_str());
+  if (auto confined = briefing->cores.empty() ? Result<>() : confine_to(briefing->cores); !confined) return confined;
   const auto board = SharedMemory::open(briefing->board);
   if (!board) return tl::unexpected(board.error());
   const auto scenario = parse_scenario(briefing->scenario, "scenario");

@@ -18,10 +18,12 @@ constexpr Duration kDriftNotice = 10ms;
 
 uint8_t bit_of(TargetKind kind) { return static_cast<uint8_t>(1U << static_cast<unsigned>(kind)); }
 
-uint8_t bits_of(Peers peers) {
+// A relay is a node to outputs, and an output to all others.
+uint8_t bits_of(Peers peers, TargetKind own) {
   if (peers == Peers::all) return kEveryKind;
-  if (peers == Peers::nodes) return bit_of(TargetKind::node);
-  return bit_of(peers == Peers::machines ? TargetKind::machine : TargetKind::output);
+  if (peers == Peers::machines) return bit_of(TargetKind::machine);
+  const uint8_t relays = (peers == Peers::nodes) == (own == TargetKind::output) ? bit_of(TargetKind::relay) : 0;
+  return relays | bit_of(peers == Peers::nodes ? TargetKind::node : TargetKind::output);
 }
 
 fs::path copy_of(const fs::path& ring) { return fs::path(ring) += ".old"; }
@@ -65,7 +67,8 @@ RealStage::RealStage(RealHost& host, const Plan& plan, const Workspace& workspac
                 .impaired_network = options_.packets == nullptr && needs_impaired_network(plan),
                 .faulty_disk = needs_faulty_disks(plan),
                 .logs = options_.log != nullptr,
-                .keys = options_.keys},
+                .keys = options_.keys,
+                .relays = options_.relays},
       standings_(plan.nodes.size()) {
   for (const MachinePlan& machine : plan.machines) {
     if (!has_added_delay(machine)) continue;
@@ -75,10 +78,18 @@ RealStage::RealStage(RealHost& host, const Plan& plan, const Workspace& workspac
     });
   }
   for (const OutputPlan& output : plan.outputs) {
+    if (output.site) put_at_site({TargetKind::output, output.index}, *output.site);
     if (!has_added_delay(output)) continue;
-    rewire({TargetKind::output, output.index},
+    rewire(output.site ? Party{TargetKind::line, *output.site} : Party{TargetKind::output, output.index},
            [&](Wiring& wiring) { wiring.out.delay = wiring.in.delay = output.round_trip / 2; });
   }
+  for (const RelayPlan& relay : plan.relays) put_at_site({TargetKind::relay, relay.index}, relay.site());
+}
+
+void RealStage::put_at_site(Party party, uint32_t site) {
+  const StationId station = station_of(plan_, party);
+  for (const Network network : kNetworks)
+    board_.stations.at(on_network(network, station)).to_line = station_of(plan_, {TargetKind::line, site}) - station;
 }
 
 std::string RealStage::lock_progress() const {
@@ -129,8 +140,9 @@ void RealStage::set_conditions(Party party, const Conditions& conditions) {
     wiring.in.congestion = conditions.receiving;
     wiring.out.cut_from = wiring.in.cut_from = 0;
     for (const Conditions::Cut& cut : conditions.cuts) {
-      wiring.out.cut_from |= bits_of(cut.from);
-      if (!cut.one_way) wiring.in.cut_from |= bits_of(cut.from);
+      if (!cut.applies_to(wiring.network)) continue;
+      wiring.out.cut_from |= bits_of(cut.from, party.kind);
+      if (!cut.one_way) wiring.in.cut_from |= bits_of(cut.from, party.kind);
     }
   });
   if (!options_.runs_here(party)) return;
@@ -144,13 +156,16 @@ void RealStage::set_conditions(Party party, const Conditions& conditions) {
 }
 
 void RealStage::rewire(Party party, const std::function<void(Wiring&)>& change) {
-  Station& station = board_.stations.at(station_of(plan_, party));
-  Wiring wiring = station.wiring.load();
-  const double old_rate = wiring.bits_per_second;
-  wiring.kind = bit_of(party.kind);
-  change(wiring);
-  station.wiring.store(wiring);
-  if (old_rate > 0 && old_rate != wiring.bits_per_second) station.out_free_ns = station.in_free_ns = 0;
+  for (const Network network : std::span(kNetworks).first(plan_.scenario.cluster.networks)) {
+    Station& station = board_.stations.at(on_network(network, station_of(plan_, party)));
+    Wiring wiring = station.wiring.load();
+    const double old_rate = wiring.bits_per_second;
+    wiring.kind = bit_of(party.kind);
+    wiring.network = network;
+    change(wiring);
+    station.wiring.store(wiring);
+    if (old_rate > 0 && old_rate != wiring.bits_per_second) station.out_free_ns = station.in_free_ns = 0;
+  }
 }
 
 void RealStage::copy_disk(uint32_t node) {
@@ -232,6 +247,7 @@ Briefing RealStage::on_launch(PartId part) {
   if (part.kind == PartKind::output) briefing.cursor = director_->audit()->cursor_of(part.index);
   if (part.kind == PartKind::node) {
     for (DiskState::Write& write : board_.disks.at(part.index).unsynced) write.size = 0;
+    if (!options_.node_cores.empty()) briefing.cores = options_.node_cores.at(part.index);
   }
   const StationId station = station_of(plan_, part.party());
   if (options_.packets != nullptr && board_.stations.at(station).wiring.load().dark) {

@@ -7,6 +7,7 @@
 
 #include "testbed/director/director.h"
 #include "testbed/drill/board.h"
+#include "testbed/drill/cores.h"
 #include "testbed/drill/packet_switch.h"
 #include "testbed/drill/supervisor.h"
 
@@ -14,8 +15,10 @@ namespace framealign::drill {
 
 struct StageOptions {
   std::filesystem::path program = "/proc/self/exe";
-  std::vector<Address> nodes;         // one for each of Plan::nodes
+  std::vector<Address> nodes;         // as node_options() takes them
   std::vector<Address> status_pages;  // likewise, or none
+  std::vector<Cores> node_cores;      // likewise
+  std::vector<Address> relays;
   bool beyond_loopback = false;
   PacketSwitch* packets = nullptr;  // if set, it outlives the stage and makes the network's faults
   DrillKeys keys;
@@ -67,7 +70,8 @@ class RealStage : public Stage, private Supervisor::Observer {
   void hear(PartId part, OutputRows message);
   void hear(PartId part, const LogLine& message) const;
 
-  void rewire(Party party, const std::function<void(Wiring&)>& change);
+  void put_at_site(Party party, uint32_t site);
+  void rewire(Party party, const std::function<void(Wiring&)>& change);  // on each network
   std::unique_ptr<Timer> measure_at(TrueTime time, std::optional<std::map<PartId, Supervisor::Use>>& use);
 
   RealHost& host_;

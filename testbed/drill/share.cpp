@@ -112,7 +112,11 @@ class TapeAudit : public Audit {
 };
 
 Result<> check_share(const Plan& plan, const ShareOptions& options) {
-  if (options.nodes.size() != plan.nodes.size()) {
+  if (!plan.sites.empty()) return failure("a drill that is split over machines cannot have a `site`");
+  if (plan.scenario.cluster.networks > 1 && options.nodes.size() != kMostNetworks * plan.nodes.size())
+    return failure(
+        "the scenario has two networks, so --nodes needs each node's first address, and then each one's second");
+  if (options.nodes.size() != plan.scenario.cluster.networks * plan.nodes.size()) {
     return failure("--nodes has {} addresses, but the scenario has {} nodes, counting any that are added",
                    options.nodes.size(), plan.nodes.size());
   }

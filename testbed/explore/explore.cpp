@@ -6,9 +6,12 @@
 #include "testbed/explore/draw.h"
 #include "testbed/explore/draw_blackouts.h"
 #include "testbed/explore/draw_edges.h"
+#include "testbed/explore/draw_networks.h"
 #include "testbed/explore/draw_racks.h"
 #include "testbed/explore/draw_recordings.h"
 #include "testbed/explore/draw_scale.h"
+#include "testbed/explore/draw_sites.h"
+#include "testbed/explore/draw_standbys.h"
 #include "testbed/explore/shrink.h"
 
 namespace framealign::sim {
@@ -59,20 +62,24 @@ Result<> keep(const std::filesystem::path& folder, const Finding& finding) {
   return {};
 }
 
+Scenario nth_scenario(const ExploreOptions& options, uint64_t n) {
+  Scenario scenario = options.scenario ? *options.scenario : draw_scenario(options.first_seed + n, options.hard_paths);
+  scenario.seed = options.first_seed + n;
+  if (options.blackouts) draw_blackouts(scenario);
+  if (options.edges) draw_edges(scenario);
+  if (options.scale) draw_scale(scenario);
+  if (options.recordings) draw_recordings(scenario);
+  if (options.racks) draw_racks(scenario);
+  if (options.networks) draw_networks(scenario);
+  if (options.standbys) draw_standbys(scenario);
+  if (options.sites) draw_sites(scenario);
+  return scenario;
+}
+
 }  // namespace
 
 Result<bool> explore(const ExploreOptions& options) {
-  const auto scenario_for = [&](uint64_t n) {
-    Scenario scenario =
-        options.scenario ? *options.scenario : draw_scenario(options.first_seed + n, options.hard_paths);
-    scenario.seed = options.first_seed + n;
-    if (options.blackouts) draw_blackouts(scenario);
-    if (options.edges) draw_edges(scenario);
-    if (options.scale) draw_scale(scenario);
-    if (options.recordings) draw_recordings(scenario);
-    if (options.racks) draw_racks(scenario);
-    return scenario;
-  };
+  const auto scenario_for = [&](uint64_t n) { return nth_scenario(options, n); };
   Tally tally;
   std::optional<Finding> first;
   Result<> kept;

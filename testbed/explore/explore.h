@@ -18,6 +18,9 @@ struct ExploreOptions {
   bool scale = false;
   bool recordings = false;
   bool racks = false;
+  bool networks = false;
+  bool standbys = false;
+  bool sites = false;
   bool shrink = true;
   bool stop_at_first = false;
   std::optional<std::filesystem::path> keep;  // a folder for every failing seed's scenario, as drawn

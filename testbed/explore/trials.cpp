@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -16,6 +17,7 @@
 namespace framealign::sim {
 namespace {
 
+<<<<<<< HEAD
 // A count of events is the same on every machine and in every build.
 constexpr double kLeastEvents = 5e6;
 constexpr double kEventsPerCameraSecond = 1e4;
@@ -27,6 +29,11 @@ constexpr double kBuildSlowdown = 5;
 #else
 constexpr double kBuildSlowdown = 1;
 #endif
+=======
+// Of CPU, for one step of virtual time. A limit on the whole show would fail a heavy one on a slow machine.
+constexpr itimerval kLongestStep{.it_value = {.tv_sec = 60}};
+constexpr Duration kLongestOverrun = 1h;  // of virtual time
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 constexpr size_t kMostDetailBytes = 2000;
 
 Trial trial_of(const Outcome& outcome) {
@@ -56,16 +63,26 @@ Trial trial_of(const Outcome& outcome) {
 [[noreturn]] void run_child(const Scenario& scenario, int file) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   dup2(file, STDERR_FILENO);
+<<<<<<< HEAD
   const double camera_seconds = scenario.duration_s * scenario.count_of(TargetKind::camera);
   const auto most_events = static_cast<uint64_t>(kLeastEvents + kEventsPerCameraSecond * camera_seconds);
   const auto seconds =
       static_cast<rlim_t>(kBuildSlowdown * (kLeastCpuSeconds + kCpuSecondsPerCameraSecond * camera_seconds));
   const rlimit cpu{seconds, seconds + 1};
+=======
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   const rlimit no_core{0, 0};
-  setrlimit(RLIMIT_CPU, &cpu);
   setrlimit(RLIMIT_CORE, &no_core);
+<<<<<<< HEAD
   const Result<Outcome> outcome = simulate(scenario, {.most_events = most_events});
   const std::vector<std::byte> encoded = wire::encode(outcome ? trial_of(*outcome) : Trial{"endless", outcome.error()});
+=======
+  const SimOptions options{.on_progress = [&](Duration simulated) {
+    if (simulated < from_seconds(scenario.duration_s) + kLongestOverrun) setitimer(ITIMER_PROF, &kLongestStep, nullptr);
+  }};
+  options.on_progress(0s);
+  const std::vector<std::byte> encoded = wire::encode(trial_of(simulate(scenario, options).value()));
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   _exit(pwrite(file, encoded.data(), encoded.size(), 0) == static_cast<ssize_t>(encoded.size()) ? 0 : 1);
 }
 
@@ -74,7 +91,8 @@ Trial collect(int file, int status) {
   written.resize(static_cast<size_t>(std::max<ssize_t>(pread(file, written.data(), written.size(), 0), 0)));
   close(file);
   if (WIFEXITED(status) && WEXITSTATUS(status) == 0) return wire::decode<Trial>(bytes_of(written)).value();
-  if (WIFSIGNALED(status) && WTERMSIG(status) == SIGXCPU) return {"endless", "the simulation ran out of CPU time"};
+  if (WIFSIGNALED(status) && WTERMSIG(status) == SIGPROF)
+    return {"endless", "virtual time stood still, or the show never ended"};
   written.resize(std::min(written.find_last_not_of('\n') + 1, kMostDetailBytes));
   return {"crash", written.empty() ? fmt::format("wait status {}", status) : written};
 }

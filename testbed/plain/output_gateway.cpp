@@ -3,13 +3,10 @@
 namespace framealign {
 
 Result<std::unique_ptr<OutputGateway>> OutputGateway::start(Host& host, const Plan& plan, uint32_t output,
-                                                            std::span<const Address> nodes) {
-  const OutputOptions options = output_options(plan, output, nodes);
+                                                            const OutputOptions& options) {
   auto self = std::make_unique<OutputGateway>();
-  Result<> started =
-      Gateway::start(host, {socket_of(output), options.nodes}).map([&](std::unique_ptr<Gateway> gateway) {
-        self->gateway_ = std::move(gateway);
-      });
+  Result<> started = Gateway::start(host, {socket_of(output), options.nodes, options.relays})
+                         .map([&](std::unique_ptr<Gateway> gateway) { self->gateway_ = std::move(gateway); });
   for (uint32_t other = 0; started && other < plan.outputs[output].other_clients; ++other) {
     started = self->add_other_client(options, other);
   }

@@ -10,7 +10,7 @@ class OutputGateway {
  public:
   static Address socket_of(uint32_t output) { return {fmt::format("gateway-{}.socket", output), 0}; }
   static Result<std::unique_ptr<OutputGateway>> start(Host& host, const Plan& plan, uint32_t output,
-                                                      std::span<const Address> nodes);
+                                                      const OutputOptions& options);
 
  private:
   Result<> add_other_client(OutputOptions options, uint32_t number);

@@ -56,13 +56,10 @@ class PlainClient final : public Output, private Link::Handler {
       state = track.state();
     }
     // While groups keep coming, a run that we have not heard of has had no frame in time.
-    // A recorder that has taken all that a working gateway has is waiting for its cameras.
-    const bool waits = !live() && welcomed_ && problem_.empty() && held_.empty();
     for (Gap& gap : group_.gaps) {
       if (gap.run == Gap::kLaterRuns && live() && host_.now() < keeping_up_until_) gap.reason = GapReason::late;
-      // A live output says `missed` of frames that may have been late, but a recorder would have waited for those.
-      if (gap.reason == GapReason::missed && !live()) gap.reason = GapReason::slow_output;
-      if (gap.reason == GapReason::slow_output && waits) gap.reason = GapReason::closed;
+      // A recorder would have waited for what a live output misses.
+      if (gap.reason == GapReason::missed && !live()) gap.reason = GapReason::closed;
     }
     cursor->last_instant = instant;
     options_.cursor = encode_cursor(*cursor);

@@ -9,19 +9,23 @@ namespace {
 
 constexpr auto kSelectionNames = std::to_array<std::string_view>({"", "any", "all", "timebase", "busiest"});
 constexpr std::string_view kRack = "rack";
+constexpr std::string_view kNetwork = "network";
 
 }  // namespace
 
 Result<Target> Target::parse(std::string_view text) {
   const auto [kind, which] = split_at(text, ':');
-  const auto* kind_name = std::ranges::find(kTargetKindNames, kind == kRack ? name_of(TargetKind::node) : kind);
+  const auto* kind_name =
+      std::ranges::find(kTargetKindNames, kind == kRack || kind == kNetwork ? name_of(TargetKind::node) : kind);
   if (kind_name == kTargetKindNames.end() || which.empty()) {
     return failure(R"(must be like "node:2", "rack:0", "machine:0-9", "camera:any" or "output:all")");
   }
-  Target target{.kind = static_cast<TargetKind>(kind_name - kTargetKindNames.begin()), .by_rack = kind == kRack};
+  Target target{.kind = static_cast<TargetKind>(kind_name - kTargetKindNames.begin()),
+                .by_rack = kind == kRack,
+                .by_network = kind == kNetwork};
   if (const auto* word = std::ranges::find(kSelectionNames, which); word != kSelectionNames.end()) {
     target.selection = static_cast<Selection>(word - kSelectionNames.begin());
-    if (target.selection > Selection::all && target.kind != TargetKind::node) {
+    if (target.selection > Selection::all && (target.kind != TargetKind::node || target.by_network)) {
       return failure("only a node can be the {} one", which);
     }
     return target;
@@ -37,7 +41,10 @@ Result<Target> Target::parse(std::string_view text) {
   return target;
 }
 
-std::string_view Target::noun() const { return by_rack ? kRack : name_of(kind); }
+std::string_view Target::noun() const {
+  if (by_network) return kNetwork;
+  return by_rack ? kRack : name_of(kind);
+}
 
 std::string Target::text() const {
   if (selection != Selection::numbers) {
@@ -47,10 +54,14 @@ std::string Target::text() const {
 }
 
 bool can_target(EventKind event, TargetKind target) {
+  using enum EventKind;
+  if (target == TargetKind::relay) return event == kill || event == power_loss || event == pause || event == partition;
+  if (target == TargetKind::line) return event == partition || event == congest || event == throttle;
   switch (event) {
     case EventKind::kill:
     case EventKind::pause:
     case EventKind::partition:
+    case EventKind::unplug:
     case EventKind::congest:
     case EventKind::throttle:
       return target != TargetKind::camera;
@@ -59,6 +70,7 @@ bool can_target(EventKind event, TargetKind target) {
     case EventKind::step_clock:
     case EventKind::change_drift:
       return target == TargetKind::node || target == TargetKind::machine;
+    case EventKind::slow_cpu:
     case EventKind::slow_disk:
     case EventKind::full_disk:
     case EventKind::unreadable_disk:

@@ -26,14 +26,17 @@ enum class EventKind : uint8_t {
   add_node,
   drain_node,
   unreadable_disk,
+  unplug,
+  slow_cpu,
 };
-inline constexpr auto kEventKindNames = std::to_array<std::string_view>(
-    {"kill", "power_loss", "pause", "partition", "congest", "throttle", "slow_disk", "full_disk", "stall",
-     "restart_encoder", "step_clock", "change_drift", "add_node", "drain_node", "unreadable_disk"});
+inline constexpr auto kEventKindNames =
+    std::to_array<std::string_view>({"kill", "power_loss", "pause", "partition", "congest", "throttle", "slow_disk",
+                                     "full_disk", "stall", "restart_encoder", "step_clock", "change_drift", "add_node",
+                                     "drain_node", "unreadable_disk", "unplug", "slow_cpu"});
 
-enum class TargetKind : uint8_t { node, machine, camera, output, recording };
+enum class TargetKind : uint8_t { node, machine, camera, output, recording, relay, line };
 inline constexpr auto kTargetKindNames =
-    std::to_array<std::string_view>({"node", "machine", "camera", "output", "recording"});
+    std::to_array<std::string_view>({"node", "machine", "camera", "output", "recording", "relay", "line"});
 
 enum class Selection : uint8_t { numbers, any, all, timebase, busiest };
 
@@ -52,7 +55,8 @@ struct Target {
   Selection selection = Selection::numbers;
   uint32_t first = 0;
   uint32_t last = 0;
-  bool by_rack = false;  // "rack:1" selects a rack, and stands for all its nodes
+  bool by_rack = false;     // "rack:1" selects a rack, and stands for all its nodes
+  bool by_network = false;  // "network:1" selects a network, and stands for every node's cable to it
 
   static Result<Target> parse(std::string_view text);
   std::string_view noun() const;
@@ -76,11 +80,12 @@ struct Event {
   double queue_ms = 0;
   double clean_share = 0;
   double loss = 0;
-  double mbps = 0;       // throttle, slow_disk
+  double mbps = 0;       // throttle, slow_disk, slow_cpu
   double ms = 0;         // step_clock
   double ppm = 0;        // change_drift
   bool gateway = false;  // kill, pause: the gateway beside the output, and not the output itself
   bool closes = false;   // restart_encoder: it ends its take first
+  uint32_t network = 0;  // unplug
   bool operator==(const Event&) const = default;
 };
 

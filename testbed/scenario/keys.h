@@ -31,6 +31,7 @@ void list(Keys& keys, CableKeys& cable) {
   keys.read("loss", cable.loss, 0, 1);
   keys.read("loss_burst_ms", cable.loss_burst_ms, 0, kMaxDelayMs);
   keys.read("jitter_ms", cable.jitter_ms, 0, kMaxDelayMs);
+  keys.read("reordered", cable.reordered, 0, 1);
   keys.read("link_queue_ms", cable.link_queue_ms, 0, kMaxDelayMs);
 }
 
@@ -38,6 +39,8 @@ template <class Keys>
 void list(Keys& keys, ClusterBlock& block) {
   keys.read("nodes", block.nodes, 1, kMaxNodes);
   keys.read("racks", block.racks, 1, kMaxNodes);
+  keys.read("node_cores", block.node_cores, 1, 1024);
+  keys.read("networks", block.networks, 1, 2);
   keys.read("drift_ppm", block.drift_ppm, -kMaxPpm, kMaxPpm);
   keys.read("link_mbps", block.link_mbps, kLeastMbps, kMaxMbps);
   list(keys, block.cable);
@@ -76,6 +79,7 @@ void list(Keys& keys, MachineBlock& block) {
   keys.read("link_mbps", block.link_mbps, kLeastMbps, kMaxMbps);
   list(keys, block.cable);
   keys.read("stamp_on_arrival", block.stamp_on_arrival);
+  keys.read("standby", block.standby);
 }
 
 template <class Keys>
@@ -89,6 +93,7 @@ void list(Keys& keys, OutputBlock& block) {
   keys.read("repick_every_s", block.repick_every_s, kLeastInterval, kMaxSeconds);
   keys.read("priority", block.priority, INT8_MIN, INT8_MAX);
   keys.read("both_holders", block.both_holders);
+  keys.read("site", block.site);
   keys.read("through_gateway", block.through_gateway);
   keys.read("other_clients", block.other_clients, 0, kMaxOutputs);
   keys.read("rehash", block.rehash);
@@ -121,6 +126,8 @@ void list(Keys& keys, Event& event) {
       if (event.kind == EventKind::kill) keys.read("notice_s", event.notice_s, 0, 60);
       break;
     case EventKind::partition:
+    case EventKind::unplug:
+      if (event.kind == EventKind::unplug) keys.read("network", event.network, 0, 1);
       keys.read_choice("from", event.from, kPeersNames);
       keys.read("one_way", event.one_way);
       break;
@@ -132,6 +139,7 @@ void list(Keys& keys, Event& event) {
       keys.read("loss", event.loss, 0, 1);
       break;
     case EventKind::throttle:
+    case EventKind::slow_cpu:
     case EventKind::slow_disk:
       keys.read("mbps", event.mbps, kLeastMbps, kMaxMbps);
       break;

@@ -7,15 +7,21 @@ namespace {
 
 constexpr size_t kMaxKnownNodes = 8;
 
+Address second_address(const Plan& plan, size_t node, std::span<const Address> nodes) {
+  return nodes.size() > plan.nodes.size() ? nodes[plan.nodes.size() + node] : Address{};
+}
+
 }  // namespace
 
 // A client is told of a few nodes, as an engineer would list them, and learns the rest. Nodes that join later are
 // listed too, since the first ones may all have drained by the time a client restarts.
 std::vector<Address> known_nodes(const Plan& plan, std::span<const Address> nodes) {
-  const auto first = nodes.first(std::min<size_t>(plan.first_nodes, kMaxKnownNodes));
-  const auto added = nodes.subspan(plan.first_nodes);
-  std::vector<Address> known(first.begin(), first.end());
-  known.insert(known.end(), added.begin(), added.end());
+  std::vector<Address> known;
+  for (size_t node = 0; node < plan.nodes.size(); ++node) {
+    if (node >= kMaxKnownNodes && node < plan.first_nodes) continue;
+    known.push_back(nodes[node]);
+    if (Address second = second_address(plan, node, nodes); !second.host.empty()) known.push_back(std::move(second));
+  }
   return known;
 }
 
@@ -23,8 +29,13 @@ NodeOptions node_options(const Plan& plan, uint32_t node, std::span<const Addres
   NodeOptions options{
       .name = plan.nodes[node].name, .listen = nodes[node], .advertise = nodes[node], .rack = plan.nodes[node].rack};
   for (uint32_t seat = 0; seat < seats_for(plan.first_nodes); ++seat) {
-    options.seats.push_back({.name = plan.nodes[seat].name, .address = nodes[seat], .rack = plan.nodes[seat].rack});
+    options.seats.push_back({.name = plan.nodes[seat].name,
+                             .address = nodes[seat],
+                             .rack = plan.nodes[seat].rack,
+                             .second_address = second_address(plan, seat, nodes)});
   }
+  options.second_address = second_address(plan, node, nodes);
+  if (!options.second_address.host.empty()) options.second_listen = options.second_address;
   return options;
 }
 
@@ -32,10 +43,14 @@ AgentOptions agent_options(const Plan& plan, uint32_t machine, std::span<const A
                            const Address& encoders) {
   AgentOptions options{.name = plan.machines[machine].name, .nodes = known_nodes(plan, nodes), .encoders = encoders};
   options.clock.declared_asymmetry = plan.machines[machine].declared_asymmetry;
+  for (const CameraPlan& camera : plan.cameras_of(plan.machines[machine])) {
+    if (camera.standby_of) options.standby_for.push_back(camera.name);
+  }
   return options;
 }
 
-OutputOptions output_options(const Plan& plan, uint32_t output, std::span<const Address> nodes) {
+OutputOptions output_options(const Plan& plan, uint32_t output, std::span<const Address> nodes,
+                             std::span<const Address> relays) {
   const OutputPlan& planned = plan.outputs[output];
   OutputOptions options{.name = fmt::format("output-{}", output),
                         .nodes = known_nodes(plan, nodes),
@@ -46,7 +61,17 @@ OutputOptions output_options(const Plan& plan, uint32_t output, std::span<const 
                         .both_holders = planned.both_holders,
                         .priority = planned.priority};
   for (const uint32_t camera : planned.cameras) options.cameras.push_back(plan.cameras[camera].name);
+  if (planned.site) {
+    const auto pair = relays.subspan(size_t{*planned.site} * kRelaysPerSite, kRelaysPerSite);
+    options.relays.assign(pair.begin(), pair.end());
+  }
   return options;
+}
+
+SiteRelayOptions relay_options(const Plan& plan, uint32_t relay, std::span<const Address> nodes,
+                               std::span<const Address> relays) {
+  const RelayPlan& planned = plan.relays[relay];
+  return {planned.name, relays[relay], relays[planned.partner()], known_nodes(plan, nodes)};
 }
 
 }  // namespace framealign

@@ -43,7 +43,7 @@ std::vector<uint32_t> planning::shuffled_numbers(size_t count, Random& random) {
 }
 
 std::vector<uint32_t> planning::first_pick(const Plan& plan, const OutputBlock& block, uint32_t place, Random& random) {
-  const size_t all = plan.cameras.size();
+  const size_t all = plan.by_popularity.size();
   if (block.pick == Pick::split) return numbers_from(all * place / block.count, all * (place + 1) / block.count);
   if (block.cameras.value_or(all) >= all) return numbers_from(0, all);
   std::vector<uint32_t> cameras = draw_cameras(plan, block.pick, block.cameras.value_or(all), {}, random);
@@ -53,7 +53,7 @@ std::vector<uint32_t> planning::first_pick(const Plan& plan, const OutputBlock& 
 
 std::vector<uint32_t> repick(const Plan& plan, const OutputPlan& output, uint64_t step, std::vector<uint32_t> cameras) {
   Random random(output.seed, "repick", step);
-  const size_t swaps = std::min((cameras.size() + 3) / 4, plan.cameras.size() - cameras.size());
+  const size_t swaps = std::min((cameras.size() + 3) / 4, plan.by_popularity.size() - cameras.size());
   const std::vector<uint32_t> fresh = draw_cameras(plan, output.pick, swaps, cameras, random);
   const std::vector<uint32_t> places = planning::shuffled_numbers(cameras.size(), random);
   for (size_t swap = 0; swap < swaps; ++swap) cameras[places[swap]] = fresh[swap];

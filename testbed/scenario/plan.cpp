@@ -85,19 +85,36 @@ MachinePlan draw_machine(const Plan& plan, const MachineBlock& block) {
   return machine;
 }
 
+void add_machines(Plan& plan, const MachineBlock& block, const House& house) {
+  for (uint32_t place = 0; place < block.count; ++place) {
+    MachinePlan machine = draw_machine(plan, block);
+    for (uint32_t camera = 0; camera < block.cameras; ++camera) plan.cameras.push_back(draw_camera(plan, block, house));
+    plan.machines.push_back(std::move(machine));
+  }
+}
+
+// They come last, so that the other machines and cameras keep their numbers.
+void add_standbys(Plan& plan, const House& house) {
+  uint32_t first_of_block = 0;
+  for (const MachineBlock& block : plan.scenario.machines) {
+    const size_t before = plan.cameras.size();
+    if (block.standby) add_machines(plan, block, house);
+    for (uint32_t place = 0; before + place < plan.cameras.size(); ++place) {
+      const CameraPlan& first = plan.cameras[first_of_block + place];
+      CameraPlan& standby = plan.cameras[before + place];
+      std::tie(standby.standby_of, standby.name, standby.exposure_offset, standby.exposure_ppm) =
+          std::tie(first.index, first.name, first.exposure_offset, first.exposure_ppm);
+    }
+    first_of_block += block.count * block.cameras;
+  }
+}
+
 void draw_machines(Plan& plan) {
   Random random(plan.scenario.seed, "house");
   const House house{draw_between(random, 0s, 1s), random.between(-kHousePpm, kHousePpm)};
-  for (const MachineBlock& block : plan.scenario.machines) {
-    for (uint32_t place = 0; place < block.count; ++place) {
-      MachinePlan machine = draw_machine(plan, block);
-      for (uint32_t camera = 0; camera < block.cameras; ++camera) {
-        plan.cameras.push_back(draw_camera(plan, block, house));
-      }
-      plan.machines.push_back(std::move(machine));
-    }
-  }
+  for (const MachineBlock& block : plan.scenario.machines) add_machines(plan, block, house);
   plan.by_popularity = planning::shuffled_numbers(plan.cameras.size(), random);
+  add_standbys(plan, house);
 }
 
 OutputPlan draw_output(const Plan& plan, const OutputBlock& block, uint32_t place) {
@@ -124,7 +141,21 @@ OutputPlan draw_output(const Plan& plan, const OutputBlock& block, uint32_t plac
                     .cable = block.cable};
   if (block.repick_every_s) output.repick_every = from_seconds(random.within(*block.repick_every_s));
   output.round_trip = from_ms(random.within(block.rtt_ms));
+  if (const auto site = std::ranges::find(plan.sites, block.site, &SitePlan::name); site != plan.sites.end())
+    std::tie(output.site, output.round_trip) = std::tie(site->index, site->round_trip);
   return output;
+}
+
+void draw_sites(Plan& plan) {
+  const MachineBlock usual;
+  for (const OutputBlock* block : plan.scenario.sites()) {
+    const auto index = static_cast<uint32_t>(plan.sites.size());
+    Random random(plan.scenario.seed, "site", index);
+    plan.sites.push_back({index, block->site, from_ms(random.within(block->rtt_ms)), block->link_mbps, block->cable});
+    for (uint32_t relay = index * kRelaysPerSite; relay < (index + 1) * kRelaysPerSite; ++relay)
+      plan.relays.push_back(
+          {relay, fmt::format("relay-{}", relay), draw_clock(random, usual.drift_ppm, usual.wander_ppm)});
+  }
 }
 
 void draw_outputs(Plan& plan) {
@@ -177,6 +208,7 @@ Plan make_plan(const Scenario& scenario) {
             .first_nodes = scenario.cluster.nodes,
             .events = planning::expand_events(scenario)};
   draw_machines(plan);
+  draw_sites(plan);
   draw_outputs(plan);
   for (const RecordingBlock& block : scenario.recordings) {
     for (uint32_t place = 0; place < block.count; ++place) plan.recordings.push_back(draw_recording(plan, block));

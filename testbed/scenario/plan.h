@@ -7,6 +7,7 @@
 
 #include "agent/uplink/agent.h"
 #include "node/server/node.h"
+#include "playout/relay/site_relay.h"
 #include "testbed/scenario/clock_model.h"
 #include "testbed/scenario/scenario.h"
 
@@ -43,7 +44,8 @@ struct CameraPlan {
   std::optional<Duration> wrap_after;  // from the start of each timeline; empty: it starts anywhere
   Duration buffer{};
   Duration buffer_jitter{};
-  Duration stamp_delay{};  // a planted mistake: anchors give this much later than capture
+  Duration stamp_delay{};              // a planted mistake: anchors give this much later than capture
+  std::optional<uint32_t> standby_of;  // the camera whose name and exposures it shares
 };
 
 struct MachinePlan {
@@ -81,7 +83,25 @@ struct OutputPlan {
   Duration round_trip{};
   std::optional<double> link_mbps;
   CableKeys cable;
-  bool restarts = false;  // an event kills it and starts it again, so it must report its cursor
+  bool restarts = false;         // an event kills it and starts it again, so it must report its cursor
+  std::optional<uint32_t> site;  // whose line the round trip, the link and the cable are
+};
+
+struct SitePlan {
+  uint32_t index = 0;
+  std::string name;
+  Duration round_trip{};
+  std::optional<double> link_mbps;
+  CableKeys cable;
+};
+
+struct RelayPlan {
+  uint32_t index = 0;
+  std::string name;
+  ClockPlan clock;
+
+  uint32_t site() const { return index / kRelaysPerSite; }
+  uint32_t partner() const { return index ^ 1; }
 };
 
 struct RecordingPlan {
@@ -115,8 +135,10 @@ struct Plan {
   std::vector<CameraPlan> cameras;
   std::vector<OutputPlan> outputs;
   std::vector<RecordingPlan> recordings;
+  std::vector<SitePlan> sites;
+  std::vector<RelayPlan> relays;
   std::vector<PlannedEvent> events;     // in order of time
-  std::vector<uint32_t> by_popularity;  // all cameras, for zipf picks
+  std::vector<uint32_t> by_popularity;  // all cameras but the standbys, for zipf picks
 
   std::span<const CameraPlan> cameras_of(const MachinePlan& machine) const {
     return std::span(cameras).subspan(machine.first_camera, machine.camera_count);
@@ -124,15 +146,22 @@ struct Plan {
 };
 
 Plan make_plan(const Scenario& scenario);
+// With two networks, a site's outputs reach one relay by each.
+inline Network network_of(const Plan& plan, const RelayPlan& relay) {
+  return static_cast<Network>(relay.index % plan.scenario.cluster.networks);
+}
 uint32_t seats_for(uint32_t nodes);  // how many of the first nodes vote
 
 // An output's cameras after its repick number `step` (from 1), given those before it. Both lists are in order.
 std::vector<uint32_t> repick(const Plan& plan, const OutputPlan& output, uint64_t step, std::vector<uint32_t> cameras);
 
-// `nodes` has an address for each of Plan::nodes.
+// `nodes` has an address for each of Plan::nodes, and then a second one for each if the show has two networks.
 std::vector<Address> known_nodes(const Plan& plan, std::span<const Address> nodes);
 NodeOptions node_options(const Plan& plan, uint32_t node, std::span<const Address> nodes);
 AgentOptions agent_options(const Plan& plan, uint32_t machine, std::span<const Address> nodes, const Address& encoders);
-OutputOptions output_options(const Plan& plan, uint32_t output, std::span<const Address> nodes);
+OutputOptions output_options(const Plan& plan, uint32_t output, std::span<const Address> nodes,
+                             std::span<const Address> relays = {});
+SiteRelayOptions relay_options(const Plan& plan, uint32_t relay, std::span<const Address> nodes,
+                               std::span<const Address> relays);
 
 }  // namespace framealign

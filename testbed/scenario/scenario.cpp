@@ -74,10 +74,15 @@ void read_outputs(TableReader& table, Scenario& scenario) {
     table.read(former_name, plain);
     block.through_gateway |= plain;
   }
+  for (const OutputBlock* first : scenario.sites()) {
+    if (first->site == block.site &&
+        std::tie(first->rtt_ms, first->link_mbps, first->cable) != std::tie(block.rtt_ms, block.link_mbps, block.cable))
+      table.reject("site", "its outputs share one line, so their blocks need the same rtt_ms, loss and link_mbps");
+  }
   if (block.other_clients > 0 && !block.through_gateway) table.reject("other_clients", "needs through_gateway = true");
   block.auto_delay = read_number_or_word(table, "delay_ms", "auto", block.delay_ms, to_ms(kMinDelay), to_ms(kMaxDelay));
 
-  const uint32_t cameras = scenario.count_of(TargetKind::camera);
+  const uint32_t cameras = scenario.camera_names();
   const uint32_t sharers = block.pick == Pick::split ? std::max(block.count, 1U) : 1;
   if (!block.cameras && cameras > sharers * kMaxCamerasPerOutput) {
     table.reject("cameras", fmt::format("an output can have at most {} cameras", kMaxCamerasPerOutput));
@@ -92,8 +97,7 @@ void read_outputs(TableReader& table, Scenario& scenario) {
 void read_recordings(TableReader& table, Scenario& scenario) {
   RecordingBlock& block = scenario.recordings.emplace_back();
   scenario_keys::list(table, block);
-  read_number_or_word(table, "cameras", "all", block.cameras, int64_t{1},
-                      int64_t{scenario.count_of(TargetKind::camera)});
+  read_number_or_word(table, "cameras", "all", block.cameras, int64_t{1}, int64_t{scenario.camera_names()});
   if (block.stop_s && *block.stop_s < block.start_s.high) table.reject("stop_s", "is before start_s");
   if (block.start_s.high > scenario.duration_s) table.reject("start_s", "is after the show");
   if (2 * block.rewind_s > scenario.cluster.history_s) table.reject("rewind_s", "is over half of history_s");
@@ -115,7 +119,7 @@ void read_target(TableReader& table, Event& event) {
   }
   table.require("target");
   table.read_parsed("target", event.target, Target::parse);
-  if (!can_target(event.kind, event.target.kind)) {
+  if (!can_target(event.kind, event.target.kind) || (event.target.by_network && event.kind != EventKind::partition)) {
     table.reject("target", fmt::format("{} cannot act on a {}", name_of(event.kind), event.target.noun()));
   }
 }
@@ -128,7 +132,8 @@ void read_event(TableReader& table, Scenario& scenario) {
   if (!table.read_choice("do", event.kind, kEventKindNames)) table.ignore_other_keys();
   read_target(table, event);
   scenario_keys::list(table, event);
-  if (event.kind == EventKind::throttle || event.kind == EventKind::slow_disk) table.require("mbps");
+  if (event.kind == EventKind::throttle || event.kind == EventKind::slow_disk || event.kind == EventKind::slow_cpu)
+    table.require("mbps");
   if (event.kind == EventKind::step_clock) table.require("ms");
   if (event.kind == EventKind::change_drift) table.require("ppm");
   if (event.disk != DiskFate::kept && event.target.kind != TargetKind::node)
@@ -148,6 +153,9 @@ void check_event_fits(TableReader& table, const Event& event, const Scenario& sc
   }
   if (event.target.by_rack && !scenario.cluster.racks) return table.reject("target", "[cluster] has no `racks`");
   if (event.target.by_rack) available = *scenario.cluster.racks;
+  if ((event.target.by_network || event.kind == EventKind::unplug) && scenario.cluster.networks < 2)
+    return table.reject("target", "[cluster] needs `networks = 2` for this");
+  if (event.target.by_network) available = scenario.cluster.networks;
   if (event.target.last >= available) {
     table.reject("target", fmt::format("there is no {} {}: the show has {} by then, numbered from 0",
                                        event.target.noun(), event.target.last, available));
@@ -181,16 +189,34 @@ void read_scenario(TableReader& top, Scenario& scenario) {
 
 }  // namespace
 
+std::vector<const OutputBlock*> Scenario::sites() const {
+  std::vector<const OutputBlock*> firsts;
+  for (const OutputBlock& block : outputs) {
+    if (!block.site.empty() && std::ranges::count(firsts, block.site, &OutputBlock::site) == 0)
+      firsts.push_back(&block);
+  }
+  return firsts;
+}
+
 uint32_t Scenario::count_of(TargetKind kind) const {
   uint32_t total = 0;
   if (kind == TargetKind::node) return cluster.nodes;
+  if (kind == TargetKind::line) return static_cast<uint32_t>(sites().size());
+  if (kind == TargetKind::relay) return kRelaysPerSite * static_cast<uint32_t>(sites().size());
   if (kind == TargetKind::output) {
     for (const OutputBlock& block : outputs) total += block.count;
   } else if (kind == TargetKind::recording) {
     for (const RecordingBlock& block : recordings) total += block.count;
   } else {
-    for (const MachineBlock& block : machines) total += block.count * (kind == TargetKind::camera ? block.cameras : 1);
+    for (const MachineBlock& block : machines)
+      total += block.count * (block.standby ? 2 : 1) * (kind == TargetKind::camera ? block.cameras : 1);
   }
+  return total;
+}
+
+uint32_t Scenario::camera_names() const {
+  uint32_t total = 0;
+  for (const MachineBlock& block : machines) total += block.count * block.cameras;
   return total;
 }
 

@@ -28,6 +28,7 @@ struct CableKeys {
   double loss = 0;
   double loss_burst_ms = 0;
   double jitter_ms = 0;
+  double reordered = 0;
   std::optional<double> link_queue_ms;
   bool operator==(const CableKeys&) const = default;
 };
@@ -49,6 +50,8 @@ struct ClusterBlock {
   bool inspect = false;
   std::optional<double> disk_gb;
   std::optional<uint32_t> racks;
+  std::optional<uint32_t> node_cores;
+  uint32_t networks = 1;
   bool operator==(const ClusterBlock&) const = default;
 };
 
@@ -74,8 +77,11 @@ struct MachineBlock {
   std::optional<double> link_mbps;
   CableKeys cable;
   bool stamp_on_arrival = false;
+  bool standby = false;
   bool operator==(const MachineBlock&) const = default;
 };
+
+inline constexpr uint32_t kRelaysPerSite = 2;
 
 struct OutputBlock {
   std::string name = "output";
@@ -90,6 +96,7 @@ struct OutputBlock {
   std::optional<NumberRange> repick_every_s;
   int32_t priority = 0;
   bool both_holders = false;
+  std::string site;
   bool through_gateway = false;
   uint32_t other_clients = 0;
   bool rehash = true;
@@ -122,7 +129,9 @@ struct Scenario {
   std::vector<RecordingBlock> recordings;
   std::vector<Event> events;
 
-  uint32_t count_of(TargetKind kind) const;  // nodes: those at the start
+  std::vector<const OutputBlock*> sites() const;  // the first block of each
+  uint32_t count_of(TargetKind kind) const;       // nodes: those at the start
+  uint32_t camera_names() const;                  // a standby has a number of its own, but shares a name
   bool operator==(const Scenario&) const = default;
 };
 

@@ -51,6 +51,12 @@ class TargetResolver {
     return chosen;
   }
 
+  std::vector<uint32_t> networks_in(const Target& target) {
+    if (target.selection == Selection::any) return {static_cast<uint32_t>(random_.below(kMostNetworks))};
+    if (target.selection == Selection::all || target.first != target.last) return {kNetworks.begin(), kNetworks.end()};
+    return {target.first};
+  }
+
  private:
   std::vector<uint32_t>& members_of(TargetKind kind) { return members_.at(static_cast<size_t>(kind)); }
 
@@ -69,13 +75,28 @@ class TargetResolver {
   std::array<std::vector<uint32_t>, kTargetKindNames.size()> members_;
 };
 
+// All traffic has a node at one end, so that is the whole network. It includes nodes that have yet to join.
+void unplug_every_node(PlannedEvent firing, uint32_t network, uint32_t nodes, std::vector<PlannedEvent>& events) {
+  firing.event.kind = EventKind::unplug;
+  firing.event.network = network;
+  for (uint32_t node = 0; node < nodes; ++node)
+    events.emplace_back(firing).event.target = {.first = node, .last = node};
+}
+
 }  // namespace
 
 std::vector<PlannedEvent> planning::expand_events(const Scenario& scenario) {
   TargetResolver resolver(scenario);
   std::vector<PlannedEvent> events;
-  for (const PlannedEvent& firing : firings_in(scenario)) {
+  const std::vector<PlannedEvent> firings = firings_in(scenario);
+  const auto adds = [](const PlannedEvent& firing) { return firing.event.kind == EventKind::add_node; };
+  const auto nodes = scenario.cluster.nodes + static_cast<uint32_t>(std::ranges::count_if(firings, adds));
+  for (const PlannedEvent& firing : firings) {
     const Target& target = firing.event.target;
+    if (target.by_network) {
+      for (const uint32_t network : resolver.networks_in(target)) unplug_every_node(firing, network, nodes, events);
+      continue;
+    }
     if (target.selection == Selection::timebase || target.selection == Selection::busiest) {
       events.push_back(firing);
       continue;

@@ -31,7 +31,11 @@ RecordingCheck::RecordingCheck(const Plan& plan, SimStage& stage, TrueTime captu
       rule_(plan.cameras.size(), plan.recordings.size(), capture_start, from_seconds(plan.scenario.cluster.history_s)),
       operator_(
           stage.start_operator(), stage.nodes_to_call(), [&stage] { return stage.now(); },
-          [this](TrueTime asked) { note_safe(asked); }) {}
+          [this](TrueTime asked) { note_safe(asked); }) {
+  for (const CameraPlan& camera : plan.cameras) {
+    if (camera.standby_of) rule_.note_standby(*camera.standby_of, camera.index);
+  }
+}
 
 void RecordingCheck::note_event(const EventInfo& info) {
   const Party party{info.event.target.kind, info.event.target.first};
@@ -51,7 +55,10 @@ void RecordingCheck::note_event(const EventInfo& info) {
   const bool may_have_both_copies = checking::with_two_racks_at_fault(events_, racks).overlaps({info.from, info.from});
   rule_.note_lost_disk(may_have_both_copies ? party.index : domain_of(party.index, racks), info.from);
   disk_lost_at_[party.index] = info.from;
-  if (disk_lost_at_.size() < nodes_) return;
+  const auto retired = std::ranges::count_if(plan_.nodes, [this](const NodePlan& node) {
+    return stage_.standing(node.index).left && !disk_lost_at_.contains(node.index);
+  });
+  if (disk_lost_at_.size() + static_cast<size_t>(retired) < nodes_) return;
   has_lost_all_disks_ = true;
   rule_.note_all_disks_lost(std::ranges::min(disk_lost_at_ | std::views::values));
 }

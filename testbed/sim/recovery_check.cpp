@@ -21,7 +21,7 @@ bool calm_at_the_end(const Plan& plan) {
     if (at + length.value_or(0ns) + RecoveryCheck::kRecoveryTime > plan.duration) return false;
     if (std::abs(event.ppm) > kLargestDriftChangePpm) return false;
     const bool passes = length || event.kind == EventKind::add_node || event.kind == EventKind::step_clock ||
-                        event.kind == EventKind::change_drift;
+                        event.kind == EventKind::change_drift || event.kind == EventKind::unplug;
     if (passes && event.kind != EventKind::drain_node) continue;
     if (event.target.kind != TargetKind::node) return false;
     const bool is_named = event.target.selection == Selection::numbers;
@@ -57,7 +57,9 @@ void RecoveryCheck::take(const CaptureBatch& batch) {
   if (!applies_) return;
   for (const TakenRow& row : batch.taken) {
     CameraProgress& camera = cameras_[row.camera];
-    if (camera.first_seq || row.captured < last_stretch_) continue;
+    if (row.captured < last_stretch_) continue;
+    first_in_last_stretch_.try_emplace({plan_.cameras[row.camera].standby_of.value_or(row.camera), row.run}, row.seq);
+    if (camera.first_seq) continue;
     camera.first_seq = {row.run, row.seq};
     camera.first_index = {row.run, row.index};
   }
@@ -71,9 +73,10 @@ void RecoveryCheck::take(const OutputBatch& batch) {
   if (!applies_ || batch.received < last_stretch_) return;
   for (const OutputRow& row : batch.rows) {
     const auto found = seen_[batch.output].find(row.camera);
-    const auto& first = cameras_[row.camera].first_seq;
-    if (row.kind != RowKind::frame || found == seen_[batch.output].end() || !first) continue;
-    found->second = found->second || FrameName{row.run, row.seq} >= *first;
+    const auto first = first_in_last_stretch_.find({row.camera, row.run});
+    if (row.kind != RowKind::frame || found == seen_[batch.output].end() || first == first_in_last_stretch_.end())
+      continue;
+    found->second = found->second || row.seq >= first->second;
   }
 }
 
@@ -89,7 +92,10 @@ bool RecoveryCheck::can_be_seen(const CameraPlan& camera, const OutputPlan& outp
 
 void RecoveryCheck::find_stuck_cameras(const OutputPlan& output, std::vector<std::string>& failures) const {
   for (const auto& [camera, seen] : seen_[output.index]) {
-    if (seen || !can_be_seen(plan_.cameras[camera], output)) continue;
+    const auto hides_it = [&](const CameraPlan& source) {
+      return source.standby_of.value_or(source.index) == camera && !can_be_seen(source, output);
+    };
+    if (seen || std::ranges::any_of(plan_.cameras, hides_it)) continue;
     failures.push_back(fmt::format("{}, output {} gets no frame of camera {}", kStuckPrefix, output.index, camera));
   }
 }

@@ -42,6 +42,7 @@ class RecoveryCheck {
   bool applies_;
   TrueTime last_stretch_;
   std::vector<CameraProgress> cameras_;
+  std::map<std::pair<uint32_t, RunId>, uint64_t> first_in_last_stretch_;  // the seq, by camera and run
   std::vector<std::map<uint32_t, bool>> seen_;  // by output: its cameras since before the last stretch
 };
 

@@ -22,7 +22,8 @@ std::map<std::string, RangeSet> intact_entries_on(Drive& drive, ClusterTime from
       for (uint64_t index = range.first; index < range.end; ++index) wanted.push_back({&camera, {range.run, index}});
     }
     ++unread;
-    store.read(std::move(wanted), [&, &found = intact[camera.name]](const std::vector<std::optional<Entry>>& entries) {
+    store.read(std::move(wanted), [&, &found = intact[std::string(camera_of_log(camera.name))]](
+                                      const std::vector<std::optional<Entry>>& entries) {
       --unread;
       for (const auto& entry : entries) {
         if (entry && entry->header.bundle_time >= from) found.add(Range::of(entry->header.position()));

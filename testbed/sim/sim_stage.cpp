@@ -21,7 +21,8 @@ Role role_of(Peers kind) {
 }
 
 Congestion congestion_of(const Conditions::Queueing& queueing) {
-  return {queueing.floor, queueing.queue, queueing.clean_share, queueing.loss, queueing.burst_loss, queueing.burst};
+  return {queueing.floor,      queueing.queue, queueing.clean_share, queueing.loss,
+          queueing.burst_loss, queueing.burst, queueing.reordered};
 }
 
 void set_paused(Process* process, bool paused) {
@@ -43,8 +44,11 @@ SimStage::SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks)
       nodes_(plan.nodes.size()),
       machines_(plan.machines.size()),
       outputs_(plan.outputs.size()),
-      recordings_(plan.recordings.size()) {
+      recordings_(plan.recordings.size()),
+      relays_(plan.relays.size()),
+      lines_(plan.sites.size()) {
   world.longest_retransmit_wait = kLinuxRetransmitLimit;
+  world.has_two_networks = plan.scenario.cluster.networks > 1;
   world.tcp.bbr = plan.scenario.cluster.bbr;
   // Each way. A client's own delay is what its round trip needs beyond the node's.
   const Duration node_delay = from_ms(plan.scenario.cluster.rtt_ms) / 4;
@@ -68,13 +72,16 @@ SimStage::SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks)
   for (const OutputPlan& output : plan.outputs) {
     OutputSite& site = outputs_[output.index];
     build(site, Peers::outputs, fmt::format("output-{}", output.index), output.clock);
-    site.computer->up.delay = site.computer->down.delay = std::max(output.round_trip / 2 - node_delay, 0ns);
+    if (!output.site)
+      site.computer->up.delay = site.computer->down.delay = std::max(output.round_trip / 2 - node_delay, 0ns);
   }
   for (const RecordingPlan& recording : plan.recordings) {
     RecordingSite& site = recordings_[recording.index];
     build(site, Peers::outputs, recording.name, recording.clock);
     site.computer->up.delay = site.computer->down.delay = std::max(recording.round_trip / 2 - node_delay, 0ns);
   }
+  build_sites(node_delay);
+  if (world.has_two_networks) add_second_network();
   if (!plan.scenario.cluster.cloud) return;
   move_to_cloud(TargetKind::node, nodes_.size());
   move_to_cloud(TargetKind::machine, machines_.size());
@@ -95,6 +102,46 @@ void SimStage::build(Site& site, Peers kind, const std::string& name, const Cloc
   kinds_.emplace(site.computer, kind);
 }
 
+void SimStage::build_sites(Duration node_delay) {
+  for (const SitePlan& site : plan_.sites) {
+    Site& line = lines_[site.index];
+    build(line, Peers::outputs, fmt::format("line-{}", site.index), {});
+    line.computer->up.delay = line.computer->down.delay = std::max(site.round_trip / 2 - node_delay, 0ns);
+  }
+  const auto place = [this](const Site& party, uint32_t site) {
+    Computer& line = *lines_[site].computer;
+    party.computer->put_behind(line);
+    if (Computer* second = party.computer->second_card()) second->put_behind(*line.second_card());
+  };
+  for (const RelayPlan& relay : plan_.relays) {
+    RelaySite& site = relays_[relay.index];
+    build(site, Peers::outputs, relay.name, relay.clock);
+    site.computer->read_gap = HostOptions::tuned_for(Role::node).coalesce;
+    place(site, relay.site());
+    const bool is_on_second = network_of(plan_, relay) == 1;
+    relay_addresses_.push_back((is_on_second ? site.computer->second_card() : site.computer)->address());
+  }
+  for (const OutputPlan& output : plan_.outputs) {
+    if (output.site) place(outputs_[output.index], *output.site);
+  }
+}
+
+// Each path is as long as on the first network, and lopsided the other way, which no round trip can show.
+void SimStage::add_second_network() {
+  const auto add_card = [](const Site& site) {
+    Computer& card = *site.computer->second_card();
+    card.up = site.computer->down;
+    card.down = site.computer->up;
+  };
+  std::ranges::for_each(nodes_, add_card);
+  std::ranges::for_each(machines_, add_card);
+  std::ranges::for_each(outputs_, add_card);
+  std::ranges::for_each(recordings_, add_card);
+  std::ranges::for_each(relays_, add_card);
+  std::ranges::for_each(lines_, add_card);
+  for (const NodeSite& node : nodes_) addresses_.push_back(node.computer->second_card()->address());
+}
+
 void SimStage::move_to_cloud(TargetKind kind, size_t count) {
   for (uint32_t index = 0; index < count; ++index) {
     const Party party{kind, index};
@@ -107,6 +154,8 @@ const SimStage::Site& SimStage::site(Party party) const {
   if (party.kind == TargetKind::node) return nodes_[party.index];
   if (party.kind == TargetKind::machine) return machines_[party.index];
   if (party.kind == TargetKind::recording) return recordings_[party.index];
+  if (party.kind == TargetKind::relay) return relays_[party.index];
+  if (party.kind == TargetKind::line) return lines_[party.index];
   return outputs_[party.index];
 }
 
@@ -129,6 +178,7 @@ void SimStage::start(Party party) {
   if (party.kind == TargetKind::machine) start_machine(party.index);
   if (party.kind == TargetKind::output) start_output(party.index);
   if (party.kind == TargetKind::recording) start_recorder(party.index);
+  if (party.kind == TargetKind::relay) start_relay(party.index);
 }
 
 void SimStage::start_node(uint32_t index) {
@@ -178,7 +228,7 @@ void SimStage::start_output(uint32_t index) {
   site.process = &site.computer->start_process({}, {.key_name = "output", .role = Role::output});
   site.viewer = Viewer::start(*site.process, plan_,
                               {.output = index,
-                               .subscription = output_options(plan_, index, addresses_),
+                               .subscription = output_options(plan_, index, addresses_, relay_addresses_),
                                .true_now = [&world = world_] { return world.now(); },
                                .capture_start = capture_start_,
                                .cursor = hooks_.cursor_of(index)},
@@ -195,6 +245,14 @@ void SimStage::start_recorder(uint32_t index) {
                                                                .fail = hooks_.fail});
 }
 
+void SimStage::start_relay(uint32_t index) {
+  RelaySite& site = relays_[index];
+  site.process = &site.computer->start_process({}, {.key_name = "relay", .role = Role::node});
+  auto relay = SiteRelay::start(*site.process, relay_options(plan_, index, addresses_, relay_addresses_));
+  if (!relay) return hooks_.fail(fmt::format("relay {} did not start: {}", index, relay.error()));
+  site.relay = std::move(*relay);
+}
+
 Host& SimStage::start_operator() {
   Computer& computer = world_.add_computer("operator");
   kinds_.emplace(&computer, Peers::outputs);
@@ -205,7 +263,8 @@ void SimStage::start_gateway(uint32_t index) {
   OutputSite& site = outputs_[index];
   site.gateway_process =
       &site.computer->start_process(site.computer->name() + " gateway", {.key_name = "output", .role = Role::output});
-  auto gateway = OutputGateway::start(*site.gateway_process, plan_, index, addresses_);
+  auto gateway = OutputGateway::start(*site.gateway_process, plan_, index,
+                                      output_options(plan_, index, addresses_, relay_addresses_));
   if (!gateway) return hooks_.fail(fmt::format("gateway {} did not start: {}", index, gateway.error()));
   site.gateway = std::move(*gateway);
 }
@@ -229,28 +288,36 @@ void SimStage::destroy_logic(Party party) {
   if (party.kind == TargetKind::machine) machines_[party.index].agent.reset();
   if (party.kind == TargetKind::output) outputs_[party.index].viewer.reset();
   if (party.kind == TargetKind::recording) recordings_[party.index].recorder.reset();
+  if (party.kind == TargetKind::relay) relays_[party.index].relay.reset();
+}
+
+void SimStage::set_cable(Computer& card, TargetKind kind, const Conditions& conditions) {
+  card.set_link_mbps(conditions.link_mbps.value_or(0));
+  card.up.queue_limit = card.down.queue_limit = conditions.link_queue;
+  card.up.congestion = congestion_of(conditions.sending);
+  card.down.congestion = congestion_of(conditions.receiving);
+  card.heal();
+  for (const Conditions::Cut& cut : conditions.cuts) {
+    const auto picks = [this, kind, from = cut.from](const Computer& other) {
+      const bool is_its_relay =
+          kind == TargetKind::output && std::ranges::count(relays_, &other.whole(), &Site::computer) > 0;
+      return from == Peers::all || (is_its_relay ? Peers::nodes : kinds_.at(&other.whole())) == from;
+    };
+    if (cut.applies_to(card.is_second_card() ? 1 : 0)) card.cut_off({picks, cut.one_way});
+  }
 }
 
 void SimStage::set_conditions(Party party, const Conditions& conditions) {
   if (party.gateway) return set_paused(outputs_[party.index].gateway_process, conditions.paused);
   const Site& site = this->site(party);
-  Computer& computer = *site.computer;
-  computer.set_link_mbps(conditions.link_mbps.value_or(0));
-  computer.up.queue_limit = computer.down.queue_limit = conditions.link_queue;
-  computer.up.congestion = congestion_of(conditions.sending);
-  computer.down.congestion = congestion_of(conditions.receiving);
-  computer.heal();
-  for (const Conditions::Cut& cut : conditions.cuts) {
-    const auto picks = [this, from = cut.from](const Computer& other) {
-      return from == Peers::all || kinds_.at(&other) == from;
-    };
-    computer.cut_off({picks, cut.one_way});
-  }
+  set_cable(*site.computer, party.kind, conditions);
+  if (Computer* second = site.computer->second_card()) set_cable(*second, party.kind, conditions);
   if (party.kind == TargetKind::node) {
     nodes_[party.index].drive->set_write_mbps(conditions.disk_mbps.value_or(Drive::kDefaultMbps));
     nodes_[party.index].drive->full = conditions.disk_full;
     nodes_[party.index].drive->unreadable = conditions.disk_unreadable;
   }
+  if (site.process != nullptr) site.process->limit_cpu(conditions.cpu_mbps);
   set_paused(site.process, conditions.paused);
 }
 

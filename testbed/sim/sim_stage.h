@@ -86,12 +86,18 @@ class SimStage final : public Stage {
     Process* gateway_process = nullptr;
     std::unique_ptr<OutputGateway> gateway;
   };
+  struct RelaySite : Site {
+    std::unique_ptr<SiteRelay> relay;
+  };
   struct RecordingSite : Site {
     RecordingState state;
     std::unique_ptr<Recorder> recorder;
   };
 
   void build(Site& site, Peers kind, const std::string& name, const ClockPlan& clock);
+  void build_sites(Duration node_delay);
+  void add_second_network();
+  void set_cable(Computer& card, TargetKind kind, const Conditions& conditions);
   void move_to_cloud(TargetKind kind, size_t count);
   const Site& site(Party party) const;
   Site& site(Party party) { return const_cast<Site&>(std::as_const(*this).site(party)); }
@@ -99,6 +105,7 @@ class SimStage final : public Stage {
   void start_machine(uint32_t index);
   void start_output(uint32_t index);
   void start_recorder(uint32_t index);
+  void start_relay(uint32_t index);
   void start_gateway(uint32_t index);
   void destroy_logic(Party party);
 
@@ -108,11 +115,14 @@ class SimStage final : public Stage {
   Hooks hooks_;
   TrueTime capture_start_{};
   std::vector<Address> addresses_;
+  std::vector<Address> relay_addresses_;
   std::unordered_map<const Computer*, Peers> kinds_;
   std::vector<NodeSite> nodes_;
   std::vector<MachineSite> machines_;
   std::vector<OutputSite> outputs_;
   std::vector<RecordingSite> recordings_;
+  std::vector<RelaySite> relays_;
+  std::vector<Site> lines_;
   std::deque<CloudHost> cloud_;
 };
 

@@ -25,7 +25,8 @@ class Simulation final : RowSink {
                {.fail = [this](std::string what) { director_.fail(std::move(what)); },
                 .cursor_of = [this](uint32_t output) { return director_.audit()->cursor_of(output); },
                 .wrap_up_recordings = [this] { return recordings_->wrap_up(); }}),
-        director_(plan_, stage_, options.record) {
+        director_(plan_, stage_, options.record),
+        on_progress_(options.on_progress) {
     if (!options.log) return;
     world_.print_logs(*options.log);
     director_.narrate = [this](const std::string& text) {
@@ -38,10 +39,16 @@ class Simulation final : RowSink {
     while (const auto next = director_.advance()) {
       if (!recovery_ && director_.audit() != nullptr) watch_capture();
       if (plan_.cameras.size() >= kCamerasForHugePages) prefer_huge_pages();
+<<<<<<< HEAD
       if (world_.run_until(is_over_budget, *next - world_.now())) {
         return failure("the simulation had used up its {} events at {:.3f} s", most_events,
                        to_seconds(world_.now().time_since_epoch()));
       }
+=======
+      const TrueTime before = world_.now();
+      world_.run_until(*next);
+      if (on_progress_ && world_.now() > before) on_progress_(world_.now().time_since_epoch());
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
       if (inspects()) copies_.look();
       if (recordings_) recordings_->look();
     }
@@ -103,6 +110,7 @@ class Simulation final : RowSink {
   World world_;
   SimStage stage_;
   Director director_;
+  std::function<void(Duration)> on_progress_;
   SampledFrames samples_{plan_.cameras.size(), 2 * from_seconds(plan_.scenario.cluster.history_s)};
   DayCheck day_{plan_, samples_};
   CopiesCheck copies_{plan_, samples_, stage_};

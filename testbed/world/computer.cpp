@@ -48,7 +48,7 @@ struct OpenListener final : Listener {
   std::shared_ptr<void> listening;
 };
 
-// A port is the same on every interface.
+// A card answers to any of its names.
 Address listening_key(const Address& address) {
   return address.is_local_socket() ? address : Address{{}, address.port};
 }
@@ -64,6 +64,11 @@ Process::Process(Computer& computer, std::string name, Identity identity, const 
       wake_order_(streams.part("wake")),
       link_streams_(streams.part("links")) {}
 
+std::string Process::interface_toward(const Address& peer) {
+  const Computer* there = computer_.world().resolve(computer_, {peer.host, Computer::kDefaultPort});
+  return there != nullptr && &there->whole() != &computer_ ? computer_.card_toward(*there).name() : "";
+}
+
 std::unique_ptr<Timer> Process::make_timer(std::function<void()> fire) {
   return std::make_unique<ClockTimer>(*this, std::move(fire));
 }
@@ -73,15 +78,16 @@ std::unique_ptr<Link> Process::connect(const Address& to, Link::Handler& handler
 }
 
 Result<std::unique_ptr<Listener>> Process::listen(const Address& at, Listener::Accept accept) {
-  if (computer_.listener_at(at)) return failure("cannot listen at {}: the address is in use", at.text());
+  Computer& card = computer_.card_at(at);
+  if (card.listener_at(at)) return failure("cannot listen at {}: the address is in use", at.text());
   auto listening = std::make_shared<Computer::Listening>(Computer::Listening{this, std::move(accept)});
-  computer_.listeners_[listening_key(at)] = listening;
+  card.listeners_[listening_key(at)] = listening;
   return std::make_unique<OpenListener>(std::move(listening));
 }
 
 Result<std::unique_ptr<DatagramSocket>> Process::open_datagrams(const DatagramOptions& options,
                                                                 DatagramSocket::Receive receive) {
-  return DatagramPort::open(*this, options.bind.port, std::move(receive));
+  return DatagramPort::open(*this, computer_.card_at(options.bind), options.bind.port, std::move(receive));
 }
 
 void Process::log(Severity severity, std::string_view text) {
@@ -93,13 +99,35 @@ void Process::count(std::string_view event) { computer_.world().count(event); }
 Disk& Process::open(Drive& drive) { return *disks_.emplace_back(&drive, drive.open(state_)).second; }
 
 void Process::pause() {
-  if (alive()) state_ = RunState::paused;
+  is_stopped_ = true;
+  set_busy(is_busy_);
 }
 
 void Process::resume() {
-  if (state_ != RunState::paused) return;
-  state_ = RunState::running;
-  computer_.world().scheduler().wake(state_, wake_order_);
+  is_stopped_ = false;
+  set_busy(is_busy_);
+}
+
+void Process::set_busy(bool is_busy) {
+  is_busy_ = is_busy;
+  const RunState next = is_stopped_ || is_busy_ ? RunState::paused : RunState::running;
+  if (!alive() || std::exchange(state_, next) == next) return;
+  if (next == RunState::running) computer_.world().scheduler().wake(state_, wake_order_);
+}
+
+Strain Process::strain() const {
+  const Duration idle = computer_.world().now().time_since_epoch() - busy_time_;
+  return slow_cpu_ ? Strain{slow_cpu_->last_turn(), idle, {}, slow_cpu_->seconds_per_byte()} : Strain{.idle = idle};
+}
+
+void Process::limit_cpu(std::optional<double> mbps) {
+  if (mbps) {
+    if (!slow_cpu_) slow_cpu_.emplace(*this);
+    slow_cpu_->mbps = *mbps;
+  } else {
+    slow_cpu_.reset();
+    set_busy(false);
+  }
 }
 
 void Process::end(bool tell_peers) {
@@ -120,6 +148,15 @@ Process& Computer::start_process(std::string name, Identity identity) {
   if (name.empty()) name = name_;
   const Random streams = streams_.part("process " + name, processes_started_[name]++);
   return *processes_.emplace_back(std::make_unique<Process>(*this, std::move(name), std::move(identity), streams));
+}
+
+void Computer::fit_second_card(Computer& card) {
+  second_card_ = &card;
+  card.whole_ = this;
+}
+
+Computer& Computer::card_at(const Address& own) {
+  return second_card_ != nullptr && own.host == second_card_->name_ ? *second_card_ : *this;
 }
 
 Drive& Computer::add_drive(uint64_t size) {

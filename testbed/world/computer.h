@@ -11,6 +11,7 @@
 #include "testbed/world/crystal.h"
 #include "testbed/world/drive.h"
 #include "testbed/world/link_direction.h"
+#include "testbed/world/slow_cpu.h"
 
 namespace framealign::sim {
 
@@ -35,6 +36,8 @@ class Process final : public Host {
   Duration time_suspended() const override { return suspended; }
   uint64_t boot_id() const override;
   uint64_t random() override { return random_.next(); }
+  Strain strain() const override;
+  std::string interface_toward(const Address& peer) override;
   std::unique_ptr<Timer> make_timer(std::function<void()> fire) override;
   std::unique_ptr<Link> connect(const Address& to, Link::Handler& handler) override;
   Result<std::unique_ptr<Listener>> listen(const Address& at, Listener::Accept accept) override;
@@ -49,6 +52,7 @@ class Process final : public Host {
 
   void pause();
   void resume();
+  void limit_cpu(std::optional<double> mbps);  // with none, its work takes no time
   // No callback runs again, and peers are told. Destroy the logic afterwards: what it then sends goes nowhere.
   void kill() { end(true); }
 
@@ -61,12 +65,18 @@ class Process final : public Host {
  private:
   friend class Computer;
   friend class Connection;
+  friend class SlowCpu;
+  void set_busy(bool is_busy);
   void end(bool tell_peers);
   Random stream_for_next_link(const Address& to) { return link_streams_.part(to.text(), links_opened_[to]++); }
 
   Computer& computer_;
   const Crystal& clock_;
   RunState state_ = RunState::running;
+  bool is_stopped_ = false;
+  bool is_busy_ = false;
+  Duration busy_time_{};
+  std::optional<SlowCpu> slow_cpu_;
   std::string name_;
   Identity identity_;
   std::vector<std::pair<Drive*, std::unique_ptr<Disk>>> disks_;
@@ -97,6 +107,17 @@ class Computer {
   Drive& add_drive(uint64_t size);
   Address address(uint16_t port = kDefaultPort) const { return {name_, port}; }
 
+  // Its cable to a second network is a computer too, with an address, two directions, cuts and ports of its own.
+  // Processes run on the whole, and use the card that is on their peer's network.
+  void fit_second_card(Computer& card);
+  static std::string second_name_of(const std::string& name) { return name + ".second"; }
+  Computer* second_card() const { return second_card_; }
+  Computer& whole() const { return *whole_; }
+  bool is_second_card() const { return whole_ != this; }
+  Computer& card_toward(const Computer& peer) const {
+    return peer.is_second_card() && whole_->second_card_ != nullptr ? *whole_->second_card_ : *whole_;
+  }
+
   // Ends every process without a word to its peers, who get a reset if they send once the power is back.
   // `spared` stands for equipment on another supply, such as an encoder.
   void lose_power(const Process* spared = nullptr);
@@ -110,12 +131,20 @@ class Computer {
   void heal() { partitions_.clear(); }
   bool reaches(const Computer& other) const {
     if (&other == this) return true;
-    return powered_ && other.powered_ && ((partitions_.empty() && other.partitions_.empty()) || !is_cut_from(other));
+    return is_second_card() == other.is_second_card() && powered() && other.powered() &&
+           ((partitions_.empty() && other.partitions_.empty()) || !is_cut_from(other)) &&
+           (line_ == other.line_ || !edge_toward(other).is_cut_from(other.edge_toward(*this)));
   }
+
+  // A site's line is a computer too. What leaves the site crosses its cable, which all there share, in place of their
+  // own.
+  void put_behind(Computer& line) { line_ = &line; }
+  LinkDirection& up_to(const Computer& peer) const { return edge_toward(peer).up; }
+  LinkDirection& down_from(const Computer& peer) const { return edge_toward(peer).down; }
 
   const std::string& name() const { return name_; }
   World& world() const { return world_; }
-  bool powered() const { return powered_; }
+  bool powered() const { return whole_->powered_; }
 
   Crystal clock;
   Duration read_gap{};  // how long its program sleeps between reads. Here that delays only acknowledgements
@@ -133,6 +162,10 @@ class Computer {
     Process* process;
     Listener::Accept accept;
   };
+  Computer& card_at(const Address& own);
+  Computer& edge_toward(const Computer& peer) const {
+    return line_ != nullptr && line_ != peer.line_ ? *line_ : *self_;
+  }
   bool is_cut_from(const Computer& other) const;
   std::shared_ptr<Listening> listener_at(const Address& address) const;
   Random& stream_for_datagrams(const Computer& to);
@@ -142,6 +175,10 @@ class Computer {
   const Random streams_;
   std::map<std::string, uint64_t> processes_started_;  // by name
   std::unordered_map<const Computer*, Random> datagram_streams_;
+  Computer* self_ = this;
+  Computer* whole_ = this;
+  Computer* line_ = nullptr;
+  Computer* second_card_ = nullptr;
   bool powered_ = true;
   uint64_t power_losses_ = 0;
   std::map<size_t, Partition> partitions_;

@@ -7,6 +7,10 @@ namespace framealign::sim {
 namespace {
 constexpr Duration kHandshakeTimeout = 300ms;  // doubles each time, as the real dialer's does
 constexpr int kMostHandshakes = 7;
+
+Computer& card_of(const Process& client, const Computer* server) {
+  return server != nullptr ? client.computer().card_toward(*server) : client.computer();
+}
 }  // namespace
 
 class Connection::Handle final : public Link {
@@ -26,12 +30,23 @@ class Connection::Handle final : public Link {
     if (end_.process != nullptr) no_gathering_ = end_.process->computer().prompt_readers;
   }
   void read_every(Duration period) override { end_.read_period = period; }
+  std::unique_ptr<PacketPort> open_lane(uint64_t /*id*/, PacketPort::Handler& handler) override {
+    if (end_.peer->process == nullptr || &end_.incoming.from().whole() == &end_.incoming.to().whole()) return nullptr;
+    for (End* end : {&end_, end_.peer}) {
+      if (end->lane) continue;
+      const Random random = connection_->random_.part("lane", end == &connection_->client_ ? 0 : 1);
+      end->lane =
+          std::make_unique<PacketFlow>(end->incoming, *end->peer->process, *end->process, end->read_period, random);
+    }
+    return PacketFlow::open_port(*end_.lane, *end_.peer->lane, &end_ == &connection_->client_, handler, connection_);
+  }
   const Identity& peer() const override {
     static const Identity unknown;
     return end_.peer->process != nullptr ? end_.peer->process->identity() : unknown;
   }
   std::string peer_address() const override {
-    return &end_ == &connection_->client_ ? connection_->to_.text() : end_.peer->process->computer().name();
+    return &end_ == &connection_->client_ ? connection_->to_.text()
+                                          : card_of(*end_.peer->process, connection_->server_computer_).name();
   }
 
  private:
@@ -91,8 +106,10 @@ Connection::Connection(Process& client, Computer* server, Address to, Link::Hand
       server_computer_(server),
       to_(std::move(to)),
       random_(client.stream_for_next_link(to_)),
-      client_(*this, client.computer(), server != nullptr ? *server : client.computer(), random_.part("to the client")),
-      server_(*this, server != nullptr ? *server : client.computer(), client.computer(), random_.part("to the server")),
+      client_(*this, card_of(client, server), server != nullptr ? *server : client.computer(),
+              random_.part("to the client")),
+      server_(*this, server != nullptr ? *server : client.computer(), card_of(client, server),
+              random_.part("to the server")),
       send_handshake_(world_.scheduler(), *this),
       finish_handshake_(world_.scheduler(), *this) {
   client_.peer = &server_;
@@ -109,16 +126,17 @@ void Connection::send_handshake() {
     return;
   }
   Scheduler& scheduler = world_.scheduler();
-  Computer& here = client_.process->computer();
+  Computer& here = card_of(*client_.process, server_computer_);
   Computer& there = *server_computer_;
   bool lost = !here.reaches(there) || !there.reaches(here);
   Duration round_trip{};
   handshake_wait_ = {};
   if (&here != &there) {
-    for (LinkDirection* lane : {&here.up, &there.down, &there.up, &here.down}) {
+    for (LinkDirection* lane :
+         {&here.up_to(there), &there.down_from(here), &there.up_to(here), &here.down_from(there)}) {
       round_trip += lane->draw_delay(random_, false);
       // A computer's own queue lets a new flow go first.
-      if (lane->queue_limit || lane == &here.down || lane == &there.down)
+      if (lane->queue_limit || lane == &here.down_from(there) || lane == &there.down_from(here))
         handshake_wait_ += lane->pass(scheduler.now(), 0) - scheduler.now();
       lost = lost || lane->loses_packet(scheduler.now(), random_) || lane->room(scheduler.now()) == 0;
     }
@@ -131,7 +149,7 @@ void Connection::send_handshake() {
 }
 
 void Connection::finish_handshake() {
-  if (!client_.process->computer().reaches(*server_computer_)) {
+  if (!card_of(*client_.process, server_computer_).reaches(*server_computer_)) {
     send_handshake();
     return;
   }

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/core/host.h"
+#include "testbed/world/packet_flow.h"
 #include "testbed/world/stream.h"
 
 namespace framealign::sim {
@@ -18,7 +19,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool belongs_to(const Process& process) const { return client_.process == &process || server_.process == &process; }
   void abandon(const Process& dead, bool tell_peer);
   void hasten(const SpeedUp& change) {
-    for (End* end : {&client_, &server_}) end->incoming.hasten(change);
+    for (End* end : {&client_, &server_}) {
+      end->incoming.hasten(change);
+      if (end->lane) end->lane->hasten(change);
+    }
   }
 
  private:
@@ -36,6 +40,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     bool gone = false;
     Duration read_period{};
     Stream incoming;
+    std::unique_ptr<PacketFlow> lane;  // incoming too
     MethodEvent<End, &End::deliver> wake;
   };
 

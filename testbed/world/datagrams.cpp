@@ -15,27 +15,29 @@ Packet::Packet(World& world) : Event(world.scheduler()) {}
 
 void Packet::fire() { DatagramPort::arrive(*this); }
 
-Result<std::unique_ptr<DatagramSocket>> DatagramPort::open(Process& process, uint16_t port, Receive receive) {
-  const auto in_use = [&ports = process.computer().datagram_ports_](uint16_t number) {
+Result<std::unique_ptr<DatagramSocket>> DatagramPort::open(Process& process, Computer& card, uint16_t port,
+                                                           Receive receive) {
+  const auto in_use = [&ports = card.datagram_ports_](uint16_t number) {
     const auto found = ports.find(number);
     return found != ports.end() && found->second->process_.alive();
   };
   if (port != 0 && in_use(port)) return failure("cannot bind UDP port {}: the address is in use", port);
   while (port == 0 || in_use(port)) port = static_cast<uint16_t>(kFirstEphemeralPort | process.random());
-  return std::make_unique<DatagramPort>(process, port, std::move(receive));
+  return std::make_unique<DatagramPort>(process, card, port, std::move(receive));
 }
 
-DatagramPort::DatagramPort(Process& process, uint16_t port, Receive receive)
+DatagramPort::DatagramPort(Process& process, Computer& card, uint16_t port, Receive receive)
     : process_(process),
+      card_(card),
       world_(process.computer().world()),
       port_(port),
       receive_(std::make_unique<Receive>(std::move(receive))),
       wake_(world_.scheduler(), *this, &process.state()) {
-  process.computer().datagram_ports_[port] = this;
+  card.datagram_ports_[port] = this;
 }
 
 DatagramPort::~DatagramPort() {
-  auto& ports = process_.computer().datagram_ports_;
+  auto& ports = card_.datagram_ports_;
   if (const auto found = ports.find(port_); found != ports.end() && found->second == this) ports.erase(found);
   for (Packet* packet : waiting_) world_.recycle(*packet);
   world_.release_after_turn(std::move(receive_));
@@ -48,19 +50,21 @@ void DatagramPort::send(const Address& to, ByteView bytes) {
 
 void DatagramPort::launch(Process& sender, uint16_t from_port, Computer& to, uint16_t to_port, ByteView bytes) {
   invariant(bytes.size() <= kMaxDatagramBytes);
-  Computer& from = sender.computer();
+  Computer& from = sender.computer().card_toward(to);
   Scheduler& scheduler = from.world().scheduler();
   if (!sender.alive() || !from.reaches(to)) return;
   TrueTime arrives = scheduler.now() + kLocalDelay;
   if (&from != &to) {
     ++from.sent.datagrams;
     from.sent.bytes += bytes.size();
-    if (from.up.room(scheduler.now()) == 0) return;
-    arrives = from.up.pass(scheduler.now(), bytes.size() + kHeaderBytes);
+    if (from.up_to(to).room(scheduler.now()) == 0) return;
+    arrives = from.up_to(to).pass(scheduler.now(), bytes.size() + kHeaderBytes);
     Random& random = from.stream_for_datagrams(to);
-    if (from.up.loses_packet(scheduler.now(), random) || to.down.loses_packet(scheduler.now(), random)) return;
-    arrives += from.up.draw_delay(random, true);
-    arrives += to.down.draw_delay(random, true);
+    if (from.up_to(to).loses_packet(scheduler.now(), random) ||
+        to.down_from(from).loses_packet(scheduler.now(), random))
+      return;
+    arrives += from.up_to(to).draw_delay(random, true);
+    arrives += to.down_from(from).draw_delay(random, true);
   }
   Packet& packet = from.world().new_packet();
   packet.sender = &sender;
@@ -74,15 +78,18 @@ void DatagramPort::launch(Process& sender, uint16_t from_port, Computer& to, uin
 
 void DatagramPort::arrive(Packet& packet) {
   Computer& to = *packet.to;
+  const Computer& from = packet.sender->computer().card_toward(to);
   World& world = to.world();
-  if (to.down.capped() && !packet.in_far_queue) {
-    if (to.down.room(world.now()) == 0) return world.recycle(packet);
+  if (to.down_from(from).capped() && !packet.in_far_queue) {
+    if (to.down_from(from).room(world.now()) == 0) return world.recycle(packet);
     packet.in_far_queue = true;
-    packet.schedule(to.down.pass(world.now(), packet.bytes.size() + kHeaderBytes));
+    packet.schedule(to.down_from(from).pass(world.now(), packet.bytes.size() + kHeaderBytes));
     return;
   }
-  const auto found = to.datagram_ports_.find(packet.to_port);
-  DatagramPort* port = found == to.datagram_ports_.end() ? nullptr : found->second;
+  // A port that was bound to no card hears both.
+  const auto& ports = (packet.to_port >= kFirstEphemeralPort ? to.whole() : to).datagram_ports_;
+  const auto found = ports.find(packet.to_port);
+  DatagramPort* port = found == ports.end() ? nullptr : found->second;
   if (port == nullptr || !port->process_.alive() || port->waiting_.size() == kMostWaiting) {
     world.recycle(packet);
     return;
@@ -91,7 +98,7 @@ void DatagramPort::arrive(Packet& packet) {
     ++to.received.datagrams;
     to.received.bytes += packet.bytes.size();
   }
-  packet.received = to.clock.now();
+  packet.received = to.whole().clock.now();
   if (port->process_.state() == RunState::running && port->waiting_.empty()) {
     port->deliver(packet);
     return;
@@ -110,7 +117,7 @@ void DatagramPort::deliver_waiting() {
 void DatagramPort::deliver(Packet& packet) {
   World& world = world_;  // the callback may destroy this port
   const std::function<void(ByteView)> reply = [&process = process_, &packet](ByteView bytes) {
-    launch(process, packet.to_port, packet.sender->computer(), packet.from_port, bytes);
+    launch(process, packet.to_port, packet.sender->computer().card_toward(*packet.to), packet.from_port, bytes);
   };
   (*receive_)({packet.bytes, packet.received, packet.sender->identity(), reply});
   world.recycle(packet);

@@ -28,8 +28,8 @@ class Packet final : public Event {
 
 class DatagramPort final : public DatagramSocket {
  public:
-  static Result<std::unique_ptr<DatagramSocket>> open(Process& process, uint16_t port, Receive receive);
-  DatagramPort(Process& process, uint16_t port, Receive receive);
+  static Result<std::unique_ptr<DatagramSocket>> open(Process& process, Computer& card, uint16_t port, Receive receive);
+  DatagramPort(Process& process, Computer& card, uint16_t port, Receive receive);
   ~DatagramPort() override;
 
   void send(const Address& to, ByteView bytes) override;
@@ -41,6 +41,7 @@ class DatagramPort final : public DatagramSocket {
   void deliver_waiting();
 
   Process& process_;
+  Computer& card_;
   World& world_;
   uint16_t port_;
   std::unique_ptr<Receive> receive_;

@@ -19,6 +19,7 @@ struct Congestion {
   double loss = 0;         // of packets: a datagram vanishes, and a link retransmits
   double burst_loss = 0;   // the share of time in which every packet vanishes,
   Duration burst{};        // for this long at a time
+  double reordered = 0;    // of a lane's packets, which later ones overtake
 };
 
 class LinkDirection;
@@ -45,7 +46,16 @@ class LinkDirection {
   std::optional<Duration> queue_limit;
   Congestion congestion;
   uint64_t bursts_seed = 0;
+  size_t largest_packet = SIZE_MAX;  // of a lane. A firewall or a tunnel silently drops larger ones.
+  double udp_mbps = 0;               // beyond which a router drops a lane's packets. 0: no limit.
 
+  bool polices(TrueTime now, size_t bytes) {
+    if (udp_mbps == 0) return false;
+    if (udp_free_at_ > now) return true;
+    udp_free_at_ =
+        std::max(udp_free_at_, now - kPolicedBurst) + from_seconds(static_cast<double>(bytes) * 8e-6 / udp_mbps);
+    return false;
+  }
   bool capped() const { return mbps > 0; }
   bool lossy() const { return congestion.loss > 0 || congestion.burst_loss > 0; }
   bool in_burst(TrueTime now) const {
@@ -83,9 +93,15 @@ class LinkDirection {
     if (datagram && random.chance(congestion.clean_share)) return idle;
     return idle + congestion.floor + random.up_to(congestion.queue);
   }
+  Duration draw_detour(Random& random) const {
+    return congestion.reordered > 0 && random.chance(congestion.reordered) ? random.up_to(kLongestDetour) : 0ns;
+  }
 
  private:
+  static constexpr Duration kPolicedBurst = 25ms;
+
   TrueTime free_at_{};
+  TrueTime udp_free_at_{};
 };
 
 }  // namespace framealign::sim

@@ -5,6 +5,8 @@
 
 namespace framealign::sim {
 
+inline constexpr Duration kLongestDetour = 10ms;  // of a packet that is reordered
+
 // Time is cut into slots of one burst's length, and `share` of them lose every packet. This keeps no state, so all who
 // use a cable agree, in the simulator and across a drill's processes.
 inline bool in_loss_burst(uint64_t seed, Duration now, Duration burst, double share) {

@@ -51,7 +51,6 @@ void Stream::flush() {
   if (!steering_.review_due(now)) return;
   const TcpSteering::Order order = steering_.review(facts(), now);
   if (order != TcpSteering::Order::none) flow_->restart_congestion_control(order == TcpSteering::Order::restart_bbr);
-  if (ceiling_.review(facts(), now)) flow_->limit_pacing(ceiling_.bytes_per_second());
 }
 
 size_t Stream::queued_bytes() const {
@@ -74,8 +73,6 @@ LinkFacts Stream::facts() const {
 }
 
 void Stream::limit_rate(std::optional<double> bytes_per_second) {
-  ceiling_.obey(bytes_per_second);
-  steering_.note_limit(bytes_per_second);
   if (flow_) flow_->limit_pacing(bytes_per_second);
 }
 
@@ -125,7 +122,8 @@ bool Stream::path_is_clean() const {
   if (local_) return true;
   if (!from_.reaches(to_) || !to_.reaches(from_)) return false;
   Duration round_trip{};
-  for (const LinkDirection* lane : {&from_.up, &to_.down, &to_.up, &from_.down}) {
+  for (const LinkDirection* lane :
+       {&from_.up_to(to_), &to_.down_from(from_), &to_.up_to(from_), &from_.down_from(to_)}) {
     if (lane->capped() || lane->lossy()) return false;
     round_trip += lane->delay + lane->congestion.floor + lane->congestion.queue;
   }
@@ -151,8 +149,9 @@ void Stream::transmit() {
 
 // As tuned kernels do, it grows with the distance, so that a long path is not also a slow one.
 uint64_t Stream::window() const {
-  const double mbps = from_.up.capped() ? std::min(from_.up.mbps, kFastestFarMbps) : kFastestFarMbps;
-  return kWindowBytes + static_cast<uint64_t>(to_seconds(from_.up.delay + to_.down.delay) * mbps * 1e6 / 8);
+  const double mbps = from_.up_to(to_).capped() ? std::min(from_.up_to(to_).mbps, kFastestFarMbps) : kFastestFarMbps;
+  return kWindowBytes +
+         static_cast<uint64_t>(to_seconds(from_.up_to(to_).delay + to_.down_from(from_).delay) * mbps * 1e6 / 8);
 }
 
 uint64_t Stream::sendable_end() const {
@@ -171,7 +170,7 @@ void Stream::transmit_cleanly() {
   if (end == transmitted_) return;
   Duration delay = kLocalDelay;
   if (!local_) {
-    delay = from_.up.draw_delay(random_, false) + to_.down.draw_delay(random_, false);
+    delay = from_.up_to(to_).draw_delay(random_, false) + to_.down_from(from_).draw_delay(random_, false);
     from_.sent.bytes += end - transmitted_;
     packets_sent_ += (end - transmitted_ + kPacketBytes - 1) / kPacketBytes;
   }

@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "base/core/host.h"
-#include "base/core/pacing_ceiling.h"
 #include "base/core/tcp_steering.h"
 #include "testbed/world/computer.h"
 #include "testbed/world/tcp_flow.h"
@@ -47,6 +46,9 @@ class Stream : private TcpFlow::Ends {
   Stream(Computer& from, Computer& to, Reader& reader, const Random& random);
 
   void pair_with(Stream& reverse);
+  Computer& from() const { return from_; }
+  Computer& to() const { return to_; }
+  bool path_is_clean() const;
 
   void write(uint8_t type, ByteView body, Bytes payload);
   void flush();  // at the end of the turn that wrote
@@ -89,7 +91,6 @@ class Stream : private TcpFlow::Ends {
   bool is_amid_a_large_message() const override;
   void on_packets(uint64_t in_order_end) override;
 
-  bool path_is_clean() const;
   void transmit();
   void transmit_cleanly();
   uint64_t window() const;
@@ -106,7 +107,6 @@ class Stream : private TcpFlow::Ends {
   Stream* reverse_ = nullptr;
   std::unique_ptr<TcpFlow> flow_;
   TcpSteering steering_;
-  PacingCeiling ceiling_;
 
   Batch writing_;
   Batch reading_;

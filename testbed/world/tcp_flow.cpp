@@ -50,7 +50,7 @@ TcpFlow::TcpFlow(Computer& from, Computer& to, Ends& ends, Random& random, uint6
 
 Duration TcpFlow::idle_round_trip(const Computer& one, const Computer& other) {
   Duration sum{};
-  for (const LinkDirection* lane : {&one.up, &other.down, &other.up, &one.down})
+  for (const LinkDirection* lane : {&one.up_to(other), &other.down_from(one), &other.up_to(one), &one.down_from(other)})
     sum += lane->delay + lane->congestion.floor;
   return std::max(sum, kLeastRoundTrip);
 }
@@ -121,7 +121,7 @@ uint64_t TcpFlow::burst_limit() const {
         packets / std::exp2(static_cast<double>(state_.least_round_trip / kRoundTripThatHalvesBursts));
     packets = std::clamp((rate * kBurstSeconds) + nearby, kLeastBurstPackets, packets);
   }
-  for (const LinkDirection* lane : {&from_.up, &to_.down}) {
+  for (const LinkDirection* lane : {&from_.up_to(to_), &to_.down_from(from_)}) {
     if (lane->capped()) packets = std::clamp(lane->mbps * kLanePacketsPerMbps, 1.0, packets);
   }
   return static_cast<uint64_t>(packets);
@@ -155,9 +155,10 @@ void TcpFlow::cross_path(Burst& burst) {
   const TrueTime now = scheduler_.now();
   ByteRange& bytes = burst.bytes;
   burst.kept_end = bytes.begin;
-  const double spared = (1 - from_.up.congestion.loss) * (1 - to_.down.congestion.loss);
-  if (spared == 0 || !from_.reaches(to_) || from_.up.in_burst(now) || to_.down.in_burst(now)) return;
-  uint64_t kept = packets_for(std::min({bytes.size(), from_.up.room(now), to_.down.room(now)}));
+  const double spared = (1 - from_.up_to(to_).congestion.loss) * (1 - to_.down_from(from_).congestion.loss);
+  if (spared == 0 || !from_.reaches(to_) || from_.up_to(to_).in_burst(now) || to_.down_from(from_).in_burst(now))
+    return;
+  uint64_t kept = packets_for(std::min({bytes.size(), from_.up_to(to_).room(now), to_.down_from(from_).room(now)}));
   if (spared < 1) {
     const double until_loss = std::floor(std::log1p(-random_.fraction()) / std::log(spared));
     if (until_loss < static_cast<double>(kept)) {
@@ -168,34 +169,34 @@ void TcpFlow::cross_path(Burst& burst) {
   const uint64_t size = std::min(bytes.size(), kept * kPacketBytes);
   if (size == 0) return;
   burst.kept_end += size;
-  const TrueTime departs = from_.up.pass(now, size);
+  const TrueTime departs = from_.up_to(to_).pass(now, size);
   // The kernel keeps two bursts in its own card's queue.
-  if (!from_.up.queue_limit) next_send_ = std::max(next_send_, std::exchange(last_departure_, departs));
-  const Duration delay = from_.up.draw_delay(random_, false) + to_.down.draw_delay(random_, false);
-  burst.passage = {departs, to_.down.pass(now, size), delay};
+  if (!from_.up_to(to_).queue_limit) next_send_ = std::max(next_send_, std::exchange(last_departure_, departs));
+  const Duration delay = from_.up_to(to_).draw_delay(random_, false) + to_.down_from(from_).draw_delay(random_, false);
+  burst.passage = {departs, to_.down_from(from_).pass(now, size), delay};
   burst.arrives = last_arrival_ = std::max(last_arrival_, burst.passage.end());
 }
 
 void TcpFlow::hasten(const SpeedUp& change) {
-  if (change.lane == &to_.up || change.lane == &from_.down) {
+  if (change.lane == &to_.up_to(from_) || change.lane == &from_.down_from(to_)) {
     for (Ack& ack : acks_) {
-      change.hasten(to_.up, ack.passage.through_up);
-      change.hasten(from_.down, ack.passage.through_down);
+      change.hasten(to_.up_to(from_), ack.passage.through_up);
+      change.hasten(from_.down_from(to_), ack.passage.through_down);
     }
     if (!acks_.empty()) take_ack_.schedule(acks_.front().passage.end());
   }
-  if (change.lane != &from_.up && change.lane != &to_.down) return;
+  if (change.lane != &from_.up_to(to_) && change.lane != &to_.down_from(from_)) return;
   last_arrival_ = change.at;
   for (uint64_t number = next_to_arrive_; number < first_burst_ + bursts_.size(); ++number) {
     Burst& burst = bursts_[number - first_burst_];
-    change.hasten(from_.up, burst.passage.through_up);
-    change.hasten(to_.down, burst.passage.through_down);
+    change.hasten(from_.up_to(to_), burst.passage.through_up);
+    change.hasten(to_.down_from(from_), burst.passage.through_down);
     burst.arrives = last_arrival_ = std::max(last_arrival_, burst.passage.end());
   }
   await_arrival();
-  if (from_.up.queue_limit) return;
-  change.hasten(from_.up, last_departure_);
-  change.hasten(from_.up, next_send_);
+  if (from_.up_to(to_).queue_limit) return;
+  change.hasten(from_.up_to(to_), last_departure_);
+  change.hasten(from_.up_to(to_), next_send_);
   if (pace_.scheduled()) pace_.schedule(next_send_);
 }
 
@@ -227,8 +228,9 @@ void TcpFlow::arrive() {
   const TrueTime now = last_arrived_at_ = scheduler_.now();
   if (!delayed_ack_.scheduled()) ack_due_ = now + from_.world().tcp.longest_ack_delay;
   if (unacknowledged_bytes_ > kPacketBytes && !ends_.has_unread()) {
-    const bool sleeps = to_.read_gap > 0ns && to_.prompt_readers.use_count() == 1 && !ends_.is_amid_a_large_message();
-    ack_due_ = std::min(ack_due_, sleeps ? next_multiple(now, to_.read_gap) : now);
+    const bool sleeps =
+        to_.whole().read_gap > 0ns && to_.whole().prompt_readers.use_count() == 1 && !ends_.is_amid_a_large_message();
+    ack_due_ = std::min(ack_due_, sleeps ? next_multiple(now, to_.whole().read_gap) : now);
   }
   if (!in_order || ack_due_ <= now) {
     acknowledge();
@@ -248,14 +250,14 @@ void TcpFlow::acknowledge() {
   if (bytes == 0) return;
   delayed_ack_.cancel();
   const TrueTime now = scheduler_.now();
-  if (!to_.reaches(from_) || to_.up.room(now) == 0 || from_.down.room(now) == 0) return;
+  if (!to_.reaches(from_) || to_.up_to(from_).room(now) == 0 || from_.down_from(to_).room(now) == 0) return;
   // It stands for one acknowledgement of every second packet, and is lost only if they all are.
   for (uint64_t left = std::max<uint64_t>(packets_for(bytes) / 2, 1);
-       to_.up.loses_packet(now, random_) || from_.down.loses_packet(now, random_);) {
+       to_.up_to(from_).loses_packet(now, random_) || from_.down_from(to_).loses_packet(now, random_);) {
     if (--left == 0) return;
   }
-  const Passage passage{to_.up.pass(now, 0), from_.down.pass(now, 0),
-                        to_.up.draw_delay(random_, false) + from_.down.draw_delay(random_, false)};
+  const Passage passage{to_.up_to(from_).pass(now, 0), from_.down_from(to_).pass(now, 0),
+                        to_.up_to(from_).draw_delay(random_, false) + from_.down_from(to_).draw_delay(random_, false)};
   acks_.push_back({last_arrived_, in_order_end_, past_holes_.bytes(), duplicates_, passage});
   if (!take_ack_.scheduled()) take_ack_.schedule(acks_.front().passage.end());
 }

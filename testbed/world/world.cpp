@@ -14,6 +14,12 @@ World::~World() {
 }
 
 Computer& World::add_computer(std::string name, const ComputerOptions& options) {
+  Computer& computer = add_card(std::move(name), options);
+  if (has_two_networks) computer.fit_second_card(add_card(Computer::second_name_of(computer.name()), options));
+  return computer;
+}
+
+Computer& World::add_card(std::string name, const ComputerOptions& options) {
   Computer& computer = *computers_.emplace_back(std::make_unique<Computer>(*this, std::move(name), options));
   invariant(by_name_.emplace(computer.name(), &computer).second);
   return computer;

@@ -37,6 +37,7 @@ class World {
   World& operator=(const World&) = delete;
   ~World();
 
+  bool has_two_networks = false;  // each computer that is added gets a second card
   Computer& add_computer(std::string name, const ComputerOptions& options = {});
 
   TrueTime now() const { return scheduler_.now(); }
@@ -76,6 +77,7 @@ class World {
 
  private:
   friend class Connection;
+  Computer& add_card(std::string name, const ComputerOptions& options);
   void run_actions();
   void end_turn();
 

@@ -105,6 +105,15 @@ TEST(KeyFile, CannotBeGivenAHigherPriority) {
   EXPECT_FALSE(Key::parse(key.text()));
 }
 
+TEST(KeyFile, CannotBeGivenAShorterDelay) {
+  const Identity partner{.key_name = "partner", .role = Role::output, .least_delay = 180s};
+  const std::string text = must(Issuer::for_new_cluster().issue(partner)).text();
+  EXPECT_EQ(Key::parse(text).value().grant.identity.least_delay, 180s);
+  const std::string_view line = "least_delay_s 180";
+  for (const char* other : {"", "least_delay_s 18", "least_delay_s -180", "least_delay_s 4294967295"})
+    EXPECT_FALSE(Key::parse(text.substr(0, text.find(line)) + other + text.substr(text.find(line) + line.size())));
+}
+
 TEST(KeyFile, OfANodeHoldsNothingThatMakesKeys) {
   const Issuer issuer = Issuer::for_new_cluster();
   const Key node = must(issuer.issue({"node", Role::node}));

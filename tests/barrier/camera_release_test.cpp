@@ -23,6 +23,7 @@ EntryHeader header_at(uint64_t index, RunId run = kRun, uint64_t first_frame = 0
   const uint64_t first = index - offset;
   const uint64_t seq = place == 0 ? index : first + (offset + 2) % 3;
   EntryHeader header{run, index, seq, instant_of(first_frame + first), instant_of(first_frame + seq)};
+  header.capture = header.instant;
   header.rate = kRate;
   header.key = place == 0;
   header.bundle_offset = static_cast<uint8_t>(offset);
@@ -66,7 +67,10 @@ class LiveTrack {
   void stall_until(uint64_t frame) { rules_.sealed = instant_of(next_frame_ = frame) - 1ns; }
   void hinder() { track_->blame().note_output_hindered(instant_of(next_frame_)); }
   void without_decode_order() { rules_.decode_order = false; }
-  void set_delay(Duration delay) { rules_.due_at_age = rules_.oldest_in_time = delay; }
+  void set_delay(Duration delay, Duration margin = {}) {
+    rules_.due_at_age = delay;
+    rules_.oldest_in_time = delay - margin;
+  }
 
   void close() {
     Group group{.instant = rules_.sealed + 1ns};
@@ -115,6 +119,33 @@ TEST(CameraRelease, ReleasesInCaptureOrderAndOffersReferencesFirst) {
   EXPECT_EQ(live.story, "0 1 ");
   EXPECT_EQ(live.decoded, (std::vector<uint64_t>{0, 1, 2}));
   EXPECT_TRUE(live.late.empty());
+}
+
+TEST(CameraRelease, ATakeoverGivesEachExposureOnceThoughTheSourcesInstantsDiffer) {
+  constexpr RunId kStandbys = first_run_of(10);
+  constexpr FrameRate kSixty{60, 1};
+  for (const Duration shift : {4200us, -4200us}) {
+    ReleaseRules rules;
+    CameraRelease track({.camera = "camera"}, 0, rules);
+    track.subscribe(ClusterTime(500ms));
+    const auto give = [&](RunId run, uint64_t index, int exposure, Duration off_by) {
+      const ClusterTime capture = ClusterTime(1s) + kSixty.period() * exposure;
+      EntryHeader header{run, index, index, capture + off_by, capture + off_by, {}, capture};
+      header.rate = kSixty;
+      header.key = index == 0;
+      track.accept({header}, std::nullopt);
+    };
+    for (int exposure = 0; exposure < 4; ++exposure) give(kRun, static_cast<uint64_t>(exposure), exposure, shift);
+    give(kStandbys, 0, 2, -shift);
+    std::vector<Position> released;
+    while (const auto instant = track.outlook().release) {
+      Group group{.instant = *instant};
+      track.seal(group, kStandbys);
+      rules.sealed = *instant;
+      for (const Frame& frame : group.frames) released.push_back(frame.header.position());
+    }
+    EXPECT_EQ(released, (std::vector<Position>{{kRun, 0}, {kRun, 1}, {kStandbys, 0}}));
+  }
 }
 
 TEST(CameraRelease, ACloseInsideABundleGivesTheReferenceOfItsBFrames) {
@@ -194,6 +225,56 @@ TEST(CameraRelease, OnlyThePartOfAHoleThatAStoreHadInTimeIsTheOutputsFault) {
   live.give(30, 31);
   live.seal_before(31);
   EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] [10-16 slow_output] [17-29 late] 30 ");
+}
+
+// The other holder has yet to say whether it had the frame sooner.
+TEST(CameraRelease, AFrameThatAStoreHadJustBeforeItWasDueWasOnItsWay) {
+  for (const bool is_hindered : {false, true}) {
+    LiveTrack live;
+    live.set_delay(100ms, 25ms);
+    live.seal_before(1);
+    live.track().blame().note_spoken_through({});
+    live.track().blame().note_arrival(header_at(0), arrival_age(90ms));
+    live.give(0, 1);
+    if (is_hindered) live.hinder();
+    live.seal_before(2);
+    EXPECT_EQ(live.story, is_hindered ? "[0-0 slow_output] " : "[0-0 missed] ");
+  }
+}
+
+TEST(CameraRelease, OnlyTheOpenEndOfAReplacedAgentsRunHasEnded) {
+  LiveTrack live;
+  live.give(0, 4);
+  live.seal_before(20);
+  live.track().blame().note_in_time({kRun, 10, 17});
+  live.give(0, 1, first_run_of(tenure_of(kRun) + 1), 30);
+  live.seal_before(31);
+  EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] [10-16 missed] [17-end source_ended] 0 ");
+}
+
+TEST(CameraRelease, ALapseBlamesNoFrameThatLeftItsEncoderAfterTheHindrance) {
+  LiveTrack live;
+  live.set_delay(50ms);
+  live.give(0, 10);
+  live.seal_before(10);
+  live.track().blame().begin_lapse(instant_of(10));
+  live.track().blame().end_lapse(instant_of(50));
+  live.hinder();
+  live.seal_before(32);
+  live.give(10, 31);
+  live.seal_before(33);
+  EXPECT_EQ(live.story, "0 1 2 3 4 5 6 7 8 9 [10-25 slow_output] [26-30 missed] ");
+}
+
+TEST(CameraRelease, TimelyFramesThatANodeHadNoCpuForAreShed) {
+  LiveTrack live;
+  live.give(0, 4);
+  live.seal_before(20);
+  live.track().blame().note_in_time({kRun, 6, 20});
+  live.track().blame().note_shed({kRun, 4, 17});
+  live.give(30, 31);
+  live.seal_before(31);
+  EXPECT_EQ(live.story, "0 1 2 3 [4-5 late] [6-16 shed] [17-19 missed] [20-29 late] 30 ");
 }
 
 TEST(CameraRelease, AnOutputIsBlamedOnlyForFramesThatWereOnTheirWayWhileItWasHindered) {

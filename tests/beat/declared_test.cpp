@@ -71,6 +71,34 @@ TEST_F(Declared, APairOutvotesALargerChancePartyUnderEveryConductor) {
   EXPECT_EQ(sharing_of(k60).findings, BeatFindings{});
 }
 
+TEST_F(Declared, TimecodesGiveTheBeatOnlyUntilOneAnchoredCameraComes) {
+  for (uint64_t machine = 5; machine <= 9; ++machine) add({k60, machine, false, genlocked, 5e-3, 0, true});
+  settle();
+  EXPECT_FALSE(sharing_of(k60).is_anchored);
+  EXPECT_NEAR(to_ms(phase_of(k60)), 5, 0.5);
+  add_genlocked(k60, 1, genlocked);
+  for (int change = 0; change < 2; ++change, change_conductor(300us)) {
+    settle();
+    EXPECT_TRUE(sharing_of(k60).is_anchored);
+    EXPECT_NEAR(to_ms(phase_of(k60)), 0, 0.5);
+  }
+}
+
+TEST_F(Declared, ASlowAnchoredCameraOffersItsOwnTicksToTimecodes) {
+  add_genlocked({30, 1}, 1, genlocked);
+  settle();
+  EXPECT_EQ(sharing_of(k60).anchored_level, -1);
+}
+
+TEST_F(Declared, OneThatExposesBetweenThoseOffersTheBaseRates) {
+  add({{30, 1}, 5, false, genlocked, 1.0 / 60, 0, true});
+  settle();
+  add_genlocked({30, 1}, 1, genlocked);
+  settle();
+  ASSERT_NEAR(to_ms(phase_of({30, 1})), 16.7, 0.5);
+  EXPECT_EQ(sharing_of(k60).anchored_level, 0);
+}
+
 TEST_F(Declared, APairThatJoinsInMidShowTakesTheBeat) {
   add_chance_party(undeclared);
   settle();

@@ -25,6 +25,7 @@ class Venue {
     Genlock declared{};
     double phase = 0;
     double drift = 0;
+    bool is_labelled = false;
   };
 
   void add(const Source& camera) { cameras_.push_back(camera); }
@@ -43,6 +44,7 @@ class Venue {
   // All that the fitter was told.
   const auto& reports() const { return reports_; }
   void settle() { splits_within(14s); }
+  Duration phase_of(FrameRate rate) const { return next_tick(view_, rate, now_ - 1ms) - now_; }
   Sharing sharing_of(FrameRate rate) const { return sharing_at(view_, tempo_of(rate).family, now_); }
 
   int splits_within(Duration span) {
@@ -53,9 +55,16 @@ class Venue {
         const Source& camera = cameras_[index];
         const bool is_distant = camera.machine == kDistantMachine || camera.machine == kOtherDistantMachine;
         const Duration bound = allowance_ + (is_distant ? 1750us : 250us);
+<<<<<<< HEAD
         const CameraPhase phase{camera.rate, last_exposure(camera), bound, camera.declared};
         fitter_.hear({{{index, camera.machine, phase}}}, now_);
         reports_.emplace_back(camera.machine, phase.rate, phase.exposure, phase.bound, phase.genlock);
+=======
+        const CameraPhase phase{camera.rate, last_exposure(camera), bound, camera.declared, 0, camera.is_labelled};
+        fitter_.hear({{{index, camera.machine, phase}}}, now_);
+        reports_.emplace_back(camera.machine, phase.rate, phase.exposure, phase.bound, phase.genlock,
+                              phase.is_labelled);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
         if (!camera.genlocked) continue;
         const ClusterTime exposed = now_ + meeting_.value_or(from_seconds(camera.phase));
         instants.insert(choose_instant(view_, camera.rate, exposed - bound, exposed + bound, {}).value().instant);
@@ -75,7 +84,11 @@ class Venue {
 
   std::vector<Source> cameras_;
   std::optional<Duration> meeting_;
+<<<<<<< HEAD
   std::vector<std::tuple<uint64_t, FrameRate, ClusterTime, Duration, Genlock>> reports_;
+=======
+  std::vector<std::tuple<uint64_t, FrameRate, ClusterTime, Duration, Genlock, bool>> reports_;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   Duration allowance_ = 300us;
   ClusterTime now_ = kStart;
   Fitter fitter_;

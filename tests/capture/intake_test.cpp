@@ -425,6 +425,15 @@ TEST_F(IntakeTest, ADeclaredDelayStandsInForAnchorsThroughAStall) {
   EXPECT_EQ(count(EntryKind::aligned), 20 * kGop);
 }
 
+TEST_F(IntakeTest, ADeclaredDelayCountsFromWhenAFrameBeganToWaitForThisAgent) {
+  anchored = false;
+  camera.declared_delay = buffering;
+  host.run_until(captured(int64_t{10} * kGop) + 5s);
+  start_granted();
+  play(10 * kGop, [&](EncodedFrame& frame) { frame.kept_since = captured(sent + 3) + buffering; });
+  EXPECT_EQ(count(EntryKind::aligned), 10 * kGop);
+}
+
 TEST_F(IntakeTest, AnOffsetMovesCaptureEarlier) {
   camera.offset = 20ms;
   start_granted();

@@ -5,10 +5,10 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "apps/client/cursor_file.h"
-#include "apps/client/group_text.h"
-#include "apps/client/publisher.h"
-#include "apps/client/subscriber.h"
+#include "client/cursor_file.h"
+#include "client/group_text.h"
+#include "client/publisher.h"
+#include "client/subscriber.h"
 #include "io/harness.h"
 #include "playout/output/cursor.h"
 

@@ -1,9 +1,9 @@
-#include "apps/client/publisher.h"
+#include "client/publisher.h"
 
 #include <gmock/gmock.h>
 
-#include "apps/client/courier.h"
 #include "base/core/limits.h"
+#include "client/courier.h"
 #include "io/harness.h"
 
 namespace framealign {
@@ -113,6 +113,24 @@ class ContinuingPublisherTest : public PublisherTest {
     return opened.value_or(OpenCamera{}).follows;
   }
 };
+
+TEST_F(ContinuingPublisherTest, ALongGopIsKeptThroughAPlannedRestart) {
+  answer(HandOver{});
+  ASSERT_TRUE(run_until({host.get(), &publisher->host()}, [&] { return publisher->problem().ends_with("stopping"); }));
+  host->run_until(host->now() + 2s);
+  agent.peers.back().link.reset();
+  host->run_until(host->now() + 10ms);
+  ASSERT_TRUE(send(1500, false));
+  ASSERT_TRUE(run_until({host.get(), &publisher->host()}, [&] { return agent.peers.size() > 2; }));
+  const auto has_frame = [&] {
+    return std::ranges::any_of(agent.peers.back().received, [](const auto& each) { return !each.payload.empty(); });
+  };
+  host->run_until(host->now() + 100ms);
+  EXPECT_FALSE(has_frame());  // until that agent has answered
+  answer(Welcome{});
+  EXPECT_TRUE(run_until({host.get(), &publisher->host()}, has_frame));
+  EXPECT_EQ(follows(), (Position{7, 41}));
+}
 
 TEST_F(ContinuingPublisherTest, AGopThatLostNothingGoesOnWithTheNextAgent) {
   restart_agent();

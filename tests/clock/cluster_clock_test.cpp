@@ -245,7 +245,8 @@ TEST_F(Clocks, AfterAHandoverItKeepsToWhatBothLinesAllow) {
   expect_locked_for(2s);
   const ClockReading reading = *clock->at(process.now());
   EXPECT_GT(reading.latest(), truth());
-  EXPECT_LT(reading.latest(), truth() + 700us);  // the former line, 1.2 ms behind, and its allowance
+  // The former line, 1.2 ms behind, with its allowance and what a slew may have done in these 5 s.
+  EXPECT_LT(reading.latest(), truth() + 700us + 500us);
 }
 
 TEST_F(Clocks, StaysLockedThroughARoughBranchBehindAQueue) {

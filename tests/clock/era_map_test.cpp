@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "time/clock/era_change.h"
+
 namespace framealign {
 namespace {
 
@@ -51,6 +53,21 @@ TEST_F(Eras, AnEraThatNoDiskKeptAndNoClockOutlivedIsDatedByItsManifest) {
   hear({}, brief);
   EXPECT_EQ(calendar.time_of_day(kStart + 51s, 2), kNoon + 41s);
   EXPECT_EQ(map.earlier_start(brief, now, now.time), kStart + 90s);
+}
+
+TEST_F(Eras, AManifestOverrulesAGuessThatIsNearlyRightButNoMeasuredJump) {
+  const WallTime by_the_next_era = kNoon + 30s;
+  view.day_lines[0].is_fresh_start = false;
+  view.skips = {{.era = 1}, {.to = kStart + 100s - kJumpNotice, .length = 10s, .era = 3, .measured = true}};
+  const Calendar calendar(view, &map);
+  hear({}, {{2, {kStart + 50s, by_the_next_era + 67ms}}});
+  EXPECT_EQ(calendar.time_of_day(kStart + 50s, 2), by_the_next_era);
+
+  view.skips.clear();
+  view.day = {{kStart + 100s, kNoon + 80s}};
+  ++view.version;
+  map.follow(catalog, view);
+  EXPECT_EQ(calendar.time_of_day(kStart + 50s, 2), by_the_next_era + 67ms);
 }
 
 TEST_F(Eras, TheViewDatesAnEraThatItKnows) {

@@ -90,6 +90,7 @@ TEST(ShortQuietSpell, LeavesNoFalseRateBehind) {
   }
 }
 
+<<<<<<< HEAD
 TEST(LongSilence, IsTimedThroughoutAsTightlyAsItsTwoEndsAllow) {
   const auto trip_at = [](Duration time) {
     const ClusterTime answered(1h + time + 100us);
@@ -104,6 +105,26 @@ TEST(LongSilence, IsTimedThroughoutAsTightlyAsItsTwoEndsAllow) {
     const timing::Estimate estimate = estimator.at(MachineTime(time));
     ASSERT_TRUE(estimate.certified) << to_seconds(time);
     ASSERT_LT(to_ms(estimate.bound), 1) << to_seconds(time);
+=======
+// The cluster's time begins to gain while the uplink has a queue, so the one limit that it overtakes is never renewed.
+TEST(Slew, BehindAOneWayQueueStaysWithinTheBound) {
+  constexpr Duration kBegins = 60s;
+  const auto truth = [&](Duration time) {
+    return ClusterTime(1h + time + from_seconds(timing::kSlew * to_seconds(std::max(time - kBegins, 0ns))));
+  };
+  const auto trip_at = [&](Duration time) {
+    const Duration up = time < kBegins ? 100us : 3ms + time % 1700ms / 400;
+    return timing::RoundTrip{MachineTime(time), truth(time + up), truth(time + up), MachineTime(time + up + 100us)};
+  };
+  timing::Estimator estimator({}, trip_at(0s));
+  for (Duration time = 20ms; time < kBegins + 10s; time += 20ms) {
+    if (time % 1s == 0s) estimator.end_second(MachineTime(time));
+    const timing::Estimate estimate = estimator.at(MachineTime(time));
+    ASSERT_TRUE(estimate.certified) << to_seconds(time);
+    ASSERT_LE(to_ms(truth(time) - estimate.time), to_ms(std::min(estimate.bound, estimate.most_after)))
+        << to_seconds(time);
+    estimator.add(trip_at(time));
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   }
 }
 
@@ -134,7 +155,7 @@ TEST(Twins, AOneWayQueueFromTheStartLooksLikeALongerPathUnlessTheRoundTripIsDecl
   const auto queued = [](Duration time) { return trip_over(time, 20ms + 12ms, 20ms, 0ms); };
   const auto longer = [](Duration time) { return trip_over(time, 26ms, 26ms, 6ms); };
   timing::Estimator learns(1ms, queued(0s));
-  timing::Estimator is_told(1ms, queued(0s), timing::IdleRoundTrip(40ms));
+  timing::Estimator is_told(1ms, queued(0s), {timing::IdleRoundTrip(40ms)});
   for (Duration time = 20ms; time < 20s; time += 20ms) {
     ASSERT_EQ(queued(time).received, longer(time).received);
     ASSERT_EQ(queued(time).returned, longer(time).returned);

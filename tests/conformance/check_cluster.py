@@ -3,7 +3,7 @@ from .cue import NEVER
 from .excuses import HARMLESS, Excuses
 from .ledger import Ledger, View
 from .plan import SEATS
-from .record import Expelled, Peak, Ready, Repaired, Trial
+from .record import Carried, Expelled, Peak, Ready, Repaired, Trial
 from .store_reader import lists
 from .verdict import Verdict
 from .wire import MS, SECOND
@@ -15,6 +15,7 @@ BRANCHES_WITHIN = 8 * SECOND
 BEGIN_AN_ERA = ("blackout", "promote", "usurp")
 REVOCATION_SPREADS = SECOND
 ENCODER_HEARS = 200 * MS
+MOST_ON_A_LINE = 1.5  # Times its cameras.
 MOST_NODE_BYTES = 600_000_000
 
 
@@ -42,7 +43,8 @@ def check_eras(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -
     for before, after in zip(view.groups, view.groups[1:]):
         if after.era != before.era:
             branched = after.era > before.era and many_handovers(ledger, changed_at, after.at)
-            verdict.expect("eras", excuses.outage(before.at, after.at) or branched, name, "changed era at", after.at)
+            in_outage = excuses.outage(before.at - view.output.delay, after.at - view.output.delay)
+            verdict.expect("eras", in_outage or branched, name, "changed era at", after.at)
             changed_at = after.at
     for fault in [fault for fault in ledger.faults if fault.kind in BEGIN_AN_ERA]:
         eras = [group.era for group in view.groups if group.at < fault.start]
@@ -70,6 +72,10 @@ def check_finish(ledger: Ledger, verdict: Verdict) -> None:
 def check_nodes(ledger: Ledger, verdict: Verdict) -> None:
     check_expelled(ledger, verdict)
     check_finish(ledger, verdict)
+    for carried in ledger.everywhere(Carried):
+        need = sum(camera.mbps for camera in ledger.plan.cameras()) * 1e6 / 8 * ledger.plan.duration_s
+        verdict.measure("one copy", round(100 * carried.size / need))
+        verdict.expect("one copy", carried.size <= MOST_ON_A_LINE * need, carried, "for cameras of", need)
     for ready in ledger.everywhere(Ready):
         verdict.measure("ready", ready.at - ready.since)
         verdict.expect("ready", ready.at - ready.since <= REPAIR_LIMIT, ready)

@@ -1,12 +1,13 @@
 """Promises that are judged from the frames that encoders sent: what became of each."""
 import bisect
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from .cue import NEVER
 from .excuses import LAPSE_DOUBT, Excuses
 from .ledger import WINDOW, Frame, Ledger, View
 from .paths import SHORTAGE_NOTICED
-from .record import Audit
+from .plan import SHORT_DELAY, nanoseconds
+from .record import Audit, Filed
 from .store_reader import COPIES, lists
 from .verdict import Verdict
 from .wire import MS, SECOND
@@ -18,6 +19,7 @@ IF_NOTHING_FAILS = 60 * MS
 TAKEN_WITHIN = 200 * MS
 STEADY_WITHIN = 5 * MS
 LONGEST_FREEZE = 2 * SECOND
+OWN_OR_NOBODYS = ("slow_output", "missed")
 
 
 def check_acknowledged(ledger: Ledger, excuses: Excuses, verdict: Verdict) -> None:
@@ -60,12 +62,34 @@ def check_two_disks(ledger: Ledger, excuses: Excuses, verdict: Verdict) -> None:
         for digest, frame in ledger.frames.items():
             if frame.taken is None or frame.saved_at > crashed_at or excuses.past_history(frame, crashed_at):
                 continue
+            if frame.off_air:  # The protocol has no way to ask for it.
+                continue
             holders = [audit.node for audit in audits
                        if lists(audit.held, frame.camera.name, frame.taken.run, frame.taken.position)]
             verdict.expect("two disks", len(holders) >= COPIES, frame, "is held by", holders)
+            if ledger.plan.nodes_in_a_rack:
+                racks = set(map(ledger.plan.rack_of, holders))
+                verdict.expect("two racks", len(racks) >= COPIES, frame, "is held by", holders)
             if read := [audit.read[digest] for audit in audits if digest in audit.read]:
                 verdict.expect("two disks", read.count(digest) >= COPIES and set(read) <= {0, digest},
                                frame, "was read back as", read)
+
+
+def check_files(ledger: Ledger, verdict: Verdict) -> None:
+    for filed in ledger.everywhere(Filed):
+        copies = Counter(filed.frames)
+        for digest, frame in ledger.frames.items():
+            count = copies.pop((frame.camera.name, digest), 0)
+            if count or frame.saved_at != NEVER:
+                verdict.expect("in files", count == 1, frame, "was written", count, "times")
+        for camera, digest in copies:
+            verdict.expect("in files", False, camera, "never sent the bytes with the hash", digest)
+
+
+def check_least_delay(view: View, verdict: Verdict) -> None:
+    for frame, group in view.released.items():
+        age = group.at - frame.sent.capture
+        verdict.expect("least delay", age >= nanoseconds(view.output.least_delay_s), frame, "was given at age", age)
 
 
 def check_exactly_once(view: View, excuses: Excuses, verdict: Verdict) -> None:
@@ -85,6 +109,12 @@ def check_exactly_once(view: View, excuses: Excuses, verdict: Verdict) -> None:
                 verdict.expect("no guess", not released, name, "got", frame)
 
 
+def goes_to_decoder_only(ledger: Ledger, view: View, reference: Frame) -> bool:
+    """The other source has its place, so it is only fed to the decoder. `watch` does not print what is fed."""
+    return reference.camera.paired and [gap.reason for gap in view.gaps_naming(reference)] == ["superseded"] and (
+        not view.output.plain or any(reference in ledger.frames_of(group.fed) for group in view.groups if group.fed))
+
+
 def check_decodable(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -> None:
     """B-frames go out before their reference, so a fault of the output or of its link, or a drop, can part them."""
     ends = {(camera, end) for camera, _start, end in view.subscriptions()}
@@ -96,6 +126,7 @@ def check_decodable(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdi
                     hole = hole or frame
                 elif hole and hole.sent.capture > frame.sent.capture and (
                         excuses.output(view, view.released[frame].at, view.lost_at(hole))
+                        or goes_to_decoder_only(ledger, view, hole)
                         or any(name == camera and frame.instant < end <= hole.instant + hole.doubt
                                for name, end in ends)):
                     continue
@@ -146,6 +177,10 @@ def owed_live(frame: Frame, view: View, excuses: Excuses) -> str | None:
         return "no majority" if margin >= TIMELY_BY and excuses.lone_node(capture, latest_due) else None
     if any(paths.too_small(name, capture, latest_due) for name in (frame.machine.name, output.name)):
         return "small links" if margin >= TIMELY_BY else None
+    if output.at_site:
+        return "behind relays" if margin >= max(TIMELY_BY, excuses.relay_change(output, capture, latest_due)) else None
+    if output.delay <= SHORT_DELAY:
+        return "short delay" if margin >= IF_NOTHING_FAILS else None
     if frame.machine.loss or output.own_host or way_in > frame.machine.round_trip:
         return "ordinary paths" if margin >= TIMELY_BY else None
     if margin >= TIMELY_BY:
@@ -180,6 +215,9 @@ def check_marked_late(view: View, excuses: Excuses, verdict: Verdict) -> None:
             marks[camera].append(group.instant)
             if camera in group.blind:
                 verdict.expect("marked late", False, view.output.name, "calls", camera, "both blind and late")
+        if excuses.relay_change(view.output, group.at, group.at):  # It hears no node until the other relay answers.
+            for camera in group.blind:
+                marks[camera].append(group.instant)
     # The first group without a camera cannot mark it, so the mark of the group before lasts until then.
     for before, after in zip(view.groups, view.groups[1:]):
         for camera in set(after.dropped).intersection(before.late):
@@ -220,6 +258,13 @@ def is_false(reason: str, frame: Frame, gop: list[Frame], view: View, excuses: E
     if reason == "lost":
         return frame.saved_at <= due and not (
             excuses.outage(capture, missed_at) or excuses.output(view, capture, missed_at))
+    if reason == "missed":
+        plainly_late = frame.sent.at > due + LAPSE_DOUBT
+        return view.output.complete or (plainly_late and not excuses.any_trouble(view, frame, frame.sent.at))
+    if reason == "unavailable":
+        return not excuses.any_node(capture, missed_at)
+    if reason == "superseded":
+        return not excuses.has_two_sources(frame.camera.name)
     if reason == "awaiting_keyframe":
         return all(earlier in view.released for earlier in gop[:gop.index(frame)])
     if reason == "unsynced":
@@ -234,7 +279,7 @@ def check_reasons(view: View, excuses: Excuses, verdict: Verdict) -> None:
             gaps = view.gaps_naming(frame)
             if not gaps or frame in view.released:
                 continue
-            if gaps[0].reason == "slow_output" and not view.output.complete and owed_live(frame, view, excuses):
+            if gaps[0].reason in OWN_OR_NOBODYS and not view.output.complete and owed_live(frame, view, excuses):
                 continue  # Its loss is a breach already.
             for gap in gaps:
                 verdict.expect("true reasons", not is_false(gap.reason, frame, gop, view, excuses),
@@ -265,6 +310,8 @@ def check_whole_cameras_go(view: View, excuses: Excuses, verdict: Verdict) -> No
 def check_recorded(view: View, excuses: Excuses, verdict: Verdict) -> None:
     for frame in owed(view):
         gaps = view.gaps_naming(frame)
+        if frame.camera.paired:  # One frame of each exposure is owed.
+            continue
         if [gap.reason for gap in gaps] == ["expired"]:
             verdict.expect("expired", excuses.past_history(frame, view.reached_at(frame)), view.output.name, frame)
         elif frame.saved_at != NEVER and not (view.unsynced(frame) and excuses.clock(frame, frame.sent.at)):

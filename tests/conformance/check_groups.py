@@ -4,7 +4,7 @@ from collections import defaultdict
 from .excuses import CLUSTER_RECOVERS, Excuses, Spans
 from .ledger import WINDOW, Frame, Ledger, View, of_kind
 from .plan import nanoseconds
-from .record import Asked, Group, Moved
+from .record import Asked, Gap, Group, Moved
 from .verdict import Verdict
 from .wire import MS, SECOND
 
@@ -16,6 +16,7 @@ LONGEST_FOUR_WINDOW_PERIOD = 21 * MS
 LONGEST_BUFFER = 5 * SECOND  # With a stall.
 HEED_WITHIN = 2 * SECOND
 RESUME_WITHIN = 2 * SECOND
+WAIT_FOR_A_DOUBT = 3 * SECOND
 
 
 def check_contents(ledger: Ledger, view: View, verdict: Verdict) -> None:
@@ -78,11 +79,21 @@ def check_moves(view: View, excuses: Excuses, verdict: Verdict) -> None:
             verdict.expect("moves", move.at - move.since <= RESUME_WITHIN, view.output.name, move)
 
 
+def starts_of_doubts(view: View) -> set[Gap]:
+    """The gaps that name the first frame of which an encoder is unsure."""
+    keyframes = [gop[0] for gop, _inside in view.subscribed_gops]
+    return {gap for before, after in zip(keyframes, keyframes[1:]) if after.sent.doubted and not before.sent.doubted
+            for gap in view.gaps_naming(after)}
+
+
 def check_recorder_pace(view: View, excuses: Excuses, verdict: Verdict) -> None:
     """A recorder may wait for a camera, but not for a node."""
+    doubts = starts_of_doubts(view)
     for before, after in zip(view.groups, view.groups[1:]):
         pause = after.at - before.at
-        if not excuses.any_node(before.at, after.at) or excuses.outage(before.at, after.at):
+        if not excuses.planned.any_node(before.at, after.at) or excuses.outage(before.at, after.at):
+            continue
+        if doubts.intersection(before.gaps) and pause <= WAIT_FOR_A_DOUBT:
             continue
         if not excuses.output(view, before.at, after.at) and not excuses.any_camera(before.at, after.at):
             verdict.measure("recorders go on", pause)
@@ -101,7 +112,7 @@ def check_subscriptions(ledger: Ledger, view: View, excuses: Excuses, verdict: V
                            and camera in (group.added if camera in request.add else group.dropped)), None)
             heeded_at = (answer.at if answer else view.groups[-1].at if view.groups else 2 * request.at)
             if answer and view.output.complete:
-                first = next((frame for gop in ledger.gops[camera] for frame in gop
+                first = next((frame for gop in ledger.gops.get(camera, []) for frame in gop
                               if frame.instant >= answer.instant), None)
                 heeded_at = first.sent.capture + nanoseconds(view.output.rewind_s) if first else heeded_at
             wait = heeded_at - max(request.at, first_capture)

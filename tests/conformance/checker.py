@@ -1,10 +1,12 @@
 """Holds a record against every promise."""
 from .check_cluster import check_eras, check_nodes
-from .check_frames import (check_acknowledged, check_decodable, check_exactly_once, check_marked_late, check_reasons,
-                           check_recorded, check_taken_at_once, check_timely, check_two_disks, check_whole_cameras_go)
+from .check_frames import (check_acknowledged, check_decodable, check_exactly_once, check_files, check_least_delay,
+                           check_marked_late, check_reasons, check_recorded, check_taken_at_once, check_timely,
+                           check_two_disks, check_whole_cameras_go)
 from .check_groups import (check_age, check_contents, check_grouping, check_moves, check_order, check_recorder_pace,
                            check_subscriptions, one_group_for_each_frame)
 from .check_options import check_auto_delay, check_decode_order, check_instant_picture, check_lookups, check_unaligned
+from .check_standby import check_standby
 from .excuses import Excuses
 from .ledger import Ledger, View
 from .record import Record
@@ -19,6 +21,9 @@ def judge_output(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict)
     check_subscriptions(ledger, view, excuses, verdict)
     check_exactly_once(view, excuses, verdict)
     check_reasons(view, excuses, verdict)
+    check_standby(ledger, view, excuses, verdict)
+    if output.least_delay_s:
+        check_least_delay(view, verdict)
     if output.decode_order:
         check_decode_order(ledger, view, verdict)
     else:
@@ -47,6 +52,7 @@ def judge(ledger: Ledger, excuses: Excuses) -> Verdict:
     check_acknowledged(ledger, excuses, verdict)
     check_taken_at_once(ledger, excuses, verdict)
     check_two_disks(ledger, excuses, verdict)
+    check_files(ledger, verdict)
     check_grouping(one_group_for_each_frame(ledger, verdict), excuses, verdict)
     check_nodes(ledger, verdict)
     for view in ledger.views:

@@ -3,7 +3,7 @@ import gc
 import sys
 from pathlib import Path
 
-from . import library_client, old_recording, refusals, revocation, store_reader
+from . import library_client, old_recording, refusals, revocation, store_reader, take
 from .encoder import Encoders
 from .plain_client import PlainClient
 from .record import load_plan
@@ -27,6 +27,8 @@ def main(role: str, path: str, name: str, *arguments: str) -> None:
         store_reader.await_repair(folder, plan, name, list(arguments))
     elif role == "recording":
         old_recording.continue_old_recording(folder, *arguments)
+    elif role == "take":
+        take.read_take(folder)
     elif role == "ready":
         store_reader.await_ready(folder, name, arguments[0])
     elif role == "expelled":

@@ -166,7 +166,7 @@ class Encoders:
 
     def _hear(self, answer: Message) -> None:
         if answer.kind == Type.FRAME_TAKEN:
-            self.rows.write(Taken(*answer.fields.numbers("IQQQQB")[1:]))
+            self.rows.write(Taken(*answer.fields.numbers("IQQQQ")[1:], on_air=answer.fields.flag(if_absent=True)))
         elif answer.kind == Type.FRAMES_SAVED:
             slot, run, first, end = answer.fields.numbers("IQQQ")
             self.rows.write(Saved(self._sources[slot].camera.name, run, first, end, now()))

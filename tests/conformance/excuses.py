@@ -6,7 +6,7 @@ from collections import defaultdict
 from .cue import NEVER
 from .ledger import SPOOLED_WITHIN, Frame, Ledger, View, of_kind
 from .paths import CUTS, Paths, is_brief_outage
-from .plan import GATEWAYS, LOCAL_GATEWAY, Machine, Output
+from .plan import GATEWAYS, LOCAL_GATEWAY, NETWORKS, RECORD, RELAYS, Machine, Output
 from .record import Fault, Moved
 from .starvation import EVERYTHING
 from .wire import MS, SECOND
@@ -24,9 +24,11 @@ LONGEST_WAIT = 10 * SECOND  # For a core.
 LEAD = 250 * MS
 # A group that comes this long after it was due is still fit to use.
 SHELF_LIFE = 90 * MS
+RELAY_CHANGE = 150 * MS
+RELAY_CHANGE_ROUND_TRIPS = 6
 FORGETFUL = ("kill", "restart", "power_loss", "destroy")
 HARMLESS = ("bad_input", "copy_disk", "join", "crashed", "wipe", "promote", "revoke", "renew_each", "finish", "upgrade",
-            "old_recording", "narrow", "cap", "shallow")
+            "old_recording", "narrow", "cap", "shallow", "renew_racks", "roll", "churn", "on_air", "peek", "pack_up")
 OF_THE_CLUSTER = ("blackout", "usurp")
 STAYS_READY = ("pause", "cut", "deafen", "mute", "isolate", "throttle")
 Span = tuple[int, int]
@@ -58,13 +60,15 @@ class Excuses:
         self.paths = Paths(ledger)
         self.planned = Excuses(ledger, starvation=False) if starvation else self
         clients = {machine.name for machine in plan.machines} | {output.name for output in plan.outputs}
-        nodes = [name for name in self._faults if name not in {*clients, *GATEWAYS, EVERYTHING}]
+        others = {*clients, *GATEWAYS, *NETWORKS, *RELAYS, RECORD, EVERYTHING}
+        nodes = [name for name in self._faults if name not in others]  # A whole rack counts as one.
         self._waits = {machine.name: sorted((fault.end, fault.start) for name in (machine.name, *nodes, EVERYTHING)
                                             for fault in self._faults[name] if fault.kind == "starved")
                        for machine in plan.machines}
         self._outages = Spans(self._find_outages(nodes, settled=False))
         self._unsettled = Spans(self._find_outages(nodes, settled=True))
-        self._node_faults = Spans([span for node in nodes for span in self._spans(node, NODE_RECOVERS)])
+        self._node_faults = Spans([span for name in (*nodes, *NETWORKS) for span in self._spans(name, NODE_RECOVERS)])
+        self._relay_faults = Spans([span for relay in RELAYS for span in self._spans(relay, OUTPUT_RECOVERS)])
         self._lone_spans = self._find_lone_spans(nodes)
         self._machines = {machine.name: Spans(self._spans(machine.name, MACHINE_RECOVERS)) for machine in plan.machines}
         # A new agent holds frames up until its clock has locked.
@@ -91,6 +95,9 @@ class Excuses:
 
     def _gateway_spans(self, output: Output) -> list[Span]:
         """A client with one gateway shares its faults. One that can move has only the time to leave its own."""
+        if output.at_site:
+            return [(fault.start, fault.end) for relay in RELAYS for fault in self._faults[relay]
+                    if fault.kind == "starved"]
         if not output.remote:
             return self._spans(LOCAL_GATEWAY, OUTPUT_RECOVERS) if output.plain else []
         moves = of_kind(Moved, self._ledger.rows.get(output.name, []))
@@ -168,6 +175,11 @@ class Excuses:
     def any_node(self, start: int, end: int) -> bool:
         return self._node_faults.touch(start, end)
 
+    def relay_change(self, output: Output, start: int, end: int) -> int:
+        """The time that a frame must have to spare, if a relay failed then."""
+        failed = output.at_site and self._relay_faults.touch(start, end)
+        return RELAY_CHANGE + RELAY_CHANGE_ROUND_TRIPS * output.round_trip if failed else 0
+
     def any_camera(self, start: int, end: int) -> bool:
         return self._cameras.touch(start, end)
 
@@ -221,6 +233,16 @@ class Excuses:
 
     def output(self, view: View, start: int, end: int) -> bool:
         return self._outputs[view.output.name].touch(start - LEAD, end)
+
+    def any_trouble(self, view: View, frame: Frame, until: int) -> bool:
+        """Something on its way to that output was not well."""
+        start, ends = frame.sent.capture, (frame.machine, view.output)
+        return (self.source(frame, until) or self.any_node(start, until) or self.output(view, start, until)
+                or self.relay_change(view.output, start, until) > 0
+                or any(end.loss or self.paths.hold_up(end, start, until) for end in ends))
+
+    def has_two_sources(self, camera: str) -> bool:
+        return [source.name for source in self._ledger.plan.cameras()].count(camera) > 1
 
     def stopped_while_waiting(self, view: View, frame: Frame) -> bool:
         """A planned fault stopped the output while the frame's group had yet to come, and could still be in time."""

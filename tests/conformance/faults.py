@@ -6,9 +6,9 @@ import subprocess
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import replace
 
-from .plan import SEATS, TCP_GATEWAYS, Event, nanoseconds
+from .plan import GATEWAYS, RECORD, SEATS, TCP_GATEWAYS, Event, nanoseconds
 from .record import Fault, Trial
-from .stage import STUDIO, Process, Stage
+from .stage import LATER_PROGRAM, STUDIO, Process, Stage
 from .wire import SECOND, now
 
 Steps = Iterator[None]
@@ -16,6 +16,7 @@ CONDUCTOR = "conductor"
 IMPOSTOR = "other"
 SWITCH_QUEUE_MS = 20
 SETTLES_IN = 4 * SECOND
+CALM_ENDING_S = 6
 DAMAGED_PLACES = 200
 DAMAGED_SPAN = 64 << 20
 
@@ -75,7 +76,61 @@ class Faults:
         """Each node in turn loses its disk, as soon as the one before says that it is ready."""
         for node in SEATS:
             yield from self.apply(replace(event, kind="power_loss", target=node, disk="wiped"), now())
-            yield from self._succeed(self._stage.client(STUDIO, "ready", node, self._stage.addresses[node]), "ready")
+            yield from self._await_ready([node])
+
+    def lose_rack(self, target: str, event: Event) -> Steps:
+        nodes = self._nodes_in(target)
+        yield from self._switch_off(nodes)
+        yield from self._last(event)
+        for node in nodes:
+            yield from self._come_back(node, replace(event, for_s=0))
+            self._network.heal(node)
+
+    def renew_racks(self, _target: str, event: Event) -> Steps:
+        """Each rack in turn loses its disks, as soon as the one before says that it is ready."""
+        for rack in map(self._stage.plan.rack_of, SEATS):
+            yield from self.apply(replace(event, kind="lose_rack", target=rack, disk="wiped"), now())
+            yield from self._await_ready(self._nodes_in(rack))
+
+    def roll(self, _target: str, _event: Event) -> Steps:
+        """The manual's steps for an upgrade on air, and then the same steps to go back."""
+        stage, plan = self._stage, self._stage.plan
+        others = [*(machine.name for machine in plan.machines), *GATEWAYS,
+                  *(output.name for output in plan.outputs if output.keeps_cursor)]
+        for release in stage.folder / LATER_PROGRAM, None:
+            stage.use_release(release)
+            for node in plan.nodes():
+                yield from self.apply(Event("restart", node, 0), now())
+                yield from self._await_ready([node])
+            for name in others:
+                yield from self.apply(Event("restart", name, 0), now() + SECOND)
+
+    def churn(self, target: str, event: Event) -> Steps:
+        """It is killed again and again until near the end, `for_s` apart."""
+        start = now()
+        for turn in range(int((self._stage.plan.duration_s - CALM_ENDING_S - event.at_s) / event.for_s)):
+            yield from self.apply(Event("kill", target, 0), start + nanoseconds(turn * event.for_s))
+
+    def lose_network(self, target: str, event: Event, senders: list[str] | None = None) -> Steps:
+        self._network.cut_network(target, senders or [])
+        yield from self._last(event)
+        self._network.heal(target)
+
+    def lose_direction(self, target: str, event: Event) -> Steps:
+        """The network carries nothing from the nodes."""
+        return self.lose_network(target, event, self._stage.plan.nodes())
+
+    def on_air(self, target: str, _event: Event) -> Steps:
+        return self._succeed(self._stage.command("on-air", target), "on-air")
+
+    def peek(self, target: str, _event: Event) -> Steps:
+        """A live output is opened with the key of one that has a least delay."""
+        stage = self._stage
+        live = stage.command("watch", *stage.own_key(target), "--json", "--count", "1", "--for", "4",
+                             stage.plan.cameras()[0].name, stdout=subprocess.PIPE)
+        yield from finished(live)
+        refused = b'"seq"' not in live.communicate()[0]
+        stage.rows.write(Trial("a live output with a least delay", refused, "least delay"))
 
     def impersonate(self, target: str, event: Event) -> Steps:
         """Another node answers at this one's address. Then it loses its disk, and each gets its own address."""
@@ -91,7 +146,7 @@ class Faults:
     def expel(self, target: str, event: Event) -> Steps:
         """Its key is revoked, and it is restarted with that key. Its disk is read before it gets a new one."""
         stage, half = self._stage, replace(event, for_s=event.for_s / 2)
-        yield from self._succeed(stage.revoke(stage.key_files[target].stem), "revoke")
+        yield from self._succeed(stage.key("revoke", stage.key_files[target].stem), "revoke")
         revoked_at = now()
         yield from self._last(half)
         yield from self.kill(target, replace(event, for_s=0))
@@ -102,7 +157,7 @@ class Faults:
         restarted.kill()
         yield from finished(restarted)
         self._network.cut(target)
-        stage.issue_node_key(target, f"new-{target}")
+        stage.issue_key(target, f"new-{target}", "node")
         stage.start(target)
         surveyor = stage.client(target, "expelled", target, stage.addresses[target], str(revoked_at))
         yield from self._succeed(surveyor, "survey")
@@ -111,12 +166,20 @@ class Faults:
     def finish(self, _target: str, _event: Event) -> Steps:
         return self._succeed(self._stage.command("finish"), "finish")
 
+    def pack_up(self, target: str, _event: Event) -> Steps:
+        """`record` is killed as soon as `finish` allows. An unknown codec counts as a loss, so that is accepted."""
+        stage, start = self._stage, now()
+        yield from self._succeed(stage.command("finish", "--accept-losses", "--timeout", "60"), "finish")
+        stage.rows.write(Fault("finish", target, start, now()))
+        yield from finished(stage.stop(RECORD))
+        yield from self._succeed(stage.client(STUDIO, "take", RECORD), "take")
+
     def old_recording(self, _target: str, _event: Event) -> Steps:
         return self._succeed(self._stage.old_recording_client(), "old recording")
 
     def upgrade(self, _target: str, _event: Event) -> Steps:
-        self._stage.upgrade()
-        yield
+        self._stage.use_release()
+        return self._succeed(self._stage.key("upgrade"), "key upgrade")
 
     def promote(self, target: str, _event: Event) -> Steps:
         yield from self._succeed(self._stage.command("promote", target), "promote")
@@ -240,9 +303,17 @@ class Faults:
             self._stage.processes[host].send_signal(signal.SIGSTOP)
         for host in hosts:
             self._network.cut(host)
+        for host in hosts:
             yield from finished(self._stage.stop(host))
-            if host in SEATS:
+            if host in self._stage.plan.nodes():
                 self._network.forget_connections(host)
+
+    def _nodes_in(self, rack: str) -> list[str]:
+        return [node for node in self._stage.plan.nodes() if self._stage.plan.rack_of(node) == rack]
+
+    def _await_ready(self, nodes: list[str]) -> Steps:
+        for asker in [self._stage.client(STUDIO, "ready", node, self._stage.addresses[node]) for node in nodes]:
+            yield from self._succeed(asker, "ready")
 
     def _conductor(self) -> Generator[None, None, str]:
         status = self._stage.command("status", "--json", stdout=subprocess.PIPE)

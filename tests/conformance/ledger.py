@@ -29,7 +29,7 @@ class Frame:
     camera: Camera
     machine: Machine
     taken: Taken | None = None
-    off_air: Taken | None = None  # In place of that, while another agent has the name.
+    off_air: Taken | None = None  # While another agent has the name. Only a paired camera's frame then has both.
     saved_at: int = NEVER
     ready_at: int = NEVER  # When the last frame of its bundle left the encoder.
     spooled: bool = False  # Its agent died, and left it on disk. Its encoder never hears that it is saved.
@@ -105,7 +105,8 @@ class Ledger:
             frame = self.frames[taken.hash]
             if not taken.on_air:
                 frame.off_air = taken
-                continue
+                if not frame.camera.paired:
+                    continue
             frame.taken = taken
             by_position[frame.camera.name, taken.run, taken.position] = frame
         self.ack_times[machine.name] = sorted(saved.at for saved in of_kind(Saved, rows))
@@ -213,6 +214,12 @@ class View:
 
     @cached_property
     def subscribed_gops(self) -> list[tuple[list[Frame], list[Frame]]]:
+        """A live output hears of only one of a camera's two sources, so such a camera is judged by its exposures."""
+        return [(gop, inside) for gop, inside in self.gops_of_any_source
+                if self.output.complete or not gop[0].camera.paired]
+
+    @cached_property
+    def gops_of_any_source(self) -> list[tuple[list[Frame], list[Frame]]]:
         """Each GOP that a subscription touches, with its frames that are certainly inside."""
         return [(gop, inside) for camera, start, end in self.subscriptions() for gop in self._gops.get(camera, [])
                 if (inside := [frame for frame in gop if start + frame.doubt <= frame.instant < end - frame.doubt])]

@@ -12,7 +12,7 @@ LINE_START = b'{"group":'
 
 
 def watch_arguments(folder: Path, output: Output) -> list[str]:
-    arguments = ["watch", "--json", "--heartbeats", "--name", output.name]
+    arguments = ["--json", "--heartbeats", "--name", output.name]
     if output.auto_delay:
         arguments += ["--delay", "auto"]
     elif output.delay != DEFAULT_DELAY:

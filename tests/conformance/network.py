@@ -1,18 +1,22 @@
 """Where a run's processes live: on loopback, or each host in a network namespace behind a router that can cut it."""
 import subprocess
 import sys
+from pathlib import Path
 
 from ..support.ports import claim_port
+from .plan import NETWORKS
 
 # A child must not outlive a runner that is killed outright.
 DIES_WITH_PARENT = ["setpriv", "--pdeathsig", "KILL"]
 OWN_NAMESPACES = ["unshare", "--user", "--map-root-user", "--net"]
 NODE_PORT = 7400
+SUBNETS = ("192.0.2", "198.51.100")
 DEVICE_SETTINGS = "arp off txqueuelen 10000 up mtu"
 LARGE_MTU = 60000  # It spares the cores.
 ORDINARY_MTU = 1500
 TRICKLE = "tbf rate 4mbit burst 64k limit 256k"
 BYTES_A_MS_FOR_A_MBPS = 125
+FORWARD = "echo 1 > /proc/sys/net/ipv4/ip_forward"
 SHARED_MAC = "address 02:00:00:00:00:01"
 
 
@@ -24,11 +28,30 @@ def shell(script: str, prefix: list[str] | None = None) -> None:
     subprocess.run([*(prefix or []), "sh", "-ec", script], check=True)
 
 
+def new_cable(one_end: str, other_end: str) -> str:
+    return f"ip link add name {one_end} {SHARED_MAC} type veth peer name {other_end} {SHARED_MAC}"
+
+
+def on_second_network(address: str) -> str:
+    return address.replace(*SUBNETS)
+
+
+def bytes_sent_to(host: str) -> int:
+    devices = (line.split(":") for line in Path("/proc/self/net/dev").read_text().splitlines()[2:])
+    return next(int(counters.split()[8]) for device, counters in devices if device.strip() == f"to-{host}")
+
+
 class Network:
     """Loopback, which needs no privilege and cannot be cut."""
 
     def add_host(self, host: str, round_trip: int = 0, loss: float = 0, ordinary: bool = False,
                  jitter: int = 0) -> None:
+        pass
+
+    def add_host_behind(self, host: str, router: str) -> None:
+        pass
+
+    def cut_network(self, network: str, senders: list[str]) -> None:
         pass
 
     def node_address(self, host: str, place: int = 0) -> str:
@@ -60,28 +83,46 @@ class Network:
 class Namespaces(Network):
     """This process's own namespace is the router. It has no way out."""
 
-    def __init__(self) -> None:
+    def __init__(self, two_networks: bool = False) -> None:
+        self._two_networks = two_networks
         self._addresses: dict[str, str] = {}
         self._holders: dict[str, subprocess.Popen[bytes]] = {}
         self._rules: dict[str, list[str]] = {}
         self._mtus: dict[str, int] = {}
-        shell("echo 1 > /proc/sys/net/ipv4/ip_forward")
+        shell(FORWARD)
 
     def add_host(self, host: str, round_trip: int = 0, loss: float = 0, ordinary: bool = False,
                  jitter: int = 0) -> None:
         """An `ordinary` or lossy path has packets of the usual size."""
-        mtu = self._mtus[host] = ORDINARY_MTU if ordinary or loss else LARGE_MTU
-        address = self._addresses.setdefault(host, f"192.0.2.{len(self._addresses) + 1}")
-        holder = self._holders[host] = self._start(["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"])
+        self._open_namespace(host, ORDINARY_MTU if ordinary or loss else LARGE_MTU)
         if round_trip or loss:
             self._start([*python_module("delay_line"), str(round_trip // 2), str(jitter), str(loss), f"to-{host}",
                          "cable"])
         else:
-            shell(f"ip link add name to-{host} {SHARED_MAC} type veth peer name cable {SHARED_MAC}")
-        shell(f"ip link set dev cable netns {holder.pid}; ip link set dev to-{host} {DEVICE_SETTINGS} {mtu};"
-              f"ip route add {address} dev to-{host}")
-        shell(f"ip link set dev lo up; ip address add {address}/24 dev cable;"
-              f"ip link set dev cable {DEVICE_SETTINGS} {mtu}", self.enter(host))
+            shell(new_cable(f"to-{host}", "cable"))
+        self._plug_in(host, f"to-{host}", "cable", self._addresses[host])
+        if self._two_networks:
+            shell(new_cable(f"to2-{host}", "cable2"))
+            self._plug_in(host, f"to2-{host}", "cable2", on_second_network(self._addresses[host]))
+
+    def add_host_behind(self, host: str, router: str) -> None:
+        """Hosts behind one router are near each other, and share its path to the rest."""
+        self._open_namespace(host, self._mtus[router])
+        shell(f"{FORWARD}; {new_cable(f'to-{host}', 'branch')}", self.enter(router))
+        self._plug_in(host, f"to-{host}", "branch", self._addresses[host], self.enter(router))
+        shell(f"ip route add {self._addresses[host]} dev to-{router}")
+
+    def _open_namespace(self, host: str, mtu: int) -> None:
+        self._mtus[host] = mtu
+        self._addresses.setdefault(host, f"{SUBNETS[0]}.{len(self._addresses) + 1}")
+        self._holders[host] = self._start(["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"])
+
+    def _plug_in(self, host: str, port: str, card: str, address: str, router: list[str] | None = None) -> None:
+        settings = f"{DEVICE_SETTINGS} {self._mtus[host]}"
+        shell(f"ip link set dev {card} netns {self._holders[host].pid}; ip link set dev {port} {settings};"
+              f"ip route add {address} dev {port}", router)
+        shell(f"ip link set dev lo up; ip address add {address}/24 dev {card}; ip link set dev {card} {settings}",
+              self.enter(host))
 
     def node_address(self, host: str, place: int = 0) -> str:
         return f"{self._addresses[host]}:{NODE_PORT + place}"
@@ -95,6 +136,12 @@ class Namespaces(Network):
     def cut_between(self, host: str, others: list[str]) -> None:
         self._block(host, [f"from {self._addresses[one]} to {self._addresses[other]}"
                            for peer in others for one, other in ((host, peer), (peer, host))])
+
+    def cut_network(self, network: str, senders: list[str]) -> None:
+        """With no `senders`, it drops everyone's packets."""
+        sources = [self._addresses[host] for host in senders] or [f"{SUBNETS[0]}.0/24"]
+        self._block(network, [f"from {source if network == NETWORKS[0] else on_second_network(source)}"
+                              for source in sources])
 
     def throttle(self, host: str, on: bool) -> None:
         """Slows what the host sends."""
@@ -110,6 +157,8 @@ class Namespaces(Network):
 
     def _block(self, host: str, rules: list[str]) -> None:
         self.heal(host)
+        if self._two_networks and host not in NETWORKS:
+            rules = [*rules, *map(on_second_network, rules)]
         self._rules[host] = rules
         shell(";".join(f"ip rule add {rule} blackhole" for rule in rules))
 
@@ -119,7 +168,7 @@ class Namespaces(Network):
 
     def forget_connections(self, host: str) -> None:
         """Gives the host a new network stack, as a reboot does. No peer is told."""
-        shell(f"ip link delete dev to-{host}")
+        shell(f"ip link delete dev to-{host}" + f"; ip link delete dev to2-{host}" * self._two_networks)
         self._holders[host].kill()
         self._holders[host].wait()
         self.add_host(host)

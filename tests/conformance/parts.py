@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from .faults import CONDUCTOR
 from .paths import BRIEF_OUTAGE_S
-from .plan import SEATS, Event, Machine, Output, Plan
+from .plan import NETWORKS, RECORD, RELAYS, SEATS, SHORT_DELAY, Event, Machine, Output, Plan
 from .wire import MS
 from .workload import Workload
 
@@ -21,6 +21,9 @@ ORDINARY_JITTER = 2 * MS
 FULL_MBPS = 240
 FULL_HISTORY_S = 22
 SEGMENTS_IN_USE_GB = 0.14
+QUICK_BUFFERS = (5 * MS, 30 * MS)
+HEAVY_MBPS = (250, 100, 100)
+LINE_ROUND_TRIP = 40 * MS
 
 
 def show(name: str, seed: int, duration_s: float, events: list[Event], machines: int = 6, cameras_each: int = 8,
@@ -293,6 +296,112 @@ def replays(seed: int) -> Plan:
     return plan
 
 
+def racks(seed: int) -> Plan:
+    """Nine nodes stand in three racks. One rack loses power, and then each returns empty. The show is replayed."""
+    plan = show("racks", seed, 56, [Event("lose_rack", "rack-b", 3, 6), Event("renew_racks", "cluster", 18, 2)],
+                machines=4, cameras_each=6, mbps=40, switchers=0)
+    plan.outputs.append(Workload.whole_replay(plan))
+    return replace(plan, nodes_in_a_rack=3, aims=("ready", "two racks"))
+
+
+def networks(seed: int) -> Plan:
+    """Each of two networks dies, once with a node's power loss on top. Then one loses a direction, and one flaps."""
+    first, second = NETWORKS
+    plan = show("networks", seed, 54, [
+        Event("lose_network", first, 3, 5), Event("lose_network", second, 13, 13),
+        Event("power_loss", CONDUCTOR, 16, 3), Event("lose_direction", first, 32, 4),
+        *(Event("lose_network", second, 42 + 1.5 * turn, 0.7) for turn in range(5)),
+    ], machines=4, cameras_each=6, mbps=60, switchers=0)
+    plan.machines[-1].round_trip = 0
+    return replace(plan, two_networks=True, aims=("recorders go on",))
+
+
+def quick(seed: int) -> Plan:
+    """Switchers cut local cameras 100 ms after capture, while one node at a time fails."""
+    plan = show("quick", seed, 36, [
+        Event("power_loss", CONDUCTOR, 4, 3), Event("pause", "b", 13, 2), Event("cut", "c", 20, 3),
+        Event("restart", "a", 28),
+    ], machines=4, cameras_each=6, mbps=60, switchers=0)
+    draw = Workload(seed, plan.duration_s).random
+    cameras = [plan.cameras()[0], *plan.machines[1].cameras, *plan.machines[2].cameras]
+    for camera in cameras:
+        camera.buffer, camera.b_frames = draw.randint(*QUICK_BUFFERS), 0
+    names = [camera.name for camera in cameras]
+    plan.outputs = [output for output in plan.outputs if not output.plain] + [
+        Output("cutter", names, plain=False, delay=SHORT_DELAY),
+        Output("plain-cutter", names[1:], plain=True, delay=SHORT_DELAY)]
+    return replace(plan, aims=("short delay",))
+
+
+def site(seed: int) -> Plan:
+    """Four outputs share a line behind two relays. Each relay in turn dies, hangs and loses power, and a node too."""
+    faults = itertools.product(["kill", "pause", "power_loss"], RELAYS)
+    plan = show("site", seed, 54, [*(Event(kind, relay, 3 + 7 * turn, 3) for turn, (kind, relay) in enumerate(faults)),
+                                   Event("power_loss", CONDUCTOR, 45, 3)],
+                machines=4, cameras_each=4, mbps=30, switchers=0)
+    plan.outputs += [Output(f"far{number}", plan.outputs[0].cameras[number:], plain=False, own_host=True, at_site=True,
+                            round_trip=LINE_ROUND_TRIP) for number in range(4)]
+    return replace(plan, line_round_trip=LINE_ROUND_TRIP, aims=("behind relays", "one copy"))
+
+
+def standby(seed: int) -> Plan:
+    """Two machines encode the same cameras. Whichever is on air dies, is cut off or hangs, or is told to give way."""
+    plan = show("standby", seed, 52, [
+        Event("kill", "m2", 5, 2), Event("cut", "standby", 17, 4), Event("power_loss", CONDUCTOR, 24, 3),
+        Event("pause", "m2", 32, 3), Event("on_air", "m2", 43),
+    ], machines=4, cameras_each=4, mbps=30, switchers=0)
+    draw = Workload(seed, plan.duration_s).random
+    for camera in plan.machines[2].cameras:
+        camera.paired, camera.buffer = True, min(camera.buffer, 300 * MS)
+    twins = [replace(camera, buffer=draw.randint(10 * MS, 300 * MS)) for camera in plan.machines[2].cameras]
+    plan.machines.append(Machine("standby", twins, clock_offset_s=draw.randrange(10**6), standby=True))
+    return replace(plan, aims=("standby",))
+
+
+def rolling(seed: int) -> Plan:
+    """Every node, agent, gateway and recorder is restarted in turn, twice."""
+    plan = show("rolling", seed, 72, [Event("roll", "cluster", 2)], machines=3, cameras_each=6, mbps=60, switchers=0)
+    plan.outputs.append(Workload.whole_replay(plan))
+    return replace(plan, aims=("ready",))
+
+
+def files(seed: int) -> Plan:
+    """`record` dies and hangs while machines and nodes fail, and is behind at the end. A key has a least delay."""
+    plan = show("files", seed, 36, [
+        Event("cut", "m1", 3, 12), Event("kill", RECORD, 6, 3), Event("power_loss", CONDUCTOR, 10, 3),
+        Event("kill", RECORD, 15.5, 0.2), Event("peek", "partner", 18), Event("kill", "m2", 20, 1),
+        Event("wipe", "b", 22, 1), Event("cut", "m0", 31, 11), Event("pause", RECORD, 34, 12),
+        Event("pack_up", "cluster", 39),
+    ], machines=4, cameras_each=4, mbps=40, switchers=0)
+    plan.outputs.append(Output("partner", plan.outputs[0].cameras, plain=False, complete=True, least_delay_s=6))
+    return replace(plan, records=True, aims=("in files", "safe", "least delay"))
+
+
+def heavy(seed: int) -> Plan:
+    """Cameras of up to 250 Mbps, through a node's power loss and a cut of their machine."""
+    plan = show("heavy", seed, 20, [Event("power_loss", CONDUCTOR, 4, 3), Event("cut", "m2", 12, 2)],
+                machines=4, cameras_each=4, mbps=sum(HEAVY_MBPS), switchers=0)
+    for camera in plan.cameras():
+        camera.mbps = 2
+    for camera, mbps in zip([plan.cameras()[0], *plan.machines[2].cameras], HEAVY_MBPS):
+        camera.mbps = mbps
+    plan.outputs = [output for output in plan.outputs if not output.plain or output.name == "plain0"]
+    return plan
+
+
+def churn(seed: int) -> Plan:
+    """An output is killed every 0.3 s, and an agent every 0.7 s. The others must not notice."""
+    plan = show("churn", seed, 40, [], machines=7, cameras_each=4, mbps=200, switchers=0)
+    plan.outputs = [output for output in plan.outputs if not output.plain]
+    victims = [Output(f"victim{number}", plan.outputs[0].cameras[:12], plain=False, complete=number % 2 == 1,
+                      keeps_cursor=True) for number in range(6)]
+    for names, apart_s in ([victim.name for victim in victims], 0.3), (["m2", "m3", "m4", "m5"], 0.7):
+        plan.events += [Event("churn", name, 2 + apart_s * turn, apart_s * len(names))
+                        for turn, name in enumerate(names)]
+    plan.outputs += victims
+    return plan
+
+
 def upgrade(seed: int) -> Plan:
     """The show begins on an earlier release. This one goes on from its keys, rings and cursors."""
     plan = show("upgrade", seed, 44, [Event("upgrade", "cluster", 17), Event("blackout", "cluster", 18, 1)],
@@ -321,5 +430,6 @@ def across(seed: int) -> Plan:
 
 LONG: list[Callable[[int], Plan]] = [
     clients, disks, full, handovers, nodes, outage, halves, majority, overlap, wipes, limits, links, gateways, spool,
-    renewal, impostor, lossy, narrow, tight, replays, expelled, ending]
-PARTS = {part.__name__: part for part in (*LONG, upgrade, load, short, across)}
+    renewal, impostor, lossy, narrow, tight, replays, expelled, racks, networks, site, standby, rolling, files, ending]
+ALONE = ("quick", "heavy", "churn", "load")  # Each needs the cores to itself.
+PARTS = {part.__name__: part for part in (*LONG, upgrade, quick, heavy, churn, load, short, across)}

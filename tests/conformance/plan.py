@@ -8,6 +8,11 @@ LOCAL_GATEWAY = "gateway"
 TCP_GATEWAYS = ("gateway1", "gateway2")
 GATEWAYS = (LOCAL_GATEWAY, *TCP_GATEWAYS)
 SEATS = ("a", "b", "c")
+NETWORKS = ("network1", "network2")
+RELAYS = ("relay1", "relay2")
+LINE = "line"  # Between the nodes and the distant site.
+RECORD = "record"
+SHORT_DELAY = 100 * MS
 KEYFRAME_WEIGHT = 6
 
 
@@ -29,6 +34,7 @@ class Camera:
     wrap_bits: int
     declared: bool = False  # Its encoder says whether it is genlocked.
     spare: bool = False
+    paired: bool = False  # It is one of two sources, of which one stands by.
     restarts_s: list[float] = field(default_factory=list)
     stalls_s: list[tuple[float, float]] = field(default_factory=list)
     doubts_s: list[tuple[float, float]] = field(default_factory=list)
@@ -66,6 +72,7 @@ class Machine:
     backlog_mb: int | None = None
     loss: float = 0  # The share of packets that its path loses, each way.
     jitter: int = 0  # Each way. The round trip includes it.
+    standby: bool = False
 
 
 @dataclass
@@ -88,6 +95,8 @@ class Output:
     own_host: bool = False  # It is not in the studio, and has the path below.
     round_trip: int = 0
     loss: float = 0
+    at_site: bool = False  # Its host is behind the line, beside the relays.
+    least_delay_s: int = 0  # That of its key.
     states_importance: bool = False  # It names its cameras in the opposite order.
     changes: list[tuple[float, list[str], list[str]]] = field(default_factory=list)  # when, add, drop
 
@@ -117,6 +126,17 @@ class Plan:
     not_before: int = 0  # The true time before which capture does not start.
     aims: tuple[str, ...] = ()  # Checks that must have had something to judge.
     own_keys: bool = False  # Each node has a key of its own.
+    nodes_in_a_rack: int = 0  # Each seat has a rack with this many, if there are racks.
+    two_networks: bool = False
+    line_round_trip: int = 0  # To a distant site, if there is one.
+    records: bool = False  # `record` writes every camera to files.
+
+    def nodes(self) -> list[str]:
+        return [*SEATS, *(f"{seat}{place + 1}" for seat in SEATS for place in range(1, self.nodes_in_a_rack))]
+
+    def rack_of(self, node: str) -> str:
+        """A node with no rack is alone on its host."""
+        return f"rack-{node[0]}" if self.nodes_in_a_rack else node
 
     def cameras(self) -> list[Camera]:
         return [camera for machine in self.machines for camera in machine.cameras]

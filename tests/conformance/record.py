@@ -148,6 +148,16 @@ class Expelled(NamedTuple):
     held: Holdings
 
 
+class Carried(NamedTuple):
+    """The bytes that the line to the distant site carried toward it, headers and all."""
+    size: int
+
+
+class Filed(NamedTuple):
+    """What the files of `record` held when its power was pulled: each frame's camera and hash."""
+    frames: list[tuple[str, int]]
+
+
 class Peak(NamedTuple):
     """The most memory that a node's process held, in bytes."""
     node: str
@@ -155,7 +165,7 @@ class Peak(NamedTuple):
 
 
 Row = (Sent | Taken | Saved | Group | Timed | LookedUp | Asked | Moved | Fault | Audit | Trial | Repaired | Ready
-       | Expelled | Peak)
+       | Expelled | Carried | Filed | Peak)
 RUNNER = "runner"
 PLAN_FILE = "plan.pickle"
 

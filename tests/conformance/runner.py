@@ -7,8 +7,9 @@ from pathlib import Path
 
 from .cue import Cue, Progress
 from .faults import Faults, Steps, until
-from .plan import GATEWAYS, SEATS, nanoseconds
-from .record import Fault, load_plan
+from .network import bytes_sent_to
+from .plan import GATEWAYS, LINE, RECORD, RELAYS, nanoseconds
+from .record import Carried, Fault, load_plan
 from .stage import Stage
 from .starvation import StarvationMeter
 from .watch_link import PATIENCE
@@ -41,6 +42,8 @@ class Runner:
         steps += [self._start_at(machine.name, 0) for machine in plan.machines if machine.cameras[0].spare]
         self._together([*steps, until(cue.time_of(plan.duration_s + WIND_DOWN_S))])
         self._together([self._let_recorders_finish()])
+        if plan.line_round_trip:
+            self._stage.rows.write(Carried(bytes_sent_to(LINE)))
         for name in set(self._stage.processes) - set(self._stage.addresses):
             self._stage.stop(name).wait()
         if self._own_nodes:
@@ -51,7 +54,9 @@ class Runner:
         clients = [machine.name for machine in self._plan.machines if not machine.cameras[0].spare]
         clients += [output.name for output in self._plan.outputs if output.start_s is None]
         gateways = GATEWAYS if any(output.plain for output in self._plan.outputs) else ()
-        for name in [*(SEATS if self._own_nodes else ()), *gateways, *clients]:
+        nodes = self._plan.nodes() if self._own_nodes else []
+        relays = RELAYS if self._plan.line_round_trip else ()
+        for name in [*nodes, *gateways, *relays, *[RECORD] * self._plan.records, *clients]:
             self._stage.start(name)
         # A recorder waits for cameras that are open, so it has no group until they have frames.
         never_ready = {output.name for output in self._plan.outputs if output.complete}
@@ -91,8 +96,12 @@ class Runner:
             else:
                 self._stage.rows.write(Fault("crashed", name, now(), now()))
                 del self._stage.processes[name]
+        for name, helper in list(self._stage.helpers.items()):
+            if helper.poll() is not None:
+                self._stage.rows.write(Fault("crashed", f"the client of {name}", now(), now()))
+                del self._stage.helpers[name]
         for output in self._plan.outputs:
-            if (reader := self._stage.helpers.get(output.name)) and reader.poll() is None:
+            if reader := self._stage.helpers.get(output.name):
                 self._meter.sample(output.name, reader.pid)
 
 

@@ -1,4 +1,5 @@
 """Starts and stops a run's processes: real nodes, agents and gateways, and this suite's clients."""
+import json
 import random
 import re
 import signal
@@ -7,14 +8,16 @@ from pathlib import Path
 from typing import IO
 
 from .library_client import watch_arguments
-from .network import DIES_WITH_PARENT, Namespaces, Network, python_module
-from .plan import LOCAL_GATEWAY, SEATS, TCP_GATEWAYS, Machine, Output, Plan
+from .network import DIES_WITH_PARENT, Namespaces, Network, on_second_network, python_module
+from .plan import LINE, LOCAL_GATEWAY, RECORD, RELAYS, SEATS, TCP_GATEWAYS, Machine, Output, Plan
 from .record import RUNNER, Asked, Peak, Writer
+from .take import TAKE
 from .tls import ROLES
 from .wire import now
 
 STUDIO = "studio"
 EARLIER_PROGRAM = "earlier"  # A link in the run's folder, if the show begins on an earlier release.
+LATER_PROGRAM = "later"  # The same, if it is upgraded on air.
 DECLARED_ASYMMETRY_MS = 3
 PIPE_BYTES = 1 << 20
 Process = subprocess.Popen[bytes]
@@ -27,13 +30,14 @@ def peak_memory(process: Process) -> int:
 
 class Stage:
     def __init__(self, program: Path, folder: Path, plan: Plan, remote_nodes: list[str]) -> None:
-        self._programs = [folder / EARLIER_PROGRAM, program] if (folder / EARLIER_PROGRAM).exists() else [program]
-        self.key_files: dict[str, Path] = {}  # Of the nodes that have their own.
+        self._tested = program
+        self.use_release(folder / EARLIER_PROGRAM)
+        self.key_files: dict[str, Path] = {}  # Of the nodes and outputs that have their own.
         self.folder = folder
         self.plan = plan
         self.rows = Writer(folder, RUNNER)
         self.random = random.Random(plan.seed)
-        self.network = Namespaces() if plan.namespaces else Network()
+        self.network = Namespaces(plan.two_networks) if plan.namespaces else Network()
         self.addresses = dict(zip(SEATS, remote_nodes))
         self.processes: dict[str, Process] = {}
         self.helpers: dict[str, Process] = {}  # A machine's encoders, or the reader of an output's printout.
@@ -45,33 +49,42 @@ class Stage:
         for machine in plan.machines:
             self.network.add_host(machine.name, machine.round_trip, machine.loss, machine.name in narrowed,
                                   machine.jitter)
+        if plan.line_round_trip:
+            self.network.add_host(LINE, plan.line_round_trip, ordinary=True)
+            for relay in RELAYS:
+                self.network.add_host_behind(relay, LINE)
         for output in plan.outputs:
-            if output.own_host:
+            if output.at_site:
+                self.network.add_host_behind(output.name, LINE)
+            elif output.own_host:
                 self.network.add_host(output.name, output.round_trip, output.loss, ordinary=True)
-        for seat in SEATS[len(remote_nodes):]:
-            self.add_node(seat)
+        for node in plan.nodes()[len(remote_nodes):]:
+            self.add_node(node)
         if plan.namespaces:
-            subprocess.run([self._programs[0], "init", folder], stdout=subprocess.DEVNULL, check=True)
+            subprocess.run([self._program, "init", folder], stdout=subprocess.DEVNULL, check=True)
         for seat in SEATS if plan.own_keys else ():
-            self.issue_node_key(seat, f"own-{seat}")
+            self.issue_key(seat, f"own-{seat}", "node")
+        for output in plan.outputs:
+            if output.least_delay_s:
+                self.issue_key(output.name, output.name, "output", "--least-delay-s", str(output.least_delay_s))
 
-    def issue_node_key(self, node: str, name: str) -> None:
-        subprocess.run(self.key_command("issue", name, "--role", "node"), stdout=subprocess.DEVNULL, check=True)
-        self.key_files[node] = self.folder / "keys" / f"{name}.key"
+    def issue_key(self, holder: str, name: str, role: str, *limits: str) -> None:
+        subprocess.run(self.key_command("issue", name, "--role", role, *limits), stdout=subprocess.DEVNULL, check=True)
+        self.key_files[holder] = self.folder / "keys" / f"{name}.key"
 
     def key_command(self, action: str, *arguments: str) -> list[str]:
         program, key, *settings = self._product(STUDIO, "key")
         return [program, key, action, *settings, *arguments]
 
-    def revoke(self, name: str) -> Process:
-        return self._spawn(STUDIO, "commands", self.key_command("revoke", name))
+    def key(self, action: str, *arguments: str) -> Process:
+        return self._spawn(STUDIO, "commands", self.key_command(action, *arguments))
 
     def old_recording_client(self) -> Process:
-        return self.client(STUDIO, "recording", "old", *(str(program.resolve()) for program in self._programs))
+        return self.client(STUDIO, "recording", "old", str(self._program.resolve()), str(self._tested))
 
-    def upgrade(self) -> None:
-        """Processes that start from now on run the program under test."""
-        del self._programs[:-1]
+    def use_release(self, link: Path | None = None) -> None:
+        """Processes that start from now on run that program, or the one under test if there is none."""
+        self._program = link if link and link.exists() else self._tested
 
     def add_node(self, node: str) -> None:
         self.network.add_host(node, self.plan.node_round_trip)
@@ -83,6 +96,10 @@ class Stage:
     def start(self, name: str) -> None:
         if name in self.gateways:
             return self._start_gateway(name)
+        if name in RELAYS:
+            return self._start_relay(name)
+        if name == RECORD:
+            return self._start_record()
         for machine in self.plan.machines:
             if machine.name == name:
                 return self._start_machine(machine)
@@ -129,12 +146,21 @@ class Stage:
         """Every setting that is not written here keeps its default."""
         for seat in SEATS:
             settings += f'[[seats]]\nname = "{seat}"\naddress = "{self.addresses[seat]}"\n'
+            if self.plan.two_networks:
+                settings += f'second_address = "{on_second_network(self.addresses[seat])}"\n'
         settings += "[keys]\n" + "".join(f'{key.stem} = "{key}"\n' for key in (self.folder / "keys").glob("*.key")
                                          if key.stem in ROLES)
         path = self.folder / f"{name}.toml"
         if not path.exists():
             path.write_text(settings)
-        return [str(self._programs[0]), subcommand, "--settings", str(path), *arguments]
+        return [str(self._program), subcommand, "--settings", str(path), *arguments]
+
+    def own_key(self, holder: str) -> list[str]:
+        return ["--key", str(self.key_files[holder])] if holder in self.key_files else []
+
+    def _product_at_site(self, *arguments: str) -> list[str]:
+        relays = json.dumps([self.network.node_address(relay) for relay in RELAYS])
+        return self._product(LINE, *arguments, settings=f"[site]\nrelays = {relays}\n")
 
     def _own_clock(self, offset_s: int) -> list[str]:
         return ["unshare", "--time", f"--monotonic={offset_s}"] if self.plan.namespaces else []
@@ -142,8 +168,9 @@ class Stage:
     def start_node(self, node: str, host: str) -> None:
         command = self._product(node, "node", "--name", node, "--listen", self.addresses[host],
                                 "--data", str(self.ring(node).parent.parent))
-        if node in self.key_files:
-            command += ["--key", str(self.key_files[node])]
+        command += self.own_key(node)
+        if self.plan.nodes_in_a_rack:
+            command += ["--rack", self.plan.rack_of(node)]
         if self.plan.ring_gb:
             command += ["--ring-gb", f"{self.plan.ring_gb:.1f}"]
         if not self.plan.namespaces:
@@ -154,14 +181,23 @@ class Stage:
         listen = "unix:" * (name == LOCAL_GATEWAY) + self.gateways[name]
         self.processes[name] = self._spawn(STUDIO, name, self._product(STUDIO, "gateway", "--listen", listen))
 
+    def _start_relay(self, name: str) -> None:
+        self.processes[name] = self._spawn(name, name, self._product_at_site("relay"))
+
+    def _start_record(self) -> None:
+        command = self._product(STUDIO, "record", "*", "--to", str(self.folder / TAKE))
+        self.processes[RECORD] = self._spawn(STUDIO, RECORD, command)
+
     def _start_machine(self, machine: Machine) -> None:
         name, socket = machine.name, str(self.folder / f"{machine.name}.sock")
         settings = f"[agent]\nbacklog_mb = {machine.backlog_mb}\n" if machine.backlog_mb else ""
         if machine.round_trip and not machine.undeclared:
             settings += f"[clock]\ndeclared_asymmetry_ms = {DECLARED_ASYMMETRY_MS}\n"
         command = self._product(name, "agent", "--name", name, "--socket", socket, settings=settings)
-        if len(self._programs) == 1:  # The first release has no spool.
+        if self._program.name != EARLIER_PROGRAM:  # The first release has no spool.
             command += ["--data", str(self.folder / name)]
+        if machine.standby:
+            command += ["--standby-for", "*"]
         self.processes[name] = self._spawn(name, name, self._own_clock(machine.clock_offset_s) + command)
         if name not in self.helpers:
             self.helpers[name] = self.client(name, "encoders", name, socket)
@@ -175,6 +211,7 @@ class Stage:
         if name not in self.helpers:  # The reader outlives a restart, so that its own start is not timed.
             Writer(self.folder, name).write(Asked(now(), output.cameras, []))
             self.helpers[name] = self.client(STUDIO, "library", name, stdin=subprocess.PIPE)
-        command = self._product(STUDIO, *watch_arguments(self.folder, output))
+        arguments = ["watch", *self.own_key(name), *watch_arguments(self.folder, output)]
+        command = self._product_at_site(*arguments) if output.at_site else self._product(STUDIO, *arguments)
         self.processes[name] = self._spawn(name if output.own_host else STUDIO, name, command,
                                            stdout=self.helpers[name].stdin)

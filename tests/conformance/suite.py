@@ -18,10 +18,10 @@ from .checker import check
 from .cue import Cue
 from .lateness import report
 from .network import DIES_WITH_PARENT, OWN_NAMESPACES, python_module
-from .parts import LONG, PARTS
+from .parts import ALONE, LONG, PARTS
 from .plan import SEATS, nanoseconds
 from .record import Fault, Record, Writer, load_plan, save_plan
-from .stage import EARLIER_PROGRAM
+from .stage import EARLIER_PROGRAM, LATER_PROGRAM
 from .store_reader import audit
 from .verdict import Verdict
 from .wire import now
@@ -39,6 +39,8 @@ def play(name: str, folder: Path, options: argparse.Namespace) -> None:
         (folder / "keys").symlink_to(options.keys.resolve())
     if name == "upgrade":
         (folder / EARLIER_PROGRAM).symlink_to(options.earlier.resolve())
+    if options.later:
+        (folder / LATER_PROGRAM).symlink_to(options.later.resolve())
     remote = options.nodes.split(",") if options.nodes else []
     runner = [*python_module("runner"), str(options.program.resolve()), str(folder.resolve()), *remote]
     subprocess.run((OWN_NAMESPACES if plan.namespaces else []) + DIES_WITH_PARENT + runner, check=True,
@@ -68,10 +70,10 @@ def play_and_check(name: str, folder: Path, options: argparse.Namespace) -> Verd
 
 def run(options: argparse.Namespace) -> Verdict:
     top = options.keep or Path(tempfile.mkdtemp(prefix="conformance-", dir="/var/tmp"))
-    names = options.parts or [*(part.__name__ for part in LONG), *["upgrade"] * bool(options.earlier), "load"]
+    names = options.parts or [*(part.__name__ for part in LONG), *["upgrade"] * bool(options.earlier), *ALONE]
     print(f"seed {options.seed}; records in {top}", file=sys.stderr, flush=True)
     verdict = Verdict()
-    for batch in [name for name in names if name != "load"], [name for name in names if name == "load"]:
+    for batch in [name for name in names if name not in ALONE], *([name] for name in names if name in ALONE):
         with ProcessPoolExecutor(options.jobs) as pool:
             for name, result in [(name, pool.submit(play_and_check, name, top / name, options)) for name in batch]:
                 verdict.add(name, result.result())
@@ -102,6 +104,7 @@ def main() -> int:
     parser.add_argument("parts", nargs="*", metavar="PART",
                         help=f"of {', '.join(PARTS)}; default: all but the last two")
     parser.add_argument("--earlier", type=Path, metavar="PROGRAM", help="an earlier release, which `upgrade` needs")
+    parser.add_argument("--later", type=Path, metavar="PROGRAM", help="a release that `rolling` goes to, and back from")
     parser.add_argument("--program", type=Path, default=Path("build/framealign"))
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: a new one")
     parser.add_argument("--jobs", type=int, help="parts at once",

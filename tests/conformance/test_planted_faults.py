@@ -6,9 +6,9 @@ from dataclasses import replace
 from .checker import check
 from .lateness import late_groups
 from .ledger import of_kind
-from .plan import DEFAULT_DELAY, SEATS, Camera, Event, Machine, Output, Plan
-from .record import (Asked, Audit, Expelled, Fault, Gap, Group, LookedUp, Moved, Peak, Ready, Record, Released,
-                     Repaired, Row, Saved, Sent, Taken, Timed, Trial)
+from .plan import DEFAULT_DELAY, SEATS, SHORT_DELAY, Camera, Event, Machine, Output, Plan
+from .record import (Asked, Audit, Carried, Expelled, Fault, Filed, Gap, Group, LookedUp, Moved, Peak, Ready, Record,
+                     Released, Repaired, Row, Saved, Sent, Taken, Timed, Trial)
 from .verdict import INCONCLUSIVE
 from .wire import MS, SECOND
 
@@ -85,6 +85,20 @@ class PlantedFaults(unittest.TestCase):
 
     def fault(self, kind: str, target: str, start_s: float, end_s: float) -> None:
         self.rows["runner"].append(Fault(kind, target, START + int(start_s * SECOND), START + int(end_s * SECOND)))
+
+    def change_to_standby(self, last_seq: int, first_seq: int) -> None:
+        """`right` becomes the standby of `left`. Only the live output is kept."""
+        left, right, slow = self.plan.machines[0].cameras
+        left.paired = True
+        self.plan.machines = [Machine("m", [left, slow]), Machine("standby", [left], standby=True)]
+        self.plan.outputs = self.plan.outputs[:1]
+        self.rows["m"] = encoder_rows(left) + encoder_rows(slow)
+        self.rows["standby"] = [row._replace(camera="left") for row in of_kind(Sent, encoder_rows(right))]
+        self.rows["standby"] += [Taken(digest("right", seq), RUN + 1, seq, seq, False) for seq in range(FRAMES)]
+        self.rows["standby"].append(Saved("left", RUN + 1, 0, FRAMES, 2 * START))
+        for seq in range(FRAMES):
+            self.group("live", seq).frames[:] = [released("left", seq)] * (seq <= last_seq) + [
+                Released("left", RUN + 1, seq, digest("right", seq))] * (seq >= first_seq)
 
     def test_the_flawless_record_passes(self) -> None:
         self.expect()
@@ -562,6 +576,79 @@ class PlantedFaults(unittest.TestCase):
         self.rows["runner"] += [Repaired("a", START, START + 31 * SECOND), Peak("a", 601_000_000)]
         self.rows["runner"].append(Ready("a", START, START + 31 * SECOND))
         self.expect("repaired", "memory", "ready")
+
+    def test_two_copies_in_one_rack(self) -> None:
+        self.plan.nodes_in_a_rack = 2
+        self.expect()
+        self.rows["audit"][1] = of_kind(Audit, self.rows["audit"])[1]._replace(node="a2")
+        self.expect("two racks")
+
+    def test_a_rack_and_a_network_that_are_down_excuse_nothing(self) -> None:
+        self.withhold("live", LAST_OF_GOP)
+        self.fault("lose_rack", "rack-a", 0, 6)
+        self.fault("lose_network", "network1", 0, 6)
+        self.expect("timely")
+
+    def test_a_frame_that_is_withheld_at_a_short_delay(self) -> None:
+        self.plan.outputs[0].delay = SHORT_DELAY
+        self.rows["m"] = [row._replace(at=row.capture + 30 * MS) if isinstance(row, Sent) and row.camera in LIVE
+                          else row for row in self.rows["m"]]
+        for seq in range(FRAMES):
+            self.put("live", self.group("live", seq)._replace(at=LEFT.exposure(seq) + SHORT_DELAY))
+        self.fault("power_loss", "a", 0, 6)
+        self.expect()
+        self.withhold("live", LAST_OF_GOP)
+        self.expect("short delay")
+
+    def test_a_relays_fault_excuses_only_frames_with_little_to_spare(self) -> None:
+        self.plan.outputs[0].at_site, self.plan.outputs[0].round_trip = True, 40 * MS
+        self.withhold("live", LAST_OF_GOP, "missed")
+        self.fault("kill", "relay1", 0, 6)
+        self.expect("behind relays")
+        self.edit_sent("left", LAST_OF_GOP, lambda sent: sent._replace(at=sent.capture + SECOND))
+        self.expect()
+        self.rows["runner"].clear()
+        self.expect("behind relays")
+
+    def test_a_line_that_carries_each_camera_twice(self) -> None:
+        self.rows["runner"] = [Carried(2_500_000)]
+        self.expect()
+        self.rows["runner"] = [Carried(4_500_000)]
+        self.expect("one copy")
+
+    def test_a_standby_may_cost_a_gop_only_when_its_source_fails(self) -> None:
+        self.change_to_standby(100, 110)
+        self.expect("standby")
+        self.fault("cut", "m", 2.11, 6)
+        self.expect()
+
+    def test_a_standby_that_takes_over_late(self) -> None:
+        self.change_to_standby(100, 120)
+        self.fault("cut", "m", 2.11, 6)
+        self.expect("standby")
+
+    def test_an_exposure_from_both_sources(self) -> None:
+        self.change_to_standby(110, 110)
+        self.expect("standby", "ordered")
+
+    def test_files_that_lack_or_repeat_or_alter_a_frame(self) -> None:
+        frames = [(camera, digest(camera, seq)) for camera in CAMERAS for seq in range(FRAMES)]
+        self.rows["take"] = [Filed(frames)]
+        self.expect()
+        for wrong in frames[1:], [*frames, frames[0]], [*frames, ("left", 0)]:
+            self.rows["take"] = [Filed(wrong)]
+            self.expect("in files")
+
+    def test_a_frame_that_is_younger_than_a_key_allows(self) -> None:
+        self.plan.outputs[1].least_delay_s = 1
+        self.expect()
+        self.put("recorder", self.group("recorder", 50)._replace(at=LEFT.exposure(50) + 999 * MS))
+        self.expect("least delay")
+
+    def test_reasons_that_need_a_fault_or_a_second_source(self) -> None:
+        for reason in "missed", "unavailable", "superseded":
+            self.group("live", 50).gaps[0] = Gap("slow", RUN, 50, 50, reason)
+            self.expect("true reasons")
 
     def test_a_part_that_misses_its_aim(self) -> None:
         self.plan.aims = ("moves",)

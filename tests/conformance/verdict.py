@@ -12,6 +12,7 @@ PROMISES = {
     "taken at once": "{checked:,} frames; longest wait for the agent to read one {worst} (limit 200 ms)",
     "acknowledged": "{checked:,} frames sent by working machines; slowest acknowledgement {worst}",
     "two disks": "{checked:,} checks of acknowledged frames on nodes restarted alone after a crash",
+    "two racks": "{checked:,} of those frames, each in two racks",
     "spooled": "{checked:,} frames that waited in an agent that was killed, and reached a recorder",
     "exactly once": "{checked:,} saved frames, each released or named in one gap",
     "true reasons": "{checked:,} frames in gaps, none blamed on a source that delivered",
@@ -21,6 +22,10 @@ PROMISES = {
     "timely": "{checked:,} frames that had to be released",
     "nothing fails": "{checked:,} frames with 60 to 120 ms to spare, while every node was well",
     "ordinary paths": "{checked:,} frames that had to be released across loss, distance or a brief outage",
+    "short delay": "{checked:,} frames with 60 ms to spare at a delay of 100 ms, through any node's fault",
+    "behind relays": "{checked:,} frames that had to reach a distant site, through any relay's fault",
+    "one copy": "the site's line carried {number}% of its cameras' bytes (limit 150%)",
+    "standby": "{checked:,} checks of cameras with two sources; longest freeze beyond a GOP {worst} (limit 100 ms)",
     "small links": "{checked:,} frames of the most important cameras, that had to cross a narrowed link",
     "shed": "{checked:,} checks that the other cameras are named as shed, and stay out",
     "no majority": "{checked:,} frames that had to be released by a lone node",
@@ -35,6 +40,8 @@ PROMISES = {
     "genlock": "{checked:,} exposures, each in one group",
     "four groups": "{checked:,} periods",
     "recorded": "{checked:,} saved frames at recorders, late and cut-off ones too",
+    "in files": "{checked:,} saved frames, each written once by `record` before `finish` returned",
+    "least delay": "{checked:,} checks that a key with a least delay gets nothing younger",
     "no guess": "{checked:,} doubted frames kept out of groups",
     "subscriptions": "{checked:,} requests; slowest {worst}",
     "one owner": "{checked:,} frames from a spare, kept off the air while the first agent lived",
@@ -46,7 +53,7 @@ PROMISES = {
     "overflow": "{checked:,} checks that only a full backlog drops frames, and that a gap says so",
     "expired": "{checked:,} frames named as expired, none too soon",
     "repaired": "{checked:,} wiped nodes; two copies again after at most {worst} (limit 30,000 ms)",
-    "ready": "{checked:,} nodes wiped with no wait but for /readyz, which took at most {worst}",
+    "ready": "{checked:,} nodes wiped or restarted with no wait but for /readyz, which took at most {worst}",
     "safe": "{checked:,} machines whose frames were all saved before `finish` returned",
     "shut out": "{checked:,} later frames, none on the disk of a node whose key was revoked",
     "memory": "{checked:,} node and gateway processes; largest {megabytes} (limit 600 MB)",
@@ -96,8 +103,8 @@ class Verdict:
     def _lines_of(self, promise: str) -> list[str]:
         breaches = self.breaches.get(promise, [])
         worst = self.worst.get(promise, 0)
-        figure = PROMISES[promise].format(
-            checked=self.checked[promise], worst=f"{worst / MS:,.1f} ms", megabytes=f"{worst / 1e6:.0f} MB")
+        figure = PROMISES[promise].format(checked=self.checked[promise], worst=f"{worst / MS:,.1f} ms", number=worst,
+                                          megabytes=f"{worst / 1e6:.0f} MB")
         if self.starved[promise]:
             figure += f"; {self.starved[promise]:,} more missed while a process waited for a core"
         state = f"BROKEN x{len(breaches)}" if breaches else "INCONCLUSIVE" if self.starved[promise] else "holds"

@@ -34,7 +34,9 @@ def watch_body(output: Output, attempt: int, cursor: bytes, waited: int = 0) -> 
     rewind = nanoseconds(output.rewind_s) + (waited if output.complete and not cursor else 0)
     options = pack("?q?qqq???", output.complete, output.delay, output.auto_delay, rewind, 0, PATIENCE,
                    output.decode_order, output.instant_picture, output.keep_unaligned)
-    return pack("I", attempt) + pack_names(output.cameras) + options + pack_str(cursor)
+    knows_all_reasons = not output.looks_up  # That one client keeps the first form of this message.
+    return (pack("I", attempt) + pack_names(output.cameras) + options + pack_str(cursor)
+            + pack("?", True) * knows_all_reasons)
 
 
 class WatchLink:

@@ -24,7 +24,7 @@ MOST_OPEN_LOOKUPS = 16
 READ_BYTES = 1 << 20
 INSTANCE = int.from_bytes(os.urandom(8), "little")
 GAP_REASONS = ("late", "awaiting_keyframe", "unsynced", "slow_output", "agent_overflow", "expired", "source_ended",
-               "lost", "shed")
+               "lost", "shed", "closed", "unavailable", "superseded", "missed")
 
 
 class Purpose(IntEnum):
@@ -126,6 +126,10 @@ class Fields:
 
     def numbers(self, layout: str) -> tuple[int, ...]:
         return struct.unpack("<" + layout, self._take(struct.calcsize("<" + layout)))
+
+    def flag(self, if_absent: bool) -> bool:
+        byte = self._take(1)
+        return bool(byte[0]) if byte else if_absent
 
     def raw(self) -> bytes:
         return self._take(self.numbers("I")[0])

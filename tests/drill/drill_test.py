@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import random
 import signal
 import subprocess
 import sys
@@ -59,14 +60,14 @@ def processes_in(folder: Path) -> list[str]:
     return names
 
 
-def packets_resent_by(drill: int, name: str) -> int:
+def count_at(drill: int, name: str, protocol: str, counter: str) -> int:
     """The kernel's count, for the network namespace of one of a drill's processes."""
     for child in Path(f"/proc/{drill}/task/{drill}/children").read_text().split():
         with contextlib.suppress(OSError):
             if Path(f"/proc/{child}/comm").read_text().strip() == name:
                 lines = Path(f"/proc/{child}/net/snmp").read_text().splitlines()
-                names, counts = (line.split() for line in lines if line.startswith("Tcp:"))
-                return int(counts[names.index("RetransSegs")])
+                names, counts = (line.split() for line in lines if line.startswith(f"{protocol}:"))
+                return int(counts[names.index(counter)])
     return 0
 
 
@@ -106,20 +107,38 @@ class Drill(unittest.TestCase):
         self.assertGreater((record / "output-0.csv").read_text().count("\nframe,"), 400)
         self.assertTrue(self.is_clean())
 
+    def test_nodes_can_have_cores_of_their_own(self) -> None:
+        cores = os.sched_getaffinity(0)
+        self.assertNotEqual(self.start_drill(f"cluster = {{node_cores = {len(cores)}}}\n{SHOW}").wait(PATIENCE_S), 0)
+        if len(cores) < 2:
+            self.skipTest("it takes two cores")
+        drill = self.start_drill(f"cluster = {{nodes = 1, node_cores = 1}}\n{SHOW}")
+        wait_until(lambda: {"node-0", "agent-0"} <= set(processes_in(self.rings)))
+        parts = {Path(f"/proc/{child}/comm").read_text().strip(): int(child)
+                 for child in Path(f"/proc/{drill.pid}/task/{drill.pid}/children").read_text().split()}
+        wait_until(lambda: os.sched_getaffinity(parts["node-0"]) == {max(cores)})
+        self.assertEqual(os.sched_getaffinity(parts["agent-0"]), cores - {max(cores)})
+        drill.send_signal(signal.SIGINT)
+        drill.wait(PATIENCE_S)
+
     def test_a_power_loss_with_keys_and_strangers(self) -> None:
         faults = event(1.5, "power_loss", "node:busiest", for_s=1, disk="old") + event(1, "kill", "output:1", for_s=1)
         self.verdict_of(self.start_drill(f"duration_s = 4\n[cluster]\ntls = true\n{SHOW}{faults}", "--strangers", 30))
 
     def test_a_distant_lossy_path_costs_nothing(self) -> None:
-        path = "rtt_ms = 20\nloss = 0.02\n"
-        far = f"[[machines]]\ncameras = 2\nbuffer_ms = 20\ndeclared_asymmetry_ms = 2\n{path}[[outputs]]\n{path}"
-        self.scenario.write_text(f"duration_s = 6\n{SHOW}{far}{event(2, 'power_loss', 'node:1', for_s=2)}")
+        path = "rtt_ms = 20\nloss = 0.02\njitter_ms = 0.2\nreordered = 0.02\n"
+        far = (f"[[machines]]\ncameras = 2\nbuffer_ms = 20\ndeclared_asymmetry_ms = 2\nloss_burst_ms = 5\n{path}"
+               f"[[outputs]]\n{path}[[outputs]]\nmode = 'complete'\n{path}")
+        seed = f"seed = {random.randrange(10**6)}\n"
+        print(seed, end="")
+        self.scenario.write_text(f"{seed}duration_s = 6\n{SHOW}{far}{event(2, 'power_loss', 'node:1', for_s=2)}")
         drill = self.start("drill", self.scenario, "--dir", self.rings, "--json", stderr=subprocess.PIPE)
         assert drill.stderr
         network = next(line for line in drill.stderr if line.startswith("network: "))
         print(network, end="")
         if "real packets" in network:
-            wait_until(lambda: packets_resent_by(drill.pid, "agent-2") > 20)
+            wait_until(lambda: sum(count_at(drill.pid, f"node-{n}", "Tcp", "RetransSegs") for n in range(3)) > 20)
+            wait_until(lambda: count_at(drill.pid, "output-2", "Udp", "InDatagrams") > 3000)  # by its lanes
         self.assertGreater(self.verdict_of(drill)["figures"]["timely"]["whole"], 2000)
 
     def test_a_crash_fails_the_drill(self) -> None:

@@ -6,9 +6,11 @@
 
 #include "testbed/explore/draw_blackouts.h"
 #include "testbed/explore/draw_edges.h"
+#include "testbed/explore/draw_networks.h"
 #include "testbed/explore/draw_racks.h"
 #include "testbed/explore/draw_recordings.h"
 #include "testbed/explore/draw_scale.h"
+#include "testbed/explore/draw_sites.h"
 
 namespace framealign::sim {
 namespace {
@@ -95,14 +97,23 @@ TEST(Draw, AShowWithRacksIsValidAndLosesWholeRacks) {
 }
 
 TEST(Draw, EveryEventMeetsEveryKindOfTargetThatItCan) {
-  std::set<std::pair<EventKind, TargetKind>> drawn;
-  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
-    for (const Event& event : draw_scenario(seed).events) drawn.emplace(event.kind, event.target.kind);
-    for (const Event& event : with_recordings(seed).events) {
-      if (event.target.kind == TargetKind::recording) drawn.emplace(event.kind, event.target.kind);
+  // A CPU must be sized to its show, which only scripts/measure-shortages and the kept scenarios do.
+  std::set<std::pair<EventKind, TargetKind>> drawn{{EventKind::slow_cpu, TargetKind::node}};
+  const auto note = [&](const Scenario& scenario, const auto& counts) {
+    for (const Event& event : scenario.events) {
+      if (counts(event)) drawn.emplace(event.kind, event.target.kind);
     }
-    for (const Event& event : with_edges(seed).events) {
-      if (event.kind == EventKind::unreadable_disk) drawn.emplace(event.kind, event.target.kind);
+  };
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    note(draw_scenario(seed), [](const Event& /*event*/) { return true; });
+    note(with_recordings(seed), [](const Event& event) { return event.target.kind == TargetKind::recording; });
+    note(with_edges(seed), [](const Event& event) { return event.kind == EventKind::unreadable_disk; });
+    for (Scenario scenario : {draw_scenario(seed), with_recordings(seed)}) {
+      draw_networks(scenario);
+      draw_sites(scenario);
+      note(scenario, [](const Event& event) {
+        return event.kind == EventKind::unplug || event.target.kind >= TargetKind::relay;
+      });
     }
   }
   for (size_t event = 0; event < kEventKindNames.size(); ++event) {

@@ -1,5 +1,5 @@
 #include "media/out/gap_index.h"
-#include "media/out/record_state.h"
+#include "media/out/record/record_state.h"
 
 // What a repeated `record` reads from its folder: record.state, of any release, and gaps.csv.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <atomic>
+#include <deque>
 #include <thread>
 
 #include "base/core/limits.h"
@@ -46,6 +48,33 @@ TEST_P(LinkTest, CarriesEverySizeIntactAndInOrder) {
   EXPECT_EQ(peer.link->queued_bytes(), 0);
 }
 
+TEST_P(LinkTest, ABusyNodeEchoesOnManyLinksInOrderWhileItDropsOthers) {
+  constexpr size_t kLinks = 40;
+  constexpr size_t kMessages = 12;
+  const auto payload = [](size_t index) { return noise(70'000 + index, index); };
+  std::deque<Peer> peers;
+  while (peers.size() < kLinks) {
+    peers.emplace_back(*client, server.address);
+    ASSERT_TRUE(run([&] { return server.peers.size() == peers.size(); }));
+  }
+  for (auto next = server.peers.begin(); next != server.peers.end(); std::advance(next, 2)) {
+    next->after_message = [&echo = *next, &neighbour = *std::next(next)] {
+      std::this_thread::sleep_for(500us);
+      echo.link->send(1, {}, echo.received.back().payload);
+      if (echo.received.size() == kMessages / 2) neighbour.link.reset();
+    };
+  }
+  for (size_t index = 0; index < kMessages; ++index) {
+    const Bytes sent = payload(index);
+    for (Peer& peer : peers) peer.link->send(1, {}, sent);
+    for (size_t link = 0; link < kLinks; link += 2) {
+      ASSERT_TRUE(run([&] { return peers[link].received.size() > index; }));
+      EXPECT_EQ(hash_of(peers[link].received[index].payload.view()), hash_of(sent.view()));
+    }
+  }
+  for (size_t link = 1; link < kLinks; link += 2) EXPECT_TRUE(run([&] { return peers[link].closed.has_value(); }));
+}
+
 TEST_P(LinkTest, AnAnswerThatNoEnvelopeHoldsEndsOnlyItsLink) {
   Peer peer(*client, server.address);
   ASSERT_TRUE(run([&] { return server.peers.size() == 1; }));
@@ -81,6 +110,30 @@ TEST_P(LinkTest, WorkerThreadsKeepEachLinksOrder) {
       ASSERT_EQ(hash_of(peer.received[index].payload.view()), hash_of(payload.view()));
     }
   }
+}
+
+TEST_P(LinkTest, ALinkThatWorkersWriteIsReadMeanwhile) {
+  constexpr size_t kLinks = 4;
+  constexpr size_t kMessages = 100;
+  const Bytes payload = noise(100'000, 1);
+  std::atomic<size_t> intact = 0;
+  const auto exchange = [&](RealHost& host, std::list<Peer>& side) {
+    for (Peer& peer : side) {
+      peer.after_message = [&] {
+        intact += hash_of(peer.received.back().payload.view()) == hash_of(payload.view()) ? 1 : 0;
+        peer.received.clear();
+      };
+      for (size_t index = 0; index < kMessages; ++index) peer.link->send(1, {}, payload);
+    }
+    run_until({&host}, [&] { return intact == 2 * kLinks * kMessages; });
+  };
+  std::list<Peer> peers;
+  while (peers.size() < kLinks) peers.emplace_back(*client, server.address);
+  ASSERT_TRUE(run([&] { return server.peers.size() == kLinks; }));
+  std::thread other_side([&] { exchange(*client, peers); });
+  exchange(*node, server.peers);
+  other_side.join();
+  EXPECT_EQ(intact, 2 * kLinks * kMessages);
 }
 
 TEST_P(LinkTest, DestroyingALinkSendsWhatWasQueued) {

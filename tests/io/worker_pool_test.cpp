@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include <atomic>
+#include <latch>
 
 namespace framealign::io {
 namespace {
@@ -12,9 +13,29 @@ TEST(WorkerPool, RunsEveryJobBeforeItFinishes) {
   std::atomic<int> done = 0;
   WorkerPool pool(4);
   for (int job = 0; job < 10'000; ++job) pool.hand_off([&] { ++done; });
-  pool.share(100, 3, [&](size_t /*index*/) { ++done; });
+  const auto count = [&](size_t /*index*/) { ++done; };
+  pool.share(100, 3, {count, count, count});
   pool.finish();
-  EXPECT_EQ(done, 10'100);
+  EXPECT_EQ(done, 10'200);
+}
+
+TEST(WorkerPool, SharingDoesNotWaitForAHelperThatIsHeldUp) {
+  std::latch helper_has_one(1);
+  std::latch may_go_on(1);
+  size_t finished = 0;
+  std::atomic<size_t> finished_late = 0;
+  const auto prepare = [&](size_t /*index*/) {
+    if (!WorkerPool::is_this_thread()) return helper_has_one.wait();
+    helper_has_one.count_down();
+    may_go_on.wait();
+  };
+  WorkerPool pool(1);
+  pool.share(10, 1, {prepare, [&](size_t) { ++finished; }, [&](size_t) { ++finished_late; }});
+  EXPECT_EQ(finished, 9U);
+  EXPECT_EQ(finished_late, 0U);
+  may_go_on.count_down();
+  pool.finish();
+  EXPECT_EQ(finished_late, 1U);
 }
 
 TEST(WorkerPool, StandsDownWhenTheProcessIsLeftOneCore) {

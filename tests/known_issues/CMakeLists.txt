@@ -48,6 +48,7 @@ known_issue(false_expired_after_blackouts 3 framealign sim ${CMAKE_CURRENT_SOURC
 known_issue(false_unavailable_among_many_faults 10 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/false_unavailable_among_many_faults.toml)
 known_issue(false_unsynced_after_blackouts 10 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/false_unsynced_after_blackouts.toml)
 known_issue(far_narrow_link_withholds_frames 10 framealign sim tests/scenarios/far-narrow-link-through-other-faults.toml --explore 15 --seed 1 --no-shrink --stop-at-first --jobs 1)
+<<<<<<< HEAD
 known_issue(fast_cameras_split_after_a_restart 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/fast_cameras_split_after_a_restart.toml)
 known_issue(finish_awaits_a_take_from_before_a_rollback 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/finish_awaits_a_take_from_before_a_rollback.toml)
 known_issue(first_era_has_a_forgotten_ones_number 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=DISABLED_OfTheSameNumber/*)
@@ -114,3 +115,14 @@ known_issue(start_on_a_tiny_link 5 framealign sim tests/scenarios/throttled-outp
 known_issue(take_from_a_second_spool_is_skipped 3 tests/ledger/ledger_tests --gtest_also_run_disabled_tests --gtest_filter=Forgetting.DISABLED_*)
 known_issue(throttled_node_withholds_at_the_start 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/throttled_node_withholds_at_the_start.toml)
 known_issue(throttled_outputs_shed_through_faults 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/throttled_outputs_shed_through_faults.toml)
+=======
+known_issue(lan_loss_on_an_older_kernel 60)
+known_issue(output_ahead_of_a_forgetful_cluster 3 framealign sim --explore 1 --seed 5001272 --blackouts --no-shrink --jobs 1)
+known_issue(queue_through_handovers_unsyncs 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/queue_through_handovers_unsyncs.toml)
+known_issue(start_on_a_tiny_link 5 framealign sim tests/scenarios/throttled-output-has-one-silent-link.toml --explore 20 --seed 1 --no-shrink --stop-at-first --jobs 1)
+known_issue(site_is_slow_to_readmit 2 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/site_is_slow_to_readmit.toml)
+known_issue(recorder_yields_to_a_foreign_queue 5 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/recorder_yields_to_a_foreign_queue.toml --explore 20 --seed 1 --no-shrink --stop-at-first --jobs 1)
+known_issue(late_frames_blame_a_far_gateway 5 framealign sim --explore 1 --paths --seed 8320121 --no-shrink --jobs 1)
+known_issue(every_disk_is_lost_after_a_seat_left 2 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/every_disk_is_lost_after_a_seat_left.toml)
+known_issue(camera_opens_as_a_node_starts 1 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/camera_opens_as_a_node_starts.toml)
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)

@@ -68,6 +68,41 @@ class SilenceTwins : public testing::Test {
     EXPECT_THAT(gone_.recorder.output->problem(), HasSubstr("machine0 is silent"));
   }
 
+  // One twin's encoder has been capturing for all of `span`, and opens its camera only then. The other's never does.
+  void open_after(Duration span) {
+    for (Duration passed{}; passed < span; passed += 500ms) {
+      run_both_for(500ms);
+      EXPECT_EQ(gone_.recorder.groups.back().instant, away_.recorder.groups.back().instant);
+    }
+    EXPECT_LT(gone_.lag_of(gone_.recorder), 8s);
+    away_.stage.taken.clear();
+    away_.stage.begin_take(span);
+    away_.rig.world.run_for(3s);
+    away_.heal();
+    ASSERT_GT(away_.stage.taken.size(), span / 1s * Encoder::kFramesPerSecond);
+  }
+
+  void expect_nothing_passed_over() const {
+    EXPECT_EQ(Fates(away_.recorder.groups, away_.stage.taken).released, away_.stage.taken.size());
+  }
+
+  void expect_late_frames_to_be_named_and_kept_for(const Viewer& keeper) const {
+    const Fates fates(away_.recorder.groups, away_.stage.taken);
+    EXPECT_TRUE(fates.reasons.contains(GapReason::late));
+    EXPECT_EQ(fates.unmentioned + fates.repeated, 0);
+    const Fates kept(keeper.groups, away_.stage.taken);
+    EXPECT_EQ(kept.released + kept.unaligned, away_.stage.taken.size());
+  }
+
+  void restart_agents() {
+    for (Twin* twin : {&gone_, &away_}) {
+      twin->stage.hang();
+      twin->machine.kill_agent();
+      twin->machine.start_agent();
+      twin->machine.start_encoder();
+    }
+  }
+
   Twin gone_;
   Twin away_;
 };
@@ -120,16 +155,67 @@ TEST_F(SilenceTwins, AReplayAfterARestartOfAllNodesWithAMachineThatIsOffOrCutOff
   EXPECT_LT(gone_.lag_of(next_day), 6s);
 }
 
+TEST_F(SilenceTwins, DisksThatArePutBackToBeforeATakeAndDisksThatNeverHadIt) {
+  std::vector<Listing> listings;
+  for (Twin* twin : {&gone_, &away_}) {
+    Rig& rig = twin->rig;
+    twin->stage.end_take();
+    rig.world.run_for(5s);
+    std::vector<std::remove_cvref_t<decltype(rig.seats[0].drive->contents())>> backups;
+    backups.reserve(rig.seats.size());
+    for (const Rig::Seat& seat : rig.seats) backups.push_back(seat.drive->contents());
+    if (twin == &gone_) {
+      Machine& spare = rig.on_air(rig.add_machine("beside"));
+      Encoder take{spare, "stage", {}};
+      take.begin_take();
+      rig.world.run_for(5s);
+      ASSERT_GT(take.saved, 0);
+      spare.computer.lose_power();
+    }
+    twin->stop_nodes();
+    for (size_t seat = 0; seat < backups.size(); ++seat) rig.seats[seat].drive->contents() = backups[seat];
+    twin->start_nodes();
+    twin->reader = LedgerReader::open(rig.world.add_computer("later").start_process(),
+                                      {.nodes = {rig.seats[0].computer->address()}}, [] {})
+                       .value();
+    twin->reader->list({.cameras = {"stage"}});
+    rig.world.run_for(3s);
+    listings.push_back(twin->reader->listing());
+  }
+  EXPECT_EQ(listings[0].runs.size(), 1);
+  EXPECT_TRUE(listings[0].runs == listings[1].runs);
+  EXPECT_EQ(listings[0].sources.size(), listings[1].sources.size());
+}
+
 TEST_F(SilenceTwins, AnEncoderThatHasEndedAndOneThatHoldsFramesOfACameraThatItHasYetToOpen) {
+  gone_.watch({.keep_unaligned = true});
+  const Viewer& keeper = away_.watch({.keep_unaligned = true});
   for (Twin* twin : {&gone_, &away_}) twin->stage.end_take();
   run_both_for(15s);
-  away_.stage.taken.clear();
-  away_.stage.begin_take(8s);
-  away_.rig.world.run_for(3s);
-  away_.heal();
-  const Fates fates(away_.recorder.groups, away_.stage.taken);
-  EXPECT_TRUE(fates.reasons.contains(GapReason::late));
-  EXPECT_EQ(fates.unmentioned + fates.repeated, 0);
+  open_after(8s);
+  expect_late_frames_to_be_named_and_kept_for(keeper);
+}
+
+TEST_F(SilenceTwins, AnEncoderThatOpensAsPromptlyAsIsAssumedIsWaitedFor) {
+  for (Twin* twin : {&gone_, &away_}) twin->stage.end_take();
+  run_both_for(15s);
+  open_after(3s);
+  expect_nothing_passed_over();
+}
+
+TEST_F(SilenceTwins, AnEncoderThatEndedWithItsAgentAndOneThatIsSlowToComeBack) {
+  gone_.watch({.keep_unaligned = true});
+  const Viewer& keeper = away_.watch({.keep_unaligned = true});
+  run_both_for(1s);
+  restart_agents();
+  open_after(10s);
+  expect_late_frames_to_be_named_and_kept_for(keeper);
+}
+
+TEST_F(SilenceTwins, AnEncoderThatComesBackAsPromptlyAsIsAssumedIsWaitedFor) {
+  restart_agents();
+  open_after(4500ms);
+  EXPECT_FALSE(Fates(away_.recorder.groups, away_.stage.taken).reasons.contains(GapReason::late));
 }
 
 TEST_F(SilenceTwins, AnEncoderThatHangsAndOneWhosePictureIsStill) {

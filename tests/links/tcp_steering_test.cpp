@@ -32,13 +32,6 @@ TEST_F(Steering, BbrNeverRunsLongEnoughToPause) {
   }
 }
 
-TEST_F(Steering, BbrIsRestartedWhenItSinksUnderItsLimit) {
-  facts.unsent_bytes = 100000;
-  EXPECT_EQ(next_order(1s), none);
-  steering.note_limit(1e6);
-  EXPECT_EQ(next_order(300ms), restart_bbr);
-}
-
 TEST_F(Steering, ARestartWaitsForARepairToEndButNotPastThePause) {
   facts.repairing = true;
   EXPECT_EQ(next_order(9s), none);
@@ -52,22 +45,6 @@ TEST_F(Steering, RenoTakesALongerPathUntilItLosesAPacket) {
   EXPECT_EQ(next_order(20s), none);
   facts.repairing = true;
   EXPECT_EQ(next_order(30ms), restart_bbr);
-}
-
-TEST_F(Steering, TheTimerIsShortOnlyWhileAQueueWaitsForRepairsOnANearPath) {
-  facts.repairing = true;
-  EXPECT_EQ(steering.review_timer(facts, now), std::nullopt);
-  facts.unsent_bytes = 100000;
-  EXPECT_EQ(steering.review_timer(facts, now), 5ms);
-  facts.repairing = false;
-  EXPECT_EQ(steering.review_timer(facts, now += 300ms), std::nullopt);
-  EXPECT_EQ(steering.review_timer(facts, now += 300ms), 200ms);
-
-  facts.repairing = true;
-  facts.round_trip = 50ms;  // a full link
-  EXPECT_EQ(steering.review_timer(facts, now), std::nullopt);
-  facts.least_round_trip = 50ms;  // a far one
-  EXPECT_EQ(steering.review_timer(facts, now), std::nullopt);
 }
 
 TEST_F(Steering, RenoGivesWayIfItOnlyLengthensTheRoundTrip) {

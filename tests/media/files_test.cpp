@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "media/out/decodability.h"
-#include "media/out/destination.h"
 #include "media/out/gap_index.h"
+#include "media/out/record/decodability.h"
+#include "media/out/record/destination.h"
 
 namespace framealign::media {
 namespace {

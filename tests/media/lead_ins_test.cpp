@@ -1,4 +1,4 @@
-#include "media/out/lead_ins.h"
+#include "media/out/ts/lead_ins.h"
 
 #include <gtest/gtest.h>
 

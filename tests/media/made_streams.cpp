@@ -8,11 +8,6 @@ extern "C" {
 #include <algorithm>
 #include <random>
 
-#ifdef __SANITIZE_ADDRESS__
-// x265 never frees its copies of an encoder's parameters. Only the tests encode.
-extern "C" const char* __lsan_default_suppressions() { return "leak:libx265.so"; }
-#endif
-
 namespace framealign::media::made {
 namespace {
 

@@ -1,4 +1,4 @@
-#include "media/out/recorded_file.h"
+#include "media/out/record/recorded_file.h"
 
 #include <gmock/gmock.h>
 
@@ -6,7 +6,11 @@
 
 #include "io/harness.h"
 #include "made_streams.h"
+<<<<<<< HEAD
 #include "support/checkout.h"
+=======
+#include "media/out/mp4/plain_file.h"
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
 namespace framealign::media {
 namespace {
@@ -166,6 +170,57 @@ TEST(RecordedFile, OneThatAnEarlierReleaseLeftInACrashGoesOnFromItsMark) {
     EXPECT_EQ(written.limit(), camera.reels[0].file.reel.tracks[log == camera.name ? 0 : 1].order.next);
     EXPECT_EQ(std::ranges::find(camera.passed, log, &PassedRuns::log)->before, written.run);
   }
+}
+
+std::vector<int64_t> picture_times_in(const fs::path& path) {
+  AVFormatContext* file = nullptr;
+  EXPECT_EQ(avformat_open_input(&file, path.c_str(), nullptr, nullptr), 0);
+  std::vector<int64_t> times;
+  const Owned<AVPacket> packet(av_packet_alloc());
+  for (; file != nullptr && av_read_frame(file, packet.get()) == 0; av_packet_unref(packet.get())) {
+    if (packet->stream_index == 0) times.push_back(packet->pts);
+  }
+  avformat_close_input(&file);
+  return times;
+}
+
+TEST(RecordedFile, BecomesPlainThroughACrashAtAnyStepAndCanStillGoOn) {
+  Take take;
+  for (const int64_t picture : {0, 1, 5, 6}) {
+    take.cuts = picture;
+    take.write(1);
+  }
+  const fs::path file = take.file(1);
+  const std::string fragmented = must(read_file(file));
+  must(make_plain(file));
+  const std::string plain = must(read_file(file));
+  ASSERT_EQ(plain.find("mdat"), fragmented.find("moov"));
+  ASSERT_EQ(plain.find("moov"), fragmented.size() + 4);
+
+  const std::string header = plain.substr(fragmented.size());
+  const std::string hidden = std::string(4, '\0') + "free" + header.substr(8);
+  for (const std::string& left : {fragmented + hidden.substr(0, 8), fragmented + hidden.substr(0, 300),
+                                  fragmented + hidden, fragmented + header, plain}) {
+    std::ofstream(file, std::ios::binary) << left;
+    EXPECT_THAT(picture_times_in(file), ::testing::ElementsAre(0, 400, 2000, 2400));
+    must(make_plain(file));
+    EXPECT_EQ(must(read_file(file)), plain);
+    std::ofstream(file, std::ios::binary) << left;
+    take.recovered(take.camera);
+    EXPECT_EQ(must(read_file(file)), fragmented);
+  }
+  take.write(1);
+  EXPECT_EQ(picture_times_in(file).size(), 5);
+}
+
+TEST(RecordedFile, OneThatIsDamagedIsNotMadePlain) {
+  Take take;
+  for (int cut = 0; cut < 3; ++cut) take.write(1);
+  std::string bytes = must(read_file(take.file(1)));
+  bytes[bytes.find("moof", bytes.find("mdat")) - 4] = '\x7f';
+  std::ofstream(take.file(1), std::ios::binary) << bytes;
+  EXPECT_FALSE(make_plain(take.file(1)));
+  EXPECT_EQ(must(read_file(take.file(1))), bytes);
 }
 
 TEST(GapIndex, KeepsAnEarlierRunsRowsAndDoesNotRepeatThem) {

@@ -6,9 +6,9 @@
 #include "io/harness.h"
 #include "made_streams.h"
 #include "media/common/sound_syntax.h"
-#include "media/out/record_state.h"
+#include "media/out/record/record_state.h"
 #include "media/out/selection.h"
-#include "media/out/ts_muxer.h"
+#include "media/out/ts/ts_muxer.h"
 #include "media/transport/demuxer.h"
 
 namespace framealign::media {

@@ -5,7 +5,7 @@
 #include "media/common/sound_syntax.h"
 #include "media/common/video_syntax.h"
 #include "media/out/silence.h"
-#include "media/out/ts_batcher.h"
+#include "media/out/ts/ts_batcher.h"
 #include "media/router/doorkeeper.h"
 #include "media/router/splicer.h"
 #include "testbed/world/world.h"

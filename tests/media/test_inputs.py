@@ -20,14 +20,18 @@ Frames = dict[int, framealign.Frame]  # by the number in the picture
 TS_WRAP_S = 2**33 / 90000
 
 
-def numbered(frames: list[framealign.Frame]) -> Frames:
+def with_numbers(frames: list[framealign.Frame]) -> list[tuple[int, framealign.Frame]]:
     """Takes decodable frames in decode order."""
     codec = "hevc" if frames[0].format.to_bytes(4, "little") == b"HEVC" else "h264"
     luma = subprocess.run([*FFMPEG, "-v", "fatal", "-f", codec, "-i", "-", "-vf", number_reader(), "-fps_mode",
                            "passthrough", "-f", "rawvideo", "-"], input=b"".join(frame.data for frame in frames),
                           stdout=subprocess.PIPE, check=True).stdout
     shown = sorted(frames, key=lambda frame: (frame.run, frame.seq))
-    return dict(zip(read_numbers(luma)[:, 0].tolist(), shown, strict=True))
+    return list(zip(read_numbers(luma)[:, 0].tolist(), shown, strict=True))
+
+
+def numbered(frames: list[framealign.Frame]) -> Frames:
+    return dict(with_numbers(frames))
 
 
 class InputTest(unittest.TestCase):

@@ -120,7 +120,7 @@ class LateFramesTest(unittest.TestCase):
             self.assertEqual((done.returncode, done.stdout), (2, ""), words)
             self.assertRegex(done.stderr, r"no pictures .* goes back to \d\d:\d\d:\d\d, and has cam\n")
         for command in (["record"], ["clip", "--last-s", "2"]):
-            done = self.cluster.run(*command, "cam", "--to", "s3://show/day1")
+            done = self.cluster.run(*command, "cam", "--to", "ftp://show/day1")
             self.assertNotEqual(done.returncode, 0)
             self.assertIn("is a URL", done.stderr)
 

@@ -7,7 +7,11 @@ import unittest
 from pathlib import Path
 
 from cluster import PATIENCE, Cluster, processes_under, wait_until
+<<<<<<< HEAD
 from studio import FPS, Camera, Machine, Studio, numbers_in, preloading
+=======
+from studio import FPS, Camera, Machine, Studio, fragments_in, numbers_in
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
 
 class ShowRecordingsTest(unittest.TestCase):
@@ -63,11 +67,11 @@ class ShowRecordingsTest(unittest.TestCase):
         self.roll(Camera("cam"))
         self.begin_recording()
         self.stop_gateway()
-        written = self.file.read_bytes()
+        written = fragments_in(self.file)
         self.block_next_folder()
         self.start_gateway()
         time.sleep(8)
-        self.assertEqual(self.file.read_bytes(), written)
+        self.assertEqual(fragments_in(self.file), written)
 
     def assert_ends_safe_with_one_hold(self) -> None:
         wait_until(lambda: len(self.cluster.status()["holds"]) == 1, "one hold is left")

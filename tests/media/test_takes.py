@@ -9,7 +9,7 @@ from datetime import datetime
 from pathlib import Path
 
 from cluster import PATIENCE, Cluster, processes_under, wait_until
-from studio import FFMPEG, FPS, Camera, Machine, Studio, numbers_in, preloading, unwritten_rows
+from studio import FFMPEG, FPS, Camera, Machine, Studio, fragments_in, numbers_in, preloading, unwritten_rows
 
 
 def sound_frames_in(file: Path) -> int:
@@ -96,15 +96,19 @@ class TakesTest(unittest.TestCase):
         older = state.read_bytes()
         self.wait_until_it_grows(file, 3)
         self.stop(recorder)
-        written = file.read_bytes()
+        written = fragments_in(file)
         state.write_bytes(older)
         recorder = self.record("cam")
-        wait_until(lambda: file.stat().st_size > len(written), "it has gone on")
+        wait_until(lambda: len(fragments_in(file)) > len(written), "it has gone on")
         last = self.stop(recorder)
+<<<<<<< HEAD
         length = written.index(b"mehd") + 8
         grown = file.read_bytes()
         self.assertTrue(grown.startswith(written[:length]) and grown.startswith(written[length + 8:], length + 8))
         self.assertGreater(grown[length:length + 8], written[length:length + 8])
+=======
+        self.assertTrue(fragments_in(file).startswith(written))
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
         self.assert_has_each_once(file, numbers_in(file)[0], last)
 
     def test_moving_one_file_away_stops_no_camera(self) -> None:
@@ -411,7 +415,8 @@ class TakesTest(unittest.TestCase):
                                    datetime.now().strftime("%H:%M:%S.%f"))
         self.assertEqual(clipped.returncode, 0, clipped.stderr)
         self.assertGreater((clip / "heavy.mp4").stat().st_size, 256 << 20)
-        self.assertEqual({file.name for file in clip.iterdir()}, {"cam.mp4", "heavy.mp4", "gaps.csv"})
+        self.assertEqual({file.name for file in clip.iterdir()},
+                         {"cam.mp4", "heavy.mp4", "gaps.csv", "half-frames.tsv"})
         self.assertGreater(sound_frames_in(clip / "cam.mp4"), 100)
 
 

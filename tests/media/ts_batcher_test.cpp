@@ -1,4 +1,4 @@
-#include "media/out/ts_batcher.h"
+#include "media/out/ts/ts_batcher.h"
 
 #include <gtest/gtest.h>
 

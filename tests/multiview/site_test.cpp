@@ -17,8 +17,10 @@ class MultiviewSite : public ::testing::Test {
   Key issue(Role role) const { return issuer.issue({"desk", role}).value(); }
 
   WebResponse ask(const Key& key, const std::string& plan, bool post = false) {
-    return site.answer(
-        {.path = post ? "/plan" : "/stream", .password = page_password(key), .is_post = post, .page_says = plan});
+    return site.answer({.path = post ? "/plan" : "/stream",
+                        .password = page_password(key),
+                        .method = post ? "POST" : "GET",
+                        .page_says = plan});
   }
 
   Issuer issuer = Issuer::for_new_cluster();

@@ -131,7 +131,7 @@ class PackageTest(unittest.TestCase):
             shutil.copy(target, machine / UNITS)
         self.assertEqual(output_of("systemd-analyze", "verify", f"--root={machine}", "--recursive-errors=no",
                                    "framealign-agent.service", "framealign-gateway.service",
-                                   "framealign-node@a.service"), "")
+                                   "framealign-node@a.service", "framealign-relay.service"), "")
         for unit in (self.root / UNITS).iterdir():
             for command in re.findall(r"^Exec(?:Start=|Reload=(?!kill ))(.*)", unit.read_text(), re.MULTILINE):
                 program, *arguments = command.split()

@@ -1,7 +1,7 @@
 // Serves the status page of a made-up show with some of every trouble, until standard input ends.
 #include <iostream>
 
-#include "apps/status/site.h"
+#include "apps/status/render/site.h"
 #include "status/made_up_show.h"
 
 namespace framealign {
@@ -18,6 +18,15 @@ void add_outputs(MadeUpShow& show) {
   }
   show.outputs[0].holes = {{"stage-1", 360}};
   show.outputs[2].watched.push_back({"stage_5", Supply::unknown});
+}
+
+void add_standby_and_relays(MadeUpShow& show) {
+  CameraReport& spare = show.agents[1].cameras.emplace_back(show.agents[0].cameras[0]);
+  spare.is_standby = spare.stands_by = true;
+  show.agents[1].standby_for = {spare.name};
+  show.nodes[0].relays = {
+      {.instance = 1, .address = "a:1", .partner = "b:1", .hears_partner = true, .pulls = true, .pulled = 5'000'000},
+      {.instance = 2, .address = "b:1", .partner = "a:1", .hears_partner = true}};
 }
 
 void add_troubles(MadeUpShow& show) {
@@ -60,6 +69,7 @@ int main(int /*argc*/, char** argv) {
   using namespace framealign;
   MadeUpShow show(std::strtoul(argv[1], nullptr, 10) / MadeUpShow::kCamerasPerMachine);
   add_troubles(show);
+  add_standby_and_relays(show);
   run_for_two_minutes(show);
   Site site("node1", std::nullopt);
   std::mutex one_at_a_time;

@@ -94,7 +94,7 @@ class MultiviewTest(unittest.TestCase):
             keyframes = sorted({look.tiles["e"].number for look in looks})
             self.assertGreater(len(keyframes), 3)
             self.assertLess(len(keyframes), 2 + (keyframes[-1] - keyframes[0]) / 30)
-            self.desk.press("j")
+            self.desk.press(",")
             self.desk.wait_for("replay", ALL_LOCKED)
             self.desk.take_looks()
             self.assert_played_on(self.watch(2 * FPS), "a replay begun without the node")
@@ -113,7 +113,7 @@ class MultiviewTest(unittest.TestCase):
             self.assert_pauses_at(number := number + step)
         self.desk.press(Keys.LEFT * 40)  # past most keyframes
         self.assert_pauses_at(number - 40)
-        self.desk.press("j", "2t")  # the swap comes while the wall is still cueing
+        self.desk.press(",", "2t")  # the swap comes while the wall is still cueing
         wait_until(lambda: abs(self.paused_number() - (number - 40 - 5 * FPS)) <= 1, "it has gone back 5 s")
         self.desk.press("g", timecode, Keys.ENTER)
         wait_until(lambda: self.desk.look().tiles["a"].timecode == timecode, "it is at that timecode")
@@ -129,7 +129,7 @@ class MultiviewTest(unittest.TestCase):
         self.desk.wait_for("replay", ALL_LOCKED)
         looks = [look for look in self.watch(FPS // 2) if look.mode == "replay" and "a" in look.locked]
         self.assertLess(looks[-1].locked["a"] - looks[0].locked["a"], 2 + (looks[-1].ms - looks[0].ms) * FPS / 4000)
-        self.desk.press("l")
+        self.desk.press(Keys.END)
         self.assertGreater(self.desk.wait_for("live", LIVE).locked["a"], number + FPS)
 
     def test_a_camera_that_was_taken_off_the_wall_is_no_newcomer(self) -> None:
@@ -312,7 +312,7 @@ class MultiviewTest(unittest.TestCase):
         self.desk.take_looks()
         self.desk.wait_for("live", {"c": "no_signal"})
         freeze = longest_freeze_ms(self.watch(FPS), "a")
-        self.desk.press("j")
+        self.desk.press(",")
         self.desk.wait_for("replay", ALL_LOCKED)
         self.desk.take_looks()
         self.desk.wait_for("replay", {"a": "locked", "c": "no_signal"})
@@ -320,7 +320,7 @@ class MultiviewTest(unittest.TestCase):
         print("beside a dead camera, a picture stood {:.0f} ms live and {:.0f} ms in replay".format(*freezes))
         self.assertLess(max(freezes), FAILOVER_MS)
 
-        self.desk.press("3zl")
+        self.desk.press("3ze")
         self.desk.wait_for("live", {"c": "no_signal"})
         self.desk.press(" ")
         self.desk.wait_for("paused", {"c": "no_signal"})

@@ -66,6 +66,8 @@ class PageTest(BrowserTest):
         for words in ("H.264", "Held by node1 and node2", "Watched by operator-1, "):
             self.assertIn(words, self.text("#chosen"))
         self.assertRegex(self.text("#events"), r"12 s node node2 is down \(refused\) operator-3 \(42 frames, 700 ms\)")
+        self.assertIn("stage-0 pc-0 pc-1 is ready", " ".join(self.text("#standbys").split()))
+        self.assertIn("a:1 pulling 0 0 40 Mbps b:1 following", " ".join(self.text("#relays").split()))
 
         self.assertIn(MARKUP_NAME, self.text("#problems"))
         self.assertEqual(self.count("img"), 0)

@@ -83,7 +83,7 @@ TEST(Scenario, ReadsEveryKey) {
       scenario->machines.at(0),
       (MachineBlock{
           2,       3,      {60000, 1001}, {1, 2},     30,     4.5,      true,    2, Phase::free, Genlock::genlocked,
-          {-1, 1}, {2, 2}, {-50, 50},     {100, 100}, {0, 5}, {30, 40}, {-2, 2}, 3, 100,         {0.02, 5, 2, 30},
+          {-1, 1}, {2, 2}, {-50, 50},     {100, 100}, {0, 5}, {30, 40}, {-2, 2}, 3, 100,         {0.02, 5, 2, 0, 30},
           true}));
   EXPECT_EQ(scenario->outputs.at(1).rtt_ms, (NumberRange{20, 60}));
   EXPECT_EQ(scenario->outputs.at(1).link_mbps, 50);

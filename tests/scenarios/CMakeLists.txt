@@ -7,9 +7,10 @@ foreach(scenario IN LISTS scenarios)
 endforeach()
 # The checker does not judge the reasons of a recorder that stays cut off, so this reads them.
 add_test(NAME scenario.plain_recorder_never_says_missed
-         COMMAND sh -c [[rm -rf "$2" && "$0" sim "$1" --record "$2" && cd "$2" && grep slow_output output-0.csv && ! grep missed output-0.csv]]
+         COMMAND sh -c [[rm -rf "$2" && "$0" sim "$1" --record "$2" && cd "$2" && grep closed output-0.csv && ! grep missed output-0.csv]]
                  $<TARGET_FILE:framealign> ${CMAKE_CURRENT_SOURCE_DIR}/plain-recorder-is-cut-off-during-a-restart.toml plain-recorder-rows)
 set_tests_properties(scenario.plain_recorder_never_says_missed PROPERTIES LABELS scenarios)
+<<<<<<< HEAD
 add_test(NAME scenario.small-link-of-a-high-priority
          COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/sweeps/small-link-of-a-high-priority.toml --explore 30 --seed 1 --jobs 1 --no-shrink)
 set_tests_properties(scenario.small-link-of-a-high-priority PROPERTIES LABELS explore)
@@ -21,15 +22,34 @@ add_test(NAME scenario.automatic-delay-does-not-spin
          COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/sweeps/automatic-delay-does-not-spin.toml --explore 1 --jobs 1 --no-shrink)
 set_tests_properties(scenario.automatic-delay-does-not-spin PROPERTIES LABELS explore)
 foreach(name gateways rack-loses-power)
+=======
+foreach(name gateways network-is-cut rack-loses-power)
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   add_test(NAME scenario.${name} COMMAND framealign sim ${PROJECT_SOURCE_DIR}/scenarios/failures/${name}.toml)
   set_tests_properties(scenario.${name} PROPERTIES LABELS scenarios)
 endforeach()
 
 foreach(name distant-cameras distant-output distant-output-joins half-second-outages lossy-lan-failover
              distant-cameras-on-a-tight-link distant-output-on-a-tight-link distant-output-with-heavy-loss
-             lossy-nodes-low-delay radio-links small-switch-buffer)
+             lossy-nodes-low-delay radio-links rough-paths small-switch-buffer)
   add_test(NAME scenario.${name} COMMAND framealign sim ${PROJECT_SOURCE_DIR}/scenarios/paths/${name}.toml)
   set_tests_properties(scenario.${name} PROPERTIES LABELS scenarios)
+endforeach()
+
+# The checker would excuse the frames that these once lost.
+foreach(run three-lanes-share-a-far-uplink.3 three-lanes-share-a-far-uplink.11 heavy-cameras-fail-over-far-away.1
+            heavy-cameras-fail-over-far-away.6)
+  string(REGEX MATCH "(.*)\\.(.*)" run ${run})
+  add_test(NAME scenario.${run}
+           COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/${CMAKE_MATCH_1}.toml --seed ${CMAKE_MATCH_2})
+  set_tests_properties(scenario.${run} PROPERTIES LABELS scenarios FAIL_REGULAR_EXPRESSION "DID NOT ARRIVE")
+endforeach()
+
+# Each of these failed with some of its first seeds.
+foreach(name output-joins-on-a-tight-link outage-on-a-tight-uplink priority-spreads-a-small-link)
+  add_test(NAME explore.${name}
+           COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/${name}.toml --explore 60 --seed 1 --jobs 1 --no-shrink)
+  set_tests_properties(explore.${name} PROPERTIES LABELS explore)
 endforeach()
 
 foreach(first 1 101 201)
@@ -39,7 +59,8 @@ endforeach()
 add_test(NAME explore.edges COMMAND framealign sim --explore 60 --edges --jobs 2 --no-shrink)
 add_test(NAME explore.recordings COMMAND framealign sim --explore 60 --recordings --jobs 2 --no-shrink)
 add_test(NAME explore.racks COMMAND framealign sim --explore 20 --racks --jobs 2 --no-shrink)
-set_tests_properties(explore.edges explore.racks explore.recordings PROPERTIES LABELS explore PROCESSORS 2)
+add_test(NAME explore.networks COMMAND framealign sim --explore 30 --networks --jobs 2 --no-shrink)
+set_tests_properties(explore.edges explore.networks explore.racks explore.recordings PROPERTIES LABELS explore PROCESSORS 2)
 
 # scripts/planted-bugs needs a build of its own. This only checks that its patches still fit the sources.
 file(GLOB patches CONFIGURE_DEPENDS ../planted/*.patch)
@@ -47,4 +68,11 @@ foreach(patch IN LISTS patches)
   get_filename_component(name ${patch} NAME_WE)
   add_test(NAME planted.${name}_fits COMMAND patch --dry-run --forward --batch -p1 -d ${PROJECT_SOURCE_DIR} -i ${patch})
   set_tests_properties(planted.${name}_fits PROPERTIES LABELS explore)
+endforeach()
+
+# With these seeds, the link has stopped bringing any proof of its own fault by the time that the camera is added.
+foreach(seed 8 13 65 532 3000982 3000997)
+  add_test(NAME scenario.camera-is-added-on-a-starved-link.${seed}
+           COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/camera-is-added-on-a-starved-link.toml --seed ${seed})
+  set_tests_properties(scenario.camera-is-added-on-a-starved-link.${seed} PROPERTIES LABELS scenarios)
 endforeach()

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/lane/outbound_stream.h"
+
 namespace framealign {
 namespace {
 
@@ -15,6 +17,15 @@ TEST(LinkMeter, TheQueueIsTheWaitOfTheOldestUnsentByte) {
   EXPECT_EQ(meter.queue_time(), 100ms);
   meter.measure({.unsent_bytes = 1000}, kStart + 110ms);
   EXPECT_EQ(meter.queue_time(), 70ms);
+}
+
+TEST(LinkMeter, ALanesLongerEnvelopeIsNoQueue) {
+  LinkMeter meter;
+  meter.measure({.carrier = LinkFacts::Carrier::lane}, kStart);
+  meter.note_sent(kEnvelopeBytes + 50, kStart);
+  meter.note_sent(kEnvelopeBytes + 50, kStart + 80ms);
+  meter.measure({.unsent_bytes = lane::Envelope::kBytes + 50, .carrier = LinkFacts::Carrier::lane}, kStart + 80ms);
+  EXPECT_EQ(meter.queue_time(), 0ms);
 }
 
 TEST(LinkMeter, BytesInSomeoneElsesQueueAreNeitherQueuedNorDelivered) {

@@ -26,13 +26,8 @@ struct Sender {
     return switch_queue != nullptr ? LinkFacts{.in_flight_bytes = unsent} : LinkFacts{.unsent_bytes = unsent};
   }
 
-  std::optional<SendScheduler::Wait> next_frame() const {
-    if (!is_live(precedence) || precedence != precedence_of_frames(precedence)) return std::nullopt;
-    return SendScheduler::Wait{from_seconds(owed / rate), 1s};
-  }
-
   void send() {
-    for (; owed >= kFrameBytes && flow.may_send(precedence, host.now(), next_frame()); owed -= kFrameBytes) {
+    for (; owed >= kFrameBytes && flow.may_send(precedence, host.now()); owed -= kFrameBytes) {
       flow.note_sent(kFrameBytes, host.now());
       unsent += kFrameBytes;
       if (switch_queue != nullptr) switch_queue->push_back(this);
@@ -173,18 +168,6 @@ TEST_F(SendSchedulerTest, AQueueBehindASwitchMakesRecordersGiveWayAndLeaveLulls)
   EXPECT_NEAR(senders_.front().delivered, 0.1, 0.002);
   EXPECT_GT(recorder.delivered, 0.3);
   EXPECT_LT(longest_without_lull_, 2s);
-}
-
-TEST_F(SendSchedulerTest, ALiveBacklogWaitsInTheNodeWhereTheWideLinkGetsItsShare) {
-  for (int output = 0; output < 12; ++output) add(precedence_of_live(0), (output == 0 ? 0.3 : 0.06) * kWire);
-  for (Sender& sender : senders_) sender.switch_queue = &switch_queue_;
-  run_for(2s);
-  for (Sender& sender : senders_) sender.owed += sender.rate * 0.1;
-  run_for(400ms);
-  EXPECT_LT(static_cast<double>(switch_queue_.size() * kFrameBytes), 0.05 * kWire);
-  EXPECT_NEAR(senders_.front().owed / senders_.front().rate, senders_.back().owed / senders_.back().rate, 0.03);
-  run_for(4s);
-  for (const Sender& sender : senders_) EXPECT_LT(sender.owed, 2 * kFrameBytes);
 }
 
 TEST_F(SendSchedulerTest, ARecorderStillMovesWhileLiveFramesFillTheWire) {

@@ -46,6 +46,22 @@ std::string reference_text() { return (std::ostringstream() << std::ifstream(ref
 
 TEST(Settings, TheCommentedFileHoldsTheDefaults) { EXPECT_TRUE(read_settings(reference_file()).value() == Settings{}); }
 
+TEST(Settings, ClientsLookForASeatOnBothNetworks) {
+  const Settings settings = read_text(std::string(kThreeSeats) + R"(second_address = "10.1.0.2:7400")").value();
+  EXPECT_THAT(node_addresses(settings), testing::Contains(Address{"10.1.0.2", 7400}));
+}
+
+TEST(Settings, ASecondAddressThatCannotWorkIsNamed) {
+  const auto complaint = [](std::string_view rest) {
+    return complaint_about(fmt::format("{}second_address = {}", kThreeSeats, rest));
+  };
+  EXPECT_THAT(complaint(R"("10.0.0.2:7401")"), testing::ContainsRegex("second_address.*on one network"));
+  EXPECT_THAT(complaint(R"("10.0.0.1:7400")"), HasSubstr("on the first network for one of a and b"));
+  EXPECT_THAT(complaint(R"("10.1.0.2")"), HasSubstr("is not HOST:PORT"));
+  EXPECT_THAT(complaint("'10.1.0.2:7400'\n[clock]\nprobe_from = '10.0.0.9'"),
+              HasSubstr("tie the clock to one network"));
+}
+
 TEST(Settings, TheCommentedFileShowsEveryKey) {
   const std::string reference = reference_text();
   for (const std::string table : {"keys", "node", "agent", "clock"}) {

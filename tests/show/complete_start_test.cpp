@@ -49,8 +49,7 @@ TEST_F(CompleteOutput, StartsDeepInsideALongGop) {
   expect_whole_start(replay, "long");
 }
 
-// A known issue: a store looks back 1,200 frames for the keyframe.
-TEST_F(CompleteOutput, DISABLED_StartsOver1200FramesInsideAGop) {
+TEST_F(CompleteOutput, StartsOver1200FramesInsideAGop) {
   Encoder encoder(machine, "long", {.gop = 2000});
   encoder.begin_take();
   rig.world.run_for(30s);

@@ -15,6 +15,11 @@ Encoder::Encoder(Machine& machine, std::string camera, Options options)
       options_(options),
       timer_(host_.make_timer([this] { hand_over(); })) {}
 
+Duration Encoder::place_in_take(const Frame& frame) {
+  const std::string text(text_of(frame.payload.view()));
+  return kRate.period() * std::stoll(text.substr(text.rfind(' ')));
+}
+
 void Encoder::begin_take(Duration ago) {
   link_ = host_.connect({"agent.sock"}, *this);
   wire::send(*link_, Hello{.purpose = Purpose::encode, .name = camera_});

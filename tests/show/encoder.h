@@ -23,6 +23,8 @@ class Encoder : private Link::Handler {
   Encoder(Machine& machine, std::string camera, Options options);
   Encoder(Machine& machine, std::string camera) : Encoder(machine, std::move(camera), {}) {}
 
+  static Duration place_in_take(const Frame& frame);  // by its payload
+
   void begin_take(Duration ago = {});  // on a new connection
   void begin_run();                    // a new timeline, on the same one
   void end_take();

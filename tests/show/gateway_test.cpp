@@ -156,12 +156,13 @@ TEST_F(GatewayTest, AClientResumesFromACursorWithNoLossWhileANodeIsDown) {
   EXPECT_GE(heir.frames(), 99);
 }
 
-TEST_F(GatewayTest, OpensNoSpareConnectionsSinceItsLinksShareFrames) {
+TEST_F(GatewayTest, ItsLanesBringEveryFrameThroughLoss) {
   site_.computer.down.congestion.loss = 0.03;
   const Viewer& viewer = watch({.delay = 400ms});
   rig_.world.run_for(20s);
   EXPECT_GT(viewer.frames(), 500);
-  EXPECT_EQ(rig_.world.count_of("link_paired"), 0);
+  EXPECT_EQ(viewer.gapped(GapReason::slow_output) + viewer.gapped(GapReason::shed), 0);
+  EXPECT_EQ(rig_.world.count_of("lane_blocked"), 0);
 }
 
 TEST_F(GatewayTest, AClientResumesFromACursorWhileOneNodeIsLeft) {

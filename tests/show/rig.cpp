@@ -12,15 +12,21 @@ constexpr uint64_t kTicksPerFrame = 1800;
 constexpr uint64_t kGop = 25;
 constexpr Duration kBuffering = 100ms;
 
-std::vector<Member> members() {
+std::vector<Member> members(const sim::World& world) {
   std::vector<Member> seats;
   for (const char* name : {"a", "b", "c"}) seats.push_back({name, {name, sim::Computer::kDefaultPort}});
+  for (Member& seat : seats) {
+    if (world.has_two_networks) seat.second_address = {sim::Computer::second_name_of(seat.name), seat.address.port};
+  }
   return seats;
 }
 
-std::vector<Address> addresses() {
+std::vector<Address> addresses(const sim::World& world) {
   std::vector<Address> all;
-  for (const Member& member : members()) all.push_back(member.address);
+  for (const Member& member : members(world)) {
+    all.push_back(member.address);
+    if (member.has_two_networks()) all.push_back(member.second_address);
+  }
   return all;
 }
 
@@ -56,7 +62,7 @@ void Machine::start_encoder() {
 
 void Machine::start_agent() {
   process_ = &computer.start_process();
-  AgentOptions options{agent_name, addresses(), {"agent.sock"}, backlog_};
+  AgentOptions options{agent_name, addresses(computer.world()), {"agent.sock"}, backlog_};
   options.clock = clock;
   options.spools = {SpoolSource::of(process_->open(spool), &process_->open(note_file))};
   if (stray_spool != nullptr) options.spools.push_back(SpoolSource::of(process_->open(*stray_spool)));
@@ -119,7 +125,7 @@ void Machine::on_message(Message& message) {
 }
 
 Viewer::Viewer(sim::World& world, const std::string& name, OutputOptions options) : computer(world.add_computer(name)) {
-  if (options.nodes.empty()) options.nodes = addresses();
+  if (options.nodes.empty()) options.nodes = addresses(world);
   output = start_output(computer.start_process(), options, [this] {
              while (const Group* group = output->next()) groups.push_back(*group);
            }).value();
@@ -166,8 +172,9 @@ bool Viewer::got(Position frame, uint64_t hash) const {
   });
 }
 
-Rig::Rig(uint64_t ring_bytes) {
-  for (const Member& member : members()) {
+Rig::Rig(uint64_t ring_bytes, size_t networks) {
+  world.has_two_networks = networks > 1;
+  for (const Member& member : members(world)) {
     sim::Computer& computer = world.add_computer(member.name);
     seats.push_back({&computer, &computer.add_drive(ring_bytes)});
     start_node(seats.size() - 1);
@@ -181,10 +188,11 @@ void Rig::start_node(size_t index, const std::string& name) {
   seat.computer->restore_power();
   sim::Process& process = seat.computer->start_process();
   NodeOptions options{name.empty() ? seat.computer->name() : name, seat.computer->address(), seat.computer->address(),
-                      members()};
+                      members(world)};
   options.ring_owner = seat.ring_owner;
   options.when_full = seat.when_full;
   options.rack = seat.rack;
+  if (world.has_two_networks) options.second_listen = options.second_address = seat.computer->second_card()->address();
   seat.node = Node::start(process, process.open(*seat.drive), options, [](const Result<>& /*why*/) {}).value();
 }
 
@@ -212,7 +220,7 @@ Viewer& Rig::add_viewer(OutputOptions options) {
 
 Caller& Rig::call_node(const Hello& hello, const std::optional<Address>& node) {
   sim::Computer& computer = world.add_computer(fmt::format("caller{}", callers_.size()));
-  return callers_.emplace_back(computer.start_process(), node.value_or(addresses().front()), hello);
+  return callers_.emplace_back(computer.start_process(), node.value_or(addresses(world).front()), hello);
 }
 
 }  // namespace framealign::rig

@@ -98,7 +98,7 @@ class Viewer {
 
 class Rig {
  public:
-  explicit Rig(uint64_t ring_bytes = kMinRingBytes);
+  explicit Rig(uint64_t ring_bytes = kMinRingBytes, size_t networks = 1);
   void start_node(size_t index, const std::string& name = {});  // by default, its seat's
   size_t add_node(const std::string& name);                     // with no seat, at the end of `seats`
   Machine& add_machine(const std::string& camera = "camera", BacklogLimit backlog = {});

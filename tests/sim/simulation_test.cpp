@@ -97,6 +97,19 @@ events = [{at_s = 5, do = "partition", target = "machine:0-1", for_s = 60},
   EXPECT_EQ(outcome.verdict.figures.together.fraction(), 1) << outcome.text();
 }
 
+// In these shows, a clock's memory of the new conductor's crystal is from before a slew.
+TEST(Simulation, SlewedClocksKeepTheirBoundsThroughHandovers) {
+  std::string text = "duration_s = 80\n[cluster]\ncloud = true\n[[machines]]\ncount = 4\ncameras = 2\nmbps = 1\n";
+  text += "[[outputs]]\nname = 'live'\n";
+  for (int at = 5; at < 70; at += 12)
+    text += fmt::format("[[events]]\nat_s = {}\ndo = 'partition'\ntarget = 'node:timebase'\nfor_s = 5\n", at);
+  for (const int seed : {68, 232}) {
+    const Outcome outcome = simulate(parse_scenario(fmt::format("seed = {}\n{}", seed, text), "cuts").value()).value();
+    EXPECT_GT(outcome.clocks.certified.fraction(), 0.9);
+    EXPECT_EQ(outcome.clocks.outside_bound, 0U) << seed;
+  }
+}
+
 TEST(Simulation, MeasuresClocksAndTraffic) {
   const Outcome outcome = simulate(parse_scenario("duration_s = 5\n[[machines]]\n[[outputs]]", "calm").value()).value();
   EXPECT_TRUE(outcome.verdict.held()) << outcome.text();

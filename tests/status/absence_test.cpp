@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "apps/status/preshow.h"
+#include "apps/status/diagnose/preshow.h"
 #include "status/made_up_show.h"
 #include "status/says.h"
 

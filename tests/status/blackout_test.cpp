@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "apps/status/logbook_file.h"
+#include "apps/status/model/logbook_file.h"
 #include "io/harness.h"
 #include "status/made_up_show.h"
 
@@ -14,6 +14,14 @@ using ::testing::ElementsAre;
 using ::testing::Field;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
+
+std::vector<std::string> vanished_outputs(const Overview& overview) {
+  std::vector<std::string> names;
+  for (const OutputStatus& output : overview.outputs) {
+    if (output.vanished) names.push_back(output.report.name);
+  }
+  return names;
+}
 
 class BlackoutTest : public ::testing::Test {
  protected:
@@ -61,7 +69,7 @@ TEST_F(BlackoutTest, WhoeverWasAtWorkIsMissed) {
   lose_power();
   show.step();
   EXPECT_THAT(vanished_machines(show.first_look()), ElementsAre("pc-0"));
-  EXPECT_THAT(show.first_look().silent_recorders, ElementsAre("iso"));
+  EXPECT_THAT(vanished_outputs(show.first_look()), ElementsAre("iso"));
   show.agents.push_back({.name = "pc-0", .instance = 2});
   EXPECT_THAT(vanished_machines(show.step(2)), IsEmpty());
 }
@@ -75,7 +83,7 @@ TEST_F(BlackoutTest, NobodyIsMissedIfThePowerWasPulledWhenItWasSafe) {
   lose_power();
   const Overview overview = show.step();
   EXPECT_THAT(vanished_machines(overview), IsEmpty());
-  EXPECT_THAT(overview.silent_recorders, IsEmpty());
+  EXPECT_THAT(vanished_outputs(overview), IsEmpty());
 }
 
 TEST_F(BlackoutTest, AnOldDiskDoesNotBringBackWhatHasEndedSince) {
@@ -87,9 +95,9 @@ TEST_F(BlackoutTest, AnOldDiskDoesNotBringBackWhatHasEndedSince) {
   show.step();
 
   Tracker beside_one_that_ran_on(old);
-  EXPECT_THAT(start_with(beside_one_that_ran_on, show.tracker).silent_recorders, IsEmpty());
+  EXPECT_THAT(vanished_outputs(start_with(beside_one_that_ran_on, show.tracker)), IsEmpty());
   Tracker beside_a_later_disk(old);
-  EXPECT_THAT(start_with(beside_a_later_disk, Tracker(stored())).silent_recorders, IsEmpty());
+  EXPECT_THAT(vanished_outputs(start_with(beside_a_later_disk, Tracker(stored()))), IsEmpty());
 }
 
 TEST_F(BlackoutTest, ADiskCountsThoughOthersHaveStartedWithEmptyOnes) {

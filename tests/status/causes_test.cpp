@@ -3,8 +3,8 @@
 #include <span>
 #include <utility>
 
-#include "apps/status/paths.h"
-#include "apps/status/render.h"
+#include "apps/status/diagnose/paths.h"
+#include "apps/status/render/render.h"
 #include "status/made_up_show.h"
 #include "status/says.h"
 
@@ -93,6 +93,17 @@ TEST(Paths, ALossyPathFailsOnlyForADelayThatItCannotKeep) {
   show.outputs[0].delay = 500ms;
   EXPECT_THAT(check_paths(show.step()).reasons,
               ElementsAre(AllOf(HasSubstr("the path of remote is too lossy"), HasSubstr("5.0% loss"))));
+}
+
+TEST(Paths, BlockedUdpIsNamedWithBothEndsForAsLongAsItLasts) {
+  MadeUpShow show;
+  show.add_output("remote").process.links[1].udp_is_blocked = true;
+  const Overview overview = show.step();
+  const auto names_it = HasSubstr("UDP is blocked between remote and node2, so");
+  EXPECT_THAT(check_paths(overview).reasons, ElementsAre(names_it));
+  EXPECT_THAT(overview.problems, ElementsAre(testing::Field(&Problem::what, names_it)));
+  show.outputs[0].process.links[1].udp_is_blocked = false;
+  EXPECT_THAT(check_paths(show.step()).reasons, IsEmpty());
 }
 
 TEST(Paths, AnUplinkWithRoomForOneCopyFails) {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "apps/status/render.h"
+#include "apps/status/render/render.h"
 #include "status/made_up_show.h"
 
 // What status tells `finish`, beside the evidence in the catalog.
@@ -11,7 +11,7 @@ using testing::ContainsRegex;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-TEST(Finish, WhatWasDismissedIsStillAwaitedOnceOnlyALogbookTellsOfIt) {
+TEST(Finish, WhatWasDismissedStaysSoOnceOnlyALogbookTellsOfIt) {
   MadeUpShow show(1);
   show.outputs.push_back({.name = "iso", .instance = 1, .complete = true, .cameras = 4});
   show.step();
@@ -24,23 +24,6 @@ TEST(Finish, WhatWasDismissedIsStillAwaitedOnceOnlyALogbookTellsOfIt) {
   show.step(1000);
   const Overview overview = show.first_look();
   EXPECT_THAT(overview.problems, testing::IsEmpty());
-  EXPECT_THAT(overview.silent_recorders, ElementsAre("iso"));
-}
-
-TEST(Finish, ASpareUnderASilentGatewaysNameDoesNotHaveItsRecordings) {
-  for (const std::string host : {"10.0.0.1", "10.0.0.2"}) {
-    MadeUpShow show(0);
-    ShowReport truck{.name = "truck", .instance = 1, .runner = Runner::gateway, .tasks = {{.name = "iso"}}};
-    truck.process.host = "10.0.0.1";
-    truck.silence = 20s;
-    show.runners.push_back(truck);
-    show.outputs.push_back({.name = "iso", .instance = 2, .complete = true, .cameras = 4, .silence = 20s});
-    show.step();
-    std::tie(truck.instance, truck.silence, truck.process.host) = std::tuple(3, 0s, host);
-    show.runners.push_back(truck);
-    show.outputs.push_back({.name = "iso", .instance = 4, .complete = true, .last_instant = show.cluster_now() + 1h});
-    EXPECT_EQ(show.step(2).silent_recorders.contains("iso"), host == "10.0.0.2");
-  }
 }
 
 TEST(Finish, WaitsForAMachineThatHasNeverRunAndAGatewayThatRunsAnOlderShowFile) {

@@ -235,6 +235,23 @@ TEST_F(HistoryTest, AnObserverThatIsCutOffDoesNotRecordEverythingAsDead) {
   EXPECT_THAT(overview.incidents[0].what, HasSubstr("only 1 of 3 seats answer (node1)"));
 }
 
+TEST_F(HistoryTest, AnEncoderThatPausesJustAfterTheMajorityIsLostHasItsOwnFreeze) {
+  show.nodes.resize(2);
+  show.step(10);
+  show.dead_node = "node2";
+  show.nodes[0].view.conductor.clear();
+  show.step(2);
+  show.agents[0].cameras[1].frames = 0;
+  show.miss(show.outputs[0], {"stage-1", GapReason::late, 35}, 3s);
+  show.step(3);
+  show.agents[0].cameras[1].frames = 60;
+  std::vector<std::string> charged;
+  for (const Incident& incident : show.step(20).incidents) {
+    if (!incident.hits.empty() && incident.hits[0].frames == 35) charged.push_back(incident.cause);
+  }
+  EXPECT_THAT(charged, ElementsAre("no_frames"));
+}
+
 TEST_F(HistoryTest, AFlickeringWarningDoesNotPushOutAFailure) {
   show.dead_node = "node2";
   show.step(5);

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "apps/status/paths.h"
-#include "apps/status/preshow.h"
-#include "apps/status/render.h"
+#include "apps/status/diagnose/paths.h"
+#include "apps/status/diagnose/preshow.h"
+#include "apps/status/render/render.h"
 #include "status/made_up_show.h"
 #include "status/says.h"
 
@@ -112,7 +112,7 @@ TEST(Lacks, AMachineWhoseEncodersAllBufferIsNamed) {
   EXPECT_THAT(overview.problems[0].concerns, Contains(std::pair(Subject::machine, "pc-1")));
 }
 
-// The table of docs/networks.md, whose encoders take 10 ms.
+// The last table of journal/lane-sockets.md, whose encoders take 10 ms.
 TEST(Lacks, TheRuleForLossAsksForNoLessThanWasMeasured) {
   const std::map<int, std::array<int, 3>> delays{
       {1, {60, 60, 100}}, {20, {120, 160, 200}}, {60, {200, 250, 300}}, {100, {200, 300, 500}}};

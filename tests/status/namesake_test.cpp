@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "apps/status/site.h"
+#include "apps/status/render/site.h"
 
 namespace framealign {
 namespace {

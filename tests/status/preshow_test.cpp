@@ -1,8 +1,8 @@
-#include "apps/status/preshow.h"
+#include "apps/status/diagnose/preshow.h"
 
 #include <gmock/gmock.h>
 
-#include "apps/status/render.h"
+#include "apps/status/render/render.h"
 #include "cluster/links/placement.h"
 #include "status/made_up_show.h"
 #include "time/clock/assumed_round_trip.h"
@@ -46,6 +46,25 @@ TEST(Preshow, HeadroomAndHistoryAreJudgedWithOneNodeDown) {
   EXPECT_THAT(reasons_against(show),
               ElementsAre(HasSubstr("node2 needs 1920 Mbps of its link's 2000"),
                           HasSubstr("node1 needs 240 MB/s of its disk's 250"), HasSubstr("set ring_gb to 30 or more")));
+}
+
+TEST(Preshow, EachNodesCpuMustSufficeWithOneNodeDown) {
+  MadeUpShow show(60);
+  const std::array<CpuUse, 3> each_second{{{700ms, 1s, 8}, {300ms, 1400ms, 2}, {300ms, 1400ms, 4}}};
+  Overview overview;
+  for (int second = 0; second < 6; ++second) {
+    for (size_t node = 0; node < each_second.size(); ++node) {
+      StoreReport& store = show.nodes[node].store;
+      store.received_bytes += 160'000'000;
+      store.loop_time += each_second.at(node).loop;
+      store.cpu_time += each_second.at(node).all;
+      store.cores = each_second.at(node).cores;
+    }
+    overview = show.step();
+  }
+  EXPECT_THAT(check_preshow(overview, {}),
+              Contains(testing::Field(&Finding::reasons, ElementsAre(HasSubstr("node1 needs 105% of its main thread"),
+                                                                     HasSubstr("node2 needs 105% of its CPU")))));
 }
 
 TEST(Preshow, ARingThatGrowsCountsForTwoMinutesIfItsDiskHasTheRoom) {

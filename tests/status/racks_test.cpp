@@ -1,8 +1,8 @@
-#include "apps/status/racks.h"
+#include "apps/status/diagnose/racks.h"
 
 #include <gmock/gmock.h>
 
-#include "apps/status/render.h"
+#include "apps/status/render/render.h"
 #include "status/made_up_show.h"
 
 namespace framealign {
@@ -57,6 +57,12 @@ TEST(Racks, OneWithEverySeatOfTheSettingsFails) {
   MadeUpShow show = show_in("xyzxxyz");
   show.nodes[1].votes.configured = {"node1", "node4", "node5"};
   EXPECT_THAT(reasons_against(show), ElementsAre(HasSubstr("the settings name only seats in rack x")));
+}
+
+TEST(Racks, ARetiredSeatInTheSettingsWarns) {
+  MadeUpShow show = show_in("xyzxyz");
+  show.nodes[1].votes.configured = {"node0", "node1", "node2"};
+  EXPECT_THAT(check_racks(show.step(2)).warnings, ElementsAre(HasSubstr("a seat to the retired node0")));
 }
 
 TEST(Racks, TheOthersMustCarryTheShow) {

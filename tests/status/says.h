@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "apps/status/overview.h"
+#include "apps/status/model/overview.h"
 
 namespace framealign {
 

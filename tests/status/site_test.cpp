@@ -1,4 +1,4 @@
-#include "apps/status/site.h"
+#include "apps/status/render/site.h"
 
 #include <gmock/gmock.h>
 #include <httplib.h>
@@ -6,7 +6,7 @@
 #include <asio/ip/tcp.hpp>
 #include <nlohmann/json.hpp>
 
-#include "apps/status/printable.h"
+#include "apps/status/survey/printable.h"
 #include "apps/web/certificate.h"
 #include "apps/web/password.h"
 #include "io/failing_accept.h"

@@ -123,14 +123,17 @@ TEST_F(ChaptersTest, AFrameThatWasSavedTwiceOutlivesItsFirstCopy) {
 
 TEST_F(ChaptersTest, ARewindStartsAtItsTimeAndIsNotAnsweredBeforeThat) {
   RunInventory inventory(*store_, reader_.identity, {.number = 1, .cameras = {"camera"}, .from = time_of(kOld)});
-  EXPECT_EQ(inventory.answer(1).back().coverage, Coverage::loading);
-  world_.run_for(1s);
-  const RunHolding run = inventory.answer(2).back().runs.at(0);
+  // The log has no keyframe, so the search for one loads all three chapters back to its start.
+  for (uint64_t round = 1; round <= 3; ++round) {
+    EXPECT_EQ(inventory.answer(round, ClusterTime::max()).back().coverage, Coverage::loading);
+    world_.run_for(1s);
+  }
+  const RunHolding run = inventory.answer(4, ClusterTime::max()).back().runs.at(0);
   EXPECT_EQ(run.places.bundle_before, kOld - 1);
   EXPECT_EQ(run.places.first_within, kOld);
   EXPECT_EQ(run.saved.at(0).end, kFrames);
 
-  EntryServer server(*process_, *store_, reader_);
+  EntryServer server(*process_, *store_, reader_, [] { return ClusterTime::max(); });
   ASSERT_TRUE(server.open({.ticket = 1, .log = "camera", .entries = {kRun, kOld, 3 * kOld}}));
   world_.run_for(1min);
   EXPECT_EQ(reader_.delivered.ranges(), (std::vector<Range>{{kRun, kOld, 3 * kOld}}));

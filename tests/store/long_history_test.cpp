@@ -15,13 +15,13 @@ class LongHistory : public StoreTest {
   }
 };
 
-TEST_F(LongHistory, ANodeTakesFramesWithinTwoSecondsOfItsStart) {
+TEST_F(LongHistory, ANodeTakesFramesWithinASecondOfItsStart) {
   ASSERT_EQ(confirmed_.size(), kSegments);
   drive_.read_latency = 5ms;  // with the 256 reads that a start keeps waiting, about 50,000 a second
   const TrueTime began = world_.now();
   begin_restart();
   ASSERT_TRUE(world_.run_until([this] { return store_->ring().writable(); }, 1min));
-  EXPECT_LT(to_seconds(world_.now() - began), 2);
+  EXPECT_LT(to_seconds(world_.now() - began), 1);
   ASSERT_TRUE(world_.run_until([this] { return recovery_.has_value(); }, 1min));
   EXPECT_EQ(camera_->saved.ranges(), confirmed_.ranges());
 }

@@ -66,9 +66,15 @@ def processes_under(ancestor: int) -> dict[int, str]:
 class Cluster:
     """Three seats unless told otherwise, with keys. Whatever is started through it is ended with it."""
 
+<<<<<<< HEAD
     running: ClassVar[list["Cluster"]] = []
 
     def __init__(self, program: Path = BUILD / "framealign", ring_gb: float = 0.3, seats: int = 3) -> None:
+=======
+    def __init__(self, program: Path = BUILD / "framealign", ring_gb: float = 0.3, seats: int = 3,
+                 more_settings: str = "") -> None:
+        self.more_settings = more_settings  # from within [agent]
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
         self.program = program
         self.ring_gb = ring_gb
         self.cleanup = ExitStack()
@@ -88,7 +94,7 @@ class Cluster:
             self.run("init", str(self.folder), "--nodes", seats).check_returncode()
             with self.settings.open("a") as file:
                 file.write(f'[node]\ndata = "data"\nring_gb = {self.ring_gb}\ndisk_mb_per_s = 1000\n')
-                file.write('[agent]\nsocket = "agent.sock"\ndata = "data"\n')
+                file.write('[agent]\nsocket = "agent.sock"\ndata = "data"\n' + self.more_settings)
             for name in self.ports:
                 self.start_node(name)
             self.agent = self.start(self.program, "agent", "--name", "stage")

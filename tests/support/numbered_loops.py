@@ -20,6 +20,7 @@ WIDTH, HEIGHT = 128, 72
 LOOP_SECONDS = 8  # a whole number of pictures, of GOPs and of frames of sound
 LOOP_FRAMES = LOOP_SECONDS * FPS
 MARK = 0x8000  # added to each number, which nothing else in a mix has
+TAG_STEP = 0x200  # a kind such as "h264@2" adds twice this too
 GOP = 30
 BEEP_AT = 30  # the picture in each second at which a beep begins
 TICKS = 48000
@@ -53,7 +54,9 @@ class HouseSignal:
 
 def encode_pictures(kind: str, file: Path) -> Iterator[Packet]:
     chroma = b"\x80" * (WIDTH * HEIGHT // 2)
-    raw = b"".join(draw_number(MARK + number, WIDTH, HEIGHT).tobytes() + chroma for number in range(LOOP_FRAMES))
+    kind, _, tag = kind.partition("@")
+    first = MARK + TAG_STEP * int(tag or 0)
+    raw = b"".join(draw_number(first + number, WIDTH, HEIGHT).tobytes() + chroma for number in range(LOOP_FRAMES))
     command = f"-v error -f rawvideo -s {WIDTH}x{HEIGHT} -r {FPS} -i - -map 0 -c:v {ENCODERS[kind]} -f tee"
     rows = subprocess.check_output([*FFMPEG, *command.split(), f"[f=framecrc]pipe:|[f=data]{file}"], input=raw)
     with file.open("rb") as stream:

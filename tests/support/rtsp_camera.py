@@ -13,19 +13,19 @@ from contextlib import suppress
 class RtspCamera:
     """`ports` are where the encoder sends each track."""
 
-    def __init__(self, ports: list[int], description: str, login: str) -> None:
+    def __init__(self, ports: list[int], description: str, login: str, host: str = "127.0.0.1") -> None:
         self.description, self.login = description, base64.b64encode(login.encode()).decode()
         self.loses: Container[int] = ()  # which packets of its first track, from 0
         self.answers_after = 0.0  # seconds
         self.sessions = 0  # that have begun
         self.abandoned: list[socket.socket] = []
         self.abandons = threading.Event()
-        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.listener = socket.create_server((host, 0))
         self.port = self.listener.getsockname()[1]
         self.channels = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(2 * len(ports))]
         for number, channel in enumerate(self.channels):
             channel.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
-            channel.bind(("127.0.0.1", ports[number // 2] + number % 2))
+            channel.bind((host, ports[number // 2] + number % 2))
         threading.Thread(target=self.serve, daemon=True).start()
 
     def close(self) -> None:

@@ -72,6 +72,13 @@ def numbers_in(file: Path) -> list[int]:
     return [int(number) for number in read_numbers(luma)[:, 0]]
 
 
+def fragments_in(file: Path) -> bytes:
+    """A recording's bytes, without the two headers that making it plain changes."""
+    data = file.read_bytes()
+    body = data[int.from_bytes(data[:4]):]
+    return body[28:int.from_bytes(body[8:16]) if body[4:8] == b"mdat" else None]
+
+
 def unwritten_rows(recording: Path, camera: str) -> list[dict[str, str]]:
     file = recording / "unwritten" / f"{camera}.csv"
     return list(csv.DictReader(file.read_text().splitlines())) if file.exists() else []
@@ -199,11 +206,14 @@ class Studio:
             machine.clocks)
 
     def start_encoder(self, camera: Camera) -> None:
+        self.encoders[camera.name] = self.shell(self.encoder_of(camera), (camera.machine or self.machine).clocks)
+
+    def encoder_of(self, camera: Camera) -> str:
         command = self.gstreamer(camera) if camera.via == "gstreamer" else self.ffmpeg(camera)
         for right, wrong in camera.mistakes.items():
             assert right in command
             command = command.replace(right, wrong)
-        self.encoders[camera.name] = self.shell(self.in_real_time(command), (camera.machine or self.machine).clocks)
+        return self.in_real_time(command)
 
     def in_real_time(self, command: str) -> str:
         return f"chrt --rr --pid 1 $$ 2>/dev/null; {command}" if self.punctual else command

@@ -13,4 +13,4 @@ endif()
 framealign_python_tests(switcher)
 # OBS draws with the CPU here.
 get_property(shows DIRECTORY PROPERTY TESTS)
-set_tests_properties(${shows} PROPERTIES PROCESSORS 2 COST 2)
+set_tests_properties(${shows} PROPERTIES PROCESSORS 4 COST 2)

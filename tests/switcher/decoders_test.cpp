@@ -5,14 +5,17 @@
 #include <cstring>
 #include <random>
 
-#include "switcher/receiver/picture_decoder.h"
+#include "media/pictures/picture_decoder.h"
 #include "switcher/receiver/sound_decoder.h"
 
 namespace framealign::switcher {
 namespace {
 
 using media::Codec;
+using media::converted;
 using media::Owned;
+using media::Picture;
+using media::PictureDecoder;
 
 constexpr int kWidth = 130;  // neither is a whole number of blocks
 constexpr int kHeight = 74;

@@ -14,6 +14,7 @@ from studio import FPS, Machine, take_precedence
 from switcher import Decoder, Router
 
 ENCODED_FRAME = 66
+BASIS_AT = struct.calcsize("<IQQQ?Q")
 MEASURED_TO_20_MS = struct.pack("<Bq", 1, 20_000_000)
 MARK = r"rough: it may be 2\d ms off"
 
@@ -26,7 +27,7 @@ def widen_bounds(listener: socket.socket, machine: Machine) -> None:
             body, payload = (encoder.recv(int.from_bytes(size, "little"), socket.MSG_WAITALL)
                              for size in (head[1:4], head[4:]))
             if head[0] == ENCODED_FRAME:
-                body = body[:-len(MEASURED_TO_20_MS)] + MEASURED_TO_20_MS
+                body = body[:BASIS_AT] + MEASURED_TO_20_MS + body[BASIS_AT + len(MEASURED_TO_20_MS):]
             agent.sendall(head + body + payload)
             with suppress(BlockingIOError):
                 encoder.sendall(agent.recv(1 << 16, socket.MSG_DONTWAIT))

@@ -151,6 +151,31 @@ TEST_F(HeldShow, ARecorderThatIsAwayForTwiceTheHistoryLosesNothingThoughEveryNod
   EXPECT_EQ(saved_but_not_recorded(), 0);
 }
 
+TEST_F(HeldShow, APatternGetsACameraThatItNeverSawThoughBothHoldersStartLate) {
+  for (const char* name : {"d", "e", "f"}) add_node(name);
+  start_recorder();
+  Machine& early = on_air(add_machine("cam-early"));
+  world.run_for(3s);
+  kill_recorder();
+  start_cameras(1);
+  world.run_for(10s);
+  for (Machine* machine : {&early, machine_}) machine->stop_encoder();
+  EXPECT_THAT(finish({}, 8s).awaited, Contains(HasSubstr("recorder iso")));
+
+  const View view = seats[0].node->report().view;
+  std::vector<size_t> ranking;
+  for (const Member* member : rank_members(view, "cam0")) ranking.push_back(member->name[0] - 'a');
+  ASSERT_GT(std::max(ranking[0], ranking[1]), 2) << "the others need a majority of the seats";
+  for (const Seat& seat : seats) seat.computer->lose_power();
+  for (size_t rank = 2; rank < ranking.size(); ++rank) restart_node(ranking[rank]);
+  start_recorder();
+  world.run_for(15s);
+  EXPECT_GT(saved_but_not_recorded(), 500);
+  for (const size_t holder : {ranking[0], ranking[1]}) restart_node(holder);
+  EXPECT_EQ(finish({}, 1min).safety, Safety::safe);
+  EXPECT_EQ(saved_but_not_recorded(), 0);
+}
+
 TEST_F(HeldShow, RingsDoNotGrowPastTheHistoryForARecorderThatKeepsUp) {
   let_rings_grow_to(uint64_t{1} << 40);
   start_recorder();
@@ -654,6 +679,7 @@ TEST_F(HeldShow, ARecordingThatFillsTheDisksCanBeGivenUpDuringTheShow) {
   EXPECT_GT(machine_->saved.size(), machine_->taken.size() - 50);
 }
 
+<<<<<<< HEAD
 TEST_F(HeldShow, AHoldOfTheMostCamerasReachesTheNodes) {
   wait_until_ready();
   Host& host = truck_.start_process();
@@ -666,6 +692,9 @@ TEST_F(HeldShow, AHoldOfTheMostCamerasReachesTheNodes) {
   EXPECT_TRUE(world.run_until([&] { return keeper.is_stored(); }, 20s));
 }
 
+=======
+// The hold is one message, which takes longer to come than a link may be silent.
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 TEST_F(HeldShow, AWipedNodeOnAThinLinkGetsAHoldOfTenThousandCameras) {
   Hold hold;
   for (int camera = 10'000; camera < 20'000; ++camera) {
@@ -690,6 +719,7 @@ TEST_F(HeldShow, AWipedNodeOnAThinLinkGetsAHoldOfTenThousandCameras) {
   EXPECT_TRUE(seats[2].node->report().ready);
 }
 
+<<<<<<< HEAD
 TEST_F(HeldShow, FinishAwaitsAMachineThatOnlyTheRingsRemember) {
   on_air(add_machine("wide")).stop_encoder();
   world.run_for(5s);
@@ -831,5 +861,7 @@ TEST_F(HeldOnUnequalRings, ANodeDoesNotLeaveWithTheirOnlyCopies) {
   EXPECT_EQ(seats[ranked[1]].node->report().view.members.size(), 2);
 }
 
+=======
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }  // namespace
 }  // namespace framealign::rig

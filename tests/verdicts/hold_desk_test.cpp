@@ -82,6 +82,29 @@ TEST_F(Desk, ABadHoldIsRefusedAndChangesNothing) {
   EXPECT_EQ(desk_.standings().size(), 1);
 }
 
+TEST_F(Desk, ARunThatTurnsUpAfterItsRecordingIsWholeIsKeptUntilThatHasIt) {
+  Hold hold{.id = 1, .version = 2, .name = "iso", .cameras = {"cam*"}, .from = ClusterTime(1ns)};
+  hold.to = ClusterTime(1495ms);
+  hold.state = HoldState::complete;
+  ASSERT_TRUE(desk_.take(hold, truck_));
+  world_.run_for(1s);
+  EXPECT_TRUE(desk_.standings().empty());
+
+  const ClusterTime began(1s);
+  const ManifestRun run{.camera = "camera", .run = kRun, .earliest = began, .eras = {{.era = 1, .first = {began}}}};
+  ASSERT_TRUE(catalog_.take(record_of(Manifest{.source = 7, .version = 1, .machine = "stage", .runs = {run}})));
+  put(100);
+  world_.run_for(1s);
+  ASSERT_EQ(desk_.standings().size(), 1);
+  EXPECT_EQ(desk_.standings().at(0).lacked_entries, 50);
+
+  hold.progress = {{"camera", {{kRun, 0, ManifestRun::kOpen}}}};
+  ++hold.version;
+  ASSERT_TRUE(desk_.take(hold, truck_));
+  world_.run_for(1s);
+  EXPECT_TRUE(desk_.standings().empty());
+}
+
 TEST_F(Desk, HoldsCannotFillTheCatalog) {
   HoldId id = 0;
   while (id < HoldDesk::kMostOpenForAKey) ASSERT_TRUE(put_hold(guest_, ++id));

@@ -39,6 +39,11 @@ class HeldOutput : public testing::Test, protected Rig {
       for (const Frame& frame : group->frames) {
         if (frame.camera->name == "camera") got_.insert(frame.header.position());
       }
+      for (const Gap& gap : group->gaps) {
+        if (got_.empty()) continue;
+        if (gap.reason == GapReason::expired || gap.reason == GapReason::awaiting_keyframe)
+          expired_ += gap.last_seq - gap.first_seq + 1;
+      }
     }
   }
   std::vector<std::byte> keep_cursor() {
@@ -90,6 +95,7 @@ class HeldOutput : public testing::Test, protected Rig {
   sim::Process* process_ = nullptr;
   std::unique_ptr<Output> output_;
   std::set<Position> got_;
+  size_t expired_ = 0;  // with the rest of their GOP
   bool is_taking_ = true;
 };
 
@@ -256,6 +262,55 @@ TEST_F(HeldOutput, TwoFromCopiesOfOneCursorAreEachAwaited) {
     end_recorder();
     EXPECT_EQ(open_holds(), 0);
   }
+}
+
+// A recorder falls silent, and another goes on from its cursor for longer than the history.
+class SucceededOutput : public HeldOutput {
+ public:
+  explicit SucceededOutput(bool first_is_dead) {
+    start_recorder();
+    const std::vector<std::byte> cursor = keep_cursor();
+    world.run_for(1s);
+    truck_.cut_off();
+    if (first_is_dead) {
+      truck_.lose_power();
+      output_.reset();
+    }
+    successor_ = &add_viewer({.name = "iso", .mode = OutputMode::complete, .cursor = cursor});
+    world.run_for(kLongAbsence);
+  }
+
+  std::vector<std::byte> holds_at_the_nodes() const {
+    std::vector<std::byte> seen;
+    for (const Seat& seat : seats) {
+      for (const HoldStanding& hold : seat.node->report().holds) wire::append(seen, hold);
+    }
+    return seen;
+  }
+  size_t successors_frames() const { return successor_->frames(); }
+
+  void expect_the_first_to_return_with_named_gaps_and_a_hold() {
+    truck_.heal();
+    world.run_for(1min);
+    EXPECT_EQ(open_holds(), 2);
+    EXPECT_NE(finish().safety, Safety::safe);
+    EXPECT_GT(frames_lacked(), 0);
+    EXPECT_EQ(frames_lacked(), expired_);
+  }
+
+ private:
+  void TestBody() override {}
+
+  const Viewer* successor_ = nullptr;
+};
+
+TEST(Twins, ARecorderThatIsCutOffWhileItsCursorIsResumedLooksDead) {
+  const SucceededOutput dead(true);
+  SucceededOutput cut_off(false);
+  EXPECT_THAT(dead.holds_at_the_nodes(), testing::Not(IsEmpty()));
+  EXPECT_EQ(dead.holds_at_the_nodes(), cut_off.holds_at_the_nodes());
+  EXPECT_EQ(dead.successors_frames(), cut_off.successors_frames());
+  cut_off.expect_the_first_to_return_with_named_gaps_and_a_hold();
 }
 
 TEST_F(HeldOutput, TheSessionThatAGatewaysClientLeftBehindLeavesNoHold) {

@@ -45,7 +45,7 @@ void check(Property property) {
 
 template <class T>
 class Codec : public testing::Test {};
-constexpr size_t kOptionalInOpenCamera = 3 + sizeof(Position);
+constexpr size_t kOptionalInOpenCamera = 4 + sizeof(Position);
 
 using Messages = testing::Types<Hello, View, PhaseReport, NodeReport, OpenCamera, EncodedFrame, Put, Receipt, Holdings,
                                 Subscribe, Notices, TimeReply, Cursor>;
@@ -66,8 +66,10 @@ template <class T>
 bool is_of_an_earlier_release(const std::vector<std::byte>& encoded, size_t size) {
   bool of_an_earlier_release = false;
   if constexpr (std::is_same_v<T, OpenCamera>)
-    of_an_earlier_release = size + kOptionalInOpenCamera >= encoded.size() && size + sizeof(Position) < encoded.size();
+    of_an_earlier_release = size + 1 == encoded.size() || (size + kOptionalInOpenCamera >= encoded.size() &&
+                                                           size + 1 + sizeof(Position) < encoded.size());
   if constexpr (std::is_same_v<T, EncodedFrame>)
+<<<<<<< HEAD
     of_an_earlier_release = size + sizeof(Basis) + sizeof(Duration) == encoded.size();
   if constexpr (std::is_same_v<T, Holdings>) of_an_earlier_release = size + sizeof(bool) == encoded.size();
   if constexpr (std::is_same_v<T, NodeReport>) {
@@ -76,6 +78,10 @@ bool is_of_an_earlier_release(const std::vector<std::byte>& encoded, size_t size
         wire::nested_size(report.rolls) + wire::nested_size(report.refused) + wire::nested_size(report.catalog_problem);
     of_an_earlier_release = size + appended == encoded.size();
   }
+=======
+    of_an_earlier_release = size + sizeof(MachineTime) == encoded.size() ||
+                            size + sizeof(Basis) + sizeof(Duration) + sizeof(MachineTime) == encoded.size();
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   if constexpr (std::is_same_v<T, TimeReply>) of_an_earlier_release = size + sizeof TimeReply::load == encoded.size();
   if constexpr (std::is_same_v<T, Cursor>) {
     of_an_earlier_release = size + wire::encoded_size(wire::decode<Cursor>(encoded)->unused) == encoded.size();

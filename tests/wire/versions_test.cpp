@@ -95,12 +95,15 @@ std::vector<std::byte> documented_hello(Purpose purpose) {
 Message of_type(MessageType type) { return {static_cast<uint8_t>(type), {}, {}}; }
 
 TEST(Hello, OfALaterReleaseSettlesOnTheNewestVersionThatBothSpeak) {
-  const auto hello = greet_with(wire::encode(Hello{.name = "a", .newest_version = kNewestVersion + 3}));
+  const auto hello =
+      greet_with(wire::encode(Hello{.name = "a", .newest_version = static_cast<uint16_t>(kNewestVersion + 3)}));
   EXPECT_EQ(hello.value().agreed_version(), kNewestVersion);
 }
 
 TEST(Hello, IsRefusedIfNoVersionIsShared) {
-  const Hello later{.version = kNewestVersion + 1, .name = "a", .newest_version = kNewestVersion + 2};
+  const Hello later{.version = static_cast<uint16_t>(kNewestVersion + 1),
+                    .name = "a",
+                    .newest_version = static_cast<uint16_t>(kNewestVersion + 2)};
   EXPECT_THAT(greet_with(wire::encode(later)).error(), HasSubstr("is not supported"));
 }
 

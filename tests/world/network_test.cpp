@@ -67,6 +67,53 @@ TEST_F(Network, DeliversInOrderAfterTheDelayAndNamesThePeer) {
   EXPECT_EQ(server.link->peer().key_name, "studio");
 }
 
+struct LaneEnd : PacketPort::Handler {
+  explicit LaneEnd(Peer& peer) : port(peer.link->open_lane(1, *this)) {}
+  void on_packet(ByteView bytes, size_t /*size*/, MachineTime arrived) override {
+    numbers.push_back(static_cast<uint8_t>(bytes[0]));
+    stamps.push_back(arrived);
+  }
+  void on_packets_read() override {}
+  void send(uint8_t count) const {
+    for (uint8_t number = 0; number < count; ++number) port->send({{std::as_bytes(std::span(&number, 1))}}, 1242);
+    port->flush();
+  }
+
+  std::unique_ptr<PacketPort> port;
+  std::vector<uint8_t> numbers;
+  std::vector<MachineTime> stamps;
+};
+
+TEST_F(Network, ALaneSpreadsOutAtACapAndOverflowsItsQueue) {
+  const LaneEnd dialer(client);
+  LaneEnd acceptor(server);
+  b.set_link_mbps(10);  // a packet each millisecond
+  b.down.queue_limit = 4500us;
+  dialer.send(20);
+  world.run_for(1s);
+  ASSERT_EQ(acceptor.numbers, (std::vector<uint8_t>{0, 1, 2, 3, 4}));
+  EXPECT_NEAR(to_ms(acceptor.stamps.back() - acceptor.stamps.front()), 4, 0.01);
+}
+
+TEST_F(Network, ALaneAnswersOnlyOnceItHasHeardAndCanBeBlockedOrReordered) {
+  LaneEnd dialer(client);
+  LaneEnd acceptor(server);
+  a.up.largest_packet = 1000;
+  dialer.send(1);
+  world.run_for(1s);
+  acceptor.send(1);
+  world.run_for(1s);
+  EXPECT_TRUE(dialer.numbers.empty() && acceptor.numbers.empty());
+  a.up.largest_packet = SIZE_MAX;
+  a.down.congestion.reordered = 0.2;
+  dialer.send(1);
+  world.run_for(1s);
+  acceptor.send(100);
+  world.run_for(1s);
+  EXPECT_EQ(dialer.numbers.size(), 100U);
+  EXPECT_FALSE(std::ranges::is_sorted(dialer.numbers));
+}
+
 TEST_F(Network, KeepsOrderThroughJitterAndLoss) {
   a.up.congestion = {.floor = 1ms, .queue = 20ms, .loss = 0.2};
   for (uint8_t i = 0; i < 200; ++i) {

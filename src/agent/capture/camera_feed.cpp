@@ -108,6 +108,7 @@ void CameraFeed::on_claim(ClaimState state, const std::string& reason) {
   claim_ = state;
   refusal_ = reason;
   revoked_ = revoked_ || is_refused();
+  if (stands_by() && has_takes() && takes_.front()->is_on_air()) takes_.front()->leave_air_at(context_.host.now());
   retry_->set(context_.host.now());
 }
 
@@ -158,8 +159,9 @@ std::optional<CameraPhase> CameraFeed::phase(MachineTime now) const {
   const ClusterTime time = line && line->lineage.era > reading->era ? line->at(exposure->time) : reading->estimate;
   // The conductor judges the path by this bound, and knows the allowance itself.
   const Duration bound = reading->bound - reading->extra_allowance + exposure->error;
-  return CameraPhase{take->camera().rate, time, bound, take->camera().genlock,
-                     hash_of(std::as_bytes(std::span(name_)))};
+  return CameraPhase{
+      take->camera().rate,       time, bound, take->camera().genlock, hash_of(std::as_bytes(std::span(name_))),
+      take->camera().is_labelled};
 }
 
 }  // namespace framealign

@@ -23,7 +23,9 @@ class CameraFeed final : CameraLog::Observer {
 
   EncoderSession* open_take() const { return !takes_.empty() && takes_.back()->open() ? takes_.back().get() : nullptr; }
   bool has_takes() const { return !takes_.empty(); }
+  bool owes_acknowledgements() const { return !written_.empty(); }  // for takes that are over
   bool awaits_name() const { return has_takes() && !can_write(); }
+  bool stands_by() const { return claim_ == ClaimState::standing_by; }
   std::optional<CameraPhase> phase(MachineTime now) const;
   size_t unlogged_frames() const;
   // How long nothing has used the name. Until then the feed remembers the last instant, for the next run to follow.
@@ -31,7 +33,7 @@ class CameraFeed final : CameraLog::Observer {
 
  private:
   bool can_write() const {
-    return claim_ == ClaimState::granted || (claim_ == ClaimState::refused && context_.clock_answered);
+    return claim_ == ClaimState::granted || ((claim_ == ClaimState::refused || stands_by()) && context_.clock_answered);
   }
   void on_claim(ClaimState state, const std::string& reason) override;
   void on_saved(RunId run, uint64_t first, uint64_t end) override;

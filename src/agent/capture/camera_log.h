@@ -10,7 +10,14 @@
 namespace framealign {
 
 // While it is `refused`, another agent has the name, and frames are saved off air. While `forbidden`, none is kept.
-enum class ClaimState : uint8_t { pending, granted, refused, forbidden };
+// `standing_by` is as `refused`, but on purpose: the camera has two sources, and the other is on air.
+enum class ClaimState : uint8_t { pending, granted, refused, forbidden, standing_by };
+
+// A standby's keyframe, with which it could go on air.
+struct Readiness {
+  MachineTime captured;
+  bool is_flowing = false;  // it has had frames saved for a while, so the other's silence is not one that they share
+};
 
 struct RunPlan {
   RunId reserved = 0;
@@ -42,6 +49,8 @@ class CameraLog {
   // While granted or refused; it needs no network. Call it as soon as a timeline opens, so that recorders wait for it,
   // and close each run with an `end` entry, even one with no frames.
   virtual BegunRun begin_run(const RunPlan& plan) = 0;
+  // While standing by, just before a keyframe. If the other source has stopped, this takes the name at once.
+  virtual bool try_to_take_over(const Readiness& /*keyframe*/) { return false; }
   virtual RunId last_run() const = 0;  // in the camera's log, by any agent, as far as the stores have said
   // To the open run, in `index` order, a whole bundle in one turn. `arrived`: from the encoder.
   virtual void append(Entry entry, MachineTime arrived, bool was_draft) = 0;

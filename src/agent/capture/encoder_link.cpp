@@ -1,31 +1,34 @@
 #include "agent/capture/encoder_link.h"
 
+#include <algorithm>
 #include <utility>
 
+#include "agent/capture/house_time.h"
 #include "base/core/limits.h"
 
 namespace framealign {
 namespace {
 
 constexpr Duration kHelloWithin = 10s;
+constexpr Duration kStillAfter = 1s;
 constexpr size_t kMaxUnreadBytes = size_t{16} << 20;
 
 }  // namespace
 
-EncoderLink::EncoderLink(Host& host, std::unique_ptr<Link> link, FindFeed find_feed, Closed closed, Parted parted)
-    : host_(host),
+EncoderLink::EncoderLink(const IntakeContext& context, std::unique_ptr<Link> link, FindFeed find_feed, Closed closed,
+                         Parted parted)
+    : context_(context),
       link_(std::move(link)),
       find_feed_(std::move(find_feed)),
       closed_(std::move(closed)),
       parted_(std::move(parted)),
-      connected_(host.now()) {}
+      connected_(host_.now()) {}
 
 void EncoderLink::on_message(Message& message) {
   const auto route = [&](const auto& decoded) { return handle(decoded, message.payload); };
-  const Result<> result =
-      greeted_
-          ? wire::dispatch<EncodedFrame, Anchor, OpenCamera, Doubt, CloseCamera, Heartbeat, Goodbye>(message, route)
-          : greet(message);
+  const Result<> result = greeted_ ? wire::dispatch<EncodedFrame, Anchor, OpenCamera, Doubt, CloseCamera, HandOverOffer,
+                                                    AskHouseTime, Heartbeat, Goodbye>(message, route)
+                                   : greet(message);
   if (!result) refuse(result.error());
 }
 
@@ -34,6 +37,15 @@ void EncoderLink::on_closed(const std::string& /*reason*/) {
   for (auto& [number, slot] : slots_) detach(slot, false);
   slots_.clear();
   link_.reset();
+}
+
+void EncoderLink::ask_to_hand_over() {
+  if (!closed() && can_hand_over_) wire::send(*link_, HandOver{});
+}
+
+bool EncoderLink::is_handing_over(MachineTime now) const {
+  return can_hand_over_ &&
+         std::ranges::any_of(slots_, [&](const auto& entry) { return entry.second.last_frame_at > now - kStillAfter; });
 }
 
 void EncoderLink::hang_up() {
@@ -104,6 +116,7 @@ Result<> EncoderLink::handle(const EncodedFrame& frame, Bytes& payload) {
   return find_slot(frame.slot).map([&](Slot* slot) {
     if (!attach(*slot)) return;
     const MachineTime now = host_.now();
+    slot->last_frame_at = now;
     slot->take->add_frame(frame, std::move(payload), now);
     slot->feed->pump(now);
   });
@@ -122,6 +135,16 @@ Result<> EncoderLink::handle(const CloseCamera& camera, Bytes& /*payload*/) {
     detach(*slot, !camera.unplanned);
     slots_.erase(camera.slot);
   });
+}
+
+Result<> EncoderLink::handle(const HandOverOffer& /*offer*/, Bytes& /*payload*/) {
+  can_hand_over_ = true;
+  return {};
+}
+
+Result<> EncoderLink::handle(const AskHouseTime& question, Bytes& /*payload*/) {
+  wire::send(*link_, house_time_for(question, context_));
+  return {};
 }
 
 Result<> EncoderLink::handle(const Goodbye& goodbye, Bytes& /*payload*/) {

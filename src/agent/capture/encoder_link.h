@@ -16,12 +16,15 @@ class EncoderLink final : public Link::Handler {
   using Closed = std::function<void(const Link& link)>;
   using Parted = std::function<void(const std::string& camera, bool on_purpose)>;
 
-  EncoderLink(Host& host, std::unique_ptr<Link> link, FindFeed find_feed, Closed closed, Parted parted);
+  EncoderLink(const IntakeContext& context, std::unique_ptr<Link> link, FindFeed find_feed, Closed closed,
+              Parted parted);
 
   void on_message(Message& message) override;
   void on_closed(const std::string& reason) override;
   void tick(MachineTime now);
-  void hang_up();  // once it has been told the names of its last frames
+  void ask_to_hand_over();
+  bool is_handing_over(MachineTime now) const;  // a camera that it will keep has yet to reach a keyframe
+  void hang_up();                               // once it has been told the names of its last frames
   bool closed() const { return !link_; }
   void report_refusals(std::vector<CameraReport>& reports) const;  // of names that are busy on this machine
 
@@ -33,6 +36,7 @@ class EncoderLink final : public Link::Handler {
         nullptr;  // null while the name is busy here, as when a restarted encoder overtakes its old link
     std::string refusal;
     std::string doubt;
+    MachineTime last_frame_at = MachineTime::min();
   };
 
   Result<> greet(const Message& message);
@@ -41,6 +45,8 @@ class EncoderLink final : public Link::Handler {
   Result<> handle(const EncodedFrame& frame, Bytes& payload);
   Result<> handle(const Doubt& doubt, Bytes& payload);
   Result<> handle(const CloseCamera& camera, Bytes& payload);
+  Result<> handle(const HandOverOffer& offer, Bytes& payload);
+  Result<> handle(const AskHouseTime& question, Bytes& payload);
   Result<> handle(const Goodbye& goodbye, Bytes& payload);
   static Result<> handle(const Heartbeat& /*heartbeat*/, Bytes& /*payload*/) { return {}; }
   Result<Slot*> find_slot(uint32_t number);
@@ -48,13 +54,15 @@ class EncoderLink final : public Link::Handler {
   void detach(Slot& slot, bool on_purpose);
   void refuse(const std::string& reason);
 
-  Host& host_;
+  const IntakeContext& context_;
+  Host& host_ = context_.host;
   std::unique_ptr<Link> link_;
   FindFeed find_feed_;
   Closed closed_;
   Parted parted_;
   MachineTime connected_;
   bool greeted_ = false;
+  bool can_hand_over_ = false;
   std::map<uint32_t, Slot> slots_;
   std::map<std::string, RunId> last_runs_;  // of the cameras that it has closed
 };

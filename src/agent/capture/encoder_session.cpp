@@ -17,6 +17,9 @@ constexpr Duration kLongestWaitAfterADrop = 750ms;        // so that the frame c
 constexpr Duration kFirstAnchorWithin = 3s;
 constexpr Duration kBurstComesWithin = 200ms;
 constexpr Duration kLongestUsualPeriod = 42ms;
+constexpr Duration kPause = 500ms;
+constexpr Duration kSteadyFlow = 2s;     // longer than two live sources of one camera differ by, even as they start
+constexpr Duration kLongestKept = 1min;  // for a restart; an earlier time is of another clock
 constexpr Duration kMaxDecodeLead = 10s;
 constexpr std::string_view kNearJump = "the timestamps have jumped or stopped";
 constexpr std::string_view kDoubted = "a frame's stamps are not to be believed";
@@ -77,10 +80,17 @@ void EncoderSession::add_frame(const EncodedFrame& frame, Bytes payload, Machine
                .doubted = !doubt_.empty(),
                .basis = frame.basis,
                .error = frame.error};
+<<<<<<< HEAD
   if (frame.basis != Basis::none) timeline_.believe_old_anchors();  // its encoder has judged them
+=======
+  if (now > std::exchange(last_arrival_, now) + kPause + period_) flowing_since_ = now;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   tame(raw);
+  const bool was_kept = camera_.declared_delay >= 0ns && frame.kept_since != MachineTime{};
+  const MachineTime handed_over = was_kept ? frame.kept_since : now;
+  raw.doubted |= handed_over > now || handed_over < now - kLongestKept;
   if (!raw.doubted) {
-    if (const auto reused_from = timeline_.note_arrival(raw.pts, raw.dts, now)) doubt_held_frames(*reused_from);
+    if (const auto reused_from = timeline_.note_arrival(raw.pts, raw.dts, handed_over)) doubt_held_frames(*reused_from);
     raw.near_jump = timeline_.jumps().doubts_last_frame();
   }
   if (!accepts(raw)) return;
@@ -139,6 +149,7 @@ void EncoderSession::write(CameraLog& log, Stamper& stamper, LastFrame& last, bo
   if (!phase_known_since_ && latest_exposure(now) && context_.clock.at(now).value_or(ClockReading{}).certified)
     phase_known_since_ = now;
   while (!finished()) {
+    has_name = has_name || try_to_take_over(log, now);
     if (!run_open_) {
       if (!begin_run(log, last, has_name)) return;
       stamper.start_run();
@@ -146,13 +157,23 @@ void EncoderSession::write(CameraLog& log, Stamper& stamper, LastFrame& last, bo
     shed_until_keyframe(log);
     for (const Range& shed : overflowed_.ranges()) log.note_overflow({run_, shed.first, shed.end});
     overflowed_.clear();
+<<<<<<< HEAD
     while (!ready_.empty() && !needs_new_run(has_name) && context_.clock_answered &&
            !worth_waiting(ready_.front(), now) && !awaits_word_of_a_drop(now)) {
+=======
+    while (!ready_.empty() && !can_go_on_air(has_name) && !must_leave_air() && context_.clock_answered &&
+           !worth_waiting(ready_.front(), now)) {
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
       write_bundle(log, stamper, now);
       last = {{run_, written_ - 1}, on_air_};
       goes_on_ = true;
+      has_name = has_name || try_to_take_over(log, now);
     }
+<<<<<<< HEAD
     if (!needs_new_run(has_name) && (open_ || !ready_.empty())) return;
+=======
+    if (!can_go_on_air(has_name) && !must_leave_air() && (open_ || !ready_.empty())) return;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     end_run(log, stamper, now);
   }
 }
@@ -179,6 +200,7 @@ bool EncoderSession::begin_run(CameraLog& log, const LastFrame& last, bool has_n
   const BegunRun begun = log.begin_run(plan);
   run_ = begun.id;
   on_air_ = begun.on_air;
+  leaves_air_at_ = MachineTime::max();
   reserved_ = 0;
   run_open_ = true;
   run_must_end_ = false;
@@ -205,6 +227,21 @@ bool EncoderSession::awaits_word_of_a_drop(MachineTime now) const {
            now < std::min(frame.arrival + kLongestWaitAfterADrop, capture.moment.time + kLongestWait) &&
            !context_.waiting_limit.exceeded_by(context_.waiting_bytes, now - frame.arrival);
   });
+}
+
+bool EncoderSession::try_to_take_over(CameraLog& log, MachineTime now) const {
+  if (ready_.empty() || !ready_.front().key || drafted_ > 0 || worth_waiting(ready_.front(), now)) return false;
+  const Duration unsaved = period_ * static_cast<int64_t>(unacknowledged_.size());
+  return log.try_to_take_over({next_capture(), now - flowing_since_ >= kSteadyFlow && unsaved < kSteadyFlow});
+}
+
+MachineTime EncoderSession::next_capture() const {
+  const CaptureTime capture = capture_of(ready_.front());
+  return capture.known() ? capture.moment.time : ready_.front().arrival;
+}
+
+bool EncoderSession::must_leave_air() const {
+  return leaves_air_at_ != MachineTime::max() && !ready_.empty() && next_capture() >= leaves_air_at_;
 }
 
 // A new era has no beats at first, and the nominal grid would split genlocked exposures.

@@ -40,6 +40,8 @@ class EncoderSession {
 
   // Toward the log, once the camera's name is granted or refused. It keeps `last` current.
   void write(CameraLog& log, Stamper& stamper, LastFrame& last, bool has_name, MachineTime now);
+  // The other source began no later than this, so frames that were captured before it are still needed on air.
+  void leave_air_at(MachineTime time) { leaves_air_at_ = std::min(leaves_air_at_, time); }
   bool is_on_air() const { return run_open_ && on_air_; }
   void end_run(CameraLog& log, const Stamper& stamper, MachineTime now);
   void end_run_at_next_keyframe() { run_must_end_ = true; }
@@ -81,9 +83,16 @@ class EncoderSession {
   CaptureTime capture_of(const RawFrame& frame) const;
   std::optional<MachineTime> latest_capture(MachineTime hint) const;
   bool begin_run(CameraLog& log, const LastFrame& last, bool has_name);
+<<<<<<< HEAD
   bool needs_new_run(bool has_name) const;
   bool may_follow_a_drop(const RawFrame& frame) const;
   bool awaits_word_of_a_drop(MachineTime now) const;  // for the first bundle
+=======
+  bool can_go_on_air(bool has_name) const;
+  bool try_to_take_over(CameraLog& log, MachineTime now) const;
+  bool must_leave_air() const;
+  MachineTime next_capture() const;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   void write_bundle(CameraLog& log, Stamper& stamper, MachineTime now);
   void shed_until_keyframe(CameraLog& log);
   void shed_bundle(CameraLog& log);
@@ -110,6 +119,8 @@ class EncoderSession {
   bool open_ = true;
   bool may_wait_ = true;
   MachineTime opened_;
+  MachineTime last_arrival_ = MachineTime::min();
+  MachineTime flowing_since_;
   std::optional<MachineTime> phase_known_since_;
   std::string doubt_;
   std::string_view frame_problem_;  // the last frame's
@@ -123,6 +134,7 @@ class EncoderSession {
   bool run_open_ = false;
   bool run_must_end_ = false;
   bool on_air_ = true;
+  MachineTime leaves_air_at_ = MachineTime::max();
   uint64_t written_ = 0;  // or shed: the index of the first in `ready_`
   RangeSet unacknowledged_;
   bool announced_ = false;

@@ -33,6 +33,16 @@ class IntakeImpl final : public Intake {
         .map([this](std::unique_ptr<Listener>&& listener) { listener_ = std::move(listener); });
   }
 
+  void ask_to_hand_over() override {
+    for (const auto& encoder : encoders_) encoder->ask_to_hand_over();
+  }
+
+  bool is_handing_over() const override {
+    return std::ranges::any_of(encoders_,
+                               [&](const auto& encoder) { return encoder->is_handing_over(context_.host.now()); }) ||
+           std::ranges::any_of(feeds_, [](const auto& entry) { return entry.second.owes_acknowledgements(); });
+  }
+
   void close() override {
     listener_.reset();
     context_.closing = true;
@@ -50,6 +60,7 @@ class IntakeImpl final : public Intake {
     PhaseReport report{.era = std::max(context_.clock.at(now).value_or(ClockReading{}).era,
                                        context_.clock.timebase(now).value_or(Timebase{}).lineage.era)};
     for (const auto& [name, feed] : feeds_) {
+      if (feed.stands_by()) continue;  // two sources of one camera would pass for two that are genlocked
       if (const auto phase = feed.phase(now)) {
         report.cameras.push_back(*phase);
       } else if (feed.open_take() != nullptr) {
@@ -103,7 +114,7 @@ class IntakeImpl final : public Intake {
       return nullptr;
     }
     encoders_.push_back(std::make_unique<EncoderLink>(
-        context_.host, std::move(link), [this](const std::string& name) { return find_feed(name); },
+        context_, std::move(link), [this](const std::string& name) { return find_feed(name); },
         [this](const Link& closed) {
           for (auto& [name, feed] : feeds_) feed.forget(closed);
         },
@@ -146,7 +157,12 @@ class IntakeImpl final : public Intake {
 
 Result<std::unique_ptr<Intake>> Intake::start(Host& host, const IntakeOptions& options, const ClusterClock& clock,
                                               const View& view, CameraLogs& logs) {
+<<<<<<< HEAD
   auto intake = std::make_unique<IntakeImpl>(host, clock, view, logs, options.waiting_limit);
+=======
+  auto intake =
+      std::make_unique<IntakeImpl>(IntakeContext{host, clock, view, logs, options.waiting_limit, options.serves_time});
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   return intake->listen(options.listen).map([&]() -> std::unique_ptr<Intake> { return std::move(intake); });
 }
 

@@ -15,6 +15,7 @@ struct IntakeOptions {
   Address listen;
   // For frames that cannot be named yet, because the cluster has never answered.
   BacklogLimit waiting_limit;
+  bool serves_time = false;  // by NTP
 };
 
 // The encoders' side of an agent: turns their frames and anchors into log entries with numbers and instants.
@@ -25,6 +26,8 @@ class Intake {
                                                const View& view, CameraLogs& logs);
   virtual ~Intake() = default;  // ends every open run
 
+  virtual void ask_to_hand_over() = 0;
+  virtual bool is_handing_over() const = 0;
   // Takes no more frames, and ends every run. Takes that wait for their name stay, since only it can time them.
   virtual void close() = 0;
   virtual bool awaits_names() const = 0;  // once closed

@@ -19,6 +19,7 @@ struct IntakeContext {
   const View& view;
   CameraLogs& logs;
   BacklogLimit waiting_limit;
+  bool serves_time = false;
   MachineTime began = host.now();
   PauseWatch pauses{began};
   size_t waiting_bytes = 0;

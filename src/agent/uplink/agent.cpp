@@ -4,6 +4,7 @@
 #include "agent/uplink/uplink.h"
 #include "base/core/limits.h"
 #include "cluster/links/view_follower.h"
+#include "time/clock/ntp_server.h"
 
 namespace framealign {
 namespace {
@@ -35,11 +36,22 @@ class CaptureAgent final : public Agent {
 
   Result<> open(const AgentOptions& options) {
     uplink_.announcer().note_key(options.key_cameras);
-    return Intake::start(host_, {options.encoders, options.backlog}, *clock_, follower_.view(), uplink_)
+    uplink_.stand_by_for(options.standby_for);
+    if (options.ntp) {
+      auto serving = serve_ntp(host_, *options.ntp, *clock_, follower_.view());
+      if (!serving) return tl::unexpected(serving.error());
+      ntp_ = std::move(*serving);
+    }
+    return Intake::start(host_, {options.encoders, options.backlog, options.ntp.has_value()}, *clock_, follower_.view(),
+                         uplink_)
         .map([this](std::unique_ptr<Intake> intake) { intake_ = std::move(intake); });
   }
 
   void expect_cameras(std::vector<std::string> names) override { uplink_.announcer().expect_cameras(std::move(names)); }
+
+  void ask_to_hand_over() override { intake_->ask_to_hand_over(); }
+  bool is_handing_over() const override { return intake_->is_handing_over(); }
+  void stand_by_for(const std::vector<std::string>& cameras) override { uplink_.stand_by_for(cameras); }
 
   void finish(std::function<void()> done) override {
     if (intake_) {
@@ -48,6 +60,7 @@ class CaptureAgent final : public Agent {
       intake_->close();
       closed_intake_ = std::move(intake_);
     }
+    ntp_.reset();  // its successor needs the port
     on_finished_ = std::move(done);
     finish_began_ = host_.now();
   }
@@ -131,6 +144,7 @@ class CaptureAgent final : public Agent {
   ViewFollower follower_;
   std::unique_ptr<Spool> spool_;
   Uplink uplink_;
+  std::unique_ptr<DatagramSocket> ntp_;
   std::unique_ptr<Intake> intake_;
   std::unique_ptr<Intake> closed_intake_;  // while its takes wait for their names
   std::function<void()> on_finished_;

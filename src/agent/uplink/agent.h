@@ -23,6 +23,8 @@ struct AgentOptions {
   std::vector<std::shared_ptr<SpoolSource>> spools;
   uint64_t key = 0;  // stands for its key, if it has one
   std::vector<std::string> key_cameras{"*"};
+  std::vector<std::string> standby_for;  // names or patterns of the cameras whose first source is on another machine
+  std::optional<Address> ntp;            // where it serves the time to encoders
 };
 
 // One capture machine's part: names and times its cameras' frames, and gets them saved.
@@ -33,7 +35,11 @@ class Agent {
 
   // Those that its show file gives it. Until it meets another, recordings of other cameras need not wait for it.
   virtual void expect_cameras(std::vector<std::string> names) = 0;
+  virtual void stand_by_for(const std::vector<std::string>& cameras) = 0;  // replaces AgentOptions::standby_for
 
+  // Before finish(): has encoders keep their frames for the next agent, from each camera's next keyframe on.
+  virtual void ask_to_hand_over() = 0;
+  virtual bool is_handing_over() const = 0;
   // Stops taking frames, and calls `done` once everything taken is saved.
   virtual void finish(std::function<void()> done) = 0;
   // Since finish(), nothing has been saved for longer than a machine may be cut off.

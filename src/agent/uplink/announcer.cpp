@@ -140,7 +140,8 @@ void Announcer::revise(const Outlook& outlook, MachineTime now) {
 std::vector<StoreLink*> Announcer::listeners() const {
   std::vector<StoreLink*> stores;
   for (const Member* member : rank_members(view_, manifest_.machine)) {
-    if (StoreLink* store = stores_.find(member->name); store != nullptr && store->up()) stores.push_back(store);
+    if (StoreLink* store = stores_.find(member->name); store != nullptr && store->best().up())
+      stores.push_back(&store->best());
   }
   std::ranges::stable_partition(stores, &StoreLink::answers);
   stores.resize(std::min(stores.size(), kCandidates));

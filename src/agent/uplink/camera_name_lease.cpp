@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "agent/uplink/run_ids.h"
+#include "base/core/limits.h"
+#include "cluster/links/placement.h"
 
 namespace framealign {
 namespace {
@@ -11,6 +13,7 @@ constexpr Duration kAskAgain = 250ms;  // and up to as much again, so that two r
 constexpr Duration kWaitForOthers = 700ms;
 constexpr Duration kAnswerWithin = 40ms;
 constexpr Duration kDeadAgentsHold = 2500ms;  // stores notice its silence sooner
+constexpr Duration kHeadStart = 2s;           // so that of two sources that start together, the first goes on air
 
 }  // namespace
 
@@ -47,13 +50,15 @@ void CameraNameLease::note_route(const std::vector<StoreLink*>& route) {
   StoreLink* const sole = one_answers ? *std::ranges::find_if(route, &StoreLink::answers) : nullptr;
   StoreLink* const former = std::exchange(sole_store_, sole);
   if (sole == former || state_ != ClaimState::granted) return;
-  for (StoreLink* store : {former, sole}) {
-    if (store != nullptr && may_write_to(*store)) claim_at(*store);
+  for (const StoreLink* changed : {former, sole}) {
+    for (const Standing& standing : standings_) {
+      if (standing.store->leads_to_node_of(changed) && may_write_to(*standing.store)) claim_at(*standing.store);
+    }
   }
 }
 
 void CameraNameLease::claim_at(StoreLink& store) const {
-  if (asks_) store.send(Claim{slot_, camera_, run_, &store == sole_store_});
+  if (asks_) store.send(Claim{slot_, camera_, run_, store.leads_to_node_of(sole_store_), is_standby_ || has_stood_by_});
 }
 
 bool CameraNameLease::may_write_to(const StoreLink& store) const {
@@ -74,6 +79,7 @@ void CameraNameLease::on_answer(StoreLink& store, const ClaimAnswer& answer) {
     if (!first_grant_) first_grant_ = now;
     return;
   }
+  if (answer.verdict == ClaimVerdict::stand_by) return stand_by();
   // A refusal takes the frames that wait off the air, and this rival is most likely our own predecessor, dead without a
   // word.
   if (answer.namesake && !namesake_since_) namesake_since_ = now;
@@ -93,20 +99,95 @@ void CameraNameLease::refuse(const std::string& reason, ClaimState state) {
   reason_ = reason;
 }
 
+void CameraNameLease::declare_standby(bool is_standby) {
+  if (std::exchange(is_standby_, is_standby) != is_standby) claim_everywhere();
+}
+
+void CameraNameLease::stand_by() {
+  if (state_ == ClaimState::standing_by) return;
+  refuse({}, ClaimState::standing_by);
+  if (is_standby_ && !ever_granted_) head_start_ends_ = host_.now() + kHeadStart;
+  has_stood_by_ = true;
+  is_called_ = false;
+  first_grant_.reset();
+  ask_again_at_.reset();
+  for (Standing& standing : standings_) standing.hears_other_source.reset();
+  claim_everywhere();
+}
+
+void CameraNameLease::on_air_news(const StoreLink& store, const AirNews& news) {
+  const auto standing = std::ranges::find(standings_, &store, &Standing::store);
+  if (standing == standings_.end() || state_ != ClaimState::standing_by) return;
+  if (std::exchange(standing->hears_other_source, !news.is_silent) != !news.is_silent) standing->news_at = host_.now();
+  newest_known_ = std::max(newest_known_, news.newest_run);
+  standing->other_source_has_gone = news.has_gone;
+  standing->other_source_reached = news.reached;
+  is_called_ |= news.is_called;
+}
+
+// The other source sends to only two of the stores, so one store's silence proves nothing while others answer.
+bool CameraNameLease::other_source_is_silent(const Readiness& keyframe, Duration patience, MachineTime now,
+                                             ClusterTime cluster_now) const {
+  const StoreLink* first_to_say = nullptr;
+  bool two_say_so = false;
+  bool all_say_so = true;
+  bool has_gone = false;
+  for (const Standing& standing : standings_) {
+    if (!standing.current() || !standing.store->answers()) continue;
+    if (standing.hears_other_source == true) return false;
+    all_say_so &= standing.hears_other_source.has_value();
+    if (!standing.hears_other_source) continue;
+    if (now - standing.news_at < patience) return false;
+    // The slower of two encoders still has pictures to come that the other has already sent.
+    const bool was_sent = cluster_now - (now - keyframe.captured) < standing.other_source_reached + kHalfWindow;
+    if (was_sent && keyframe.captured < standing.news_at) return false;
+    if (first_to_say == nullptr) first_to_say = standing.store;
+    two_say_so |= !standing.store->leads_to_node_of(first_to_say);
+    has_gone |= standing.other_source_has_gone;
+  }
+  return (keyframe.is_flowing || has_gone) && first_to_say != nullptr && (two_say_so || all_say_so);
+}
+
+bool CameraNameLease::try_to_take_over(const Readiness& keyframe, Duration patience, MachineTime now,
+                                       ClusterTime cluster_now) {
+  if (state_ != ClaimState::standing_by) return false;
+  if (!is_called_ && (now < head_start_ends_ || !other_source_is_silent(keyframe, patience, now, cluster_now)))
+    return false;
+  host_.count(is_called_ ? "standby_was_called" : "standby_took_over");
+  give_up_reserved_tenure();
+  take_name(cluster_now);
+  return true;
+}
+
+void CameraNameLease::take_name(ClusterTime now) {
+  run_ = first_run_of(take_tenure(now)) - 1;
+  newest_at_grant_ = newest_known_;
+  state_ = ClaimState::granted;
+  ever_granted_ = true;
+  reason_.clear();
+  changed_ = true;
+  ask_again_at_.reset();
+  claim_everywhere();
+}
+
 bool CameraNameLease::all_agree(MachineTime now) const {
-  if (!first_grant_) return false;
-  size_t grants = 0;
+  if (!first_grant_ || state_ == ClaimState::standing_by) return false;
+  const StoreLink* first_to_grant = nullptr;
+  bool two_have_granted = false;
   Duration worth_waiting{};
   for (const Standing& standing : standings_) {
     if (!standing.current()) continue;
     if (standing.verdict && standing.verdict > ClaimVerdict::too_soon) return false;
-    grants += standing.verdict == ClaimVerdict::granted ? 1 : 0;
-    if (standing.verdict == ClaimVerdict::granted) continue;
+    if (standing.verdict == ClaimVerdict::granted) {
+      if (first_to_grant == nullptr) first_to_grant = standing.store;
+      two_have_granted |= !standing.store->leads_to_node_of(first_to_grant);
+      continue;
+    }
     // One that has said nothing in twice its round trip may have just died, and the camera's first frames are waiting.
     const Duration answer_within = std::min(kAnswerWithin + 2 * standing.store->least_round_trip(), kWaitForOthers);
     worth_waiting = std::max(worth_waiting, standing.verdict ? kWaitForOthers : answer_within);
   }
-  return grants > 0 && now - *first_grant_ >= (grants > 1 ? worth_waiting : kWaitForOthers);
+  return first_to_grant != nullptr && now - *first_grant_ >= (two_have_granted ? worth_waiting : kWaitForOthers);
 }
 
 bool CameraNameLease::update(MachineTime now, std::optional<ClusterTime> cluster_now) {
@@ -115,14 +196,7 @@ bool CameraNameLease::update(MachineTime now, std::optional<ClusterTime> cluster
     refuse("its spool holds a later run of this camera, so it asks for the name again", ClaimState::refused);
     ask_again_at_ = now;
   } else if (run_ == 0 && cluster_now && all_agree(now)) {
-    run_ = first_run_of(take_tenure(*cluster_now)) - 1;
-    newest_at_grant_ = newest_known_;
-    state_ = ClaimState::granted;
-    ever_granted_ = true;
-    reason_.clear();
-    changed_ = true;
-    ask_again_at_.reset();
-    claim_everywhere();
+    take_name(*cluster_now);
   } else if (ask_again_at_ && now >= *ask_again_at_) {
     ask_again_at_.reset();
     // Two rivals may each hold some stores, so a refused one lets go before it asks again.

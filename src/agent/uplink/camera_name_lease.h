@@ -25,6 +25,12 @@ class CameraNameLease {
   void note_route(const std::vector<StoreLink*>& route);
   bool may_write_to(const StoreLink& store) const;
   void on_answer(StoreLink& store, const ClaimAnswer& answer);
+  // For a camera with two sources.
+  void declare_standby(bool is_standby);
+  void on_air_news(const StoreLink& store, const AirNews& news);
+  void call_on_air() { is_called_ = state_ == ClaimState::standing_by; }
+  // Takes the name without waiting for an answer, if it is called, or the other source has been silent for `patience`.
+  bool try_to_take_over(const Readiness& keyframe, Duration patience, MachineTime now, ClusterTime cluster_now);
   // Returns whether the state or its reason changed.
   bool update(MachineTime now, std::optional<ClusterTime> cluster_now);
   // An id for frames that wait. `now` may be this machine's time of day. `above`: the last that its spool has known.
@@ -36,6 +42,7 @@ class CameraNameLease {
 
   ClaimState state() const { return state_; }
   const std::string& reason() const { return reason_; }
+  bool is_standby() const { return is_standby_; }
   RunId run() const { return run_; }
   RunId last_run() const { return is_begun(run_) ? run_ : newest_at_grant_; }
 
@@ -45,6 +52,10 @@ class CameraNameLease {
     uint32_t connection = 0;
     std::optional<ClaimVerdict> verdict;
     bool may_publish = false;  // it has said so
+    std::optional<bool> hears_other_source;
+    MachineTime news_at;
+    bool other_source_has_gone = false;
+    ClusterTime other_source_reached{};
     bool current() const { return store->up() && store->connection() == connection; }
   };
 
@@ -56,6 +67,10 @@ class CameraNameLease {
   uint64_t take_tenure(ClusterTime now);
   void refuse(const std::string& reason, ClaimState state);
   bool all_agree(MachineTime now) const;
+  void take_name(ClusterTime now);
+  void stand_by();
+  bool other_source_is_silent(const Readiness& keyframe, Duration patience, MachineTime now,
+                              ClusterTime cluster_now) const;
 
   Host& host_;
   uint32_t slot_;
@@ -72,6 +87,10 @@ class CameraNameLease {
   RunId last_reserved_ = 0;  // in the tenure that it hopes to have
   RunId last_given_ = 0;     // in the one that it has, reserved or begun
   bool asks_ = false;
+  bool is_standby_ = false;
+  bool has_stood_by_ = false;
+  bool is_called_ = false;
+  MachineTime head_start_ends_;  // that a standby gives the first source
   bool ever_granted_ = false;
   std::optional<MachineTime> first_grant_;
   std::optional<MachineTime> ask_again_at_;

@@ -6,16 +6,32 @@
 
 namespace framealign {
 
-Route::Route(std::vector<StoreLink*> ranked, std::vector<StoreLink*> subscribed_at, Separation needed)
+StoreRoute::StoreRoute(std::vector<StoreLink*> ranked, std::vector<StoreLink*> subscribed_at, Separation needed)
     : stores(std::move(ranked)), watched(std::move(subscribed_at)), apart(needed) {
   const auto silent = [](const StoreLink* store) { return !store->answers(); };
   std::erase_if(watched, silent);
   std::erase_if(stores, silent);
-  std::ranges::stable_sort(stores, {},
-                           [](const StoreLink* store) { return std::pair(store->health(), store->warming_up()); });
+  std::ranges::stable_sort(stores, {}, &StoreLink::health);
 }
 
-void Route::defer_if_missing(Position position, const Copies& copies, bool live) {
+void StoreRoute::spread_over_networks(Network first_choice, const std::function<bool(const StoreLink&)>& may_use) {
+  const auto by = [&](Network network, StoreLink* store) {
+    StoreLink* twin = store->twin();
+    const bool is_as_good = twin != nullptr && twin->health() <= store->health() && may_use(*twin);
+    return store->network() != network && is_as_good ? twin : store;
+  };
+  const auto second = std::ranges::find_if(stores, [&](const StoreLink* store) {
+    return store != stores.front() && separation(store->location(), stores.front()->location()) >= apart;
+  });
+  if (second != stores.end()) first_choice = other_than(by(other_than(first_choice), *second)->network());
+  for (StoreLink*& store : stores) {
+    StoreLink* chosen = by(&store == stores.data() ? first_choice : other_than(stores.front()->network()), store);
+    std::ranges::replace(watched, store, chosen);
+    store = chosen;
+  }
+}
+
+void StoreRoute::defer_if_missing(Position position, const Copies& copies, bool live) {
   if (std::ranges::none_of(stores, &StoreLink::puts_some_off)) return;
   Copies::Targets missing = copies.missing(*this, live);
   for (const StoreLink* store : missing.stores()) {
@@ -41,8 +57,9 @@ bool Copies::Copy::saved_or_queued() const {
 }
 
 Copies::Copy* Copies::copy_at(const StoreLink& store) {
-  auto* const found =
-      std::ranges::find_if(copies_, [&](const Copy& copy) { return copy.store == &store && copy.valid(); });
+  auto* const found = std::ranges::find_if(copies_, [&](const Copy& copy) {
+    return copy.store == &store ? copy.valid() : store.leads_to_node_of(copy.store) && copy.serves();
+  });
   return found == copies_.end() ? nullptr : found;
 }
 
@@ -65,7 +82,7 @@ bool Copies::is_too_close(const StoreLink& store, Separation apart, bool live) c
 }
 
 // A store that has forgotten it has a short ring. Sending it there again is of use only as the second copy.
-StoreLink* Copies::forgetful_store_to_use(const Route& route, bool live) {
+StoreLink* Copies::forgetful_store_to_use(const StoreRoute& route, bool live) {
   const auto counts = [&](const Copy& copy) { return copy.counts(live); };
   if (std::ranges::none_of(copies_, counts) || widest_between(counts) >= route.apart) return nullptr;
   const auto found = std::ranges::find_if(route.stores, [&](const StoreLink* store) {
@@ -76,7 +93,7 @@ StoreLink* Copies::forgetful_store_to_use(const Route& route, bool live) {
   return found != route.stores.end() ? *found : nullptr;
 }
 
-Copies::Targets Copies::missing(const Route& route, bool live) const {
+Copies::Targets Copies::missing(const StoreRoute& route, bool live) const {
   Copies trial = *this;
   Targets targets;
   const auto add = [&](StoreLink* store) {
@@ -104,7 +121,7 @@ Copies::Targets Copies::missing(const Route& route, bool live) const {
   return targets;
 }
 
-Copies::Targets Copies::missing_and_ready(const Route& route, bool live, ClusterTime time) const {
+Copies::Targets Copies::missing_and_ready(const StoreRoute& route, bool live, ClusterTime time) const {
   Targets targets = missing(route, live);
   const auto has_no_use = [&](const StoreLink* store) {
     return !store->would_save(time) && (!live || refused_by(*store));
@@ -113,10 +130,10 @@ Copies::Targets Copies::missing_and_ready(const Route& route, bool live, Cluster
   return targets;
 }
 
-// It takes the place of the copy that is worth least.
+// It takes the place of an earlier copy at that node, or else of the one that is worth least.
 void Copies::note_sent(const StoreLink& store, bool live, const StoreLink* via) {
   *std::ranges::min_element(copies_, {}, [&](const Copy& copy) {
-    return std::tuple(copy.store != &store, copy.counts(live), copy.serves(), copy.valid());
+    return std::tuple(!store.leads_to_node_of(copy.store), copy.counts(live), copy.serves(), copy.valid());
   }) = {&store, via, store.connection(), via != nullptr ? via->connection() : 0};
 }
 
@@ -162,8 +179,8 @@ bool Copies::forget_unconfirmed_relays() {
 }
 
 bool Copies::refused_by(const StoreLink& store) const {
-  return std::ranges::any_of(copies_,
-                             [&](const Copy& copy) { return copy.store == &store && copy.valid() && copy.refused; });
+  return std::ranges::any_of(
+      copies_, [&](const Copy& copy) { return store.leads_to_node_of(copy.store) && copy.valid() && copy.refused; });
 }
 
 bool Copies::served() const { return std::ranges::any_of(copies_, &Copy::serves); }

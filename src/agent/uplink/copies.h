@@ -11,11 +11,13 @@ namespace framealign {
 class Copies;
 
 // The stores that answer for one camera.
-struct Route {
-  Route() = default;
+struct StoreRoute {
+  StoreRoute() = default;
   // Both lists are in the camera's order of preference.
-  Route(std::vector<StoreLink*> ranked, std::vector<StoreLink*> subscribed_at, Separation needed);
+  StoreRoute(std::vector<StoreLink*> ranked, std::vector<StoreLink*> subscribed_at, Separation needed);
 
+  // Has the best store get its copy by one network, and every other by the other, as far as `may_use` allows twins.
+  void spread_over_networks(Network first_choice, const std::function<bool(const StoreLink&)>& may_use);
   void defer_if_missing(Position position, const Copies& copies, bool live);
 
   std::vector<StoreLink*> stores;          // best first
@@ -36,9 +38,9 @@ class Copies {
   };
 
   // Where it should go now, best first.
-  Targets missing(const Route& route, bool live) const;
+  Targets missing(const StoreRoute& route, bool live) const;
   // Of those, the stores that have a use just now for a frame of that time.
-  Targets missing_and_ready(const Route& route, bool live, ClusterTime time) const;
+  Targets missing_and_ready(const StoreRoute& route, bool live, ClusterTime time) const;
   // `via`: the store that is to pass it on, if it does not go directly.
   void note_sent(const StoreLink& store, bool live, const StoreLink* via = nullptr);
   void note_saved(const StoreLink& store);
@@ -72,7 +74,7 @@ class Copies {
   Separation widest_between(Test test) const;
   bool is_too_close(const StoreLink& store, Separation apart, bool live) const;
   Copy* copy_at(const StoreLink& store);
-  StoreLink* forgetful_store_to_use(const Route& route, bool live);
+  StoreLink* forgetful_store_to_use(const StoreRoute& route, bool live);
 
   std::array<Copy, kMost> copies_{};
 };

@@ -33,7 +33,7 @@ Outbox::Waiting* Outbox::find(Position position) {
   return found != waiting_.end() && found->position() == position ? &*found : nullptr;
 }
 
-void Outbox::route_to(Route route, MachineTime now) {
+void Outbox::route_to(StoreRoute route, MachineTime now) {
   route_ = std::move(route);
   auto young = waiting_.end();
   while (young != waiting_.begin() && std::prev(young)->arrived + kMaxLiveAge > now) --young;
@@ -120,9 +120,9 @@ std::vector<Outbox::Waiting*> Outbox::provisional_and_later() {
 
 void Outbox::end_provisional() { backlog_.add(unsaved_.shared_with(std::exchange(provisional_, {})).without(held_)); }
 
-Outbox::Waiting* Outbox::next(Urgency urgency, MachineTime now) {
-  if (urgency == Urgency::live) return next_live(now);
-  if (urgency == Urgency::backlog) return next_of_backlog();
+Outbox::Waiting* Outbox::next(Errand errand, MachineTime now) {
+  if (errand == Errand::live) return next_live(now);
+  if (errand == Errand::backlog) return next_of_backlog();
   return to_save_.empty() ? nullptr : find(to_save_.ranges().front().start());
 }
 

@@ -11,7 +11,7 @@
 namespace framealign {
 
 // In the order in which they are served.
-enum class Urgency : uint8_t {
+enum class Errand : uint8_t {
   live,    // it can still be on time, and no store that answers has it
   saving,  // it was sent a moment ago but is short of copies, or has just come from a slow encoder
   backlog,
@@ -40,7 +40,7 @@ class Outbox {
   Outbox(uint32_t slot, Spool* spool, OnEntry on_entry, std::function<void()> on_loaded)
       : slot_(slot), spool_(spool), on_entry_(std::move(on_entry)), on_loaded_(std::move(on_loaded)) {}
 
-  void route_to(Route route, MachineTime now);
+  void route_to(StoreRoute route, MachineTime now);
   void append(Entry entry, MachineTime left_encoder, MachineTime now);
   void recover(std::vector<SpoolScan::Found> left_behind);
   // Takes an entry that may go to no store until let_go(). It can be without its payload, if the spool has that.
@@ -65,8 +65,8 @@ class Outbox {
   std::optional<RangeSet> drop_oldest(bool unspooled);
   void unspool_oldest_ends();
 
-  // The entry of that urgency that should go next, or null. It is valid until the outbox changes.
-  Waiting* next(Urgency urgency, MachineTime now);
+  // The entry of that errand that should go next, or null. It is valid until the outbox changes.
+  Waiting* next(Errand errand, MachineTime now);
   // It has gone to every store that it can go to for now.
   void note_sent(Waiting& waiting, bool relayed, MachineTime now);
   void load(const Waiting& first);  // reads it, and some that will follow it, back from the spool
@@ -81,7 +81,7 @@ class Outbox {
   void keep_off_air() { is_off_air_ = true; }  // so that its frames never take the room of live ones
   bool has(Position position) { return find(position) != nullptr; }
   uint32_t slot() const { return slot_; }
-  const Route& route() const { return route_; }
+  const StoreRoute& route() const { return route_; }
   bool left_out() const { return left_out_; }
   bool empty() const { return waiting_.empty(); }
   bool has_backlog() const { return !backlog_.empty(); }
@@ -120,7 +120,7 @@ class Outbox {
   Spool* spool_;
   OnEntry on_entry_;
   std::function<void()> on_loaded_;
-  Route route_;
+  StoreRoute route_;
   std::deque<Waiting> waiting_;
   RangeSet unsaved_;  // the next four are parts of this one
   RangeSet held_;

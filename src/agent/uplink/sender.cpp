@@ -3,10 +3,22 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/links/placement.h"
 
 namespace framealign {
+namespace {
+
+void set_urgency(std::span<StoreLink* const> stores, const Outbox::Waiting* live) {
+  for (StoreLink* store : stores) {
+    store->set_urgency(live == nullptr
+                           ? std::nullopt
+                           : std::optional(Urgency{live->arrived, live->live_until - store->needs_frames_early_by()}));
+  }
+}
+
+}  // namespace
 
 using namespace uplink;
 
@@ -38,12 +50,12 @@ void Sender::send_all() {
 void Sender::send(std::span<Outbox* const> outboxes, bool live_only) {
   const MachineTime now = host_.now();
   // No frame can be aligned until the clock locks, and they wait in the spool meanwhile.
-  Outcome outcome = clock_.needs_quiet_link() ? Outcome::no_budget : serve(Urgency::live, outboxes, now);
+  Outcome outcome = clock_.needs_quiet_link() ? Outcome::no_budget : serve(Errand::live, outboxes, now);
   live_waits_ = outcome == Outcome::no_room;
   if (!live_only) {
     budget_.refill(now, input_rate_, lag_);
-    if (outcome == Outcome::done) outcome = serve(Urgency::saving, outboxes, now);
-    if (outcome == Outcome::done) outcome = serve(Urgency::backlog, outboxes, now);
+    if (outcome == Outcome::done) outcome = serve(Errand::saving, outboxes, now);
+    if (outcome == Outcome::done) outcome = serve(Errand::backlog, outboxes, now);
   }
   had_room_ |= !live_only && outcome != Outcome::no_room;
   if (outcome == Outcome::done) return;
@@ -51,7 +63,7 @@ void Sender::send(std::span<Outbox* const> outboxes, bool live_only) {
   poll_->set(now + (outcome == Outcome::no_room ? kRoomPoll : kBudgetPoll));
 }
 
-Sender::Outcome Sender::serve(Urgency urgency, std::span<Outbox* const> outboxes, MachineTime now) {
+Sender::Outcome Sender::serve(Errand errand, std::span<Outbox* const> outboxes, MachineTime now) {
   struct Head {
     int64_t order;
     Outbox* outbox;
@@ -62,9 +74,9 @@ Sender::Outcome Sender::serve(Urgency urgency, std::span<Outbox* const> outboxes
   };
   std::vector<Head> heads;
   const auto push_next = [&](Outbox* outbox) {
-    Outbox::Waiting* waiting = outbox->next(urgency, now);
+    Outbox::Waiting* waiting = outbox->next(errand, now);
     if (waiting == nullptr) return;
-    const bool live = urgency == Urgency::live;
+    const bool live = errand == Errand::live;
     heads.push_back({live ? to_ns(waiting->live_until) : to_ns(waiting->entry.header.bundle_time), outbox, waiting});
     std::ranges::push_heap(heads, later);
   };
@@ -76,7 +88,7 @@ Sender::Outcome Sender::serve(Urgency urgency, std::span<Outbox* const> outboxes
     const Head head = heads.back();
     heads.pop_back();
     // One camera's stores may have room where another's have none.
-    switch (send_one(*head.outbox, *head.waiting, urgency, now)) {
+    switch (send_one(*head.outbox, *head.waiting, errand, now)) {
       case Outcome::done:
         push_next(head.outbox);
         break;
@@ -95,19 +107,25 @@ Sender::Outcome Sender::serve(Urgency urgency, std::span<Outbox* const> outboxes
   return outcome;
 }
 
-Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Urgency urgency, MachineTime now) {
+Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Errand errand, MachineTime now) {
   const bool live = waiting.live_until > now;
   Copies::Targets missing = waiting.copies.missing_and_ready(outbox.route(), live, waiting.entry.header.bundle_time);
   const std::span<StoreLink*> targets = missing.stores();
   if (targets.empty()) {
-    if (urgency == Urgency::live || (urgency == Urgency::backlog && waiting.copies.never_sent())) return Outcome::stuck;
+    if (errand == Errand::live || (errand == Errand::backlog && waiting.copies.never_sent())) return Outcome::stuck;
     outbox.note_sent(waiting, false, now);
     return Outcome::done;
   }
+<<<<<<< HEAD
   const bool urgent = urgency == Urgency::live;
   if (is_held_back(urgency, now)) return Outcome::no_budget;
   if (urgency == Urgency::backlog && !std::ranges::all_of(targets, &StoreLink::room_to_spare))
     return Outcome::disk_busy;
+=======
+  const bool urgent = errand == Errand::live;
+  if (!urgent && (!budget_.allows_backlog() || shortage_.in_lull(now))) return Outcome::no_budget;
+  if (errand == Errand::backlog && !std::ranges::all_of(targets, &StoreLink::room_to_spare)) return Outcome::disk_busy;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
   if (!urgent && uplink_overflows(now)) return Outcome::no_room;
   const size_t live_queue = bytes_in(shortage_.one_copy() ? kShortLiveQueue : kLiveQueue);
@@ -118,7 +136,9 @@ Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Urgen
   const auto first = std::ranges::find_if(targets, has_room);
   if (first == targets.end()) return Outcome::no_room;
   std::iter_swap(targets.begin(), first);
-  const bool relay = targets.size() >= kCopies && sends_once(waiting, urgent, now);
+  // Copies that take different networks share no uplink.
+  const bool relay =
+      targets.size() >= kCopies && targets[0]->network() == targets[1]->network() && sends_once(waiting, urgent, now);
   const std::span<StoreLink*> direct = targets.subspan(relay ? kCopies : 0);
   // A store that has just died has no room, and must not hold up a live frame's other copy.
   if (!urgent && !std::ranges::all_of(direct, has_room)) return Outcome::no_room;
@@ -127,6 +147,7 @@ Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Urgen
     return Outcome::stuck;
   }
 
+  if (urgent) set_urgency(targets, &waiting);
   if (relay) {
     targets[0]->relay(outbox.slot(), waiting.entry, live, *targets[1], now);
     waiting.copies.note_sent(*targets[0], live);
@@ -136,6 +157,7 @@ Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Urgen
     store->put(outbox.slot(), waiting.entry, live, now);
     waiting.copies.note_sent(*store, live);
   }
+  set_urgency(targets, nullptr);
   budget_.spend(waiting.entry.payload.size() * (direct.size() + (relay ? 1 : 0)));
   outbox.note_sent(waiting, relay, now);
   return Outcome::done;
@@ -170,24 +192,37 @@ bool Sender::sends_once(const Outbox::Waiting& waiting, bool urgent, MachineTime
          (shortage_.one_copy() || (urgent && live_waits_ && now - waiting.arrived > kLiveQueue));
 }
 
-// One store that takes nothing is that store's fault. Two are our uplink's.
+// One store that takes nothing is that store's fault. Two are our uplink's, unless another network has room.
 Shortage::Sample Sender::sample(MachineTime now) {
   Shortage::Sample sample{.live_waits = live_waits_};
   size_t in_use = 0;
-  size_t queued = 0;
-  size_t standing = 0;
-  size_t most_standing = 0;
+  struct Cable {
+    size_t in_use = 0;
+    size_t queued = 0;
+    size_t standing = 0;
+    size_t most_standing = 0;
+  };
+  std::map<Network, Cable> cables;
   for (const auto& [name, store] : stores_) {
     const StoreLink::Flow flow = store->take_flow(now);
     sample.carried += flow.carried;
     if (!store->answers() || !store->carries_frames(now)) continue;
     sample.path_queue = in_use++ == 0 ? store->path_queue() : std::min(sample.path_queue, store->path_queue());
-    queued += flow.queued ? 1 : 0;
-    standing += flow.standing;
-    most_standing = std::max(most_standing, flow.standing);
+    sample.train_rate = std::max(sample.train_rate, store->train_rate());
+    Cable& cable = cables[store->network()];
+    sample.is_draining |= flow.standing > 0;
+    ++cable.in_use;
+    cable.queued += flow.queued ? 1 : 0;
+    cable.standing += flow.standing;
+    cable.most_standing = std::max(cable.most_standing, flow.standing);
   }
-  sample.brimming = standing - most_standing > bytes_in(kBacklogQueue);
-  sample.full = !std::exchange(had_room_, false) || (queued > 0 && queued >= std::min(in_use, kCopies));
+  const auto all_are = [&](const auto& test) {
+    return in_use > 0 && std::ranges::all_of(cables | std::views::values, test);
+  };
+  sample.brimming =
+      all_are([this](const Cable& cable) { return cable.standing - cable.most_standing > bytes_in(kBacklogQueue); });
+  sample.full = !std::exchange(had_room_, false) ||
+                all_are([](const Cable& cable) { return cable.queued >= std::min(cable.in_use, kCopies); });
   input_rate_ = 0;
   for (const Outbox* outbox : outboxes_) {
     input_rate_ += outbox->input_rate();
@@ -204,19 +239,14 @@ void Sender::review(Duration lag) {
   const std::optional<double> live_limit = shortage_.live_limit();
   const Shortage::Sample latest = sample(now);
   shortage_.update(latest, now);
+<<<<<<< HEAD
   clock_lull_.update(clock_.at(now), shortage_.one_copy() && latest.behind && latest.carried > 0, now);
   renew_starved_links(latest, now);
+=======
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   if (shortage_.one_copy() && !one_copy) host_.count("uplink_one_copy");
   if (shortage_.live_limit() != live_limit) choose_live_cameras(now);
   send_all();
-}
-
-// A queue of our own lengthens the round trip too, but the links then carry more than the cameras need.
-void Sender::renew_starved_links(const Shortage::Sample& sample, MachineTime now) {
-  carried_.note(carried_bytes_ += sample.carried, now);
-  if (!sample.live_waits || carried_.per_second() >= sample.live_rate) return;
-  if (std::ranges::none_of(stores_, [&](const auto& item) { return item.second->lost_packets_lately(now); })) return;
-  for (const auto& [name, store] : stores_) store->renew_if_path_has_grown();
 }
 
 void Sender::choose_live_cameras(MachineTime now) {

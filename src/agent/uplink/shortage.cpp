@@ -7,8 +7,13 @@ namespace framealign {
 
 using namespace uplink;
 
+constexpr double kRoomForTwoCopies = 2.2;
+
 void Shortage::update(const Sample& sample, MachineTime now) {
   choose_copies(sample, now);
+  // Large frames of a backlog can take all of a lull to leave.
+  const bool may_go_on = next_multiple(now + kLull, kLullPeriod) - now > kLullPeriod * 2 / 3;
+  if (in_lull(now) && sample.is_draining && may_go_on) lull_until_ = now + kLull;
   span_bytes_ += sample.carried;
   live_waited_ &= sample.live_waits;
   if (now - span_began_ < kRateSpan) return;
@@ -35,7 +40,8 @@ void Shortage::choose_copies(const Sample& sample, MachineTime now) {
     hold_ = on_trial ? std::clamp<Duration>(2 * hold_, kLeastOneCopyHold, kMostOneCopyHold) : kLeastOneCopyHold;
   }
   if (is_short || (sample.full && sample.behind) || live_limit_) last_short_ = now;
-  if (one_copy_ && now - last_short_ > hold_) {
+  const bool may_fit = sample.train_rate == 0 || sample.train_rate > kRoomForTwoCopies * sample.live_rate;
+  if (one_copy_ && may_fit && now - last_short_ > hold_) {
     one_copy_ = false;
     two_copies_since_ = now;
   }
@@ -61,6 +67,8 @@ void Shortage::choose_live_limit(const Sample& sample) {
   }
 }
 
-bool Shortage::in_lull(MachineTime now) const { return one_copy_ && next_multiple(now, kLullPeriod) - now <= kLull; }
+bool Shortage::in_lull(MachineTime now) const {
+  return one_copy_ && (now < lull_until_ || next_multiple(now, kLullPeriod) - now <= kLull);
+}
 
 }  // namespace framealign

@@ -11,13 +11,15 @@ namespace framealign {
 class Shortage {
  public:
   struct Sample {
-    bool full = false;        // the sockets in use have had a queue since the last sample
-    bool brimming = false;    // it has never been short since then
-    Duration path_queue{};    // what their round trips have grown by
-    bool live_waits = false;  // live frames are waiting for room in them
-    bool behind = false;      // there is a backlog to send
-    uint64_t carried = 0;     // bytes that have left the sockets since the last sample
-    double live_rate = 0;     // bytes a second, of the cameras that are not left out
+    bool full = false;         // the sockets in use have had a queue since the last sample
+    bool brimming = false;     // it has never been short since then
+    Duration path_queue{};     // what their round trips have grown by
+    bool live_waits = false;   // live frames are waiting for room in them
+    bool behind = false;       // there is a backlog to send
+    uint64_t carried = 0;      // bytes that the stores have got since the last sample
+    double live_rate = 0;      // bytes a second, of the cameras that are not left out
+    double train_rate = 0;     // the most that a lane has shown the uplink to carry, if any can tell
+    bool is_draining = false;  // some link has not been empty since the last sample
   };
 
   explicit Shortage(MachineTime now) : span_began_(now) {}
@@ -39,6 +41,7 @@ class Shortage {
 
   bool one_copy_ = false;
   Duration full_for_{};
+  MachineTime lull_until_ = MachineTime::min();
   MachineTime last_short_;
   std::optional<MachineTime> two_copies_since_;
   Duration usual_path_queue_{};  // as two copies began

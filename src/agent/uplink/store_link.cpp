@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "agent/uplink/timing.h"
-#include "base/core/pacing_ceiling.h"
+#include "cluster/links/full_link.h"
 
 namespace framealign {
 namespace {
@@ -12,8 +12,6 @@ constexpr Duration kStallMargin = 250ms;
 constexpr Duration kLongestSilence = 80ms;  // twice the longest that an acknowledgement is put off
 constexpr uint64_t kPacketsToJudge = 100;
 constexpr double kWeightOfLatest = 0.1;
-constexpr uint64_t kFewLosses = 3;
-constexpr uint64_t kPacketsPerLoss = 333;
 constexpr Duration kLossMemory = 700ms;
 constexpr int kStallRatio = 3;
 constexpr Duration kRestAfterRefusal = 300ms;
@@ -33,23 +31,23 @@ bool StoreLink::assess(MachineTime now, Duration quickest_lag, Duration least_si
     health = StoreHealth::live_only;
   }
   if (health == StoreHealth::stalled && health_ != health) host().count("store_stalled");
-  const bool warmed_up = std::exchange(was_warming_up_, warming_up()) != warming_up();
   const bool fell_behind = !std::exchange(was_behind_, behind()) && behind();
-  return std::exchange(health_, health) != health || warmed_up || fell_behind;
+  return std::exchange(health_, health) != health || fell_behind;
+}
+
+bool StoreLink::is_outdone() const {
+  return twin() != nullptr && std::pair(twin()->health_, twin()->network()) < std::pair(health_, network());
 }
 
 void StoreLink::measure() {
   const uint64_t resent = std::exchange(path_, facts()).packets_resent;
   if (path_.packets_resent > resent) lost_packet_at_ = host().now();
   stretched_bytes_ = 0;
-  // Over the link's whole life, so that one squeeze does not double every agent's connections.
-  if (path_.packets_resent >= kFewLosses && path_.packets_resent * kPacketsPerLoss > path_.packets_sent)
-    note_lossy_path();
   if (path_.packets_sent < counted_.packets_sent + kPacketsToJudge) return;
   const LinkFacts before = std::exchange(counted_, path_);
   const uint64_t lost = path_.packets_resent - std::min(path_.packets_resent, before.packets_resent);
   const double loss = static_cast<double>(lost) / static_cast<double>(path_.packets_sent - before.packets_sent);
-  overflows_ = loss > PacingCeiling::kLossOfAFullLink;
+  overflows_ = loss > kLossOfAFullLink;
   loss_ += (std::min(loss, 1.0) - loss_) * kWeightOfLatest;
 }
 
@@ -131,7 +129,9 @@ StoreLink::Flow StoreLink::take_flow(MachineTime now) {
   const size_t carried = uncarried_ - std::min(uncarried_, unsent_);
   uncarried_ -= carried;
   const size_t standing = std::min(std::exchange(standing_, uncarried_), uncarried_);
-  return {carried, std::exchange(left_over_, uncarried_) > carried || overflows_, standing};
+  const uint64_t delivered =
+      path_.delivered_bytes - std::min(path_.delivered_bytes, std::exchange(flowed_bytes_, path_.delivered_bytes));
+  return {delivered, std::exchange(left_over_, uncarried_) > carried || overflows_, standing};
 }
 
 LinkReport StoreLink::take_report(MachineTime now) {
@@ -166,12 +166,13 @@ void StoreLink::on_down() {
 }
 
 Result<> StoreLink::handle(Message& message) {
-  return wire::dispatch<Receipt, ClaimAnswer, CalledClosed, CatalogKept, HoldReminders>(
+  return wire::dispatch<Receipt, ClaimAnswer, AirNews, CalledClosed, CatalogKept, HoldReminders>(
       message, [this]<class T>(const T& answer) -> Result<> {
         if constexpr (std::is_same_v<T, Receipt>) {
           note_receipt(answer);
           if (answer.in_haste) read_promptly();
           std::erase_if(open_releases_, [&](const OpenRelease& open) { return open.message <= answer.received; });
+          early_by_ = std::max<Duration>(kMaxLiveAge - std::chrono::milliseconds(answer.in_time_below), 0ns);
           store_problem_ = answer.problem;
           if (answer.knows_its_past) former_clusters_ = answer.former_clusters;
           room_to_spare_ = answer.room_to_spare;
@@ -183,6 +184,8 @@ Result<> StoreLink::handle(Message& message) {
           observer_.on_receipt(*this, answer);
         } else if constexpr (std::is_same_v<T, ClaimAnswer>) {
           observer_.on_answer(*this, answer);
+        } else if constexpr (std::is_same_v<T, AirNews>) {
+          observer_.on_air_news(*this, answer);
         } else {
           observer_.on_catalog(*this, answer);
         }

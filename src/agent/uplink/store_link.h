@@ -23,28 +23,36 @@ class StoreLink : public WriterLink {
     virtual ~Observer() = default;
     virtual void on_connection_change(StoreLink& store) = 0;
     virtual void on_answer(StoreLink& store, const ClaimAnswer& answer) = 0;
+    virtual void on_air_news(StoreLink& /*store*/, const AirNews& /*news*/) {}
     virtual void on_receipt(StoreLink& store, const Receipt& receipt) = 0;
     virtual void on_catalog(StoreLink& store, const CalledClosed& called) = 0;
     virtual void on_catalog(StoreLink& store, const CatalogKept& kept) = 0;
     virtual void on_catalog(StoreLink& store, const HoldReminders& reminders) = 0;
   };
 
+  static constexpr bool kOnEachNetwork = true;
+
   struct Flow {
-    size_t carried = 0;   // bytes of frames that have left the socket
+    size_t carried = 0;   // bytes that the store has got
     bool queued = false;  // some have been in it all the while, or the path drops them
     size_t standing = 0;  // the least that has been unsent. A burst that drains adds nothing to it.
   };
 
-  StoreLink(Host& host, const Address& address, const Hello& hello, Observer& observer)
-      : WriterLink(host, address, hello), observer_(observer) {}
+  StoreLink(Host& host, const Address& address, const Hello& hello, Observer& observer,
+            std::shared_ptr<lane::WireBudget> budget = nullptr)
+      : WriterLink(host, address, hello, std::move(budget)), observer_(observer) {}
 
   // Judges it against the quickest store, because when all are slow the cause is our own uplink.
   // Returns whether its health changed.
   bool assess(MachineTime now, Duration quickest_lag, Duration least_silence, bool must_relay);
+  StoreLink* twin() const { return static_cast<StoreLink*>(NodeLink::twin()); }
+  bool is_outdone() const;  // its twin is in better health, or is as good and comes first
+  StoreLink& best() { return is_outdone() ? *twin() : *this; }
   bool can_relay() const { return health_ == StoreHealth::good && !cannot_relay_; }
   void measure();  // each tick, before any store is assessed
   Duration least_round_trip() const { return path_.least_round_trip; }
   Duration path_queue() const { return path_.round_trip - path_.least_round_trip; }
+  double train_rate() const { return path_.train_rate; }  // zero by TCP
   Duration silence() const { return path_.kernel_silence; }
   StoreHealth health() const { return health_; }
   bool saves_as_it_drains() const { return health_ == StoreHealth::live_only && draining() && saving(); }
@@ -61,6 +69,7 @@ class StoreLink : public WriterLink {
     const bool is_too_old = saves_after_ != ClusterTime{} && time <= saves_after_;
     return !is_too_old && (!behind() || (room_to_spare_ && time <= saves_until_));
   }
+  Duration needs_frames_early_by() const { return early_by_; }  // than the oldest that a live frame may be
   ClusterTime at_risk() const { return at_risk_; }
 
   void put(uint32_t slot, const Entry& entry, bool live, MachineTime now);
@@ -93,7 +102,6 @@ class StoreLink : public WriterLink {
 
   Observer& observer_;
   StoreHealth health_ = StoreHealth::down;
-  bool was_warming_up_ = false;
   LinkFacts path_;
   LinkFacts counted_;  // as of the last figure for loss
   double loss_ = 0;
@@ -108,6 +116,7 @@ class StoreLink : public WriterLink {
   ClusterTime saves_until_{};
   ClusterTime saves_after_{};
   ClusterTime at_risk_{};
+  Duration early_by_{};
   size_t unsent_ = 0;  // as last measured, and what was put since
   size_t in_flight_ = 0;
   MachineTime lost_packet_at_ = MachineTime::min();
@@ -115,6 +124,7 @@ class StoreLink : public WriterLink {
   MachineTime found_full_at_;
   size_t stretch_ = 1;
   size_t stretched_bytes_ = 0;  // until the next tick
+  uint64_t flowed_bytes_ = 0;
   size_t uncarried_ = 0;
   size_t left_over_ = 0;    // of those, at the last take_flow()
   size_t standing_ = 0;     // as in Flow

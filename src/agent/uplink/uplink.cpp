@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "agent/uplink/timing.h"
+#include "base/core/track_name.h"
 #include "cluster/links/placement.h"
 
 namespace framealign {
@@ -12,6 +13,7 @@ namespace {
 using uplink::kTick;
 
 constexpr Duration kUnsavedAlarm = 2s;
+constexpr Duration kSoundWaitsForPicture = 1s;  // before it takes over alone
 
 }  // namespace
 
@@ -32,6 +34,7 @@ class Uplink::Log : public CameraLog {
     if (std::ranges::find(logs_, open_) == logs_.end()) logs_.push_back(open_);
     return run;
   }
+  bool try_to_take_over(const Readiness& keyframe) override { return uplink_.try_to_take_over(camera_, keyframe); }
   RunId last_run() const override { return camera_.lease.last_run(); }
   void append(Entry entry, MachineTime arrived, bool was_draft) override {
     uplink_.append(camera_, *open_, std::move(entry), arrived, was_draft);
@@ -69,10 +72,19 @@ Uplink::Uplink(Host& host, Hello hello, SourceId source, const View& view, Clust
       view_(view),
       clock_(clock),
       spool_(spool),
+<<<<<<< HEAD
       stores_([this, observer = static_cast<StoreLink::Observer*>(this)](const Address& address) {
         return std::make_unique<StoreLink>(host_, address, hello_, *observer);
       }),
       announcer_(source, hello_.name, book_, view, stores_, host.now()),
+=======
+      stores_(
+          [this, observer = static_cast<StoreLink::Observer*>(this),
+           budget = std::make_shared<lane::WireBudget>(lane::WireBudget{.is_one_path = true})](const Address& address) {
+            return std::make_unique<StoreLink>(host_, address, hello_, *observer, budget);
+          }),
+      announcer_(source, hello_.name, book_, view, stores_),
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
       keeper_(host, spool, backlog, view, outboxes_, drafts_, std::bind_front(&Uplink::on_dropped, this)),
       last_saved_(host.now()),
       timer_(host.make_timer([this] { tick(); })) {
@@ -117,6 +129,7 @@ Result<std::unique_ptr<CameraLog>> Uplink::open(const std::string& name, CameraL
   if (camera.observer != nullptr) return failure("another encoder on this machine has the camera \"{}\"", name);
   camera.observer = &observer;
   opened_here_ += std::exchange(camera.opened_here, true) ? 0 : 1;
+  camera.lease.declare_standby(standby_for_.includes(camera_of(name)));
   camera.lease.ask_for_name();
   camera.must_tell_state = camera.lease.state() != ClaimState::pending;
   return std::make_unique<Log>(*this, camera);
@@ -128,6 +141,35 @@ BegunRun Uplink::begin_run(CameraUplink& camera, const RunPlan& plan) {
   // Its newest frames leave first. A reader that found those of an unlisted run would take the rest to be lost.
   announce_soon_->set(host_.now());
   return run;
+}
+
+void Uplink::stand_by_for(const std::vector<std::string>& names_or_patterns) {
+  standby_for_ = CameraChoice(names_or_patterns);
+  for (auto& [slot, camera] : cameras_) {
+    if (camera.opened_here) camera.lease.declare_standby(standby_for_.includes(camera_of(camera.name)));
+  }
+}
+
+bool Uplink::try_to_take_over(CameraUplink& camera, const Readiness& keyframe) {
+  if (camera.lease.state() != ClaimState::standing_by) return false;
+  const MachineTime now = host_.now();
+  const std::optional<ClockReading> reading = clock_.at(now);
+  const bool is_sound = camera_of(camera.name) != camera.name;
+  if (!reading ||
+      !camera.lease.try_to_take_over(keyframe, is_sound ? kSoundWaitsForPicture : 0ns, now, reading->estimate))
+    return false;
+  host_.log(Severity::info, fmt::format("camera {} is now on air from this machine", camera.name));
+  for (auto& [slot, track] : cameras_) {
+    if (camera_of(track.name) == camera.name) track.lease.call_on_air();
+  }
+  route(camera, now);
+  camera.observer->on_claim(ClaimState::granted, {});
+  return true;
+}
+
+void Uplink::on_air_news(StoreLink& store, const AirNews& news) {
+  if (const auto found = cameras_.find(news.slot); found != cameras_.end())
+    found->second.lease.on_air_news(store, news);
 }
 
 // As far as frames go that have yet to be appended to any run.
@@ -222,8 +264,7 @@ void Uplink::route(CameraUplink& camera, MachineTime now) {
   Dispersal reach;
   for (const Member* member : rank_members(view_, camera.name)) {
     if (promising >= candidates && reach.widest() >= spread_.needed()) break;
-    StoreLink& store = stores_.to(*member);
-    if (camera.lease.introduce_to(store)) bring_up_to_date(camera, store);
+    StoreLink& store = introduce(camera, stores_.to(*member));
     if (camera.lease.may_write_to(store)) {
       route.push_back(&store);
       if (member->state != MemberState::draining && staying.size() < candidates) staying.push_back(&store);
@@ -234,7 +275,22 @@ void Uplink::route(CameraUplink& camera, MachineTime now) {
     reach.add(store.location());
   }
   camera.lease.note_route(route);
-  camera.outbox.route_to(Route(std::move(route), std::move(staying), spread_.needed()), now);
+  StoreRoute chosen(std::move(route), std::move(staying), spread_.needed());
+  chosen.spread_over_networks(static_cast<Network>(camera.outbox.slot() % kMostNetworks),
+                              std::bind_front(&CameraNameLease::may_write_to, &camera.lease));
+  camera.outbox.route_to(std::move(chosen), now);
+}
+
+// By each network. Returns the link that is of most use to the camera.
+StoreLink& Uplink::introduce(CameraUplink& camera, StoreLink& first) {
+  for (StoreLink* store : {&first, first.twin()}) {
+    if (store != nullptr && camera.lease.introduce_to(*store)) bring_up_to_date(camera, *store);
+  }
+  StoreLink& best = first.best();
+  StoreLink* twin = best.twin();
+  return twin != nullptr && !camera.lease.may_write_to(best) && twin->answers() && camera.lease.may_write_to(*twin)
+             ? *twin
+             : best;
 }
 
 void Uplink::bring_up_to_date(CameraUplink& camera, StoreLink& store) {
@@ -375,11 +431,15 @@ uint64_t Uplink::unspooled_frames() const {
 }
 
 void Uplink::complete(AgentReport& report) {
+  report.standby_for.assign(standby_for_.names().begin(), standby_for_.names().end());
   // By store: the age of its slowest camera that can be live, or else of the slowest of all.
   std::map<std::string, std::pair<bool, Duration>> slowest;
   for (CameraReport& camera : report.cameras) {
     const auto outbox = outboxes_.find(camera.name);
     if (outbox == outboxes_.end() || camera.condition == CameraCondition::refused) continue;
+    const CameraNameLease& lease = cameras_.at(outbox->second->slot()).lease;
+    camera.is_standby = lease.is_standby();
+    camera.stands_by = lease.state() == ClaimState::standing_by;
     camera.shed = outbox->second->left_out();
     for (const StoreLink* store : outbox->second->route().stores) {
       if (!store->answers() || camera.holders.size() == kCopies) continue;
@@ -391,8 +451,16 @@ void Uplink::complete(AgentReport& report) {
     LinkReport link = store->take_report(host_.now());
     const auto age = slowest.find(name);
     if (age != slowest.end()) link.spare = kGuaranteedAge - age->second.second - link.queue - link.round_trip / 2;
-    if (!stores_.departed(name)) report.process.links.push_back(std::move(link));
+    if (stores_.departed(name)) continue;
+    std::vector<LinkReport>& links = report.process.links;
+    if (store->network() == 0) {
+      links.push_back(std::move(link));
+      continue;
+    }
+    link.carried = links.back().carried += link.carried;
+    if (!store->is_outdone()) links.back() = std::move(link);
   }
+  note_network_without_links(stores_ | std::views::values, report.process.networks, host_.now());
   keep_worst_links(report.process.links);
 }
 

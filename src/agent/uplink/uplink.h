@@ -13,6 +13,7 @@
 #include "agent/uplink/spool_recovery.h"
 #include "agent/uplink/spread_rule.h"
 #include "agent/uplink/store_lags.h"
+#include "base/core/camera_choice.h"
 #include "cluster/links/member_links.h"
 #include "time/clock/cluster_clock.h"
 
@@ -27,6 +28,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
 
   Result<std::unique_ptr<CameraLog>> open(const std::string& name, CameraLog::Observer& observer) override;
   void on_view();
+  void stand_by_for(const std::vector<std::string>& names_or_patterns);
   void note_view_is_fresh(bool is_fresh) { restamper_.note_view_is_fresh(is_fresh); }
   Announcer& announcer() { return announcer_; }
   void say_goodbye();  // which closes its source
@@ -45,6 +47,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
 
   void on_connection_change(StoreLink& store) override;
   void on_answer(StoreLink& store, const ClaimAnswer& answer) override;
+  void on_air_news(StoreLink& store, const AirNews& news) override;
   void on_receipt(StoreLink& store, const Receipt& receipt) override;
   void on_catalog(StoreLink& store, const CalledClosed& called) override;
   void on_catalog(StoreLink& store, const CatalogKept& kept) override;
@@ -52,12 +55,14 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
 
   CameraUplink& camera_named(const std::string& name);
   void take_over_spool();
+  static StoreLink& introduce(CameraUplink& camera, StoreLink& first);
   static void bring_up_to_date(CameraUplink& camera, StoreLink& store);
   void on_dropped(const Outbox& outbox, const RangeSet& dropped);
   void tell_dropped(CameraUplink& camera, Range frames);
   void maintain_cameras(MachineTime now);
   void append(CameraUplink& camera, CameraUplink& log, Entry entry, MachineTime arrived, bool was_draft);
   BegunRun begin_run(CameraUplink& camera, const RunPlan& plan);
+  bool try_to_take_over(CameraUplink& camera, const Readiness& keyframe);
   ClusterTime through(MachineTime now) const;
   Announcer::Outlook outlook(MachineTime now) const;
   bool has_listed_the_spool() const;
@@ -89,6 +94,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   NoteKeeper notes_{host_, clock_, book_, announcer_};
   RunNumbers numbers_{host_, clock_, spool_};
   StoreLags lags_{stores_, clock_, host_.now()};
+  CameraChoice standby_for_;
   size_t opened_here_ = 0;
   uint32_t last_slot_ = 0;
   uint64_t dropped_frames_ = 0;

@@ -1,7 +1,7 @@
 #include "apps/api/failure.h"
-#include "apps/client/courier.h"
 #include "apps/settings/resolve.h"
 #include "base/core/limits.h"
+#include "client/courier.h"
 
 using namespace framealign;
 using namespace framealign::api;

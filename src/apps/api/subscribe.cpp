@@ -2,9 +2,13 @@
 #include <utility>
 
 #include "apps/api/failure.h"
-#include "apps/client/subscriber.h"
 #include "apps/settings/resolve.h"
+<<<<<<< HEAD
 #include "playout/output/group_times.h"
+=======
+#include "client/subscriber.h"
+#include "time/clock/time_of_day.h"
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
 using namespace framealign;
 using namespace framealign::api;
@@ -106,6 +110,7 @@ Result<std::unique_ptr<Subscriber>> open(const fa_subscriber_options& given, con
   return nodes_from(given.nodes, settings).and_then([&](const std::vector<Address>& nodes) {
     OutputOptions options = output_from(given);
     options.nodes = nodes;
+    if (given.nodes == nullptr) options.relays = settings.site.relays;
     return Subscriber::open(options, host);
   });
 }

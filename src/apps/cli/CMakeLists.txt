@@ -2,8 +2,7 @@ find_package(CLI11 REQUIRED GLOBAL)
 
 # A program is this library, main.cpp, and the files that define its subcommands.
 add_library(fa_cli STATIC cluster_options.cpp reload.cpp subcommand.cpp)
-target_compile_definitions(fa_cli PRIVATE FRAMEALIGN_VERSION="${PROJECT_VERSION}")
-target_link_libraries(fa_cli PUBLIC fa_settings CLI11::CLI11)
+target_link_libraries(fa_cli PUBLIC fa_settings fa_wire CLI11::CLI11)
 
 file(GLOB subcommands CONFIGURE_DEPENDS *_command.cpp)
 add_executable(framealign main.cpp spool_files.cpp ${subcommands})
@@ -15,6 +14,7 @@ target_link_libraries(framealign PRIVATE
   fa_client
   fa_gateway
   fa_node
+  fa_relay
   fa_drill
   fa_explore
   fa_show

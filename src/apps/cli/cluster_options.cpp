@@ -24,6 +24,7 @@ Result<ClusterOptions::Resolved> ClusterOptions::resolve() const {
   if (!key_.empty()) resolved.host.key_file = key_;
   resolved.host.logger = make_logger(settings->log_level);
   if (nodes_.empty()) resolved.nodes = node_addresses(*settings);
+  if (nodes_.empty()) resolved.relays = settings->site.relays;
   for (const std::string& text : nodes_) {
     const Result<Address> address = parse_network_address(text);
     if (!address) return failure("--nodes: {}", address.error());

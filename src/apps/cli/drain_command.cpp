@@ -2,14 +2,17 @@
 #include <algorithm>
 
 #include "apps/cli/cluster_options.h"
-#include "apps/status/control_link.h"
 #include "apps/status/monitor.h"
+<<<<<<< HEAD
 #include "apps/status/printable.h"
+=======
+#include "apps/status/survey/control_link.h"
+#include "apps/status/survey/order.h"
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
 namespace framealign::cli {
 namespace {
 
-constexpr Duration kAnswerWithin = 5s;
 constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kElectionWithin = 15s;
@@ -25,19 +28,9 @@ const NodeStatus* find_running(const Overview& overview, const std::string& name
   return found != overview.nodes.end() && found->state != NodeState::down ? &*found : nullptr;
 }
 
-Result<> give_order(RealHost& host, const Address& node, CommandKind kind) {
-  std::optional<std::string> error;
-  ControlLink link(host, node,
-                   {.done = [&](const CommandDone& done) { error = done.error; },
-                    .closed = [&](const std::string& reason) { error = error.value_or(reason); }});
-  link.send(Command{kind});
-  if (!host.run_until([&] { return error.has_value(); }, host.now() + kAnswerWithin)) error = "it does not answer";
-  return error->empty() ? Result<>() : failure("{}", *error);
-}
-
 // For a moment after the others die, a node still counts on them, and refuses.
 Result<> insist_on_promotion(RealHost& host, const Address& node) {
-  const MachineTime deadline = host.now() + kAnswerWithin;
+  const MachineTime deadline = host.now() + kOrderIsAnsweredWithin;
   Result<> accepted = give_order(host, node, CommandKind::promote);
   while (!accepted && host.now() < deadline) {
     host.run_until(host.now() + kRetryInterval);
@@ -147,7 +140,7 @@ int await_departure(RealHost& host, Monitor& monitor, const NodeStatus& node) {
   while (raw_now() - last_seen < kElectionWithin) {
     const Overview overview = monitor.look();
     if (std::ranges::count(overview.nodes, name, &NodeStatus::name) == 0) {
-      await_exit(host, node.address);
+      await_exit(host, node.address_to_call());
       fmt::print("{} has left\n", name);
       return kSuccess;
     }
@@ -197,8 +190,8 @@ Result<int> run_order(const OrderArguments& arguments, CommandKind kind) {
   if (node == nullptr) return failure("no running node is named {}; `framealign status` lists them", arguments.node);
 
   const bool drains = kind == CommandKind::drain;
-  const auto order_drain = [&] { return give_order(**host, node->address, CommandKind::drain); };
-  const auto order_promotion = [&] { return insist_on_promotion(**host, node->address); };
+  const auto order_drain = [&] { return give_order(**host, node->address_to_call(), CommandKind::drain); };
+  const auto order_promotion = [&] { return insist_on_promotion(**host, node->address_to_call()); };
   const Result<> advisable =
       drains ? check_may_drain(overview, node->name) : check_needs_promotion(overview, node->name);
   const Result<> allowed = arguments.force ? Result<>() : advisable;

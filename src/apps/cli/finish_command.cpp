@@ -4,7 +4,7 @@
 #include "apps/cli/media_subcommands.h"
 #include "apps/show/blocks.h"
 #include "apps/status/monitor.h"
-#include "apps/status/render.h"
+#include "apps/status/render/render.h"
 #include "apps/verdicts/finish_inquiry.h"
 
 namespace framealign::cli {

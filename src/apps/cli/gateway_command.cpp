@@ -34,7 +34,7 @@ Result<int> run_gateway(const GatewayArguments& arguments) {
   if (!host) return tl::unexpected(host.error());
   int signals_caught = 0;
   const auto signals = (*host)->watch_signals({SIGTERM, SIGINT}, [&](int /*signal*/) { ++signals_caught; });
-  const auto gateway = Gateway::start(**host, {*listen, setup->nodes});
+  const auto gateway = Gateway::start(**host, {*listen, setup->nodes, setup->relays});
   if (!gateway) return tl::unexpected(gateway.error());
   (*host)->log(Severity::info, fmt::format("the gateway takes clients at {}", listen->text()));
   const auto show = arguments.show.start(Runner::gateway, name, arguments.cluster, *setup);

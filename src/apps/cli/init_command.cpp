@@ -31,12 +31,21 @@ Result<std::vector<Seat>> parse_seats(const std::vector<std::string>& texts) {
     const size_t equals = text.rfind('=');
     const std::string name =
         equals == std::string::npos ? fmt::format("node{}", seats.size() + 1) : text.substr(0, equals);
-    const auto address = check_name(name).and_then([&] { return parse_network_address(text.substr(equals + 1)); });
+    const std::string addresses = text.substr(equals + 1);
+    const size_t plus = addresses.find('+');
+    const auto address = check_name(name).and_then([&] { return parse_network_address(addresses.substr(0, plus)); });
     if (!address) return tl::unexpected(address.error());
     if (std::ranges::any_of(seats, [&](const Seat& seat) { return seat.name == name || seat.address == *address; })) {
       return failure("\"{}\" repeats another node's name or address", text);
     }
-    seats.push_back({name, *address});
+    Seat seat{name, *address};
+    if (plus != std::string::npos) {
+      const Result<Address> second = parse_network_address(addresses.substr(plus + 1));
+      if (!second) return tl::unexpected(second.error());
+      seat.second_address = *second;
+    }
+    if (const Result<> apart = check_second_address(seat, seats); !apart) return tl::unexpected(apart.error());
+    seats.push_back(std::move(seat));
   }
   return seats;
 }
@@ -46,6 +55,7 @@ std::string settings_text(const std::vector<Seat>& seats, bool encrypt) {
   for (const Seat& seat : seats) {
     text +=
         fmt::format("\n[[seats]]\nname = {}\naddress = {}\n", toml_string(seat.name), toml_string(seat.address.text()));
+    if (seat.second_address) text += fmt::format("second_address = {}\n", toml_string(seat.second_address->text()));
   }
   text += "\n# Each machine keeps a key of its own under its role's name here.\n[keys]\n";
   for (const Role role : kRoles) text += fmt::format("{0} = \"{1}/{0}.key\"\n", name_of(role), kKeyFolder);
@@ -152,8 +162,9 @@ Result<int> init(const InitOptions& options) {
 const Subcommand kInit("init", "Write a new cluster's settings, keys and show file", [](CLI::App& app) -> Run {
   const auto options = std::make_shared<InitOptions>();
   app.add_option("folder", options->folder, "Where to write them. Default: here")->type_name("FOLDER");
-  add_list(app, "--nodes", options->seats, "The 1, 3 or 5 nodes that vote. Default: three on this machine")
-      ->type_name("[NAME=]HOST:PORT,...");
+  add_list(app, "--nodes", options->seats,
+           "The 1, 3 or 5 nodes that vote. An address on a second network follows a +. Default: three on this machine")
+      ->type_name("[NAME=]HOST:PORT[+HOST:PORT],...");
   const auto add_machines = [&](const char* option, std::vector<std::string>& names, const char* help) {
     add_list(app, option, names, help)->type_name("NAME,...");
   };

@@ -21,6 +21,7 @@ struct KeyOptions {
   std::vector<std::string> cameras;
   std::string output;
   std::optional<int> priority;
+  unsigned least_delay_s = 0;
   bool again = false;
   bool force = false;
 };
@@ -38,6 +39,7 @@ Result<int> issue(const KeyOptions& options, const KeyFolder& keys, const Resolv
   }
   if (options.priority && *role != Role::output) return failure("--priority limits only outputs");
   if (*role == Role::output) identity.highest_priority = static_cast<int8_t>(options.priority.value_or(0));
+  identity.least_delay = options.least_delay_s * 1s;
   return keys.issue(identity, options.output).map([](const std::filesystem::path& file) {
     fmt::print("{}\n", file.string());
     return kSuccess;
@@ -50,9 +52,11 @@ Result<int> list(const KeyOptions& /*options*/, const KeyFolder& keys, const Res
     fmt::print(kRow, "NAME", "ROLE", "STATE", "PRIORITY", "CAMERAS");
     for (const auto& [grant, revoked] : records) {
       const Identity& identity = grant.identity;
-      fmt::print(kRow, identity.key_name, name_of(identity.role), revoked ? "revoked" : "valid",
-                 identity.may(Action::watch) ? std::to_string(identity.highest_priority) : "-",
-                 fmt::join(identity.cameras, " "));
+      fmt::print(
+          kRow, identity.key_name, name_of(identity.role), revoked ? "revoked" : "valid",
+          identity.may(Action::watch_the_past) ? std::to_string(identity.highest_priority) : "-",
+          fmt::format("{}{}", fmt::join(identity.cameras, " "),
+                      identity.least_delay > 0ns ? fmt::format(" (after {} s)", identity.least_delay / 1s) : ""));
     }
     return kSuccess;
   });
@@ -120,7 +124,7 @@ Result<RevokedKeys> mark_revoked(const KeyOptions& options, const KeyFolder& key
 // The settings may name a seat that has left, and lack nodes that have joined. They count only if no node answers.
 std::vector<Address> members_of(RealHost& host, const Resolved& cluster) {
   std::vector<Address> addresses;
-  for (const NodeStatus& node : Monitor(host, cluster.nodes).look().nodes) addresses.push_back(node.address);
+  for (const NodeStatus& node : Monitor(host, cluster.nodes).look().nodes) addresses.push_back(node.address_to_call());
   return addresses;
 }
 
@@ -223,6 +227,10 @@ const Subcommand kKey("key", "Issue, list, revoke, rotate and upgrade keys", [](
   issuing->add_option("--priority", options->priority, "The highest that its outputs are given. Default: 0")
       ->type_name("N")
       ->check(CLI::Range(INT8_MIN, INT8_MAX));
+  issuing
+      ->add_option("--least-delay-s", options->least_delay_s,
+                   "For fair play: its outputs get no frame younger than this")
+      ->type_name("N");
   issuing->add_option("--output", options->output, "Where to write it. Default: the keys' folder")->type_name("FILE");
   return [options, issuing, listing, rotating, upgrading] {
     if (upgrading->parsed()) return with_keys(*options, upgrade);

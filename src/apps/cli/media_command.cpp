@@ -36,6 +36,8 @@ const Subcommand kRouter(kRouterCommand.name, kRouterCommand.summary, hand_over)
 const Subcommand kSrtUrl(kSrtUrlCommand.name, kSrtUrlCommand.summary, hand_over);
 const Subcommand kRecord(kRecordCommand.name, kRecordCommand.summary, hand_over);
 const Subcommand kClip(kClipCommand.name, kClipCommand.summary, hand_over);
+const Subcommand kArchive(kArchiveCommand.name, kArchiveCommand.summary, hand_over);
+const Subcommand kExport(kExportCommand.name, kExportCommand.summary, hand_over);
 const Subcommand kMultiview(kMultiviewCommand.name, kMultiviewCommand.summary, hand_over);
 
 }  // namespace

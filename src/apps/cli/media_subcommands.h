@@ -17,6 +17,8 @@ inline constexpr MediaSubcommand kRouterCommand{"router", "Listen for SRT reader
 inline constexpr MediaSubcommand kSrtUrlCommand{"srt-url", "Print the address at which a key reads from a router"};
 inline constexpr MediaSubcommand kRecordCommand{"record", "Record a file for each camera, on a common timeline"};
 inline constexpr MediaSubcommand kClipCommand{"clip", "Cut aligned files out of history"};
+inline constexpr MediaSubcommand kArchiveCommand{"archive", "List, check or serve a recording's archive"};
+inline constexpr MediaSubcommand kExportCommand{"export", "Print a recording as an editor's project"};
 inline constexpr MediaSubcommand kMultiviewCommand{"multiview",
                                                    "Show operators the cameras in a browser, live or replayed"};
 

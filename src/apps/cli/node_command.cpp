@@ -1,9 +1,10 @@
 #include <csignal>
 
 #include "apps/cli/cluster_options.h"
-#include "apps/show/rack_source.h"
+#include "apps/settings/networks.h"
+#include "apps/show/node_source.h"
 #include "apps/show/show_option.h"
-#include "apps/status/capacity.h"
+#include "apps/status/model/capacity.h"
 #include "apps/status/status_server.h"
 #include "platform/access/crypto.h"
 #include "platform/access/files.h"
@@ -19,6 +20,7 @@ struct NodeArguments {
   std::string show;
   std::string listen;
   std::string advertise;
+  std::string second_address;
   std::string data;
   std::string status;
   double ring_gb = 0;
@@ -36,15 +38,22 @@ struct NodeArguments {
     };
     return set(node.listen, listen)
         .and_then([&] { return set(node.advertise, advertise); })
+        .and_then([&] { return set(node.second_address, second_address); })
         .and_then([&] { return status.empty() ? Result<>() : set_status_address(node, status); })
         .and_then([&] { return plan_node(settings); });
   }
 };
 
+// Either card may have to carry everything.
+uint64_t slower_link_speed(const NodeOptions& node) {
+  const uint64_t first = link_speed(node.advertise);
+  return node.second_address.host.empty() ? first : std::min(first, link_speed(node.second_address));
+}
+
 Capacity capacity_of(const NodeSettings& settings, const NodeSetup& plan) {
   const auto link = static_cast<uint64_t>(settings.link_mbps * 1e6 / 8);
   const auto disk = static_cast<uint64_t>(settings.disk_mb_per_s * 1e6);
-  return {link > 0 ? link : link_speed(plan.options.advertise), disk > 0 ? disk : disk_speed(plan.folder)};
+  return {link > 0 ? link : slower_link_speed(plan.options), disk > 0 ? disk : disk_speed(plan.folder)};
 }
 
 // A cluster's keys name it, which outlasts any change of nodes. Without keys, it has only its seats to be known by.
@@ -60,19 +69,32 @@ Result<uint64_t> cluster_identity(const HostOptions& host, const std::vector<Mem
   });
 }
 
-std::string rack_of(RealHost& host, const NodeArguments& arguments, const NodeSetup& plan) {
-  if (!plan.options.rack.empty()) return plan.options.rack;
+// The settings come first.
+show::NodeBlock place_of(RealHost& host, const NodeArguments& arguments, const NodeSetup& plan) {
+  const NodeOptions& node = plan.options;
   const std::filesystem::path usual = show::usual_show_file(arguments.cluster.settings_file());
-  return show::RackSource{plan.options.name, arguments.show.empty() ? usual : arguments.show.c_str(),
-                          plan.folder / "rack"}
-      .read(host);
+  show::NodeBlock place =
+      show::NodeSource{node.name, arguments.show.empty() ? usual : arguments.show.c_str(), plan.folder}.read(host);
+  if (!node.rack.empty()) place.rack = node.rack;
+  if (!node.second_address.host.empty()) place.second_address = node.second_address.text();
+  return place;
 }
 
-void reload_rack(RealHost& host, const NodeArguments& arguments, Node& node) {
+Result<> take_place(NodeOptions& node, const show::NodeBlock& place) {
+  node.rack = place.rack;
+  if (place.second_address.empty() || !node.second_address.host.empty()) return {};
+  return parse_network_address(place.second_address).and_then([&](const Address& second) {
+    return use_second_address(node, second);
+  });
+}
+
+void reload_rack(RealHost& host, const NodeArguments& arguments, const NodeOptions& running, Node& node) {
   const auto plan =
       arguments.cluster.resolve().and_then([&](const auto& setup) { return arguments.apply_to(setup.settings); });
   if (!plan) return host.log(Severity::warning, fmt::format("{}; this node's rack stays as it was", plan.error()));
-  const std::string rack = rack_of(host, arguments, *plan);
+  const auto [rack, second_address] = place_of(host, arguments, *plan);
+  if (Address::parse(second_address).value_or(Address{}) != running.second_address)
+    host.log(Severity::warning, "this node's second_address changes only when it is restarted");
   host.log(Severity::info, rack.empty() ? "this node has no rack" : "this node is in rack " + rack);
   node.move_to_rack(rack);
 }
@@ -90,7 +112,7 @@ Result<int> serve(RealHost& host, const NodeArguments& arguments, const HostOpti
 
   bool draining = false;
   const auto signals = host.watch_signals({SIGTERM, SIGINT, SIGHUP}, [&](int signal) {
-    if (signal == SIGHUP) return reload_rack(host, arguments, **node);
+    if (signal == SIGHUP) return reload_rack(host, arguments, plan.options, **node);
     if (std::exchange(draining, true)) return void(outcome = failure("stopped before the drain was over"));
     (*node)->drain(Departure::restart);
   });
@@ -109,6 +131,8 @@ Result<int> run_node(const NodeArguments& arguments) {
   setup->host.revoked_file = plan->folder / "revoked";
   const auto host = RealHost::create(setup->host);
   if (!host) return tl::unexpected(host.error());
+  if (auto placed = take_place(plan->options, place_of(**host, arguments, *plan)); !placed)
+    return tl::unexpected(placed.error());
   const Result<uint64_t> cluster = cluster_identity(setup->host, plan->options.seats);
   if (!cluster) return tl::unexpected(cluster.error());
   plan->options.ring_owner = {*cluster, arguments.adopt_ring};
@@ -117,7 +141,6 @@ Result<int> run_node(const NodeArguments& arguments) {
   const auto ring = (*host)->open_disk(plan->folder / "ring", plan->ring);
   if (!ring) return tl::unexpected(ring.error());
   plan->options.capacity = capacity_of(setup->settings.node, *plan);
-  plan->options.rack = rack_of(**host, arguments, *plan);
   return serve(**host, arguments, setup->host, **ring, *plan);
 }
 
@@ -133,6 +156,9 @@ Run configure_node(CLI::App& app) {
   app.preparse_callback([](size_t /*words*/) { std::signal(SIGHUP, SIG_IGN); });
   app.add_option("--listen", arguments->listen, "Default: its seat's address")->type_name("HOST:PORT");
   app.add_option("--advertise", arguments->advertise, "Where others reach it, if that differs")->type_name("HOST:PORT");
+  app.add_option("--second-address", arguments->second_address,
+                 "Its address on a second network. Default: from the settings, or the show file")
+      ->type_name("HOST:PORT");
   app.add_option("--data", arguments->data, "Where to keep its files, in a subfolder with its name")
       ->type_name("FOLDER");
   app.add_option("--ring-gb", arguments->ring_gb,

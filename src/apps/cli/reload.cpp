@@ -1,11 +1,12 @@
 #include "apps/cli/reload.h"
 
-#include <sys/prctl.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
+#include <thread>
 
 #include "base/wire/codec.h"
 #include "platform/io/real_host.h"
@@ -40,7 +41,20 @@ std::optional<std::vector<std::string>> receive(int flags) {
   return words;
 }
 
-// Its supervisor may have died before the signal was asked for. A hang-up would tell of that too late.
+// The kernel's signal of a parent's death would also come when an agent restarts in place.
+void die_with_supervisor() {
+  std::thread([] {
+    sigset_t all{};
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, nullptr);
+    pollfd hang_up{STDIN_FILENO, POLLRDHUP, 0};
+    while (::poll(&hang_up, 1, -1) <= 0) {
+    }
+    ::raise(SIGKILL);
+  }).detach();
+}
+
+// Its supervisor may have died as it started. A hang-up would tell of that too late.
 bool is_orphan() {
   ucred supervisor{};
   socklen_t size = sizeof supervisor;
@@ -64,9 +78,9 @@ void report_begun() {
 
 std::vector<std::string> become_supervised() {
   supervision().active = true;
-  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   std::optional<std::vector<std::string>> words = receive(0);
   if (!words || is_orphan()) throw CLI::ValidationError(std::string(kSupervisedFlag), "no agent or gateway runs this");
+  die_with_supervisor();
   return *words;
 }
 

@@ -1,5 +1,5 @@
 #include "apps/cli/cluster_options.h"
-#include "apps/cli/router_call.h"
+#include "client/router_call.h"
 
 namespace framealign::cli {
 namespace {
@@ -23,11 +23,13 @@ Result<int> run_route(const RouteArguments& arguments) {
     fmt::print(stderr, "{}: {}\n", router->text(), call.answer().error());
     return kFailure;
   }
-  auto [routes, rough_ms] = *call.answer();
+  auto [routes, rough_ms, replaying] = *call.answer();
   rough_ms.resize(routes.size());
+  replaying.resize(routes.size());
   for (size_t each = 0; each < routes.size(); ++each) {
     const std::string mark = rough_ms[each] == 0 ? "" : fmt::format(" (rough: it may be {} ms off)", rough_ms[each]);
-    fmt::print("{} shows {}{}\n", routes[each].destination, routes[each].camera, mark);
+    fmt::print("{} shows {}{}{}\n", routes[each].destination, replaying[each] != 0 ? "a replay, and then " : "",
+               routes[each].camera, mark);
   }
   return kSuccess;
 }

@@ -23,6 +23,9 @@ struct SimArguments {
   bool scale = false;
   bool recordings = false;
   bool racks = false;
+  bool networks = false;
+  bool standbys = false;
+  bool sites = false;
   bool no_shrink = false;
   bool stop_at_first = false;
 };
@@ -61,6 +64,9 @@ Result<int> run_sim(const SimArguments& arguments) {
                        .scale = arguments.scale,
                        .recordings = arguments.recordings,
                        .racks = arguments.racks,
+                       .networks = arguments.networks,
+                       .standbys = arguments.standbys,
+                       .sites = arguments.sites,
                        .shrink = !arguments.no_shrink,
                        .stop_at_first = arguments.stop_at_first,
                        .keep = arguments.keep})
@@ -99,6 +105,10 @@ Run configure(CLI::App& app) {
                "Draw recordings in place of outputs, with long stops and dead machines")
       ->needs(explore);
   app.add_flag("--racks", arguments->racks, "Draw nodes in racks, and faults that hit a whole rack")->needs(explore);
+  app.add_flag("--networks", arguments->networks, "Draw two networks, of which one dies, flaps or loses a direction")
+      ->needs(explore);
+  app.add_flag("--standbys", arguments->standbys, "Draw cameras with a second source, and stop either")->needs(explore);
+  app.add_flag("--sites", arguments->sites, "Draw outputs at sites, whose relays and lines fail")->needs(explore);
   app.add_flag("--no-shrink", arguments->no_shrink, "Print the first failure as it was drawn")->needs(explore);
   app.add_flag("--stop-at-first", arguments->stop_at_first, "Stop at the first failure")->needs(explore);
   return [arguments] { return run_sim(*arguments); };

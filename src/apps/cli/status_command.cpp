@@ -3,10 +3,10 @@
 #include <set>
 
 #include "apps/cli/cluster_options.h"
+#include "apps/status/diagnose/preshow.h"
+#include "apps/status/diagnose/revocation_check.h"
 #include "apps/status/monitor.h"
-#include "apps/status/preshow.h"
-#include "apps/status/render.h"
-#include "apps/status/revocation_check.h"
+#include "apps/status/render/render.h"
 #include "apps/web/password.h"
 
 namespace framealign::cli {

@@ -4,11 +4,11 @@
 #include <string>
 
 #include "apps/cli/reload.h"
+#include "base/wire/session.h"
 
 namespace framealign::cli {
 namespace {
 
-constexpr auto kVersion = "framealign " FRAMEALIGN_VERSION;
 constexpr auto kSummary = "Aligns many cameras' encoded frames by the instant at which they were captured.";
 constexpr auto kFooter = "Run 'framealign SUBCOMMAND --help' for a subcommand's options.";
 
@@ -59,13 +59,14 @@ bool declare_subcommand(std::string_view name, CLI::App& app, Run& run) {
 
 int run_program(int argc, const char* const* argv) {
   CLI::App app(kSummary, "framealign");
-  app.set_version_flag("--version", kVersion);
+  const std::string version = fmt::format("framealign {}", kRelease);
+  app.set_version_flag("--version", version);
   app.require_subcommand(0, 1);
 
   std::map<std::string, Run> runs;
   for (const auto& [name, definition] : definitions()) {
     CLI::App& subcommand = *app.add_subcommand(std::string(name), std::string(definition.summary));
-    subcommand.set_version_flag("--version", kVersion);
+    subcommand.set_version_flag("--version", version);
     runs.emplace(name, definition.configure(subcommand));
   }
   app.footer(kFooter);  // only now, or the subcommands would inherit it

@@ -2,9 +2,9 @@
 
 #include "apps/cli/cluster_options.h"
 #include "apps/cli/rank_options.h"
-#include "apps/client/cursor_file.h"
-#include "apps/client/group_text.h"
-#include "apps/client/subscriber.h"
+#include "client/cursor_file.h"
+#include "client/group_text.h"
+#include "client/subscriber.h"
 
 namespace framealign::cli {
 namespace {
@@ -101,6 +101,7 @@ Result<int> run_watch(const WatchArguments& arguments) {
   Result<OutputOptions> options = output_options(arguments);
   if (!options) return tl::unexpected(options.error());
   options->nodes = setup->nodes;
+  options->relays = setup->relays;
   const auto subscriber = Subscriber::open(*options, setup->host);
   if (!subscriber) return tl::unexpected(subscriber.error());
   return Watcher(arguments, **subscriber).run();

@@ -1,7 +1,8 @@
 #include "apps/cli/media_subcommands.h"
 #include "apps/media_cli/options.h"
 #include "base/core/name_pattern.h"
-#include "media/out/clip.h"
+#include "media/out/record/clip.h"
+#include "media/out/record/upload.h"
 
 namespace framealign::cli {
 namespace {
@@ -18,7 +19,8 @@ Result<int> run(const Arguments& arguments) {
   const media::ClipTimes times{arguments.span, from_seconds(arguments.patience_s)};
   return arguments.selection.resolve()
       .and_then([&](const media::Selection& selection) {
-        return clip(selection, arguments.to.resolve(), times).map_error([&](const std::string& error) {
+        const auto cut = [&](const media::Destination& to) { return clip(selection, to, times); };
+        return fill_folder_or_bucket(arguments.to.resolve(), cut).map_error([&](const std::string& error) {
           const auto pattern = std::ranges::find_if(selection.cameras, [&](const std::string& name) {
             return is_pattern(name) && error.find(name) != std::string::npos;
           });
@@ -32,7 +34,8 @@ Result<int> run(const Arguments& arguments) {
 const Subcommand kClip(kClipCommand.name, kClipCommand.summary, [](CLI::App& app) -> Run {
   const auto arguments = std::make_shared<Arguments>();
   arguments->selection.add_to(app);
-  arguments->to.add_to(app, "A new folder for the files");
+  arguments->selection.add_from_to(app);
+  arguments->to.add_to(app, "A new folder for the files, or s3://BUCKET/PREFIX");
   add_past_options(app, arguments->span, "--last-s", "Or this many seconds, up to now")->excludes("--end");
   app.get_option("--end")->needs("--start");
   app.add_option("--patience-s", arguments->patience_s, "How long to wait for a camera that is stalled")

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kFinishWithin = 5s;
 constexpr double kMaxOffsetMs = 10'000;
+constexpr double kMaxClockErrorMs = 1000;
 constexpr double kMaxDeclaredDelayMs = 60'000;
 
 struct Arguments {
@@ -30,6 +31,8 @@ struct Arguments {
   std::string codec = "h264";
   double offset_ms = 0;
   std::optional<double> declared_delay_ms;
+  std::string time_from;
+  std::optional<double> clock_error_ms;
   std::string print_command;
   std::string settings;
   std::string socket;
@@ -38,6 +41,17 @@ struct Arguments {
     return declared_delay_ms ? std::optional(from_ms(*declared_delay_ms)) : std::nullopt;
   }
 };
+
+void check_timing(const Arguments& arguments) {
+  if (arguments.time_from.empty() == arguments.clock_error_ms.has_value()) {
+    throw CLI::ValidationError(
+        "--time-from and --clock-error-ms go together, since nothing in a stream shows how good its clock is; 1 ms "
+        "suits NTP on a LAN");
+  }
+  if (!arguments.time_from.empty() && arguments.declared_delay_ms)
+    throw CLI::ValidationError(
+        "--time-from replaces --declared-delay-ms; for a steady lag of the encoder's stamps, give --offset-ms");
+}
 
 void declare(CLI::App& app, Arguments& arguments) {
   app.add_option("camera", arguments.camera, "The camera's name")->type_name("NAME")->required();
@@ -65,6 +79,11 @@ void declare(CLI::App& app, Arguments& arguments) {
                             "For an encoder that cannot stamp by this machine's clock: the least time from capture "
                             "until a frame is here"))
       ->check(CLI::Range(0.0, kMaxDeclaredDelayMs));
+  app.add_option("--time-from", arguments.time_from, "Read capture times from the stream, by the encoder's own clock")
+      ->check(CLI::IsMember(std::vector<std::string>(media::kTimeSourceNames.begin(), media::kTimeSourceNames.end())));
+  app.add_option("--clock-error-ms", arguments.clock_error_ms,
+                 "With --time-from: how far the encoder's clock may be from this machine's")
+      ->check(CLI::Range(0.0, kMaxClockErrorMs));
   app.add_flag("--hidden-drops", arguments.hidden_drops,
                "With a declared delay: the path never slows, so frames that stay later follow dropped ones");
   app.add_flag("--prompt-stamps", arguments.prompt_stamps,
@@ -76,7 +95,10 @@ void declare(CLI::App& app, Arguments& arguments) {
       ->type_name("FILE");
   app.add_option("--socket", arguments.socket, "The agent's socket, in place of the one in the settings")
       ->type_name("PATH");
-  app.callback([&arguments] { arguments.from.outline(); });
+  app.callback([&arguments] {
+    arguments.from.outline();
+    check_timing(arguments);
+  });
 }
 
 Result<media::IngestOptions> resolve(const Arguments& arguments) {
@@ -92,6 +114,11 @@ Result<media::IngestOptions> resolve(const Arguments& arguments) {
                                .trust_habit = arguments.no_hold};
   if (!arguments.fps.empty()) options.timing.rate = parse_frame_rate(arguments.fps).value();
   options.timing.declared_delay = arguments.declared_delay();
+  for (size_t source = 0; source < media::kTimeSourceNames.size(); ++source) {
+    if (arguments.time_from == media::kTimeSourceNames[source])
+      options.timing.time_from = static_cast<media::TimeSource>(source);
+  }
+  options.timing.clock_error = from_ms(arguments.clock_error_ms.value_or(0));
   options.timing.hidden_drops = arguments.hidden_drops;
   options.timing.prompt_stamps = arguments.prompt_stamps;
   options.timing.locked_sound = arguments.locked_sound;
@@ -102,10 +129,10 @@ Result<media::IngestOptions> resolve(const Arguments& arguments) {
 
 Result<int> print_command(const std::string& tool, const media::IngestOptions& options) {
   const Result<std::string> command = tool == "ffmpeg" ? ffmpeg_command(options) : gstreamer_command(options);
-  if (command && !options.input.from.on_this_machine && !options.timing.declared_delay) {
+  if (command && !options.input.from.on_this_machine && !options.timing.declared_delay && !options.timing.time_from) {
     return failure(
         "{} is beyond loopback, so no command's stamps could be trusted there; use 127.0.0.1 if the encoder runs on "
-        "this machine, or else declare its delay with --declared-delay-ms",
+        "this machine, or else declare its delay with --declared-delay-ms, or give --time-from",
         options.input.from.address.text());
   }
   return command.map([](const std::string& text) {

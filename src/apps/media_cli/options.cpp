@@ -5,7 +5,8 @@
 
 #include "apps/cli/rank_options.h"
 #include "media/out/timecode.h"
-#include "media/out/ts_muxer.h"
+#include "media/out/ts/ts_muxer.h"
+#include "platform/objects/s3_settings.h"
 
 namespace framealign::cli {
 namespace {
@@ -45,6 +46,32 @@ Result<media::Endpoint> EndpointOptions::resolve() const {
   return media::Endpoint::parse(text_, std::move(srt));
 }
 
+std::string check_place(const std::string& text) {
+  if (is_in_s3(text)) {
+    const Result<S3Place> place = S3Place::parse(text);
+    return place ? "" : place.error();
+  }
+  const size_t scheme_end = text.find("://");
+  if (scheme_end == std::string::npos || text.find('/') < scheme_end) return {};
+  return fmt::format("{} is a URL; give a folder on this machine, or s3://BUCKET/PREFIX", text);
+}
+
+void add_from_option(CLI::App& app, std::string& recording) {
+  app.add_option("--from", recording, "Read the archive in this folder, or in s3://BUCKET/PREFIX, and need no cluster")
+      ->type_name("FOLDER")
+      ->check(check_place);
+}
+
+CLI::Option* add_archive_address_option(CLI::App& app, const std::string& name, std::optional<Address>& address) {
+  const auto take = [&address, name](const std::string& text) {
+    address = require_valid(name, parse_network_address(text));
+    if (address->host == "0.0.0.0" || address->host == "::")
+      throw CLI::ValidationError(name, "readers are sent there, so give an address of this machine");
+  };
+  constexpr auto kHelp = "Where the cluster's readers reach the archive. Default: any free port";
+  return app.add_option_function<std::string>(name, take, kHelp)->type_name("HOST:PORT");
+}
+
 void SelectionOptions::add_to(CLI::App& app) {
   name_ = app.get_name();
   add_names(app, "cameras", cameras_, "The cameras' names")->required();
@@ -61,10 +88,17 @@ void SelectionOptions::add_patterns_to(CLI::App& app) {
 }
 
 Result<media::Selection> SelectionOptions::resolve(KeyOf key) const {
-  return cluster_.resolve().map([&](ClusterOptions::Resolved cluster) {
+  return cluster_.resolve().and_then([&](ClusterOptions::Resolved cluster) -> Result<media::Selection> {
     if (key == KeyOf::node) cluster_.prefer_node_key(cluster);
     prepare_libav(cluster.settings.log_level);
-    return media::Selection{cameras_, !no_audio_, {.name = name_, .nodes = cluster.nodes}, cluster.host};
+    media::Selection selection{
+        cameras_, !no_audio_, {.name = name_, .nodes = cluster.nodes, .relays = cluster.relays}, cluster.host};
+    if (from_.empty()) return selection;
+    selection.output.relays.clear();
+    return media::ServedArchive::in_place_of(from_, selection.host, selection.output.nodes).map([&](auto&& archive) {
+      selection.archive = std::forward<decltype(archive)>(archive);
+      return selection;
+    });
   });
 }
 
@@ -105,12 +139,7 @@ CLI::Option* add_past_options(CLI::App& app, media::PastTimes& times, const std:
 }
 
 void DestinationOptions::add_to(CLI::App& app, const std::string& description) {
-  const auto check_form = [](const std::string& text) -> std::string {
-    const size_t scheme_end = text.find("://");
-    if (scheme_end == std::string::npos || text.find('/') < scheme_end) return {};
-    return fmt::format("{} is a URL; give a folder on this machine, and upload its files afterwards", text);
-  };
-  app.add_option("--to", folder_, description)->type_name("FOLDER")->required()->check(check_form);
+  app.add_option("--to", folder_, description)->type_name("FOLDER")->required()->check(check_place);
   app.add_option("--format", format_, "The kind of file")->check(CLI::IsMember({"mp4", "mov"}))->capture_default_str();
 }
 

@@ -4,8 +4,8 @@
 
 #include "apps/cli/cluster_options.h"
 #include "media/common/endpoint.h"
-#include "media/out/destination.h"
 #include "media/out/past_span.h"
+#include "media/out/record/destination.h"
 
 // Options that several media subcommands share.
 namespace framealign::cli {
@@ -24,12 +24,18 @@ class EndpointOptions {
   double latency_ms_ = to_ms(media::Endpoint::Srt().latency);
 };
 
+std::string check_place(const std::string& text);  // of a folder or s3://; it gives the mistake, if any
+void add_from_option(CLI::App& app, std::string& recording);
+CLI::Option* add_archive_address_option(CLI::App& app, const std::string& name, std::optional<Address>& address);
+
 class SelectionOptions {
  public:
   enum class KeyOf : uint8_t { output, node };  // unless --key gives another
 
   void add_to(CLI::App& app);
   void add_patterns_to(CLI::App& app);  // in place of add_to(), for a command whose users choose the cameras
+  void add_from_to(CLI::App& app) { add_from_option(app, from_); }
+  bool reads_an_archive() const { return !from_.empty(); }
   const std::vector<std::string>& cameras() const { return cameras_; }
   media::Selection outline() const { return {cameras_, !no_audio_}; }  // with no cluster
   Result<media::Selection> resolve(KeyOf key = KeyOf::output) const;
@@ -38,6 +44,7 @@ class SelectionOptions {
   ClusterOptions cluster_;
   std::vector<std::string> cameras_;
   std::string name_;
+  std::string from_;
   bool no_audio_ = false;
 };
 

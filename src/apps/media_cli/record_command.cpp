@@ -1,7 +1,7 @@
 #include "apps/cli/media_subcommands.h"
 #include "apps/cli/reload.h"
 #include "apps/media_cli/options.h"
-#include "media/out/record.h"
+#include "media/out/record/record.h"
 
 namespace framealign::cli {
 namespace {
@@ -11,16 +11,24 @@ struct Arguments {
   DestinationOptions to;
   double rewind_s = 0;
   HoldId hold = 0;
+<<<<<<< HEAD
   bool may_be_gone = false;
   bool owes_more = false;
+=======
+  bool keeps_archive = false;
+  std::optional<Address> archive_listen;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 };
 
 void declare(CLI::App& app, Arguments& arguments) {
   arguments.selection.add_to(app);
   reloadable(app.get_option("cameras"))->description("The cameras' names, or patterns such as 'player-*'");
-  arguments.to.add_to(app, "A new folder, or that of a recording to continue");
+  arguments.to.add_to(app,
+                      "A new folder, or that of a recording to continue. s3://BUCKET/PREFIX gets only the archive");
   app.add_option("--rewind-s", arguments.rewind_s, "Start a new recording this long ago")
       ->check(CLI::Range(0.0, to_seconds(24h)));
+  app.add_flag("--keep-ledger", arguments.keeps_archive, "Also keep an archive, from which any moment can be replayed");
+  add_archive_address_option(app, "--archive-listen", arguments.archive_listen);
   app.add_option("--hold", arguments.hold)->group("");  // from a gateway
   app.add_flag("--may-be-gone", arguments.may_be_gone)->group("");
   app.add_flag("--owes-more", arguments.owes_more)->group("");
@@ -38,7 +46,13 @@ Result<int> run(const Arguments& arguments) {
   options.owes_more = arguments.owes_more;
   options.on_begun = report_begun;
   if (is_supervised()) options.take_new_cameras = take_new_cameras;
-  return arguments.selection.resolve()
+  options.keeps_archive = arguments.keeps_archive;
+  options.archive_listen = arguments.archive_listen;
+  return arguments.selection.resolve(SelectionOptions::KeyOf::node)
+      .and_then([&](const media::Selection& as_a_server) {
+        options.archive_key_file = as_a_server.host.key_file;
+        return arguments.selection.resolve();
+      })
       .and_then([&](const media::Selection& selection) { return record(selection, options); })
       .map([] { return kSuccess; });
 }

@@ -2,7 +2,7 @@
 #include "apps/cli/reload.h"
 #include "apps/media_cli/options.h"
 #include "base/wire/route_messages.h"
-#include "media/out/serve.h"
+#include "media/out/ts/serve.h"
 #include "media/router/router.h"
 
 namespace framealign::cli {

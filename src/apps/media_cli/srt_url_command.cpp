@@ -1,7 +1,7 @@
 #include "apps/cli/media_subcommands.h"
-#include "apps/cli/router_call.h"
 #include "apps/media_cli/options.h"
 #include "apps/web/loopback.h"
+#include "client/router_call.h"
 #include "media/router/doorkeeper.h"
 
 namespace framealign::cli {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "apps/status/printable.h"
+#include "apps/status/survey/printable.h"
 #include "media/common/codec.h"
 
 namespace framealign::multiview {
@@ -30,6 +30,7 @@ void DirectoryKeeper::note(const AgentReport& agent, MachineTime now) {
     const std::optional<media::Codec> codec = media::codec_of(camera.format);
     if (codec ? media::is_video(*codec) : !is_named_as_sound(camera.name)) {
       sent_at(camera.name, now - agent.silence);
+      if (plausible_rate(camera.rate)) rates_[camera.name] = camera.rate;
     } else {
       sounds_.insert(camera.name);
     }
@@ -40,7 +41,8 @@ void DirectoryKeeper::note(const AgentReport& agent, MachineTime now) {
 }
 
 std::optional<Directory> DirectoryKeeper::update(const std::vector<NodeAnswer>& answers,
-                                                 const std::set<std::string>& stored, MachineTime now) {
+                                                 const std::set<std::string>& stored, MachineTime now,
+                                                 ClusterTime archived_from) {
   std::optional<ClusterTime> oldest;
   ClusterTime horizon{};
   for (const NodeAnswer& answer : answers) {
@@ -51,16 +53,20 @@ std::optional<Directory> DirectoryKeeper::update(const std::vector<NodeAnswer>& 
                       store.oldest != ClusterTime{} ? store.oldest : ClusterTime::max());
     horizon = std::max(horizon, store.horizon);
   }
-  if (!oldest) return std::nullopt;
-  Directory directory{.oldest = *oldest == ClusterTime::max() ? horizon : std::max(*oldest, horizon)};
+  if (!oldest && archived_from == ClusterTime::max()) return std::nullopt;
+  Directory directory{.oldest = std::min(std::max(oldest.value_or(archived_from), horizon), archived_from)};
+  if (directory.oldest == ClusterTime::max()) directory.oldest = horizon;
   std::erase_if(last_sent_, [now](const auto& entry) { return entry.second < now - kRememberAgents; });
   for (const auto& [name, time] : last_sent_) directory.cameras.emplace(name, time > now - kOfflineAfter);
   for (const std::string& name : stored) {
     std::string shown = name;
     make_printable(shown);
     if (shown != name && !stored.contains(shown)) directory.true_names.emplace(shown, name);
-    if (!is_named_as_sound(shown) && !sounds_.contains(shown)) directory.cameras.emplace(shown, false);
+    if (is_named_as_sound(shown)) sounds_.insert(shown);
+    if (!sounds_.contains(shown)) directory.cameras.emplace(shown, false);
   }
+  std::erase_if(rates_, [&](const auto& entry) { return !directory.cameras.contains(entry.first); });
+  std::tie(directory.rates, directory.sounds) = std::tie(rates_, sounds_);
   return directory;
 }
 

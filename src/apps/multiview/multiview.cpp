@@ -3,8 +3,10 @@
 #include <csignal>
 #include <thread>
 
+#include "apps/control/cluster_backend.h"
 #include "apps/multiview/directory.h"
-#include "apps/multiview/pullers.h"
+#include "apps/multiview/live_puller.h"
+#include "apps/multiview/replay_puller.h"
 #include "apps/multiview/site.h"
 #include "apps/web/certificate.h"
 #include "apps/web/loopback.h"
@@ -33,30 +35,30 @@ Result<Site::Rules> rules_for(const Options& options) {
   });
 }
 
-// Replays and the nodes' reports come in bursts, so no live frame waits for their threads. Nor do full-rate replays
-// wait for keyframe tiles, which are most of the work.
-void run_replays(RealHost& host, const Options& options, Shelf& shelf) {
-  const ReplayPuller replays(host, options.output, shelf, true);
-  host.run();
-}
-
 void run_backstage(RealHost& host, const Options& options, LedgerReader& ledger, Shelf& shelf) {
-  const ReplayPuller replays(host, options.output, shelf, false);
   StatusSurvey survey(host, options.output.nodes);
   DirectoryKeeper keeper;
   std::set<std::string> stored;
+  ClusterTime archived_from = ClusterTime::max();
   int looks = 0;
   survey.ask();
   const Ticker look(host, kLookInterval, [&] {
-    if (const Listing& listing = ledger.listing(); listing.ready)
+    if (const Listing& listing = ledger.listing(); listing.ready) {
       stored = {listing.known_cameras.begin(), listing.known_cameras.end()};
+      archived_from = options.reads_an_archive ? listing.start_of_history() : listing.archived_from;
+    }
     if (looks % kLooksPerListing == 0) ledger.list({});
     const int phase = looks++ % kLooksPerSurvey;
     if (phase == kLooksPerSurvey - 1) survey.ask();
     std::optional<Directory> directory =
-        phase == 0 ? keeper.update(survey.answers(), stored, host.now()) : std::nullopt;
+        phase == 0 ? keeper.update(survey.answers(), stored, host.now(), archived_from) : std::nullopt;
+    if (directory && options.reads_an_archive) {
+      for (auto& [name, is_online] : directory->cameras) is_online = true;  // so the page gives each a tile
+    }
     RevokedKeys revoked = host.revoked_keys();
+    auto view = std::make_shared<const View>(ledger.view());
     const std::scoped_lock held(shelf.mutex);
+    if (view->era != 0) shelf.view.swap(view);
     shelf.revoked.swap(revoked);
     if (directory) shelf.directory = std::make_shared<const Directory>(std::move(*directory));
   });
@@ -64,7 +66,7 @@ void run_backstage(RealHost& host, const Options& options, LedgerReader& ledger,
 }
 
 Result<> serve(const Options& options, Site::Rules rules, const Certificate& certificate) {
-  io::raise_open_file_limit();  // each replay has links of its own
+  io::raise_open_file_limit();
   Shelf shelf;
   const auto host = RealHost::create(options.host);
   if (!host) return tl::unexpected(host.error());
@@ -74,10 +76,19 @@ Result<> serve(const Options& options, Site::Rules rules, const Certificate& cer
   if (!ledger) return tl::unexpected(ledger.error());
   const auto replay_host = RealHost::create(options.host);
   if (!replay_host) return tl::unexpected(replay_host.error());
+  // Replays and the nodes' reports come in bursts, so no live frame waits for their threads. Nor do full-rate replays
+  // wait for keyframe tiles, which are most of the work.
+  const LedgerOptions replaying{options.output.name, options.output.nodes, true};
+  const auto full_replays = ReplayPuller::start(**replay_host, replaying, shelf, true);
+  if (!full_replays) return tl::unexpected(full_replays.error());
+  const auto other_replays = ReplayPuller::start(**backstage_host, replaying, shelf, false);
+  if (!other_replays) return tl::unexpected(other_replays.error());
   const auto signals = (*host)->watch_signals({SIGINT, SIGTERM}, [&](int /*signal*/) { (*host)->stop(); });
   const auto live = LivePuller::start(**host, options.output, shelf);
   if (!live) return tl::unexpected(live.error());
-  Site site(shelf, std::move(rules));
+  control::ClusterBackend backend(**backstage_host, (*ledger)->view(),
+                                  {options.router, options.clips, {.output = options.output, .host = options.host}});
+  Site site(shelf, std::move(rules), [&](const auto&... call) { return control::answer_api(call..., backend); });
   const auto server = WebServer::start(options.listen, std::bind_front(&Site::answer, &site), certificate.context,
                                        WebServer::Urgency::ordinary);
   if (!server) return tl::unexpected(server.error());
@@ -86,10 +97,13 @@ Result<> serve(const Options& options, Site::Rules rules, const Certificate& cer
   std::string problem;
   const Ticker report(**host, 1s, [&] {
     const std::string before = std::exchange(problem, (*live)->output().problem());
-    if (problem != before && !problem.empty()) (*host)->log(Severity::warning, problem);
+    if (problem != before && !problem.empty() && !options.reads_an_archive) (*host)->log(Severity::warning, problem);
   });
-  const std::jthread backstage([&] { run_backstage(**backstage_host, options, **ledger, shelf); });
-  const std::jthread replays([&] { run_replays(**replay_host, options, shelf); });
+  const std::jthread backstage([&] {
+    run_backstage(**backstage_host, options, **ledger, shelf);
+    backend.close();
+  });
+  const std::jthread replays([&] { (*replay_host)->run(); });
   (*host)->run();
   (*replay_host)->stop();
   (*backstage_host)->stop();

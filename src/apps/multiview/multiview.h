@@ -14,8 +14,11 @@ struct Options {
   std::filesystem::path certificate;  // made if it is missing; empty: plain HTTP, for loopback
   std::vector<std::string> certified_hosts;
   std::vector<std::string> cameras{"*"};  // shell patterns
+  Address router;
+  std::filesystem::path clips;
   OutputOptions output;
-  HostOptions host;  // with a node's key, since only that can check other keys, or with none
+  bool reads_an_archive = false;  // that stands in for the nodes
+  HostOptions host;               // with a node's key, since only that can check other keys, or with none
 };
 
 Result<> run(const Options& options);  // until SIGINT or SIGTERM

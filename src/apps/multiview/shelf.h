@@ -5,22 +5,13 @@
 #include <memory>
 #include <mutex>
 
+#include "apps/control/control_api.h"
 #include "apps/multiview/reel.h"
 #include "platform/access/revocations.h"
 
 namespace framealign::multiview {
 
-// What the nodes say of the show.
-struct Directory {
-  std::map<std::string, bool> cameras;            // each with whether an agent sends it now
-  ClusterTime oldest{};                           // history is whole from here
-  std::map<std::string, std::string> true_names;  // of those that a page knows by another, since theirs is not text
-
-  const std::string& true_name(const std::string& shown) const {
-    const auto found = true_names.find(shown);
-    return found != true_names.end() ? found->second : shown;
-  }
-};
+using control::Directory;
 
 // All that the threads share. Pullers fill its reels, and viewers read them, each while holding the mutex.
 struct Shelf {
@@ -34,10 +25,12 @@ struct Shelf {
   std::mutex mutex;
   std::map<std::string, std::shared_ptr<Reel>> live;
   std::list<std::shared_ptr<Reel>> replays;
+  uint64_t demands = 0;  // counts each time that a replay is wanted further than it has come
   ClusterTime live_edge{};
   std::map<ClusterTime, Duration> skips;  // cluster time that never passed, by where it ends
   // Null until a node has answered. Its first word is which keys are revoked, so nobody is sent anything before.
   std::shared_ptr<const Directory> directory;
+  std::shared_ptr<const View> view;  // null until the cluster has a time
   RevokedKeys revoked;
 };
 

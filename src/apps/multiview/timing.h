@@ -18,14 +18,12 @@ static_assert(kPageLag < kLiveKept && kReplayAhead < kReplayKept);
 
 // A reel outlasts its last reader by this much, so that going back to a camera costs nothing.
 inline constexpr Duration kLinger = 5s;
-// A replay waits this long for a camera that is silent. It must outlast a failover.
-inline constexpr Duration kReplayPatience = 3s;
 inline constexpr Duration kSendInterval = 15ms;
 inline constexpr Duration kPullInterval = 20ms;
 
 inline constexpr size_t kMaxReelBytes = size_t{64} << 20;
-inline constexpr size_t kMaxReplayReels = 256;  // each is an output, with links to the nodes
-inline constexpr size_t kMaxFeeds = 36;         // of one browser
+inline constexpr size_t kMaxReplayReels = 512;
+inline constexpr size_t kMaxFeeds = 36;  // of one browser
 inline constexpr size_t kMaxViewers = 128;
 inline constexpr size_t kMaxViewersPerKey = kMaxViewers / 2;
 

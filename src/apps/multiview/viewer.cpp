@@ -5,6 +5,7 @@
 
 #include "apps/multiview/timing.h"
 #include "base/core/name_pattern.h"
+#include "media/common/codec.h"
 
 namespace framealign::multiview {
 namespace {
@@ -48,6 +49,7 @@ void Feed::read(Shelf& shelf, ClusterTime until, Duration now, Batch& batch) {
   refusal_ = {};
   const std::shared_ptr<Reel> reel = reel_.lock();
   reel->wanted_until = std::max(reel->wanted_until, std::min(until, through_ + kReplayAhead));
+  if (request_.from && reel->through() < reel->wanted_until) ++shelf.demands;
   if (!next_) return;
 
   uint64_t& next = *next_;
@@ -102,7 +104,7 @@ Batch Viewer::next_batch(Shelf& shelf, Duration now) {
     for (auto& [id, feed] : feeds_) {
       if (forbidden_.contains(id)) {
         feed.refuse("forbidden", batch);
-      } else if (!told_->cameras.contains(feed.camera())) {
+      } else if (!told_->cameras.contains(feed.camera()) && !told_->sounds.contains(feed.camera())) {
         feed.refuse("unknown", batch);  // an output that asked for it would be a problem on the status page
       } else {
         feed.read(shelf, until_, now, batch);
@@ -115,14 +117,18 @@ Batch Viewer::next_batch(Shelf& shelf, Duration now) {
 
 bool Viewer::may_see(const std::string& shown) const {
   const std::string& camera = told_->true_name(shown);
-  return identity_.may(Action::watch, camera) &&
-         std::ranges::any_of(offered_, [&](const std::string& pattern) { return selects(pattern, camera); });
+  return identity_.may(Action::watch, camera) && std::ranges::any_of(offered_, [&](const std::string& pattern) {
+           return selects(pattern, media::camera_of(camera));
+         });
 }
 
 Record Viewer::news(const Shelf& shelf) const {
   nlohmann::json cameras = nlohmann::json::array();
   for (const auto& [name, online] : told_->cameras) {
-    if (may_see(name)) cameras.push_back({{"name", name}, {"online", online}});
+    const std::string sound = media::track_name(name, 1);
+    if (may_see(name))
+      cameras.push_back(
+          {{"name", name}, {"online", online}, {"sound", told_->sounds.contains(sound) && may_see(sound)}});
   }
   nlohmann::json skips = nlohmann::json::array();
   for (const auto& [to, length] : shelf.skips) skips.push_back({{"to", to_page_time(to)}, {"length", length / 1us}});

@@ -9,6 +9,7 @@
 #include <cstdlib>
 
 #include "apps/settings/memory.h"
+#include "apps/settings/networks.h"
 
 namespace framealign {
 namespace {
@@ -87,6 +88,11 @@ const fs::path& key_file(const KeySettings& keys, Role role) {
   }
 }
 
+std::optional<ReferenceOptions> reference_of(const ClockSettings& clock) {
+  if (!clock.reference && !clock.reference_error_ms) return std::nullopt;
+  return ReferenceOptions{clock.reference, from_ms(clock.reference_error_ms.value_or(0))};
+}
+
 }  // namespace
 
 std::string machine_name() {
@@ -121,12 +127,20 @@ Result<NodeSetup> plan_node(const Settings& settings) {
   options.advertise = *advertise;
   options.listen = node.listen.value_or(*advertise);
   options.rack = node.rack;
+  std::optional<Address> second = node.second_address;
   for (const Seat& seat : settings.seats) {
-    options.seats.push_back({.name = seat.name, .address = seat.address, .rack = seat.rack});
+    options.seats.push_back({.name = seat.name,
+                             .address = seat.address,
+                             .rack = seat.rack,
+                             .second_address = seat.second_address.value_or(Address{})});
     if (seat.name == options.name && node.rack.empty()) options.rack = seat.rack;
+    if (seat.name == options.name && !second) second = seat.second_address;
   }
+  if (auto used = second ? use_second_address(options, *second) : Result<>(); !used)
+    return tl::unexpected(used.error());
   options.when_full = node.refuses_when_full ? WhenFull::refuse : WhenFull::overwrite;
   options.memory_bytes = node.memory_mb ? *node.memory_mb << kMegabyteBits : usable_memory_bytes() / 2;
+  options.reference = reference_of(settings.clock);
   options.probe_dscp = settings.clock.probe_dscp;
   if (const auto declared = settings.clock.declared_asymmetry_ms) options.declared_asymmetry = from_ms(*declared);
   if (const auto idle = settings.clock.declared_round_trip_ms) options.declared_round_trip = from_ms(*idle);
@@ -144,8 +158,11 @@ AgentOptions agent_options(const Settings& settings) {
                        .nodes = node_addresses(settings),
                        .encoders = agent_socket(settings),
                        .backlog = backlog_limit(settings.agent)};
+  options.standby_for = settings.agent.standby_for;
   if (const auto declared = settings.clock.declared_asymmetry_ms) options.clock.declared_asymmetry = from_ms(*declared);
   if (const auto idle = settings.clock.declared_round_trip_ms) options.clock.declared_round_trip = from_ms(*idle);
+  options.clock.reference = reference_of(settings.clock);
+  options.ntp = settings.agent.ntp;
   options.clock.probes = {.bind = {settings.clock.probe_from, 0}, .dscp = settings.clock.probe_dscp};
   return options;
 }
@@ -173,8 +190,11 @@ Address gateway_address(const Settings& settings) {
 }
 
 std::vector<Address> node_addresses(const Settings& settings) {
-  std::vector<Address> addresses(settings.seats.size());
-  std::ranges::transform(settings.seats, addresses.begin(), &Seat::address);
+  std::vector<Address> addresses;
+  for (const Seat& seat : settings.seats) {
+    addresses.push_back(seat.address);
+    if (seat.second_address) addresses.push_back(*seat.second_address);
+  }
   return addresses;
 }
 

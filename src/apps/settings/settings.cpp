@@ -38,7 +38,13 @@ class SettingsReader {
     top.table("node", [&](TableReader& table) { read(table, settings.node); });
     top.table("agent", [&](TableReader& table) { read(table, settings.agent); });
     top.table("gateway", [&](TableReader& table) { read(table, settings.gateway); });
-    top.table("clock", [&](TableReader& table) { read(table, settings.clock); });
+    top.table("site", [&](TableReader& table) { read(table, settings.site); });
+    top.table("clock", [&](TableReader& table) {
+      read(table, settings.clock);
+      const auto has_two = [](const Seat& seat) { return seat.second_address.has_value(); };
+      if (!settings.clock.probe_from.empty() && std::ranges::any_of(settings.seats, has_two))
+        table.reject("probe_from", "would tie the clock to one network, and the seats have two; delete this line");
+    });
   }
 
  private:
@@ -51,6 +57,9 @@ class SettingsReader {
       table.read_parsed("name", seat.name, parse_name);
       table.read_parsed("address", seat.address, parse_network_address);
       table.read_parsed("rack", seat.rack, parse_optional_name);
+      table.read_parsed("second_address", seat.second_address, parse_optional_address);
+      if (const Result<> apart = check_second_address(seat, seats); !apart)
+        table.reject(seat.second_address ? "second_address" : "address", apart.error());
       for (const Seat& other : seats) {
         if (other.name == seat.name) table.reject("name", "another seat has this name");
         if (other.address == seat.address) table.reject("address", "another seat has this address");
@@ -79,6 +88,7 @@ class SettingsReader {
     table.read_parsed("rack", node.rack, parse_optional_name);
     table.read_parsed("listen", node.listen, parse_optional_address);
     table.read_parsed("advertise", node.advertise, parse_optional_address);
+    table.read_parsed("second_address", node.second_address, parse_optional_address);
     read_path(table, "data", node.data);
     table.read("ring_gb", node.ring_gb, kMinRingGb, kMaxRingGb);
     table.read_choice("when_full", node.refuses_when_full, std::array<std::string_view, 2>{"overwrite", "refuse"});
@@ -97,6 +107,24 @@ class SettingsReader {
     read_path(table, "data", agent.data);
     table.read("backlog_mb", agent.backlog_mb, 32, kMaxMegabytes);
     table.read("finish_s", agent.finish_s, 0, 86400);
+    table.read_parsed("ntp", agent.ntp, parse_optional_address);
+    table.read("standby_for", agent.standby_for);
+    for (const std::string& camera : agent.standby_for) {
+      if (auto valid = check_name(camera); !valid) table.reject("standby_for", valid.error());
+    }
+  }
+
+  static void read(TableReader& table, SiteSettings& site) {
+    std::vector<std::string> relays;
+    table.read("relays", relays);
+    for (const std::string& text : relays) {
+      const Result<Address> address = parse_network_address(text);
+      if (!address) return table.reject("relays", address.error());
+      site.relays.push_back(*address);
+    }
+    if (site.relays.size() > 2) table.reject("relays", "a site has one relay, or a pair");
+    if (site.relays.size() == 2 && site.relays[0] == site.relays[1])
+      table.reject("relays", "the two of a pair need different addresses");
   }
 
   static void read(TableReader& table, ClockSettings& clock) {
@@ -105,6 +133,10 @@ class SettingsReader {
     table.retire("trust_quiet_paths", "is gone, since trusting a quiet path certified wrong times; delete this line");
     table.read("probe_dscp", clock.probe_dscp, 0, 63);
     table.read("probe_from", clock.probe_from);
+    table.read_parsed("reference", clock.reference, parse_optional_address);
+    table.read("reference_error_ms", clock.reference_error_ms, 0.0, 1000.0);
+    if (clock.declared_asymmetry_ms && (clock.reference || clock.reference_error_ms))
+      table.reject("declared_asymmetry_ms", "an outside reference measures that, so leave out one or the other");
   }
 
   void read(TableReader& table, GatewaySettings& gateway) const {
@@ -153,6 +185,23 @@ Result<Address> parse_network_address(std::string_view text) {
   Result<Address> address = Address::parse(text);
   if (address && !address->is_local_socket() && address->host.find('/') == std::string::npos) return address;
   return failure("\"{}\" is not HOST:PORT with a port from 1 to 65535", text);
+}
+
+Result<> check_second_address(const Seat& seat, const std::vector<Seat>& others) {
+  const auto is_second_host_of = [](const Seat& first, const Seat& second) {
+    return second.second_address && second.second_address->host == first.address.host;
+  };
+  if (is_second_host_of(seat, seat))
+    return failure("{} and {} are on one network; a second address must be on another", seat.address.text(),
+                   seat.second_address->text());
+  for (const Seat& other : others) {
+    if (seat.second_address && seat.second_address == other.second_address)
+      return failure("another seat has this address");
+    if (is_second_host_of(seat, other) || is_second_host_of(other, seat))
+      return failure("one host is on the first network for one of {} and {}, and on the second for the other",
+                     other.name, seat.name);
+  }
+  return {};
 }
 
 Result<> set_status_address(NodeSettings& node, std::string_view text) {

@@ -15,6 +15,7 @@ struct Seat {
   std::string name;
   Address address;
   std::string rack;
+  std::optional<Address> second_address;
   bool operator==(const Seat&) const = default;
 };
 
@@ -34,6 +35,7 @@ struct NodeSettings {
   std::string rack;
   std::optional<Address> listen;
   std::optional<Address> advertise;
+  std::optional<Address> second_address;
   std::filesystem::path data;
   std::optional<double> ring_gb;
   std::optional<double> most_ring_gb;
@@ -52,6 +54,8 @@ struct AgentSettings {
   std::filesystem::path data;
   std::optional<size_t> backlog_mb;
   std::optional<double> finish_s;
+  std::vector<std::string> standby_for;
+  std::optional<Address> ntp;
   bool operator==(const AgentSettings&) const = default;
 };
 
@@ -61,11 +65,18 @@ struct GatewaySettings {
   bool operator==(const GatewaySettings&) const = default;
 };
 
+struct SiteSettings {
+  std::vector<Address> relays;
+  bool operator==(const SiteSettings&) const = default;
+};
+
 struct ClockSettings {
   std::optional<double> declared_asymmetry_ms;
   std::optional<double> declared_round_trip_ms;
   uint8_t probe_dscp = kProbeDscp;
   std::string probe_from;
+  std::optional<Address> reference;
+  std::optional<double> reference_error_ms;
   bool operator==(const ClockSettings&) const = default;
 };
 
@@ -76,6 +87,7 @@ struct Settings {
   NodeSettings node;
   AgentSettings agent;
   GatewaySettings gateway;
+  SiteSettings site;
   ClockSettings clock;
   bool operator==(const Settings&) const = default;
 };
@@ -89,7 +101,8 @@ Result<Settings> read_settings(const std::filesystem::path& file);
 std::filesystem::path settings_file(const std::filesystem::path& file = {});
 Result<Settings> find_settings(const std::filesystem::path& file = {});  // from that, or else the defaults
 
-Result<Address> parse_network_address(std::string_view text);  // HOST:PORT only
+Result<Address> parse_network_address(std::string_view text);                      // HOST:PORT only
+Result<> check_second_address(const Seat& seat, const std::vector<Seat>& others);  // by what is written alone
 Result<> set_status_address(NodeSettings& node, std::string_view text);
 
 }  // namespace framealign

@@ -16,15 +16,26 @@ struct Member {
   size_t line = 0;
   std::map<std::string, LooseValue> values;  // not yet filled in or checked
   bool off = false;
+  bool is_standby = false;
 
   const std::string& name() const { return fillings.spelling.name; }
 };
 
 // In the file's order.
 Result<std::vector<Member>> read_members(const std::filesystem::path& file);
+<<<<<<< HEAD
 // The rack of each node that the file names.
 Result<std::map<std::string, std::string>> read_racks(const std::filesystem::path& file);
 // A show is ended by turning every camera off. That does not retire them, as turning off some does.
 bool has_ended(const std::vector<Member>& members);
+=======
+
+struct NodeBlock {
+  std::string rack;  // either may be empty
+  std::string second_address;
+};
+// Of each node that the file names.
+Result<std::map<std::string, NodeBlock>> read_nodes(const std::filesystem::path& file);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
 }  // namespace framealign::show

@@ -56,6 +56,27 @@ Result<pid_t> spawn(const Child::Options& options, int input, int errors) {
 
 }  // namespace
 
+int keep_open(const Descriptor& descriptor) {
+  return descriptor ? ::fcntl(descriptor.get(), F_DUPFD, STDERR_FILENO + 1) : -1;
+}
+
+std::unique_ptr<Child> Child::adopt(RealHost& host, const Kept& kept, OnLine on_line) {
+  siginfo_t state{};
+  if (kept.id <= 0 || ::waitid(P_PID, static_cast<id_t>(kept.id), &state, WEXITED | WNOHANG | WNOWAIT) != 0)
+    return nullptr;
+  auto child = std::make_unique<Child>();
+  child->id_ = kept.id;
+  child->input_ = Descriptor(kept.input);
+  child->errors_ = Descriptor(kept.errors);
+  child->on_line_ = std::move(on_line);
+  auto watch = host.watch_readable(kept.errors, [self = child.get()] { self->read_some(); });
+  if (!watch) return nullptr;
+  child->watch_ = std::move(*watch);
+  return child;
+}
+
+Child::Kept Child::keep() { return {std::exchange(id_, 0), keep_open(input_), keep_open(errors_)}; }
+
 Result<std::unique_ptr<Child>> Child::start(RealHost& host, const Options& options) {
   auto child = std::make_unique<Child>();
   std::array<int, 2> ends{};

@@ -8,20 +8,34 @@
 #include <vector>
 
 #include "base/files/descriptor.h"
+#include "base/wire/codec.h"
 #include "platform/io/real_host.h"
 
 namespace framealign::show {
 
+// A copy that stays open through an exec, or -1.
+int keep_open(const Descriptor& descriptor);
+
 // A process in a group of its own. Its standard input is a socket from us, which closes if we die.
 class Child {
  public:
+  using OnLine = std::function<void(std::string_view)>;
   struct Options {
     std::vector<std::string> arguments;  // the first is the program's path
     std::filesystem::path folder;
-    int output = -1;                                // its standard output; none by default
-    std::function<void(std::string_view)> on_line;  // of its standard error
+    int output = -1;  // its standard output; none by default
+    OnLine on_line;   // of its standard error
   };
 
+  // What the next program of this process needs to go on with it.
+  struct Kept {
+    int32_t id = 0;  // 0 for none
+    int32_t input = -1;
+    int32_t errors = -1;
+    FRAMEALIGN_FIELDS(id, input, errors)
+  };
+
+  static std::unique_ptr<Child> adopt(RealHost& host, const Kept& kept, OnLine on_line);  // null if there is none
   static Result<std::unique_ptr<Child>> start(RealHost& host, const Options& options);
   Child() = default;
   Child(const Child&) = delete;
@@ -33,6 +47,7 @@ class Child {
   void signal(int number) const;
   void drop_priority() const;  // to the usual, if ours is above that
   void let_go() { id_ = 0; }   // so that it outlives us
+  Kept keep();                 // likewise, and its descriptors outlast an exec
 
   bool group_has_gone() const { return !watch_; }  // as far as its standard error tells
 
@@ -49,7 +64,7 @@ class Child {
   Descriptor input_;
   Descriptor errors_;
   std::unique_ptr<WatchHandle> watch_;
-  std::function<void(std::string_view)> on_line_;
+  OnLine on_line_;
   std::string line_;
 };
 

@@ -35,6 +35,18 @@ void Job::want(std::optional<Program> program, Duration not_for) {
   if (!wanted_) failure_.clear();
 }
 
+Child::Kept Job::keep() {
+  const bool is_as_wanted =
+      child_ && wanted_ && !kill_at_ && running_.can_become(*wanted_) && running_.words == wanted_->words;
+  return is_as_wanted ? child_->keep() : Child::Kept{};
+}
+
+void Job::adopt(const Child::Kept& kept) {
+  child_ = Child::adopt(host_, kept, [this](std::string_view line) { pass_on(line); });
+  running_ = wanted_.value_or(Program{});
+  started_ = host_.now();
+}
+
 void Job::tend() {
   const MachineTime now = host_.now();
   // A shell ends at once when asked to, while the encoder that it has started is still writing its last frames.

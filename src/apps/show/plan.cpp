@@ -34,6 +34,7 @@ ShowRoll Plan::roll() const {
   for (const Task& task : tasks) {
     // Viewers see the digest, so it must not let them test guesses at a password.
     std::string text = task.name + '\n' + task.command + '\n' + without_secrets(task.encoder);
+    if (task.is_standby) text += "\nstandby";
     std::string whole = task.encoder;
     for (const std::string& word : task.words) {
       text += '\n' + without_secrets(word);
@@ -69,7 +70,7 @@ std::vector<std::string> uncovered_cameras(const Plan& plan, const Task& recordi
   std::vector<std::string> cameras;
   for (const Task& camera : plan.tasks) {
     const auto takes_it = [&](const std::string& each) { return selects(each, camera.name); };
-    if (camera.runner == Runner::agent && !key.may(Action::watch, camera.name) &&
+    if (camera.runner == Runner::agent && !key.may(Action::watch_the_past, camera.name) &&
         std::ranges::any_of(selection, takes_it) && std::ranges::count(selection, camera.name) == 0)
       cameras.push_back(camera.name);
   }

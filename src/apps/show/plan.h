@@ -22,7 +22,8 @@ struct Task {
   bool reads_pipe = false;               // a named one, which its agent makes
   std::string encoder;                   // a shell command; it writes to that pipe, if there is one
   std::string place;                     // where its stream comes from or goes to, with no secret in it
-  FRAMEALIGN_FIELDS(name, machine, runner, command, words, fixed_words, reads_pipe, encoder, place)
+  bool is_standby = false;
+  FRAMEALIGN_FIELDS(name, machine, runner, command, words, fixed_words, reads_pipe, encoder, place, is_standby)
 };
 
 struct Plan {

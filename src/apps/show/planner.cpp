@@ -51,7 +51,9 @@ class TaskPlanner {
         member_(member),
         cameras_(cameras),
         options_(member.values),
-        task_{member.name(), member.fillings.machine.value_or(""), member.runner} {}
+        task_{member.name(), member.fillings.machine.value_or(""), member.runner} {
+    task_.is_standby = member.is_standby;
+  }
 
   Result<Task> plan() {
     return read_command()
@@ -106,7 +108,7 @@ class TaskPlanner {
     for (const auto& [key, value] : options_) {
       const auto option = keys.find(key);
       if (option == keys.end()) {
-        std::string known = is_camera() ? "encoder, " : "";
+        std::string known = is_camera() ? "encoder, standby, " : "";
         for (const auto& [name, each] : keys) known += name + ", ";
         return complaint(key,
                          fmt::format("unknown key; the keys here are {}first_port, machine, name, off, run", known));

@@ -19,7 +19,7 @@ void ShowOption::add_to(CLI::App& app) {
 
 Result<std::unique_ptr<ShowRunner>> ShowOption::start(Runner runner, const std::string& machine,
                                                       const cli::ClusterOptions& cluster,
-                                                      const cli::ClusterOptions::Resolved& setup) const {
+                                                      const cli::ClusterOptions::Resolved& setup, KeptShow kept) const {
   const fs::path settings = cluster.settings_file();
   ShowRunner::Options options{.runner = runner,
                               .machine = machine,
@@ -27,7 +27,8 @@ Result<std::unique_ptr<ShowRunner>> ShowOption::start(Runner runner, const std::
                               .may_be_absent = file_.empty(),
                               .agent_socket = agent_socket(setup.settings),
                               .nodes = setup.nodes,
-                              .host = setup.host};
+                              .host = setup.host,
+                              .kept = std::move(kept)};
   const fs::path& data = setup.settings.agent.data;
   const std::string owner = fmt::format("{}\n{}\n{}", block_name(runner), machine, options.file.string());
   options.last_good = (runner == Runner::agent && !data.empty() ? data : state_folder()) /

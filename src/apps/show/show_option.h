@@ -14,7 +14,7 @@ class ShowOption {
   void add_to(CLI::App& app);
   Result<std::unique_ptr<ShowRunner>> start(Runner runner, const std::string& machine,
                                             const cli::ClusterOptions& cluster,
-                                            const cli::ClusterOptions::Resolved& setup) const;
+                                            const cli::ClusterOptions::Resolved& setup, KeptShow kept = {}) const;
 
  private:
   std::string file_;

@@ -35,7 +35,7 @@ std::optional<Plan> read_plan(const Descriptor& file) {
 
 Result<std::unique_ptr<ShowRunner>> ShowRunner::start(Options options) {
   options.host.coalesce = {};
-  options.host.punctual = options.host.timers_gather = false;
+  options.host.punctual = false;
   return RealHost::create(options.host).map([&](std::unique_ptr<RealHost>&& host) {
     return std::make_unique<ShowRunner>(std::move(options), std::move(host));
   });
@@ -51,7 +51,14 @@ ShowRunner::ShowRunner(Options options, std::unique_ptr<RealHost> host)
 ShowRunner::~ShowRunner() {
   phase_ = Phase::abandoned;
   host_->stop();
+  if (thread_.joinable()) thread_.join();
+}
+
+KeptShow ShowRunner::keep() {
+  phase_ = Phase::keeping;
+  host_->stop();
   thread_.join();
+  return options_.kept;
 }
 
 void ShowRunner::finish(RealHost& callers_host, const std::function<bool()>& hurry) {
@@ -62,13 +69,24 @@ void ShowRunner::finish(RealHost& callers_host, const std::function<bool()>& hur
 }
 
 void ShowRunner::run() {
+<<<<<<< HEAD
   supervisor_.emplace(
       *host_,
       Supervisor::Options{cli::media_program(), options_.file.parent_path(), options_.agent_socket, options_.words,
                           options_.last_good.string() + ".takes", std::bind_front(&ShowHolds::last_run_of, &holds_)});
+=======
+  supervisor_.emplace(*host_,
+                      Supervisor::Options{cli::media_program(), options_.file.parent_path(), options_.agent_socket,
+                                          options_.words, options_.last_good.string() + ".takes"});
+  supervisor_->adopt(options_.kept);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   while (phase_ == Phase::running) {
     if (std::exchange(must_load_, false)) load();
     tend();
+  }
+  if (phase_ == Phase::keeping) {
+    options_.kept = supervisor_->keep();
+    return supervisor_.reset();
   }
   const MachineTime stopped_at = host_->now();
   std::vector<TaskReport> cut_short = supervisor_->stop();
@@ -88,14 +106,16 @@ void ShowRunner::run() {
 }
 
 void ShowRunner::follow(const std::vector<Task>& tasks) {
+  {
+    const std::scoped_lock lock(tasks_mutex_);
+    new_tasks_ = tasks;
+  }
   supervisor_->follow(tasks);
-  const std::scoped_lock lock(names_mutex_);
-  std::ranges::transform(tasks, std::back_inserter(new_names_.emplace()), &Task::name);
 }
 
-std::optional<std::vector<std::string>> ShowRunner::take_new_names() {
-  const std::scoped_lock lock(names_mutex_);
-  return std::exchange(new_names_, std::nullopt);
+std::optional<std::vector<Task>> ShowRunner::take_new_tasks() {
+  const std::scoped_lock lock(tasks_mutex_);
+  return std::exchange(new_tasks_, std::nullopt);
 }
 
 void ShowRunner::tend() {

@@ -24,6 +24,7 @@ class ShowRunner {
     std::vector<std::string> words;  // for every command
     std::vector<Address> nodes;
     HostOptions host;
+    KeptShow kept;
   };
 
   static Result<std::unique_ptr<ShowRunner>> start(Options options);
@@ -32,14 +33,15 @@ class ShowRunner {
   ShowRunner& operator=(const ShowRunner&) = delete;
   ~ShowRunner();  // kills what is left
 
-  // The names of its tasks, if it has read the file since the last call.
-  std::optional<std::vector<std::string>> take_new_names();
+  // If it has read the file since the last call.
+  std::optional<std::vector<Task>> take_new_tasks();
 
   // Asks every task to stop, and runs the caller's loop until they have, or `hurry` says so.
   void finish(RealHost& callers_host, const std::function<bool()>& hurry);
+  KeptShow keep();  // in place of that, before an exec
 
  private:
-  enum class Phase : uint8_t { running, finishing, abandoned };
+  enum class Phase : uint8_t { running, finishing, keeping, abandoned };
 
   void run();
   void load();
@@ -67,8 +69,8 @@ class ShowRunner {
   MachineTime next_report_{};
   bool must_load_ = true;
   bool has_plan_ = false;
-  std::mutex names_mutex_;
-  std::optional<std::vector<std::string>> new_names_;
+  std::mutex tasks_mutex_;
+  std::optional<std::vector<Task>> new_tasks_;
   std::atomic<Phase> phase_ = Phase::running;
   std::atomic<bool> finished_ = false;
   std::thread thread_;

@@ -111,6 +111,33 @@ std::vector<TaskReport> Supervisor::stop() {
   return cut_short;
 }
 
+KeptShow Supervisor::keep() {
+  KeptShow kept{options_.words};
+  for (auto& [key, running] : running_) {
+    if (!running.task) continue;
+    kept.cameras.push_back({*running.task, keep_open(running.pipe),
+                            running.pipe_keeper ? running.pipe_keeper->keep() : Child::Kept{}, running.command.keep(),
+                            running.encoder.keep()});
+  }
+  return kept;
+}
+
+void Supervisor::adopt(const KeptShow& kept) {
+  for (const KeptShow::Camera& camera : kept.cameras) {
+    Running& running = running_.try_emplace(key_of(camera.task), host_, camera.task).first->second;
+    running.task = camera.task;
+    running.since = host_.now();
+    running.pipe = Descriptor(camera.pipe);
+    running.pipe_keeper = Child::adopt(host_, camera.pipe_keeper, [](std::string_view /*line*/) {});
+    set_up(running);
+    running.encoder.adopt(camera.encoder);
+    // New settings may name another socket.
+    if (kept.words != options_.words) running.command.want(std::nullopt);
+    running.command.adopt(camera.command);
+    set_up(running);
+  }
+}
+
 // The show file may have changed while this was not running, or just before it stopped.
 void Supervisor::load_takes() {
   const std::string saved = read_private_file(options_.takes).value_or("");

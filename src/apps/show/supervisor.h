@@ -8,6 +8,21 @@
 
 namespace framealign::show {
 
+// The processes that go on while their agent becomes another program. A later release reads this.
+struct KeptShow {
+  struct Camera {
+    Task task;
+    int32_t pipe = -1;
+    Child::Kept pipe_keeper;
+    Child::Kept command;
+    Child::Kept encoder;
+    FRAMEALIGN_FIELDS(task, pipe, pipe_keeper, command, encoder)
+  };
+  std::vector<std::string> words;  // that every command was given
+  std::vector<Camera> cameras;
+  FRAMEALIGN_FIELDS(words, cameras)
+};
+
 // Runs one machine's tasks, each in processes of its own, so that one bad stream harms no other.
 class Supervisor {
  public:
@@ -28,6 +43,8 @@ class Supervisor {
   void follow(const std::vector<Task>& tasks);                      // touches only what has changed
   // All, within seconds. Returns the recordings that this cuts short, which are finished after the next start.
   std::vector<TaskReport> stop();
+  KeptShow keep();                   // in place of that
+  void adopt(const KeptShow& kept);  // before anything else
   void tend();
   std::vector<Task> unfinished();                                         // recordings, of the last process too
   void hold_back_recordings(bool hold_back) { holds_back_ = hold_back; }  // that are new or retired

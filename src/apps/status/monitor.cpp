@@ -24,6 +24,10 @@ void Monitor::hand_over_logbook(const Address& node, const std::string& page) {
   survey_.tell(node, KeepLogbook{page, tracker_.logbook(host_.now()).encode()});
 }
 
+void Monitor::put_on_air(const PutOnAir& request) {
+  for (const Member& member : survey_.view().members) survey_.tell(member.address, request);
+}
+
 void Monitor::dismiss(const std::vector<std::string>& names) {
   for (const NodeAnswer& answer : survey_.answers()) {
     if (answer.report) survey_.tell(answer.address, Dismiss{names});

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "apps/status/survey.h"
+#include "apps/status/survey/survey.h"
 #include "apps/status/tracker.h"
 #include "platform/io/real_host.h"
 
@@ -19,6 +19,7 @@ class Monitor {
   // Leaves what it has seen happen with a node, for whoever looks later.
   void hand_over_logbook(const Address& node, const std::string& page);
   std::optional<Logbook> logbook_to_store() const { return tracker_.logbook_to_store(host_.now()); }
+  void put_on_air(const PutOnAir& request);
   void dismiss(const std::vector<std::string>& names);  // at every node that answers
 
  private:

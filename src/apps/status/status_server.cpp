@@ -3,9 +3,9 @@
 #include <atomic>
 #include <thread>
 
-#include "apps/status/logbook_file.h"
+#include "apps/status/model/logbook_file.h"
 #include "apps/status/monitor.h"
-#include "apps/status/site.h"
+#include "apps/status/render/site.h"
 #include "apps/web/certificate.h"
 #include "apps/web/loopback.h"
 
@@ -43,6 +43,11 @@ class RunningServer final : public StatusServer {
         });
   }
 
+  Result<> listen_on_second_network(const Address& at, const Certificate& certificate) {
+    return WebServer::start(at, std::bind_front(&Site::answer, &site_), certificate.context)
+        .map([this](std::unique_ptr<WebServer>&& server) { second_server_ = std::move(server); });
+  }
+
   void begin_watching(std::string page) {
     watcher_ = std::thread([this, page = std::move(page)] { watch(page); });
   }
@@ -67,6 +72,7 @@ class RunningServer final : public StatusServer {
   Site site_;
   Ticker pulse_;
   std::unique_ptr<WebServer> server_;
+  std::unique_ptr<WebServer> second_server_;
   std::string description_ = "off";
   std::unique_ptr<RealHost> host_;
   Address node_;
@@ -95,7 +101,8 @@ Result<std::unique_ptr<StatusServer>> StatusServer::start(RealHost& node_host, c
     return failure("a status page on {} needs keys; make them with `framealign init`", listen->host);
   const Result<Certificate> certificate =
       on_loopback ? Certificate()
-                  : Certificate::load_or_make(folder / "status.pem", {node.advertise.host, listen->host});
+                  : Certificate::load_or_make(folder / "status.pem", {node.advertise.host, listen->host,
+                                                                      node.second_listen.value_or(*listen).host});
   if (!certificate) return tl::unexpected(certificate.error());
   auto own_host =
       RealHost::create({.key = *key, .encrypt = host_options.encrypt, .logger = [](Severity, std::string_view) {}});
@@ -104,6 +111,10 @@ Result<std::unique_ptr<StatusServer>> StatusServer::start(RealHost& node_host, c
   if (!listen) {
     server->begin_watching({});
     return server;
+  }
+  if (node.second_listen && listen->host == node.listen.host && listen->host != node.second_listen->host) {
+    const Result<> served = server->listen_on_second_network({node.second_listen->host, listen->port}, *certificate);
+    if (!served) return tl::unexpected(served.error());
   }
   return server->listen(*listen, *certificate).map([&]() -> std::unique_ptr<StatusServer> {
     return std::move(server);

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "apps/status/diagnosis.h"
-#include "apps/status/racks.h"
+#include "apps/status/diagnose/diagnosis.h"
+#include "apps/status/diagnose/racks.h"
+#include "apps/status/diagnose/relays.h"
+#include "apps/status/diagnose/releases.h"
 
 namespace framealign {
 namespace {
@@ -165,6 +167,8 @@ Overview Tracker::update(const std::vector<NodeAnswer>& answers, MachineTime now
   review(now, overview);
   cameras_.add_to(overview, now);
   add_machines(now, overview);
+  standbys_.add_to(overview, now);
+  overview.relays = relays_in(answers, now);
   add_outputs(now, overview);
   shortfalls_.add_unlisted_to(overview, now);
   if (overview.bytes_per_second > 0) last_capture_ = overview.now;
@@ -174,6 +178,7 @@ Overview Tracker::update(const std::vector<NodeAnswer>& answers, MachineTime now
   drop_yielding_to_nobody(overview);
   overview.history = history_of(overview);
   overview.holds = holds_in(answers);
+  if (std::string note = note_on_upgrade(overview); !note.empty()) overview.notes.push_back(std::move(note));
   overview.problems = diagnose(overview);
   std::ranges::move(dropouts_in(overview), std::back_inserter(overview.blips));
   history_.record(overview);
@@ -261,11 +266,13 @@ void Tracker::follow_cluster(const std::vector<NodeAnswer>& answers) {
 void Tracker::add_nodes(const std::vector<NodeAnswer>& answers, MachineTime now, Overview& overview) {
   std::map<std::string, NodeStatus> nodes;
   for (const Member& member : view_.members) {
-    const auto answer = std::ranges::find(answers, member.address, &NodeAnswer::address);
+    const auto answer =
+        std::ranges::find_if(answers, [&](const NodeAnswer& each) { return member.is_at(each.address); });
     nodes[member.name] = {.address = member.address,
                           .rack = member.rack,
                           .cut_off = member.state == MemberState::absent,
                           .error = answer != answers.end() ? answer->error : "no answer"};
+    if (member.has_two_networks()) nodes[member.name].second_address = member.second_address;
   }
   for (const NodeAnswer& answer : answers) {
     if (!answer.report) {
@@ -276,7 +283,11 @@ void Tracker::add_nodes(const std::vector<NodeAnswer>& answers, MachineTime now,
     NodeStatus& node = nodes.try_emplace(report.name, NodeStatus{.address = answer.address}).first->second;
     node.state = state_of(report);
     node.error.clear();
+    node.build = report.build;
+    node.protocol = report.protocol;
     node.kernel_lacks = report.kernel_lacks;
+    node.answers_by_second = answer.address == node.second_address;
+    node.networks = report.networks;
     node.clock = report.clock;
     node.votes = report.votes;
     node.unreached = report.unreached;
@@ -304,6 +315,7 @@ void Tracker::add_nodes(const std::vector<NodeAnswer>& answers, MachineTime now,
   }
   std::ranges::sort(overview.nodes, naturally_before, &NodeStatus::name);
   overview.notes = notes_on_layout(overview);
+  for (const NodeStatus& node : overview.nodes) overview.protocol = std::max(overview.protocol, node.protocol);
 }
 
 void Tracker::measure_rates(const NodeAnswer& answer, NodeStatus& node) {
@@ -314,8 +326,12 @@ void Tracker::measure_rates(const NodeAnswer& answer, NodeStatus& node) {
       const uint64_t before = std::min(memory.store.*total, node.store.*total);  // a restart starts them again
       return static_cast<double>(node.store.*total - before) / to_seconds(span);
     };
+    const auto cores = [&](Duration StoreReport::* total) {
+      return to_seconds(std::max(node.store.*total - memory.store.*total, 0ns)) / to_seconds(span);
+    };
     const Traffic traffic{rate(&StoreReport::received_bytes), rate(&StoreReport::sent_bytes),
-                          rate(&StoreReport::written_bytes)};
+                          rate(&StoreReport::written_bytes), cores(&StoreReport::cpu_time),
+                          cores(&StoreReport::loop_time)};
     memory = {node.store, answer.received, traffic};
   }
   memory.answered = answer.received;
@@ -336,6 +352,7 @@ void Tracker::hear(const AgentReport& report, MachineTime at, bool from_logbook)
   if (!agents_.is_news(report, from_logbook)) return;
   agents_.hear(report, at, from_logbook);
   cameras_.hear(report, at);
+  if (!from_logbook) standbys_.hear(report, at);
 }
 
 void Tracker::hear(const OutputReport& report, MachineTime at, bool from_logbook) {
@@ -420,7 +437,6 @@ void Tracker::add_outputs(MachineTime now, Overview& overview) {
   std::map<std::string, int> uses;
   for (const auto* known : outputs_.all()) {
     const OutputReport& report = known->report;
-    if (report.complete && known->went_silent(now)) overview.silent_recorders.insert(report.name);
     if (now - known->at > kRememberOffline && !outputs_.has_vanished(*known, overview, now)) continue;
     if (known->replaced && report.gaps.empty() && report.holes.empty()) continue;
     OutputStatus output{outputs_.status_of(*known, overview, now, uses), report};

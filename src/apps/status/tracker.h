@@ -5,13 +5,14 @@
 #include <string>
 #include <vector>
 
-#include "apps/status/camera_book.h"
-#include "apps/status/history.h"
-#include "apps/status/pace_book.h"
-#include "apps/status/roster.h"
-#include "apps/status/shortfall_book.h"
-#include "apps/status/show_book.h"
-#include "apps/status/survey.h"
+#include "apps/status/diagnose/history.h"
+#include "apps/status/diagnose/show_book.h"
+#include "apps/status/diagnose/standbys.h"
+#include "apps/status/model/camera_book.h"
+#include "apps/status/model/pace_book.h"
+#include "apps/status/model/roster.h"
+#include "apps/status/model/shortfall_book.h"
+#include "apps/status/survey/survey.h"
 
 namespace framealign {
 
@@ -65,6 +66,7 @@ class Tracker {
   std::map<uint64_t, std::deque<Increase>> gaps_;  // by output
   PaceBook paces_;
   CameraBook cameras_;
+  StandbyBook standbys_;
   ShortfallBook shortfalls_;
   ShowBook show_;
   std::map<std::string, WallTime> dismissals_;

@@ -5,7 +5,7 @@
 
 namespace framealign {
 
-// Reads the head of an HTTP request, completes `request` from it, and writes the answer. An endless body is left to
+// Reads an HTTP request, completes `request` from it, and writes the answer. An endless body is left to
 // the caller.
 std::function<void(WebStream&)> answer_one_request(WebStream& stream, WebRequest request,
                                                    const WebServer::Answer& answer);

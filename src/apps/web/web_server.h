@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/core/address.h"
@@ -15,13 +16,17 @@ class WebStream;
 
 struct WebRequest {
   std::string path;
-  std::string host;      // the Host header
-  std::string password;  // from Basic or Bearer authorization
-  bool is_post = false;
+  std::string host;            // the Host header
+  std::string password;        // from Basic or Bearer authorization
+  std::string method = "GET";  // for HEAD too
   bool from_own_page = false;  // it has a header that a browser lets no other site send
   bool from_own_user = false;
   bool could_be_overheard = false;  // it came from another machine without TLS, which this server offers
   std::string page_says;            // the value of that header, Framealign-Page
+  bool from_another_site = false;   // as its browser says
+  std::string body;
+
+  bool only_reads() const { return method == "GET"; }
 };
 
 struct WebResponse {
@@ -31,11 +36,12 @@ struct WebResponse {
   std::string location;  // of a redirection
   // In place of `body`. It must return once a write fails. Whoever answers limits their number.
   std::function<void(WebStream&)> endless_body;
+  std::optional<uint64_t> length;  // of that, if it does end
 };
 
 WebResponse redirection_to_https(const WebRequest& request);
 
-// Answers GET requests, and POSTs with no body, on threads of its own. Each request's size and time are capped,
+// Answers requests on threads of its own. Each request's size and time are capped,
 // and so is the number of connections, so that no client can use up the memory or descriptors of the process.
 class WebServer {
  public:

@@ -74,7 +74,6 @@ size_t WebStream::read(std::span<char> into) {
 }
 
 void WebStream::keep_open() {
-  kept_open_ = true;
   const auto set = [this](int option, int value) {
     setsockopt(socket_.get(), IPPROTO_TCP, option, &value, sizeof value);
   };
@@ -84,7 +83,7 @@ void WebStream::keep_open() {
 }
 
 bool WebStream::write(std::string_view text) {
-  if (kept_open_) start_ = std::chrono::steady_clock::now();
+  start_ = std::chrono::steady_clock::now();
   while (!text.empty()) {
     const ssize_t sent = write_some(text);
     if (sent <= 0) return false;

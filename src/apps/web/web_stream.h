@@ -23,7 +23,7 @@ class WebStream {
 
   bool encrypted() const { return ssl_ != nullptr; }
   bool has_spoken() const { return has_spoken_; }
-  void keep_open();  // from now on each write has its own time, and little waits in the kernel
+  void keep_open();  // from now on, little waits in the kernel
 
   size_t read(std::span<char> into);  // 0 at the end, after an error, or when time is up
   bool write(std::string_view text);
@@ -41,7 +41,6 @@ class WebStream {
   SteadyTime start_ = std::chrono::steady_clock::now();
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
   bool has_spoken_ = false;
-  bool kept_open_ = false;
 };
 
 }  // namespace framealign

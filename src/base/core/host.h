@@ -11,6 +11,7 @@
 #include "base/core/address.h"
 #include "base/core/bytes.h"
 #include "base/core/identity.h"
+#include "base/core/packet_port.h"
 #include "base/core/result.h"
 #include "base/core/time.h"
 
@@ -25,6 +26,7 @@ struct Message {
   uint8_t type = 0;
   ByteView body;  // valid only during the callback
   Bytes payload;
+  std::optional<uint64_t> payload_hash;  // if the driver worked it out while it read
 };
 inline constexpr size_t kEnvelopeBytes = 8;
 
@@ -44,6 +46,14 @@ struct LinkFacts {
   // Since any data came, even behind a lost packet or unread. It is the most possible where the link cannot tell.
   Duration silence = Duration::max();
   Duration kernel_silence{};  // since even an acknowledgement came, which a paused process still gives
+  enum class Carrier : uint8_t { tcp, lane, tcp_since_udp_is_blocked };
+  Carrier carrier = Carrier::tcp;
+  double train_rate = 0;  // bytes a second, at which its lane's trains have lately arrived
+};
+
+struct Urgency {
+  MachineTime since{};  // a message has waited
+  MachineTime due{};    // at the peer
 };
 
 // A reliable, ordered stream of messages. Destroying it sends what is queued, if it soon can, and closes it.
@@ -74,6 +84,10 @@ class Link {
   virtual void read_every(Duration /*period*/) {}
   // A message that declares more ends the link, rather than being gathered in memory.
   virtual void limit_messages(size_t /*bytes*/) {}
+  virtual void set_urgency(std::optional<Urgency> /*of_the_messages_that_follow*/) {}
+  // Both ends call it once, with one random id, and destroy the port before the link. It is read when the link would
+  // be. Null where the link crosses no network, or the system forbids the cipher.
+  virtual std::unique_ptr<PacketPort> open_lane(uint64_t /*id*/, PacketPort::Handler& /*handler*/) { return nullptr; }
 };
 
 class Listener {
@@ -101,6 +115,7 @@ class DatagramSocket {
 struct DatagramOptions {
   Address bind;  // empty: any interface and port. A host with port 0 picks the interface.
   uint8_t dscp = 0;
+  bool is_public = false;  // for another protocol, such as NTP: nothing is sealed, and anyone may send
 };
 
 class Timer {
@@ -151,6 +166,21 @@ enum class Severity : uint8_t { debug, info, warning, error };
 // What links between machines need of a kernel.
 enum class KernelLack : uint8_t { bbr = 0, socket_buffers = 1, warm_idle_links = 2 };
 
+// Whether a process keeps up with its work.
+struct Strain {
+  Duration backlog{};           // how long work that is ready waits for a core
+  Duration idle{};              // in all so far, with no such work
+  Duration handed_off{};        // how long other threads will take to send what they have been given
+  double seconds_per_byte = 0;  // that it sends, with all its cores at work
+};
+
+// Since the process started.
+struct CpuUse {
+  Duration loop{};  // by the loop, on work that no other thread could take from it
+  Duration all{};
+  uint32_t cores = 0;  // that it may use, or 0 if none of this is known
+};
+
 class Host {
  public:
   virtual ~Host() = default;
@@ -164,6 +194,10 @@ class Host {
   // On a real host, nobody can work it out from those. A simulation has nobody to hide it from.
   virtual uint64_t secret_random() { return static_cast<uint64_t>(now().time_since_epoch().count()); }
   virtual std::vector<KernelLack> kernel_lacks() { return {}; }
+  virtual Strain strain() const { return {}; }
+  virtual CpuUse cpu_use() const { return {}; }
+  // The network card that traffic to there leaves by. Empty if that is unknown, or if it stays in this machine.
+  virtual std::string interface_toward(const Address& /*peer*/) { return {}; }
 
   virtual std::unique_ptr<Timer> make_timer(std::function<void()> fire) = 0;
   virtual std::unique_ptr<Link> connect(const Address& to, Link::Handler& handler) = 0;

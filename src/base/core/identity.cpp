@@ -16,6 +16,8 @@ bool Identity::may(Action action) const {
     case Action::publish:
       return role == Role::agent;
     case Action::watch:
+      return least_delay == 0ns && may(Action::watch_the_past);
+    case Action::watch_the_past:
       return role == Role::output || role == Role::node;
     case Action::act_as_node:
       return role == Role::node;
@@ -31,6 +33,11 @@ bool Identity::may(Action action, const std::string& camera) const {
   return may(action) && std::ranges::any_of(cameras, [&](const std::string& pattern) {
            return fnmatch(pattern.c_str(), camera.c_str(), 0) == 0;
          });
+}
+
+std::string Identity::why_it_may_not_watch() const {
+  if (least_delay == 0ns) return "this key may not watch";
+  return fmt::format("this key may not watch live, but only {} s behind", least_delay / 1s);
 }
 
 Result<> check_name(std::string_view name) {

@@ -1,7 +1,6 @@
 #include "base/core/tcp_steering.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace framealign {
 namespace {
@@ -17,25 +16,13 @@ constexpr int kRoundTripsToSpeedUp = 3;
 constexpr Duration kUsualRun = 8s;
 constexpr Duration kLongestRun = 9500ms;
 constexpr Duration kUsualWaits = 8ms;  // a reader's sleep adds this to a round trip
-constexpr double kShareOfLimit = 0.8;
 constexpr Duration kRenoSpacing = 5s;
-constexpr Duration kUsualTimer = 200ms;
-constexpr Duration kShortTimer = 5ms;
-constexpr Duration kShortTimerKept = 500ms;  // outlasts a usual one that is already running
 
 bool path_has_grown(const LinkFacts& facts) { return facts.round_trip > 2 * facts.least_round_trip + kUsualWaits; }
 
 }  // namespace
 
-bool TcpSteering::falls_short_of_limit(const LinkFacts& facts, MachineTime now) {
-  const uint64_t before = std::exchange(delivered_bytes_, facts.delivered_bytes);
-  if (!limit_ || !queued_since_ || facts.unsent_bytes < kQueueBytes) return false;
-  const double allowed = *limit_ * to_seconds(now - (next_review_ - kReviewInterval));
-  return static_cast<double>(facts.delivered_bytes - std::min(before, facts.delivered_bytes)) < kShareOfLimit * allowed;
-}
-
 TcpSteering::Order TcpSteering::review(const LinkFacts& facts, MachineTime now) {
-  const bool under_limit = falls_short_of_limit(facts, now);
   next_review_ = now + kReviewInterval;
   if (facts.unsent_bytes < kQueueBytes) {
     queued_since_.reset();
@@ -56,20 +43,10 @@ TcpSteering::Order TcpSteering::review(const LinkFacts& facts, MachineTime now) 
     return Order::use_reno;
   }
   const Duration run = now - *restarted_at_;
-  const bool held_back = !facts.speeding_up && !path_has_grown(facts) &&
-                         (under_limit || (facts.least_round_trip >= kNearPath && queued_for > patience_)) &&
+  const bool held_back = !facts.speeding_up && !path_has_grown(facts) && facts.least_round_trip >= kNearPath &&
+                         queued_for > patience_ &&
                          run > std::max(kLeastSpacing, kRoundTripsToSpeedUp * facts.round_trip);
   return held_back || run > (facts.repairing ? kLongestRun : kUsualRun) ? restart(now) : Order::none;
-}
-
-// On a near path a repair leaves a packet or two in flight, so only the timer finds a second loss. Without a queue, a
-// short one would resend each lone packet whose acknowledgement is merely delayed.
-std::optional<Duration> TcpSteering::review_timer(const LinkFacts& facts, MachineTime now) {
-  const bool near = facts.least_round_trip < kNearPath && !path_has_grown(facts);
-  if (near && facts.repairing && facts.unsent_bytes >= kQueueBytes) short_timer_until_ = now + kShortTimerKept;
-  const bool is_short = now < short_timer_until_;
-  if (std::exchange(timer_is_short_, is_short) == is_short) return std::nullopt;
-  return is_short ? kShortTimer : kUsualTimer;
 }
 
 TcpSteering::Order TcpSteering::restart(MachineTime now) {

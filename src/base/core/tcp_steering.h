@@ -6,7 +6,7 @@
 
 namespace framealign {
 
-// Keeps one socket's congestion control from guessing wrong about a live show.
+// Keeps one socket's congestion control from guessing wrong about a recorder's steady stream.
 //
 // BBR ignores random loss, but it believes that a path carries only a little more than it lately did, and so would
 // take seconds to pick up a dead node's share. Begun afresh, it doubles its rate each round trip.
@@ -20,13 +20,8 @@ class TcpSteering {
   // Whenever there is something to write: if a review is due, hand over the facts and do as it says.
   bool review_due(MachineTime now) const { return now >= next_review_; }
   Order review(const LinkFacts& facts, MachineTime now);
-  // Under a limit BBR takes its own gaps for the path's, and can sink to almost nothing. A restart is then harmless.
-  void note_limit(std::optional<double> bytes_per_second) { limit_ = bytes_per_second; }
-  // With each review: the least that the socket should wait before it resends, if that has changed.
-  std::optional<Duration> review_timer(const LinkFacts& facts, MachineTime now);
 
  private:
-  bool falls_short_of_limit(const LinkFacts& facts, MachineTime now);
   Order restart(MachineTime now);
   bool reno_still_suits(const LinkFacts& facts, MachineTime now);
 
@@ -34,12 +29,8 @@ class TcpSteering {
   std::optional<MachineTime> restarted_at_;
   std::optional<MachineTime> queued_since_;
   Duration patience_{};
-  std::optional<double> limit_;
-  uint64_t delivered_bytes_ = 0;             // at the last review
   std::optional<Duration> reno_round_trip_;  // as Reno took over
   MachineTime next_reno_ = MachineTime::min();
-  MachineTime short_timer_until_ = MachineTime::min();
-  bool timer_is_short_ = false;
 };
 
 }  // namespace framealign

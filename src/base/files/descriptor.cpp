@@ -3,9 +3,11 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <climits>
 #include <system_error>
 
 namespace framealign {
@@ -65,6 +67,27 @@ Result<> Descriptor::write(ByteView bytes) const {
     bytes = bytes.subspan(static_cast<size_t>(size));
   }
   return {};
+}
+
+Result<> Descriptor::write(std::span<const ByteView> pieces) const {
+  while (!pieces.empty()) {
+    std::vector<iovec> some;
+    for (const ByteView piece : pieces.first(std::min<size_t>(pieces.size(), IOV_MAX)))
+      some.push_back({const_cast<std::byte*>(piece.data()), piece.size()});  // NOLINT(*-const-cast): it is only read
+    const ssize_t size = TEMP_FAILURE_RETRY(::writev(handle_, some.data(), static_cast<int>(some.size())));
+    if (size < 0) return last_error("write");
+    auto left = static_cast<size_t>(size);
+    for (; !pieces.empty() && left >= pieces.front().size(); pieces = pieces.subspan(1)) left -= pieces.front().size();
+    if (left == 0) continue;
+    if (Result<> rest = write(pieces.front().subspan(left)); !rest) return rest;
+    pieces = pieces.subspan(1);
+  }
+  return {};
+}
+
+Result<> Descriptor::write_durably_at(uint64_t offset, ByteView bytes) const {
+  if (::lseek(handle_, static_cast<off_t>(offset), SEEK_SET) < 0) return last_error("seek");
+  return write(bytes).and_then([this] { return sync(); });
 }
 
 Result<> Descriptor::cut_to(uint64_t length) const {

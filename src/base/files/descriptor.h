@@ -31,6 +31,8 @@ class Descriptor {
   Result<size_t> read(std::span<std::byte> into) const;
   Result<std::vector<std::byte>> read_at(uint64_t offset, size_t size) const;  // all of them
   Result<> write(ByteView bytes) const;
+  Result<> write(std::span<const ByteView> pieces) const;
+  Result<> write_durably_at(uint64_t offset, ByteView bytes) const;
   Result<> cut_to(uint64_t length) const;  // and go on from there; fails if the file is shorter
   Result<> sync() const;
 

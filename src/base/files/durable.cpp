@@ -28,6 +28,20 @@ Result<> sync_file(const fs::path& file) {
   return sync(file).and_then([&] { return sync_folder_of(file); });
 }
 
+Result<> replace_file(const fs::path& file, std::span<const ByteView> pieces) {
+  const fs::path draft = file.string() + ".new";
+  const Result<> drafted = Descriptor::open(draft, O_WRONLY | O_CREAT | O_TRUNC).and_then([&](const Descriptor& open) {
+    return open.write(pieces).and_then([&] { return open.sync(); });
+  });
+  std::error_code error;
+  if (!drafted) {
+    fs::remove(draft, error);
+    return failure("{}: {}", draft.string(), drafted.error());
+  }
+  fs::rename(draft, file, error);
+  return error ? failure("cannot replace {}: {}", file.string(), error.message()) : Result<>();
+}
+
 Result<> make_folder(const fs::path& folder, fs::perms access) {
   fs::path made;
   const fs::path last = folder.has_filename() ? folder : folder.parent_path();

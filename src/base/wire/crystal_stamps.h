@@ -14,4 +14,11 @@ struct CrystalStamps {
   FRAMEALIGN_FIELDS(crystal, received, sent, rate, rate_bound)
 };
 
+// Follows those, if the probe was longer still and the node has an outside reference. It gives `sent` by that.
+struct ReferenceStamp {
+  WallTime time{};
+  Duration error{};
+  FRAMEALIGN_FIELDS(time, error)
+};
+
 }  // namespace framealign

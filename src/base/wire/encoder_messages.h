@@ -27,8 +27,10 @@ struct OpenCamera {
   bool continues = false;      // its first frame may be no keyframe, but the next after the camera's last run
   Position follows;            // if it continues: the last frame of that run, unless the agent has yet to name it
   bool may_hide_loss = false;  // its frames reach the encoder's program in a way that cannot show every lost packet
+  bool is_labelled = false;    // its times come from timecodes, so anchored cameras overrule it about the beat
   FRAMEALIGN_FIELDS(slot, name, rate, format, ticks_per_second, wrap_bits, offset, declared_delay, wire::kMayEnd,
-                    genlock, wire::kMayEnd, continues, wire::kMayEnd, follows, may_hide_loss)
+                    genlock, wire::kMayEnd, continues, wire::kMayEnd, follows, may_hide_loss, wire::kMayEnd,
+                    is_labelled)
 };
 
 // One exposure's PTS and the machine's clock at that exposure, taken before the encoder. May precede the first frame.
@@ -52,7 +54,8 @@ struct EncodedFrame {
   uint64_t hash = 0;
   Basis basis = Basis::none;  // of its PTS; by default `measured` with anchors, and otherwise `declared`
   Duration error{};           // the most that its PTS is off, beyond what the anchors are
-  FRAMEALIGN_FIELDS(slot, tag, pts, dts, key, hash, wire::kMayEnd, basis, error)
+  MachineTime kept_since{};   // if it has waited for this agent: when it would have been sent
+  FRAMEALIGN_FIELDS(slot, tag, pts, dts, key, hash, wire::kMayEnd, basis, error, wire::kMayEnd, kept_since)
 };
 
 // The encoder knows that the stamps of the frames after this are wrong. They are saved as unsynced, and the camera is
@@ -63,6 +66,28 @@ struct Doubt {
   uint32_t slot = 0;
   std::string reason;
   FRAMEALIGN_FIELDS(slot, reason)
+};
+
+// The agent answers with a HouseTime.
+struct AskHouseTime {
+  static constexpr auto kType = MessageType::ask_house_time;
+  FrameRate rate;
+  MachineTime near{};
+  FRAMEALIGN_FIELDS(rate, near)
+};
+
+// What an encoder's program needs to read the times of an encoder with a clock of its own.
+struct HouseTime {
+  static constexpr auto kType = MessageType::house_time;
+  MachineTime at{};
+  WallTime day{};          // the cluster's, then; zero if it is not known
+  bool is_served = false;  // by NTP, so that is the time which encoders keep
+  FrameRate rate;          // as asked
+  bool has_beat = false;
+  MachineTime tick{};       // an exposure of the anchored, genlocked cameras, as near as was asked
+  Duration tick_spacing{};  // zero if there are no such cameras
+  Duration tick_error{};
+  FRAMEALIGN_FIELDS(at, day, is_served, rate, has_beat, tick, tick_spacing, tick_error)
 };
 
 // An agent closes the link over one that fails, which ends all of that encoder's cameras. So the library asks first.
@@ -76,6 +101,19 @@ struct CloseCamera {
   uint32_t slot = 0;
   bool unplanned = false;  // its source went away, so status should miss it
   FRAMEALIGN_FIELDS(slot, wire::kMayEnd, unplanned)
+};
+
+// The encoder can keep frames while its agent restarts.
+struct HandOverOffer {
+  static constexpr auto kType = MessageType::hand_over_offer;
+  FRAMEALIGN_FIELDS()
+};
+
+// The agent is about to stop. The encoder closes each camera just before its next keyframe, and keeps what follows for
+// the next agent.
+struct HandOver {
+  static constexpr auto kType = MessageType::hand_over;
+  FRAMEALIGN_FIELDS()
 };
 
 enum class CameraCondition : uint8_t {

@@ -47,10 +47,11 @@ struct SavedSpan {
 // Where a query's times fall among the entries that one store has of a run.
 struct RunPlaces {
   static constexpr uint64_t kNone = UINT64_MAX;
-  uint64_t keyframe_before = kNone;  // the last from which the frames at `from` can be decoded
-  uint64_t bundle_before = kNone;    // where the last bundle before `from` starts
-  uint64_t first_within = kNone;     // the first entry at or after `from`
-  uint64_t first_beyond = kNone;     // and at or after `to`
+  static constexpr uint64_t kLongestLeadIn = 18'000;  // entries that are searched for a keyframe
+  uint64_t keyframe_before = kNone;                   // the last from which the frames at `from` can be decoded
+  uint64_t bundle_before = kNone;                     // where the last bundle before `from` starts
+  uint64_t first_within = kNone;                      // the first entry at or after `from`
+  uint64_t first_beyond = kNone;                      // and at or after `to`
   FRAMEALIGN_FIELDS(keyframe_before, bundle_before, first_within, first_beyond)
 };
 
@@ -62,9 +63,14 @@ struct RunHolding {
   RunPlaces places;
   bool opens_without_keyframe = false;  // so it goes on from an earlier run
   uint32_t usual_entry_bytes = 0;
+<<<<<<< HEAD
   uint64_t overwritten_before = 0;  // its ring has overwritten the entry before this index, since the store started
   FRAMEALIGN_FIELDS(log, run, saved, places, opens_without_keyframe, usual_entry_bytes, wire::kMayEnd,
                     overwritten_before)
+=======
+  uint64_t withheld_from = RunPlaces::kNone;  // it has more from here on, which are too young for the reader's key
+  FRAMEALIGN_FIELDS(log, run, saved, places, opens_without_keyframe, usual_entry_bytes, wire::kMayEnd, withheld_from)
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 };
 
 enum class Coverage : uint8_t {
@@ -103,9 +109,15 @@ struct Inventory {
   std::vector<RunHolding> runs;
   std::vector<std::string> new_cameras;  // any that it has frames of and the key may watch, each told once a query
   std::vector<std::string> forbidden;    // the query's names that the key may not watch
+<<<<<<< HEAD
   Membership membership;
   FRAMEALIGN_FIELDS(number, is_last, coverage, draining, horizon, at_risk, oldest, found_until, runs, new_cameras,
                     forbidden, wire::kMayEnd, membership)
+=======
+  Duration least_delay{};                // of the key
+  FRAMEALIGN_FIELDS(number, is_last, coverage, draining, horizon, at_risk, oldest, found_until, runs, new_cameras,
+                    forbidden, wire::kMayEnd, least_delay)
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 };
 
 inline constexpr size_t kMaxOpenEntryFetches = 8192;  // on one link

@@ -178,7 +178,16 @@ struct SourceClosure {
 };
 
 // Nodes keep and pass on the kinds that they do not know as well.
-enum class RecordKind : uint8_t { manifest = 1, source_closure = 2, hold = 3, hold_closure = 4 };
+enum class RecordKind : uint8_t {
+  manifest = 1,
+  source_closure = 2,
+  hold = 3,
+  hold_closure = 4,
+  mark = 5,
+  playlist = 6,
+  archive = 16,
+  cuts = 17
+};
 
 struct RecordKey {
   static constexpr bool kNeverGrows = true;

@@ -21,13 +21,14 @@ void LinkReport::take_worst_of(const LinkReport& other) {
   loss_ppm = std::max(loss_ppm, other.loss_ppm);
   yielded = yielded || other.yielded;
   down_for = std::max(down_for, other.down_for);
+  udp_is_blocked = udp_is_blocked || other.udp_is_blocked;
 }
 
 void keep_worst_links(std::vector<LinkReport>& links) {
   constexpr Duration kCostOfOnePpm = 10us;  // so 1% of loss ranks with 100 ms of queue
   if (links.size() > kMostLinksReported) {
     std::ranges::sort(links, std::greater(), [&](const LinkReport& link) {
-      return std::tuple(link.down_for > 0ns, link.yielded,
+      return std::tuple(link.down_for > 0ns, link.udp_is_blocked, link.yielded,
                         link.queue + link.round_trip + link.loss_ppm * kCostOfOnePpm);
     });
     links.resize(kMostLinksReported);

@@ -30,12 +30,34 @@ struct LinkReport {
   uint64_t carried = 0;            // bytes a second
   bool yielded = false;            // the node held it back, for more urgent traffic on its wire
   Duration down_for{};
-  FRAMEALIGN_FIELDS(node, round_trip, queue, spare, loss_ppm, carried, yielded, down_for)
+  bool udp_is_blocked = false;  // so its live frames go by TCP
+  FRAMEALIGN_FIELDS(node, round_trip, queue, spare, loss_ppm, carried, yielded, down_for, wire::kPeersOnly,
+                    udp_is_blocked)
 
   void take_worst_of(const LinkReport& other);
 };
 inline constexpr size_t kMostLinksReported = 8;
 void keep_worst_links(std::vector<LinkReport>& links);  // up to kMostLinksReported, by name
+
+struct Build {
+  std::string release = kRelease;
+  uint16_t newest_version = kNewestVersion;
+  FRAMEALIGN_FIELDS(release, newest_version)
+  auto operator<=>(const Build&) const = default;
+};
+
+// What a machine lacks of two networks.
+struct NetworkReport {
+  Network silent = 0;
+  Duration silent_for{};         // while the other one answers; zero if neither is silent
+  std::string shared_interface;  // that it reaches both by, if any
+  FRAMEALIGN_FIELDS(silent, silent_for, shared_interface)
+
+  void note_silent(Network network, Duration span) {
+    if (span > silent_for) std::tie(silent, silent_for) = std::tie(network, span);
+  }
+  bool lacks(Network network) const { return silent_for > 0ns && silent == network; }
+};
 
 // What agents and outputs both say of themselves.
 struct ProcessReport {
@@ -44,7 +66,9 @@ struct ProcessReport {
   std::vector<KernelLack> kernel_lacks;
   std::vector<LinkReport> links;
   std::string host;  // in a NodeReport: the address that it came from
-  FRAMEALIGN_FIELDS(uptime, goodbye, kernel_lacks, links, host)
+  Build build;
+  NetworkReport networks;
+  FRAMEALIGN_FIELDS(uptime, goodbye, kernel_lacks, links, host, wire::kPeersOnly, build, networks)
 };
 
 struct ClockReport {
@@ -72,8 +96,10 @@ struct CameraReport {
   bool shed = false;  // saved later and not live, since the uplink is too small
   std::vector<std::string> holders;
   bool may_hide_loss = false;  // as in OpenCamera
+  bool is_standby = false;     // by declaration
+  bool stands_by = false;      // the camera's other source is on air
   FRAMEALIGN_FIELDS(name, rate, condition, reason, frames, bytes, worst_age, genlock, genlock_finding, usual_age,
-                    format, shed, holders, wire::kPeersOnly, may_hide_loss)
+                    format, shed, holders, wire::kPeersOnly, may_hide_loss, wire::kMayEnd, is_standby, stands_by)
 };
 
 struct UplinkReport {
@@ -104,7 +130,9 @@ struct AgentReport {
   Duration silence{};                // in a NodeReport: since that node heard this
   std::vector<ClosedCamera> closed;  // within kRememberAgents
   ProcessReport process;
-  FRAMEALIGN_FIELDS(name, instance, number, clock, uplink, cameras, silence, closed, process)
+  std::vector<std::string> standby_for;  // the cameras whose standby it is named as, whether or not they run
+  FRAMEALIGN_FIELDS(name, instance, number, clock, uplink, cameras, silence, closed, process, wire::kPeersOnly,
+                    standby_for)
 };
 
 enum class GapReason : uint8_t {
@@ -212,6 +240,28 @@ struct ShowReport {
   FRAMEALIGN_FIELDS(name, instance, number, runner, digest, problem, tasks, roll, silence, process)
 };
 
+struct RelayReport {
+  static constexpr auto kType = MessageType::relay_report;
+  std::string name;
+  uint64_t instance = 0;
+  uint64_t number = 0;
+  std::string address;  // as its outputs and its partner know it
+  std::string partner;  // empty if it is alone
+  bool hears_partner = false;
+  bool pulls = false;  // from the nodes; otherwise from its partner
+  uint32_t outputs = 0;
+  uint32_t cameras = 0;
+  uint64_t pulled = 0;  // bytes a second, from the nodes
+  std::vector<std::string> shed;
+  Duration silence{};  // in a NodeReport: since that node heard this
+  ProcessReport process;
+  FRAMEALIGN_FIELDS(name, instance, number, address, partner, hears_partner, pulls, outputs, cameras, pulled, shed,
+                    silence, process)
+};
+
+// What a node that is short of CPU does without. Each includes those before it.
+enum class Relief : uint8_t { none = 0, repair = 1, history = 2, backlogs = 3, cameras = 4 };
+
 struct StoreReport {
   bool recovering = true;
   bool saving = false;
@@ -229,9 +279,14 @@ struct StoreReport {
   ClusterTime all_copied_at{};  // when everything here was last seen to have its copies; zero if it has not now
   std::vector<std::string> catching_up_with;  // the members that it waits for, before it is ready
   std::string ring_loss;                      // empty, or how its file was lost
+  Duration loop_time{};                       // these three are as in CpuUse
+  Duration cpu_time{};
+  uint32_t cores = 0;
+  Relief relief = Relief::none;
+  uint32_t streams_left_out = 0;
   FRAMEALIGN_FIELDS(recovering, saving, ring_bytes, used_bytes, memory_bytes, received_bytes, sent_bytes, written_bytes,
                     commit_time, oldest, horizon, single_copy_frames, cameras, all_copied_at, catching_up_with,
-                    ring_loss)
+                    ring_loss, loop_time, cpu_time, cores, relief, streams_left_out)
 };
 
 // What a node's machine can carry, in bytes a second. Zero is unknown.
@@ -277,7 +332,8 @@ struct Votes {
   std::vector<std::string> counted;     // the seats that it hears and whose votes count, its own too
   bool awaits_admission = false;        // its disk is new, and no majority has admitted it
   std::vector<std::string> configured;  // the seats that its settings name, where new clients look for the cluster
-  FRAMEALIGN_FIELDS(seats, counted, awaits_admission, wire::kMayEnd, configured)
+  bool names_second_addresses = false;  // for any of those
+  FRAMEALIGN_FIELDS(seats, counted, awaits_admission, wire::kMayEnd, configured, names_second_addresses)
 };
 
 struct NodeReport {
@@ -305,23 +361,42 @@ struct NodeReport {
   std::vector<Member> namesakes;       // nodes that it ignores, since they run under the name of another
   std::vector<std::string> unreached;  // members that are up, and that it cannot send copies to
   std::vector<HoldStanding> holds;
+<<<<<<< HEAD
   std::vector<ShowRoll> rolls;       // one for each kind of key; `roll` is for earlier releases
   std::vector<std::string> refused;  // machines and recordings that its catalog had no room for
   std::string catalog_problem;       // empty, or why its catalog is not being saved
+=======
+  Build build;
+  uint16_t protocol = kOldestVersion;  // in use, by its disk
+  NetworkReport networks;
+  std::vector<RelayReport> relays;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   // Status has no use for the view's last four lists.
   FRAMEALIGN_FIELDS(name, ready, draining, now, view.era, view.epoch, view.version, view.conductor, view.members,
                     view.beats, view.allowance, view.day, clock, store, agents, outputs, seats, capacity, ring_limit,
                     time_of_day, kernel_lacks, page, dismissals, logbook, shows, roll, votes, namesakes, unreached,
+<<<<<<< HEAD
                     holds, wire::kMayEnd, rolls, refused, catalog_problem)
+=======
+                    holds, build, protocol, networks, relays)
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 };
 
-enum class CommandKind : uint8_t { drain = 0, promote = 1 };
+enum class CommandKind : uint8_t { drain = 0, promote = 1, commit_upgrade = 2 };
 
 // An admin's order to the node at the other end.
 struct Command {
   static constexpr auto kType = MessageType::command;
   CommandKind kind = CommandKind::drain;
   FRAMEALIGN_FIELDS(kind)
+};
+
+// An admin wants that machine's source of a camera on air. CommandDone answers it.
+struct PutOnAir {
+  static constexpr auto kType = MessageType::put_on_air;
+  std::string camera;
+  std::string machine;
+  FRAMEALIGN_FIELDS(camera, machine)
 };
 
 struct CommandDone {

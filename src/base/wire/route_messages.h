@@ -29,7 +29,8 @@ struct RouteAnswer {
   static constexpr auto kType = MessageType::route_answer;
   std::vector<Route> routes;
   std::vector<uint32_t> rough_ms;  // for each: the bound of its camera's time if that is rough, or else 0
-  FRAMEALIGN_FIELDS(routes, wire::kMayEnd, rough_ms)
+  std::vector<uint8_t> replaying;  // for each: 1 while a replay is on air in that camera's place
+  FRAMEALIGN_FIELDS(routes, wire::kMayEnd, rough_ms, wire::kMayEnd, replaying)
 };
 
 // For the SRT readers of the key that opened this link.

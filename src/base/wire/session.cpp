@@ -19,7 +19,7 @@ struct PublicHello : Hello {
 Result<Hello> read_public_hello(ByteView body) {
   std::optional<PublicHello> hello = wire::decode<PublicHello>(body);
   if (!hello) return failure("the Hello is malformed");
-  for (const Purpose own : {Purpose::publish, Purpose::repair, Purpose::conduct, Purpose::spare}) {
+  for (const Purpose own : {Purpose::publish, Purpose::repair, Purpose::conduct}) {
     if (hello->purpose == own) return failure("{}", kUpgradeNeeded);
   }
   hello->newest_version = kPublicVersion;

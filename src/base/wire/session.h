@@ -12,9 +12,10 @@ inline constexpr uint32_t kWireMagic = 0x4e4c4146;  // "FALN"
 inline constexpr uint16_t kPublicVersion = 1;
 // What framealign's own processes speak. Two of them can work together if their ranges overlap.
 inline constexpr uint16_t kOldestVersion = 2;
-inline constexpr uint16_t kNewestVersion = 2;
+extern const uint16_t kNewestVersion;
+extern const char* const kRelease;
 
-constexpr bool speaks_any_of(uint16_t oldest, uint16_t newest) {
+inline bool speaks_any_of(uint16_t oldest, uint16_t newest) {
   return std::max(oldest, kOldestVersion) <= std::min(newest, kNewestVersion);
 }
 
@@ -26,8 +27,9 @@ enum class MessageType : uint8_t {
   heartbeat = 4,
   follow_view = 5,
   view = 6,
-  spare = 7,
+  lane_offer = 7,
   resume = 8,
+  lane_check = 9,
   // Writing to a store (store_messages.h).
   claim = 16,
   claim_answer = 17,
@@ -41,6 +43,7 @@ enum class MessageType : uint8_t {
   catch_up_answer = 25,
   relay = 26,
   expect = 27,
+  air_news = 28,
   // Reading from a store (store_messages.h).
   subscribe = 32,
   unsubscribe = 33,
@@ -54,6 +57,7 @@ enum class MessageType : uint8_t {
   found = 41,
   want = 42,
   padding = 43,
+  relay_state = 47,
   // A plain client and its gateway (group_messages.h).
   watch = 48,
   change_cameras = 49,
@@ -71,6 +75,8 @@ enum class MessageType : uint8_t {
   frame_taken = 69,
   frames_saved = 70,
   doubt = 71,
+  ask_house_time = 76,
+  house_time = 77,
   // Reports and control (reports.h, view.h).
   phase_report = 80,
   agent_report = 81,
@@ -84,6 +90,8 @@ enum class MessageType : uint8_t {
   list_cameras = 89,
   camera_list = 90,
   show_report = 91,
+  put_on_air = 94,
+  relay_report = 95,
   // 96 to 111 are for links between conductors.
   // `route` and a router (route_messages.h).
   route_request = 112,
@@ -109,6 +117,9 @@ enum class MessageType : uint8_t {
   put_hold = 162,
   hold_receipt = 163,
   hold_reminders = 170,
+  // An agent's planned restart (encoder_messages.h).
+  hand_over_offer = 230,
+  hand_over = 231,
   // 192 to 239 may be ignored (codec.h), and those from 240 are about keys (platform/access/revocations.h).
 };
 
@@ -117,7 +128,8 @@ constexpr bool is_public(MessageType type) {
   using enum MessageType;
   const auto within = [type](MessageType first, MessageType last) { return type >= first && type <= last; };
   return within(hello, heartbeat) || within(lookup, found) || within(watch, rank) || within(open_camera, doubt) ||
-         within(list_cameras, camera_list) || within(route_request, passphrase_answer);
+         within(ask_house_time, house_time) || within(list_cameras, camera_list) ||
+         within(route_request, passphrase_answer);
 }
 
 constexpr wire::Layout layout_for(MessageType type) {
@@ -132,7 +144,6 @@ enum class Purpose : uint8_t {
   control = 5,
   encode = 6,
   conduct = 7,
-  spare = 9,  // for another link, whose ticket is the Hello's instance
   ledger = 10,
 };
 
@@ -146,15 +157,19 @@ struct Hello {
   uint64_t instance = 0;  // random; the same on all links of one process
   // The public version ends here.
   uint16_t newest_version = kNewestVersion;
-  bool resumable = false;  // asks for a Spare before the Welcome
-  FRAMEALIGN_FIELDS(magic, version, purpose, name, instance, newest_version, resumable)
+  bool wants_lane = false;  // asks for a LaneOffer before the Welcome
+  FRAMEALIGN_FIELDS(magic, version, purpose, name, instance, newest_version, wants_lane)
 
-  uint16_t agreed_version() const { return std::min(newest_version, kNewestVersion); }
+  // A node keeps to the cluster's version until an upgrade is committed, unless the sender cannot.
+  uint16_t agreed_version(uint16_t in_use = kNewestVersion) const {
+    return std::min({newest_version, kNewestVersion, std::max(in_use, version)});
+  }
   Result<> allows(const Message& message) const;  // on the link that this opened
 };
 
 struct Welcome {
   static constexpr auto kType = MessageType::welcome;
+  static constexpr const char* kRelay = "a relay";  // the name of each, which no node can have
   std::string name;
   uint64_t instance = 0;  // from a node: random, for each process
   uint64_t disk = 0;      // and the identity of its ring
@@ -185,14 +200,21 @@ struct FollowView {
   FRAMEALIGN_FIELDS(follow)
 };
 
-// The link may go on by further connections. The nth is opened with the ticket `token` + n.
-struct Spare {
-  static constexpr auto kType = MessageType::spare;
-  uint64_t token = 0;
-  FRAMEALIGN_FIELDS(token)
+// From the side that accepted the link, before its Welcome.
+struct LaneOffer {
+  static constexpr auto kType = MessageType::lane_offer;
+  uint64_t id = 0;
+  FRAMEALIGN_FIELDS(id)
 };
 
-// The sender moves to this connection: the next message here has this number, counting each way from 0.
+// Asks by TCP whether the peer is there, while the lane is silent.
+struct LaneCheck {
+  static constexpr auto kType = MessageType::lane_check;
+  bool is_answer = false;
+  FRAMEALIGN_FIELDS(is_answer)
+};
+
+// The sender moves between its lane and TCP: the next message here has this number, counting each way from 0.
 struct Resume {
   static constexpr auto kType = MessageType::resume;
   uint64_t number = 0;

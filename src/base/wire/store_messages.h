@@ -37,7 +37,9 @@ struct Claim {
   std::string camera;
   RunId run = 0;      // the agent's latest; one below its tenure's first before it has any; 0 while it only asks
   bool sole = false;  // no other store answers the agent
-  FRAMEALIGN_FIELDS(slot, camera, run, sole)
+  // It is one of the camera's two sources. While it has no run, it waits to take over and wants no grant.
+  bool standby = false;
+  FRAMEALIGN_FIELDS(slot, camera, run, sole, standby)
 };
 
 enum class ClaimVerdict : uint8_t {
@@ -46,6 +48,7 @@ enum class ClaimVerdict : uint8_t {
   taken = 2,       // another agent has it, and is alive
   superseded = 3,  // another agent has had it since; frames of the older runs are still saved
   forbidden = 4,
+  stand_by = 5,  // as `taken` or `superseded`, but the camera is meant to have two sources, so AirNews follows
 };
 
 struct ClaimAnswer {
@@ -57,6 +60,19 @@ struct ClaimAnswer {
   std::string reason;
   bool namesake = false;  // an agent of the asker's own name has taken it
   FRAMEALIGN_FIELDS(slot, run, verdict, newest_run, reason, namesake)
+};
+
+// To a source that stands by, whenever it changes.
+struct AirNews {
+  static constexpr auto kType = MessageType::air_news;
+  uint32_t slot = 0;
+  RunId newest_run = 0;
+  bool is_silent = false;  // no frames of the source on air are reaching this store
+  bool has_gone = false;   // nor is its agent heard to hold the name
+  bool is_called = false;  // an operator wants this source on air
+  ClusterTime reached{};   // while it is silent: the instant of its last frame
+  FRAMEALIGN_FIELDS(slot, newest_run, is_silent, has_gone, is_called, reached)
+  bool operator==(const AirNews&) const = default;
 };
 
 // Gives up the name and frees the slot.
@@ -118,8 +134,9 @@ struct Receipt {
   ClusterTime saves_after{};  // unless zero: frames up to here are older than the history, and must wait for room
   bool in_haste = false;      // some reader is, so frames should not wait to be sent together
   bool cannot_relay = false;  // no other store answers it
+  ArrivalAge in_time_below = kNoAge;  // for the live reader with the shortest delay
   FRAMEALIGN_FIELDS(received, saving, draining, saved, unsaved, problem, at_risk, room_to_spare, saves_until,
-                    knows_its_past, former_clusters, forgotten, saves_after, in_haste, cannot_relay)
+                    knows_its_past, former_clusters, forgotten, saves_after, in_haste, cannot_relay, in_time_below)
 };
 
 struct Survey {
@@ -181,7 +198,8 @@ struct Subscribe {
   ClusterTime from_time{};     // start no earlier than the last bundle before this time
   bool from_keyframe = false;  // or than the last keyframe before it
   bool source = false;
-  FRAMEALIGN_FIELDS(slot, camera, from, from_time, from_keyframe, source)
+  bool relayed = false;  // this store does not hold the camera, and is to pull it from those that do
+  FRAMEALIGN_FIELDS(slot, camera, from, from_time, from_keyframe, source, relayed)
 };
 
 struct Unsubscribe {
@@ -207,7 +225,9 @@ struct Advance {
   int8_t priority = 0;   // among live readers, where the node's wire is too small for them all
   uint32_t padding = 0;  // bytes to send if there is room, in place of any asked for before
   uint64_t pace = 0;     // bytes a second: this link's part of a path that is too small, or 0 for no limit
-  FRAMEALIGN_FIELDS(number, since, until, in_time_below, priority, padding, pace)
+  uint64_t recorders_pace =
+      0;  // the same, for all that the node sends to recorders and replays on the reader's machine
+  FRAMEALIGN_FIELDS(number, since, until, in_time_below, priority, padding, pace, recorders_pace)
 
   // Each process on a frame's way lets input gather for some milliseconds, which so short a delay cannot afford.
   bool in_haste() const { return in_time_below <= arrival_age(100ms); }
@@ -222,10 +242,12 @@ struct Padding {
 // Which of a camera's payloads a live reader has no use for.
 struct Want {
   static constexpr auto kType = MessageType::want;
+  static constexpr int32_t kNoOpinion = INT32_MIN;  // from a relay to its partner, which has the same readers
   uint32_t slot = 0;
-  bool shed = false;     // none, since its link is too small
-  Position broken_from;  // nor those from here to the next keyframe
-  FRAMEALIGN_FIELDS(slot, shed, broken_from)
+  bool shed = false;       // none, since its link is too small
+  Position broken_from;    // nor those from here to the next keyframe
+  int32_t importance = 0;  // among the reader's cameras, for a node that must leave some out
+  FRAMEALIGN_FIELDS(slot, shed, broken_from, importance)
 };
 
 // Each entry is delivered, or noticed as `gone`.
@@ -237,6 +259,10 @@ struct Fetch {
 
 enum class LeftOut : uint8_t { too_late = 0, undecodable = 1, shed = 2 };
 
+// When a store had a message ready to leave, in milliseconds of its own clock. It wraps, and only differences count.
+using SendStamp = uint32_t;
+constexpr SendStamp send_stamp(MachineTime time) { return static_cast<SendStamp>(time.time_since_epoch() / 1ms); }
+
 struct Delivery {
   static constexpr auto kType = MessageType::delivery;
   uint32_t slot = 0;
@@ -245,22 +271,40 @@ struct Delivery {
   ArrivalAge age = kNoAge;
   LeftOut left_out = LeftOut::too_late;  // why it comes without its payload
   uint32_t payload_bytes = 0;            // even then
-  FRAMEALIGN_FIELDS(slot, with_payload, header, age, left_out, payload_bytes)
+  SendStamp stamp = 0;
+  FRAMEALIGN_FIELDS(slot, with_payload, header, age, left_out, payload_bytes, stamp)
 };
 
 // What only the sending side of a link can know.
 struct SenderFigures {
-  Duration queue{};          // how long the oldest frame that it owes has waited to leave
-  uint64_t carried = 0;      // bytes a second, lately
-  uint32_t loss_ppm = 0;     // of packets, lately
-  bool speeding_up = false;  // so the queue says nothing of what the path can carry
-  bool yielded = false;      // it has lately been held back, for more urgent traffic on the node's wire
-  bool wire_full = false;    // the node's, lately, so any room on this link may be another output's too
-  uint64_t backlog = 0;      // bytes of live frames that have yet to leave
-  FRAMEALIGN_FIELDS(queue, carried, loss_ppm, speeding_up, yielded, wire_full, backlog)
+  Duration queue{};           // how long the oldest frame that it owes has waited to leave
+  uint64_t carried = 0;       // bytes a second, lately
+  uint32_t loss_ppm = 0;      // of packets, lately
+  uint64_t train_rate = 0;    // bytes a second, at which its bursts have lately arrived; 0 by TCP
+  bool yielded = false;       // it has lately been held back, for more urgent traffic on the node's wire
+  bool wire_full = false;     // the node's, lately, so any room on this link may be another output's too
+  uint64_t backlog = 0;       // bytes of live frames that have yet to leave
+  uint64_t to_recorders = 0;  // bytes a second, lately, to recorders and replays on the same machine
+  FRAMEALIGN_FIELDS(queue, carried, loss_ppm, train_rate, yielded, wire_full, backlog, to_recorders)
 
   double loss() const { return loss_ppm * 1e-6; }
   bool lossy() const { return loss_ppm >= 3000; }
+};
+
+// How far a relay's word is behind the nodes'. It is zero at a node.
+struct RelayLag {
+  Duration wait{};   // a frame that reached a node this long ago may not be here yet
+  Duration extra{};  // how much longer than usual the nodes are taking to answer
+  FRAMEALIGN_FIELDS(wait, extra)
+};
+
+// Between the two relays of a site, on a link opened with Purpose::control. It is answered in kind.
+struct RelayState {
+  static constexpr auto kType = MessageType::relay_state;
+  bool pulls = false;   // from the nodes
+  uint64_t term = 0;    // rises whenever one of them begins to; if both do, the higher goes on
+  Duration deaf_for{};  // since it heard any node
+  FRAMEALIGN_FIELDS(pulls, term, deaf_for)
 };
 
 struct Notices {
@@ -274,7 +318,10 @@ struct Notices {
   std::vector<SlotRange> in_time;  // of those held or queued, the seqs that arrived in time for this reader
   uint64_t load = 0;               // bytes a second that live outputs have it send
   SenderFigures link;
-  FRAMEALIGN_FIELDS(answered, horizon, draining, held, gone, dropped, load, in_time, link)
+  std::vector<SlotRange> shed;  // held, but not on offer, since the node is short of CPU
+  RelayLag upstream;
+  SendStamp stamp = 0;
+  FRAMEALIGN_FIELDS(answered, horizon, draining, held, gone, dropped, load, in_time, link, shed, upstream, stamp)
 };
 
 // In the order in which one store's word outweighs another's.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -14,14 +15,27 @@ enum class MemberState : uint8_t {
   draining = 2,  // serves what it has, but wants nothing new
 };
 
+// A plant may have two networks. A member's `address` is on network 0, and its `second_address` on network 1.
+using Network = uint8_t;
+inline constexpr size_t kMostNetworks = 2;
+inline constexpr std::array<Network, kMostNetworks> kNetworks{0, 1};
+constexpr Network other_than(Network network) { return network == 0 ? 1 : 0; }
+
 struct Member {
   std::string name;  // placement hashes this, so it outlives restarts and changes of address
   Address address;
   MemberState state = MemberState::up;
   std::string rack;  // empty if none is declared
   bool has_seat = false;
-  FRAMEALIGN_FIELDS(name, address, state, wire::kPeersOnly, rack, has_seat)
+  Address second_address;  // with no host if it has none
+  FRAMEALIGN_FIELDS(name, address, state, wire::kPeersOnly, rack, has_seat, second_address)
   bool operator==(const Member&) const = default;
+
+  bool has_two_networks() const { return !second_address.host.empty(); }
+  const Address& address_on(Network network) const {
+    return network > 0 && has_two_networks() ? second_address : address;
+  }
+  bool is_at(const Address& either) const { return either == address || either == address_on(1); }
 };
 
 // A straight stretch of a beat: it has a tick at `origin`, and one every `period` before and after that.
@@ -68,8 +82,15 @@ struct Sharing {
   BeatFindings findings;
   Duration most_allowance = Duration::max();  // beyond the usual one, with which its cameras still fit their ticks
   Duration even_room = Duration::max();       // a tick that moves further crowds free-running cameras into five groups
+<<<<<<< HEAD
   FRAMEALIGN_FIELDS(family, start, level, doubt, earliest, latest, basis, utmost_earliest, utmost_latest, is_sure,
                     findings, most_allowance, wire::kPeersOnly, wire::kMayEnd, even_room)
+=======
+  bool is_anchored = false;    // some declared genlocked camera is timed by more than its timecodes, or lately was
+  int32_t anchored_level = 0;  // of the slowest of those
+  FRAMEALIGN_FIELDS(family, start, level, doubt, earliest, latest, basis, utmost_earliest, utmost_latest, is_sure,
+                    findings, most_allowance, wire::kPeersOnly, even_room, wire::kMayEnd, is_anchored, anchored_level)
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   bool operator==(const Sharing&) const = default;
 };
 
@@ -153,7 +174,8 @@ struct CameraPhase {
   Duration bound{};
   Genlock genlock = Genlock::undeclared;
   uint64_t camera = 0;  // a hash of its name
-  FRAMEALIGN_FIELDS(rate, exposure, bound, genlock, camera)
+  bool is_labelled = false;
+  FRAMEALIGN_FIELDS(rate, exposure, bound, genlock, camera, wire::kMayEnd, is_labelled)
 };
 
 // From an agent to any one node, a few times a second, for the conductor to fit the beats to.

@@ -12,6 +12,7 @@
 #include "cluster/conductor/view_links.h"
 #include "time/beat/fitter.h"
 #include "time/clock/day_map.h"
+#include "time/clock/outside_reference.h"
 #include "time/clock/probe_server.h"
 
 namespace framealign::conductor {
@@ -102,10 +103,13 @@ class NodeConductor final : public Conductor {
   }
 
   Result<> open() {
-    return host_
-        .open_datagrams({options_.listen, options_.probe_dscp},
-                        [this](const Datagram& datagram) { on_datagram(datagram); })
-        .map([&](auto socket) { socket_ = std::move(socket); });
+    const auto open_at = [this](const Address& address, std::unique_ptr<DatagramSocket>& kept) {
+      return host_.open_datagrams({address, options_.probe_dscp}, [this](const Datagram& each) { on_datagram(each); })
+          .map([&](auto socket) { kept = std::move(socket); });
+    };
+    return open_at(options_.listen, socket_).and_then([&] {
+      return options_.second_listen ? open_at(*options_.second_listen, second_socket_) : Result<>();
+    });
   }
 
   void note_stored(uint32_t era, ClusterTime newest) override {
@@ -155,6 +159,12 @@ class NodeConductor final : public Conductor {
     return {};
   }
 
+  Result<> raise_protocol() override {
+    if (!leading()) return failure("this node is no longer the conductor; try again");
+    tick_soon();
+    return election_.franchise().raise_protocol(view_.members);
+  }
+
   const View& view() const override { return view_; }
   const DayMap& day() const override { return known_day_; }
   bool view_is_current() const override {
@@ -167,7 +177,8 @@ class NodeConductor final : public Conductor {
       for (const auto* known : {&options_.seats, &view_.members}) {
         const auto found = std::ranges::find(*known, name, &Member::name);
         if (found == known->end()) continue;
-        holders.push_back({name, found->address, found->state});
+        holders.push_back(
+            {.name = name, .address = found->address, .state = found->state, .second_address = found->second_address});
         break;
       }
     }
@@ -176,6 +187,7 @@ class NodeConductor final : public Conductor {
   Votes votes() const override {
     Votes votes{static_cast<uint32_t>(election_.seats().count()), election_.voters(status()), !enrolment().is_admitted};
     for (const Member& seat : options_.seats) votes.configured.push_back(seat.name);
+    votes.names_second_addresses = std::ranges::any_of(options_.seats, &Member::has_two_networks);
     return votes;
   }
   std::vector<Member> namesakes() const override { return peers_.namesakes(); }
@@ -219,8 +231,6 @@ class NodeConductor final : public Conductor {
           "give every machine the same seats",
           leader->status.name);
     }
-    if (const uint16_t protocol = enrolment().charter.protocol; protocol > kNewestVersion)
-      return fmt::format("the cluster speaks protocol {}, which this release cannot; upgrade this node", protocol);
     if (is_ignored()) {
       return fmt::format("another node named {} answers at {}; stop that one, or give this one another name",
                          options_.name, options_.advertise.text());
@@ -271,9 +281,14 @@ class NodeConductor final : public Conductor {
         .holders_hash = election_.seats().holders_hash(),
         .ignores = peers_.ignored_instances(),
         .rack = options_.rack,
+<<<<<<< HEAD
         .settings_hash = election_.seats().settings_hash(),
         .wall = host_.wall_now(),
         .retires = retires_};
+=======
+        .settings_hash = election_.seats().settings_hash()};
+    own.second_address = options_.second_address;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     election_.franchise().describe(own);
     const bool resting = host_.now() < rest_until_;
     // The seats wait for a peer that knows the time, so it must be able to conduct or else to teach them.
@@ -341,7 +356,7 @@ class NodeConductor final : public Conductor {
 
   void on_probe(const Datagram& datagram) {
     const auto timebase = time_.timebase();
-    const auto probe = probe_server_.answer(datagram, timebase);
+    const auto probe = probe_server_.answer(datagram, timebase, time_.reference());
     // A later era would interrupt a running show, so only those who write frames can call for one.
     if (!probe || (timebase && !datagram.sender.may(Action::publish))) return;
     time_.note_hearsay({probe->era, probe->used});
@@ -359,8 +374,14 @@ class NodeConductor final : public Conductor {
     resign_if_lapsed();
     invariant(in_office() == time_.defines_the_time());
     time_.note_present(election_.live_leader() != nullptr);
+<<<<<<< HEAD
     probe_server_.note_line(time_.is_in_touch() ? time_.timebase() : std::nullopt);
     measure_day_error();
+=======
+    const auto reading = time_.now(true);
+    const bool has_time = reading && reading->certified && reading->era == view_.era;
+    day_error_ = has_time ? DayKeeper::error_of(view_, reading->estimate, wall_now()) : std::nullopt;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     peers_.forget_the_long_silent();
     if (!election_.won() || in_office()) election_.campaign(status());
     if (election_.promoted() && time_.has_heard_of_a_later_era()) resign("other nodes are conducting after all");
@@ -376,12 +397,18 @@ class NodeConductor final : public Conductor {
     call_peers();
   }
 
+  std::optional<ReferenceStamp> reference_now() const {
+    return time_.reference() != nullptr ? time_.reference()->at(host_.now()) : std::nullopt;
+  }
+
+  WallTime wall_now() const { return reference_now().value_or(ReferenceStamp{host_.wall_now()}).time; }
+
   // Nobody who lacks the time can learn it through a queue. Only once, since the seats may simply be far apart.
   void abdicate_if_unfollowed() {
     const MachineTime now = host_.now();
     if (!in_office() || gave_up_an_era_) return;
     const bool all_are_distant =
-        options_.declared_asymmetry &&
+        (options_.declared_asymmetry || options_.reference) &&
         std::ranges::none_of(peers_.live(), [](const Peer& peer) { return peer.status.has_clear_link; });
     const Duration patience = all_are_distant ? kDistantUnfollowedPatience : kUnfollowedPatience;
     if (now - std::max(last_followed_, last_quick_answer_) < patience) return;
@@ -419,8 +446,9 @@ class NodeConductor final : public Conductor {
     const bool slow_turn = ticks_ % kTicksPerSlowCall == 0;
     const bool electing = own.may_vote && election_.live_leader() == nullptr;
     if (!slow_turn && !electing && own.office == Office::none && own.intent == Intent::stay) return;
+    const std::array sockets{socket_.get(), (second_socket_ ? second_socket_ : socket_).get()};
     for (const Member& seat : seats()) {
-      if (seat.name != own.name) peers_.call(*socket_, seat, own);
+      if (seat.name != own.name) peers_.call(sockets, seat, own);
     }
     if (!slow_turn) return;
     for (const Member& member : view_.members) {
@@ -429,7 +457,7 @@ class NodeConductor final : public Conductor {
       // A seat may have moved, and a promoted node is unknown to those who call only the seats.
       const bool wanted =
           election_.seats().seat_of(member.name) ? !live : member.name == view_.conductor || (in_office() && !live);
-      if (wanted) peers_.call(*socket_, member, own);
+      if (wanted) peers_.call(sockets, member, own);
     }
   }
 
@@ -520,7 +548,7 @@ class NodeConductor final : public Conductor {
     next.members = revise_members(next.members, status(), peers_, host_.now(), host_.now() >= judge_silence_from_);
     fitter_.revise(next, cluster_now, allowance_in_touch(next, cluster_now));
     time_.revise_skips(next);
-    day_.revise(next, cluster_now, host_.wall_now(), other_clocks());
+    day_.revise(next, cluster_now, wall_now(), other_clocks(), reference_now().has_value());
 
     // A new view goes with it, since a follower notices only a view that it has missed.
     const bool has_new_charter = election_.revise_charter(next, cluster_now, leads_by_order_);
@@ -555,7 +583,11 @@ class NodeConductor final : public Conductor {
       next.beats.clear();
       next.sharing = {};
       if (!continued && next.era != 0 && next.era < highest) DayKeeper::disown_fresh_start(next);
+<<<<<<< HEAD
       DayKeeper::begin_line(next, line.lineage.era, line.cluster, agreed_wall() - (host_.now() - line.machine),
+=======
+      DayKeeper::begin_line(next, line.lineage.era, line.cluster, wall_now() - (host_.now() - line.machine),
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
                             highest != 0 ? std::optional(last_used) : std::nullopt);
     }
     next.era = line.lineage.era;
@@ -661,6 +693,7 @@ class NodeConductor final : public Conductor {
   MachineTime judge_silence_from_ = MachineTime::min();
   std::unique_ptr<Timer> timer_;
   std::unique_ptr<DatagramSocket> socket_;
+  std::unique_ptr<DatagramSocket> second_socket_;
 };
 
 }  // namespace
@@ -674,7 +707,8 @@ Result<std::unique_ptr<Conductor>> Conductor::start(Host& host, const ConductorO
   auto clock = ClusterClock::start(host, {.declared_asymmetry = options.declared_asymmetry,
                                           .declared_round_trip = options.declared_round_trip,
                                           .probes = {.dscp = options.probe_dscp},
-                                          .own_node = options.name});
+                                          .own_node = options.name,
+                                          .reference = options.reference});
   if (!clock) return tl::unexpected(clock.error());
   auto started = std::make_unique<conductor::NodeConductor>(host, options, std::move(*clock), std::move(on_view));
   if (auto opened = started->open(); !opened) return tl::unexpected(opened.error());

@@ -21,6 +21,7 @@ struct ConductorOptions {
   uint8_t probe_dscp = kProbeDscp;
   std::optional<Duration> declared_asymmetry;  // of its paths to other nodes
   std::optional<Duration> declared_round_trip;
+  std::optional<ReferenceOptions> reference;
   DayMap day;                   // from this node's disk
   std::vector<Member> members;  // as its disk remembers them
   ClusterTime members_as_of{};
@@ -28,6 +29,8 @@ struct ConductorOptions {
   std::vector<Member> replaced_seats;  // the same
   conductor::Enrolment enrolment;      // the same
   std::string rack;
+  Address second_address;
+  std::optional<Address> second_listen;  // unless `listen` takes both networks
 };
 
 // Every node's part in the lease, the timebase, the member list and the beats. It also answers clock probes.
@@ -52,7 +55,8 @@ class Conductor {
   virtual void begin_retiring() = 0;  // the same, but it will not be back, so a spare node gets its seat
   virtual void leave() = 0;           // asks to be taken off the member list, once there is a conductor to do that
   virtual bool has_left() const = 0;
-  virtual Result<> promote() = 0;  // an engineer's order to lead without a majority
+  virtual Result<> promote() = 0;         // an engineer's order to lead without a majority
+  virtual Result<> raise_protocol() = 0;  // to this release's newest, if it leads and every member speaks that
 
   virtual const View& view() const = 0;
   virtual const DayMap& day() const = 0;          // the view's, and whatever else this node knows of the past

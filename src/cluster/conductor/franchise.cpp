@@ -87,8 +87,20 @@ bool Franchise::has_admitted_majority() const {
   return 2 * static_cast<size_t>(admitted) > seats_.count();
 }
 
+Result<> Franchise::raise_protocol(std::span<const Member> members) {
+  for (const Member& member : members) {
+    if (member.name == own_name_) continue;
+    const Peer* peer = peers_.find_live(member.name);
+    if (peer == nullptr) return failure("the conductor does not hear node {}", member.name);
+    if (peer->newest_version < kNewestVersion) return failure("node {} runs an earlier release", member.name);
+  }
+  ordered_protocol_ = kNewestVersion;
+  return {};
+}
+
 bool Franchise::revise(std::span<const Member> members, const SeatPlan& plan, ClusterTime now, bool leads_by_order) {
-  Charter next{.protocol = charter().protocol, .seats = seats_.holders(), .plan = plan};
+  const uint16_t protocol = std::max(charter().protocol, std::exchange(ordered_protocol_, 0));
+  Charter next{.protocol = protocol, .seats = seats_.holders(), .plan = plan};
   for (const Member& member : members) {
     const Peer* peer = peers_.find_live(member.name);
     std::optional<uint64_t> disk = peer != nullptr ? peer->status.disk : disk_of(charter(), member.name);
@@ -99,7 +111,8 @@ bool Franchise::revise(std::span<const Member> members, const SeatPlan& plan, Cl
   uint64_t highest = charter().version;
   for (const Peer& peer : peers_.live()) highest = std::max(highest, peer.status.charter);
   const bool lacks_witnesses = !has_admitted_majority() && (leads_by_order || every_seat_is_present());
-  const bool is_news = next.disks != charter().disks || next.seats != charter().seats || plan != charter().plan;
+  const bool is_news = next.disks != charter().disks || next.seats != charter().seats || plan != charter().plan ||
+                       protocol != charter().protocol;
   if (highest == charter().version && !is_news && (charter().is_founding || !lacks_witnesses)) return false;
   next.is_founding = lacks_witnesses;
   // By the time, so that two conductors who do not know of each other never give two charters one version.

@@ -30,7 +30,8 @@ class Franchise {
   // Both say whether the charter has changed.
   bool adopt(Charter charter);
   bool revise(std::span<const Member> members, const SeatPlan& plan, ClusterTime now, bool leads_by_order);
-  void look_for_admission();  // call often
+  Result<> raise_protocol(std::span<const Member> members);  // at the next revision
+  void look_for_admission();                                 // call often
 
  private:
   const Peer* seated_peer(const std::string& holder) const;
@@ -45,7 +46,12 @@ class Franchise {
   const Seats& seats_;
   std::string own_name_;
   Enrolment own_;
+<<<<<<< HEAD
   uint64_t kept_ = charter_kept_by(own_, seats_.succession());
+=======
+  uint64_t kept_ = own_.charter.version;
+  uint16_t ordered_protocol_ = 0;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 };
 
 }  // namespace framealign::conductor

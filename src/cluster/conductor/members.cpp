@@ -30,7 +30,11 @@ std::vector<Member> revise_members(const std::vector<Member>& members, const Sta
       by_name.erase(status.name);
     } else if (live && (by_name.size() < kMaxMembers || by_name.contains(status.name))) {
       const auto state = status.intent == Intent::drain ? MemberState::draining : MemberState::up;
-      by_name[status.name] = {status.name, status.address, state, status.rack};
+      by_name[status.name] = {.name = status.name,
+                              .address = status.address,
+                              .state = state,
+                              .rack = status.rack,
+                              .second_address = status.second_address};
     }
   };
   take_word(own, true);

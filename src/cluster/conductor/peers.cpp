@@ -15,6 +15,8 @@ bool well_formed(const Beacon& beacon) {
          speaks_any_of(beacon.version, beacon.newest_version) && status.office <= Office::leading &&
          status.fitness <= Fitness::fit && status.intent <= Intent::leave &&
          status.address.host.size() <= kMaxHostBytes && !status.address.is_local_socket() && check_name(status.name) &&
+         status.second_address.host.size() <= kMaxHostBytes &&
+         (status.second_address.host.empty() || !status.second_address.is_local_socket()) &&
          (status.rack.empty() || check_name(status.rack));
 }
 
@@ -42,7 +44,7 @@ std::optional<Peers::Heard> Peers::hear(const Datagram& datagram) {
 
   Peer& peer = table_[heard.beacon.status.name];
   heard.newest = peer.stamp.instance != heard.beacon.stamp.instance || peer.stamp.time < heard.beacon.stamp.time;
-  if (heard.newest) peer = {heard.beacon.status, heard.beacon.stamp, now, peer.answered};
+  if (heard.newest) peer = {heard.beacon.status, heard.beacon.stamp, now, peer.answered, heard.beacon.newest_version};
   if (heard.beacon.type == BeaconType::answer && echo.time > peer.answered.time)
     peer.answered = {heard.beacon.stamp.instance, echo.time};
   return heard;
@@ -85,10 +87,13 @@ void Peers::answer(const Datagram& datagram, const Beacon& call, const Status& o
       Beacon{.type = BeaconType::answer, .stamp = stamp(), .echo = call.stamp, .granted = granted, .status = own}));
 }
 
-void Peers::call(DatagramSocket& socket, const Member& member, const Status& own) {
+void Peers::call(const std::array<DatagramSocket*, kMostNetworks>& sockets, const Member& member, const Status& own) {
   const Peer* peer = find(member.name);
-  const Address& to = peer != nullptr && peer->live(host_.now()) ? peer->status.address : member.address;
-  socket.send(to, wire::encode(Beacon{.stamp = stamp(), .echo = peer ? peer->stamp : Stamp{}, .status = own}));
+  const bool is_live = peer != nullptr && peer->live(host_.now());
+  const auto beacon = wire::encode(Beacon{.stamp = stamp(), .echo = peer ? peer->stamp : Stamp{}, .status = own});
+  sockets[0]->send(is_live ? peer->status.address : member.address, beacon);
+  const Address& second = is_live ? peer->status.second_address : member.second_address;
+  if (!second.host.empty()) sockets[1]->send(second, beacon);
 }
 
 void Peers::forget_the_long_silent() {

@@ -21,6 +21,7 @@ struct Peer {
   MachineTime heard{};
   // Calls go to the address that it advertises, so whoever answers is really there. This is the last such call.
   Stamp answered{.time = MachineTime::min()};
+  uint16_t newest_version = 0;
 
   bool live(MachineTime now) const { return now - heard < kLease; }
 };
@@ -44,7 +45,8 @@ class Peers {
   // Empty for anything that is not a beacon from another node.
   std::optional<Heard> hear(const Datagram& datagram);
   void answer(const Datagram& datagram, const Beacon& call, const Status& own, bool granted);
-  void call(DatagramSocket& socket, const Member& member, const Status& own);
+  // By each network that the member has, from that network's socket.
+  void call(const std::array<DatagramSocket*, kMostNetworks>& sockets, const Member& member, const Status& own);
   void forget_the_long_silent();
 
   const Peer* find(std::string_view name) const;

@@ -14,6 +14,8 @@ class Timekeeper {
  public:
   Timekeeper(Host& host, std::unique_ptr<ClusterClock> clock) : host_(host), clock_(std::move(clock)) {}
 
+  const timing::OutsideReference* reference() const { return clock_->reference(); }
+
   const HighWater& high_water() const { return high_water_; }
   ClusterTime highest_era_used_until() const { return highest_era_used_until_; }
   void note_used(HighWater used, ClusterTime era_used_until = ClusterTime::max());

@@ -22,6 +22,7 @@ struct ViewLinks::End final : Link::Handler {
   ViewLinks& owner;
   std::string name;
   std::unique_ptr<Link> link;
+  bool is_answered = false;
 };
 
 ViewLinks::ViewLinks(Host& host, Hello hello, const View& view, const Charter& charter, Handlers handlers)
@@ -51,6 +52,9 @@ Link::Handler* ViewLinks::adopt(std::unique_ptr<Link> link, const Hello& hello) 
 void ViewLinks::keep_following(const Peer* source) {
   if (source == nullptr) return upstream_.reset();
   const MachineTime now = host_.now();
+  const bool has_two_networks = !source->status.second_address.host.empty();
+  if (upstream_ && has_two_networks && cut_watch_.is_cut(upstream_->link->facts(), upstream_->is_answered, now))
+    upstream_.reset();
   if (upstream_ && upstream_instance_ == source->stamp.instance) {
     if (source->status.edition <= Edition::of(view_) && upstream_->link->queued_bytes() < kMaxQueuedBytes) {
       upstream_worked_ = now;
@@ -63,9 +67,12 @@ void ViewLinks::keep_following(const Peer* source) {
   if (now < next_attempt_) return;
   next_attempt_ = now + kAttemptInterval;
   upstream_worked_ = now;
-  upstream_instance_ = source->stamp.instance;
+  if (std::exchange(upstream_instance_, source->stamp.instance) == source->stamp.instance)
+    network_ = other_than(network_);
+  cut_watch_.note_dialed(now);
   upstream_ = std::make_unique<End>(*this, source->status.name);
-  upstream_->link = host_.connect(source->status.address, *upstream_);
+  upstream_->link = host_.connect(
+      has_two_networks && network_ > 0 ? source->status.second_address : source->status.address, *upstream_);
   wire::send(*upstream_->link, hello_);
 }
 
@@ -84,6 +91,7 @@ void ViewLinks::pass_phases_up(const PhaseRelay& relay) {
 }
 
 void ViewLinks::on_message(End& end, const Message& message) {
+  end.is_answered = true;
   if (&end != upstream_.get()) {
     const auto handled = wire::dispatch<PhaseRelay>(message, [&](const PhaseRelay& relay) -> Result<> {
       handlers_.on_phases(relay);

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "cluster/conductor/peers.h"
+#include "cluster/links/cut_watch.h"
 
 namespace framealign::conductor {
 
@@ -44,6 +45,8 @@ class ViewLinks {
   Handlers handlers_;
   std::list<End> followers_;
   std::unique_ptr<End> upstream_;
+  CutWatch cut_watch_;
+  Network network_ = 0;  // it changes whenever the same node must be called again
   uint64_t upstream_instance_ = 0;
   MachineTime upstream_worked_{};
   MachineTime next_attempt_ = MachineTime::min();

@@ -1,1 +1,1 @@
-framealign_part(cluster fa_clock)
+framealign_part(cluster fa_clock fa_lane)

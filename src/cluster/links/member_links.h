@@ -13,7 +13,11 @@
 
 namespace framealign {
 
-// At most one link to each member, opened on first use. A link is never destroyed, so pointers to it stay good.
+// For links that carry live frames, which cannot wait for a change of network. They come in twins, one on each.
+template <class MemberLink>
+concept OnEachNetwork = MemberLink::kOnEachNetwork;
+
+// The links to each member, opened on first use. A link is never destroyed, so pointers to it stay good.
 template <class MemberLink>
 class MemberLinks {
  public:
@@ -27,22 +31,16 @@ class MemberLinks {
     for (const Address& address : addresses) early_.push_back(open_(address));
   }
 
+  // Of twins, each of these gives the one on network 0.
   MemberLink& to(const Member& member) {
-    std::unique_ptr<MemberLink>& link = links_[member.name];
-    if (!link) {
-      const auto early = std::ranges::find_if(early_, [&](const auto& each) {
-        return each && each->address() == member.address && (!each->up() || each->member() == member.name);
-      });
-      link = early != early_.end() ? std::move(*early) : open_(member.address);
-      link->expect(member.name);
-      link->locate(Location::of(member));
-    }
-    return *link;
+    if (MemberLink* known = find(member.name)) return *known;
+    MemberLink& link = add(member, 0);
+    follow(link, member);
+    return link;
   }
-
   MemberLink* find(const std::string& name) const {
-    const auto found = links_.find(name);
-    return found == links_.end() ? nullptr : found->second.get();
+    const auto found = links_.lower_bound(name);
+    return found == links_.end() || found->first != name ? nullptr : found->second.get();
   }
 
   // Returns whether the members differ from the last view's.
@@ -55,8 +53,7 @@ class MemberLinks {
       if (member == members_.end()) {
         departed_.insert(name);
       } else {
-        link->move_to(member->address);
-        link->locate(Location::of(*member));
+        follow(*link, *member);
       }
     }
     return true;
@@ -75,9 +72,28 @@ class MemberLinks {
   auto end() const { return links_.end(); }
 
  private:
+  MemberLink& add(const Member& member, Network network) {
+    const Address& address = member.address_on(network);
+    const auto early = std::ranges::find_if(early_, [&](const auto& each) {
+      return each && (OnEachNetwork<MemberLink> ? each->address() == address : member.is_at(each->address())) &&
+             (!each->up() || each->member() == member.name);
+    });
+    MemberLink& link = *links_.emplace(member.name, early != early_.end() ? std::move(*early) : open_(address))->second;
+    link.expect(member.name);
+    return link;
+  }
+
+  void follow(MemberLink& link, const Member& member) {
+    if (OnEachNetwork<MemberLink> && member.has_two_networks() && link.twin() == nullptr) {
+      link.pair_with(add(member, 1));
+      link.twin()->follow(member);
+    }
+    link.follow(member);
+  }
+
   Open open_;
   std::vector<Member> members_;
-  std::map<std::string, std::unique_ptr<MemberLink>> links_;
+  std::multimap<std::string, std::unique_ptr<MemberLink>> links_;
   std::vector<std::unique_ptr<MemberLink>> early_;
   std::set<std::string> departed_;
 };

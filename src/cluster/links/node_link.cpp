@@ -1,5 +1,7 @@
 #include "cluster/links/node_link.h"
 
+#include "cluster/lane/lane_link.h"
+
 namespace framealign {
 namespace {
 
@@ -7,6 +9,7 @@ constexpr Duration kHeartbeatInterval = 250ms;
 constexpr Duration kSilenceLimit = 3s;
 constexpr Duration kSlowestAnswer = 2min;
 constexpr Duration kSlowestFrame = 15s;  // after which the node hangs up
+constexpr Duration kSlowestAnswer = 2min;
 constexpr Duration kConnectLimit = 2s;   // the kernel tries again after 1 s, and then not until 3 s
 constexpr Duration kRetryDelay = 150ms;  // and up to as much again, so that clients do not return in step
 
@@ -17,30 +20,46 @@ bool is_still_sending(const LinkFacts& path, Duration unheard) {
 }
 
 // The same the other way, as when a large hold comes from several nodes at once.
+<<<<<<< HEAD
 bool is_still_receiving(Purpose purpose, const LinkFacts& path, Duration unheard) {
   return purpose == Purpose::control && path.silence < kSilenceLimit / 2 && unheard < kSlowestAnswer;
+=======
+bool is_still_receiving(const LinkFacts& path, Duration unheard) {
+  return path.silence < kSilenceLimit / 2 && unheard < kSlowestAnswer;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }
 
 }  // namespace
 
-NodeLink::NodeLink(Host& host, Address address, Hello hello)
+NodeLink::NodeLink(Host& host, Address address, Hello hello, std::shared_ptr<lane::WireBudget> budget)
     : host_(host),
       address_(std::move(address)),
       hello_(std::move(hello)),
+      budget_(std::move(budget)),
       changed_at_(host.now()),
       last_heard_(changed_at_) {
-  hello_.resumable = hello_.purpose == Purpose::publish || hello_.purpose == Purpose::read;
+  hello_.wants_lane = hello_.purpose == Purpose::publish || hello_.purpose == Purpose::read;
   dial();
 }
 
 void NodeLink::dial() {
-  link_ = std::make_unique<PairedLink>(host_, static_cast<Link::Handler&>(*this));
-  link_->connect(address_);
+  cut_watch_.note_dialed(host_.now());
+  auto link = std::make_unique<LaneLink>(host_, static_cast<Link::Handler&>(*this), budget_);
+  link->connect(address_);
+  link_ = std::move(link);
   wire::send(*link_, hello_);
 }
 
-void NodeLink::note_lossy_path() {
-  if (up_) link_->ask_for_spare();
+void NodeLink::set_urgency(std::optional<Urgency> urgency) {
+  if (up_) link_->set_urgency(urgency);
+}
+
+bool NodeLink::has_waited_too_long(Duration unheard) const {
+  if (!up_) return unheard > kConnectLimit;
+  if (unheard <= kSilenceLimit) return false;
+  const LinkFacts path = facts();
+  const bool answer_can_wait = hello_.purpose != Purpose::read && hello_.purpose != Purpose::publish;
+  return !is_still_sending(path, unheard) && !(answer_can_wait && is_still_receiving(path, unheard));
 }
 
 void NodeLink::maintain(MachineTime now) {
@@ -49,9 +68,17 @@ void NodeLink::maintain(MachineTime now) {
     if (now < retry_at_) return;
     dial();
     last_heard_ = now;
+<<<<<<< HEAD
   } else if (now - last_heard_ > (up_ ? kSilenceLimit : kConnectLimit) &&
              !(up_ && (is_still_sending(facts(), now - last_heard_) ||
                        is_still_receiving(hello_.purpose, facts(), now - last_heard_)))) {
+=======
+  } else if (other_address_ && cut_watch_.is_cut(facts(), up_, now)) {
+    host_.count("link_changed_network");
+    time_out();
+    maintain(host_.now());
+  } else if (has_waited_too_long(now - last_heard_)) {
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     time_out();
   } else if (now >= next_beat_) {
     if (sent_ == sent_at_last_beat_) send(Heartbeat{});
@@ -61,12 +88,14 @@ void NodeLink::maintain(MachineTime now) {
 }
 
 std::string NodeLink::describe(std::string_view reason) const {
-  return fmt::format("node at {}: {}", address_.text(), reason);
+  return fmt::format("{} at {}: {}", is_relay() ? "relay" : "node", address_.text(), reason);
 }
 
 void NodeLink::add_path_to(LinkReport& report, MachineTime now) const {
-  report.node = expected_name_;
-  report.round_trip = facts().round_trip;
+  report.node = is_relay() ? "relay " + address().text() : expected_name_;
+  const LinkFacts path = facts();
+  report.round_trip = path.round_trip;
+  report.udp_is_blocked = up_ && path.carrier == LinkFacts::Carrier::tcp_since_udp_is_blocked;
   report.down_for = up_ ? 0ns : std::max<Duration>(now - changed_at_, 1ns);
 }
 
@@ -81,6 +110,20 @@ void NodeLink::move_to(const Address& address) {
   if (address == address_) return;
   on_closed("it moved");
   address_ = address;
+}
+
+void NodeLink::follow(const Member& member) {
+  location_ = Location::of(member);
+  other_address_.reset();
+  if (twin_ != nullptr || !member.has_two_networks()) return move_to(member.address_on(network_));
+  if (!member.is_at(address_)) move_to(member.address);
+  other_address_ = address_ == member.address ? member.second_address : member.address;
+}
+
+void NodeLink::pair_with(NodeLink& second) {
+  twin_ = &second;
+  second.twin_ = this;
+  second.network_ = 1;
 }
 
 void NodeLink::on_message(Message& message) {
@@ -122,6 +165,7 @@ void NodeLink::on_closed(const std::string& reason) {
   const MachineTime now = host_.now();
   problem_ = describe(reason);
   link_.reset();
+  if (other_address_) std::swap(address_, *other_address_);
   retry_at_ = now + kRetryDelay + Duration(host_.random() % static_cast<uint64_t>(kRetryDelay.count()));
   if (!std::exchange(up_, false)) return;
   changed_at_ = now;

@@ -6,9 +6,11 @@
 #include <string>
 
 #include "base/core/host.h"
+#include "base/core/lifetime.h"
 #include "base/wire/reports.h"
+#include "cluster/lane/wire_budget.h"
+#include "cluster/links/cut_watch.h"
 #include "cluster/links/domains.h"
-#include "cluster/links/paired_link.h"
 
 namespace framealign {
 
@@ -17,20 +19,25 @@ class NodeLink : private Link::Handler {
  public:
   static constexpr const char* kNoAnswer = "it does not answer";
 
-  NodeLink(Host& host, Address address, Hello hello);
+  NodeLink(Host& host, Address address, Hello hello, std::shared_ptr<lane::WireBudget> budget = nullptr);
   NodeLink(const NodeLink&) = delete;
   NodeLink& operator=(const NodeLink&) = delete;
   ~NodeLink() override = default;
 
   // Call it a few times a second.
   void maintain(MachineTime now);
-  void move_to(const Address& address);
+  // From now on it calls that member: by its own network if it has a twin, and otherwise by whichever works.
+  void follow(const Member& member);
+  // Makes this the link by network 0, and `second` the one to the same node by network 1.
+  void pair_with(NodeLink& second);
+  NodeLink* twin() const { return twin_; }
+  Network network() const { return network_; }  // of a twin
+  bool leads_to_node_of(const NodeLink* other) const { return other == this || (other != nullptr && other == twin_); }
   // Any other node that answers at its address is hung up on.
   void expect(std::string name) { expected_name_ = std::move(name); }
-  void locate(Location location) { location_ = location; }
-  bool renew_if_path_has_grown() { return up_ && link_->renew_if_path_has_grown(); }  // see PairedLink
 
   bool up() const { return up_; }
+  bool is_relay() const { return expected_name_ == Welcome::kRelay; }
   // Differs for each connection. Nothing that was said on an earlier one still holds.
   uint32_t connection() const { return connection_; }
   uint64_t instance() const { return welcome_.instance; }  // this and `disk`: of the node's latest Welcome
@@ -61,7 +68,7 @@ class NodeLink : private Link::Handler {
   virtual Result<> handle(Message& message) = 0;
 
   void time_out();  // and connects again at once
-  void note_lossy_path();
+  void set_urgency(std::optional<Urgency> urgency);
   void read_promptly() { link_->read_promptly(); }  // for as long as this connection lasts
   LinkFacts facts() const { return link_ ? link_->facts() : LinkFacts{}; }
   Host& host() const { return host_; }
@@ -71,15 +78,22 @@ class NodeLink : private Link::Handler {
   void on_message(Message& message) override;
   void on_closed(const std::string& reason) override;
   void dial();
+  bool has_waited_too_long(Duration unheard) const;
+  void move_to(const Address& address);
   Result<> greet(const Message& message);
 
   Host& host_;
   Address address_;
+  std::optional<Address> other_address_;  // which it turns to whenever a connection fails
+  CutWatch cut_watch_;
+  NodeLink* twin_ = nullptr;
+  Network network_ = 0;
   Location location_;
   Hello hello_;
+  std::shared_ptr<lane::WireBudget> budget_;
   std::string expected_name_;
   Welcome welcome_;
-  std::unique_ptr<PairedLink> link_;
+  std::unique_ptr<Link> link_;
   bool up_ = false;
   bool heard_ = false;  // since the last call to maintain()
   uint32_t connection_ = 0;
@@ -91,6 +105,20 @@ class NodeLink : private Link::Handler {
   MachineTime retry_at_;
   std::string problem_;
 };
+
+// A firewall can let probes through on a network, and no link. This notes a network by which no twin is up.
+void note_network_without_links(const auto& links, NetworkReport& report, MachineTime now) {
+  constexpr Duration kTimeToConnect = 4s;
+  for (const Network network : kNetworks) {
+    std::optional<Duration> least_down;
+    for (const auto& link : links) {
+      if (link->network() != network || link->twin() == nullptr || !link->twin()->up()) continue;
+      const Duration down = link->up() ? 0ns : now - std::max(link->changed_at(), link->twin()->changed_at());
+      least_down = std::min(least_down.value_or(down), down);
+    }
+    if (least_down > kTimeToConnect) report.note_silent(network, *least_down);
+  }
+}
 
 // How far behind a peer is with answering numbered requests.
 class Lag {

@@ -29,6 +29,11 @@ void take_turns(std::vector<Ranked>& ranked, uint64_t Location::* key) {
 
 }  // namespace
 
+const Member* member_at(const View& view, const Address& address) {
+  const auto found = std::ranges::find_if(view.members, [&](const Member& member) { return member.is_at(address); });
+  return found != view.members.end() ? &*found : nullptr;
+}
+
 std::vector<const Member*> rank_members(const View& view, std::string_view camera) {
   const uint64_t seed = hash_of(bytes_of(camera_of_log(camera)));
   std::vector<Ranked> scored;
@@ -68,7 +73,7 @@ std::vector<const Member*> candidates_for(const View& view, std::string_view cam
   return ranked;
 }
 
-std::vector<const Member*> mirrors_for(const View& view, std::string_view camera, size_t spread) {
+std::vector<const Member*> relays_for(const View& view, std::string_view camera, size_t spread) {
   if (spread <= kCopies) return {};
   std::vector<const Member*> ranked = rank_members(view, camera);
   std::erase_if(ranked, [](const Member* member) { return member->state != MemberState::up; });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/core/limits.h"
 #include "base/wire/manifest.h"
@@ -42,13 +43,21 @@ void Sessions::check() {
   for (auto next = accepted_.begin(); next != accepted_.end();) {
     Accepted& accepted = *next++;
     Result<> health = accepted.check();
-    if (const size_t early = accepted.link.early_bytes(); early > 0) {
+    if (const size_t early = accepted.link.waiting_bytes(); early > 0) {
       size_t& total = early_by_key[accepted.link.peer().key_name];
       total += early;
       if (total > kMostEarlyBytesOfAKey) health = failure("this key's links hold too many messages out of turn");
     }
     if (!health) accepted.refuse(health.error());
   }
+}
+
+size_t Sessions::count_peers(const std::function<bool(const Hello&)>& counts) const {
+  std::set<uint64_t> peers;
+  for (const Accepted& accepted : accepted_) {
+    if (accepted.session && counts(accepted.hello)) peers.insert(accepted.hello.instance);
+  }
+  return peers.size();
 }
 
 void Sessions::Accepted::on_message(Message& message) {
@@ -63,20 +72,11 @@ void Sessions::Accepted::greet(const Message& message) {
   const Result<Hello> read = read_hello(message);
   if (!read) return refuse(read.error());
   hello = *read;
-  if (hello.purpose == Purpose::spare) return join_as_spare(hello.instance);
-  if (hello.resumable) link.offer_spares();
+  if (hello.wants_lane) link.offer_lane();
   auto opened = owner.open_(link, hello);
   if (!opened) return refuse(opened.error());
   session = std::move(*opened);
   link.limit_messages(largest_message_for(hello.purpose));
-}
-
-void Sessions::Accepted::join_as_spare(uint64_t ticket) {
-  const auto first =
-      std::ranges::find_if(owner.accepted_, [&](const Accepted& other) { return other.link.awaits(link, ticket); });
-  if (first == owner.accepted_.end()) return refuse("no link awaits this spare");
-  first->link.adopt(link, ticket);
-  owner.accepted_.erase(place);
 }
 
 void Sessions::Accepted::on_closed(const std::string& reason) {

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "base/wire/session.h"
-#include "cluster/links/paired_link.h"
+#include "cluster/lane/lane_link.h"
 #include "cluster/links/session.h"
 
 namespace framealign {
@@ -30,21 +30,21 @@ class Sessions {
   }
 
   size_t size() const { return accepted_.size(); }
+  size_t count_peers(const std::function<bool(const Hello&)>& counts) const;  // each once, however many links it has
 
  private:
   struct Accepted : Link::Handler {
-    explicit Accepted(Sessions& owner) : owner(owner), link(owner.host_, *this) {}
+    explicit Accepted(Sessions& owner) : owner(owner), link(owner.host_, *this, owner.budget_) {}
     void on_message(Message& message) override;
     void on_closed(const std::string& reason) override;  // destroys it
     void end(const std::string& reason);                 // likewise
     void greet(const Message& message);                  // may destroy it
-    void join_as_spare(uint64_t ticket);                 // destroys it
     Result<> check();
     void refuse(const std::string& reason);  // destroys it
 
     Sessions& owner;
     std::list<Accepted>::iterator place;
-    PairedLink link;
+    LaneLink link;
     Hello hello;
     std::unique_ptr<Session> session;
     int silent_checks = 0;  // counted in checks, so that a pause of our own is not blamed on the peer
@@ -52,6 +52,7 @@ class Sessions {
 
   Host& host_;
   Open open_;
+  std::shared_ptr<lane::WireBudget> budget_ = std::make_shared<lane::WireBudget>();
   std::list<Accepted> accepted_;
 };
 

@@ -5,7 +5,11 @@
 #include <algorithm>
 #include <ranges>
 
+<<<<<<< HEAD
 #include "base/wire/recalled_members.h"
+=======
+#include "cluster/links/placement.h"
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 #include "time/clock/day_map.h"
 
 namespace framealign {
@@ -53,9 +57,34 @@ void ViewFollower::take(View view) {
   on_view_();
 }
 
+void ViewFollower::add_networks_to(NetworkReport& report) {
+  if (!networks_) networks_.emplace(host_, view_);
+  const NetworkReport by_links = std::exchange(report, networks_->report());
+  report.note_silent(by_links.silent, by_links.silent_for);
+}
+
+// On the other network, so that one network's failure does not put it out of touch even briefly.
+const Address& ViewFollower::address_beside_first_source(const Member& member) const {
+  const Member* first = sources_.empty() ? nullptr : member_at(view_, sources_.front()->address());
+  return member.address_on(first != nullptr && first->address == sources_.front()->address() ? 1 : 0);
+}
+
+// Two of the seeds may be one node's two addresses.
+bool ViewFollower::repeats_an_earlier_one(const Source& source) const {
+  const auto first = std::ranges::find_if(sources_, [&](const auto& each) {
+    return each->up() && each->instance() == source.instance() && each->member() == source.member();
+  });
+  return source.up() && first->get() != &source;
+}
+
 void ViewFollower::maintain(MachineTime now) {
+  if (networks_) networks_->maintain(now);
+  const auto repeat =
+      std::ranges::find_if(sources_, [this](const auto& each) { return repeats_an_earlier_one(*each); });
+  if (repeat != sources_.end()) sources_.erase(repeat);
   bool dropped_a_stale_one = false;  // one at a time, so that the other stays up meanwhile
   std::erase_if(sources_, [&](const auto& source) {
+    if (const Member* member = member_at(view_, source->address())) source->follow(*member);
     source->maintain(now);
     note_problem(*source, now);
     if (!source->up()) return now - source->changed_at() > kDownLimit;
@@ -74,7 +103,7 @@ void ViewFollower::maintain(MachineTime now) {
     if (!source) break;
     sources_.push_back(std::move(source));
   }
-  spread_over_domains(now);
+  spread_sources(now);
 }
 
 std::optional<uint64_t> ViewFollower::shared_domain() const {
@@ -88,10 +117,26 @@ std::optional<uint64_t> ViewFollower::shared_domain() const {
   return domain == domain_of(*sources_.back()) ? domain : std::nullopt;
 }
 
-// A source gives way only to a node that has answered, since the other domains may be out of reach.
-void ViewFollower::spread_over_domains(MachineTime now) {
+// Where the second source would be less likely to fail together with the first.
+std::vector<Address> ViewFollower::better_places() const {
+  std::vector<Address> places;
+  if (sources_.size() != kSources || !std::ranges::all_of(sources_, &Source::up)) return places;
   const std::optional<uint64_t> shared = shared_domain();
-  if (!shared) return candidate_.reset();
+  for (const Member& member : view_.members) {
+    if (!shared || member.state != MemberState::up || Location::of(member).domain == shared) continue;
+    places.push_back(member.address);
+    if (member.has_two_networks()) places.push_back(member.second_address);
+  }
+  const Member* second = member_at(view_, sources_.back()->address());
+  if (second != nullptr && address_beside_first_source(*second) != sources_.back()->address())
+    places.push_back(address_beside_first_source(*second));
+  return places;
+}
+
+// A source gives way only to a node that has answered, since the other domain or network may be out of reach.
+void ViewFollower::spread_sources(MachineTime now) {
+  const std::vector<Address> elsewhere = better_places();
+  if (elsewhere.empty()) return candidate_.reset();
   if (candidate_) {
     candidate_->maintain(now);
     if (candidate_->up() && candidate_->was_ever_current) {
@@ -101,11 +146,7 @@ void ViewFollower::spread_over_domains(MachineTime now) {
     }
     return;
   }
-  std::vector<Address> elsewhere;
-  for (const Member& member : view_.members) {
-    if (member.state == MemberState::up && Location::of(member).domain != shared) elsewhere.push_back(member.address);
-  }
-  if (!elsewhere.empty()) candidate_ = std::make_unique<Source>(*this, elsewhere[turn_++ % elsewhere.size()]);
+  candidate_ = std::make_unique<Source>(*this, elsewhere[turn_++ % elsewhere.size()]);
 }
 
 void ViewFollower::note_problem(const Source& source, MachineTime now) {
@@ -121,13 +162,16 @@ std::unique_ptr<ViewFollower::Source> ViewFollower::try_another() {
   known.reserve(view_.members.size() + seeds_.size());
   for (const Member& member : view_.members) known.push_back(member.address);
   for (const Address& seed : seeds_) {
-    if (std::ranges::find(known, seed) == known.end()) known.push_back(seed);
+    if (member_at(view_, seed) == nullptr && std::ranges::find(known, seed) == known.end()) known.push_back(seed);
   }
   for (size_t tried = 0; tried < known.size(); ++tried) {
     const Address& address = known[turn_++ % known.size()];
-    if (std::ranges::none_of(sources_, [&](const auto& source) { return source->address() == address; })) {
-      return std::make_unique<Source>(*this, address);
-    }
+    const Member* member = member_at(view_, address);
+    const auto is_there = [&](const auto& source) {
+      return member != nullptr ? member->is_at(source->address()) : source->address() == address;
+    };
+    if (std::ranges::none_of(sources_, is_there))
+      return std::make_unique<Source>(*this, member != nullptr ? address_beside_first_source(*member) : address);
   }
   return nullptr;
 }
@@ -144,7 +188,7 @@ std::optional<bool> ViewFollower::continues(uint64_t cluster) const {
   const auto is_it = [&](uint64_t each) { return each == cluster || each == Welcome::kAnyCluster; };
   size_t answers = 0;
   for (const auto& source : sources_) {
-    if (!source->up()) continue;
+    if (!source->up() || repeats_an_earlier_one(*source)) continue;
     if (is_it(source->cluster()) || std::ranges::any_of(source->former_clusters(), is_it)) return true;
     ++answers;
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/wire/view.h"
+#include "cluster/links/network_watch.h"
 #include "cluster/links/node_link.h"
 
 namespace framealign {
@@ -30,8 +31,12 @@ class ViewFollower {
   // Whether the cluster is that one, or has adopted its history. Empty until enough nodes have answered.
   std::optional<bool> continues(uint64_t cluster) const;
 
+  void report(const PhaseReport& phases) {
+    for (const auto& source : sources_) source->send(phases);
+  }
   template <class T>
-  void report(const T& message) {
+  void report(T message) {
+    add_networks_to(message.process.networks);
     for (const auto& source : sources_) source->send(message);
   }
 
@@ -49,11 +54,15 @@ class ViewFollower {
     ViewFollower& owner_;
   };
 
+  void add_networks_to(NetworkReport& report);
+  bool repeats_an_earlier_one(const Source& source) const;
+  const Address& address_beside_first_source(const Member& member) const;
   void take(View view);  // if it is newer
   void note_problem(const Source& source, MachineTime now);
   std::unique_ptr<Source> try_another();
   std::optional<uint64_t> shared_domain() const;  // of two sources that are both up
-  void spread_over_domains(MachineTime now);
+  std::vector<Address> better_places() const;
+  void spread_sources(MachineTime now);
 
   Host& host_;
   Hello hello_;
@@ -63,6 +72,7 @@ class ViewFollower {
   View view_;
   bool reminds_ = false;
   std::map<Address, std::string> problems_;  // the latest of each node, since one last answered
+  std::optional<NetworkWatch> networks_;     // from its first report
   std::vector<std::unique_ptr<Source>> sources_;
   std::unique_ptr<Source> candidate_;  // in another domain, while the sources share one
 };

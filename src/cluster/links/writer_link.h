@@ -13,12 +13,12 @@ class WriterLink : public NodeLink {
 
   void maintain(MachineTime now) {
     NodeLink::maintain(now);
-    warm_up(now);
     note_sent(now);
   }
   void put(uint32_t slot, const Entry& entry, bool live, MachineTime now, ArrivalAge age = kNoAge) {
     send_frame(Put{slot, live, entry.header, age}, entry.payload, now);
   }
+  using NodeLink::set_urgency;
   template <class T>
   void send_frame(const T& message, const Bytes& payload, MachineTime now) {
     send(message, payload);
@@ -30,7 +30,6 @@ class WriterLink : public NodeLink {
   Duration unanswered_for(MachineTime now) const { return lag_.waiting(now); }
   Duration extra_lag(MachineTime now) const { return lag(now) - lag_.distance(); }
   bool carries_frames(MachineTime now) const { return last_put_ && now - *last_put_ < 1s; }
-  bool warming_up() const { return warming_up_; }
   bool saving() const { return saving_; }
   bool draining() const { return draining_; }
 
@@ -38,7 +37,6 @@ class WriterLink : public NodeLink {
   void start_afresh() {
     lag_.reset();
     last_put_.reset();
-    warming_up_ = facts().least_round_trip >= kFarPath;
     noted_ = 0;
     saving_ = true;
     draining_ = false;
@@ -51,8 +49,6 @@ class WriterLink : public NodeLink {
   }
 
  private:
-  // A far link is filled with padding as it opens, or a camera's first frames would wait for TCP to speed up.
-  void warm_up(MachineTime now);
   void note_sent(MachineTime now) {
     if (up() && sent() > noted_) lag_.asked(noted_ = sent(), now);
   }
@@ -60,7 +56,6 @@ class WriterLink : public NodeLink {
   Lag lag_;
   std::optional<MachineTime> last_put_;
   uint64_t noted_ = 0;
-  bool warming_up_ = false;
   bool saving_ = true;
   bool draining_ = false;
 };

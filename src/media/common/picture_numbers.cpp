@@ -31,9 +31,13 @@ uint32_t H264Numbering::read_frame_number(BitReader& slice) const {
 }
 
 H264Numbering read_h264_numbering(ByteView sequence_set) {
-  constexpr std::array<uint32_t, 3> kPlainProfiles{66, 77, 88};
   const std::vector<std::byte> body = body_of(Codec::h264, sequence_set);
   BitReader reader(body);
+  return read_h264_numbering(reader);
+}
+
+H264Numbering read_h264_numbering(BitReader& reader) {
+  constexpr std::array<uint32_t, 3> kPlainProfiles{66, 77, 88};
   const uint32_t profile = reader.bits(8);
   skip_codes(reader.skip(16), 1);
   H264Numbering numbering;

@@ -21,5 +21,6 @@ struct H264Numbering {
   uint32_t read_frame_number(BitReader& slice) const;  // from the start of its body
 };
 H264Numbering read_h264_numbering(ByteView sequence_set);
+H264Numbering read_h264_numbering(BitReader& reader);  // of an SPS's body, which it leaves after those fields
 
 }  // namespace framealign::media

@@ -57,24 +57,14 @@ Unit classify(Codec codec, ByteView unit) {
 size_t header_bytes(Codec codec) { return codec == Codec::hevc ? 2 : 1; }
 
 std::optional<int> recovery_point_in(Codec codec, ByteView sei) {
-  const std::vector<std::byte> body = body_of(codec, sei);
-  BitReader reader(body);
-  const auto number = [&] {
-    size_t sum = 0;
-    for (uint32_t byte = 0xff; byte == 0xff; sum += byte) byte = reader.bits(8);
-    return sum;
-  };
-  while (!reader.at_end()) {
-    const size_t type = number();
-    const size_t size = number();
-    if (type == kRecoveryPoint) {
-      const uint32_t code = std::min(reader.exp_golomb(), kMaxRecoveryFrames);
-      // HEVC's count is signed.
-      return static_cast<int>(codec == Codec::hevc ? code % 2 * (code + 1) / 2 : code);
-    }
-    reader.skip(8 * size);
-  }
-  return std::nullopt;
+  std::optional<int> frames;
+  for_each_sei(codec, sei, [&](size_t type, ByteView message) {
+    if (type != kRecoveryPoint || frames) return;
+    const uint32_t code = std::min(BitReader(message).exp_golomb(), kMaxRecoveryFrames);
+    // HEVC's count is signed.
+    frames = static_cast<int>(codec == Codec::hevc ? code % 2 * (code + 1) / 2 : code);
+  });
+  return frames;
 }
 
 }  // namespace
@@ -87,6 +77,22 @@ std::vector<std::byte> body_of(Codec codec, ByteView unit) {
     zeros = byte == std::byte{0} ? zeros + 1 : 0;
   }
   return body;
+}
+
+void for_each_sei(Codec codec, ByteView unit, const std::function<void(size_t type, ByteView message)>& take) {
+  const std::vector<std::byte> body = body_of(codec, unit);
+  size_t at = 0;
+  const auto number = [&] {
+    size_t sum = 0;
+    for (unsigned byte = 0xff; byte == 0xff; sum += byte) byte = byte_at(body, at++);
+    return sum;
+  };
+  while (at < body.size()) {
+    const size_t type = number();
+    const size_t size = number();
+    if (at < body.size()) take(type, ByteView(body).subspan(at, std::min(size, body.size() - at)));
+    at += size;
+  }
 }
 
 void skip_to_hevc_sequence_id(BitReader& reader) {
@@ -128,6 +134,7 @@ PictureHead read_picture_head(Codec codec, ByteView frame) {
     unit = unit.first(unit.size() - rest.size());
     while (!unit.empty() && unit.back() == std::byte{0}) unit = unit.first(unit.size() - 1);
     if (kind == Unit::delimiter) head.sets_at = static_cast<size_t>(unit.data() - frame.data()) + unit.size();
+    if (kind == Unit::sei) head.sei_units.push_back(unit);
     if (kind == Unit::sei && !head.recovers_after) head.recovers_after = recovery_point_in(codec, unit);
     if (kind == Unit::video_set || kind == Unit::sequence_set || kind == Unit::picture_set) {
       head.parameter_sets.push_back(unit);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -14,6 +15,7 @@ namespace framealign::media {
 // The units before a frame's first slice, and that slice's first bits.
 struct PictureHead {
   std::vector<ByteView> parameter_sets;
+  std::vector<ByteView> sei_units;
   size_t sets_at = 0;              // where parameter sets belong: after any delimiter
   std::optional<size_t> slice_at;  // of the first slice's start code
   bool has_top = false;            // that slice starts the picture
@@ -31,6 +33,8 @@ ByteView from_start_code(ByteView bytes);
 void append_unit(std::vector<std::byte>& frame, ByteView unit);
 // After the unit's header, and without the bytes that keep start codes out of it.
 std::vector<std::byte> body_of(Codec codec, ByteView unit);
+// A message that claims more than its unit has is cut short.
+void for_each_sei(Codec codec, ByteView unit, const std::function<void(size_t type, ByteView message)>& take);
 bool is_all_intra_h264(ByteView frame);
 int count_slices(Codec codec, ByteView frame);
 // An open GOP's keyframe (CRA) as one that may follow another stream's pictures (BLA).

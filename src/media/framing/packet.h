@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string_view>
 
 #include "agent/capture/anchor_fit.h"
 #include "media/common/codec.h"
+#include "media/common/sei_times.h"
 
 namespace framealign::media {
 
@@ -16,12 +18,22 @@ inline Duration read_clock(SenderClock clock) {
                                     : std::chrono::steady_clock::now().time_since_epoch();
 }
 
+enum class TimeSource : uint8_t { pts, timecode, misb, rtcp };
+inline constexpr std::array<std::string_view, 4> kTimeSourceNames{"pts", "timecode", "misb", "rtcp"};
+constexpr std::string_view name_of(TimeSource source) { return kTimeSourceNames[static_cast<size_t>(source)]; }
+
 // When the sender says that a frame was captured.
 struct Stamp {
   SenderClock clock = SenderClock::wall;
   Duration reading{};
+<<<<<<< HEAD
   std::string_view fault;       // a literal; if not empty, why the transport alone shows that there is no such time
   std::optional<Moment> exact;  // from a sender in this process, in place of a reading
+=======
+  std::string_view fault;  // a literal; if not empty, why the transport alone shows that there is no such time
+  std::optional<TimeSource> source;  // that gave the reading, or should have
+  Duration counted_for{};            // by the timeline, since the sender last read its clock
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 };
 
 struct Timing {
@@ -36,7 +48,10 @@ struct Timing {
     Timing later = *this;
     later.pts += span;
     later.stamp.reading += span;
+<<<<<<< HEAD
     if (later.stamp.exact) later.stamp.exact->time += span;
+=======
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     return later;
   }
 };
@@ -82,6 +97,7 @@ struct Packet {
   std::optional<FrameRate> stated_rate;  // by the bitstream
   bool after_loss = false;
   bool key = false;
+  SeiTimes sei;
 };
 
 }  // namespace framealign::media

@@ -36,7 +36,9 @@ PictureFramer::PictureFramer(Codec codec, bool trust_habit)
 void PictureFramer::add(const Piece& piece, std::deque<Packet>& out) {
   if (!piece.parameter_sets.empty()) {
     pause(out);  // the picture that is held needs the old ones
-    sets_.learn(read_picture_head(codec_, piece.parameter_sets));
+    const PictureHead head = read_picture_head(codec_, piece.parameter_sets);
+    sets_.learn(head);
+    sei_.read(head);
   }
   std::vector<CutPicture> pictures;
   cutter_.add(piece, pictures);
@@ -77,6 +79,7 @@ void PictureFramer::take(std::vector<CutPicture> pictures, std::deque<Packet>& o
   for (CutPicture& picture : pictures) {
     const PictureHead head = read_picture_head(codec_, picture.bytes);
     sets_.learn(head);
+    const SeiTimes sei = sei_.read(head);
     if (!head.has_top) continue;
     const bool key = is_key(head, picture);
     if (key) sets_.complete(picture.bytes);
@@ -99,7 +102,8 @@ void PictureFramer::take(std::vector<CutPicture> pictures, std::deque<Packet>& o
                                .arrival = picture.arrival,
                                .stated_rate = facts.stated_rate,
                                .after_loss = std::exchange(lost_, false),
-                               .key = key},
+                               .key = key,
+                               .sei = sei},
                     .stamped = picture.timing.has_value(),
                     .restarts_order = head.instant_refresh && (codec_ == Codec::h264 || facts.order_count == 0),
                     .order_count = facts.order_count};

@@ -31,6 +31,7 @@ class PictureFramer {
   PictureCutter cutter_;
   PictureParser parser_;
   ParameterSets sets_;
+  SeiTimeReader sei_{codec_};
   StampFiller filler_;
   std::vector<CutPicture> unproved_;  // since a pause that may have been an outage
   MachineTime middle_of_pause_{};

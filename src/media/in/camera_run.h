@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "apps/client/publisher.h"
+#include "client/publisher.h"
 #include "media/timing/decode_clock.h"
 #include "media/timing/retimer.h"
 

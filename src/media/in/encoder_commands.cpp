@@ -29,6 +29,8 @@ std::string ffmpeg_destination(const Endpoint& from) {
 
 Result<std::string> ffmpeg_command(const IngestOptions& options) {
   const Kind kind = options.input.from.kind;
+  if (options.timing.reads_sei())
+    return failure("ffmpeg writes no times into SEI; the manual's recipes have a command that does");
   if (kind == Kind::rtsp || kind == Kind::rtmp || kind == Kind::sdp) {
     return failure("there is a command only for a pipe, udp://, srt:// or rtp://");
   }
@@ -46,6 +48,7 @@ Result<std::string> ffmpeg_command(const IngestOptions& options) {
 }
 
 Result<std::string> gstreamer_command(const IngestOptions& options) {
+  if (options.timing.reads_sei()) return failure("the manual's recipes have a command that writes times into SEI");
   if (options.input.from.kind != Kind::rtp) return failure("GStreamer can state capture times only over rtp://");
   const FrameRate stated = options.timing.rate.value_or(FrameRate{});
   const uint32_t gop = frames_a_second(stated);
@@ -55,12 +58,13 @@ Result<std::string> gstreamer_command(const IngestOptions& options) {
           : fmt::format("x264enc speed-preset=veryfast bitrate=8000 key-int-max={} ! rtph264pay", gop);
   const Address& to = options.input.from.address;
   return fmt::format(
-      "gst-launch-1.0 rtpbin name=r rtcp-sync-send-time=false ntp-time-source=clock-time \\\n"
+      "gst-launch-1.0 rtpbin name=r rtcp-sync-send-time=false ntp-time-source={} \\\n"
       "  videotestsrc is-live=true ! video/x-raw,format=I420,width=640,height=360,framerate={}/{} ! queue \\\n"
       "  ! {} config-interval=-1 ! r.send_rtp_sink_0 \\\n"
       "  r.send_rtp_src_0 ! udpsink host={} port={} sync=false async=false \\\n"
       "  r.send_rtcp_src_0 ! udpsink host={} port={} sync=false async=false",
-      stated.frames, stated.seconds, encoder, to.host, to.port, to.host, to.port + 1);
+      options.timing.time_from ? "ntp" : "clock-time", stated.frames, stated.seconds, encoder, to.host, to.port,
+      to.host, to.port + 1);
 }
 
 }  // namespace framealign::media

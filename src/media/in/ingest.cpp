@@ -26,8 +26,16 @@ SoundDrift::Ports ports_of(const Endpoint& from) {
 }  // namespace
 
 Result<std::unique_ptr<Ingest>> Ingest::open(IngestOptions options, Publisher& publisher) {
+<<<<<<< HEAD
   options.input.expect_reports = !options.timing.declared_delay;
   options.input.expect_stills = options.input.times_by_arrival = options.timing.declared_delay.has_value();
+=======
+  options.timing.genlocked = options.genlock == Genlock::genlocked;
+  options.input.trust_any_host = options.timing.time_from.has_value();
+  options.input.expect_reports =
+      !options.timing.declared_delay && options.timing.time_from.value_or(TimeSource::rtcp) == TimeSource::rtcp;
+  options.input.expect_stills = options.timing.declared_delay.has_value();
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   auto ingest = std::make_unique<Ingest>(std::move(options), publisher);
   return open_input(ingest->options_.input, *ingest, publisher.host()).map([&](std::unique_ptr<Input>&& input) {
     ingest->input_ = std::move(input);
@@ -189,7 +197,9 @@ void Ingest::advise() {
     remark(fmt::format("{:.4g} frames come a second, but --fps is {:.4g}", 1 / to_seconds(run->camera().rate.period()),
                        1 / to_seconds(stated->period())));
   }
-  if (run->doubt().empty() || options_.timing.declared_delay || std::exchange(advised_, true)) return;
+  if (run->doubt().empty() || options_.timing.declared_delay || options_.timing.time_from ||
+      std::exchange(advised_, true))
+    return;
   if (const auto command = ffmpeg_command(options_)) {
     host_.log(Severity::warning, "this encoder command has the right timestamps:\n" + *command);
   }

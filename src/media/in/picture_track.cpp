@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "media/timing/exposure_picker.h"
 #include "media/timing/sound_timer.h"
 
 namespace framealign::media {
@@ -16,6 +17,7 @@ constexpr int kUsualDepth = 2;
 constexpr Duration kLongGop = 2100ms;
 constexpr Duration kParameterSetsWithin = 12s;  // x264's default GOP is 10 s at 25 fps
 constexpr Duration kKeyframeWithin = 15s;
+<<<<<<< HEAD
 constexpr Duration kPathsDifferBy = 1s;  // at most
 
 // Stamps that read the time of day run on through a restart too.
@@ -25,11 +27,15 @@ bool is_same_encoder(const Packet& earlier, const Packet& later) {
   return later.format == earlier.format && later.stated_rate == earlier.stated_rate &&
          std::chrono::abs(slip) < kPathsDifferBy && !StampReader::reads_time_of_day(later.timing.stamp);
 }
+=======
+constexpr Duration kAskEvery = 200ms;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
 }  // namespace
 
 PictureTrack::PictureTrack(Publisher& publisher, const IngestOptions& options, StampReader& stamps, Remark remark)
     : options_(options),
+      publisher_(publisher),
       host_(publisher.host()),
       stamps_(stamps),
       remark_(std::move(remark)),
@@ -69,7 +75,16 @@ void PictureTrack::note_sound(size_t track) {
   if (retimer_) retimer_->note_sound(track);
 }
 
+void PictureTrack::ask_house_time(MachineTime now) {
+  stamps_.follow(publisher_.house_time());
+  if (now < next_question_) return;
+  next_question_ = now + kAskEvery;
+  const CameraRun* run = outlet_.run();
+  publisher_.ask(run != nullptr ? AskHouseTime{run->camera().rate, now - run->delay()} : AskHouseTime{{0, 1}, now});
+}
+
 Result<> PictureTrack::tend(MachineTime now) {
+  if (options_.timing.time_from) ask_house_time(now);
   if (!framer_ || now - last_piece_ < kPausedAfter) return {};
   if (now - last_heard_ > kLongSilence) return note_silence();
   framer_->pause(framed_);
@@ -84,6 +99,7 @@ Result<> PictureTrack::tend(MachineTime now) {
 Result<> PictureTrack::finish_framing() {
   if (framer_) framer_->finish(framed_);
   framer_.reset();
+<<<<<<< HEAD
   return take_framed();
 }
 
@@ -96,6 +112,14 @@ Result<> PictureTrack::end_of_connection() {
   may_continue_ = false;
   if (retimer_ && !before_reconnection_) before_reconnection_ = last_;
   return sent;
+=======
+  return take_framed().and_then([this] { return end_timeline(); }).map([this] { forget_trusted_clock(); });
+}
+
+// The path or the encoder's delay may differ from now on. But neither an outage nor a restart mends a clock.
+void PictureTrack::forget_trusted_clock() {
+  if (last_clock_watch_ && !last_clock_watch_->is_in_doubt()) last_clock_watch_.reset();
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }
 
 Result<> PictureTrack::note_silence() {
@@ -154,11 +178,17 @@ Result<> PictureTrack::add_frame(Packet picture) {
   if (starts_timeline(picture, jumped, continues)) {
     if (auto ended = end_timeline(); !ended) return ended;
   }
+<<<<<<< HEAD
   if (picture.key) before_reconnection_.reset();
   last_ = {.format = picture.format,
            .timing = picture.timing,
            .arrival = picture.arrival,
            .stated_rate = picture.stated_rate};
+=======
+  if (picture.arrival.time - last_.arrival.time > kPausedAfter) forget_trusted_clock();
+  if (picture.key) remark_on_unused_times(picture);
+  last_ = {.timing = picture.timing, .arrival = picture.arrival, .stated_rate = picture.stated_rate};
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   if (picture.key || jumped) last_key_ = picture.timing.pts;
   if (broken_ && !picture.key && !continues)
     return flush().and_then([&] { return outlet_.send_undecodable(std::move(picture)); });
@@ -184,7 +214,11 @@ void PictureTrack::start_run(const Packet& first, bool continues) {
   if (!retimer_) {
     retimer_.emplace(stamps_, options_.timing, last_rate_);
     stamps_.start_timeline();
+<<<<<<< HEAD
     has_new_rate_ = false;
+=======
+    retimer_->clock_watch() = std::exchange(last_clock_watch_, std::nullopt);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   }
   is_silent_ = false;
   follows_a_still_ = continues;
@@ -192,6 +226,35 @@ void PictureTrack::start_run(const Packet& first, bool continues) {
   // Not every stream states its depth. Of one that does not, the transport's DTS may tell.
   if (depth_ == 0 && first.timing.decode_lead > 0ns) depth_ = kUsualDepth;
   retimer_->start_run(depth_, continues);
+}
+
+void PictureTrack::remark_on_unused_times(const Packet& picture) {
+  const TimingOptions& timing = options_.timing;
+  const auto mention = [&](TimeSource source, std::string_view what) {
+    if (timing.time_from != source)
+      remark_(fmt::format("the stream carries {}, which is not being used; --time-from {} reads it", what,
+                          name_of(source)));
+  };
+  if (picture.sei.misb) mention(TimeSource::misb, "a MISB time");
+  if (picture.sei.timecode) mention(TimeSource::timecode, "a timecode");
+  const Stamp& stamp = picture.timing.stamp;
+  const bool is_read = !timing.time_from && !timing.declared_delay && options_.input.from.on_this_machine &&
+                       stamp.fault != kNoCaptureTimes;
+  if (stamp.source && !is_read && StampReader::reads_time_of_day(stamp)) mention(*stamp.source, "the time of day");
+}
+
+// The outlet takes the trim off afterwards.
+void PictureTrack::pick_exposures(TimedBundle& bundle) {
+  const FrameRate rate = retimer_ ? retimer_->rate() : FrameRate{};
+  const HouseTime house = publisher_.house_time().rate == rate ? publisher_.house_time() : HouseTime{};
+  for (Captured& captured : bundle.times) {
+    const Duration trim = options_.trim.at(captured.time);
+    captured.time -= trim;
+    pick_exposure(captured, house, rate.period());
+    captured.time += trim;
+  }
+  const Captured& first = bundle.times[bundle.ranks.front()];
+  if (tie_) *tie_ = {tie_->pts, first.time, tie_->doubt, tie_->since, first.assumption, first.error};
 }
 
 Result<> PictureTrack::send_timed() {
@@ -203,6 +266,7 @@ Result<> PictureTrack::send_timed() {
         return started;
     }
     tie_ = retimer_->tie();
+    if (options_.timing.labels_pick_exposures()) pick_exposures(*bundle);
     if (auto sent = outlet_.send(std::move(*bundle)); !sent) return sent;
   }
   return {};
@@ -220,6 +284,7 @@ Result<> PictureTrack::end_timeline() {
   if (!retimer_) return {};
   Result<> sent = flush();
   last_rate_ = retimer_->best_rate();
+  last_clock_watch_ = std::move(retimer_->clock_watch());
   retimer_.reset();
   outlet_.end_run();
   return sent;

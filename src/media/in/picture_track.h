@@ -32,6 +32,7 @@ class PictureTrack {
   std::optional<Tie> take_tie() { return std::exchange(tie_, std::nullopt); }  // if it is new
 
  private:
+  void ask_house_time(MachineTime now);
   Result<> take_framed();
   Result<> finish_framing();
   void note_loss_before(const Packet& picture);
@@ -39,11 +40,15 @@ class PictureTrack {
   bool note_step_to(const Packet& picture);
   Result<> add_frame(Packet picture);
   void start_run(const Packet& first, bool continues);
+  void remark_on_unused_times(const Packet& picture);
+  void pick_exposures(TimedBundle& bundle);
   Result<> send_timed();
   Result<> flush();
   Result<> end_timeline();
+  void forget_trusted_clock();
 
   const IngestOptions& options_;
+  Publisher& publisher_;
   Host& host_;
   StampReader& stamps_;
   Remark remark_;
@@ -53,6 +58,8 @@ class PictureTrack {
   std::deque<Packet> framed_;
   std::optional<Retimer> retimer_;
   std::optional<FrameRate> last_rate_;
+  std::optional<EncoderClockWatch> last_clock_watch_;
+  MachineTime next_question_{};
   std::optional<Tie> tie_;
   Packet last_;                                // without its payload
   Duration stamps_behind_{};                   // their arrivals, by more than they have been

@@ -89,6 +89,18 @@ void GapIndex::add_file(std::string_view text, std::span<const Lack> lacks) {
   }
 }
 
+std::vector<GapIndex::Hole> GapIndex::holes_in(std::string_view text, std::string_view camera) {
+  const std::string cell = cell_of(camera);
+  std::vector<Hole> holes;
+  for (size_t end = 0; (end = text.find('\n')) != std::string_view::npos; text.remove_prefix(end + 1)) {
+    const Row row = text.starts_with(cell) ? split(text.substr(0, end)).value_or(Row{}) : Row{};
+    const uint64_t frames = number_in(row.frames).value_or(0);
+    if (row.camera == cell && row.reason == "hole" && frames <= INT32_MAX)
+      holes.push_back({std::string(row.timecode), static_cast<int64_t>(frames)});
+  }
+  return holes;
+}
+
 void GapIndex::add_seqs(const Kind& kind, uint64_t first, uint64_t last, std::string timecode) {
   std::map<uint64_t, Seqs>& stretches = stretches_[kind];
   auto next = stretches.upper_bound(first);

@@ -33,6 +33,12 @@ class GapIndex {
   void note_pictures(const std::string& camera, Range frames);
   std::map<std::string, PictureMap> picture_maps;  // by camera
   // Rows that go again once their frames come are not kept here.
+  struct Hole {
+    std::string timecode;
+    int64_t frames = 0;
+  };
+  static std::vector<Hole> holes_in(std::string_view text, std::string_view camera);  // of a gaps.csv
+
   static std::string row_of(const Lack& lack, std::string_view timecode);
 
   std::string rows() const;

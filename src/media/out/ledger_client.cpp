@@ -41,7 +41,7 @@ std::vector<WatchedCamera> watched_in(const Listing& listing, const std::vector<
     if (is_pattern(name)) continue;
     supplies[name] = Supply::unknown;
     // Nodes do not tell of sound that a key may not watch. Status knows whether there is any.
-    if (const std::string sound = track_name(name, 1); sound_key && !sound_key->may(Action::watch, sound))
+    if (const std::string sound = track_name(name, 1); sound_key && !sound_key->may(Action::watch_the_past, sound))
       supplies[sound] = Supply::forbidden;
   }
   for (const RunKey& key : listing.runs | std::views::keys) supplies[key.camera] = Supply::wanted;
@@ -61,7 +61,9 @@ Result<std::unique_ptr<LedgerClient>> LedgerClient::open(const Selection& select
   auto client = std::make_unique<LedgerClient>();
   client->host_ = std::move(*host);
   const OutputOptions& output = selection.output;
-  auto reader = LedgerReader::open(*client->host_, {output.name, output.nodes, is_replay, output.clock}, [] {});
+  LedgerOptions options{output.name, output.nodes, is_replay, output.clock};
+  if (!is_replay) options.also_follows = {RecordKind::mark, RecordKind::cuts};
+  auto reader = LedgerReader::open(*client->host_, options, [] {});
   if (!reader) return tl::unexpected(reader.error());
   client->reader_ = std::move(*reader);
   client->signals_ = client->host_->watch_signals({SIGINT, SIGTERM},

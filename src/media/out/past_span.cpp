@@ -57,6 +57,13 @@ Result<FrameRate> rate_at(LedgerClient& client, const std::string& camera, Clust
   });
 }
 
+// Only an archive may still know how the time of day ran then.
+ClusterTime look_up(LedgerClient& client, const std::string& camera, WallTime time, ClusterTime now) {
+  const View& view = client.reader().view();
+  if (time < view.day.front().wall) std::ignore = client.list({{camera}, {}, ClusterTime(1ns)});
+  return cluster_time_of(view, time, now).value_or(now);
+}
+
 }  // namespace
 
 Result<std::optional<FrameRate>> rate_of_its_picture(LedgerClient& client, const std::string& track, ClusterTime time) {
@@ -83,13 +90,17 @@ std::string what_exists(LedgerClient& client) {
     cameras.resize(kMostCamerasNamed);
     cameras.back() += fmt::format(" and {} more", others);
   }
-  std::string text = listing.oldest == ClusterTime{} || cameras.empty()
-                         ? "The history has nothing that this key may watch"
-                         : fmt::format("The history goes back to {}, and has {}",
-                                       clock_text(client.reader().view(), std::max(listing.oldest, listing.horizon)),
-                                       fmt::join(cameras, ", "));
+  std::string text =
+      listing.start_of_history() == ClusterTime{} || cameras.empty()
+          ? "The history has nothing that this key may watch"
+          : fmt::format("The history goes back to {}, and has {}",
+                        clock_text(client.reader().view(), listing.start_of_history()), fmt::join(cameras, ", "));
   if (!listing.silent_members.empty())
     text += fmt::format("; there is no answer from {}", fmt::join(listing.silent_members, ", "));
+  if (!listing.silent_archives.empty())
+    text += fmt::format("; there is no answer from the archive of {}", fmt::join(listing.silent_archives, ", "));
+  if (listing.least_delay > 0ns)
+    text += fmt::format("; this key gets frames only after {} s", listing.least_delay / 1s);
   return text;
 }
 
@@ -151,7 +162,7 @@ Result<PastSpan> find_span(LedgerClient& client, const std::string& first_camera
   const View& view = client.reader().view();
   PastSpan span{.now = *client.now()};
   const auto on_cluster = [&](WallTime time) {
-    const ClusterTime past = *cluster_time_of(view, time, span.now);
+    const ClusterTime past = look_up(client, first_camera, time, span.now);
     return past > span.start ? past : *cluster_time_of(view, time);  // an end may be still to come
   };
   std::optional<FrameRate> rate;

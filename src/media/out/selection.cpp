@@ -23,7 +23,8 @@ Result<std::map<std::string, Selection::Place>> Selection::places() const {
     for (size_t track = 1; track < kMaxTracks; ++track) {
       const std::string name = track_name(cameras[index], track);
       // A key that lists its cameras would otherwise be refused tracks that few of them have.
-      if (check_name(name) && (track == 1 || key.may(Action::watch, name))) places.emplace(name, Place{index, track});
+      if (check_name(name) && (track == 1 || key.may(Action::watch_the_past, name)))
+        places.emplace(name, Place{index, track});
     }
   }
   return places;

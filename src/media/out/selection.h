@@ -5,8 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "apps/client/subscriber.h"
+#include "client/subscriber.h"
 #include "media/common/rough_mark.h"
+#include "media/out/served_archive.h"
 
 namespace framealign::media {
 
@@ -21,6 +22,7 @@ struct Selection {
   bool with_sound = true;
   OutputOptions output;  // with its name, nodes and clock
   HostOptions host;
+  std::shared_ptr<ServedArchive> archive;  // if those two lead to one, in place of a cluster
 
   struct Place {
     size_t camera = 0;

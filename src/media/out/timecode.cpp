@@ -1,18 +1,9 @@
 #include "media/out/timecode.h"
 
-#include <algorithm>
-#include <array>
-#include <cmath>
-#include <ctime>
 #include <regex>
 
-extern "C" {
-#include <libavutil/mathematics.h>
-#include <libavutil/rational.h>
-#include <libavutil/timecode.h>
-}
-
 namespace framealign::media {
+<<<<<<< HEAD
 namespace {
 
 constexpr int64_t kNsPerSecond = 1'000'000'000;
@@ -102,6 +93,8 @@ std::string timecode_of(int64_t number, FrameRate frame_rate) {
   std::array<char, AV_TIMECODE_STR_SIZE> text{};
   return av_timecode_make_string(&timecode, text.data(), static_cast<int>(today));
 }
+=======
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
 Result<WallTime> parse_time_of_day(std::string_view text, WallTime now) {
   const std::regex form(R"(([01]?\d|2[0-3]):([0-5]\d):([0-5]\d(\.\d{1,9})?))");
@@ -110,13 +103,7 @@ Result<WallTime> parse_time_of_day(std::string_view text, WallTime now) {
     return failure("'{}' is neither a time of day, such as 20:15:03.5, nor a timecode, such as 20:15:03:30", text);
   }
   const Duration wanted = std::stoi(parts[1]) * 1h + std::stoi(parts[2]) * 1min + from_seconds(std::stod(parts[3]));
-  // The clocks may change in between, and then have one time twice.
-  const auto by_offset_at = [&](WallTime then) {
-    const Duration local = (now.time_since_epoch() + zone_offset_at(then)) % 24h;
-    const WallTime time = now + (wanted - local + 36h) % 24h - 12h;
-    return std::tuple(zone_offset_at(time) != zone_offset_at(then), std::chrono::abs(time - now), time);
-  };
-  return std::get<WallTime>(std::min({by_offset_at(now - 12h), by_offset_at(now), by_offset_at(now + 12h)}));
+  return nearest_local_time(wanted, now);
 }
 
 Result<WallTime> parse_time(std::string_view text, WallTime now, const RateAt& rate_at) {
@@ -126,18 +113,10 @@ Result<WallTime> parse_time(std::string_view text, WallTime now, const RateAt& r
   const WallTime about = *parse_time_of_day(parts.str(1), now);
   return rate_at(about).and_then([&](FrameRate frame_rate) -> Result<WallTime> {
     const FrameRate rate = timecode_rate(frame_rate);
-    const AVTimecode counter = counter_at(rate);
-    const int64_t fps = counter.fps;
-    const int64_t minutes = std::stoi(parts[2]) * 60 + std::stoi(parts[3]);
-    const int64_t second = std::stoi(parts[4]);
-    const int64_t frame = std::stoi(parts[5]);
-    // Drop-frame skips the first numbers of nine minutes in ten.
-    const int64_t skipped = (counter.flags & AV_TIMECODE_FLAG_DROPFRAME) != 0 ? fps / 15 : 0;
-    if (frame >= fps || (second == 0 && minutes % 10 != 0 && frame < skipped))
-      return failure("there is no timecode {} at {:.5g} frames a second", text, 1 / to_seconds(rate.period()));
-    const int64_t today = (minutes * 60 + second) * fps + frame - skipped * (minutes - minutes / 10);
-    const WallTime time = time_of_frame(first_frame_of_day(about, rate) + today, rate);
-    return time_of_frame(frame_number_at(time, frame_rate), frame_rate);
+    const int second = (std::stoi(parts[2]) * 60 + std::stoi(parts[3])) * 60 + std::stoi(parts[4]);
+    const std::optional<WallTime> time = time_of_timecode(second, std::stoi(parts[5]), rate, now);
+    if (!time) return failure("there is no timecode {} at {:.5g} frames a second", text, 1 / to_seconds(rate.period()));
+    return time_of_frame(frame_number_at(*time, frame_rate), frame_rate);
   });
 }
 

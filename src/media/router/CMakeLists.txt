@@ -1,1 +1,1 @@
-framealign_part(media_router fa_media_out)
+framealign_part(media_router fa_media_out fa_media_replay)

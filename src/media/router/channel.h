@@ -4,7 +4,7 @@
 #include <string>
 
 #include "media/out/silence.h"
-#include "media/out/ts_batcher.h"
+#include "media/out/ts/ts_batcher.h"
 #include "media/router/doorkeeper.h"
 #include "media/router/srt_port.h"
 

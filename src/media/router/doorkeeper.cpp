@@ -86,6 +86,7 @@ Result<Doorkeeper::Admission> Doorkeeper::admit(std::string_view stream_id) cons
   const auto route = routes_.find(name);
   const std::string& camera = route == routes_.end() ? name : route->second;
   if (!offers(camera)) return failure("{} is not among this router's cameras and destinations", camera);
+  if (identity.least_delay > 0ns) return failure("{}", identity.why_it_may_not_watch());
   if (!identity.may(Action::watch, camera))
     return failure("the key \"{}\" may not watch {}", identity.key_name, camera);
   return Admission{identity, key, name, passphrase_for(key)};

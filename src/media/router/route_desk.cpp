@@ -18,7 +18,7 @@ class RouteDesk::Caller final : public Link::Handler, public std::enable_shared_
   void on_message(Message& message) override {
     if (greeted_ && message.type == static_cast<uint8_t>(Heartbeat::kType)) return;
     const Result<> taken = std::exchange(greeted_, true)
-                               ? wire::dispatch<RouteRequest, PassphraseRequest>(
+                               ? wire::dispatch<RouteRequest, ChannelRequest, PassphraseRequest>(
                                      message, [this](const auto& request) { return ask(request); })
                                : read_hello(message).map([](const Hello& /*hello*/) {});
     if (!taken) answer<RouteAnswer>(tl::unexpected(taken.error()));
@@ -29,6 +29,20 @@ class RouteDesk::Caller final : public Link::Handler, public std::enable_shared_
     if (std::exchange(asked_, true)) return failure("a link takes one request");
     desk_.handle_(Identity(link_->peer()), request.route, [weak = weak_from_this()](const Result<RouteAnswer>& result) {
       if (const auto self = weak.lock()) self->answer(result);
+    });
+    return {};
+  }
+
+  Result<> ask(const ChannelRequest& request) {
+    if (std::exchange(asked_, true)) return failure("a link takes one request");
+    const Identity& peer = link_->peer();
+    const Identity caller =
+        peer.may(Action::act_as_node) ? Identity{request.key_name, request.key_role, request.key_cameras} : peer;
+    desk_.obey_(caller, request, [weak = weak_from_this()](const OrRefusal<ChannelAnswer>& outcome) {
+      const auto self = weak.lock();
+      if (!self || !self->link_) return;
+      outcome ? wire::send(*self->link_, *outcome) : wire::send(*self->link_, outcome.error());
+      self->link_.reset();
     });
     return {};
   }

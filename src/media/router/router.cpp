@@ -5,13 +5,22 @@
 #include <tuple>
 #include <utility>
 
-#include "media/out/serve.h"
+#include "media/out/ts/serve.h"
 #include "media/router/channel.h"
+<<<<<<< HEAD
 #include "media/router/name_budget.h"
 #include "media/router/route_desk.h"
 #include "media/router/route_file.h"
 #include "media/router/splicer.h"
 #include "playout/ledger/ledger_reader.h"
+=======
+#include "media/router/cut_log.h"
+#include "media/router/replay_mixer.h"
+#include "media/router/route_desk.h"
+#include "media/router/route_file.h"
+#include "media/router/splicer.h"
+#include "time/clock/time_of_day.h"
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
 namespace framealign::media {
 namespace {
@@ -38,10 +47,12 @@ struct Stream {
 
   Splicer splicer;
   std::string first_camera;  // of a destination, as the options last named it
+  std::string pictured;      // the camera of its last picture
   std::multimap<Audience, Channel> channels;
   bool awaits_first_camera = false;  // a reload has named it, and no route has been made since
   std::optional<Request> request;
-  Group inbox;  // its cameras' part of the present group
+  Group inbox;                         // its cameras' part of the present group
+  std::unique_ptr<ReplayMixer> mixer;  // of a destination
 
   bool is_destination() const { return !first_camera.empty(); }
 };
@@ -50,14 +61,16 @@ using Takers = std::map<std::string, std::vector<Stream*>>;  // of each track th
 
 class Router {
  public:
-  Router(const Selection& selection, const RouterOptions& options, const Secret& secret, Feed& feed, RealHost& host)
+  Router(const Selection& selection, const RouterOptions& options, const Secret& secret, Duration output_delay,
+         Feed& feed, RealHost& host)
       : selection_(selection),
         options_(options),
+        output_delay_(output_delay),
         feed_(feed),
         host_(host),
         doorkeeper_(secret, selection.cameras),
         saved_(options.routes_file, host),
-        desk_(host, std::bind_front(&Router::route, this), doorkeeper_),
+        desk_(host, std::bind_front(&Router::route, this), std::bind_front(&Router::obey, this), doorkeeper_),
         upkeep_(host, kUpkeepInterval, [this] { keep_up(); }) {}
 
   Result<> open() {
@@ -75,11 +88,12 @@ class Router {
     for (const Gap& gap : group.gaps) {
       for (Stream* stream : takers_of(*gap.camera)) stream->inbox.gaps.push_back(gap);
     }
-    const int64_t sent_at = SrtSocket::now();
+    group_sent_at_ = SrtSocket::now();
     for (auto& [name, stream] : streams_) {
       stream.inbox.instant = group.instant;
-      play(name, stream, sent_at);
+      play(name, stream);
     }
+    group_sent_at_.reset();
   }
 
  private:
@@ -89,14 +103,37 @@ class Router {
     return found == takers_.end() ? nobody : found->second;
   }
 
-  void play(const std::string& name, Stream& stream, int64_t sent_at) {
+  void send(Stream& stream, const std::string& camera, const Group& frames) {
+    const int64_t sent_at = group_sent_at_ ? *group_sent_at_ : SrtSocket::now();
+    for (auto& [audience, channel] : stream.channels) channel.take(camera, frames, feed_.output().view(), sent_at);
+  }
+
+  std::optional<ClusterTime> air_time() const {
+    const std::optional<ClockReading> now = feed_.output().now();
+    return now ? std::optional(now->estimate - output_delay_) : std::nullopt;
+  }
+
+  std::unique_ptr<ReplayMixer> make_mixer(Stream& stream) {
+    const OutputOptions& output = selection_.output;
+    const LedgerOptions ledger{output.name, output.nodes, true, output.clock};
+    ReplayMixer::Surroundings surroundings{
+        .start_deck = [this, ledger] { return start_deck(host_, selection_.host, ledger); },
+        .air_time = [this] { return air_time(); },
+        .view = [this]() -> const View& { return feed_.output().view(); },
+        .has_readers = [&stream] { return !stream.channels.empty(); },
+        .emit = std::bind_front(&Router::send, this, std::ref(stream))};
+    return std::make_unique<ReplayMixer>(host_, std::move(surroundings));
+  }
+
+  void play(const std::string& name, Stream& stream) {
     const std::string before = stream.splicer.on_air();
     const bool was_blank = !stream.splicer.has_shown_a_picture();
     const auto emit = [&](const std::string& camera, const Group& frames) {
+      if (stream.is_destination()) note_picture(name, stream, camera, frames);
       for (auto& [audience, channel] : stream.channels) {
         if (was_blank && camera != before) channel.start_now();
-        channel.take(camera, frames, feed_.output().view(), sent_at);
       }
+      stream.mixer ? stream.mixer->take_live(camera, frames) : send(stream, camera, frames);
     };
     std::vector<EntryHeader> coming;
     if (!stream.splicer.settled()) coming = feed_.output().frames_in_hand(stream.splicer.wanted());
@@ -112,6 +149,16 @@ class Router {
     host_.log(Severity::info, fmt::format("{} shows {}", name, stream.splicer.on_air()));
     save_route(name, stream);
     tell_doorkeeper();
+  }
+
+  void note_picture(const std::string& name, Stream& stream, const std::string& camera, const Group& frames) {
+    const bool is_replay = stream.mixer && stream.mixer->state().mode != ChannelState::Mode::live;
+    const std::string shown = is_replay ? "" : camera;
+    for (const Frame& frame : frames.to_decode) {
+      if (frame.camera->name != camera || std::exchange(stream.pictured, shown) == shown) continue;
+      cuts_.note(name,
+                 {time_of_day(feed_.output().view(), frame.header.tick, frame.header.era).value_or(WallTime{}), shown});
+    }
   }
 
   void keep_up() {
@@ -161,6 +208,7 @@ class Router {
       names_.allow(splicer.on_air());
       const auto [entry, is_new] = streams_.try_emplace(name, Stream{splicer, first_camera});
       Stream& stream = entry->second;
+      if (is_new) stream.mixer = make_mixer(stream);
       if (std::exchange(stream.first_camera, first_camera) != first_camera) follow_options(name, stream);
       // So that a route which the options have overruled cannot come back with their old camera.
       if (is_new) save_route(name, stream);
@@ -271,24 +319,67 @@ class Router {
     return failure("a router takes {} readers, and {} with one key", kMaxReaders, kMaxReadersPerKey);
   }
 
-  static bool may_route(const Identity& caller, const std::string& name) {
-    return caller.may(Action::administer) || caller.may(Action::watch, name);
+  static bool may_list(const Identity& caller, const std::string& destination, const std::string& camera) {
+    return caller.may(Action::view_status) || may_control(caller, destination) || may_control(caller, camera);
   }
 
-  Result<> check_route(const Identity& caller, const Route& route) const {
-    for (const std::string& name : {route.destination, route.camera}) {
-      if (auto valid = check_name(name); !valid) return valid;
-      if (!may_route(caller, name)) return failure("the key \"{}\" does not cover {}", caller.key_name, name);
+  OrRefusal<> check_route(const Identity& caller, const std::string& destination,
+                          const std::vector<std::string>& cameras) const {
+    using enum Refusal::Kind;
+    std::vector<std::string> names = cameras;
+    names.insert(names.begin(), destination);
+    for (const std::string& name : names) {
+      if (auto valid = check_name(name); !valid) return refusal(invalid, "{}", valid.error());
+      if (!may_control(caller, name))
+        return refusal(forbidden, "the key \"{}\" does not cover {}", caller.key_name, name);
     }
-    if (!routes().contains(route.destination))
-      return failure("{} is not a destination; `framealign route` lists them", route.destination);
-    if (!doorkeeper_.offers(route.camera)) return failure("{} is not among this router's cameras", route.camera);
+    if (!routes().contains(destination))
+      return refusal(unknown, "{} is not a destination; `framealign route` lists them", destination);
+    for (const std::string& camera : cameras) {
+      if (!doorkeeper_.offers(camera)) return refusal(unknown, "{} is not among this router's cameras", camera);
+    }
     return {};
+  }
+
+  // Of one channel, or of all if `only` is empty.
+  OrRefusal<ChannelAnswer> states_for(const Identity& caller, const std::string& only) const {
+    ChannelAnswer answer;
+    for (const auto& [name, camera] : routes()) {
+      if ((!only.empty() && name != only) || !may_list(caller, name, camera)) continue;
+      ChannelState& state = answer.channels.emplace_back(streams_.at(name).mixer->state());
+      std::tie(state.name, state.live_camera) = std::tie(name, camera);
+    }
+    if (only.empty() || !answer.channels.empty()) return answer;
+    return refusal(Refusal::Kind::unknown, "{} is not a destination that this key may see", only);
+  }
+
+  void obey(const Identity& caller, const ChannelRequest& request, const RouteDesk::Report& report) {
+    const auto& [name, order] = std::tie(request.channel, request.order);
+    if (!knows_revocations())
+      return report(refusal(Refusal::Kind::unavailable, "the router has not heard from the cluster"));
+    if (auto valid = order.check(); !valid) return report(refusal(Refusal::Kind::invalid, "{}", valid.error()));
+    if (order.verb == ChannelOrder::Verb::look) return report(states_for(caller, name));
+    if (auto valid = check_route(caller, name, order.cameras()); !valid) return report(tl::unexpected(valid.error()));
+    const auto state = [this, caller, channel = name](const auto& /*done*/) { return states_for(caller, channel); };
+    if (order.verb == ChannelOrder::Verb::route) {
+      return route(caller, {name, order.camera}, [state, report](const Result<RouteAnswer>& routed) {
+        report(routed ? state(routed) : refusal(Refusal::Kind::conflict, "{}", routed.error()));
+      });
+    }
+    Stream& stream = streams_.at(name);
+    stream.mixer->order(order, stream.splicer.on_air(),
+                        [state, report](const OrRefusal<ChannelState>& outcome) { report(outcome.and_then(state)); });
   }
 
   RouteAnswer answer_with(std::vector<Route> routes) const {
     RouteAnswer answer{std::move(routes)};
-    for (const Route& route : answer.routes) answer.rough_ms.push_back(feed_.rough_ms(route.camera));
+    for (const Route& route : answer.routes) {
+      answer.rough_ms.push_back(feed_.rough_ms(route.camera));
+      const auto stream = streams_.find(route.destination);
+      const bool is_replaying = stream != streams_.end() && stream->second.mixer &&
+                                stream->second.mixer->state().mode != ChannelState::Mode::live;
+      answer.replaying.push_back(is_replaying ? 1 : 0);
+    }
     return answer;
   }
 
@@ -297,12 +388,12 @@ class Router {
     if (route.destination.empty() && route.camera.empty()) {
       std::vector<Route> list;
       for (const auto& [name, camera] : routes()) {
-        if (caller.may(Action::view_status) || may_route(caller, name) || may_route(caller, camera))
-          list.push_back({name, camera});
+        if (may_list(caller, name, camera)) list.push_back({name, camera});
       }
       return answer(answer_with(std::move(list)));
     }
-    if (auto valid = check_route(caller, route); !valid) return answer(tl::unexpected(valid.error()));
+    if (auto valid = check_route(caller, route.destination, {route.camera}); !valid)
+      return answer(tl::unexpected(valid.error().reason));
     Stream& stream = streams_.at(route.destination);
     if (stream.request) stream.request->answer(failure("a later route, to {}, has taken its place", route.camera));
     stream.request = {route.camera, host_.now(), std::move(answer)};
@@ -349,14 +440,17 @@ class Router {
 
   const Selection& selection_;
   const RouterOptions& options_;
+  Duration output_delay_;
   Feed& feed_;
   RealHost& host_;
   Doorkeeper doorkeeper_;
   std::atomic<Duration> next_refusal_logged_{};
   RouteFile saved_;
+  CutLog cuts_{host_, {selection_.output.name, selection_.output.nodes}};
   RouteDesk desk_;
   std::unique_ptr<SrtPort> port_;
   TsTimeline timeline_;
+  std::optional<int64_t> group_sent_at_;  // while one is being sent, so that all readers get it together
   std::map<std::string, Stream> streams_;
   std::map<Stream*, std::set<std::string>> needs_;
   Takers takers_;
@@ -375,12 +469,17 @@ Result<> run_router(const Selection& selection, const RouterOptions& options) {
   Selection no_cameras = selection;
   no_cameras.cameras.clear();
   no_cameras.output.importance.clear();
+<<<<<<< HEAD
   const auto feed = live_stream_options(no_cameras, options.at, options.delay).and_then([&](const OutputOptions& live) {
     return Feed::open(no_cameras, live);
   });
+=======
+  const Result<OutputOptions> output = live_stream_options(no_cameras, options.at, options.delay);
+  const auto feed = output.and_then(std::bind_front(Feed::open, no_cameras));
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   if (!feed) return tl::unexpected(feed.error());
 
-  Router router(selection, options, key->secret, **feed, (*feed)->host());
+  Router router(selection, options, key->secret, output->delay, **feed, (*feed)->host());
   if (auto opened = router.open(); !opened) return opened;
   (*feed)->host().log(Severity::info, fmt::format("the router takes readers at {}", options.at.url()));
   while (!(*feed)->stopping()) {

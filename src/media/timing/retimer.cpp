@@ -4,6 +4,8 @@
 #include <array>
 #include <utility>
 
+#include "media/common/frame_numbers.h"
+
 namespace framealign::media {
 namespace {
 
@@ -44,6 +46,9 @@ constexpr std::string_view kFallingBehind =
 constexpr std::string_view kBehindItsPace =
     "the timestamps have fallen behind the camera's pace, so they may be late; if this lasts, restart the encoder; if "
     "a driver stamps each frame at its capture, give --prompt-stamps";
+constexpr std::string_view kOnlyLabelled =
+    "a timecode times a picture only to a frame, which is too rough for a group; if the camera is on the house signal, "
+    "give --genlocked";
 
 // A screen that sends only what changes may begin with a picture now and then, each on one of its stated rate's
 // periods.
@@ -52,6 +57,12 @@ bool begins_quietly(std::optional<Cadence::Reading> reading, std::optional<Frame
   constexpr Duration kShortestUsualPeriod = 8ms;
   return reading && stated && reading->steady && reading->period > std::max(kQuiet, 3 * stated->period()) &&
          stated->period() > kShortestUsualPeriod && is_whole_periods(reading->period, stated->period());
+}
+
+bool is_on_grid(const Stamp& stamp, FrameRate rate) {
+  const WallTime time(stamp.reading);
+  return std::chrono::abs(time_of_frame(frame_number_at(time, rate), rate) - time) <=
+         Duration(1s) / kVideoTicksPerSecond;
 }
 
 // In an open GOP, the frames shown just before a run's first keyframe need the GOP before.
@@ -88,6 +99,7 @@ void Retimer::note_jump() {
   decode_clock_.reset();
   fit_ = ArrivalFit(options_.hidden_drops, options_.rate);
   cadence_ = {};
+  sei_.reset();
   evidence_.skip();
   last_pts_.reset();
   wrong_rate_since_.reset();
@@ -102,6 +114,8 @@ void Retimer::add(Packet picture) {
   if (!rate_) software_stamps_ = !options_.declared_delay || StampReader::reads_time_of_day(timing.stamp);
   if (options_.exact_stamps) software_stamps_ = false;
   if (picture.stated_rate) stated_rate_ = picture.stated_rate;
+  if (options_.time_from == TimeSource::pts)
+    is_on_grid_ = is_on_grid(timing.stamp, rate_.value_or(options_.rate.value_or(stated_rate_.value_or(FrameRate{}))));
   // Only the order of these DTSs matters, so the period need not be known yet.
   if (!decode_clock_) decode_clock_.emplace(depth_, 1ns);
   bundler_.add({.pts = timing.pts, .dts = decode_clock_->next(timing.pts)}, settled_);
@@ -146,12 +160,26 @@ void Retimer::bundle_settled(bool whole) {
     for (size_t turn = 0; turn < size; ++turn) {
       const Packet& picture = bundle.frames[by_rank[turn]];
       const TimelineTime pts = picture.timing.pts;
+      Captured stamp{MachineTime(pts.time_since_epoch())};
+      if (options_.time_from) {
+        stamp = stamps_.read_remote(picture.timing.stamp, *options_.time_from, picture.arrival.time);
+      } else if (!options_.declared_delay) {
+        stamp = stamps_.read(picture, true);
+      }
       unjudged_.push_back({.pts = pts,
+<<<<<<< HEAD
                            .stamp = options_.declared_delay ? Captured{MachineTime(pts.time_since_epoch())}
                                                             : stamps_.read(picture, true),
                            .arrival = whole ? std::optional(bundle.frames[turn].arrival.at_machine()) : std::nullopt});
       const Captured& stamp = unjudged_.back().stamp;
       cadence_.add(pts, stamp.doubt.empty() ? std::optional(stamp.time) : std::nullopt);
+=======
+                           .stamp = stamp,
+                           .arrival = whole ? std::optional(bundle.frames[turn].arrival.at_machine()) : std::nullopt,
+                           .came = (whole ? bundle.frames[turn] : picture).arrival,
+                           .sei = picture.sei});
+      cadence_.add(pts);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     }
   }
 }
@@ -187,7 +215,11 @@ bool Retimer::find_rate(bool must) {
   const FrameRate rate = begins_quietly(reading, stated) ? stated.value_or(measured) : measured;
   ClockEvidence evidence;
   for (const Turn& turn : unjudged_) evidence.add(turn.pts, measured.period());
+<<<<<<< HEAD
   const bool needs_evidence = !options_.declared_delay && !options_.exact_stamps && clock_ == SenderClock::wall;
+=======
+  const bool needs_evidence = !options_.declared_delay && may_count_frames();
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   // An encoder that is starting can look steady at some other rate for a moment.
   const bool as_stated = rate == options_.rate || rate == stated_rate_ || rate == last_measured_;
   const bool may_be_starting = (software_stamps_ || options_.exact_stamps) && !as_stated;
@@ -199,7 +231,20 @@ bool Retimer::find_rate(bool must) {
   return true;
 }
 
+void Retimer::stamp_by_sei() {
+  const TimeSource source = options_.time_from.value_or(TimeSource::misb);
+  const WallTime now = stamps_.rough_time_of_day_at(last_arrival_);
+  if (!sei_) {
+    // The first pictures count back from a later one's time.
+    sei_.emplace(source, rate());
+    for (const Turn& turn : unjudged_) sei_->add(turn.pts, turn.sei, now);
+  }
+  for (Turn& turn : unjudged_)
+    turn.stamp = stamps_.read_remote(sei_->add(turn.pts, turn.sei, now), source, turn.came.time);
+}
+
 void Retimer::judge_turns() {
+  if (options_.reads_sei()) stamp_by_sei();
   for (; !unjudged_.empty(); unjudged_.pop_front()) {
     Turn& turn = unjudged_.front();
     follow_cadence(turn);
@@ -303,7 +348,8 @@ void Retimer::pass_smoothed() {
     // Stamps that count would fail other tests too, but that is not what is wrong with them.
     const std::string_view fault = timeline_fault();
     if (!fault.empty() && turn.stamp.doubt.empty()) time.doubt = fault;
-    if (!options_.prompt_stamps) count_lateness(time, turn);
+    if (!options_.prompt_stamps && options_.time_from != TimeSource::timecode) count_lateness(time, turn);
+    if (options_.time_from) judge_encoders_clock(time, turn);
     times_.push_back(time);
   }
   for (; !fitted_.empty(); fitted_.pop_front()) {
@@ -319,11 +365,29 @@ void Retimer::count_lateness(Captured& time, const Turn& turn) {
   time.widen_to(lateness_.add(time.time), kBehindItsPace);
 }
 
+void Retimer::judge_encoders_clock(Captured& time, const Turn& turn) {
+  // A label may be rounded either way, and a free-running camera's slips as it drifts.
+  const Duration rounding = options_.time_from == TimeSource::timecode ? rate().period() : 0ns;
+  const Duration error = options_.clock_error + (options_.genlocked ? 0ns : rounding);
+  if (!clock_watch_) clock_watch_.emplace(error, rounding);
+  const std::string_view earlier_doubt = time.doubt;
+  clock_watch_->judge(time, turn.came, turn.arrival.has_value(), reading_.period);
+  clock_fault_ = time.doubt == earlier_doubt ? turn.stamp.doubt : time.doubt;
+  time.widen_to(time.error + error, error > options_.clock_error ? kOnlyLabelled : kRoughEncoderClock);
+}
+
+// Hardware may rightly count its frames, and the watch on its clock finds any drift. But stamps that lie on a grid may
+// have been rounded to it.
+bool Retimer::may_count_frames() const {
+  if (!options_.time_from) return clock_ == SenderClock::wall;
+  return is_on_grid_ && !options_.genlocked && !options_.prompt_stamps;
+}
+
 std::string_view Retimer::timeline_fault() const {
   if (!reading_.steady) return kUnsteady;
   // A live GStreamer source may expose exactly by its pipeline's clock. No camera does so by the time of day.
-  if (!evidence_.found() && clock_ == SenderClock::wall) return kCounted;
-  if (!evidence_.found() && ages_.falling_behind()) return kFallingBehind;
+  if (!evidence_.found() && may_count_frames()) return kCounted;
+  if (!evidence_.found() && !options_.time_from && ages_.falling_behind()) return kFallingBehind;
   const Duration stated = options_.rate ? options_.rate->period() : reading_.period;
   const Duration nearest = stated * std::max<int64_t>(nearest_periods(reading_.period, stated), 1);
   const bool slower = reading_.period > stated && std::chrono::abs(reading_.period - nearest) > nearest / kSameRate;
@@ -339,9 +403,10 @@ std::optional<TimedBundle> Retimer::take() {
   const Captured& time = bundle.times[bundle.ranks.front()];
   const Packet& picture = bundle.frames.front();
   const MachineTime since = since_.value_or(MachineTime::max());
+  const std::string_view fault = clock_fault_.empty() ? timeline_fault() : clock_fault_;
   tie_ = {picture.timing.pts,
           time.time,
-          options_.declared_delay ? time.doubt : timeline_fault(),
+          options_.declared_delay ? time.doubt : fault,
           picture.arrival.time >= since ? since : tie_.value_or(Tie{}).since,
           time.assumption,
           time.error};

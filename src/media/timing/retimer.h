@@ -9,7 +9,9 @@
 #include "media/timing/cadence.h"
 #include "media/timing/clock_evidence.h"
 #include "media/timing/decode_clock.h"
+#include "media/timing/encoder_clock_watch.h"
 #include "media/timing/lateness_watch.h"
+#include "media/timing/sei_stamper.h"
 #include "media/timing/stamp_reader.h"
 
 namespace framealign::media {
@@ -29,7 +31,16 @@ struct TimingOptions {
   // because stamps that become late look the same. Turn it on where a driver stamps each frame at its capture.
   // See journal/what-ingest-cannot-decide.md.
   bool prompt_stamps = false;
+<<<<<<< HEAD
   bool exact_stamps = false;  // each is its frame's capture time, as in framealignsink, so they are not judged
+=======
+  std::optional<TimeSource> time_from;  // an encoder's own clock, on whatever host
+  Duration clock_error{};               // of that clock
+  bool genlocked = false;
+
+  bool reads_sei() const { return time_from == TimeSource::timecode || time_from == TimeSource::misb; }
+  bool labels_pick_exposures() const { return time_from == TimeSource::timecode && genlocked; }
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 };
 
 // Frames in decode order, and their capture times in capture order.
@@ -61,6 +72,8 @@ class Retimer {
   // Before the first picture, and after a loss. One that `continues` has lost nothing.
   void start_run(int reorder_depth, bool continues = false);
   void note_jump();  // the stamps that follow have nothing to do with the last
+  // An encoder whose stamps have jumped with no pause has kept its clock.
+  std::optional<EncoderClockWatch>& clock_watch() { return clock_watch_; }
   void note_sound(size_t track) { sound_tracks_ = std::max(sound_tracks_, track); }
   void add(Packet picture);
   void pause(Duration so_far);  // no picture has come for so long
@@ -82,6 +95,8 @@ class Retimer {
     Captured stamp;
     std::optional<MachineTime> arrival;
     bool stamps_jumped = false;
+    Arrival came;  // even where `arrival` is not known
+    SeiTimes sei;
   };
 
   Bundler new_bundler() const;
@@ -90,12 +105,15 @@ class Retimer {
   bool bears_out_given_rate() const;
   void set_rate(FrameRate rate);
   void judge_turns();
+  void stamp_by_sei();
   void follow_cadence(const Turn& turn);
   Duration period_after(Duration measured) const;
   bool is_rate_stated() const { return rate_ == options_.rate || rate_ == stated_rate_; }
   bool contradicts_rate(const Cadence::Reading& reading) const;
   void pass_smoothed();
   void count_lateness(Captured& time, const Turn& turn);
+  void judge_encoders_clock(Captured& time, const Turn& turn);
+  bool may_count_frames() const;
   std::string_view timeline_fault() const;
 
   StampReader& stamps_;
@@ -129,6 +147,10 @@ class Retimer {
   std::optional<FrameRate> other_form_;  // of the rate, once the stamps have proved it
   ClockEvidence evidence_;
   AgeWatch ages_;
+  std::optional<SeiStamper> sei_;
+  std::optional<EncoderClockWatch> clock_watch_;
+  std::string_view clock_fault_;
+  bool is_on_grid_ = false;  // the last stamp is a whole number of periods since 1970
 
   std::deque<Turn> unjudged_;
   std::optional<StampSmoother> smoother_;

@@ -45,10 +45,19 @@ void SoundTimer::add(size_t track_number, Packet frame, bool alone) {
   if (jumped || (track.last && may_have_restarted(*track.last, frame))) track.drift = {};
   track.last = {.timing = frame.timing, .arrival = frame.arrival};
   track.held = track.reservoir.add(frame);
-  const Captured time = options_.declared_delay ? Captured{} : stamps_.read(frame, false);
+  const Captured time = read_stamp(frame);
   track.waiting.push_back({{track_number, std::move(frame), time}, alone, track.since});
-  if (!options_.declared_delay) watch_drift(track);
-  if (alone && leader_.value_or(track_number) == track_number) lead(track.waiting.back(), jumped);
+  if (!goes_by_tie()) watch_drift(track);
+  if (alone && !options_.reads_sei() && leader_.value_or(track_number) == track_number)
+    lead(track.waiting.back(), jumped);
+}
+
+Captured SoundTimer::read_stamp(const Packet& frame) {
+  if (goes_by_tie()) return {};
+  if (!options_.time_from) return stamps_.read(frame, false);
+  Captured time = stamps_.read_remote(frame.timing.stamp, *options_.time_from, frame.arrival.time);
+  time.widen_to(time.error + options_.clock_error, kRoughEncoderClock);
+  return time;
 }
 
 void SoundTimer::follow(const Tie& pictures) {
@@ -59,6 +68,7 @@ void SoundTimer::follow(const Tie& pictures) {
   if (!std::exchange(leader_, std::nullopt)) return;
   fit_ = ArrivalFit(options_.hidden_drops);
   fitting_.clear();
+  clock_watch_ = EncoderClockWatch(options_.clock_error);
 }
 
 void SoundTimer::note_picture(TimelineTime dts, MachineTime arrival, SoundDrift::Ports ports) {
@@ -96,6 +106,10 @@ void SoundTimer::lead(const Waiting& frame, bool jumped) {
   }
   tie_ = tie;
   tie_->doubt = tracks_[*leader_].drift.has_fallen_behind() ? kFallingBehind : "";
+  if (!options_.time_from) return;
+  Captured time{frame.timed.time.time};
+  clock_watch_.judge(time, packet.arrival, true, packet.stated_rate.value_or(FrameRate{}).period());
+  if (!time.doubt.empty()) tie_->doubt = time.doubt;
 }
 
 // The declared delay is the picture's. In a still, a muxer may hold the sound for seconds longer, so its arrivals show
@@ -122,19 +136,20 @@ bool SoundTimer::has_verdict(const Waiting& frame, MachineTime now) const {
   if (!tie_) return false;
   // The picture's stamps may be about to jump too, but a small step is no jump to them.
   if (tie_->since + kTracksJumpWithin < frame.since && now < frame.since + kTracksJumpWithin) return false;
-  if (!options_.declared_delay || tie_->pts >= packet.timing.pts) return true;
+  if (!goes_by_tie() || tie_->pts >= packet.timing.pts) return true;
   // Pictures that wait for a keyframe must not hold up the sound.
-  return !frame.alone && tie_->doubt.empty() && now > packet.arrival.time + kWaitForPictures;
+  return (!frame.alone || options_.reads_sei()) && tie_->doubt.empty() && now > packet.arrival.time + kWaitForPictures;
 }
 
 Captured SoundTimer::time_of(const Waiting& frame, Track& track) const {
   const Packet& packet = frame.timed.frame;
   Captured time = frame.timed.time;
-  if (options_.declared_delay) {
+  if (goes_by_tie()) {
     if (!tie_) return {.doubt = kNoPictureYet};
+    if (options_.reads_sei() && tie_->time == MachineTime{} && !tie_->doubt.empty()) return {.doubt = tie_->doubt};
     time.time = tie_->time + (packet.timing.pts - tie_->pts);
     time.error = tie_->error;
-    const Duration beyond_declared = packet.arrival.at_machine() - time.time - *options_.declared_delay;
+    const Duration beyond_declared = packet.arrival.at_machine() - time.time - options_.declared_delay.value_or(0ns);
     const bool follows_last = track.last_placed && std::chrono::abs(time.time - *track.last_placed) < kJump;
     if ((std::chrono::abs(beyond_declared) > kMostMuxing && !follows_last) || time.time > packet.arrival.time + kJump)
       return {.doubt = kNoTie};
@@ -142,9 +157,11 @@ Captured SoundTimer::time_of(const Waiting& frame, Track& track) const {
     if (packet.timing.tie_is_guessed) time.doubt = kGuessedTie;
   }
   if (time.doubt.empty()) time.doubt = tie_ ? tie_->doubt : kNoPictureYet;
+  if (options_.time_from && !time.doubt.empty()) time.time = {};  // a wrong clock is no guide
   // Its stamps count samples, and a muxer that holds it for another track hides their drift.
   const bool is_checked = frame.alone && !has_pictures_ && (!options_.declared_delay || frame.timed.track == leader_);
-  if (tie_) time.assumption = is_checked || options_.locked_sound ? tie_->assumption : kKeepsTime;
+  if (tie_ && time.assumption.empty())
+    time.assumption = is_checked || options_.locked_sound ? tie_->assumption : kKeepsTime;
   return time;
 }
 

@@ -42,6 +42,8 @@ class SoundTimer {
     SoundDrift drift;
   };
 
+  Captured read_stamp(const Packet& frame);
+  bool goes_by_tie() const { return options_.declared_delay || options_.reads_sei(); }  // it has no stamps of its own
   void watch_drift(Track& track);
   void lead(const Waiting& frame, bool jumped);
   void take_fitted();
@@ -58,6 +60,7 @@ class SoundTimer {
   std::optional<Duration> held_for_;  // by the muxer, in this still
 
   std::optional<size_t> leader_;
+  EncoderClockWatch clock_watch_{options_.clock_error};  // while there is no picture
   ArrivalFit fit_{options_.hidden_drops};
   std::deque<Tie> fitting_;
   std::deque<Captured> fitted_;

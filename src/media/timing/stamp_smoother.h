@@ -20,6 +20,11 @@ struct Captured {
   void widen_to(Duration least, std::string_view why);
 };
 
+inline constexpr std::string_view kRoughEncoderClock =
+    "the encoder's clock is not known closely enough for a group, which allows 3 ms with --clock-error-ms and all "
+    "drift "
+    "since the stream last gave its time";
+
 // Takes the scheduling delay out of the stamps of a camera with a fixed rate. A stamp can be late but never early, so a
 // frame was captured at its stamp or a period after the frame before it, whichever is sooner.
 //

@@ -34,8 +34,9 @@ class DatagramInput final : public Input {
     if (!at) return tl::unexpected(at.error());
     const bool has_reports = options_.from.kind != Endpoint::Kind::udp;
     if (has_reports && at->address.port == UINT16_MAX) return failure("{}", kNoPortForReports);
-    if (!at->on_this_machine && options_.from.on_this_machine && options_.expect_reports) {
-      return failure("{} is beyond loopback, so its stream needs --declared-delay-ms", at->address.text());
+    if (!at->on_this_machine && options_.from.on_this_machine && options_.expect_reports && !options_.trust_any_host) {
+      return failure("{} is beyond loopback, so its stream needs --declared-delay-ms or --time-from",
+                     at->address.text());
     }
     RtpStream& stream =
         streams_.emplace_back(RtpStream::Options{.track = streams_.size() + (with_pictures ? 0 : 1),

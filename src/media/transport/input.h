@@ -15,7 +15,8 @@ inline constexpr Duration kInputPollInterval = 50ms;
 inline constexpr Duration kLongSilence = 10s;
 inline constexpr Duration kReconnectInterval = 250ms;
 inline constexpr std::string_view kNoCaptureTimes =
-    "RTSP and RTMP cannot show when a frame was captured; declare the encoder's delay with --declared-delay-ms";
+    "RTSP and RTMP cannot show when a frame was captured; declare the encoder's delay with --declared-delay-ms, or "
+    "read its clock with --time-from";
 
 // Takes what an input finds.
 class PieceSink {
@@ -32,11 +33,19 @@ class PieceSink {
 
 struct InputOptions {
   Endpoint from;
+<<<<<<< HEAD
   std::optional<int> program;  // of an MPEG-TS; otherwise the first
   Codec codec = Codec::h264;   // of RTP with no SDP, until its packets show otherwise
   bool expect_reports = true;  // RTP then waits a few seconds for its first sender report
   bool expect_stills = false;  // silence then ends no stream whose transport would tell of its end
   bool times_by_arrival = false;
+=======
+  std::optional<int> program;   // of an MPEG-TS; otherwise the first
+  Codec codec = Codec::h264;    // of RTP with no SDP, until its packets show otherwise
+  bool expect_reports = true;   // RTP then waits a few seconds for its first sender report
+  bool trust_any_host = false;  // the user vouches for the sender's clock
+  bool expect_stills = false;   // silence then ends no stream whose transport would tell of its end
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 };
 
 // A stock encoder's stream. It outlasts the encoder's restarts, unless it is standard input or a file.

@@ -19,7 +19,8 @@ constexpr int kMostUnreadablePackets = 32;
 constexpr Duration kMostSlew = 20us;  // for each packet
 constexpr Duration kMostToSlew = 40ms;
 constexpr std::string_view kNoReports =
-    "no RTCP sender reports come on the next port up; send them there, or declare the encoder's delay";
+    "no RTCP sender reports come on the next port up, or in the RTSP session; send them there, or declare the "
+    "encoder's delay";
 
 // GStreamer can put its pipeline's clock in the NTP fields. Anything else is a time of day, which wraps in 2036.
 Stamp stamp_of(uint32_t ntp_seconds, Duration fraction) {
@@ -207,18 +208,24 @@ bool RtpStream::open_depacketiser(const RtpHeader& header) {
 
 Timing RtpStream::timing_of(uint32_t ticks, MachineTime arrival) {
   Source& source = *source_;
-  Timing timing{.stamp = {.fault = kNoReports}};
+  Timing timing{.stamp = {.fault = kNoReports, .source = TimeSource::rtcp}};
   if (!source.counter) return timing;
   timing.pts = source.counter->unwrap(ticks);
   if (source.zero_arrived == MachineTime{}) source.zero_arrived = arrival - timing.pts.time_since_epoch();
   if (report_ && reported()) {
-    timing.stamp = report_->stamp;
-    timing.stamp.reading += source.counter->between(report_->ticks, ticks);
+    const Duration since = source.counter->between(report_->ticks, ticks);
+    timing.stamp = {report_->stamp.clock, report_->stamp.reading + since, "", TimeSource::rtcp,
+                    std::chrono::abs(since)};
     source.zero_read = timing.stamp.reading - timing.pts.time_since_epoch();
     source.reports_read = reports_;
   }
+<<<<<<< HEAD
   if (!options_.fault.empty()) timing.stamp = {.fault = options_.fault};
   tie_to_leader(timing);
+=======
+  if (!options_.fault.empty()) timing.stamp.fault = options_.fault;
+  timing.pts += offset_from_leader();
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   return timing;
 }
 

@@ -26,7 +26,11 @@ bool has_packets(RtspCall& call) {
 class RtspInput final : public Input {
  public:
   RtspInput(const InputOptions& options, PieceSink& sink, Host& host)
-      : from_(options.from), sink_(sink), host_(host), transport_stream_(options.program, sink, host) {}
+      : from_(options.from),
+        reads_reports_(options.expect_reports && options.trust_any_host),
+        sink_(sink),
+        host_(host),
+        transport_stream_(options.program, sink, host) {}
 
   Result<> run(const KeepWaiting& keep_waiting) override {
     transport_stream_.run([&] {
@@ -117,16 +121,21 @@ class RtspInput final : public Input {
       if (!channel) sink_.remark("the camera refused a track of its sound, so that is left out");
       streams_.emplace_back(RtpStream::Options{.track = streams_.size() + (with_pictures ? 0 : 1),
                                                .description = medium.description,
-                                               .expect_reports = false,
+                                               .expect_reports = reads_reports_,
                                                .leader = streams_.empty() ? nullptr : &streams_.front(),
                                                .with_pictures = with_pictures && !medium.is_picture,
+<<<<<<< HEAD
                                                .fault = kNoCaptureTimes,
                                                .counter = streams_.empty() ? last_counter_ : std::nullopt},
+=======
+                                               .fault = reads_reports_ ? "" : kNoCaptureTimes},
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
                             sink_, transport_stream_);
     }
   }
 
   Endpoint from_;
+  bool reads_reports_;
   PieceSink& sink_;
   Host& host_;
   TsReader transport_stream_;

@@ -204,7 +204,9 @@ Timing TsReader::timing_of(const AVPacket& packet, const TsCleaner::PesNotes& no
       second + counter_.between(static_cast<uint64_t>(second.count()) * kVideoTicksPerSecond, pts);
   return {.pts = counter_.unwrap(pts),
           .decode_lead = counter_.between(dts, pts),
-          .stamp = {.reading = time_of_day, .fault = notes.arrival.time < mux_delay_until_ ? kMuxDelay : ""},
+          .stamp = {.reading = time_of_day,
+                    .fault = notes.arrival.time < mux_delay_until_ ? kMuxDelay : "",
+                    .source = TimeSource::pts},
           .has_dts = true};
 }
 

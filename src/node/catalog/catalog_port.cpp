@@ -2,7 +2,12 @@
 
 #include <algorithm>
 
+<<<<<<< HEAD
 #include "node/catalog/manifest_rights.h"
+=======
+#include "base/wire/marks.h"
+#include "base/wire/router_cuts.h"
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
 namespace framealign {
 namespace {
@@ -36,6 +41,26 @@ void bind_to_key(CatalogRecord& record, const Identity& author, const Catalog& c
   });
   if (std::exchange(manifest->key_cameras, author.cameras) != author.cameras || strangers > 0)
     record = make_record(record.key, record.version, *manifest);
+}
+
+// One that is left with no camera looks deleted.
+void restrict_mark(CatalogRecord& record, const Catalog::CameraFilter& is_allowed) {
+  std::optional<Mark> mark = body_of<Mark>(record);
+  if (!mark || std::erase_if(mark->cameras, std::not_fn(is_allowed)) == 0) return;
+  record = make_record(record.key, record.version, *mark);
+  if (mark->cameras.empty()) record.body.clear();
+}
+
+// A cut tells of the live show, so a key with a delay hears of none.
+void restrict_cuts(CatalogRecord& record, const Identity& peer) {
+  if (peer.may(Action::view_status)) return;
+  RouterCuts told = body_of<RouterCuts>(record).value_or(RouterCuts{});
+  for (RouterCuts::Cut& cut : told.cuts) {
+    if (!peer.may(Action::watch, cut.camera)) cut.camera.clear();
+  }
+  told.cuts.erase(std::ranges::unique(told.cuts, {}, &RouterCuts::Cut::camera).begin(), told.cuts.end());
+  if (told.cuts.size() == 1 && told.cuts.front().camera.empty()) told = {};
+  record = make_record(record.key, record.version, told);
 }
 
 }  // namespace
@@ -119,9 +144,10 @@ Result<> CatalogPort::take(const Watermark& watermark) {
 Result<> CatalogPort::handle(const FollowCatalog& request) {
   const Identity& peer = link_.peer();
   const bool only_sources = !request.as_node && std::ranges::all_of(request.kinds, [](RecordKind kind) {
-    return kind == RecordKind::manifest || kind == RecordKind::source_closure;
+    return kind == RecordKind::manifest || kind == RecordKind::source_closure || kind == RecordKind::archive ||
+           kind == RecordKind::cuts || kind == Mark::kKind;
   });
-  if (!peer.may(Action::view_status) && !(only_sources && peer.may(Action::watch)))
+  if (!peer.may(Action::view_status) && !(only_sources && peer.may(Action::watch_the_past)))
     return failure("this key may not follow that part of the catalog");
   request_ = request;
   send_news();
@@ -157,13 +183,21 @@ void CatalogPort::confirm_records() {
 }
 
 bool CatalogPort::may_see(const std::string& camera) const {
-  return link_.peer().may(Action::view_status) || link_.peer().may(Action::watch, camera);
+  return link_.peer().may(Action::view_status) || link_.peer().may(Action::watch_the_past, camera);
 }
 
 CatalogRecord CatalogPort::visible_part_of(const CatalogRecord& record) const {
   CatalogRecord visible = record;
+<<<<<<< HEAD
   if (record.key.kind == RecordKind::manifest && !link_.peer().may(Action::act_as_node))
     restrict_manifest(visible, std::bind_front(&CatalogPort::may_see, this), /*keeps_secret=*/false);
+=======
+  if (record.key.kind == RecordKind::manifest && !link_.peer().may(Action::view_status))
+    restrict_manifest(visible, std::bind_front(&CatalogPort::may_see, this));
+  if (record.key.kind == Mark::kKind) restrict_mark(visible, std::bind_front(&CatalogPort::may_see, this));
+  if (record.key.kind == Mark::kKind && link_.peer().least_delay > 0ns) visible.body.clear();  // its name is news
+  if (record.key.kind == RecordKind::cuts) restrict_cuts(visible, link_.peer());
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   return visible;
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/lane/outbound_stream.h"
+
 namespace framealign {
 namespace {
 
@@ -17,6 +19,8 @@ Duration time_at(double pace, size_t bytes) {
 }  // namespace
 
 void LinkMeter::note_sent(size_t bytes, MachineTime now) {
+  // A byte that is unsent and was not counted would pass for the end of an earlier message, however long ago that left.
+  if (facts_.carrier == LinkFacts::Carrier::lane) bytes += lane::Envelope::kBytes - kEnvelopeBytes;
   if (undelivered_.empty() || now - undelivered_.back().time > kResolution) undelivered_.push_back({now});
   undelivered_.back().bytes = sent_ += bytes;
   if (pace_ > 0) paced_until_ = std::max(paced_until_, now) + time_at(pace_, bytes);

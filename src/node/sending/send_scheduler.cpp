@@ -33,10 +33,11 @@ constexpr Duration kEasingTime = 10s;
 
 constexpr Duration kQueued = 30ms;
 static_assert(kQueued > WireEstimate::kReviewInterval, "links that are queued were busy ever since the last review");
+constexpr Duration kNoQueue = 5ms;
+constexpr double kRateOfFrames = 100e3;  // bytes a second
+constexpr double kAmpleRoom = 1.5;
 constexpr Duration kMeasuredLately = 250ms;
 constexpr double kLittleToGiveWay = 0.1;
-
-constexpr Duration kLongestWaitForTurn = 150ms;  // well under the wait for which an output sheds
 
 bool is_far(const LinkMeter& meter) { return meter.facts().least_round_trip >= kFarPath; }
 
@@ -49,7 +50,18 @@ WireEstimate::NearLinks as_near_link(const LinkMeter& meter) {
   return meter.whole_wait() > WireEstimate::kCommonQueue || meter.queue_time() > kQueued ? queued : clear;
 }
 
+<<<<<<< HEAD
 void add_link(WireEstimate::Share& share, const LinkMeter& meter, bool outranked, double widest_clear) {
+=======
+// What the wire carries at least, if this is a lane whose trains meet no queue.
+double room_shown_by(const LinkMeter& meter) {
+  const LinkFacts& path = meter.facts();
+  const bool is_clear = path.round_trip < path.least_round_trip + kNoQueue && meter.rate() > kRateOfFrames;
+  return is_clear ? path.train_rate : 0;
+}
+
+void add_link(WireEstimate::Share& share, const LinkMeter& meter, bool outranked) {
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   share.all += meter.rate();
   // A full wire would hold up any other link that is about as wide.
   const bool is_singled_out = widest_clear > meter.rate() / 2;
@@ -86,6 +98,11 @@ SendScheduler::Flow::~Flow() {
   std::ranges::replace(scheduler_.serving_, this, nullptr);
 }
 
+void SendScheduler::Flow::lead_to(const std::string& machine) {
+  std::erase_if(scheduler_.machines_, [](const auto& each) { return each.second.use_count() == 1; });
+  machine_ = scheduler_.machines_.try_emplace(machine, machine_).first->second;
+}
+
 bool SendScheduler::Flow::gives_way() const {
   return precedence_ < scheduler_.never_limited_ && scheduler_.wire_is_full(meter_.measured_at());
 }
@@ -96,7 +113,8 @@ size_t SendScheduler::Flow::window() const {
   };
   if (gives_way()) return bytes_in(kYieldingWindow, meter_.rate());
   if (meter_.pace() > 0) return bytes_in(kPacedWindow, meter_.pace());
-  const size_t bytes = bytes_in(is_live(precedence_) ? kLiveWindow : kOtherWindow, meter_.rate());
+  const size_t bytes = std::max(bytes_in(is_live(precedence_) ? kLiveWindow : kOtherWindow, meter_.rate()),
+                                std::min(bytes_in(2 * kPollInterval, meter_.facts().train_rate), kLeastWindow * 4));
   // On a small link, the least window would hold a shed camera's frames in everyone's way for most of a second.
   if (is_live(precedence_) && meter_.whole_wait() > kSlowLink + meter_.facts().least_round_trip) return bytes;
   // Finding out in steps how much a link takes would use up all the time that a burst of keyframes has.
@@ -121,8 +139,7 @@ void SendScheduler::Flow::measure_afresh(MachineTime now) {
   unsent_ = meter_.facts().unsent_bytes;
 }
 
-bool SendScheduler::Flow::may_send(Precedence precedence, MachineTime now, std::optional<Wait> frame) {
-  if (frame && precedence >= scheduler_.never_limited_) waiting_since_ = now - frame->so_far;
+bool SendScheduler::Flow::may_send(Precedence precedence, MachineTime now) {
   precedence_ = precedence_of_frames(precedence);
   const auto link_is_full = [&] {
     // Others' traffic may have made the queue that all links share, so only the allowance holds a link back for it.
@@ -131,6 +148,8 @@ bool SendScheduler::Flow::may_send(Precedence precedence, MachineTime now, std::
       const size_t usual_window = in_haste_ ? std::min(window(), kLeastWindow) : window();
       return unsent_ + meter_.held_on_path(if_yielding) >= usual_window / kPaddingWindows;
     }
+    if (meter_.facts().carrier == LinkFacts::Carrier::lane && !gives_way())
+      return unsent_ >= window();  // it bounds its own queue on the path
     return unsent_ + meter_.held_on_path(gives_way() ? if_yielding : LinkMeter::kOthersQueue) >= window();
   };
   if (link_is_full() || now > meter_.measured_at() + kLiveWindow) measure(now);
@@ -139,24 +158,25 @@ bool SendScheduler::Flow::may_send(Precedence precedence, MachineTime now, std::
     return false;
   }
   const bool awaits_its_turn = now < scheduler_.loop_free_at_ || waiting_as_ != Precedence::none;
-  if (precedence_ < Precedence::expiring && scheduler_.has_reader_in_haste(now) && awaits_its_turn) {
+  const bool yields_to_haste =
+      precedence_ < Precedence::expiring && scheduler_.has_reader_in_haste(now) && awaits_its_turn;
+  if (yields_to_haste || (!is_live(precedence_) && !machine_->takes_more(now))) {
     yielded_at_ = now;
     scheduler_.wait(*this, precedence, now);
     return false;
   }
-  if (!scheduler_.wire_takes(precedence, frame, now)) {
+  if (!scheduler_.wire_takes(precedence, now)) {
     if (precedence_ < scheduler_.never_limited_) yielded_at_ = now;
     scheduler_.wait(*this, precedence, now);
     return false;
   }
-  waiting_since_ = now;
+  last_sent_ = now;
   return true;
 }
 
 void SendScheduler::Flow::note_sent(size_t bytes, MachineTime now) {
   meter_.note_sent(bytes, now);
   unsent_ += bytes;
-  scheduler_.on_wire_ += static_cast<double>(bytes);
   const Duration on_the_wire = from_seconds(static_cast<double>(bytes) / scheduler_.wire_.rate());
   occupy(scheduler_.wire_free_at_, on_the_wire, now);
   if (!is_live(precedence_) && scheduler_.has_reader_in_haste(now)) {
@@ -164,6 +184,7 @@ void SendScheduler::Flow::note_sent(size_t bytes, MachineTime now) {
                                from_seconds(static_cast<double>(bytes) / (kRateBesideHaste * scheduler_.easing_));
   }
   if (may_trickle(precedence_)) occupy(scheduler_.trickle_free_at_, kWireOverTrickle * on_the_wire, now);
+  if (!is_live(precedence_)) machine_->note_sent(bytes, now);
 }
 
 SendScheduler::SendScheduler(Host& host)
@@ -174,27 +195,16 @@ SendScheduler::SendScheduler(Host& host)
       serve_timer_(host.make_timer([this] { serve_waiting(); })),
       reviewer_(host, WireEstimate::kReviewInterval, [this] { review(); }) {}
 
-bool SendScheduler::has_turn(Precedence precedence, MachineTime now) const {
-  return !links_take_turns(now) || (first_in_line_ < precedence && on_wire_ < wire_.window_bytes());
-}
-
-bool SendScheduler::wire_takes(Precedence precedence, std::optional<Wait> frame, MachineTime now) {
-  if (precedence >= never_limited_) {
-    if (has_turn(precedence, now) || !frame || frame->so_far >= std::min(kLongestWaitForTurn, frame->until_due / 4))
-      return true;
-    took_turns_ = true;
-  } else {
-    const bool is_in_the_way = is_live(precedence)
-                                   ? top_is_crowded_out_ && precedence_of_frames(precedence) < never_limited_
-                                   : live_is_behind_;
-    const bool in_turn = precedence > first_in_line_ && !is_in_the_way;
-    if (in_turn && wire_free_at_ <= now) return true;
-    // Padding is what would show that the wire has grown, so only a queue makes it wait for the estimate.
-    if (precedence_of_frames(precedence) >= never_limited_ && !wire_.full_now() && first_in_line_ < never_limited_)
-      return true;
-    if (may_trickle(precedence) && trickle_free_at_ <= now) return true;
-    limited_ = true;
-  }
+bool SendScheduler::wire_takes(Precedence precedence, MachineTime now) {
+  if (precedence >= never_limited_) return true;
+  const bool is_in_the_way =
+      is_live(precedence) ? top_is_crowded_out_ && precedence_of_frames(precedence) < never_limited_ : live_is_behind_;
+  const bool in_turn = precedence > first_in_line_ && !is_in_the_way;
+  if (in_turn && wire_free_at_ <= now) return true;
+  // Padding is what would show that the wire has grown, so only a queue makes it wait for the estimate.
+  if (precedence_of_frames(precedence) >= never_limited_ && !wire_.full_now()) return true;
+  if (may_trickle(precedence) && trickle_free_at_ <= now) return true;
+  limited_ = true;
   first_in_line_ = std::max(first_in_line_, precedence);
   return false;
 }
@@ -211,10 +221,9 @@ void SendScheduler::wait(Flow& flow, Precedence precedence, MachineTime until) {
 void SendScheduler::serve_waiting() {
   const MachineTime now = host_.now();
   first_in_line_ = Precedence::none;
-  if (links_take_turns(now)) measure_on_wire(now);
   serving_.swap(waiting_);
   std::ranges::stable_sort(serving_, [](const Flow* one, const Flow* other) {
-    return std::pair(other->waiting_as_, one->waiting_since_) < std::pair(one->waiting_as_, other->waiting_since_);
+    return std::pair(other->waiting_as_, one->last_sent_) < std::pair(one->waiting_as_, other->last_sent_);
   });
   for (Flow* flow : serving_) {
     if (flow == nullptr) continue;
@@ -226,17 +235,6 @@ void SendScheduler::serve_waiting() {
     }
   }
   serving_.clear();
-}
-
-void SendScheduler::measure_on_wire(MachineTime now) {
-  on_wire_ = 0;
-  for (Flow* flow : flows_) {
-    if (flow->meter_.rate() == 0) continue;
-    flow->measure_afresh(now);
-    // A link that is stuck, or has a queue of its own further on, must not use up the others' window.
-    const double fair = 2 * flow->meter_.rate() * to_seconds(wire_.window());
-    on_wire_ += std::min(static_cast<double>(flow->unsent_ + flow->meter_.held_on_path(0ns)), fair);
-  }
 }
 
 // What all links have delivered since the last review, in bytes a second. A calm node saves the system calls.
@@ -277,6 +275,7 @@ bool SendScheduler::is_top_crowded_out(double latest_rate, MachineTime now) cons
          });
 }
 
+<<<<<<< HEAD
 double SendScheduler::widest_clear_link(MachineTime now) const {
   double rate = 0;
   for (const Flow* flow : flows_) {
@@ -285,29 +284,47 @@ double SendScheduler::widest_clear_link(MachineTime now) const {
       rate = std::max(rate, meter.rate());
   }
   return rate;
+=======
+void SendScheduler::measure_machines(MachineTime now) {
+  for (Flow* flow : flows_) flow->machine_->recorders_rate = 0;
+  for (Flow* flow : flows_) {
+    if (!is_live(flow->precedence_) && now <= flow->meter_.measured_at() + kMeasuredLately &&
+        now <= flow->last_sent_ + kMaxLiveAge)
+      flow->machine_->recorders_rate += flow->meter_.rate();
+  }
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }
 
 void SendScheduler::review() {
   const MachineTime now = host_.now();
+  measure_machines(now);
   const double step = 1 + (to_seconds(WireEstimate::kReviewInterval) / to_seconds(kEasingTime));
   easing_ = now < loop_free_at_ + kPollInterval ? easing_ * step : std::max(easing_ / step, 1.0);
   WireEstimate::Traffic traffic{.latest_rate = measure_together(now), .limited = std::exchange(limited_, false)};
-  traffic.took_turns = std::exchange(took_turns_, false);
   std::vector<Duration> waits;
+<<<<<<< HEAD
   peers_at_top_ = 0;
   const double widest_clear = widest_clear_link(now);
   const Precedence highest = std::exchange(never_limited_, Precedence::least_live);
   for (const Flow* flow : flows_) {
     if (now > flow->meter_.measured_at() + kMeasuredLately) continue;
     add_link(traffic.links, flow->meter_, flow->precedence_ < highest, widest_clear);
+=======
+  double room = 0;
+  const Precedence highest = std::exchange(never_limited_, Precedence::least_live);
+  for (const Flow* flow : flows_) {
+    if (now > flow->meter_.measured_at() + kMeasuredLately) continue;
+    add_link(traffic.links, flow->meter_, flow->precedence_ < highest);
+    room = std::max(room, room_shown_by(flow->meter_));
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     traffic.near = std::max(traffic.near, as_near_link(flow->meter_));
     if (flow->meter_.rate() > 0 && !flow->meter_.held_by_pace() && !is_warming_up(flow->meter_))
       waits.push_back(flow->meter_.whole_wait());
     if (!is_live(flow->precedence_)) continue;
     add_link(traffic.live, flow->meter_, flow->precedence_ < highest, widest_clear);
     never_limited_ = std::max(never_limited_, flow->precedence_);
-    if (flow->precedence_ == highest) ++peers_at_top_;
   }
+  if (room > kAmpleRoom * traffic.links.all) traffic.near = WireEstimate::NearLinks::clear;
   traffic.common_wait = common_wait_ = median(waits);
   live_is_behind_ = traffic.live_is_behind();
   contested_up_to_ = find_contested(traffic.links.all);

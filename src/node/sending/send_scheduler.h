@@ -1,28 +1,25 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/wire/codec.h"
 #include "node/sending/link_meter.h"
 #include "node/sending/precedence.h"
+#include "node/sending/reader_machine.h"
 #include "node/sending/wire_estimate.h"
 
 namespace framealign {
 
 // Decides which of a node's links may send. They share one wire, and little is queued on any of them, so what is more
-// urgent can always go next. The most important live outputs are never held to an estimate of that wire. They only take
-// turns on a full one, the longest waiting first.
+// urgent can always go next. The most important live outputs are never held to an estimate of that wire. Their lanes
+// share one budget for it, in which the longest waiting gets most.
 class SendScheduler {
  public:
-  // Of the frame that a live link would send next.
-  struct Wait {
-    Duration so_far;
-    Duration until_due;
-  };
-
   // One link's place in the schedule.
   class Flow {
    public:
@@ -32,13 +29,17 @@ class SendScheduler {
     Flow& operator=(const Flow&) = delete;
     ~Flow();
 
-    bool may_send(Precedence precedence, MachineTime now, std::optional<Wait> frame = std::nullopt);
+    void lead_to(const std::string& machine);
+    ReaderMachine& machine() { return *machine_; }
+    bool may_send(Precedence precedence, MachineTime now);
     // Count everything that the link is given, whether or not it had to ask.
     void note_sent(size_t bytes, MachineTime now);
     void note_haste(bool in_haste, MachineTime now);  // with each of its reader's credits
     void note_pace(double bytes_per_second) { meter_.note_pace(bytes_per_second); }
     void measure(MachineTime now);
     const LinkMeter& meter() const { return meter_; }
+    bool wire_is_full(MachineTime now) const { return scheduler_.wire_is_full(now); }
+    bool is_scheduled_by(const SendScheduler& scheduler) const { return &scheduler == &scheduler_; }
     bool yielded_lately(MachineTime now) const { return now < yielded_at_ + 1s; }
     // The wire is full, and this link could have more only at the cost of one that matters as much.
     bool contested(MachineTime now) const {
@@ -55,6 +56,7 @@ class SendScheduler {
     SendScheduler& scheduler_;
     std::function<LinkFacts()> read_facts_;
     std::function<void()> send_more_;
+    std::shared_ptr<ReaderMachine> machine_ = std::make_shared<ReaderMachine>();
     LinkMeter meter_;
     size_t unsent_ = 0;
     bool in_haste_ = false;
@@ -64,26 +66,28 @@ class SendScheduler {
     Precedence waiting_as_ = Precedence::none;
     MachineTime next_try_;
     MachineTime yielded_at_ = MachineTime::min();
-    MachineTime waiting_since_ = MachineTime::min();
+    MachineTime last_sent_ = MachineTime::min();
   };
 
   explicit SendScheduler(Host& host);
 
   double allowance() const { return wire_.rate(); }  // bytes a second
   bool has_reader_in_haste(MachineTime now) const { return now < haste_until_; }
+  void note_short_of_cpu() { wire_ = {}; }  // so its links' queues say nothing of the wire
   bool wire_is_full(MachineTime now) const { return wire_.full_lately(now); }
 
  private:
-  bool wire_takes(Precedence precedence, std::optional<Wait> frame, MachineTime now);
-  bool links_take_turns(MachineTime now) const { return peers_at_top_ > 1 && wire_.full_lately(now); }
-  bool has_turn(Precedence precedence, MachineTime now) const;
+  bool wire_takes(Precedence precedence, MachineTime now);
   void wait(Flow& flow, Precedence precedence, MachineTime until);
   void serve_waiting();
-  void measure_on_wire(MachineTime now);
   double measure_together(MachineTime now);
   Precedence find_contested(double all) const;
   bool is_top_crowded_out(double latest_rate, MachineTime now) const;
+<<<<<<< HEAD
   double widest_clear_link(MachineTime now) const;  // bytes a second, of the near links that have no queue
+=======
+  void measure_machines(MachineTime now);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   void review();
 
   Host& host_;
@@ -93,17 +97,15 @@ class SendScheduler {
   double easing_ = 1;                              // of their rate
   MachineTime wire_free_at_;                       // if it carried just the allowance
   MachineTime trickle_free_at_;
-  double on_wire_ = 0;  // bytes that all links were given, beyond what their paths hold without a queue
   Precedence never_limited_ = Precedence::least_live;
-  size_t peers_at_top_ = 0;                      // links of that precedence
   Precedence first_in_line_ = Precedence::none;  // the highest that waits for the wire
   bool limited_ = false;
-  bool took_turns_ = false;
   bool top_is_crowded_out_ = false;
   bool live_is_behind_ = false;
   Precedence contested_up_to_ = Precedence::none;
   MachineTime reviewed_at_;
   Duration common_wait_{};
+  std::map<std::string, std::shared_ptr<ReaderMachine>> machines_;  // by address
   std::vector<Flow*> flows_;
   std::vector<Flow*> waiting_;
   std::vector<Flow*> serving_;

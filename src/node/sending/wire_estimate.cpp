@@ -20,12 +20,6 @@ constexpr Duration kCarefulTime = 1s;  // long enough to find the same limit aga
 constexpr double kQuickGrowth = 1.07;
 constexpr double kLeastRate = 1e6;
 
-constexpr double kBestRateKept = 0.995;
-constexpr double kKeptBusy = 0.8;  // of the best rate
-constexpr double kSlowOpening = 1.01;
-constexpr double kQuickOpening = 2;
-constexpr Duration kWidestWindow = 1s;
-
 constexpr Duration kStandingQueue = 70ms;       // outlasts the burst that answers a round of credits
 constexpr double kQueuedShareOfLive = 0.25;     // a fair wire squeezes only its widest links
 constexpr double kQueuedShareNearLimit = 0.03;  // and at first just one
@@ -82,19 +76,6 @@ void WireEstimate::review(const Traffic& traffic, MachineTime now) {
     rate_ *= now < lowered_at_ + kCarefulTime ? kCarefulGrowth : kQuickGrowth;
   }
   if (measured_afresh && !queued) rate_ = std::max(rate_, traffic.links.all);
-  review_window(traffic, now);
-}
-
-// A queue that others have made uses the window up too. That shows as a wire that the window does not keep busy, or as
-// a backlog that never drains.
-void WireEstimate::review_window(const Traffic& traffic, MachineTime now) {
-  best_rate_ = std::max(traffic.links.all, kBestRateKept * best_rate_);
-  if (!full_lately(now)) {
-    window_ = kFirstWindow;
-  } else if (traffic.took_turns && traffic.latest_rate > 0) {
-    const bool busy = std::max(busy_rate_, traffic.latest_rate) >= kKeptBusy * best_rate_;
-    window_ = std::min(from_seconds(to_seconds(window_) * (busy ? kSlowOpening : kQuickOpening)), kWidestWindow);
-  }
 }
 
 bool WireEstimate::full_lately(MachineTime now) const { return now < queued_at_ + kCarefulTime; }

@@ -26,10 +26,9 @@ class WireEstimate {
   struct Traffic {
     Share links;
     Share live;
-    double latest_rate = 0;   // of all links since the last review, or zero if that is unknown
-    Duration common_wait{};   // for an acknowledgement, beyond a round trip
-    bool limited = false;     // something has waited for this estimate since the last review
-    bool took_turns = false;  // or for the window
+    double latest_rate = 0;  // of all links since the last review, or zero if that is unknown
+    Duration common_wait{};  // for an acknowledgement, beyond a round trip
+    bool limited = false;    // something has waited for this estimate since the last review
     NearLinks near = NearLinks::none;
 
     // Links that have lost packets in the wire's queue leave some of the allowance unused, and need it back.
@@ -38,21 +37,13 @@ class WireEstimate {
 
   void review(const Traffic& traffic, MachineTime now);
   double rate() const { return rate_; }
-  // How much all links together may queue on a full wire. Past that they lose packets, and it carries a tenth less.
-  Duration window() const { return window_; }
-  double window_bytes() const { return best_rate_ * to_seconds(window_); }
   bool full_lately(MachineTime now) const;
   bool full_now() const { return busy_rate_ > 0; }
 
  private:
-  static constexpr Duration kFirstWindow = 30ms;
-
   bool is_queued(const Traffic& traffic, MachineTime now);
   bool is_outdated(const Traffic& traffic, MachineTime now) const;
-  void review_window(const Traffic& traffic, MachineTime now);
 
-  Duration window_ = kFirstWindow;
-  double best_rate_ = 0;  // delivered in the last few seconds
   double rate_ = std::numeric_limits<double>::infinity();
   double busy_rate_ = 0;  // delivered while the present queue has stood
   std::optional<MachineTime> clear_at_;

@@ -1,1 +1,1 @@
-framealign_part(node fa_store fa_conductor)
+framealign_part(node fa_store fa_conductor fa_relay)

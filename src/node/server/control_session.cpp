@@ -29,9 +29,14 @@ Result<> ControlSession::on_message(Message& message) {
   hold_.note_heard();
   if (hold_.handles(message)) return hold_.on_message(message);  // the catalog limits the size of these two
   if (CatalogPort::handles(message)) return catalog_.on_message(message);
+<<<<<<< HEAD
   if (message.body.size() > kMaxRequestBytes) return failure("a report has at most {} bytes", kMaxRequestBytes);
   return wire::dispatch<Heartbeat, FollowView, PhaseReport, AgentReport, OutputReport, ShowReport, ListCameras,
                         StatusRequest, KeepLogbook, Dismiss, Command, CatchUpRequest, RecalledMembers>(
+=======
+  return wire::dispatch<Heartbeat, FollowView, PhaseReport, AgentReport, OutputReport, ShowReport, RelayReport,
+                        ListCameras, StatusRequest, KeepLogbook, Dismiss, Command, PutOnAir, CatchUpRequest>(
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
       message, [this](auto& body) { return handle(body); });
 }
 
@@ -89,20 +94,30 @@ Result<> ControlSession::handle(AgentReport& report) {
 }
 
 Result<> ControlSession::handle(OutputReport& report) {
+  // Such an output is refused, and says so itself. Status would blame the network.
+  if (!report.complete && link_.peer().least_delay > 0ns) return {};
   report.priority = link_.peer().allowed_priority(report.priority);
-  return require(Action::watch, "watch").and_then([&] { return post(report); });
+  return require(Action::watch_the_past, "watch").and_then([&] { return post(report); });
 }
 
 Result<> ControlSession::handle(ShowReport& report) {
+<<<<<<< HEAD
   const Action needed = report.runner == Runner::agent ? Action::publish : Action::watch;
   report.roll.key_cameras = link_.peer().cameras;
+=======
+  const Action needed = report.runner == Runner::agent ? Action::publish : Action::watch_the_past;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   return require(needed, "run that part of a show").and_then([&] { return post(report); });
 }
 
+Result<> ControlSession::handle(RelayReport& report) {
+  return require(Action::act_as_node, "act as a relay").and_then([&] { return post(report); });
+}
+
 Result<> ControlSession::handle(const ListCameras& request) {
-  return require(Action::watch, "watch").map([&] {
+  return require(Action::watch_the_past, "watch").map([&] {
     CameraList list = node_.cameras_since(request.since);
-    std::erase_if(list.names, [&](const std::string& name) { return !link_.peer().may(Action::watch, name); });
+    std::erase_if(list.names, [&](const std::string& name) { return !link_.peer().may(Action::watch_the_past, name); });
     wire::send(link_, list);
   });
 }
@@ -140,6 +155,12 @@ Result<> ControlSession::handle(const CatchUpRequest& /*request*/) {
   });
 }
 
+Result<> ControlSession::handle(const PutOnAir& request) {
+  return require(Action::administer, "choose a camera's source").map([&] {
+    wire::send(link_, CommandDone{node_.put_on_air(request) ? "" : "that source does not stand by at this node"});
+  });
+}
+
 Result<> ControlSession::handle(const Command& command) {
   return require(Action::administer, "give commands").map([&] {
     Result<> outcome;
@@ -147,6 +168,8 @@ Result<> ControlSession::handle(const Command& command) {
       node_.drain(Departure::for_good);
     } else if (command.kind == CommandKind::promote) {
       outcome = conductor_.promote();
+    } else if (command.kind == CommandKind::commit_upgrade) {
+      outcome = conductor_.raise_protocol();
     } else {
       outcome = failure("this node does not know that command");
     }

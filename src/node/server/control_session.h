@@ -31,11 +31,13 @@ class ControlSession : public Session {
   Result<> handle(AgentReport& report);
   Result<> handle(OutputReport& report);
   Result<> handle(ShowReport& report);
+  Result<> handle(RelayReport& report);
   Result<> handle(const ListCameras& request);
   Result<> handle(const StatusRequest& request);
   Result<> handle(KeepLogbook& kept);
   Result<> handle(const Dismiss& request);
   Result<> handle(const Command& command);
+  Result<> handle(const PutOnAir& request);
   Result<> handle(const CatchUpRequest& request);
   template <class Report>
   Result<> post(Report& report);

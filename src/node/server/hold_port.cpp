@@ -19,7 +19,7 @@ bool HoldPort::handles(const Message& message) const {
 }
 
 Result<> HoldPort::on_message(const Message& message) {
-  if (!link_.peer().may(Action::watch)) return failure("this key may not hold frames for a recording");
+  if (!link_.peer().may(Action::watch_the_past)) return failure("this key may not hold frames for a recording");
   if (!std::exchange(is_watching_, true)) desk_.catalog().add_watcher(*this);
   return wire::dispatch<AskHold, PutHold, Goodbye>(message, [this](auto& request) { return handle(request); });
 }

@@ -2,6 +2,7 @@
 
 #include "base/core/limits.h"
 #include "cluster/conductor/conductor.h"
+#include "cluster/links/network_watch.h"
 #include "cluster/links/placement.h"
 #include "cluster/links/sessions.h"
 #include "cluster/links/view_follower.h"
@@ -9,14 +10,15 @@
 #include "node/catalog/silent_sources.h"
 #include "node/server/conduct_session.h"
 #include "node/server/control_session.h"
+#include "node/server/hot_cameras.h"
 #include "node/store/lasting_facts.h"
 #include "node/store/repair/catch_up.h"
 #include "node/store/repair/repair.h"
 #include "node/store/ring/scrub.h"
 #include "node/store/serve/ledger_session.h"
-#include "node/store/serve/mirrors.h"
 #include "node/store/serve/reader_session.h"
 #include "node/store/serve/writer_session.h"
+#include "time/clock/surely_rewound.h"
 #include "time/clock/time_of_day.h"
 
 namespace framealign {
@@ -39,6 +41,7 @@ class ClusterNode final : public Node {
         store_(host, disk, options_.memory_bytes, [this](Result<> result) { on_recovered(std::move(result)); },
                {options_.ring_owner.cluster, options_.ring_owner.adopts, facts_.get().former_clusters}),
         upkeep_(host, Sessions::kCheckInterval, [this] { maintain(); }) {
+    if (!options_.second_address.host.empty()) store_.wires().tell_cards_apart();
     if (options_.when_full == WhenFull::refuse) store_.refuse_when_full();
   }
 
@@ -50,21 +53,24 @@ class ClusterNode final : public Node {
                                       .probe_dscp = options_.probe_dscp,
                                       .declared_asymmetry = options_.declared_asymmetry,
                                       .declared_round_trip = options_.declared_round_trip,
+                                      .reference = options_.reference,
                                       .day = {facts_.get().day, facts_.get().day_lines},
                                       .members = facts_.get().members_with_racks(),
                                       .members_as_of = facts_.get().members_as_of,
                                       .succession = facts_.get().succession,
                                       .replaced_seats = facts_.get().replaced_seats,
                                       .enrolment = facts_.get().enrolment,
-                                      .rack = options_.rack};
+                                      .rack = options_.rack,
+                                      .second_address = options_.second_address,
+                                      .second_listen = options_.second_listen};
     store_.note_skips(facts_.get().skips);
     return Conductor::start(host_, conducting, [this](const View& view) { on_view(view); })
         .and_then([this](std::unique_ptr<Conductor> conductor) {
           conductor_ = std::move(conductor);
           on_view(conductor_->view());
-          return sessions_.listen(options_.listen);
+          return listen(options_.listen);
         })
-        .map([this](std::unique_ptr<Listener> listener) { listener_ = std::move(listener); });
+        .and_then([this] { return options_.second_listen ? listen(*options_.second_listen) : Result<>(); });
   }
 
   void move_to_rack(const std::string& rack) override { conductor_->move_to_rack(rack); }
@@ -79,6 +85,12 @@ class ClusterNode final : public Node {
     departure_ = departure;
     if (departure == Departure::for_good) conductor_->begin_retiring();
     if (departure == Departure::for_good && repair_) repair_->begin_leaving();
+  }
+
+  bool put_on_air(const PutOnAir& request) override {
+    bool is_told = false;
+    sessions_.for_each<WriterSession>([&](WriterSession& session) { is_told |= session.call_on_air(request); });
+    return is_told;
   }
 
   bool leading() const override { return conductor_->leading(); }
@@ -130,11 +142,13 @@ class ClusterNode final : public Node {
     }
     report.seats = conductor_->seats();
     report.namesakes = conductor_->namesakes();
+    if (facts_.charter_on_disk() == conductor_->enrolment().charter.version) report.protocol = protocol();
     report.votes = conductor_->votes();
     report.capacity = options_.capacity;
     report.ring_limit = store_.ring_limit();
     report.time_of_day = time_of_day();
     report.kernel_lacks = host_.kernel_lacks();
+    report.networks = networks_.report();
     report.holds = holds_.standings();
     report.refused = catalog_.refused();
     report.catalog_problem = catalog_.problem();
@@ -143,6 +157,10 @@ class ClusterNode final : public Node {
   }
 
  private:
+  Result<> listen(const Address& at) {
+    return sessions_.listen(at).map([this](auto listener) { listeners_.push_back(std::move(listener)); });
+  }
+
   void on_recovered(Result<> result) {
     if (!result) {
       stop(failure("node {} cannot start: {}", options_.name, result.error()));
@@ -171,6 +189,7 @@ class ClusterNode final : public Node {
 
   void on_view(const View& view) {
     view_ = view;
+    hot_cameras_.on_view();
     store_.note_skips(view.skips);
     facts_.change([&](Facts& facts) {
       std::tie(facts.day, facts.day_lines) = conductor_->day().fields();
@@ -197,8 +216,10 @@ class ClusterNode final : public Node {
         if (!peer.may(Action::publish)) return failure("this key may not publish");
         break;
       case Purpose::read:
+        if (!peer.may(Action::watch)) return failure("{}", peer.why_it_may_not_watch());
+        break;
       case Purpose::ledger:
-        if (!peer.may(Action::watch)) return failure("this key may not watch");
+        if (!peer.may(Action::watch_the_past)) return failure("this key may not watch");
         break;
       case Purpose::watch:
         return failure(
@@ -209,6 +230,8 @@ class ClusterNode final : public Node {
     return purpose == Purpose::conduct || store_.ring().writable() ? Result<>() : store_.require_history();
   }
 
+  uint16_t protocol() const { return conductor_->enrolment().charter.protocol; }
+
   Welcome welcome(const Hello& hello) const {
     const bool has_yet_to_adopt = options_.ring_owner.adopts && !repair_;
     return {options_.name,
@@ -216,24 +239,40 @@ class ClusterNode final : public Node {
             store_.ring().identity(options_.name),
             options_.ring_owner.cluster,
             has_yet_to_adopt ? std::vector{Welcome::kAnyCluster} : facts_.get().former_clusters,
-            hello.agreed_version()};
+            hello.agreed_version(protocol())};
   }
 
   Result<std::unique_ptr<Session>> open_session(Link& link, const Hello& hello) {
     return admit(link.peer(), hello.purpose).map([&]() -> std::unique_ptr<Session> {
       if (hello.purpose == Purpose::conduct) return std::make_unique<ConductSession>(*conductor_, link, hello);
       wire::send(link, welcome(hello));
+<<<<<<< HEAD
       if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, silent_sources_, link);
       if (hello.purpose == Purpose::ledger) {
         return std::make_unique<LedgerSession>(host_, store_, catalog_, link,
                                                [this] { return repair_ ? repair_->membership() : Membership{}; });
       }
+=======
+      if (hello.purpose == Purpose::read)
+        return std::make_unique<ReaderSession>(host_, store_, silent_sources_, link, &hot_cameras_);
+      if (hello.purpose == Purpose::ledger)
+        return std::make_unique<LedgerSession>(
+            host_, store_, catalog_, link,
+            std::bind_front(&ClusterNode::released_through, this, link.peer().least_delay));
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
       if (hello.purpose == Purpose::control) {
         return std::make_unique<ControlSession>(*this, *conductor_, repair_, board_, holds_, link, hello);
       }
       return std::make_unique<WriterSession>(host_, store_, relays_, catalog_, link, hello,
                                              [this](const EntryHeader& header) { return age_of(header); });
     });
+  }
+
+  ClusterTime released_through(Duration delay) const {
+    if (delay == 0ns) return ClusterTime::max();
+    // Only an era's view tells how much time it skipped.
+    const std::optional<ClockReading> now = conductor_->now();
+    return now && now->era <= view_.era ? surely_rewound(view_, now->earliest(), delay) : ClusterTime{};
   }
 
   std::optional<Duration> age_of(const EntryHeader& header) {
@@ -249,7 +288,11 @@ class ClusterNode final : public Node {
   }
 
   void maintain() {
+    if (protocol() > kNewestVersion)
+      return stop(failure("the cluster uses protocol {}, which release {} does not speak; upgrade this node",
+                          protocol(), kRelease));
     sessions_.check();
+    networks_.maintain(host_.now());
     catalog_.maintain();
     catalog_peers_.maintain();
     if (repair_) conductor_->note_stored(store_.ring().era(), store_.ring().newest());
@@ -348,7 +391,7 @@ class ClusterNode final : public Node {
   Store store_;
   HoldDesk holds_{catalog_, store_.retention(), view_,
                   [this] { return cluster_now().value_or(ClockReading{}).estimate; }};
-  Mirrors mirrors_{host_, store_, view_, options_.name};
+  HotCameras hot_cameras_{host_, store_, view_, {.name = options_.name, .instance = instance_}};
   Relays relays_{host_, view_, options_.name};
   std::optional<Scrub> scrub_;
   std::optional<Repair> repair_;     // once the store has recovered
@@ -356,7 +399,8 @@ class ClusterNode final : public Node {
   ReportBoard board_{host_};
   std::unique_ptr<Conductor> conductor_;
   Sessions sessions_{host_, [this](Link& link, const Hello& hello) { return open_session(link, hello); }};
-  std::unique_ptr<Listener> listener_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
+  NetworkWatch networks_{host_, view_, options_.name};
   Ticker upkeep_;
 };
 

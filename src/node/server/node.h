@@ -28,10 +28,13 @@ struct NodeOptions {
   uint8_t probe_dscp = kProbeDscp;
   std::optional<Duration> declared_asymmetry;
   std::optional<Duration> declared_round_trip;
+  std::optional<ReferenceOptions> reference;
   RingOwner ring_owner;
   WhenFull when_full = WhenFull::overwrite;
   Capacity capacity;  // only reported
   std::string rack;
+  Address second_address;                // on a second network; with no host if it has none
+  std::optional<Address> second_listen;  // unless `listen` takes both networks
 };
 
 enum class Departure : uint8_t {
@@ -49,6 +52,7 @@ class Node {
 
   virtual void move_to_rack(const std::string& rack) = 0;
   virtual void drain(Departure departure) = 0;
+  virtual bool put_on_air(const PutOnAir& request) = 0;  // whether it could tell that source
   virtual bool leading() const = 0;
   virtual std::optional<ClockReading> cluster_now() const = 0;
   virtual WallTime time_of_day() const = 0;   // the cluster's, or else its machine's

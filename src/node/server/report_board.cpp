@@ -14,7 +14,11 @@ namespace {
 // So that a NodeReport always fits one message.
 constexpr size_t kMaxBytesOfAKind = kMaxBodyBytes / 3;
 constexpr size_t kMaxBytesOfShows = kMaxBodyBytes / 8;
+<<<<<<< HEAD
 constexpr size_t kMaxBytesOfRolls = kMaxBodyBytes / 16;
+=======
+constexpr size_t kMaxBytesOfRelays = kMaxBodyBytes / 32;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 constexpr Duration kRollLasts = 3s;  // reports come once a second
 constexpr Duration kNewDismissal = 1min;
 
@@ -72,6 +76,8 @@ void ReportBoard::post(AgentReport report) {
 
 void ReportBoard::post(OutputReport report) { put(outputs_, std::move(report), host_.now()); }
 
+void ReportBoard::post(RelayReport report) { put(relays_, std::move(report), host_.now()); }
+
 void ReportBoard::post(ShowReport report) {
   const MachineTime now = host_.now();
   ShowRoll roll = std::exchange(report.roll, {});
@@ -117,13 +123,18 @@ void ReportBoard::dismiss(const std::vector<std::string>& names, WallTime time_o
 void ReportBoard::forget_old() {
   trim(agents_, kRememberAgents, kMaxBytesOfAKind, host_.now());
   trim(outputs_, kRememberOffline, kMaxBytesOfAKind, host_.now());
+<<<<<<< HEAD
   trim(rolls_, kRememberAgents, kMaxBytesOfRolls, host_.now());
+=======
+  trim(relays_, kRememberOffline, kMaxBytesOfRelays, host_.now());
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   trim(shows_, kRememberAgents, kMaxBytesOfShows, host_.now());
 }
 
 void ReportBoard::add_to(NodeReport& report) const {
   copy_out(agents_, report.agents, host_.now());
   copy_out(outputs_, report.outputs, host_.now());
+  copy_out(relays_, report.relays, host_.now());
   copy_out(shows_, report.shows, host_.now());
   for (const Roll& roll : rolls_ | std::views::values) add_roll(report.rolls, roll.report);
   report.roll = roll_of_all(report.rolls);

@@ -19,6 +19,7 @@ class ReportBoard {
   void post(AgentReport report);
   void post(OutputReport report);
   void post(ShowReport report);
+  void post(RelayReport report);
   void post(KeepLogbook kept) { kept_ = std::move(kept); }
   void dismiss(const std::vector<std::string>& names, WallTime time_of_day);
   void forget_old();
@@ -46,7 +47,12 @@ class ReportBoard {
   std::map<uint64_t, Posted<AgentReport>> agents_;  // by instance
   std::map<uint64_t, Posted<OutputReport>> outputs_;
   std::map<uint64_t, Posted<ShowReport>> shows_;
+<<<<<<< HEAD
   std::map<std::vector<std::string>, Roll> rolls_;  // by the cameras of their keys
+=======
+  std::map<uint64_t, Posted<RelayReport>> relays_;
+  Posted<ShowRoll> roll_;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   KeepLogbook kept_;
   std::deque<Posted<Dismissal>> dismissals_;
 };

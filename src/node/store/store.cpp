@@ -15,7 +15,8 @@ constexpr size_t kManyWriters = 128;
 }  // namespace
 
 Store::Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Result<>)> on_recovered, RingOwner owner)
-    : host_(host),
+    : LiveStore(host),
+      host_(host),
       disk_(disk),
       on_recovered_(std::move(on_recovered)),
       memory_(memory_bytes),
@@ -61,7 +62,6 @@ void Store::tell_forgotten(const StoredCamera& camera, const RangeSet& entries) 
 
 void Store::put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot, Duration age) {
   save(camera, entry, Ring::Origin::agent, writer, slot);
-  if (live && camera.mirror) camera.mirror(entry);
   hold(camera, std::move(entry), live, age);
 }
 
@@ -121,6 +121,7 @@ void Store::tick() {
   tick_timer_->set(next_multiple(now, kCommitInterval));
   const Duration elapsed = now - std::exchange(last_tick_, now);
   if (elapsed > kOwnPause) listening_since_ = now;
+  watch_cpu();
   ring_.commit();
   confirm_duplicates();
   chapters_.maintain();
@@ -152,6 +153,11 @@ void Store::review_cameras(MachineTime now) {
 Duration Store::listening_for() const {
   const MachineTime now = host_.now();
   return now - last_tick_ > kOwnPause ? Duration{} : now - listening_since_;
+}
+
+void Store::describe_itself(Notices& notices, const Advance& /*credit*/) const {
+  notices.horizon = ring_.horizon();
+  notices.draining = draining_;
 }
 
 void Store::note_found(StoredCamera& camera, Range entries, ClusterTime newest) {
@@ -261,6 +267,10 @@ StoreReport Store::report() const {
   report.sent_bytes = sent_bytes_;
   report.written_bytes = ring_.written();
   report.commit_time = ring_.commit_time();
+  const CpuUse cpu = host_.cpu_use();
+  std::tie(report.loop_time, report.cpu_time, report.cores) = std::tie(cpu.loop, cpu.all, cpu.cores);
+  report.relief = overload_.relief();
+  report.streams_left_out = overload_.streams_left_out();
   report.oldest = ring_.oldest();
   report.horizon = ring_.horizon();
   for (const StoredCamera& camera : cameras_.all())

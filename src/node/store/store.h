@@ -10,11 +10,9 @@
 
 #include "base/core/lifetime.h"
 #include "base/wire/reports.h"
-#include "node/sending/send_scheduler.h"
-#include "node/store/index/camera_table.h"
 #include "node/store/index/chapters.h"
 #include "node/store/index/frame_memory.h"
-#include "node/store/ring/record_reader.h"
+#include "node/store/live_store.h"
 #include "node/store/ring/retention.h"
 #include "node/store/ring/ring.h"
 #include "node/store/ring/write_gate.h"
@@ -22,7 +20,7 @@
 namespace framealign {
 
 // Holds entries in memory for live outputs and in the ring for history. It says only what it has.
-class Store : private Ring::Observer {
+class Store : public LiveStore, private Ring::Observer {
  public:
   static constexpr Duration kCommitInterval = 20ms;  // it commits at multiples of this
 
@@ -34,11 +32,10 @@ class Store : private Ring::Observer {
     virtual void on_commit() = 0;
     virtual void on_tick(MachineTime now) = 0;
   };
-  using Use = CameraTable::Use;
-  using Wanted = RecordReader::Wanted;
 
   Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Result<>)> on_recovered, RingOwner owner = {});
 
+<<<<<<< HEAD
   Result<StoredCamera*> open_camera(const std::string& name, Use use, const Identity& key = {}) {
     return cameras_.open(name, use, key);
   }
@@ -46,6 +43,8 @@ class Store : private Ring::Observer {
   StoredCamera* find_camera(const std::string& name) { return cameras_.find(name); }
   std::deque<StoredCamera>& cameras() { return cameras_.all(); }
 
+=======
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   uint64_t add_writer(Writer& writer);
   Duration intake_interval() const;  // how often it reads an agent whose frames nobody waits for
   void remove_writer(uint64_t id) { writers_.erase(id); }
@@ -59,7 +58,9 @@ class Store : private Ring::Observer {
   void hold(StoredCamera& camera, Entry entry, bool live, Duration age) {
     memory_.hold(camera, std::move(entry), live, age, host_.now());
   }
-  void read(std::vector<Wanted> wanted, RecordReader::Done done) { reader_.read(std::move(wanted), std::move(done)); }
+  void read(std::vector<Wanted> wanted, RecordReader::Done done) override {
+    reader_.read(std::move(wanted), std::move(done));
+  }
   Holdings holdings(const std::vector<std::string>& cameras);
   Chapters& chapters() { return chapters_; }
   Retention& retention() { return retention_; }
@@ -80,17 +81,19 @@ class Store : private Ring::Observer {
   // It takes frames, and sends them live, before it has read its ring. Whoever would count on what it lacks must wait.
   Result<> require_history() const;
   // Until then, a frame that it lacks may be one that it has lost.
-  bool caught_up() const { return caught_up_; }
+  bool caught_up() const override { return caught_up_; }
   void note_caught_up() { caught_up_ = true; }
-  Duration listening_for() const;
+  // Readers need wait only for this. Catching up takes repair too, which their own holds may leave no room for.
+  bool has_all_it_had() const { return caught_up_ || has_lost_nothing_; }
+  void note_lost_nothing(bool is_so) { has_lost_nothing_ = is_so; }
+  Duration listening_for() const override;
+  ClusterTime horizon() const override { return ring_.horizon(); }
+  void describe_itself(Notices& notices, const Advance& credit) const override;
   uint64_t ring_limit() const { return disk_.size_limit(); }
   void note_skips(std::span<const Skip> skips) { ring_.note_skips(skips); }
   void note_horizon(ClusterTime horizon) { ring_.note_horizon(horizon); }
   void refuse_when_full() { ring_.refuse_when_full(); }
   const Ring& ring() const { return ring_; }
-  uint64_t load() const { return load_; }  // bytes a second that live outputs have it send
-  void note_sent(size_t bytes) { sent_bytes_ += bytes; }
-  SendScheduler& scheduler() { return scheduler_; }
   StoreReport report() const;
 
  private:
@@ -128,17 +131,15 @@ class Store : private Ring::Observer {
   Host& host_;
   Disk& disk_;
   std::function<void(Result<>)> on_recovered_;
-  CameraTable cameras_;
   std::map<uint64_t, Writer*> writers_;
   uint64_t last_writer_ = 0;
   std::unordered_map<uint32_t, std::set<std::pair<uint64_t, uint32_t>>> senders_;  // by camera id: writer and slot
   FrameMemory memory_;
   std::vector<Duplicate> duplicates_;  // of copies from before the start, which have yet to be read back
   uint64_t duplicate_bytes_ = 0;       // with those that are being read
-  uint64_t sent_bytes_ = 0;
-  uint64_t load_ = 0;
   bool draining_ = false;
   bool caught_up_ = false;
+  bool has_lost_nothing_ = false;
   bool ring_was_lost_ = false;
   std::optional<uint64_t> checked_after_;  // so many outages of the disk
   ClusterTime saved_until_{};
@@ -146,7 +147,6 @@ class Store : private Ring::Observer {
   MachineTime last_tick_;
   MachineTime last_measured_;
   MachineTime listening_since_;
-  SendScheduler scheduler_{host_};
   DiskWatch watch_{host_, disk_};
   Ring ring_;
   WriteGate gate_;

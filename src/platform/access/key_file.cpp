@@ -1,5 +1,6 @@
 #include <fcntl.h>
 
+#include <charconv>
 #include <map>
 #include <sstream>
 
@@ -43,6 +44,10 @@ std::optional<Grant> grant_in(const Fields& fields) {
   for (const auto& [name, value] : fields) {
     if (name == "camera") grant.identity.cameras.push_back(value);
   }
+  const std::string delay = only(fields, "least_delay_s");
+  uint32_t seconds = 0;  // any other than the key was issued with fails its signature
+  std::from_chars(delay.data(), delay.data() + delay.size(), seconds);
+  grant.identity.least_delay = seconds * 1s;
   if (!from_hex(only(fields, "serial"), std::as_writable_bytes(std::span(&grant.serial, 1)))) return std::nullopt;
   return Grant::decode(grant.encode());
 }
@@ -110,6 +115,7 @@ std::string Key::text() const {
       fmt::format("# A framealign key. Keep it private. Changing any line makes it useless.\nname {}\nrole {}\n",
                   grant.identity.key_name, name_of(grant.identity.role));
   for (const std::string& pattern : grant.identity.cameras) text += fmt::format("camera {}\n", pattern);
+  if (grant.identity.least_delay > 0ns) text += fmt::format("least_delay_s {}\n", grant.identity.least_delay / 1s);
   if (grant.identity.role == Role::output)
     text += fmt::format("# Its highest priority is {}.\n", grant.identity.highest_priority);
   text += fmt::format("serial {}\ncluster {}\nsecret {}\n", to_hex(std::as_bytes(std::span(&grant.serial, 1))),

@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/wire/fair_play.h"
+
 namespace framealign {
 namespace {
 
 constexpr uint8_t kGrantVersion = 1;
+constexpr uint8_t kDelayedGrantVersion = 2;  // a release that would not enforce the delay refuses it
 constexpr std::array<std::string_view, 6> kRoleNames{"anyone", "node", "agent", "output", "viewer", "admin"};
 
 struct EncodedGrant {
@@ -27,6 +30,10 @@ Result<> check(const Identity& identity) {
   if (identity.role == Role::node && identity.cameras != Identity().cameras) {
     return failure("a node holds every camera, so its key cannot be limited to some");
   }
+  if (identity.least_delay != 0ns && identity.role != Role::output)
+    return failure("only an output's key can have a delay");
+  if (identity.least_delay < 0ns || identity.least_delay > kLongestFairPlayDelay)
+    return failure("a key's delay can be {} s at most", kLongestFairPlayDelay / 1s);
   return {};
 }
 
@@ -40,14 +47,20 @@ std::vector<std::byte> signed_part_of(const Voucher& voucher) {
 
 std::optional<Grant> Grant::decode(ByteView bytes) {
   if (bytes.size() > kMaxGrantBytes) return std::nullopt;
-  auto encoded = wire::decode<EncodedGrant>(bytes);
-  if (!encoded || encoded->version != kGrantVersion) return std::nullopt;
-  Grant grant{{std::move(encoded->name), encoded->role, std::move(encoded->cameras)}, encoded->serial};
+  EncodedGrant encoded;
+  if (!wire::take(bytes, encoded)) return std::nullopt;
+  Grant grant{{std::move(encoded.name), encoded.role, std::move(encoded.cameras)}, encoded.serial};
+  const bool has_delay = encoded.version == kDelayedGrantVersion && wire::take(bytes, grant.identity.least_delay);
+  if (encoded.version != kGrantVersion && !has_delay) return std::nullopt;
   return check(grant.identity) ? std::optional(std::move(grant)) : std::nullopt;
 }
 
 std::vector<std::byte> Grant::encode() const {
-  return wire::encode(EncodedGrant{kGrantVersion, identity.role, serial, identity.key_name, identity.cameras});
+  const uint8_t version = identity.least_delay == 0ns ? kGrantVersion : kDelayedGrantVersion;
+  std::vector<std::byte> bytes =
+      wire::encode(EncodedGrant{version, identity.role, serial, identity.key_name, identity.cameras});
+  if (version == kDelayedGrantVersion) wire::append(bytes, identity.least_delay);
+  return bytes;
 }
 
 KeyId Grant::id() const {

@@ -7,7 +7,6 @@
 #include "base/wire/session.h"
 #include "platform/io/connection_table.h"
 #include "platform/io/dialer.h"
-#include "platform/io/prompt_repairs.h"
 
 namespace framealign::io {
 namespace {
@@ -19,6 +18,8 @@ constexpr size_t kMessagesPerTurn = 1024;
 constexpr size_t kScratchBytes = size_t{128} << 10;
 constexpr size_t kHalfALocalSocket = size_t{104} << 10;
 constexpr size_t kLargeMessageBytes = size_t{192} << 10;
+constexpr size_t kLightWriteBytes = size_t{16} << 10;
+constexpr size_t kWeightOfACall = size_t{24} << 10;  // with the packet that it sends, and waking the peer
 constexpr Duration kLinger = 1s;
 constexpr Duration kPinTime = 400ms;
 
@@ -29,7 +30,9 @@ std::span<std::byte> scratch() {
 
 }  // namespace
 
-Connection::Connection(ConnectionTable& board) : board_(board), socket_(board.loop().context()) {}
+Connection::Connection(ConnectionTable& board) : board_(board), socket_(board.loop().context()) {
+  if (board.has_threads()) reader_.hash_payloads();
+}
 
 Connection::~Connection() = default;
 
@@ -48,13 +51,7 @@ void Connection::open(Channel channel) {
   asio::error_code ignored;
   local_ = channel.socket.local_endpoint(ignored).protocol().family() == AF_UNIX;
   if (!stays_in_this_machine(channel.socket)) steering_.emplace();
-  if (const int handle = channel.socket.native_handle(); steering_) {
-    if (tcp_.read(handle, board_.loop().now()).least_round_trip >= kFarPath) {
-      keep_repairs_prompt(handle);
-    } else {
-      keep_repairs_wide(handle, packet_bytes(handle));
-    }
-  }
+  if (steering_ || (!local_ && board_.lanes().opens_within_machine())) lane_secrets_ = channel.lane_secrets;
   socket_.adopt(std::move(channel.socket));
   transport_ = std::move(channel.transport);
   peer_address_ = std::move(channel.peer_address);
@@ -63,6 +60,12 @@ void Connection::open(Channel channel) {
   board_.on_opened(*this);
   board_.read_next(shared_from_this());
   want_write();
+}
+
+std::unique_ptr<PacketPort> Connection::open_lane(uint64_t id, PacketPort::Handler& handler) {
+  const auto secrets = std::exchange(lane_secrets_, {});
+  if (!secrets || !transport_) return nullptr;
+  return board_.lanes().open({socket_.handle(), dialer_ != nullptr, *secrets, &read_period_}, id, handler);
 }
 
 void Connection::send(uint8_t type, ByteView body, Bytes payload) {
@@ -89,14 +92,16 @@ LinkFacts Connection::facts() {
 }
 
 void Connection::limit_rate(std::optional<double> bytes_per_second) {
-  ceiling_.obey(bytes_per_second);
-  if (!transport_ || !steering_) return;
-  steering_->note_limit(bytes_per_second);
-  limit_pacing(socket_.handle(), bytes_per_second);
+  if (transport_ && steering_) limit_pacing(socket_.handle(), bytes_per_second);
 }
 
 void Connection::want_write() {
-  if (write_wanted_ || !transport_) return;
+  if (!write_wanted_) want_write(board_.loop().turn_began());
+}
+
+void Connection::want_write(MachineTime since) {
+  if (!transport_) return;
+  writable_since_ = since;
   write_wanted_ = true;
   board_.write_next(shared_from_this());
 }
@@ -127,8 +132,11 @@ void Connection::discard() {
 }
 
 void Connection::close(const std::string& reason) {
-  if (writing_) close_put_off_ = reason;
-  if (closed_ || writing_) return;
+  if (closed_) return;
+  if (writing_ || reading_) {
+    close_put_off_ = reason;
+    return;
+  }
   const auto self = shared_from_this();
   closed_ = true;
   // The stream ends in the middle anyway, so what the kernel holds should not take up the network.
@@ -148,13 +156,20 @@ void Connection::close(const std::string& reason) {
 
 void Connection::abandon() {
   handler_ = nullptr;
-  writing_ = false;
+  writing_ = reading_ = false;
   close({});
 }
 
-size_t Connection::weigh(size_t bytes) const { return transport_ ? bytes * transport_->cost_per_byte() : bytes; }
+bool Connection::close_if_put_off() {
+  if (close_put_off_) close(std::string(*close_put_off_));
+  return close_put_off_.has_value();
+}
 
-size_t Connection::write_weight() const { return weigh(std::min(queue_.size(), may_write_)); }
+size_t Connection::weigh(size_t bytes) const {
+  return kWeightOfACall + (transport_ ? bytes * transport_->cost_per_byte() : bytes);
+}
+
+bool Connection::has_much_to_write() const { return queued_bytes() >= kLightWriteBytes; }
 
 bool Connection::read_much() const { return last_read_bytes_ >= kHalfALocalSocket || !reader_.between_messages(); }
 
@@ -165,13 +180,18 @@ bool Connection::held_up_its_sender() const {
   return local_ && last_read_bytes_ >= kHalfALocalSocket && !reader_.between_messages();
 }
 
+bool Connection::may_begin_step() {
+  if (!transport_ || close_put_off_) return false;
+  other_step_waits_ = (reading_ || writing_) && !transport_->is_duplex();
+  return !other_step_waits_;
+}
+
 bool Connection::begin_reading() {
-  read_put_off_ = writing_;
-  return transport_ && !writing_;
+  if (reading_) return false;
+  return reading_ = may_begin_step();
 }
 
 void Connection::read(Inbox* inbox) {
-  if (!transport_) return;  // an earlier link's callback closed it
   last_read_bytes_ = 0;
   do {
     const std::span<std::byte> direct = violation_ ? std::span<std::byte>() : reader_.payload_space();
@@ -191,6 +211,9 @@ void Connection::read(Inbox* inbox) {
 }
 
 void Connection::finish_reading() {
+  reading_ = false;
+  if (closed_ || close_if_put_off()) return;
+  if (std::exchange(other_step_waits_, false)) board_.write_next(shared_from_this());
   if (reader_.complete_count() > 0) room_.reset();
   reader_.deliver([this](Message& message) { deliver(message); });
   // Only now, since the messages before it may have changed the limit. One turn reads little.
@@ -260,13 +283,12 @@ void Connection::steer(MachineTime now) {
   const TcpSteering::Order order = steering_->review(facts, now);
   if (order != TcpSteering::Order::none)
     restart_congestion_control(socket_.handle(), order == TcpSteering::Order::use_reno);
-  if (const auto least = steering_->review_timer(facts, now)) set_least_resend_time(socket_.handle(), *least);
-  if (ceiling_.review(facts, now)) limit_pacing(socket_.handle(), ceiling_.bytes_per_second());
 }
 
 bool Connection::begin_writing(size_t most_bytes) {
   may_write_ = most_bytes;
-  writing_ = transport_ && !cannot_write_;
+  write_began_at_ = board_.loop().turn_began();
+  writing_ = !cannot_write_ && may_begin_step();
   if (writing_ && steering_) steer(board_.loop().turn_began());
   if (writing_) queue_.promote();
   return writing_;
@@ -290,16 +312,12 @@ void Connection::finish_writing() {
   if (closed_) return;
   writing_ = false;
   held_bytes_ = transport_->held_bytes();
-  if (close_put_off_) {
-    close(*close_put_off_);
-    return;
-  }
-  if (std::exchange(read_put_off_, false)) board_.read_next(shared_from_this());
+  if (close_if_put_off()) return;
+  if (std::exchange(other_step_waits_, false)) board_.read_next(shared_from_this());
+  board_.loop().note_wait(board_.loop().turn_began() - writable_since_);
   if (write_flow_ == Flow::blocked) {
     unpin_later();
-    socket_.when(Socket::wait_write, [self = shared_from_this()] {
-      if (!self->closed_) self->board_.write_next(self);
-    });
+    socket_.when(Socket::wait_write, [self = shared_from_this()] { self->want_write(self->board_.loop().now()); });
     return;
   }
   write_wanted_ = false;
@@ -309,7 +327,7 @@ void Connection::finish_writing() {
     queue_.clear();
     shutdown(socket_.handle(), SHUT_RDWR);
   } else if (queued_bytes() > 0) {
-    want_write();
+    want_write(queue_.leaving_size() > 0 ? writable_since_ : write_began_at_);
   } else if (linger_) {
     // Closing with unread input would reset the connection and could lose the last message.
     shutdown(socket_.handle(), SHUT_WR);

@@ -4,7 +4,6 @@
 #include <optional>
 #include <string>
 
-#include "base/core/pacing_ceiling.h"
 #include "base/core/tcp_steering.h"
 #include "platform/io/gathering_room.h"
 #include "platform/io/inbox.h"
@@ -32,6 +31,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void read_every(Duration period) { read_period_ = period; }
   void limit_messages(size_t bytes) { message_limit_ = bytes; }
+  std::unique_ptr<PacketPort> open_lane(uint64_t id, PacketPort::Handler& handler);
 
   void send(uint8_t type, ByteView body, Bytes payload);
   // Tells the peer and the handler why, and closes.
@@ -48,18 +48,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const std::optional<PeerKey>& peer_key() const { return peer_key_; }
   const std::string& peer_address() const { return peer_address_; }
 
-  // Any thread may take the middle steps, read() and write(). During a write the loop may go on: the connection
-  // takes messages to send, and puts off reading and closing until finish_writing().
+  // Any thread may take the middle steps, read() and write(), and both at once if the transport allows it. Meanwhile
+  // the loop may go on: the connection takes messages to send, and puts off closing until both are finished.
   bool begin_reading();
   void read(Inbox* inbox);  // with none, each payload is copied to a buffer of its own
   void finish_reading();
+  bool is_reading() const { return reading_; }
   bool begin_writing(size_t most_bytes);
   size_t write();  // returns how many bytes
   void finish_writing();
-  void abandon();  // closes it silently, once no thread is writing
+  void abandon();  // closes it silently, once no other thread has it
   // About how long read() and write() will take, in plain bytes.
   size_t read_weight() const { return weigh(last_read_bytes_); }
-  size_t write_weight() const;
+  size_t write_weight() const { return weigh(bytes_to_write()); }
+  size_t bytes_to_write() const { return std::min(queue_.size(), may_write_); }
+  bool has_much_to_write() const;
   bool read_much() const;
   bool is_amid_a_large_message() const;
   bool held_up_its_sender() const;  // a local one, whose message did not fit in the socket
@@ -69,6 +72,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t weigh(size_t bytes) const;
   void refuse_to_send(size_t body_bytes);
   void want_write();
+  void want_write(MachineTime since);
+  bool may_begin_step();
+  bool close_if_put_off();
   void steer(MachineTime now);
   bool has_room_to_gather();
   void await_input();
@@ -83,6 +89,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::string peer_address_;
   Identity peer_;
   std::optional<PeerKey> peer_key_;
+  std::optional<LaneSecrets> lane_secrets_;  // until they are used, since a second lane would repeat nonces
 
   MessageReader reader_;
   Transfer last_read_;
@@ -95,7 +102,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<std::string> violation_;  // after one, the stream is read and thrown away
 
   std::optional<TcpSteering> steering_;  // if it crosses a network
-  PacingCeiling ceiling_;
   TcpFacts tcp_;
   SendQueue queue_;
   size_t held_bytes_ = 0;  // by the transport, after the last write
@@ -103,7 +109,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Flow write_flow_ = Flow::open;
   bool cannot_write_ = false;
   bool writing_ = false;
-  bool read_put_off_ = false;
+  bool reading_ = false;
+  bool other_step_waits_ = false;  // for the one that has a transport which is not duplex
+  MachineTime write_began_at_;
+  MachineTime writable_since_;  // the bytes that leave next have waited for a core since then
   std::optional<std::string> close_put_off_;
   bool write_wanted_ = false;  // it is in the table's list, or waits for room in the socket
 

@@ -10,11 +10,9 @@ namespace {
 
 // Weights are in plain bytes, and a megabyte takes about half a millisecond. Waking a thread for little costs more than
 // it saves.
-constexpr size_t kHeavyWrite = size_t{2} << 20;
-constexpr size_t kWorthAThread = size_t{512} << 10;  // of one link or several
-constexpr size_t kLightWrite = size_t{64} << 10;
-
-constexpr size_t kReadWeight = size_t{8} << 20;  // that the loop takes on itself; each helper gets as much
+constexpr size_t kWorthAThread = size_t{768} << 10;  // of one link or several
+constexpr size_t kHeavyTurn = size_t{4} << 20;       // which holds up even a loop that has time to spare
+constexpr Duration kLongestHelp = 2ms;               // from the start of a turn
 constexpr Duration kCoreCountInterval = 100ms;
 
 // Links share what can be written in this time. So when the CPU is what runs short, each link is still served often,
@@ -46,6 +44,9 @@ class ConnectionLink final : public Link {
   void read_promptly() override { no_gathering_ = loop_.forbid_gathering(); }
   void read_every(Duration period) override { connection_->read_every(period); }
   void limit_messages(size_t bytes) override { connection_->limit_messages(bytes); }
+  std::unique_ptr<PacketPort> open_lane(uint64_t id, PacketPort::Handler& handler) override {
+    return connection_->open_lane(id, handler);
+  }
 
  private:
   Loop& loop_;
@@ -59,7 +60,9 @@ ConnectionTable::ConnectionTable(Loop& loop, Authorizer* authorizer, const HostO
     : loop_(loop),
       authorizer_(authorizer),
       punctual_(options.punctual),
+      has_threads_(options.worker_threads > 0),
       workers_(options.worker_threads),
+      lanes_(loop, workers_, options),
       cores_counted_at_(loop.turn_began()) {}
 
 ConnectionTable::~ConnectionTable() {
@@ -118,30 +121,24 @@ void ConnectionTable::refuse(Channel channel, const std::string& reason) {
 }
 
 MachineTime ConnectionTable::next_work() const {
-  if (!to_read_.empty() || !to_write_.empty()) return MachineTime::min();
-  return to_read_later_.empty() ? MachineTime::max() : to_read_later_.begin()->first;
+  if (!to_read_.empty() || !to_write_.empty() || could_help_) return MachineTime::min();
+  return std::min(lanes_.next_work(), to_read_later_.empty() ? MachineTime::max() : to_read_later_.begin()->first);
 }
 
 void ConnectionTable::read_all() {
+  lanes_.read_all();
   in_step_.swap(to_read_);
   while (!to_read_later_.empty() && to_read_later_.begin()->first <= loop_.turn_began()) {
     std::ranges::move(to_read_later_.extract(to_read_later_.begin()).mapped(), std::back_inserter(in_step_));
   }
-  std::erase_if(in_step_, [](const Shared& connection) { return !connection->begin_reading(); });
+  std::erase_if(in_step_, [](const Shared& connection) { return connection->is_reading(); });
   if (in_step_.empty()) return;
+
   const bool by_the_clock = std::ranges::all_of(in_step_, &Connection::read_by_the_clock);
-  size_t weight = 0;
-  for (const Shared& connection : in_step_) weight += connection->read_weight();
-  const size_t helpers = std::min({weight / kReadWeight, size_t{workers_.size()}, in_step_.size() - 1});
-  if (helpers > 0) workers_.share(in_step_.size(), helpers, [this](size_t index) { in_step_[index]->read(nullptr); });
-  for (const Shared& connection : in_step_) {
-    if (punctual_ && &connection != &in_step_.front() && loop_.timer_fell_due()) {
-      to_read_.push_back(connection);
-      continue;
-    }
-    if (helpers == 0) connection->read(punctual_ || connection->read_by_the_clock() ? &inbox_ : nullptr);
-    connection->finish_reading();
-  }
+  shares_input_ |= punctual_ || std::ranges::any_of(in_step_, &Connection::read_by_the_clock);
+  const size_t helpers = helpers_for_reading();
+  helpers > 0 ? read_with(helpers) : read_here();
+  std::erase_if(in_step_, [](const Shared& connection) { return connection->is_reading(); });
   // A pause would hold up a sender that has little room, as on a local socket.
   const bool heavy =
       std::ranges::any_of(in_step_, punctual_ ? &Connection::is_amid_a_large_message : &Connection::read_much);
@@ -150,16 +147,66 @@ void ConnectionTable::read_all() {
   in_step_.clear();
 }
 
+size_t ConnectionTable::helpers_for_reading() const {
+  if (workers_.size() == 0) return 0;
+  size_t weight = 0;
+  for (const Shared& connection : in_step_) weight += connection->read_weight();
+  const size_t for_each = loop_.overworked() ? kWorthAThread : kHeavyTurn;
+  return std::min({weight / for_each, size_t{workers_.size()}, in_step_.size() - 1});
+}
+
+void ConnectionTable::read_into(Inbox& inbox, Connection& connection) const {
+  connection.read(punctual_ || connection.read_by_the_clock() ? &inbox : nullptr);
+}
+
+void ConnectionTable::read_on_the_loop(Connection& connection) {
+  const Duration began = has_threads_ ? raw_now() : 0ns;
+  read_into(inbox_, connection);
+  if (has_threads_) time_in_sockets_ += raw_now() - began;
+}
+
+void ConnectionTable::read_here() {
+  for (const Shared& connection : in_step_) {
+    if (punctual_ && &connection != &in_step_.front() && loop_.timer_fell_due()) {
+      to_read_.push_back(connection);
+    } else if (connection->begin_reading()) {
+      read_on_the_loop(*connection);
+      connection->finish_reading();
+    }
+  }
+}
+
+// Helpers read ahead while the loop handles the messages. A connection stays in the table for as long as it is read.
+void ConnectionTable::read_with(size_t helpers) {
+  const auto readers = std::make_shared<std::vector<Connection*>>();
+  for (const Shared& connection : in_step_) {
+    if (connection->begin_reading()) readers->push_back(connection.get());
+  }
+  const auto read = [this, readers](size_t index) {
+    thread_local Inbox helpers_inbox;
+    Connection& connection = *(*readers)[index];
+    WorkerPool::is_this_thread() ? read_into(helpers_inbox, connection) : read_on_the_loop(connection);
+  };
+  const auto finish = [readers](size_t index) { (*readers)[index]->shared_from_this()->finish_reading(); };
+  const auto finish_late = [this, finish](size_t index) { loop_.post([=] { finish(index); }); };
+  workers_.share(readers->size(), helpers, {read, finish, finish_late});
+}
+
 size_t ConnectionTable::bytes_for_each_link() const {
-  const auto is_busy = [](const Shared& connection) { return connection->queued_bytes() >= kLightWrite; };
-  const size_t links = writing_elsewhere_ + static_cast<size_t>(std::ranges::count_if(in_step_, is_busy));
+  const size_t links =
+      writing_elsewhere_ + static_cast<size_t>(std::ranges::count_if(in_step_, &Connection::has_much_to_write));
   const auto by_a_thread = static_cast<size_t>(to_seconds(kLongestWriting) / seconds_per_byte_);
   const size_t share = by_a_thread * (workers_.size() + 1) / std::max<size_t>(links, 1);
   return std::clamp(share, kLeastBytesForALink, kMostBytesForALink);
 }
 
 void ConnectionTable::write_all() {
-  if (to_write_.empty()) return;
+  lanes_.write_all();
+  if (!to_write_.empty()) write_what_is_wanted();
+  if (has_threads_) help_until(loop_.turn_began() + kLongestHelp);
+}
+
+void ConnectionTable::write_what_is_wanted() {
   in_step_.swap(to_write_);
   const MachineTime now = loop_.turn_began();
   if (now >= cores_counted_at_ + kCoreCountInterval) {
@@ -168,48 +215,75 @@ void ConnectionTable::write_all() {
     if (!loop_.may_gather()) workers_.start_all();
   }
   const size_t most_bytes = bytes_for_each_link();
-  std::vector<Shared> batch;
-  size_t batch_weight = 0;
-  for (const Shared& connection : in_step_) {
-    if (!connection->begin_writing(most_bytes)) continue;
-    if (punctual_) loop_.note_traffic();
-    const size_t weight = connection->write_weight();
-    if (!is_for_another_thread(weight)) {
-      write_here(*connection);
-      continue;
-    }
-    batch.push_back(connection);
-    batch_weight += weight;
-    if (batch_weight < kWorthAThread) continue;
-    write_elsewhere(std::exchange(batch, {}));
-    batch_weight = 0;
+  std::erase_if(in_step_, [&](const Shared& connection) { return !connection->begin_writing(most_bytes); });
+  if (punctual_ && !in_step_.empty()) loop_.note_traffic();
+  if (shares_writing()) {
+    write_elsewhere();
+  } else {
+    for (const Shared& connection : in_step_) write_here(*connection);
   }
-  for (const Shared& connection : batch) write_here(*connection);
   in_step_.clear();
 }
 
-// Only the loop can read and answer, so a busy one keeps just the light writes, which are mostly such answers.
-bool ConnectionTable::is_for_another_thread(size_t weight) const {
-  return workers_.size() > 0 && weight >= kLightWrite && (weight >= kHeavyWrite || loop_.overworked());
+bool ConnectionTable::shares_writing() const {
+  if (workers_.size() == 0) return false;
+  size_t weight = 0;
+  for (const Shared& connection : in_step_) weight += connection->write_weight();
+  // Threads that are at work already cost nothing to wake.
+  return weight >= kHeavyTurn || (loop_.overworked() && (weight >= kWorthAThread / 4 || writing_elsewhere_ > 0));
 }
 
 void ConnectionTable::write_here(Connection& connection) {
-  const bool timed = connection.write_weight() >= kLightWrite;
-  const Duration began = timed ? raw_now() : 0ns;
+  const bool is_large = connection.has_much_to_write();
+  const Duration began = is_large || has_threads_ ? raw_now() : 0ns;
   const auto bytes = static_cast<double>(connection.write());
-  if (timed) seconds_per_byte_ += (to_seconds(raw_now() - began) - bytes * seconds_per_byte_) / kRememberedBytes;
+  const Duration took = is_large || has_threads_ ? raw_now() - began : 0ns;
+  time_in_sockets_ += took;
+  if (is_large) seconds_per_byte_ += (to_seconds(took) - bytes * seconds_per_byte_) / kRememberedBytes;
   connection.finish_writing();
 }
 
-void ConnectionTable::write_elsewhere(std::vector<Shared> batch) {
+// Light writes are mostly answers that somebody waits for, so they go first.
+void ConnectionTable::write_elsewhere() {
+  for (const bool are_light : {true, false}) {
+    std::vector<Shared> batch;
+    size_t weight = 0;
+    const auto hand_off = [&] {
+      auto job = job_for(std::exchange(batch, {}));
+      are_light ? workers_.hand_off_first(std::move(job)) : workers_.hand_off(std::move(job));
+      weight = 0;
+    };
+    for (Shared& connection : in_step_) {
+      if (!connection || (are_light && connection->has_much_to_write())) continue;
+      weight += connection->write_weight();
+      batch.push_back(std::exchange(connection, nullptr));
+      if (weight >= kWorthAThread) hand_off();
+    }
+    if (!batch.empty()) hand_off();
+  }
+}
+
+std::function<void()> ConnectionTable::job_for(std::vector<Shared> batch) {
   writing_elsewhere_ += batch.size();
-  workers_.hand_off([this, batch = std::move(batch)]() mutable {
+  size_t bytes = 0;
+  for (const Shared& connection : batch) bytes += connection->bytes_to_write();
+  bytes_elsewhere_ += bytes;
+  return [this, bytes, batch = std::move(batch)]() mutable {
     for (const Shared& connection : batch) connection->write();
-    loop_.post([this, batch = std::move(batch)] {
+    loop_.post([this, bytes, batch = std::move(batch)] {
+      bytes_elsewhere_ -= bytes;
       writing_elsewhere_ -= batch.size();
       for (const Shared& connection : batch) connection->finish_writing();
     });
-  });
+  };
+}
+
+// Where frames are large, the loop has little else to do, and its core would be wasted.
+void ConnectionTable::help_until(MachineTime time) {
+  const Duration began = raw_now();
+  for (could_help_ = workers_.is_behind(); could_help_ && loop_.now() < time; could_help_ = workers_.is_behind())
+    workers_.run_one_here();
+  time_in_sockets_ += raw_now() - began;
 }
 
 bool ConnectionTable::has_unsent() const {

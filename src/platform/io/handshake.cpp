@@ -87,6 +87,7 @@ void Handshake::succeed() {
   channel_.peer = peer->grant.identity;
   channel_.peer.key_id = peer->voucher.key;
   channel_.peer_key = {peer->voucher.key, side_ == Side::dialing, tls_->peer_checks_nodes()};
+  channel_.lane_secrets = tls_->lane_secrets();
   channel_.transport = tls_->successor();
   if (!channel_.transport) channel_.transport = std::move(tls_);
   finish(std::move(channel_));

@@ -30,6 +30,7 @@ constexpr Duration kRation = 2ms;
 constexpr Duration kLargestRation = 8ms;
 constexpr size_t kMaxRationed =
     8192;  // more than there can be handshakes, so the oldest are cancelled and cost nothing
+constexpr Duration kWaitsRemembered = 10ms;
 constexpr Duration kHeldUp = 5ms;
 constexpr double kUsualShareOfTime = 0.45;  // leaves a node room for a failed one's work, and for catching up
 constexpr Duration kUsualBurst = 8ms;       // beyond that share
@@ -46,6 +47,7 @@ void log_problems_to_stderr(Severity severity, std::string_view text) {
 
 }  // namespace
 
+Duration process_cpu_time() { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
 Duration time_of_day() { return read_clock(CLOCK_REALTIME); }
 
 class Loop::LoopTimer final : public Timer {
@@ -80,8 +82,7 @@ class Loop::LoopTimer final : public Timer {
 Loop::Loop(const HostOptions& options)
     : clocks_(options.clocks),
       logger_(options.logger ? options.logger : log_problems_to_stderr),
-      coalesce_(options.coalesce),
-      timers_gather_(options.timers_gather) {}
+      coalesce_(options.coalesce) {}
 
 WallTime Loop::wall_now() const { return clocks_ ? clocks_->wall_time(raw_now()) : WallTime(time_of_day()); }
 
@@ -101,7 +102,7 @@ void Loop::wait(MachineTime limit) {
     context_.poll();
   } else if (std::exchange(busy_, false) && coalesce_ > Duration::zero() && may_gather()) {
     const MachineTime next_poll = machine_time(last_poll_ + coalesce_);
-    std::this_thread::sleep_for(std::min(std::min(timers_gather_ ? limit : deadline, next_poll) - now(), coalesce_));
+    std::this_thread::sleep_for(std::min(std::min(deadline, next_poll) - now(), coalesce_));
     if (context_.poll() == 0) sleep_until_event(deadline);
   } else {
     sleep_until_event(deadline);
@@ -110,9 +111,18 @@ void Loop::wait(MachineTime limit) {
   overwork_ += turn_ended - last_began - usual_share_of(last_poll_ - last_began);
   overwork_ = std::clamp(overwork_, 0ns, 4 * kUsualBurst);
   turn_began_ = machine_time(last_poll_);
+  busy_time_ += turn_ended - last_began;
+  if (may_sleep) idle_ += last_poll_ - turn_ended;
+  if (std::chrono::abs(turn_began_ - waits_since_) >= kWaitsRemembered) {
+    waits_ = {0ns, waits_[0]};
+    waits_since_ = turn_began_;
+  }
+  note_wait(turn_ended - last_began);
   // Reads that gave way to a timer get their turn before the next one.
   just_in_time_ = (may_sleep || !just_in_time_) && turn_began_ >= next_timer() && turn_began_ - next_timer() < kHeldUp;
 }
+
+void Loop::note_wait(Duration wait) { waits_[0] = std::max(waits_[0], wait); }
 
 bool Loop::overworked() const {
   const Duration this_turn = raw_now() - last_poll_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <asio/io_context.hpp>
 #include <asio/steady_timer.hpp>
 #include <deque>
@@ -49,7 +50,11 @@ class Loop {
   bool just_in_time() const { return just_in_time_; }  // the turn began as a timer fell due
   bool timer_fell_due() const { return next_timer() > turn_began_ && next_timer() <= now(); }  // during this turn
   MachineTime turn_began() const { return turn_began_; }
-  bool overworked() const;  // it has lately been busy for more than its share of the time
+  bool overworked() const;        // it has lately been busy for more than its share of the time
+  void note_wait(Duration wait);  // of some work that was ready, for a core
+  Duration backlog() const { return std::max(waits_[0], waits_[1]); }
+  Duration idle_time() const { return idle_; }
+  Duration busy_time() const { return busy_time_; }
   void run_deferred();
   void drop_deferred();
   void fire_timers();  // those that were due when the turn began
@@ -80,13 +85,16 @@ class Loop {
   RealHost::Counters counters_;
 
   Duration coalesce_;
-  bool timers_gather_;
   bool busy_ = false;
   bool just_in_time_ = false;
   std::shared_ptr<const void> prompt_readers_ = std::make_shared<char>();
   std::shared_ptr<const void> dialers_ = std::make_shared<char>();
   Duration last_poll_ = raw_now();  // on the raw clock
   Duration overwork_{};
+  Duration busy_time_{};
+  Duration idle_{};
+  std::array<Duration, 2> waits_{};  // the longest since `waits_since_`, and in the stretch before
+  MachineTime waits_since_;
   MachineTime turn_began_;
   asio::steady_timer alarm_{context_};
   std::optional<MachineTime> alarm_set_for_;
@@ -101,6 +109,7 @@ class Loop {
   std::optional<Duration> left_over_since_;
 };
 
+Duration process_cpu_time();
 Duration time_of_day();  // the real one, whatever clocks the host was given
 
 }  // namespace framealign::io

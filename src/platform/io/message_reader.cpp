@@ -86,7 +86,8 @@ void MessageReader::finish_if_complete() {
 }
 
 void MessageReader::finish(Bytes payload) {
-  complete_.push_back({std::bit_cast<Envelope>(envelope_).type(), body_size_, std::move(payload)});
+  const auto hash = hashes_ && !payload.empty() ? std::optional(hash_of(payload.view())) : std::nullopt;
+  complete_.push_back({std::bit_cast<Envelope>(envelope_).type(), body_size_, std::move(payload), hash});
   envelope_filled_ = body_filled_ = payload_filled_ = payload_capacity_ = payload_size_ = body_size_ = 0;
 }
 

@@ -12,6 +12,7 @@ namespace framealign::io {
 // Cuts a stream into messages. A payload gets a buffer of its own size, unless it can stay where it was read.
 class MessageReader {
  public:
+  void hash_payloads() { hashes_ = true; }  // while they are in the cache, and on whichever thread reads
   // Fails on a message past the limits. The messages before it can still be delivered.
   // If `owner` holds the bytes, a payload that lies whole among them stays there.
   Result<> feed(ByteView bytes, const std::shared_ptr<std::byte[]>& owner = nullptr);
@@ -30,7 +31,7 @@ class MessageReader {
     size_t body_start = 0;
     for (Complete& complete : complete_) {
       Message message{complete.type, ByteView(bodies_).subspan(body_start, complete.body_size),
-                      std::move(complete.payload)};
+                      std::move(complete.payload), complete.payload_hash};
       body_start += complete.body_size;
       handle(message);
     }
@@ -42,6 +43,7 @@ class MessageReader {
     uint8_t type;
     uint32_t body_size;
     Bytes payload;
+    std::optional<uint64_t> payload_hash;
   };
 
   Result<> open_envelope();
@@ -49,6 +51,7 @@ class MessageReader {
   void finish(Bytes payload);
   void forget_delivered(size_t body_bytes);
 
+  bool hashes_ = false;
   std::vector<Complete> complete_;
   std::vector<std::byte> bodies_;  // of the complete messages, then of the partial one
 

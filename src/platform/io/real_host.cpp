@@ -9,6 +9,7 @@
 #include "platform/io/authorizer.h"
 #include "platform/io/file_disk.h"
 #include "platform/io/heap_warmer.h"
+#include "platform/io/interfaces.h"
 #include "platform/io/kernel_lacks.h"
 #include "platform/io/listener.h"
 #include "platform/io/process_tuning.h"
@@ -69,6 +70,16 @@ class Driver final : public RealHost {
     }
     return kernel_lacks_;
   }
+  std::string interface_toward(const Address& peer) override {
+    const auto addresses = known_addresses(loop_, peer.host);
+    return addresses ? io::interface_toward(addresses->front()).value_or(Interface{}).card : std::string();
+  }
+  Strain strain() const override {
+    return {loop_.backlog(), loop_.idle_time(), board_.handed_off(), board_.seconds_per_byte()};
+  }
+  CpuUse cpu_use() const override {
+    return {loop_.busy_time() - board_.time_in_sockets(), process_cpu_time(), board_.cores()};
+  }
   void log(Severity severity, std::string_view text) override { loop_.log(severity, text); }
   void count(std::string_view event) override { loop_.count(event); }
   bool is_revoked(const KeyId& key) const override {
@@ -92,7 +103,7 @@ class Driver final : public RealHost {
 
   Result<std::unique_ptr<DatagramSocket>> open_datagrams(const DatagramOptions& options,
                                                          DatagramSocket::Receive receive) override {
-    return open_udp_socket(loop_, authorizer_.get(), options, std::move(receive));
+    return open_udp_socket(loop_, authorizer_.get(), board_.lanes(), options, std::move(receive));
   }
 
   Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& file, DiskSize size) override {
@@ -167,7 +178,7 @@ HostOptions HostOptions::tuned_for(Role role) {
     case Role::node:
       return {.coalesce = kNodeCoalesce, .worker_threads = kNodeThreads, .huge_heap_bytes = kNodeHeapBytes};
     case Role::agent:
-      return {.coalesce = kAgentCoalesce, .timers_gather = true};
+      return {.coalesce = kAgentCoalesce};
     case Role::output:
       return {.coalesce = kOutputCoalesce, .punctual = true};
     default:

@@ -37,12 +37,14 @@ struct HostOptions {
   bool encrypt = true;
   // A busy loop looks at its sockets only this often, or when a timer is due. Timers stay precise.
   Duration coalesce{};
-  bool timers_gather = false;  // a busy loop's timers wait for that look too
   // A timer that ends a sleep fires before any input is read, and the thread asks the scheduler to wake it promptly.
   bool punctual = false;
   // Take over large writes, and share large reads, with their TLS, if there are cores for them. Links then leave in no
   // fixed order.
   unsigned worker_threads = 0;
+  // Links inside one machine get lanes too, with Ethernet's packets. That only costs CPU, so it is for drills and tests
+  // (journal/lane-sockets.md).
+  bool lanes_within_machine = false;
   size_t huge_heap_bytes = 0;            // changes the whole process's malloc, so it is not for libraries
   Logger logger;                         // empty: warnings and errors go to stderr
   std::shared_ptr<const Clocks> clocks;  // empty: the real ones

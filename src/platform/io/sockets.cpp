@@ -72,18 +72,6 @@ void limit_pacing(int socket, std::optional<double> bytes_per_second) {
   setsockopt(socket, SOL_SOCKET, SO_MAX_PACING_RATE, &limit, sizeof limit);
 }
 
-void set_least_resend_time(int socket, Duration least) {
-  constexpr int kTcpRtoMinUs = 45;  // which the C library does not name yet
-  set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, static_cast<int>(least / 1us));
-}
-
-uint32_t packet_bytes(int socket) {
-  uint32_t bytes = 0;
-  socklen_t size = sizeof bytes;
-  getsockopt(socket, IPPROTO_TCP, TCP_MAXSEG, &bytes, &size);
-  return bytes;
-}
-
 bool stays_in_this_machine(const Socket& socket) {
   asio::error_code ignored;
   const Endpoint here = socket.local_endpoint(ignored);

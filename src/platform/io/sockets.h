@@ -11,6 +11,7 @@
 #include "platform/access/keys.h"
 #include "platform/io/loop.h"
 #include "platform/io/names.h"
+#include "platform/io/packet_seal.h"
 #include "platform/io/transport.h"
 
 namespace framealign::io {
@@ -31,6 +32,7 @@ struct Channel {
   std::unique_ptr<Transport> transport;
   Identity peer;
   std::optional<PeerKey> peer_key;
+  LaneSecrets lane_secrets;  // zeros with no keys, which only a link inside one machine can lack
 
   static Channel plain(Socket socket, std::string peer_address);
 };
@@ -49,8 +51,6 @@ Result<Socket> adopt_socket(Loop& loop, const Socket::protocol_type& protocol, i
 void prepare_stream(int socket);                              // before it connects or listens
 void restart_congestion_control(int socket, bool with_reno);  // with BBR, where the system allows it
 void limit_pacing(int socket, std::optional<double> bytes_per_second);
-void set_least_resend_time(int socket, Duration least);  // Linux before 6.15 keeps its 200 ms
-uint32_t packet_bytes(int socket);                       // of data, in a full one
 bool stays_in_this_machine(const Socket& socket);
 void tune_stream(Socket& socket, bool local);
 

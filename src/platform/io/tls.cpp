@@ -25,6 +25,7 @@ constexpr std::string_view kPlain = "framealign-plain";
 constexpr std::string_view kAllOffered = "\016framealign-ocb\012framealign\020framealign-plain";
 constexpr std::string_view kSealedOffered = kAllOffered.substr(0, 1 + kSealed.size());
 constexpr std::string_view kExporterLabel = "EXPORTER-framealign-ocb";
+constexpr std::string_view kLaneLabel = "EXPORTER-framealign-lane";
 // The number is from the range for private use.
 constexpr unsigned kCredentialExtension = 0xfffb;
 constexpr std::string_view kForeignKey = "the key was refused: it was altered, or belongs to another cluster";
@@ -225,20 +226,24 @@ std::string_view TlsTransport::mode() const {
   return text_of(std::as_bytes(std::span(chosen, size)));
 }
 
-RecordCipher TlsTransport::cipher_for(Side sender) const {
+Digest TlsTransport::secret_for(std::string_view label, bool sending) const {
   Digest secret{};
-  const auto direction = static_cast<uint8_t>(sender);
+  const auto sender =
+      static_cast<uint8_t>((SSL_is_server(ssl_.get()) == 1) == sending ? Side::accepting : Side::dialing);
   invariant(SSL_export_keying_material(ssl_.get(), reinterpret_cast<uint8_t*>(secret.data()), secret.size(),
-                                       kExporterLabel.data(), kExporterLabel.size(), &direction, 1, 1) == 1);
-  return {secret, context_.records_per_key_};
+                                       label.data(), label.size(), &sender, 1, 1) == 1);
+  return secret;
 }
+
+LaneSecrets TlsTransport::lane_secrets() const { return {secret_for(kLaneLabel, true), secret_for(kLaneLabel, false)}; }
 
 std::unique_ptr<Transport> TlsTransport::successor() const {
   if (mode() == kPlain) return std::make_unique<PlainTransport>(socket_.handle());
   if (mode() != kSealed) return nullptr;
-  const auto [own, peers] = SSL_is_server(ssl_.get()) == 1 ? std::pair(Side::accepting, Side::dialing)
-                                                           : std::pair(Side::dialing, Side::accepting);
-  return std::make_unique<SealedTransport>(socket_.handle(), cipher_for(own), cipher_for(peers));
+  const auto cipher = [&](bool sending) {
+    return RecordCipher(secret_for(kExporterLabel, sending), context_.records_per_key_);
+  };
+  return std::make_unique<SealedTransport>(socket_.handle(), cipher(true), cipher(false));
 }
 
 Transfer TlsTransport::read(std::span<iovec> into) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "platform/access/keys.h"
+#include "platform/io/packet_seal.h"
 #include "platform/io/record_cipher.h"
 #include "platform/io/transport.h"
 
@@ -50,18 +51,20 @@ class TlsTransport final : public Transport {
   bool peer_checks_nodes() const { return !mode().empty(); }       // as those that offer an ALPN name do
   // Once the handshake is over: what carries the stream from here, or null if this goes on doing so.
   std::unique_ptr<Transport> successor() const;
+  LaneSecrets lane_secrets() const;
 
   Transfer read(std::span<iovec> into) override;
   Transfer write(std::span<iovec> from) override;
   size_t held_bytes() const override { return held_.size(); }
   size_t cost_per_byte() const override { return 3; }
+  bool is_duplex() const override { return false; }  // OpenSSL keeps one state for both directions
 
  private:
   friend class TlsContext;
   struct Callbacks;
 
   std::string_view mode() const;
-  RecordCipher cipher_for(Side sender) const;
+  Digest secret_for(std::string_view label, bool sending) const;
   Result<> check_peer() const;
   std::string explain_failure() const;
   size_t encrypt(std::span<const iovec> from);

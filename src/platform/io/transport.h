@@ -17,7 +17,7 @@ struct Transfer {
   std::string why_ended;
 };
 
-// Moves a stream's bytes through a socket that never blocks. Any one thread at a time may use it.
+// Moves a stream's bytes through a socket that never blocks.
 class Transport {
  public:
   virtual ~Transport() = default;
@@ -25,6 +25,7 @@ class Transport {
   virtual Transfer write(std::span<iovec> from) = 0;  // with nothing, sends what is held
   virtual size_t held_bytes() const = 0;              // taken by write(), and not yet by the socket
   virtual size_t cost_per_byte() const = 0;           // in CPU, as a multiple of a plain byte's
+  virtual bool is_duplex() const { return true; }     // one thread may read while another writes
 };
 
 class PlainTransport final : public Transport {

@@ -1,17 +1,14 @@
 #include "platform/io/udp_socket.h"
 
-#include <linux/errqueue.h>
-#include <linux/net_tstamp.h>
-
 #include <array>
 #include <asio/ip/udp.hpp>
-#include <cstring>
 #include <map>
 #include <set>
 
 #include "base/core/limits.h"
 #include "platform/io/datagram_gate.h"
 #include "platform/io/local_user.h"
+#include "platform/io/stamp_reader.h"
 
 namespace framealign::io {
 namespace {
@@ -22,37 +19,10 @@ constexpr int kDatagramsPerTurn = 256;
 constexpr int kReceiveBufferBytes = 2 << 20;
 constexpr Duration kSenderLifetime = 2s;
 
-// The kernel stamps a datagram with the time of day, which may have been stepped or slewed while it waited. Of the
-// two offsets that could apply, this takes the one that makes it later.
-class StampReader {
- public:
-  void note_socket_empty(Duration offset_before) { offset_when_empty_ = offset_before; }
-
-  // Reading in this order can only make the offset too small, and so the stamp late.
-  static Duration offset() {
-    const Duration day = time_of_day();
-    return day - raw_now();
-  }
-
-  Duration raw_time_of(msghdr& message) const {
-    const Duration offset_now = offset();
-    const Duration now = raw_now();
-    const cmsghdr* control = CMSG_FIRSTHDR(&message);
-    if (control == nullptr || control->cmsg_level != SOL_SOCKET || control->cmsg_type != SO_TIMESTAMPING) return now;
-    scm_timestamping stamps{};
-    std::memcpy(&stamps, CMSG_DATA(control), sizeof stamps);
-    const Duration stamp = std::chrono::seconds(stamps.ts[0].tv_sec) + Duration(stamps.ts[0].tv_nsec);
-    return stamp == Duration::zero() ? now : std::min(now, stamp - std::min(offset_now, offset_when_empty_));
-  }
-
- private:
-  Duration offset_when_empty_ = offset();
-};
-
 class UdpSocket final : public DatagramSocket {
  public:
-  UdpSocket(Loop& loop, Authorizer* authorizer, Receive receive)
-      : loop_(loop), receive_(std::make_shared<Receive>(std::move(receive))), socket_(loop.context()) {
+  UdpSocket(Loop& loop, Authorizer* authorizer, LaneTable& lanes, Receive receive)
+      : loop_(loop), lanes_(lanes), receive_(std::make_shared<Receive>(std::move(receive))), socket_(loop.context()) {
     if (authorizer != nullptr) gate_.emplace(loop, *authorizer, std::bind_front(&UdpSocket::transmit, this));
   }
 
@@ -60,7 +30,7 @@ class UdpSocket final : public DatagramSocket {
     asio::error_code error;
     Udp::endpoint local(Udp::v6(), options.bind.port);
     if (!options.bind.host.empty() || options.bind.port != 0) {
-      const auto address = address_to_bind(options.bind, gate_.has_value());
+      const auto address = address_to_bind(options.bind, gate_ || options.is_public);
       if (!address) return tl::unexpected(address.error());
       local.address(*address);
     } else if (Udp::socket(loop_.context()).open(Udp::v6(), error)) {
@@ -72,7 +42,9 @@ class UdpSocket final : public DatagramSocket {
     }
     if (error)
       return failure("cannot open a UDP socket on {}:{}: {}", options.bind.host, local.port(), error.message());
-    if (!gate_ && options.bind.port != 0) keyless_service_ = local;
+    // Lanes have sockets of their own at this port. Allowing that only now still keeps a second node from starting.
+    if (options.bind.port != 0 && !options.is_public) set_option(socket_.native_handle(), SOL_SOCKET, SO_REUSEPORT, 1);
+    if (!gate_ && !options.is_public && options.bind.port != 0) keyless_service_ = local;
     wait();
     return {};
   }
@@ -94,7 +66,7 @@ class UdpSocket final : public DatagramSocket {
     fcntl(handle, F_SETFD, FD_CLOEXEC);
     set_option(handle, IPPROTO_IPV6, IPV6_V6ONLY, 0);
     set_option(handle, SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes);
-    set_option(handle, SOL_SOCKET, SO_TIMESTAMPING, SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE);
+    StampReader::ask_for_stamps(handle);
     set_option(handle, IPPROTO_IP, IP_TOS, dscp << 2);
     set_option(handle, IPPROTO_IPV6, IPV6_TCLASS, dscp << 2);
   }
@@ -122,10 +94,10 @@ class UdpSocket final : public DatagramSocket {
   }
 
   bool receive_one() {
-    std::array<std::byte, kMaxDatagramBytes + DatagramGate::kMostAddedBytes> buffer;  // NOLINT(*-member-init)
-    alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(scm_timestamping))> control{};
+    std::array<std::byte, LaneTable::kLargestPacket> buffer;  // NOLINT(*-member-init)
+    alignas(cmsghdr) std::array<std::byte, StampReader::kControlBytes> control{};
     Udp::endpoint from;
-    iovec slot{buffer.data(), gate_ ? buffer.size() : kMaxDatagramBytes};
+    iovec slot{buffer.data(), buffer.size()};
     msghdr message{from.data(), static_cast<socklen_t>(from.capacity()), &slot, 1, control.data(), control.size()};
     const Duration offset_before = StampReader::offset();
     const ssize_t size = recvmsg(socket_.native_handle(), &message, MSG_DONTWAIT);
@@ -133,10 +105,14 @@ class UdpSocket final : public DatagramSocket {
       stamps_.note_socket_empty(offset_before);
       return false;
     }
-    if ((message.msg_flags & MSG_TRUNC) != 0 || (keyless_service_ && !is_own_users(from))) {
+    const ByteView bytes(buffer.data(), static_cast<size_t>(size));
+    const MachineTime received = loop_.machine_time(stamps_.raw_time_of(message));
+    if (lanes_.take_stray(bytes, from, received)) return true;
+    if (bytes.size() > kMaxDatagramBytes + (gate_ ? DatagramGate::kMostAddedBytes : 0) ||
+        (keyless_service_ && !is_own_users(from))) {
       loop_.count("datagram_refused");
     } else {
-      deliver({buffer.data(), static_cast<size_t>(size)}, from, loop_.machine_time(stamps_.raw_time_of(message)));
+      deliver(bytes, from, received);
     }
     return true;
   }
@@ -169,6 +145,7 @@ class UdpSocket final : public DatagramSocket {
   }
 
   Loop& loop_;
+  LaneTable& lanes_;
   std::optional<DatagramGate> gate_;  // if this host has a key
   std::shared_ptr<Receive> receive_;
   StampReader stamps_;
@@ -182,10 +159,10 @@ class UdpSocket final : public DatagramSocket {
 
 }  // namespace
 
-Result<std::unique_ptr<DatagramSocket>> open_udp_socket(Loop& loop, Authorizer* authorizer,
+Result<std::unique_ptr<DatagramSocket>> open_udp_socket(Loop& loop, Authorizer* authorizer, LaneTable& lanes,
                                                         const DatagramOptions& options,
                                                         DatagramSocket::Receive receive) {
-  auto socket = std::make_unique<UdpSocket>(loop, authorizer, std::move(receive));
+  auto socket = std::make_unique<UdpSocket>(loop, options.is_public ? nullptr : authorizer, lanes, std::move(receive));
   return socket->open(options).map([&]() -> std::unique_ptr<DatagramSocket> { return std::move(socket); });
 }
 

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <latch>
 #include <memory>
 #include <utility>
 
@@ -13,31 +12,44 @@
 namespace framealign::io {
 namespace {
 
+thread_local bool is_a_worker = false;
+
 unsigned usable_cores() {
   cpu_set_t cores;
   if (sched_getaffinity(0, sizeof cores, &cores) != 0) return std::max(std::thread::hardware_concurrency(), 1U);
   return static_cast<unsigned>(CPU_COUNT(&cores));
 }
 
-// A helper that wakes late finds no index left, and so never touches `job`.
-class Step {
+// A helper that wakes late finds no index left.
+class SharedWork {
  public:
-  Step(size_t count, const std::function<void(size_t)>& job)
-      : count_(count), job_(&job), unfinished_(static_cast<ptrdiff_t>(count)) {}
+  SharedWork(size_t count, WorkerPool::Steps steps) : steps_(std::move(steps)), states_(count) {}
 
-  void work() {
-    for (size_t index = next_++; index < count_; index = next_++) {
-      (*job_)(index);
-      unfinished_.count_down();
+  bool prepare_next() {
+    const size_t index = next_++;
+    if (index >= states_.size()) return false;
+    steps_.prepare(index);
+    if (states_[index].exchange(State::ready) == State::left_to_helper) steps_.finish_late(index);
+    return true;
+  }
+
+  void lead() {
+    std::vector<size_t> passed;
+    for (size_t index = 0; index < states_.size(); ++index) {
+      while (states_[index] != State::ready && prepare_next()) continue;
+      states_[index] == State::ready ? steps_.finish(index) : passed.push_back(index);
+    }
+    for (const size_t index : passed) {
+      if (states_[index].exchange(State::left_to_helper) == State::ready) steps_.finish(index);
     }
   }
-  void wait() { unfinished_.wait(); }
 
  private:
-  size_t count_;
-  const std::function<void(size_t)>* job_;
+  enum class State : uint8_t { unready, ready, left_to_helper };
+
+  WorkerPool::Steps steps_;
+  std::vector<std::atomic<State>> states_;
   std::atomic<size_t> next_ = 0;
-  std::latch unfinished_;
 };
 
 }  // namespace
@@ -52,20 +64,44 @@ void WorkerPool::start_all() {
 }
 
 // Waking a thread costs as much as a small job, so each that is awake may have one more waiting for it.
-void WorkerPool::hand_off(std::function<void()> job) { add(std::move(job), true); }
+void WorkerPool::hand_off(std::function<void()> job) {
+  std::unique_lock lock(mutex_);
+  jobs_.push_back(std::move(job));
+  if (jobs_.size() > awake_) wake_one(std::move(lock));
+}
 
-void WorkerPool::add(std::function<void()> job, bool may_wait) {
-  {
-    const std::scoped_lock lock(mutex_);
-    jobs_.push_back(std::move(job));
-    if (awake_ >= std::max(size_, 1U) || (may_wait && jobs_.size() <= awake_)) return;
-    ++wake_ups_;
-    if (++awake_ > threads_.size()) threads_.emplace_back([this] { work(); });
-  }
+void WorkerPool::hand_off_first(std::function<void()> job) {
+  std::unique_lock lock(mutex_);
+  jobs_.push_front(std::move(job));
+  wake_one(std::move(lock));
+}
+
+void WorkerPool::wake_one(std::unique_lock<std::mutex> lock) {
+  if (awake_ >= std::max(size_, 1U)) return;
+  ++wake_ups_;
+  if (++awake_ > threads_.size()) threads_.emplace_back([this] { work(); });
+  lock.unlock();
   has_work_.notify_one();
 }
 
+bool WorkerPool::is_behind() {
+  const std::scoped_lock lock(mutex_);
+  return awake_ >= size_ && jobs_.size() > awake_;
+}
+
+void WorkerPool::run_one_here() {
+  std::unique_lock lock(mutex_);
+  if (jobs_.empty()) return;
+  const std::function<void()> job = std::move(jobs_.front());
+  jobs_.pop_front();
+  lock.unlock();
+  job();
+}
+
+bool WorkerPool::is_this_thread() { return is_a_worker; }
+
 void WorkerPool::work() {
+  is_a_worker = true;
   wait_for_a_turn_on_waking();
   for (std::unique_lock lock(mutex_);; --awake_) {
     has_work_.wait(lock, [this] { return wake_ups_ > 0 || finishing_; });
@@ -88,11 +124,14 @@ void WorkerPool::finish() {
   for (std::thread& thread : std::exchange(threads_, {})) thread.join();
 }
 
-void WorkerPool::share(size_t count, size_t helpers, const std::function<void(size_t)>& job) {
-  const auto step = std::make_shared<Step>(count, job);
-  for (size_t helper = 0; helper < helpers; ++helper) add([step] { step->work(); }, false);
-  step->work();
-  step->wait();
+void WorkerPool::share(size_t count, size_t helpers, Steps steps) {
+  const auto work = std::make_shared<SharedWork>(count, std::move(steps));
+  for (size_t helper = 0; helper < helpers; ++helper) {
+    hand_off_first([work] {
+      while (work->prepare_next()) continue;
+    });
+  }
+  work->lead();
 }
 
 }  // namespace framealign::io

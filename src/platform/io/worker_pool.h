@@ -21,15 +21,26 @@ class WorkerPool {
   // The cores that a process may use can change while it runs. With more threads than those, the loop would starve.
   void leave_a_core_for_the_caller();
 
-  // Calls `job` once for each index below `count`, on this thread and up to `helpers` others.
-  void share(size_t count, size_t helpers, const std::function<void(size_t)>& job);
+  // Each is given an index. Only `prepare` and `finish_late` run on other threads.
+  struct Steps {
+    std::function<void(size_t)> prepare;
+    std::function<void(size_t)> finish;
+    std::function<void(size_t)> finish_late;
+  };
+  // Prepares each index below `count`, here and on up to `helpers` other threads, and meanwhile finishes those that are
+  // ready. It never waits: one that a helper still has at the end is finished late, by that helper.
+  void share(size_t count, size_t helpers, Steps steps);
   // Runs `job` on another thread, and does not wait for it.
   void hand_off(std::function<void()> job);
-  void start_all();  // ahead of a burst that could not wait for them
+  void hand_off_first(std::function<void()> job);  // before any that wait
+  bool is_behind();                                // jobs wait, though every thread is at work
+  void run_one_here();                             // if any waits
+  static bool is_this_thread();                    // one of any pool's
+  void start_all();                                // ahead of a burst that could not wait for them
   void finish();
 
  private:
-  void add(std::function<void()> job, bool may_wait);
+  void wake_one(std::unique_lock<std::mutex> lock);
   void work();
 
   unsigned most_threads_;

@@ -8,6 +8,7 @@
 #include "playout/barrier/live/owed_references.h"
 #include "playout/barrier/live/schedule.h"
 #include "playout/barrier/output_report.h"
+#include "playout/barrier/supply/shared_links.h"
 #include "playout/barrier/supply/shedding.h"
 #include "playout/barrier/supply/testimony.h"
 #include "time/beat/instants.h"
@@ -24,7 +25,6 @@ static_assert(2 * kTicksPerSparseCredit * kAdvanceInterval + kFetchBeforeDue < k
 // A link is seen to lag only once the next credit has gone unanswered.
 constexpr Duration kTimeToNoticeALapse = (kTicksPerSparseCredit + 1) * kAdvanceInterval;
 constexpr Duration kLongestStep = kAdvanceInterval * 3 / 2;  // between the groups of an output that keeps up
-constexpr size_t kFetchLimit = 4096;
 constexpr uint64_t kTicksPerSecond = 1s / kAdvanceInterval;
 
 // A timer that only ever moves earlier until it fires.
@@ -45,10 +45,19 @@ class Alarm {
   MachineTime when_ = MachineTime::max();
 };
 
+FeedOptions feed_options(const OutputOptions& options) {
+  return {.nodes = options.nodes,
+          .relays = options.relays,
+          .both_holders = options.both_holders,
+          .decode_rough = options.decode_rough};
+}
+
 class Barrier final : public Output, private Feeds::Observer {
  public:
-  Barrier(Host& host, OutputOptions options, std::unique_ptr<ClusterClock> clock, std::function<void()> on_ready)
+  Barrier(Host& host, OutputOptions options, std::unique_ptr<ClusterClock> clock, std::function<void()> on_ready,
+          const SharedLinks* shared)
       : host_(host),
+        shared_(shared),
         options_(std::move(options)),
         hello_{.name = options_.name, .instance = host.random()},
         clock_(std::move(clock)),
@@ -57,7 +66,7 @@ class Barrier final : public Output, private Feeds::Observer {
                .instant_picture = options_.instant_picture,
                .keep_doubtful = options_.keep_unaligned},
         delay_(options_.delay),
-        feeds_(host, hello_, follower_.view(), rules_, options_, *this),
+        feeds_(host, hello_, follower_.view(), rules_, feed_options(options_), *this),
         schedule_({options_, follower_.view(), feeds_, rules_, delay_, follower_, host.now()}),
         ready_(host, std::move(on_ready)),
         fetch_(host, [this] { with_time([this](const Now& now) { fetch_missing(now); }); }),
@@ -86,6 +95,7 @@ class Barrier final : public Output, private Feeds::Observer {
     begin_group(next.seal->instant, next.seal->due, next.seal->era);
     const bool was_away = group_.instant > rules_.sealed + kTimeToNoticeALapse;
     // A jump of the time looks like an absence, unless the last group was well before it.
+<<<<<<< HEAD
     const bool only_jumps = was_away && group_.era != era_ &&
                             !rules_.order.precedes_jumps(era_, rules_.sealed + kTimeToNoticeALapse, rules_.jumped_era);
     if (was_away && !only_jumps) away_until_ = now->cluster.estimate - delay_;
@@ -93,6 +103,15 @@ class Barrier final : public Output, private Feeds::Observer {
                            (group_.era == era_ && group_.instant > rules_.sealed + kLongestStep);
     review_own_links(now->machine);
     for (Feed* feed : feeds_.active()) follow_lapse(*feed, was_away, is_behind, now->machine);
+=======
+    if (was_away && (group_.era == era_ ||
+                     rules_.order.precedes_jumps(era_, rules_.sealed + kTimeToNoticeALapse, rules_.jumped_era)))
+      away_until_ = now->cluster.estimate - delay_;
+    const bool is_behind = std::exchange(has_just_resumed_, false) || next.seal->too_old ||
+                           now->cluster.estimate > group_.due + kUsualMargin ||
+                           (group_.era == era_ && group_.instant > rules_.sealed + kLongestStep);
+    follow_lapses(was_away, is_behind, now->machine);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     if (next.seal->too_old) rules_.sealed = group_.instant;
     for (Feed* feed : feeds_.active()) seal(*feed, only_jumps, now->machine);
     owed_references_.remove_if([this](OwedReferences& owed) { return owed.add_to(group_); });
@@ -103,10 +122,8 @@ class Barrier final : public Output, private Feeds::Observer {
   const Group* close() override {
     if (std::exchange(closed_, true) || !started_) return nullptr;
     begin_group(rules_.sealed + 1ns, rules_.sealed + 1ns + delay_, era_);
-    for (Feed* feed : feeds_.active()) {
-      follow_lapse(*feed, false, false, host_.now());
-      feed->track.close(group_, feed->supply.newest_run());
-    }
+    follow_lapses(false, false, host_.now());
+    for (Feed* feed : feeds_.active()) feed->track.close(group_, feed->supply.newest_run());
     finish_group();
     say_goodbye();
     return &group_;
@@ -187,6 +204,7 @@ class Barrier final : public Output, private Feeds::Observer {
     if (is_refused()) return "the cursor is from another cluster, so begin without it; a recording needs a new folder";
     std::string problem = follower_.problem();
     if (problem.empty()) problem = feeds_.problem();
+    if (problem.empty() && shared_ != nullptr) problem = shared_->feeds.problem_of_links();
     return problem.empty() && !now() ? "the cluster has no timebase yet; a majority of its seats must be up" : problem;
   }
 
@@ -225,7 +243,7 @@ class Barrier final : public Output, private Feeds::Observer {
       if (!feed.track.owes_nothing()) feeds_.activate(feed);
       if (!rules_.decode_order && feed.track.state().progress.inside_bundle()) owe_references(feed.track);
     }
-    started_ = true;
+    started_ = has_just_resumed_ = true;
     return {};
   }
 
@@ -341,14 +359,8 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   void fetch_missing(const Now& now) {
-    for (Feed* feed : feeds_.active()) {
-      const auto missing = feed->supply.first_on_offer();
-      if (!missing) continue;
-      const MachineTime needed_by = schedule_.needed_by(feed->track.hand().time_before(*missing), now);
-      const auto again = feed->supply.fetch_missing(now.machine, needed_by, kFetchLimit);
-      // The next tick looks anyway.
-      if (again && *again < now.machine + kAdvanceInterval) fetch_.set_no_later_than(*again);
-    }
+    const auto needed_by = [&](ClusterTime instant) { return schedule_.needed_by(instant, now); };
+    if (const auto again = feeds_.fetch_missing(now.machine, needed_by)) fetch_.set_no_later_than(*again);
   }
 
   void on_entry(const Entry& entry) override {
@@ -357,7 +369,7 @@ class Barrier final : public Output, private Feeds::Observer {
     if (const auto ready = schedule_.ready_time(entry.header, *recent_)) ready_.set_no_later_than(*ready);
   }
 
-  void on_notices() override {
+  void on_notices(const Notices& /*notices*/) override {
     with_time([this](const Now& now) {
       recent_ = now;
       fetch_missing(now);
@@ -369,7 +381,30 @@ class Barrier final : public Output, private Feeds::Observer {
     with_time([&](const Now& now) { store.advance(credit(now), now.machine); });
   }
 
+<<<<<<< HEAD
   void follow_lapse(Feed& feed, bool was_away, bool is_behind, MachineTime now) {
+=======
+  bool links_are_full() const { return shared_ != nullptr ? shared_->are_full : shedding_.links_are_full(); }
+  OwnLinks& own_links() { return (shared_ != nullptr ? shared_->feeds : feeds_).own_links(); }
+
+  // As it comes into this process.
+  const CameraFetcher& outer_supply(const Feed& feed) const {
+    const Feed* outer = shared_ != nullptr ? shared_->feeds.find(feed.track.camera().name) : nullptr;
+    return outer != nullptr && !outer->supply.holders().empty() ? outer->supply : feed.supply;
+  }
+
+  void follow_lapses(bool was_away, bool is_behind, MachineTime now) {
+    if (links_are_full()) own_links().note_proof();
+    own_links().review(delay_, now);
+    if (own_links().held_up_at() >= std::exchange(lapses_followed_at_, now)) {
+      for (Feed* feed : feeds_.active()) feed->track.blame().note_frames_held_up(group_.instant);
+    }
+    const bool is_hindered = is_behind || own_links().at_fault();
+    for (Feed* feed : feeds_.active()) follow_lapse(*feed, was_away, is_hindered, now);
+  }
+
+  void follow_lapse(Feed& feed, bool was_away, bool is_hindered, MachineTime now) {
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     CameraRelease& track = feed.track;
     track.note_unheard_from(feed.supply.unlisted_runs().from, feed.supply.unlisted_runs().of_its_own_source);
     const ClusterTime instant = group_.instant;
@@ -381,10 +416,10 @@ class Barrier final : public Output, private Feeds::Observer {
       const Duration unnoticed = kTimeToNoticeALapse - (delay_ - rules_.oldest_in_time);
       track.blame().begin_lapse(std::max(rules_.sealed - unnoticed, ClusterTime{}));
     }
-    gather_testimony(feed, was_away || just_woke || is_behind, now);
+    gather_testimony(feed, was_away || just_woke || is_hindered, now);
     if (!track.blame().in_lapse() || just_woke || feed.supply.unheard_at(instant, now, follower_.in_touch())) return;
     const bool was_stopped = away_until_ > track.state().lapse.from;
-    if (was_stopped && may_have_forgotten_runs(feed.supply, lost_touch_at(track, now)))
+    if (was_stopped && may_have_forgotten_runs(outer_supply(feed), lost_touch_at(track, now)))
       track.runs().note_forgotten_runs();
     // A horizon is the time of a bundle's first frame.
     const Duration longest_bundle = track.state().progress.rate.period() * static_cast<int64_t>(kMaxBundleFrames);
@@ -396,6 +431,7 @@ class Barrier final : public Output, private Feeds::Observer {
     return now - (group_.instant - track.state().lapse.from);
   }
 
+<<<<<<< HEAD
   // A proof needs a word from the stores, which worse links no longer bring. So it stands until one answers promptly.
   void review_own_links(MachineTime now) {
     const auto is_well = [&](const auto& link) { return link->subscriptions > 0 && answers_promptly(*link, now); };
@@ -415,6 +451,19 @@ class Barrier final : public Output, private Feeds::Observer {
     if (!track.blame().in_lapse() || !missed_a_running_store(feed.supply, lost_touch_at(track, now), now)) return;
     track.blame().note_output_hindered(instant);
     links_at_fault_ = true;
+=======
+  void gather_testimony(Feed& feed, bool stood_still, MachineTime now) {
+    CameraRelease& track = feed.track;
+    const ClusterTime instant = group_.instant;
+    if (stood_still || links_are_full()) track.blame().note_output_hindered(std::max(instant, away_until_));
+    if (!closed_ && !track.blame().in_lapse() && !track.misses_next_frame()) return;
+    track.blame().note_spoken_through(spoken_through(feed.supply, now));
+    track.blame().note_spoken_past_hand(have_spoken_past(feed.supply, track.hand().last_by(instant)));
+    if (track.blame().in_lapse() && missed_a_running_store(outer_supply(feed), lost_touch_at(track, now), now)) {
+      track.blame().note_output_hindered(instant);
+      own_links().note_proof();
+    }
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   }
 
   void begin_group(ClusterTime instant, ClusterTime due, uint32_t era) {
@@ -467,10 +516,15 @@ class Barrier final : public Output, private Feeds::Observer {
     report.process = {machine - began_, said_goodbye_, host_.kernel_lacks()};
     const auto time = now();
     add_supply(report, feeds_, time ? std::optional(time->estimate - delay_) : std::nullopt, machine);
+    if (shared_ != nullptr) {
+      report.process.links = shared_->reports;
+      note_network_without_links(shared_->feeds.links(), report.process.networks, machine);
+    }
     return report;
   }
 
   Host& host_;
+  const SharedLinks* shared_;
   OutputOptions options_;
   Hello hello_;
   std::unique_ptr<ClusterClock> clock_;
@@ -494,8 +548,13 @@ class Barrier final : public Output, private Feeds::Observer {
   GapTally gaps_;
   uint64_t ticks_ = 0;
   MachineTime last_tick_ = host_.now();
+<<<<<<< HEAD
   bool links_at_fault_ = false;  // for all its cameras alike
+=======
+  MachineTime lapses_followed_at_ = host_.now();
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   bool started_ = false;
+  bool has_just_resumed_ = false;  // so it has stood still, however briefly
   bool woken_ = false;
   bool closed_ = false;
   bool said_goodbye_ = false;
@@ -507,13 +566,13 @@ class Barrier final : public Output, private Feeds::Observer {
 
 }  // namespace
 
-Result<std::unique_ptr<Output>> start_barrier(Host& host, const OutputOptions& options,
-                                              std::function<void()> on_ready) {
+Result<std::unique_ptr<Output>> start_barrier(Host& host, const OutputOptions& options, std::function<void()> on_ready,
+                                              const SharedLinks* shared) {
   invariant(options.mode == OutputMode::live);
   return check_options(options)
       .and_then([&] { return ClusterClock::start(host, options.clock); })
       .and_then([&](std::unique_ptr<ClusterClock> clock) {
-        auto barrier = std::make_unique<Barrier>(host, options, std::move(clock), std::move(on_ready));
+        auto barrier = std::make_unique<Barrier>(host, options, std::move(clock), std::move(on_ready), shared);
         return barrier->open().and_then([&]() -> Result<std::unique_ptr<Output>> {
           for (const auto& [camera, importance] : options.importance) {
             if (auto set = barrier->set_importance(camera, importance); !set) return tl::unexpected(set.error());

@@ -9,9 +9,10 @@ namespace {
 constexpr size_t kMaxReportedGaps = 4096;
 constexpr size_t kMostWatchedBytes = size_t{128} << 10;
 
-Supply supply_of(const CameraFetcher& fetcher) {
+Supply supply_of(const Feed& feed) {
+  const CameraFetcher& fetcher = feed.supply;
   if (fetcher.agent() == AgentState::forbidden) return Supply::forbidden;
-  if (fetcher.shed()) return Supply::shed;
+  if (fetcher.shed() || feed.comes_shed) return Supply::shed;
   // The stores remember a camera of long ago, so status asks the agents too.
   return fetcher.agent() != AgentState::alive && fetcher.deliveries() == 0 && fetcher.heard_enough() ? Supply::unknown
                                                                                                      : Supply::wanted;
@@ -20,7 +21,7 @@ Supply supply_of(const CameraFetcher& fetcher) {
 std::vector<WatchedCamera> watched_by(const Feeds& feeds) {
   std::vector<WatchedCamera> watched;
   for (const Feed* feed : feeds.active()) {
-    if (feed->track.subscribed()) watched.push_back({feed->track.camera().name, supply_of(feed->supply)});
+    if (feed->track.subscribed()) watched.push_back({feed->track.camera().name, supply_of(*feed)});
   }
   keep_what_fits(watched);
   return watched;
@@ -63,12 +64,19 @@ void keep_what_fits(std::vector<WatchedCamera>& watched) {
 
 void add_supply(OutputReport& report, const Feeds& feeds, std::optional<ClusterTime> due, MachineTime now) {
   report.watched = watched_by(feeds);
-  std::vector<LinkReport>& links = report.process.links;
+  report.process.links = report_links(feeds, due, now);
+  note_network_without_links(feeds.links(), report.process.networks, now);
+}
+
+std::vector<LinkReport> report_links(const Feeds& feeds, std::optional<ClusterTime> due, MachineTime now) {
+  std::vector<LinkReport> links;
   for (const auto& link : feeds.links()) {
     LinkReport figures = link->watch.take(due, now);
     if (link->subscriptions == 0) continue;
     link->add_path_to(figures, now);
     if (due && link->silent(now) && link->up()) figures.queue = std::max(figures.queue, link->extra_lag(now));
+    const ReaderLink* twin = link->twin();
+    if (twin != nullptr && link->silent(now) && !twin->silent(now)) continue;
     const auto same_node = std::ranges::find(links, figures.node, &LinkReport::node);
     if (same_node == links.end()) {
       links.push_back(std::move(figures));
@@ -78,6 +86,7 @@ void add_supply(OutputReport& report, const Feeds& feeds, std::optional<ClusterT
     }
   }
   keep_worst_links(links);
+  return links;
 }
 
 }  // namespace framealign

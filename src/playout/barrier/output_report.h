@@ -23,5 +23,6 @@ void keep_what_fits(std::vector<WatchedCamera>& watched);  // in a report, and t
 
 // Adds what an output watches, and how its links have fared since the last call. `due`: as for LinkWatch.
 void add_supply(OutputReport& report, const Feeds& feeds, std::optional<ClusterTime> due, MachineTime now);
+std::vector<LinkReport> report_links(const Feeds& feeds, std::optional<ClusterTime> due, MachineTime now);
 
 }  // namespace framealign

@@ -4,11 +4,13 @@
 
 #include "base/core/limits.h"
 #include "base/core/name_pattern.h"
+#include "base/wire/ledger_messages.h"
 #include "playout/output/timing.h"
 
 namespace framealign {
 namespace {
 
+<<<<<<< HEAD
 constexpr RunId kAboveAllRuns = INT64_MAX;
 constexpr size_t kMaxWindows = 256;
 constexpr size_t kMostLanes = 64;  // beyond which no run is parted
@@ -18,8 +20,23 @@ constexpr Duration kLongestBundle = 500ms;
 constexpr Duration kNextToOutput = 100ms;
 // Long enough for the stores to confirm that an entry at the history's end is gone.
 constexpr Duration kTimeToConfirm = 2s;
+=======
+constexpr int kRateTolerance = 1000;  // a camera may run fast against cluster time, by less than one part in this
+constexpr size_t kLongestLeadIn = 2 * RunPlaces::kLongestLeadIn;
+constexpr size_t kMostLossesListed = 32;  // of a camera, since each cursor has them
+constexpr Duration kUsualBundle = 100ms;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
-bool has_counted_all(const Lane& lane) { return lane.obstacle.first >= lane.supply.listed().entries; }
+std::optional<Loss> loss_for(GapReason reason) {
+  if (reason == GapReason::agent_overflow) return Loss::dropped;
+  if (reason == GapReason::expired) return Loss::expired;
+  return reason == GapReason::lost ? std::optional(Loss::lost) : std::nullopt;
+}
+
+// At least as many as a camera at this rate captures in `span`.
+uint64_t most_frames_in(Duration span, FrameRate rate) {
+  return static_cast<uint64_t>(std::max(span + span / kRateTolerance + 2 * kHalfWindow, Duration{}) / rate.period());
+}
 
 uint64_t machine_of(const RunKey& run, const Listing& listing) {
   const auto found = listing.machines_of_runs.find(run);
@@ -38,17 +55,12 @@ bool may_be_nothing(const Lane& lane, const Patience& patience) {
 }  // namespace
 
 CameraMerge::CameraMerge(TrackState state, uint32_t number, const MergeRules& rules)
-    : camera_{state.camera, number},
-      rules_(rules),
-      windows_(std::move(state.windows)),
-      announced_(state.announced),
-      drop_wanted_(state.drop_wanted),
-      strays_(std::move(state.strays)) {
+    : camera_{state.camera, number}, rules_(rules), owed_(state, rules), strays_(state.strays) {
   const CameraPlaces places = state.places ? std::move(*state.places) : places_from_progress(state);
-  forgotten_before_ = places.forgotten_before;
-  decoding_ = places.decoding;
-  decoder_at_ = places.decoder_at;
+  runs_.resume(places);
+  choice_.resume(places);
   missed_ = places.missed;
+<<<<<<< HEAD
   missed_uncounted_ = places.missed_uncounted;
   forgotten_ = ForgottenRuns(places);
   for (const RunPlace& place : places.runs) {
@@ -71,10 +83,18 @@ TrackState CameraMerge::state() const {
     place.is_open = windows_.size() > 1;
     place.broken_from = 0;
   }
+=======
+}
+
+TrackState CameraMerge::state() const {
+  CameraPlaces places{.missed = missed_};
+  runs_.add_to(places);
+  choice_.add_to(places);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   TrackState state{.camera = camera_.name,
-                   .windows = windows_,
-                   .announced = announced_,
-                   .drop_wanted = drop_wanted_,
+                   .windows = owed_.windows(),
+                   .announced = owed_.is_announced(),
+                   .drop_wanted = owed_.wants_drop(),
                    .strays = strays_,
                    .places = std::move(places)};
   set_progress_from_places(state);
@@ -83,6 +103,7 @@ TrackState CameraMerge::state() const {
 
 // What a dropped camera is still owed is only named, which takes no frames.
 void CameraMerge::add_to(Hold& hold) const {
+<<<<<<< HEAD
   std::vector<Position> trail = trail_.earliest_places(rules_.run_for);
   if (!subscribed() && missed_.empty() && !missed_uncounted_ && trail.empty()) return;
   if (subscribed() || !trail.empty()) hold.cameras.push_back(pattern_for(camera_.name));
@@ -94,53 +115,39 @@ void CameraMerge::add_to(Hold& hold) const {
   held.from = std::max(windows_.front().from, forgotten_before_);
   if (held.from > windows_.front().from)
     std::tie(held.forgotten, held.first_from) = std::tie(forgotten_.floors(), windows_.front().from);
+=======
+  if (!subscribed() && missed_.empty()) return;
+  HeldCamera& held = hold.progress.emplace_back(HeldCamera{.name = camera_.name, .missed = missed_});
+  // A hold would take such a name for a pattern.
+  if (!subscribed() || (is_pattern(camera_.name) && !has_runs())) return;
+  hold.cameras.push_back(camera_.name);
+  held.from = runs_.owed_from();
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   hold.from = std::min(hold.from, held.from);
-  RangeSet kept;
-  for (const RunId run : passed_over_) kept.add({run, 0, Stretch::kToEndOfRun});
-  for (const auto& [run, place] : remembered_) {
-    if (place.is_finished()) kept.add({run, 0, Stretch::kToEndOfRun});
-  }
-  for (const Lane& lane : lanes_) kept.add({lane.place.run, 0, lane.place.limit});
-  for (const Lane& lane : lanes_) {
-    const uint64_t first = lane.supply.steps().empty() ? lane.supply.first_needed() : lane.place.bundle;
-    if (first < lane.place.limit) kept.remove({lane.place.run, first, lane.place.limit});
-  }
+  const RangeSet kept = runs_.kept();
   held.kept = kept.ranges();
 }
 
 ClusterTime CameraMerge::oldest_unfetched() const {
   ClusterTime oldest = ClusterTime::max();
-  for (const Lane& lane : lanes_) oldest = std::min(oldest, lane.supply.oldest_unfetched());
+  for (const Lane& lane : runs_.lanes()) oldest = std::min(oldest, lane.supply.oldest_unfetched());
   return oldest;
 }
 
 void CameraMerge::subscribe(ClusterTime from) {
-  drop_wanted_ = false;
-  if (subscribed()) return;
-  if (owes_nothing()) {
-    began_by_era_ = UINT32_MAX;
-    misdated_ = {};
-  }
-  if (!owes_nothing()) windows_.back().to = std::min(windows_.back().to, from);
-  if (windows_.size() == kMaxWindows) {
-    windows_[1].from = windows_[0].from;  // so it names a few frames that it need not
-    windows_.erase(windows_.begin());
-  }
-  windows_.push_back({from});
-  announced_ = false;
+  if (owes_nothing()) runs_.misdated() = {};
+  owed_.subscribe(from);
 }
 
 void CameraMerge::note_subscribed_by(uint32_t era) {
-  began_by_era_ = era;
-  misdated_.note_present(era, {});
+  owed_.note_subscribed_by(era);
+  runs_.misdated().note_present(era, {});
 }
 
 void CameraMerge::unsubscribe() {
-  if (!subscribed()) return;
-  drop_wanted_ = announced_;
-  if (std::exchange(announced_, true)) return;
-  windows_.pop_back();
+  if (!owed_.unsubscribe()) return;
   lead_in_.clear();
+<<<<<<< HEAD
   decoding_ = 0;
   decoder_at_ = {};
   if (owes_nothing()) put_lanes_aside();
@@ -239,6 +246,10 @@ void CameraMerge::follow_encoder(const Patience& patience) {
                            (!lanes_.empty() && lanes_.front().place.run > handover_->run))) {
     handover_.reset();
   }
+=======
+  choice_.drop_decoder();
+  if (owes_nothing()) runs_.put_lanes_aside();
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }
 
 void CameraMerge::follow_unlisted(const Listing& listing) {
@@ -250,6 +261,7 @@ void CameraMerge::follow_unlisted(const Listing& listing) {
 
 void CameraMerge::follow(const Listing& listing, const Patience& patience) {
   if (owes_nothing()) return;
+<<<<<<< HEAD
   follow_unlisted(listing);
   passed_over_.clear();
   for (auto next = listing.passed_over.lower_bound({camera_.name});
@@ -341,12 +353,17 @@ void CameraMerge::review_wait(Lane& lane, const Patience& patience) {
 
 GapReason CameraMerge::reason_to_go_without(const Stretch& stretch) {
   return stretch.standing == Standing::unavailable ? GapReason::unavailable : GapReason::late;
+=======
+  runs_.follow(listing, patience);
+  choice_.follow_machines();
+  if (!rules_.keep_unaligned) front_.follow_encoder(patience);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }
 
 bool CameraMerge::fetch(LedgerReader& reader, const RunSupply::Limits& limits,
                         const std::function<void(uint32_t)>& on_fetched) {
   bool has_asked = false;
-  for (Lane& lane : lanes_) {
+  for (Lane& lane : runs_.lanes()) {
     std::optional<Range> range = lane.supply.next_fetch(limits);
     if (!range) range = lane.supply.next_fetch_behind_hole();
     if (range) {
@@ -362,6 +379,7 @@ bool CameraMerge::fetch(LedgerReader& reader, const RunSupply::Limits& limits,
   return has_asked;
 }
 
+<<<<<<< HEAD
 // One that keeps unaligned frames loses nothing by passing an encoder that has stalled.
 ClusterTime CameraMerge::own_reach_of(const Lane& lane) const {
   return rules_.keep_unaligned ? lane.supply.reach() : lane.supply.sure_reach();
@@ -432,16 +450,18 @@ bool CameraMerge::awaits_references() const {
   });
 }
 
+=======
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 CameraMerge::Outlook CameraMerge::outlook() {
   Outlook outlook{.wants_sweep = !strays_.empty() || owes_untraceable_gap_ || owes_forgotten_gap_};
   if (owes_nothing()) return outlook;
   skip_unowed();
-  const bool can_drop = drop_wanted_ && !is_inside_bundle();
+  const bool can_drop = owed_.wants_drop() && !choice_.is_inside_bundle();
   outlook.wants_sweep |= can_drop;
-  for (const Lane& lane : lanes_) {
+  for (const Lane& lane : runs_.lanes()) {
     const std::deque<Step>& steps = lane.supply.steps();
     if (steps.empty() || claim_on(lane) != Claim::owed) continue;
-    outlook.wants_sweep |= is_due(lane, rules_.sealed);
+    outlook.wants_sweep |= lane.is_due(rules_.sealed);
     const auto aligned = std::ranges::find_if(steps, [&](const Step& step) {
       return step.entry != nullptr && step.entry->header.is_placed() && step.time > rules_.sealed;
     });
@@ -449,9 +469,19 @@ CameraMerge::Outlook CameraMerge::outlook() {
     const ClusterTime last = std::max(steps.front().time, steps.back().time);
     outlook.event = std::min(outlook.event, aligned != steps.end() ? aligned->time : last);
   }
-  if (subscribed() && !can_drop) outlook.watermark = watermark();
-  if (!announced_) outlook.event = std::min(outlook.event, windows_.back().from);
+  if (subscribed() && !can_drop) outlook.watermark = front_.watermark();
+  if (!owed_.is_announced()) outlook.event = std::min(outlook.event, owed_.windows().back().from);
   return outlook;
+}
+
+bool CameraMerge::is_stuck() const {
+  return subscribed() && front_.watermark() < rules_.sealed + MergeFront::kNextToOutput &&
+         std::ranges::any_of(
+             runs_.lanes(),
+             [&](const Lane& lane) {
+               return lane.wait == Lane::Wait::awaiting &&
+                      lane.supply.reach() < rules_.sealed + MergeFront::kNextToOutput;
+             });
 }
 
 void CameraMerge::seal(Group& group, const Patience& patience) {
@@ -465,22 +495,18 @@ void CameraMerge::seal(Group& group, const Patience& patience) {
   }
   name_forgotten_runs(group);
   if (owes_nothing()) return;
-  if (!announced_ && std::min(instant, watermark()) >= windows_.back().from) {
-    if (windows_.size() == 1) began_by_era_ = rules_.present_era;
-    announced_ = true;
+  if (!owed_.is_announced() && std::min(instant, front_.watermark()) >= owed_.windows().back().from) {
+    owed_.announce();
     group.added.push_back(&camera_);
     trim_lead_in();
     std::ranges::move(std::exchange(lead_in_, {}), std::back_inserter(group.to_decode));
   }
-  if (drop_wanted_) {
+  if (owed_.wants_drop()) {
     account_through(instant - 1ns, group);
-    if (!is_inside_bundle()) {
-      windows_.back().to = rules_.order.true_place_of(instant);
-      drop_wanted_ = false;
-      dropped_in_era_ = group.era;
+    if (!choice_.is_inside_bundle()) {
+      owed_.drop_at(group);
       // Its decoder goes, so it needs a keyframe however soon it is added again.
-      decoding_ = 0;
-      decoder_at_ = {};
+      choice_.drop_decoder();
       group.dropped.push_back(&camera_);
     }
   }
@@ -488,12 +514,15 @@ void CameraMerge::seal(Group& group, const Patience& patience) {
   account_through(instant, group);
 
   const auto is_overdue = [&](const Lane& lane) {
-    return !lane.place.is_left_behind() && lane.supply.reach() + kNextToOutput < instant && !lane.supply.is_used_up() &&
-           (lane.obstacle.standing == Standing::pending || !has_counted_all(lane) || patience.may_lack_whole_sources());
+    return !lane.place.is_left_behind() && lane.supply.reach() + MergeFront::kNextToOutput < instant &&
+           !lane.supply.is_used_up() &&
+           (lane.last_obstacle.standing == Standing::pending || !lane.has_counted_all() ||
+            patience.may_lack_whole_sources());
   };
-  if (subscribed() && announced_ && group.frames.size() == frames_before && cover() < instant &&
-      std::ranges::any_of(lanes_, is_overdue))
+  if (subscribed() && owed_.is_announced() && group.frames.size() == frames_before && front_.cover() < instant &&
+      std::ranges::any_of(runs_.lanes(), is_overdue))
     (patience.may_lack_whole_sources() ? group.blind : group.late).push_back(&camera_);
+<<<<<<< HEAD
   retire_lanes(patience, group);
   retire_windows(patience);
 }
@@ -566,6 +595,13 @@ void CameraMerge::retire_windows(const Patience& patience) {
     for (Lane& lane : lanes_) lane.place.is_entered = false;
   }
   if (owes_nothing()) put_lanes_aside();
+=======
+  runs_.name_unheard_runs(group);
+  runs_.retire_lanes(patience, group);
+  if (owed_.windows().front().open()) return;
+  owed_.retire(runs_.lanes(), std::max(patience.true_bound_on_unknown_runs(), front_.cover()), runs_.misdated());
+  if (owes_nothing()) runs_.put_lanes_aside();
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }
 
 void CameraMerge::close(Group& group, Closing how, const Patience& patience) {
@@ -574,53 +610,62 @@ void CameraMerge::close(Group& group, Closing how, const Patience& patience) {
   name_forgotten_runs(group);
   if (owes_nothing()) return;
   account_through(group.instant - 1ns, group);
-  for (Lane& lane : lanes_) {
+  for (Lane& lane : runs_.lanes()) {
     // Frames may have been waiting behind holes that the output has gone past.
     for (const Stretch* hole = lane.supply.obstacle();
          hole != nullptr && hole->latest < group.instant && lane.supply.give_up_obstacle(reason_to_go_without(*hole));
          hole = lane.supply.obstacle())
       account_through(group.instant - 1ns, group);
   }
-  const ClusterTime end = std::min(windows_.back().to, rules_.sealed);
-  const bool may_lack_runs = std::max({patience.true_bound_on_unknown_runs(), cover(), covered_through_}) < end;
+  runs_.name_unheard_runs(group);
+  const ClusterTime end = std::min(owed_.windows().back().to, rules_.sealed);
+  const bool may_lack_runs =
+      std::max({patience.true_bound_on_unknown_runs(), front_.cover(), choice_.covered_through()}) < end;
   // An idle camera keeps an output this far behind the present, and lacks nothing for that.
-  const bool is_only_idle = lanes_.empty() && rules_.sealed >= rules_.now - kEncoderAllowance - 2 * kRecorderTrail;
-  for (Lane& lane : lanes_) name_the_rest(lane, subscribed() ? how : Closing::replay, patience, group);
+  const bool is_only_idle =
+      runs_.lanes().empty() && rules_.sealed >= rules_.now - kEncoderAllowance - 2 * kRecorderTrail;
+  for (Lane& lane : runs_.lanes()) name_the_rest(lane, subscribed() ? how : Closing::replay, patience, group);
   if (subscribed() && how == Closing::behind && !is_only_idle) {
     group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::closed});
   } else if (may_lack_runs) {
     const GapReason reason = patience.may_lack_whole_sources() ? GapReason::unavailable : GapReason::late;
     group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, reason});
   }
-  windows_.clear();
-  drop_wanted_ = false;
-  put_lanes_aside();
+  owed_.clear();
+  runs_.put_lanes_aside();
 }
 
 void CameraMerge::name_the_rest(Lane& lane, Closing how, const Patience& patience, Group& group) {
-  if (!rules_.decode_order) offer_pending_references(lane, group);
+  if (!rules_.decode_order) lane.offer_pending_references(group);
   const std::deque<Step>& steps = lane.supply.steps();
-  if (steps.empty() && lane.supply.is_used_up()) return name_vanished(lane, group);
+  if (steps.empty() && lane.supply.is_used_up()) return lane.name_vanished(group);
   if (!steps.empty() && steps.front().entry != nullptr && steps.front().entry->header.kind == EntryKind::end) return;
   const std::vector<Stretch>& stretches = lane.supply.listed().stretches;
   const bool take_is_over = !stretches.empty() && lane.supply.listed().source != 0 &&
                             (stretches.back().end != Stretch::kToEndOfRun || is_gone(stretches.back().standing));
   const Stretch* obstacle = steps.empty() ? lane.supply.obstacle() : nullptr;
   const bool is_awaited = obstacle != nullptr && obstacle->standing != Standing::held;
-  const ClusterTime end = std::min(windows_.back().to, rules_.sealed);
-  const bool is_overdue = steps.empty() && own_reach_of(lane) < end;
+  const ClusterTime end = std::min(owed_.windows().back().to, rules_.sealed);
+  const bool is_overdue = steps.empty() && lane.own_reach() < end;
   const bool was_wanted = how == Closing::behind || (how == Closing::recorder && take_is_over);
   if (!is_overdue && !was_wanted) return;
 
   GapReason reason = GapReason::closed;
   if (is_awaited && lane.wait == Lane::Wait::passed) {
+<<<<<<< HEAD
     reason = may_be_nothing(lane, patience) ? GapReason::source_ended : reason_to_go_without(*obstacle);
+=======
+    const bool may_be_nothing =
+        obstacle->standing == Standing::unavailable && lane.has_counted_all() && !patience.may_lack_whole_sources();
+    reason = may_be_nothing ? GapReason::source_ended : reason_to_go_without(*obstacle);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   } else if (is_awaited && !was_wanted) {
     reason = reason_to_go_without(*obstacle);
   }
-  add_gap(lane, lane.place.seq, Step::kToEndOfRun, reason, group);
+  lane.add_gap(lane.place.seq, Step::kToEndOfRun, reason, group);
 }
 
+<<<<<<< HEAD
 bool CameraMerge::is_stuck() const {
   return subscribed() && watermark() < rules_.sealed + kNextToOutput &&
          std::ranges::any_of(
@@ -633,6 +678,177 @@ bool CameraMerge::is_held_up_by_members() const {
     return lane.wait == Lane::Wait::awaiting && has_reached(lane) &&
            (hindrance == Hindrance::silence || hindrance == Hindrance::overwritten) && is_stuck();
   });
+=======
+// These change nothing that an application sees, so they need no group.
+void CameraMerge::skip_unowed() {
+  ClusterTime limit = ClusterTime::max();
+  // A lead-in may pass from one run to the next, so it is taken in order of time.
+  if (rules_.instant_picture && !owed_.is_announced()) {
+    for (const Lane& lane : runs_.lanes()) limit = std::min(limit, lane.reach());
+  }
+  for (;;) {
+    Lane* first = nullptr;
+    for (Lane& lane : runs_.lanes()) {
+      const std::deque<Step>& steps = lane.supply.steps();
+      if (steps.empty() || (first != nullptr && first->supply.steps().front().time <= steps.front().time)) continue;
+      if (steps.front().time <= limit && claim_on(lane) == Claim::none) first = &lane;
+    }
+    if (first == nullptr) return;
+    take_unowed(*first);
+  }
+}
+
+void CameraMerge::account_through(ClusterTime time, Group& group) {
+  for (;;) {
+    Lane* first = nullptr;
+    for (Lane& lane : runs_.lanes()) {
+      const std::deque<Step>& steps = lane.supply.steps();
+      if (steps.empty() || (first != nullptr && first->supply.steps().front().time <= steps.front().time)) continue;
+      if (lane.is_due(time) && claim_on(lane) == Claim::owed) first = &lane;
+    }
+    if (first == nullptr) return;
+    take_owed(*first, group);
+    skip_unowed();
+  }
+}
+
+void CameraMerge::take_unowed(Lane& lane) {
+  choice_.begin_step(lane);
+  const Entry* entry = lane.supply.steps().front().entry;
+  const bool leads_in = rules_.instant_picture && !owed_.is_announced() && entry != nullptr &&
+                        entry->header.kind != EntryKind::end && !choice_.is_superseded(lane) &&
+                        choice_.has_references(lane, true);
+  if (leads_in) lane.feed_decoder(lead_in_);
+  if ((leads_in && entry->header.key) || lead_in_.size() > kLongestLeadIn) trim_lead_in();
+  choice_.step_over(lane, leads_in);
+}
+
+void CameraMerge::trim_lead_in() {
+  const auto is_usable_key = [&](const Frame& frame) {
+    return frame.header.key && frame.header.instant < owed_.windows().back().from;
+  };
+  const auto key = std::ranges::find_if(lead_in_.rbegin(), lead_in_.rend(), is_usable_key);
+  if (key == lead_in_.rend()) return;
+  // In an open GOP, the rest of the keyframe's bundle needs the GOP that goes.
+  const EntryHeader start = key->header;
+  lead_in_.erase(lead_in_.begin(), std::prev(key.base()));
+  std::erase_if(lead_in_,
+                [&](const Frame& frame) { return frame.header.run == start.run && frame.header.seq < start.seq; });
+  if (lead_in_.size() <= kLongestLeadIn) return;
+  lead_in_.clear();
+  choice_.drop_decoder();
+}
+
+void CameraMerge::take_owed(Lane& lane, Group& group) {
+  const ListedRun& listed = lane.supply.listed();
+  if (lane.place.seq == 0 && listed.follows_forgotten_runs && rules_.jumped_at > owed_.windows().front().from)
+    runs_.note_unheard_runs();
+  // The reader goes by time, and so leaves out the start of a run whose era began below the subscription.
+  const Step& next = lane.supply.steps().front();
+  if (next.entry != nullptr && next.time < owed_.windows().front().from && owed_.is_of_a_newer_era(next.entry->header))
+    lane.add_gap(0, next.first_seq, GapReason::unsynced, group);
+  choice_.begin_step(lane);
+  const Step& step = lane.supply.steps().front();
+  if (step.entry == nullptr) {
+    name_missing(lane, group);
+    return choice_.step_over(lane, false);
+  }
+  const EntryHeader& header = step.entry->header;
+  const Frame frame{&camera_, header, step.entry->payload};
+  lag_ = std::chrono::microseconds(header.age_us) + header.bundle_size * header.rate.period();
+  lane.place.is_entered = true;
+  if (const std::optional<GapReason> objection = objection_to(lane, group)) {
+    if (!rules_.decode_order && header.index < lane.references_end()) lane.offer_pending_references(group);
+    lane.add_gap(header.seq, header.seq + 1, *objection, group);
+    if (rules_.keep_unaligned) group.unaligned.push_back(frame);
+    return choice_.step_over(lane, false);
+  }
+  invariant(header.instant == group.instant && header.seq >= lane.place.named_before);
+  lane.place.named_before = header.seq + 1;
+  // A run that was listed only just now can cut into another's bundle.
+  for (Lane& other : runs_.lanes()) {
+    if (!rules_.decode_order && other.place.run == choice_.decoding() && header.run != choice_.decoding())
+      other.offer_pending_references(group);
+  }
+  if (header.basis == Basis::assumed) {
+    // It is due like any other frame, but is no member.
+    group.gaps.push_back({&camera_, header.run, header.seq, header.seq, GapReason::unsynced, true});
+    if (rules_.keep_unaligned) group.unaligned.push_back(frame);
+    if (!rules_.decode_order) group.to_decode.push_back(frame);
+  } else {
+    group.era = header.era;
+    group.frames.push_back(frame);
+  }
+  choice_.note_given(lane);
+  if (rules_.decode_order) lane.feed_decoder(group.to_decode);
+  choice_.step_over(lane, true);
+}
+
+std::optional<GapReason> CameraMerge::objection_to(const Lane& lane, const Group& group) const {
+  const EntryHeader& header = lane.supply.steps().front().entry->header;
+  if (!header.is_placed() || !choice_.admits_era(lane, header) || choice_.is_of_an_overtaken_era(lane, header))
+    return GapReason::unsynced;
+  const UsedTime released = rules_.order.last_released();
+  if (owed_.is_of_a_newer_era(header) && header.era != released.era && header.instant <= released.time)
+    return GapReason::unsynced;
+  if (header.instant < owed_.windows().front().from)
+    return owed_.is_of_another_era(header) ? GapReason::unsynced : GapReason::awaiting_keyframe;
+  if (choice_.is_superseded(lane) || (header.instant == group.instant && choice_.given_at() == group.instant))
+    return GapReason::superseded;
+  if (header.instant != group.instant || !subscribed() || !owed_.is_announced() ||
+      header.instant < owed_.windows().back().from) {
+    // By this era's clock, the frames of an earlier one look late even when they are not.
+    if (header.era < rules_.order.last_released().era && !rules_.order.precedes_jumps(header.era, header.instant, 0))
+      return GapReason::unsynced;
+    if (rules_.order.overlaps_former_era(header)) return GapReason::unsynced;
+    return choice_.another_run_had(lane, header.instant) ? GapReason::superseded : GapReason::late;
+  }
+  // Frames stored by 0.1.0 do not carry their era in their instants, and a group never mixes eras.
+  if (!group.frames.empty() && header.era != group.era) return GapReason::unsynced;
+  const Duration period = header.rate.period();
+  if (choice_.follows_another_source(lane, period / 2)) return GapReason::superseded;
+  if (choice_.has_references(lane, false)) return std::nullopt;
+  return choice_.follows_another_source(lane, period) ? GapReason::superseded : GapReason::awaiting_keyframe;
+}
+
+// We have not seen these frames' instants, so the camera's rate tells which of them the subscription covers.
+void CameraMerge::name_missing(Lane& lane, Group& group) {
+  const Step& step = lane.supply.steps().front();
+  uint64_t first = step.first_seq;
+  const ClusterTime from = std::max(owed_.windows().front().from, lane.place.owed_from);
+  if (!lane.place.is_entered && step.bundle == nullptr && step.neighbour && rules_.vouch_for(*step.neighbour) &&
+      !owed_.is_of_another_era(*step.neighbour)) {
+    const uint64_t owed = most_frames_in(step.latest - from, step.neighbour->rate) + 1;
+    first = std::max(first, step.end_seq - std::min(step.end_seq, owed));
+  }
+  GapReason reason = step.reason;
+  // A stretch is called expired by its start, though its end may have gone with a disk.
+  if (reason == GapReason::expired && step.earliest > rules_.horizon)
+    reason = rules_.has_silent_member ? GapReason::unavailable : GapReason::lost;
+  if (reason == GapReason::late) {
+    // Guessed instants err early, so a frame among them is given up before it is due.
+    const bool is_guessed = step.neighbour ? !rules_.vouch_for(*step.neighbour) : false;
+    if (is_guessed && (lane.place.seq == 0 || !lane.place.is_vouched_for)) {
+      reason = GapReason::unsynced;
+    } else if (choice_.is_outranked(lane, step.earliest, step.earliest + kUsualBundle)) {
+      reason = GapReason::superseded;
+    }
+  }
+  note_missed({lane.place.run, std::max(first, lane.place.named_before), step.end_seq}, reason);
+  lane.add_gap(first, step.end_seq, reason, group);
+  lane.place.is_entered = true;
+}
+
+// A replay may well have been asked for more than there is.
+void CameraMerge::note_missed(Range frames, GapReason reason) {
+  const std::optional<Loss> loss = loss_for(reason);
+  if (!loss || rules_.is_replay || frames.first >= frames.end) return;
+  if (!missed_.empty() && missed_.back().loss == *loss && missed_.back().entries.limit() == frames.start()) {
+    missed_.back().entries.end = frames.end;
+  } else if (missed_.size() < kMostLossesListed) {
+    missed_.push_back({frames, *loss});
+  }
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }
 
 }  // namespace framealign

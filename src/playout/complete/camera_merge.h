@@ -1,5 +1,6 @@
 #pragma once
 
+<<<<<<< HEAD
 #include <list>
 #include <map>
 
@@ -9,13 +10,14 @@
 #include "playout/complete/patience.h"
 #include "playout/complete/resume_trail.h"
 #include "playout/complete/run_supply.h"
+=======
+#include "playout/complete/merge_front.h"
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 #include "playout/ledger/ledger_reader.h"
-#include "playout/output/cursor.h"
-#include "playout/output/group.h"
-#include "playout/output/true_order.h"
 
 namespace framealign {
 
+<<<<<<< HEAD
 // What is the same for all of a complete output's cameras.
 struct MergeRules {
   ClusterTime sealed{};  // nothing at or before this instant can be released any more
@@ -73,6 +75,8 @@ struct Lane {
   Lifetime lifetime;
 };
 
+=======
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 // One camera at a complete output: merges its runs into groups, so that each frame leaves or is named once, in order.
 class CameraMerge {
  public:
@@ -88,16 +92,23 @@ class CameraMerge {
   };
 
   CameraMerge(TrackState state, uint32_t number, const MergeRules& rules);
+  CameraMerge(const CameraMerge&) = delete;
+  CameraMerge& operator=(const CameraMerge&) = delete;
 
   void subscribe(ClusterTime from);
   void unsubscribe();
   void note_subscribed_by(uint32_t era);  // after a restart from a cursor
-  bool subscribed() const { return !windows_.empty() && windows_.back().open(); }
-  bool owes_nothing() const { return windows_.empty(); }
-  ClusterTime earliest_new_start() const { return owes_nothing() ? ClusterTime(1ns) : windows_.back().to; }
+  bool subscribed() const { return owed_.subscribed(); }
+  bool owes_nothing() const { return owed_.owes_nothing(); }
+  ClusterTime earliest_new_start() const { return owes_nothing() ? ClusterTime(1ns) : owed_.windows().back().to; }
 
-  void add_to(LedgerQuery& query) const;
-  bool reach_back(const Listing& listing, const View& view);  // says whether it needs a listing from earlier on
+  void add_to(LedgerQuery& query) const {
+    if (!owes_nothing()) runs_.add_to(query);
+  }
+  // Says whether it needs a listing from earlier on.
+  bool reach_back(const Listing& listing, const View& view) {
+    return !owes_nothing() && runs_.reach_back(listing, view);
+  }
   void follow(const Listing& listing, const Patience& patience);
   void note_runs_forgotten() { owes_forgotten_gap_ = true; }  // by the nodes, so none may be left to tell of them
   // Asks for a little of each run, and says whether there was any.
@@ -109,10 +120,14 @@ class CameraMerge {
   void close(Group& group, Closing how, const Patience& patience);
 
   bool is_stuck() const;  // on entries that are not held, just where the output is
+<<<<<<< HEAD
   bool is_held_up_by_members() const;
   bool awaits_references() const;  // of frames that left before it resumed
   Patience::Mark backlog_moved() const { return backlog_moved_; }
   bool has_runs() const { return !lanes_.empty() || !remembered_.empty(); }
+=======
+  bool has_runs() const { return !runs_.lanes().empty() || !runs_.remembered().empty(); }
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   Duration lag() const { return lag_; }  // how far behind the present it must stay to have its next frame
   const Camera& camera() const { return camera_; }
   TrackState state() const;
@@ -120,9 +135,9 @@ class CameraMerge {
   ClusterTime oldest_unfetched() const;  // of the frames that the nodes hold for it
 
  private:
-  // Where a step lies, as to the subscriptions.
-  enum class Claim : uint8_t { none, owed, beyond };
+  using Claim = OwedTimes::Claim;
 
+<<<<<<< HEAD
   // camera_merge.cpp: which runs there are, and how far they let the output go.
   bool is_in_a_lane(RunId run) const;
   bool has_lane_for(RunId run, const ListedRun& listed, uint64_t machine);  // it makes one if the run is owed
@@ -146,35 +161,22 @@ class CameraMerge {
   void name_vanished(Lane& lane, Group& group) const;
   void retire_lanes(const Patience& patience, Group& group);
   void retire_windows(const Patience& patience);
+=======
+  Claim claim_on(const Lane& lane) const { return owed_.claim_on(lane, runs_.misdated()); }
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   void name_the_rest(Lane& lane, Closing how, const Patience& patience, Group& group);
-
-  // camera_merge_steps.cpp: what becomes of each step.
-  Claim claim_on(const Lane& lane) const;  // its next step
-  bool is_of_a_newer_era(const EntryHeader& header) const;
-  bool is_of_another_era(const EntryHeader& header) const;
-  bool is_due(const Lane& lane, ClusterTime time) const;
   void skip_unowed();
   void account_through(ClusterTime time, Group& group);
   void take_unowed(Lane& lane);
+  void trim_lead_in();
   void take_owed(Lane& lane, Group& group);
+  std::optional<GapReason> objection_to(const Lane& lane, const Group& group) const;
   void name_missing(Lane& lane, Group& group);
   void note_missed(Range frames, GapReason reason);
-  void begin_step(Lane& lane);
-  std::optional<GapReason> objection_to(const Lane& lane, const Group& group) const;
-  bool admits_era(const Lane& lane, const EntryHeader& header) const;
-  bool is_of_an_overtaken_era(const Lane& lane, const EntryHeader& header) const;
-  bool is_superseded(const Lane& lane) const;
-  bool is_outranked(const Lane& lane, ClusterTime first, ClusterTime last) const;
-  bool has_references(const Lane& lane, bool of_any_kind) const;
-  void feed_decoder(Lane& lane, std::vector<Frame>& frames);
-  void offer_pending_references(Lane& lane, Group& group) const;
-  void step_over(Lane& lane, bool given);
-  void note_frame_taken(Lane& lane, const EntryHeader& header, bool given);
-  void trim_lead_in();
-  void add_gap(Lane& lane, uint64_t first, uint64_t end, GapReason reason, Group& group) const;
 
   Camera camera_;
   const MergeRules& rules_;
+<<<<<<< HEAD
   std::vector<Window> windows_;  // a closed one stays until all its frames are accounted for
   bool announced_ = true;        // the last window's `added` has been given
   bool drop_wanted_ = false;
@@ -207,6 +209,15 @@ class CameraMerge {
     Patience::Mark last_open{};
   };
   std::optional<Handover> handover_;
+=======
+  OwedTimes owed_;
+  CameraRuns runs_{camera_, rules_, owed_};
+  SourceChoice choice_{rules_, runs_};
+  MergeFront front_{rules_, runs_, choice_};
+  std::vector<MissedRange> missed_;
+  std::vector<RunId> strays_;   // that a cursor of an earlier release still owed a gap
+  std::vector<Frame> lead_in_;  // for an instant picture, until the camera is announced
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   Duration lag_{};
 };
 

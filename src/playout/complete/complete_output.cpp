@@ -2,6 +2,7 @@
 #include <deque>
 #include <ranges>
 
+#include "base/wire/fair_play.h"
 #include "playout/barrier/barrier.h"
 #include "playout/barrier/output_report.h"
 #include "playout/complete/camera_merge.h"
@@ -9,6 +10,7 @@
 #include "playout/complete/output_hold.h"
 #include "playout/complete/start_output.h"
 #include "time/clock/day_map.h"
+#include "time/clock/surely_rewound.h"
 #include "time/clock/time_of_day.h"
 
 namespace framealign {
@@ -22,6 +24,7 @@ constexpr Duration kAgeOfTimeLeft = 4s;  // by when a node's estimate reaches us
 constexpr Duration kHeartbeatInterval = 100ms;
 constexpr Duration kRoomBeforeStart = 1ms;  // for groups that only name frames
 constexpr Duration kReadAhead = 2s;
+constexpr Duration kDecidesBeforeDue = 1s;  // so that it can fetch what lies behind a hole in time
 constexpr uint64_t kBytesReadAhead = uint64_t{96} << 20;
 constexpr uint64_t kMostBytesOfOneCamera = uint64_t{16} << 20;
 
@@ -37,7 +40,7 @@ class CompleteOutput final : public Output {
         rules_{.decode_order = options_.decode_order || options_.instant_picture,
                .instant_picture = options_.instant_picture,
                .keep_unaligned = options_.keep_unaligned},
-        patience_(options_.patience),
+        patience_(options_.behind > 0ns ? Duration::max() : options_.patience),
         ready_timer_(host.make_timer(std::move(on_ready))),
         tick_timer_(host.make_timer([this] { tick(); })) {}
 
@@ -299,7 +302,7 @@ class CompleteOutput final : public Output {
   void update_subscriptions() {
     if (started_ && to_add_.empty()) return;
     if (!std::exchange(started_, true)) {
-      const Duration back = options_.rewind + (host_.now() - opened_at_);
+      const Duration back = options_.rewind + options_.behind + (host_.now() - opened_at_);
       start_ = std::max(options_.start.value_or(rewound(view(), rules_.now, back)), ClusterTime(1ns));
       rules_.sealed = std::max(start_ - kRoomBeforeStart, ClusterTime{});
       rules_.subscribing_era = subscribing_era(rules_.present_era);
@@ -349,6 +352,11 @@ class CompleteOutput final : public Output {
     const Listing& listing = reader_->listing();
     if (!listing.ready) return;
 
+    const bool is_finding_its_start = !options_.start && options_.cursor.empty() && frames_released_ == 0;
+    rules_.precedes_unmeasured_jump =
+        is_finding_its_start && std::ranges::any_of(view().skips, [this](const Skip& skip) {
+          return !skip.measured && rules_.sealed < skip.to;
+        });
     bool is_outdated = false;
     for (CameraMerge* camera : active_) is_outdated |= camera->reach_back(listing, view());
     if (is_outdated) return list_active_cameras();
@@ -361,11 +369,16 @@ class CompleteOutput final : public Output {
     rules_.is_replay = is_replay();
     reader_->set_replay(is_replay());
     patience_.set_replay(is_replay());
-    patience_.follow(listing, view().members.size(), followed_at_);
+    patience_.follow(listing, followed_at_);
     rules_.floor = floor_by(listing);
+    if (options_.behind > 0ns) {
+      options_.behind = std::max(options_.behind, listing.least_delay + kFairPlayLead);
+      rules_.floor = std::max(rules_.floor, surely_rewound(view(), rules_.now, options_.behind - kDecidesBeforeDue));
+    }
     rules_.horizon = listing.horizon;
+    if (!view().skips.empty()) rules_.jumped_at = view().skips.back().to;
     rules_.has_silent_member = !listing.silent_members.empty();
-    const bool may_hurry = !patience_.may_lack_whole_sources() || listing.silent_members.size() < view().members.size();
+    const bool may_hurry = !patience_.may_lack_whole_sources() || listing.has_serving_member;
     rules_.unknown_runs_after =
         std::max(patience_.bound_on_unknown_runs(rules_.now),
                  may_hurry ? std::min(rules_.floor, rules_.now - kEncoderAllowance) : ClusterTime{});
@@ -418,8 +431,13 @@ class CompleteOutput final : public Output {
            std::ranges::any_of(view().skips, is_stand_in);
   }
 
+  // The new era began below what has been released, and only a clock that knows both times can put them in order.
+  bool is_about_to_measure_a_jump() const {
+    return rules_.order.needs_measurement_from(rules_.present_era) && now().value_or(ClockReading{}).certified;
+  }
+
   std::optional<ClusterTime> next_instant() {
-    if (!has_followed_ || may_yet_learn_of_jumps()) return std::nullopt;
+    if (!has_followed_ || may_yet_learn_of_jumps() || is_about_to_measure_a_jump()) return std::nullopt;
     ClusterTime watermark = ClusterTime::max();
     ClusterTime event = ClusterTime::max();
     bool wants_sweep = false;
@@ -438,9 +456,17 @@ class CompleteOutput final : public Output {
     watermark_ = watermark = std::min(watermark, rules_.now - kRecorderTrail);
     event = std::max(event, rules_.sealed + 1ns);
     if (wants_sweep) return rules_.sealed + 1ns;
+    if (options_.behind > 0ns) watermark = std::min(watermark, due_through(event));
     if (event <= watermark) return event;
     if (watermark >= rules_.sealed + kHeartbeatInterval) return watermark;
     return std::nullopt;
+  }
+
+  // It wakes its owner when the next event falls due.
+  ClusterTime due_through(ClusterTime event) {
+    const ClusterTime due = surely_rewound(view(), rules_.now, options_.behind);
+    if (event > due && event < due + kTickInterval) ready_timer_->set(host_.now() + (event - due));
+    return due;
   }
 
   // One that has dropped its cameras keeps its distance from the present, so that the next one goes on from there.

@@ -1,1 +1,1 @@
-framealign_part(gateway fa_complete)
+framealign_part(gateway fa_complete fa_relay)

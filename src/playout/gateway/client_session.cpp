@@ -1,8 +1,8 @@
 #include "playout/gateway/client_session.h"
 
-#include "cluster/links/warm_up.h"
 #include "playout/barrier/barrier.h"
 #include "playout/gateway/timing.h"
+#include "playout/gateway/warm_up.h"
 #include "playout/output/cursor.h"
 #include "playout/output/frame_finder.h"
 
@@ -169,7 +169,7 @@ Result<> ClientSession::forget_dropped_cameras() {
 
 Result<> ClientSession::start_if_wanted() {
   if (output_ || !attempt_ || (resting_ && !can_send()) || std::exchange(started_since_check_, true)) return {};
-  auto output = pull_.open_output(options_, [this] { send_groups(); });
+  auto output = relay_.open_output(options_, [this] { send_groups(); });
   if (!output) return tl::unexpected(output.error());
   end_output();
   output_ = std::move(*output);
@@ -297,7 +297,7 @@ Result<> ClientSession::handle(const Ready& /*ready*/) {
 Result<> ClientSession::handle(const Lookup& request) {
   if (auto allowed = check_access(request.camera); !allowed) return allowed;
   if (!finder_) {
-    auto finder = pull_.open_output(
+    auto finder = relay_.open_output(
         {.name = options_.name, .nodes = options_.nodes, .listed = false, .clock = options_.clock}, [] {});
     if (!finder) return tl::unexpected(finder.error());
     finder_ = std::move(*finder);

@@ -11,7 +11,7 @@
 #include "cluster/links/session.h"
 #include "cluster/links/view_follower.h"
 #include "playout/gateway/hold_releases.h"
-#include "playout/gateway/shared_pull.h"
+#include "playout/gateway/inner_relay.h"
 #include "playout/output/cursor.h"
 
 namespace framealign {
@@ -22,11 +22,16 @@ class ClientSession final : public Session {
  public:
   // `options` has the output's name and how to reach the cluster. On a `crowded` gateway, a live output starts only at
   // the first Ready, so that clients which were leaked take no links to the nodes.
+<<<<<<< HEAD
   ClientSession(Host& host, Link& link, SharedPull& pull, HoldReleases& releases, OutputOptions options, bool crowded)
       : host_(host), link_(link), pull_(pull), releases_(releases), options_(std::move(options)), crowded_(crowded) {}
   ClientSession(const ClientSession&) = delete;
   ClientSession& operator=(const ClientSession&) = delete;
   ~ClientSession() override;
+=======
+  ClientSession(Host& host, Link& link, InnerRelay& relay, HoldReleases& releases, OutputOptions options, bool crowded)
+      : host_(host), link_(link), relay_(relay), releases_(releases), options_(std::move(options)), crowded_(crowded) {}
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
   Result<> on_message(Message& message) override;
   Result<> check() override;
@@ -65,7 +70,7 @@ class ClientSession final : public Session {
 
   Host& host_;
   Link& link_;
-  SharedPull& pull_;
+  InnerRelay& relay_;
   HoldReleases& releases_;
   OutputOptions options_;  // while there is no output, its cursor is the client's place
   bool crowded_;

@@ -20,15 +20,17 @@ Result<std::unique_ptr<Gateway>> Gateway::start(Host& host, GatewayOptions optio
 
 Result<std::unique_ptr<Output>> Gateway::open_output(OutputOptions options, std::function<void()> on_ready) {
   options.nodes = options_.nodes;
-  return pull_.open_output(options, std::move(on_ready));
+  options.relays = options_.relays;
+  return relay_.open_output(std::move(options), std::move(on_ready));
 }
 
 Result<std::unique_ptr<Session>> Gateway::open_session(Link& link, const Hello& hello) {
   if (hello.purpose != Purpose::watch) return failure("this is a gateway, which serves only plain clients");
-  if (!link.peer().may(Action::watch)) return failure("this key may not watch");
+  if (!link.peer().may(Action::watch)) return failure("{}", link.peer().why_it_may_not_watch());
   wire::send(link, Welcome{.name = "gateway", .version = hello.agreed_version()});
   return std::make_unique<ClientSession>(
-      host_, link, pull_, releases_, OutputOptions{.name = hello.name, .nodes = options_.nodes, .client = link.peer()},
+      host_, link, relay_, releases_,
+      OutputOptions{.name = hello.name, .nodes = options_.nodes, .relays = options_.relays, .client = link.peer()},
       sessions_.size() > kCrowd);
 }
 

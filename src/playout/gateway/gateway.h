@@ -5,13 +5,14 @@
 #include "cluster/links/sessions.h"
 #include "cluster/links/view_follower.h"
 #include "playout/gateway/hold_releases.h"
-#include "playout/gateway/shared_pull.h"
+#include "playout/gateway/inner_relay.h"
 
 namespace framealign {
 
 struct GatewayOptions {
   Address listen;
-  std::vector<Address> nodes;  // any of them leads to the rest
+  std::vector<Address> nodes;   // any of them leads to the rest
+  std::vector<Address> relays;  // of its site
 };
 
 // Serves groups over one socket to clients that cannot link the library.
@@ -24,14 +25,14 @@ class Gateway {
   Result<std::unique_ptr<Output>> open_output(OutputOptions options, std::function<void()> on_ready);
 
  private:
-  Gateway(Host& host, GatewayOptions options) : host_(host), options_(std::move(options)), pull_(host) {}
+  Gateway(Host& host, GatewayOptions options) : host_(host), options_(std::move(options)) {}
   Result<std::unique_ptr<Session>> open_session(Link& link, const Hello& hello);
 
   Host& host_;
   GatewayOptions options_;
-  SharedPull pull_;
-  // Even with no client it must hear of revoked keys.
-  ViewFollower cluster_{host_, options_.nodes, {.name = "gateway", .instance = host_.random()}, [] {}};
+  Hello hello_{.name = "gateway", .instance = host_.random()};
+  ViewFollower cluster_{host_, options_.nodes, hello_, [this] { relay_.on_view(); }};
+  InnerRelay relay_{host_, hello_, cluster_.view(), options_.nodes, options_.relays};
   HoldReleases releases_{host_};
   Sessions sessions_{host_, [this](Link& link, const Hello& hello) { return open_session(link, hello); }};
   std::unique_ptr<Listener> listener_;

@@ -8,11 +8,6 @@ namespace framealign {
 
 // A client that takes no group for this long has missed the age limit anyway, so only its cursor is kept.
 inline constexpr Duration kLongestClientStall = 1s;
-// Frames stay at hand for as long as some live output could still ask for them.
-inline constexpr Duration kSharedFrameLife = kMaxLiveAge;
-// Outputs stop waiting for another's request once its link has answered none for this long. It is looked at this often.
-inline constexpr Duration kLongestSharedWait = 150ms;
-static_assert(2 * kLongestSharedWait + kFetchBeforeDue < kCreditAhead);
 // A gateway says something at every check, so a client takes this much silence for its death.
 inline constexpr Duration kGatewaySilenceLimit = 3 * Sessions::kCheckInterval;
 static_assert(kGatewaySilenceLimit + kCreditAhead < 2s,

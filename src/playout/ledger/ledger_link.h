@@ -16,6 +16,7 @@ class LedgerLink final : public NodeLink {
     virtual void on_down(LedgerLink& store) = 0;
     virtual Result<> handle(LedgerLink& store, Inventory& inventory) = 0;
     virtual Result<> handle(LedgerLink& store, const CatalogNews& news) = 0;
+    virtual Result<> handle(LedgerLink& archive, const View& as_it_was) = 0;
     virtual Result<> handle(LedgerLink& store, const FetchedEntry& fetched, Bytes payload) = 0;
     virtual Result<> handle(LedgerLink& store, const FetchEnded& ended) = 0;
   };
@@ -45,13 +46,16 @@ class LedgerLink final : public NodeLink {
   void on_down() override { observer_.on_down(*this); }
   Result<> handle(Message& message) override {
     bytes_ += message.payload.size();
-    return wire::dispatch<FetchedEntry, FetchEnded, Inventory, CatalogNews>(message, [&]<class T>(T& body) {
-      if constexpr (std::is_same_v<T, FetchedEntry>) {
-        return observer_.handle(*this, body, std::move(message.payload));
-      } else {
-        return observer_.handle(*this, body);
-      }
-    });
+    return wire::dispatch<FetchedEntry, FetchEnded, Inventory, CatalogNews, CatalogKept, View>(
+        message, [&]<class T>(T& body) {
+          if constexpr (std::is_same_v<T, FetchedEntry>) {
+            return observer_.handle(*this, body, std::move(message.payload));
+          } else if constexpr (std::is_same_v<T, CatalogKept>) {
+            return Result<>();
+          } else {
+            return observer_.handle(*this, body);
+          }
+        });
   }
 
   Observer& observer_;

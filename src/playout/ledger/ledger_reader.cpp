@@ -3,6 +3,7 @@
 #include "cluster/links/view_follower.h"
 #include "playout/ledger/fetcher.h"
 #include "playout/ledger/lister.h"
+#include "time/clock/day_map.h"
 
 namespace framealign {
 namespace {
@@ -21,17 +22,20 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
         on_change_(std::move(on_change)),
         clock_(std::move(clock)),
         follower_(host, options.nodes, hello_, [this] { on_view(); }),
-        stores_([this](const Address& address) {
-          return std::make_unique<LedgerLink>(host_, address, hello_, static_cast<Observer&>(*this));
-        }),
-        lister_(host, stores_),
+        stores_(std::bind_front(&ClusterReader::link_to, this)),
+        archives_(std::bind_front(&ClusterReader::link_to, this)),
+        lister_(host, stores_, archives_, options.also_follows),
         fetcher_(host, lister_, options.replay),
         review_timer_(host.make_timer([this] { review(); })),
         ticker_(host, kPollInterval, [this] { tick(); }) {
     lister_.set_replay(options.replay);
   }
 
-  void list(LedgerQuery query) override { lister_.list(std::move(query)); }
+  void list(LedgerQuery query) override {
+    has_query_ = true;
+    follow_archives();
+    lister_.list(std::move(query));
+  }
   const Listing& listing() const override { return lister_.listing(); }
   void drop(const RunKey& run) override { lister_.drop(run); }
 
@@ -40,10 +44,21 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
     if (fetcher_.has_finished()) review_by(host_.now() + kGatherAnswers);
   }
 
+<<<<<<< HEAD
   void set_replay(bool replay) override {
     lister_.set_replay(replay);
     fetcher_.set_replay(replay);
   }
+=======
+  const Catalog& catalog() const override { return lister_.catalog(); }
+
+  void publish(const CatalogRecord& record) override {
+    lister_.note_own(published_[record.key] = record);
+    for (const auto& [name, store] : stores_) store->send(CatalogNews{{record}});
+  }
+
+  void set_replay(bool replay) override { fetcher_.set_replay(replay); }
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   void report(const OutputReport& report) override { follower_.report(report); }
 
   void add_paths_to(OutputReport& report) override {
@@ -57,7 +72,7 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
   std::optional<ClockReading> now() const override { return clock_->at(host_.now()); }
   std::optional<Skip> measure_skip() const override { return clock_->measure_skip(); }
   void note_used(uint32_t era, ClusterTime time) override { clock_->note_used(era, time); }
-  const View& view() const override { return follower_.view(); }
+  const View& view() const override { return view_; }
   uint64_t cluster() const override { return follower_.cluster(); }
   std::optional<bool> continues(uint64_t cluster) const override { return follower_.continues(cluster); }
 
@@ -72,7 +87,24 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
   }
 
  private:
+  std::unique_ptr<LedgerLink> link_to(const Address& address) {
+    return std::make_unique<LedgerLink>(host_, address, hello_, static_cast<Observer&>(*this));
+  }
+
+  void follow_archives() {
+    if (has_query_ && archives_.follow(catalog())) lister_.on_archives_changed();
+  }
+
+  // Nodes keep the time of day only for as long as their rings have frames of it.
+  void update_view() {
+    view_ = follower_.view();
+    if (archived_day_.lines.empty() || view_.day_lines.empty()) return;
+    if (archived_day_.lines.back().start <= view_.day_lines.back().start)
+      set_day_map(view_, merged(day_map_of(view_), archived_day_));
+  }
+
   void on_view() {
+    update_view();
     clock_->follow(view());
     if (stores_.follow(view())) lister_.on_members_changed();
     for (const Member& member : view().members) stores_.to(member);
@@ -84,6 +116,7 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
     const MachineTime machine = host_.now();
     follower_.maintain(machine);
     stores_.maintain(machine);
+    archives_.maintain(machine);
     fetcher_.maintain(machine);
     const std::string latest_problem = problem();
     has_news_ |= std::exchange(problem_, latest_problem) != latest_problem;
@@ -107,7 +140,11 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
     if (std::exchange(has_news_, false) || changed) on_change_();
   }
 
-  void on_up(LedgerLink& store) override { lister_.on_up(store); }
+  void on_up(LedgerLink& store) override {
+    lister_.on_up(store);
+    if (archives_.notice_of(store) != nullptr) return;
+    for (const auto& [key, record] : published_) store.send(CatalogNews{{record}});
+  }
 
   void on_down(LedgerLink& store) override {
     lister_.on_down(store);
@@ -122,7 +159,15 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
 
   Result<> handle(LedgerLink& store, const CatalogNews& news) override {
     if (news.answers != 0) note_stale();
-    return lister_.handle(store, news);
+    return lister_.handle(store, news).map([&] {
+      if (!news.records.empty()) follow_archives();
+    });
+  }
+
+  Result<> handle(LedgerLink& /*archive*/, const View& as_it_was) override {
+    archived_day_ = trimmed(merged(archived_day_, day_map_of(as_it_was)), {});
+    update_view();
+    return {};
   }
 
   Result<> handle(LedgerLink& store, const FetchedEntry& fetched, Bytes payload) override {
@@ -144,11 +189,16 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
   Hello hello_;
   std::function<void()> on_change_;
   std::unique_ptr<ClusterClock> clock_;
+  View view_;  // the follower's, with the time of day of all that the archives have
+  DayMap archived_day_;
   ViewFollower follower_;
   LedgerLinks stores_;
+  ArchiveLinks archives_;
   Lister lister_;
   Fetcher fetcher_;
   std::string problem_;
+  std::map<RecordKey, CatalogRecord> published_;
+  bool has_query_ = false;
   bool has_time_ = false;
   bool has_news_ = false;  // other than the listing's
   bool is_stale_ = false;  // the listing
@@ -158,6 +208,11 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
 };
 
 }  // namespace
+
+const Catalog& LedgerReader::catalog() const {
+  static const Catalog kEmpty;
+  return kEmpty;
+}
 
 Result<std::unique_ptr<LedgerReader>> LedgerReader::open(Host& host, LedgerOptions options,
                                                          std::function<void()> on_change) {

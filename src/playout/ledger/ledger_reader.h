@@ -18,7 +18,8 @@ struct LedgerOptions {
   std::vector<Address> nodes;  // any of them leads to the rest
   bool replay = false;         // its fetches give way to recorders' as well as to live frames
   ClockOptions clock{.coarse = true};
-  uint64_t instance = 0;  // by which status knows its reports; a random one by default
+  uint64_t instance = 0;                 // by which status knows its reports; a random one by default
+  std::vector<RecordKind> also_follows;  // of the catalog, beside what a listing needs
 };
 
 // Says what the cluster has, and fetches it by position. It decides nothing from silence, and gives nothing up.
@@ -41,6 +42,10 @@ class LedgerReader {
   // and the listing then no longer calls them held. Earlier fetches go first. The entries gather in memory, so ask
   // for a few megabytes in each, and keep some tens of megabytes open to fill a fast link.
   virtual void fetch(const std::string& camera, Range entries, Fetched done) = 0;
+
+  virtual const Catalog& catalog() const;
+  // It takes a node's key. Each member is told now, and again whenever its link opens.
+  virtual void publish(const CatalogRecord& /*record*/) {}
 
   virtual void set_replay(bool replay) = 0;
   virtual void report(const OutputReport& report) = 0;    // to status

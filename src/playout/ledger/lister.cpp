@@ -6,6 +6,8 @@
 
 #include "base/core/limits.h"
 #include "base/core/name_pattern.h"
+#include "base/wire/fair_play.h"
+#include "base/wire/forgotten_runs.h"
 #include "cluster/links/placement.h"
 
 namespace framealign {
@@ -18,6 +20,8 @@ constexpr Duration kWatermarkOverdue = 3500ms;
 constexpr Duration kRefusalLasts = 1s;
 // A source that has just started may have frames this old from its encoder before any node knows of it.
 constexpr Duration kUnknownSourceAllowance = 3s;
+// The last agent's encoders may bring a new one frames that are this much older than its first watermarks.
+constexpr Duration kHeldThroughRestart = 10s;
 
 bool is_well_formed(const RunHolding& run) {
   uint64_t end = 0;
@@ -57,6 +61,7 @@ bool may_share_a_name(const std::string& name_or_pattern, const std::string& all
          name_or_pattern.ends_with(allowed.substr(allowed.size() - end));
 }
 
+<<<<<<< HEAD
 bool may_share_any(const std::vector<std::string>& wanted, const std::vector<std::string>& allowed) {
   return std::ranges::any_of(wanted, [&](const std::string& each) {
     return std::ranges::any_of(allowed, std::bind_front(may_share_a_name, std::cref(each)));
@@ -81,9 +86,36 @@ auto summary_of(Listing& listing) {
   return std::tie(listing.sources, listing.silent_members, listing.may_lack_sources, listing.forbidden, listing.through,
                   listing.heard_through, listing.unknown_through, listing.horizon, listing.at_risk, listing.oldest,
                   listing.unlisted);
+=======
+bool is_held(const RunEvidence& run) {
+  return std::ranges::any_of(run.copies(),
+                             [](const auto& copy) { return copy.is_current && !copy.holding.saved.empty(); });
+}
+
+auto summary_of(Listing& listing) {
+  return std::tie(listing.sources, listing.silent_members, listing.has_serving_member, listing.may_lack_sources,
+                  listing.forbidden, listing.through, listing.heard_through, listing.unknown_through, listing.horizon,
+                  listing.at_risk, listing.saved_before_restart, listing.oldest, listing.archived_from,
+                  listing.silent_archives, listing.least_delay);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }
 
 }  // namespace
+
+Lister::Lister(Host& host, const LedgerLinks& stores, const ArchiveLinks& archives,
+               std::vector<RecordKind> also_follows)
+    : host_(host), stores_(stores), archives_(archives), followed_kinds_(std::move(also_follows)) {
+  followed_kinds_.insert(followed_kinds_.end(),
+                         {RecordKind::manifest, RecordKind::source_closure, RecordKind::archive});
+}
+
+std::vector<LedgerLink*> Lister::links_that_are_up() const {
+  std::vector<LedgerLink*> links;
+  for (const auto& [name, store] : stores_) links.push_back(store.get());
+  for (const auto& [id, archive] : archives_) links.push_back(archive.link.get());
+  std::erase_if(links, [](const LedgerLink* link) { return !link->up(); });
+  return links;
+}
 
 void Lister::list(LedgerQuery query) {
   query_ = std::move(query);
@@ -98,9 +130,7 @@ void Lister::list(LedgerQuery query) {
   listing_ = {.eras = std::move(listing_.eras)};
   for (const auto& [key, index] : query_->places) listing_.vanished.insert(key);
   round_ = {round_.number + 1, host_.now(), round_.cluster_time};
-  for (const auto& [name, store] : stores_) {
-    if (store->up()) ask_afresh(*store);
-  }
+  for (LedgerLink* store : links_that_are_up()) ask_afresh(*store);
 }
 
 void Lister::drop(const RunKey& run) {
@@ -114,7 +144,11 @@ void Lister::drop(const RunKey& run) {
 void Lister::ask_afresh(LedgerLink& store) {
   if (!query_) return;
   Dialogue& dialogue = dialogues_[&store];
-  dialogue = {.listed_in = round_.number, .open = round_, .has_sent_catalog = dialogue.has_sent_catalog};
+  dialogue = {.listed_in = round_.number,
+              .open = round_,
+              .has_sent_catalog = dialogue.has_sent_catalog,
+              .missed_its_chance = dialogue.missed_its_chance,
+              .records = std::move(dialogue.records)};
   dialogue.open->began = host_.now();
   ListRuns request{round_.number, query_->cameras, query_->from, query_->to};
   request.cameras.insert(request.cameras.end(), query_->companions.begin(), query_->companions.end());
@@ -124,27 +158,30 @@ void Lister::ask_afresh(LedgerLink& store) {
 
 void Lister::on_up(LedgerLink& store) {
   dialogues_[&store] = {};
-  store.send(FollowCatalog{.kinds = {RecordKind::manifest, RecordKind::source_closure}, .known = catalog_.versions()});
+  // It asks for what it knows too, to learn what the node has forgotten.
+  store.send(FollowCatalog{.kinds = followed_kinds_});
   ask_afresh(store);
 }
 
 void Lister::on_down(const LedgerLink& store) {
   dialogues_.erase(&store);
-  for (auto& [key, evidence] : runs_) evidence.note_store_gone(store);
+  const ArchiveNotice* archive = archives_.notice_of(store);
+  for (auto& [key, evidence] : runs_) evidence.note_store_gone(store, archive != nullptr && archive->is_served);
   review_all_ = true;
 }
 
 void Lister::poll(std::optional<ClusterTime> cluster_now) {
   round_ = {round_.number + 1, host_.now(), cluster_now.value_or(round_.cluster_time)};
-  for (const auto& [name, store] : stores_) {
-    if (!query_ || !store->up() || dialogues_[store.get()].open) continue;
-    dialogues_[store.get()].open = round_;
+  for (LedgerLink* store : links_that_are_up()) {
+    if (!query_ || dialogues_[store].open) continue;
+    dialogues_[store].open = round_;
     store->send(PollRuns{round_.number});
   }
 }
 
 Result<> Lister::handle(LedgerLink& store, Inventory& inventory) {
   Dialogue& dialogue = dialogues_[&store];
+  dialogue.missed_its_chance = false;
   if (!dialogue.open || inventory.number != dialogue.open->number) return {};  // to an earlier query
   if (!std::ranges::all_of(inventory.runs, is_well_formed) ||
       !std::ranges::all_of(inventory.membership.members, is_plausible) ||
@@ -170,10 +207,26 @@ Result<> Lister::handle(LedgerLink& store, Inventory& inventory) {
 }
 
 Result<> Lister::handle(const LedgerLink& store, const CatalogNews& news) {
-  if (const Result<bool> merged = catalog_.merge(news, host_.now()); !merged)
-    host_.log(Severity::warning, store.describe(merged.error()));
-  if (news.answers != 0) dialogues_[&store].has_sent_catalog = true;
+  if (archives_.notice_of(store) != nullptr) {
+    take_manifests_of_archive(news);
+  } else {
+    prefer_the_nodes_word(news);
+    if (const Result<bool> merged = catalog_.merge(news, host_.now()); !merged)
+      host_.log(Severity::warning, store.describe(merged.error()));
+  }
+  Dialogue& dialogue = dialogues_[&store];
+  for (const CatalogRecord& record : news.records) dialogue.records.insert(record.key);
+  if (news.answers != 0) {
+    dialogue.has_sent_catalog = true;
+    catalog_revision_.reset();
+  }
   return {};
+}
+
+bool Lister::is_known_to_a_node(SourceId source) const {
+  return std::ranges::any_of(dialogues_ | std::views::values, [&](const Dialogue& dialogue) {
+    return dialogue.has_sent_catalog && dialogue.records.contains({RecordKind::manifest, source});
+  });
 }
 
 void Lister::note_refused(const LedgerLink& store, const std::string& camera, Range entries) {
@@ -190,9 +243,9 @@ const RunEvidence* Lister::evidence_of(const RunKey& run) const {
   return found == runs_.end() ? nullptr : &found->second;
 }
 
-bool Lister::is_draining(const LedgerLink& store) const {
+bool Lister::is_a_last_resort(const LedgerLink& store) const {
   const auto found = dialogues_.find(&store);
-  return found != dialogues_.end() && found->second.summary.draining;
+  return (found != dialogues_.end() && found->second.summary.draining) || archives_.notice_of(store) != nullptr;
 }
 
 bool Lister::has_answered(const Dialogue& dialogue) {
@@ -207,12 +260,21 @@ bool Lister::has_heard_enough(const View& view, MachineTime now) {
     if (dialogue != dialogues_.end() && has_answered(dialogue->second)) {
       first_answer_at_ = first_answer_at_.value_or(now);
       awaits_some |= dialogue->second.summary.coverage == Coverage::loading;
-    } else {
+    } else if (dialogue == dialogues_.end() || !dialogue->second.missed_its_chance) {
       awaits_some |=
           store == nullptr || store->up() || (member.state != MemberState::absent && store->problem().empty());
     }
   }
+  const auto is_awaited = [this](const auto& archive) { return is_about_to_answer(archive.second); };
+  if (std::ranges::any_of(archives_, is_awaited) && reaches_past_the_rings()) return false;
   return first_answer_at_ && (!awaits_some || now - *first_answer_at_ >= kChanceToAnswer);
+}
+
+// A saved frame had two holders. A cluster's only seat forgets the other when it loses its disk.
+bool Lister::may_have_forgotten_a_member(const View& view) {
+  has_seen_two_members_ |= view.members.size() >= kCopies;
+  const bool may_read_a_folder = !has_seen_two_members_ && std::ranges::none_of(view.members, &Member::has_seat);
+  return view.members.size() < kCopies && !may_read_a_folder;
 }
 
 Circumstances Lister::survey_members(const View& view, MachineTime now, Listing& summary) {
@@ -227,13 +289,17 @@ Circumstances Lister::survey_members(const View& view, MachineTime now, Listing&
     }
     const Dialogue& dialogue = entry->second;
     summary.forbidden = dialogue.summary.forbidden;
+    summary.least_delay = std::clamp(dialogue.summary.least_delay, 0ns, kLongestFairPlayDelay);
     summary.horizon = std::max(summary.horizon, dialogue.summary.horizon);
     at_risk.push_back(dialogue.summary.at_risk);
     if (const ClusterTime oldest = dialogue.summary.oldest; oldest != ClusterTime{})
       summary.oldest = summary.oldest == ClusterTime{} ? oldest : std::min(summary.oldest, oldest);
     const bool is_overdue = dialogue.open && now - dialogue.open->began > kAnswerOverdue;
-    if (!is_overdue && dialogue.summary.coverage != Coverage::loading)
+    if (!is_overdue && dialogue.summary.coverage != Coverage::loading) {
       asked_at[member.name] = dialogue.answered.cluster_time;
+      summary.has_serving_member |=
+          dialogue.summary.coverage == Coverage::whole || dialogue.summary.oldest != ClusterTime{};
+    }
     if (is_overdue || dialogue.summary.coverage != Coverage::whole) {
       summary.silent_members.push_back(member.name);
     } else {
@@ -248,6 +314,7 @@ Circumstances Lister::survey_members(const View& view, MachineTime now, Listing&
   if (found.silent_members == view.members.size() || view.era == 0)
     found.silent_members = std::max(found.silent_members, kCopies);
   found.horizon = summary.horizon = std::max(summary.horizon, listing_.horizon);
+  if (may_have_forgotten_a_member(view)) found.silent_members = std::max<size_t>(found.silent_members, 1);
   found.skips = view.skips;
   summary.may_lack_sources = may_hide_records(
       view.members, [&](const Member& member) { return std::ranges::count(summary.silent_members, member.name) > 0; });
@@ -292,8 +359,12 @@ void Lister::recall_silent_members(Circumstances& found, Listing& summary) const
 void Lister::follow_catalog() {
   if (std::exchange(catalog_revision_, catalog_.revision()) == catalog_.revision()) return;
   cameras_of_.clear();
+<<<<<<< HEAD
   placed_.clear();
   const ClusterTime to = query_.value().to;
+=======
+  after_forgotten_.clear();
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   for (const auto& [id, source] : catalog_.sources()) {
     std::set<std::string> cameras;
     for (const ManifestRun& run : source.manifest.runs) {
@@ -301,6 +372,8 @@ void Lister::follow_catalog() {
       cameras.insert(run.camera);
       if (run.earliest <= to && (run.open() ? catalog_.is_open(id) : run.latest >= to)) placed_.insert(run.camera);
       to_review_.insert({run.camera, run.run});
+      if (follows_a_forgotten_source(catalog_, id, run, std::bind_front(&Lister::is_known_to_a_node, this)))
+        after_forgotten_.insert({run.camera, run.run});
     }
     cameras_of_[id].assign(cameras.begin(), cameras.end());
   }
@@ -350,7 +423,13 @@ void Lister::survey_sources(MachineTime now, Listing& summary) const {
         !cameras.empty() || source.heard || may_share_any(query_.value().cameras, known.manifest.may_begin);
     if (!source.heard) source.silent_since = known.heard_at;
     if (!source.matters) continue;
+<<<<<<< HEAD
     const ClusterTime through = surely_listed_through(source, known.manifest);
+=======
+    const bool is_starting = source.heard && source.through != ClusterTime{} && source.through < known.manifest.began;
+    const ClusterTime through =
+        is_starting ? std::max(source.through - kHeldThroughRestart, ClusterTime(1ns)) : source.through;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     summary.through = std::min(summary.through, through);
     if (source.heard) summary.heard_through = std::min(summary.heard_through, through);
   }
@@ -382,6 +461,7 @@ bool Lister::review(const View& view) {
   bool changed = !std::exchange(listing_.ready, true);
   if (changed) {
     for (auto& [key, evidence] : runs_) evidence.note_query_began();
+    for (auto& [store, dialogue] : dialogues_) dialogue.missed_its_chance = dialogue.answered.number == 0;
   }
   if (!std::exchange(has_new_refusals_, false) && refusals_end_ && now >= *refusals_end_) {
     refusals_end_.reset();
@@ -390,6 +470,7 @@ bool Lister::review(const View& view) {
 
   Listing summary;
   Circumstances circumstances = survey_members(view, now, summary);
+  survey_archives(circumstances, summary);
   follow_catalog();
   listing_.eras.follow(catalog_, view, jumps_.jumps());
   survey_sources(now, summary);
@@ -431,6 +512,11 @@ bool Lister::review_run(const RunKey& key, const Circumstances& now) {
   RunEvidence& evidence = runs_[key];
   std::optional<ListedRun> run = evidence.review(key, word, now);
   listing_.passed_over.erase(key);
+  if (is_held(evidence)) {
+    listing_.held.insert(key);
+  } else {
+    listing_.held.erase(key);
+  }
   if (word || evidence.reach() > 0) listing_.vanished.erase(key);
   if (!run && word &&
       word->standing.listed.may_overlap(std::min(now.query.from, now.query.start_of(key.camera)), now.query.to))
@@ -439,6 +525,7 @@ bool Lister::review_run(const RunKey& key, const Circumstances& now) {
   if (!run) return listing_.runs.erase(key) > 0;
   if (word && run->follows == Position{} && evidence.opens_without_keyframe())
     run->follows = end_of_run_before(word->standing);
+  run->follows_forgotten_runs = after_forgotten_.contains(key);
   if (evidence.needs_earlier_run()) take_in_earlier_run(key, *run);
   ListedRun& listed = listing_.runs[key];
   if (listed == *run) return false;

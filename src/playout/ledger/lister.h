@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/core/camera_choice.h"
-#include "playout/ledger/ledger_link.h"
+#include "playout/ledger/archive_links.h"
 #include "playout/ledger/run_evidence.h"
 #include "time/clock/jump_log.h"
 
@@ -15,7 +15,7 @@ namespace framealign {
 // Puts one query to every member, and keeps a listing of what their answers and the sources' own words add up to.
 class Lister {
  public:
-  Lister(Host& host, const LedgerLinks& stores) : host_(host), stores_(stores) {}
+  Lister(Host& host, const LedgerLinks& stores, const ArchiveLinks& archives, std::vector<RecordKind> also_follows);
 
   void list(LedgerQuery query);
   void drop(const RunKey& run);
@@ -25,6 +25,7 @@ class Lister {
   void on_up(LedgerLink& store);
   void on_down(const LedgerLink& store);
   void on_members_changed() { review_all_ = true; }
+  void on_archives_changed();
   Result<> handle(LedgerLink& store, Inventory& inventory);
   Result<> handle(const LedgerLink& store, const CatalogNews& news);
   void note_refused(const LedgerLink& store, const std::string& camera, Range entries);
@@ -33,7 +34,9 @@ class Lister {
   bool review(const View& view);                               // returns whether the listing has changed
   const Listing& listing() const { return listing_; }
   const RunEvidence* evidence_of(const RunKey& run) const;
-  bool is_draining(const LedgerLink& store) const;
+  bool is_a_last_resort(const LedgerLink& store) const;  // it is draining, or an archive
+  const Catalog& catalog() const { return catalog_; }
+  void note_own(const CatalogRecord& record) { std::ignore = catalog_.merge(record); }
 
  private:
   struct Round {
@@ -49,11 +52,20 @@ class Lister {
     MachineTime answered_at;
     Inventory summary;
     bool has_sent_catalog = false;
+    bool missed_its_chance = false;  // an earlier query was listed without it, and it has not spoken since
+    std::set<RecordKey> records;     // that it has sent
   };
 
+  std::vector<LedgerLink*> links_that_are_up() const;
+  void prefer_the_nodes_word(const CatalogNews& news);
+  void take_manifests_of_archive(const CatalogNews& news);
+  bool is_about_to_answer(const ArchiveLinks::Known& archive) const;
+  bool reaches_past_the_rings() const;
+  void survey_archives(Circumstances& found, Listing& summary) const;
   void ask_afresh(LedgerLink& store);
   static bool has_answered(const Dialogue& dialogue);
   bool has_heard_enough(const View& view, MachineTime now);
+  bool may_have_forgotten_a_member(const View& view);
   Circumstances survey_members(const View& view, MachineTime now, Listing& summary);
   bool lacks_a_member(const View& view) const;
   void recall_silent_members(Circumstances& found, Listing& summary) const;
@@ -61,7 +73,11 @@ class Lister {
   void survey_sources(MachineTime now, Listing& summary) const;
   void survey_unlisted(Listing& summary) const;
   void follow_catalog();
+<<<<<<< HEAD
   ClusterTime counted_by(SourceId source);
+=======
+  bool is_known_to_a_node(SourceId source) const;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   bool review_run(const RunKey& key, const Circumstances& now);
   Position end_of_run_before(const RunStanding& run) const;
   bool may_allow_a_camera(const std::vector<std::string>& allowed) const;
@@ -70,6 +86,8 @@ class Lister {
 
   Host& host_;
   const LedgerLinks& stores_;
+  const ArchiveLinks& archives_;
+  std::vector<RecordKind> followed_kinds_;
   std::optional<LedgerQuery> query_;
   CameraChoice cameras_;
   CameraChoice companions_;
@@ -78,16 +96,22 @@ class Lister {
   std::optional<MachineTime> first_answer_at_;
   ClusterTime asked_at_{};  // the answers take in all that was saved by then
   Catalog catalog_;
+  std::set<SourceId> only_archived_;  // no node has told of these
   JumpLog jumps_;
   std::optional<uint64_t> catalog_revision_;
   std::map<SourceId, std::vector<std::string>> cameras_of_;
   std::set<std::string> placed_;  // a run of theirs goes on past the query's end, so no other machine matters for them
   std::map<SourceId, std::pair<uint64_t, ClusterTime>> dated_watermarks_;  // each with its number
   std::map<RunKey, RunEvidence> runs_;
+  std::set<RunKey> after_forgotten_;
   std::set<RunKey> to_review_;  // those with news, and those that are not settled
   std::set<RunKey> dropped_;
   bool review_all_ = false;
+<<<<<<< HEAD
   bool is_replay_ = false;
+=======
+  bool has_seen_two_members_ = false;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   bool has_new_refusals_ = false;
   std::optional<MachineTime> refusals_end_;
   std::set<std::string> known_cameras_;

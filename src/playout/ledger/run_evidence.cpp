@@ -9,12 +9,18 @@ namespace framealign {
 namespace {
 
 constexpr uint64_t kNone = RunPlaces::kNone;
-constexpr uint64_t kLongestLeadIn = 1200;  // entries
+// Readers hold a lead-in in memory, so a long one must be small.
+constexpr uint64_t kLeadInOfAnySize = 1200;  // entries
+constexpr uint64_t kMostLeadInBytes = uint64_t{128} << 20;
 // Without its `end` entry, a run's last bundle may have frames this much later than the bundle's own time.
 constexpr Duration kLongestBundle = 500ms;
 // A manifest may wait behind the frames that it lists, on a link that is catching up.
 constexpr Duration kManifestMayTrail = 10s;
 constexpr int kPaceTolerance = 10;  // two mean periods are the same if they differ by less than one part in this
+
+uint64_t longest_lead_in(uint64_t entry_bytes) {
+  return std::clamp(kMostLeadInBytes / (entry_bytes + 1), kLeadInOfAnySize, RunPlaces::kLongestLeadIn);
+}
 
 void raise_short_of(uint64_t limit, std::optional<uint64_t>& known, uint64_t index) {
   if (index < limit) known = std::max(known.value_or(0), index);
@@ -65,11 +71,13 @@ void RunEvidence::note_holding(LedgerLink& store, RunHolding holding) {
 void RunEvidence::note_query_began() {
   reach_at_start_ = reach_;
   const uint64_t keyframe = keyframe_before_.value_or(reach_);
-  lead_in_at_start_ = reach_ - keyframe <= kLongestLeadIn ? keyframe : reach_;
+  lead_in_at_start_ = reach_ - keyframe <= longest_lead_in(usual_entry_bytes()) ? keyframe : reach_;
 }
 
-void RunEvidence::note_store_gone(const LedgerLink& store) {
-  for (Copy& copy : copies_) copy.is_current &= copy.store != &store;
+void RunEvidence::note_store_gone(const LedgerLink& store, bool is_missed) {
+  for (Copy& copy : copies_) {
+    if (copy.store == &store) std::tie(copy.is_current, copy.is_missed) = std::pair(false, is_missed);
+  }
 }
 
 void RunEvidence::note_refused(const LedgerLink& store, Range entries) {
@@ -118,7 +126,8 @@ bool RunEvidence::is_taken_in(const std::optional<SourceWord>& word, const Circu
 uint64_t RunEvidence::find_first(const std::optional<SourceWord>& word, const Circumstances& now) {
   if (word && word->standing.listed.earliest >= from_) return 0;
   uint64_t first = bundle_before_.value_or(0);
-  if (now.query.from_keyframe && first - std::min(first, keyframe_before_.value_or(0)) <= kLongestLeadIn)
+  if (now.query.from_keyframe &&
+      first - std::min(first, keyframe_before_.value_or(0)) <= longest_lead_in(usual_entry_bytes()))
     first = std::min(first, keyframe_before_.value_or(0));
   // Its machine may not have heard of the jump, so whatever it has saved since we asked may be new.
   if (may_be_misdated(now)) first = std::min(first, now.query.from_keyframe ? lead_in_at_start_ : reach_at_start_);
@@ -236,14 +245,15 @@ RunEvidence::Accounts RunEvidence::accounts_of(RunId run, const std::optional<So
   const uint64_t counted = word ? word->standing.entries : 0;
   Accounts accounts{.known_end = std::max({counted, reach_, first})};
   for (const Copy& copy : copies_) {
-    if (!copy.is_current) continue;
+    if (!copy.is_current && !copy.is_missed) continue;
+    accounts.to_come.add({run, copy.holding.withheld_from, Stretch::kToEndOfRun});
     const RangeSet saved = set_of(run, copy.holding.saved);
     accounts.listed.add(saved);
-    accounts.held.add(saved.without(copy.refused));
+    if (copy.is_current) accounts.held.add(saved.without(copy.refused));
   }
   if (word) {
     for (const Range& range : word->standing.listed.dropped) accounts.dropped.add(range);
-    accounts.to_come = word->standing.to_come;
+    accounts.to_come.add(word->standing.to_come);
   }
   if (may_grow) accounts.to_come.add({run, counted, Stretch::kToEndOfRun});
   return accounts;
@@ -269,8 +279,23 @@ Stretch RunEvidence::describe(Range entries, const Accounts& accounts, const std
   } else if (missing_.contains(start)) {
     judge_missing(stretch, accounts, now);
   } else {
+<<<<<<< HEAD
     stretch.standing = Standing::pending;
     stretch.hindrance = Hindrance::unconfirmed;
+=======
+    stretch.standing = standing_of_ruled_out(stretch, missing_.contains(start), now);
+    // They follow a frame that is still within the history.
+    if (is_uncounted && stretch.standing == Standing::expired && last_time_ > now.horizon)
+      stretch.standing = Standing::lost;
+    // A backlog of older frames overwrote them out of turn. The silent member has had none of it, so may still have
+    // them.
+    const auto has_older = [&](const RangeSet& set) {
+      return !set.empty() && set.ranges().front().first < entries.first;
+    };
+    if (stretch.standing == Standing::expired && missing_despite_silent_ > 0 && !is_uncounted &&
+        (has_older(accounts.held) || has_older(accounts.to_come)))
+      stretch.standing = Standing::unavailable;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   }
   return stretch;
 }
@@ -314,6 +339,11 @@ std::optional<ListedRun> RunEvidence::review(const RunKey& key, const std::optio
   const bool may_grow = word ? word->standing.may_grow : reach_ > 0 && awaits_manifest(key.camera, now);
   is_settled_ = word ? word->standing.is_final() : !may_grow;
   needs_earlier_run_ = false;
+  // Its source may have saved more since the stores were asked.
+  if (word && !std::exchange(has_had_word_, true)) {
+    missing_.clear();
+    suspected_.clear();
+  }
   if (!has_place && !is_taken_in(word, now)) return std::nullopt;
 
   const uint64_t first = has_place ? place->second : find_first(word, now);
@@ -336,6 +366,8 @@ std::optional<ListedRun> RunEvidence::review(const RunKey& key, const std::optio
   is_settled_ &= std::ranges::all_of(result.stretches, [](const Stretch& stretch) {
     return stretch.standing == Standing::held || is_gone(stretch.standing);
   });
+  // Its first frames can come before its manifest.
+  result.on_air = std::ranges::none_of(copies_, [](const Copy& copy) { return is_off_air_log(copy.holding.log); });
   if (word) {
     const ManifestRun& manifest = word->standing.listed;
     result.earliest = manifest.earliest;

@@ -36,6 +36,7 @@ class RunEvidence {
     LedgerLink* store = nullptr;
     RunHolding holding;
     bool is_current = true;  // otherwise its store has gone, and it only shows what existed
+    bool is_missed = false;  // it has gone, and may have the only copy, as an archive does
     RangeSet refused;        // listed, but a fetch has lately come back without them
   };
   struct SourceWord {
@@ -45,7 +46,7 @@ class RunEvidence {
   };
 
   void note_holding(LedgerLink& store, RunHolding holding);
-  void note_store_gone(const LedgerLink& store);
+  void note_store_gone(const LedgerLink& store, bool is_missed);
   void note_refused(const LedgerLink& store, Range entries);
   void forget_refusals();
   void note_query_began();
@@ -109,6 +110,7 @@ class RunEvidence {
   uint64_t suspected_round_ = 0;
   RangeSet missing_;
   size_t missing_despite_silent_ = 0;  // members, when that was found
+  bool has_had_word_ = false;
   bool is_settled_ = false;
   bool needs_earlier_run_ = false;
 };

@@ -1,5 +1,7 @@
 #include "playout/output/output.h"
 
+#include "base/wire/fair_play.h"
+
 namespace framealign {
 
 Result<> check_options(const OutputOptions& options) {
@@ -15,6 +17,11 @@ Result<> check_options(const OutputOptions& options) {
   if (options.mode == OutputMode::live && (options.rewind > Duration{} || options.start)) {
     return failure("only a complete output can start in the past");
   }
+  if (options.behind == 0ns) return {};
+  if (options.mode == OutputMode::live || options.rewind > 0ns || options.start)
+    return failure("only a complete output with no other start can play behind");
+  if (options.behind < kFairPlayLead || options.behind > kLongestFairPlayDelay)
+    return failure("it can play from {} to {} s behind", kFairPlayLead / 1s, kLongestFairPlayDelay / 1s);
   return {};
 }
 

@@ -49,8 +49,11 @@ struct OutputOptions {
   // From Output::cursor(). It replaces `cameras`, `delay` and the starting point.
   std::vector<std::byte> cursor;
   ClockOptions clock{.coarse = true};
-  Duration stream_latency{};  // that its owner adds after `delay`; status quotes the sum, which is what the user set
-  Identity client;            // for whom a gateway opens it
+  Duration stream_latency{};    // that its owner adds after `delay`; status quotes the sum, which is what the user set
+  std::vector<Address> relays;  // live: the one or two of its site, which it pulls from in place of the nodes
+  Identity client;              // for whom a gateway opens it
+  // Complete: it hands each group over this long after its instant, and then waits for nothing that is not saved.
+  Duration behind{};
 };
 
 Result<> check_options(const OutputOptions& options);

@@ -9,6 +9,8 @@
 namespace framealign {
 namespace {
 
+constexpr Duration kLongestBundle = 500ms;
+
 // Until then a recorder has nothing that was captured after the jump, and the measurement may be on its way.
 constexpr bool awaits_measurement(const Skip& skip, ClusterTime present) {
   if (present < skip.to) present += most_of(skip);  // its clock has yet to hear of the jump
@@ -23,6 +25,11 @@ constexpr bool precedes(const Skip& skip, ClusterTime time) {
 constexpr bool follows(const Skip& skip, const EntryHeader& frame) {
   const Duration overlap = std::max(-most_of(skip), 0ns);  // it began below a time that nobody had heard of
   return frame.instant + kInstantGrain >= takes_over_at(skip) + overlap;
+}
+
+// The new era began below the former one's time, so both have such instants.
+constexpr bool is_in_overlap(const Skip& skip, const EntryHeader& frame) {
+  return frame.era >= skip.era && frame.instant + kInstantGrain >= takes_over_at(skip) && !follows(skip, frame);
 }
 
 }  // namespace
@@ -116,6 +123,23 @@ bool TrueOrder::reaches_back(const EntryHeader& frame) const {
   return std::ranges::any_of(skips_, [&](const Skip& skip) { return skip.era <= frame.era && !follows(skip, frame); });
 }
 
+bool TrueOrder::is_overtaken_in(const Skip& skip) const { return most_of(skip) < 0ns && released_era_ >= skip.era; }
+
+bool TrueOrder::is_overtaken(const EntryHeader& frame) const {
+  return std::ranges::any_of(skips_, [&](const Skip& skip) {
+    return frame.era < skip.era && is_overtaken_in(skip) && !is_of_another_history(skip, frame.instant);
+  });
+}
+
+bool TrueOrder::overlaps_former_era(const EntryHeader& frame) const {
+  return std::ranges::any_of(skips_, [&](const Skip& skip) { return is_in_overlap(skip, frame); });
+}
+
+bool TrueOrder::needs_measurement_from(uint32_t era) const {
+  return std::ranges::any_of(skips_,
+                             [&](const Skip& skip) { return skip.era > era && !skip.measured && skip.to < released_; });
+}
+
 // A skip that is not measured may turn out to be part of a longer one, which lets the earlier era go on.
 bool TrueOrder::may_be_overtaken(const EntryHeader& frame, uint32_t earlier_era) const {
   const auto is_unsure = [&](const Skip& skip) {
@@ -147,6 +171,7 @@ ClusterTime TrueOrder::true_place_of(ClusterTime instant) const {
 
 bool TrueOrder::is_before(const Skip& skip, const EntryHeader& frame) const {
   const bool is_live = present_ == ClusterTime{};
+  if (is_overtaken_in(skip)) return false;
   return (is_live ? !skip.measured : awaits_measurement(skip, present_)) || precedes(skip, frame.capture);
 }
 
@@ -158,6 +183,9 @@ bool TrueOrder::is_after(const Skip& skip, const EntryHeader& frame) const {
     return !may_have_overrun || is_captured_since ||
            frame.instant + kInstantGrain + 2 * kHalfWindow >= released_ + most_of(skip);
   }
+  // The overlap is the former era's for as long as that has frames to fill it.
+  if (present_ != ClusterTime{} && is_in_overlap(skip, frame) && released_era_ != 0)
+    return released_era_ >= skip.era || frame.instant > released_ + kLongestBundle;
   if (skip.measured) return false;
   // As between two shows, nobody knew both times. The new era may reach back, but not past what has been released.
   if (released_era_ == 0) return true;

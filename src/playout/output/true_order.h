@@ -29,6 +29,10 @@ class TrueOrder {
 
   bool admits(const EntryHeader& frame) const;
   bool reaches_back(const EntryHeader& frame) const;  // to before its era took over
+  // These three concern an era that began below the former one's time, which its nodes had forgotten.
+  bool overlaps_former_era(const EntryHeader& frame) const;
+  bool is_overtaken(const EntryHeader& frame) const;  // it is of the former era, and the later has been released
+  bool needs_measurement_from(uint32_t era) const;    // by a clock that is still in that one
   // Whether frames of an earlier era, which are truly later, may yet be admitted ahead of it.
   bool may_be_overtaken(const EntryHeader& frame, uint32_t earlier_era) const;
   // Whether this time of `era` was surely over before each later jump, of which the clock knows one into `jumped_era`.
@@ -39,7 +43,11 @@ class TrueOrder {
  private:
   bool combine();
   bool is_of_another_history(const Skip& skip, ClusterTime time) const;
+<<<<<<< HEAD
   bool is_of_a_forgotten_time(const EntryHeader& frame) const;
+=======
+  bool is_overtaken_in(const Skip& skip) const;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   bool is_unlisted(uint32_t era) const;
   bool is_before(const Skip& skip, const EntryHeader& frame) const;
   bool is_after(const Skip& skip, const EntryHeader& frame) const;

@@ -6,7 +6,7 @@
 #include <sstream>
 #include <vector>
 
-#include "switcher/receiver/picture_decoder.h"
+#include "media/pictures/picture_decoder.h"
 
 namespace framealign::switcher {
 namespace {
@@ -69,7 +69,7 @@ Picture draw_slate(const std::string& camera, const std::string& reason, const P
   grey->height = last ? last->height : kUsualHeight;
   if (av_frame_get_buffer(grey.get(), 0) < 0) return nullptr;
   draw(*grey, camera, reason);
-  return converted(*grey, last ? static_cast<AVPixelFormat>(last->format) : AV_PIX_FMT_YUV420P);
+  return media::converted(*grey, last ? static_cast<AVPixelFormat>(last->format) : AV_PIX_FMT_YUV420P);
 }
 
 }  // namespace framealign::switcher

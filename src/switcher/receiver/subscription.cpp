@@ -21,7 +21,8 @@ Result<std::unique_ptr<Subscription>> Subscription::open(const Connection& conne
                               .delay = connection.delay,
                               .decode_order = true,
                               .instant_picture = true,
-                              .decode_rough = connection.takes_rough};
+                              .decode_rough = connection.takes_rough,
+                              .relays = settings->site.relays};
   auto subscriber = Subscriber::open(options, host);
   if (!subscriber) return tl::unexpected(subscriber.error());
   auto ledger = LedgerReader::open((*subscriber)->host(), {options.name, options.nodes}, [] {});

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "apps/client/subscriber.h"
+#include "client/subscriber.h"
 #include "playout/ledger/ledger_reader.h"
 #include "switcher/lockstep/lockstep.h"
 #include "switcher/receiver/connection.h"

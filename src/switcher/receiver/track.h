@@ -8,8 +8,8 @@
 #include <thread>
 #include <vector>
 
+#include "media/pictures/picture_decoder.h"
 #include "switcher/lockstep/lockstep.h"
-#include "switcher/receiver/picture_decoder.h"
 #include "switcher/receiver/sound_decoder.h"
 
 namespace framealign::switcher {
@@ -54,7 +54,7 @@ class Track {
   std::vector<const Listener*> listeners_;
   std::atomic<int> slates_wanted_ = 0;
 
-  PictureDecoder pictures_;
+  media::PictureDecoder pictures_;
   SoundDecoder sound_;
   std::jthread thread_;
 };

@@ -83,9 +83,30 @@ void Family::forget_the_silent(ClusterTime now) {
   const auto is_missing = [&](const auto& entry) { return now - entry.second.heard() > kMissed; };
   if (std::ranges::any_of(tracks_, is_missing)) missing_until_ = now + kLongestAbsence;
   std::erase_if(tracks_, [&](const auto& entry) { return now - entry.second.latest().phase.exposure > kSilence; });
+  if (const std::optional<int> level = slowest_anchored_level()) {
+    anchored_until_ = now + kLongestAbsence;
+    anchored_level_ = *level;
+  }
+}
+
+void Family::inherit(const Sharing& published) {
+  if (!published.is_anchored || anchored_until_ != ClusterTime{}) return;
+  anchored_until_ = first_heard_ + kLongestAbsence;
+  anchored_level_ = published.anchored_level;
+}
+
+std::optional<int> Family::slowest_anchored_level() const {
+  std::optional<int> slowest;
+  for (const PhaseFit& track : tracks_ | std::views::values) {
+    const CameraPhase& phase = track.latest().phase;
+    if (phase.genlock == Genlock::genlocked && !phase.is_labelled)
+      slowest = std::min(tempo_of(phase.rate).level, slowest.value_or(kFinestLevel));
+  }
+  return slowest;
 }
 
 Family::Cameras Family::cameras() const {
+  const bool is_anchored = slowest_anchored_level().has_value();
   ClusterTime newest_start{};
   ClusterTime newest_heard{};
   for (const auto& [key, track] : tracks_) {
@@ -95,6 +116,7 @@ Family::Cameras Family::cameras() const {
   Cameras cameras;
   for (const auto& [key, track] : tracks_) {
     const PhaseSample& latest = track.latest();
+    if (is_anchored && latest.phase.is_labelled) continue;
     // A camera whose agent has restarted has two tracks, and must not bear out its own declaration.
     const bool may_be_replaced = newest_heard - track.heard() > kMissed && latest.phase.exposure < newest_start;
     const bool is_free = latest.phase.genlock == Genlock::free_running;
@@ -192,6 +214,7 @@ std::optional<Fit> Family::fit(const GenlockClassifier& crowd, const Beat* publi
   knows_rate_ = fit.line.drift_error <= kKnownDriftError;
   fit.on_house = head.meets_house;
   fit.settled = settled_;
+  if (now < anchored_until_) fit.anchored_level = anchored_level_;
   fit.someone_missing = now < missing_until_;
   return fit;
 }

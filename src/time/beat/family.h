@@ -24,6 +24,8 @@ class Family {
   void forget_the_silent(ClusterTime now);
   bool empty() const { return tracks_.empty(); }
   Cameras cameras() const;
+  // Timecodes give the beat only while no anchored camera does. An earlier conductor may have known of one.
+  void inherit(const Sharing& published);
 
   bool knows_rate() const { return knows_rate_; }  // well enough to last through an agent's minute of absence
   // Whether enough has been heard to choose a party. It takes longer unless some family knows the rate.
@@ -38,12 +40,15 @@ class Family {
   std::optional<Fit> fit(const GenlockClassifier& crowd, const Beat* published, Genlock basis, ClusterTime now);
 
  private:
+  std::optional<int> slowest_anchored_level() const;
   const Camera& choose_head(const GenlockClassifier& crowd);
   bool awaits_party(const GenlockClassifier& crowd, const Camera& best, double best_support, Genlock basis,
                     ClusterTime now) const;
 
   ClusterTime first_heard_;
   std::map<uint64_t, PhaseFit> tracks_;
+  ClusterTime anchored_until_{};
+  int anchored_level_ = 0;
   std::optional<Camera> followed_;
   double support_ = 0;  // of that camera, when it was last followed
   ClusterTime followed_at_{};

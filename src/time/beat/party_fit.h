@@ -30,6 +30,7 @@ struct Fit {
   Duration spare_in_house{};
   Genlock basis = Genlock::undeclared;
   BeatFindings findings;
+  std::optional<int> anchored_level;
   size_t members = 0;
   size_t undeclared_outsiders = 0;
   bool tick_holds_all = true;    // that were fitted, at their usual bounds

@@ -195,7 +195,13 @@ Sharing sharing_for(const Fit& fit, const Sharing& last, bool last_is_settled) {
                  .is_sure = fit.credible || fit.on_house || (fit.someone_missing && last_is_settled && last.is_sure),
                  .findings = fit.settled ? fit.findings : last.findings,
                  .most_allowance = last.most_allowance,
+<<<<<<< HEAD
                  .even_room = std::min(fit.even_room, kMostRoom)};
+=======
+                 .even_room = std::min(fit.even_room, kMostRoom),
+                 .is_anchored = fit.anchored_level.has_value(),
+                 .anchored_level = fit.anchored_level.value_or(0)};
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   // The evidence may be with a camera that is cut off, or with the last conductor.
   const bool keeps_standing = fit.someone_missing && last_is_settled && last.earliest < last.latest;
   if (!fit.credible && !fit.on_house && !fit.can_move() && !keeps_standing) wanted.earliest = wanted.latest = 0ns;
@@ -204,6 +210,16 @@ Sharing sharing_for(const Fit& fit, const Sharing& last, bool last_is_settled) {
         std::tie(last.basis, last.utmost_earliest, last.utmost_latest);
   }
   return wanted;
+}
+
+// A beat is corrected only by its base rate's ticks, so slow cameras may expose between two of their own.
+int level_with_its_exposures(const View& view, const Fit& fit, int slowest, ClusterTime now) {
+  const BeatSegment truth = fit.line.segment(fit.family);
+  const BeatSegment beat = stretch_at(find_beat(view, fit.family), fit.family, now).segment;
+  int level = std::max(slowest, std::min(fit.slowest, 0));
+  const Step exposure = nearest_step(beat, time_at(truth, nearest_step(truth, now, level)), 0);
+  while (level < 0 && round_down(exposure, level) != exposure) ++level;
+  return level;
 }
 
 // Any beat counts, since those of one house copy each other's errors.
@@ -251,8 +267,11 @@ void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTim
   const bool is_new = std::ranges::count(entries, fit.family, &Sharing::family) == 0;
   const Sharing last = sharing_at(view, fit.family, ClusterTime::max());
   Sharing wanted = sharing_for(fit, last, beat_is_settled && !is_new);
+  if (wanted.is_anchored) wanted.anchored_level = level_with_its_exposures(view, fit, wanted.anchored_level, now);
   for (Sharing& entry : entries) {
-    if (entry.family == fit.family) entry.findings = wanted.findings;
+    if (entry.family != fit.family) continue;
+    std::tie(entry.findings, entry.is_anchored, entry.anchored_level) =
+        std::tie(wanted.findings, wanted.is_anchored, wanted.anchored_level);
   }
   const Duration change = std::max(
       {std::chrono::abs(wanted.doubt - last.doubt), std::chrono::abs(wanted.earliest - last.earliest),

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <utility>
 
 #include "base/wire/bend_messages.h"
@@ -10,6 +11,7 @@
 #include "time/clock/estimator.h"
 #include "time/clock/former_era.h"
 #include "time/clock/node_picker.h"
+#include "time/clock/outside_reference.h"
 #include "time/clock/probe_server.h"
 
 namespace framealign {
@@ -37,6 +39,7 @@ struct SentProbe {
   bool is_roll_call = false;
   bool asks_for_bend = false;
   bool answered = false;
+  Network network = 0;
 };
 
 bool within(Duration span, Duration most) { return span >= Duration::zero() && span <= most; }
@@ -63,11 +66,16 @@ class ProbingClock final : public ClusterClock {
     auto socket = host_.open_datagrams(options_.probes, [this](const Datagram& datagram) { receive(datagram); });
     if (!socket) return failure("cannot open the socket for clock probes: {}", socket.error());
     socket_ = std::move(*socket);
-    return {};
+    invariant(!options_.reference || !options_.declared_asymmetry);
+    return options_.reference ? reference_.emplace(host_, *options_.reference).open() : Result<>();
   }
 
   void follow(const View& view) override {
     picker_.follow(view);
+    second_addresses_.clear();
+    for (const Member& member : view.members) {
+      if (member.has_two_networks()) second_addresses_[member.address] = member.second_address;
+    }
     if (view.era != view_era_ || view.epoch != view_epoch_) view_epoch_since_ = host_.now();
     view_era_ = view.era;
     view_epoch_ = view.epoch;
@@ -146,7 +154,8 @@ class ProbingClock final : public ClusterClock {
   void resume_from(const Timebase& own) override {
     if (own.lineage.era != lineage_.era) former_.reset();
     enter(own.lineage);
-    estimator_ = Estimator::following(options_.declared_asymmetry, own, idle_round_trip_.unlearned());
+    estimator_ = Estimator::following(options_.declared_asymmetry, own,
+                                      {idle_round_trips_[0].unlearned(), idle_round_trips_[1].unlearned()});
     former_line_.reset();
     counted_ = {};
     last_answer_ = last_usual_answer_ = own.machine;
@@ -168,11 +177,14 @@ class ProbingClock final : public ClusterClock {
       report.problem = kOnlyOneNodeAnswers;
     } else if (has_learned_a_long_round_trip()) {
       report.problem = kRoundTripIsAssumed;
+    } else if (reference_) {
+      report.problem = reference_->problem();
     }
     return report;
   }
 
   bool depends_on_one_node() const override { return picker_.depends_on_one_node(); }
+  const timing::OutsideReference* reference() const override { return reference_ ? &*reference_ : nullptr; }
 
  private:
   bool is_certified(MachineTime now) const { return estimator_ && !has_slept() && estimator_->at(now).certified; }
@@ -184,10 +196,10 @@ class ProbingClock final : public ClusterClock {
 
   // A steady one-way queue that was there from the start looks just like a longer path.
   bool has_learned_a_long_round_trip() const {
-    return rests_on_declaration() && !estimator_->idle_round_trip().is_declared();
+    return !reference_ && rests_on_declaration() && !estimator_->idle_round_trip().is_declared();
   }
 
-  bool rests_on_declaration() const { return estimator_ && estimator_->least_delay() > 0; }
+  bool rests_on_declaration() const { return estimator_ && (estimator_->least_delay() > 0 || rests_on_reference_); }
 
   const Skip& last_skip() const { return skips_.back(); }
 
@@ -239,7 +251,7 @@ class ProbingClock final : public ClusterClock {
   }
 
   void drop_estimator() {
-    if (estimator_) idle_round_trip_ = estimator_->idle_round_trip();
+    if (estimator_) idle_round_trips_ = estimator_->idle_round_trips();
     estimator_.reset();
     former_line_.reset();
     counted_ = {};
@@ -261,6 +273,7 @@ class ProbingClock final : public ClusterClock {
     probe_timer_->set(now + interval / 2 + Duration(host_.random() % static_cast<uint64_t>(interval.count())));
   }
 
+<<<<<<< HEAD
   // Only an agent stamps frames again, and only a node that ran through the whole cut can answer.
   void ask_for_bend() {
     const MachineTime now = host_.now();
@@ -273,16 +286,31 @@ class ProbingClock final : public ClusterClock {
   }
 
   void send_probe(SentProbe probe, const BendQuestion& question = {}) {
+=======
+  void send_probe(SentProbe probe) {
+    send_probe_to(probe.node, probe);
+    probe.network = 1;
+    if (const auto second = second_addresses_.find(probe.node); second != second_addresses_.end())
+      send_probe_to(second->second, probe);
+  }
+
+  void send_probe_to(const Address& address, SentProbe probe) {
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     const UsedTime used = newest_used();
     std::vector<std::byte> bytes = wire::encode(TimeProbe{
         .nonce = ++nonce_, .era = used.era, .used = used.time, .skip = skip_to_tell(), .jumped_era = jumped_era()});
     if (probe.asks_for_bend) std::ranges::copy(wire::encode(question), std::back_inserter(bytes));
     // The reply is no longer than the probe, and an output can do without crystals.
+<<<<<<< HEAD
     bytes.resize(wire::encoded_size(TimeReply{}) + (options_.coarse ? 0 : wire::encoded_size(CrystalStamps{})) +
                  (probe.asks_for_bend ? wire::encoded_size(BendAnswer{}) : 0));
+=======
+    bytes.resize(wire::encoded_size(TimeReply{}) + (options_.coarse ? 0 : wire::encoded_size(CrystalStamps{})));
+    if (reference_) bytes.resize(bytes.size() + wire::encoded_size(ReferenceStamp{}));
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     probe.nonce = nonce_;
     probe.time = host_.now();
-    socket_->send(probe.node, bytes);
+    socket_->send(address, bytes);
     sent_.push_back(std::move(probe));
     while (sent_.front().time < sent_.back().time - kLongestRoundTrip) sent_.pop_front();
   }
@@ -314,6 +342,7 @@ class ProbingClock final : public ClusterClock {
     picker_.on_any_reply(sent_[index].node);
     if (host_.now() - sent_[index].time > kLongestRoundTrip) return;  // it waited through a pause of ours
     RoundTrip trip{sent_[index].time, reply->received, reply->sent, datagram.received, reply->bound};
+    trip.network = sent_[index].network;
     if (trip.returned < trip.sent) return;
     const std::optional<CrystalStamps> stamps = measure_crystal(datagram.bytes, trip);
     if (sent_[index].asks_for_bend) note_bend(datagram.bytes, reply->lineage, trip.sent);
@@ -339,13 +368,28 @@ class ProbingClock final : public ClusterClock {
     least_round_trip_ = std::min(least_round_trip_, trip.delay());
     has_had_a_short_trip_ |= to_seconds(trip.delay()) < 2 * timing::kWidestBound;
     if (estimator_ && reply->bound == 0ns) picker_.on_conductors_load(reply->load, estimator_->bound_to_mend());
-    if (estimator_) {
-      if (stamps) recall_crystal(*stamps, trip);
-      return estimator_->add(trip);
-    }
-    estimator_.emplace(options_.declared_asymmetry, trip, idle_round_trip_);
+    if (estimator_ && stamps) recall_crystal(*stamps, trip);
+    trip = without_its_path(trip, sent_[index].node, datagram.bytes);
+    if (estimator_) return estimator_->add(trip);
+    estimator_.emplace(options_.declared_asymmetry, trip, idle_round_trips_);
     if (first_answer_ == MachineTime::min()) first_answer_ = last_answer_;
     round_trip_ = trip.delay();
+  }
+
+  // A short round trip only checks the references.
+  RoundTrip without_its_path(const RoundTrip& trip, const Address& node, ByteView reply) {
+    if (!reference_) return trip;
+    const size_t start = wire::encoded_size(TimeReply{}) + wire::encoded_size(CrystalStamps{});
+    const auto theirs = wire::decode<ReferenceStamp>(reply.subspan(std::min(start, reply.size())));
+    const std::optional<RoundTrip> shortened = reference_->shorten(trip, node, theirs);
+    // It may have been creeping away for a long time, so even the rate that it gave is wrong.
+    if (reference_->disagrees() && std::exchange(rests_on_reference_, false)) {
+      used_ = newest_used();
+      drop_estimator();
+    }
+    if (!shortened || to_seconds(trip.delay()) < timing::kWidestBound) return trip;
+    rests_on_reference_ = true;
+    return *shortened;
   }
 
   // A first lock that rested on memory alone would soon lapse, and only put off a conductor that should give way.
@@ -356,10 +400,12 @@ class ProbingClock final : public ClusterClock {
   }
 
   std::optional<CrystalStamps> measure_crystal(ByteView reply, const RoundTrip& trip) {
+    if (estimator_ && trip.network != estimator_->usual_network()) return {};
     const size_t start = std::min(wire::encoded_size(TimeReply{}), reply.size());
     const auto stamps = wire::decode<CrystalStamps>(reply.subspan(start));
     if (!stamps || !timing::is_plausible(*stamps, trip)) return {};
-    crystals_.add(*stamps, trip, (estimator_ ? estimator_->idle_round_trip() : idle_round_trip_).value());
+    crystals_.add(*stamps, trip,
+                  (estimator_ ? estimator_->idle_round_trip() : idle_round_trips_.at(trip.network)).value());
     return stamps;
   }
 
@@ -482,6 +528,7 @@ class ProbingClock final : public ClusterClock {
 
   void heed_changes_of_own_clock() {
     const Estimator::Counts before = std::exchange(counted_, estimator_->counts());
+    if (counted_.changes_of_network > before.changes_of_network) host_.count("clock_changed_network");
     if (counted_.clock_steps > before.clock_steps) {
       host_.count("clock_step");
       crystals_.forget();
@@ -520,10 +567,15 @@ class ProbingClock final : public ClusterClock {
     if (to_seconds(round_trip_) < 2 * timing::kWidestBound) {
       return "the nodes that answer are unsure of the time themselves; check their links to the conductor";
     }
+    if (reference_) {
+      const std::string problem = reference_->problem();
+      return problem.empty() ? "the outside references here and at the nodes are too rough together" : problem;
+    }
     if (!options_.declared_asymmetry) {
       return fmt::format(
           "the round trip of {:.1f} ms is too long to vouch for; if that is distance, set declared_asymmetry_ms to the "
-          "most that its two directions can differ; if it is congestion, give probes a clear path",
+          "most that its two directions can differ, or give it a `reference`; if it is congestion, give probes a clear "
+          "path",
           round_trip);
     }
     if (!estimator_->idle_round_trip().value()) {
@@ -548,14 +600,19 @@ class ProbingClock final : public ClusterClock {
   MachineTime next_bend_question_ = MachineTime::min();
   uint64_t nonce_ = host_.random();
   std::deque<SentProbe> sent_;
+  std::map<Address, Address> second_addresses_;  // by the first
 
   Lineage lineage_;
   std::optional<Estimator> estimator_;
+  std::optional<timing::OutsideReference> reference_;
+  bool rests_on_reference_ = false;
   timing::Crystals crystals_{options_.declared_asymmetry};
   std::optional<timing::FormerLine> former_line_;
   std::optional<FormerEra> former_;
-  Duration era_allowance_ = kMostOutOfTouch;                             // for being out of touch
-  timing::IdleRoundTrip idle_round_trip_{options_.declared_round_trip};  // as the last estimator knew it
+  Duration era_allowance_ = kMostOutOfTouch;  // for being out of touch
+  // As the last estimator knew them.
+  Estimator::IdleRoundTrips idle_round_trips_{timing::IdleRoundTrip(options_.declared_round_trip),
+                                              timing::IdleRoundTrip(options_.declared_round_trip)};
   bool has_locked_ = false;
   bool has_had_a_short_trip_ = false;
   UsedTime used_;

@@ -8,9 +8,14 @@
 #include "base/wire/reports.h"
 #include "base/wire/view.h"
 #include "time/clock/era_change.h"
+#include "time/clock/reference_options.h"
 #include "time/clock/timebase.h"
 
 namespace framealign {
+
+namespace timing {
+class OutsideReference;
+}  // namespace timing
 
 // Expedited forwarding, the class in which broadcast networks already carry their clocks.
 inline constexpr uint8_t kProbeDscp = 46;
@@ -25,6 +30,7 @@ struct ClockOptions {
   DatagramOptions probes{.dscp = kProbeDscp};
   bool coarse = false;   // an output needs only a millisecond or so, and probes less
   std::string own_node;  // on a node, its name: it never probes itself, and takes its time from the conductor if it can
+  std::optional<ReferenceOptions> reference;  // in place of a declared asymmetry
 };
 
 struct ClockReading {
@@ -87,6 +93,7 @@ class ClusterClock {
   virtual void resume_from(const Timebase& own) = 0;
   virtual ClockReport report() const = 0;
   virtual bool depends_on_one_node() const = 0;  // no other answers its probes, though others are up
+  virtual const timing::OutsideReference* reference() const { return nullptr; }
 };
 
 }  // namespace framealign

@@ -57,8 +57,8 @@ std::optional<Inference> Crystals::infer(const CrystalStamps& stamps, const Roun
       .cluster = trip.answered + from_seconds(since * (1 + stamps.rate)),
       .bound =
           offset.half_width() * (1 + 2 * kMaxRate) + to_seconds(trip.node_bound) + stamps.rate_bound * std::abs(since),
-      .rate =
-          rate.shifted(stamps.rate * (1 + rate.middle())).widened(stamps.rate_bound + kMaxRate * rate.half_width())};
+      .rate = rate.shifted(stamps.rate * (1 + rate.middle())).widened(stamps.rate_bound + kMaxRate * rate.half_width()),
+      .slack = crystal->range.slack()};
 }
 
 void Crystals::allow_for_sudden_rate_change() {

@@ -28,16 +28,18 @@ Cone cone_around(const OffsetRange& range, double offset, double rate) {
 
 }  // namespace
 
-Estimator::Estimator(std::optional<Duration> declared_asymmetry, const RoundTrip& first, IdleRoundTrip idle_round_trip)
+Estimator::Estimator(std::optional<Duration> declared_asymmetry, const RoundTrip& first,
+                     IdleRoundTrips idle_round_trips)
     : declared_asymmetry_(declared_asymmetry),
       origin_(first.sent),
       cluster_origin_(first.received),
-      idle_round_trip_(std::move(idle_round_trip)) {
+      idle_round_trips_(std::move(idle_round_trips)),
+      networks_(first.network) {
   add(first);
 }
 
 Estimator Estimator::following(std::optional<Duration> declared_asymmetry, const Timebase& line,
-                               IdleRoundTrip idle_round_trip) {
+                               IdleRoundTrips idle_round_trips) {
   constexpr Duration kReplayed = 30s;
   constexpr Duration kRounding = 20us;
   const auto exact_at = [&](MachineTime time) {
@@ -47,7 +49,7 @@ Estimator Estimator::following(std::optional<Duration> declared_asymmetry, const
   for (MachineTime time = line.machine - kReplayed + 1s; time <= line.machine; time += 1s) {
     estimator.add(exact_at(time));
   }
-  estimator.idle_round_trip_ = std::move(idle_round_trip);  // those trips crossed no path
+  estimator.idle_round_trips_ = std::move(idle_round_trips);  // those trips crossed no path
   return estimator;
 }
 
@@ -59,16 +61,27 @@ void Estimator::add(const RoundTrip& trip) {
               Point{returned, to_seconds((trip.returned - origin_) - (trip.answered - cluster_origin_))}},
       .node_bound = to_seconds(trip.node_bound)};
   advance(returned);
+<<<<<<< HEAD
   note_round_trip(sample.round_trip());
   if (!measure(sample)) {
     idle_round_trip_ = idle_round_trip_.unlearned();  // it may be what was wrong
+=======
+  note_round_trip(sample.round_trip(), trip.network);
+  if (!measure(sample, trip.network)) {
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     restart_after_step(std::min(last_heard_, sent) - kStaleAnchor);
-    measure(sample);
+    measure(sample, trip.network);
   }
-  if (trip.on_usual_path) path_.add(sample);
+  const bool is_by_usual_network = trip.network == usual_network();
+  const double excess = sample.round_trip() / 2 - least_delay(trip.network);
+  if (trip.on_usual_path) {
+    (is_by_usual_network ? path_ : other_path_).add(sample);
+    networks_.on_answer(trip.network, from_seconds(excess));
+  }
   last_heard_ = returned;
+  slack_ = witnessed_.slack();
   if (trip.in_touch) last_in_touch_ = returned;
-  if (sample.round_trip() / 2 - least_delay() > kWidestBound) {
+  if (is_by_usual_network && excess > kWidestBound) {
     // Answers that come only through queues are not silence.
     silent_until_ = returned + (history_.current().witnessed.error < kWidestBound ? kLongestSilence : 0);
   }
@@ -87,14 +100,14 @@ void Estimator::narrow(const Inference& inference) {
     range->narrow_rate(inference.rate);
     for (const Direction direction : kDirections) {
       if (offset.most[direction] < range->offset().most[direction] - kLeastNews)
-        range->narrow(direction, {time, offset.most[direction]});
+        range->narrow(direction, {time, offset.most[direction]}, inference.slack.most[direction]);
     }
   }
 }
 
 // A distant site's bound starts near the limit, so it has no time to wait for a lucky probe.
 bool Estimator::calm() const {
-  if (!declared_asymmetry_ || !idle_round_trip_.value()) return calm_;
+  if (!declared_asymmetry_ || !idle_round_trip().value()) return calm_;
   return calm_ && history_.current().witnessed.error < to_seconds(*declared_asymmetry_) / 2 + kComfortableExcess;
 }
 
@@ -109,12 +122,12 @@ void Estimator::advance(double now) {
 }
 
 // Every packet is a hard limit, since none arrives before it was sent. False if the limits contradict earlier ones.
-bool Estimator::measure(const Sample& sample) {
+bool Estimator::measure(const Sample& sample, Network network) {
   const auto is_wide = [](const OffsetRange& range) { return range.offset().half_width() >= kWidestBound; };
   const bool had_lapsed = is_wide(witnessed_) && !history_.current().at(witnessed_.now()).tight();
   for (const Direction direction : kDirections) {
     Point limit = sample.leg[direction];
-    limit.value += sample.node_bound - least_delay();
+    limit.value += sample.node_bound - least_delay(network);
     if (measured_.narrow(direction, limit) == Outcome::contradiction) return false;
     narrow_witnessed(direction, limit);
   }
@@ -124,18 +137,19 @@ bool Estimator::measure(const Sample& sample) {
   return true;
 }
 
-double Estimator::least_delay() const {
-  const std::optional<double> idle = idle_round_trip_.value();
+double Estimator::least_delay(Network network) const {
+  const std::optional<double> idle = idle_round_trips_.at(network).value();
   return idle ? least_delay_of(*idle, declared_asymmetry_) : 0;
 }
 
 // A round trip that is shorter than the idle one shows that every limit so far was tightened too much.
-void Estimator::note_round_trip(double round_trip) {
-  const double assumed = least_delay();
-  const bool disproves = assumed > 0 && round_trip < *idle_round_trip_.value() - 2 * kIdleSlack;
-  idle_round_trip_.add(round_trip);
+void Estimator::note_round_trip(double round_trip, Network network) {
+  IdleRoundTrip& idle = idle_round_trips_.at(network);
+  const double assumed = least_delay(network);
+  const bool disproves = assumed > 0 && round_trip < *idle.value() - 2 * kIdleSlack;
+  idle.add(round_trip);
   if (!disproves) return;
-  measured_.loosen(assumed - least_delay(), 0);
+  measured_.loosen(assumed - least_delay(network), 0);
   drop_witnesses();
 }
 
@@ -144,6 +158,10 @@ void Estimator::restart_after_step(double since) {
   history_.withdraw_since(since, measured_.now());
   bridges_.forget_last_pier();
   measured_ = OffsetRange(measured_.now());
+<<<<<<< HEAD
+=======
+  for (IdleRoundTrip& idle : idle_round_trips_) idle = idle.unlearned();
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   drop_witnesses();
 }
 
@@ -172,14 +190,25 @@ Known Estimator::known() const {
   return known;
 }
 
+// The other path may be as long as this one, and lopsided the other way. Its floors would then pass for a step.
+void Estimator::review_networks() {
+  if (const Second* ended = other_path_.end_second(known()))
+    idle_round_trips_.at(other_than(usual_network())).end_second(*ended);
+  if (!networks_.end_second()) return;
+  ++counts_.changes_of_network;
+  path_ = other_path_ = {};
+  reset_witnesses();
+}
+
 void Estimator::end_second(MachineTime now) {
   advance(seconds_at(now));
+  review_networks();
   support_ = Support::none;
   held_up_ = false;
   if (const Second* ended = path_.end_second(known())) {
     const Second second = *ended;
     const bool clean = second.round_trip + 2 * second.node_bound < kCleanRoundTrip;
-    held_up_ = idle_round_trip_.end_second(second) && declared_asymmetry_;
+    held_up_ = idle_round_trips_.at(usual_network()).end_second(second) && declared_asymmetry_;
     far_too_queued_ = second.least_round_trip / 2 - least_delay() > kHopelessDelay;
     for (const Direction direction : kDirections) {
       if (!second.quiet(direction) && std::isfinite(second.spread[direction])) last_queued_[direction] = last_heard_;
@@ -191,7 +220,7 @@ void Estimator::end_second(MachineTime now) {
       support_ = Support::round_trips;
     } else if (path_.shows_clock_step(history_.current().rate)) {
       restart_after_step(second.known.time - kStepDetectionSeconds);
-      measure({.leg = second.lowest, .node_bound = second.node_bound});
+      measure({.leg = second.lowest, .node_bound = second.node_bound}, usual_network());
     } else {
       support_ = hear_witnesses(second);
     }
@@ -291,6 +320,8 @@ void Estimator::publish() {
     fix.silent_until = std::min(silent_until_, last_in_touch_ + kLongestSilence);
   }
   fix.witnessed = cone_around(witnessed_, fix.offset, fix.rate);
+  fix.if_slewed = witnessed_.offset().shifted(-fix.offset);
+  for (const Direction direction : kDirections) fix.if_slewed.most[direction] += slack_.most[direction];
   history_.update(fix);
 }
 

@@ -3,11 +3,12 @@
 #include <array>
 #include <optional>
 
-#include "base/core/time.h"
+#include "base/wire/view.h"
 #include "time/clock/bridges.h"
 #include "time/clock/fix.h"
 #include "time/clock/holdover.h"
 #include "time/clock/idle_round_trip.h"
+#include "time/clock/network_picker.h"
 #include "time/clock/path.h"
 #include "time/clock/timebase.h"
 #include "time/clock/witnesses.h"
@@ -24,6 +25,7 @@ struct RoundTrip {
   Duration node_bound{};
   bool on_usual_path = true;  // witnesses must not mix paths, but any round trip is a hard limit
   bool in_touch = true;       // the node hears a conductor
+  Network network = 0;
 
   Duration delay() const { return (returned - sent) - (answered - received); }
 };
@@ -34,6 +36,7 @@ struct Inference {
   ClusterTime cluster{};
   double bound = 0;
   Span rate;
+  Span slack;  // beyond the bound, for a slew
 };
 
 struct Estimate {
@@ -59,13 +62,17 @@ class Estimator {
     uint64_t clock_steps = 0;
     uint64_t sudden_rate_changes = 0;
     uint64_t doubts = 0;  // anything that spoke against what it had believed
+    uint64_t changes_of_network = 0;
   };
 
+  // Two networks need not be equally long.
+  using IdleRoundTrips = std::array<IdleRoundTrip, kMostNetworks>;
+
   // An earlier estimator may have learned the idle round trip.
-  Estimator(std::optional<Duration> declared_asymmetry, const RoundTrip& first, IdleRoundTrip idle_round_trip = {});
+  Estimator(std::optional<Duration> declared_asymmetry, const RoundTrip& first, IdleRoundTrips idle_round_trips = {});
   // As if it had been following a line that is known exactly, until `line.machine`.
   static Estimator following(std::optional<Duration> declared_asymmetry, const Timebase& line,
-                             IdleRoundTrip idle_round_trip);
+                             IdleRoundTrips idle_round_trips);
 
   void add(const RoundTrip& trip);
   void narrow(const Inference& inference);
@@ -89,8 +96,10 @@ class Estimator {
   Duration bound_to_mend() const;
   // Whether a queue in the last second put off learning the idle round trip, which a distant site needs to lock.
   bool held_up() const { return held_up_; }
-  const IdleRoundTrip& idle_round_trip() const { return idle_round_trip_; }
-  double least_delay() const;  // of each direction, by the declarations alone
+  const IdleRoundTrips& idle_round_trips() const { return idle_round_trips_; }
+  Network usual_network() const { return networks_.usual(); }
+  const IdleRoundTrip& idle_round_trip() const { return idle_round_trips_.at(usual_network()); }
+  double least_delay() const { return least_delay(usual_network()); }  // of each direction, by the declarations alone
   Support support() const { return support_; }
   const Counts& counts() const { return counts_; }
 
@@ -101,9 +110,11 @@ class Estimator {
   ClusterTime cluster_time(MachineTime time, double offset) const;
   void advance(double now);
   Known known() const;
-  bool learns_idle_round_trip() const { return declared_asymmetry_ && !idle_round_trip_.value(); }
-  void note_round_trip(double round_trip);
-  bool measure(const Sample& sample);
+  bool learns_idle_round_trip() const { return declared_asymmetry_ && !idle_round_trip().value(); }
+  double least_delay(Network network) const;
+  void review_networks();
+  void note_round_trip(double round_trip, Network network);
+  bool measure(const Sample& sample, Network network);
   void restart_after_step(double since);
   Support hear_witnesses(const Second& second);
   void believe(const Testimony& testimony);
@@ -122,6 +133,7 @@ class Estimator {
   OffsetRange measured_{0};
   OffsetRange witnessed_{0};
   std::array<bool, 2> narrowed_since_anchor_{};
+  Span slack_;  // as of the last answer, since coasting assumes that nothing is slewed
   Holdover holdover_;
   double last_heard_ = 0;
   double last_in_touch_ = 0;
@@ -134,7 +146,9 @@ class Estimator {
   Path path_;
   FloorWitness floors_;
   bool leaning_on_floors_ = false;
-  IdleRoundTrip idle_round_trip_;
+  IdleRoundTrips idle_round_trips_;
+  NetworkPicker networks_;
+  Path other_path_;  // by the network that is not the usual one, only to learn its idle round trip
 
   bool calm_ = false;
   bool held_up_ = false;

@@ -38,12 +38,14 @@ Fix::Value Fix::at(double moment) const {
   if (const Span course = Span{}.shifted(-off_course).widened(coasted - std::abs(off_course)); course.meets(limits))
     steady = course.overlap(limits);
   if (!withdrawn && (bound < kWidestBound || may_coast)) {
+    // A possible slew widens what a clock says of itself, but never costs it its lock.
+    const Span slewed = if_slewed.widened(bound - witnessed.error);
     return {.offset = estimate,
-            .bound = std::clamp(bound, kLeastBound, kWidestBound),
+            .bound = std::clamp(std::max(bound, slewed.reach_from(0)), kLeastBound, kWidestBound),
             .steady_bound = std::min(bound, coasted),
             .certified = true,
-            .limits = limits,
-            .steady_limits = steady};
+            .limits = limits.hull(slewed),
+            .steady_limits = steady.value_or(limits)};
   }
   if (const double half = limits.half_width(); !withdrawn && may_be_loose && half < kWidestLooseBound) {
     return {.offset = estimate + limits.middle(),

@@ -42,11 +42,12 @@ struct Fix {
   double time = 0;
   double offset = 0;
   double rate = 0;
-  double off_centre = 0;                                           // `offset` minus the middle of the measured range
-  double off_course = 0;                                           // `offset` minus the coasting line
-  Cone measured;                                                   // from round trips alone
-  Cone witnessed;                                                  // with the witnesses too
-  Cone coasting;                                                   // if the rate holds steady
+  double off_centre = 0;  // `offset` minus the middle of the measured range
+  double off_course = 0;  // `offset` minus the coasting line
+  Cone measured;          // from round trips alone
+  Cone witnessed;         // with the witnesses too
+  Cone coasting;          // if the rate holds steady
+  Span if_slewed;         // how far from `offset` the truth is at most, if a clock has been slewed
   double silent_until = -std::numeric_limits<double>::infinity();  // coasting needs no other support before this
   bool withdrawn = false;
   bool may_be_loose = false;

@@ -35,14 +35,20 @@ ClockReading FormerLine::sharpen(const ClockReading& later, Duration later_allow
   if (branch) {
     added = later_allowance + branch->jump + from_seconds(branch->rate_jump * std::abs(to_seconds(time - branch->at)));
   }
-  const ClockReading own = reading_of(estimator.at(time), later.era, added);
+  ClockReading own = reading_of(estimator.at(time), later.era, added);
   // The allowance only estimates the jump, and the new conductor's answers can show that it was more.
   if (!own.certified || later.estimate < own.earliest() || later.estimate > own.latest()) return later;
   if (!later.certified) return own;
+  // It may not overrule answers that would show a slew.
+  const ClockReading unslewed = own;
+  const Duration slew = from_seconds(kSlew * std::max(to_seconds(time - (in_touch_until - kOutOfTouchAfter)), 0.0));
+  for (Duration* span : {&own.bound, &own.steady_spare_before, &own.steady_spare_after}) *span += slew;
   // Any two certified intervals meet, so all of them share a point, and it lies in both of these.
-  ClockReading both = in_touch && own.narrowed().bound < later.narrowed().bound ? own : later;
+  ClockReading both = in_touch && unslewed.narrowed().bound < later.narrowed().bound ? own : later;
   both.spare_before += std::max(own.earliest(), later.earliest()) - both.earliest();
   both.spare_after += both.latest() - std::min(own.latest(), later.latest());
+  both.steady_spare_before = std::max(both.steady_spare_before, unslewed.earliest() - (both.estimate - both.bound));
+  both.steady_spare_after = std::max(both.steady_spare_after, both.estimate + both.bound - unslewed.latest());
   return both;
 }
 

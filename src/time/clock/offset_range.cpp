@@ -12,7 +12,7 @@ constexpr double kSuddenRateChange = 200 * kPpm;
 }  // namespace
 
 OffsetRange::OffsetRange(double now)
-    : now_(now), offset_{{kUnknownOffset, kUnknownOffset}}, rate_{{kMaxRate, kMaxRate}} {}
+    : now_(now), offset_{{kUnknownOffset, kUnknownOffset}}, if_slewed_(offset_), rate_{{kMaxRate, kMaxRate}} {}
 
 void OffsetRange::advance(double now) {
   const double elapsed = now - now_;
@@ -20,12 +20,21 @@ void OffsetRange::advance(double now) {
   now_ = now;
   for (const Direction direction : kDirections) {
     double& rate = rate_.most[direction];
-    offset_.most[direction] += std::min(rate + kMaxRateChange * elapsed / 2, kMaxRate) * elapsed;
+    const double growth = std::min(rate + kMaxRateChange * elapsed / 2, kMaxRate) * elapsed;
+    offset_.most[direction] += growth;
+    if_slewed_.most[direction] += growth + kSlew * elapsed;
     rate = std::min(rate + kMaxRateChange * elapsed, kMaxRate);
   }
 }
 
-OffsetRange::Outcome OffsetRange::narrow(Direction direction, Point limit) {
+Span OffsetRange::slack() const {
+  const Span widest = if_slewed_.hull(offset_);
+  return {{widest.most[up] - offset_.most[up], widest.most[down] - offset_.most[down]}};
+}
+
+OffsetRange::Outcome OffsetRange::narrow(Direction direction, Point limit, double slack) {
+  const double carried = (rate_.most[direction] + kSlew) * (now_ - limit.time);
+  if_slewed_.most[direction] = std::min(if_slewed_.most[direction], limit.value + slack + carried);
   const Outcome outcome = try_to_narrow(direction, limit);
   if (outcome != Outcome::contradiction) return outcome;
   allow_for_sudden_rate_change();
@@ -80,6 +89,7 @@ void OffsetRange::allow_for_sudden_rate_change() { loosen(kSuddenJump, kSuddenRa
 
 void OffsetRange::loosen(double jump, double rate_jump) {
   offset_ = offset_.widened(jump);
+  if_slewed_ = if_slewed_.widened(jump);
   rate_ = rate_.widened(rate_jump);
   for (auto& limits : limits_) {
     for (Point& limit : limits) limit.value += jump + rate_jump * (now_ - limit.time);

@@ -16,6 +16,8 @@ inline constexpr double kPpm = 1e-6;
 
 inline constexpr double kMaxRate = 1000 * kPpm;
 inline constexpr double kMaxRateChange = 1.7 * kPpm;  // each second: 100 ppm in a minute
+// A virtual machine's host may slew its clock, which changes the rate by this much at once.
+inline constexpr double kSlew = 100 * kPpm;
 
 // A packet's receive stamp minus its send stamp is its delay plus the offset going up, or minus the offset coming down.
 // So each direction limits its own *signed offset* from above, and one piece of code serves both.
@@ -58,7 +60,8 @@ class OffsetRange {
   void advance(double now);
   // Takes in that the direction's signed offset was at most `limit.value` at `limit.time`, which is not in the future.
   // A near miss is put down to a sudden change of rate. After a contradiction the range is of no further use.
-  Outcome narrow(Direction direction, Point limit);
+  // A limit that was carried here from earlier has `slack`, by which a slew may have overtaken it.
+  Outcome narrow(Direction direction, Point limit, double slack = 0);
   void narrow_rate(const Span& rate);
   // Allows for a sudden change of up to this much, just now.
   void loosen(double jump, double rate_jump);
@@ -67,6 +70,8 @@ class OffsetRange {
   double now() const { return now_; }
   const Span& offset() const { return offset_; }
   const Span& rate() const { return rate_; }
+  // How far beyond `offset` the truth is at most, if a slew has begun that no limit has shown yet.
+  Span slack() const;
 
  private:
   Outcome try_to_narrow(Direction direction, Point limit);
@@ -75,6 +80,7 @@ class OffsetRange {
 
   double now_;
   Span offset_;
+  Span if_slewed_;
   Span rate_;
   std::array<std::deque<Point>, 2> limits_;
 };

@@ -4,6 +4,7 @@
 
 #include "base/wire/bend_messages.h"
 #include "base/wire/crystal_stamps.h"
+#include "time/clock/outside_reference.h"
 
 namespace framealign {
 namespace {
@@ -25,12 +26,17 @@ uint64_t ProbeServer::crystal() {
   return crystal_;
 }
 
+<<<<<<< HEAD
 std::optional<Duration> ProbeServer::bend_asked_for(ByteView probe, const Timebase& timebase) const {
   const auto question = wire::decode<BendQuestion>(probe.subspan(wire::encoded_size(TimeProbe{})));
   return question ? lines_.bend_since(question->since, host_.now(), timebase) : std::nullopt;
 }
 
 std::optional<TimeProbe> ProbeServer::answer(const Datagram& datagram, const std::optional<Timebase>& timebase) {
+=======
+std::optional<TimeProbe> ProbeServer::answer(const Datagram& datagram, const std::optional<Timebase>& timebase,
+                                             const timing::OutsideReference* reference) {
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   TimeReply reply;
   const size_t least_size = wire::encoded_size(reply) - sizeof reply.lineage.steady_rate_jumps - sizeof reply.load;
   if (datagram.bytes.size() < least_size || !datagram.sender.may(Action::read_time)) return {};
@@ -52,8 +58,12 @@ std::optional<TimeProbe> ProbeServer::answer(const Datagram& datagram, const std
   }
   std::vector<std::byte> bytes = wire::encode(reply);
   std::ranges::copy(wire::encode(stamps), std::back_inserter(bytes));
+<<<<<<< HEAD
   if (const auto bend = timebase ? bend_asked_for(datagram.bytes, *timebase) : std::nullopt)
     std::ranges::copy(wire::encode(BendAnswer{*bend}), std::back_inserter(bytes));
+=======
+  if (const auto stamp = reference != nullptr ? reference->at(now) : std::nullopt) wire::append(bytes, *stamp);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   // A shorter probe asks for fewer fields.
   bytes.resize(std::min(bytes.size(), datagram.bytes.size()));
   datagram.reply(bytes);

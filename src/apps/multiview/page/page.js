@@ -1,12 +1,14 @@
 // The controls around the wall: keys, buttons and dialogs.
+import {Desk} from './desk.js';
 import {byId, element, mark, write} from './dom.js';
 import {Layout, MOST_TILES, SHAPES} from './layout.js';
 import {LIVE_LAG, Player} from './player.js';
 import {Tile} from './tile.js';
 
 const SPEEDS = [0.1, 0.25, 0.5, 1];
+const FASTEST = 4;
 const MOST_LISTED = 300;
-const SCRUB_INTERVAL_MS = 200; // each new place costs the gateway an output for each tile
+const SCRUB_INTERVAL_MS = 200; // each new place costs the gateway a GOP for each tile
 
 const wall = byId('wall', HTMLElement);
 const timecode = byId('timecode', HTMLInputElement);
@@ -22,6 +24,8 @@ let layout = new Layout(null);
 let cameras = [];
 let scrubbedAt = -Infinity;
 let holdsScrubber = false;
+const desk = new Desk(player, () => [...new Set([layout.cameras[layout.selected], ...layout.cameras.slice(0, layout.size)])]
+  .flatMap((name) => cameras.find((camera) => camera.name === name)?.name ?? []));
 
 // The tile whose frames and timecode the transport goes by.
 const lead = () => [tiles[layout.selected], ...tiles].find((tile) => tile.state === 'locked') ??
@@ -40,6 +44,7 @@ function askForPassword(reason) {
   player.link.close();
   sessionStorage.removeItem('password');
   player.link.password = password.value = '';
+  desk.signOut();
   player.goLive();
   layout = new Layout(null);
   cameras = [];
@@ -96,7 +101,13 @@ const jump = (/** @type {number} */ seconds) => {
   else if (player.paused) player.cue(Math.max(player.position, player.edge - LIVE_LAG));
   else player.goLive();
 };
-const changeSpeed = (/** @type {number} */ step) => player.playAt(SPEEDS[SPEEDS.indexOf(player.speed) + step] ?? player.speed);
+const changeSpeed = (/** @type {number} */ step) => {
+  player.playAt(SPEEDS.includes(player.speed) ? SPEEDS[SPEEDS.indexOf(player.speed) + step] ?? player.speed : 1);
+};
+const shuttle = (/** @type {1 | -1} */ direction) => {
+  const pace = player.paused ? 0 : player.speed * direction;
+  player.playAt(direction * (pace < 1 ? 1 : Math.min(2 * pace, FASTEST)));
+};
 
 // By key. Buttons name theirs in data-key.
 /** @type {Record<string, () => void>} */
@@ -106,9 +117,18 @@ const ACTIONS = {
   'ArrowRight': () => player.step(1, lead()),
   'Shift+ArrowLeft': () => jump(-1),
   'Shift+ArrowRight': () => jump(1),
-  'j': () => jump(-5),
-  'k': () => jump(5),
-  'l': () => player.goLive(),
+  ',': () => jump(-5),
+  '.': () => jump(5),
+  'j': () => shuttle(-1),
+  'k': () => player.pause(true),
+  'l': () => shuttle(1),
+  'End': () => player.goLive(),
+  'e': () => player.goLive(),
+  'i': () => desk.markIn(lead()),
+  'o': () => desk.markOut(lead()),
+  'a': () => desk.toggleAir(),
+  's': () => player.sound.toggle(),
+  'd': () => { desk.panel.hidden = !desk.panel.hidden; },
   '-': () => changeSpeed(-1),
   '+': () => changeSpeed(1),
   '=': () => changeSpeed(1),
@@ -139,7 +159,8 @@ function act(action) {
 /** @param {KeyboardEvent} event */
 function onKey(event) {
   const {key, target} = event;
-  if (event.ctrlKey || event.metaKey || event.altKey || target === timecode || document.querySelector('dialog[open]')) return;
+  const isTyping = target instanceof HTMLInputElement && (target === timecode || desk.panel.contains(target));
+  if (event.ctrlKey || event.metaKey || event.altKey || isTyping || document.querySelector('dialog[open]')) return;
   const action = (event.shiftKey && ACTIONS[`Shift+${key}`]) || ACTIONS[key.length === 1 ? key.toLowerCase() : key];
   if (!action) return;
   event.preventDefault();
@@ -180,6 +201,12 @@ function drawTransport() {
 function onFrame(paintTime) {
   requestAnimationFrame(onFrame);
   player.tick(layout.wishes(), lead(), paintTime);
+  const heard = cameras.find(({name, sound}) => sound && name === layout.cameras[layout.selected]);
+  player.listenTo(heard?.name ?? null);
+  const silence = heard ? player.sound.problem : 'No sound';
+  write(byId('sound', HTMLElement), (player.sound.context && silence) || 'Sound');
+  mark(byId('sound', HTMLElement), 'aria-pressed', player.sound.context !== null);
+  desk.tick();
   drawTransport();
 }
 
@@ -246,6 +273,7 @@ document.onvisibilitychange = () => {
   else if (!signIn.open) player.link.open();
 };
 
+desk.panel.hidden = innerWidth <= 1000;
 arrange();
 if ('VideoDecoder' in window) {
   player.link.password = sessionStorage.getItem('password') ?? '';

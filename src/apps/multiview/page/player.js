@@ -1,11 +1,12 @@
 // The wall's one clock. It decides which moment all tiles show, live or in replay, and changes them all in one paint.
 import {Feed} from './feed.js';
 import {Link} from './link.js';
+import {Sound} from './sound.js';
 import {clockAfter, spanToTimecode} from './timecode.js';
 import {Timeline} from './timeline.js';
 
 /** @typedef {import('./tile.js').Tile} Tile */
-/** @typedef {{cameras: {name: string, online: boolean}[], oldest: number, skips: Timeline['skips'], user: string}} News */
+/** @typedef {{cameras: {name: string, online: boolean, sound: boolean}[], oldest: number, skips: Timeline['skips'], user: string}} News */
 
 export const LIVE_LAG = 200e3; // behind the newest group: for jitter, and for the frames that B-frames wait for
 const DECODE_AHEAD = 100e3;
@@ -28,6 +29,9 @@ export class Player {
     this.live = true;
     this.paused = false;
     this.speed = 1;
+    this.sound = new Sound();
+    this.jumps = 0; // counts the operator's
+    this.placedAt = 0; // when the clock was last put somewhere
     this.clock = 0; // where the wall should be
     this.shown = 0; // and where it is
     this.edge = 0; // the newest live group
@@ -40,11 +44,16 @@ export class Player {
     this.tickedAt = this.movedAt = performance.now();
   }
 
+  get feeds() {
+    return [...this.tiles, this.sound].flatMap(({feed}) => feed ?? []);
+  }
+
   forgetFeeds() {
     for (const tile of this.tiles) {
       tile.decoder?.close();
       tile.decoder = null;
     }
+    this.sound.tune(null, null);
     this.link.plan = {feeds: [], until: 0};
     this.offset = -Infinity;
   }
@@ -52,7 +61,7 @@ export class Player {
   /** @param {import('./link.js').StreamRecord} record */
   take(record) {
     if (record.feed !== 0) {
-      this.tiles.find((tile) => tile.feed?.request.id === record.feed)?.feed?.take(record);
+      this.feeds.find(({request}) => request.id === record.feed)?.take(record);
     } else if (record.head) {
       this.oldest = record.head.oldest;
       if (JSON.stringify(record.head.skips) !== JSON.stringify(this.timeline.skips)) this.timeline = new Timeline(record.head.skips);
@@ -69,12 +78,24 @@ export class Player {
 
   /** @param {number} time */
   cue(time) {
+    this.jumps++;
+    this.moveTo(time);
+  }
+
+  /** @param {number} time */
+  moveTo(time) {
     if (this.edge === 0) return;
     const earliest = this.live ? this.oldest : Math.min(this.oldest, this.position); // the history may have overtaken it
     this.live = false;
     this.sought = '';
+<<<<<<< HEAD
     this.clock = Math.round(Math.min(this.timeline.pastSkip(Math.max(time, earliest)), this.timeline.pastSkip(this.edge)));
     this.cueing = this.cueing ?? performance.now();
+=======
+    this.clock = Math.round(Math.min(Math.max(time, earliest), this.edge));
+    this.placedAt = performance.now();
+    this.cueing = this.cueing ?? this.placedAt;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   }
 
   get position() {
@@ -83,13 +104,14 @@ export class Player {
 
   /** @param {boolean} paused */
   pause(paused) {
-    this.cue(this.position);
+    this.moveTo(this.position);
     this.paused = paused && !this.live;
+    if (paused && (this.speed < 0 || this.speed > 1)) this.speed = 1;
   }
 
   /** @param {number} speed */
   playAt(speed) {
-    if (speed === 1 && this.live) return;
+    if (speed >= 1 && this.live) return;
     this.pause(false);
     this.speed = speed;
   }
@@ -139,8 +161,8 @@ export class Player {
     this.advanceClock(now);
     if (!this.live && this.timeline.skipAt(this.clock)) this.cue(this.clock);
     this.tiles.forEach((tile, place) => this.tune(tile, wishes[place].camera, wishes[place].full));
-    const until = this.live ? 0 : this.clock + (this.paused ? PAUSED_AHEAD : PLAYING_AHEAD);
-    this.link.want({feeds: this.tiles.flatMap((tile) => tile.feed?.request ?? []), until: Math.ceil(until / CREDIT_STEP) * CREDIT_STEP});
+    const until = this.live ? 0 : this.clock + (this.paused || this.speed < 0 ? PAUSED_AHEAD : PLAYING_AHEAD);
+    this.link.want({feeds: this.feeds.map(({request}) => request), until: Math.ceil(until / CREDIT_STEP) * CREDIT_STEP});
 
     const before = this.shown;
     if (this.cueing === null) {
@@ -170,7 +192,12 @@ export class Player {
     if (this.live) {
       const [due, steady] = [1e3 * now + this.offset - LIVE_LAG, this.clock + elapsed];
       if (due > -Infinity) this.clock = Math.min(Math.abs(due - steady) < CLOCK_SLACK ? steady : due, this.edge);
+    } else if (this.speed < 0 && this.cueing === null) {
+      // Each picture is decoded from its keyframe, so backward play shows as many as this computer can.
+      if (this.clock <= this.oldest) this.pause(true);
+      else this.moveTo(this.timeline.after(this.clock, 1e3 * (performance.now() - this.placedAt) * this.speed));
     } else if (!this.paused && this.cueing === null) {
+      if (this.clock > this.edge - LIVE_LAG) this.speed = Math.min(this.speed, 1);
       // It waits only if no camera at all has got further.
       const feeds = this.tiles.flatMap(({feed}) => (feed?.request.full && !feed.troubleAt(this.clock) ? [feed] : []));
       const limit = feeds.length > 0 ? Math.max(this.clock, ...feeds.map((feed) => feed.through)) : this.edge;
@@ -178,17 +205,49 @@ export class Player {
     }
   }
 
+<<<<<<< HEAD
+=======
+  // A camera goes on into that time until it hears of the new era, so its pictures there come first.
+  passSkippedTime() {
+    const skip = this.timeline.skipAt(this.clock);
+    if (this.live || this.cueing !== null || !skip) return;
+    const hasMore = this.tiles.some(({feed}) => feed?.request.full &&
+      (feed.exposureAt(this.clock) || (feed.frameAfter(this.clock)?.time ?? Infinity) < skip.to));
+    if (!hasMore) this.moveTo(this.clock + skip.length);
+  }
+
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   /** @param {Tile} tile @param {string | null} camera @param {boolean} wantsFull */
   tune(tile, camera, wantsFull) {
     // A paused wall shows every tile on the exposure. What cannot be played is not worth sending.
     const full = (wantsFull || this.paused) && !tile.unplayable;
-    const {feed} = tile;
+    if (!this.fits(tile.feed, camera, full)) tile.tune(camera, full, this.live ? null : Math.floor(this.position));
+  }
+
+  /** @param {Tile['feed'] | null} feed @param {string | null} camera @param {boolean} full */
+  fits(feed, camera, full) {
     const time = Math.floor(this.position);
+<<<<<<< HEAD
     const fits = feed && feed.request.camera === camera && feed.request.full === full &&
       (feed.request.from === null) === this.live &&
       (this.live || (feed.timeline === this.timeline && time >= feed.start &&
         this.timeline.between(Math.max(feed.through, feed.from ?? 0), time) <= PLAYING_AHEAD));
     if (!fits) tile.tune(camera === null ? null : new Feed(camera, full, this.live ? null : time, this.timeline));
+=======
+    return feed && feed.request.camera === camera && feed.request.full === full && (feed.request.from === null) === this.live &&
+      (this.live || (time >= feed.start && time <= Math.max(feed.through, feed.request.from ?? 0) + PLAYING_AHEAD));
+  }
+
+  // Call it after each tick.
+  /** @param {string | null} camera */
+  listenTo(camera) {
+    const {sound} = this;
+    const track = sound.context && camera !== null && this.speed === 1 ? `${camera}.audio` : null;
+    if (!this.fits(sound.feed, track, true)) sound.tune(track, this.live ? null : Math.floor(this.position));
+    if (this.paused || this.cueing !== null) sound.stop();
+    else sound.play(this.clock);
+    sound.feed?.forgetBefore(this.position);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   }
 
   // The latest moment up to the clock for which every locked tile has its picture.

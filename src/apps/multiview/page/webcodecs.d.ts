@@ -25,3 +25,23 @@ declare class VideoDecoder {
   flush(): Promise<void>;
   close(): void;
 }
+
+interface AudioData {
+  readonly numberOfChannels: number;
+  readonly numberOfFrames: number;
+  readonly sampleRate: number;
+  copyTo(destination: BufferSource, options: {planeIndex: number, format: string}): void;
+  close(): void;
+}
+
+declare class EncodedAudioChunk {
+  constructor(init: {type: 'key', timestamp: number, data: BufferSource});
+}
+
+declare class AudioDecoder {
+  constructor(init: {output: (samples: AudioData) => void, error: (error: DOMException) => void});
+  readonly state: 'unconfigured' | 'configured' | 'closed';
+  configure(config: {codec: string, sampleRate: number, numberOfChannels: number}): void;
+  decode(chunk: EncodedAudioChunk): void;
+  close(): void;
+}

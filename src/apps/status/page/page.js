@@ -9,6 +9,7 @@ const MOST_HITS = 4; // of an event, until it is unfolded
 const LEAST_MARGIN_MS = -700;
 const FROZEN_AFTER_MS = 5000;
 const STATES = ['on_air', 'late', 'shed', 'unsynced', 'unanchored', 'refused', 'starting', 'offline', 'stopped'];
+const TONES = ['error', 'warning', 'good', 'ended']; // of rows, in their order
 /** @type {Record<string, string>} */
 const SQUARE_LETTERS = {
   late: 'L', shed: 'D', unsynced: 'U', unanchored: 'A', refused: 'R', starting: 'S', offline: '×', stopped: '–', tight: '!',
@@ -278,7 +279,8 @@ const DETAILS = {
   node(node, status) {
     const links = [...status.machines, ...status.outputs].filter((peer) => peer.online).flatMap(
       (peer) => peer.links.filter((link) => link.node === node.name).map((link) => ({name: peer.name, link})));
-    return [words(node.state), `At ${node.address}${node.rack && ` in rack ${node.rack}`}, ${node.seat ? 'with' : 'without'} a seat.`,
+    return [words(node.state),
+      `At ${node.address}${node.second_address ? ` and ${node.second_address}` : ''}${node.rack && ` in rack ${node.rack}`}, ${node.seat ? 'with' : 'without'} a seat.`,
       ...linkTable(links.sort((a, b) => b.link.queue_ms - a.link.queue_ms).slice(0, 12))];
   },
 };
@@ -306,7 +308,7 @@ const rowTone = (list, {name, online}) => view.tones.get(`${LISTS[list]} ${name}
 
 /** @template {Item} T @param {List} list @param {string[]} headings @param {T[]} items @param {(item: T) => Cell[]} cellsOf */
 function drawTable(list, headings, items, cellsOf) {
-  const rank = (/** @type {Item} */ item) => ['error', 'warning', 'good', 'ended'].indexOf(rowTone(list, item));
+  const rank = (/** @type {Item} */ item) => TONES.indexOf(rowTone(list, item));
   const shown = items.filter((item) => isSought(item.name, item.host || item.address || ''));
   if (list !== 'nodes') shown.sort((a, b) => rank(a) - rank(b));
   replace(byId(list), tableRows(headings, shown.map((item) => [rowTone(list, item),
@@ -329,6 +331,32 @@ function drawTables(status) {
   drawTable('machines', ['Machine', 'Clock', 'Sending', 'Loss', 'Queue', 'To spare', 'Unsaved'], status.machines,
     (machine) => (!machine.online ? [presenceOf(machine)] : [bound(machine.clock), rate(machine.mbps),
       percent(lossOf(machine.links)), `${queueOf(machine.links)} ms`, spareOf(machine.links), count(machine.unsaved_frames)]));
+}
+
+// Its section is hidden in a show that has no such thing.
+/** @param {'standbys' | 'relays'} id @param {string[]} headings @param {Cell[][]} rows */
+function drawOptionalTable(id, headings, rows) {
+  byId(id).closest('section')?.toggleAttribute('hidden', latest()[id].length === 0);
+  replace(byId(id), tableRows(headings, rows.sort((a, b) => TONES.indexOf(`${a[0]}`) - TONES.indexOf(`${b[0]}`))));
+}
+
+/** @param {Standby[]} standbys */
+function drawStandbys(standbys) {
+  const sought = standbys.filter((pair) => isSought(pair.camera, pair.on_air, pair.spare));
+  drawOptionalTable('standbys', ['Camera', 'On air', 'Spare', 'Which'], sought.map((pair) => [
+    pair.problem || pair.on_standby ? 'warning' : 'good',
+    nameOf(pair.camera), pair.on_air || '–', pair.spare || '–', pair.problem || 'is ready']));
+}
+
+/** @param {Relay[]} relays */
+function drawRelays(relays) {
+  const sought = relays.filter((relay) => isSought(relay.name, relay.address));
+  drawOptionalTable('relays', ['Relay', 'State', 'Outputs', 'Cameras', 'On the line'], sought.map((relay) => {
+    if (relay.state === 'silent') return ['error', nameOf(relay.address), relay.state];
+    const shed = relay.shed.length > 0 ? `, ${relay.shed.length} shed` : '';
+    return [shed ? 'warning' : 'good', nameOf(relay.address), relay.state, count(relay.outputs), count(relay.cameras) + shed,
+      rate(relay.pulled_mbps)];
+  }));
 }
 
 /** @param {Status} status */
@@ -391,6 +419,8 @@ function draw() {
   drawCameras(status);
   drawHistory(status);
   drawTables(status);
+  drawStandbys(status.standbys);
+  drawRelays(status.relays);
   drawChosen(status);
   for (const list of LIST_IDS) currentOf(list)?.setAttribute('tabindex', '0');
   if (focused) currentOf(focused)?.focus({preventScroll: true});

@@ -12,7 +12,7 @@ type Incident = {
   outputs_hit: number, hits: Hit[],
 };
 type ClusterNode = {
-  name: string, address: string, state: string, seat: boolean, rack: string,
+  name: string, address: string, second_address: string, state: string, seat: boolean, rack: string,
   page: string, clock: Clock, in_mbps: number, out_mbps: number,
   commit_ms: number, ring_bytes: number, ring_used_bytes: number,
 };
@@ -26,10 +26,13 @@ type Camera = {
   name: string, machine: string, state: string, reason: string, fps: number, mbps: number, age_ms: number | null,
   codec: string, holders: string[], watcher_count: number, watchers: string[], margins_ms: (number | null)[],
 };
+type Standby = {camera: string, on_air: string, spare: string, on_standby: boolean, problem: string};
+type Relay = {address: string, name: string, state: string, outputs: number, cameras: number, pulled_mbps: number, shed: string[]};
 type Status = {
   time_of_day_ms: number, conductor: string, mbps: number, history_ms: number, history_capacity_ms: number | null,
   single_copy_frames: number, guaranteed_age_ms: number, margin_step_ms: number, margin_steps: number, problems: Problem[],
   notes: string[], events: Incident[], nodes: ClusterNode[], machines: Machine[], cameras: Camera[], outputs: Output[],
+  standbys: Standby[], relays: Relay[],
 };
 
 type List = 'cameras' | 'nodes' | 'outputs' | 'machines';

@@ -10,11 +10,12 @@ namespace framealign {
 namespace {
 
 constexpr Duration kAveragingTime = 1500ms;
-constexpr Duration kSettlingTime = 300ms;  // until then the first keyframe is most of the average
+// The first keyframe inflates so early an average, but spreading too wide costs less than the holders' backlog.
+constexpr Duration kSettlingTime = 90ms;
 constexpr Duration kStoppedAfter = 2s;
 constexpr Duration kNarrowingWait = 10s;
 constexpr double kMostBytesPerStore = 500e6 / 8;
-constexpr size_t kLeastReadersPerStore = 8;  // each mirror costs both holders a stream
+constexpr size_t kLeastReadersPerStore = 8;  // each further store costs the holders a stream
 
 }  // namespace
 

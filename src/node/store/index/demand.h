@@ -14,12 +14,12 @@ class Demand {
   // Call it several times a second. `readers` counts those that other stores serve too.
   void update(Duration elapsed, size_t readers);
 
-  double bytes_per_second() const { return rate_ * (sources + mirrors); }  // that this store sends
+  double bytes_per_second() const { return rate_ * sources; }  // that this store sends
+  double rate() const { return rate_; }
   // How many stores should hold its live frames, so that none has too much of it to send.
   uint32_t spread() const { return spread_; }
 
   uint32_t sources = 0;  // readers that this store sends it to
-  uint32_t mirrors = 0;  // stores that it passes the camera on to
 
  private:
   size_t new_bytes_ = 0;

@@ -16,16 +16,19 @@ Held estimate(const Shelf::Piece& piece) {
 
 }  // namespace
 
-void StoredCamera::note_entry(Position position, ClusterTime time) {
+void StoredCamera::note_run_end(RunId run, ClusterTime time) {
   constexpr size_t kRememberedRuns = 256;
-  ClusterTime& run_end = run_ends[position.run];
+  ClusterTime& run_end = run_ends[run];
   run_end = std::max(run_end, time);
   if (run_ends.size() > kRememberedRuns) {
     const auto oldest = run_ends.extract(run_ends.begin());
     last_forgotten_run = std::max(last_forgotten_run, oldest.key());
     forgotten_runs_end = std::max(forgotten_runs_end, oldest.mapped());
   }
+}
 
+void StoredCamera::note_entry(Position position, ClusterTime time) {
+  note_run_end(position.run, time);
   const RunId newest_run = claim.newest_run();
   claim.note_run(position.run);
   if (claim.newest_run() != newest_run) tell_presence();
@@ -128,11 +131,26 @@ Position StoredCamera::end_of_cold_stretch(Position from, ClusterTime time) cons
   return item && item->position == from ? index.end_of_cold_stretch(from, time) : shelf.find(from)->entries.limit();
 }
 
-StoredCamera::Start StoredCamera::first_reaching(ClusterTime time) const {
-  const Position in_index = index.first_reaching(time).value_or(kEndOfLog);
-  const Shelf::Piece* piece = shelf.first_reaching(time);
+StoredCamera::Start StoredCamera::first_reaching(ClusterTime time, RunId first_run) const {
+  const Position in_index = index.first_reaching(time, first_run).value_or(kEndOfLog);
+  const Shelf::Piece* piece = shelf.first_reaching(time, first_run);
   if (piece == nullptr || in_index <= piece->entries.start()) return {in_index};
   return {piece->entries.start(), piece->oldest < time ? std::optional(piece->segment) : std::nullopt};
+}
+
+RangeSet StoredCamera::saved_from(ClusterTime time, const std::function<void(const Start&)>& on_edge) const {
+  RangeSet entries;
+  std::optional<Start> edge;
+  for (Range range : saved.ranges()) {
+    if (!edge || tenure_of(range.run) > tenure_of(edge->position.run)) {
+      edge = first_reaching(time, range.run);
+      if (on_edge) on_edge(*edge);
+    }
+    if (range.limit() <= edge->position) continue;
+    range.first = std::max(range.start(), edge->position).index;
+    entries.add(range);
+  }
+  return entries;
 }
 
 StoredCamera::Start StoredCamera::last_before(ClusterTime time, bool keyframe, Position from) const {
@@ -177,7 +195,7 @@ void StoredCamera::prefetch_ends() const {
   index.prefetch_end();
   if (!saved.empty()) __builtin_prefetch(&saved.ranges().back());
   if (!run_ends.empty()) __builtin_prefetch(&*run_ends.begin());
-  for (const void* field : std::initializer_list<const void*>{&name, &claim, &demand, &mirror, &newest})
+  for (const void* field : std::initializer_list<const void*>{&name, &claim, &demand, &newest})
     __builtin_prefetch(field);
 }
 

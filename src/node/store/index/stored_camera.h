@@ -14,6 +14,18 @@
 
 namespace framealign {
 
+// What a relay has heard of a camera from the stores that hold it.
+struct Hearsay {
+  std::optional<Presence> presence;  // once enough of them have answered
+  MachineTime listening_since;
+  std::map<Position, LeftOut> headers_only;
+
+  std::optional<LeftOut> left_out(Position position) const {
+    const auto found = headers_only.find(position);
+    return found != headers_only.end() ? std::optional(found->second) : std::nullopt;
+  }
+};
+
 struct StoredCamera {
   struct Item {
     Position position;
@@ -46,7 +58,7 @@ struct StoredCamera {
   std::map<uint32_t, ClusterTime> era_ends;  // the last time of each of the latest eras, among entries that came
   NameClaim claim;
   Demand demand;
-  std::function<void(const Entry&)> mirror;  // set while it is hot
+  const Hearsay* hearsay = nullptr;  // only at a relay
   std::vector<Watcher*> watchers;
   uint32_t watchers_at_end = 0;  // the others have stopped before an entry, so a newer one is no news to them
   Position overwritten_before;   // the end of all that the ring has overwritten
@@ -56,6 +68,7 @@ struct StoredCamera {
 
   bool holds_nothing() const { return saved.empty() && index.empty() && shelf.empty(); }
   void note_entry(Position position, ClusterTime time);  // without telling watchers of it
+  void note_run_end(RunId run, ClusterTime time);
   void note_era(const EntryHeader& header);
   void announce(Position position, ClusterTime time);              // of an entry that is new in the index
   void add_copies(Position first, std::span<const Held> entries);  // that were found on the disk
@@ -69,7 +82,9 @@ struct StoredCamera {
   std::optional<Item> first_from(Position position) const;
   // The rest are as the index's. One that is on the shelf ends its stretch only where its piece does.
   Position end_of_cold_stretch(Position from, ClusterTime time) const;
-  Start first_reaching(ClusterTime time) const;
+  Start first_reaching(ClusterTime time, RunId first_run = 0) const;
+  // Time rises only within a tenure, since a displaced source's backlog overlaps its successor's frames.
+  RangeSet saved_from(ClusterTime time, const std::function<void(const Start&)>& on_edge = {}) const;
   Start last_before(ClusterTime time, bool keyframe, Position from) const;  // never before `from`
   std::optional<ClusterTime> last_time() const;
   // What its frames call that moment. It is earlier if their machine had yet to hear of a jump.

@@ -66,6 +66,7 @@ void CatchUp::ask() {
     facts.knows_no_past &= !has_met_all && !is_told_the_past;
     facts.found_until = has_heard_all ? ClusterTime::max() : found_until_;
   });
+  store_.note_lost_nothing(has_heard_all && store_.is_checked() && !facts_.get().knows_no_past && !has_lost_history());
 }
 
 bool CatchUp::try_to_finish() {

@@ -21,10 +21,18 @@ RepairLink::RepairLink(Host& host, Store& store, PeerMemory& memory, const Addre
       memory_(memory),
       last_answer_(host.now()),
       jobs_(store.ring()),
-      pace_timer_(host.make_timer([this] { send_more(); })),
-      flow_(store.scheduler(), [this] { return facts(); }, [this] { send_more(); }) {}
+      pace_timer_(host.make_timer([this] { send_more(); })) {
+  join_its_wire();
+}
+
+void RepairLink::join_its_wire() {
+  SendScheduler& scheduler = store_.wires().toward(address());
+  if (flow_ && flow_->is_scheduled_by(scheduler)) return;
+  flow_ = std::make_unique<SendScheduler::Flow>(scheduler, [this] { return facts(); }, [this] { send_more(); });
+}
 
 void RepairLink::on_up() {
+  join_its_wire();
   start_afresh();
   window_ = kLeastWindow;
   has_lost_its_ring_ = has_disk_problem_ = false;
@@ -130,7 +138,8 @@ void RepairLink::send_more() {
   while (up() && saving() && open_bytes_ < window_ && !jobs_.done()) {
     const MachineTime now = host().now();
     if (paced_until_ > now + kPaceBurst) return pace_timer_->set(paced_until_);
-    if (!flow_.may_send(Precedence::repair, now)) return;
+    if (store_.overload().puts_off(Precedence::repair)) return pace_timer_->set(now + Governor::kSampleInterval / 2);
+    if (!flow_->may_send(Precedence::repair, now)) return;
     std::vector<Store::Wanted> wanted = jobs_.take(std::min(kChunkBytes, window_ / 2));
     for (const auto& [camera, position] : wanted) copying_[camera->id].add(Range::of(position));
     const size_t bytes = size_on_disk(wanted);
@@ -142,7 +151,7 @@ void RepairLink::send_more() {
         return;
       }
       send_read(wanted, entries);
-      flow_.note_sent(bytes, host().now());
+      flow_->note_sent(bytes, host().now());
       send(Heartbeat{});
       unconfirmed_.push_back({sent(), bytes});
     };

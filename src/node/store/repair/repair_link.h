@@ -39,6 +39,7 @@ class RepairLink : public WriterLink {
     size_t bytes = 0;
   };
 
+  void join_its_wire();
   void on_up() override;
   void on_down() override;
   Result<> handle(Message& message) override;
@@ -66,7 +67,7 @@ class RepairLink : public WriterLink {
   size_t window_ = kLeastWindow;
   MachineTime paced_until_;
   std::unique_ptr<Timer> pace_timer_;
-  SendScheduler::Flow flow_;
+  std::unique_ptr<SendScheduler::Flow> flow_;  // on the wire of its latest connection
   Lifetime lifetime_;
 };
 

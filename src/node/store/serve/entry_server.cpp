@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/wire/fair_play.h"
 #include "base/wire/manifest.h"
 
 namespace framealign {
@@ -13,15 +14,18 @@ constexpr Duration kExpiryWarning = 10s;
 
 }  // namespace
 
-EntryServer::EntryServer(Host& host, Store& store, Link& link)
+EntryServer::EntryServer(Host& host, Store& store, Link& link, ReleasedThrough released_through)
     : host_(host),
       store_(store),
       link_(link),
+      released_through_(std::move(released_through)),
       serve_timer_(host.make_timer([this] { serve(); })),
-      flow_(store.scheduler(), [this] { return link_.facts(); }, [this] { serve(); }) {}
+      flow_(store.wires().toward(link), [this] { return link_.facts(); }, [this] { serve(); }) {
+  flow_.lead_to(Wires::peer_of(link).host);
+}
 
 Result<> EntryServer::open(const FetchEntries& request) {
-  if (!link_.peer().may(Action::watch, std::string(camera_of_log(request.log))))
+  if (!link_.peer().may(Action::watch_the_past, std::string(camera_of_log(request.log))))
     return failure("this key may not watch that camera");
   if (fetches_.size() >= kMaxOpenEntryFetches)
     return failure("a link has at most {} open fetches", kMaxOpenEntryFetches);
@@ -33,6 +37,13 @@ Result<> EntryServer::open(const FetchEntries& request) {
     serve_timer_->set(host_.now());  // once for all the requests that came together
   }
   return {};
+}
+
+void EntryServer::send_entry(uint64_t ticket, const Entry& entry) {
+  if (latest_capture_of(entry.header) > released_through_()) return;
+  send(FetchedEntry{ticket, entry.header}, entry.payload);
+  store_.note_sent(entry.payload.size());
+  place_.note_sent(entry.payload.size(), host_.now());
 }
 
 void EntryServer::serve() {
@@ -62,11 +73,14 @@ EntryServer::Obstacle EntryServer::serve(uint64_t ticket, OpenFetch& fetch, Mach
     } else if (item->held.in_memory == nullptr &&
                reading_bytes_ + wanted_bytes >= std::min(flow_.window(), kMaxReadingBytes)) {
       obstacle = Obstacle::disk;
-    } else if (!flow_.may_send(precedence_of(fetch, item->held.time), now)) {
+    } else if (store_.overload().puts_off(precedence_of(fetch, item->held.time))) {
+      serve_timer_->set(now + Governor::kSampleInterval / 2);
+      obstacle = Obstacle::wire;
+    } else if (!flow_.may_send(precedence_of(fetch, item->held.time), now) ||
+               !place_.may_send(precedence_of(fetch, item->held.time), now)) {
       obstacle = Obstacle::wire;
     } else if (const Entry* entry = item->held.in_memory) {
-      send(FetchedEntry{ticket, entry->header}, entry->payload);
-      store_.note_sent(entry->payload.size());
+      send_entry(ticket, *entry);
       rest.first = item->position.index + 1;
     } else {
       wanted.push_back({&*fetch.camera, item->position});
@@ -94,9 +108,7 @@ void EntryServer::read(uint64_t ticket, OpenFetch& fetch, std::vector<Store::Wan
     if (const auto open = fetches_.find(ticket); open != fetches_.end() && open->second.reads > 0) {
       --open->second.reads;
       for (const std::optional<Entry>& entry : entries) {
-        if (!entry) continue;
-        send(FetchedEntry{ticket, entry->header}, entry->payload);
-        store_.note_sent(entry->payload.size());
+        if (entry) send_entry(ticket, *entry);
       }
     }
     serve_timer_->set(host_.now());

@@ -9,11 +9,14 @@
 
 namespace framealign {
 
+// A link's key may have the frames that were captured by then. It is the greatest time for a key with no delay.
+using ReleasedThrough = std::function<ClusterTime()>;
+
 // Serves one link's fetches by position, with whatever room live frames leave on the node's wire.
 // A slow disk holds up only the entries that are not in memory.
 class EntryServer {
  public:
-  EntryServer(Host& host, Store& store, Link& link);
+  EntryServer(Host& host, Store& store, Link& link, ReleasedThrough released_through);
 
   Result<> open(const FetchEntries& request);
   void cancel(uint64_t ticket) { fetches_.erase(ticket); }
@@ -35,6 +38,7 @@ class EntryServer {
   };
   enum class Obstacle : uint8_t { none, disk, wire };
 
+  void send_entry(uint64_t ticket, const Entry& entry);
   void serve();
   Obstacle serve(uint64_t ticket, OpenFetch& fetch, MachineTime now);
   Precedence precedence_of(const OpenFetch& fetch, ClusterTime time) const;
@@ -43,10 +47,12 @@ class EntryServer {
   Host& host_;
   Store& store_;
   Link& link_;
+  ReleasedThrough released_through_;
   std::map<uint64_t, OpenFetch> fetches_;  // by ticket
   size_t reading_bytes_ = 0;
   std::unique_ptr<Timer> serve_timer_;
   SendScheduler::Flow flow_;
+  CpuLine::Place place_{store_.overload().line(), [this] { serve(); }};
   Lifetime lifetime_;
 };
 

@@ -36,13 +36,13 @@ void LiveFetches::serve() {
   const auto has_room = [&] {
     return reading_bytes_ < kMaxReadingBytes && sender_.has_room_to_fetch(reading_bytes_, now);
   };
-  const size_t steps = store_.scheduler().wire_is_full(now) ? kFetchStepsOnFullWire : kFetchStepsPerTurn;
+  const size_t steps = sender_.wire_is_full(now) ? kFetchStepsOnFullWire : kFetchStepsPerTurn;
   for (size_t turn = 0; !fetches_.empty() && has_room(); ++turn) {
     if (turn == kMaxFetchTurnsAtOnce) return fetch_timer_->set(now + kFetchRetry);
     OpenFetch fetch = fetches_.extract(fetches_.begin()).mapped();
     auto& [slot, range] = fetch.entries;
     const auto found = subscriptions_.find(slot);
-    std::vector<Store::Wanted> from_disk;
+    std::vector<LiveStore::Wanted> from_disk;
     for (size_t step = 0; found != subscriptions_.end() && range.first < range.end && step < steps && has_room();
          ++step) {
       range.first = serve_start_of(range, found->second, from_disk);
@@ -52,7 +52,8 @@ void LiveFetches::serve() {
   }
 }
 
-uint64_t LiveFetches::serve_start_of(Range range, Subscription& subscription, std::vector<Store::Wanted>& from_disk) {
+uint64_t LiveFetches::serve_start_of(Range range, Subscription& subscription,
+                                     std::vector<LiveStore::Wanted>& from_disk) {
   const StoredCamera& camera = subscription.camera;
   const auto item = camera.first_from(range.start());
   // A reader can name frames that are too old for it only once it has seen a later header, so the last is always read.
@@ -79,7 +80,7 @@ uint64_t LiveFetches::serve_start_of(Range range, Subscription& subscription, st
   return next.index;
 }
 
-void LiveFetches::read_for(uint32_t slot, std::vector<Store::Wanted> wanted) {
+void LiveFetches::read_for(uint32_t slot, std::vector<LiveStore::Wanted> wanted) {
   auto deliver = [this, slot, wanted, bytes = size_on_disk(wanted)](const std::vector<std::optional<Entry>>& entries) {
     reading_bytes_ -= bytes;
     const MachineTime now = host_.now();

@@ -11,7 +11,7 @@ namespace framealign {
 // Serves the entries that one live output asks for, because its source has not brought them in time.
 class LiveFetches {
  public:
-  LiveFetches(Host& host, Store& store, LiveSender& sender, std::map<uint32_t, Subscription>& subscriptions)
+  LiveFetches(Host& host, LiveStore& store, LiveSender& sender, std::map<uint32_t, Subscription>& subscriptions)
       : host_(host), store_(store), sender_(sender), subscriptions_(subscriptions) {}
 
   Result<> add(const Fetch& request);
@@ -28,11 +28,11 @@ class LiveFetches {
 
   void open(const OpenFetch& fetch);
   // Returns the first index that it has not dealt with.
-  uint64_t serve_start_of(Range range, Subscription& subscription, std::vector<Store::Wanted>& from_disk);
-  void read_for(uint32_t slot, std::vector<Store::Wanted> wanted);
+  uint64_t serve_start_of(Range range, Subscription& subscription, std::vector<LiveStore::Wanted>& from_disk);
+  void read_for(uint32_t slot, std::vector<LiveStore::Wanted> wanted);
 
   Host& host_;
-  Store& store_;
+  LiveStore& store_;
   LiveSender& sender_;
   std::map<uint32_t, Subscription>& subscriptions_;
   std::multimap<ClusterTime, OpenFetch> fetches_;  // the oldest frames first, since a reader needs all its cameras

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/core/limits.h"
-#include "cluster/links/warm_up.h"
 #include "node/store/serve/subscription.h"
 
 namespace framealign {
@@ -14,28 +13,20 @@ constexpr size_t kPaddingBytes = size_t{32} << 10;
 constexpr Duration kNoticeDelay = 1ms;  // gathers the frames that arrive together
 // TCP notices a loss by the packets that follow it, or else only after a long timeout.
 constexpr Duration kPulseOnLossyLink = 15ms;
+constexpr Duration kUsualHoldUp = 15ms;    // of a process that has CPU enough
 constexpr Duration kLongestQueue = 150ms;  // of a link that is still moving
 // A reader sheds for a lasting queue of 100 ms, which others' delay on the path must not amount to.
 constexpr Duration kUntoldDelay = LinkMeter::kOthersQueue - 80ms;
 
 }  // namespace
 
-LiveSender::LiveSender(Host& host, Store& store, Link& link, Owner& owner)
+LiveSender::LiveSender(Host& host, LiveStore& store, Link& link, Owner& owner)
     : host_(host),
       store_(store),
       link_(link),
       owner_(owner),
-      flow_(store.scheduler(), [this] { return link_.facts(); }, [this] { owner_.send_more(); }) {
-  if (link_.facts().least_round_trip >= kFarPath) warm_up_timer_->set(opened_at_);
-}
-
-// Until the reader says what it wants, or frames fill the link.
-void LiveSender::warm_up() {
-  const MachineTime now = host_.now();
-  const bool asked = credit_.number > 0 && (credit_.pace > 0 || !queue_.empty());
-  const std::optional<size_t> bytes = asked ? std::nullopt : padding_to_warm_up(link_.facts(), now - opened_at_);
-  if (bytes > 0) send(Padding{}, now, Bytes::copy_of(std::vector<std::byte>(*bytes)));
-  if (bytes) warm_up_timer_->set(now + kWarmUpInterval);
+      flow_(store.wires().toward(link), [this] { return link_.facts(); }, [this] { owner_.send_more(); }) {
+  flow_.lead_to(Wires::peer_of(link).host);
 }
 
 void LiveSender::take_credit(const Advance& request) {
@@ -43,11 +34,12 @@ void LiveSender::take_credit(const Advance& request) {
     link_.limit_rate(request.pace > 0 ? std::optional(static_cast<double>(request.pace)) : std::nullopt);
     flow_.note_pace(static_cast<double>(request.pace));
   }
-  if (request.padding > 0) warm_up_timer_->cancel();
   credit_ = request;
   credit_.priority = link_.peer().allowed_priority(request.priority);
   credit_time_ = host_.now();
+  flow_.machine().limit(static_cast<double>(request.recorders_pace), credit_time_);
   flow_.note_haste(request.in_haste(), credit_time_);
+  store_.wires().note_reader(std::chrono::milliseconds(request.in_time_below), credit_time_);
   if (request.in_haste()) link_.read_promptly();
 }
 
@@ -86,8 +78,19 @@ void LiveSender::end_round(MachineTime now) {
 }
 
 bool LiveSender::may_send(MachineTime now) {
-  const Queued next = queue_.empty() ? Queued{.time = credit_.until, .since = now} : queue_.items().front();
-  return flow_.may_send(precedence_of_live(credit_.priority), now, {{now - next.since, next.time - falling_due(now)}});
+  const Precedence precedence = precedence_of_live(credit_.priority);
+  return flow_.may_send(precedence, now) && place_.may_send(precedence, now);
+}
+
+Duration LiveSender::wait_for_cpu(MachineTime now) {
+  return queue_.empty() ? 0ns : std::min(place_.waited(now), now - queue_.items().front().since);
+}
+
+// The reader must hear of it before it could take the wait for its own link's.
+bool LiveSender::lacks_cpu(MachineTime now) {
+  if (store_.overload().relief() != Relief::none) return true;
+  const Duration harmless = std::max(Duration(std::chrono::milliseconds(credit_.in_time_below)) / 8, kUsualHoldUp);
+  return wait_for_cpu(now) > kUsualHoldUp || (has_credit() && store_.overload().held_up(now) > harmless);
 }
 
 void LiveSender::offer(Subscription& subscription, const Held& held, MachineTime now) {
@@ -100,8 +103,18 @@ void LiveSender::offer(Subscription& subscription, const Held& held, MachineTime
   subscription.tell_if_in_time(position, held);
 }
 
+// A frame that is too large to cross a busy link in time would still hold up all behind it.
+bool LiveSender::would_only_block(const Entry& entry, MachineTime now) const {
+  const LinkFacts& path = flow_.meter().facts();
+  if (path.train_rate == 0 || path.unsent_bytes + path.in_flight_bytes == 0) return false;
+  const Duration to_cross = from_seconds(static_cast<double>(entry.payload.size()) / path.train_rate);
+  const Duration left = entry.header.instant - falling_due(now);
+  return to_cross > 2 * kLongestQueue && left > 0ns && to_cross > left;
+}
+
 bool LiveSender::try_to_deliver(Subscription& subscription, const Held& held, MachineTime now) {
-  const auto left_out = subscription.reason_to_leave_out(held.in_memory->header, now);
+  auto left_out = subscription.reason_to_leave_out(held.in_memory->header, now);
+  if (!left_out && would_only_block(*held.in_memory, now)) left_out = LeftOut::too_late;
   if (!left_out && !may_send(now)) return false;
   // A link that gives way to others waits in fits, and a lead would drop frames that its next turn would bring in time.
   if (left_out == LeftOut::too_late && !queue_.empty() && !flow_.yielded_lately(now)) overrun_.note_frame_too_late(now);
@@ -124,10 +137,15 @@ bool LiveSender::has_room_to_fetch(size_t reading_bytes, MachineTime now) {
          ((reading_bytes == 0 && flow_.meter().queue_time() < kLongestQueue) || may_send(now));
 }
 
-void LiveSender::deliver(const Delivery& delivery, Bytes payload, MachineTime now) {
+void LiveSender::deliver(Delivery delivery, Bytes payload, MachineTime now) {
   if (notices_go_first_) send_notices_so_far();
   store_.note_sent(payload.size());
+  place_.note_sent(payload.size(), now);
+  const MachineTime since = queue_.empty() ? now : queue_.items().front().since;
+  delivery.stamp = send_stamp(std::max(since, place_.last_in_line(now)));
+  link_.set_urgency({{since, now + (delivery.header.instant - falling_due(now))}});
   send(delivery, now, std::move(payload));
+  link_.set_urgency(std::nullopt);
 }
 
 void LiveSender::send_queued(MachineTime now) {
@@ -160,14 +178,16 @@ SenderFigures LiveSender::figures(MachineTime now) {
     oldest = std::min(oldest, item.since);
     backlog += item.bytes;
   }
+  const bool is_on_this_machine = meter.facts().carrier == LinkFacts::Carrier::tcp;
   const Duration on_path = std::max(meter.delay_on_path() - kUntoldDelay, 0ns);
   return {std::max(now - oldest, meter.queue_time()) + on_path,
           static_cast<uint64_t>(meter.rate()),
           static_cast<uint32_t>(std::min(meter.loss(), 1.0) * 1e6),
-          meter.facts().speeding_up,
+          static_cast<uint64_t>(meter.facts().train_rate),
           flow_.yielded_lately(now),
           flow_.contested(now),
-          backlog};
+          backlog,
+          static_cast<uint64_t>(is_on_this_machine ? 0 : flow_.machine().recorders_rate)};
 }
 
 void LiveSender::send_notices_soon() {
@@ -182,16 +202,18 @@ void LiveSender::send_notices() {
 
 void LiveSender::send_notices_so_far() {
   notices_go_first_ = false;
-  notices_.horizon = store_.ring().horizon();
   notices_.load = store_.load();
-  notices_.draining = store_.draining();
+  store_.describe_itself(notices_, credit_);
   const MachineTime now = host_.now();
   notices_.link = figures(now);
+  notices_.stamp = send_stamp(now);
+  if (notices_.shed.empty() && lacks_cpu(now)) notices_.shed.emplace_back();
   send(notices_, now);
   notices_.held.clear();
   notices_.gone.clear();
   notices_.dropped.clear();
   notices_.in_time.clear();
+  notices_.shed.clear();
 }
 
 }  // namespace framealign

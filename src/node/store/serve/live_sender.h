@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "node/sending/overrun.h"
+#include "node/store/live_store.h"
 #include "node/store/serve/live_queue.h"
-#include "node/store/store.h"
 
 namespace framealign {
 
@@ -37,13 +37,15 @@ class LiveSender {
     }
   };
 
-  LiveSender(Host& host, Store& store, Link& link, Owner& owner);
+  LiveSender(Host& host, LiveStore& store, Link& link, Owner& owner);
 
   void take_credit(const Advance& request);
   const Advance& credit() const { return credit_; }
   bool has_credit() const { return credit_.until != ClusterTime{}; }
   ClusterTime falling_due(MachineTime now) const { return credit_.since + (now - credit_time_); }
   ClusterTime too_late_before(MachineTime now);
+  Duration latest_wait() const { return notices_.link.queue; }  // of its frames
+  Duration wait_for_cpu(MachineTime now);
   Duration round_trip() const { return flow_.meter().facts().round_trip; }
 
   // Whether an entry has time to wait for others. If so, it goes in the next round.
@@ -54,10 +56,11 @@ class LiveSender {
 
   void offer(Subscription& subscription, const Held& held, MachineTime now);
   std::vector<Queued> withdraw(uint32_t slot);
+  bool wire_is_full(MachineTime now) const { return flow_.wire_is_full(now); }
   bool has_room_to_fetch(size_t reading_bytes, MachineTime now);
   void send_queued(MachineTime now);
   void send_padding(MachineTime now);
-  void deliver(const Delivery& delivery, Bytes payload, MachineTime now);
+  void deliver(Delivery delivery, Bytes payload, MachineTime now);
   template <class T>
   void send(const T& message, MachineTime now, Bytes payload = {}) {
     flow_.note_sent(kEnvelopeBytes + wire::encoded_size(message) + payload.size(), now);
@@ -69,16 +72,17 @@ class LiveSender {
   void send_notices_before_next_frame() { notices_go_first_ = true; }
 
  private:
-  void warm_up();
   void catch_up_by(MachineTime time);
   bool may_send(MachineTime now);
+  bool lacks_cpu(MachineTime now);
+  bool would_only_block(const Entry& entry, MachineTime now) const;
   bool try_to_deliver(Subscription& subscription, const Held& held, MachineTime now);
   SenderFigures figures(MachineTime now);
   void send_notices();
   void send_notices_so_far();  // without answering the credit
 
   Host& host_;
-  Store& store_;
+  LiveStore& store_;
   Link& link_;
   Owner& owner_;
   Advance credit_;
@@ -92,8 +96,8 @@ class LiveSender {
   ClusterTime batched_from_ = ClusterTime::max();  // the earliest entry that waits for that
   std::unique_ptr<Timer> notice_timer_ = host_.make_timer([this] { send_notices(); });
   std::unique_ptr<Timer> catch_up_timer_ = host_.make_timer([this] { owner_.catch_up_all(); });
-  std::unique_ptr<Timer> warm_up_timer_ = host_.make_timer([this] { warm_up(); });
   SendScheduler::Flow flow_;
+  CpuLine::Place place_{store_.overload().line(), [this] { owner_.send_more(); }};
   Overrun overrun_;
 };
 

@@ -14,15 +14,19 @@ constexpr size_t kPrefetchedSubscriptions = 16;
 
 }  // namespace
 
-ReaderSession::ReaderSession(Host& host, Store& store, const SilentSources& sources, Link& link)
+ReaderSession::ReaderSession(Host& host, LiveStore& store, const SilentSources& sources, Link& link, Supplier* supplier)
     : host_(host),
       store_(store),
       link_(link),
       sender_(host, store, link, *this),
-      context_{host, store, sources, sender_},
-      fetches_(host, store, sender_, subscriptions_),
-      lookups_(host, store, link,
-               [this](const Found& found, Bytes payload) { sender_.send(found, host_.now(), std::move(payload)); }) {}
+      context_{host, store, sources, sender_, supplier},
+      fetches_(host, store, sender_, subscriptions_) {}
+
+ReaderSession::ReaderSession(Host& host, Store& store, const SilentSources& sources, Link& link, Supplier* supplier)
+    : ReaderSession(host, static_cast<LiveStore&>(store), sources, link, supplier) {
+  lookups_.emplace(host, store, link,
+                   [this](const Found& found, Bytes payload) { sender_.send(found, host_.now(), std::move(payload)); });
+}
 
 size_t ReaderSession::streams_served() const {
   return static_cast<size_t>(std::ranges::count_if(in_order_, &Subscription::is_source));
@@ -42,7 +46,8 @@ Result<> ReaderSession::handle(const Subscribe& request) {
     sender_.send(Presence{request.slot, AgentState::forbidden}, host_.now());
     return {};
   }
-  const Store::Use use = subscriptions_.size() < kManyCameras ? Store::Use::reading : Store::Use::reading_many;
+  const LiveStore::Use use =
+      subscriptions_.size() < kManyCameras ? LiveStore::Use::reading : LiveStore::Use::reading_many;
   return store_.open_camera(request.camera, use).map([&](StoredCamera* camera) {
     in_order_.push_back(&subscriptions_.try_emplace(request.slot, context_, *camera, request).first->second);
     in_order_.back()->catch_up(host_.now());
@@ -101,6 +106,10 @@ void ReaderSession::send_more() {
   sender_.send_queued(now);
   fetches_.serve();
   sender_.send_padding(now);
+}
+
+Result<> ReaderSession::handle(const Lookup& request) {
+  return lookups_ ? lookups_->add(request) : failure("a relay has no history, so look up frames at a node");
 }
 
 Result<> ReaderSession::handle(const Heartbeat& heartbeat) {

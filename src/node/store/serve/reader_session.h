@@ -13,7 +13,9 @@ namespace framealign {
 // soon costs nothing.
 class ReaderSession : public Session, private LiveSender::Owner {
  public:
-  ReaderSession(Host& host, Store& store, const SilentSources& sources, Link& link);
+  ReaderSession(Host& host, Store& store, const SilentSources& sources, Link& link, Supplier* supplier = nullptr);
+  // With no history, so it answers no Lookup.
+  ReaderSession(Host& host, LiveStore& store, const SilentSources& sources, Link& link, Supplier* supplier);
 
   Result<> on_message(Message& message) override;
   size_t streams_served() const override;
@@ -25,7 +27,7 @@ class ReaderSession : public Session, private LiveSender::Owner {
   Result<> handle(const Want& request);
   Result<> handle(const Advance& request);
   Result<> handle(const Fetch& request) { return fetches_.add(request); }
-  Result<> handle(const Lookup& request) { return lookups_.add(request); }
+  Result<> handle(const Lookup& request);
   Result<> handle(const Heartbeat& heartbeat);
 
   void catch_up_all() override;
@@ -33,14 +35,14 @@ class ReaderSession : public Session, private LiveSender::Owner {
   std::optional<MachineTime> next_fetch_asked_at() const override { return fetches_.next_asked_at(); }
 
   Host& host_;
-  Store& store_;
+  LiveStore& store_;
   Link& link_;
   LiveSender sender_;
   Subscription::Context context_;
   std::map<uint32_t, Subscription> subscriptions_;  // by slot
   std::vector<Subscription*> in_order_;             // of subscribing; quicker to walk than the map
   LiveFetches fetches_;
-  LookupServer lookups_;
+  std::optional<LookupServer> lookups_;
 };
 
 }  // namespace framealign

@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t kNone = RunPlaces::kNone;
 constexpr size_t kBytesPerPart = size_t{256} << 10;
 constexpr uint64_t kEntriesSampledForSize = 16;
+constexpr Duration kLongestUsualBundle = 500ms;  // the index has only a bundle's first time
 
 struct Bounds {
   ClusterTime earliest;
@@ -63,6 +64,7 @@ RunInventory::RunInventory(Store& store, const Identity& peer, ListRuns query)
   for (const auto& [camera, from] : query_.starts) starts_[camera] = from;
 }
 
+<<<<<<< HEAD
 void RunInventory::introduce(StoredCamera& camera, Told& told, Inventory& summary) {
   const std::string name(camera_of_log(camera.name));
   told.log.emplace(camera);
@@ -76,25 +78,41 @@ void RunInventory::introduce(StoredCamera& camera, Told& told, Inventory& summar
 }
 
 std::vector<Inventory> RunInventory::answer(uint64_t number) {
+=======
+std::vector<Inventory> RunInventory::answer(uint64_t number, ClusterTime released_through) {
+  released_through_ = released_through;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   Inventory summary{.number = number, .draining = store_.draining()};
   if (number == query_.number) {
     std::ranges::copy_if(choice_.names(), std::back_inserter(summary.forbidden),
-                         [&](const std::string& name) { return !peer_.may(Action::watch, name); });
+                         [&](const std::string& name) { return !peer_.may(Action::watch_the_past, name); });
   }
   std::vector<RunHolding> runs;
   told_.resize(store_.cameras().size());
   for (StoredCamera& camera : store_.cameras()) {
     Told& told = told_[camera.id];
+<<<<<<< HEAD
     if (!told.log && !camera.saved.empty()) introduce(camera, told, summary);
+=======
+    if (!told.log && !camera.saved.empty()) {
+      const std::string name(camera_of_log(camera.name));
+      told.log.emplace(camera);
+      if (!peer_.may(Action::watch_the_past, name)) continue;
+      summary.new_cameras.push_back(name);
+      told.selected = choice_.includes(name);
+      told.from = starts_.try_emplace(name, query_.from).first->second;
+    }
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     if (told.selected && !add_changes(camera, told, runs)) summary.coverage = Coverage::loading;
     if (told.log && camera.saved.empty()) told = {};
   }
   if (!store_.ring().recovered()) summary.coverage = Coverage::loading;
-  if (summary.coverage == Coverage::whole && (!store_.caught_up() || store_.ring_is_lost()))
+  if (summary.coverage == Coverage::whole && (!store_.has_all_it_had() || store_.ring_is_lost()))
     summary.coverage = Coverage::partial;
   summary.found_until = store_.found_until();
   summary.horizon = store_.ring().horizon();
   summary.at_risk = store_.ring().at_risk();
+  summary.least_delay = peer_.least_delay;
   summary.oldest = store_.ring().oldest();
 
   std::vector<Inventory> parts;
@@ -110,9 +128,21 @@ std::vector<Inventory> RunInventory::answer(uint64_t number) {
   return parts;
 }
 
+Position RunInventory::first_too_young(const StoredCamera& camera) {
+  if (peer_.least_delay == 0ns) return {UINT64_MAX};
+  const auto [position, shelved_in] = camera.first_reaching(released_through_ - kLongestUsualBundle);
+  if (shelved_in) load(*shelved_in);
+  return camera.saved.empty() ? Position{} : std::min(position, camera.saved.ranges().back().limit());
+}
+
 bool RunInventory::add_changes(StoredCamera& camera, Told& told, std::vector<RunHolding>& runs) {
   const std::vector<Range>& saved = camera.saved.ranges();
-  if (saved == told.saved) return true;
+  const Position was_withheld_from =
+      std::exchange(told.withheld_from, std::max(told.withheld_from, first_too_young(camera)));
+  const auto has_more_released = [&](RunId run) {
+    return told.withheld_from != was_withheld_from && was_withheld_from.run <= run && run <= told.withheld_from.run;
+  };
+  if (saved == told.saved && told.withheld_from == was_withheld_from) return true;
   for (std::span<const Range> rest = told.saved; !rest.empty();
        rest = rest.subspan(ranges_of(rest, rest[0].run).size())) {
     if (!ranges_of(saved, rest[0].run).empty()) continue;
@@ -124,7 +154,8 @@ bool RunInventory::add_changes(StoredCamera& camera, Told& told, std::vector<Run
   for (std::span<const Range> rest = saved; !rest.empty();) {
     std::span<const Range> of_run = ranges_of(rest, rest[0].run);
     rest = rest.subspan(of_run.size());
-    if (const auto before = ranges_of(told.saved, of_run[0].run); !std::ranges::equal(of_run, before)) {
+    if (const auto before = ranges_of(told.saved, of_run[0].run);
+        !std::ranges::equal(of_run, before) || has_more_released(of_run[0].run)) {
       if (std::optional<RunHolding> run = describe(camera, told, of_run)) {
         runs.push_back(std::move(*run));
       } else {
@@ -140,7 +171,12 @@ bool RunInventory::add_changes(StoredCamera& camera, Told& told, std::vector<Run
 
 std::optional<RunHolding> RunInventory::describe(StoredCamera& camera, Told& told, std::span<const Range> saved) {
   RunHolding run{.log = camera.name, .run = saved[0].run, .usual_entry_bytes = usual_bytes(camera, saved.back())};
-  for (const Range& range : saved) {
+  for (Range range : saved) {
+    if (range.limit() > told.withheld_from) {
+      range.end = std::max(range.start(), told.withheld_from).index;
+      run.withheld_from = std::min(run.withheld_from, range.end);
+      if (range.size() == 0) break;
+    }
     run.saved.push_back({range.first, range.end, bounds_of(camera, range.start()).earliest,
                          bounds_of(camera, {range.run, range.end - 1}).latest});
   }
@@ -181,7 +217,7 @@ std::optional<RunPlaces> RunInventory::find_start(StoredCamera& camera, const Ru
     // In an open GOP, the rest of a keyframe's bundle is shown before it, and needs the GOP before.
     const bool has_leading_frames = is_in_last_bundle && *index < last;
     if (held->key && (!has_leading_frames || *index == 0)) places.keyframe_before = *index;
-    if (places.keyframe_before != kNone || last - *index >= LogIndex::kMaxKeyframeSearch) break;
+    if (places.keyframe_before != kNone || last - *index >= RunPlaces::kLongestLeadIn) break;
   }
   return places;
 }

@@ -17,7 +17,7 @@ class RunInventory {
  public:
   RunInventory(Store& store, const Identity& peer, ListRuns query);
 
-  std::vector<Inventory> answer(uint64_t number);
+  std::vector<Inventory> answer(uint64_t number, ClusterTime released_through);
 
  private:
   struct Told {
@@ -25,10 +25,15 @@ class RunInventory {
     bool selected = false;            // the key may watch it, and the query takes it in
     ClusterTime from{};
     std::vector<Range> saved;
+    Position withheld_from;             // it never goes back
     std::map<RunId, RunPlaces> starts;  // that no further entry can move, so that their chapters may be shelved again
   };
 
+<<<<<<< HEAD
   void introduce(StoredCamera& camera, Told& told, Inventory& summary);
+=======
+  Position first_too_young(const StoredCamera& camera);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   bool add_changes(StoredCamera& camera, Told& told, std::vector<RunHolding>& runs);  // false while it has to load
   std::optional<RunHolding> describe(StoredCamera& camera, Told& told, std::span<const Range> saved);
   // Each is empty while a chapter is being loaded.
@@ -39,6 +44,7 @@ class RunInventory {
   Store& store_;
   const Identity& peer_;
   ListRuns query_;
+  ClusterTime released_through_{};
   CameraChoice choice_;
   std::map<std::string, ClusterTime> starts_;
   std::vector<Told> told_;  // by camera id

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/core/limits.h"
+#include "base/wire/forgotten_runs.h"
 
 namespace framealign {
 namespace {
@@ -31,15 +32,19 @@ Subscription::Subscription(const Context& context, StoredCamera& camera, const S
       from_(request.from),
       from_time_(request.from_time),
       from_keyframe_(request.from_keyframe),
-      next_(request.from) {
+      next_(request.from),
+      is_relayed_(request.relayed && context.supplier != nullptr) {
   camera.watchers.push_back(this);
   set_at_end(true);
   set_source(request.source);
   for (const Range& range : camera.dropped.ranges()) Subscription::on_dropped(range);
+  if (is_relayed_) context_.supplier->add(*this, request);
   Subscription::on_presence();
 }
 
 Subscription::~Subscription() {
+  if (is_relayed_) context_.supplier->remove(*this);
+  context_.store.overload().remove(stream_);
   set_at_end(false);
   set_source(false);
   std::erase(camera.watchers, static_cast<Watcher*>(this));
@@ -71,6 +76,26 @@ void Subscription::tell_of_earlier_runs() {
   }
 }
 
+// The reader has had frames of a tenure that no node remembers, though the history reaches back to it.
+void Subscription::tell_if_its_run_is_forgotten() {
+  const auto is_of_that_tenure = [&](const RunStanding& run) {
+    return tenure_of(run.listed.run) == tenure_of(from_.run);
+  };
+  if (from_.run != 0 && context_.store.horizon() < from_time_ &&
+      std::ranges::none_of(context_.sources.catalog().runs_of(camera.name), is_of_that_tenure))
+    sender_.notices().gone.push_back({slot_, {}});
+}
+
+void Subscription::tell_if_a_source_is_forgotten() {
+  const RunId newest = camera.claim.newest_run();
+  if (from_.run == 0 || tenure_of(newest) <= std::max(tenure_of(from_.run), reviewed_tenure_)) return;
+  const Catalog& catalog = context_.sources.catalog();
+  const std::optional<RunStanding> run = catalog.run(camera.name, newest);
+  if (!run) return;
+  reviewed_tenure_ = tenure_of(newest);
+  if (follows_a_forgotten_source(catalog, run->source, run->listed)) sender_.notices().gone.push_back({slot_, {}});
+}
+
 void Subscription::set_source(bool is_source) {
   if (std::exchange(is_source_, is_source) == is_source) return;
   camera.demand.sources += is_source ? 1 : -1;
@@ -79,11 +104,32 @@ void Subscription::set_source(bool is_source) {
 // A reader that turns to another store should not get the queued frames twice.
 void Subscription::choose_source(bool is_source) {
   set_source(is_source);
-  if (is_source) return;
+  if (!is_source) withdraw_queued();
+}
+
+void Subscription::withdraw_queued() {
   for (const LiveSender::Queued& item : sender_.withdraw(slot_)) {
     if (const Held* held = camera.index.find(item.position)) notice(item.position, *held);
   }
   if (!sender_.notices().held.empty()) sender_.send_notices_soon();
+}
+
+Overload::Stream::Standing Subscription::standing() const {
+  const Advance& credit = sender_.credit();
+  return {credit.priority,
+          importance_,
+          slot_,
+          camera.demand.rate(),
+          is_source_ && !shed_,
+          std::chrono::milliseconds(credit.in_time_below),
+          sender_.latest_wait(),
+          is_left_out_ ? 0ns : sender_.wait_for_cpu(context_.host.now())};
+}
+
+void Subscription::leave_out(bool is_left_out) {
+  // Until its first credit, nobody knows how much its output matters.
+  if (std::exchange(is_left_out_, is_left_out && began_) || !is_left_out_) return;
+  withdraw_queued();
 }
 
 void Subscription::prefetch_itself() const {
@@ -105,13 +151,14 @@ void Subscription::prefetch_entries(const LogIndex::Stretch& ahead) const {
   for (const Held& held : ahead.entries | std::views::take(kPrefetchedEntries)) {
     if (held.in_memory == nullptr || held.time > sender_.credit().until) break;
     __builtin_prefetch(&held.in_memory->header.bundle_size);
-    if (!is_source_) continue;
+    if (!is_source_ || is_left_out_) continue;
     __builtin_prefetch(&held.in_memory->header);
     __builtin_prefetch(&held.in_memory->payload);
   }
 }
 
 void Subscription::want(const Want& request) {
+  importance_ = request.importance;
   if (!std::exchange(shed_, request.shed) && shed_) {
     for (const LiveSender::Queued& item : sender_.withdraw(slot_)) {
       if (item.position < next_) std::tie(next_, last_time_) = std::tie(item.position, item.time);
@@ -132,6 +179,7 @@ void Subscription::catch_up(MachineTime now) {
   const ClusterTime until = limit(now);
   if (until == ClusterTime{}) return;
   if (!began_) tell_of_earlier_runs();
+  if (context_.store.caught_up() && !std::exchange(has_reviewed_its_run_, true)) tell_if_its_run_is_forgotten();
   walk_until(until, now);
   began_ = true;
 }
@@ -155,7 +203,7 @@ void Subscription::walk_until(ClusterTime until, MachineTime now) {
         notice_cold_stretch(position);
         break;
       }
-      is_source_ ? sender_.offer(*this, held, now) : notice(position, held);
+      is_source_ && !is_left_out_ ? sender_.offer(*this, held, now) : notice(position, held);
       ++position.index;
       next_ = position;
       last_time_ = held.time;
@@ -165,7 +213,9 @@ void Subscription::walk_until(ClusterTime until, MachineTime now) {
 }
 
 void Subscription::notice(Position position, const Held& held) {
-  append_range(sender_.notices().held, slot_, Range::of(position));
+  // The end of a run has no payload, and without it the reader could never name the frames before it.
+  const bool is_shed = is_left_out_ && held.payload_bytes > 0;
+  append_range(is_shed ? sender_.notices().shed : sender_.notices().held, slot_, Range::of(position));
   tell_if_in_time(position, held);
 }
 
@@ -231,6 +281,8 @@ bool Subscription::undecodable(Position position) {
 
 std::optional<LeftOut> Subscription::reason_to_leave_out(const EntryHeader& header, MachineTime now) {
   if (shed_) return LeftOut::shed;
+  if (const auto lacking = camera.hearsay != nullptr ? camera.hearsay->left_out(header.position()) : std::nullopt)
+    return lacking;
   if (from_keyframe_ && header.instant < from_time_) return std::nullopt;
   if (undecodable(header.position())) return LeftOut::undecodable;
   return header.instant < sender_.too_late_before(now) ? std::optional(LeftOut::too_late) : std::nullopt;
@@ -252,6 +304,7 @@ bool Subscription::is_of_an_earlier_take(Position position) const {
 }
 
 void Subscription::on_entry(Position position, ClusterTime time) {
+  if (position.index == 0) tell_if_a_source_is_forgotten();
   if (position >= next_) {
     if (!at_end_ && position == camera.newest) return;  // it has stopped before an earlier one
     if (last_time_ > sender_.credit().until && time != last_time_) return;
@@ -280,8 +333,15 @@ void Subscription::on_presence() {
                     .spread = camera.demand.spread(),
                     .sole = claim.sole_store(),
                     .unlisted = context_.sources.unlisted_runs(camera.name, claim.newest_run(), claim.is_free())};
+  tell_if_a_source_is_forgotten();
+  if (const Hearsay* hearsay = camera.hearsay) {
+    if (!hearsay->presence) return;
+    presence = *hearsay->presence;
+    presence.slot = slot_;
+  }
   if (std::exchange(told_, presence) == presence) return;
-  presence.listening = context_.store.listening_for();
+  presence.listening = camera.hearsay != nullptr ? context_.host.now() - camera.hearsay->listening_since
+                                                 : context_.store.listening_for();
   sender_.send(presence, context_.host.now());
 }
 

@@ -8,15 +8,23 @@
 
 namespace framealign {
 
+// Brings a store the cameras that readers want it to relay.
+struct Supplier {
+  virtual ~Supplier() = default;
+  virtual void add(Subscription& reader, const Subscribe& request) = 0;
+  virtual void remove(Subscription& reader) = 0;
+};
+
 // One live output's walk through one camera's log.
-class Subscription : private StoredCamera::Watcher {
+class Subscription : private StoredCamera::Watcher, private Overload::Stream {
  public:
   // What the subscriptions of one link share.
   struct Context {
     Host& host;
-    Store& store;
+    LiveStore& store;
     const SilentSources& sources;
     LiveSender& sender;
+    Supplier* supplier = nullptr;
   };
 
   Subscription(const Context& context, StoredCamera& camera, const Subscribe& request);
@@ -40,6 +48,14 @@ class Subscription : private StoredCamera::Watcher {
   void notice(Position position, const Held& held);
   void tell_if_in_time(Position position, const Held& held);
 
+  // For its supplier.
+  const LiveSender& sender() const { return sender_; }
+  int32_t importance() const { return importance_; }
+  ClusterTime from_time() const { return from_time_; }
+  void tell_of_run(RunId run);
+  void tell_in_time(Range seqs) { append_range(sender_.notices().in_time, slot_, seqs); }
+  void tell_shed(Range range) { append_range(sender_.notices().shed, slot_, range); }
+
   StoredCamera& camera;
 
  private:
@@ -47,12 +63,16 @@ class Subscription : private StoredCamera::Watcher {
   void on_dropped(Range range) override;
   bool in_a_hurry() const override;
   void on_presence() override;
+  Standing standing() const override;
+  void leave_out(bool is_left_out) override;
 
   void set_source(bool is_source);
+  void withdraw_queued();
   LogIndex::Stretch stretch_ahead() const;
   void walk_until(ClusterTime until, MachineTime now);
-  void tell_of_run(RunId run);
   void tell_of_earlier_runs();
+  void tell_if_its_run_is_forgotten();
+  void tell_if_a_source_is_forgotten();
   void tell_of_arrivals(Range range);
   ClusterTime limit(MachineTime now) const;
   bool is_of_an_earlier_take(Position position) const;  // than the subscription
@@ -69,15 +89,24 @@ class Subscription : private StoredCamera::Watcher {
   bool began_ = false;  // with the first credit
   bool is_source_ = false;
   bool at_end_ = false;
+  bool is_left_out_ = false;  // for want of CPU
   Position next_;
   ClusterTime last_time_{};  // of the entry before `next_`
   std::optional<Presence> told_;
+  bool has_reviewed_its_run_ = false;
+  uint64_t reviewed_tenure_ = 0;
   RunId told_run_ = 0;
+<<<<<<< HEAD
   std::vector<RunId> runs_over_;  // their agents had saved all of them before the subscription began
+=======
+  uint64_t stream_ = context_.store.overload().add(*this);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   bool shed_ = false;
   Position broken_from_;
   Position broken_until_;
   bool keyframe_found_ = true;  // at `broken_until_`
+  bool is_relayed_;
+  int32_t importance_ = 0;
 };
 
 }  // namespace framealign

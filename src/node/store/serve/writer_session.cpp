@@ -47,7 +47,8 @@ Result<> WriterSession::on_message(Message& message) {
   ++receipt_.received;
   if (silent_) set_silent(false);
   if (CatalogPort::handles(message)) return catalog_.on_message(message);
-  return wire::dispatch<Put, Relay, Expect, Heartbeat, Claim, Release, Dropped, Survey, Padding>(
+  payload_hash_ = message.payload_hash;
+  return wire::dispatch<Put, Relay, Expect, Heartbeat, Claim, Release, Dropped, Survey>(
       message, [&](const auto& body) { return handle(body, message.payload); });
 }
 
@@ -96,13 +97,47 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
     slots_.insert(std::ranges::lower_bound(slots_, claim.slot, {}, &Slot::number), {claim.slot, PinnedCamera(camera)});
   if (from_agent_) {
     if (!bound) store_.note_sender(camera, claimant_.writer, claim.slot);
+<<<<<<< HEAD
     ClaimAnswer answer = camera.claim.decide(claim, claimant_, store_.listening_for() > kAgentSilence);
     wire::send(link_, answer);
     // It also claims the older runs of its spool, which say nothing of the tenure that it has now.
     if (answer.verdict == ClaimVerdict::granted) find_slot(claim.slot).value()->granted_run = claim.run;
     camera.tell_presence();
+=======
+    answer(**find_slot(claim.slot), claim);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   }
   return {};
+}
+
+void WriterSession::answer(Slot& slot, const Claim& claim) {
+  const ClaimAnswer answer =
+      slot.camera->claim.decide(claim, claimant_, store_.listening_for() > kAgentSilence, host_.now());
+  slot.claimed = answer.verdict == ClaimVerdict::granted ? claim.run : 0;
+  slot.stands_by = answer.verdict == ClaimVerdict::stand_by;
+  slot.told.reset();
+  wire::send(link_, answer);
+  slot.camera->tell_presence();
+}
+
+void WriterSession::follow_other_source(Slot& slot, MachineTime now) {
+  const NameClaim& claim = slot.camera->claim;
+  if (slot.claimed != 0 && claim.has_standby() && claim.has_passed_from(slot.claimed))
+    answer(slot, {slot.number, slot.camera->name, slot.claimed});
+  // At first the other source may have yet to find this store.
+  if (!slot.stands_by || (!slot.told && store_.listening_for() <= kAgentSilence)) return;
+  const AirNews news = claim.air_news(slot.number, now);
+  if (std::exchange(slot.told, news) != news) wire::send(link_, news);
+}
+
+bool WriterSession::call_on_air(const PutOnAir& request) {
+  const auto slot = std::ranges::find_if(slots_, [&](const Slot& each) { return each.camera->name == request.camera; });
+  if (claimant_.name != request.machine || slot == slots_.end() || !slot->stands_by) return false;
+  AirNews news = slot->camera->claim.air_news(slot->number, host_.now());
+  slot->told = news;
+  news.is_called = true;
+  wire::send(link_, news);
+  return true;
 }
 
 Result<> WriterSession::handle(const Release& release, Bytes& /*payload*/) {
@@ -140,17 +175,18 @@ Result<> WriterSession::take(const Put& put, Bytes& payload, const Relay* relay)
   if (!put.live || bytes_since_tick_ > kMostBytesLeftWaiting) hurry_until_ = last_heard_ + kHurryTime;
   Entry entry{put.header, std::move(payload)};
   if (!entry.header.well_formed()) return failure("a frame's header is malformed");
-  if (!entry.intact()) return failure("a frame's payload does not match its checksum");
+  if (payload_hash_ ? payload_hash_ != entry.header.hash : !entry.intact())
+    return failure("a frame's payload does not match its checksum");
   if (const std::optional<Duration> age = age_of_(entry.header); !age) {
     host_.count("frame_from_the_future");
     receipt_.problem = "a frame is stamped in the future";
     on_outcome(put.slot, entry.header.position(), false);
   } else if (from_agent_ || relay != nullptr) {
+    if (StoredCamera& camera = *(*slot)->camera; camera.claim.has_standby() && put.header.position() > camera.newest)
+      camera.claim.note_frame(put.header, host_.now());
     if (from_agent_ && relay != nullptr) relays_.pass_on(*(*slot)->camera, entry, put.live, relay->to);
     store_.put(*(*slot)->camera, std::move(entry), put.live, claimant_.writer, put.slot,
                put.live ? *age : std::max(*age, kMaxLiveAge));
-  } else if (put.live) {
-    store_.hold(*(*slot)->camera, std::move(entry), true, *age);
   } else {
     store_.put_copy(*(*slot)->camera, std::move(entry), claimant_.writer, put.slot, put.age);
   }
@@ -230,8 +266,12 @@ void WriterSession::on_tick(MachineTime now) {
   if (const bool quiet = now - last_heard_ > kAgentSilence / 2; std::exchange(quiet_, quiet) != quiet) {
     for (const Slot& slot : slots_) slot.camera->claim.note_quiet(claimant_.writer, quiet);
   }
+<<<<<<< HEAD
   if (from_agent_) tell_of_lost_names();
+=======
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   if (!expected_.empty()) on_commit();
+  for (Slot& slot : slots_) follow_other_source(slot, now);
   const bool has_news =
       receipt_.received > confirmed_ || !receipt_.unsaved.empty() || !receipt_.forgotten.empty() ||
       receipt_.saving != wants_more() || receipt_.draining != store_.draining() ||
@@ -261,9 +301,10 @@ bool WriterSession::wants_more() const {
 void WriterSession::send_receipt() {
   receipt_.saving = wants_more();
   receipt_.cannot_relay = relays_.is_cut_off();
-  receipt_.in_haste = store_.scheduler().has_reader_in_haste(host_.now());
+  receipt_.in_time_below = arrival_age(store_.wires().shortest_delay(host_.now()));
+  receipt_.in_haste = store_.wires().has_reader_in_haste(host_.now());
   receipt_.draining = store_.draining();
-  receipt_.room_to_spare = store_.gate().has_room_for_backlog();
+  receipt_.room_to_spare = store_.gate().has_room_for_backlog() && !store_.overload().puts_off_backlogs();
   receipt_.saves_until = store_.gate().saves_until().value_or(ClusterTime{});
   receipt_.saves_after = store_.gate().saves_after();
   receipt_.at_risk = store_.ring().at_risk();

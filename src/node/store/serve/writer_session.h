@@ -26,13 +26,20 @@ class WriterSession : public Session, private Store::Writer {
   ~WriterSession() override;
 
   Result<> on_message(Message& message) override;
+  bool call_on_air(const PutOnAir& request);  // false unless it is that source, and stands by
 
  private:
   struct Slot {
     uint32_t number = 0;
     PinnedCamera camera;
     MachineTime flowing_until;
+<<<<<<< HEAD
     RunId granted_run = 0;  // in which its agent believes that it has the name
+=======
+    RunId claimed = 0;
+    bool stands_by = false;
+    std::optional<AirNews> told;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   };
   struct Expected {
     Expect entry;
@@ -52,11 +59,15 @@ class WriterSession : public Session, private Store::Writer {
   Result<> handle(const Dropped& dropped, Bytes& payload);
   Result<> handle(const Survey& survey, Bytes& payload);
   Result<> handle(const Heartbeat& heartbeat, Bytes& payload);
-  static Result<> handle(const Padding& /*padding*/, Bytes& /*payload*/) { return {}; }
 
   Result<> take(const Put& put, Bytes& payload, const Relay* relay);
+<<<<<<< HEAD
   void refuse(const Claim& claim, std::string reason);
   void tell_of_lost_names();
+=======
+  void answer(Slot& slot, const Claim& claim);
+  void follow_other_source(Slot& slot, MachineTime now);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   void confirm_expected();
   Result<Slot*> find_slot(uint32_t number);
   bool can_wait_for_commit(MachineTime now) const;
@@ -76,6 +87,7 @@ class WriterSession : public Session, private Store::Writer {
   std::vector<Slot> slots_;           // by number
   std::set<uint32_t> refused_slots_;  // for want of room; their agent may send before it has heard so
   std::deque<Expected> expected_;
+  std::optional<uint64_t> payload_hash_;  // of the message in hand
   Receipt receipt_;
   uint64_t confirmed_ = 0;
   uint64_t received_at_last_tick_ = 0;

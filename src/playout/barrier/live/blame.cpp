@@ -15,6 +15,9 @@ uint64_t least_frames_in(Duration span, FrameRate rate) {
   return static_cast<uint64_t>(std::max(span - span / kRateTolerance - 2 * kHalfWindow, Duration{}) / rate.period());
 }
 
+// A run that goes on has not ended there.
+GapReason before_other_frames(GapReason reason) { return reason == GapReason::source_ended ? GapReason::late : reason; }
+
 }  // namespace
 
 uint64_t most_frames_in(Duration span, FrameRate rate) {
@@ -23,17 +26,23 @@ uint64_t most_frames_in(Duration span, FrameRate rate) {
 
 void Blame::forget_passed() {
   if (!held_ahead_.empty()) held_ahead_.remove_before({state_.progress.run + 1, 0});
+  if (!shed_.empty()) shed_.remove_before(state_.progress.next());
   if (!dropped_.empty()) dropped_.remove_before(state_.progress.next());
   in_time_.remove_before(state_.progress.next());
+  if (!before_due_.empty()) before_due_.remove_before(state_.progress.next());
 }
 
 void Blame::forget_arrivals() {
   held_ahead_.clear();
   in_time_.clear();
+  before_due_.clear();
+  shed_.clear();
 }
 
 void Blame::note_arrival(const EntryHeader& header, ArrivalAge age) {
-  in_time_.add(part_in_time(header, age, arrival_age(rules_.oldest_in_time)));
+  const Range in_time = part_in_time(header, age, arrival_age(rules_.oldest_in_time));
+  in_time_.add(in_time);
+  if (in_time.size() < header.bundle_size) before_due_.add(part_in_time(header, age, arrival_age(rules_.due_at_age)));
 }
 
 void Blame::note_held(Range range, ClusterTime listening_by) {
@@ -82,14 +91,26 @@ void Blame::enter_era(ClusterTime present) {
 void Blame::take_blame_if_hindered(ClusterTime falling_due) {
   if (in_lapse() && lapse_is_our_own()) hindered_at_ = std::max(hindered_at_, std::optional(falling_due));
   const std::optional<ClusterTime> latest = std::max(hindered_at_, held_up_at_);
+<<<<<<< HEAD
   if (latest && falling_due <= *latest + kPromisedMargin && !in_time_.empty())
     hindered_before_ = in_time_.ranges().back().limit();
+=======
+  if (!latest || falling_due > *latest + kPromisedMargin) return;
+  if (!in_time_.empty()) hindered_before_ = in_time_.ranges().back().limit();
+  if (!before_due_.empty()) hindered_before_ = std::max(hindered_before_, before_due_.ranges().back().limit());
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }
 
 // A slow encoder's frames are late, whatever befalls the output. Those of one that is only never in time are too, but
 // not where the lapse stands after the stores have spoken: that one was real.
 Lapse Blame::blamed_lapse() const {
   return encoder_is_slow() || (in_lapse() && !sends_in_time()) ? Lapse{} : state_.lapse;
+}
+
+// A lapse can stand for longer than the output was hindered, and frames captured after that were not yet on their way.
+ClusterTime Blame::hindered_through(ClusterTime end_of_lapse) const {
+  if (in_lapse() || !hindered_at_) return end_of_lapse;
+  return std::min(end_of_lapse, *hindered_at_ + std::min<Duration>(rules_.due_at_age, kMaxLiveAge) + kPromisedMargin);
 }
 
 // The stores' silence about a frame proves something only once they would have spoken of it.
@@ -104,8 +125,16 @@ bool Blame::came_in_time(ClusterTime instant) const {
 }
 
 GapReason Blame::reason_for_missing(const EntryHeader& header) const {
-  const bool in_time = in_time_.contains(Range::of({header.run, header.seq}));
-  if (in_time) return Position{header.run, header.seq} < hindered_before_ ? GapReason::slow_output : GapReason::missed;
+  const Position by_seq{header.run, header.seq};
+  const GapReason if_on_its_way = by_seq < hindered_before_ ? GapReason::slow_output : GapReason::missed;
+  if (came_in_time(by_seq)) return if_on_its_way;
+  const GapReason reason = reason_for_untimely(header);
+  const ClusterTime left_encoder = header.instant + std::chrono::microseconds(header.age_us);
+  if (reason == GapReason::slow_output && hindered_through(left_encoder) < left_encoder) return GapReason::missed;
+  return reason == GapReason::missed && before_due_.contains(Range::of(by_seq)) ? if_on_its_way : reason;
+}
+
+GapReason Blame::reason_for_untimely(const EntryHeader& header) const {
   if (std::chrono::microseconds(header.age_us) >= rules_.oldest_in_time) return GapReason::late;
   // A store takes the frames of an earlier era for older than they are.
   if (header.era < rules_.era) return GapReason::missed;
@@ -158,7 +187,8 @@ void Blame::name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group
     // A backlog whose times are guessed may have fallen due long before the lapse.
     const GapReason reason = hole.sent_late && !hole.vouched_for ? GapReason::missed : reason_in_lapse();
     name_late_until(first_since(lapse.from, most_frames_in));
-    name_until(first_since(lapse.through, least_frames_in), reason);
+    name_until(first_since(hindered_through(lapse.through), least_frames_in), reason);
+    name_until(first_since(lapse.through, least_frames_in), GapReason::missed);
   }
   if (hole.doubt > 0ns) {
     name_late_until(first_since(hole.due - hole.doubt, most_frames_in));
@@ -176,14 +206,15 @@ void Blame::name_rest_of_run(const Progress& progress, GapReason reason, Group& 
     if (first < end) name_unseen(group, progress.run, std::exchange(first, end), end - 1, part_reason);
   };
   if (const Lapse lapse = blamed_lapse(); lapse.through > progress.last_time) {
-    name_until(lapse.from, reason);
+    name_until(lapse.from, before_other_frames(reason));
     if (lapse.open()) {
       reason = reason_in_lapse();
     } else {
       // Across a jump of the time, its length does not tell how many frames fell due in it.
       const bool counts_frames = windows_.entered_era_at() <= progress.last_time;
-      name_until(lapse.through + 2 * kHalfWindow + progress.rate.period(),
-                 counts_frames ? reason_in_lapse() : GapReason::missed);
+      const ClusterTime end = lapse.through + 2 * kHalfWindow + progress.rate.period();
+      if (counts_frames) name_until(hindered_through(end), reason_in_lapse());
+      name_until(end, GapReason::missed);
     }
   }
   if (reason == GapReason::late && proven_late_through() < group.instant) {
@@ -218,15 +249,27 @@ void Blame::name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, 
   name_by_arrival(group, run, first, last, reason);
 }
 
+void Blame::name_timely(Group& group, Range frames) const {
+  const auto name_until = [&](uint64_t end, GapReason reason) {
+    end = std::min(end, frames.end);
+    if (frames.first < end) account_.add_gap(group, frames.run, std::exchange(frames.first, end), end - 1, reason);
+  };
+  while (frames.first < frames.end) {
+    Range shed{frames.run, frames.end, frames.end};
+    if (const auto next = shed_.first_from(frames.start()); next && next->start() < frames.limit()) shed = *next;
+    name_until(std::clamp(hindered_before_, frames.start(), shed.start()).index, GapReason::slow_output);
+    name_until(shed.first, GapReason::missed);
+    name_until(shed.end, GapReason::shed);
+  }
+}
+
 void Blame::name_by_arrival(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {
   while (reason == GapReason::late || reason == GapReason::source_ended || reason == GapReason::missed) {
     const auto in_time = in_time_.first_from({run, first});
     if (!in_time || in_time->run != run || in_time->first > last) break;
-    if (in_time->first > first) account_.add_gap(group, run, first, in_time->first - 1, reason);
+    if (in_time->first > first) account_.add_gap(group, run, first, in_time->first - 1, before_other_frames(reason));
     const uint64_t end = std::min(in_time->end - 1, last) + 1;
-    const uint64_t ours = std::clamp(hindered_before_, in_time->start(), Position{run, end}).index;
-    if (ours > in_time->first) account_.add_gap(group, run, in_time->first, ours - 1, GapReason::slow_output);
-    if (ours < end) account_.add_gap(group, run, ours, end - 1, GapReason::missed);
+    name_timely(group, {run, in_time->first, end});
     if (in_time->end > last) return;
     first = in_time->end;
   }

@@ -29,13 +29,18 @@ class Blame {
   void note_store_began(Duration ago);
   void take_blame_if_hindered(ClusterTime falling_due);
   void note_in_time(Range range) { in_time_.add(range); }
+  void note_shed(Range range) { shed_.add(range); }  // by a node that is short of CPU
   void note_dropped(Range range) { dropped_.add(range); }
   void note_spoken_through(ClusterTime time) { spoken_through_ = time; }         // stores have said which came in time
   void note_spoken_past_hand(bool they_have) { spoken_past_hand_ = they_have; }  // so of the frames that are due in it
   void note_output_hindered(ClusterTime falling_due) { hindered_at_ = falling_due; }  // by its process or its links
   // By a passing queue, which says nothing of frames that no store has told of.
   void note_frames_held_up(ClusterTime falling_due) { held_up_at_ = falling_due; }
+<<<<<<< HEAD
   void enter_era(ClusterTime present);
+=======
+  void enter_era() { hindered_at_ = held_up_at_ = std::nullopt; }  // its instants do not tell how long ago that was
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   void forget_passed();
   void forget_arrivals();
 
@@ -57,8 +62,11 @@ class Blame {
   void name_by_arrival(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
 
  private:
+  GapReason reason_for_untimely(const EntryHeader& header) const;  // no store has said that it came in time
+  void name_timely(Group& group, Range frames) const;
   Lapse blamed_lapse() const;
   ClusterTime proven_late_through() const;
+  ClusterTime hindered_through(ClusterTime end_of_lapse) const;
   bool lapse_is_our_own() const { return hindered_at_ && *hindered_at_ >= state_.lapse.from; }
   GapReason reason_in_lapse() const { return lapse_is_our_own() ? GapReason::slow_output : GapReason::missed; }
 
@@ -67,8 +75,10 @@ class Blame {
   const Windows& windows_;
   FrameAccount& account_;
   RangeSet dropped_;
+  RangeSet shed_;
   RangeSet held_ahead_;  // of later runs, by stores that know when they came
   RangeSet in_time_;     // seqs, by some store's word
+  RangeSet before_due_;  // likewise, with however little to spare
   ClusterTime ages_forgotten_through_{};
   ClusterTime spoken_through_ = ClusterTime::max();
   bool spoken_past_hand_ = false;

@@ -15,6 +15,13 @@ constexpr Duration kEarliestMark = 25ms;
 
 Duration longest_step(const Progress& progress) { return progress.rate.period() * 3 / 2; }
 
+// A displaced source's backlog may have taken `last_time` beyond this part of its successor's run.
+ClusterTime start_of(const Hole& hole, const Progress& progress) {
+  if (hole.resume.run != progress.run || hole.reach > progress.last_time) return progress.last_time;
+  return hole.reach -
+         hole.rate.period() * static_cast<int64_t>(std::min<uint64_t>(hole.resume.index - progress.seq, UINT32_MAX));
+}
+
 }  // namespace
 
 CameraRelease::CameraRelease(TrackState state, uint32_t number, const ReleaseRules& rules)
@@ -24,6 +31,7 @@ void CameraRelease::subscribe(ClusterTime from) {
   if (owes_nothing()) {
     state_.lapse = {};
     lead_in_from_ = {};
+    runs_.forget_debts();
   }
   // The decoder of a camera that was dropped is gone, so its picture starts from a keyframe again.
   if (Progress& progress = state_.progress; rules_.instant_picture && owes_nothing() && !progress.ended) {
@@ -37,6 +45,36 @@ void CameraRelease::subscribe(ClusterTime from) {
 void CameraRelease::unsubscribe() {
   windows_.unsubscribe();
   outlook_.reset();
+}
+
+void CameraRelease::follow_from(Position next, ClusterTime from) {
+  stop_following();
+  state_.progress = {next.run, next.index, next.index, Progress::kIntact};
+  state_.windows = {{from}};
+}
+
+void CameraRelease::pass_on(std::optional<Position> first_on_offer) {
+  for (; !hand_.empty(); hand_.drop_first(1)) {
+    const EntryHeader& header = hand_.front().entry.header;
+    const bool may_be_filled =
+        header.bundle_time > rules_.sealed || (first_on_offer && *first_on_offer < header.position());
+    if (header.position() != state_.progress.next() && may_be_filled) break;
+    state_.progress = {.run = header.run,
+                       .bundle = header.index + 1,
+                       .seq = header.index + 1,
+                       .broken_from = Progress::kIntact,
+                       .ended = header.kind == EntryKind::end,
+                       .last_time = header.bundle_time,
+                       .rate = header.rate};
+  }
+  blame_.forget_passed();
+  runs_.forget_ahead_through(state_.progress.run);
+}
+
+void CameraRelease::stop_following() {
+  hand_.drop_first(hand_.size());
+  state_.windows.clear();
+  blame_.forget_arrivals();
 }
 
 void CameraRelease::enter_era(ClusterTime present) {
@@ -106,8 +144,12 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
   for (const RunId run : std::exchange(state_.strays, {})) {
     account_.add_stray([&] {
       blame_.name_by_arrival(group, run, 0, Gap::kToEndOfRun,
-                             run == Gap::kLaterRuns ? GapReason::missed : GapReason::late);
+                             run == Gap::kLaterRuns ? GapReason::missed : reason_for_run(run, state_.progress.run));
     });
+  }
+  if (const std::optional<Position> rest = runs_.take_owed_rest()) {
+    account_.add_stray(
+        [&] { blame_.name_by_arrival(group, rest->run, rest->index, Gap::kToEndOfRun, GapReason::source_ended); });
   }
   latest_missed_ = {};
   if (windows_.phase() == Windows::Phase::leaving) {
@@ -268,9 +310,13 @@ void CameraRelease::carry_out(LogWalk& walk, const InHand& item, Verdict verdict
   if (verdict.fate == Fate::release && header.kind == EntryKind::unsynced) {
     account_.give_beside_group(group, header);
     if (rules_.keep_doubtful) group.unaligned.push_back({&camera_, header, item.entry.payload});
+<<<<<<< HEAD
     // Later members of its GOP need it.
     if (!rules_.decode_order && header.index >= walk.progress().decoded)
       group.to_decode.push_back({&camera_, header, item.entry.payload});
+=======
+    if (!rules_.decode_order) group.to_decode.push_back({&camera_, header, item.entry.payload});
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   } else if (verdict.fate == Fate::release) {
     invariant(header.kind == EntryKind::aligned && item.has_payload && header.instant > rules_.sealed);
     account_.release(group, item.entry);
@@ -302,7 +348,7 @@ uint64_t CameraRelease::first_owed(const Progress& progress, const Hole& hole, c
 }
 
 void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group& group) {
-  const Window* window = windows_.first_window_in(progress.last_time, hole.reach);
+  const Window* window = windows_.first_window_in(start_of(hole, progress), hole.reach);
   const bool is_below = windows_.is_below_its_start(hole.era, hole.due);
   if (window == nullptr && is_below) window = &state_.windows.front();
   if (window == nullptr) return name_hole_of_earlier_era(progress, hole, group);
@@ -310,7 +356,11 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
   const GapReason reason = GapReason::late;
 
   if (!same_run) {
+<<<<<<< HEAD
     blame_.name_rest_of_run(progress, reason, group);
+=======
+    name_rest_of_run(progress, hole, group);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     name_runs_before(hole.resume.run, progress.run, blame_.reason_for_unseen(reason, progress.last_time, hole.reach),
                      group);
   }
@@ -335,6 +385,23 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
   if (ends_late) latest_missed_ = hole.due - hole.rate.period();
 }
 
+void CameraRelease::name_rest_of_run(const Progress& progress, const Hole& hole, Group& group) {
+  const bool displaced = tenure_of(progress.run) < tenure_of(hole.resume.run);
+  if (const std::optional<uint64_t> first = hole.superseded_from) {
+    if (progress.seq < *first) blame_.name_unseen(group, progress.run, progress.seq, *first - 1, GapReason::missed);
+    account_.add_gap(group, progress.run, *first, Gap::kToEndOfRun, GapReason::superseded);
+  } else {
+    blame_.name_rest_of_run(progress, displaced ? GapReason::source_ended : GapReason::late, group);
+  }
+}
+
+// The hole is before the subscription, but a displaced source's run can reach beyond it.
+void CameraRelease::pass_unnamed(const Progress& progress, const Hole& hole) {
+  if (tenure_of(progress.run) == tenure_of(hole.resume.run)) return;
+  if (!progress.ended) runs_.note_unnamed_rest({progress.run, progress.seq});
+  runs_.keep_debts_before(hole.resume.run);
+}
+
 // An earlier era's instants do not tell which frames the subscription covers, only that it has lasted so long.
 void CameraRelease::name_hole_of_earlier_era(const Progress& progress, const Hole& hole, Group& group) {
   const bool follows_such_a_frame = last_era_ && windows_.may_be_subscribed_in(*last_era_);
@@ -342,7 +409,8 @@ void CameraRelease::name_hole_of_earlier_era(const Progress& progress, const Hol
   const bool precedes_one = std::ranges::any_of(hand_, [&](const InHand& item) {
     return item.entry.header.bundle_time == hole.due && windows_.may_be_subscribed_in(item.entry.header.era);
   });
-  if (!follows_such_a_frame && !precedes_one && !windows_.may_be_subscribed_in(hole.era)) return;
+  if (!follows_such_a_frame && !precedes_one && !windows_.may_be_subscribed_in(hole.era))
+    return pass_unnamed(progress, hole);
   const Duration subscribed_for = group.due - state_.windows.front().from;
   // A run that was over when we first asked is the last show's.
   if (hole.ends_run && !follows_such_a_frame && subscribed_for < kMaxLiveAge) return;
@@ -358,7 +426,17 @@ void CameraRelease::name_hole_of_earlier_era(const Progress& progress, const Hol
 }
 
 void CameraRelease::name_runs_before(RunId end, RunId after, GapReason reason, Group& group) {
-  for (const RunId run : runs_.pass_between(after, end)) blame_.name_whole_run(run, reason, group);
+  const std::vector<RunId> passed = runs_.pass_between(after, end);
+  for (const RunId run : passed) {
+    const bool may_go_on = run == passed.back() && reason == GapReason::late;
+    blame_.name_whole_run(run, may_go_on ? reason_for_run(run, end) : reason, group);
+  }
+}
+
+// An agent that was displaced may still be sending its run, and the last of that in time.
+GapReason CameraRelease::reason_for_run(RunId unseen, RunId reached) const {
+  const bool was_displaced = tenure_of(unseen) < tenure_of(reached) && !runs_.was_released(unseen);
+  return was_displaced ? GapReason::source_ended : GapReason::late;
 }
 
 // The agent before may have had runs that we never heard of.

@@ -45,6 +45,11 @@ class CameraRelease {
   // Ends the subscription with this group, and names whatever may still be unaccounted for.
   void close(Group& group, RunId newest_run);
 
+  // In place of subscribing and sealing, at a relay. That releases nothing, and only keeps its place in the log.
+  void follow_from(Position next, ClusterTime from);
+  void pass_on(std::optional<Position> first_on_offer);
+  void stop_following();
+
   const Camera& camera() const { return camera_; }
   const TrackState& state() const { return state_; }
   const Hand& hand() const { return hand_; }
@@ -79,8 +84,11 @@ class CameraRelease {
   void name_with_frame(const InHand& item, GapReason reason, Group& group);
   uint64_t first_owed(const Progress& progress, const Hole& hole, const Window& window);
   void name_hole(const Progress& progress, const Hole& hole, Group& group);
+  void name_rest_of_run(const Progress& progress, const Hole& hole, Group& group);
+  void pass_unnamed(const Progress& progress, const Hole& hole);
   void name_hole_of_earlier_era(const Progress& progress, const Hole& hole, Group& group);
   void name_runs_before(RunId end, RunId after, GapReason reason, Group& group);
+  GapReason reason_for_run(RunId unseen, RunId reached) const;
   void note_any_new_agent(const Progress& progress, const Hole& hole, Group& group);
 
   bool next_frame_is_beyond(ClusterTime time) const;

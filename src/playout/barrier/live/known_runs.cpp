@@ -15,6 +15,7 @@ constexpr uint32_t kSecondsToTurnUp = kDefaultHistory / 1s;
 }  // namespace
 
 void KnownRuns::note_run(RunId run, bool owed) {
+  if (owed && run >= state_.progress.run && owed_ahead_.size() < kKeptRuns) owed_ahead_.insert(run);
   if (run > state_.progress.run) {
     const auto place = std::ranges::lower_bound(runs_ahead_, run);
     if (place != runs_ahead_.end() && *place == run) return;
@@ -22,6 +23,7 @@ void KnownRuns::note_run(RunId run, bool owed) {
     runs_ahead_.insert(place, run);
     return;
   }
+  if (owed && run != 0 && run == unnamed_rest_.run) owed_rest_ = std::exchange(unnamed_rest_, {});
   // A displaced agent can come back with runs that began while it was cut off.
   const std::vector<RunId>& runs = state_.runs;
   if (run == state_.progress.run || runs.empty() || std::ranges::binary_search(runs, run)) return;
@@ -30,6 +32,18 @@ void KnownRuns::note_run(RunId run, bool owed) {
   if (run < state_.forgotten_before || (run < runs.front() && !ours)) return;
   remember_run(run);
   state_.strays.push_back(run);
+}
+
+void KnownRuns::keep_debts_before(RunId next) {
+  while (!owed_ahead_.empty() && tenure_of(*owed_ahead_.begin()) < tenure_of(next)) {
+    const RunId run = owed_ahead_.extract(owed_ahead_.begin()).value();
+    if (run != 0 && run == unnamed_rest_.run) {
+      owed_rest_ = std::exchange(unnamed_rest_, {});
+    } else if (run > state_.progress.run && !std::ranges::binary_search(state_.runs, run)) {
+      remember_run(run);
+      state_.strays.push_back(run);
+    }
+  }
 }
 
 void KnownRuns::note_forgotten_runs() {

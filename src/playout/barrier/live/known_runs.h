@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "playout/output/cursor.h"
@@ -19,6 +20,13 @@ class KnownRuns {
   void remember_run(RunId run);
   bool was_released(RunId run) const;
   void note_released(RunId run);  // the last of its tenure, so none of that can turn up later
+  // By seq. Its source was displaced before the subscription began, but may yet send a backlog that reaches into it.
+  void note_unnamed_rest(Position from) { unnamed_rest_ = from; }
+  // The output passes to `next` before its subscription begins. Runs that stores have said reach into it are still
+  // named.
+  void keep_debts_before(RunId next);
+  void forget_debts() { owed_ahead_.clear(); }
+  std::optional<Position> take_owed_rest() { return std::exchange(owed_rest_, std::nullopt); }
   void note_unreleased_tenure();  // that the output has passed
   // Whether runs of such a tenure may still turn up. The caller answers for those.
   bool take_doubt() { return std::exchange(runs_may_turn_up_until_, 0) > seconds_in_touch_; }
@@ -38,6 +46,9 @@ class KnownRuns {
   TrackState& state_;                 // of which it changes `runs`, `strays` and `forgotten_before`
   std::vector<RunId> runs_ahead_;     // that some store holds entries of, in order
   std::vector<RunId> released_runs_;  // each is the last of its tenure; from the one that has been reached
+  std::set<RunId> owed_ahead_;
+  Position unnamed_rest_;
+  std::optional<Position> owed_rest_;
   uint32_t seconds_in_touch_ = 0;
   RunId next_forgetting_ = 0;
   uint32_t runs_may_turn_up_until_ = 0;  // by `seconds_in_touch_`

@@ -15,6 +15,12 @@ bool was_given(const EntryHeader& frame, const Progress& progress) {
   return frame.seq < progress.seq && frame.index < progress.broken_from;
 }
 
+// Two agents can give one exposure instants that are a whole window apart, but they nearly agree on its capture.
+ClusterTime first_exposure_in_bundle(const EntryHeader& entry) {
+  if (!entry.is_placed()) return entry.bundle_time;
+  return entry.capture - entry.rate.period() * static_cast<int64_t>(entry.seq - entry.bundle_first());
+}
+
 }  // namespace
 
 const InHand* LogWalk::next_entry(std::optional<Hole>& hole) const {
@@ -22,6 +28,13 @@ const InHand* LogWalk::next_entry(std::optional<Hole>& hole) const {
   if (at_ == hand_.size()) return nullptr;
   const EntryHeader& head = hand_[at_].entry.header;
   const Position start{head.run, head.bundle_first()};
+  if (const EntryHeader* first = successor_of(head)) {
+    const ClusterTime passed = hand_.time_before(first->position());
+    hole =
+        hole_at(*first, {first->run, first->bundle_first()}, first->bundle_time, std::max(first->bundle_time, passed));
+    if (head.run == progress_.run) hole->superseded_from = head.bundle_first();
+    return nullptr;
+  }
   if (start > progress_.next()) {
     // The end of a run has the instant of its last frame.
     ClusterTime reach = head.bundle_time + (head.kind == EntryKind::end ? head.rate.period() : 0ns);
@@ -48,6 +61,28 @@ const InHand* LogWalk::next_entry(std::optional<Hole>& hole) const {
                  head.bundle_time + head.bundle_size * head.rate.period());
   hole->not_yet_due = head.seq + 1;
   return nullptr;
+}
+
+// Another source's first keyframe, if it can be shown and this bundle reaches its exposure.
+const EntryHeader* LogWalk::successor_of(const EntryHeader& head) const {
+  if (tenure_of(hand_.back().entry.header.run) == tenure_of(head.run)) return nullptr;
+  if (head.kind == EntryKind::end || progress_.inside_bundle()) return nullptr;
+  const InHand& first = hand_[hand_.count_before({first_run_of(tenure_of(head.run) + 1), 0})];
+  const EntryHeader& keyframe = first.entry.header;
+  // An output that joins just after a change is too late for that keyframe, and still gets the old source's backlog.
+  if (progress_.run == 0)
+    return rules_.vouch_for(keyframe) &&
+                   keyframe.bundle_time <= head.bundle_time + head.bundle_size * head.rate.period()
+               ? &keyframe
+               : nullptr;
+  const bool can_be_shown = keyframe.key && keyframe.index == 0 && first.has_payload && !first.came_late &&
+                            keyframe.bundle_time > std::max(progress_.last_time, rules_.sealed) &&
+                            keyframe.era == head.era && rules_.vouch_for(keyframe);
+  const Duration period = head.rate.period();
+  const Duration to_last = (head.bundle_size - 1) * period;
+  const bool overlaps = first_exposure_in_bundle(head) + to_last + period / 2 > first_exposure_in_bundle(keyframe) ||
+                        head.bundle_time + to_last >= keyframe.bundle_time;
+  return can_be_shown && overlaps ? &keyframe : nullptr;
 }
 
 Hole LogWalk::hole_at(const EntryHeader& head, Position resume, ClusterTime due, ClusterTime reach) const {

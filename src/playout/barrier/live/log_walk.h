@@ -19,10 +19,11 @@ struct Hole {
   bool ends_run = false;
   bool of_orphans = false;
   bool vouched_for = true;
-  bool sent_late = false;             // that entry left its encoder after it was due
-  Duration doubt{};                   // how much later than `due` it may have been captured
-  bool followed = true;               // by an entry in hand; the rest of a bundle may just be on its way
-  uint64_t not_yet_due = UINT64_MAX;  // the first seq that is given up early, with the rest of its bundle
+  bool sent_late = false;                   // that entry left its encoder after it was due
+  Duration doubt{};                         // how much later than `due` it may have been captured
+  bool followed = true;                     // by an entry in hand; the rest of a bundle may just be on its way
+  uint64_t not_yet_due = UINT64_MAX;        // the first seq that is given up early, with the rest of its bundle
+  std::optional<uint64_t> superseded_from;  // the run before it goes on, but another source has these exposures
 };
 
 // Goes through the entries in hand in capture order, and knows at each what a decoder could make of it.
@@ -46,6 +47,7 @@ class LogWalk {
   void feed_decoder(const EntryHeader& header, size_t bundle_at, const Camera& camera, Group& group);
 
  private:
+  const EntryHeader* successor_of(const EntryHeader& head) const;
   Hole hole_at(const EntryHeader& head, Position resume, ClusterTime due, ClusterTime reach) const;
 
   const Hand& hand_;

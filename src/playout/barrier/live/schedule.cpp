@@ -105,7 +105,7 @@ bool Schedule::may_begin(Feed& feed, ClusterTime start, MachineTime now) {
     const ReaderLink& store = *holder.store;
     return store.silent(now) || store.extra_lag(now) + store.figures().queue < kAdvanceInterval;
   };
-  return feed.supply.heard_enough() && std::ranges::all_of(feed.supply.holders(), keeps_up);
+  return feed.supply.heard_enough() && std::ranges::all_of(feed.supply.witnesses(), keeps_up);
 }
 
 // An outage or a queue can outlast the join time. Cameras that would begin together then all begin later, at worst

@@ -30,6 +30,7 @@ constexpr double kNoise = 0.07;        // of a trial
 constexpr double kFirstStep = 0.25;    // a failed trial overfills the links only by this much
 constexpr double kStepGrowth = 3;
 constexpr double kCalmStepGrowth = 7;  // with no sign of a queue
+constexpr double kLeap = 1.8;          // in the trains' rate
 constexpr double kHopeless = 1.4;      // of what links carry: too much to wait and see whether they speed up
 constexpr double kPlenty = 1.3;        // of what all cameras need: the shortage is over
 constexpr double kMostPace = 1.7;      // of the same
@@ -41,6 +42,7 @@ constexpr Duration kMostPatience = 2min;
 
 using Cameras = std::span<const CameraBudget::Camera>;
 
+<<<<<<< HEAD
 double kept_rate(Cameras cameras) {
   double rate = 0;
   for (const CameraBudget::Camera& camera : cameras) rate += camera.shed ? 0 : camera.rate;
@@ -53,6 +55,8 @@ bool has_time_for_more_trials(const CameraBudget::Links& links, double share) {
   return links.behind + growth + kPromisedMargin < links.to_spare;
 }
 
+=======
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 void keep_what_fits(std::span<CameraBudget::Camera> cameras, double room) {
   double left = room;
   for (CameraBudget::Camera& camera : cameras) {
@@ -68,7 +72,7 @@ void keep_something(std::span<CameraBudget::Camera> cameras, double room) {
   for (CameraBudget::Camera& camera : cameras) camera.shed = false;
   keep_what_fits(cameras, room);
   const auto first = std::ranges::find_if(cameras, [](const auto& camera) { return camera.rate > 0; });
-  if (kept_rate(cameras) == 0 && first != cameras.end()) first->shed = false;
+  if (CameraBudget::kept_rate(cameras) == 0 && first != cameras.end()) first->shed = false;
 }
 
 }  // namespace
@@ -78,6 +82,12 @@ void CameraRate::note_frame(size_t bytes, FrameRate rate) {
   const double kept = std::max(1 - period / to_seconds(kRateMemory), 0.0);
   bytes_ = bytes_ * kept + static_cast<double>(bytes);
   seconds_ = seconds_ * kept + period;
+}
+
+double CameraBudget::kept_rate(Cameras cameras) {
+  double rate = 0;
+  for (const CameraBudget::Camera& camera : cameras) rate += camera.shed ? 0 : camera.rate;
+  return rate;
 }
 
 double CameraBudget::whole_rate(Cameras cameras) {
@@ -138,9 +148,15 @@ void CameraBudget::watch_for_shortage(std::span<Camera> cameras, const Links& li
   // A wire that others share will have more room once they have drained their backlogs.
   const bool lasting = trials_in_a_row_ >= kLastingTrials && kept_rate(cameras) > most_carried();
   const Duration too_long = lasting ? long_wait / 3 : long_wait;
+<<<<<<< HEAD
   if (links.behind <= (fits || gaining_ || speeding_up() || was_contended_ ? 2 * long_wait : too_long)) return;
   // Its share of such a wire varies, and a camera that it sheds there does not soon find the room to return.
   if (was_contended_ && has_time_for_more_trials(links, most_carried() / std::max(kept_rate(cameras), 1.0))) return;
+=======
+  const bool may_yet_fit = (speeding_up() && !(links.crowded && kept_rate(cameras) > kHopeless * most_carried())) ||
+                           (links.lossy && links.train_rate > kPlenty * kept_rate(cameras));
+  if (links.behind <= (fits || gaining_ || may_yet_fit || was_contended_ ? 2 * long_wait : too_long)) return;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   // Cameras are still leaving that node, and what has arrived says nothing of the room at the others.
   const bool only_one_node = links.contended && links.has_idle && links.behind <= 3 * long_wait;
   if (!only_one_node) shed(cameras, links, long_wait, now);
@@ -159,6 +175,14 @@ void CameraBudget::ride_out_shortage(std::span<Camera> cameras, const Links& lin
   if (follow_trial(links, now)) conclude_trial(cameras, links, long_wait, now);
   if (!is_short()) return;
   pads_ = (!draining || trials_in_a_row_ > 0) && (!links.crowded || links.contended);
+  // Bursts pass a shaper quickly all the time, so only a change in them is news.
+  const double before = std::max(std::exchange(train_rate_, links.train_rate), base_);
+  const bool is_calm = links.behind < kFull && !links.contended;
+  if (links.train_rate > kLeap * before && pace_ < kPlenty * whole_rate(cameras)) has_leapt_ = true;
+  if (is_calm && std::exchange(has_leapt_, false) && links.train_rate > kLeap * base_) {
+    step_ = links.train_rate / std::max(base_, 1.0) - 1;
+    return begin_trial(cameras, links, now);
+  }
   if (trial_) return;
   if (now >= next_trial_ || draining) return begin_trial(cameras, links, now);
   pace_ = std::max({base_, kept_rate(cameras) / kFits, 1.0}) / kPaceReached;

@@ -38,6 +38,7 @@ class CameraBudget {
     Duration behind{};    // the longest that a kept camera's frames wait there
     Duration to_spare{};  // the longest that all of them could wait
     Duration round_trip{};
+    double train_rate = 0;  // the best at which any has lately brought a burst
     size_t up = 0;
     bool interrupted = false;  // by an outage, or a pause of this output, so `arrived` says nothing of their size
     bool crowded = false;      // every one of them lags
@@ -52,6 +53,7 @@ class CameraBudget {
   // After their order has changed: the room that the cameras have now goes to those that come first.
   static void share_again(std::span<Camera> cameras);
 
+  static double kept_rate(std::span<const Camera> cameras);
   static double whole_rate(std::span<const Camera> cameras);
 
   void forget_relapses() { patient_until_ = MachineTime::min(); }
@@ -88,6 +90,8 @@ class CameraBudget {
   bool was_contended_ = false;  // since the links fell behind
   bool pads_ = false;
   double pace_ = 0;
+  double train_rate_ = 0;
+  bool has_leapt_ = false;
   double base_ = 0;  // what the links are thought to carry
   double step_ = 0;  // the share beyond that which the next trial offers them
   MachineTime next_trial_;

@@ -30,7 +30,7 @@ constexpr Duration kLongAgo = 24h;
 bool is_sole(const CameraFetcher::Holder& holder) { return holder.presence && holder.presence->sole; }
 
 bool is_heard(const CameraFetcher::Holder& holder, ClusterTime instant, MachineTime now) {
-  return holder.presence && holder.store->answered_until() >= instant && holder.store->extra_lag(now) <= kPromptLag;
+  return holder.presence && holder.store->answered_until() >= instant && holder.store->word_overdue(now) <= kPromptLag;
 }
 
 // One that has just restarted may have lost the frame, so its word counts for nothing.
@@ -40,6 +40,7 @@ bool lags(const CameraFetcher::Holder& holder, ClusterTime instant, MachineTime 
 
 // They probably wait in a queue, or behind a lost packet. Asking another store for them all would fill the link.
 bool frames_are_on_their_way(const ReaderLink& source, MachineTime now) {
+  if (source.output_is_tight && source.is_idle(now)) return false;
   const bool queued = source.figures().queue > 0ns || source.extra_lag(now) >= 2 * kPromptLag;
   return (queued && source.flowing(now)) || (source.far() && source.figures().lossy() && !source.silent(now));
 }
@@ -51,7 +52,7 @@ RangeSet part_before(const RangeSet& entries, Position end) {
 }
 
 // Any two stores that are as far apart as any may be the camera's holders.
-bool may_have_both_copies(const std::vector<CameraFetcher::Holder>& holders, const auto& is_picked) {
+bool may_have_both_copies(auto holders, const auto& is_picked) {
   Dispersal all;
   Dispersal picked;
   for (const CameraFetcher::Holder& holder : holders) {
@@ -61,9 +62,24 @@ bool may_have_both_copies(const std::vector<CameraFetcher::Holder>& holders, con
   return picked.widest() != Separation::none && picked.widest() == all.widest();
 }
 
-bool too_few(const std::vector<CameraFetcher::Holder>& holders, const auto& counts) {
-  const auto heard = static_cast<size_t>(std::ranges::count_if(holders, counts));
-  return heard == 0 || (heard < kCopies && holders.size() - heard >= kCopies);
+bool others_suffice(const CameraFetcher& supply, const auto& is_left_out) {
+  return !std::ranges::all_of(supply.holders(), is_left_out) && !may_have_both_copies(supply.witnesses(), is_left_out);
+}
+
+// The least that so many stores stay within that one of them must hold the camera.
+Duration least_that_suffices(const CameraFetcher& supply, const auto& figure_of) {
+  Duration least = kLongAgo;
+  for (const CameraFetcher::Holder& holder : supply.witnesses()) {
+    const Duration figure = figure_of(*holder.store);
+    const auto exceeds = [&](const CameraFetcher::Holder& other) { return figure_of(*other.store) > figure; };
+    if (figure < least && (is_sole(holder) || others_suffice(supply, exceeds))) least = figure;
+  }
+  return least;
+}
+
+bool too_few(const CameraFetcher& supply, const auto& counts) {
+  const auto heard = static_cast<size_t>(std::ranges::count_if(supply.witnesses(), counts));
+  return heard == 0 || (heard < kCopies && supply.store_count() - heard >= kCopies);
 }
 
 }  // namespace
@@ -71,6 +87,39 @@ bool too_few(const std::vector<CameraFetcher::Holder>& holders, const auto& coun
 CameraFetcher::Holder* CameraFetcher::holder_at(const ReaderLink* store) {
   const auto found = std::ranges::find(holders_, store, &Holder::store);
   return found == holders_.end() ? nullptr : &*found;
+}
+
+bool CameraFetcher::is_placed_at(const ReaderLink& store) const {
+  return std::ranges::any_of(holders_, [&](const Holder& holder) { return store.leads_to_node_of(holder.store); });
+}
+
+bool CameraFetcher::is_outdone(const Holder& holder) const {
+  if (holder.store->twin() == nullptr) return false;
+  const auto merit = [](const Holder& each) {
+    return std::tuple(each.presence.has_value(), each.store->answered_until(), -each.store->usual_wait(),
+                      each.store->network());
+  };
+  const auto twin = std::ranges::find(holders_, holder.store->twin(), &Holder::store);
+  return twin != holders_.end() && merit(*twin) > merit(holder);
+}
+
+// When all stores send, each does so once, and by the network that the source is not on.
+bool CameraFetcher::should_send(const Holder& holder) const {
+  const ReaderLink& store = *holder.store;
+  if (!everyone_sends_ || store.leads_to_node_of(source_)) return &store == source_;
+  return store.network() != source_->network() || store.twin() == nullptr || !store.twin()->up();
+}
+
+bool CameraFetcher::should_relay(const Holder& holder) const {
+  const auto is_it = [&](const ReaderLink* node) { return node->leads_to_node_of(holder.store); };
+  return holder.store->is_relay() || std::ranges::any_of(relaying_nodes_, is_it);
+}
+
+void CameraFetcher::tell_who_sends() {
+  for (Holder& holder : holders_) {
+    if (holder.subscribed && holder.sends != should_send(holder))
+      holder.store->send(ChooseSource{slot(), holder.sends = !holder.sends});
+  }
 }
 
 void CameraFetcher::place(const std::vector<ReaderLink*>& stores) {
@@ -90,8 +139,9 @@ void CameraFetcher::place(const std::vector<ReaderLink*>& stores) {
   if (holders_.empty()) received_.clear();
   if (source_ == nullptr && !holders_.empty()) choose_source(holders_.front().store);
   for (Holder& holder : holders_) {
-    if (!holder.subscribed) subscribe(holder);
+    if (!holder.subscribed || holder.relays != should_relay(holder)) subscribe(holder);
   }
+  tell_who_sends();
   merge_presence();
 }
 
@@ -102,26 +152,41 @@ void CameraFetcher::subscribe(Holder& holder) {
   // Between windows there is nothing to account for, so the store may skip ahead.
   const ClusterTime from = state.windows.front().from;
   const bool skip_ahead = state.progress.last_time < from;
+  holder.sends = should_send(holder);
+  holder.relays = should_relay(holder);
   holder.store->send(Subscribe{slot(), state.camera, state.progress.next(), from, skip_ahead && from_keyframe_,
-                               everyone_sends_ || holder.store == source_});
+                               holder.sends, holder.relays});
   holder.subscribed = true;
   holder.asked_before = holder.store->asked();
-  if (want_.shed) holder.store->send(want_);
+  if (want_.shed || want_.importance != 0) holder.store->send(Want{slot(), want_.shed, {}, want_.importance});
+}
+
+void CameraFetcher::start_again(bool from_keyframe) {
+  from_keyframe_ = from_keyframe;
+  received_.clear();
+  for (Holder& holder : holders_) subscribe(holder);
 }
 
 void CameraFetcher::want(bool shed, Position broken_from) {
   if (shed == want_.shed && broken_from == want_.broken_from) return;
-  want_ = {slot(), shed, broken_from};
+  want_.shed = shed;
+  want_.broken_from = broken_from;
+  send_want();
+}
+
+void CameraFetcher::tell_importance(int32_t importance) {
+  if (std::exchange(want_.importance, importance) != importance) send_want();
+}
+
+void CameraFetcher::send_want() {
+  want_.slot = slot();
   for (const Holder& holder : holders_) {
     if (holder.subscribed) holder.store->send(want_);
   }
 }
 
 void CameraFetcher::send_from_all(bool all) {
-  if (std::exchange(everyone_sends_, all) == all) return;
-  for (const Holder& holder : holders_) {
-    if (holder.subscribed && holder.store != source_) holder.store->send(ChooseSource{slot(), all});
-  }
+  if (std::exchange(everyone_sends_, all) != all) tell_who_sends();
 }
 
 bool CameraFetcher::another_has_room(const Holder& holder, MachineTime now) const {
@@ -139,12 +204,8 @@ void CameraFetcher::on_connection_change(ReaderLink& store) {
 }
 
 void CameraFetcher::choose_source(ReaderLink* store) {
-  for (const Holder& holder : holders_) {
-    if (!everyone_sends_ && holder.subscribed && (holder.store == store || holder.store == source_)) {
-      holder.store->send(ChooseSource{slot(), holder.store == store});
-    }
-  }
   source_ = store;
+  tell_who_sends();
   if (Holder* holder = holder_at(store)) holder->delivered_at = host_.now();
 }
 
@@ -238,7 +299,7 @@ UnlistedRuns CameraFetcher::merge_unlisted() const {
   UnlistedRuns merged;
   size_t answers = 0;
   size_t doubts = 0;
-  for (const Holder& holder : holders_) {
+  for (const Holder& holder : witnesses()) {
     if (!holder.presence) continue;
     const UnlistedRuns& unlisted = holder.presence->unlisted;
     ++answers;
@@ -284,7 +345,10 @@ MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, 
   const bool lacks_it = store.caught_up_to() > since;
   // A new subscription's backlog seems overdue, but its start can still be put off.
   const bool joining = track_.unannounced_start().has_value();
-  const bool yielding = store.output_is_short || joining;
+  const bool yielding = store.output_is_short || store.outputs_link_is_full || joining;
+  const auto may_be_sending_it = [&] { return !lacks_it && !store.is_idle(now) && !store.was_clear_after(since); };
+  if (store.output_is_tight && !yielding && may_be_sending_it() && !another_is_far_quicker(holder, now))
+    return std::max(end, now + kLeastGrace);
   const bool worth_a_copy = silent || (yielding ? lacks_it || another_is_far_quicker(holder, now)
                                                 : store.has_room(now) || another_has_room(holder, now));
   return worth_a_copy ? end : std::max(end, now + kFetchTimeout);
@@ -292,6 +356,7 @@ MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, 
 
 // In a shortage a frame waits wherever it is asked for, though an idle link shows no queue.
 bool CameraFetcher::another_is_far_quicker(const Holder& holder, MachineTime now) const {
+  if (holder.store->outputs_link_is_full) return false;
   const Position owed = holder.asked.empty() ? first_missing_ : holder.asked.ranges().front().start();
   return std::ranges::any_of(holders_, [&](const Holder& other) {
     return other.offered.contains(Range::of(owed)) && !other.store->silent(now) &&
@@ -318,10 +383,16 @@ std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, Machine
   }
 
   RangeSet wanted = on_offer_from(*first, limit);
+<<<<<<< HEAD
   // A hole behind the source's place is no reason to fetch what it has yet to send, which would then all come twice.
   // A far source may be only speeding up, and then a second link does help.
   if (!source_failed && source.subscribed && source_->flowing(now) && !source_->far())
     wanted = part_before(wanted, source.reached);
+=======
+  // What lies ahead of a source that has not failed is probably in its queue.
+  if (!source_failed && source_->figures().queue > 0ns && !source_->silent(now))
+    wanted.remove(Range{source.reached.run, source.reached.index, UINT64_MAX});
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   for (const Holder& holder : holders_) {
     if (!holder.asked.empty() && now < chance_ends(holder, holder.waiting_since, kFetchTimeout, needed_by, now)) {
       wanted.remove(holder.asked);
@@ -350,7 +421,9 @@ RangeSet CameraFetcher::on_offer_from(Position first, size_t limit) const {
 
 // From far away, finding that a source has stopped getting the camera, and turning elsewhere, can take too long.
 bool CameraFetcher::is_far_stand_in(const Holder& holder) const {
-  return holder.store->far() && std::ranges::find(home_stores_, holder.store) == home_stores_.end();
+  return holder.store->far() && std::ranges::none_of(home_stores_, [&](const ReaderLink* home) {
+           return home->leads_to_node_of(holder.store);
+         });
 }
 
 std::vector<CameraFetcher::Holder*> CameraFetcher::best_first(MachineTime now) {
@@ -358,8 +431,9 @@ std::vector<CameraFetcher::Holder*> CameraFetcher::best_first(MachineTime now) {
   holders.reserve(holders_.size());
   for (Holder& holder : holders_) holders.push_back(&holder);
   std::ranges::stable_sort(holders, {}, [&](const Holder* holder) {
-    return std::tuple(holder->store->silent(now), !holder->store->takes_another_camera(now), is_far_stand_in(*holder),
-                      std::max(holder->store->wait(now), kPromptLag), holder->store != source_, holder->store->load());
+    return std::tuple(holder->store->silent(now), holder->store->is_shaky(now), is_far_stand_in(*holder),
+                      std::max(holder->store->wait(now), kPromptLag), holder->store != source_,
+                      holder->store->network() == source_->network(), holder->store->load());
   });
   return holders;
 }
@@ -400,41 +474,41 @@ void CameraFetcher::replace_source(const Holder& holder, MachineTime now) {
 bool CameraFetcher::could_take_over(const Holder& holder, MachineTime now) const {
   const auto source = std::ranges::find(holders_, source_, &Holder::store);
   if (everyone_sends_ || holder.store == source_ || (holder.store == shunned_ && now < shunned_until_)) return false;
-  return holder.subscribed && !holder.store->draining() && !is_far_stand_in(holder) &&
-         holder.store->takes_another_camera(now) && no_slower_than_source(holder, now) &&
-         holder.reached >= source->reached;
+  return holder.subscribed && !holder.store->is_shaky(now) && !holder.store->draining() && !is_far_stand_in(holder) &&
+         no_slower_than_source(holder, now) && holder.reached >= source->reached;
 }
 
 bool CameraFetcher::blind(MachineTime now) const {
-  return too_few(holders_, [&](const Holder& holder) { return holder.presence && holder.store->lag(now) < kBlindLag; });
+  return too_few(*this, [&](const Holder& holder) { return holder.presence && holder.store->lag(now) < kBlindLag; });
 }
 
 bool CameraFetcher::blind_to(ClusterTime instant) const {
   const auto heard = [&](const Holder& holder) { return holder.presence && !holder.store->out_of_touch_at(instant); };
   // Its agent's sole store has every new frame, whatever else is silent.
   const auto suffices = [&](const Holder& holder) { return is_sole(holder) && heard(holder); };
-  return too_few(holders_, heard) && std::ranges::none_of(holders_, suffices);
+  return too_few(*this, heard) && std::ranges::none_of(holders_, suffices);
 }
 
 bool CameraFetcher::sole_store_keeps_up(ClusterTime instant, MachineTime now) const {
-  const auto sole = std::ranges::find_if(holders_, is_sole);
-  return sole != holders_.end() && !lags(*sole, instant, now);
+  auto stores = witnesses();
+  const auto sole = std::ranges::find_if(stores, is_sole);
+  return sole != stores.end() && !lags(*sole, instant, now);
 }
 
 bool CameraFetcher::unheard_at(ClusterTime instant, MachineTime now, bool view_is_current) const {
   const auto is_lagging = [&](const Holder& each) { return lags(each, instant, now); };
   const bool enough_lag =
-      view_is_current ? may_have_both_copies(holders_, is_lagging) : std::ranges::any_of(holders_, is_lagging);
+      view_is_current ? may_have_both_copies(witnesses(), is_lagging) : std::ranges::any_of(witnesses(), is_lagging);
   return (enough_lag || std::ranges::all_of(holders_, is_lagging)) && !sole_store_keeps_up(instant, now);
 }
 
 bool CameraFetcher::seems_cut_off(ClusterTime instant, MachineTime now) const {
   const auto is_behind = [&](const Holder& holder) {
     return holder.presence &&
-           (holder.store->answered_until() < instant || holder.store->extra_lag(now) > kPromisedMargin);
+           (holder.store->answered_until() < instant || holder.store->word_overdue(now) > kPromisedMargin);
   };
   const auto keeps_up = [&](const Holder& holder) { return holder.presence && !is_behind(holder); };
-  return std::ranges::none_of(holders_, keeps_up) || may_have_both_copies(holders_, is_behind);
+  return std::ranges::none_of(holders_, keeps_up) || may_have_both_copies(witnesses(), is_behind);
 }
 
 ClusterTime CameraFetcher::horizon() const {
@@ -445,7 +519,24 @@ ClusterTime CameraFetcher::horizon() const {
 
 bool CameraFetcher::heard_enough() const {
   const auto is_unheard = [](const Holder& holder) { return !holder.presence || holder.store->answered() == 0; };
-  return !std::ranges::all_of(holders_, is_unheard) && !may_have_both_copies(holders_, is_unheard);
+  return others_suffice(*this, is_unheard);
+}
+
+bool CameraFetcher::knows_presence() const {
+  return others_suffice(*this, [](const Holder& holder) { return !holder.presence; }) ||
+         std::ranges::any_of(holders_, is_sole);
+}
+
+RelayLag CameraFetcher::lag(MachineTime now) const {
+  const auto unheard_for = [&](const ReaderLink& store) { return kPromisedMargin + (now - store.changed_at()); };
+  return {least_that_suffices(*this,
+                              [&](const ReaderLink& store) {
+                                return std::max(store.wait(now), store.up() ? 0ns : unheard_for(store)) +
+                                       store.upstream().wait;
+                              }),
+          least_that_suffices(*this, [&](const ReaderLink& store) {
+            return std::max(store.word_overdue(now), store.up() ? 0ns : unheard_for(store));
+          })};
 }
 
 }  // namespace framealign

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <ranges>
 #include <vector>
 
 #include "playout/barrier/live/camera_release.h"
@@ -10,6 +11,7 @@ namespace framealign {
 
 // Gets one camera's entries to its track. One store is the source and sends them; the others only say what they have,
 // and whatever the source does not bring in time is fetched there. That covers dead, paused and slow stores alike.
+// With two networks each store is a holder twice, once by each, so the same rule covers a network's failure.
 class CameraFetcher {
  public:
   struct Holder {
@@ -17,6 +19,8 @@ class CameraFetcher {
     std::optional<Presence> presence;  // once it has confirmed the subscription
     std::optional<MachineTime> listening_since;
     bool subscribed = false;
+    bool relays = false;
+    bool sends = false;         // as it was last told
     uint64_t asked_before = 0;  // the link's last credit before the subscription
     Position reached;           // it has delivered or noticed up to here
     RangeSet offered;
@@ -32,6 +36,8 @@ class CameraFetcher {
   void place(const std::vector<ReaderLink*>& stores);
   // The stores that hold the camera whenever they are up. Any other stops getting it when they return.
   void note_home_stores(std::vector<const ReaderLink*> stores) { home_stores_ = std::move(stores); }
+  void note_relaying_nodes(std::vector<const ReaderLink*> stores) { relaying_nodes_ = std::move(stores); }
+  void start_again(bool from_keyframe);  // from where the track now is, as if nothing had come
   void on_connection_change(ReaderLink& store);
 
   bool on_delivered(const ReaderLink& store, Position position);  // whether it is news
@@ -49,11 +55,18 @@ class CameraFetcher {
   void choose_source(ReaderLink* store);
   std::optional<Position> first_on_offer();
   void want(bool shed, Position broken_from);
+  void tell_importance(int32_t importance);
   void send_from_all(bool all);
   bool awaits_keyframe() const { return want_.broken_from != Position{}; }
   bool shed() const { return want_.shed; }
 
   const std::vector<Holder>& holders() const { return holders_; }
+  // One holder for each store: of twins, the one that has answered more lately.
+  auto witnesses() const {
+    return holders_ | std::views::filter([this](const Holder& holder) { return !is_outdone(holder); });
+  }
+  size_t store_count() const { return static_cast<size_t>(std::ranges::distance(witnesses())); }
+  bool is_placed_at(const ReaderLink& store) const;  // or at its twin
   ReaderLink* source() const { return source_; }
   AgentState agent() const { return agent_; }
   const UnlistedRuns& unlisted_runs() const { return unlisted_; }
@@ -69,11 +82,18 @@ class CameraFetcher {
   bool seems_cut_off(ClusterTime instant, MachineTime now) const;
   // So many stores lag that both its holders may. Unless the view is current, one may be a member that it lacks.
   bool unheard_at(ClusterTime instant, MachineTime now, bool view_is_current = true) const;
-  bool heard_enough() const;  // so many stores have answered that one of them must hold the camera
+  bool heard_enough() const;            // so many stores have answered that one of them must hold the camera
+  bool knows_presence() const;          // likewise, but only the subscription
+  RelayLag lag(MachineTime now) const;  // of the promptest stores of which that is so
 
  private:
   Holder* holder_at(const ReaderLink* store);
+  bool is_outdone(const Holder& holder) const;
+  bool should_relay(const Holder& holder) const;
+  bool should_send(const Holder& holder) const;
+  void tell_who_sends();
   void subscribe(Holder& holder);
+  void send_want();
   bool speaks_of_latest_tenure(const Presence& presence) const;
   void merge_presence();
   UnlistedRuns merge_unlisted() const;
@@ -97,6 +117,7 @@ class CameraFetcher {
   bool from_keyframe_;
   std::vector<Holder> holders_;
   std::vector<const ReaderLink*> home_stores_;
+  std::vector<const ReaderLink*> relaying_nodes_;
   ReaderLink* source_ = nullptr;
   Want want_;
   RangeSet received_;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/core/pacing_ceiling.h"
+#include "cluster/links/full_link.h"
 
 namespace framealign {
 namespace {
@@ -12,9 +12,9 @@ constexpr Duration kRetransmitTimeout = 200ms;
 constexpr Duration kOrdinaryEncoder = 200ms;  // of the delay, what a frame has spent before it reaches a store
 constexpr double kBadLuck = 1e-4;             // that some packet has, every few seconds
 constexpr Duration kLossMemory = 30s;
-constexpr Duration kSettlingTime = 2s;     // of calm links, before they are given more
-constexpr Duration kRampTime = 3s;         // so that a link that is too small is only a little overfilled
-constexpr double kLossOfAFullLink = 0.05;  // beyond the path's own
+constexpr Duration kSettlingTime = 2s;      // of calm links, before they are given more
+constexpr Duration kRampTime = 3s;          // so that a link that is too small is only a little overfilled
+constexpr double kLossFromDoubling = 0.05;  // beyond the path's own
 constexpr Duration kShortageMemory = 5min;
 constexpr Duration kTimeToDrain = 600ms;
 
@@ -30,7 +30,7 @@ bool fails_over_too_slowly(const ReaderLink& link, Duration delay) {
 
 }  // namespace
 
-void Doubling::review(Host& host, Feeds& feeds, Duration delay, Duration long_queue, MachineTime now) {
+void Doubling::review(Host& host, Feeds& feeds, Duration delay, Duration long_queue, bool is_tight, MachineTime now) {
   size_t sending = 0;
   size_t slow = 0;
   size_t troubled = 0;
@@ -45,9 +45,9 @@ void Doubling::review(Host& host, Feeds& feeds, Duration delay, Duration long_qu
   if (2 * slow > sending) needed_until_ = now + (on() ? kLossMemory : 0s);
   loss /= static_cast<double>(std::max<size_t>(sending, 1));
   const bool sheds = std::ranges::any_of(feeds.active(), [](const Feed* feed) { return feed->supply.shed(); });
-  const bool full = sheds || loss > PacingCeiling::kLossOfAFullLink || (on() ? troubled > 0 : 2 * troubled > sending) ||
-                    (on() && loss > paths_loss_ + kLossOfAFullLink);
-  if (full) may_begin_at_ = std::max(may_begin_at_, now + (on() ? kShortageMemory : kSettlingTime));
+  const bool full = is_tight || sheds || loss > kLossOfAFullLink || (on() ? troubled > 0 : 2 * troubled > sending) ||
+                    (on() && loss > paths_loss_ + kLossFromDoubling);
+  if (full) may_begin_at_ = std::max(may_begin_at_, now + (on() && !is_tight ? kShortageMemory : kSettlingTime));
   if (now > needed_until_) may_begin_at_ = std::max(may_begin_at_, now + kSettlingTime);
 
   const double share = std::clamp(to_seconds(now - std::min(now, may_begin_at_)) / to_seconds(kRampTime), 0.0, 1.0);

@@ -8,7 +8,7 @@ namespace framealign {
 // It is the first thing to go if the links are too small.
 class Doubling {
  public:
-  void review(Host& host, Feeds& feeds, Duration delay, Duration long_queue, MachineTime now);
+  void review(Host& host, Feeds& feeds, Duration delay, Duration long_queue, bool is_tight, MachineTime now);
   bool on() const { return share_ > 0; }
   bool lately(MachineTime now) const;  // so the links' queues may be its doing
 

@@ -11,30 +11,56 @@ namespace {
 
 constexpr Duration kWideTime = 10s;
 constexpr Duration kLiveSilence = 400ms;  // beyond a few frames' time
-constexpr Duration kAmpleTime = 600ms;    // for two retransmission timeouts, or to spread a burst of keyframes
 constexpr int kFramesOfSilence = 4;
+constexpr size_t kFetchLimit = 4096;
 constexpr Duration kTimeToLookElsewhere = kPromisedMargin + 3 * kAdvanceInterval;  // credits can be that far apart
 // A store that new members push down a camera's ranking still holds frames that are not yet due.
 constexpr Duration kOldHolderTime = 3s;
 
+// One that is down beside a twin that is up is left out, so a machine with one network behaves as if there were one.
+std::vector<ReaderLink*> with_twins(const std::vector<ReaderLink*>& stores, Network preferred, MachineTime now) {
+  std::vector<ReaderLink*> links;
+  for (ReaderLink* one : stores) {
+    ReaderLink* other = one->twin();
+    const auto merit = [&](const ReaderLink* link) {
+      return std::tuple(link->up(), !link->is_shaky(now), link->network() == preferred);
+    };
+    if (other != nullptr && merit(other) > merit(one)) std::swap(one, other);
+    links.push_back(one);
+    if (other != nullptr && other->up()) links.push_back(other);
+  }
+  return links;
+}
+
+Member relay_at(const Address& address) { return {.name = "relay " + address.text(), .address = address}; }
+
 }  // namespace
 
-Feeds::Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rules, const OutputOptions& options,
+Feeds::Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rules, FeedOptions options,
              Observer& observer)
     : host_(host),
       hello_(std::move(hello)),
       view_(view),
       rules_(rules),
-      both_holders_(options.both_holders),
-      decode_rough_(options.decode_rough),
+      options_(std::move(options)),
       observer_(observer),
-      sets_(view,
-            [this, listener = static_cast<ReaderLink::Observer*>(this)](const Address& address) {
-              return std::make_unique<ReaderLink>(host_, address, hello_, *listener);
-            }),
+      links_([this, listener = static_cast<ReaderLink::Observer*>(this),
+              budget = std::make_shared<lane::WireBudget>(lane::WireBudget{.feeds_one_output = true})](
+                 const Address& address) {
+        return std::make_unique<ReaderLink>(host_, address, hello_, *listener, budget);
+      }),
       search_timer_(host.make_timer([this] { pursue_searches(); })) {
   hello_.purpose = Purpose::read;
-  sets_.first().connect_early(options.nodes);
+  if (links_to_relays().empty()) links_.connect_early(options_.nodes);
+}
+
+std::vector<ReaderLink*> Feeds::links_to_relays() {
+  std::vector<ReaderLink*> relays;
+  for (const Address& address : options_.relays) {
+    relays.push_back(&links_.to(relay_at(address)));
+    relays.back()->expect(Welcome::kRelay);
+  }
+  return relays;
 }
 
 Feed* Feeds::find(const std::string& camera) {
@@ -44,7 +70,7 @@ Feed* Feeds::find(const std::string& camera) {
 
 Feed& Feeds::add(TrackState state) {
   Feed& feed =
-      feeds_.emplace_back(host_, std::move(state), static_cast<uint32_t>(feeds_.size()), rules_, both_holders_);
+      feeds_.emplace_back(host_, std::move(state), static_cast<uint32_t>(feeds_.size()), rules_, options_.both_holders);
   feed.added_at = host_.now();
   by_name_[feed.track.camera().name] = &feed;
   return feed;
@@ -63,74 +89,110 @@ void Feeds::retire_finished() {
   std::erase_if(active_, [](Feed* feed) {
     if (!feed->track.owes_nothing()) return false;
     feed->supply.place({});
-    if (ConnectionSets::ConnectionSet* lane = std::exchange(feed->lane, nullptr)) --lane->cameras;
     return true;
   });
 }
 
 bool Feeds::still_needed(const Feed& feed, const ReaderLink& store) const {
-  const std::vector<CameraFetcher::Holder>& holders = feed.supply.holders();
-  return &store == feed.supply.source() ||
-         (keep_holders_until_ && std::ranges::find(holders, &store, &CameraFetcher::Holder::store) != holders.end());
+  return store.leads_to_node_of(feed.supply.source()) || (keep_holders_until_ && feed.supply.is_placed_at(store));
 }
 
-// Each output adds just one of a hot camera's mirrors to its usual stores.
-const Member* Feeds::mirror_for(const Feed& feed) const {
-  const std::string& camera = feed.track.camera().name;
-  const std::vector<const Member*> mirrors = mirrors_for(view_, camera, feed.spread);
-  const auto unusual = mirrors | std::views::drop(kCandidates - kCopies);
+// Of those that relay a hot camera, each output adds just one to its usual stores.
+std::vector<const Member*> Feeds::nodes_to_relay(const Feed& feed) const {
+  constexpr size_t kUsual = kCandidates - kCopies;
+  std::vector<const Member*> nodes =
+      relays_for(view_, feed.track.camera().name, options_.own_node.empty() ? feed.spread : 0);
+  if (nodes.size() <= kUsual) return nodes;
   const auto draw = [&](const Member* member) { return hash_of(bytes_of(member->name), hello_.instance); };
-  return unusual.empty() ? nullptr : std::ranges::max(unusual, {}, draw);
+  nodes[kUsual] = std::ranges::max(nodes | std::views::drop(kUsual), {}, draw);
+  nodes.resize(kUsual + 1);
+  return nodes;
 }
 
 // An output that has just started saw nobody join, but the stores say how long they have listened.
 size_t Feeds::newcomers_for(const Feed& feed) const {
   const MachineTime lately = host_.now() - kOldHolderTime;
   const auto is_new = [&](const CameraFetcher::Holder& holder) { return holder.listening_since > lately; };
-  const auto new_holders = static_cast<size_t>(std::ranges::count_if(feed.supply.holders(), is_new));
+  const auto new_holders = static_cast<size_t>(std::ranges::count_if(feed.supply.witnesses(), is_new));
   return std::min(std::max(newcomers_, new_holders), kCandidates);
 }
 
 void Feeds::place(Feed& feed) {
-  if (view_.members.empty()) return;
-  if (feed.lane == nullptr) {
-    feed.lane = &sets_.with_room();
-    ++feed.lane->cameras;
-  }
+  if (view_.members.empty() && !goes_through_relays_) return feed.supply.place({});
+  if (goes_through_relays_) return place_at_relays(feed);
   const std::string& camera = feed.track.camera().name;
   const std::vector<const Member*> ranked = rank_members(view_, camera);
   const size_t wanted = feed.wide_until ? ranked.size() : candidates_for(view_, camera).size() + newcomers_for(feed);
-  const Member* mirror = mirror_for(feed);
+  const std::vector<const Member*> to_relay = nodes_to_relay(feed);
+  std::vector<const ReaderLink*> relaying;
   std::vector<ReaderLink*> stores;
   std::vector<const ReaderLink*> home_stores;
   std::vector<std::pair<uint64_t, size_t>> usual_holders;  // the turn of each, and its place in `stores`
   for (size_t rank = 0; rank < ranked.size(); ++rank) {
     const Member& member = *ranked[rank];
-    const ReaderLink* known = feed.lane->find(member.name);
-    if (rank >= wanted && &member != mirror && (known == nullptr || !still_needed(feed, *known))) continue;
+    const ReaderLink* known = links_.find(member.name);
+    const bool relays = std::ranges::count(to_relay, &member) > 0;
+    if (member.name == options_.own_node) continue;
+    if (rank >= wanted && !relays && (known == nullptr || !still_needed(feed, *known))) continue;
     if (member.state == MemberState::up && usual_holders.size() < kCopies) {
       // Outputs take turns between a camera's two holders, so a popular camera does not fill one node's link.
       const uint64_t turn = (hash_of(bytes_of(camera), hello_.instance) + usual_holders.size()) % kCopies;
       const bool is_lossy = known != nullptr && known->figures().lossy();
       usual_holders.emplace_back(turn + (is_lossy ? kCopies : 0), stores.size());
     }
-    stores.push_back(&feed.lane->to(member));
-    if (rank < kCopies || &member == mirror) home_stores.push_back(stores.back());
+    stores.push_back(&links_.to(member));
+    if (rank < kCopies || relays) home_stores.push_back(stores.back());
+    if (relays) relaying.push_back(stores.back());
   }
   if (!usual_holders.empty()) std::swap(stores.front(), stores[std::ranges::min(usual_holders).second]);
   feed.supply.note_home_stores(std::move(home_stores));
-  feed.supply.place(stores);
+  feed.supply.note_relaying_nodes(std::move(relaying));
+  const uint64_t draw = hash_of(bytes_of(camera), hello_.instance) / kCopies;
+  feed.supply.place(with_twins(stores, static_cast<Network>(draw % kMostNetworks), host_.now()));
+}
+
+void Feeds::place_at_relays(Feed& feed) {
+  const std::string& camera = feed.track.camera().name;
+  std::vector<ReaderLink*> relays = links_to_relays();
+  std::swap(relays.front(), relays[hash_of(bytes_of(camera), hello_.instance) % relays.size()]);
+  std::ranges::stable_partition(relays, [](const ReaderLink* relay) { return relay->problem().empty(); });
+  feed.supply.note_home_stores({relays.begin(), relays.end()});
+  feed.supply.place(relays);
+  if (!options_.has_partner) return;
+  for (const Member* member : candidates_for(view_, camera)) links_.to(*member);
+}
+
+void Feeds::go_through_relays(bool through) {
+  invariant(!options_.relays.empty());
+  goes_through_relays_ = through;
+  for (Feed* feed : active_) place(*feed);
+}
+
+std::optional<MachineTime> Feeds::fetch_missing(MachineTime now,
+                                                const std::function<MachineTime(ClusterTime)>& needed_by) {
+  std::optional<MachineTime> soonest;
+  for (Feed* feed : active_) {
+    const auto missing = feed->supply.first_on_offer();
+    if (!missing) continue;
+    const auto again =
+        feed->supply.fetch_missing(now, needed_by(feed->track.hand().time_before(*missing)), kFetchLimit);
+    if (again && *again < soonest.value_or(now + kAdvanceInterval)) soonest = again;
+  }
+  return soonest;
 }
 
 void Feeds::connect_ahead(const Feed& feed) {
-  for (const Member* member : candidates_for(view_, feed.track.camera().name)) sets_.first().to(*member);
+  if (goes_through_relays_) return;
+  for (const Member* member : candidates_for(view_, feed.track.camera().name)) links_.to(*member);
 }
 
 void Feeds::on_view() {
-  const size_t before = sets_.first().members().size();
-  if (!sets_.follow_view()) return;
-  if (before > 0 && view_.members.size() > before) {
-    newcomers_ = std::min(newcomers_ + view_.members.size() - before, kCandidates);
+  const size_t before = links_.members().size();
+  stores_.members = view_.members;
+  for (const Address& address : options_.relays) stores_.members.push_back(relay_at(address));
+  if (!links_.follow(stores_)) return;
+  if (before > 0 && stores_.members.size() > before) {
+    newcomers_ = std::min(newcomers_ + stores_.members.size() - before, kCandidates);
   }
   keep_holders_until_ = host_.now() + kOldHolderTime;
   for (Feed* feed : active_) place(*feed);
@@ -177,13 +239,14 @@ bool Feeds::may_be_elsewhere(const Feed& feed, ClusterTime falling_due, MachineT
 
 void Feeds::advance(const Advance& credit, MachineTime now) {
   for (Feed* feed : active_) {
-    if (may_be_elsewhere(*feed, credit.since, now)) widen(*feed, now);
+    feed->supply.tell_importance(goes_through_relays_ && options_.has_partner ? Want::kNoOpinion : feed->importance);
+    if (!goes_through_relays_ && may_be_elsewhere(*feed, credit.since, now)) widen(*feed, now);
   }
-  for (const auto& store : sets_.links()) store->advance(credit, now);
+  for (const auto& store : links()) store->advance(credit, now);
 }
 
 void Feeds::maintain_links(MachineTime now) {
-  sets_.maintain(now);
+  links_.maintain(now);
   for (Feed* feed : active_) {
     if (std::exchange(feed->spread, feed->supply.spread()) != feed->supply.spread()) place(*feed);
     feed->balance.review(feed->supply, host_, now);
@@ -203,14 +266,19 @@ void Feeds::pursue_searches() {
   if (!finder_.busy()) return;
   std::vector<NodeLink*> stores;
   stores.reserve(view_.members.size());
-  for (const Member& member : view_.members) stores.push_back(&sets_.first().to(member));
+  for (const Member& member : view_.members) stores.push_back(&links_.to(member));
   finder_.maintain(stores, host_.now());
 }
 
 void Feeds::on_connection_change(ReaderLink& store) {
   for (Feed* feed : active_) feed->supply.on_connection_change(store);
+  if (store.twin() != nullptr) {
+    for (Feed* feed : active_) {
+      if (feed->supply.is_placed_at(store)) place(*feed);
+    }
+  }
   if (store.up()) observer_.on_store_up(store);
-  observer_.on_notices();
+  observer_.on_notices({});
 }
 
 Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& payload) {
@@ -218,24 +286,27 @@ Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& 
   if (delivery.slot >= feeds_.size() || !entry.header.well_formed() || (delivery.with_payload && !entry.intact())) {
     return failure("it sent a damaged frame");
   }
+  observer_.on_delivery(delivery, entry.payload);
   Feed& feed = feeds_[delivery.slot];
   feed.track.blame().note_arrival(entry.header, delivery.age);
   const auto left_out = delivery.with_payload ? std::nullopt : std::optional(delivery.left_out);
   if (left_out == LeftOut::too_late && entry.header.instant > std::max(rules_.sealed, store.useful_from())) {
+    own_links_.note_no_time_for_frame(store, delivery.payload_bytes);
     feed.supply.on_withheld(store, entry.header.position());
     // Without its header, the rest of its bundle could not be released.
     if (entry.header.bundle_size > 1) feed.track.accept(std::move(entry), left_out);
     return {};
   }
+  own_links_.note_frame(store, entry.payload.size());
   if (!feed.supply.on_delivered(store, entry.header.position())) return {};
-  if (decode_rough_) place_if_rough(entry.header, view_);
+  if (options_.decode_rough) place_if_rough(entry.header, view_);
   feed.balance.note_delivered(entry.payload.size());
   const bool could_be_live = std::chrono::microseconds(entry.header.age_us) < kMaxLiveAge;
   feed.rate.note_frame(left_out && could_be_live ? delivery.payload_bytes : entry.payload.size(), entry.header.rate);
+  feed.comes_shed = left_out == LeftOut::shed;
   feed.age.observe(entry.header);
   feed.to_spare = rules_.due_at_age - std::chrono::microseconds(entry.header.age_us);
-  feed.in_a_hurry = store.useful_from() != ClusterTime{} && feed.to_spare > 0ns && feed.to_spare < kAmpleTime;
-  store.in_a_hurry |= feed.in_a_hurry;
+  feed.in_a_hurry = store.useful_from() != ClusterTime{} && feed.to_spare > 0ns && feed.to_spare < Feed::kAmpleTime;
   observer_.on_entry(entry);
   feed.track.accept(std::move(entry), left_out);
   return {};
@@ -248,6 +319,7 @@ Result<> Feeds::on_received(ReaderLink& store, const Notices& notices, Bytes& /*
     }
   }
   const MachineTime now = host_.now();
+  own_links_.note_notices(store);
   for (const auto& [slot, range] : notices.gone) {
     CameraRelease& track = feeds_[slot].track;
     feeds_[slot].supply.on_gone(store, range);
@@ -257,7 +329,10 @@ Result<> Feeds::on_received(ReaderLink& store, const Notices& notices, Bytes& /*
   for (const auto& [slot, range] : notices.held) feeds_[slot].supply.on_held(store, range, now);
   for (const auto& [slot, range] : notices.dropped) feeds_[slot].track.blame().note_dropped(range);
   for (const auto& [slot, range] : notices.in_time) feeds_[slot].track.blame().note_in_time(range);
-  observer_.on_notices();
+  for (const auto& [slot, range] : notices.shed) {
+    if (slot < feeds_.size()) feeds_[slot].track.blame().note_shed(range);
+  }
+  observer_.on_notices(notices);
   return {};
 }
 
@@ -279,6 +354,7 @@ Result<> Feeds::on_received(ReaderLink& store, const Presence& presence, Bytes& 
     keep_holders_until_ = host_.now() + kOldHolderTime;
     place(feed);
   }
+  observer_.on_presence(feed);
   return {};
 }
 
@@ -293,10 +369,15 @@ std::string Feeds::problem() const {
       return fmt::format("this key may not watch the camera \"{}\"", feed->track.camera().name);
     }
   }
+  return problem_of_links();
+}
+
+std::string Feeds::problem_of_links() const {
   std::string problem;
-  for (const auto& [name, store] : sets_.first()) {
+  for (const auto& [name, store] : links_) {
+    if (store->is_relay() != goes_through_relays_) continue;
     if (store->up()) return {};
-    if (problem.empty() && !sets_.first().departed(name)) problem = store->problem();
+    if (problem.empty() && !links_.departed(name)) problem = store->problem();
   }
   return problem;
 }

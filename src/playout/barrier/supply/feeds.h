@@ -2,13 +2,15 @@
 
 #include <deque>
 #include <map>
+#include <ranges>
 #include <string>
 
+#include "cluster/links/member_links.h"
 #include "playout/barrier/live/auto_delay.h"
 #include "playout/barrier/supply/camera_budget.h"
 #include "playout/barrier/supply/camera_fetcher.h"
-#include "playout/barrier/supply/connection_sets.h"
 #include "playout/barrier/supply/load_balance.h"
+#include "playout/barrier/supply/own_links.h"
 #include "playout/output/frame_finder.h"
 #include "playout/output/output.h"
 
@@ -16,12 +18,13 @@ namespace framealign {
 
 // All that an output keeps for one camera.
 struct Feed {
+  static constexpr Duration kAmpleTime = 600ms;  // to spread a burst of keyframes
+
   Feed(Host& host, TrackState state, uint32_t number, const ReleaseRules& rules, bool both_holders)
       : track(std::move(state), number, rules), supply(host, track, both_holders, rules.instant_picture) {}
 
   CameraRelease track;
   CameraFetcher supply;
-  ConnectionSets::ConnectionSet* lane = nullptr;  // while it is placed
   LoadBalance balance;
   CameraRate rate;
   MachineTime added_at;
@@ -30,6 +33,8 @@ struct Feed {
   MachineTime last_delivery = MachineTime::min();
   uint64_t deliveries_then = 0;
   int importance = 0;
+  std::optional<ClusterTime> wanted_from;  // at a relay: by the first of its present readers
+  bool comes_shed = false;                 // its latest frame did
   SteadyAge age;
   Duration to_spare{};                    // of its latest frame, as that left the encoder
   bool in_a_hurry = false;                // its frames leave the encoder soon before they are due
@@ -38,18 +43,28 @@ struct Feed {
   uint64_t spread = 0;  // as of its last placing
 };
 
+struct FeedOptions {
+  std::vector<Address> nodes;
+  std::vector<Address> relays;  // to pull from in their place
+  bool has_partner = false;     // that is the one relay, and the nodes must be ready to take its place
+  bool both_holders = false;
+  bool decode_rough = false;
+  std::string own_node;  // if it pulls a hot camera for a node
+};
+
 // An output's cameras, and its links to the stores that hold them.
 class Feeds : private ReaderLink::Observer {
  public:
   struct Observer {
     virtual ~Observer() = default;
-    virtual void on_entry(const Entry& entry) = 0;  // just before the track takes it
-    virtual void on_notices() = 0;
+    virtual void on_delivery(const Delivery& /*delivery*/, const Bytes& /*payload*/) {}  // even one that is no use
+    virtual void on_entry(const Entry& entry) = 0;        // just before the track takes it
+    virtual void on_notices(const Notices& notices) = 0;  // which are empty when a link has come or gone
+    virtual void on_presence(const Feed& /*feed*/) {}
     virtual void on_store_up(ReaderLink& store) = 0;
   };
 
-  Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rules, const OutputOptions& options,
-        Observer& observer);
+  Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rules, FeedOptions options, Observer& observer);
 
   Feed* find(const std::string& camera);
   Feed& add(TrackState state);
@@ -62,15 +77,23 @@ class Feeds : private ReaderLink::Observer {
   void on_view();
   void connect_ahead(const Feed& feed);  // of its subscription, which waits for the clock
   void widen(Feed& feed, MachineTime now);
-  bool at_every_member(const Feed& feed) const { return feed.supply.holders().size() >= view_.members.size(); }
+  bool at_every_member(const Feed& feed) const {
+    return goes_through_relays_ || feed.supply.store_count() >= view_.members.size();
+  }
+  bool goes_through_relays() const { return goes_through_relays_; }
+  void go_through_relays(bool through);
+  // `needed_by` is given the instant before the missing frame. Returns when to look again, if before the next tick.
+  std::optional<MachineTime> fetch_missing(MachineTime now, const std::function<MachineTime(ClusterTime)>& needed_by);
   void advance(const Advance& credit, MachineTime now);
-  bool both_holders() const { return both_holders_; }
-  auto links() const { return sets_.links(); }
+  bool both_holders() const { return options_.both_holders; }
+  auto links() const { return links_ | std::views::values; }
+  OwnLinks& own_links() { return own_links_; }
   void maintain_links(MachineTime now);
   void review_placement(MachineTime now);  // once a second
   void find_frame(const std::string& camera, RunId run, uint64_t seq, FrameFinder::Done done);
 
   std::string problem() const;
+  std::string problem_of_links() const;
 
  private:
   void on_connection_change(ReaderLink& store) override;
@@ -81,21 +104,25 @@ class Feeds : private ReaderLink::Observer {
 
   bool still_needed(const Feed& feed, const ReaderLink& store) const;
   bool may_be_elsewhere(const Feed& feed, ClusterTime falling_due, MachineTime now) const;
-  const Member* mirror_for(const Feed& feed) const;
+  std::vector<const Member*> nodes_to_relay(const Feed& feed) const;
   size_t newcomers_for(const Feed& feed) const;
   void place(Feed& feed);
+  void place_at_relays(Feed& feed);
+  std::vector<ReaderLink*> links_to_relays();
   void pursue_searches();
 
   Host& host_;
   Hello hello_;
   const View& view_;
   const ReleaseRules& rules_;
-  bool both_holders_;
-  bool decode_rough_;
+  FeedOptions options_;
+  bool goes_through_relays_ = !options_.relays.empty();
+  View stores_;  // the members, and then the relays
   Observer& observer_;
   std::optional<MachineTime> keep_holders_until_;
   size_t newcomers_ = 0;  // until then, a camera that is added looks this much further down its ranking
-  ConnectionSets sets_;
+  MemberLinks<ReaderLink> links_;
+  OwnLinks own_links_{links_};
   std::deque<Feed> feeds_;  // by Camera::number, which is also the slot
   std::map<std::string, Feed*> by_name_;
   std::vector<Feed*> active_;

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kAveragingTime = 1s;
 constexpr Duration kEveningTime = 800ms;  // several times the age of a store's figure, or outputs would overshoot
 constexpr double kEvenEnough = 0.05;
+constexpr double kShareToLeaveANetwork = 4;  // all cameras, within a quarter of the evening time
 constexpr double kAtPace = 0.8;
 constexpr Duration kLongQueue = 100ms;  // more than a burst of keyframes makes
 constexpr Duration kOwnQueue = 40ms;
@@ -21,7 +22,7 @@ bool is_contended(const ReaderLink& link) {
 
 // Even the quietest link waits in it, and no others fill the source's wire. A move would only send frames twice.
 bool queue_is_our_own(const ReaderLink& source, const ReaderLink& quietest, MachineTime now) {
-  return quietest.extra_lag(now) > kOwnQueue && !is_contended(source);
+  return source.outputs_link_is_full || (quietest.extra_lag(now) > kOwnQueue && !is_contended(source));
 }
 
 // Each gives the part of the source's cameras that should go to `other`.
@@ -66,10 +67,11 @@ void LoadBalance::review(CameraFetcher& supply, Host& host, MachineTime now) {
   }
   const ReaderLink& source = *supply.source();
   if (quietest == nullptr || queue_is_our_own(source, *quietest, now)) return;
-  const double share = std::max(share_for_queue(source, *quietest), share_for_load(source, *quietest, rate_));
+  const double share = source.is_shaky(now)
+                           ? kShareToLeaveANetwork
+                           : std::max(share_for_queue(source, *quietest), share_for_load(source, *quietest, rate_));
   if (share == 0 || chance(host) >= share * to_seconds(elapsed) / to_seconds(kEveningTime)) return;
   host.count("source_moved_for_load");
-  quietest->note_camera_moved_here(now);
   supply.choose_source(quietest);
 }
 

@@ -5,17 +5,14 @@ namespace {
 
 constexpr Duration kLongestSilence = 100ms;
 constexpr Duration kLongestSilenceWithPulses = 60ms;  // which a store sends on a lossy link
-constexpr Duration kOutageMemory = 5s;                // for so long, what it lost is still in the store's figure
-constexpr double kOverflowLoss = 0.08;
-constexpr uint64_t kLeastToOverfill = 50'000;       // bytes a second: an idle link only probes for delayed answers
-constexpr Duration kLongestTrickle = 250ms;         // between two payloads
-constexpr Duration kLongestUnacknowledged = 350ms;  // longer than one burst takes to leave a slow link's buffer
+constexpr Duration kLongestTrickle = 250ms;           // between two payloads
+constexpr Duration kLongestUnacknowledged = 350ms;    // longer than one burst takes to leave a slow link's buffer
 constexpr Duration kLookInterval = 5ms;
+constexpr Duration kNoQueue = 5ms;
 constexpr Duration kShortQueue = 20ms;
 constexpr Duration kPassingQueue = 100ms;   // as a burst of keyframes makes
 constexpr Duration kTimeToMeasure = 350ms;  // the time that a store's rate covers, and a credit's
 constexpr Duration kLastingQueue = 1s;
-constexpr int kRoundTripsToSpeedUp = 6;
 constexpr Duration kMostPadding = 200ms;
 // A live credit reaches far ahead, but its answer speaks only for the frames that are soon due.
 constexpr Duration kAnswerSpeaksFor = 750ms;
@@ -23,10 +20,8 @@ constexpr Duration kUnheardLimit = 2s;
 // An outage of 500 ms, the resend that may have just missed its end, and the time from one credit to the next.
 constexpr Duration kOrdinarySilence = 1150ms;
 constexpr int kRoundTripsToRecover = 4;
-constexpr Duration kTimeToSettle =
-    2s;  // after a start or an overflow, when a longer round trip is the link's own doing
-constexpr int kRoundTripsToRenew = 12;
-constexpr Duration kLongestRenewal = 800ms;
+constexpr Duration kTimeToProveSteady = 30s;
+constexpr double kTellingLoss = 0.01;
 
 }  // namespace
 
@@ -59,6 +54,7 @@ void ReaderLink::advance(Advance credit, MachineTime now) {
   const Duration elapsed = std::min(now - std::exchange(last_asked_, now), kMostPadding);
   credit.padding = static_cast<uint32_t>(padding_rate * to_seconds(elapsed));
   credit.pace = static_cast<uint64_t>(pace);
+  credit.recorders_pace = static_cast<uint64_t>(recorders_pace);
   credit.number = ++asked_;
   send(credit);
   asked_until_[asked_ % kMaxUnanswered] = credit.since + kAnswerSpeaksFor;
@@ -69,14 +65,48 @@ bool ReaderLink::silent(MachineTime now) const {
   if (!up()) return true;
   // A sender that is held by its window sends in clumps, a round trip apart.
   const Duration least = figures_.lossy() ? kLongestSilenceWithPulses : kLongestSilence;
-  const Duration longest =
-      least + common_queue + (figures_.lossy() && !figures_.speeding_up ? distance() / 2 : distance() * 3 / 2);
+  const Duration longest = least + common_queue + (figures_.lossy() ? distance() / 2 : distance() * 3 / 2);
   if (now - last_message_ < longest || lag_.waiting(now) < distance() + least) return false;
-  if (now - last_looked_ > kLookInterval) {
+  return since_last_packet(now) >= longest;
+}
+
+Duration ReaderLink::time_to_repair() const {
+  return has_lane_ ? std::max(distance(), facts().least_round_trip) : distance();
+}
+
+bool ReaderLink::is_idle(MachineTime now) const {
+  return now - last_message_ >= idle_after && since_last_packet(now) >= idle_after;
+}
+
+bool ReaderLink::was_clear_after(MachineTime time) const {
+  return extra_transit_ < kNoQueue && figures_.queue < kShortQueue && last_message_ - distance() - kJitter > time;
+}
+
+Duration ReaderLink::since_last_packet(MachineTime now) const {
+  if (now - last_looked_ > kLookInterval || figures_.train_rate > 0) {
     last_looked_ = now;
     last_packet_ = now - std::min(facts().silence, now - last_message_);
   }
-  return now - last_packet_ >= longest;
+  return now - last_packet_;
+}
+
+bool ReaderLink::answers_promptly(MachineTime now) const {
+  return up() && answered_until_ != ClusterTime{} && wait(now) <= 3 * distance() + kUsualMargin;
+}
+
+bool ReaderLink::runs_but_answers_late(Duration delay) const {
+  // Adding cameras queues their first frames on all links for a moment, and more of them at a longer delay.
+  const Duration harmless = std::max<Duration>(kUsualMargin, delay / 16);
+  return up() && (met_again_ || wait(last_message_) > 3 * distance() + harmless);
+}
+
+bool ReaderLink::is_shaky(MachineTime now) const {
+  if (twin() == nullptr || !twin()->up()) return false;
+  if (figures_.loss() > 2 * twin()->figures_.loss() + kTellingLoss &&
+      last_interrupted() + kUnheardLimit > twin()->last_interrupted())
+    return true;
+  return now < last_interrupted() + kTimeToProveSteady &&
+         last_interrupted() > twin()->last_interrupted() + kUnheardLimit;
 }
 
 ClusterTime ReaderLink::due_when_last_asked() const { return answered_until_ - kAnswerSpeaksFor; }
@@ -85,6 +115,7 @@ bool ReaderLink::out_of_touch_at(ClusterTime instant) const {
   return instant > due_when_last_asked() + kOrdinarySilence + kRoundTripsToRecover * distance();
 }
 
+<<<<<<< HEAD
 void ReaderLink::renew(MachineTime now) {
   if (now <= std::max(changed_at(), last_overfilled_) + kTimeToSettle || !renew_if_path_has_grown()) return;
   const Duration round_trip = facts().round_trip;
@@ -98,6 +129,8 @@ bool ReaderLink::warming_up(MachineTime now) const {
   return far() && now < changed_at() + kRoundTripsToWarmUp * distance() && now < last_speeding_up_ + 2 * distance();
 }
 
+=======
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 bool ReaderLink::flowing(MachineTime now) const {
   return now < last_payload_ + kLongestTrickle + 3 * distance() && lag_.answered_as_of() >= last_cut_ && !silent(now);
 }
@@ -107,26 +140,23 @@ bool ReaderLink::has_room(MachineTime now) const {
 }
 
 bool ReaderLink::overloaded(Duration long_queue, MachineTime now) const {
-  // A link that stays full is started afresh again and again, so speeding up excuses only some round trips.
-  const MachineTime at_speed = std::min(last_speeding_up_, last_room_ + 4 * kRoundTripsToSpeedUp * distance());
-  const Duration full_for = last_figures_ - std::max(last_room_, at_speed);
+  const Duration full_for = last_figures_ - last_room_;
   return !silent(now) && full_for > kTimeToMeasure &&
          figures_.queue > (full_for > kLastingQueue ? long_queue / 4 : long_queue);
 }
 
-bool ReaderLink::takes_another_camera(MachineTime now) const {
-  const Duration to_speed_up = kRoundTripsToSpeedUp * distance();
-  return !far() || now >= std::max(camera_moved_at_, changed_at() + 2 * to_speed_up) + to_speed_up;
-}
-
 void ReaderLink::on_up() {
   lag_.reset();
+  transit_ = {};
+  met_again_ = std::exchange(last_instance_, instance()) == instance();
   last_cut_ = MachineTime::min();
   answered_ = asked_;
   answered_until_ = {};
   draining_ = false;
   figures_ = {};
-  handshake_round_trip_ = facts().least_round_trip;
+  const LinkFacts path = facts();
+  handshake_round_trip_ = path.least_round_trip;
+  has_lane_ = path.carrier == LinkFacts::Carrier::lane;
   last_room_ = last_asked_ = host().now();
   observer_.on_connection_change(*this);
 }
@@ -135,11 +165,6 @@ void ReaderLink::take_figures(const SenderFigures& figures) {
   figures_ = figures;
   last_figures_ = last_message_;
   if (figures.queue < kShortQueue) last_room_ = last_message_;
-  if (figures.speeding_up) last_speeding_up_ = last_message_;
-  if (figures.loss() > kOverflowLoss && figures.carried >= kLeastToOverfill &&
-      last_message_ > last_outage_ + kOutageMemory)
-    last_overfilled_ = last_message_;
-  if (figures.lossy() && std::exchange(in_a_hurry, false)) note_lossy_path();
 }
 
 Result<> ReaderLink::handle(Message& message) {
@@ -153,17 +178,22 @@ Result<> ReaderLink::handle(Message& message) {
       if (body.answered > asked_ || !plausible_time(body.horizon) || body.link.queue < 0ns || body.link.queue > 24h) {
         return failure("its notices are malformed");
       }
+      upstream_ = {std::clamp<Duration>(body.upstream.wait, 0ns, 24h),
+                   std::clamp<Duration>(body.upstream.extra, 0ns, 24h)};
       if (body.answered > answered_) {
         last_progress_ = last_message_;
-        answered_until_ = asked_until_[body.answered % kMaxUnanswered];
+        met_again_ = false;
+        answered_until_ = asked_until_[body.answered % kMaxUnanswered] - upstream_.wait;
       }
       answered_ = std::max(answered_, body.answered);
       lag_.answered(body.answered, host().now());
       horizon_ = body.horizon;
       draining_ = body.draining;
       load_ = body.load;
+      if (!body.shed.empty()) short_of_cpu_at_ = last_message_;
       take_figures(body.link);
     }
+    if constexpr (requires { body.stamp; }) extra_transit_ = transit_.extra_time_of(body.stamp, last_message_);
     if (!message.payload.empty()) last_progress_ = last_message_;
     watch.note(body, useful_from_, last_message_);
     return observer_.on_received(*this, body, message.payload);

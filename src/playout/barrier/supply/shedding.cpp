@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "playout/barrier/supply/pace_and_padding.h"
-
 namespace framealign {
 namespace {
 
@@ -17,9 +15,12 @@ constexpr int kRoundTripsOfBadLuck = 8;   // for a packet that is lost again and
 constexpr int kRoundTripsToRecover = 12;  // from an outage
 constexpr double kCatchingUp = 1.1;       // of what the cameras need
 constexpr double kStarved = 0.8;
+constexpr double kRoomForSecondCopies = 3;  // times what the cameras need
+constexpr double kLight = 2e6;              // bytes a second
+constexpr int kPausesInADelay = 16;
 constexpr double kAtPace = 0.85;
+constexpr Duration kLanesQueue = 8ms;
 constexpr Duration kCrowded = 60ms;
-constexpr double kClearSurplus = 0.4;  // more than cameras vary by
 constexpr double kOthersLoad = 1.1;
 constexpr Duration kRoomKept = 10s;    // for a camera that pauses, so that lesser ones do not come and go with it
 constexpr Duration kOwnPause = 250ms;  // between two reviews
@@ -41,13 +42,15 @@ Position first_undecodable(const CameraRelease& track) {
 // Among equals, the camera that was added last goes first, even if the output has had it before.
 std::pair<int64_t, ClusterTime> unimportance(const Feed* feed) {
   const std::vector<Window>& windows = feed->track.state().windows;
-  return {-int64_t{feed->importance}, windows.empty() ? ClusterTime::max() : windows.back().from};
+  return {-int64_t{feed->importance},
+          windows.empty() ? ClusterTime::max() : feed->wanted_from.value_or(windows.back().from)};
 }
 
 // The store says how long its frames wait. Its word is itself late on a link that is overfilled, so that counts too.
-Duration wait_on(const ReaderLink& link, MachineTime now) {
-  const int repairs = link.figures().lossy() ? kRoundTripsOfBadLuck : kRoundTripsToRepair;
-  return std::max(link.figures().queue, link.extra_lag(now) - kOthersQueue - repairs * link.distance());
+Duration wait_on(const ReaderLink& link, MachineTime now, Duration others_queue = kOthersQueue) {
+  const Duration repairs =
+      link.figures().lossy() ? kRoundTripsOfBadLuck * link.time_to_repair() : kRoundTripsToRepair * link.distance();
+  return std::max(link.figures().queue, link.extra_lag(now) - others_queue - repairs);
 }
 
 // What it brings then says nothing of what its path could carry.
@@ -69,6 +72,13 @@ const ReaderLink* sender_of(const Feed& feed, MachineTime now) {
 bool all_links_lag(Feeds& feeds, MachineTime now) {
   return std::ranges::all_of(feeds.links(), [&](const auto& link) {
     return link->subscriptions == 0 || link->wait(now) > (1 + kRoundTripsToRepair) * link->distance() + kCrowded;
+  });
+}
+
+// Lanes keep a short queue at the narrowest place. If even idle links wait in it, that is the output's own link.
+bool all_links_share_a_queue(Feeds& feeds, MachineTime now) {
+  return std::ranges::all_of(feeds.links(), [&](const auto& link) {
+    return link->subscriptions == 0 || !link->up() || link->extra_lag(now) > kLanesQueue;
   });
 }
 
@@ -98,59 +108,27 @@ Duration queue_on_other_links(Feeds& feeds, const ReaderLink& link, MachineTime 
   return least.value_or(0ns);
 }
 
-// Where a node's wire is full, a new connection would only take a larger share of its queue.
-void renew_starved_links(Feeds& feeds, const CameraBudget::Links& links, MachineTime now) {
-  if (!links.lossy || links.contended || links.behind < CameraBudget::kFull) return;
-  for (const auto& link : feeds.links()) {
-    if (link->subscriptions > 0) link->renew(now);
-  }
-}
-
 // A link that was opened behind our own queue takes that for distance, so the nearest has the last word.
 void allow_for_distance(Feeds& feeds, CameraBudget::Links& links, MachineTime now) {
   Duration nearest = kMaxLiveAge;
-  bool warming_up = false;
   for (const auto& link : feeds.links()) {
-    links.interrupted |= link->renewing(now);
     if (link->subscriptions == 0 || link->silent(now)) continue;
-    warming_up |= link->warming_up(now);
     nearest = std::min(nearest, link->distance());
     links.round_trip = std::max(links.round_trip, link->distance());
   }
-  links.interrupted |= warming_up && nearest > kFarPath;
   links.round_trip = std::min(links.round_trip, 2 * nearest + kFartherStore);
-}
-
-// A slow node is no shortage if other holders could stand in, so they are asked to show that they could.
-void pad_stand_ins(Feeds& feeds, double arriving, MachineTime now) {
-  std::map<ReaderLink*, double> rates;
-  double waiting = 0;
-  double all = 0;
-  for (const Feed* feed : feeds.active()) {
-    all += feed->rate.value();
-    const auto& holders = feed->supply.holders();
-    const auto source = std::ranges::find(holders, feed->supply.source(), &CameraFetcher::Holder::store);
-    if (source == holders.end() || wait_on(*source->store, now) < CameraBudget::kFull) continue;
-    const auto stand_in = std::ranges::find_if(holders, [&](const CameraFetcher::Holder& holder) {
-      return (!holder.offered.empty() || holder.reached >= source->reached) && !holder.store->silent(now) &&
-             wait_on(*holder.store, now) < CameraBudget::kFull;
-    });
-    if (stand_in == holders.end()) continue;
-    rates[stand_in->store] += feed->rate.value();
-    waiting += feed->rate.value();
-  }
-  // The trial is judged against all cameras, but those that are late or undecodable send no payloads.
-  const double padding = std::max(waiting, all - arriving) + kClearSurplus * all;
-  for (const auto& [link, rate] : rates) link->padding_rate += padding * rate / std::max(waiting, 1.0);
 }
 
 }  // namespace
 
 void Shedding::review(Host& host, Feeds& feeds, Duration delay, MachineTime now) {
   const Duration long_wait = std::min(kLongWait, delay / 4);
-  doubling_.review(host, feeds, delay, long_wait * 2 / 3, now);
   rank_cameras(feeds, now);
-  const CameraBudget::Links links = measure_links(feeds, now);
+  const bool is_tight = has_no_room_for_second_copies(feeds, now);
+  doubling_.review(host, feeds, delay, long_wait * 2 / 3, is_tight, now);
+  CameraBudget::Links links = measure_links(feeds, now);
+  recorders_.review(feeds, links, arrivals_.per_second(), CameraBudget::whole_rate(cameras_), now);
+  links.interrupted |= recorders_.is_making_room();
   budget_.review(cameras_, links, long_wait, now);
   if (std::exchange(reranked_, false)) CameraBudget::share_again(cameras_);
   for (size_t rank = 0; rank < ranked_.size(); ++rank) {
@@ -164,23 +142,41 @@ void Shedding::review(Host& host, Feeds& feeds, Duration delay, MachineTime now)
   for (const auto& link : feeds.links()) frame_bytes += link->frame_bytes();
   frames_.note(frame_bytes, now);
   arrivals_.note(arrived_ += links.arrived, now);
-  // A queue of our own lengthens the round trip too, but a link with room then brings more than the cameras need.
-  if (arrivals_.per_second() < kStarved * CameraBudget::whole_rate(cameras_)) renew_starved_links(feeds, links, now);
-  const bool can_wait = links.behind >= CameraBudget::kFull && std::ranges::none_of(ranked_, &Feed::in_a_hurry);
+  const bool hurries = std::ranges::any_of(ranked_, &Feed::in_a_hurry);
+  const bool can_wait = links.behind >= CameraBudget::kFull && !hurries;
   const double ample = kCatchingUp * CameraBudget::whole_rate(cameras_);
   const bool catching_up = can_wait && frames_.per_second() > ample;  // so second copies would only take their room
-  const bool room_is_proven = can_wait && arrivals_.per_second() > ample;
+  if (no_store_could_be_quicker(feeds, links, now)) own_link_full_at_ = now;
   for (const auto& link : feeds.links()) {
+    link->output_is_tight = is_tight && (hurries || delay < Feed::kAmpleTime);
+    link->idle_after = std::min(delay, 2 * std::max(links.to_spare, kPromisedMargin)) / kPausesInADelay;
+    link->outputs_link_is_full = now < own_link_full_at_ + RecentRate::kWindow;
     link->padding_rate = link->pace = 0;
     link->common_queue = links.crowded ? queue_on_other_links(feeds, *link, now) : 0ns;
     link->output_is_short = budget_.is_short() || links.crowded || catching_up;
   }
-  if (budget_.is_short()) {
-    share_pace(feeds, now);
-  } else if (!doubling_.on()) {
-    set_pace_and_padding(feeds, now);
-    if (budget_.on_trial() && !room_is_proven && !links.crowded) pad_stand_ins(feeds, frames_.per_second(), now);
+  if (budget_.is_short()) share_pace(feeds, now);
+}
+
+bool Shedding::has_no_room_for_second_copies(Feeds& feeds, MachineTime now) {
+  uint64_t best = 0;
+  bool has_lanes = false;
+  for (const auto& link : feeds.links()) {
+    has_lanes |= link->has_lane();
+    if (link->flowing(now)) best = std::max(best, link->figures().train_rate);
   }
+  const double need = CameraBudget::whole_rate(cameras_);
+  // Before the first trains, only light cameras are sure to fit twice.
+  const bool has_room =
+      best > 0 ? static_cast<double>(best) > kRoomForSecondCopies * need : need < kLight || !has_lanes;
+  if (has_room && (need > 0 || !has_lanes)) roomy_at_ = now;
+  return now > roomy_at_ + RecentRate::kWindow;
+}
+
+bool Shedding::no_store_could_be_quicker(Feeds& feeds, const CameraBudget::Links& links, MachineTime now) const {
+  const bool keeps_up = frames_.per_second() > kStarved * CameraBudget::kept_rate(cameras_);
+  if (links.behind < CameraBudget::kFull || !keeps_up) return false;
+  return all_links_share_a_queue(feeds, now);
 }
 
 void Shedding::rank_cameras(Feeds& feeds, MachineTime now) {
@@ -206,25 +202,33 @@ CameraBudget::Links Shedding::measure_links(Feeds& feeds, MachineTime now) {
     if (link->subscriptions == 0 || link->silent(now)) continue;
     flowing |= link->flowing(now);
     links.interrupted |= !budget_.is_short() && is_held_by_pace(*link, now);
+    links.interrupted |= !budget_.is_short() && link->is_short_of_cpu(now);
     links.has_idle |= wait_on(*link, now) == 0ns;
+    if (link->flowing(now))
+      links.train_rate = std::max(links.train_rate, static_cast<double>(link->figures().train_rate));
     links.lossy |= link->figures().lossy();
     links.backlog += link->figures().backlog;
     // An output that is alone on a node makes its wire look full, wherever the shortage is.
     links.contended |= link->figures().wire_full && static_cast<double>(link->load()) > kOthersLoad * need;
   }
-  links.crowded = crowded_ = all_links_lag(feeds, now);
+  const auto waits_for_cpu = [&](const auto& link) { return link->is_short_of_cpu(now); };
+  links.crowded = crowded_ = all_links_lag(feeds, now) && std::ranges::none_of(feeds.links(), waits_for_cpu);
   links.one_bad_path = only_one_path_is_bad(feeds, now);
   allow_for_distance(feeds, links, now);
   if (!flowing) stood_still_at_ = now;
   links.interrupted |= now > std::exchange(reviewed_at_, now) + kOwnPause || doubling_.lately(now) ||
                        now <= stood_still_at_ + kRoundTripsToRecover * links.round_trip;
   links.to_spare = kMaxLiveAge;
+  // Others' queue delays the frames, but lets them all through.
+  const bool is_starved =
+      links.crowded && !links.lossy && arrivals_.per_second() < kStarved * CameraBudget::kept_rate(cameras_);
+  const Duration others_queue = is_starved ? 0ns : kOthersQueue;
   for (const Feed* feed : ranked_) {
     if (feed->supply.shed()) continue;
     if (feed->to_spare > 0ns) links.to_spare = std::min(links.to_spare, feed->to_spare);
     const ReaderLink* source = feed->supply.source();
-    if (source != nullptr && wait_on(*source, now) > links.behind && source->flowing(now))
-      links.behind = wait_on(*source, now);
+    if (source != nullptr && source->flowing(now))
+      links.behind = std::max(links.behind, wait_on(*source, now, others_queue));
   }
   return links;
 }

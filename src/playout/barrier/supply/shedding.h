@@ -5,6 +5,7 @@
 #include "base/core/recent_rate.h"
 #include "playout/barrier/supply/camera_budget.h"
 #include "playout/barrier/supply/doubling.h"
+#include "playout/barrier/supply/recorders_share.h"
 
 namespace framealign {
 
@@ -21,15 +22,20 @@ class Shedding {
  private:
   void rank_cameras(Feeds& feeds, MachineTime now);
   CameraBudget::Links measure_links(Feeds& feeds, MachineTime now);
+  bool has_no_room_for_second_copies(Feeds& feeds, MachineTime now);
+  bool no_store_could_be_quicker(Feeds& feeds, const CameraBudget::Links& links, MachineTime now) const;
   void share_pace(Feeds& feeds, MachineTime now) const;
 
   Doubling doubling_;
+  RecordersShare recorders_;
   CameraBudget budget_;
   RecentRate frames_;
   RecentRate arrivals_;  // with padding
   uint64_t arrived_ = 0;
   MachineTime reviewed_at_;
   MachineTime stood_still_at_ = MachineTime::min();  // TCP then needs some round trips to speed up again
+  MachineTime own_link_full_at_ = MachineTime::min();
+  MachineTime roomy_at_ = MachineTime::min();
   bool reranked_ = false;
   bool crowded_ = false;
   std::vector<Feed*> ranked_;

@@ -11,7 +11,7 @@ namespace {
 ClusterTime spoken_through(const CameraFetcher::Holder& holder, MachineTime now) {
   const ReaderLink& store = *holder.store;
   if (!holder.presence) return {};
-  if (store.wait(now) < kUsualMargin) return ClusterTime::max();
+  if (store.wait(now) + store.upstream().wait < kUsualMargin) return ClusterTime::max();
   return std::max(store.due_when_last_asked(), ClusterTime{});
 }
 
@@ -21,22 +21,24 @@ ClusterTime spoken_through(const CameraFetcher& supply, MachineTime now) {
   static_assert(kCopies == 2);
   ClusterTime least = ClusterTime::max();
   ClusterTime next = ClusterTime::max();
-  for (const CameraFetcher::Holder& holder : supply.holders()) {
+  for (const CameraFetcher::Holder& holder : supply.witnesses()) {
     next = std::min(next, spoken_through(holder, now));
     if (next < least) std::swap(least, next);
   }
-  return supply.holders().size() < kCopies ? least : next;
+  return supply.store_count() < kCopies ? least : next;
 }
 
 bool have_spoken_past(const CameraFetcher& supply, Position position) {
   const auto has_not = [&](const CameraFetcher::Holder& holder) { return holder.reached <= position; };
-  return std::cmp_less(std::ranges::count_if(supply.holders(), has_not), kCopies);
+  // A relay passes on a frame as soon as one node has sent it.
+  if (!supply.holders().empty() && supply.holders().front().store->is_relay()) return false;
+  return std::cmp_less(std::ranges::count_if(supply.witnesses(), has_not), kCopies);
 }
 
 bool missed_a_running_store(const CameraFetcher& supply, MachineTime lost_touch_at, MachineTime now) {
-  return std::ranges::any_of(supply.holders(), [&](const CameraFetcher::Holder& holder) {
+  return std::ranges::any_of(supply.witnesses(), [&](const CameraFetcher::Holder& holder) {
     const ReaderLink& store = *holder.store;
-    if (!holder.listening_since || store.silent(now)) return false;
+    if (!holder.listening_since || store.silent(now) || store.is_short_of_cpu(now)) return false;
     // One that has started since gets some time to be found.
     const MachineTime began = *holder.listening_since;
     const MachineTime audible_from = began < lost_touch_at ? lost_touch_at : began + kQuietWait;
@@ -56,7 +58,7 @@ bool has_a_queue(const ReaderLink& store, MachineTime now) {
 
 bool may_have_forgotten_runs(const CameraFetcher& supply, MachineTime lost_touch_at) {
   const auto is_new = [&](const CameraFetcher::Holder& holder) { return holder.listening_since > lost_touch_at; };
-  return std::cmp_greater_equal(std::ranges::count_if(supply.holders(), is_new), kCopies);
+  return std::cmp_greater_equal(std::ranges::count_if(supply.witnesses(), is_new), kCopies);
 }
 
 }  // namespace framealign

@@ -1,0 +1,112 @@
+#include "apps/control/cluster_backend.h"
+
+#include <thread>
+
+#include "client/router_call.h"
+#include "media/out/record/clip.h"
+#include "playout/tape/tape_loader.h"
+
+namespace framealign::control {
+namespace {
+
+using enum Refusal::Kind;
+
+constexpr Duration kUpkeepInterval = 100ms;
+constexpr Duration kAnswerWithin = 6s;  // which outlasts a node's failure
+constexpr Duration kLookInterval = 10ms;
+
+// A clip begins at the picture that is nearest to its start, but an in point's picture is the last by then.
+Duration age_of_picture_at(ClusterTime in, const media::Selection& selection) {
+  const auto client = media::LedgerClient::open(selection, true);
+  if (!client) return {};
+  const auto tape = std::make_shared<Tape>(selection.cameras.front());
+  const ClusterTime time = in + kSameExposure;
+  TapeLoader loader((*client)->reader(), [] {});
+  loader.load({tape}, time, time);
+  const auto is_loaded = [&] {
+    loader.follow();
+    return loader.is_idle();
+  };
+  const Entry* frame = (*client)->wait(is_loaded, kAnswerWithin) ? tape->frame_at(time) : nullptr;
+  if (frame == nullptr || time - frame->header.instant > frame->header.rate.period() * 3 / 2) return {};
+  return in - (frame->header.is_placed() ? frame->header.tick : frame->header.instant);
+}
+
+}  // namespace
+
+ClusterBackend::ClusterBackend(RealHost& host, const View& view, Options options)
+    : host_(host),
+      options_(std::move(options)),
+      book_(host, options_.cluster.output.name),
+      upkeep_(host, kUpkeepInterval, [this, &view] { book_.maintain(view); }),
+      clips_(options_.clips, std::bind_front(&ClusterBackend::cut, this)) {}
+
+void ClusterBackend::close() {
+  const std::scoped_lock held(mutex_);
+  is_closed_ = true;
+  work_done_.notify_all();
+}
+
+void ClusterBackend::on_books_thread(const std::function<void()>& work) {
+  bool has_run = false;
+  std::unique_lock held(mutex_);
+  host_.post([&] {
+    const std::scoped_lock held_there(mutex_);
+    if (is_closed_) return;
+    work();
+    has_run = true;
+    work_done_.notify_all();
+  });
+  work_done_.wait(held, [&] { return has_run || is_closed_; });
+}
+
+OrRefusal<ChannelAnswer> ClusterBackend::ask_router(const ChannelRequest& request) {
+  HostOptions options = options_.cluster.host;
+  options.coalesce = {};
+  const auto host = RealHost::create(options);
+  if (!host) return refusal(unavailable, "{}", host.error());
+  const RouterCall<ChannelAnswer> call(**host, options_.router, request);
+  if (call.answer()) return *call.answer();
+  if (call.was_heard()) return refusal(call.refusal_kind(), "{}", call.answer().error());
+  return refusal(unavailable, "{}: {}; give the multiview its address with --router", options_.router.text(),
+                 call.answer().error());
+}
+
+OrRefusal<> ClusterBackend::read_marks(const std::function<void(const MarkBook&)>& read) {
+  OrRefusal<> outcome = refusal(unavailable, "too few nodes have answered to know the marks");
+  on_books_thread([&] {
+    if (!book_.has_read_all()) return;
+    read(book_);
+    outcome = {};
+  });
+  return outcome;
+}
+
+OrRefusal<> ClusterBackend::change_marks(const ChangeMarks& change) {
+  OrRefusal<RecordVersion> changed = refusal(unavailable, "too few nodes answer to store that");
+  on_books_thread([&] {
+    if (book_.can_store()) changed = change(book_);
+  });
+  if (!changed) return tl::unexpected(changed.error());
+  bool is_stored = false;
+  for (const Duration deadline = raw_now() + kAnswerWithin; !is_stored;) {
+    if (raw_now() > deadline) return refusal(unavailable, "the change is made, but two nodes have yet to store it");
+    std::this_thread::sleep_for(kLookInterval);
+    on_books_thread([&] { is_stored = book_.is_stored(*changed); });
+  }
+  return {};
+}
+
+Result<> ClusterBackend::cut(const Clip& clip, const std::filesystem::path& folder) const {
+  run_in_background();
+  media::Selection selection = options_.cluster;
+  selection.output.name = "clip";
+  std::tie(selection.cameras, selection.with_sound) = std::tie(clip.span.cameras, clip.with_sound);
+  const Mark& span = clip.span;
+  const Duration age = age_of_picture_at(span.in.time, selection);
+  const media::ClipBounds bounds{span.in.time - age, span.out.time + kSameExposure, span.in.day - age,
+                                 span.out.day + kSameExposure};
+  return media::clip(selection, {folder}, {.bounds = bounds});
+}
+
+}  // namespace framealign::control

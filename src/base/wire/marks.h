@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/wire/hold.h"
+
+// Operators' marks and playlists are records of the catalog. Any gateway may write one, and the highest version wins.
+// A record with no body says that it was deleted.
+namespace framealign {
+
+using MarkId = uint64_t;  // random, and never 0; a playlist has one too
+
+inline constexpr double kFastestReplay = 4;
+inline constexpr double kSlowestReplay = 0.01;
+Result<> check_replay_speed(double speed);  // backward if it is negative
+
+struct Mark {
+  static constexpr auto kLayout = wire::Layout::growable;
+  static constexpr auto kKind = RecordKind::mark;
+  static constexpr size_t kMost = 4096;
+  static constexpr size_t kMostCameras = 64;
+
+  std::string name;
+  std::string author;                // the name of the key that made it
+  std::vector<std::string> cameras;  // its angles, the best first
+  Occasion in;
+  Occasion out;  // its last picture
+  FRAMEALIGN_FIELDS(name, author, cameras, in, out)
+  bool operator==(const Mark&) const = default;
+
+  Result<> check() const;
+};
+
+struct Playlist {
+  static constexpr auto kLayout = wire::Layout::growable;
+  static constexpr auto kKind = RecordKind::playlist;
+  static constexpr size_t kMost = 512;
+  static constexpr size_t kMostItems = 256;
+
+  struct Item {
+    MarkId mark = 0;
+    std::string camera;
+    double speed = 1;
+    FRAMEALIGN_FIELDS(mark, camera, speed)
+    bool operator==(const Item&) const = default;
+  };
+
+  std::string name;
+  std::string author;
+  std::vector<Item> items;
+  FRAMEALIGN_FIELDS(name, author, items)
+  bool operator==(const Playlist&) const = default;
+
+  Result<> check() const;
+};
+
+constexpr bool is_by_an_operator(RecordKind kind) { return kind == Mark::kKind || kind == Playlist::kKind; }
+
+// These leave out what is deleted or malformed.
+std::map<MarkId, Mark> marks_in(const Catalog& catalog);
+std::map<MarkId, Playlist> playlists_in(const Catalog& catalog);
+// The oldest records of deletions, beyond as many as are worth keeping.
+std::vector<RecordKey> surplus_deletions_in(const Catalog& catalog);
+
+// A ring is reused oldest first, so one hold from the first mark to the last costs no more room than one for each.
+std::optional<Hold> hold_for(const std::map<MarkId, Mark>& marks);
+
+}  // namespace framealign

@@ -1,0 +1,213 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/wire/view.h"
+#include "media/common/video_syntax.h"
+#include "media/out/gap_index.h"
+<<<<<<< HEAD:src/media/out/camera_file_writer.h
+#include "media/out/leftovers.h"
+#include "media/out/movie.h"
+#include "media/out/part_contents.h"
+=======
+#include "media/out/mp4/movie.h"
+#include "media/out/record/clip_bounds.h"
+#include "media/out/record/decodability.h"
+#include "media/out/record/file_calendar.h"
+#include "media/out/record/leftovers.h"
+#include "media/out/record/picture_holes.h"
+#include "media/out/record/waiting_frames.h"
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/camera_file_writer.h
+#include "playout/output/group.h"
+
+namespace framealign::media {
+
+inline constexpr Duration kOtherTracksShowWithin = 3s;  // of a source's first, if it has any
+inline constexpr Duration kStepBack = 500ms;            // of the time of day: a file can absorb less
+
+// Turns one camera's frames and its sound into the samples of its files. A camera starts another part, in another file,
+// only when a format changes, or its timecode could not count on. That is one reel.
+class CameraFileWriter {
+ public:
+  // All that is needed to go on after a restart.
+  struct State {
+    struct Track {
+      Decodability order;
+      TrackClock clock;
+      int64_t counted = TrackClock::kNever;  // for sound: the PTS at which a reader that counts samples has arrived
+      FRAMEALIGN_FIELDS(order, clock, wire::kPeersOnly, wire::kMayEnd, counted)
+    };
+
+    std::string camera;
+    std::vector<Track> tracks = std::vector<Track>(kMaxTracks);
+    uint32_t part = 0;             // from 1
+    bool fits = false;             // every picture since the last keyframe went into this part
+    bool takes_new_sound = false;  // this part's file can be given another track
+    MovieLayout layout;
+    SlotPicker slots;  // its known tick is the slot of the picture with the greatest PTS
+    FRAMEALIGN_FIELDS(camera, tracks, part, fits, takes_new_sound, layout, slots)
+  };
+  struct Passage {
+    uint32_t part = 0;
+    MovieLayout layout;
+    std::vector<Sample> samples;
+    bool sets_vary = false;  // a picture has parameter sets that the layout lacks
+    PartContents contents;
+  };
+  using Bounds = ClipBounds;  // without them, a file starts at its first keyframe
+
+  CameraFileWriter(State state, std::optional<Bounds> bounds, Calendar calendar, GapIndex& gaps);
+
+  // Each track's in decode order. It `follows_on` if nothing of its stream is missing since the last.
+  void add(const Frame& frame, size_t track, bool follows_on);
+  bool has_passed(const EntryHeader& sound);  // its file of pictures begins later, so it would leave that out
+  // Everything that is ready. A keyframe that may start a file waits a little for its sound, and sound that this file
+  // cannot take waits for the next. Nothing waits past the `last` cut: it is written, or gets a row.
+  std::vector<Passage> cut(ClusterTime now, bool last);
+  bool end_part() { return !std::exchange(part_is_over_, true); }  // its file can take no more; false if that is known
+  bool end_part_at_keyframe() { return !std::exchange(part_is_ending_, true); }     // false if it is doing so
+  std::vector<Leftover> take_leftovers() { return std::exchange(leftovers_, {}); }  // a clip has none
+<<<<<<< HEAD:src/media/out/camera_file_writer.h
+  // A part of about this size ends at its next keyframe.
+  void limit_parts_to(uint64_t bytes, uint64_t so_far) { std::tie(most_bytes_, bytes_) = std::pair(bytes, so_far); }
+  void set_start_of_recording(ClusterTime start) { start_of_recording_ = start; }
+=======
+  std::string take_half_frame_rows() { return std::exchange(half_frame_rows_, {}); }
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/camera_file_writer.h
+  void renumber_part(uint32_t part) { state_.part = part; }
+
+  const State& state() const { return state_; }  // as of the last cut that gave anything
+  // Whether this is the first of that log's frames that state() does not cover.
+  bool waits_with(const Camera& log, Position position) const;
+  // With intra refresh: how much earlier a clip's frames must start, for its first picture to be whole.
+  Duration lead_needed() const { return lead_needed_; }
+  bool missed_its_pictures() const { return has_pictures_ && !shows_pictures_; }  // for a clip: none is in its bounds
+
+ private:
+<<<<<<< HEAD:src/media/out/camera_file_writer.h
+  struct Pending {
+    Frame frame;
+    size_t track = 0;
+    Position stands_at;                      // in the stream; a run that carries one on begins at its old place
+    ClusterTime since = ClusterTime::max();  // the first cut that saw it
+  };
+
+  // By which a track's count of samples is ahead of its time.
+  struct Surplus {
+    Duration length{};
+    bool has_a_row = false;
+  };
+
+  // camera_file_writer.cpp
+  static PictureHead head_of(const Frame& frame);
+  static Duration refresh_time(const Frame& keyframe);
+  Duration steps_between(ClusterTime from, ClusterTime to, uint32_t era) const;
+  Duration steps_until(ClusterTime time) const;
+  Duration redating() const;
+  WallTime time_of_day_at(ClusterTime time) const;
+  bool has_true_time_at(ClusterTime time) const;
+  void anchor_at(ClusterTime time, bool goes_on);
+  void recall_anchor(const EntryHeader& next);
+  std::string timecode_at(const EntryHeader& frame, ClusterTime time) const;
+=======
+  std::string timecode_at(ClusterTime time) const;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/camera_file_writer.h
+  Bounds bounds_in(uint32_t era) const;
+  ClusterTime capture_of(const EntryHeader& frame) const { return calendar_.time_in(era_, frame.capture, frame.era); }
+  bool ready_to_start(ClusterTime now, bool last);
+  bool is_shown(const EntryHeader& picture) const;
+  bool has_passed_the_end(const EntryHeader& frame, size_t track);
+  bool is_outside(const EntryHeader& frame) const;
+<<<<<<< HEAD:src/media/out/camera_file_writer.h
+  void drop_needless_lead_in(uint32_t era);
+  Duration step_to(ClusterTime time, size_t track = 0) const;
+  bool goes_on_at(ClusterTime time, size_t track = 0) const;
+=======
+  Duration step_to(ClusterTime time) const;
+  bool goes_on_at(ClusterTime time) const;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/camera_file_writer.h
+  void start_part(MovieLayout::Track first, ClusterTime time, ClusterTime earliest);
+  void emit(Sample sample);
+  void note_written(const Frame& frame, ClusterTime time);
+  void leave_out(const Frame& frame, ClusterTime time, std::string_view reason);
+<<<<<<< HEAD:src/media/out/camera_file_writer.h
+  void count_missing(int64_t pictures);
+=======
+  void note_doubt(const Frame& frame, ClusterTime time);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/camera_file_writer.h
+  void note_progress();
+
+  ClusterTime pick_slot(SlotPicker& slots, const EntryHeader& picture) const;
+  bool write_keyframe(ClusterTime now, bool last);
+  bool awaits_more(const EntryHeader& keyframe, bool starts_part) const;
+  void write_first_keyframe(const WaitingFrame& keyframe, const TrackFormat& format, bool old_part_takes_it);
+  size_t leading_frames() const;
+  bool follows_on(const WaitingFrame& picture) const;
+  bool header_has_sets_of(const PictureHead& head) const;
+  void write_picture();
+  void write_picture(const WaitingFrame& picture, ClusterTime slot);
+  void note_half_frames(const EntryHeader& picture, int64_t number);
+  void note_refresh(const Frame& keyframe, ClusterTime slot);
+<<<<<<< HEAD:src/media/out/camera_file_writer.h
+  bool follows_last_picture(const EntryHeader& header) const;
+  int64_t next_frame_number() const;
+=======
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/camera_file_writer.h
+  void note_hole(const EntryHeader& header, int64_t number);
+
+  bool takes(size_t track, const TrackFormat& sound) const;
+  void write_sound_before(ClusterTime until, ClusterTime give_up_through);
+<<<<<<< HEAD:src/media/out/camera_file_writer.h
+  bool write_sound(const Pending& sound, bool may_wait);
+  void note_surplus(const Pending& sound, int64_t pts);
+  bool sound_runs_long(ClusterTime time) const;
+  void fill_with_silence(const Pending& sound, int64_t pts, int64_t duration);
+  void emit_sound(const Pending& sound, Bytes payload, int64_t pts, int64_t duration);
+=======
+  bool write_sound(const WaitingFrame& sound, bool may_wait);
+  void fill_with_silence(const WaitingFrame& sound, int64_t pts, int64_t duration);
+  void emit_sound(const WaitingFrame& sound, Bytes payload, int64_t pts, int64_t duration);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/camera_file_writer.h
+
+  State state_;
+  std::optional<Bounds> bounds_;
+  FileCalendar calendar_;
+  GapIndex& gaps_;
+  PictureHoles holes_;
+  std::vector<Decodability> orders_;
+  std::deque<WaitingFrame> pictures_;
+  SoundQueue sounds_;
+  std::vector<Passage> passages_;
+  std::vector<Leftover> leftovers_;
+<<<<<<< HEAD:src/media/out/camera_file_writer.h
+  ClusterTime anchor_;       // the file keeps the time of day of this moment, its last keyframe, through any step
+  uint32_t anchor_era_ = 0;  // 0 after a restart
+  WallTime anchor_day_{};
+  uint32_t era_ = 0;  // of the frame that is being written
+=======
+  std::string half_frame_rows_;
+  std::optional<std::pair<int64_t, int>> last_shift_;  // the latest frame of this part that has a row, and its halves
+  ClusterTime greatest_slot_{};                        // in the file
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/camera_file_writer.h
+  bool part_is_over_ = false;
+  bool part_is_ending_ = false;
+  bool part_is_new_ = false;  // this cut has started it
+  bool gop_is_damaged_ = false;
+  bool has_pictures_ = false;
+  bool shows_pictures_ = false;
+  bool holds_through_the_end_ = false;  // a clip's last picture is followed, with nothing lost, by one after its end
+  std::optional<Position> next_picture_;
+  Duration lead_needed_{};
+  ClusterTime start_of_recording_{};
+  std::array<Surplus, kMaxTracks> surpluses_{};
+  uint64_t bytes_ = 0;  // of this part's samples
+  uint64_t most_bytes_ = UINT64_MAX;
+  std::array<RunId, kMaxTracks> runs_past_the_end_{};
+  std::array<int64_t, kMaxTracks> sound_durations_{};  // of each track's last sample
+};
+
+}  // namespace framealign::media

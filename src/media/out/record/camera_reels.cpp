@@ -1,0 +1,73 @@
+#include "media/out/record/camera_reels.h"
+
+#include "media/out/timecode.h"
+
+namespace framealign::media {
+
+SoundNames sound_names(bool is_wanted) {
+  SoundNames names{.is_wanted = is_wanted};
+  for (size_t track = 1; track < kMaxTracks; ++track) names.suffixes.push_back(track_name("", track));
+  return names;
+}
+
+CameraFileWriter& CameraReels::add(CameraFileWriter::State state, Reel written) {
+  reels_.push_back({{std::move(state), bounds_, calendar_, gaps_}, std::move(written)});
+  reels_.back().writer.set_start_of_recording(start_of_recording_);
+  return reels_.back().writer;
+}
+
+// Sound that is named as a camera must not take the place of a picture.
+size_t CameraReels::track_of(const Handed& handed) const {
+  if (handed.log == camera_) return is_sound(handed.entry.header.format) ? 1 : 0;
+  size_t track = 1;
+  while (track < kMaxTracks && track_name(camera_, track) != handed.log) ++track;
+  invariant(track < kMaxTracks);
+  return track;
+}
+
+void CameraReels::take(size_t reel, const Handed& handed) {
+  while (reels_.size() <= reel)
+    add({.camera = camera_, .layout = {.rate_without_picture = rate_without_picture_.value_or(FrameRate{})}}, {});
+  const Camera* log = &logs_.try_emplace(handed.log, Camera{handed.log}).first->second;
+  reels_[reel].waiting[log].push_back(handed);
+  if (handed.entry.header.kind == EntryKind::end) return;
+  reels_[reel].writer.add({log, handed.entry.header, handed.entry.payload}, track_of(handed), handed.follows_on);
+}
+
+std::vector<CameraFileWriter::Passage> CameraReels::cut(size_t reel, ClusterTime through, bool last) {
+  Strand& strand = reels_[reel];
+  std::vector<CameraFileWriter::Passage> passages = strand.writer.cut(through, last);
+  for (auto& [log, waiting] : strand.waiting) {
+    for (; !waiting.empty() && !strand.writer.waits_with(*log, waiting.front().entry.header.position());
+         waiting.pop_front()) {
+      strand.written.note(waiting.front());
+    }
+  }
+  return passages;
+}
+
+std::vector<Reel> CameraReels::written() const {
+  std::vector<Reel> all;
+  all.reserve(reels_.size());
+  for (const Strand& strand : reels_) all.push_back(strand.written);
+  return all;
+}
+
+std::string CameraReels::rows_of(std::span<const Lack> lacks) const {
+  std::optional<FrameRate> known;
+  for (const Strand& strand : reels_) {
+    if (const TrackFormat* picture = strand.writer.state().layout.format_of(0); picture != nullptr && !known)
+      known = picture->rate;
+  }
+  if (!known) known = rate_without_picture_;
+  const FrameRate rate = known.value_or(FrameRate{});
+  std::string rows;
+  for (const Lack& lack : lacks) {
+    WallTime time = calendar_.time_of_day(lack.time, lack.era);
+    if (!known) time -= time.time_since_epoch() % 1s;  // which every rate has
+    rows += GapIndex::row_of(lack, timecode_of(frame_number_at(time, rate), rate));
+  }
+  return rows;
+}
+
+}  // namespace framealign::media

@@ -1,0 +1,301 @@
+#include "media/out/record/clip.h"
+
+#include <fcntl.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/files/descriptor.h"
+#include "base/files/durable.h"
+<<<<<<< HEAD:src/media/out/clip.cpp
+#include "media/out/camera_reels.h"
+#include "media/out/chunk_folder.h"
+#include "media/out/held_picture.h"
+#include "media/out/sample_store.h"
+#include "media/out/timecode.h"
+=======
+#include "media/out/record/camera_reels.h"
+#include "media/out/record/chunk_folder.h"
+#include "media/out/record/half_frames.h"
+#include "media/out/record/sample_store.h"
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/clip.cpp
+#include "playout/copier/copier.h"
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kTimeToConfirmALoss = 1s;
+constexpr Duration kAnswerWithin = 10s;
+constexpr Duration kCutInterval = 250ms;
+constexpr Duration kLongestLead = 20s;
+constexpr size_t kMaxHeldBytes = size_t{256} << 20;
+
+using PictureRates = std::map<std::string, FrameRate>;  // by track of sound that is clipped without its picture
+// By camera. Only the frame that ends a still tells it from an encoder that has stopped, so that is read too.
+using EndsOfStills = std::map<std::string, ClusterTime>;
+
+// A file's tracks are fixed once it is begun, and sound may start at any time. So files are written at the end.
+class ClipFiles : public Sink {
+ public:
+  ClipFiles(const Destination& to, ClipBounds bounds, Calendar calendar, const PictureRates& rates)
+      : to_(to), bounds_(bounds), calendar_(calendar), rates_(rates) {}
+
+  Result<CameraRecord> open(const std::string& camera) override {
+    Gathered& gathered = cameras_.emplace(camera, Gathered{{camera, bounds_, calendar_, gaps_}}).first->second;
+    if (rates_.contains(camera)) gathered.reels.count_sound_at(rates_.at(camera));
+    return {};
+  }
+
+  void take(const std::string& camera, size_t reel, const Handed& handed) override {
+    cameras_.at(camera).reels.take(reel, handed);
+  }
+
+  Result<> write(std::span<Cut> cuts, bool last) override {
+    for (Cut& cut : cuts) {
+      Gathered& camera = cameras_.at(cut.camera);
+      for (size_t reel = 0; reel < camera.reels.size(); ++reel) {
+        for (CameraFileWriter::Passage& passage : camera.reels.cut(reel, cut.through.at(reel), last))
+          hold(camera.parts[{reel, passage.part}], passage);
+        lead_needed_ = std::max(lead_needed_, camera.reels.writer(reel).lead_needed());
+        half_frame_rows_ += camera.reels.writer(reel).take_half_frame_rows();
+      }
+      camera.lacks = cut.lacks;
+      cut.written = camera.reels.written();
+    }
+    if (bytes_ < kMaxHeldBytes) return {};
+    bytes_ = 0;
+    for (Gathered& camera : cameras_ | std::views::values) {
+      for (Part& part : camera.parts | std::views::values) {
+        if (auto spilt = part.samples.spill(to_.folder); !spilt) return spilt;
+      }
+    }
+    return {};
+  }
+
+  Duration lead_needed() const { return lead_needed_; }
+
+  bool has_pictures_of(const std::string& name) {
+    const auto found = cameras_.find(name);
+    return found != cameras_.end() && std::ranges::any_of(found->second.parts, [&](const auto& part) {
+             return !found->second.reels.writer(part.first.first).missed_its_pictures();
+           });
+  }
+
+  std::vector<std::string> logs_that_may_get_more() const {
+    std::vector<std::string> logs;
+    for (const Gathered& camera : cameras_ | std::views::values) {
+      for (const Lack& lack : camera.lacks) {
+        if (!is_gone(lack.standing) && (logs.empty() || logs.back() != lack.log)) logs.push_back(lack.log);
+      }
+    }
+    return logs;
+  }
+
+  // One camera that cannot be written costs no other its file.
+  Result<> finish() {
+    Result<> all = periods_.size() > 1 ? half_frames::append(to_.folder, half_frame_rows_) : Result<>();
+    std::string rows = std::string(GapIndex::kHeader) + gaps_.rows();
+    for (auto& [name, camera] : cameras_) {
+      rows += camera.reels.rows_of(camera.lacks);
+      for (uint32_t number = 0; const Part& part : std::exchange(camera.parts, {}) | std::views::values) {
+        if (auto written = write_file(to_.file_of(name, ++number), part); !written && all) all = written;
+      }
+    }
+    const std::filesystem::path index_file = to_.folder / GapIndex::kFileName;
+    return Descriptor::open(index_file, O_WRONLY | O_CREAT | O_EXCL)
+        .and_then([&](const Descriptor& index) { return index.write(bytes_of(rows)); })
+        .and_then([&] { return sync_file(index_file); })
+        .and_then([&] { return all; });
+  }
+
+ private:
+  struct Part {
+    MovieLayout layout;
+    SampleStore samples;
+    HeldPicture held;
+    bool sets_vary = false;
+  };
+  struct Gathered {
+    CameraReels reels;
+    std::map<std::pair<size_t, uint32_t>, Part> parts;  // by reel, and that reel's number for it
+    std::vector<Lack> lacks;
+  };
+
+  void hold(Part& part, CameraFileWriter::Passage& passage) {
+    part.layout = std::move(passage.layout);
+    if (part.layout.format_of(0) != nullptr) periods_.insert(part.layout.rate().period());
+    part.sets_vary = part.sets_vary || passage.sets_vary;
+    for (Sample& sample : passage.samples) {
+      bytes_ += sample.payload.size();
+      part.held.note(sample);
+      part.samples.add(std::move(sample));
+    }
+  }
+
+  Result<> write_file(const std::filesystem::path& file, const Part& part) const {
+    return Movie::create(file, to_.container, part.layout, part.sets_vary)
+        .and_then([&](const std::unique_ptr<Movie>& movie) {
+          const auto write = [&](const Sample& sample) { return movie->write(part.held.place(sample)); };
+          return part.samples.for_each(write).and_then([&] { return movie->finish(); });
+        });
+  }
+
+  const Destination& to_;
+  ClipBounds bounds_;
+  Calendar calendar_;
+  const PictureRates& rates_;
+  GapIndex gaps_;
+  std::map<std::string, Gathered> cameras_;
+  std::string half_frame_rows_;
+  std::set<Duration> periods_;  // of all pictures
+  size_t bytes_ = 0;
+  Duration lead_needed_{};
+};
+
+// The times under which frames within the bounds may lie.
+ClipBounds in_any_era(const ClipBounds& bounds, const LedgerClient& client) {
+  const Calendar calendar = client.calendar();
+  ClipBounds all{bounds.start, bounds.latest_end(calendar)};
+  for (const RunEra& era : client.listing().eras_of_runs | std::views::values | std::views::join) {
+    const ClipBounds own = bounds.in_era(calendar, era.era);
+    if (own.start > era.latest || own.end < era.first.instant) continue;
+    all = {std::clamp(own.start, ClusterTime(1ns), all.start), std::max(all.end, std::min(own.end, era.latest))};
+  }
+  return all;
+}
+
+class Clipper {
+ public:
+  // With intra refresh, its frames must be `read` from some time before its start.
+  Clipper(LedgerClient& client, const Selection& selection, const Destination& to, ClipBounds bounds, ClipBounds read,
+          Duration patience, const PictureRates& rates, const EndsOfStills& stills)
+      : client_(client),
+        selection_(selection),
+        end_(read.end),
+        patience_(patience),
+        files_(to, bounds, client.calendar(), rates),
+        chunks_(to.folder),
+        copier_(client.host(), client.reader(), nullptr, chunks_, files_,
+                {terms_from(read.start, stills), sound_names(selection.with_sound), patience, true}) {}
+  Clipper(const Clipper&) = delete;
+  Clipper& operator=(const Clipper&) = delete;
+  ~Clipper() { chunks_.remove_all(); }
+
+  // If `may_ask_for_lead`, it stops before it writes anything once lead_needed() says that it began too late.
+  Result<> run(bool may_ask_for_lead) {
+    const auto asks_for_lead = [&] { return may_ask_for_lead && lead_needed() > 0ns; };
+    MachineTime moved_at = client_.host().now();
+    for (uint64_t fetched = 0; copier_.outlook() == Copier::Outlook::copying && !asks_for_lead();) {
+      if (client_.stopping()) return finish_short("stopped");
+      client_.wait([this] { return copier_.is_full() || copier_.outlook() != Copier::Outlook::copying; }, kCutInterval);
+      if (auto cut = copier_.checkpoint(false); !cut) return cut;
+      client_.report(selection_.cameras, {copier_.written_through(), copier_.entries_fetched()});
+      if (std::exchange(fetched, copier_.entries_fetched()) != copier_.entries_fetched() || client_.now() < end_)
+        moved_at = client_.host().now();
+      if (client_.host().now() - moved_at > patience_ + kAnswerWithin)
+        return finish_short("the cluster stopped answering");
+    }
+    if (has_met_damage()) client_.wait([] { return false; }, kTimeToConfirmALoss);
+    if (auto cut = copier_.checkpoint(true); !cut || asks_for_lead()) return cut;
+    return finish();
+  }
+
+  Duration lead_needed() const { return files_.lead_needed(); }
+  uint64_t entries_fetched() const { return copier_.entries_fetched(); }
+
+ private:
+  std::vector<Term> terms_from(ClusterTime from, const EndsOfStills& stills) const {
+    std::vector<Term> terms;
+    terms.reserve(selection_.cameras.size());
+    for (const std::string& camera : selection_.cameras)
+      terms.push_back({camera, from, stills.contains(camera) ? stills.at(camera) + 1ns : end_});
+    return terms;
+  }
+
+  // Everyone answers, so a frame is unavailable only until the store that failed to read it has stopped listing it.
+  bool has_met_damage() const {
+    const Listing& listing = client_.listing();
+    return listing.silent_members.empty() && std::ranges::any_of(listing.runs, [](const auto& run) {
+             return std::ranges::count(run.second.stretches, Standing::unavailable, &Stretch::standing) > 0;
+           });
+  }
+
+  Result<> finish_short(std::string_view why) {
+    const Result<> finished = copier_.checkpoint(true).and_then([this] { return finish(); });
+    return failure("{}; {}", why, finished ? "the files are short" : finished.error());
+  }
+
+  Result<> finish() {
+    std::vector<std::string> absent = selection_.cameras;
+    std::erase_if(absent, [this](const std::string& camera) { return files_.has_pictures_of(camera); });
+    if (const std::vector<std::string> logs = files_.logs_that_may_get_more(); !logs.empty()) {
+      client_.host().log(Severity::warning, fmt::format("a silent machine or node may have more of {}; see gaps.csv",
+                                                        fmt::join(logs, ", ")));
+    }
+    if (auto written = files_.finish(); !written) return written;
+    if (absent.empty()) return {};
+    return failure("history has no pictures then from {}. {}", fmt::join(absent, ", "), what_exists(client_));
+  }
+
+  LedgerClient& client_;
+  const Selection& selection_;
+  ClusterTime end_;
+  Duration patience_;
+  ClipFiles files_;
+  ChunkFolder chunks_;
+  Copier copier_;
+};
+
+Result<> clip_within(LedgerClient& client, const Selection& selection, const Destination& to, ClipBounds bounds,
+                     Duration patience) {
+  PictureRates rates;
+  for (const std::string& name : selection.cameras) {
+    const Result<std::optional<FrameRate>> rate =
+        rate_of_its_picture(client, name, std::min(bounds.start, client.now().value_or(bounds.start)));
+    if (!rate) return tl::unexpected(rate.error());
+    if (*rate) rates[name] = rate_for_files(**rate);
+  }
+  if (auto listed = client.list({selection.cameras, bounds.start}); !listed) return listed;
+<<<<<<< HEAD:src/media/out/clip.cpp
+  client.warn_of_uncovered_sound(selection.cameras);
+=======
+  const Duration least_delay = client.listing().least_delay;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/clip.cpp
+  ClipBounds read = in_any_era(bounds, client);
+  const EndsOfStills stills = ends_of_stills(client, read.end);
+  for (bool first_try = true;; first_try = false) {
+<<<<<<< HEAD:src/media/out/clip.cpp
+    Clipper clipper(client, selection, to, bounds, read, patience, rates, stills);
+=======
+    Clipper clipper(client, selection, to, bounds, read, patience + least_delay);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/clip.cpp
+    Result<> clipped = clipper.run(first_try);
+    if (!first_try || !clipped || clipper.lead_needed() == 0ns) {
+      client.report(selection.cameras,
+                    {.written_through = bounds.end, .frames = clipper.entries_fetched(), .says_goodbye = true});
+      return clipped;
+    }
+    read.start = std::max(read.start - std::min(clipper.lead_needed(), kLongestLead), ClusterTime(1ns));
+  }
+}
+
+}  // namespace
+
+Result<> clip(const Selection& named, const Destination& to, const ClipTimes& times) {
+  if (auto valid = named.places(); !valid) return tl::unexpected(valid.error());
+  Selection selection = named;
+  std::erase_if(selection.cameras, [&](const std::string& name) { return named.has_with_its_picture(name); });
+  return LedgerClient::open(selection, true).and_then([&](const std::unique_ptr<LedgerClient>& client) {
+    if (const std::optional<ClipBounds>& bounds = times.bounds)
+      return to.create_empty().and_then([&] { return clip_within(*client, selection, to, *bounds, times.patience); });
+    return find_span(*client, selection.cameras.front(), times.span).and_then([&](const PastSpan& span) {
+      return to.create_empty().and_then([&] {
+        return clip_within(*client, selection, to,
+                           {span.start, span.end.value_or(span.now), span.start_day, span.end_day}, times.patience);
+      });
+    });
+  });
+}
+
+}  // namespace framealign::media

@@ -1,0 +1,629 @@
+#include "media/out/record/record.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <csignal>
+#include <ranges>
+
+#include "base/core/name_pattern.h"
+<<<<<<< HEAD:src/media/out/record.cpp
+#include "media/out/chunk_folder.h"
+#include "media/out/folder_lock.h"
+#include "media/out/former_hold.h"
+=======
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/record.cpp
+#include "media/out/ledger_client.h"
+#include "media/out/mp4/plain_file.h"
+#include "media/out/record/camera_reels.h"
+#include "media/out/record/recording_place.h"
+#include "media/out/record/show_notes.h"
+#include "media/out/served_archive.h"
+#include "platform/io/process_tuning.h"
+#include "platform/objects/s3_settings.h"
+#include "playout/archive/archive_writer.h"
+#include "playout/copier/copier.h"
+#include "time/clock/time_of_day.h"
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kCheckpointInterval = 1s;
+constexpr Duration kLookInterval = 50ms;
+constexpr Duration kPicturesWithin = 15s;
+// These decide only when a stopped command exits, and with which code. Repeating it gets whatever came later.
+constexpr Duration kPatienceWhenStopped = 15s;
+constexpr Duration kLastWordWithin = 3s;
+constexpr size_t kFilesMadePlainAtOnce = 8;  // each takes some 150 MB for 12 hours
+
+Result<Checkpoint> load_or_begin(const Selection& selection, const RecordOptions& options, RecordingPlace& place,
+                                 WallTime now) {
+  const Destination& to = options.to;
+  const Result<std::optional<Checkpoint>> saved = place.load();
+  if (!saved) return tl::unexpected(saved.error());
+  Checkpoint fresh{.container = to.container, .with_sound = selection.with_sound, .asked_from = now - options.rewind};
+<<<<<<< HEAD:src/media/out/record.cpp
+  if (!*saved) return to.create_empty().map([&] { return fresh; });
+=======
+  if (!*saved) {
+    fresh.reached_end = options.is_retired();  // it has been moved away
+    return fresh.reached_end ? fresh : place.check_empty().map([&] { return fresh; });
+  }
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/record.cpp
+  const Checkpoint& checkpoint = **saved;
+  if (checkpoint.start == ClusterTime{}) {
+    if (checkpoint.asked_from != WallTime{}) fresh.asked_from = std::min(checkpoint.asked_from, fresh.asked_from);
+    return fresh;
+  }
+  const auto goes_on = [&](const CameraState& camera) {
+    return camera.last_part() == 0 || selection.selects(camera.name);
+  };
+  if ((!options.take_new_cameras && !std::ranges::all_of(checkpoint.cameras, goes_on)) ||
+      checkpoint.container != to.container || checkpoint.with_sound != selection.with_sound) {
+    return failure("{} holds a recording with other cameras or options; repeat its command, or choose a new folder",
+                   to.folder.string());
+  }
+  return checkpoint;
+}
+
+// That can take minutes after a long day, so a second signal ends it between two cameras.
+void make_files_plain(LedgerClient& client, const Destination& to, const Checkpoint& state) {
+  std::vector<std::filesystem::path> files;
+  for (const CameraState& camera : state.cameras) {
+    for (uint32_t part = 1; part <= camera.last_part(); ++part) {
+      if (std::error_code moved; std::filesystem::exists(to.file_of(camera.name, part), moved))
+        files.push_back(to.file_of(camera.name, part));
+    }
+  }
+  for (std::span rest = files; !rest.empty() && !client.stopping_at_once();) {
+    std::vector<Result<>> outcomes(std::min(rest.size(), kFilesMadePlainAtOnce));
+    do_side_by_side(outcomes.size(), [&](size_t each) { outcomes[each] = make_plain(rest[each]); });
+    for (size_t each = 0; each < outcomes.size(); ++each) {
+      if (!outcomes[each])
+        client.host().log(Severity::warning,
+                          fmt::format("{} stays fragmented: {}", rest[each].string(), outcomes[each].error()));
+    }
+    rest = rest.subspan(outcomes.size());
+    client.wait([] { return true; }, 0s);
+  }
+}
+
+// Decides which cameras a recording has, and when it starts and ends.
+class Recorder {
+ public:
+<<<<<<< HEAD:src/media/out/record.cpp
+  Recorder(LedgerClient& client, Selection& selection, const RecordOptions& options, Checkpoint& state,
+           FolderLock& lock)
+=======
+  Recorder(LedgerClient& client, Selection selection, const RecordOptions& options, Checkpoint& state,
+           RecordingPlace& place)
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/record.cpp
+      : client_(client),
+        host_(client.host()),
+        selection_(selection),
+        options_(options),
+        state_(state),
+<<<<<<< HEAD:src/media/out/record.cpp
+        lock_(lock),
+        chunks_(options.to.folder) {}
+=======
+        place_(place),
+        keeper_(host_, state.hold, selection_.output.name) {}
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/record.cpp
+
+  Result<> run() {
+    if (auto begun = begin(); !begun) return begun;
+    MachineTime due = host_.now();
+    const MachineTime patient_until = host_.now() + kPicturesWithin;
+    bool warned = false;
+    while (!is_done()) {
+      client_.wait([this] { return copier_->is_full(); }, kLookInterval);
+      if (auto followed = lock_.hold().and_then([this] { return follow_orders(); }); !followed) return followed;
+      take_on_added_cameras();
+      release_former_holds();
+      if (host_.now() < due && !copier_->is_full()) continue;
+      if (auto saved = checkpoint(false); !saved) return saved;
+      if (copier_->has_only_failures()) return failure("{}", copier_->failures().front());
+      due = host_.now() + kCheckpointInterval;
+      if (due > patient_until && !std::exchange(warned, true)) warn_of_absent_cameras();
+    }
+    return finish();
+  }
+
+ private:
+  bool knows_its_start() const {
+    if (!client_.now() || client_.reader().cluster() == 0) return false;
+    const bool is_run_by_hand = state_.is_a_shows && options_.hold == 0;
+    if ((may_be_a_copy() || is_run_by_hand || is_turned_on_again() || !state_.former_holds.empty()) &&
+        !keeper_->knows_earlier_word())
+      return false;
+    if (state_.cluster != 0) return client_.reader().continues(state_.cluster).has_value();
+    return state_.start != ClusterTime{} || options_.hold == 0 || keeper_->knows_earlier_word();
+  }
+
+  void speak_for(HoldId hold, bool is_inherited) {
+    state_.hold = hold;
+    keeper_ = std::make_unique<HoldKeeper>(host_, hold, selection_.output.name);
+    if (options_.hold == 0) keeper_->part_from_others(is_inherited);
+  }
+
+  // Under the same name, it may be the recording itself on another disk.
+  bool is_a_copy() const {
+    const std::optional<Hold>& word = keeper_->earlier_word();
+    return may_be_a_copy() && word && word->name != selection_.output.name;
+  }
+
+  bool may_be_a_copy() const { return options_.hold == 0 && state_.inode != 0 && state_.inode != lock_.inode(); }
+
+  Result<> answer_rival() {
+    if (keeper_->is_deposed()) keeper_->answer_rival();
+    return std::exchange(state_.hold, keeper_->id()) == keeper_->id() ? Result<>() : save();
+  }
+
+  Result<> note_when_it_was_asked() {
+    if (is_turned_on_again() && state_.turned_on_at == WallTime{}) state_.turned_on_at = host_.wall_now();
+    const WallTime asked = is_turned_on_again() ? state_.turned_on_at : state_.asked_from;
+    asked_from_ = host_.now() - std::max(host_.wall_now() - asked, 0ns);
+    return state_.start == ClusterTime{} || is_turned_on_again() ? save() : Result<>();
+  }
+
+  Result<> begin() {
+    speak_for(state_.hold, may_be_a_copy());
+    if (auto saved = note_when_it_was_asked(); !saved) return saved;
+    while (!client_.wait([this] { return knows_its_start(); }, kLookInterval)) {
+      if (client_.stopping()) return shortfall("may end early");
+      keeper_->maintain(client_.reader().view());
+    }
+    if (state_.cluster != 0 && client_.reader().continues(state_.cluster) == false)
+      return failure("{} holds a recording from another cluster; choose a new folder", options_.to.folder.string());
+    state_.cluster = client_.reader().cluster();
+    if (is_a_copy()) speak_for(host_.random() | 1, false);
+    keeper_->maintain(client_.reader().view());
+    state_.hold = keeper_->id();
+    state_.is_a_shows &= !may_be_a_copy() && keeper_->earlier_word().value_or(Hold{}).is_open();
+    state_.inode = lock_.inode();
+    const Hold word = show_hold();
+    const bool is_new = state_.start == ClusterTime{};
+    if (auto left = leave_what_it_has_passed(word); !left) return left;
+    if (is_new) begin_afresh(word);
+    if (is_turned_on_again()) begin_after_the_break(word);
+    if (is_new || word.state == HoldState::expected)
+      take_on(state_.terms, debts_left_by(word, selection_.cameras), client_.reader().view());
+    for (const Term& term : state_.terms) state_.start = std::min(state_.start, term.since);
+    if (!options_.is_retired() || (options_.owes_more && !state_.is_retired)) state_.end = {};
+    state_.is_a_shows = options_.hold != 0 || (state_.is_a_shows && !state_.is_retired);
+    state_.is_retired = options_.is_retired();
+    state_.reached_end = false;
+<<<<<<< HEAD:src/media/out/record.cpp
+    state_.turned_on_at = {};
+    follow_selection();
+    if (options_.hold != 0) added_.emplace(host_, hold_of_added_cameras(options_.hold), selection_.output.name);
+    recording_.emplace(host_, client_.calendar(), options_.to, state_);
+    copier_.emplace(host_, client_.reader(), keeper_.get(), chunks_, *recording_,
+                    CopierOptions{.terms = state_.terms,
+                                  .sound = sound_names(selection_.with_sound),
+                                  .settled_through = state_.settled_through,
+                                  .seen_through = std::max(state_.seen_through, state_.written_through)});
+=======
+    follow_selection(start);
+    Sink& files = place_.begin(host_, client_.calendar(), state_);
+    if (auto opened = state_.keeps_archive ? open_archive(files) : Result<>(); !opened) return opened;
+    copier_.emplace(host_, client_.reader(), &keeper_, place_.chunks(), archiving_ ? *archiving_ : files,
+                    CopierOptions{state_.terms, sound_names(selection_.with_sound)});
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/record.cpp
+    for (const CameraState& camera : state_.cameras) copier_->take_up(camera.name);
+    if (state_.end != ClusterTime{}) copier_->end_at(state_.end, state_.era_of_end);
+    return save().map(options_.on_begun);
+  }
+
+<<<<<<< HEAD:src/media/out/record.cpp
+  // A gateway registers a show's recording before it starts it, in case the command cannot even make its folder. If
+  // the hold is further on, the files have been moved away, and the new ones begin where those stop.
+  Hold show_hold() const {
+    Hold word = keeper_->earlier_word().value_or(Hold{});
+    if (options_.hold == 0 || word.version == 0) return {.state = HoldState::released};
+    if (word.written_through == ClusterTime{}) word.written_through = keeper_->lacks_from();
+    return word;
+  }
+
+  // Files cannot be given frames from before their start, so another hold keeps those, and `finish` names them.
+  Result<> leave_what_it_has_passed(const Hold& word) {
+    if (word.state != HoldState::expected) return {};
+    Debts passed;
+    for (const Term& term : state_.terms)
+      std::ranges::copy(between(share_of(debts_of(word), {term.cameras}), {}, term.since), std::back_inserter(passed));
+    passed = not_among(std::move(passed), debts_of(state_.terms));
+    if (passed.empty()) return {};
+    return FormerHold(client_, hash_of(wire::encode(passed), word.id) | 1, selection_.output.name)
+        .leave_owing(passed, selection_.with_sound);
+  }
+
+  void begin_afresh(const Hold& word) {
+    if (word.state == HoldState::recording) asked_from_ += options_.rewind;  // its earlier files have that
+    const auto [since, start] = find_start(ClusterTime::max());
+    state_.start = since;
+    select_cameras(state_.terms, selection_.cameras, since, since, start);
+  }
+
+  std::pair<ClusterTime, Occasion> find_start(ClusterTime owed) const {
+=======
+  Result<> open_archive(Sink& files) {
+    const auto name_damage = [this](const std::string& sentence) { host_.log(Severity::error, sentence); };
+    return ArchiveWriter::open(place_.archive(), host_.random() | 1, name_damage)
+        .map([&](std::unique_ptr<ArchiveWriter>&& writer) {
+          archive_ = std::move(writer);
+          archiving_.emplace(*archive_, client_.reader(), files);
+          serve_archive();
+        });
+  }
+
+  // The recording matters more, so it goes on without this.
+  void serve_archive() {
+    ServedArchive::ToCluster server{selection_.output.name, selection_.host, selection_.output.nodes,
+                                    options_.archive_listen};
+    server.host.key_file = options_.archive_key_file;
+    if (auto served = ServedArchive::to_cluster(options_.to.folder, server)) {
+      served_ = std::move(*served);
+    } else {
+      host_.log(Severity::warning, "the archive is kept, but only --from can read it: " + served.error());
+    }
+  }
+
+  // A gateway registers a show's recording before it starts it, in case the command cannot even make its folder.
+  std::pair<ClusterTime, Occasion> find_start() const {
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/record.cpp
+    const View& view = client_.reader().view();
+    const ClockReading now = client_.reader().now().value_or(ClockReading{});
+    const Duration ago = host_.now() - asked_from_;
+    const ClusterTime asked = rewound(view, now.estimate, ago);
+    if (owed < asked) return {std::max(owed, ClusterTime(1ns)), occasion_at(view, owed)};
+    return {std::max(asked, ClusterTime(1ns)), occasion_before(view, now, ago)};
+  }
+
+  bool is_turned_on_again() const {
+    return state_.is_retired && state_.end != ClusterTime{} && options_.hold != 0 && !options_.is_retired();
+  }
+
+  void begin_after_the_break(const Hold& word) {
+    const auto [since, start] = find_start(word.state == HoldState::expected ? word.from : ClusterTime::max());
+    if (since <= state_.end) return;
+    for (Term& term : state_.terms) term.until = std::min(term.until, state_.end);
+    if (state_.reached_end) {
+      state_.terms.clear();
+      for (CameraState& camera : state_.cameras) camera.pictures.excuse_until(start.day);
+    }
+    for (const std::string& cameras : selection_.cameras)
+      state_.terms.push_back(
+          {cameras, since, ClusterTime::max(), start, state_.reached_end ? state_.end : ClusterTime{}});
+    state_.written_through = std::max(state_.written_through, state_.reached_end ? since : ClusterTime{});
+  }
+
+  // A camera that is no longer selected is recorded up to the moment of that change.
+  void follow_selection() {
+    const ClusterTime since = std::max(state_.start, state_.written_through);
+    warn_of_uncovered_patterns();
+    client_.warn_of_uncovered_sound(selection_.cameras);
+    select_cameras(state_.terms, selection_.cameras, client_.now().value_or(since), since,
+                   occasion_at(client_.reader().view(), since));
+  }
+
+  // The show may have given it cameras, and taken them out again, while it could not run.
+  void take_on_added_cameras() {
+    if (!added_) return;
+    added_->maintain(client_.reader().view());
+    if (!added_->knows_earlier_word()) return;
+    if (const std::optional<Hold>& word = added_->earlier_word(); word && word->is_honoured()) {
+      take_on(state_.terms, debts_of(*word), client_.reader().view());
+      follow_selection();
+      copier_->set_terms(state_.terms);
+      if (!word->is_open()) taken_on_ = word->id;
+    }
+    added_.reset();
+  }
+
+  // Until its own hold is stored, they are what keeps the frames that it lacks.
+  void release_former_holds() {
+    if (state_.former_holds.empty()) return;
+    if (!former_hold_ && keeper_->is_stored())
+      former_hold_.emplace(client_, state_.former_holds.back(), selection_.output.name);
+    if (!former_hold_ || !former_hold_->try_to_release()) return;
+    former_hold_.reset();
+    state_.former_holds.pop_back();
+  }
+
+  Result<> follow_orders() {
+    const std::optional<ClusterTime> now = client_.now();
+    if (auto cameras = options_.take_new_cameras ? options_.take_new_cameras() : std::nullopt) {
+      if (std::exchange(selection_.cameras, *cameras) != *cameras) {
+        follow_selection();
+        copier_->set_terms(state_.terms);
+        if (auto saved = save(); !saved) return saved;
+      }
+    }
+    if (client_.stopping() && !moved_at_) {
+      host_.log(Severity::info, "recording up to this moment; a second signal stops it at once");
+      copier_->set_patience(kPatienceWhenStopped);
+      moved_at_ = host_.now();
+    }
+    if (moved_at_ && std::exchange(fetched_, copier_->entries_fetched()) != copier_->entries_fetched())
+      moved_at_ = host_.now();
+    const bool ends = client_.stopping() || options_.is_retired();
+    if (ends == (state_.end != ClusterTime{}) || !now) return {};
+    state_.is_retired = options_.is_retired();
+    state_.end = ends ? *now : ClusterTime{};
+    state_.era_of_end = ends ? client_.reader().now().value_or(ClockReading{}).era : 0;
+    if (state_.is_a_shows && ends && !options_.is_retired()) {
+      copier_->pause_at(*now, state_.era_of_end);  // the show still wants the rest
+    } else {
+      copier_->end_at(ends ? *now : ClusterTime::max(), state_.era_of_end);
+    }
+    return save();
+  }
+
+  std::vector<const ListedSource*> silent_sources() const {
+    std::vector<const ListedSource*> silent;
+    for (const ListedSource& source : client_.listing().sources | std::views::values) {
+      if (source.matters && !source.closed && !source.heard) silent.push_back(&source);
+    }
+    return silent;
+  }
+
+  // A retired recording has no time limit. A stopped one gives a machine that has only just fallen silent a moment.
+  bool is_done() const {
+    if (copier_->outlook() == Copier::Outlook::whole || client_.stopping_at_once()) return true;
+    if (!moved_at_) return false;
+    const std::optional<ClusterTime> now = client_.now();
+    if (!now || host_.now() - *moved_at_ > kPatienceWhenStopped + kCheckpointInterval) return true;
+    return copier_->outlook() == Copier::Outlook::has_what_answers &&
+           std::ranges::none_of(silent_sources(),
+                                [&](const ListedSource* each) { return *now - each->through < kPatienceWhenStopped; });
+  }
+
+  Result<> finish() {
+    if (auto saved = checkpoint(true); !saved) return saved;
+    state_.reached_end = copier_->outlook() == Copier::Outlook::whole;
+    place_.tidy();
+    warn_of_absent_cameras();
+    if (auto saved = save(); !saved) return saved;
+    // A show's hold tells what it lacks, and another name may go on with its folder.
+    report(state_.reached_end || (options_.hold != 0 && keeper_->is_taken()));
+    const std::string what = what_it_lacks();
+    if (!client_.stopping_at_once()) client_.wait([this] { return keeper_->is_stored(); }, kLastWordWithin);
+    if (!state_.reached_end) return shortfall(what);
+<<<<<<< HEAD:src/media/out/record.cpp
+    if (options_.is_retired() && !keeper_->is_stored() && keeper_->refusal().empty())
+      return failure("the nodes have yet to hear that the recording is over");
+=======
+    if (options_.hold == 0 || options_.is_retired()) make_files_plain(client_, options_.to, state_);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/record.cpp
+    if (const std::vector<std::string> silent = copier_->hold().cameras_silent_at_the_end(); !silent.empty()) {
+      host_.log(Severity::warning,
+                fmt::format("{} sent nothing around the end. If that was a stalled encoder and not a still, the nodes "
+                            "keep its late frames, and `finish` will say to repeat this command",
+                            fmt::join(silent, ", ")));
+    }
+    // A gateway would only start it again, and status tells of these.
+    return options_.take_new_cameras ? Result<>() : check_for_missing_cameras();
+  }
+
+  Result<> check_for_missing_cameras() const {
+    if (const std::vector<std::string>& forbidden = client_.listing().forbidden; !forbidden.empty())
+      return failure("the files lack {}, which this key may not watch", fmt::join(forbidden, ", "));
+    std::vector<std::string> unwritten;
+    for (const CameraState& camera : state_.cameras) {
+      const auto has_pictures = [](const ReelState& each) { return each.file.reel.layout.format_of(0) != nullptr; };
+      if (camera.missing_pictures > 0 && std::ranges::none_of(camera.reels, has_pictures))
+        unwritten.push_back(camera.name);
+    }
+    if (unwritten.empty()) return {};
+    return failure("the files lack {}, whose frames no file can take; those are kept in {}", fmt::join(unwritten, ", "),
+                   (options_.to.folder / Leftovers::kFolderName).string());
+  }
+
+  std::string what_it_lacks() const {
+    std::set<std::string> machines;
+    for (const ListedSource* source : silent_sources()) machines.insert(source->machine);
+    const std::vector<std::string>& nodes = client_.listing().silent_members;
+    if (!copier_->failures().empty())
+      return fmt::format("lack what could not be written: {}", copier_->failures().front());
+    if (!machines.empty())
+      return fmt::format("may lack what a silent machine has captured: {}", fmt::join(machines, ", "));
+    if (copier_->outlook() == Copier::Outlook::has_what_answers) {
+      return nodes.empty() ? "lack a backlog that has not come"
+                           : fmt::format("may lack what a silent node holds: {}", fmt::join(nodes, ", "));
+    }
+    const Duration early = state_.end - std::max(state_.start, copier_->written_through());
+    return early > 0ns ? fmt::format("end {:.0f} s early", std::ceil(to_seconds(early))) : "may end early";
+  }
+
+  static Result<> shortfall(const std::string& what) {
+    return failure("the files {}; repeat the command to get the rest", what);
+  }
+
+  // Nodes do not tell of cameras that a key may not watch.
+  void warn_of_uncovered_patterns() const {
+    const Identity key = selection_.identity();
+    for (const std::string& each : selection_.cameras) {
+      if (!is_pattern(each) || key.may(Action::watch_the_past, each)) continue;
+      host_.log(Severity::warning,
+                fmt::format("{} takes only the cameras that this key covers: {}", each, fmt::join(key.cameras, ", ")));
+    }
+  }
+
+  void warn_of_absent_cameras() const {
+    for (const std::string& each : selection_.cameras) {
+      const auto has_it = [&](const CameraState& camera) {
+        return (place_.gaps() != nullptr ? camera.last_part() > 0 : !camera.reels.empty()) &&
+               selects(each, camera.name);
+      };
+      if (std::ranges::any_of(state_.cameras, has_it) || selection_.has_with_its_picture(each)) continue;
+      host_.log(Severity::warning, is_pattern(each) ? fmt::format("no camera has matched {}; check the pattern", each)
+                                                    : fmt::format("no picture has come from {}; check its name", each));
+    }
+  }
+
+  void report(bool says_goodbye) {
+    LedgerClient::Progress progress{state_.written_through, copier_->entries_fetched(), place_.gaps()};
+    for (const CameraState& camera : state_.cameras)
+      std::ranges::copy(camera.lacks, std::back_inserter(progress.lacks));
+    progress.says_goodbye = says_goodbye;
+    client_.report(selection_.cameras, progress);
+  }
+
+  Result<> save() const {
+    return place_.hold().and_then([this] { return place_.save(state_); });
+  }
+
+  Result<> checkpoint(bool last) {
+    if (auto answered = answer_rival(); !answered) return answered;
+    state_.terms = copier_->terms();
+    if (state_.end != ClusterTime{})
+      std::tie(state_.end, state_.era_of_end) = std::tie(copier_->end().time, copier_->end().era);
+    const Result<> done = place_.hold().and_then([&] { return copier_->checkpoint(last); });
+    if (done) place_.keep_notes(host_, client_.reader().catalog(), state_);
+    if (copier_->written_through() != ClusterTime{}) state_.written_through = copier_->written_through();
+    state_.terms = copier_->terms();
+    if (done && taken_on_ != 0 && copier_->written_through() != ClusterTime{})
+      state_.former_holds.insert(state_.former_holds.begin(), std::exchange(taken_on_, 0));
+    state_.seen_through = copier_->seen_through();
+    state_.settled_through = copier_->settled_through();
+    if (const std::string refusal = keeper_->refusal(); std::exchange(refusal_, refusal) != refusal && !refusal.empty())
+      host_.log(Severity::warning, fmt::format("the nodes will not keep frames for this recording: {}", refusal));
+    report(false);
+    return done;
+  }
+
+  LedgerClient& client_;
+  RealHost& host_;
+  Selection& selection_;
+  const RecordOptions& options_;
+  Checkpoint& state_;
+<<<<<<< HEAD:src/media/out/record.cpp
+  FolderLock& lock_;
+  std::unique_ptr<HoldKeeper> keeper_;
+  std::optional<HoldKeeper> added_;  // until it has heard what that holds
+  HoldId taken_on_ = 0;              // that hold, until this one's has listed its cameras
+  std::optional<FormerHold> former_hold_;
+  ChunkFolder chunks_;
+  std::optional<Recording> recording_;
+=======
+  RecordingPlace& place_;
+  HoldKeeper keeper_;
+  std::unique_ptr<ArchiveWriter> archive_;
+  std::optional<ArchivingSink> archiving_;
+  std::unique_ptr<ServedArchive> served_;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/record.cpp
+  std::optional<Copier> copier_;
+  MachineTime asked_from_;  // since the time of day may be set while it waits for the nodes
+  std::string refusal_;
+  std::optional<MachineTime> moved_at_;  // once it is stopped: when it last got a frame
+  uint64_t fetched_ = 0;
+};
+
+Result<> go_on_from_the_folder(LedgerClient& client, Selection& selection, const RecordOptions& options,
+                               FolderLock& lock, const std::optional<ClockReading>& retired_at) {
+  Result<Checkpoint> state = load_or_begin(selection, options, client.host().wall_now());
+  if (!state) return tl::unexpected(state.error());
+  if (retired_at && state->start != ClusterTime{} && state->end == ClusterTime{})
+    std::tie(state->end, state->era_of_end, state->is_retired) =
+        std::tuple(retired_at->estimate, retired_at->era, true);
+  if (options.hold != 0 && state->hold != options.hold) {
+    std::erase(state->former_holds, options.hold);
+    const bool may_be_a_copy = state->hold != 0 && state->inode != 0 && state->inode != lock.inode();
+    const std::string& name = selection.output.name;
+    const Result<bool> is_its_own = may_be_a_copy ? FormerHold(client, state->hold, name).is_named(name) : true;
+    if (!is_its_own) return tl::unexpected(is_its_own.error());
+    if (state->hold != 0 && *is_its_own) state->former_holds.push_back(state->hold);
+    state->hold = options.hold;
+  }
+  if (state->hold == 0) state->hold = client.host().random() | 1;
+  return Recorder(client, selection, options, *state, lock).run();
+}
+
+// Under a gateway, a command that ended would be started again, and would record under the mount point.
+Result<> record_while_mounted(LedgerClient& client, Selection selection, const RecordOptions& options,
+                              FolderLock& lock) {
+  std::optional<ClockReading> retired_at;  // while its folder could not note that
+  while (true) {
+    Result<> outcome = go_on_from_the_folder(client, selection, options, lock, std::exchange(retired_at, {}));
+    if (outcome || !lock.disk_is_unmounted()) return outcome;
+    client.host().log(Severity::error, outcome.error() + "; the nodes keep its frames until it is back");
+    while (lock.disk_is_unmounted()) {
+      if (client.stopping()) return failure("{}; repeat the command to get the rest", outcome.error());
+      client.wait([] { return false; }, kCheckpointInterval);
+      if (options.take_new_cameras) selection.cameras = options.take_new_cameras().value_or(selection.cameras);
+      if (!retired_at) retired_at = client.reader().now();
+      if (!options.is_retired()) retired_at.reset();
+    }
+    lock = FolderLock(options.to.folder);
+    if (auto held = lock.hold(); !held) return held;
+  }
+}
+
+// Ends the hold of a retired recording that has nothing left to write. False if it has, or if its hold still wants
+// more, as it does after its gateway has stopped.
+Result<bool> end_without_writing(const Selection& selection, const RecordOptions& options) {
+  const Result<std::optional<Checkpoint>> found = peek_at_checkpoint(options.to.folder);
+  if (!found) return tl::unexpected(found.error());
+  const std::optional<Checkpoint>& state = *found;
+  const bool has_its_folder = state && (state->hold == options.hold || state->hold == 0 || options.hold == 0);
+  if (has_its_folder && !state->reached_end) return false;
+  if (options.hold == 0 || (state && std::ranges::count(state->former_holds, options.hold) > 0)) return true;
+  return LedgerClient::open(selection, false).and_then([&](const std::unique_ptr<LedgerClient>& client) {
+    FormerHold hold(*client, options.hold, selection.output.name);
+    return hold.is_open().and_then([&](bool is_open) -> Result<bool> {
+      if (is_open && !state && options.owes_more && !options.may_be_gone) return false;
+      if (is_open && !state && !options.may_be_gone) {
+        return failure("{} has gone, and may lack frames; bring it back, or give it up with `finish --without`",
+                       options.to.folder.string());
+      }
+      return !is_open || has_its_folder ? !is_open : hold.release().map([] { return true; });
+    });
+  });
+}
+
+}  // namespace
+
+Result<> record(const Selection& selection, const RecordOptions& options) {
+  const Destination& to = options.to;
+  if (auto named = selection.places(); !named) return tl::unexpected(named.error());
+<<<<<<< HEAD:src/media/out/record.cpp
+  if (auto mounted = check_mounted(to.folder);
+      !mounted && !options.may_be_gone && !peek_at_checkpoint(to.folder).value_or(std::nullopt))
+    return mounted;
+  const Result<bool> is_over = options.is_retired() ? end_without_writing(selection, options) : false;
+  if (is_over != false) return is_over.map([](bool /*it_is*/) {});
+  io::raise_open_file_limit();                  // each camera has one
+  std::ignore = std::signal(SIGXFSZ, SIG_IGN);  // the write fails instead, and the camera goes on in another file
+  FolderLock lock(to.folder);
+  if (auto held = lock.hold(); !held) return held;
+  return LedgerClient::open(selection, false).and_then([&](const std::unique_ptr<LedgerClient>& client) {
+    return record_while_mounted(*client, selection, options, lock);
+=======
+  const bool is_in_bucket = is_in_s3(to.folder.native());
+  if (std::error_code error;
+      options.is_retired() && !is_in_bucket && !std::filesystem::exists(to.folder, error) && !error)
+    return {};
+  io::raise_open_file_limit();  // each camera has one
+  const auto opened =
+      is_in_bucket ? RecordingPlace::in_bucket(to.folder, selection.host.logger) : RecordingPlace::in_folder(to);
+  if (!opened) return tl::unexpected(opened.error());
+  RecordingPlace& place = **opened;
+  if (auto held = place.hold(); !held) return held;
+  return LedgerClient::open(selection, false).and_then([&](const std::unique_ptr<LedgerClient>& client) -> Result<> {
+    Result<Checkpoint> state = load_or_begin(selection, options, place, client->host().wall_now());
+    if (!state) return tl::unexpected(state.error());
+    if (options.is_retired() && state->reached_end) {
+      make_files_plain(*client, to, *state);
+      return {};
+    }
+    state->keeps_archive |= options.keeps_archive || is_in_bucket;
+    if (options.hold != 0) state->hold = options.hold;
+    if (state->hold == 0) state->hold = client->host().random() | 1;
+    return Recorder(*client, selection, options, *state, place).run();
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/record.cpp
+  });
+}
+
+}  // namespace framealign::media

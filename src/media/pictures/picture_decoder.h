@@ -1,0 +1,64 @@
+#pragma once
+
+<<<<<<< HEAD:src/switcher/receiver/picture_decoder.h
+#include "media/common/video_syntax.h"
+#include "switcher/lockstep/lane.h"
+=======
+#include "base/wire/entry.h"
+#include "media/common/codec.h"
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/pictures/picture_decoder.h
+
+namespace framealign::media {
+
+using Picture = std::shared_ptr<const AVFrame>;
+
+enum class Pixels : uint8_t { as_coded, square };
+
+// Gives each frame's picture at once, in decode order. libavcodec would keep it until later frames came, which would
+// delay every camera for one with B-frames, and lose the last pictures before a still.
+// A picture is planar YUV: 4:2:0, 4:2:2 or 4:4:4 of 8 bits, or one of the first two with 10.
+class PictureDecoder {
+ public:
+  explicit PictureDecoder(Pixels pixels = Pixels::as_coded) : pixels_(pixels) {}
+  PictureDecoder(const PictureDecoder&) = delete;
+  PictureDecoder& operator=(const PictureDecoder&) = delete;
+
+<<<<<<< HEAD:src/switcher/receiver/picture_decoder.h
+  Result<Picture> decode(const Entry& frame);  // null if the frame has none, or needs one from before a gap
+=======
+  Result<Picture> decode(const Entry& frame);  // null if the frame has none
+  void forget_references();                    // before a keyframe that does not follow the last frame
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/pictures/picture_decoder.h
+
+ private:
+  static int allocate(AVCodecContext* context, AVFrame* picture, int flags);
+  Result<> open(Codec codec);
+  void take_reordered_pictures();
+  void note_keyframe(const Entry& frame, media::Codec codec);
+  Result<Picture> as_given(media::Owned<AVFrame> picture) const;
+
+<<<<<<< HEAD:src/switcher/receiver/picture_decoder.h
+  Pixels pixels_;
+  media::Owned<AVCodecContext> context_;
+  std::optional<media::PictureParser> fields_;  // while the stream may have any
+  media::Owned<AVFrame> current_;
+=======
+  Owned<AVCodecContext> context_;
+  Owned<AVFrame> current_;
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/pictures/picture_decoder.h
+  size_t crop_left_ = 0;
+  size_t crop_top_ = 0;
+  std::optional<Position> next_;
+  int frames_to_refresh_ = 0;
+  ClusterTime whole_from_{};
+};
+
+<<<<<<< HEAD:src/switcher/receiver/picture_decoder.h
+// The same colours in another pixel format. Null if there is no such conversion.
+media::Owned<AVFrame> converted(const AVFrame& picture, AVPixelFormat format, Pixels pixels = Pixels::as_coded);
+=======
+// The same size and colours in another pixel format. Null if there is no such conversion.
+Owned<AVFrame> converted(const AVFrame& picture, AVPixelFormat format);
+>>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/pictures/picture_decoder.h
+
+}  // namespace framealign::media

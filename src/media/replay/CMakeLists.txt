@@ -1,0 +1,1 @@
+framealign_part(media_replay fa_media_pictures fa_tape)

@@ -1,0 +1,109 @@
+#include "media/timing/sei_stamper.h"
+
+#include <cmath>
+#include <utility>
+
+#include "media/common/frame_numbers.h"
+#include "media/timing/cadence.h"
+
+namespace framealign::media {
+namespace {
+
+constexpr Duration kMispAheadOfUtc = 37s - 8'000'082us;
+constexpr Duration kStampsAgreeWithin = 2ms;
+constexpr Duration kLongestWithout = 12s;  // some encoders label only their keyframes
+constexpr int64_t kMostSingleRate = 30;
+constexpr int32_t kLabelsThatShowCounting = 4;
+
+constexpr std::string_view kNoTimecode =
+    "the pictures carry no timecode; turn on the encoder's timecode SEI (pic_timing in H.264, time_code in HEVC)";
+constexpr std::string_view kNoMisb =
+    "the pictures carry no MISB ST 0604 time; turn on the encoder's precision time stamps";
+constexpr std::string_view kCountingUnknown =
+    "too few pictures have a timecode to show whether it counts frames or pairs of them; have the encoder label each "
+    "one";
+
+int64_t whole_rate_of(FrameRate rate) { return std::max<int64_t>(nearest_periods(1s, rate.period()), 1); }
+
+// The standard counts from TAI, but many encoders send Unix time.
+Duration unix_time_of(const MisbTime& time, WallTime now) {
+  const bool is_misp = time.since_1970 - now.time_since_epoch() > kMispAheadOfUtc / 2;
+  return time.since_1970 - (is_misp && time.since_1970 < now.time_since_epoch() + 1min ? kMispAheadOfUtc : 0ns);
+}
+
+}  // namespace
+
+Stamp SeiStamper::add(TimelineTime pts, const SeiTimes& times, WallTime now) {
+  ++turns_;
+  std::optional<Duration> reading;
+  if (source_ == TimeSource::timecode && times.timecode) reading = reading_of({pts, *times.timecode, turns_}, now);
+  if (source_ == TimeSource::misb && times.misb) {
+    reading = unix_time_of(*times.misb, now);
+    if (std::exchange(is_locked_, times.misb->is_locked) != times.misb->is_locked) believed_.reset();
+  }
+  if (reading) {
+    const Point point{pts, *reading, turns_};
+    const std::optional<Point> stray = std::exchange(stray_, std::nullopt);
+    (!believed_ || bears_out(believed_, point) || bears_out(stray, point) ? believed_ : stray_) = point;
+  }
+  const Duration since = believed_ ? std::chrono::abs(pts - believed_->pts) : Duration::max();
+  if (!believed_ || since > kLongestWithout) {
+    const bool has_labels = last_label_ && pts - last_label_->pts <= kLongestWithout;
+    if (source_ == TimeSource::misb) return {.fault = kNoMisb, .source = source_};
+    return {.fault = has_labels ? kCountingUnknown : kNoTimecode, .source = source_};
+  }
+  return {.reading = counted_on(*believed_, pts),
+          .fault = is_locked_ ? "" : kEncoderUnlocked,
+          .source = source_,
+          .counted_for = since};
+}
+
+Duration SeiStamper::counted_on(const Point& from, TimelineTime pts) const {
+  const Duration span = pts - from.pts;
+  return from.reading +
+         (source_ == TimeSource::timecode ? rate_.period() * nearest_periods(span, rate_.period()) : span);
+}
+
+// A PTS that software took may be late, so the count of pictures will do as well.
+bool SeiStamper::bears_out(const std::optional<Point>& earlier, const Point& point) const {
+  const auto is_near = [&](Duration expected) {
+    return std::chrono::abs(point.reading - expected) < kStampsAgreeWithin;
+  };
+  return earlier && (is_near(counted_on(*earlier, point.pts)) ||
+                     is_near(earlier->reading + rate_.period() * (point.turn - earlier->turn)));
+}
+
+void SeiStamper::learn_counting(const Label& label) {
+  const int64_t rate = whole_rate_of(rate_);
+  const int32_t frame = label.timecode.frame;
+  if (labels_a_second_ == 0 && (rate <= kMostSingleRate || 2 * int64_t{frame} >= rate)) labels_a_second_ = rate;
+  if (!first_of_second_ || first_of_second_->timecode.second != label.timecode.second) first_of_second_ = label;
+  const int32_t labels = frame - first_of_second_->timecode.frame;
+  if (labels < kLabelsThatShowCounting) return;
+  const int64_t frames = nearest_periods(label.pts - first_of_second_->pts, rate_.period());
+  for (const int64_t counting : {rate / 4, rate / 2, 2 * rate, rate}) {
+    if (std::abs(frames * counting - labels * rate) < rate) labels_a_second_ = counting;
+  }
+}
+
+std::optional<Duration> SeiStamper::reading_of(const Label& label, WallTime now) {
+  learn_counting(label);
+  const std::optional<Label> last = std::exchange(last_label_, label);
+  const int64_t rate = whole_rate_of(rate_);
+  const auto& [second, frame, drops_frames] = label.timecode;
+  // Only the first picture of a pair has its label's time.
+  const int64_t turns = last ? label.turn - last->turn : 0;
+  const bool follows_another =
+      last && last->timecode != label.timecode && nearest_periods(label.pts - last->pts, rate_.period()) == turns;
+  const bool begins_label = labels_a_second_ >= rate || (follows_another && turns * labels_a_second_ <= rate);
+  if (frame >= labels_a_second_ || !begins_label) return std::nullopt;
+  // It is counted in pictures, since on some dates a day at 29.97 fps begins a picture away from one at 59.94.
+  const int64_t pictures_a_label = rate % labels_a_second_ == 0 ? rate / labels_a_second_ : 1;
+  const auto counting = static_cast<uint32_t>(labels_a_second_ * pictures_a_label);
+  const FrameRate counted_at =
+      drops_frames && counting % 30 == 0 ? FrameRate{counting * 1000, 1001} : FrameRate{counting, 1};
+  const std::optional<WallTime> time = time_of_timecode(second, frame * pictures_a_label, counted_at, now);
+  return time ? std::optional(time->time_since_epoch()) : std::nullopt;
+}
+
+}  // namespace framealign::media

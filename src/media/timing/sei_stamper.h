@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+
+#include "media/framing/packet.h"
+
+namespace framealign::media {
+
+inline constexpr std::string_view kEncoderUnlocked =
+    "the encoder says that its clock is not locked; check its NTP, PTP or GPS";
+
+// Gives each picture a stamp from the times in its SEI. A picture that has none, or one that no other bears out, counts
+// on from the last by its PTS. So damage to one picture's SEI costs nothing.
+class SeiStamper {
+ public:
+  SeiStamper(TimeSource source, FrameRate rate) : source_(source), rate_(rate) {}
+
+  // In capture order. `now` is the time of day at which the picture came, which gives a timecode its date.
+  Stamp add(TimelineTime pts, const SeiTimes& times, WallTime now);
+
+ private:
+  struct Point {
+    TimelineTime pts{};
+    Duration reading{};
+    int64_t turn = 0;
+  };
+  struct Label {
+    TimelineTime pts{};
+    Timecode timecode;
+    int64_t turn = 0;
+  };
+
+  std::optional<Duration> reading_of(const Label& label, WallTime now);
+  void learn_counting(const Label& label);
+  Duration counted_on(const Point& from, TimelineTime pts) const;
+  bool bears_out(const std::optional<Point>& earlier, const Point& point) const;
+
+  TimeSource source_;
+  FrameRate rate_;
+  int64_t turns_ = 0;
+  std::optional<Point> believed_;
+  std::optional<Point> stray_;  // the last since then
+  bool is_locked_ = true;
+
+  int64_t labels_a_second_ = 0;  // once that is known; above 30 fps, an encoder may count pairs of frames
+  std::optional<Label> first_of_second_;
+  std::optional<Label> last_label_;
+};
+
+}  // namespace framealign::media

@@ -1,0 +1,38 @@
+#include "node/store/index/air_watch.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace framealign {
+namespace {
+
+// A standby acts only at its own keyframe, and a needless change costs no picture, so this can be short.
+constexpr Duration kBeyondUsual = 30ms;
+constexpr Duration kLongestUsualPause = 500ms;
+constexpr Duration kSpan = 1s;
+
+}  // namespace
+
+void AirWatch::start(MachineTime now) {
+  *this = {};
+  last_frame_ = span_began_ = now;
+  longest_before_ = kLongestUsualPause;
+}
+
+void AirWatch::note_frame(const EntryHeader& header, MachineTime now) {
+  const Duration pause = now - std::exchange(last_frame_, now).value_or(now);
+  reached_ = header.bundle_time + (header.bundle_size - 1) * header.rate.period();
+  has_ended_ = header.kind == EntryKind::end;
+  if (now - span_began_ >= kSpan) {
+    longest_before_ = std::exchange(longest_pause_, 0ns);
+    span_began_ = now;
+  }
+  longest_pause_ =
+      std::max({longest_pause_, std::min(pause, kLongestUsualPause), header.bundle_size * header.rate.period()});
+}
+
+bool AirWatch::is_silent(MachineTime now) const {
+  return has_ended_ || now - last_frame_.value_or(now) > std::max(longest_pause_, longest_before_) + kBeyondUsual;
+}
+
+}  // namespace framealign

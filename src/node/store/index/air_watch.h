@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+
+#include "base/wire/entry.h"
+
+namespace framealign {
+
+// Tells when the frames of a camera's source have stopped reaching this store, by the pauses that it usually makes.
+class AirWatch {
+ public:
+  void start(MachineTime now);  // for a source whose ways are not yet known
+  bool has_started() const { return last_frame_.has_value(); }
+  void note_frame(const EntryHeader& header, MachineTime now);
+  bool is_silent(MachineTime now) const;
+  ClusterTime reached() const { return reached_; }
+
+ private:
+  std::optional<MachineTime> last_frame_;
+  ClusterTime reached_{};
+  bool has_ended_ = false;
+  MachineTime span_began_;
+  Duration longest_pause_{};  // in this span
+  Duration longest_before_{};
+};
+
+}  // namespace framealign

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "node/sending/wires.h"
+#include "node/store/index/camera_table.h"
+#include "node/store/overload/overload.h"
+#include "node/store/ring/record_reader.h"
+
+namespace framealign {
+
+// What serving live outputs takes of a store. A node's has a ring behind it, and a relay's has the nodes.
+class LiveStore {
+ public:
+  using Use = CameraTable::Use;
+  using Wanted = RecordReader::Wanted;
+
+  explicit LiveStore(Host& host) : wires_(host), overload_(host) {}
+  LiveStore(const LiveStore&) = delete;
+  LiveStore& operator=(const LiveStore&) = delete;
+  virtual ~LiveStore() = default;
+
+  Result<StoredCamera*> open_camera(const std::string& name, Use use) { return cameras_.open(name, use); }
+  void forget_if_unused(StoredCamera& camera) { cameras_.forget_if_unused(camera); }
+  StoredCamera* find_camera(const std::string& name) { return cameras_.find(name); }
+  std::deque<StoredCamera>& cameras() { return cameras_.all(); }
+  uint64_t load() const { return load_; }  // bytes a second that live outputs have it send
+  void note_sent(size_t bytes) { sent_bytes_ += bytes; }
+  Wires& wires() { return wires_; }
+  Overload& overload() { return overload_; }
+
+  virtual void read(std::vector<Wanted> wanted, RecordReader::Done done) = 0;  // entries that are not in memory
+  virtual Duration listening_for() const = 0;
+  virtual bool caught_up() const { return false; }  // so what it lacks since its horizon, every node lacks
+  virtual ClusterTime horizon() const { return {}; }
+  virtual void describe_itself(Notices& notices, const Advance& credit) const = 0;
+
+ protected:
+  // Call it every Governor::kSampleInterval.
+  void watch_cpu() {
+    overload_.take_sample();
+    if (overload_.relief() >= Relief::history) wires_.note_short_of_cpu();
+  }
+
+  CameraTable cameras_;
+  uint64_t sent_bytes_ = 0;
+  uint64_t load_ = 0;
+  Wires wires_;
+  Overload overload_;
+};
+
+}  // namespace framealign

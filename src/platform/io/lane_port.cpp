@@ -1,0 +1,184 @@
+#include "platform/io/lane_port.h"
+
+#include <netinet/udp.h>
+
+#include "platform/io/payload_pool.h"
+#include "platform/io/sockets.h"
+
+namespace framealign::io {
+namespace {
+
+constexpr int kSocketBytes = 8 << 20;
+constexpr size_t kEthernetPacket = 1472;
+constexpr size_t kTrainsPerCall = 16;
+constexpr size_t kSlotBytes = size_t{64} << 10;
+constexpr size_t kReadBytesPerTurn = size_t{512} << 10;
+constexpr int kCallsPerTurn = 32;
+
+asio::ip::address unmapped(const asio::ip::address& address) {
+  if (!address.is_v6() || !address.to_v6().is_v4_mapped()) return address;
+  return asio::ip::make_address_v4(asio::ip::v4_mapped, address.to_v6());
+}
+
+LanePort::Endpoint end_of(int stream, int (*ask)(int, sockaddr*, socklen_t*)) {
+  LanePort::Endpoint end;
+  auto size = static_cast<socklen_t>(end.capacity());
+  ask(stream, end.data(), &size);
+  return {unmapped(end.address()), end.port()};
+}
+
+// Returns how many bytes can wait to be read. The kernel counts its own records too.
+size_t tune(int socket) {
+  // The second of each pair takes a privilege, and passes the system's limit.
+  for (const int name : {SO_RCVBUF, SO_RCVBUFFORCE, SO_SNDBUF, SO_SNDBUFFORCE})
+    set_option(socket, SOL_SOCKET, name, kSocketBytes);
+  set_option(socket, SOL_UDP, UDP_GRO, 1);
+  set_option(socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
+  set_option(socket, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO);
+  StampReader::ask_for_stamps(socket);
+  int granted = 0;
+  socklen_t size = sizeof granted;
+  getsockopt(socket, SOL_SOCKET, SO_RCVBUF, &granted, &size);
+  return static_cast<size_t>(granted) / 2;
+}
+
+class Slots {
+ public:
+  std::span<mmsghdr> receive(int socket) {
+    for (size_t index = 0; index < kTrainsPerCall; ++index) {
+      buffers_[index] = {&bytes_[index * kSlotBytes], kSlotBytes};
+      messages_[index].msg_hdr = {nullptr, 0, &buffers_[index], 1, &controls_[index], sizeof(Control)};
+    }
+    const int count = recvmmsg(socket, messages_.data(), kTrainsPerCall, MSG_DONTWAIT, nullptr);
+    return std::span(messages_).first(static_cast<size_t>(std::max(count, 0)));
+  }
+
+ private:
+  using Control = std::array<std::byte, StampReader::kControlBytes + CMSG_SPACE(sizeof(int))>;
+
+  std::unique_ptr<std::byte[]> bytes_ = std::make_unique_for_overwrite<std::byte[]>(kTrainsPerCall * kSlotBytes);
+  alignas(cmsghdr) std::array<Control, kTrainsPerCall> controls_{};
+  std::array<iovec, kTrainsPerCall> buffers_{};
+  std::array<mmsghdr, kTrainsPerCall> messages_{};
+};
+
+}  // namespace
+
+LanePort::LanePort(LaneTable& table, const LaneOrigin& origin, uint64_t id, Handler& handler)
+    : table_(table),
+      id_(static_cast<LaneTable::Id>(id)),
+      handler_(handler),
+      read_period_(*origin.read_period),
+      here_(end_of(origin.stream, getsockname)),
+      there_(end_of(origin.stream, getpeername)),
+      dialed_(origin.dialed),
+      seal_(origin.secrets.receiving, id),
+      sender_(std::make_shared<TrainSender>(origin.secrets.sending, id)),
+      watch_(table.loop().context()) {
+  if (!dialed_) return;
+  here_.port(0);
+  connect_to(there_.port());
+}
+
+LanePort::~LanePort() {
+  if (watch_.is_open()) watch_.release();
+  table_.forget(id_);
+}
+
+// A lane that cannot have a socket is like one whose packets are lost.
+void LanePort::connect_to(uint16_t port) {
+  there_.port(port);
+  const auto reach = [&](int socket) {
+    return port != 0 && connect(socket, there_.data(), static_cast<socklen_t>(there_.size())) == 0;
+  };
+  if (sender_->socket() >= 0) {
+    reach(sender_->socket());
+    return;
+  }
+  Descriptor fresh(socket(here_.protocol().family(), SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  socket_bytes_ = tune(fresh.get());
+  if (!dialed_) set_option(fresh.get(), SOL_SOCKET, SO_REUSEPORT, 1);
+  if (bind(fresh.get(), here_.data(), static_cast<socklen_t>(here_.size())) != 0 || !reach(fresh.get()))
+    return table_.loop().count("lane_has_no_socket");
+  sender_->adopt(std::move(fresh), there_.address().is_v4());
+  table_.read_at(MachineTime::min(), id_);
+}
+
+size_t LanePort::largest_packet() const {
+  const size_t most = table_.opens_within_machine() ? kEthernetPacket : LaneTable::kLargestPacket;
+  return std::min(sender_->largest_packet(), most) - PacketSeal::kAddedBytes;
+}
+
+void LanePort::send(std::span<const ByteView> pieces, size_t size) {
+  if (sender_->socket() < 0) return;
+  if (!train_.has_room_for(size)) flush();
+  train_.add(pieces, size);
+}
+
+void LanePort::flush() {
+  if (!train_.empty()) table_.send(sender_, std::exchange(train_, {}));
+}
+
+std::shared_ptr<std::byte[]> LanePort::allocate(size_t bytes) { return allocate_payload(bytes); }
+
+// The link has proved the peer's address. A NAT may give its packets any port, and later another.
+bool LanePort::take_stray(ByteView packet, const Endpoint& from, MachineTime arrived) {
+  if (dialed_ || unmapped(from.address()) != there_.address()) return false;
+  std::vector<std::byte> copy(packet.begin(), packet.end());
+  const auto opened = seal_.open(copy);
+  if (!opened) return false;
+  if (opened->is_newest) connect_to(from.port());
+  handler_.on_packet(opened->content, opened->content.size(), arrived);
+  handler_.on_packets_read();
+  return true;
+}
+
+LanePort::Haul LanePort::receive_batch() {
+  thread_local Slots slots;
+  const std::span<mmsghdr> trains = slots.receive(sender_->socket());
+  Haul haul{.emptied = trains.size() < kTrainsPerCall};
+  for (auto& [message, size] : trains) {
+    const MachineTime arrived = table_.loop().machine_time(stamps_.raw_time_of(message));
+    const size_t cut = attachment_of<unsigned>(message, SOL_UDP, UDP_GRO).value_or(size);
+    for (std::span rest(static_cast<std::byte*>(message.msg_iov->iov_base), size); !rest.empty();) {
+      const std::span<std::byte> packet = rest.first(std::min(cut, rest.size()));
+      rest = rest.subspan(packet.size());
+      if (const auto opened = seal_.open(packet)) {
+        handler_.on_packet(opened->content, opened->content.size(), arrived);
+      } else {
+        table_.loop().count("lane_packet_refused");
+      }
+    }
+    haul.bytes += size;
+  }
+  return haul;
+}
+
+void LanePort::read() {
+  const Duration offset_before = StampReader::offset();
+  Haul all;
+  for (int calls = 0; calls < kCallsPerTurn && !all.emptied && all.bytes < kReadBytesPerTurn; ++calls) {
+    const Haul batch = receive_batch();
+    all = {all.bytes + batch.bytes, batch.emptied};
+  }
+  if (all.emptied) stamps_.note_socket_empty(offset_before);
+  await_input(all);
+  if (all.bytes > 0) handler_.on_packets_read();
+}
+
+void LanePort::await_input(const Haul& last) {
+  if (!last.emptied) return table_.read_at(MachineTime::min(), id_);
+  // A full socket loses packets, where a stream's would only hold up its sender.
+  const bool may_gather = 4 * last.bytes < socket_bytes_;
+  if (may_gather && read_period_ > 0ns) {
+    if (watch_.is_open()) watch_.release();
+    return table_.read_at(next_multiple(table_.loop().turn_began(), read_period_), id_);
+  }
+  if (may_gather) table_.loop().note_traffic();
+  if (asio::error_code error; !watch_.is_open() && watch_.assign(sender_->socket(), error)) return;
+  watch_.async_wait(
+      asio::posix::stream_descriptor::wait_read,
+      lifetime_.guard([this](asio::error_code /*the read finds out*/) { table_.read_at(MachineTime::min(), id_); }));
+}
+
+}  // namespace framealign::io

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <asio/ip/udp.hpp>
+#include <map>
+#include <unordered_map>
+#include <vector>
+
+#include "platform/io/loop.h"
+#include "platform/io/train_sender.h"
+#include "platform/io/worker_pool.h"
+
+namespace framealign::io {
+
+class LanePort;
+
+// What a lane takes from the link beside it.
+struct LaneOrigin {
+  int stream = -1;
+  bool dialed = false;
+  LaneSecrets secrets;
+  const Duration* read_period = nullptr;
+};
+
+// All of a host's lanes, and which of them have work in the next turn.
+class LaneTable {
+ public:
+  using Id = PacketSeal::LaneId;
+  static constexpr size_t kLargestPacket = 9000;
+
+  LaneTable(Loop& loop, WorkerPool& workers, const HostOptions& options)
+      : loop_(loop), workers_(workers), punctual_(options.punctual), within_machine_(options.lanes_within_machine) {}
+
+  bool opens_within_machine() const { return within_machine_; }
+  std::unique_ptr<PacketPort> open(const LaneOrigin& origin, uint64_t id, PacketPort::Handler& handler);
+  // Until a lane knows its peer's port, its packets come to the socket that serves this host's. False if this is not
+  // one.
+  bool take_stray(ByteView packet, const asio::ip::udp::endpoint& from, MachineTime arrived);
+
+  void read_all();
+  void write_all();
+  MachineTime next_work() const { return to_read_.empty() ? MachineTime::max() : to_read_.begin()->first; }
+
+  // For ports.
+  Loop& loop() { return loop_; }
+  void read_at(MachineTime time, Id lane) { to_read_[time].push_back(lane); }
+  void send(const std::shared_ptr<TrainSender>& sender, Train train);
+  void forget(Id lane) { ports_.erase(lane); }
+
+ private:
+  Loop& loop_;
+  WorkerPool& workers_;
+  bool punctual_;
+  bool within_machine_;
+  std::unordered_map<Id, LanePort*> ports_;
+  std::map<MachineTime, std::vector<Id>> to_read_;
+  std::vector<std::shared_ptr<TrainSender>> to_write_;  // they have queues that no thread has yet
+  size_t bytes_to_write_ = 0;
+};
+
+}  // namespace framealign::io

@@ -1,0 +1,224 @@
+#include "platform/objects/s3_store.h"
+
+#include <curl/curl.h>
+#include <fmt/ranges.h>
+#include <openssl/evp.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <mutex>
+
+namespace framealign {
+namespace {
+
+constexpr long kConnectWithinSeconds = 5;
+constexpr long kLongestStandstillSeconds = 15;
+constexpr long kUploadBufferBytes = 1 << 20;
+constexpr size_t kMostAnswerBytes = size_t{1} << 30;
+constexpr size_t kLongestQuote = 200;
+
+constexpr long kOk = 200;
+constexpr long kNotFound = 404;
+constexpr long kPreconditionFailed = 412;
+constexpr long kRangeNotSatisfiable = 416;
+
+using Connection = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
+
+struct Request {
+  std::string method;
+  std::string name;
+  std::vector<std::string> headers;
+  std::span<const ByteView> body;
+};
+
+struct Answer {
+  long status = 0;
+  std::vector<std::byte> body;
+
+  bool is_good() const { return status / 100 == 2; }
+  std::string element(const std::string& name) const {
+    const std::string_view text = text_of(body);
+    const size_t tag = text.find('<' + name + '>');
+    const std::string_view rest =
+        tag == std::string_view::npos ? "" : text.substr(tag + name.size() + 2, kLongestQuote);
+    std::string contents(rest.substr(0, rest.find('<')));
+    std::erase_if(contents, [](unsigned char letter) { return std::isprint(letter) == 0; });
+    return contents;
+  }
+};
+
+struct Upload {
+  std::span<const ByteView> pieces;
+  size_t sent_of_first = 0;
+};
+
+size_t give_some(char* into, size_t /*one*/, size_t room, void* from) {
+  auto& [pieces, sent] = *static_cast<Upload*>(from);
+  size_t given = 0;
+  while (given < room && !pieces.empty()) {
+    const std::string_view some = text_of(pieces.front()).substr(sent, room - given);
+    std::ranges::copy(some, into + given);
+    given += some.size();
+    sent += some.size();
+    if (sent == pieces.front().size()) std::tie(pieces, sent) = std::pair(pieces.subspan(1), 0);
+  }
+  return given;
+}
+
+int rewind_upload(void* uploads, curl_off_t offset, int /*origin*/) {
+  auto& [rest, whole] = *static_cast<std::array<Upload, 2>*>(uploads);
+  rest = whole;
+  return offset == 0 ? CURL_SEEKFUNC_OK : CURL_SEEKFUNC_CANTSEEK;
+}
+
+size_t take_some(const char* bytes, size_t /*one*/, size_t size, void* into) {
+  std::vector<std::byte>& body = static_cast<Answer*>(into)->body;
+  const ByteView more = bytes_of({bytes, size});
+  body.insert(body.end(), more.begin(), more.end());
+  return body.size() <= kMostAnswerBytes ? size : 0;
+}
+
+// The server checks it, so nothing that was damaged on its way is stored.
+std::string sha256_text(std::span<const ByteView> pieces) {
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  invariant(context && EVP_DigestInit_ex(context.get(), EVP_sha256(), nullptr) == 1);
+  for (const ByteView piece : pieces) invariant(EVP_DigestUpdate(context.get(), piece.data(), piece.size()) == 1);
+  std::array<unsigned char, 32> digest{};
+  invariant(EVP_DigestFinal_ex(context.get(), digest.data(), nullptr) == 1);
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+Result<S3Settings> find_settings() {
+  return S3Settings::find([](const char* variable) {
+    const char* value = std::getenv(variable);  // NOLINT(concurrency-mt-unsafe): nothing sets any
+    return std::string(value != nullptr ? value : "");
+  });
+}
+
+Result<Answer> perform(CURL* connection, const S3Settings& settings, const std::string& url, Request request) {
+  request.headers.push_back("x-amz-content-sha256: " + sha256_text(request.body));
+  if (!settings.session_token.empty()) request.headers.push_back("x-amz-security-token: " + settings.session_token);
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr, curl_slist_free_all);
+  for (const std::string& header : request.headers) headers.reset(curl_slist_append(headers.release(), header.c_str()));
+
+  Answer answer;
+  std::array<Upload, 2> uploads{Upload{request.body}, Upload{request.body}};
+  std::array<char, CURL_ERROR_SIZE> error{};
+  const auto set = [connection](CURLoption option, auto value) { curl_easy_setopt(connection, option, value); };
+  set(CURLOPT_URL, url.c_str());
+  set(CURLOPT_PROTOCOLS_STR, "http,https");
+  set(CURLOPT_CUSTOMREQUEST, request.method.c_str());
+  set(CURLOPT_HTTPHEADER, headers.get());
+  set(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", settings.region).c_str());
+  set(CURLOPT_USERNAME, settings.key_id.c_str());
+  set(CURLOPT_PASSWORD, settings.secret.c_str());
+  if (!settings.ca_bundle.empty()) set(CURLOPT_CAINFO, settings.ca_bundle.c_str());
+  set(CURLOPT_NOSIGNAL, 1L);
+  set(CURLOPT_CONNECTTIMEOUT, kConnectWithinSeconds);
+  set(CURLOPT_LOW_SPEED_LIMIT, 1L);
+  set(CURLOPT_LOW_SPEED_TIME, kLongestStandstillSeconds);
+  set(CURLOPT_ERRORBUFFER, error.data());
+  set(CURLOPT_WRITEFUNCTION, take_some);
+  set(CURLOPT_WRITEDATA, &answer);
+  if (request.method == "PUT") {
+    curl_off_t size = 0;
+    for (const ByteView piece : request.body) size += std::ssize(piece);
+    set(CURLOPT_UPLOAD, 1L);
+    set(CURLOPT_INFILESIZE_LARGE, size);
+    set(CURLOPT_UPLOAD_BUFFERSIZE, kUploadBufferBytes);
+    set(CURLOPT_READFUNCTION, give_some);
+    set(CURLOPT_READDATA, uploads.data());
+    set(CURLOPT_SEEKFUNCTION, rewind_upload);
+    set(CURLOPT_SEEKDATA, &uploads);
+  }
+  const CURLcode code = curl_easy_perform(connection);
+  curl_easy_getinfo(connection, CURLINFO_RESPONSE_CODE, &answer.status);
+  curl_easy_reset(connection);
+  if (code != CURLE_OK) return failure("{}", error.front() != 0 ? error.data() : curl_easy_strerror(code));
+  return answer;
+}
+
+class S3Store final : public ObjectStore {
+ public:
+  S3Store(S3Place place, S3Settings settings) : place_(std::move(place)), settings_(std::move(settings)) {}
+
+  Result<Contents> read(const std::string& name, uint64_t offset, size_t most_bytes) override {
+    Request request{"GET", name};
+    if (most_bytes != kAll || offset != 0) {
+      const std::string last = most_bytes == kAll ? "" : std::to_string(offset + std::max<size_t>(most_bytes, 1) - 1);
+      request.headers.push_back(fmt::format("Range: bytes={}-{}", offset, last));
+    }
+    return ask(request).and_then([&](Answer&& answer) -> Result<Contents> {
+      // Any other 404 may be a proxy's, and must not pass for damage.
+      if (answer.status == kNotFound && answer.element("Code") == "NoSuchKey") return std::nullopt;
+      if (answer.status == kRangeNotSatisfiable) return std::vector<std::byte>();
+      if (!answer.is_good()) return refusal(name, answer);
+      if (answer.status == kOk && offset != 0) return failure("{}: the server ignores ranges", place_of(name));
+      answer.body.resize(std::min(answer.body.size(), most_bytes));
+      return std::move(answer.body);
+    });
+  }
+
+  Result<bool> create(const std::string& name, std::span<const ByteView> pieces) override {
+    return ask({"PUT", name, {"If-None-Match: *"}, pieces}).and_then([&](const Answer& answer) -> Result<bool> {
+      if (!answer.is_good() && answer.status != kPreconditionFailed) return refusal(name, answer);
+      return answer.is_good();
+    });
+  }
+
+  Result<> replace(const std::string& name, ByteView contents) override {
+    return tell({"PUT", name, {}, {&contents, 1}});
+  }
+  Result<> remove(const std::string& name) override { return tell({"DELETE", name}); }
+
+  std::string place_of(const std::string& name) const override {
+    return fmt::format("s3://{}/{}{}", place_.bucket, place_.prefix, name);
+  }
+
+ private:
+  Result<Answer> ask(const Request& request) {
+    std::unique_lock held(mutex_);
+    if (idle_.empty()) idle_.emplace_back(curl_easy_init(), curl_easy_cleanup);
+    Connection connection = std::move(idle_.back());
+    idle_.pop_back();
+    const S3Settings settings = settings_;
+    held.unlock();
+    if (!connection) return failure("libcurl cannot start");
+    Result<Answer> answer = perform(connection.get(), settings, settings.url_of(place_, request.name), request);
+    held.lock();
+    idle_.push_back(std::move(connection));
+    if (!answer) return failure("{}: {}", place_of(request.name), answer.error());
+    return answer;
+  }
+
+  Result<> tell(const Request& request) {
+    return ask(request).and_then(
+        [&](const Answer& answer) { return answer.is_good() ? Result<>() : refusal(request.name, answer); });
+  }
+
+  // Temporary credentials may have been renewed in their file.
+  tl::unexpected<std::string> refusal(const std::string& name, const Answer& answer) {
+    if (Result<S3Settings> fresh = find_settings()) {
+      const std::scoped_lock held(mutex_);
+      settings_ = std::move(*fresh);
+    }
+    return failure("{}: the server answers {} {}: {}", place_of(name), answer.status, answer.element("Code"),
+                   answer.element("Message"));
+  }
+
+  S3Place place_;
+  std::mutex mutex_;  // for what follows
+  S3Settings settings_;
+  std::vector<Connection> idle_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<ObjectStore>> open_s3_store(const S3Place& place) {
+  return find_settings().map([&](S3Settings&& settings) -> std::shared_ptr<ObjectStore> {
+    return std::make_shared<S3Store>(place, std::move(settings));
+  });
+}
+
+}  // namespace framealign

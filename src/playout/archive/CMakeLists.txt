@@ -1,0 +1,1 @@
+framealign_part(archive fa_copier)

@@ -1,0 +1,1 @@
+framealign_part(relay fa_barrier fa_store)

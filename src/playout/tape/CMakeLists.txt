@@ -1,0 +1,1 @@
+framealign_part(tape fa_ledger)
