@@ -155,26 +155,14 @@ Result<bool> Publisher::send(Slot slot, FrameTiming timing, Bytes payload) {
   return find(slot).map([&](Source* source) {
     const uint64_t tag = ++counts_.offered;
     poll();
-<<<<<<< HEAD:src/apps/client/publisher.cpp
-    const uint64_t connection = connections_;
-    const bool usable = link_ && (timing.key || !source->awaits_keyframe);
-    frames_lost_ |= !usable && (!link_ || source->cut_off);
-    source->gop_is_whole = usable && (timing.key || source->gop_is_whole);
-    const bool will_be_taken = usable && source->note_sent(tag, timing);
-    if (usable) {
-      const EncodedFrame frame{slot,         tag,         timing.pts, timing.dts, timing.key, hash_of(payload.view()),
-                               timing.basis, timing.error};
-      wire::send(*link_, frame, std::move(payload));
-=======
     hold_if_restarting(*source, timing);
     if (source->is_held) {
       restart_->held_bytes += payload.size();
       now_or_after_restart(*source, [=, this, since = now()] { deliver(*source, tag, timing, payload, since); });
       return true;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/client/publisher.cpp
     }
     const uint64_t connection = connections_;
-    const bool usable = deliver(*source, tag, timing, std::move(payload));
+    const bool will_be_taken = deliver(*source, tag, timing, std::move(payload));
     push();
     return will_be_taken && link_ && connections_ == connection;
   });
@@ -185,11 +173,11 @@ bool Publisher::deliver(Source& source, uint64_t tag, FrameTiming timing, Bytes 
   frames_lost_ |= !usable && (!link_ || source.cut_off);
   source.gop_is_whole = usable && (timing.key || source.gop_is_whole);
   if (!usable) return false;
-  source.note_sent(tag, timing);
+  const bool will_be_taken = source.note_sent(tag, timing);
   const EncodedFrame frame{source.setup.slot,       tag,          timing.pts,   timing.dts, timing.key,
                            hash_of(payload.view()), timing.basis, timing.error, kept_since};
   wire::send(*link_, frame, std::move(payload));
-  return true;
+  return will_be_taken;
 }
 
 // In an open GOP, the frames shown just before a run's first keyframe cannot be decoded, and the agent leaves them out.
@@ -209,14 +197,9 @@ bool Publisher::finish(Duration timeout) {
   }
   // The agent may take nothing of a camera that it has refused, and says no more about it once it is closed.
   const auto over = [this] {
-<<<<<<< HEAD:src/apps/client/publisher.cpp
     return in_flight_.empty() && std::ranges::all_of(sources_ | std::views::values, [](const Source& source) {
-             return source.unanswered_tag == 0 || source.state.condition == CameraCondition::refused;
-=======
-    return in_flight_ == 0 && std::ranges::all_of(sources_ | std::views::values, [](const Source& source) {
              return !source.is_held &&
                     (source.unanswered_tag == 0 || source.state.condition == CameraCondition::refused);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/client/publisher.cpp
            });
   };
   return host_->run_until(over, deadline) && unconfirmed_cameras().empty() && !frames_lost_;
@@ -303,11 +286,8 @@ void Publisher::on_closed(const std::string& reason) {
   in_flight_.clear();
   for (auto& [slot, source] : sources_) {
     source.unanswered_tag = source.untaken = 0;
-<<<<<<< HEAD:src/apps/client/publisher.cpp
-    source.gop_is_whole &= !may_have_lost_frames.contains(source.setup.name) && options_.continues_after_restarts;
-=======
-    source.gop_is_whole &= !may_have_lost_frames && (options_.continues_after_restarts || source.is_held);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/client/publisher.cpp
+    source.gop_is_whole &=
+        !may_have_lost_frames.contains(source.setup.name) && (options_.continues_after_restarts || source.is_held);
     source.cut_off |= !source.awaits_keyframe;
   }
   link_.reset();

@@ -144,12 +144,8 @@ class Publisher final : private Link::Handler {
   std::optional<Restart> restart_;              // of the agent
   Slot next_slot_ = 0;
   PublisherCounts counts_;
-<<<<<<< HEAD:src/apps/client/publisher.h
-  std::map<Slot, InFlight> in_flight_;
-=======
   HouseTime house_time_;
-  uint64_t in_flight_ = 0;  // taken on this link, and not yet saved
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/client/publisher.h
+  std::map<Slot, InFlight> in_flight_;
   bool closings_are_planned_ = true;
   bool frames_lost_ =
       false;  // there was no agent, or one dropped frames, or went away with some that it had not confirmed

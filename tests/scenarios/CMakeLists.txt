@@ -10,7 +10,6 @@ add_test(NAME scenario.plain_recorder_never_says_missed
          COMMAND sh -c [[rm -rf "$2" && "$0" sim "$1" --record "$2" && cd "$2" && grep closed output-0.csv && ! grep missed output-0.csv]]
                  $<TARGET_FILE:framealign> ${CMAKE_CURRENT_SOURCE_DIR}/plain-recorder-is-cut-off-during-a-restart.toml plain-recorder-rows)
 set_tests_properties(scenario.plain_recorder_never_says_missed PROPERTIES LABELS scenarios)
-<<<<<<< HEAD
 add_test(NAME scenario.small-link-of-a-high-priority
          COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/sweeps/small-link-of-a-high-priority.toml --explore 30 --seed 1 --jobs 1 --no-shrink)
 set_tests_properties(scenario.small-link-of-a-high-priority PROPERTIES LABELS explore)
@@ -21,10 +20,7 @@ set_tests_properties(scenario.cameras-are-added-on-starved-links PROPERTIES LABE
 add_test(NAME scenario.automatic-delay-does-not-spin
          COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/sweeps/automatic-delay-does-not-spin.toml --explore 1 --jobs 1 --no-shrink)
 set_tests_properties(scenario.automatic-delay-does-not-spin PROPERTIES LABELS explore)
-foreach(name gateways rack-loses-power)
-=======
 foreach(name gateways network-is-cut rack-loses-power)
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   add_test(NAME scenario.${name} COMMAND framealign sim ${PROJECT_SOURCE_DIR}/scenarios/failures/${name}.toml)
   set_tests_properties(scenario.${name} PROPERTIES LABELS scenarios)
 endforeach()

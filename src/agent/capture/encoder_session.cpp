@@ -80,11 +80,8 @@ void EncoderSession::add_frame(const EncodedFrame& frame, Bytes payload, Machine
                .doubted = !doubt_.empty(),
                .basis = frame.basis,
                .error = frame.error};
-<<<<<<< HEAD
   if (frame.basis != Basis::none) timeline_.believe_old_anchors();  // its encoder has judged them
-=======
   if (now > std::exchange(last_arrival_, now) + kPause + period_) flowing_since_ = now;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   tame(raw);
   const bool was_kept = camera_.declared_delay >= 0ns && frame.kept_since != MachineTime{};
   const MachineTime handed_over = was_kept ? frame.kept_since : now;
@@ -157,23 +154,14 @@ void EncoderSession::write(CameraLog& log, Stamper& stamper, LastFrame& last, bo
     shed_until_keyframe(log);
     for (const Range& shed : overflowed_.ranges()) log.note_overflow({run_, shed.first, shed.end});
     overflowed_.clear();
-<<<<<<< HEAD
     while (!ready_.empty() && !needs_new_run(has_name) && context_.clock_answered &&
            !worth_waiting(ready_.front(), now) && !awaits_word_of_a_drop(now)) {
-=======
-    while (!ready_.empty() && !can_go_on_air(has_name) && !must_leave_air() && context_.clock_answered &&
-           !worth_waiting(ready_.front(), now)) {
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
       write_bundle(log, stamper, now);
       last = {{run_, written_ - 1}, on_air_};
       goes_on_ = true;
       has_name = has_name || try_to_take_over(log, now);
     }
-<<<<<<< HEAD
     if (!needs_new_run(has_name) && (open_ || !ready_.empty())) return;
-=======
-    if (!can_go_on_air(has_name) && !must_leave_air() && (open_ || !ready_.empty())) return;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     end_run(log, stamper, now);
   }
 }
@@ -209,6 +197,7 @@ bool EncoderSession::begin_run(CameraLog& log, const LastFrame& last, bool has_n
 
 // Live outputs can begin only at a keyframe.
 bool EncoderSession::needs_new_run(bool has_name) const {
+  if (must_leave_air()) return true;
   const bool can_go_on_air = has_name && !on_air_ && written_ > 0;
   return (can_go_on_air || run_must_end_) && drafted_ == 0 && !ready_.empty() && ready_.front().key;
 }

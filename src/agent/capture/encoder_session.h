@@ -83,16 +83,12 @@ class EncoderSession {
   CaptureTime capture_of(const RawFrame& frame) const;
   std::optional<MachineTime> latest_capture(MachineTime hint) const;
   bool begin_run(CameraLog& log, const LastFrame& last, bool has_name);
-<<<<<<< HEAD
   bool needs_new_run(bool has_name) const;
   bool may_follow_a_drop(const RawFrame& frame) const;
   bool awaits_word_of_a_drop(MachineTime now) const;  // for the first bundle
-=======
-  bool can_go_on_air(bool has_name) const;
   bool try_to_take_over(CameraLog& log, MachineTime now) const;
   bool must_leave_air() const;
   MachineTime next_capture() const;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   void write_bundle(CameraLog& log, Stamper& stamper, MachineTime now);
   void shed_until_keyframe(CameraLog& log);
   void shed_bundle(CameraLog& log);

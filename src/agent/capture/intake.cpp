@@ -20,8 +20,9 @@ constexpr size_t kMaxFeeds = 2 * kMaxCamerasPerAgent;
 
 class IntakeImpl final : public Intake {
  public:
-  IntakeImpl(Host& host, const ClusterClock& clock, const View& view, CameraLogs& logs, BacklogLimit waiting_limit)
-      : context_{host, clock, view, logs, waiting_limit}, ticker_(host, kTickInterval, [this] { tick(); }) {}
+  IntakeImpl(Host& host, const IntakeOptions& options, const ClusterClock& clock, const View& view, CameraLogs& logs)
+      : context_{host, clock, view, logs, options.waiting_limit, options.serves_time},
+        ticker_(host, kTickInterval, [this] { tick(); }) {}
 
   ~IntakeImpl() override {
     context_.closing = true;
@@ -157,12 +158,7 @@ class IntakeImpl final : public Intake {
 
 Result<std::unique_ptr<Intake>> Intake::start(Host& host, const IntakeOptions& options, const ClusterClock& clock,
                                               const View& view, CameraLogs& logs) {
-<<<<<<< HEAD
-  auto intake = std::make_unique<IntakeImpl>(host, clock, view, logs, options.waiting_limit);
-=======
-  auto intake =
-      std::make_unique<IntakeImpl>(IntakeContext{host, clock, view, logs, options.waiting_limit, options.serves_time});
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  auto intake = std::make_unique<IntakeImpl>(host, options, clock, view, logs);
   return intake->listen(options.listen).map([&]() -> std::unique_ptr<Intake> { return std::move(intake); });
 }
 

@@ -116,16 +116,9 @@ Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Erran
     outbox.note_sent(waiting, false, now);
     return Outcome::done;
   }
-<<<<<<< HEAD
-  const bool urgent = urgency == Urgency::live;
-  if (is_held_back(urgency, now)) return Outcome::no_budget;
-  if (urgency == Urgency::backlog && !std::ranges::all_of(targets, &StoreLink::room_to_spare))
-    return Outcome::disk_busy;
-=======
   const bool urgent = errand == Errand::live;
-  if (!urgent && (!budget_.allows_backlog() || shortage_.in_lull(now))) return Outcome::no_budget;
+  if (is_held_back(errand, now)) return Outcome::no_budget;
   if (errand == Errand::backlog && !std::ranges::all_of(targets, &StoreLink::room_to_spare)) return Outcome::disk_busy;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
   if (!urgent && uplink_overflows(now)) return Outcome::no_room;
   const size_t live_queue = bytes_in(shortage_.one_copy() ? kShortLiveQueue : kLiveQueue);
@@ -163,9 +156,9 @@ Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Erran
   return Outcome::done;
 }
 
-bool Sender::is_held_back(Urgency urgency, MachineTime now) const {
-  if (urgency == Urgency::live) return false;
-  return !budget_.allows_backlog() || shortage_.in_lull(now) || (urgency == Urgency::backlog && clock_lull_.is_on());
+bool Sender::is_held_back(Errand errand, MachineTime now) const {
+  if (errand == Errand::live) return false;
+  return !budget_.allows_backlog() || shortage_.in_lull(now) || (errand == Errand::backlog && clock_lull_.is_on());
 }
 
 size_t Sender::bytes_in(Duration span) const {
@@ -239,11 +232,7 @@ void Sender::review(Duration lag) {
   const std::optional<double> live_limit = shortage_.live_limit();
   const Shortage::Sample latest = sample(now);
   shortage_.update(latest, now);
-<<<<<<< HEAD
   clock_lull_.update(clock_.at(now), shortage_.one_copy() && latest.behind && latest.carried > 0, now);
-  renew_starved_links(latest, now);
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   if (shortage_.one_copy() && !one_copy) host_.count("uplink_one_copy");
   if (shortage_.live_limit() != live_limit) choose_live_cameras(now);
   send_all();

@@ -35,14 +35,9 @@ class Sender {
   enum class Outcome : uint8_t { done, no_room, no_budget, disk_busy, stuck };
 
   void send(std::span<Outbox* const> outboxes, bool live_only);
-<<<<<<< HEAD
-  Outcome serve(Urgency urgency, std::span<Outbox* const> outboxes, MachineTime now);
-  Outcome send_one(Outbox& outbox, Outbox::Waiting& waiting, Urgency urgency, MachineTime now);
-  bool is_held_back(Urgency urgency, MachineTime now) const;
-=======
   Outcome serve(Errand errand, std::span<Outbox* const> outboxes, MachineTime now);
   Outcome send_one(Outbox& outbox, Outbox::Waiting& waiting, Errand errand, MachineTime now);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  bool is_held_back(Errand errand, MachineTime now) const;
   size_t bytes_in(Duration span) const;  // of the cameras' frames
   bool uplink_overflows(MachineTime now) const;
   bool sends_once(const Outbox::Waiting& waiting, bool urgent, MachineTime now) const;
@@ -56,12 +51,7 @@ class Sender {
   std::vector<Outbox*> outboxes_;
   BacklogBudget budget_;
   Shortage shortage_;
-<<<<<<< HEAD
   ClockLull clock_lull_;
-  uint64_t carried_bytes_ = 0;
-  RecentRate carried_;
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   double input_rate_ = 0;
   Duration lag_{};
   bool live_waits_ = false;

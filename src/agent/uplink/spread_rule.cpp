@@ -9,17 +9,10 @@ constexpr Duration kShortestPause = 500ms;
 
 }  // namespace
 
-<<<<<<< HEAD
 Separation SpreadRule::widest_in_reach() const {
   return widest_among(view_.members, [this](const Member& member) {
-    const StoreLink* store = stores_.find(member.name);
-=======
-bool SpreadRule::review(MachineTime now) {
-  listed_ = widest_among(view_.members, [](const Member& member) { return member.state == MemberState::up; });
-  const Separation in_reach = widest_among(view_.members, [this](const Member& member) {
     StoreLink* store = stores_.find(member.name);
     if (store != nullptr) store = &store->best();
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     return store != nullptr && (store->health() == StoreHealth::good || (store->answers() && store->behind()));
   });
 }

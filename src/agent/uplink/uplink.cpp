@@ -72,19 +72,12 @@ Uplink::Uplink(Host& host, Hello hello, SourceId source, const View& view, Clust
       view_(view),
       clock_(clock),
       spool_(spool),
-<<<<<<< HEAD
-      stores_([this, observer = static_cast<StoreLink::Observer*>(this)](const Address& address) {
-        return std::make_unique<StoreLink>(host_, address, hello_, *observer);
-      }),
-      announcer_(source, hello_.name, book_, view, stores_, host.now()),
-=======
       stores_(
           [this, observer = static_cast<StoreLink::Observer*>(this),
            budget = std::make_shared<lane::WireBudget>(lane::WireBudget{.is_one_path = true})](const Address& address) {
             return std::make_unique<StoreLink>(host_, address, hello_, *observer, budget);
           }),
-      announcer_(source, hello_.name, book_, view, stores_),
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+      announcer_(source, hello_.name, book_, view, stores_, host.now()),
       keeper_(host, spool, backlog, view, outboxes_, drafts_, std::bind_front(&Uplink::on_dropped, this)),
       last_saved_(host.now()),
       timer_(host.make_timer([this] { tick(); })) {

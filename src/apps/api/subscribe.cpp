@@ -3,12 +3,8 @@
 
 #include "apps/api/failure.h"
 #include "apps/settings/resolve.h"
-<<<<<<< HEAD
-#include "playout/output/group_times.h"
-=======
 #include "client/subscriber.h"
-#include "time/clock/time_of_day.h"
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+#include "playout/output/group_times.h"
 
 using namespace framealign;
 using namespace framealign::api;

@@ -7,7 +7,6 @@ namespace {
 
 constexpr Duration kHeartbeatInterval = 250ms;
 constexpr Duration kSilenceLimit = 3s;
-constexpr Duration kSlowestAnswer = 2min;
 constexpr Duration kSlowestFrame = 15s;  // after which the node hangs up
 constexpr Duration kSlowestAnswer = 2min;
 constexpr Duration kConnectLimit = 2s;   // the kernel tries again after 1 s, and then not until 3 s
@@ -20,13 +19,8 @@ bool is_still_sending(const LinkFacts& path, Duration unheard) {
 }
 
 // The same the other way, as when a large hold comes from several nodes at once.
-<<<<<<< HEAD
-bool is_still_receiving(Purpose purpose, const LinkFacts& path, Duration unheard) {
-  return purpose == Purpose::control && path.silence < kSilenceLimit / 2 && unheard < kSlowestAnswer;
-=======
 bool is_still_receiving(const LinkFacts& path, Duration unheard) {
   return path.silence < kSilenceLimit / 2 && unheard < kSlowestAnswer;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }
 
 }  // namespace
@@ -68,17 +62,11 @@ void NodeLink::maintain(MachineTime now) {
     if (now < retry_at_) return;
     dial();
     last_heard_ = now;
-<<<<<<< HEAD
-  } else if (now - last_heard_ > (up_ ? kSilenceLimit : kConnectLimit) &&
-             !(up_ && (is_still_sending(facts(), now - last_heard_) ||
-                       is_still_receiving(hello_.purpose, facts(), now - last_heard_)))) {
-=======
   } else if (other_address_ && cut_watch_.is_cut(facts(), up_, now)) {
     host_.count("link_changed_network");
     time_out();
     maintain(host_.now());
   } else if (has_waited_too_long(now - last_heard_)) {
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     time_out();
   } else if (now >= next_beat_) {
     if (sent_ == sent_at_last_beat_) send(Heartbeat{});

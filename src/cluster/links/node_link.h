@@ -126,7 +126,6 @@ class Lag {
   void asked(uint64_t number, MachineTime now);
   void answered(uint64_t number, MachineTime now);
   void reset() { *this = {}; }
-  void take_distance(Duration round_trip) { least_round_trip_ = round_trip; }  // until an answer is quicker
 
   Duration waiting(MachineTime now) const { return open_.empty() ? Duration{} : now - open_.front().time; }
   Duration current(MachineTime now) const { return std::max(waiting(now), last_round_trip_); }

@@ -5,11 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
-<<<<<<< HEAD
 #include "base/wire/recalled_members.h"
-=======
 #include "cluster/links/placement.h"
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 #include "time/clock/day_map.h"
 
 namespace framealign {

@@ -95,23 +95,13 @@ class Barrier final : public Output, private Feeds::Observer {
     begin_group(next.seal->instant, next.seal->due, next.seal->era);
     const bool was_away = group_.instant > rules_.sealed + kTimeToNoticeALapse;
     // A jump of the time looks like an absence, unless the last group was well before it.
-<<<<<<< HEAD
     const bool only_jumps = was_away && group_.era != era_ &&
                             !rules_.order.precedes_jumps(era_, rules_.sealed + kTimeToNoticeALapse, rules_.jumped_era);
     if (was_away && !only_jumps) away_until_ = now->cluster.estimate - delay_;
-    const bool is_behind = next.seal->too_old || now->cluster.estimate > group_.due + kUsualMargin ||
-                           (group_.era == era_ && group_.instant > rules_.sealed + kLongestStep);
-    review_own_links(now->machine);
-    for (Feed* feed : feeds_.active()) follow_lapse(*feed, was_away, is_behind, now->machine);
-=======
-    if (was_away && (group_.era == era_ ||
-                     rules_.order.precedes_jumps(era_, rules_.sealed + kTimeToNoticeALapse, rules_.jumped_era)))
-      away_until_ = now->cluster.estimate - delay_;
     const bool is_behind = std::exchange(has_just_resumed_, false) || next.seal->too_old ||
                            now->cluster.estimate > group_.due + kUsualMargin ||
                            (group_.era == era_ && group_.instant > rules_.sealed + kLongestStep);
     follow_lapses(was_away, is_behind, now->machine);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     if (next.seal->too_old) rules_.sealed = group_.instant;
     for (Feed* feed : feeds_.active()) seal(*feed, only_jumps, now->machine);
     owed_references_.remove_if([this](OwedReferences& owed) { return owed.add_to(group_); });
@@ -381,9 +371,6 @@ class Barrier final : public Output, private Feeds::Observer {
     with_time([&](const Now& now) { store.advance(credit(now), now.machine); });
   }
 
-<<<<<<< HEAD
-  void follow_lapse(Feed& feed, bool was_away, bool is_behind, MachineTime now) {
-=======
   bool links_are_full() const { return shared_ != nullptr ? shared_->are_full : shedding_.links_are_full(); }
   OwnLinks& own_links() { return (shared_ != nullptr ? shared_->feeds : feeds_).own_links(); }
 
@@ -404,7 +391,6 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   void follow_lapse(Feed& feed, bool was_away, bool is_hindered, MachineTime now) {
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     CameraRelease& track = feed.track;
     track.note_unheard_from(feed.supply.unlisted_runs().from, feed.supply.unlisted_runs().of_its_own_source);
     const ClusterTime instant = group_.instant;
@@ -431,27 +417,6 @@ class Barrier final : public Output, private Feeds::Observer {
     return now - (group_.instant - track.state().lapse.from);
   }
 
-<<<<<<< HEAD
-  // A proof needs a word from the stores, which worse links no longer bring. So it stands until one answers promptly.
-  void review_own_links(MachineTime now) {
-    const auto is_well = [&](const auto& link) { return link->subscriptions > 0 && answers_promptly(*link, now); };
-    links_at_fault_ = shedding_.links_are_full() || (links_at_fault_ && std::ranges::none_of(feeds_.links(), is_well));
-    const auto queues = [&](const auto& link) { return link->subscriptions > 0 && has_a_queue(*link, now); };
-    if (std::ranges::count_if(feeds_.links(), queues) < 2) return;  // one may be that node's fault
-    for (Feed* feed : feeds_.active()) feed->track.blame().note_frames_held_up(group_.instant);
-  }
-
-  void gather_testimony(Feed& feed, bool stood_still, MachineTime now) {
-    CameraRelease& track = feed.track;
-    const ClusterTime instant = group_.instant;
-    if (stood_still || links_at_fault_) track.blame().note_output_hindered(std::max(instant, away_until_));
-    if (!closed_ && !track.blame().in_lapse() && !track.misses_next_frame()) return;
-    track.blame().note_spoken_through(spoken_through(feed.supply, now));
-    track.blame().note_spoken_past_hand(have_spoken_past(feed.supply, track.hand().last_by(instant)));
-    if (!track.blame().in_lapse() || !missed_a_running_store(feed.supply, lost_touch_at(track, now), now)) return;
-    track.blame().note_output_hindered(instant);
-    links_at_fault_ = true;
-=======
   void gather_testimony(Feed& feed, bool stood_still, MachineTime now) {
     CameraRelease& track = feed.track;
     const ClusterTime instant = group_.instant;
@@ -463,7 +428,6 @@ class Barrier final : public Output, private Feeds::Observer {
       track.blame().note_output_hindered(instant);
       own_links().note_proof();
     }
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   }
 
   void begin_group(ClusterTime instant, ClusterTime due, uint32_t era) {
@@ -548,11 +512,7 @@ class Barrier final : public Output, private Feeds::Observer {
   GapTally gaps_;
   uint64_t ticks_ = 0;
   MachineTime last_tick_ = host_.now();
-<<<<<<< HEAD
-  bool links_at_fault_ = false;  // for all its cameras alike
-=======
   MachineTime lapses_followed_at_ = host_.now();
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   bool started_ = false;
   bool has_just_resumed_ = false;  // so it has stood still, however briefly
   bool woken_ = false;

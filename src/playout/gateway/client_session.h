@@ -22,16 +22,11 @@ class ClientSession final : public Session {
  public:
   // `options` has the output's name and how to reach the cluster. On a `crowded` gateway, a live output starts only at
   // the first Ready, so that clients which were leaked take no links to the nodes.
-<<<<<<< HEAD
-  ClientSession(Host& host, Link& link, SharedPull& pull, HoldReleases& releases, OutputOptions options, bool crowded)
-      : host_(host), link_(link), pull_(pull), releases_(releases), options_(std::move(options)), crowded_(crowded) {}
+  ClientSession(Host& host, Link& link, InnerRelay& relay, HoldReleases& releases, OutputOptions options, bool crowded)
+      : host_(host), link_(link), relay_(relay), releases_(releases), options_(std::move(options)), crowded_(crowded) {}
   ClientSession(const ClientSession&) = delete;
   ClientSession& operator=(const ClientSession&) = delete;
   ~ClientSession() override;
-=======
-  ClientSession(Host& host, Link& link, InnerRelay& relay, HoldReleases& releases, OutputOptions options, bool crowded)
-      : host_(host), link_(link), relay_(relay), releases_(releases), options_(std::move(options)), crowded_(crowded) {}
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
   Result<> on_message(Message& message) override;
   Result<> check() override;

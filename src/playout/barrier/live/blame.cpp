@@ -91,14 +91,9 @@ void Blame::enter_era(ClusterTime present) {
 void Blame::take_blame_if_hindered(ClusterTime falling_due) {
   if (in_lapse() && lapse_is_our_own()) hindered_at_ = std::max(hindered_at_, std::optional(falling_due));
   const std::optional<ClusterTime> latest = std::max(hindered_at_, held_up_at_);
-<<<<<<< HEAD
-  if (latest && falling_due <= *latest + kPromisedMargin && !in_time_.empty())
-    hindered_before_ = in_time_.ranges().back().limit();
-=======
   if (!latest || falling_due > *latest + kPromisedMargin) return;
   if (!in_time_.empty()) hindered_before_ = in_time_.ranges().back().limit();
   if (!before_due_.empty()) hindered_before_ = std::max(hindered_before_, before_due_.ranges().back().limit());
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }
 
 // A slow encoder's frames are late, whatever befalls the output. Those of one that is only never in time are too, but

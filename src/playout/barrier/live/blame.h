@@ -36,11 +36,7 @@ class Blame {
   void note_output_hindered(ClusterTime falling_due) { hindered_at_ = falling_due; }  // by its process or its links
   // By a passing queue, which says nothing of frames that no store has told of.
   void note_frames_held_up(ClusterTime falling_due) { held_up_at_ = falling_due; }
-<<<<<<< HEAD
   void enter_era(ClusterTime present);
-=======
-  void enter_era() { hindered_at_ = held_up_at_ = std::nullopt; }  // its instants do not tell how long ago that was
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   void forget_passed();
   void forget_arrivals();
 

@@ -310,13 +310,9 @@ void CameraRelease::carry_out(LogWalk& walk, const InHand& item, Verdict verdict
   if (verdict.fate == Fate::release && header.kind == EntryKind::unsynced) {
     account_.give_beside_group(group, header);
     if (rules_.keep_doubtful) group.unaligned.push_back({&camera_, header, item.entry.payload});
-<<<<<<< HEAD
     // Later members of its GOP need it.
     if (!rules_.decode_order && header.index >= walk.progress().decoded)
       group.to_decode.push_back({&camera_, header, item.entry.payload});
-=======
-    if (!rules_.decode_order) group.to_decode.push_back({&camera_, header, item.entry.payload});
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   } else if (verdict.fate == Fate::release) {
     invariant(header.kind == EntryKind::aligned && item.has_payload && header.instant > rules_.sealed);
     account_.release(group, item.entry);
@@ -356,11 +352,7 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
   const GapReason reason = GapReason::late;
 
   if (!same_run) {
-<<<<<<< HEAD
-    blame_.name_rest_of_run(progress, reason, group);
-=======
     name_rest_of_run(progress, hole, group);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     name_runs_before(hole.resume.run, progress.run, blame_.reason_for_unseen(reason, progress.last_time, hole.reach),
                      group);
   }

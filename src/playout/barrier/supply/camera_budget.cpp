@@ -42,21 +42,12 @@ constexpr Duration kMostPatience = 2min;
 
 using Cameras = std::span<const CameraBudget::Camera>;
 
-<<<<<<< HEAD
-double kept_rate(Cameras cameras) {
-  double rate = 0;
-  for (const CameraBudget::Camera& camera : cameras) rate += camera.shed ? 0 : camera.rate;
-  return rate;
-}
-
 // `share`: of what the cameras need, what the links carry.
 bool has_time_for_more_trials(const CameraBudget::Links& links, double share) {
   const Duration growth = from_seconds(to_seconds(2 * kTrialTime) * std::max(1 - share, 0.0));
   return links.behind + growth + kPromisedMargin < links.to_spare;
 }
 
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 void keep_what_fits(std::span<CameraBudget::Camera> cameras, double room) {
   double left = room;
   for (CameraBudget::Camera& camera : cameras) {
@@ -148,15 +139,11 @@ void CameraBudget::watch_for_shortage(std::span<Camera> cameras, const Links& li
   // A wire that others share will have more room once they have drained their backlogs.
   const bool lasting = trials_in_a_row_ >= kLastingTrials && kept_rate(cameras) > most_carried();
   const Duration too_long = lasting ? long_wait / 3 : long_wait;
-<<<<<<< HEAD
-  if (links.behind <= (fits || gaining_ || speeding_up() || was_contended_ ? 2 * long_wait : too_long)) return;
-  // Its share of such a wire varies, and a camera that it sheds there does not soon find the room to return.
-  if (was_contended_ && has_time_for_more_trials(links, most_carried() / std::max(kept_rate(cameras), 1.0))) return;
-=======
   const bool may_yet_fit = (speeding_up() && !(links.crowded && kept_rate(cameras) > kHopeless * most_carried())) ||
                            (links.lossy && links.train_rate > kPlenty * kept_rate(cameras));
   if (links.behind <= (fits || gaining_ || may_yet_fit || was_contended_ ? 2 * long_wait : too_long)) return;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  // Its share of such a wire varies, and a camera that it sheds there does not soon find the room to return.
+  if (was_contended_ && has_time_for_more_trials(links, most_carried() / std::max(kept_rate(cameras), 1.0))) return;
   // Cameras are still leaving that node, and what has arrived says nothing of the room at the others.
   const bool only_one_node = links.contended && links.has_idle && links.behind <= 3 * long_wait;
   if (!only_one_node) shed(cameras, links, long_wait, now);

@@ -383,16 +383,10 @@ std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, Machine
   }
 
   RangeSet wanted = on_offer_from(*first, limit);
-<<<<<<< HEAD
   // A hole behind the source's place is no reason to fetch what it has yet to send, which would then all come twice.
-  // A far source may be only speeding up, and then a second link does help.
-  if (!source_failed && source.subscribed && source_->flowing(now) && !source_->far())
+  const bool has_a_queue = source_->figures().queue > 0ns && !source_->silent(now);
+  if (!source_failed && (has_a_queue || (source.subscribed && source_->flowing(now))))
     wanted = part_before(wanted, source.reached);
-=======
-  // What lies ahead of a source that has not failed is probably in its queue.
-  if (!source_failed && source_->figures().queue > 0ns && !source_->silent(now))
-    wanted.remove(Range{source.reached.run, source.reached.index, UINT64_MAX});
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   for (const Holder& holder : holders_) {
     if (!holder.asked.empty() && now < chance_ends(holder, holder.waiting_since, kFetchTimeout, needed_by, now)) {
       wanted.remove(holder.asked);

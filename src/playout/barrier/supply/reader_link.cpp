@@ -115,22 +115,6 @@ bool ReaderLink::out_of_touch_at(ClusterTime instant) const {
   return instant > due_when_last_asked() + kOrdinarySilence + kRoundTripsToRecover * distance();
 }
 
-<<<<<<< HEAD
-void ReaderLink::renew(MachineTime now) {
-  if (now <= std::max(changed_at(), last_overfilled_) + kTimeToSettle || !renew_if_path_has_grown()) return;
-  const Duration round_trip = facts().round_trip;
-  renewed_by_ = now + std::min(kRoundTripsToRenew * round_trip, kLongestRenewal);
-  // Or the longer path would pass for a queue of our own for good. If it is a queue, a quicker answer shows that.
-  handshake_round_trip_ = round_trip;
-  lag_.take_distance(round_trip);
-}
-
-bool ReaderLink::warming_up(MachineTime now) const {
-  return far() && now < changed_at() + kRoundTripsToWarmUp * distance() && now < last_speeding_up_ + 2 * distance();
-}
-
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 bool ReaderLink::flowing(MachineTime now) const {
   return now < last_payload_ + kLongestTrickle + 3 * distance() && lag_.answered_as_of() >= last_cut_ && !silent(now);
 }

@@ -46,16 +46,6 @@ bool missed_a_running_store(const CameraFetcher& supply, MachineTime lost_touch_
   });
 }
 
-bool answers_promptly(const ReaderLink& store, MachineTime now) {
-  constexpr Duration kLongestQuiet = 5 * kAdvanceInterval;  // of a link that is given credits
-  return store.up() && store.answered_until() != ClusterTime{} && now < store.last_message() + kLongestQuiet &&
-         store.wait(now) <= 3 * store.distance() + kUsualMargin;
-}
-
-bool has_a_queue(const ReaderLink& store, MachineTime now) {
-  return store.up() && !store.silent(now) && store.wait(now) > store.distance() + kUsualMargin / 3;
-}
-
 bool may_have_forgotten_runs(const CameraFetcher& supply, MachineTime lost_touch_at) {
   const auto is_new = [&](const CameraFetcher::Holder& holder) { return holder.listening_since > lost_touch_at; };
   return std::cmp_greater_equal(std::ranges::count_if(supply.witnesses(), is_new), kCopies);

@@ -13,9 +13,6 @@ bool have_spoken_past(const CameraFetcher& supply, Position position);
 // Since it lost touch, the output has failed to hear a store that was running. Silence alone may be the nodes' fault.
 bool missed_a_running_store(const CameraFetcher& supply, MachineTime lost_touch_at, MachineTime now);
 
-bool answers_promptly(const ReaderLink& store, MachineTime now);
-bool has_a_queue(const ReaderLink& store, MachineTime now);  // that could cost a frame which came just in time
-
 // Two stores have started since then, so a whole run may have been lost with their disks.
 bool may_have_forgotten_runs(const CameraFetcher& supply, MachineTime lost_touch_at);
 
