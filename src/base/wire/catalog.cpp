@@ -39,11 +39,8 @@ void merge_eras(std::vector<RunEra>& eras, const std::vector<RunEra>& others) {
       continue;
     }
     if (other.first.instant < same->first.instant && other.first.wall != WallTime{}) same->first = other.first;
-<<<<<<< HEAD
     if (same->latest != ClusterTime{}) same->latest = std::max(same->latest, other.latest);
-=======
     same->guesses.insert(same->guesses.begin(), other.guesses.begin(), other.guesses.end());
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   }
   std::ranges::stable_sort(eras, {}, [](const RunEra& era) { return era.first.instant; });
 }

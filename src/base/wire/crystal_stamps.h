@@ -14,7 +14,8 @@ struct CrystalStamps {
   FRAMEALIGN_FIELDS(crystal, received, sent, rate, rate_bound)
 };
 
-// Follows those, if the probe was longer still and the node has an outside reference. It gives `sent` by that.
+// Follows those and a BendAnswer, if the probe was longer still and the node has an outside reference. It gives `sent`
+// by that.
 struct ReferenceStamp {
   WallTime time{};
   Duration error{};

@@ -56,7 +56,7 @@ std::vector<std::string> Hold::cameras_silent_at_the_end() const {
   return names;
 }
 
-bool Hold::is_honoured() const { return is_open() || state == HoldState::complete; }
+bool Hold::is_honoured() const { return is_open() || state == HoldState::complete || state == HoldState::marked; }
 
 bool Hold::covers(const std::string& camera) const { return HeldCameras(*this).includes(camera); }
 

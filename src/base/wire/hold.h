@@ -64,7 +64,6 @@ struct HeldCamera {
   // The rest of each run that was silent across the hold's end. If that was no still but a stalled encoder, some of
   // them will have earlier times, and only the nodes will see that.
   std::vector<Range> presumed_later;
-<<<<<<< HEAD
   std::vector<Range> in_chunks;  // of `kept`, but in no file yet: nodes may let them go, and `finish` awaits them
   // Where an older cursor would take up each of these runs. Nodes keep all from there on, and `finish` goes by `kept`.
   std::vector<Position> resumes_from;
@@ -75,11 +74,6 @@ struct HeldCamera {
   ClusterTime first_from{};
   FRAMEALIGN_FIELDS(name, kept, missed, wire::kMayEnd, from, presumed_later, wire::kMayEnd, in_chunks, resumes_from,
                     floor, missed_uncounted, wire::kMayEnd, forgotten, first_from)
-=======
-  // From before the start, and needed only if a hole after them is filled. Nodes keep them, but nobody waits for them.
-  std::vector<Range> in_reserve;
-  FRAMEALIGN_FIELDS(name, kept, missed, wire::kMayEnd, from, presumed_later, in_reserve)
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   bool operator==(const HeldCamera&) const = default;
 
   RangeSet settled() const;  // kept or missed
@@ -138,14 +132,7 @@ struct Hold {
   // A node has it only from an agent. Any word of its recorder has a higher version.
   bool is_reminder() const { return version == 1 && state == HoldState::recording; }
   std::vector<std::string> cameras_silent_at_the_end() const;
-<<<<<<< HEAD
   bool is_honoured() const;  // nodes keep what it lacks
-=======
-  bool is_honoured() const {
-    return is_open() || state == HoldState::marked ||
-           (state == HoldState::complete && !cameras_silent_at_the_end().empty());
-  }
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   bool covers(const std::string& camera) const;
   bool overlaps(ClusterTime earliest, ClusterTime latest) const { return earliest <= to && from <= latest; }
   const HeldCamera* progress_of(const std::string& camera) const;

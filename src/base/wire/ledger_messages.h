@@ -63,14 +63,10 @@ struct RunHolding {
   RunPlaces places;
   bool opens_without_keyframe = false;  // so it goes on from an earlier run
   uint32_t usual_entry_bytes = 0;
-<<<<<<< HEAD
   uint64_t overwritten_before = 0;  // its ring has overwritten the entry before this index, since the store started
-  FRAMEALIGN_FIELDS(log, run, saved, places, opens_without_keyframe, usual_entry_bytes, wire::kMayEnd,
-                    overwritten_before)
-=======
   uint64_t withheld_from = RunPlaces::kNone;  // it has more from here on, which are too young for the reader's key
-  FRAMEALIGN_FIELDS(log, run, saved, places, opens_without_keyframe, usual_entry_bytes, wire::kMayEnd, withheld_from)
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  FRAMEALIGN_FIELDS(log, run, saved, places, opens_without_keyframe, usual_entry_bytes, wire::kMayEnd,
+                    overwritten_before, wire::kMayEnd, withheld_from)
 };
 
 enum class Coverage : uint8_t {
@@ -109,15 +105,10 @@ struct Inventory {
   std::vector<RunHolding> runs;
   std::vector<std::string> new_cameras;  // any that it has frames of and the key may watch, each told once a query
   std::vector<std::string> forbidden;    // the query's names that the key may not watch
-<<<<<<< HEAD
   Membership membership;
+  Duration least_delay{};  // of the key
   FRAMEALIGN_FIELDS(number, is_last, coverage, draining, horizon, at_risk, oldest, found_until, runs, new_cameras,
-                    forbidden, wire::kMayEnd, membership)
-=======
-  Duration least_delay{};                // of the key
-  FRAMEALIGN_FIELDS(number, is_last, coverage, draining, horizon, at_risk, oldest, found_until, runs, new_cameras,
-                    forbidden, wire::kMayEnd, least_delay)
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+                    forbidden, wire::kMayEnd, membership, wire::kMayEnd, least_delay)
 };
 
 inline constexpr size_t kMaxOpenEntryFetches = 8192;  // on one link

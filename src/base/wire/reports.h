@@ -32,18 +32,21 @@ struct LinkReport {
   Duration down_for{};
   bool udp_is_blocked = false;  // so its live frames go by TCP
   FRAMEALIGN_FIELDS(node, round_trip, queue, spare, loss_ppm, carried, yielded, down_for, wire::kPeersOnly,
-                    udp_is_blocked)
+                    wire::kMayEnd, udp_is_blocked)
 
   void take_worst_of(const LinkReport& other);
 };
 inline constexpr size_t kMostLinksReported = 8;
 void keep_worst_links(std::vector<LinkReport>& links);  // up to kMostLinksReported, by name
 
+// The defaults stand for a release that does not say.
 struct Build {
-  std::string release = kRelease;
-  uint16_t newest_version = kNewestVersion;
+  std::string release;
+  uint16_t newest_version = kOldestVersion;
   FRAMEALIGN_FIELDS(release, newest_version)
   auto operator<=>(const Build&) const = default;
+
+  static Build own() { return {kRelease, kNewestVersion}; }
 };
 
 // What a machine lacks of two networks.
@@ -68,7 +71,7 @@ struct ProcessReport {
   std::string host;  // in a NodeReport: the address that it came from
   Build build;
   NetworkReport networks;
-  FRAMEALIGN_FIELDS(uptime, goodbye, kernel_lacks, links, host, wire::kPeersOnly, build, networks)
+  FRAMEALIGN_FIELDS(uptime, goodbye, kernel_lacks, links, host, wire::kPeersOnly, wire::kMayEnd, build, networks)
 };
 
 struct ClockReport {
@@ -132,7 +135,7 @@ struct AgentReport {
   ProcessReport process;
   std::vector<std::string> standby_for;  // the cameras whose standby it is named as, whether or not they run
   FRAMEALIGN_FIELDS(name, instance, number, clock, uplink, cameras, silence, closed, process, wire::kPeersOnly,
-                    standby_for)
+                    wire::kMayEnd, standby_for)
 };
 
 enum class GapReason : uint8_t {
@@ -286,7 +289,7 @@ struct StoreReport {
   uint32_t streams_left_out = 0;
   FRAMEALIGN_FIELDS(recovering, saving, ring_bytes, used_bytes, memory_bytes, received_bytes, sent_bytes, written_bytes,
                     commit_time, oldest, horizon, single_copy_frames, cameras, all_copied_at, catching_up_with,
-                    ring_loss, loop_time, cpu_time, cores, relief, streams_left_out)
+                    ring_loss, wire::kMayEnd, loop_time, cpu_time, cores, relief, streams_left_out)
 };
 
 // What a node's machine can carry, in bytes a second. Zero is unknown.
@@ -333,7 +336,7 @@ struct Votes {
   bool awaits_admission = false;        // its disk is new, and no majority has admitted it
   std::vector<std::string> configured;  // the seats that its settings name, where new clients look for the cluster
   bool names_second_addresses = false;  // for any of those
-  FRAMEALIGN_FIELDS(seats, counted, awaits_admission, wire::kMayEnd, configured, names_second_addresses)
+  FRAMEALIGN_FIELDS(seats, counted, awaits_admission, wire::kMayEnd, configured, wire::kMayEnd, names_second_addresses)
 };
 
 struct NodeReport {
@@ -361,25 +364,19 @@ struct NodeReport {
   std::vector<Member> namesakes;       // nodes that it ignores, since they run under the name of another
   std::vector<std::string> unreached;  // members that are up, and that it cannot send copies to
   std::vector<HoldStanding> holds;
-<<<<<<< HEAD
   std::vector<ShowRoll> rolls;       // one for each kind of key; `roll` is for earlier releases
   std::vector<std::string> refused;  // machines and recordings that its catalog had no room for
   std::string catalog_problem;       // empty, or why its catalog is not being saved
-=======
   Build build;
   uint16_t protocol = kOldestVersion;  // in use, by its disk
   NetworkReport networks;
   std::vector<RelayReport> relays;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   // Status has no use for the view's last four lists.
   FRAMEALIGN_FIELDS(name, ready, draining, now, view.era, view.epoch, view.version, view.conductor, view.members,
                     view.beats, view.allowance, view.day, clock, store, agents, outputs, seats, capacity, ring_limit,
                     time_of_day, kernel_lacks, page, dismissals, logbook, shows, roll, votes, namesakes, unreached,
-<<<<<<< HEAD
-                    holds, wire::kMayEnd, rolls, refused, catalog_problem)
-=======
-                    holds, build, protocol, networks, relays)
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+                    holds, wire::kMayEnd, rolls, refused, catalog_problem, wire::kMayEnd, build, protocol, networks,
+                    relays)
 };
 
 enum class CommandKind : uint8_t { drain = 0, promote = 1, commit_upgrade = 2 };

@@ -19,6 +19,15 @@ inline bool speaks_any_of(uint16_t oldest, uint16_t newest) {
   return std::max(oldest, kOldestVersion) <= std::min(newest, kNewestVersion);
 }
 
+// What a link may carry only from some version on, which is its value. An earlier peer would hang up, or misread it.
+enum class Feature : uint16_t {
+  standbys = 3,    // ClaimVerdict::stand_by, AirNews and PutOnAir
+  relays = 3,      // Subscribe::relayed and RelayReport
+  archives = 3,    // following RecordKind::archive and the other kinds above hold_closure
+  house_time = 3,  // AskHouseTime
+};
+constexpr bool version_has(uint16_t version, Feature feature) { return version >= static_cast<uint16_t>(feature); }
+
 enum class MessageType : uint8_t {
   // Any link (this file).
   hello = 1,
@@ -27,9 +36,10 @@ enum class MessageType : uint8_t {
   heartbeat = 4,
   follow_view = 5,
   view = 6,
-  lane_offer = 7,
+  // 7 is reserved: it offered a spare connection in protocol 2.
   resume = 8,
   lane_check = 9,
+  lane_offer = 10,
   // Writing to a store (store_messages.h).
   claim = 16,
   claim_answer = 17,
@@ -144,6 +154,7 @@ enum class Purpose : uint8_t {
   control = 5,
   encode = 6,
   conduct = 7,
+  // 9 is reserved: it opened a spare connection in protocol 2.
   ledger = 10,
 };
 
@@ -157,13 +168,12 @@ struct Hello {
   uint64_t instance = 0;  // random; the same on all links of one process
   // The public version ends here.
   uint16_t newest_version = kNewestVersion;
+  bool resumable = false;   // ignored; it asked for a spare connection in protocol 2
   bool wants_lane = false;  // asks for a LaneOffer before the Welcome
-  FRAMEALIGN_FIELDS(magic, version, purpose, name, instance, newest_version, wants_lane)
+  FRAMEALIGN_FIELDS(magic, version, purpose, name, instance, newest_version, resumable, wire::kMayEnd, wants_lane)
 
-  // A node keeps to the cluster's version until an upgrade is committed, unless the sender cannot.
-  uint16_t agreed_version(uint16_t in_use = kNewestVersion) const {
-    return std::min({newest_version, kNewestVersion, std::max(in_use, version)});
-  }
+  uint16_t agreed_version() const { return std::min(newest_version, kNewestVersion); }
+  bool has(Feature feature) const { return version_has(agreed_version(), feature); }
   Result<> allows(const Message& message) const;  // on the link that this opened
 };
 
@@ -179,6 +189,8 @@ struct Welcome {
   std::vector<uint64_t> former_clusters;
   uint16_t version = kNewestVersion;  // that the link speaks
   FRAMEALIGN_FIELDS(name, instance, disk, cluster, former_clusters, version)
+
+  bool has(Feature feature) const { return version_has(version, feature); }
 };
 
 // The last message before a refusal closes the link.

@@ -39,7 +39,7 @@ struct Claim {
   bool sole = false;  // no other store answers the agent
   // It is one of the camera's two sources. While it has no run, it waits to take over and wants no grant.
   bool standby = false;
-  FRAMEALIGN_FIELDS(slot, camera, run, sole, standby)
+  FRAMEALIGN_FIELDS(slot, camera, run, sole, wire::kMayEnd, standby)
 };
 
 enum class ClaimVerdict : uint8_t {
@@ -136,7 +136,8 @@ struct Receipt {
   bool cannot_relay = false;  // no other store answers it
   ArrivalAge in_time_below = kNoAge;  // for the live reader with the shortest delay
   FRAMEALIGN_FIELDS(received, saving, draining, saved, unsaved, problem, at_risk, room_to_spare, saves_until,
-                    knows_its_past, former_clusters, forgotten, saves_after, in_haste, cannot_relay, in_time_below)
+                    knows_its_past, former_clusters, forgotten, saves_after, in_haste, cannot_relay, wire::kMayEnd,
+                    in_time_below)
 };
 
 struct Survey {
@@ -199,7 +200,7 @@ struct Subscribe {
   bool from_keyframe = false;  // or than the last keyframe before it
   bool source = false;
   bool relayed = false;  // this store does not hold the camera, and is to pull it from those that do
-  FRAMEALIGN_FIELDS(slot, camera, from, from_time, from_keyframe, source, relayed)
+  FRAMEALIGN_FIELDS(slot, camera, from, from_time, from_keyframe, source, wire::kMayEnd, relayed)
 };
 
 struct Unsubscribe {
@@ -225,9 +226,9 @@ struct Advance {
   int8_t priority = 0;   // among live readers, where the node's wire is too small for them all
   uint32_t padding = 0;  // bytes to send if there is room, in place of any asked for before
   uint64_t pace = 0;     // bytes a second: this link's part of a path that is too small, or 0 for no limit
-  uint64_t recorders_pace =
-      0;  // the same, for all that the node sends to recorders and replays on the reader's machine
-  FRAMEALIGN_FIELDS(number, since, until, in_time_below, priority, padding, pace, recorders_pace)
+  // The same, for all that the node sends to recorders and replays on the reader's machine.
+  uint64_t recorders_pace = 0;
+  FRAMEALIGN_FIELDS(number, since, until, in_time_below, priority, padding, pace, wire::kMayEnd, recorders_pace)
 
   // Each process on a frame's way lets input gather for some milliseconds, which so short a delay cannot afford.
   bool in_haste() const { return in_time_below <= arrival_age(100ms); }
@@ -247,7 +248,7 @@ struct Want {
   bool shed = false;       // none, since its link is too small
   Position broken_from;    // nor those from here to the next keyframe
   int32_t importance = 0;  // among the reader's cameras, for a node that must leave some out
-  FRAMEALIGN_FIELDS(slot, shed, broken_from, importance)
+  FRAMEALIGN_FIELDS(slot, shed, broken_from, wire::kMayEnd, importance)
 };
 
 // Each entry is delivered, or noticed as `gone`.
@@ -261,7 +262,10 @@ enum class LeftOut : uint8_t { too_late = 0, undecodable = 1, shed = 2 };
 
 // When a store had a message ready to leave, in milliseconds of its own clock. It wraps, and only differences count.
 using SendStamp = uint32_t;
-constexpr SendStamp send_stamp(MachineTime time) { return static_cast<SendStamp>(time.time_since_epoch() / 1ms); }
+inline constexpr SendStamp kNoStamp = 0;  // from a release that gives none
+constexpr SendStamp send_stamp(MachineTime time) {
+  return std::max<SendStamp>(static_cast<SendStamp>(time.time_since_epoch() / 1ms), kNoStamp + 1);
+}
 
 struct Delivery {
   static constexpr auto kType = MessageType::delivery;
@@ -271,8 +275,8 @@ struct Delivery {
   ArrivalAge age = kNoAge;
   LeftOut left_out = LeftOut::too_late;  // why it comes without its payload
   uint32_t payload_bytes = 0;            // even then
-  SendStamp stamp = 0;
-  FRAMEALIGN_FIELDS(slot, with_payload, header, age, left_out, payload_bytes, stamp)
+  SendStamp stamp = kNoStamp;
+  FRAMEALIGN_FIELDS(slot, with_payload, header, age, left_out, payload_bytes, wire::kMayEnd, stamp)
 };
 
 // What only the sending side of a link can know.
@@ -280,12 +284,14 @@ struct SenderFigures {
   Duration queue{};           // how long the oldest frame that it owes has waited to leave
   uint64_t carried = 0;       // bytes a second, lately
   uint32_t loss_ppm = 0;      // of packets, lately
-  uint64_t train_rate = 0;    // bytes a second, at which its bursts have lately arrived; 0 by TCP
+  bool speeding_up = false;   // by TCP, so the queue says nothing of what the path can carry
   bool yielded = false;       // it has lately been held back, for more urgent traffic on the node's wire
   bool wire_full = false;     // the node's, lately, so any room on this link may be another output's too
   uint64_t backlog = 0;       // bytes of live frames that have yet to leave
+  uint64_t train_rate = 0;    // bytes a second, at which its bursts have lately arrived; 0 by TCP
   uint64_t to_recorders = 0;  // bytes a second, lately, to recorders and replays on the same machine
-  FRAMEALIGN_FIELDS(queue, carried, loss_ppm, train_rate, yielded, wire_full, backlog, to_recorders)
+  FRAMEALIGN_FIELDS(queue, carried, loss_ppm, speeding_up, yielded, wire_full, backlog, wire::kMayEnd, train_rate,
+                    to_recorders)
 
   double loss() const { return loss_ppm * 1e-6; }
   bool lossy() const { return loss_ppm >= 3000; }
@@ -320,8 +326,9 @@ struct Notices {
   SenderFigures link;
   std::vector<SlotRange> shed;  // held, but not on offer, since the node is short of CPU
   RelayLag upstream;
-  SendStamp stamp = 0;
-  FRAMEALIGN_FIELDS(answered, horizon, draining, held, gone, dropped, load, in_time, link, shed, upstream, stamp)
+  SendStamp stamp = kNoStamp;
+  FRAMEALIGN_FIELDS(answered, horizon, draining, held, gone, dropped, load, in_time, link, wire::kMayEnd, shed,
+                    upstream, stamp)
 };
 
 // In the order in which one store's word outweighs another's.

@@ -28,7 +28,7 @@ struct Member {
   std::string rack;  // empty if none is declared
   bool has_seat = false;
   Address second_address;  // with no host if it has none
-  FRAMEALIGN_FIELDS(name, address, state, wire::kPeersOnly, rack, has_seat, second_address)
+  FRAMEALIGN_FIELDS(name, address, state, wire::kPeersOnly, rack, has_seat, wire::kMayEnd, second_address)
   bool operator==(const Member&) const = default;
 
   bool has_two_networks() const { return !second_address.host.empty(); }
@@ -82,15 +82,11 @@ struct Sharing {
   BeatFindings findings;
   Duration most_allowance = Duration::max();  // beyond the usual one, with which its cameras still fit their ticks
   Duration even_room = Duration::max();       // a tick that moves further crowds free-running cameras into five groups
-<<<<<<< HEAD
-  FRAMEALIGN_FIELDS(family, start, level, doubt, earliest, latest, basis, utmost_earliest, utmost_latest, is_sure,
-                    findings, most_allowance, wire::kPeersOnly, wire::kMayEnd, even_room)
-=======
   bool is_anchored = false;    // some declared genlocked camera is timed by more than its timecodes, or lately was
   int32_t anchored_level = 0;  // of the slowest of those
   FRAMEALIGN_FIELDS(family, start, level, doubt, earliest, latest, basis, utmost_earliest, utmost_latest, is_sure,
-                    findings, most_allowance, wire::kPeersOnly, even_room, wire::kMayEnd, is_anchored, anchored_level)
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+                    findings, most_allowance, wire::kPeersOnly, wire::kMayEnd, even_room, wire::kMayEnd, is_anchored,
+                    anchored_level)
   bool operator==(const Sharing&) const = default;
 };
 

@@ -143,26 +143,17 @@ struct Status {
   uint64_t charter = 0;       // the version that it has
   uint64_t charter_kept = 0;  // and that is on its disk
   std::string rack;
-<<<<<<< HEAD
   bool vacancies_stay = false;   // by its charter
   uint64_t settings_hash = 0;    // of the seats that its settings name
   bool misses_a_member = false;  // it does not hear one that its charter lists
   WallTime wall{};               // by its machine's clock
   bool retires = false;          // it drains for good, and not for a restart
-  FRAMEALIGN_FIELDS(name, address, seats_hash, edition, high_water, office, fitness, intent, disk_read, may_vote,
-                    time_grade, heirs, skip, has_clear_link, jumped_era, highest_era_used_until, horizon,
-                    knows_day_error, day_error, holders_hash, ignores, disk, is_admitted, charter, charter_kept,
-                    wire::kMayEnd, rack, vacancies_stay, settings_hash, wire::kMayEnd, misses_a_member, wire::kMayEnd,
-                    wall, wire::kMayEnd, retires)
-=======
-  bool vacancies_stay = false;  // by its charter
-  uint64_t settings_hash = 0;   // of the seats that its settings name
   Address second_address;
   FRAMEALIGN_FIELDS(name, address, seats_hash, edition, high_water, office, fitness, intent, disk_read, may_vote,
                     time_grade, heirs, skip, has_clear_link, jumped_era, highest_era_used_until, horizon,
                     knows_day_error, day_error, holders_hash, ignores, disk, is_admitted, charter, charter_kept,
-                    wire::kMayEnd, rack, vacancies_stay, settings_hash, second_address)
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+                    wire::kMayEnd, rack, vacancies_stay, settings_hash, wire::kMayEnd, misses_a_member, wire::kMayEnd,
+                    wall, wire::kMayEnd, retires, wire::kMayEnd, second_address)
 
   bool has_time() const { return time_grade > 0; }
 };
