@@ -281,14 +281,10 @@ class NodeConductor final : public Conductor {
         .holders_hash = election_.seats().holders_hash(),
         .ignores = peers_.ignored_instances(),
         .rack = options_.rack,
-<<<<<<< HEAD
         .settings_hash = election_.seats().settings_hash(),
         .wall = host_.wall_now(),
         .retires = retires_};
-=======
-        .settings_hash = election_.seats().settings_hash()};
     own.second_address = options_.second_address;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     election_.franchise().describe(own);
     const bool resting = host_.now() < rest_until_;
     // The seats wait for a peer that knows the time, so it must be able to conduct or else to teach them.
@@ -374,14 +370,8 @@ class NodeConductor final : public Conductor {
     resign_if_lapsed();
     invariant(in_office() == time_.defines_the_time());
     time_.note_present(election_.live_leader() != nullptr);
-<<<<<<< HEAD
     probe_server_.note_line(time_.is_in_touch() ? time_.timebase() : std::nullopt);
     measure_day_error();
-=======
-    const auto reading = time_.now(true);
-    const bool has_time = reading && reading->certified && reading->era == view_.era;
-    day_error_ = has_time ? DayKeeper::error_of(view_, reading->estimate, wall_now()) : std::nullopt;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     peers_.forget_the_long_silent();
     if (!election_.won() || in_office()) election_.campaign(status());
     if (election_.promoted() && time_.has_heard_of_a_later_era()) resign("other nodes are conducting after all");
@@ -583,11 +573,7 @@ class NodeConductor final : public Conductor {
       next.beats.clear();
       next.sharing = {};
       if (!continued && next.era != 0 && next.era < highest) DayKeeper::disown_fresh_start(next);
-<<<<<<< HEAD
       DayKeeper::begin_line(next, line.lineage.era, line.cluster, agreed_wall() - (host_.now() - line.machine),
-=======
-      DayKeeper::begin_line(next, line.lineage.era, line.cluster, wall_now() - (host_.now() - line.machine),
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
                             highest != 0 ? std::optional(last_used) : std::nullopt);
     }
     next.era = line.lineage.era;

@@ -77,21 +77,7 @@ std::optional<Duration> DayKeeper::error_of(const View& view, ClusterTime now, W
   return planned ? std::optional(wall + kNotice - *planned) : std::nullopt;
 }
 
-<<<<<<< HEAD
-void DayKeeper::revise(View& view, ClusterTime now, WallTime wall, const OtherClocks& others) {
-=======
-// Most nodes agree with this clock, or it has been set and most of them do not keep the time of day either.
-bool DayKeeper::must_step(const OtherClocks& others) const {
-  const auto supports_it = [&](Duration error) {
-    const bool agrees = error >= own_error_ - kStep && error <= own_error_ + kStep;
-    return (error < -kStep || error > kStep) && (agrees || was_set_);
-  };
-  return own_error_ != 0ns &&
-         2 * (1 + static_cast<size_t>(std::ranges::count_if(others.errors, supports_it))) > others.nodes;
-}
-
 void DayKeeper::revise(View& view, ClusterTime now, WallTime wall, const OtherClocks& others, bool is_reference) {
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   const std::vector<DayLine>& lines = view.day_lines;
   // A line that has turned up from some forgotten era must not time the present.
   if (lines.empty() || lines.back().start != line_.value_or(lines.back().start)) {
@@ -101,22 +87,13 @@ void DayKeeper::revise(View& view, ClusterTime now, WallTime wall, const OtherCl
   }
   const DayMap before = day_map_of(view);
   leave_room_for_the_old_time(view);
-<<<<<<< HEAD
-  follow(view, now, agreed_error(error_of(view, now, wall).value_or(0ns), others));
-=======
-  follow_wall_clock(view, now, wall, others, is_reference ? kReferenceTolerance : kTolerance);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  follow(view, now, agreed_error(error_of(view, now, wall).value_or(0ns), others),
+         is_reference ? kReferenceTolerance : kTolerance);
   // A new conductor's word outranks whatever the last one wrote to its own disk alone.
   if (!std::exchange(line_, lines.back().start) || day_map_of(view) != before) mark_revised(view, now);
 }
 
-<<<<<<< HEAD
-void DayKeeper::follow(View& view, ClusterTime now, Duration error) {
-=======
-void DayKeeper::follow_wall_clock(View& view, ClusterTime now, WallTime wall, const OtherClocks& others,
-                                  Duration tolerance) {
-  const Reading reading{now, wall.time_since_epoch() - now.time_since_epoch()};
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+void DayKeeper::follow(View& view, ClusterTime now, Duration error, Duration tolerance) {
   const ClusterTime start = std::max(now + kNotice, view.day_lines.back().start + 1ns);
   const WallTime agreed = *time_of_day(view, start) + error;
   const Reading reading{now, agreed.time_since_epoch() - start.time_since_epoch()};

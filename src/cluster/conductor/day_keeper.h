@@ -27,14 +27,9 @@ class DayKeeper {
   // Of a wall clock, against the time of day as it is planned.
   static std::optional<Duration> error_of(const View& view, ClusterTime now, WallTime wall);
 
-<<<<<<< HEAD
-  // Call several times a second.
-  void revise(View& view, ClusterTime now, WallTime wall, const OtherClocks& others);
-=======
   // Call several times a second. The time of day steps to this wall clock only with most of the nodes behind that.
   // It keeps closer to one that `is_reference`.
   void revise(View& view, ClusterTime now, WallTime wall, const OtherClocks& others, bool is_reference = false);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
  private:
   struct Reading {
@@ -42,12 +37,7 @@ class DayKeeper {
     Duration lead{};  // of the median wall clock over cluster time
   };
 
-<<<<<<< HEAD
-  void follow(View& view, ClusterTime now, Duration error);
-=======
-  void follow_wall_clock(View& view, ClusterTime now, WallTime wall, const OtherClocks& others, Duration tolerance);
-  bool must_step(const OtherClocks& others) const;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  void follow(View& view, ClusterTime now, Duration error, Duration tolerance);
 
   std::optional<ClusterTime> line_;   // the start of the one that it revises
   std::optional<Reading> reference_;  // for measuring the wall clock's rate

@@ -46,12 +46,8 @@ class Franchise {
   const Seats& seats_;
   std::string own_name_;
   Enrolment own_;
-<<<<<<< HEAD
   uint64_t kept_ = charter_kept_by(own_, seats_.succession());
-=======
-  uint64_t kept_ = own_.charter.version;
   uint16_t ordered_protocol_ = 0;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 };
 
 }  // namespace framealign::conductor

@@ -26,14 +26,10 @@ constexpr std::string_view name_of(TimeSource source) { return kTimeSourceNames[
 struct Stamp {
   SenderClock clock = SenderClock::wall;
   Duration reading{};
-<<<<<<< HEAD
-  std::string_view fault;       // a literal; if not empty, why the transport alone shows that there is no such time
-  std::optional<Moment> exact;  // from a sender in this process, in place of a reading
-=======
   std::string_view fault;  // a literal; if not empty, why the transport alone shows that there is no such time
   std::optional<TimeSource> source;  // that gave the reading, or should have
   Duration counted_for{};            // by the timeline, since the sender last read its clock
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  std::optional<Moment> exact;       // from a sender in this process, in place of a reading
 };
 
 struct Timing {
@@ -48,10 +44,7 @@ struct Timing {
     Timing later = *this;
     later.pts += span;
     later.stamp.reading += span;
-<<<<<<< HEAD
     if (later.stamp.exact) later.stamp.exact->time += span;
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     return later;
   }
 };

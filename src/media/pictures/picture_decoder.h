@@ -1,12 +1,8 @@
 #pragma once
 
-<<<<<<< HEAD:src/switcher/receiver/picture_decoder.h
-#include "media/common/video_syntax.h"
-#include "switcher/lockstep/lane.h"
-=======
 #include "base/wire/entry.h"
 #include "media/common/codec.h"
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/pictures/picture_decoder.h
+#include "media/common/video_syntax.h"
 
 namespace framealign::media {
 
@@ -23,29 +19,20 @@ class PictureDecoder {
   PictureDecoder(const PictureDecoder&) = delete;
   PictureDecoder& operator=(const PictureDecoder&) = delete;
 
-<<<<<<< HEAD:src/switcher/receiver/picture_decoder.h
   Result<Picture> decode(const Entry& frame);  // null if the frame has none, or needs one from before a gap
-=======
-  Result<Picture> decode(const Entry& frame);  // null if the frame has none
   void forget_references();                    // before a keyframe that does not follow the last frame
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/pictures/picture_decoder.h
 
  private:
   static int allocate(AVCodecContext* context, AVFrame* picture, int flags);
   Result<> open(Codec codec);
   void take_reordered_pictures();
-  void note_keyframe(const Entry& frame, media::Codec codec);
-  Result<Picture> as_given(media::Owned<AVFrame> picture) const;
+  void note_keyframe(const Entry& frame, Codec codec);
+  Result<Picture> as_given(Owned<AVFrame> picture) const;
 
-<<<<<<< HEAD:src/switcher/receiver/picture_decoder.h
   Pixels pixels_;
-  media::Owned<AVCodecContext> context_;
-  std::optional<media::PictureParser> fields_;  // while the stream may have any
-  media::Owned<AVFrame> current_;
-=======
   Owned<AVCodecContext> context_;
+  std::optional<PictureParser> fields_;  // while the stream may have any
   Owned<AVFrame> current_;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/pictures/picture_decoder.h
   size_t crop_left_ = 0;
   size_t crop_top_ = 0;
   std::optional<Position> next_;
@@ -53,12 +40,7 @@ class PictureDecoder {
   ClusterTime whole_from_{};
 };
 
-<<<<<<< HEAD:src/switcher/receiver/picture_decoder.h
 // The same colours in another pixel format. Null if there is no such conversion.
-media::Owned<AVFrame> converted(const AVFrame& picture, AVPixelFormat format, Pixels pixels = Pixels::as_coded);
-=======
-// The same size and colours in another pixel format. Null if there is no such conversion.
-Owned<AVFrame> converted(const AVFrame& picture, AVPixelFormat format);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/pictures/picture_decoder.h
+Owned<AVFrame> converted(const AVFrame& picture, AVPixelFormat format, Pixels pixels = Pixels::as_coded);
 
 }  // namespace framealign::media

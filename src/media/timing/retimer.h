@@ -31,16 +31,13 @@ struct TimingOptions {
   // because stamps that become late look the same. Turn it on where a driver stamps each frame at its capture.
   // See journal/what-ingest-cannot-decide.md.
   bool prompt_stamps = false;
-<<<<<<< HEAD
   bool exact_stamps = false;  // each is its frame's capture time, as in framealignsink, so they are not judged
-=======
   std::optional<TimeSource> time_from;  // an encoder's own clock, on whatever host
   Duration clock_error{};               // of that clock
   bool genlocked = false;
 
   bool reads_sei() const { return time_from == TimeSource::timecode || time_from == TimeSource::misb; }
   bool labels_pick_exposures() const { return time_from == TimeSource::timecode && genlocked; }
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 };
 
 // Frames in decode order, and their capture times in capture order.

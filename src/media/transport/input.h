@@ -33,19 +33,12 @@ class PieceSink {
 
 struct InputOptions {
   Endpoint from;
-<<<<<<< HEAD
-  std::optional<int> program;  // of an MPEG-TS; otherwise the first
-  Codec codec = Codec::h264;   // of RTP with no SDP, until its packets show otherwise
-  bool expect_reports = true;  // RTP then waits a few seconds for its first sender report
-  bool expect_stills = false;  // silence then ends no stream whose transport would tell of its end
-  bool times_by_arrival = false;
-=======
   std::optional<int> program;   // of an MPEG-TS; otherwise the first
   Codec codec = Codec::h264;    // of RTP with no SDP, until its packets show otherwise
   bool expect_reports = true;   // RTP then waits a few seconds for its first sender report
   bool trust_any_host = false;  // the user vouches for the sender's clock
   bool expect_stills = false;   // silence then ends no stream whose transport would tell of its end
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  bool times_by_arrival = false;
 };
 
 // A stock encoder's stream. It outlasts the encoder's restarts, unless it is standard input or a file.

@@ -150,13 +150,9 @@ void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
   last_fit_ = now;
 
   for (auto& [id, family] : families_) {
-<<<<<<< HEAD
-    family.forget_the_silent(now);
-    if (family.empty()) places_.release(id);
-=======
     if (now < started_ + kLeastRollCall) family.inherit(sharing_at(view, id, ClusterTime::max()));
     family.forget_the_silent(now);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+    if (family.empty()) places_.release(id);
   }
   std::erase_if(families_, [](const auto& entry) { return entry.second.empty(); });
   const std::map<uint64_t, Fit> fits = fit_families(view, now);

@@ -14,13 +14,8 @@ PhaseBatch samples_of(uint64_t agent_instance, const PhaseReport& report, uint64
   for (const CameraPhase& phase : report.cameras) {
     const uint64_t identity[] = {phase.camera, phase.rate.frames, phase.rate.seconds};
     const uint64_t hash = hash_of(std::as_bytes(std::span(identity)), agent_instance);
-<<<<<<< HEAD
-    samples.push_back(
-        {phase.genlock == Genlock::genlocked ? hash / kDeclaredFavour : hash, agent_instance | 1, phase, key});
-=======
     const uint64_t favour = phase.is_labelled ? kLabelledFavour : kDeclaredFavour;
-    samples.push_back({phase.genlock == Genlock::genlocked ? hash / favour : hash, agent_instance | 1, phase});
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+    samples.push_back({phase.genlock == Genlock::genlocked ? hash / favour : hash, agent_instance | 1, phase, key});
   }
   return {std::move(samples), report.untimed > 0};
 }

@@ -195,13 +195,9 @@ Sharing sharing_for(const Fit& fit, const Sharing& last, bool last_is_settled) {
                  .is_sure = fit.credible || fit.on_house || (fit.someone_missing && last_is_settled && last.is_sure),
                  .findings = fit.settled ? fit.findings : last.findings,
                  .most_allowance = last.most_allowance,
-<<<<<<< HEAD
-                 .even_room = std::min(fit.even_room, kMostRoom)};
-=======
                  .even_room = std::min(fit.even_room, kMostRoom),
                  .is_anchored = fit.anchored_level.has_value(),
                  .anchored_level = fit.anchored_level.value_or(0)};
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   // The evidence may be with a camera that is cut off, or with the last conductor.
   const bool keeps_standing = fit.someone_missing && last_is_settled && last.earliest < last.latest;
   if (!fit.credible && !fit.on_house && !fit.can_move() && !keeps_standing) wanted.earliest = wanted.latest = 0ns;

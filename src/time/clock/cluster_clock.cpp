@@ -42,6 +42,9 @@ struct SentProbe {
   Network network = 0;
 };
 
+size_t start_of_bend_answer() { return wire::encoded_size(TimeReply{}) + wire::encoded_size(CrystalStamps{}); }
+size_t start_of_reference_stamp() { return start_of_bend_answer() + wire::encoded_size(BendAnswer{}); }
+
 bool within(Duration span, Duration most) { return span >= Duration::zero() && span <= most; }
 
 bool is_plausible(const TimeReply& reply) {
@@ -273,7 +276,6 @@ class ProbingClock final : public ClusterClock {
     probe_timer_->set(now + interval / 2 + Duration(host_.random() % static_cast<uint64_t>(interval.count())));
   }
 
-<<<<<<< HEAD
   // Only an agent stamps frames again, and only a node that ran through the whole cut can answer.
   void ask_for_bend() {
     const MachineTime now = host_.now();
@@ -285,29 +287,26 @@ class ProbingClock final : public ClusterClock {
       send_probe({.node = std::move(node), .is_roll_call = true, .asks_for_bend = true}, {*since});
   }
 
-  void send_probe(SentProbe probe, const BendQuestion& question = {}) {
-=======
-  void send_probe(SentProbe probe) {
-    send_probe_to(probe.node, probe);
-    probe.network = 1;
-    if (const auto second = second_addresses_.find(probe.node); second != second_addresses_.end())
-      send_probe_to(second->second, probe);
+  // A reply is cut to the length of its probe. An output can do without crystals.
+  size_t wanted_reply_size(const SentProbe& probe) const {
+    if (reference_) return start_of_reference_stamp() + wire::encoded_size(ReferenceStamp{});
+    if (probe.asks_for_bend) return start_of_reference_stamp();
+    return options_.coarse ? wire::encoded_size(TimeReply{}) : start_of_bend_answer();
   }
 
-  void send_probe_to(const Address& address, SentProbe probe) {
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  void send_probe(SentProbe probe, const BendQuestion& question = {}) {
+    send_probe_to(probe.node, probe, question);
+    probe.network = 1;
+    if (const auto second = second_addresses_.find(probe.node); second != second_addresses_.end())
+      send_probe_to(second->second, probe, question);
+  }
+
+  void send_probe_to(const Address& address, SentProbe probe, const BendQuestion& question) {
     const UsedTime used = newest_used();
     std::vector<std::byte> bytes = wire::encode(TimeProbe{
         .nonce = ++nonce_, .era = used.era, .used = used.time, .skip = skip_to_tell(), .jumped_era = jumped_era()});
     if (probe.asks_for_bend) std::ranges::copy(wire::encode(question), std::back_inserter(bytes));
-    // The reply is no longer than the probe, and an output can do without crystals.
-<<<<<<< HEAD
-    bytes.resize(wire::encoded_size(TimeReply{}) + (options_.coarse ? 0 : wire::encoded_size(CrystalStamps{})) +
-                 (probe.asks_for_bend ? wire::encoded_size(BendAnswer{}) : 0));
-=======
-    bytes.resize(wire::encoded_size(TimeReply{}) + (options_.coarse ? 0 : wire::encoded_size(CrystalStamps{})));
-    if (reference_) bytes.resize(bytes.size() + wire::encoded_size(ReferenceStamp{}));
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+    bytes.resize(wanted_reply_size(probe));
     probe.nonce = nonce_;
     probe.time = host_.now();
     socket_->send(address, bytes);
@@ -379,8 +378,7 @@ class ProbingClock final : public ClusterClock {
   // A short round trip only checks the references.
   RoundTrip without_its_path(const RoundTrip& trip, const Address& node, ByteView reply) {
     if (!reference_) return trip;
-    const size_t start = wire::encoded_size(TimeReply{}) + wire::encoded_size(CrystalStamps{});
-    const auto theirs = wire::decode<ReferenceStamp>(reply.subspan(std::min(start, reply.size())));
+    const auto theirs = wire::decode<ReferenceStamp>(reply.subspan(std::min(start_of_reference_stamp(), reply.size())));
     const std::optional<RoundTrip> shortened = reference_->shorten(trip, node, theirs);
     // It may have been creeping away for a long time, so even the rate that it gave is wrong.
     if (reference_->disagrees() && std::exchange(rests_on_reference_, false)) {
@@ -411,8 +409,7 @@ class ProbingClock final : public ClusterClock {
 
   // A node that has yet to follow the last handover knows nothing of that one.
   void note_bend(ByteView reply, const Lineage& theirs, MachineTime asked) {
-    const size_t start = wire::encoded_size(TimeReply{}) + wire::encoded_size(CrystalStamps{});
-    const auto answer = wire::decode<BendAnswer>(reply.subspan(std::min(start, reply.size())));
+    const auto answer = wire::decode<BendAnswer>(reply.subspan(std::min(start_of_bend_answer(), reply.size())));
     if (!estimator_ || !answer || !within(answer->bend, kLongestNodeBound)) return;
     if (theirs.era == lineage_.era && theirs.epoch == lineage_.epoch) estimator_->note_bend(asked, answer->bend);
   }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/core/limits.h"
 #include "time/clock/cluster_clock.h"
 #include "time/clock/era_change.h"
 #include "time/clock/time_of_day.h"
@@ -14,7 +13,6 @@ namespace {
 constexpr Duration kSameTime = 20ms;        // two clocks measure one jump this well, or an era that does not jump
 constexpr Duration kSameTimeOfDay = 250ms;  // a conductor slews by less
 
-<<<<<<< HEAD
 auto skips_between(const View& view, uint32_t one, uint32_t other) {
   return std::ranges::subrange(std::ranges::upper_bound(view.skips, std::min(one, other), {}, &Skip::era),
                                std::ranges::upper_bound(view.skips, std::max(one, other), {}, &Skip::era));
@@ -32,15 +30,6 @@ ClusterTime start_by_day(const RunEra& era, const Occasion& start, ClusterTime u
 bool is_foreign(const View& view, uint32_t era, ClusterTime first_instant) {
   if (view.day_lines.empty() || !is_first_era(view.day_lines.front().era)) return false;
   return is_first_era(era) || is_begun_afresh(era) || first_instant < view.day_lines.front().start;
-=======
-// Otherwise its time of day for that era is a guess, which may be near the truth by chance.
-bool has_measured(const View& view, uint32_t era, ClusterTime time) {
-  const auto leads_to_it = [&](const DayLine& line) { return line.era <= era && line.start <= time; };
-  const auto forgot_it = [&](const DayLine& line) { return line.is_fresh_start && line.start > time; };
-  const auto end = std::ranges::upper_bound(view.skips, era, {}, &Skip::era);
-  return std::ranges::any_of(view.day_lines, leads_to_it) ||
-         (end != view.skips.end() && end->measured && std::ranges::none_of(view.day_lines, forgot_it));
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }
 
 }  // namespace
@@ -101,14 +90,8 @@ void EraMap::find_forgotten(const View& view) {
   forgotten_.clear();
   for (const auto& [era, anchor] : anchors_) {
     const std::optional<WallTime> by_view = time_of_day(view, anchor.instant, era);
-<<<<<<< HEAD
     if (era == 0 || !by_view || std::ranges::count(view.day_lines, era, &DayLine::era) > 0) continue;
     if (std::chrono::abs(*by_view - anchor.wall) > kSameTimeOfDay || is_foreign(view, era, anchor.instant))
-=======
-    const Duration same = has_measured(view, era, anchor.instant) ? kSameTimeOfDay : kHalfWindow;
-    if (era != 0 && by_view && std::chrono::abs(*by_view - anchor.wall) > same &&
-        std::ranges::count(view.day_lines, era, &DayLine::era) == 0)
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
       forgotten_.emplace(era, anchor);
   }
 }
@@ -150,11 +133,7 @@ std::optional<ClusterTime> EraMap::earliest_start(std::span<const RunEra> eras, 
                                                   ClusterTime usual) const {
   std::optional<ClusterTime> earliest = earlier_start(eras, start, usual);
   for (const RunEra& era : eras) {
-<<<<<<< HEAD
     const ClusterTime own = in_era(start, era.era).value_or(start_by_day(era, start, usual));
-=======
-    const ClusterTime own = in_era(start, era.era).value_or(start.time);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     for (const Guesses& guesses : era.guesses) {
       const ClusterTime from = std::max({guesses.from, own - guesses.doubt, ClusterTime(1ns)});
       const bool may_reach_it =

@@ -61,14 +61,9 @@ void Estimator::add(const RoundTrip& trip) {
               Point{returned, to_seconds((trip.returned - origin_) - (trip.answered - cluster_origin_))}},
       .node_bound = to_seconds(trip.node_bound)};
   advance(returned);
-<<<<<<< HEAD
-  note_round_trip(sample.round_trip());
-  if (!measure(sample)) {
-    idle_round_trip_ = idle_round_trip_.unlearned();  // it may be what was wrong
-=======
   note_round_trip(sample.round_trip(), trip.network);
   if (!measure(sample, trip.network)) {
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+    for (IdleRoundTrip& idle : idle_round_trips_) idle = idle.unlearned();  // either may be what was wrong
     restart_after_step(std::min(last_heard_, sent) - kStaleAnchor);
     measure(sample, trip.network);
   }
@@ -158,10 +153,6 @@ void Estimator::restart_after_step(double since) {
   history_.withdraw_since(since, measured_.now());
   bridges_.forget_last_pier();
   measured_ = OffsetRange(measured_.now());
-<<<<<<< HEAD
-=======
-  for (IdleRoundTrip& idle : idle_round_trips_) idle = idle.unlearned();
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   drop_witnesses();
 }
 

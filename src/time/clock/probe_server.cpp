@@ -11,6 +11,7 @@ namespace {
 
 // A follower's line is not good for long. A probe that waited longer, as in a paused node, is stamped late instead.
 constexpr Duration kOldestStamp = 100ms;
+constexpr Duration kUnknownBend = -1ns;  // keeps the place of a BendAnswer before a ReferenceStamp
 
 bool is_valid(const TimeProbe& probe) {
   return probe.type == TimeMessageType::probe && probe.used >= ClusterTime{} && probe.used <= kLatestClusterTime;
@@ -26,17 +27,13 @@ uint64_t ProbeServer::crystal() {
   return crystal_;
 }
 
-<<<<<<< HEAD
 std::optional<Duration> ProbeServer::bend_asked_for(ByteView probe, const Timebase& timebase) const {
   const auto question = wire::decode<BendQuestion>(probe.subspan(wire::encoded_size(TimeProbe{})));
   return question ? lines_.bend_since(question->since, host_.now(), timebase) : std::nullopt;
 }
 
-std::optional<TimeProbe> ProbeServer::answer(const Datagram& datagram, const std::optional<Timebase>& timebase) {
-=======
 std::optional<TimeProbe> ProbeServer::answer(const Datagram& datagram, const std::optional<Timebase>& timebase,
                                              const timing::OutsideReference* reference) {
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   TimeReply reply;
   const size_t least_size = wire::encoded_size(reply) - sizeof reply.lineage.steady_rate_jumps - sizeof reply.load;
   if (datagram.bytes.size() < least_size || !datagram.sender.may(Action::read_time)) return {};
@@ -58,12 +55,10 @@ std::optional<TimeProbe> ProbeServer::answer(const Datagram& datagram, const std
   }
   std::vector<std::byte> bytes = wire::encode(reply);
   std::ranges::copy(wire::encode(stamps), std::back_inserter(bytes));
-<<<<<<< HEAD
-  if (const auto bend = timebase ? bend_asked_for(datagram.bytes, *timebase) : std::nullopt)
-    std::ranges::copy(wire::encode(BendAnswer{*bend}), std::back_inserter(bytes));
-=======
-  if (const auto stamp = reference != nullptr ? reference->at(now) : std::nullopt) wire::append(bytes, *stamp);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  const auto bend = timebase ? bend_asked_for(datagram.bytes, *timebase) : std::nullopt;
+  const auto stamp = reference != nullptr ? reference->at(now) : std::nullopt;
+  if (bend || stamp) wire::append(bytes, BendAnswer{bend.value_or(kUnknownBend)});
+  if (stamp) wire::append(bytes, *stamp);
   // A shorter probe asks for fewer fields.
   bytes.resize(std::min(bytes.size(), datagram.bytes.size()));
   datagram.reply(bytes);

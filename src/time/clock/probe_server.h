@@ -31,14 +31,10 @@ class ProbeServer {
   // nothing, and sends nothing, for a malformed probe or a sender that may not read the time.
   //
   // The conductor passes its own line while its lease holds; any other node passes `ClusterClock::timebase(now)`.
-<<<<<<< HEAD
-  std::optional<TimeProbe> answer(const Datagram& datagram, const std::optional<Timebase>& timebase);
-  // Call often, with that line while the node is in touch with a conductor.
-  void note_line(const std::optional<Timebase>& timebase) { lines_.note(host_.now(), timebase); }
-=======
   std::optional<TimeProbe> answer(const Datagram& datagram, const std::optional<Timebase>& timebase,
                                   const timing::OutsideReference* reference = nullptr);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  // Call often, with that line while the node is in touch with a conductor.
+  void note_line(const std::optional<Timebase>& timebase) { lines_.note(host_.now(), timebase); }
 
  private:
   uint64_t crystal();
