@@ -28,11 +28,7 @@ install(FILES systemd/modules-load.conf DESTINATION lib/modules-load.d RENAME fr
 install(FILES alerts.yml framealign.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/framealign)
 install(DIRECTORY ../examples ../scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/framealign)
 install(DIRECTORY ../docs/ TYPE DOC)
-<<<<<<< HEAD
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
-=======
-install(FILES ../CHANGELOG.md TYPE DOC)
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 install(TARGETS framealign_gstreamer DESTINATION lib/${CMAKE_LIBRARY_ARCHITECTURE}/gstreamer-1.0)
 
 # libobs is under the GPL, so the plugin is a package of its own.
