@@ -2,7 +2,7 @@
 
 #include "made_streams.h"
 #include "media/common/sound_syntax.h"
-#include "media/out/camera_file_writer.h"
+#include "media/out/record/camera_file_writer.h"
 
 namespace framealign::media::shooting {
 

@@ -5,8 +5,8 @@
 #include <fstream>
 
 #include "io/harness.h"
-#include "media/out/folder_lock.h"
-#include "media/out/recording.h"
+#include "media/out/record/folder_lock.h"
+#include "media/out/record/recording.h"
 #include "playout/copier/camera_copy.h"
 #include "playout/copier/memory_folder.h"
 #include "shoot.h"

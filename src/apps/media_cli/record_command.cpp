@@ -11,20 +11,16 @@ struct Arguments {
   DestinationOptions to;
   double rewind_s = 0;
   HoldId hold = 0;
-<<<<<<< HEAD
   bool may_be_gone = false;
   bool owes_more = false;
-=======
   bool keeps_archive = false;
   std::optional<Address> archive_listen;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 };
 
 void declare(CLI::App& app, Arguments& arguments) {
   arguments.selection.add_to(app);
   reloadable(app.get_option("cameras"))->description("The cameras' names, or patterns such as 'player-*'");
-  arguments.to.add_to(app,
-                      "A new folder, or that of a recording to continue. s3://BUCKET/PREFIX gets only the archive");
+  arguments.to.add_to(app, "A new folder, or that of a recording to continue");
   app.add_option("--rewind-s", arguments.rewind_s, "Start a new recording this long ago")
       ->check(CLI::Range(0.0, to_seconds(24h)));
   app.add_flag("--keep-ledger", arguments.keeps_archive, "Also keep an archive, from which any moment can be replayed");

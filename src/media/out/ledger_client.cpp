@@ -101,8 +101,8 @@ Result<> LedgerClient::list(LedgerQuery query) {
 void LedgerClient::warn_of_uncovered_sound(const std::vector<std::string>& cameras) {
   std::vector<std::string> uncovered;
   for (const std::string& name : cameras) {
-    if (sound_key_ && !is_pattern(name) && camera_of(name) == name && sound_key_->may(Action::watch, name) &&
-        !sound_key_->may(Action::watch, track_name(name, 1)))
+    if (sound_key_ && !is_pattern(name) && camera_of(name) == name && sound_key_->may(Action::watch_the_past, name) &&
+        !sound_key_->may(Action::watch_the_past, track_name(name, 1)))
       uncovered.push_back(track_name(name, 1));
   }
   if (uncovered.empty()) return;

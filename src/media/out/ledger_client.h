@@ -22,7 +22,7 @@ class LedgerClient {
   // A signal ends it too. It logs what keeps frames from coming, and returns whether `done()` held.
   bool wait(const std::function<bool()>& done, Duration longest);
   Result<> list(LedgerQuery query);  // and wait for the answer
-  bool may_watch(const std::string& camera) const { return !key_ || key_->may(Action::watch, camera); }
+  bool may_watch(const std::string& camera) const { return !key_ || key_->may(Action::watch_the_past, camera); }
   bool stopping() const { return signals_caught_ > 0; }
   bool stopping_at_once() const { return signals_caught_ > 1; }
 

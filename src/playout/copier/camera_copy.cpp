@@ -357,12 +357,8 @@ std::vector<HeldCamera> CameraCopy::progress(bool wants_later) const {
     if (!wants_later) kept.add(log.later);
     HeldCamera& progress = all.emplace_back(HeldCamera{name, kept.ranges()});
     if (!wants_later) progress.presumed_later = log.presumed_later.ranges();
-<<<<<<< HEAD
     for (const Range& range : log.in_reserve.ranges()) progress.resumes_from.push_back(range.start());
     progress.in_chunks = chunks_for_files(name, plan).ranges();
-=======
-    progress.in_reserve = log.in_reserve.ranges();
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     for (const Lack& lack : record_.lacks) {
       if (lack.log == name && is_gone(lack.standing)) progress.missed.push_back({lack.entries, loss_of(lack.standing)});
     }

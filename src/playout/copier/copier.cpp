@@ -140,10 +140,7 @@ void Copier::restate_occasions(const ClockReading& now) {
 
 void Copier::tick() {
   if (keeper_ != nullptr) keeper_->maintain(reader_.view());
-<<<<<<< HEAD
   if (const std::optional<ClockReading> now = reader_.now()) restate_occasions(*now);
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   carry_end_over_jumps();
   if (!reader_.listing().ready || reader_.listing().heard_through != ClusterTime{}) last_saw_ = context_.host.now();
   if (!is_listed()) return;

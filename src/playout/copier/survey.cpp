@@ -184,7 +184,6 @@ class Surveyor {
     // Frames of doubtful time may have been taken beyond the listing's end, so that no piece shows where that is.
     if (listed != nullptr && listed->stretches.back().end < listed->entries)
       survey_.later.add({run, std::max(at.index, listed->stretches.back().end), kNoEnd});
-<<<<<<< HEAD
   }
 
   // `stretches` begin with the piece's own.
@@ -194,8 +193,6 @@ class Surveyor {
     // What is gone is dated by the frame before it.
     return piece.is_gone() ? period_.has_break_over(piece.time + kLongestPeriod, stretches.front().latest, piece.era)
                            : period_.has_break_over(piece.time, stretches.back().latest, piece.era);
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   }
 
   bool is_only_presumed(const Piece& later, const ListedRun* listed, ClusterTime reached) const {

@@ -34,11 +34,7 @@ struct LogSurvey {
   RangeSet outside;           // listed, and no part of the recording
   RangeSet later;             // after the period
   RangeSet presumed_later;    // only silence puts these there
-<<<<<<< HEAD
   RangeSet in_reserve;        // a lead-in that only a hole which is still open may need
-=======
-  RangeSet in_reserve;        // as in HeldCamera
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 };
 
 // Sets a log's listing against what the copier has of it.

@@ -7,8 +7,8 @@
 #include <span>
 #include <vector>
 
+#include "media/out/mp4/picture_look.h"
 #include "media/out/muxer.h"
-#include "media/out/picture_look.h"
 
 namespace framealign::media {
 

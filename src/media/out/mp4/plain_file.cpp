@@ -132,4 +132,17 @@ Result<> make_fragmented_again(const std::filesystem::path& file) {
   return change_if(file, Switch::State::plain, convert_back);
 }
 
+Result<bool> is_plain_and_cut_short(const std::filesystem::path& file) {
+  return Descriptor::open(file, O_RDONLY).and_then([](const Descriptor& open) {
+    return read_switch(open).and_then([&](const Switch& found) -> Result<bool> {
+      if (found.state != Switch::State::plain) return false;
+      const uint64_t after_body = length_of(open) - std::min(found.body_end, length_of(open));
+      if (after_body < kBoxHeader) return true;
+      return open.read_at(found.body_end, kBoxHeader).map([&](const Buffer& start) {
+        return after_body < number_at(start, 0, 4);
+      });
+    });
+  });
+}
+
 }  // namespace framealign::media

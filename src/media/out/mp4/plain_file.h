@@ -12,5 +12,6 @@ namespace framealign::media {
 Result<> make_plain(const std::filesystem::path& file);  // it leaves any file but a fragmented one alone
 // Gives back the very bytes that the file had, so that a recorder can go on with it. It leaves any other file alone.
 Result<> make_fragmented_again(const std::filesystem::path& file);
+Result<bool> is_plain_and_cut_short(const std::filesystem::path& file);  // its header is last, so nothing then plays
 
 }  // namespace framealign::media

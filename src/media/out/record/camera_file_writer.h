@@ -9,19 +9,11 @@
 #include "base/wire/view.h"
 #include "media/common/video_syntax.h"
 #include "media/out/gap_index.h"
-<<<<<<< HEAD:src/media/out/camera_file_writer.h
-#include "media/out/leftovers.h"
-#include "media/out/movie.h"
-#include "media/out/part_contents.h"
-=======
 #include "media/out/mp4/movie.h"
 #include "media/out/record/clip_bounds.h"
 #include "media/out/record/decodability.h"
-#include "media/out/record/file_calendar.h"
 #include "media/out/record/leftovers.h"
-#include "media/out/record/picture_holes.h"
-#include "media/out/record/waiting_frames.h"
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/camera_file_writer.h
+#include "media/out/record/part_contents.h"
 #include "playout/output/group.h"
 
 namespace framealign::media {
@@ -48,7 +40,7 @@ class CameraFileWriter {
     bool fits = false;             // every picture since the last keyframe went into this part
     bool takes_new_sound = false;  // this part's file can be given another track
     MovieLayout layout;
-    SlotPicker slots;  // its known tick is the slot of the picture with the greatest PTS
+    SlotPicker slots;
     FRAMEALIGN_FIELDS(camera, tracks, part, fits, takes_new_sound, layout, slots)
   };
   struct Passage {
@@ -71,13 +63,10 @@ class CameraFileWriter {
   bool end_part() { return !std::exchange(part_is_over_, true); }  // its file can take no more; false if that is known
   bool end_part_at_keyframe() { return !std::exchange(part_is_ending_, true); }     // false if it is doing so
   std::vector<Leftover> take_leftovers() { return std::exchange(leftovers_, {}); }  // a clip has none
-<<<<<<< HEAD:src/media/out/camera_file_writer.h
+  std::string take_half_frame_rows() { return std::exchange(half_frame_rows_, {}); }
   // A part of about this size ends at its next keyframe.
   void limit_parts_to(uint64_t bytes, uint64_t so_far) { std::tie(most_bytes_, bytes_) = std::pair(bytes, so_far); }
   void set_start_of_recording(ClusterTime start) { start_of_recording_ = start; }
-=======
-  std::string take_half_frame_rows() { return std::exchange(half_frame_rows_, {}); }
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/camera_file_writer.h
   void renumber_part(uint32_t part) { state_.part = part; }
 
   const State& state() const { return state_; }  // as of the last cut that gave anything
@@ -88,7 +77,6 @@ class CameraFileWriter {
   bool missed_its_pictures() const { return has_pictures_ && !shows_pictures_; }  // for a clip: none is in its bounds
 
  private:
-<<<<<<< HEAD:src/media/out/camera_file_writer.h
   struct Pending {
     Frame frame;
     size_t track = 0;
@@ -113,86 +101,65 @@ class CameraFileWriter {
   void anchor_at(ClusterTime time, bool goes_on);
   void recall_anchor(const EntryHeader& next);
   std::string timecode_at(const EntryHeader& frame, ClusterTime time) const;
-=======
-  std::string timecode_at(ClusterTime time) const;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/camera_file_writer.h
   Bounds bounds_in(uint32_t era) const;
   ClusterTime capture_of(const EntryHeader& frame) const { return calendar_.time_in(era_, frame.capture, frame.era); }
   bool ready_to_start(ClusterTime now, bool last);
   bool is_shown(const EntryHeader& picture) const;
   bool has_passed_the_end(const EntryHeader& frame, size_t track);
   bool is_outside(const EntryHeader& frame) const;
-<<<<<<< HEAD:src/media/out/camera_file_writer.h
   void drop_needless_lead_in(uint32_t era);
   Duration step_to(ClusterTime time, size_t track = 0) const;
   bool goes_on_at(ClusterTime time, size_t track = 0) const;
-=======
-  Duration step_to(ClusterTime time) const;
-  bool goes_on_at(ClusterTime time) const;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/camera_file_writer.h
   void start_part(MovieLayout::Track first, ClusterTime time, ClusterTime earliest);
   void emit(Sample sample);
   void note_written(const Frame& frame, ClusterTime time);
   void leave_out(const Frame& frame, ClusterTime time, std::string_view reason);
-<<<<<<< HEAD:src/media/out/camera_file_writer.h
   void count_missing(int64_t pictures);
-=======
-  void note_doubt(const Frame& frame, ClusterTime time);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/camera_file_writer.h
   void note_progress();
 
-  ClusterTime pick_slot(SlotPicker& slots, const EntryHeader& picture) const;
+  // camera_file_writer_pictures.cpp
   bool write_keyframe(ClusterTime now, bool last);
   bool awaits_more(const EntryHeader& keyframe, bool starts_part) const;
-  void write_first_keyframe(const WaitingFrame& keyframe, const TrackFormat& format, bool old_part_takes_it);
+  void write_first_keyframe(const Pending& keyframe, const TrackFormat& format, bool old_part_takes_it);
   size_t leading_frames() const;
-  bool follows_on(const WaitingFrame& picture) const;
+  bool follows_on(const Pending& picture) const;
+  static PictureHead without_picture_sets(const Frame& keyframe);
   bool header_has_sets_of(const PictureHead& head) const;
   void write_picture();
-  void write_picture(const WaitingFrame& picture, ClusterTime slot);
+  void write_picture(const Pending& picture, ClusterTime slot);
   void note_half_frames(const EntryHeader& picture, int64_t number);
   void note_refresh(const Frame& keyframe, ClusterTime slot);
-<<<<<<< HEAD:src/media/out/camera_file_writer.h
   bool follows_last_picture(const EntryHeader& header) const;
   int64_t next_frame_number() const;
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/camera_file_writer.h
   void note_hole(const EntryHeader& header, int64_t number);
+  void note_hole_before(int64_t number, int64_t slack);
 
+  // camera_file_writer_sound.cpp
   bool takes(size_t track, const TrackFormat& sound) const;
+  bool has_heard_all_sound() const;
+  bool sound_has_changed() const;
   void write_sound_before(ClusterTime until, ClusterTime give_up_through);
-<<<<<<< HEAD:src/media/out/camera_file_writer.h
   bool write_sound(const Pending& sound, bool may_wait);
   void note_surplus(const Pending& sound, int64_t pts);
   bool sound_runs_long(ClusterTime time) const;
   void fill_with_silence(const Pending& sound, int64_t pts, int64_t duration);
   void emit_sound(const Pending& sound, Bytes payload, int64_t pts, int64_t duration);
-=======
-  bool write_sound(const WaitingFrame& sound, bool may_wait);
-  void fill_with_silence(const WaitingFrame& sound, int64_t pts, int64_t duration);
-  void emit_sound(const WaitingFrame& sound, Bytes payload, int64_t pts, int64_t duration);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/camera_file_writer.h
 
   State state_;
   std::optional<Bounds> bounds_;
-  FileCalendar calendar_;
+  Calendar calendar_;
   GapIndex& gaps_;
-  PictureHoles holes_;
   std::vector<Decodability> orders_;
-  std::deque<WaitingFrame> pictures_;
-  SoundQueue sounds_;
+  std::deque<Pending> pictures_;
+  std::deque<Pending> sounds_;  // each track's in order
   std::vector<Passage> passages_;
   std::vector<Leftover> leftovers_;
-<<<<<<< HEAD:src/media/out/camera_file_writer.h
+  std::string half_frame_rows_;
+  std::optional<std::pair<int64_t, int>> last_shift_;  // the latest frame of this part that has a row, and its halves
   ClusterTime anchor_;       // the file keeps the time of day of this moment, its last keyframe, through any step
   uint32_t anchor_era_ = 0;  // 0 after a restart
   WallTime anchor_day_{};
   uint32_t era_ = 0;  // of the frame that is being written
-=======
-  std::string half_frame_rows_;
-  std::optional<std::pair<int64_t, int>> last_shift_;  // the latest frame of this part that has a row, and its halves
-  ClusterTime greatest_slot_{};                        // in the file
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/camera_file_writer.h
   bool part_is_over_ = false;
   bool part_is_ending_ = false;
   bool part_is_new_ = false;  // this cut has started it
@@ -208,6 +175,8 @@ class CameraFileWriter {
   uint64_t most_bytes_ = UINT64_MAX;
   std::array<RunId, kMaxTracks> runs_past_the_end_{};
   std::array<int64_t, kMaxTracks> sound_durations_{};  // of each track's last sample
+  int64_t left_out_ = 0;                     // pictures since the last in the file, which have been counted as missing
+  std::optional<EntryHeader> last_picture_;  // in capture order
 };
 
 }  // namespace framealign::media

@@ -8,18 +8,12 @@
 
 #include "base/files/descriptor.h"
 #include "base/files/durable.h"
-<<<<<<< HEAD:src/media/out/clip.cpp
-#include "media/out/camera_reels.h"
-#include "media/out/chunk_folder.h"
-#include "media/out/held_picture.h"
-#include "media/out/sample_store.h"
-#include "media/out/timecode.h"
-=======
 #include "media/out/record/camera_reels.h"
 #include "media/out/record/chunk_folder.h"
 #include "media/out/record/half_frames.h"
+#include "media/out/record/held_picture.h"
 #include "media/out/record/sample_store.h"
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/clip.cpp
+#include "media/out/timecode.h"
 #include "playout/copier/copier.h"
 
 namespace framealign::media {
@@ -257,19 +251,12 @@ Result<> clip_within(LedgerClient& client, const Selection& selection, const Des
     if (*rate) rates[name] = rate_for_files(**rate);
   }
   if (auto listed = client.list({selection.cameras, bounds.start}); !listed) return listed;
-<<<<<<< HEAD:src/media/out/clip.cpp
   client.warn_of_uncovered_sound(selection.cameras);
-=======
   const Duration least_delay = client.listing().least_delay;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/clip.cpp
   ClipBounds read = in_any_era(bounds, client);
   const EndsOfStills stills = ends_of_stills(client, read.end);
   for (bool first_try = true;; first_try = false) {
-<<<<<<< HEAD:src/media/out/clip.cpp
-    Clipper clipper(client, selection, to, bounds, read, patience, rates, stills);
-=======
-    Clipper clipper(client, selection, to, bounds, read, patience + least_delay);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/clip.cpp
+    Clipper clipper(client, selection, to, bounds, read, patience + least_delay, rates, stills);
     Result<> clipped = clipper.run(first_try);
     if (!first_try || !clipped || clipper.lead_needed() == 0ns) {
       client.report(selection.cameras,

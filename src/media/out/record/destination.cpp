@@ -57,7 +57,6 @@ Result<> Destination::create_empty() const {
   return {};
 }
 
-<<<<<<< HEAD:src/media/out/destination.cpp
 Result<bool> is_there(const std::filesystem::path& file) {
   std::error_code error;
   const bool exists = std::filesystem::exists(file, error);
@@ -77,22 +76,6 @@ Result<std::vector<std::byte>> read_if_there(const std::filesystem::path& file, 
   });
 }
 
-Result<> replace_file(const std::filesystem::path& file, ByteView contents) {
-  const std::filesystem::path draft = file.string() + ".new";
-  const Result<> drafted = Descriptor::open(draft, O_WRONLY | O_CREAT | O_TRUNC).and_then([&](const Descriptor& open) {
-    return open.write(contents).and_then([&] { return open.sync(); });
-  });
-  std::error_code error;
-  if (!drafted) {
-    std::filesystem::remove(draft, error);
-    return failure("{}: {}", draft.string(), drafted.error());
-  }
-  std::filesystem::rename(draft, file, error);
-  return error ? failure("cannot replace {}: {}", file.string(), error.message()) : Result<>();
-}
-
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/destination.cpp
 void do_side_by_side(size_t count, const std::function<void(size_t)>& work) {
   std::atomic<size_t> next = 0;
   const auto take_turns = [&] {

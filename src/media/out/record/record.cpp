@@ -8,21 +8,15 @@
 #include <ranges>
 
 #include "base/core/name_pattern.h"
-<<<<<<< HEAD:src/media/out/record.cpp
-#include "media/out/chunk_folder.h"
-#include "media/out/folder_lock.h"
-#include "media/out/former_hold.h"
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/record.cpp
 #include "media/out/ledger_client.h"
-#include "media/out/mp4/plain_file.h"
-#include "media/out/record/camera_reels.h"
-#include "media/out/record/recording_place.h"
+#include "media/out/record/chunk_folder.h"
+#include "media/out/record/folder_lock.h"
+#include "media/out/record/former_hold.h"
+#include "media/out/record/plain_files.h"
+#include "media/out/record/recording.h"
+#include "media/out/record/recording_archive.h"
 #include "media/out/record/show_notes.h"
-#include "media/out/served_archive.h"
 #include "platform/io/process_tuning.h"
-#include "platform/objects/s3_settings.h"
-#include "playout/archive/archive_writer.h"
 #include "playout/copier/copier.h"
 #include "time/clock/time_of_day.h"
 
@@ -32,28 +26,21 @@ namespace {
 constexpr Duration kCheckpointInterval = 1s;
 constexpr Duration kLookInterval = 50ms;
 constexpr Duration kPicturesWithin = 15s;
+constexpr Duration kLongestRewind = 24h;
 // These decide only when a stopped command exits, and with which code. Repeating it gets whatever came later.
 constexpr Duration kPatienceWhenStopped = 15s;
 constexpr Duration kLastWordWithin = 3s;
-constexpr size_t kFilesMadePlainAtOnce = 8;  // each takes some 150 MB for 12 hours
 
-Result<Checkpoint> load_or_begin(const Selection& selection, const RecordOptions& options, RecordingPlace& place,
-                                 WallTime now) {
+Result<Checkpoint> load_or_begin(const Selection& selection, const RecordOptions& options, WallTime now) {
   const Destination& to = options.to;
-  const Result<std::optional<Checkpoint>> saved = place.load();
+  const Result<std::optional<Checkpoint>> saved = load_checkpoint(to.folder);
   if (!saved) return tl::unexpected(saved.error());
   Checkpoint fresh{.container = to.container, .with_sound = selection.with_sound, .asked_from = now - options.rewind};
-<<<<<<< HEAD:src/media/out/record.cpp
   if (!*saved) return to.create_empty().map([&] { return fresh; });
-=======
-  if (!*saved) {
-    fresh.reached_end = options.is_retired();  // it has been moved away
-    return fresh.reached_end ? fresh : place.check_empty().map([&] { return fresh; });
-  }
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/record.cpp
   const Checkpoint& checkpoint = **saved;
   if (checkpoint.start == ClusterTime{}) {
-    if (checkpoint.asked_from != WallTime{}) fresh.asked_from = std::min(checkpoint.asked_from, fresh.asked_from);
+    if (checkpoint.asked_from != WallTime{})
+      fresh.asked_from = std::clamp(checkpoint.asked_from, fresh.asked_from - kLongestRewind, fresh.asked_from);
     return fresh;
   }
   const auto goes_on = [&](const CameraState& camera) {
@@ -67,50 +54,18 @@ Result<Checkpoint> load_or_begin(const Selection& selection, const RecordOptions
   return checkpoint;
 }
 
-// That can take minutes after a long day, so a second signal ends it between two cameras.
-void make_files_plain(LedgerClient& client, const Destination& to, const Checkpoint& state) {
-  std::vector<std::filesystem::path> files;
-  for (const CameraState& camera : state.cameras) {
-    for (uint32_t part = 1; part <= camera.last_part(); ++part) {
-      if (std::error_code moved; std::filesystem::exists(to.file_of(camera.name, part), moved))
-        files.push_back(to.file_of(camera.name, part));
-    }
-  }
-  for (std::span rest = files; !rest.empty() && !client.stopping_at_once();) {
-    std::vector<Result<>> outcomes(std::min(rest.size(), kFilesMadePlainAtOnce));
-    do_side_by_side(outcomes.size(), [&](size_t each) { outcomes[each] = make_plain(rest[each]); });
-    for (size_t each = 0; each < outcomes.size(); ++each) {
-      if (!outcomes[each])
-        client.host().log(Severity::warning,
-                          fmt::format("{} stays fragmented: {}", rest[each].string(), outcomes[each].error()));
-    }
-    rest = rest.subspan(outcomes.size());
-    client.wait([] { return true; }, 0s);
-  }
-}
-
 // Decides which cameras a recording has, and when it starts and ends.
 class Recorder {
  public:
-<<<<<<< HEAD:src/media/out/record.cpp
   Recorder(LedgerClient& client, Selection& selection, const RecordOptions& options, Checkpoint& state,
            FolderLock& lock)
-=======
-  Recorder(LedgerClient& client, Selection selection, const RecordOptions& options, Checkpoint& state,
-           RecordingPlace& place)
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/record.cpp
       : client_(client),
         host_(client.host()),
         selection_(selection),
         options_(options),
         state_(state),
-<<<<<<< HEAD:src/media/out/record.cpp
         lock_(lock),
         chunks_(options.to.folder) {}
-=======
-        place_(place),
-        keeper_(host_, state.hold, selection_.output.name) {}
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/record.cpp
 
   Result<> run() {
     if (auto begun = begin(); !begun) return begun;
@@ -195,29 +150,29 @@ class Recorder {
     state_.is_a_shows = options_.hold != 0 || (state_.is_a_shows && !state_.is_retired);
     state_.is_retired = options_.is_retired();
     state_.reached_end = false;
-<<<<<<< HEAD:src/media/out/record.cpp
     state_.turned_on_at = {};
     follow_selection();
     if (options_.hold != 0) added_.emplace(host_, hold_of_added_cameras(options_.hold), selection_.output.name);
+    return start_copying().and_then([this] { return save(); }).map(options_.on_begun);
+  }
+
+  Result<> start_copying() {
     recording_.emplace(host_, client_.calendar(), options_.to, state_);
-    copier_.emplace(host_, client_.reader(), keeper_.get(), chunks_, *recording_,
+    if (state_.keeps_archive) {
+      auto opened = RecordingArchive::open(client_, selection_, options_, *recording_);
+      if (!opened) return tl::unexpected(opened.error());
+      archive_ = std::move(*opened);
+    }
+    copier_.emplace(host_, client_.reader(), keeper_.get(), chunks_, archive_ ? archive_->sink() : *recording_,
                     CopierOptions{.terms = state_.terms,
                                   .sound = sound_names(selection_.with_sound),
                                   .settled_through = state_.settled_through,
                                   .seen_through = std::max(state_.seen_through, state_.written_through)});
-=======
-    follow_selection(start);
-    Sink& files = place_.begin(host_, client_.calendar(), state_);
-    if (auto opened = state_.keeps_archive ? open_archive(files) : Result<>(); !opened) return opened;
-    copier_.emplace(host_, client_.reader(), &keeper_, place_.chunks(), archiving_ ? *archiving_ : files,
-                    CopierOptions{state_.terms, sound_names(selection_.with_sound)});
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/record.cpp
     for (const CameraState& camera : state_.cameras) copier_->take_up(camera.name);
     if (state_.end != ClusterTime{}) copier_->end_at(state_.end, state_.era_of_end);
-    return save().map(options_.on_begun);
+    return {};
   }
 
-<<<<<<< HEAD:src/media/out/record.cpp
   // A gateway registers a show's recording before it starts it, in case the command cannot even make its folder. If
   // the hold is further on, the files have been moved away, and the new ones begin where those stop.
   Hold show_hold() const {
@@ -247,32 +202,6 @@ class Recorder {
   }
 
   std::pair<ClusterTime, Occasion> find_start(ClusterTime owed) const {
-=======
-  Result<> open_archive(Sink& files) {
-    const auto name_damage = [this](const std::string& sentence) { host_.log(Severity::error, sentence); };
-    return ArchiveWriter::open(place_.archive(), host_.random() | 1, name_damage)
-        .map([&](std::unique_ptr<ArchiveWriter>&& writer) {
-          archive_ = std::move(writer);
-          archiving_.emplace(*archive_, client_.reader(), files);
-          serve_archive();
-        });
-  }
-
-  // The recording matters more, so it goes on without this.
-  void serve_archive() {
-    ServedArchive::ToCluster server{selection_.output.name, selection_.host, selection_.output.nodes,
-                                    options_.archive_listen};
-    server.host.key_file = options_.archive_key_file;
-    if (auto served = ServedArchive::to_cluster(options_.to.folder, server)) {
-      served_ = std::move(*served);
-    } else {
-      host_.log(Severity::warning, "the archive is kept, but only --from can read it: " + served.error());
-    }
-  }
-
-  // A gateway registers a show's recording before it starts it, in case the command cannot even make its folder.
-  std::pair<ClusterTime, Occasion> find_start() const {
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/record.cpp
     const View& view = client_.reader().view();
     const ClockReading now = client_.reader().now().value_or(ClockReading{});
     const Duration ago = host_.now() - asked_from_;
@@ -383,7 +312,7 @@ class Recorder {
   Result<> finish() {
     if (auto saved = checkpoint(true); !saved) return saved;
     state_.reached_end = copier_->outlook() == Copier::Outlook::whole;
-    place_.tidy();
+    chunks_.remove_if_empty();
     warn_of_absent_cameras();
     if (auto saved = save(); !saved) return saved;
     // A show's hold tells what it lacks, and another name may go on with its folder.
@@ -391,12 +320,9 @@ class Recorder {
     const std::string what = what_it_lacks();
     if (!client_.stopping_at_once()) client_.wait([this] { return keeper_->is_stored(); }, kLastWordWithin);
     if (!state_.reached_end) return shortfall(what);
-<<<<<<< HEAD:src/media/out/record.cpp
+    if (!state_.is_a_shows || options_.is_retired()) close_files();
     if (options_.is_retired() && !keeper_->is_stored() && keeper_->refusal().empty())
       return failure("the nodes have yet to hear that the recording is over");
-=======
-    if (options_.hold == 0 || options_.is_retired()) make_files_plain(client_, options_.to, state_);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/record.cpp
     if (const std::vector<std::string> silent = copier_->hold().cameras_silent_at_the_end(); !silent.empty()) {
       host_.log(Severity::warning,
                 fmt::format("{} sent nothing around the end. If that was a stalled encoder and not a still, the nodes "
@@ -405,6 +331,16 @@ class Recorder {
     }
     // A gateway would only start it again, and status tells of these.
     return options_.take_new_cameras ? Result<>() : check_for_missing_cameras();
+  }
+
+  // A second signal ends it.
+  void close_files() {
+    const auto goes_on = [this] {
+      client_.wait([] { return true; }, 0s);
+      return !client_.stopping_at_once();
+    };
+    for (const std::string& warning : make_files_plain(options_.to, state_, goes_on))
+      host_.log(Severity::warning, warning);
   }
 
   Result<> check_for_missing_cameras() const {
@@ -454,8 +390,7 @@ class Recorder {
   void warn_of_absent_cameras() const {
     for (const std::string& each : selection_.cameras) {
       const auto has_it = [&](const CameraState& camera) {
-        return (place_.gaps() != nullptr ? camera.last_part() > 0 : !camera.reels.empty()) &&
-               selects(each, camera.name);
+        return camera.last_part() > 0 && selects(each, camera.name);
       };
       if (std::ranges::any_of(state_.cameras, has_it) || selection_.has_with_its_picture(each)) continue;
       host_.log(Severity::warning, is_pattern(each) ? fmt::format("no camera has matched {}; check the pattern", each)
@@ -464,7 +399,7 @@ class Recorder {
   }
 
   void report(bool says_goodbye) {
-    LedgerClient::Progress progress{state_.written_through, copier_->entries_fetched(), place_.gaps()};
+    LedgerClient::Progress progress{state_.written_through, copier_->entries_fetched(), &recording_->gaps()};
     for (const CameraState& camera : state_.cameras)
       std::ranges::copy(camera.lacks, std::back_inserter(progress.lacks));
     progress.says_goodbye = says_goodbye;
@@ -472,7 +407,15 @@ class Recorder {
   }
 
   Result<> save() const {
-    return place_.hold().and_then([this] { return place_.save(state_); });
+    return lock_.hold().and_then([this] { return save_checkpoint(options_.to.folder, state_, true); });
+  }
+
+  // It looks again at each revision, so a failure costs no more than a warning.
+  void keep_notes() {
+    const Catalog& catalog = client_.reader().catalog();
+    if (std::exchange(noted_revision_, catalog.revision()) == catalog.revision()) return;
+    if (const Result<> kept = update_notes(options_.to.folder, catalog, state_.asked_from); !kept)
+      host_.log(Severity::warning, "marks and cuts are not being kept: " + kept.error());
   }
 
   Result<> checkpoint(bool last) {
@@ -480,8 +423,8 @@ class Recorder {
     state_.terms = copier_->terms();
     if (state_.end != ClusterTime{})
       std::tie(state_.end, state_.era_of_end) = std::tie(copier_->end().time, copier_->end().era);
-    const Result<> done = place_.hold().and_then([&] { return copier_->checkpoint(last); });
-    if (done) place_.keep_notes(host_, client_.reader().catalog(), state_);
+    const Result<> done = lock_.hold().and_then([&] { return copier_->checkpoint(last); });
+    if (done) keep_notes();
     if (copier_->written_through() != ClusterTime{}) state_.written_through = copier_->written_through();
     state_.terms = copier_->terms();
     if (done && taken_on_ != 0 && copier_->written_through() != ClusterTime{})
@@ -499,7 +442,6 @@ class Recorder {
   Selection& selection_;
   const RecordOptions& options_;
   Checkpoint& state_;
-<<<<<<< HEAD:src/media/out/record.cpp
   FolderLock& lock_;
   std::unique_ptr<HoldKeeper> keeper_;
   std::optional<HoldKeeper> added_;  // until it has heard what that holds
@@ -507,15 +449,10 @@ class Recorder {
   std::optional<FormerHold> former_hold_;
   ChunkFolder chunks_;
   std::optional<Recording> recording_;
-=======
-  RecordingPlace& place_;
-  HoldKeeper keeper_;
-  std::unique_ptr<ArchiveWriter> archive_;
-  std::optional<ArchivingSink> archiving_;
-  std::unique_ptr<ServedArchive> served_;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/record.cpp
+  std::unique_ptr<RecordingArchive> archive_;
   std::optional<Copier> copier_;
-  MachineTime asked_from_;  // since the time of day may be set while it waits for the nodes
+  uint64_t noted_revision_ = 0;  // of the catalog
+  MachineTime asked_from_;       // since the time of day may be set while it waits for the nodes
   std::string refusal_;
   std::optional<MachineTime> moved_at_;  // once it is stopped: when it last got a frame
   uint64_t fetched_ = 0;
@@ -537,6 +474,7 @@ Result<> go_on_from_the_folder(LedgerClient& client, Selection& selection, const
     if (state->hold != 0 && *is_its_own) state->former_holds.push_back(state->hold);
     state->hold = options.hold;
   }
+  state->keeps_archive |= options.keeps_archive;
   if (state->hold == 0) state->hold = client.host().random() | 1;
   return Recorder(client, selection, options, *state, lock).run();
 }
@@ -583,16 +521,27 @@ Result<bool> end_without_writing(const Selection& selection, const RecordOptions
   });
 }
 
+// Its last run may have been killed between its end and this.
+void close_files_of_finished(const RecordOptions& options) {
+  const auto finished = [&] {
+    const std::optional<Checkpoint> state = peek_at_checkpoint(options.to.folder).value_or(std::nullopt);
+    return state && state->reached_end && state->hold == options.hold ? state : std::nullopt;
+  };
+  FolderLock lock(options.to.folder);
+  if (const std::optional<Checkpoint> state = finished() && lock.hold() ? finished() : std::nullopt)
+    make_files_plain(options.to, *state, [] { return true; });
+}
+
 }  // namespace
 
 Result<> record(const Selection& selection, const RecordOptions& options) {
   const Destination& to = options.to;
   if (auto named = selection.places(); !named) return tl::unexpected(named.error());
-<<<<<<< HEAD:src/media/out/record.cpp
   if (auto mounted = check_mounted(to.folder);
       !mounted && !options.may_be_gone && !peek_at_checkpoint(to.folder).value_or(std::nullopt))
     return mounted;
   const Result<bool> is_over = options.is_retired() ? end_without_writing(selection, options) : false;
+  if (is_over == true) close_files_of_finished(options);
   if (is_over != false) return is_over.map([](bool /*it_is*/) {});
   io::raise_open_file_limit();                  // each camera has one
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);  // the write fails instead, and the camera goes on in another file
@@ -600,29 +549,6 @@ Result<> record(const Selection& selection, const RecordOptions& options) {
   if (auto held = lock.hold(); !held) return held;
   return LedgerClient::open(selection, false).and_then([&](const std::unique_ptr<LedgerClient>& client) {
     return record_while_mounted(*client, selection, options, lock);
-=======
-  const bool is_in_bucket = is_in_s3(to.folder.native());
-  if (std::error_code error;
-      options.is_retired() && !is_in_bucket && !std::filesystem::exists(to.folder, error) && !error)
-    return {};
-  io::raise_open_file_limit();  // each camera has one
-  const auto opened =
-      is_in_bucket ? RecordingPlace::in_bucket(to.folder, selection.host.logger) : RecordingPlace::in_folder(to);
-  if (!opened) return tl::unexpected(opened.error());
-  RecordingPlace& place = **opened;
-  if (auto held = place.hold(); !held) return held;
-  return LedgerClient::open(selection, false).and_then([&](const std::unique_ptr<LedgerClient>& client) -> Result<> {
-    Result<Checkpoint> state = load_or_begin(selection, options, place, client->host().wall_now());
-    if (!state) return tl::unexpected(state.error());
-    if (options.is_retired() && state->reached_end) {
-      make_files_plain(*client, to, *state);
-      return {};
-    }
-    state->keeps_archive |= options.keeps_archive || is_in_bucket;
-    if (options.hold != 0) state->hold = options.hold;
-    if (state->hold == 0) state->hold = client->host().random() | 1;
-    return Recorder(*client, selection, options, *state, place).run();
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/record.cpp
   });
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/core/limits.h"
 #include "base/files/descriptor.h"
 #include "base/files/durable.h"
 #include "media/out/record/destination.h"
@@ -103,17 +102,6 @@ std::optional<Checkpoint> decode_earlier(ByteView bytes) {
   return state;
 }
 
-// Earlier releases kept the tick of the last picture to be decoded. With B-frames, the one after it is the greatest.
-ClusterTime greatest_slot_of(const CameraFileWriter::State& earlier) {
-  constexpr int64_t kMostTicks = 1 << 16;
-  int64_t ticks = earlier.slots.phase < -kHalfWindow ? 1 : 0;
-  if (const std::vector<int64_t>& pts = earlier.tracks[0].clock.bundle_pts;
-      pts.size() > 1 && std::ranges::min(pts) >= 0)
-    ticks += std::clamp<int64_t>((pts.back() - pts[pts.size() - 2]) / earlier.layout.ticks_per_frame(), 0, kMostTicks);
-  if (!plausible_time(earlier.slots.known_tick) || !plausible_rate(earlier.layout.rate())) return {};
-  return earlier.slots.known_tick + earlier.layout.rate().period() * ticks;
-}
-
 bool well_formed_camera(const CameraState& camera) {
   const auto has_a_reel = [&](const PartContents& part) { return part.reel < camera.reels.size(); };
   return std::ranges::all_of(camera.reels, well_formed, &ReelState::file) &&
@@ -124,7 +112,6 @@ bool well_formed_camera(const CameraState& camera) {
 
 void CameraState::take_earlier_file(const FileState& file, ClusterTime until) {
   reels = {{file}};
-  reels[0].file.reel.slots.known_tick = greatest_slot_of(file.reel);
   passed.clear();
   const bool is_named_sound = camera_of(name) != name;
   for (size_t track = 0; track < kMaxTracks; ++track) {

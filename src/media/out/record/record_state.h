@@ -60,7 +60,6 @@ struct Checkpoint {
   std::vector<Term> terms;
   std::vector<CameraState> cameras;
   uint32_t era_of_end = 0;
-<<<<<<< HEAD:src/media/out/record_state.h
   ClusterTime settled_through{};     // as Hold::written_through
   std::vector<HoldId> former_holds;  // that it had under other names, and has yet to release
   uint64_t inode = 0;                // of its folder; 0 if unknown
@@ -68,15 +67,10 @@ struct Checkpoint {
   ClusterTime seen_through{};        // as the copier has it
   bool is_a_shows = false;           // its hold is one that a gateway gave it
   WallTime turned_on_at{};           // as `asked_from`, for one that is retired and has yet to begin again
+  bool keeps_archive = false;
   FRAMEALIGN_FIELDS(container, with_sound, asked_from, start, written_through, end, reached_end, cluster, hold, terms,
                     cameras, era_of_end, wire::kMayEnd, settled_through, former_holds, inode, is_retired, wire::kMayEnd,
-                    seen_through, wire::kMayEnd, is_a_shows, turned_on_at)
-=======
-  bool keeps_archive = false;
-  std::vector<std::string> chunks_in_bucket;  // a folder lists its own
-  FRAMEALIGN_FIELDS(container, with_sound, asked_from, start, written_through, end, reached_end, cluster, hold, terms,
-                    cameras, era_of_end, wire::kMayEnd, keeps_archive, chunks_in_bucket)
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/record_state.h
+                    seen_through, wire::kMayEnd, is_a_shows, turned_on_at, wire::kMayEnd, keeps_archive)
 };
 
 std::vector<std::byte> encode_checkpoint(const Checkpoint& checkpoint);

@@ -7,14 +7,8 @@
 
 #include "base/files/descriptor.h"
 #include "base/files/durable.h"
-<<<<<<< HEAD:src/media/out/recorded_file.cpp
-#include "media/out/mark.h"
+#include "media/out/record/mark.h"
 #include "media/out/timecode.h"
-=======
-#include "media/common/bit_reader.h"
-#include "media/out/mp4/boxes.h"
-#include "media/out/mp4/plain_file.h"
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/recorded_file.cpp
 
 namespace framealign::media {
 namespace {
@@ -61,89 +55,6 @@ PartContents latest_with(const PartContents& more, const PartContents* before) {
   return both.latest(kSpansInMark);
 }
 
-<<<<<<< HEAD:src/media/out/recorded_file.cpp
-=======
-bool is_there(const fs::path& file) {
-  std::error_code reported_by_opening;
-  return fs::exists(file, reported_by_opening);
-}
-
-// Goes through a camera's parts from the last, since a mark vouches for its reel's earlier parts.
-class Recovery {
- public:
-  Recovery(const Destination& to, CameraState& camera) : to_(to), camera_(camera) {}
-
-  Result<std::set<size_t>> run() {
-    std::map<uint32_t, std::optional<size_t>> parts;  // with the reel that the checkpoint has in each
-    for (size_t reel = 0; reel < camera_.reels.size(); ++reel) parts[camera_.reels[reel].file.reel.part] = reel;
-    for (uint32_t part = camera_.last_part() + 1; is_there(to_.file_of(camera_.name, part)); ++part) parts[part];
-    for (const auto& [part, reel] : parts | std::views::reverse) {
-      const fs::path path = to_.file_of(camera_.name, part);
-      if (part == 0 || !is_there(path) || (reel && marked_.contains(*reel))) continue;
-      if (auto done = recover_part(path, reel); !done) return failure("{}: {}", path.string(), done.error());
-    }
-    return stuck_;
-  }
-
- private:
-  Result<> recover_part(const fs::path& path, std::optional<size_t> reel) {
-    if (auto reopened = reel ? make_fragmented_again(path) : Result<>(); !reopened) return reopened;
-    const uint64_t known = reel ? camera_.reels[*reel].file.bytes : 0;
-    if (std::error_code error; reel && fs::file_size(path, error) < known) return recover_short_part(path, *reel);
-    const Result<Descriptor> file = Descriptor::open(path, O_RDONLY);
-    const Result<Tail> tail = file.and_then([&](const Descriptor& open) { return read_tail(open, known); });
-    if (!tail) return tl::unexpected(tail.error());
-    // Where the disk ignores case, the file may be another camera's.
-    if (tail->mark && tail->mark->file.reel.camera == camera_.name) {
-      reel = tail->mark->reel;
-      if (!marked_.insert(*reel).second) return {};
-      take(*tail->mark);
-    } else if (known == 0) {
-      const bool is_unfinished = marked_.empty() && !tail->mark && tail->is_one_write_at_most();
-      return is_unfinished && ::unlink(path.c_str()) != 0 ? failure("{}", errno_text()) : Result<>();
-    }
-    if (!tail->is_one_write_at_most()) {
-      stuck_.insert(*reel);
-      return {};
-    }
-    return Descriptor::open(path, O_WRONLY).and_then([&](const Descriptor& open) {
-      return open.cut_to(camera_.reels[*reel].file.bytes);
-    });
-  }
-
-  // It has lost its end, as in a bad copy. What followed its last whole write is then fetched again.
-  Result<> recover_short_part(const fs::path& path, size_t reel) {
-    const Result<Descriptor> file = Descriptor::open(path, O_RDWR);
-    const Result<Tail> tail = file.and_then([](const Descriptor& open) { return read_tail(open, 0); });
-    if (!tail) return tl::unexpected(tail.error());
-    if (!tail->mark || tail->mark->latest.spans.empty() || tail->mark->reel != reel) {
-      stuck_.insert(reel);
-      return {};
-    }
-    const Mark& mark = *tail->mark;
-    std::erase_if(camera_.reels[reel].written.spans, [&](const Span& span) {
-      const Span* last = mark.latest.current(span.log);
-      return span.first_time > (last != nullptr ? last->last_time : mark.latest.spans.front().first_time);
-    });
-    take(mark);
-    return file->cut_to(mark.file.bytes);
-  }
-
-  void take(const Mark& mark) {
-    camera_.missing_pictures = std::max(camera_.missing_pictures, mark.missing_pictures);
-    if (mark.noted_until != ClusterTime{}) return camera_.take_earlier_file(mark.file, mark.noted_until);
-    if (camera_.reels.size() <= mark.reel) camera_.reels.resize(mark.reel + 1, {{.reel = {.camera = camera_.name}}});
-    camera_.reels[mark.reel].file = mark.file;
-    camera_.reels[mark.reel].written.catch_up_with(mark.latest);
-  }
-
-  const Destination& to_;
-  CameraState& camera_;
-  std::set<size_t> marked_;
-  std::set<size_t> stuck_;
-};
-
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/recorded_file.cpp
 Result<> append_passage(const fs::path& path, uint64_t at, const Fragments::Writes& writes, bool sets_vary) {
   for (const Fragments::Patch& patch : writes.patches) {
     if (auto patched = apply(path, patch); !patched) return patched;

@@ -6,12 +6,9 @@
 #include <algorithm>
 #include <ranges>
 
-<<<<<<< HEAD:src/media/out/recording.cpp
-#include "media/out/timecode.h"
-=======
 #include "base/files/durable.h"
 #include "media/out/record/half_frames.h"
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/recording.cpp
+#include "media/out/timecode.h"
 
 namespace framealign::media {
 

@@ -55,12 +55,9 @@ class Recording : public Sink {
   Destination to_;
   Checkpoint& state_;
   GapIndex gaps_;
-<<<<<<< HEAD:src/media/out/recording.h
   bool has_loaded_gaps_ = false;
   std::map<std::string, uint64_t> largest_parts_;  // by camera, as far as the disk has shown
-=======
-  std::string half_frame_rows_;  // that are not in their file yet
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/record/recording.h
+  std::string half_frame_rows_;                    // that are not in their file yet
   std::map<std::string, OpenCamera> cameras_;
   std::map<std::pair<std::string, size_t>, Tether> tethers_;  // by camera and reel
   std::map<std::string, std::string> lack_rows_;              // by camera

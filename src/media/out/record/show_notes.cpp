@@ -89,6 +89,12 @@ Result<ShowNotes> load_notes(const std::filesystem::path& folder) {
   });
 }
 
+Result<> update_notes(const std::filesystem::path& folder, const Catalog& catalog, WallTime start_of_recording) {
+  return load_notes(folder).and_then([&](ShowNotes&& notes) {
+    return notes.follow(catalog, start_of_recording) ? save_notes(folder, notes) : Result<>();
+  });
+}
+
 Result<> save_notes(const std::filesystem::path& folder, const ShowNotes& notes) {
   return replace_file(folder / ShowNotes::kFileName, bytes_of(notes.text()));
 }

@@ -38,6 +38,7 @@ struct ShowNotes {
 };
 
 Result<ShowNotes> load_notes(const std::filesystem::path& folder);  // empty ones if it has none
+Result<> update_notes(const std::filesystem::path& folder, const Catalog& catalog, WallTime start_of_recording);
 Result<> save_notes(const std::filesystem::path& folder, const ShowNotes& notes);
 
 }  // namespace framealign::media

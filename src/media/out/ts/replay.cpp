@@ -6,20 +6,12 @@
 #include <ranges>
 #include <utility>
 
-<<<<<<< HEAD:src/media/out/replay.cpp
-#include "media/out/camera_reels.h"
-#include "media/out/lead_ins.h"
-#include "media/out/outlet.h"
-#include "media/out/serve.h"
-#include "media/out/ts_batcher.h"
-#include "playout/copier/overtaken_cameras.h"
-=======
 #include "media/out/record/camera_reels.h"
 #include "media/out/ts/lead_ins.h"
 #include "media/out/ts/outlet.h"
 #include "media/out/ts/serve.h"
 #include "media/out/ts/ts_batcher.h"
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/out/ts/replay.cpp
+#include "playout/copier/overtaken_cameras.h"
 
 namespace framealign::media {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/files/descriptor.h"
-#include "media/out/record_state.h"
+#include "media/out/record/record_state.h"
 
 namespace framealign::media {
 

@@ -3,8 +3,9 @@
 
 #include <ranges>
 
-#include "media/out/mark.h"
-#include "media/out/recorded_file.h"
+#include "media/out/mp4/plain_file.h"
+#include "media/out/record/mark.h"
+#include "media/out/record/recorded_file.h"
 
 namespace framealign::media {
 namespace {
@@ -74,10 +75,19 @@ class Recovery {
     for (const Span& span : written.spans) all.frames.push_back({span.log, span.entries});
   }
 
+  // A plain file hides its marks, and its only header would pass for an unfinished write.
+  static Result<> reopen_if_plain(const fs::path& path, const Known& known) {
+    return (known.has_ended ? is_plain_and_cut_short(path) : true).and_then([&](bool must_reopen) {
+      return must_reopen ? make_fragmented_again(path) : Result<>();
+    });
+  }
+
   Result<> recover_part(const fs::path& path, uint32_t part, const Known& known) {
     std::error_code error;
+    if (!fs::exists(path, error)) return error ? failure("{}", error.message()) : Result<>();
+    if (auto reopened = reopen_if_plain(path, known); !reopened) return reopened;
     const uintmax_t size = fs::file_size(path, error);
-    if (error) return error == std::errc::no_such_file_or_directory ? Result<>() : failure("{}", error.message());
+    if (error) return failure("{}", error.message());
     if (size < known.bytes) return recover_short_part(path, part, known.reel);
     return known.has_ended ? Result<>() : catch_up_with(path, known);
   }

@@ -1,4 +1,4 @@
-#include "media/out/held_picture.h"
+#include "media/out/record/held_picture.h"
 
 #include <algorithm>
 

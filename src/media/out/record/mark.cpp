@@ -1,11 +1,11 @@
-#include "media/out/mark.h"
+#include "media/out/record/mark.h"
 
 #include <unistd.h>
 
 #include <ranges>
 
 #include "media/common/bit_reader.h"
-#include "media/out/boxes.h"
+#include "media/out/mp4/boxes.h"
 
 namespace framealign::media {
 namespace {

@@ -1,4 +1,4 @@
-#include "media/out/part_contents.h"
+#include "media/out/record/part_contents.h"
 
 #include <algorithm>
 #include <ranges>

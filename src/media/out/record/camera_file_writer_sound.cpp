@@ -2,7 +2,7 @@
 #include <array>
 #include <numeric>
 
-#include "media/out/camera_file_writer.h"
+#include "media/out/record/camera_file_writer.h"
 #include "media/out/silence.h"
 #include "media/out/timecode.h"
 

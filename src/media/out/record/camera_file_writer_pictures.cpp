@@ -1,6 +1,7 @@
 #include <algorithm>
 
-#include "media/out/camera_file_writer.h"
+#include "media/out/record/camera_file_writer.h"
+#include "media/out/record/half_frames.h"
 #include "media/out/timecode.h"
 
 namespace framealign::media {
@@ -131,11 +132,26 @@ void CameraFileWriter::write_picture(const Pending& picture, ClusterTime slot) {
   const int64_t duration = state_.layout.ticks_per_frame();
   const int64_t number = frame_number_at(time_of_day_at(slot), state_.layout.rate());
   note_hole(header, number);
+  note_half_frames(header, number);
   left_out_ = 0;
   shows_pictures_ = shows_pictures_ || is_shown(header);
   emit(state_.tracks[0].clock.next(header, frame.payload, (number - state_.layout.first_frame) * duration, duration));
   note_written(frame, slot);
   if (!header_has_sets_of(head)) passages_.back().sets_vary = true;
+}
+
+// B-frames come after a later picture, so each of those that a change has overtaken gets a row.
+void CameraFileWriter::note_half_frames(const EntryHeader& picture, int64_t number) {
+  constexpr Duration kShortestToHalve = 32ms;  // editors' timelines end at 60 fps
+  const MovieLayout& layout = state_.layout;
+  const FrameRate rate = layout.rate();
+  if (!picture.is_placed() || rate.period() < kShortestToHalve) return;
+  const int64_t at_twice = frame_number_at(time_of_day_at(picture.instant), {2 * rate.frames, rate.seconds});
+  const std::pair shift(number, static_cast<int>(std::clamp<int64_t>(at_twice - (2 * number), -1, 1)));
+  if (last_shift_ && last_shift_->first < number && last_shift_->second == shift.second) return;
+  half_frame_rows_ += half_frames::row_of({state_.camera, timecode_of(layout.first_frame, rate)},
+                                          number - layout.first_frame, shift.second);
+  if (!last_shift_ || last_shift_->first <= number) last_shift_ = shift;
 }
 
 void CameraFileWriter::note_refresh(const Frame& keyframe, ClusterTime slot) {

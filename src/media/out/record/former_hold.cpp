@@ -1,4 +1,4 @@
-#include "media/out/former_hold.h"
+#include "media/out/record/former_hold.h"
 
 namespace framealign::media {
 

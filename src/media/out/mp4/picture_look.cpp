@@ -1,4 +1,4 @@
-#include "media/out/picture_look.h"
+#include "media/out/mp4/picture_look.h"
 
 #include <algorithm>
 
