@@ -55,11 +55,8 @@ class PlainRule {
     std::map<Position, uint64_t> hashes;
     std::unordered_map<uint64_t, Frame> frames;  // by hash
     std::set<TrueTime> agent_deaths;
-<<<<<<< HEAD
     bool machine_is_gone = false;  // for good, and its agent's note with it
-=======
     std::optional<uint32_t> standby;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   };
   struct Claims {
     std::map<TrueTime, TrueTime> told;                 // by when it was asked

@@ -17,23 +17,12 @@
 namespace framealign::sim {
 namespace {
 
-<<<<<<< HEAD
 // A count of events is the same on every machine and in every build.
 constexpr double kLeastEvents = 5e6;
 constexpr double kEventsPerCameraSecond = 1e4;
-// Only CPU time can catch a handler that is slow, or never returns.
-constexpr double kLeastCpuSeconds = 30;
-constexpr double kCpuSecondsPerCameraSecond = 0.05;
-#ifdef __SANITIZE_ADDRESS__
-constexpr double kBuildSlowdown = 5;
-#else
-constexpr double kBuildSlowdown = 1;
-#endif
-=======
-// Of CPU, for one step of virtual time. A limit on the whole show would fail a heavy one on a slow machine.
+// Only CPU time can catch a handler that never returns. A limit on the whole show would fail a heavy one on a slow
+// machine, so this is for one step of virtual time.
 constexpr itimerval kLongestStep{.it_value = {.tv_sec = 60}};
-constexpr Duration kLongestOverrun = 1h;  // of virtual time
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 constexpr size_t kMostDetailBytes = 2000;
 
 Trial trial_of(const Outcome& outcome) {
@@ -63,26 +52,14 @@ Trial trial_of(const Outcome& outcome) {
 [[noreturn]] void run_child(const Scenario& scenario, int file) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   dup2(file, STDERR_FILENO);
-<<<<<<< HEAD
   const double camera_seconds = scenario.duration_s * scenario.count_of(TargetKind::camera);
   const auto most_events = static_cast<uint64_t>(kLeastEvents + kEventsPerCameraSecond * camera_seconds);
-  const auto seconds =
-      static_cast<rlim_t>(kBuildSlowdown * (kLeastCpuSeconds + kCpuSecondsPerCameraSecond * camera_seconds));
-  const rlimit cpu{seconds, seconds + 1};
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   const rlimit no_core{0, 0};
   setrlimit(RLIMIT_CORE, &no_core);
-<<<<<<< HEAD
-  const Result<Outcome> outcome = simulate(scenario, {.most_events = most_events});
+  const auto begin_step = [](Duration /*simulated*/) { setitimer(ITIMER_PROF, &kLongestStep, nullptr); };
+  begin_step(0s);
+  const Result<Outcome> outcome = simulate(scenario, {.most_events = most_events, .on_progress = begin_step});
   const std::vector<std::byte> encoded = wire::encode(outcome ? trial_of(*outcome) : Trial{"endless", outcome.error()});
-=======
-  const SimOptions options{.on_progress = [&](Duration simulated) {
-    if (simulated < from_seconds(scenario.duration_s) + kLongestOverrun) setitimer(ITIMER_PROF, &kLongestStep, nullptr);
-  }};
-  options.on_progress(0s);
-  const std::vector<std::byte> encoded = wire::encode(trial_of(simulate(scenario, options).value()));
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   _exit(pwrite(file, encoded.data(), encoded.size(), 0) == static_cast<ssize_t>(encoded.size()) ? 0 : 1);
 }
 

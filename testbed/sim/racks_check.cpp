@@ -1,11 +1,7 @@
 #include "testbed/sim/racks_check.h"
 
 #include <algorithm>
-<<<<<<< HEAD
 #include <ranges>
-=======
-#include <span>
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
 #include "cluster/links/placement.h"
 #include "testbed/check/faults.h"
@@ -38,11 +34,7 @@ void RacksCheck::note_event(const EventInfo& info) {
   const EventKind kind = info.event.kind;
   if (info.event.target.kind != TargetKind::node || kind == EventKind::step_clock || kind == EventKind::change_drift)
     return;
-<<<<<<< HEAD
   const TrueTime recovered = checking::later_by(info.until, checking::kNodeRecovery);
-=======
-  if (kind == EventKind::add_node) added_at_[info.event.target.first] = info.from;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   faults_[info.event.target.first].add(
       {kind == EventKind::add_node ? TrueTime{} : info.from - from_seconds(info.event.notice_s), recovered});
   if (takes_the_vote(info.event)) without_vote_[info.event.target.first].add({info.from, recovered});
@@ -67,33 +59,10 @@ bool RacksCheck::has_yet_to_join(const NodePlan& node, TrueTime time) const {
   return out > 1 && out + 1 >= racks;
 }
 
-// Only a conductor admits a new node, and that takes most of the seats.
-bool RacksCheck::could_have_joined(uint32_t node, TrueTime time) const {
-  if (node < plan_.first_nodes) return true;
-  const auto added = added_at_.find(node);
-  if (added == added_at_.end()) return false;
-  const auto seats = std::span(faults_).first(seats_for(plan_.first_nodes));
-  const auto could_join_at = [&](TrueTime then) {
-    const auto is_well = [&](const checking::Spans& faults) { return !faults.overlaps({then, then}); };
-    return added->second <= then && then <= time && std::ranges::count_if(seats, is_well) > std::ssize(seats) / 2;
-  };
-  const auto could_join_after = [&](const checking::Span& fault) {
-    return could_join_at(checking::later_by(fault.until, 1ns));
-  };
-  return could_join_at(added->second) || std::ranges::any_of(seats, [&](const checking::Spans& faults) {
-           return std::ranges::any_of(faults.all(), could_join_after);
-         });
-}
-
 bool RacksCheck::was_alone(uint32_t rack, TrueTime time) const {
   return std::ranges::all_of(plan_.nodes, [&](const NodePlan& node) {
-<<<<<<< HEAD
     return domain_of(node.index, plan_.scenario.cluster.racks) == rack || faults_[node.index].overlaps({time, time}) ||
            has_yet_to_join(node, time);
-=======
-    return domain_of(node.index, plan_.scenario.cluster.racks) == rack || !could_have_joined(node.index, time) ||
-           faults_[node.index].overlaps({time, time});
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   });
 }
 

@@ -30,23 +30,15 @@ class RacksCheck {
   };
 
   bool applies() const { return plan_.scenario.cluster.racks > 1U; }
-<<<<<<< HEAD
   bool was_out_throughout(uint32_t rack, checking::Span span) const;
   bool has_yet_to_join(const NodePlan& node, TrueTime time) const;
-=======
-  bool could_have_joined(uint32_t node, TrueTime time) const;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   bool was_alone(uint32_t rack, TrueTime time) const;
 
   const Plan& plan_;
   std::unordered_map<uint64_t, std::set<uint32_t>> racks_by_payload_;
   std::vector<std::map<Position, uint64_t>> unacknowledged_;  // by camera: each frame's hash
   std::vector<checking::Spans> faults_;                       // by node
-<<<<<<< HEAD
   std::vector<checking::Spans> without_vote_;                 // by node: it was stopped, or cut off from the others
-=======
-  std::map<uint32_t, TrueTime> added_at_;                     // by node
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   std::vector<Suspect> suspects_;
 };
 

@@ -39,16 +39,12 @@ class Simulation final : RowSink {
     while (const auto next = director_.advance()) {
       if (!recovery_ && director_.audit() != nullptr) watch_capture();
       if (plan_.cameras.size() >= kCamerasForHugePages) prefer_huge_pages();
-<<<<<<< HEAD
+      const TrueTime before = world_.now();
       if (world_.run_until(is_over_budget, *next - world_.now())) {
         return failure("the simulation had used up its {} events at {:.3f} s", most_events,
                        to_seconds(world_.now().time_since_epoch()));
       }
-=======
-      const TrueTime before = world_.now();
-      world_.run_until(*next);
       if (on_progress_ && world_.now() > before) on_progress_(world_.now().time_since_epoch());
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
       if (inspects()) copies_.look();
       if (recordings_) recordings_->look();
     }

@@ -14,11 +14,8 @@ namespace framealign::sim {
 struct SimOptions {
   std::optional<std::filesystem::path> record;
   std::optional<Severity> log;  // prints lines of at least this severity to stderr, and each event
-<<<<<<< HEAD
   uint64_t most_events = UINT64_MAX;
-=======
   std::function<void(Duration simulated)> on_progress;  // virtual time has moved on
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 };
 
 struct Outcome {

@@ -64,15 +64,9 @@ Bytes Platter::read(Disk::Extent extent) const {
       return writing.pieces[piece];
     }
   }
-<<<<<<< HEAD
   // A start reads thousands of blank headers in each segment that is not full.
   static constexpr std::array<std::byte, kBlock> kBlank{};
   if ((span == spans_.end() || span->first >= end) && extent.size <= kBlock)
-=======
-  // A node that starts looks at each block of its unfinished segments, and most of those are blank.
-  static constexpr std::array<std::byte, Disk::kBlockBytes> kBlank{};
-  if ((span == spans_.end() || span->first >= end) && extent.size <= kBlank.size())
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     return {nullptr, ByteView(kBlank).first(extent.size)};
   std::vector<std::byte> composed(extent.size);
   for (; span != spans_.end() && span->first < end; ++span) {

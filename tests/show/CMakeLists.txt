@@ -1,6 +1,2 @@
-<<<<<<< HEAD
-framealign_tests(show fa_node fa_agent fa_plain fa_sim fa_world)
-=======
 framealign_tests(show fa_node fa_agent fa_plain fa_relay fa_sim fa_world)
 target_compile_definitions(show_tests PRIVATE STORED_FOLDER="${CMAKE_CURRENT_SOURCE_DIR}/stored")
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)

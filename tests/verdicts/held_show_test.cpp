@@ -679,7 +679,6 @@ TEST_F(HeldShow, ARecordingThatFillsTheDisksCanBeGivenUpDuringTheShow) {
   EXPECT_GT(machine_->saved.size(), machine_->taken.size() - 50);
 }
 
-<<<<<<< HEAD
 TEST_F(HeldShow, AHoldOfTheMostCamerasReachesTheNodes) {
   wait_until_ready();
   Host& host = truck_.start_process();
@@ -692,9 +691,7 @@ TEST_F(HeldShow, AHoldOfTheMostCamerasReachesTheNodes) {
   EXPECT_TRUE(world.run_until([&] { return keeper.is_stored(); }, 20s));
 }
 
-=======
 // The hold is one message, which takes longer to come than a link may be silent.
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 TEST_F(HeldShow, AWipedNodeOnAThinLinkGetsAHoldOfTenThousandCameras) {
   Hold hold;
   for (int camera = 10'000; camera < 20'000; ++camera) {
@@ -719,7 +716,6 @@ TEST_F(HeldShow, AWipedNodeOnAThinLinkGetsAHoldOfTenThousandCameras) {
   EXPECT_TRUE(seats[2].node->report().ready);
 }
 
-<<<<<<< HEAD
 TEST_F(HeldShow, FinishAwaitsAMachineThatOnlyTheRingsRemember) {
   on_air(add_machine("wide")).stop_encoder();
   world.run_for(5s);
@@ -861,7 +857,5 @@ TEST_F(HeldOnUnequalRings, ANodeDoesNotLeaveWithTheirOnlyCopies) {
   EXPECT_EQ(seats[ranked[1]].node->report().view.members.size(), 2);
 }
 
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }  // namespace
 }  // namespace framealign::rig

@@ -243,74 +243,12 @@ class Judge {
            terms_.without.contains(catalog_.sources().at(source).manifest.machine);
   }
 
-<<<<<<< HEAD
   template <class Test>
   bool any_node_says(const Hold& hold, const Test& test) const {
     return std::ranges::any_of(answering(), [&](const NodeReport* report) {
       const auto standing = std::ranges::find(report->holds, hold.id, &HoldStanding::id);
       return standing != report->holds.end() && std::invoke(test, *standing);
     });
-=======
-  void count_missed(const std::string& camera, const MissedRange& missed, Shortfall& shortfall) const {
-    Range entries = missed.entries;
-    const std::optional<RunStanding> run = catalog_.run(camera, entries.run);
-    // Nobody can count what a dead source had captured beyond its last word.
-    if (entries.end == ManifestRun::kOpen) entries.end = std::max(entries.first, run ? run->entries : 0);
-    const bool has_no_machine = missed.loss == Loss::lost && run && is_given_up(run->source);
-    const uint64_t unsaved = has_no_machine ? set_of({entries}).without(said_to_be_saved(*run)).size() : 0;
-    shortfall.given_up.add(camera, unsaved);
-    shortfall.lost[missed.loss].add(camera, entries.size() - unsaved);
-  }
-
-  RangeSet said_to_be_saved(const RunStanding& run) const {
-    if (run.listed.saved) return set_of({{run.listed.run, 0, run.entries}});
-    RangeSet saved;
-    for (const RunProgress& progress : catalog_.sources().at(run.source).watermark.progress) {
-      if (progress.run == run.listed.run && progress.camera == run.listed.camera)
-        saved = set_of({{progress.run, 0, progress.entries}}).without(set_of(progress.unsaved));
-    }
-    return saved;
-  }
-
-  // A run's `earliest` allows for a clock that was not yet locked. A recorder that has ended goes by the frames' times.
-  bool began_after(const Hold& hold, const ManifestRun& run) const {
-    const auto is_later = [&](const RunEra& era) { return era.first.instant > hold.to; };
-    return !run.eras.empty() && run.eras.size() < ManifestRun::kMostEras && std::ranges::all_of(run.eras, is_later) &&
-           !evidence_.eras.later_end(run.eras, hold.end, hold.to);
-  }
-
-  bool may_be_in(const Hold& hold, const ManifestRun& run) const {
-    if (hold.state == HoldState::complete && began_after(hold, run)) return false;
-    return run.may_overlap(hold.start_of(run.camera), hold.to) ||
-           evidence_.eras.has_misdated_frames_for(hold, run.eras);
-  }
-
-  Shortfall shortfall_of(const Hold& hold) const {
-    Shortfall shortfall;
-    for (const HeldCamera& camera : hold.progress) {
-      for (const MissedRange& missed : camera.missed) count_missed(camera.name, missed, shortfall);
-    }
-    for (const RunStanding& run : catalog_.runs([&](const std::string& camera) { return hold.covers(camera); })) {
-      if (!may_be_in(hold, run.listed)) continue;
-      const std::string& camera = run.listed.camera;
-      if (!run.listed.may_overlap(hold.start_of(camera), hold.to)) continue;
-      RangeSet owed = frames_of(run);
-      if (const HeldCamera* progress = hold.progress_of(camera))
-        owed = owed.without(progress->settled())
-                   .without(set_of(progress->presumed_later))
-                   .without(set_of(progress->in_reserve));
-      if (is_given_up(run.source)) {
-        shortfall.given_up.add(camera, owed.shared_with(run.to_come).size());
-        owed.remove(run.to_come);
-      }
-      const RangeSet lacked = owed.without(set_of(run.listed.dropped));
-      shortfall.lacked.add(camera, lacked.size());
-      shortfall.awaits_a_source |= !lacked.shared_with(run.to_come).empty();
-      shortfall.lost[Loss::dropped].add(camera, owed.size() - lacked.size());
-    }
-    std::erase_if(shortfall.lost, [](const auto& each) { return each.second.empty(); });
-    return shortfall;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   }
 
   // Stores can hold frames that no manifest counts: a dead source's last ones, and those of earlier releases.

@@ -2,12 +2,10 @@
 
 #include <algorithm>
 
-<<<<<<< HEAD
-#include "node/catalog/manifest_rights.h"
-=======
 #include "base/wire/marks.h"
+#include "base/wire/restrict_manifest.h"
 #include "base/wire/router_cuts.h"
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+#include "node/catalog/manifest_rights.h"
 
 namespace framealign {
 namespace {
@@ -17,20 +15,6 @@ using From = NodeCatalog::From;
 // What a slow follower is owed waits as keys, so it costs no more than the catalog's size.
 constexpr size_t kMostQueuedBytes = size_t{1} << 20;
 constexpr size_t kNewsBytes = size_t{256} << 10;
-
-// Leaves out the cameras that fail `is_allowed`. A malformed manifest stays as it is.
-void restrict_manifest(CatalogRecord& record, const Catalog::CameraFilter& is_allowed, bool keeps_secret) {
-  std::optional<Manifest> manifest = body_of<Manifest>(record);
-  if (!manifest) return;
-  const size_t runs = std::erase_if(manifest->runs, [&](const ManifestRun& run) { return !is_allowed(run.camera); });
-  const auto is_forbidden_name = [&](const std::string& each) {
-    return each.find_first_of("*?[") == std::string::npos && !is_allowed(each);
-  };
-  const size_t names =
-      std::erase_if(manifest->may_begin, is_forbidden_name) + std::erase_if(manifest->key_cameras, is_forbidden_name);
-  const bool had_secret = !keeps_secret && std::exchange(manifest->spool_secret, 0) != 0;
-  if (runs + names > 0 || had_secret) record = make_record(record.key, record.version, *manifest);
-}
 
 // Notes its key in it, and leaves out the predecessors that the key may not close.
 void bind_to_key(CatalogRecord& record, const Identity& author, const Catalog& catalog) {
@@ -188,16 +172,11 @@ bool CatalogPort::may_see(const std::string& camera) const {
 
 CatalogRecord CatalogPort::visible_part_of(const CatalogRecord& record) const {
   CatalogRecord visible = record;
-<<<<<<< HEAD
   if (record.key.kind == RecordKind::manifest && !link_.peer().may(Action::act_as_node))
     restrict_manifest(visible, std::bind_front(&CatalogPort::may_see, this), /*keeps_secret=*/false);
-=======
-  if (record.key.kind == RecordKind::manifest && !link_.peer().may(Action::view_status))
-    restrict_manifest(visible, std::bind_front(&CatalogPort::may_see, this));
   if (record.key.kind == Mark::kKind) restrict_mark(visible, std::bind_front(&CatalogPort::may_see, this));
   if (record.key.kind == Mark::kKind && link_.peer().least_delay > 0ns) visible.body.clear();  // its name is news
   if (record.key.kind == RecordKind::cuts) restrict_cuts(visible, link_.peer());
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   return visible;
 }
 

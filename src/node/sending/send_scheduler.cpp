@@ -50,9 +50,6 @@ WireEstimate::NearLinks as_near_link(const LinkMeter& meter) {
   return meter.whole_wait() > WireEstimate::kCommonQueue || meter.queue_time() > kQueued ? queued : clear;
 }
 
-<<<<<<< HEAD
-void add_link(WireEstimate::Share& share, const LinkMeter& meter, bool outranked, double widest_clear) {
-=======
 // What the wire carries at least, if this is a lane whose trains meet no queue.
 double room_shown_by(const LinkMeter& meter) {
   const LinkFacts& path = meter.facts();
@@ -60,8 +57,7 @@ double room_shown_by(const LinkMeter& meter) {
   return is_clear ? path.train_rate : 0;
 }
 
-void add_link(WireEstimate::Share& share, const LinkMeter& meter, bool outranked) {
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+void add_link(WireEstimate::Share& share, const LinkMeter& meter, bool outranked, double widest_clear) {
   share.all += meter.rate();
   // A full wire would hold up any other link that is about as wide.
   const bool is_singled_out = widest_clear > meter.rate() / 2;
@@ -275,7 +271,6 @@ bool SendScheduler::is_top_crowded_out(double latest_rate, MachineTime now) cons
          });
 }
 
-<<<<<<< HEAD
 double SendScheduler::widest_clear_link(MachineTime now) const {
   double rate = 0;
   for (const Flow* flow : flows_) {
@@ -284,7 +279,8 @@ double SendScheduler::widest_clear_link(MachineTime now) const {
       rate = std::max(rate, meter.rate());
   }
   return rate;
-=======
+}
+
 void SendScheduler::measure_machines(MachineTime now) {
   for (Flow* flow : flows_) flow->machine_->recorders_rate = 0;
   for (Flow* flow : flows_) {
@@ -292,7 +288,6 @@ void SendScheduler::measure_machines(MachineTime now) {
         now <= flow->last_sent_ + kMaxLiveAge)
       flow->machine_->recorders_rate += flow->meter_.rate();
   }
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }
 
 void SendScheduler::review() {
@@ -302,21 +297,13 @@ void SendScheduler::review() {
   easing_ = now < loop_free_at_ + kPollInterval ? easing_ * step : std::max(easing_ / step, 1.0);
   WireEstimate::Traffic traffic{.latest_rate = measure_together(now), .limited = std::exchange(limited_, false)};
   std::vector<Duration> waits;
-<<<<<<< HEAD
-  peers_at_top_ = 0;
+  double room = 0;
   const double widest_clear = widest_clear_link(now);
   const Precedence highest = std::exchange(never_limited_, Precedence::least_live);
   for (const Flow* flow : flows_) {
     if (now > flow->meter_.measured_at() + kMeasuredLately) continue;
     add_link(traffic.links, flow->meter_, flow->precedence_ < highest, widest_clear);
-=======
-  double room = 0;
-  const Precedence highest = std::exchange(never_limited_, Precedence::least_live);
-  for (const Flow* flow : flows_) {
-    if (now > flow->meter_.measured_at() + kMeasuredLately) continue;
-    add_link(traffic.links, flow->meter_, flow->precedence_ < highest);
     room = std::max(room, room_shown_by(flow->meter_));
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     traffic.near = std::max(traffic.near, as_near_link(flow->meter_));
     if (flow->meter_.rate() > 0 && !flow->meter_.held_by_pace() && !is_warming_up(flow->meter_))
       waits.push_back(flow->meter_.whole_wait());

@@ -83,11 +83,8 @@ class SendScheduler {
   double measure_together(MachineTime now);
   Precedence find_contested(double all) const;
   bool is_top_crowded_out(double latest_rate, MachineTime now) const;
-<<<<<<< HEAD
   double widest_clear_link(MachineTime now) const;  // bytes a second, of the near links that have no queue
-=======
   void measure_machines(MachineTime now);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   void review();
 
   Host& host_;

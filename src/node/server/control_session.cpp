@@ -29,15 +29,10 @@ Result<> ControlSession::on_message(Message& message) {
   hold_.note_heard();
   if (hold_.handles(message)) return hold_.on_message(message);  // the catalog limits the size of these two
   if (CatalogPort::handles(message)) return catalog_.on_message(message);
-<<<<<<< HEAD
   if (message.body.size() > kMaxRequestBytes) return failure("a report has at most {} bytes", kMaxRequestBytes);
-  return wire::dispatch<Heartbeat, FollowView, PhaseReport, AgentReport, OutputReport, ShowReport, ListCameras,
-                        StatusRequest, KeepLogbook, Dismiss, Command, CatchUpRequest, RecalledMembers>(
-=======
   return wire::dispatch<Heartbeat, FollowView, PhaseReport, AgentReport, OutputReport, ShowReport, RelayReport,
-                        ListCameras, StatusRequest, KeepLogbook, Dismiss, Command, PutOnAir, CatchUpRequest>(
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
-      message, [this](auto& body) { return handle(body); });
+                        ListCameras, StatusRequest, KeepLogbook, Dismiss, Command, PutOnAir, CatchUpRequest,
+                        RecalledMembers>(message, [this](auto& body) { return handle(body); });
 }
 
 Result<> ControlSession::check() {
@@ -101,12 +96,8 @@ Result<> ControlSession::handle(OutputReport& report) {
 }
 
 Result<> ControlSession::handle(ShowReport& report) {
-<<<<<<< HEAD
-  const Action needed = report.runner == Runner::agent ? Action::publish : Action::watch;
-  report.roll.key_cameras = link_.peer().cameras;
-=======
   const Action needed = report.runner == Runner::agent ? Action::publish : Action::watch_the_past;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  report.roll.key_cameras = link_.peer().cameras;
   return require(needed, "run that part of a show").and_then([&] { return post(report); });
 }
 

@@ -53,14 +53,7 @@ class HoldDesk : private NodeCatalog::Watcher {
   void on_record(RecordKey key, NodeCatalog::From from) override;
   void on_watermark(SourceId /*source*/, NodeCatalog::From /*from*/) override {}
   void flush() override;
-<<<<<<< HEAD
   bool needs(SourceId closed) override;
-=======
-  void await_unseen_runs(Hold& hold, const Manifest& manifest) const;
-  void keep_runs_that_turned_up();
-  void keep_misdated_runs();
-  void follow_marks();
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   bool may_take_over(HoldId id, const Identity& author) const;
   Result<> check_share(const Hold& hold, size_t bytes) const;
   bool is_settled(HoldId id);
@@ -72,26 +65,12 @@ class HoldDesk : private NodeCatalog::Watcher {
   NodeCatalog& catalog_;
   Retention& retention_;
   Clock clock_;
-<<<<<<< HEAD
   MisdatedRuns misdated_;
   std::map<HoldId, Known> known_;
   std::set<std::pair<HoldId, HoldId>> reminders_;  // a hold, and an open one that `reminds_of` it
   std::multimap<HoldId, Author*> authors_;
   std::map<SourceId, ClusterTime> needed_until_;  // when each is worth judging again
   bool has_newly_ended_ = false;
-=======
-  EraMap eras_;
-  std::map<HoldId, Hold> open_;                           // and any others that are honoured
-  std::map<HoldId, std::pair<bool, ClusterTime>> ended_;  // the lowest is forgotten first
-  std::map<HoldId, Hold> whole_;                          // complete, unless a run of their time turns up
-  std::set<HoldId> newly_whole_;                          // since the last flush
-  std::set<SourceId> revised_;                            // likewise
-  std::multiset<HoldId> authors_;
-  std::optional<Hold> marked_;
-  bool marks_have_changed_ = true;
-  bool has_changed_ = false;
-  bool must_date_runs_ = false;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 };
 
 }  // namespace framealign

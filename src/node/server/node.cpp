@@ -246,20 +246,13 @@ class ClusterNode final : public Node {
     return admit(link.peer(), hello.purpose).map([&]() -> std::unique_ptr<Session> {
       if (hello.purpose == Purpose::conduct) return std::make_unique<ConductSession>(*conductor_, link, hello);
       wire::send(link, welcome(hello));
-<<<<<<< HEAD
-      if (hello.purpose == Purpose::read) return std::make_unique<ReaderSession>(host_, store_, silent_sources_, link);
-      if (hello.purpose == Purpose::ledger) {
-        return std::make_unique<LedgerSession>(host_, store_, catalog_, link,
-                                               [this] { return repair_ ? repair_->membership() : Membership{}; });
-      }
-=======
       if (hello.purpose == Purpose::read)
         return std::make_unique<ReaderSession>(host_, store_, silent_sources_, link, &hot_cameras_);
-      if (hello.purpose == Purpose::ledger)
+      if (hello.purpose == Purpose::ledger) {
         return std::make_unique<LedgerSession>(
-            host_, store_, catalog_, link,
+            host_, store_, catalog_, link, [this] { return repair_ ? repair_->membership() : Membership{}; },
             std::bind_front(&ClusterNode::released_through, this, link.peer().least_delay));
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+      }
       if (hello.purpose == Purpose::control) {
         return std::make_unique<ControlSession>(*this, *conductor_, repair_, board_, holds_, link, hello);
       }

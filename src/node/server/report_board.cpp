@@ -14,11 +14,8 @@ namespace {
 // So that a NodeReport always fits one message.
 constexpr size_t kMaxBytesOfAKind = kMaxBodyBytes / 3;
 constexpr size_t kMaxBytesOfShows = kMaxBodyBytes / 8;
-<<<<<<< HEAD
 constexpr size_t kMaxBytesOfRolls = kMaxBodyBytes / 16;
-=======
 constexpr size_t kMaxBytesOfRelays = kMaxBodyBytes / 32;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 constexpr Duration kRollLasts = 3s;  // reports come once a second
 constexpr Duration kNewDismissal = 1min;
 
@@ -123,11 +120,8 @@ void ReportBoard::dismiss(const std::vector<std::string>& names, WallTime time_o
 void ReportBoard::forget_old() {
   trim(agents_, kRememberAgents, kMaxBytesOfAKind, host_.now());
   trim(outputs_, kRememberOffline, kMaxBytesOfAKind, host_.now());
-<<<<<<< HEAD
   trim(rolls_, kRememberAgents, kMaxBytesOfRolls, host_.now());
-=======
   trim(relays_, kRememberOffline, kMaxBytesOfRelays, host_.now());
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   trim(shows_, kRememberAgents, kMaxBytesOfShows, host_.now());
 }
 

@@ -47,12 +47,8 @@ class ReportBoard {
   std::map<uint64_t, Posted<AgentReport>> agents_;  // by instance
   std::map<uint64_t, Posted<OutputReport>> outputs_;
   std::map<uint64_t, Posted<ShowReport>> shows_;
-<<<<<<< HEAD
-  std::map<std::vector<std::string>, Roll> rolls_;  // by the cameras of their keys
-=======
   std::map<uint64_t, Posted<RelayReport>> relays_;
-  Posted<ShowRoll> roll_;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  std::map<std::vector<std::string>, Roll> rolls_;  // by the cameras of their keys
   KeepLogbook kept_;
   std::deque<Posted<Dismissal>> dismissals_;
 };

@@ -21,7 +21,9 @@ class LiveStore {
   LiveStore& operator=(const LiveStore&) = delete;
   virtual ~LiveStore() = default;
 
-  Result<StoredCamera*> open_camera(const std::string& name, Use use) { return cameras_.open(name, use); }
+  Result<StoredCamera*> open_camera(const std::string& name, Use use, const Identity& key = {}) {
+    return cameras_.open(name, use, key);
+  }
   void forget_if_unused(StoredCamera& camera) { cameras_.forget_if_unused(camera); }
   StoredCamera* find_camera(const std::string& name) { return cameras_.find(name); }
   std::deque<StoredCamera>& cameras() { return cameras_.all(); }
@@ -32,8 +34,6 @@ class LiveStore {
 
   virtual void read(std::vector<Wanted> wanted, RecordReader::Done done) = 0;  // entries that are not in memory
   virtual Duration listening_for() const = 0;
-  virtual bool caught_up() const { return false; }  // so what it lacks since its horizon, every node lacks
-  virtual ClusterTime horizon() const { return {}; }
   virtual void describe_itself(Notices& notices, const Advance& credit) const = 0;
 
  protected:

@@ -35,16 +35,6 @@ class Store : public LiveStore, private Ring::Observer {
 
   Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Result<>)> on_recovered, RingOwner owner = {});
 
-<<<<<<< HEAD
-  Result<StoredCamera*> open_camera(const std::string& name, Use use, const Identity& key = {}) {
-    return cameras_.open(name, use, key);
-  }
-  void forget_if_unused(StoredCamera& camera) { cameras_.forget_if_unused(camera); }
-  StoredCamera* find_camera(const std::string& name) { return cameras_.find(name); }
-  std::deque<StoredCamera>& cameras() { return cameras_.all(); }
-
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   uint64_t add_writer(Writer& writer);
   Duration intake_interval() const;  // how often it reads an agent whose frames nobody waits for
   void remove_writer(uint64_t id) { writers_.erase(id); }
@@ -81,13 +71,12 @@ class Store : public LiveStore, private Ring::Observer {
   // It takes frames, and sends them live, before it has read its ring. Whoever would count on what it lacks must wait.
   Result<> require_history() const;
   // Until then, a frame that it lacks may be one that it has lost.
-  bool caught_up() const override { return caught_up_; }
+  bool caught_up() const { return caught_up_; }
   void note_caught_up() { caught_up_ = true; }
   // Readers need wait only for this. Catching up takes repair too, which their own holds may leave no room for.
   bool has_all_it_had() const { return caught_up_ || has_lost_nothing_; }
   void note_lost_nothing(bool is_so) { has_lost_nothing_ = is_so; }
   Duration listening_for() const override;
-  ClusterTime horizon() const override { return ring_.horizon(); }
   void describe_itself(Notices& notices, const Advance& credit) const override;
   uint64_t ring_limit() const { return disk_.size_limit(); }
   void note_skips(std::span<const Skip> skips) { ring_.note_skips(skips); }

@@ -151,9 +151,8 @@ std::vector<Position> LogIndex::bundles_around(Position position) const {
   return places;
 }
 
-std::optional<Position> LogIndex::first_reaching(ClusterTime time, RunId first_run) const {
-  const auto span = std::ranges::find_if(
-      spans_, [&](const Span& each) { return each.start.run >= first_run && each.entries.back().time >= time; });
+std::optional<Position> LogIndex::first_reaching(ClusterTime time) const {
+  const auto span = std::ranges::find_if(spans_, [&](const Span& each) { return each.entries.back().time >= time; });
   if (span == spans_.end()) return std::nullopt;
   const auto before = std::ranges::lower_bound(span->entries, time, {}, &Held::time) - span->entries.begin();
   return Position{span->start.run, span->start.index + static_cast<uint64_t>(before)};

@@ -55,7 +55,7 @@ class LogIndex {
   Position end_of_cold_stretch(Position from, ClusterTime time) const;
   // Where the last bundle before `time` starts, or else where the last keyframe before it is. Zero if there is none.
   Position last_before(ClusterTime time, bool keyframe) const;
-  std::optional<Position> first_reaching(ClusterTime time, RunId first_run = 0) const;
+  std::optional<Position> first_reaching(ClusterTime time) const;
   // What is held of the nearest bundle on each side of a place: where the frame with that `seq` must be, if anywhere.
   std::vector<Position> bundles_around(Position position) const;
   bool empty() const { return spans_.empty(); }

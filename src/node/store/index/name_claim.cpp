@@ -9,32 +9,21 @@ ClaimAnswer NameClaim::decide(const Claim& claim, const Claimant& claimant, bool
   ClaimAnswer answer{.slot = claim.slot, .run = claim.run, .newest_run = newest_};
   const bool asking = claim.run == 0;
   const bool rival_alive = state_ == AgentState::alive && owner_.source != claimant.source;
-<<<<<<< HEAD
-  if (asking && rival_alive) {
-    answer.namesake = owner_.name == claimant.name;
-    const bool may_be_its_dead_predecessor = answer.namesake && (owner_is_quiet_ || !listened_long_enough);
-=======
   const bool is_outdated = !asking && has_passed_from(claim.run);
-  const bool is_partner = owner_has_a_partner_ && owner_.name != claimant.name;
+  const bool is_partner = claimant.can_stand_by && owner_has_a_partner_ && owner_.name != claimant.name;
   if ((claim.standby && (asking || is_outdated)) || (is_partner && (asking ? rival_alive : is_outdated))) {
     answer.verdict = ClaimVerdict::stand_by;
     let_stand_by(claimant, now);
   } else if (asking && rival_alive) {
     answer.namesake = owner_.name == claimant.name;
     const bool may_be_its_dead_predecessor = answer.namesake && (owner_is_quiet() || !listened_long_enough);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     answer.verdict = may_be_its_dead_predecessor ? ClaimVerdict::too_soon : ClaimVerdict::taken;
     answer.reason = fmt::format(R"(agent "{}" already has the camera name "{}")", owner_.name, claim.camera);
   } else if (asking && !listened_long_enough) {
     answer.verdict = ClaimVerdict::too_soon;
-<<<<<<< HEAD
-  } else if (auto superseded = answer_if_superseded(claim.slot, claim.camera, claim.run)) {
-    answer = std::move(*superseded);
-=======
   } else if (is_outdated) {
     answer.verdict = ClaimVerdict::superseded;
     answer.reason = fmt::format("another agent took over the camera name \"{}\"", claim.camera);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   } else {
     // A source that has restarted may get the name back long before it has a picture, and must not hold up its standby.
     const bool has_restarted = !claim.standby && newest_begun_ != 0;
@@ -44,19 +33,12 @@ ClaimAnswer NameClaim::decide(const Claim& claim, const Claimant& claimant, bool
     owner_has_a_partner_ = claim.standby;
     owners_tenure_ = tenure_of(claim.run);
     state_ = AgentState::alive;
-    owner_is_quiet_ = false;
     sole_store_ = claim.sole;
     note_run(claim.run);
   }
   return answer;
 }
 
-<<<<<<< HEAD
-std::optional<ClaimAnswer> NameClaim::answer_if_superseded(uint32_t slot, const std::string& camera, RunId run) const {
-  if (run == 0 || tenure_of(run) >= tenure_of(newest_)) return std::nullopt;
-  return ClaimAnswer{slot, run, ClaimVerdict::superseded, newest_,
-                     fmt::format("another agent took over the camera name \"{}\"", camera)};
-=======
 void NameClaim::let_stand_by(const Claimant& claimant, MachineTime now) {
   if (!air_.has_started()) air_.start(now);
   if (owner_.source != claimant.source || owners_tenure_ != 0) return;
@@ -85,7 +67,6 @@ void NameClaim::note_quiet(uint64_t writer, bool quiet) {
 
 void NameClaim::note_frame(const EntryHeader& header, MachineTime now) {
   if (!has_passed_from(header.run)) air_.note_frame(header, now);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }
 
 void NameClaim::note_release(const Claimant& agent, RunId run) {
@@ -107,10 +88,6 @@ void NameClaim::note_run(RunId run) {
   if (state_ == AgentState::released && tenure_of(run) > tenure_of(newest_)) state_ = AgentState::unknown;
   newest_ = std::max(newest_, run);
   if (run >= first_run_of(tenure_of(run))) newest_begun_ = std::max(newest_begun_, run);
-}
-
-void NameClaim::note_quiet(uint64_t writer, bool quiet) {
-  if (owner_.writer == writer) owner_is_quiet_ = quiet;
 }
 
 void NameClaim::set_state(uint64_t writer, AgentState state) {

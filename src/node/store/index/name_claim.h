@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,17 +15,12 @@ class NameClaim {
   struct Claimant {
     SourceId source = 0;
     std::string name;
-    uint64_t writer = 0;  // its session at this store
+    uint64_t writer = 0;       // its session at this store
+    bool can_stand_by = true;  // its protocol has the words for it
   };
 
   // `listened_long_enough`: an agent that has the name would have told this store by now.
-<<<<<<< HEAD
-  ClaimAnswer decide(const Claim& claim, const Claimant& claimant, bool listened_long_enough);
-  // What to tell the agent that has this run, if another has had the name since.
-  std::optional<ClaimAnswer> answer_if_superseded(uint32_t slot, const std::string& camera, RunId run) const;
-=======
   ClaimAnswer decide(const Claim& claim, const Claimant& claimant, bool listened_long_enough, MachineTime now = {});
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   void note_run(RunId run);
   void set_state(uint64_t writer, AgentState state);    // ignored unless that session has the name
   void note_quiet(uint64_t writer, bool quiet);         // likewise; it has missed heartbeats, but is not yet silent
@@ -64,7 +58,6 @@ class NameClaim {
   std::vector<Session> sessions_;
   uint64_t owners_tenure_ = 0;  // 0 while it only asks
   AgentState state_ = AgentState::unknown;
-  bool owner_is_quiet_ = false;
   bool sole_store_ = false;
   bool owner_has_a_partner_ = false;
   AirWatch air_;

@@ -47,10 +47,9 @@ const Shelf::Piece* Shelf::last_before(Position position) const {
   return find({limit.run, limit.index - 1});
 }
 
-const Shelf::Piece* Shelf::first_reaching(ClusterTime time, RunId first_run) const {
+const Shelf::Piece* Shelf::first_reaching(ClusterTime time) const {
   if (time > newest_) return nullptr;
-  const auto found = std::ranges::find_if(
-      pieces_, [&](const Piece& piece) { return piece.entries.run >= first_run && piece.newest >= time; });
+  const auto found = std::ranges::find_if(pieces_, [&](const Piece& piece) { return piece.newest >= time; });
   return found == pieces_.end() ? nullptr : &*found;
 }
 

@@ -23,7 +23,7 @@ class Shelf {
   const Piece* find(Position position) const;
   const Piece* first_from(Position position) const;
   const Piece* last_before(Position position) const;
-  const Piece* first_reaching(ClusterTime time, RunId first_run = 0) const;
+  const Piece* first_reaching(ClusterTime time) const;
 
  private:
   std::vector<Piece> pieces_;  // by their starts; they overlap where an entry is on the disk twice

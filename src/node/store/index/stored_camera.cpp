@@ -131,26 +131,11 @@ Position StoredCamera::end_of_cold_stretch(Position from, ClusterTime time) cons
   return item && item->position == from ? index.end_of_cold_stretch(from, time) : shelf.find(from)->entries.limit();
 }
 
-StoredCamera::Start StoredCamera::first_reaching(ClusterTime time, RunId first_run) const {
-  const Position in_index = index.first_reaching(time, first_run).value_or(kEndOfLog);
-  const Shelf::Piece* piece = shelf.first_reaching(time, first_run);
+StoredCamera::Start StoredCamera::first_reaching(ClusterTime time) const {
+  const Position in_index = index.first_reaching(time).value_or(kEndOfLog);
+  const Shelf::Piece* piece = shelf.first_reaching(time);
   if (piece == nullptr || in_index <= piece->entries.start()) return {in_index};
   return {piece->entries.start(), piece->oldest < time ? std::optional(piece->segment) : std::nullopt};
-}
-
-RangeSet StoredCamera::saved_from(ClusterTime time, const std::function<void(const Start&)>& on_edge) const {
-  RangeSet entries;
-  std::optional<Start> edge;
-  for (Range range : saved.ranges()) {
-    if (!edge || tenure_of(range.run) > tenure_of(edge->position.run)) {
-      edge = first_reaching(time, range.run);
-      if (on_edge) on_edge(*edge);
-    }
-    if (range.limit() <= edge->position) continue;
-    range.first = std::max(range.start(), edge->position).index;
-    entries.add(range);
-  }
-  return entries;
 }
 
 StoredCamera::Start StoredCamera::last_before(ClusterTime time, bool keyframe, Position from) const {

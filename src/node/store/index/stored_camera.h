@@ -82,9 +82,7 @@ struct StoredCamera {
   std::optional<Item> first_from(Position position) const;
   // The rest are as the index's. One that is on the shelf ends its stretch only where its piece does.
   Position end_of_cold_stretch(Position from, ClusterTime time) const;
-  Start first_reaching(ClusterTime time, RunId first_run = 0) const;
-  // Time rises only within a tenure, since a displaced source's backlog overlaps its successor's frames.
-  RangeSet saved_from(ClusterTime time, const std::function<void(const Start&)>& on_edge = {}) const;
+  Start first_reaching(ClusterTime time) const;
   Start last_before(ClusterTime time, bool keyframe, Position from) const;  // never before `from`
   std::optional<ClusterTime> last_time() const;
   // What its frames call that moment. It is earlier if their machine had yet to hear of a jump.

@@ -17,22 +17,12 @@ constexpr size_t kSettlingRounds = 3;  // until then the agent sees to the secon
 // Copying what is past the horizon would only push newer frames out.
 RangeSet entries_within(ClusterTime horizon, StoredCamera& camera, Chapters& chapters) {
   if (horizon == ClusterTime{}) return camera.saved;
-<<<<<<< HEAD
   const auto [first, shelved_in] = camera.first_reaching(horizon + 1ns);
   // Later rounds need the chapter that the horizon is in.
   if (shelved_in) chapters.load({*shelved_in}, [] {});
   const Held* last_expired = camera.index.find({first.run, first.index - 1});
   if (last_expired != nullptr && last_expired->saved()) chapters.note_use(last_expired->offset / kSegmentBytes);
   return saved_since(camera, camera.saved, horizon + 1ns);
-=======
-  return camera.saved_from(horizon + 1ns, [&](const StoredCamera::Start& edge) {
-    const auto [first, shelved_in] = edge;
-    // Later rounds need the chapter that the horizon is in.
-    if (shelved_in) chapters.load({*shelved_in}, [] {});
-    const Held* last_expired = camera.index.find({first.run, first.index - 1});
-    if (last_expired != nullptr && last_expired->saved()) chapters.note_use(last_expired->offset / kSegmentBytes);
-  });
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }
 
 }  // namespace

@@ -11,19 +11,6 @@ namespace {
 constexpr Duration kReviewInterval = 500ms;
 constexpr size_t kReviewsForRate = 20;
 
-<<<<<<< HEAD
-=======
-// A run that was under way at `from` is needed from its keyframe.
-Position start_of_interest(const StoredCamera& log, ClusterTime from) {
-  const Position first = log.first_reaching(from).position;
-  const Position keyframe = log.last_before(from, true, {}).position;
-  return keyframe.run == first.run ? std::min(first, keyframe) : first;
-}
-
-// A mark must never stop new frames from being saved.
-bool has_lapsed(const Hold& hold, const Ring& ring) { return hold.state == HoldState::marked && !ring.can_grow(); }
-
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }  // namespace
 
 RangeSet Retention::lacked_in(Honoured& honoured, const StoredCamera& log) {
@@ -39,23 +26,10 @@ RangeSet Retention::lacked_in(Honoured& honoured, const StoredCamera& log) {
   return lacked;
 }
 
-<<<<<<< HEAD
 RangeSet Retention::kept_in(Honoured& honoured, const StoredCamera& log, RangeSet lacked) {
   const std::string camera(camera_of_log(log.name));
   if (!log.saved.empty() && honoured.cameras.includes(camera))
     lacked.add(owed_on_resuming(honoured.hold.progress_of(camera), log.saved));
-=======
-  RangeSet lacked = log.saved;
-  if (const HeldCamera* progress = hold.progress_of(camera())) lacked.remove(progress->settled());
-  if (lacked.empty()) return lacked;
-  RangeSet at_any_time;
-  if (const auto runs = wanted_at_any_time_.find(hold.id);
-      runs != wanted_at_any_time_.end() && runs->second.contains(camera()))
-    at_any_time = lacked.shared_with(runs->second.at(camera()));
-  if (hold.to != Hold::kOpenEnded) lacked.remove(log.saved_from(hold.to + 1ns));
-  lacked.remove_before(start_of_interest(log, hold.start_of(camera())));
-  lacked.add(at_any_time);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   return lacked;
 }
 
@@ -128,7 +102,6 @@ void Retention::review() {
     const std::optional<ClusterTime> rank = review(honoured);
     // Nobody may ever take it up, so it must not stop a full disk's repairs for good.
     const bool is_forlorn = honoured.hold.state == HoldState::put_down && honoured.standing.time_left < 1s;
-<<<<<<< HEAD
     if (rank && !is_forlorn) {
       lowest = std::min(*rank, lowest.value_or(*rank));
       time_left = std::min(time_left, honoured.standing.time_left);
@@ -140,9 +113,6 @@ void Retention::review() {
     last_end_ = std::max(last_end_, honoured.hold.to);
     honoured.cameras.forget_answers();
     next = awake_.erase(next);
-=======
-    if (rank && !is_forlorn && !has_lapsed(honoured.hold, ring_)) lowest = std::min(*rank, lowest.value_or(*rank));
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   }
   ring_.note_lacked_from(lowest, time_left);
 }
@@ -164,21 +134,11 @@ std::optional<ClusterTime> Retention::review(Honoured& honoured) {
   ClusterTime lowest = ClusterTime::max();
   ClusterTime first_saved_at = ring_.newest();
   for (StoredCamera& log : cameras_) {
-<<<<<<< HEAD
     const RangeSet lacked = lacked_in(honoured, log);
     const RangeSet kept = kept_in(honoured, log, lacked);
     standing.lacked_entries += lacked.size();
     for (const Range& range : kept.ranges()) {
       const std::optional<Whereabouts> first = whereabouts_of(log, range.start());
-=======
-    RangeSet lacked = lacked_in(honoured, log);
-    if (lacked.empty()) continue;
-    if (const HeldCamera* progress = honoured.hold.progress_of(std::string(camera_of_log(log.name)))) {
-      for (const Range& range : progress->in_reserve) lacked.remove(range);
-    }
-    for (const Range& range : lacked.ranges()) {
-      const std::optional<Held> first = log.about_saved(range.start());
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
       if (!first) continue;
       lowest = std::min(lowest, ring_.segment(first->segment).rank);
       oldest = std::min(first->time, oldest.value_or(first->time));
@@ -201,14 +161,9 @@ std::optional<ClusterTime> Retention::review(Honoured& honoured) {
 }
 
 bool Retention::lacks_any_of(const Ring::Segment& segment) {
-<<<<<<< HEAD
   wake_for_what_turned_up();
   for (Honoured* honoured : awake_ | std::views::values) {
     std::map<uint32_t, RangeSet> by_camera;
-=======
-  for (Honoured& honoured : honoured_) {
-    if (has_lapsed(honoured.hold, ring_)) continue;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     for (const auto& [camera_id, entries] : segment.stretches) {
       const auto [kept, is_new] = by_camera.try_emplace(camera_id);
       if (is_new) kept->second = kept_in(*honoured, cameras_[camera_id]);

@@ -18,13 +18,9 @@ Result<> LedgerSession::handle(ListRuns& query) {
 Result<> LedgerSession::handle(const PollRuns& poll) {
   if (!inventory_) return failure("it polls before it has a query");
   entries_.measure();
-<<<<<<< HEAD
-  std::vector<Inventory> parts = inventory_->answer(poll.number);
+  std::vector<Inventory> parts = inventory_->answer(poll.number, released_through_());
   parts.back().membership = membership_();
   for (const Inventory& part : parts) entries_.send(part);
-=======
-  for (const Inventory& part : inventory_->answer(poll.number, released_through_())) entries_.send(part);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   return {};
 }
 

@@ -13,21 +13,14 @@ namespace framealign {
 // A store's side of a link from a ledger reader. It only answers, so a reader that stops asking costs nothing.
 class LedgerSession final : public Session {
  public:
-<<<<<<< HEAD
-  LedgerSession(Host& host, Store& store, NodeCatalog& catalog, Link& link, std::function<Membership()> membership)
+  LedgerSession(Host& host, Store& store, NodeCatalog& catalog, Link& link, std::function<Membership()> membership,
+                const ReleasedThrough& released_through)
       : store_(store),
         link_(link),
         membership_(std::move(membership)),
-        catalog_(catalog, link),
-        entries_(host, store, link) {}
-=======
-  LedgerSession(Host& host, Store& store, NodeCatalog& catalog, Link& link, const ReleasedThrough& released_through)
-      : store_(store),
-        link_(link),
         released_through_(released_through),
         catalog_(catalog, link),
         entries_(host, store, link, released_through) {}
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
   Result<> on_message(Message& message) override;
 
@@ -40,11 +33,8 @@ class LedgerSession final : public Session {
 
   Store& store_;
   Link& link_;
-<<<<<<< HEAD
   std::function<Membership()> membership_;
-=======
   ReleasedThrough released_through_;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   CatalogPort catalog_;
   std::optional<RunInventory> inventory_;
   EntryServer entries_;

@@ -64,12 +64,11 @@ RunInventory::RunInventory(Store& store, const Identity& peer, ListRuns query)
   for (const auto& [camera, from] : query_.starts) starts_[camera] = from;
 }
 
-<<<<<<< HEAD
 void RunInventory::introduce(StoredCamera& camera, Told& told, Inventory& summary) {
   const std::string name(camera_of_log(camera.name));
   told.log.emplace(camera);
-  if (!peer_.may(Action::watch, name)) {
-    if (peer_.may(Action::watch, camera_of(name)) && choice_.includes(name)) summary.forbidden.push_back(name);
+  if (!peer_.may(Action::watch_the_past, name)) {
+    if (peer_.may(Action::watch_the_past, camera_of(name)) && choice_.includes(name)) summary.forbidden.push_back(name);
     return;
   }
   summary.new_cameras.push_back(name);
@@ -77,11 +76,8 @@ void RunInventory::introduce(StoredCamera& camera, Told& told, Inventory& summar
   told.from = starts_.try_emplace(name, query_.from).first->second;
 }
 
-std::vector<Inventory> RunInventory::answer(uint64_t number) {
-=======
 std::vector<Inventory> RunInventory::answer(uint64_t number, ClusterTime released_through) {
   released_through_ = released_through;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   Inventory summary{.number = number, .draining = store_.draining()};
   if (number == query_.number) {
     std::ranges::copy_if(choice_.names(), std::back_inserter(summary.forbidden),
@@ -91,18 +87,7 @@ std::vector<Inventory> RunInventory::answer(uint64_t number, ClusterTime release
   told_.resize(store_.cameras().size());
   for (StoredCamera& camera : store_.cameras()) {
     Told& told = told_[camera.id];
-<<<<<<< HEAD
     if (!told.log && !camera.saved.empty()) introduce(camera, told, summary);
-=======
-    if (!told.log && !camera.saved.empty()) {
-      const std::string name(camera_of_log(camera.name));
-      told.log.emplace(camera);
-      if (!peer_.may(Action::watch_the_past, name)) continue;
-      summary.new_cameras.push_back(name);
-      told.selected = choice_.includes(name);
-      told.from = starts_.try_emplace(name, query_.from).first->second;
-    }
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     if (told.selected && !add_changes(camera, told, runs)) summary.coverage = Coverage::loading;
     if (told.log && camera.saved.empty()) told = {};
   }

@@ -29,11 +29,8 @@ class RunInventory {
     std::map<RunId, RunPlaces> starts;  // that no further entry can move, so that their chapters may be shelved again
   };
 
-<<<<<<< HEAD
   void introduce(StoredCamera& camera, Told& told, Inventory& summary);
-=======
   Position first_too_young(const StoredCamera& camera);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   bool add_changes(StoredCamera& camera, Told& told, std::vector<RunHolding>& runs);  // false while it has to load
   std::optional<RunHolding> describe(StoredCamera& camera, Told& told, std::span<const Range> saved);
   // Each is empty while a chapter is being loaded.

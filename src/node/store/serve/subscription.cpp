@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/core/limits.h"
-#include "base/wire/forgotten_runs.h"
 
 namespace framealign {
 namespace {
@@ -74,26 +73,6 @@ void Subscription::tell_of_earlier_runs() {
       tell_of_run(run.run);
     }
   }
-}
-
-// The reader has had frames of a tenure that no node remembers, though the history reaches back to it.
-void Subscription::tell_if_its_run_is_forgotten() {
-  const auto is_of_that_tenure = [&](const RunStanding& run) {
-    return tenure_of(run.listed.run) == tenure_of(from_.run);
-  };
-  if (from_.run != 0 && context_.store.horizon() < from_time_ &&
-      std::ranges::none_of(context_.sources.catalog().runs_of(camera.name), is_of_that_tenure))
-    sender_.notices().gone.push_back({slot_, {}});
-}
-
-void Subscription::tell_if_a_source_is_forgotten() {
-  const RunId newest = camera.claim.newest_run();
-  if (from_.run == 0 || tenure_of(newest) <= std::max(tenure_of(from_.run), reviewed_tenure_)) return;
-  const Catalog& catalog = context_.sources.catalog();
-  const std::optional<RunStanding> run = catalog.run(camera.name, newest);
-  if (!run) return;
-  reviewed_tenure_ = tenure_of(newest);
-  if (follows_a_forgotten_source(catalog, run->source, run->listed)) sender_.notices().gone.push_back({slot_, {}});
 }
 
 void Subscription::set_source(bool is_source) {
@@ -179,7 +158,6 @@ void Subscription::catch_up(MachineTime now) {
   const ClusterTime until = limit(now);
   if (until == ClusterTime{}) return;
   if (!began_) tell_of_earlier_runs();
-  if (context_.store.caught_up() && !std::exchange(has_reviewed_its_run_, true)) tell_if_its_run_is_forgotten();
   walk_until(until, now);
   began_ = true;
 }
@@ -304,7 +282,6 @@ bool Subscription::is_of_an_earlier_take(Position position) const {
 }
 
 void Subscription::on_entry(Position position, ClusterTime time) {
-  if (position.index == 0) tell_if_a_source_is_forgotten();
   if (position >= next_) {
     if (!at_end_ && position == camera.newest) return;  // it has stopped before an earlier one
     if (last_time_ > sender_.credit().until && time != last_time_) return;
@@ -333,7 +310,6 @@ void Subscription::on_presence() {
                     .spread = camera.demand.spread(),
                     .sole = claim.sole_store(),
                     .unlisted = context_.sources.unlisted_runs(camera.name, claim.newest_run(), claim.is_free())};
-  tell_if_a_source_is_forgotten();
   if (const Hearsay* hearsay = camera.hearsay) {
     if (!hearsay->presence) return;
     presence = *hearsay->presence;

@@ -71,8 +71,6 @@ class Subscription : private StoredCamera::Watcher, private Overload::Stream {
   LogIndex::Stretch stretch_ahead() const;
   void walk_until(ClusterTime until, MachineTime now);
   void tell_of_earlier_runs();
-  void tell_if_its_run_is_forgotten();
-  void tell_if_a_source_is_forgotten();
   void tell_of_arrivals(Range range);
   ClusterTime limit(MachineTime now) const;
   bool is_of_an_earlier_take(Position position) const;  // than the subscription
@@ -93,14 +91,9 @@ class Subscription : private StoredCamera::Watcher, private Overload::Stream {
   Position next_;
   ClusterTime last_time_{};  // of the entry before `next_`
   std::optional<Presence> told_;
-  bool has_reviewed_its_run_ = false;
-  uint64_t reviewed_tenure_ = 0;
   RunId told_run_ = 0;
-<<<<<<< HEAD
   std::vector<RunId> runs_over_;  // their agents had saved all of them before the subscription began
-=======
   uint64_t stream_ = context_.store.overload().add(*this);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   bool shed_ = false;
   Position broken_from_;
   Position broken_until_;

@@ -48,7 +48,7 @@ Result<> WriterSession::on_message(Message& message) {
   if (silent_) set_silent(false);
   if (CatalogPort::handles(message)) return catalog_.on_message(message);
   payload_hash_ = message.payload_hash;
-  return wire::dispatch<Put, Relay, Expect, Heartbeat, Claim, Release, Dropped, Survey>(
+  return wire::dispatch<Put, Relay, Expect, Heartbeat, Claim, Release, Dropped, Survey, Padding>(
       message, [&](const auto& body) { return handle(body, message.payload); });
 }
 
@@ -60,16 +60,6 @@ Result<WriterSession::Slot*> WriterSession::find_slot(uint32_t number) {
 
 void WriterSession::refuse(const Claim& claim, std::string reason) {
   wire::send(link_, ClaimAnswer{claim.slot, claim.run, ClaimVerdict::forbidden, 0, std::move(reason)});
-}
-
-// A link can outlast the silence that cost its agent a name, and then that agent has no cause to claim it again.
-void WriterSession::tell_of_lost_names() {
-  for (Slot& slot : slots_) {
-    const auto answer = slot.camera->claim.answer_if_superseded(slot.number, slot.camera->name, slot.granted_run);
-    if (!answer) continue;
-    wire::send(link_, *answer);
-    slot.granted_run = 0;
-  }
 }
 
 Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
@@ -97,15 +87,7 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
     slots_.insert(std::ranges::lower_bound(slots_, claim.slot, {}, &Slot::number), {claim.slot, PinnedCamera(camera)});
   if (from_agent_) {
     if (!bound) store_.note_sender(camera, claimant_.writer, claim.slot);
-<<<<<<< HEAD
-    ClaimAnswer answer = camera.claim.decide(claim, claimant_, store_.listening_for() > kAgentSilence);
-    wire::send(link_, answer);
-    // It also claims the older runs of its spool, which say nothing of the tenure that it has now.
-    if (answer.verdict == ClaimVerdict::granted) find_slot(claim.slot).value()->granted_run = claim.run;
-    camera.tell_presence();
-=======
     answer(**find_slot(claim.slot), claim);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   }
   return {};
 }
@@ -113,17 +95,20 @@ Result<> WriterSession::handle(const Claim& claim, Bytes& /*payload*/) {
 void WriterSession::answer(Slot& slot, const Claim& claim) {
   const ClaimAnswer answer =
       slot.camera->claim.decide(claim, claimant_, store_.listening_for() > kAgentSilence, host_.now());
-  slot.claimed = answer.verdict == ClaimVerdict::granted ? claim.run : 0;
-  slot.stands_by = answer.verdict == ClaimVerdict::stand_by;
-  slot.told.reset();
   wire::send(link_, answer);
   slot.camera->tell_presence();
+  // It also claims the older runs of its spool, which say nothing of the tenure that it has now.
+  if (claim.run != 0 && tenure_of(claim.run) < tenure_of(slot.granted_run)) return;
+  slot.granted_run = answer.verdict == ClaimVerdict::granted ? claim.run : 0;
+  slot.stands_by = answer.verdict == ClaimVerdict::stand_by;
+  slot.told.reset();
 }
 
-void WriterSession::follow_other_source(Slot& slot, MachineTime now) {
+// A link can outlast the silence that cost its agent a name, and then that agent has no cause to claim it again.
+void WriterSession::tell_who_has_the_name(Slot& slot, MachineTime now) {
   const NameClaim& claim = slot.camera->claim;
-  if (slot.claimed != 0 && claim.has_standby() && claim.has_passed_from(slot.claimed))
-    answer(slot, {slot.number, slot.camera->name, slot.claimed});
+  if (slot.granted_run != 0 && claim.has_passed_from(slot.granted_run))
+    answer(slot, {slot.number, slot.camera->name, slot.granted_run});
   // At first the other source may have yet to find this store.
   if (!slot.stands_by || (!slot.told && store_.listening_for() <= kAgentSilence)) return;
   const AirNews news = claim.air_news(slot.number, now);
@@ -187,7 +172,7 @@ Result<> WriterSession::take(const Put& put, Bytes& payload, const Relay* relay)
     if (from_agent_ && relay != nullptr) relays_.pass_on(*(*slot)->camera, entry, put.live, relay->to);
     store_.put(*(*slot)->camera, std::move(entry), put.live, claimant_.writer, put.slot,
                put.live ? *age : std::max(*age, kMaxLiveAge));
-  } else {
+  } else if (!put.live) {  // a node of protocol 2 sends live ones to its mirrors, and their readers go to the holders
     store_.put_copy(*(*slot)->camera, std::move(entry), claimant_.writer, put.slot, put.age);
   }
   return {};
@@ -266,12 +251,8 @@ void WriterSession::on_tick(MachineTime now) {
   if (const bool quiet = now - last_heard_ > kAgentSilence / 2; std::exchange(quiet_, quiet) != quiet) {
     for (const Slot& slot : slots_) slot.camera->claim.note_quiet(claimant_.writer, quiet);
   }
-<<<<<<< HEAD
-  if (from_agent_) tell_of_lost_names();
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   if (!expected_.empty()) on_commit();
-  for (Slot& slot : slots_) follow_other_source(slot, now);
+  for (Slot& slot : slots_) tell_who_has_the_name(slot, now);
   const bool has_news =
       receipt_.received > confirmed_ || !receipt_.unsaved.empty() || !receipt_.forgotten.empty() ||
       receipt_.saving != wants_more() || receipt_.draining != store_.draining() ||

@@ -33,13 +33,9 @@ class WriterSession : public Session, private Store::Writer {
     uint32_t number = 0;
     PinnedCamera camera;
     MachineTime flowing_until;
-<<<<<<< HEAD
     RunId granted_run = 0;  // in which its agent believes that it has the name
-=======
-    RunId claimed = 0;
     bool stands_by = false;
     std::optional<AirNews> told;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   };
   struct Expected {
     Expect entry;
@@ -59,15 +55,12 @@ class WriterSession : public Session, private Store::Writer {
   Result<> handle(const Dropped& dropped, Bytes& payload);
   Result<> handle(const Survey& survey, Bytes& payload);
   Result<> handle(const Heartbeat& heartbeat, Bytes& payload);
+  static Result<> handle(const Padding& /*padding*/, Bytes& /*payload*/) { return {}; }  // of protocol 2
 
   Result<> take(const Put& put, Bytes& payload, const Relay* relay);
-<<<<<<< HEAD
   void refuse(const Claim& claim, std::string reason);
-  void tell_of_lost_names();
-=======
   void answer(Slot& slot, const Claim& claim);
-  void follow_other_source(Slot& slot, MachineTime now);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  void tell_who_has_the_name(Slot& slot, MachineTime now);
   void confirm_expected();
   Result<Slot*> find_slot(uint32_t number);
   bool can_wait_for_commit(MachineTime now) const;
