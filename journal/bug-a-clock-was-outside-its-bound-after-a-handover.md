@@ -22,14 +22,6 @@ The hard limit for all 81 s made a quiet LAN branch within a hundred handovers, 
 ## Cost
 On those 1,600 seeds, frames on air fell from 99.97% to 99.93%, and exposures in one group from 99.13% to 98.90%. A show branches 1.4 times in place of 1.0, and 870 seeds have some split or gap in place of 767.
 
-<<<<<<< HEAD
-## What is left
-Handovers are not its cause. Seeds 68 and 232 of 600 broke the bound, and by more readings with no handover at all. A simulated cloud host changes its rate by up to 100 ppm at once, where the clocks assume that this takes a minute, and a queue hides the change for some seconds.
-With no handovers, 2 of 100 shows break the bound, and none does with steady rates.
-
-We let the rate change by 50 ppm a second. None of those 100 shows then broke the bound. But with six cuts of the conductor, 9 of 40 shows failed in place of 1, with `unsynced` frames, split exposures and a freeze of 4 s. So it was not kept.
-`CloudClock.DISABLED_StaysInsideItsBound` shows the bug.
-=======
 ## A second cause: slews
 
 Three of 1,000 such shows still had readings outside their bound, one by 0.6 ms for 4 s. The handover only exposed it. A host had slewed a clock by 50 to 90 ppm some 20 s earlier,
@@ -47,4 +39,10 @@ Failures were too rare to compare ways by, so we measured each show's least marg
 
 In the second row, the line from before the handover hears no answers, and cut the truth out of the widened interval. Wider lines also made heirs branch more often.
 Widening the ranges themselves was only worked on paper: it would cut coasting behind a queue from 45 s to about 26.
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+
+## What is left
+Handovers are not its cause. Seeds 68 and 232 of 600 broke the bound, and by more readings with no handover at all. A simulated cloud host changes its rate by up to 100 ppm at once, where the clocks assume that this takes a minute, and a queue hides the change for some seconds.
+With no handovers, 2 of 100 shows break the bound, and none does with steady rates.
+
+We let the rate change by 50 ppm a second. None of those 100 shows then broke the bound. But with six cuts of the conductor, 9 of 40 shows failed in place of 1, with `unsynced` frames, split exposures and a freeze of 4 s. So it was not kept.
+`CloudClock.DISABLED_StaysInsideItsBound` shows the bug.

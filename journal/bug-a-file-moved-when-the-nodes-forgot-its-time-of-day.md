@@ -4,24 +4,15 @@
 A model that tested an upgrade from c8317ca with a recording that had been killed.
 
 ## How it showed
-<<<<<<< HEAD
-The pictures that the new build added were up to 964 ms early, and the rest of their GOP lay one tick apart.
-
-## Cause
-A picture's place in a file came from asking the cluster for its time of day. That answer never changes while some node remembers it. But c8317ca kept none on disk, and wiped nodes have none either, so the answer became a guess.
-The first guesses at the cause, a file whose first write held one picture and an edit list of the old format, were both wrong.
-=======
 The pictures that the new build added were up to 964 ms early, and 773 ms when that was repeated. The rest of their GOP lay one tick apart, and the next file's timecode was 4.9 s early.
 
 ## Cause
 A picture's place in a file came from asking the cluster for its time of day. That answer never changes while some node remembers it. But c8317ca kept none on disk, and wiped nodes have none either, so the answer became a guess.
 The first guesses, a file whose first write held one picture and an edit list of the old format, were both wrong.
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
 ## Fix
 A file keeps the time of day that it gave its last keyframe, and counts on from there for as long as the nodes do not remember that era. After a restart it finds that time from its last picture, so no format changed.
 If a node comes back with another answer, the file ends at the next keyframe, as at any step of the time of day.
-<<<<<<< HEAD
 Ending the file in both cases is simpler, but the next file would have the guess, though this one knows better.
 
 The idea and the tests come from [the work that was set aside](work-that-was-set-aside.md). The writer had changed since, so the fix was written again.
@@ -35,14 +26,3 @@ The stored tick now keeps its old meaning, and the next picture tells where the 
 
 ## Cost and limits
 After a restart the file recalls its time only if its next frame is on the beat and within 5 s of the last. Otherwise a jump between two forgotten eras could pass for time that had gone by.
-=======
-
-Ending the file in both cases was the other option. It is simpler, but the next file would have the guess, though this one knows better.
-
-## Test
-`CameraFileWriter.AFileKeepsItsTimeOfDayWhenTheNodesForgetIt`, and `AFileThatBeganByAGuessEndsWhenANodeBringsTheTimeOfDayBack`.
-
-## A spread of 67 ms after a wipe
-The same model once saw that, and the run was not kept. Ten more runs through a wipe of all nodes showed only the single slips of a free-running camera, which are 33 ms at its rate.
-This cause gives just that symptom, since a manifest overruled the view's guess only if they differed by over 250 ms. The test above has that case, and failed. A manifest now overrules any guess that is over 4 ms off, so new files and clips are right too. That it was the cause of that one run is not proved.
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)

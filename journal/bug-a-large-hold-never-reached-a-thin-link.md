@@ -1,12 +1,9 @@
 # A large hold never reached a node on a thin link
 
-<<<<<<< HEAD
 ## Found by
 
 It was a known issue.
 
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 ## How it showed
 
 A node that was wiped behind a link of 2 Mbps was not ready after a minute, if a hold listed 10,000 cameras. It waited for the catalog.
@@ -18,17 +15,9 @@ A link gave up after 3 s with no whole message, and the next connection began th
 
 ## Fix
 
-<<<<<<< HEAD
-A control link waits for as long as bytes keep coming, up to 2 minutes. Live links still give up, since their frames would be too late anyway.
-=======
 A link that carries no live frames waits for as long as bytes keep coming, up to 2 minutes. Live links still give up, since their frames would be too late anyway.
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 Asking one node at a time was considered, but a slightly larger hold would have failed again.
 
 ## Test
 
-<<<<<<< HEAD
-`HeldShow.AWipedNodeOnAThinLinkGetsAHoldOfTenThousandCameras`.
-=======
 `HeldShow.AWipedNodeOnAThinLinkGetsAHoldOfTenThousandCameras` failed before.
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)

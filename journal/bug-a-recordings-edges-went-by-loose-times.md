@@ -1,37 +1,6 @@
 # A recording's edges went by loose times
 
 ## Found by
-<<<<<<< HEAD
-`sim --explore --recordings`, in five shows.
-
-## How it showed
-1. Acknowledged frames of a paused agent were not recorded, and `finish` said safe.
-2. So were frames that a stalled encoder gave to a restarted agent, though `finish` named those.
-3. `finish` asked for ever for frames from after a recording's end.
-4. `finish` waited for a lead-in that the recorder would not fetch.
-5. A stopped recorder never ended.
-
-## Cause
-In each, some time or place at an edge was only a bound, and was taken for exact.
-1. A guessed time is the earliest possible, and lay before the start.
-2. The new agent's first watermark passed the end before the encoder had returned.
-3. A run's `earliest` allows for a clock that is not yet locked.
-4. The recording began in a hole that only a dead node could fill.
-5. Its end was carried over a hundred jumps, into the future.
-
-## Fix
-1. A manifest lists each run's guesses, with their doubt. A camera whose guesses may reach the start is recorded from that much earlier.
-2. A reader allows 10 s more while a source's watermark has yet to pass its own start.
-3. For a complete hold, `finish` goes by the run's first time.
-4. The hold asks nodes to keep those frames, but nobody waits for them.
-5. An end that has passed is never later than now.
-
-## Test
-The scenarios `recording-begins-among-guessed-times`, `recording-ends-while-a-stalled-encoders-agent-restarts`, `run-with-a-loose-clock-follows-a-recording`, `recording-begins-in-a-hole-of-a-dead-node` and `recording-ends-among-a-hundred-jumps`, each of which failed before.
-
-## Cost
-A camera that is `unsynced` as a recording begins has up to 10 s more in its file. Manifests have an appended field.
-=======
 `sim --explore --recordings`: 4 of about 5,500 shows. Each was traced by printing the recorder's listing and hold at every checkpoint.
 
 ## Cause
@@ -43,6 +12,8 @@ A recording is owed positions, but time picks its first and last. In all four, s
 | `finish` asked for ever for frames of a recording that was complete | An agent restarted 6 s after the end. Its clock was not locked, so its run's `earliest` lay 10 s back. | For a complete hold, `finish` goes by the run's first time, as the recorder would if it ran again. |
 | `finish` waited for a recorder that would fetch nothing | The recording began in a hole that only a dead node could fill. The frames before the hole stay on the nodes until it shows whether they are needed, and counted as lacked. A dead machine would have done the same. | The hold lists those as in reserve. Nodes keep them, and nobody waits for them. The hole itself is still owed. |
 | A stopped recorder never ended | Its end was carried over a hundred jumps, most of them forgotten or overlapping, to 160 s beyond the present. | An end that has passed is never later than now. |
+
+A fifth show lost frames that a stalled encoder gave to a restarted agent, whose first watermark passed the end before the encoder had returned. A reader now allows 10 s more while a source's watermark has yet to pass its own start: `recording-ends-while-a-stalled-encoders-agent-restarts`.
 
 ## What was tried
 - For the guesses, the era's existing `doubt` would have needed no new field. But one doubtful frame in the morning would then make each recording of that camera begin 3 s early, all day.
@@ -56,4 +27,3 @@ Four scenarios, each of which failed before: `recording-begins-among-guessed-tim
 
 ## Cost
 A camera that is `unsynced` as a recording begins has up to 3 s more in its file, or 10 s with no clock at all.
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
