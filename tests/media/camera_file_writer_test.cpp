@@ -8,11 +8,8 @@
 #include "media/out/mp4/fragments.h"
 #include "media/out/record/camera_reels.h"
 #include "media/out/timecode.h"
-<<<<<<< HEAD
-#include "shoot.h"
-=======
 #include "media/project/project.h"
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+#include "shoot.h"
 #include "time/beat/instants.h"
 
 namespace framealign::media {
@@ -24,93 +21,6 @@ using made::Buffer;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
-
-<<<<<<< HEAD
-=======
-constexpr ClusterTime kStart(1000s);
-constexpr WallTime kNoon(500'004h);  // in UTC
-constexpr Duration kSoundPeriod = 20ms;
-
-class InZone {
- public:
-  explicit InZone(const char* zone) {
-    setenv("TZ", zone, 1);
-    tzset();
-  }
-  InZone(const InZone&) = delete;
-  InZone& operator=(const InZone&) = delete;
-  ~InZone() {
-    unsetenv("TZ");
-    tzset();
-  }
-};
-
-// A camera with a keyframe every two seconds, and sound. Times count from kStart.
-struct Shoot {
-  explicit Shoot(std::optional<CameraFileWriter::Bounds> its_bounds = {}, FrameRate its_rate = {25, 1})
-      : bounds(its_bounds), rate(its_rate) {}
-
-  void add_picture(Duration at) {
-    static const Bytes bytes = Bytes::adopt(made::video(Codec::h264, 1, "bframes=0").at(0).bytes);
-    const auto gop = static_cast<uint64_t>(2s / rate.period());
-    EntryHeader header = header_at(at, pictures++, static_cast<uint32_t>(Codec::h264), rate);
-    header.key = header.index % gop == 0;
-    writer->add({&camera, header, bytes}, 0, header.index > 0);
-  }
-  void add_sound(Duration at) {
-    const EntryHeader header = header_at(at, sounds++, opus_format(channels), {50, 1});
-    writer->add({&sound, header, Bytes::copy_of(bytes_of("\xf8\xff\xfe"))}, 1, header.index > 0);
-  }
-  EntryHeader header_at(Duration at, uint64_t index, uint32_t format, FrameRate its_rate) const {
-    const ClusterTime time = kStart + at;
-    return {run, index, index, time, time, time, time, 0, era, 0, 0, 0, its_rate, format, kind, true};
-  }
-
-  // In the order of capture, with a cut every half second.
-  void play(Duration from, Duration until, Duration sound_from = Duration::max()) {
-    Duration picture = from;
-    for (Duration now = from; now < until; now += kSoundPeriod) {
-      for (; picture <= now; picture += rate.period()) add_picture(picture);
-      if (now >= sound_from) add_sound(now);
-      if (now % 500ms == 0ns) cut(now);
-    }
-  }
-  void restart_encoder() {
-    ++run;
-    pictures = sounds = 0;
-  }
-  void cut(Duration now, bool last = false) {
-    for (CameraFileWriter::Passage& passage : writer->cut(kStart + now, last)) {
-      files.resize(passage.part);
-      files.back().layout = passage.layout;
-      std::ranges::move(passage.samples, std::back_inserter(files.back().samples));
-    }
-  }
-  std::vector<size_t> counts(size_t track) const {
-    std::vector<size_t> all;
-    all.reserve(files.size());
-    for (const auto& file : files) all.push_back(std::ranges::count(file.samples, track, &Sample::track));
-    return all;
-  }
-
-  InZone zone{"UTC"};
-  std::optional<CameraFileWriter::Bounds> bounds;
-  FrameRate rate;
-  Camera camera{"cam"};
-  Camera sound{"cam.audio"};
-  View view{.day = {{kStart, kNoon}}};
-  EraMap eras;
-  GapIndex gaps;
-  std::optional<CameraFileWriter> writer{std::in_place, CameraFileWriter::State{.camera = "cam"}, bounds,
-                                         Calendar(view, &eras), gaps};
-  std::vector<CameraFileWriter::Passage> files;
-  RunId run = 1;
-  uint32_t era = 1;
-  EntryKind kind = EntryKind::aligned;
-  uint64_t pictures = 0;
-  uint64_t sounds = 0;
-  int channels = 1;
-};
 
 Footage footage_of(Shoot& shoot, std::string camera) {
   const CameraFileWriter::Passage& file = shoot.files.at(0);
@@ -159,7 +69,6 @@ TEST(CameraFileWriter, AProjectHasAnExposureOfASlowCameraWithThatOfAFastOne) {
   }
 }
 
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 TEST(CameraFileWriter, AnEncoderThatReturnsWithOtherSoundStartsAFileWithAllOfIt) {
   Shoot shoot;
   shoot.play(0s, 4s, 0s);
@@ -323,29 +232,11 @@ TEST(CameraFileWriter, AStepOfTheTimeOfDayMovesNothingWithinAFile) {
     shoot.cut(6s, true);
     ASSERT_THAT(shoot.counts(0), ElementsAre(100, 50));
     EXPECT_THAT(shoot.counts(1), ElementsAre(200, 100));
-<<<<<<< HEAD
-    const auto& [part, layout, samples, sets_vary, contents] = shoot.files[0];
-    for (int64_t due = 0; const Sample& sample : samples) {
-      if (sample.track != 0) continue;
-      ASSERT_EQ(sample.pts, layout.ticks_per_frame() * due++);
-    }
-=======
     expect_one_picture_each_period(shoot.files[0]);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     EXPECT_EQ(time_of_frame(shoot.files[1].layout.first_frame, shoot.rate), kNoon + 4s + step);
   }
 }
 
-<<<<<<< HEAD
-void expect_one_picture_each_period(const CameraFileWriter::Passage& file) {
-  for (int64_t due = 0; const Sample& sample : file.samples) {
-    if (sample.track != 0) continue;
-    ASSERT_EQ(sample.pts, file.layout.ticks_per_frame() * due++);
-  }
-}
-
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 TEST(CameraFileWriter, AFileKeepsItsTimeOfDayWhenTheNodesForgetIt) {
   for (const Duration error : {-5000ms, -67ms, 67ms, 5000ms}) {
     for (const bool restarts : {false, true}) {
@@ -366,7 +257,6 @@ TEST(CameraFileWriter, AFileKeepsItsTimeOfDayWhenTheNodesForgetIt) {
   }
 }
 
-<<<<<<< HEAD
 TEST(CameraFileWriter, ItRecallsThatTimeWhereverInABundleItStopped) {
   static const Bytes bytes = Bytes::adopt(made::video(Codec::h264, 1, "bframes=0").at(0).bytes);
   for (uint64_t stops_at = 40; stops_at < 43; ++stops_at) {
@@ -397,8 +287,6 @@ TEST(CameraFileWriter, ItRecallsThatTimeWhereverInABundleItStopped) {
   }
 }
 
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 TEST(CameraFileWriter, AFileThatBeganByAGuessEndsWhenANodeBringsTheTimeOfDayBack) {
   Shoot shoot;
   shoot.play(0s, 3s);

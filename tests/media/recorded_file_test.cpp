@@ -6,11 +6,8 @@
 
 #include "io/harness.h"
 #include "made_streams.h"
-<<<<<<< HEAD
-#include "support/checkout.h"
-=======
 #include "media/out/mp4/plain_file.h"
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+#include "support/checkout.h"
 
 namespace framealign::media {
 namespace {

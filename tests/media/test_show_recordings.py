@@ -7,11 +7,7 @@ import unittest
 from pathlib import Path
 
 from cluster import PATIENCE, Cluster, processes_under, wait_until
-<<<<<<< HEAD
-from studio import FPS, Camera, Machine, Studio, numbers_in, preloading
-=======
-from studio import FPS, Camera, Machine, Studio, fragments_in, numbers_in
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+from studio import FPS, Camera, Machine, Studio, fragments_in, numbers_in, preloading
 
 
 class ShowRecordingsTest(unittest.TestCase):

@@ -101,14 +101,10 @@ class TakesTest(unittest.TestCase):
         recorder = self.record("cam")
         wait_until(lambda: len(fragments_in(file)) > len(written), "it has gone on")
         last = self.stop(recorder)
-<<<<<<< HEAD
         length = written.index(b"mehd") + 8
-        grown = file.read_bytes()
+        grown = fragments_in(file)
         self.assertTrue(grown.startswith(written[:length]) and grown.startswith(written[length + 8:], length + 8))
         self.assertGreater(grown[length:length + 8], written[length:length + 8])
-=======
-        self.assertTrue(fragments_in(file).startswith(written))
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
         self.assert_has_each_once(file, numbers_in(file)[0], last)
 
     def test_moving_one_file_away_stops_no_camera(self) -> None:
