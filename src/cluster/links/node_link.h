@@ -38,6 +38,7 @@ class NodeLink : private Link::Handler {
 
   bool up() const { return up_; }
   bool is_relay() const { return expected_name_ == Welcome::kRelay; }
+  bool has(Feature feature) const { return up_ && welcome_.has(feature); }
   // Differs for each connection. Nothing that was said on an earlier one still holds.
   uint32_t connection() const { return connection_; }
   uint64_t instance() const { return welcome_.instance; }  // this and `disk`: of the node's latest Welcome
