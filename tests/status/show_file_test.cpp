@@ -1,12 +1,8 @@
 #include <gmock/gmock.h>
 
-<<<<<<< HEAD
-#include "apps/status/preshow.h"
-#include "apps/status/render.h"
-#include "apps/status/show_book.h"
-=======
 #include "apps/status/diagnose/preshow.h"
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+#include "apps/status/diagnose/show_book.h"
+#include "apps/status/render/render.h"
 #include "status/made_up_show.h"
 #include "status/says.h"
 

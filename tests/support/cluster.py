@@ -66,15 +66,11 @@ def processes_under(ancestor: int) -> dict[int, str]:
 class Cluster:
     """Three seats unless told otherwise, with keys. Whatever is started through it is ended with it."""
 
-<<<<<<< HEAD
     running: ClassVar[list["Cluster"]] = []
 
-    def __init__(self, program: Path = BUILD / "framealign", ring_gb: float = 0.3, seats: int = 3) -> None:
-=======
     def __init__(self, program: Path = BUILD / "framealign", ring_gb: float = 0.3, seats: int = 3,
                  more_settings: str = "") -> None:
         self.more_settings = more_settings  # from within [agent]
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
         self.program = program
         self.ring_gb = ring_gb
         self.cleanup = ExitStack()

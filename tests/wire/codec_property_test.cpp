@@ -69,7 +69,6 @@ bool is_of_an_earlier_release(const std::vector<std::byte>& encoded, size_t size
     of_an_earlier_release = size + 1 == encoded.size() || (size + kOptionalInOpenCamera >= encoded.size() &&
                                                            size + 1 + sizeof(Position) < encoded.size());
   if constexpr (std::is_same_v<T, EncodedFrame>)
-<<<<<<< HEAD
     of_an_earlier_release = size + sizeof(Basis) + sizeof(Duration) == encoded.size();
   if constexpr (std::is_same_v<T, Holdings>) of_an_earlier_release = size + sizeof(bool) == encoded.size();
   if constexpr (std::is_same_v<T, NodeReport>) {
@@ -78,10 +77,6 @@ bool is_of_an_earlier_release(const std::vector<std::byte>& encoded, size_t size
         wire::nested_size(report.rolls) + wire::nested_size(report.refused) + wire::nested_size(report.catalog_problem);
     of_an_earlier_release = size + appended == encoded.size();
   }
-=======
-    of_an_earlier_release = size + sizeof(MachineTime) == encoded.size() ||
-                            size + sizeof(Basis) + sizeof(Duration) + sizeof(MachineTime) == encoded.size();
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   if constexpr (std::is_same_v<T, TimeReply>) of_an_earlier_release = size + sizeof TimeReply::load == encoded.size();
   if constexpr (std::is_same_v<T, Cursor>) {
     of_an_earlier_release = size + wire::encoded_size(wire::decode<Cursor>(encoded)->unused) == encoded.size();

@@ -23,11 +23,11 @@ struct AgentArguments {
 constexpr Duration kLastSpoolWait = 3s;
 constexpr Duration kLongestHandOver = 10s;
 
-void follow_show(Agent& agent, const std::vector<show::Task>& tasks, std::vector<std::string> standby_for) {
+void follow_show(Agent& agent, const show::Plan& share, std::vector<std::string> standby_for) {
   std::vector<std::string> cameras;
-  for (const show::Task& task : tasks) {
+  for (const show::Task& task : share.tasks) {
     cameras.push_back(task.name);
-    if (task.is_standby) standby_for.push_back(task.name);
+    if (share.is_standby(task)) standby_for.push_back(task.name);
   }
   agent.expect_cameras(std::move(cameras));
   agent.stand_by_for(standby_for);
@@ -73,7 +73,7 @@ Ending run_until_signalled(RealHost& host, Agent& agent, show::ShowRunner& show,
     }
   });
   host.run_until([&] {
-    if (const auto tasks = show.take_new_tasks()) follow_show(agent, *tasks, settings.standby_for);
+    if (const auto share = show.take_new_share()) follow_show(agent, *share, settings.standby_for);
     return stops > 0 || restarts;
   });
 

@@ -3,12 +3,9 @@
 
 #include "apps/cli/cluster_options.h"
 #include "apps/status/monitor.h"
-<<<<<<< HEAD
-#include "apps/status/printable.h"
-=======
 #include "apps/status/survey/control_link.h"
 #include "apps/status/survey/order.h"
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+#include "apps/status/survey/printable.h"
 
 namespace framealign::cli {
 namespace {

@@ -23,12 +23,6 @@ struct Member {
 
 // In the file's order.
 Result<std::vector<Member>> read_members(const std::filesystem::path& file);
-<<<<<<< HEAD
-// The rack of each node that the file names.
-Result<std::map<std::string, std::string>> read_racks(const std::filesystem::path& file);
-// A show is ended by turning every camera off. That does not retire them, as turning off some does.
-bool has_ended(const std::vector<Member>& members);
-=======
 
 struct NodeBlock {
   std::string rack;  // either may be empty
@@ -36,6 +30,7 @@ struct NodeBlock {
 };
 // Of each node that the file names.
 Result<std::map<std::string, NodeBlock>> read_nodes(const std::filesystem::path& file);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+// A show is ended by turning every camera off. That does not retire them, as turning off some does.
+bool has_ended(const std::vector<Member>& members);
 
 }  // namespace framealign::show

@@ -32,12 +32,9 @@ class Job {
 
   void want(std::optional<Program> program, Duration not_for = {});
   void tend();
-<<<<<<< HEAD
-  bool has_ended_well() const { return has_ended_well_; }
-=======
   Child::Kept keep();                   // if it runs just as it is wanted
   void adopt(const Child::Kept& kept);  // as what is now wanted
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  bool has_ended_well() const { return has_ended_well_; }
   bool is_idle() const { return !wanted_ && !child_; }
   bool has_begun() const { return child_ && child_->has_answered(); }  // by its own word; see apps/cli/reload.h
 

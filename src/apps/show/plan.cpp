@@ -29,12 +29,16 @@ uint32_t checksum_of_paths(std::string_view text) {
 
 }  // namespace
 
+bool Plan::is_standby(const Task& task) const {
+  return task.runner == Runner::agent && std::ranges::count(standbys, Standby{task.name, task.machine}) > 0;
+}
+
 ShowRoll Plan::roll() const {
   std::map<std::pair<std::string, Runner>, uint32_t> digests;
   for (const Task& task : tasks) {
     // Viewers see the digest, so it must not let them test guesses at a password.
     std::string text = task.name + '\n' + task.command + '\n' + without_secrets(task.encoder);
-    if (task.is_standby) text += "\nstandby";
+    if (is_standby(task)) text += "\nstandby";
     std::string whole = task.encoder;
     for (const std::string& word : task.words) {
       text += '\n' + without_secrets(word);

@@ -22,16 +22,26 @@ struct Task {
   bool reads_pipe = false;               // a named one, which its agent makes
   std::string encoder;                   // a shell command; it writes to that pipe, if there is one
   std::string place;                     // where its stream comes from or goes to, with no secret in it
-  bool is_standby = false;
-  FRAMEALIGN_FIELDS(name, machine, runner, command, words, fixed_words, reads_pipe, encoder, place, is_standby)
+  FRAMEALIGN_FIELDS(name, machine, runner, command, words, fixed_words, reads_pipe, encoder, place)
 };
 
+// The second source of a camera.
+struct Standby {
+  std::string camera;
+  std::string machine;
+  FRAMEALIGN_FIELDS(camera, machine)
+  bool operator==(const Standby&) const = default;
+};
+
+// It is kept on disk, packed, so no struct within it can grow.
 struct Plan {
   WallTime modified{};
   std::vector<Task> tasks;
   std::vector<std::string> finishing_machines;  // of cameras that are off, whose spools may still hold some of the show
-  FRAMEALIGN_FIELDS(modified, tasks, wire::kMayEnd, finishing_machines)
+  std::vector<Standby> standbys;
+  FRAMEALIGN_FIELDS(modified, tasks, wire::kMayEnd, finishing_machines, wire::kMayEnd, standbys)
 
+  bool is_standby(const Task& task) const;
   ShowRoll roll() const;
 };
 

@@ -51,9 +51,7 @@ class TaskPlanner {
         member_(member),
         cameras_(cameras),
         options_(member.values),
-        task_{member.name(), member.fillings.machine.value_or(""), member.runner} {
-    task_.is_standby = member.is_standby;
-  }
+        task_{member.name(), member.fillings.machine.value_or(""), member.runner} {}
 
   Result<Task> plan() {
     return read_command()
@@ -252,6 +250,7 @@ Result<Plan> make_plan(const std::filesystem::path& file) {
     if (spelt != task->machine)
       return planner.complaint("machine", fmt::format("{} is spelt {} above, and case matters", task->machine, spelt));
     plan.tasks.push_back(*task);
+    if (member.is_standby) plan.standbys.push_back({task->name, task->machine});
     if (!planner.claim()) continue;
     const auto& [key, place] = *planner.claim();
     const auto [holder, is_free] = holders.try_emplace({task->machine, key + place}, task->name);

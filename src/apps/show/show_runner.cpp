@@ -69,17 +69,11 @@ void ShowRunner::finish(RealHost& callers_host, const std::function<bool()>& hur
 }
 
 void ShowRunner::run() {
-<<<<<<< HEAD
   supervisor_.emplace(
       *host_,
       Supervisor::Options{cli::media_program(), options_.file.parent_path(), options_.agent_socket, options_.words,
                           options_.last_good.string() + ".takes", std::bind_front(&ShowHolds::last_run_of, &holds_)});
-=======
-  supervisor_.emplace(*host_,
-                      Supervisor::Options{cli::media_program(), options_.file.parent_path(), options_.agent_socket,
-                                          options_.words, options_.last_good.string() + ".takes"});
   supervisor_->adopt(options_.kept);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   while (phase_ == Phase::running) {
     if (std::exchange(must_load_, false)) load();
     tend();
@@ -105,17 +99,17 @@ void ShowRunner::run() {
   finished_ = true;
 }
 
-void ShowRunner::follow(const std::vector<Task>& tasks) {
+void ShowRunner::follow(const Plan& share) {
   {
-    const std::scoped_lock lock(tasks_mutex_);
-    new_tasks_ = tasks;
+    const std::scoped_lock lock(share_mutex_);
+    new_share_ = share;
   }
-  supervisor_->follow(tasks);
+  supervisor_->follow(share.tasks);
 }
 
-std::optional<std::vector<Task>> ShowRunner::take_new_tasks() {
-  const std::scoped_lock lock(tasks_mutex_);
-  return std::exchange(new_tasks_, std::nullopt);
+std::optional<Plan> ShowRunner::take_new_share() {
+  const std::scoped_lock lock(share_mutex_);
+  return std::exchange(new_share_, std::nullopt);
 }
 
 void ShowRunner::tend() {
@@ -249,7 +243,7 @@ void ShowRunner::adopt(const Plan& plan) {
   if (options_.runner == Runner::gateway)
     holds_.follow_moves(std::exchange(all_tasks_, plan.tasks), plan.tasks, options_.machine);
   holds_.follow(tasks);
-  follow(tasks);
+  follow({.tasks = tasks, .standbys = plan.standbys});
   has_plan_ = true;
 }
 

@@ -33,8 +33,8 @@ class ShowRunner {
   ShowRunner& operator=(const ShowRunner&) = delete;
   ~ShowRunner();  // kills what is left
 
-  // If it has read the file since the last call.
-  std::optional<std::vector<Task>> take_new_tasks();
+  // This machine's part, if it has read the file since the last call.
+  std::optional<Plan> take_new_share();
 
   // Asks every task to stop, and runs the caller's loop until they have, or `hurry` says so.
   void finish(RealHost& callers_host, const std::function<bool()>& hurry);
@@ -53,7 +53,7 @@ class ShowRunner {
   Result<Plan> ask_for_plan();
   void name_uncovered_cameras(const Plan& plan, Task& task) const;
   void adopt(const Plan& plan);
-  void follow(const std::vector<Task>& tasks);
+  void follow(const Plan& share);
   void tend();
   void send_report();
 
@@ -69,8 +69,8 @@ class ShowRunner {
   MachineTime next_report_{};
   bool must_load_ = true;
   bool has_plan_ = false;
-  std::mutex tasks_mutex_;
-  std::optional<std::vector<Task>> new_tasks_;
+  std::mutex share_mutex_;
+  std::optional<Plan> new_share_;
   std::atomic<Phase> phase_ = Phase::running;
   std::atomic<bool> finished_ = false;
   std::thread thread_;

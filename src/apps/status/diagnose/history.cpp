@@ -28,17 +28,6 @@ bool follows_from_a_failure(const Problem& problem) {
   return cause == "slow_disk" || cause == "node_cut_off" || cause == "single_copies" || cause == "election";
 }
 
-// It comes from the report of a process that is being heard, and owes nothing to what the nodes lack.
-bool is_first_hand(const Problem& problem, const Overview& overview) {
-  if (problem.cause != "no_frames") return problem.cause == "buffering" || problem.cause == "slow_machine";
-  return std::ranges::all_of(overview.cameras, [&](const CameraStatus& camera) {
-    if (!problem.off_air.contains(camera.name)) return true;
-    return std::ranges::any_of(overview.machines, [&](const MachineStatus& machine) {
-      return machine.name == camera.machine && machine.online;
-    });
-  });
-}
-
 bool is_a_silence(const std::string& cause) { return cause == "vanished" || cause == "no_frames"; }
 
 void keep_worst(Hit& hit, const Hit& other) {
@@ -111,12 +100,7 @@ std::vector<std::vector<Problem>> History::worth_recording(const Overview& overv
   for (const auto* problems : {&overview.blips, &overview.problems}) {
     for (const Problem& problem : *problems) {
       // Without a majority, it may be this observer that is cut off, and the rest only seems to have gone.
-<<<<<<< HEAD:src/apps/status/history.cpp
       const bool is_sure = overview.majority_answers() || problem.is_first_hand || problem.cause == "no_majority";
-=======
-      const bool is_sure =
-          overview.majority_answers() || problem.cause == "no_majority" || is_first_hand(problem, overview);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/apps/status/diagnose/history.cpp
       if (!is_sure || problem.is_routine || (after_a_failure && follows_from_a_failure(problem))) continue;
       if (problem.cause == "missed") continue;  // it has no cause, and its freezes may yet find one
       std::vector<Problem>& parts = worthy.emplace_back(problem.parts);

@@ -1,11 +1,7 @@
 #include "apps/status/diagnose/show_book.h"
 
-<<<<<<< HEAD:src/apps/status/show_book.cpp
-#include "apps/status/diagnosis.h"
-#include "base/wire/show_rolls.h"
-=======
 #include "apps/status/diagnose/diagnosis.h"
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/apps/status/diagnose/show_book.cpp
+#include "base/wire/show_rolls.h"
 
 namespace framealign {
 namespace {
@@ -51,16 +47,6 @@ bool has_its_cause_named(const Problem& restart, const Overview& overview) {
          });
 }
 
-<<<<<<< HEAD:src/apps/status/show_book.cpp
-// A spare of its name has another disk, and begins its recordings at the present.
-void miss_recordings_of(const ShowReport& gateway, Overview& overview) {
-  for (const OutputStatus& output : overview.outputs) {
-    const auto is_its_task = [&](const TaskReport& task) { return !task.retired && task.name == output.report.name; };
-    if (output.report.complete && std::ranges::any_of(gateway.tasks, is_its_task))
-      overview.silent_recorders.insert(output.report.name);
-  }
-}
-
 ShowRoll roll_in(const std::vector<NodeAnswer>& answers) {
   std::vector<ShowRoll> rolls;
   for (const NodeAnswer& answer : answers) {
@@ -71,8 +57,6 @@ ShowRoll roll_in(const std::vector<NodeAnswer>& answers) {
   return roll_of_all(std::move(rolls));
 }
 
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/apps/status/diagnose/show_book.cpp
 }  // namespace
 
 void ShowBook::hear(const ShowReport& report, MachineTime at, bool from_logbook) {

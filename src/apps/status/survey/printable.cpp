@@ -53,12 +53,9 @@ void make_printable(NodeReport& report) {
   for (Dismissal& dismissal : report.dismissals) make_printable(dismissal.name);
   make_printable(report.store.ring_loss);
   make_printable(report.page);
-<<<<<<< HEAD:src/apps/status/printable.cpp
   make_printable(report.catalog_problem);
-=======
   make_printable(report.build.release);
   make_printable(report.networks.shared_interface);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/apps/status/survey/printable.cpp
   for (HoldStanding& hold : report.holds) make_printable(hold.name);
   for (AgentReport& agent : report.agents) clean(agent);
   for (ShowPart& part : report.roll.parts) make_printable(part.machine);
