@@ -55,16 +55,10 @@ class Venue {
         const Source& camera = cameras_[index];
         const bool is_distant = camera.machine == kDistantMachine || camera.machine == kOtherDistantMachine;
         const Duration bound = allowance_ + (is_distant ? 1750us : 250us);
-<<<<<<< HEAD
-        const CameraPhase phase{camera.rate, last_exposure(camera), bound, camera.declared};
-        fitter_.hear({{{index, camera.machine, phase}}}, now_);
-        reports_.emplace_back(camera.machine, phase.rate, phase.exposure, phase.bound, phase.genlock);
-=======
         const CameraPhase phase{camera.rate, last_exposure(camera), bound, camera.declared, 0, camera.is_labelled};
         fitter_.hear({{{index, camera.machine, phase}}}, now_);
         reports_.emplace_back(camera.machine, phase.rate, phase.exposure, phase.bound, phase.genlock,
                               phase.is_labelled);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
         if (!camera.genlocked) continue;
         const ClusterTime exposed = now_ + meeting_.value_or(from_seconds(camera.phase));
         instants.insert(choose_instant(view_, camera.rate, exposed - bound, exposed + bound, {}).value().instant);
@@ -84,11 +78,7 @@ class Venue {
 
   std::vector<Source> cameras_;
   std::optional<Duration> meeting_;
-<<<<<<< HEAD
-  std::vector<std::tuple<uint64_t, FrameRate, ClusterTime, Duration, Genlock>> reports_;
-=======
   std::vector<std::tuple<uint64_t, FrameRate, ClusterTime, Duration, Genlock, bool>> reports_;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   Duration allowance_ = 300us;
   ClusterTime now_ = kStart;
   Fitter fitter_;

@@ -90,7 +90,6 @@ TEST(ShortQuietSpell, LeavesNoFalseRateBehind) {
   }
 }
 
-<<<<<<< HEAD
 TEST(LongSilence, IsTimedThroughoutAsTightlyAsItsTwoEndsAllow) {
   const auto trip_at = [](Duration time) {
     const ClusterTime answered(1h + time + 100us);
@@ -105,7 +104,9 @@ TEST(LongSilence, IsTimedThroughoutAsTightlyAsItsTwoEndsAllow) {
     const timing::Estimate estimate = estimator.at(MachineTime(time));
     ASSERT_TRUE(estimate.certified) << to_seconds(time);
     ASSERT_LT(to_ms(estimate.bound), 1) << to_seconds(time);
-=======
+  }
+}
+
 // The cluster's time begins to gain while the uplink has a queue, so the one limit that it overtakes is never renewed.
 TEST(Slew, BehindAOneWayQueueStaysWithinTheBound) {
   constexpr Duration kBegins = 60s;
@@ -124,7 +125,6 @@ TEST(Slew, BehindAOneWayQueueStaysWithinTheBound) {
     ASSERT_LE(to_ms(truth(time) - estimate.time), to_ms(std::min(estimate.bound, estimate.most_after)))
         << to_seconds(time);
     estimator.add(trip_at(time));
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   }
 }
 

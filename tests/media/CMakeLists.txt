@@ -1,10 +1,6 @@
-<<<<<<< HEAD
-framealign_tests(media fa_media_in fa_media_out fa_media_router fa_world)
-=======
 framealign_tests(media fa_media_in fa_media_out fa_media_project fa_media_router fa_world)
 set_source_files_properties(recorded_file_test.cpp PROPERTIES
   COMPILE_DEFINITIONS EARLIER_RECORDING="${CMAKE_CURRENT_SOURCE_DIR}/recording-of-272142c")
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
 # Never instrumented, because stock programs load them too.
 foreach(preload full_disk shifted_clocks sync_log)

@@ -26,16 +26,11 @@ SoundDrift::Ports ports_of(const Endpoint& from) {
 }  // namespace
 
 Result<std::unique_ptr<Ingest>> Ingest::open(IngestOptions options, Publisher& publisher) {
-<<<<<<< HEAD
-  options.input.expect_reports = !options.timing.declared_delay;
-  options.input.expect_stills = options.input.times_by_arrival = options.timing.declared_delay.has_value();
-=======
   options.timing.genlocked = options.genlock == Genlock::genlocked;
   options.input.trust_any_host = options.timing.time_from.has_value();
   options.input.expect_reports =
       !options.timing.declared_delay && options.timing.time_from.value_or(TimeSource::rtcp) == TimeSource::rtcp;
-  options.input.expect_stills = options.timing.declared_delay.has_value();
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  options.input.expect_stills = options.input.times_by_arrival = options.timing.declared_delay.has_value();
   auto ingest = std::make_unique<Ingest>(std::move(options), publisher);
   return open_input(ingest->options_.input, *ingest, publisher.host()).map([&](std::unique_ptr<Input>&& input) {
     ingest->input_ = std::move(input);

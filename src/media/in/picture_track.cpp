@@ -17,7 +17,7 @@ constexpr int kUsualDepth = 2;
 constexpr Duration kLongGop = 2100ms;
 constexpr Duration kParameterSetsWithin = 12s;  // x264's default GOP is 10 s at 25 fps
 constexpr Duration kKeyframeWithin = 15s;
-<<<<<<< HEAD
+constexpr Duration kAskEvery = 200ms;
 constexpr Duration kPathsDifferBy = 1s;  // at most
 
 // Stamps that read the time of day run on through a restart too.
@@ -27,9 +27,6 @@ bool is_same_encoder(const Packet& earlier, const Packet& later) {
   return later.format == earlier.format && later.stated_rate == earlier.stated_rate &&
          std::chrono::abs(slip) < kPathsDifferBy && !StampReader::reads_time_of_day(later.timing.stamp);
 }
-=======
-constexpr Duration kAskEvery = 200ms;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
 }  // namespace
 
@@ -99,12 +96,11 @@ Result<> PictureTrack::tend(MachineTime now) {
 Result<> PictureTrack::finish_framing() {
   if (framer_) framer_->finish(framed_);
   framer_.reset();
-<<<<<<< HEAD
   return take_framed();
 }
 
 Result<> PictureTrack::end_of_stream() {
-  return finish_framing().and_then([this] { return end_timeline(); });
+  return finish_framing().and_then([this] { return end_timeline(); }).map([this] { forget_trusted_clock(); });
 }
 
 Result<> PictureTrack::end_of_connection() {
@@ -112,14 +108,11 @@ Result<> PictureTrack::end_of_connection() {
   may_continue_ = false;
   if (retimer_ && !before_reconnection_) before_reconnection_ = last_;
   return sent;
-=======
-  return take_framed().and_then([this] { return end_timeline(); }).map([this] { forget_trusted_clock(); });
 }
 
 // The path or the encoder's delay may differ from now on. But neither an outage nor a restart mends a clock.
 void PictureTrack::forget_trusted_clock() {
   if (last_clock_watch_ && !last_clock_watch_->is_in_doubt()) last_clock_watch_.reset();
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }
 
 Result<> PictureTrack::note_silence() {
@@ -178,17 +171,15 @@ Result<> PictureTrack::add_frame(Packet picture) {
   if (starts_timeline(picture, jumped, continues)) {
     if (auto ended = end_timeline(); !ended) return ended;
   }
-<<<<<<< HEAD
-  if (picture.key) before_reconnection_.reset();
+  if (picture.arrival.time - last_.arrival.time > kPausedAfter) forget_trusted_clock();
+  if (picture.key) {
+    before_reconnection_.reset();
+    remark_on_unused_times(picture);
+  }
   last_ = {.format = picture.format,
            .timing = picture.timing,
            .arrival = picture.arrival,
            .stated_rate = picture.stated_rate};
-=======
-  if (picture.arrival.time - last_.arrival.time > kPausedAfter) forget_trusted_clock();
-  if (picture.key) remark_on_unused_times(picture);
-  last_ = {.timing = picture.timing, .arrival = picture.arrival, .stated_rate = picture.stated_rate};
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   if (picture.key || jumped) last_key_ = picture.timing.pts;
   if (broken_ && !picture.key && !continues)
     return flush().and_then([&] { return outlet_.send_undecodable(std::move(picture)); });
@@ -214,11 +205,8 @@ void PictureTrack::start_run(const Packet& first, bool continues) {
   if (!retimer_) {
     retimer_.emplace(stamps_, options_.timing, last_rate_);
     stamps_.start_timeline();
-<<<<<<< HEAD
     has_new_rate_ = false;
-=======
     retimer_->clock_watch() = std::exchange(last_clock_watch_, std::nullopt);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   }
   is_silent_ = false;
   follows_a_still_ = continues;

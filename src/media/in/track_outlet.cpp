@@ -15,20 +15,13 @@ TrackOutlet::TrackOutlet(Publisher& publisher, const IngestOptions& options, siz
       trim_(options.trim),
       camera_{.name = track_name(options.camera, track)},
       is_picture_(track == 0),
-<<<<<<< HEAD
-      basis_(options.timing.declared_delay || (track > 0 && options.timing.locked_sound) ? Basis::declared
-                                                                                         : Basis::measured),
-      genlock_(options.genlock),
-      source_(options.input.from.url()) {}
-=======
       basis_(options.timing.declared_delay || options.timing.time_from || (track > 0 && options.timing.locked_sound)
                  ? Basis::declared
                  : Basis::measured),
+      genlock_(options.genlock),
       source_(options.input.from.url()) {
-  camera_.genlock = is_picture_ ? options.genlock : Genlock::free_running;
   camera_.is_labelled = is_picture_ && options.timing.labels_pick_exposures();
 }
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
 Result<> TrackOutlet::start_run(uint32_t format, FrameRate rate, int reorder_depth, bool continues) {
   end_run();

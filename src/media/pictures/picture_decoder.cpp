@@ -29,10 +29,9 @@ int width_with(Pixels pixels, const AVFrame& picture) {
   return 2 * std::max(static_cast<int>(std::lround(picture.width * stretch / 2)), 1);
 }
 
-bool may_have_fields(media::Codec codec, const media::PictureHead& keyframe) {
-  return codec == media::Codec::h264 && std::ranges::any_of(keyframe.parameter_sets, [codec](ByteView set) {
-           return media::is_sequence_set(id_of_parameter_set(codec, set)) &&
-                  media::read_h264_numbering(set).may_have_fields;
+bool may_have_fields(Codec codec, const PictureHead& keyframe) {
+  return codec == Codec::h264 && std::ranges::any_of(keyframe.parameter_sets, [codec](ByteView set) {
+           return is_sequence_set(id_of_parameter_set(codec, set)) && read_h264_numbering(set).may_have_fields;
          });
 }
 
@@ -102,9 +101,8 @@ void PictureDecoder::take_reordered_pictures() {
   }
 }
 
-<<<<<<< HEAD:src/switcher/receiver/picture_decoder.cpp
-void PictureDecoder::note_keyframe(const Entry& frame, media::Codec codec) {
-  const media::PictureHead head = media::read_picture_head(codec, frame.payload.view());
+void PictureDecoder::note_keyframe(const Entry& frame, Codec codec) {
+  const PictureHead head = read_picture_head(codec, frame.payload.view());
   fields_.reset();
   if (may_have_fields(codec, head)) fields_.emplace(codec);
   if (head.instant_refresh) frames_to_refresh_ = 0;
@@ -115,13 +113,9 @@ void PictureDecoder::note_keyframe(const Entry& frame, media::Codec codec) {
   frames_to_refresh_ = head.instant_refresh ? 0 : head.recovers_after.value_or(0);
   // libavcodec makes up a reference only for a frame_num above zero, and skips a picture that has none. So this one is
   // decoded twice, or its part of the refresh could be lost.
-  if (frames_to_refresh_ == 0 || codec != media::Codec::h264) return;
-  avcodec_send_packet(context_.get(), media::packet_of(frame.payload.view()).get());
+  if (frames_to_refresh_ == 0 || codec != Codec::h264) return;
+  avcodec_send_packet(context_.get(), packet_of(frame.payload.view()).get());
   take_reordered_pictures();
-=======
-void PictureDecoder::forget_references() {
-  if (context_) avcodec_flush_buffers(context_.get());
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/pictures/picture_decoder.cpp
 }
 
 Result<Picture> PictureDecoder::decode(const Entry& frame) {
@@ -130,13 +124,12 @@ Result<Picture> PictureDecoder::decode(const Entry& frame) {
   if (const Result<> opened = open(*codec); !opened) return tl::unexpected(opened.error());
   if (frame.payload.empty()) return nullptr;  // which would tell libavcodec that the stream is over
 
-<<<<<<< HEAD:src/switcher/receiver/picture_decoder.cpp
   if (frame.header.key) note_keyframe(frame, *codec);
   next_ = {frame.header.run, frame.header.index + 1};
-  const int outcome = avcodec_send_packet(context_.get(), media::packet_of(frame.payload.view()).get());
+  const int outcome = avcodec_send_packet(context_.get(), packet_of(frame.payload.view()).get());
   take_reordered_pictures();
   Owned<AVFrame> picture = std::move(current_);
-  if (const Result<> decoded = media::check(outcome, "decode it"); !decoded) return tl::unexpected(decoded.error());
+  if (const Result<> decoded = check(outcome, "decode it"); !decoded) return tl::unexpected(decoded.error());
   if (frames_to_refresh_ > 0) {
     --frames_to_refresh_;
     whole_from_ = std::max(whole_from_, frame.header.instant);
@@ -149,13 +142,6 @@ Result<Picture> PictureDecoder::decode(const Entry& frame) {
   picture->top_field_first = top_first == true ? 1 : 0;
   return as_given(std::move(picture));
 }
-=======
-  const int outcome = avcodec_send_packet(context_.get(), packet_of(frame.payload.view()).get());
-  take_reordered_pictures();
-  Owned<AVFrame> picture = std::move(current_);
-  if (const Result<> decoded = check(outcome, "decode it"); !decoded) return tl::unexpected(decoded.error());
-  if (!picture) return nullptr;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8):src/media/pictures/picture_decoder.cpp
 
 Result<Picture> PictureDecoder::as_given(Owned<AVFrame> picture) const {
   const auto spare_width = static_cast<size_t>(std::max(picture->width - context_->width, 0));

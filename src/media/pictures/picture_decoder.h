@@ -20,7 +20,7 @@ class PictureDecoder {
   PictureDecoder& operator=(const PictureDecoder&) = delete;
 
   Result<Picture> decode(const Entry& frame);  // null if the frame has none, or needs one from before a gap
-  void forget_references();                    // before a keyframe that does not follow the last frame
+  void forget_references() { next_.reset(); }  // so that the next keyframe is taken to follow a gap
 
  private:
   static int allocate(AVCodecContext* context, AVFrame* picture, int flags);

@@ -7,20 +7,14 @@
 
 #include "media/out/ts/serve.h"
 #include "media/router/channel.h"
-<<<<<<< HEAD
-#include "media/router/name_budget.h"
-#include "media/router/route_desk.h"
-#include "media/router/route_file.h"
-#include "media/router/splicer.h"
-#include "playout/ledger/ledger_reader.h"
-=======
 #include "media/router/cut_log.h"
+#include "media/router/name_budget.h"
 #include "media/router/replay_mixer.h"
 #include "media/router/route_desk.h"
 #include "media/router/route_file.h"
 #include "media/router/splicer.h"
+#include "playout/ledger/ledger_reader.h"
 #include "time/clock/time_of_day.h"
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
 namespace framealign::media {
 namespace {
@@ -469,14 +463,8 @@ Result<> run_router(const Selection& selection, const RouterOptions& options) {
   Selection no_cameras = selection;
   no_cameras.cameras.clear();
   no_cameras.output.importance.clear();
-<<<<<<< HEAD
-  const auto feed = live_stream_options(no_cameras, options.at, options.delay).and_then([&](const OutputOptions& live) {
-    return Feed::open(no_cameras, live);
-  });
-=======
   const Result<OutputOptions> output = live_stream_options(no_cameras, options.at, options.delay);
-  const auto feed = output.and_then(std::bind_front(Feed::open, no_cameras));
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  const auto feed = output.and_then([&](const OutputOptions& live) { return Feed::open(no_cameras, live); });
   if (!feed) return tl::unexpected(feed.error());
 
   Router router(selection, options, key->secret, output->delay, **feed, (*feed)->host());

@@ -167,19 +167,12 @@ void Retimer::bundle_settled(bool whole) {
         stamp = stamps_.read(picture, true);
       }
       unjudged_.push_back({.pts = pts,
-<<<<<<< HEAD
-                           .stamp = options_.declared_delay ? Captured{MachineTime(pts.time_since_epoch())}
-                                                            : stamps_.read(picture, true),
-                           .arrival = whole ? std::optional(bundle.frames[turn].arrival.at_machine()) : std::nullopt});
-      const Captured& stamp = unjudged_.back().stamp;
-      cadence_.add(pts, stamp.doubt.empty() ? std::optional(stamp.time) : std::nullopt);
-=======
                            .stamp = stamp,
                            .arrival = whole ? std::optional(bundle.frames[turn].arrival.at_machine()) : std::nullopt,
                            .came = (whole ? bundle.frames[turn] : picture).arrival,
                            .sei = picture.sei});
-      cadence_.add(pts);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+      // A time from the encoder's own clock steps with the stamps, so it cannot show that clock being set.
+      cadence_.add(pts, stamp.doubt.empty() && !options_.time_from ? std::optional(stamp.time) : std::nullopt);
     }
   }
 }
@@ -215,11 +208,7 @@ bool Retimer::find_rate(bool must) {
   const FrameRate rate = begins_quietly(reading, stated) ? stated.value_or(measured) : measured;
   ClockEvidence evidence;
   for (const Turn& turn : unjudged_) evidence.add(turn.pts, measured.period());
-<<<<<<< HEAD
-  const bool needs_evidence = !options_.declared_delay && !options_.exact_stamps && clock_ == SenderClock::wall;
-=======
-  const bool needs_evidence = !options_.declared_delay && may_count_frames();
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  const bool needs_evidence = !options_.declared_delay && !options_.exact_stamps && may_count_frames();
   // An encoder that is starting can look steady at some other rate for a moment.
   const bool as_stated = rate == options_.rate || rate == stated_rate_ || rate == last_measured_;
   const bool may_be_starting = (software_stamps_ || options_.exact_stamps) && !as_stated;

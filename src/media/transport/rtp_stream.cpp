@@ -219,13 +219,8 @@ Timing RtpStream::timing_of(uint32_t ticks, MachineTime arrival) {
     source.zero_read = timing.stamp.reading - timing.pts.time_since_epoch();
     source.reports_read = reports_;
   }
-<<<<<<< HEAD
-  if (!options_.fault.empty()) timing.stamp = {.fault = options_.fault};
-  tie_to_leader(timing);
-=======
   if (!options_.fault.empty()) timing.stamp.fault = options_.fault;
-  timing.pts += offset_from_leader();
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  tie_to_leader(timing);
   return timing;
 }
 

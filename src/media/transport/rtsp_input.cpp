@@ -124,12 +124,8 @@ class RtspInput final : public Input {
                                                .expect_reports = reads_reports_,
                                                .leader = streams_.empty() ? nullptr : &streams_.front(),
                                                .with_pictures = with_pictures && !medium.is_picture,
-<<<<<<< HEAD
-                                               .fault = kNoCaptureTimes,
+                                               .fault = reads_reports_ ? "" : kNoCaptureTimes,
                                                .counter = streams_.empty() ? last_counter_ : std::nullopt},
-=======
-                                               .fault = reads_reports_ ? "" : kNoCaptureTimes},
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
                             sink_, transport_stream_);
     }
   }

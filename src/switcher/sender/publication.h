@@ -5,7 +5,7 @@
 #include <string>
 #include <thread>
 
-#include "apps/client/courier.h"
+#include "client/courier.h"
 #include "media/framing/sound_framer.h"
 #include "media/in/picture_track.h"
 #include "switcher/lockstep/time.h"

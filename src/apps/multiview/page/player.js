@@ -53,7 +53,7 @@ export class Player {
       tile.decoder?.close();
       tile.decoder = null;
     }
-    this.sound.tune(null, null);
+    this.sound.tune(null);
     this.link.plan = {feeds: [], until: 0};
     this.offset = -Infinity;
   }
@@ -88,14 +88,9 @@ export class Player {
     const earliest = this.live ? this.oldest : Math.min(this.oldest, this.position); // the history may have overtaken it
     this.live = false;
     this.sought = '';
-<<<<<<< HEAD
     this.clock = Math.round(Math.min(this.timeline.pastSkip(Math.max(time, earliest)), this.timeline.pastSkip(this.edge)));
-    this.cueing = this.cueing ?? performance.now();
-=======
-    this.clock = Math.round(Math.min(Math.max(time, earliest), this.edge));
     this.placedAt = performance.now();
     this.cueing = this.cueing ?? this.placedAt;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   }
 
   get position() {
@@ -159,7 +154,7 @@ export class Player {
   /** @param {{camera: string | null, full: boolean}[]} wishes one for each tile @param {Tile} lead @param {number} now */
   tick(wishes, lead, now) {
     this.advanceClock(now);
-    if (!this.live && this.timeline.skipAt(this.clock)) this.cue(this.clock);
+    if (!this.live && this.timeline.skipAt(this.clock)) this.moveTo(this.clock);
     this.tiles.forEach((tile, place) => this.tune(tile, wishes[place].camera, wishes[place].full));
     const until = this.live ? 0 : this.clock + (this.paused || this.speed < 0 ? PAUSED_AHEAD : PLAYING_AHEAD);
     this.link.want({feeds: this.feeds.map(({request}) => request), until: Math.ceil(until / CREDIT_STEP) * CREDIT_STEP});
@@ -205,37 +200,24 @@ export class Player {
     }
   }
 
-<<<<<<< HEAD
-=======
-  // A camera goes on into that time until it hears of the new era, so its pictures there come first.
-  passSkippedTime() {
-    const skip = this.timeline.skipAt(this.clock);
-    if (this.live || this.cueing !== null || !skip) return;
-    const hasMore = this.tiles.some(({feed}) => feed?.request.full &&
-      (feed.exposureAt(this.clock) || (feed.frameAfter(this.clock)?.time ?? Infinity) < skip.to));
-    if (!hasMore) this.moveTo(this.clock + skip.length);
-  }
-
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   /** @param {Tile} tile @param {string | null} camera @param {boolean} wantsFull */
   tune(tile, camera, wantsFull) {
     // A paused wall shows every tile on the exposure. What cannot be played is not worth sending.
     const full = (wantsFull || this.paused) && !tile.unplayable;
-    if (!this.fits(tile.feed, camera, full)) tile.tune(camera, full, this.live ? null : Math.floor(this.position));
+    if (!this.fits(tile.feed, camera, full)) tile.tune(this.newFeed(camera, full));
   }
 
   /** @param {Tile['feed'] | null} feed @param {string | null} camera @param {boolean} full */
   fits(feed, camera, full) {
     const time = Math.floor(this.position);
-<<<<<<< HEAD
-    const fits = feed && feed.request.camera === camera && feed.request.full === full &&
-      (feed.request.from === null) === this.live &&
+    return feed && feed.request.camera === camera && feed.request.full === full && (feed.request.from === null) === this.live &&
       (this.live || (feed.timeline === this.timeline && time >= feed.start &&
         this.timeline.between(Math.max(feed.through, feed.from ?? 0), time) <= PLAYING_AHEAD));
-    if (!fits) tile.tune(camera === null ? null : new Feed(camera, full, this.live ? null : time, this.timeline));
-=======
-    return feed && feed.request.camera === camera && feed.request.full === full && (feed.request.from === null) === this.live &&
-      (this.live || (time >= feed.start && time <= Math.max(feed.through, feed.request.from ?? 0) + PLAYING_AHEAD));
+  }
+
+  /** @param {string | null} camera @param {boolean} full */
+  newFeed(camera, full) {
+    return camera === null ? null : new Feed(camera, full, this.live ? null : Math.floor(this.position), this.timeline);
   }
 
   // Call it after each tick.
@@ -243,11 +225,10 @@ export class Player {
   listenTo(camera) {
     const {sound} = this;
     const track = sound.context && camera !== null && this.speed === 1 ? `${camera}.audio` : null;
-    if (!this.fits(sound.feed, track, true)) sound.tune(track, this.live ? null : Math.floor(this.position));
+    if (!this.fits(sound.feed, track, true)) sound.tune(this.newFeed(track, true));
     if (this.paused || this.cueing !== null) sound.stop();
     else sound.play(this.clock);
     sound.feed?.forgetBefore(this.position);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   }
 
   // The latest moment up to the clock for which every locked tile has its picture.

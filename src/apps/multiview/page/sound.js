@@ -1,5 +1,6 @@
 // One camera's sound, in step with the wall while that plays forward at full speed.
-import {Feed} from './feed.js';
+
+/** @typedef {import('./feed.js').Feed} Feed */
 
 const DECODE_AHEAD = 150e3;
 const MOST_DRIFT_S = 0.04; // between the sound card and the wall, before it is worth a click
@@ -39,11 +40,11 @@ export class Sound {
     this.queuedUntil = 0;
   }
 
-  /** @param {string | null} track @param {number | null} from null: live */
-  tune(track, from) {
+  /** @param {Feed | null} feed */
+  tune(feed) {
     this.stop();
     this.problem = '';
-    this.feed = track === null ? null : new Feed(track, true, from);
+    this.feed = feed;
   }
 
   stop() {
