@@ -1,7 +1,5 @@
 #include "testbed/check/camera_audit.h"
 
-#include <set>
-
 #include "base/core/limits.h"
 #include "cluster/links/placement.h"
 #include "playout/output/timing.h"
@@ -27,22 +25,6 @@ bool blames_clock(GapReason reason) { return reason == GapReason::unsynced || re
 bool died_in_its_spool(const Fact& fact, const MachineFaults& machine) {
   const std::optional<Span> for_good = machine.deaths.first_overlap({kNever, kNever});
   return for_good && for_good->from + kHandOverSlack < fact.saved_at;
-}
-
-// The assumption of replays: the frame is from before the output began, and its machine has been silent since every
-// node restarted, and for 4 s more.
-bool replay_may_pass(const Fact& fact, const OutputInfo& output, const MachineFaults& machine, const RunInfo& run) {
-  constexpr Duration kReplayWaits = 4s;
-  const std::optional<Span> silence = machine.outages.last_overlap({fact.captured, fact.saved_at});
-  if (output.rewind == 0s || run.start + output.start < fact.captured || !silence) return false;
-  std::set<uint32_t> restarted;
-  for (const EventInfo& info : run.events) {
-    const bool dies = info.event.kind == EventKind::kill || info.event.kind == EventKind::power_loss;
-    if (info.event.target.kind == TargetKind::node && dies && fact.captured < info.from &&
-        silence->from <= info.until && later_by(info.until, kReplayWaits) <= fact.saved_at)
-      restarted.insert(info.event.target.first);
-  }
-  return restarted.size() >= run.nodes;
 }
 
 }  // namespace
@@ -558,10 +540,7 @@ bool CameraAudit::recorder_excused(const Fact& fact, const Debt& debt, const Fra
   if (ledger_.bundle_may_be_broken(debt.place)) return true;
   if (gap == nullptr) return false;
   if (gap->reason == GapReason::superseded && may_be_superseded(fact)) return true;
-  if (gap->reason == GapReason::late &&
-      (ledger_.air().is_spare(fact) ||
-       replay_may_pass(fact, output_.info, faults_.machine(ledger_.info().machine), findings_.run)))
-    return true;
+  if (gap->reason == GapReason::late && ledger_.air().is_spare(fact)) return true;
   if (gap->reason == GapReason::expired) {
     const Span waiting{fact.captured, debt.passed};
     const bool fell_behind = output_.info.rewind > 0s || output_.faults.trouble.overlaps(waiting) ||

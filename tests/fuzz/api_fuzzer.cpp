@@ -28,7 +28,7 @@ void play(const std::string& text) {
   Catalog catalog;
   for (const RecordKind kind : {Mark::kKind, Playlist::kKind})
     std::ignore = catalog.merge(CatalogRecord{{kind, 1}, 1, text});
-  std::ignore = hold_for(marks_in(catalog));
+  std::ignore = holds_for(marks_in(catalog));
   std::ignore = playlists_in(catalog);
 }
 

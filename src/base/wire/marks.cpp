@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <set>
 
 #include "base/wire/catalog.h"
@@ -10,7 +11,6 @@ namespace framealign {
 namespace {
 
 constexpr size_t kMostDeletions = 2048;
-constexpr HoldId kHoldOfMarks = 2;  // the ids of recordings are odd
 
 template <class T>
 std::map<MarkId, T> sound_records_in(const Catalog& catalog) {
@@ -71,18 +71,24 @@ std::vector<RecordKey> surplus_deletions_in(const Catalog& catalog) {
   return surplus;
 }
 
-std::optional<Hold> hold_for(const std::map<MarkId, Mark>& marks) {
-  if (marks.empty()) return std::nullopt;
-  Hold hold{.id = kHoldOfMarks, .name = "marks", .from = ClusterTime::max(), .to = {}, .state = HoldState::marked};
-  std::set<std::string> cameras;
-  for (const auto& [id, mark] : marks) {
-    hold.from = std::min(hold.from, mark.in.time);
-    hold.to = std::max(hold.to, mark.out.time);
-    cameras.insert(mark.cameras.begin(), mark.cameras.end());
+std::map<HoldId, Hold> holds_for(const std::map<MarkId, Mark>& marks) {
+  std::map<HoldId, Hold> holds;
+  std::map<HoldId, std::set<std::string>> cameras;
+  for (const Mark& mark : marks | std::views::values) {
+    const HoldId id = (hash_of(bytes_of(mark.author)) | 1) << 32;
+    const Hold first{.id = id, .name = "marks", .state = HoldState::marked, .start = mark.in, .end = mark.out};
+    Hold& hold = holds.try_emplace(id, first).first->second;
+    if (mark.in.time < hold.start.time) hold.start = mark.in;
+    if (mark.out.time > hold.end.time) hold.end = mark.out;
+    cameras[id].insert(mark.cameras.begin(), mark.cameras.end());
   }
-  for (const std::string& camera : cameras)
-    hold.cameras.insert(hold.cameras.end(), {camera, pattern_of_sounds(camera)});
-  return hold;
+  for (auto& [id, hold] : holds) {
+    hold.from = hold.start.time;
+    hold.to = hold.end.time;
+    for (const std::string& camera : cameras[id])
+      hold.cameras.insert(hold.cameras.end(), {camera, pattern_of_sounds(camera)});
+  }
+  return holds;
 }
 
 }  // namespace framealign

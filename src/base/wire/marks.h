@@ -65,7 +65,9 @@ std::map<MarkId, Playlist> playlists_in(const Catalog& catalog);
 // The oldest records of deletions, beyond as many as are worth keeping.
 std::vector<RecordKey> surplus_deletions_in(const Catalog& catalog);
 
-// A ring is reused oldest first, so one hold from the first mark to the last costs no more room than one for each.
-std::optional<Hold> hold_for(const std::map<MarkId, Mark>& marks);
+// One for each key, from its first mark to its last, so a mark can make no ring grow but those of its own key's
+// cameras. A ring is reused oldest first, so a hold for each mark would save little room.
+std::map<HoldId, Hold> holds_for(const std::map<MarkId, Mark>& marks);
+constexpr bool is_kept_for_marks(HoldId id) { return static_cast<uint32_t>(id) == 0; }  // recordings' ids are odd
 
 }  // namespace framealign

@@ -73,12 +73,15 @@ void NodeCatalog::take_over() {
   flush_soon();
 }
 
-NodeCatalog::Usage& NodeCatalog::usage_of(RecordKey key) { return is_of_a_hold(key) ? of_holds_ : of_sources_; }
+NodeCatalog::Room NodeCatalog::room_of(RecordKey key) {
+  if (key.kind == RecordKind::manifest || key.kind == RecordKind::source_closure) return kOfSources;
+  return is_of_a_hold(key) ? kOfHolds : kOfOthers;
+}
 
 // Only an admin sends closures, and they are what makes room.
 bool NodeCatalog::has_room_for(RecordKey key) const {
   return catalog_.version_of(key) > 0 || key.kind == RecordKind::source_closure ||
-         key.kind == RecordKind::hold_closure || !(is_of_a_hold(key) ? of_holds_ : of_sources_).is_over(2);
+         key.kind == RecordKind::hold_closure || !usage_[room_of(key)].is_over(2);
 }
 
 void NodeCatalog::note_refused(RecordKey key, const std::string& name) {
@@ -112,8 +115,8 @@ Result<bool> NodeCatalog::take(const CatalogRecord& record, From from) {
   }
   Result<bool> is_news = catalog_.merge(record);
   if (is_news != true) return is_news;
-  usage_of(record.key).records += is_new ? 1 : 0;
-  usage_of(record.key).bytes += record.body.size() - former_bytes;
+  usage_[room_of(record.key)].records += is_new ? 1 : 0;
+  usage_[room_of(record.key)].bytes += record.body.size() - former_bytes;
   refused_.erase(record.key);
   if (is_of_a_hold(record.key)) hold_terms_.note(catalog_, record.key.author);
   for (Watcher* watcher : watchers_) watcher->on_record(record.key, from);
@@ -131,8 +134,8 @@ Result<bool> NodeCatalog::take(const Watermark& watermark, From from) {
 
 void NodeCatalog::forget(RecordKey key) {
   if (const auto known = catalog_.records().find(key); known != catalog_.records().end()) {
-    --usage_of(key).records;
-    usage_of(key).bytes -= known->second.body.size();
+    --usage_[room_of(key)].records;
+    usage_[room_of(key)].bytes -= known->second.body.size();
   }
   catalog_.forget(key);
   if (is_of_a_hold(key)) hold_terms_.note(catalog_, key.author);
@@ -158,7 +161,7 @@ void NodeCatalog::flush_soon() {
 void NodeCatalog::maintain() {
   if (host_.now() >= next_review_) {
     next_review_ = host_.now() + kReviewInterval;
-    if (of_sources_.is_over(1)) forget_oldest_sources();
+    if (usage_[kOfSources].is_over(1)) forget_oldest_sources();
     uint64_t last_words = 0;
     for (const auto& [id, source] : catalog_.sources()) {
       if (has_fallen_silent(id)) last_words += source.watermark.number;
@@ -177,7 +180,7 @@ void NodeCatalog::forget_oldest_sources() {
   std::ranges::sort(closed);
   const auto is_known = [this](SourceId id) { return catalog_.sources().contains(id); };
   for (const auto& [began, id] : closed) {
-    if (!of_sources_.is_over(1)) return;
+    if (!usage_[kOfSources].is_over(1)) return;
     if (std::ranges::any_of(catalog_.sources().at(id).manifest.predecessors, is_known)) continue;
     if (std::ranges::any_of(watchers_, [id](Watcher* watcher) { return watcher->needs(id); })) continue;
     for (const uint64_t closer : catalog_.closers_of(id)) forget({RecordKind::source_closure, closer});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -14,7 +15,7 @@ namespace framealign {
 class NodeCatalog {
  public:
   // Sources that are closed are forgotten beyond these, oldest first. At twice as much, new authors are refused.
-  // Holds have as much room again, so that neither kind can crowd out the other.
+  // Holds have as much room again, and so has the rest, so that no kind can crowd out another.
   static constexpr size_t kUsualRecords = 16384;
   static constexpr size_t kUsualBytes = size_t{16} << 20;
 
@@ -38,7 +39,7 @@ class NodeCatalog {
   Result<bool> take(const CatalogRecord& record, From from = From::author);
   Result<bool> take(const Watermark& watermark, From from);
   bool has_room_for(RecordKey key) const;
-  bool has_room_for_reminders() const { return !of_holds_.is_over(1); }  // the rest is for recorders
+  bool has_room_for_reminders() const { return !usage_[kOfHolds].is_over(1); }  // the rest is for recorders
   // One such word could leave no version for the next.
   bool is_a_leap(RecordVersion word) const {
     return word.version > catalog_.version_of(word.key) + (uint64_t{1} << 32);
@@ -60,6 +61,7 @@ class NodeCatalog {
   void maintain();  // a few times a second
 
  private:
+  enum Room : uint8_t { kOfSources, kOfHolds, kOfOthers, kRooms };
   struct Usage {
     size_t records = 0;
     size_t bytes = 0;  // of their bodies
@@ -68,8 +70,8 @@ class NodeCatalog {
     }
   };
 
+  static Room room_of(RecordKey key);
   void load(const CatalogNews& contents);
-  Usage& usage_of(RecordKey key);
   void forget_oldest_sources();
   bool has_fallen_silent(SourceId source) const;
   void save();
@@ -79,8 +81,7 @@ class NodeCatalog {
   uint64_t cluster_;
   Catalog catalog_;
   HoldTerms hold_terms_;
-  Usage of_sources_;
-  Usage of_holds_;
+  std::array<Usage, kRooms> usage_;
   std::map<RecordKey, std::string> refused_;
   std::map<std::pair<std::string, RunId>, ClusterTime> unended_;
   std::string problem_;

@@ -23,7 +23,8 @@ ControlSession::ControlSession(Node& node, Conductor& conductor, std::optional<R
       hold_(holds, link),
       name_(hello.name),
       instance_(hello.instance),
-      peer_host_(Address::parse(link.peer_address()).value_or(Address{}).host) {}
+      peer_host_(Address::parse(link.peer_address()).value_or(Address{}).host),
+      knows_marks_(hello.has(Feature::archives)) {}
 
 Result<> ControlSession::on_message(Message& message) {
   hold_.note_heard();
@@ -117,6 +118,8 @@ Result<> ControlSession::handle(const StatusRequest& request) {
   return require(Action::view_status, "see the status").and_then([&]() -> Result<> {
     NodeReport report = node_.report();
     if (request.with_logbook) board_.add_logbook_to(report);
+    if (!knows_marks_)
+      std::erase_if(report.holds, [](const HoldStanding& each) { return each.state == HoldState::marked; });
     if (wire::encoded_size(report) > kMaxBodyBytes) return failure("the status is too large to send");
     wire::send(link_, report);
     return {};

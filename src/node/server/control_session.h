@@ -53,6 +53,7 @@ class ControlSession : public Session {
   std::string name_;
   uint64_t instance_;
   std::string peer_host_;
+  bool knows_marks_;
   bool following_ = false;
 };
 

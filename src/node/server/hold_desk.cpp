@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/wire/marks.h"
 #include "time/clock/held_runs.h"
 
 namespace framealign {
@@ -40,11 +41,14 @@ HoldDesk::HoldDesk(NodeCatalog& catalog, Retention& retention, const View& view,
   catalog.add_watcher(*this);
   for (const RecordKey key : catalog.catalog().records() | std::views::keys)
     HoldDesk::on_record(key, NodeCatalog::From::node);
+  marked_.flush();
   misdated_.flush();  // before the ring can reuse anything
 }
 
 void HoldDesk::on_record(RecordKey key, NodeCatalog::From /*from*/) {
+  if (is_by_an_operator(key.kind)) return marked_.note_change();
   if (key.kind != RecordKind::hold && key.kind != RecordKind::hold_closure) return misdated_.note_source(key.author);
+  if (is_kept_for_marks(key.author)) return;
   Result<Hold> hold = hold_in(catalog_.catalog(), key.author);
   if (!hold || hold->version == 0) return;  // the last sound word stays in force
   has_newly_ended_ |= !hold->is_open();
@@ -60,6 +64,7 @@ void HoldDesk::on_record(RecordKey key, NodeCatalog::From /*from*/) {
 
 void HoldDesk::flush() {
   release_reminders();
+  marked_.flush();
   misdated_.flush();
   if (!std::exchange(has_newly_ended_, false)) return;
   release_settled();
@@ -215,6 +220,7 @@ Result<> HoldDesk::take(Hold hold, const Identity& sender) {
   hold.key_cameras = author.cameras;
   hold.reminds_of = 0;
   if (auto valid = hold.check(); !valid) return valid;
+  if (is_kept_for_marks(hold.id)) return failure("hold {} has an id that is kept for marks", hold.name);
   if (hold.state == HoldState::given_up) return failure("only an operator may give a hold up");
   if (!may_take_over(hold.id, author)) return failure("the hold of that recording belongs to a key with other cameras");
   if (catalog_.is_a_leap({{RecordKind::hold, hold.id}, hold.version}))
@@ -280,6 +286,7 @@ std::vector<HoldStanding> HoldDesk::standings() const {
   for (HoldStanding& standing : standings)
     standing.author_is_heard =
         standing.state == HoldState::recording && std::ranges::any_of(authors_of(standing.id), &Author::is_heard);
+  MarkedHolds::join_standings(standings);
   return standings;
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "node/catalog/node_catalog.h"
+#include "node/server/marked_holds.h"
 #include "node/server/misdated_runs.h"
 
 namespace framealign {
@@ -66,6 +67,7 @@ class HoldDesk : private NodeCatalog::Watcher {
   Retention& retention_;
   Clock clock_;
   MisdatedRuns misdated_;
+  MarkedHolds marked_{catalog_, retention_, misdated_};
   std::map<HoldId, Known> known_;
   std::set<std::pair<HoldId, HoldId>> reminders_;  // a hold, and an open one that `reminds_of` it
   std::multimap<HoldId, Author*> authors_;

@@ -143,6 +143,7 @@ class ClusterNode final : public Node {
     report.seats = conductor_->seats();
     report.namesakes = conductor_->namesakes();
     if (facts_.charter_on_disk() == conductor_->enrolment().charter.version) report.protocol = protocol();
+    report.build = Build::own();
     report.votes = conductor_->votes();
     report.capacity = options_.capacity;
     report.ring_limit = store_.ring_limit();
@@ -239,7 +240,7 @@ class ClusterNode final : public Node {
             store_.ring().identity(options_.name),
             options_.ring_owner.cluster,
             has_yet_to_adopt ? std::vector{Welcome::kAnyCluster} : facts_.get().former_clusters,
-            hello.agreed_version(protocol())};
+            hello.agreed_version()};
   }
 
   Result<std::unique_ptr<Session>> open_session(Link& link, const Hello& hello) {

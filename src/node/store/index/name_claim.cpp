@@ -10,8 +10,10 @@ ClaimAnswer NameClaim::decide(const Claim& claim, const Claimant& claimant, bool
   const bool asking = claim.run == 0;
   const bool rival_alive = state_ == AgentState::alive && owner_.source != claimant.source;
   const bool is_outdated = !asking && has_passed_from(claim.run);
-  const bool is_partner = claimant.can_stand_by && owner_has_a_partner_ && owner_.name != claimant.name;
-  if ((claim.standby && (asking || is_outdated)) || (is_partner && (asking ? rival_alive : is_outdated))) {
+  const bool is_partner = owner_has_a_partner_ && owner_.name != claimant.name;
+  const bool is_to_wait =
+      (claim.standby && (asking || is_outdated)) || (is_partner && (asking ? rival_alive : is_outdated));
+  if (is_to_wait && claimant.can_stand_by) {
     answer.verdict = ClaimVerdict::stand_by;
     let_stand_by(claimant, now);
   } else if (asking && rival_alive) {

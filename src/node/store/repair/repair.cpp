@@ -180,18 +180,26 @@ RangeSet Repair::see_to(StoredCamera& camera, const std::vector<Peer>& peers, Ma
   RangeSet needs_room = overdue.without(saved_since(camera, overdue, store_.ring().newest() - kDefaultHistory));
   needs_room.add(old);
   RangeSet stuck = without_room(camera, overdue, needs_room, peers);
-  if (!stuck.empty() && !counts_for_nothing()) {
-    // Nobody may ever resume an output that was stopped on purpose, so on full disks only a drain waits for it.
-    ClusterTime horizon{};
-    for (const Peer& peer : peers) horizon = std::max(horizon, memory_.horizon_of(peer.member->name));
-    const RangeSet excused = stuck.without(saved_since(camera, stuck.without(old), horizon + 1ns))
-                                 .without(store_.retention().lacked_in(camera, false));
+  if (!stuck.empty()) {
+    const RangeSet excused = not_worth_waiting_for(camera, stuck, old, peers);
     for (RangeSet* entries : {&lacking, &overdue, &stuck}) entries->remove(excused);
   }
   census_.short_of_copies += overdue.size();
   if (!stuck.empty()) homeless[camera.id] = std::move(stuck);
   if (store_.disk().readable()) plan(camera, std::move(overdue), needs_room, peers);
   return lacking;
+}
+
+// Of entries that no peer has room for. Marks lapse on full disks. Nobody may ever resume an output that was stopped on
+// purpose, so only a drain waits for that.
+RangeSet Repair::not_worth_waiting_for(const StoredCamera& camera, const RangeSet& stuck, const RangeSet& old,
+                                       const std::vector<Peer>& peers) {
+  using enum Retention::Weight;
+  if (counts_for_nothing()) return stuck.shared_with(old).without(store_.retention().lacked_in(camera, put_down));
+  ClusterTime horizon{};
+  for (const Peer& peer : peers) horizon = std::max(horizon, memory_.horizon_of(peer.member->name));
+  return stuck.without(saved_since(camera, stuck.without(old), horizon + 1ns))
+      .without(store_.retention().lacked_in(camera, recording));
 }
 
 // Those that would still be short of copies if each peer took all that holds leave it room for.

@@ -11,6 +11,14 @@ namespace {
 constexpr Duration kReviewInterval = 500ms;
 constexpr size_t kReviewsForRate = 20;
 
+// A mark must never stop new frames from being saved.
+bool has_lapsed(const Hold& hold, const Ring& ring) { return hold.state == HoldState::marked && !ring.can_grow(); }
+
+Retention::Weight weight_of(const Hold& hold) {
+  if (hold.state == HoldState::marked) return Retention::Weight::marked;
+  return hold.state == HoldState::put_down ? Retention::Weight::put_down : Retention::Weight::recording;
+}
+
 }  // namespace
 
 RangeSet Retention::lacked_in(Honoured& honoured, const StoredCamera& log) {
@@ -66,16 +74,18 @@ void Retention::wake_for_what_turned_up() {
 
 // If no hold lacks them, then what the holds have filled the peers with is in their way.
 void Retention::note_homeless(const std::map<uint32_t, RangeSet>& entries) {
+  const auto is_of_an_output = [](const Honoured* honoured) { return honoured->hold.state != HoldState::marked; };
+  auto of_outputs = awake_ | std::views::values | std::views::filter(is_of_an_output);
   bool is_any_lacked = false;
-  for (Honoured* honoured : awake_ | std::views::values) {
+  for (Honoured* honoured : of_outputs) {
     honoured->standing.lacks_room_for_copies = std::ranges::any_of(entries, [&](const auto& each) {
       return !kept_in(*honoured, cameras_[each.first]).shared_with(each.second).empty();
     });
     is_any_lacked |= honoured->standing.lacks_room_for_copies;
   }
-  if (entries.empty() || is_any_lacked || awake_.empty()) return;
+  if (entries.empty() || is_any_lacked || of_outputs.empty()) return;
   const auto lacked_for = [](const Honoured* honoured) { return honoured->standing.lacked_for; };
-  std::ranges::max(awake_ | std::views::values, {}, lacked_for)->standing.lacks_room_for_copies = true;
+  std::ranges::max(of_outputs, {}, lacked_for)->standing.lacks_room_for_copies = true;
 }
 
 void Retention::maintain(MachineTime now) {
@@ -102,7 +112,7 @@ void Retention::review() {
     const std::optional<ClusterTime> rank = review(honoured);
     // Nobody may ever take it up, so it must not stop a full disk's repairs for good.
     const bool is_forlorn = honoured.hold.state == HoldState::put_down && honoured.standing.time_left < 1s;
-    if (rank && !is_forlorn) {
+    if (rank && !is_forlorn && !has_lapsed(honoured.hold, ring_)) {
       lowest = std::min(*rank, lowest.value_or(*rank));
       time_left = std::min(time_left, honoured.standing.time_left);
     }
@@ -163,6 +173,7 @@ std::optional<ClusterTime> Retention::review(Honoured& honoured) {
 bool Retention::lacks_any_of(const Ring::Segment& segment) {
   wake_for_what_turned_up();
   for (Honoured* honoured : awake_ | std::views::values) {
+    if (has_lapsed(honoured->hold, ring_)) continue;
     std::map<uint32_t, RangeSet> by_camera;
     for (const auto& [camera_id, entries] : segment.stretches) {
       const auto [kept, is_new] = by_camera.try_emplace(camera_id);
@@ -174,11 +185,11 @@ bool Retention::lacks_any_of(const Ring::Segment& segment) {
   return false;
 }
 
-RangeSet Retention::lacked_in(const StoredCamera& log, bool with_put_down) {
+RangeSet Retention::lacked_in(const StoredCamera& log, Weight least) {
   wake_for_what_turned_up();
   RangeSet lacked;
   for (Honoured* honoured : awake_ | std::views::values) {
-    if (with_put_down || honoured->hold.state != HoldState::put_down) lacked.add(kept_in(*honoured, log));
+    if (weight_of(honoured->hold) >= least) lacked.add(kept_in(*honoured, log));
   }
   return lacked;
 }
@@ -212,8 +223,9 @@ ClusterTime Retention::lacks_from(HoldId id) {
 }
 
 bool Retention::any_hold_on(const std::string& camera, const std::function<bool(const Hold&)>& test) {
-  return std::ranges::any_of(awake_ | std::views::values,
-                             [&](Honoured* each) { return each->cameras.includes(camera) && test(each->hold); });
+  return std::ranges::any_of(awake_ | std::views::values, [&](Honoured* each) {
+    return each->hold.state != HoldState::marked && each->cameras.includes(camera) && test(each->hold);
+  });
 }
 
 Duration Retention::time_left_for(HoldId id) const {

@@ -183,10 +183,11 @@ SenderFigures LiveSender::figures(MachineTime now) {
   return {std::max(now - oldest, meter.queue_time()) + on_path,
           static_cast<uint64_t>(meter.rate()),
           static_cast<uint32_t>(std::min(meter.loss(), 1.0) * 1e6),
-          static_cast<uint64_t>(meter.facts().train_rate),
+          meter.facts().speeding_up,
           flow_.yielded_lately(now),
           flow_.contested(now),
           backlog,
+          static_cast<uint64_t>(meter.facts().train_rate),
           static_cast<uint64_t>(is_on_this_machine ? 0 : flow_.machine().recorders_rate)};
 }
 

@@ -33,7 +33,7 @@ WriterSession::WriterSession(Host& host, Store& store, Relays& relays, NodeCatal
       catalog_(catalog, link),
       from_agent_(hello.purpose == Purpose::publish),
       age_of_(std::move(age_of)),
-      claimant_{hello.instance, hello.name, store.add_writer(*this)},
+      claimant_{hello.instance, hello.name, store.add_writer(*this), hello.has(Feature::standbys)},
       last_heard_(host.now()) {
   set_silent(false);
 }
