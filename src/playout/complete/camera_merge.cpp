@@ -10,25 +10,15 @@
 namespace framealign {
 namespace {
 
-<<<<<<< HEAD
 constexpr RunId kAboveAllRuns = INT64_MAX;
-constexpr size_t kMaxWindows = 256;
-constexpr size_t kMostLanes = 64;  // beyond which no run is parted
-constexpr size_t kRunsAlwaysRemembered = 32;
-constexpr size_t kMostRunsRemembered = 1024;
-constexpr Duration kLongestBundle = 500ms;
-constexpr Duration kNextToOutput = 100ms;
-// Long enough for the stores to confirm that an entry at the history's end is gone.
-constexpr Duration kTimeToConfirm = 2s;
-=======
 constexpr int kRateTolerance = 1000;  // a camera may run fast against cluster time, by less than one part in this
 constexpr size_t kLongestLeadIn = 2 * RunPlaces::kLongestLeadIn;
 constexpr size_t kMostLossesListed = 32;  // of a camera, since each cursor has them
 constexpr Duration kUsualBundle = 100ms;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 
 std::optional<Loss> loss_for(GapReason reason) {
-  if (reason == GapReason::agent_overflow) return Loss::dropped;
+  if (reason == GapReason::agent_overflow || reason == GapReason::late || reason == GapReason::unavailable)
+    return Loss::dropped;
   if (reason == GapReason::expired) return Loss::expired;
   return reason == GapReason::lost ? std::optional(Loss::lost) : std::nullopt;
 }
@@ -36,20 +26,6 @@ std::optional<Loss> loss_for(GapReason reason) {
 // At least as many as a camera at this rate captures in `span`.
 uint64_t most_frames_in(Duration span, FrameRate rate) {
   return static_cast<uint64_t>(std::max(span + span / kRateTolerance + 2 * kHalfWindow, Duration{}) / rate.period());
-}
-
-uint64_t machine_of(const RunKey& run, const Listing& listing) {
-  const auto found = listing.machines_of_runs.find(run);
-  return found != listing.machines_of_runs.end() ? found->second : MachineFloor::kAny;
-}
-
-bool is_giving(const Lane& lane) {
-  return !lane.place.is_left_behind() && (lane.wait != Lane::Wait::passed || !lane.supply.steps().empty());
-}
-
-// Whatever was acknowledged has two copies, so one silent member hides no such frame beyond those that are known.
-bool may_be_nothing(const Lane& lane, const Patience& patience) {
-  return lane.obstacle.hindrance == Hindrance::silence && has_counted_all(lane) && !patience.may_lack_whole_sources();
 }
 
 }  // namespace
@@ -60,37 +36,13 @@ CameraMerge::CameraMerge(TrackState state, uint32_t number, const MergeRules& ru
   runs_.resume(places);
   choice_.resume(places);
   missed_ = places.missed;
-<<<<<<< HEAD
   missed_uncounted_ = places.missed_uncounted;
-  forgotten_ = ForgottenRuns(places);
-  for (const RunPlace& place : places.runs) {
-    if (place.is_open && !owes_nothing()) {
-      lanes_.emplace_back(place, rules_).awaits_upgrade = place.machine == 0;
-    } else {
-      remembered_[place.run] = place;
-    }
-  }
-  lanes_.sort([](const Lane& a, const Lane& b) { return a.rank() > b.rank(); });
 }
 
 TrackState CameraMerge::state() const {
-  CameraPlaces places{{}, forgotten_before_, decoding_, decoder_at_, missed_, forgotten_.floors(), missed_uncounted_};
-  for (const auto& [run, place] : remembered_) places.runs.push_back(place);
-  for (const Lane& lane : lanes_) {
-    RunPlace& place = places.runs.emplace_back(lane.place);
-    if (announced_) continue;
-    // A lead-in that has yet to be given must be found again.
-    place.is_open = windows_.size() > 1;
-    place.broken_from = 0;
-  }
-=======
-}
-
-TrackState CameraMerge::state() const {
-  CameraPlaces places{.missed = missed_};
+  CameraPlaces places{.missed = missed_, .missed_uncounted = missed_uncounted_};
   runs_.add_to(places);
   choice_.add_to(places);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   TrackState state{.camera = camera_.name,
                    .windows = owed_.windows(),
                    .announced = owed_.is_announced(),
@@ -103,7 +55,6 @@ TrackState CameraMerge::state() const {
 
 // What a dropped camera is still owed is only named, which takes no frames.
 void CameraMerge::add_to(Hold& hold) const {
-<<<<<<< HEAD
   std::vector<Position> trail = trail_.earliest_places(rules_.run_for);
   if (!subscribed() && missed_.empty() && !missed_uncounted_ && trail.empty()) return;
   if (subscribed() || !trail.empty()) hold.cameras.push_back(pattern_for(camera_.name));
@@ -112,20 +63,8 @@ void CameraMerge::add_to(Hold& hold) const {
                                                            .resumes_from = std::move(trail),
                                                            .missed_uncounted = missed_uncounted_});
   if (!subscribed()) return void(held.floor = kAboveAllRuns);
-  held.from = std::max(windows_.front().from, forgotten_before_);
-  if (held.from > windows_.front().from)
-    std::tie(held.forgotten, held.first_from) = std::tie(forgotten_.floors(), windows_.front().from);
-=======
-  if (!subscribed() && missed_.empty()) return;
-  HeldCamera& held = hold.progress.emplace_back(HeldCamera{.name = camera_.name, .missed = missed_});
-  // A hold would take such a name for a pattern.
-  if (!subscribed() || (is_pattern(camera_.name) && !has_runs())) return;
-  hold.cameras.push_back(camera_.name);
-  held.from = runs_.owed_from();
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  runs_.add_to(held);
   hold.from = std::min(hold.from, held.from);
-  const RangeSet kept = runs_.kept();
-  held.kept = kept.ranges();
 }
 
 ClusterTime CameraMerge::oldest_unfetched() const {
@@ -147,217 +86,15 @@ void CameraMerge::note_subscribed_by(uint32_t era) {
 void CameraMerge::unsubscribe() {
   if (!owed_.unsubscribe()) return;
   lead_in_.clear();
-<<<<<<< HEAD
-  decoding_ = 0;
-  decoder_at_ = {};
-  if (owes_nothing()) put_lanes_aside();
-}
-
-void CameraMerge::put_lanes_aside() {
-  for (const Lane& lane : lanes_) {
-    if (!lane.place.is_left_behind()) (remembered_[lane.place.run] = lane.place).is_open = false;
-  }
-  lanes_.clear();
-}
-
-void CameraMerge::add_to(LedgerQuery& query) const {
-  if (owes_nothing()) return;
-  query.cameras.push_back(pattern_for(camera_.name));
-  query.starts[camera_.name] = std::min(std::max(windows_.front().from, forgotten_before_), misdated_.earliest());
-  for (const Lane& lane : lanes_) query.places[{camera_.name, lane.place.run}] = lane.supply.first_needed();
-}
-
-bool CameraMerge::reach_back(const Listing& listing, const View& view) {
-  if (owes_nothing()) return false;
-  const ClusterTime from = std::max(windows_.front().from, forgotten_before_);
-  const ClusterTime asked_from = std::min(from, misdated_.earliest());
-  misdated_.note_present(rules_.present_era, from);
-  for (auto next = listing.eras_of_runs.lower_bound({camera_.name});
-       next != listing.eras_of_runs.end() && next->first.camera == camera_.name; ++next) {
-    const RunId run = next->first.run;
-    const std::vector<RunEra>& eras = next->second;
-    if (eras.empty() || remembered_.contains(run) || misdated_.knows(run) || is_in_a_lane(run)) continue;
-    std::optional<ClusterTime> start = misdated_.start_in_newer_era(eras);
-    // Its machine had not heard of the era in which the subscription began. Only a run that may have been forgotten is
-    // left alone.
-    if (!start && eras.front().era < rules_.subscribing_era && forgotten_before_ == ClusterTime{})
-      start = listing.eras.earlier_start(eras, occasion_at(view, from), from);
-    // It has turned up after later runs were forgotten.
-    const ClusterTime began = eras.front().first.instant;
-    if (!start && began < forgotten_before_ && eras.back().latest >= windows_.front().from &&
-        !forgotten_.may_include(machine_of(next->first, listing), began))
-      start = std::max(began, windows_.front().from);
-    if (start) misdated_.add(run, *start);
-  }
-  return misdated_.earliest() < asked_from;
-}
-
-bool CameraMerge::is_in_a_lane(RunId run) const {
-  return std::ranges::any_of(lanes_, [&](const Lane& lane) { return lane.place.run == run; });
-}
-
-bool CameraMerge::has_lane_for(RunId run, const ListedRun& listed, uint64_t machine) {
-  if (is_in_a_lane(run)) return true;
-  const bool is_new = misdated_.take(run) || !forgotten_.may_include(machine, listed.earliest);
-  RunPlace place{.run = run, .on_air = listed.on_air, .owed_from = is_new ? ClusterTime{} : forgotten_before_};
-  // Nothing dates the end of what died with its agent.
-  const Stretch& last = listed.stretches.back();
-  const bool is_undated = last.standing == Standing::lost && last.latest == ClusterTime::max();
-  if (const auto remembered = remembered_.find(run); remembered != remembered_.end()) {
-    if (remembered->second.is_finished()) return false;
-    place.named_before = remembered->second.named_before;
-    remembered_.erase(remembered);
-  } else if ((is_undated ? last.earliest : last.latest) < place.owed_from) {
-    return false;
-  }
-  place.bundle = place.seq = listed.first();
-  const auto lower =
-      std::ranges::find_if(lanes_, [&](const Lane& lane) { return lane.rank() < std::pair(place.on_air, run); });
-  lanes_.emplace(lower, place, rules_);
-  return true;
-}
-
-// The hole may take minutes to fill. Meanwhile the frames behind it would be late too, or be overwritten.
-void CameraMerge::go_on_behind_hole(std::list<Lane>::iterator lane, const Patience& patience) {
-  const std::optional<uint64_t> index =
-      lane->supply.bundle_behind_hole(lane->wait == Lane::Wait::passed ? ClusterTime::max() : rules_.sealed);
-  if (!index || lanes_.size() >= kMostLanes) return;
-  RunPlace ahead = lane->place;
-  ahead.bundle = ahead.seq = *index;
-  ahead.named_before = std::max(ahead.named_before, *index);
-  ahead.broken_from = 0;
-  Lane& added = *lanes_.emplace(lane, ahead, rules_);
-  added.supply.follow(lane->supply.listed());
-  review_wait(added, patience);
-  lane->supply.end_at(lane->place.limit = *index);
-}
-
-// An agent lists its spool before it begins another run.
-void CameraMerge::follow_upgrade(Lane& lane, const Patience& patience) const {
-  const auto has_a_manifest = [](const Lane& each) { return each.supply.listed().source != 0; };
-  lane.awaits_upgrade = lane.awaits_upgrade && !lane.has_vanished && !lane.supply.has_ended() &&
-                        std::ranges::none_of(lanes_, has_a_manifest) && !patience.has_run_out({}, {}, {});
-}
-
-void CameraMerge::follow_encoder(const Patience& patience) {
-  if (!lanes_.empty() && lanes_.front().supply.awaits_encoder()) {
-    handover_ = Handover{lanes_.front().place.run, lanes_.front().supply.sure_reach(), patience.mark()};
-  } else if (handover_ && (patience.mark() - handover_->last_open >= kEncoderAllowance ||
-                           (!lanes_.empty() && lanes_.front().place.run > handover_->run))) {
-    handover_.reset();
-  }
-=======
   choice_.drop_decoder();
   if (owes_nothing()) runs_.put_lanes_aside();
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
-}
-
-void CameraMerge::follow_unlisted(const Listing& listing) {
-  const ClusterTime unread_from = std::max({listed_through_, rules_.sealed, windows_.back().from});
-  if (subscribed() && unread_from < listing.horizon)
-    owes_untraceable_gap_ |= unread_from < listing.untraceable_until(camera_.name);
-  listed_through_ = std::max({listed_through_, listing.unknown_through, listing.horizon});
 }
 
 void CameraMerge::follow(const Listing& listing, const Patience& patience) {
   if (owes_nothing()) return;
-<<<<<<< HEAD
-  follow_unlisted(listing);
-  passed_over_.clear();
-  for (auto next = listing.passed_over.lower_bound({camera_.name});
-       next != listing.passed_over.end() && next->camera == camera_.name; ++next)
-    passed_over_.push_back(next->run);
-  for (auto next = listing.runs.lower_bound({camera_.name});
-       next != listing.runs.end() && next->first.camera == camera_.name; ++next) {
-    if (!has_lane_for(next->first.run, next->second, machine_of(next->first, listing)))
-      passed_over_.push_back(next->first.run);
-  }
-  for (Lane& lane : lanes_) {
-    const auto listed = listing.runs.find({camera_.name, lane.place.run});
-    listed != listing.runs.end() ? lane.supply.follow(listed->second) : lane.supply.note_unlisted();
-    if (lane.place.machine == 0) lane.place.machine = machine_of({camera_.name, lane.place.run}, listing);
-    lane.has_vanished = !lane.supply.has_ended() && listing.vanished.contains({camera_.name, lane.place.run});
-    follow_upgrade(lane, patience);
-    review_wait(lane, patience);
-  }
-  if (rules_.keep_unaligned) {
-    for (auto lane = lanes_.begin(); lane != lanes_.end(); ++lane) go_on_behind_hole(lane, patience);
-  } else {
-    follow_encoder(patience);
-  }
-}
-
-void CameraMerge::follow_progress(Lane& lane, const Patience& patience) {
-  const bool is_below_floor = own_reach_of(lane) < rules_.floor;
-  if (!is_below_floor && lane.supply.lacking() == 0) {
-    lane.wanting_since.reset();
-  } else if (!lane.wanting_since) {
-    lane.wanting_since = patience.mark();
-  }
-  lane.is_hurried =
-      is_below_floor && (own_reach_of(lane) > rules_.horizon || lane.obstacle.hindrance == Hindrance::overwritten ||
-                         patience.mark() - lane.wanting_since.value_or(patience.mark()) >= kTimeToConfirm);
-  if (const std::vector<Stretch>& stretches = lane.supply.listed().stretches; !stretches.empty()) {
-    const uint64_t lacking = lane.supply.lacking();
-    const bool lacks_less = std::exchange(lane.lacking, lacking) > lacking;
-    const uint64_t last = stretches.back().first;
-    const bool has_grown = std::exchange(lane.held_until, last) != last;
-    const bool has_no_hole = lacking <= lane.supply.listed().entries - std::min(last, lane.supply.listed().entries);
-    if (lacks_less && lane.cause == Lane::Cause::agent && has_reached(lane)) backlog_moved_ = patience.mark();
-    if (lacks_less || (has_grown && has_no_hole) || !lane.progressed) lane.progressed = patience.mark();
-  }
-}
-
-// The output has come to the end of what the lane can give.
-bool CameraMerge::has_reached(const Lane& lane) const { return lane.supply.reach() < rules_.sealed + kNextToOutput; }
-
-void CameraMerge::follow_cause(Lane& lane, const Patience& patience) const {
-  if (lane.obstacle.hindrance == Hindrance::unconfirmed) return;
-  Lane::Cause cause = has_counted_all(lane) ? Lane::Cause::encoder : Lane::Cause::agent;
-  if (lane.obstacle.standing == Standing::unavailable) cause = Lane::Cause::nodes;
-  if (std::exchange(lane.cause, cause) != cause || (cause == Lane::Cause::nodes && !has_reached(lane)))
-    lane.progressed = patience.mark();
-  // Backlogs are saved oldest first, so its turn may have yet to come.
-  if (cause == Lane::Cause::agent && !has_reached(lane))
-    lane.progressed = std::max(lane.progressed, std::optional(std::max(backlog_moved_, rules_.backlog_moved)));
-}
-
-void CameraMerge::review_wait(Lane& lane, const Patience& patience) {
-  follow_progress(lane, patience);
-  for (;;) {
-    const Stretch* obstacle = lane.supply.obstacle();
-    lane.wait = Lane::Wait::fetching;
-    if (obstacle == nullptr) return;
-    lane.obstacle = *obstacle;
-    if (obstacle->standing == Standing::held) return void(lane.cause = Lane::Cause::encoder);
-
-    follow_cause(lane, patience);
-    const bool is_over =
-        patience.has_run_out(lane.progressed.value_or(patience.mark()), *obstacle, lane.supply.listed());
-    // It went on when that could be nothing, and the rings have turned since.
-    const bool was_nothing = obstacle->hindrance == Hindrance::overwritten && lane.place.is_entered &&
-                             lane.supply.first_needed() >= lane.supply.listed().entries &&
-                             lane.supply.reach() + kEncoderAllowance < rules_.sealed;
-    lane.wait = is_over || was_nothing || may_be_nothing(lane, patience) ? Lane::Wait::passed : Lane::Wait::awaiting;
-    if (obstacle->hindrance == Hindrance::unconfirmed) return;
-
-    // An output that keeps unaligned frames still has a use for those whose time it has gone past.
-    const ClusterTime useful_from = rules_.keep_unaligned ? windows_.front().from : rules_.sealed;
-    const bool is_of_no_use = obstacle->latest < useful_from - kLongestBundle;
-    const bool is_next = lane.supply.steps().empty();
-    const bool is_forfeit = lane.is_hurried && obstacle->latest <= rules_.floor;
-    if (!is_of_no_use && !(((is_over && has_reached(lane)) || is_forfeit) && is_next && !rules_.keep_unaligned)) return;
-    if (!lane.supply.give_up_obstacle(reason_to_go_without(*obstacle))) return;
-  }
-}
-
-GapReason CameraMerge::reason_to_go_without(const Stretch& stretch) {
-  return stretch.standing == Standing::unavailable ? GapReason::unavailable : GapReason::late;
-=======
   runs_.follow(listing, patience);
   choice_.follow_machines();
   if (!rules_.keep_unaligned) front_.follow_encoder(patience);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }
 
 bool CameraMerge::fetch(LedgerReader& reader, const RunSupply::Limits& limits,
@@ -379,81 +116,8 @@ bool CameraMerge::fetch(LedgerReader& reader, const RunSupply::Limits& limits,
   return has_asked;
 }
 
-<<<<<<< HEAD
-// One that keeps unaligned frames loses nothing by passing an encoder that has stalled.
-ClusterTime CameraMerge::own_reach_of(const Lane& lane) const {
-  return rules_.keep_unaligned ? lane.supply.reach() : lane.supply.sure_reach();
-}
-
-// As far as the output is concerned.
-ClusterTime CameraMerge::reach_of(const Lane& lane) const {
-  if (lane.supply.is_used_up() && lane.awaits_upgrade) return std::max(lane.supply.reach(), rules_.floor);
-  if (lane.supply.is_used_up() || lane.place.is_left_behind()) return ClusterTime::max();
-  const Stretch* obstacle = lane.supply.obstacle();
-  if (obstacle == nullptr || obstacle->standing == Standing::held) return lane.supply.reach();
-  // The frames behind a hole are held, and only one that keeps unaligned frames can afford to pass them.
-  const bool may_pass = rules_.keep_unaligned || obstacle->end == Stretch::kToEndOfRun;
-  if (lane.wait == Lane::Wait::passed && obstacle->first == lane.obstacle.first && may_pass) return ClusterTime::max();
-  const ClusterTime excused = lane.is_hurried ? rules_.floor : ClusterTime{};
-  return std::max(own_reach_of(lane), may_pass ? excused : std::min(excused, obstacle->latest - 1ms));
-}
-
-// While a run gives aligned frames, those of any run of lower rank are superseded, so nothing waits for them.
-bool CameraMerge::covers(const Lane& lane) { return lane.place.is_vouched_for && is_giving(lane); }
-
-// How far some run leaves no room for another that is unknown.
-ClusterTime CameraMerge::cover() const {
-  ClusterTime cover{};
-  for (const Lane& lane : lanes_) {
-    const std::deque<Step>& steps = lane.supply.steps();
-    const bool is_about_to = !steps.empty() && steps.front().entry != nullptr &&
-                             steps.front().entry->header.is_placed() &&
-                             steps.front().time <= rules_.sealed + kNextToOutput;
-    // Its time is in doubt for now, but it still supersedes any run of lower rank.
-    const bool goes_on = lane.place.on_air && lane.place.first_time != ClusterTime{} &&
-                         lane.era == rules_.present_era && is_giving(lane);
-    if (covers(lane) || goes_on || is_about_to) cover = std::max(cover, lane.supply.reach());
-  }
-  return cover;
-}
-
-ClusterTime CameraMerge::watermark() const {
-  ClusterTime next_run_after = rules_.unknown_runs_after;
-  if (handover_) {
-    ClusterTime reach = std::max({handover_->reach, covered_through_, rules_.floor});
-    for (const Lane& lane : lanes_)
-      reach = std::max(reach, lane.supply.awaits_encoder() ? reach_of(lane) : lane.supply.reach());
-    next_run_after = std::min(next_run_after, reach);
-  }
-  ClusterTime watermark = std::max(next_run_after, cover());
-  ClusterTime covered{};
-  for (const Lane& lane : lanes_) {
-    // A run with no frame yet is not expected to overlap another.
-    const bool is_empty = lane.supply.awaits_encoder() && lane.supply.listed().entries == 0;
-    watermark = std::min(watermark, std::max(reach_of(lane), is_empty ? cover() : covered));
-    if (covers(lane)) covered = std::max(covered, lane.supply.reach());
-  }
-  return watermark;
-}
-
-// Frames that have been released still need their references.
-bool CameraMerge::is_inside_bundle() const {
-  return std::ranges::any_of(lanes_, [&](const Lane& lane) {
-    return lane.place.run == decoding_ && lane.place.seq != lane.place.bundle &&
-           (!lane.supply.steps().empty() || (!lane.supply.is_used_up() && lane.wait != Lane::Wait::passed));
-  });
-}
-
-bool CameraMerge::awaits_references() const {
-  return !rules_.decode_order && is_inside_bundle() && std::ranges::none_of(lanes_, [&](const Lane& lane) {
-    return lane.place.run == decoding_ && !lane.supply.steps().empty();
-  });
-}
-
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 CameraMerge::Outlook CameraMerge::outlook() {
-  Outlook outlook{.wants_sweep = !strays_.empty() || owes_untraceable_gap_ || owes_forgotten_gap_};
+  Outlook outlook{.wants_sweep = !strays_.empty() || runs_.owes_a_gap_for_unknown_runs()};
   if (owes_nothing()) return outlook;
   skip_unowed();
   const bool can_drop = owed_.wants_drop() && !choice_.is_inside_bundle();
@@ -475,13 +139,23 @@ CameraMerge::Outlook CameraMerge::outlook() {
 }
 
 bool CameraMerge::is_stuck() const {
-  return subscribed() && front_.watermark() < rules_.sealed + MergeFront::kNextToOutput &&
-         std::ranges::any_of(
-             runs_.lanes(),
-             [&](const Lane& lane) {
-               return lane.wait == Lane::Wait::awaiting &&
-                      lane.supply.reach() < rules_.sealed + MergeFront::kNextToOutput;
-             });
+  return subscribed() && front_.watermark() < rules_.sealed + Lane::kNextToOutput &&
+         std::ranges::any_of(runs_.lanes(), &Lane::holds_up_the_output);
+}
+
+bool CameraMerge::is_held_up_by_members() const {
+  return std::ranges::any_of(runs_.lanes(), [&](const Lane& lane) {
+    const Hindrance hindrance = lane.last_obstacle.hindrance;
+    return lane.holds_up_the_output() && (hindrance == Hindrance::silence || hindrance == Hindrance::overwritten) &&
+           is_stuck();
+  });
+}
+
+bool CameraMerge::awaits_references() const {
+  return !rules_.decode_order && choice_.is_inside_bundle() &&
+         std::ranges::none_of(runs_.lanes(), [&](const Lane& lane) {
+           return lane.place.run == choice_.decoding() && !lane.supply.steps().empty();
+         });
 }
 
 void CameraMerge::seal(Group& group, const Patience& patience) {
@@ -489,11 +163,7 @@ void CameraMerge::seal(Group& group, const Patience& patience) {
   for (const RunId run : std::exchange(strays_, {})) {
     if (run != Gap::kLaterRuns) group.gaps.push_back({&camera_, run, 0, Gap::kToEndOfRun, GapReason::late});
   }
-  if (std::exchange(owes_untraceable_gap_, false)) {
-    group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::expired});
-    missed_uncounted_ |= !rules_.is_replay;
-  }
-  name_forgotten_runs(group);
+  name_unknown_runs(group);
   if (owes_nothing()) return;
   if (!owed_.is_announced() && std::min(instant, front_.watermark()) >= owed_.windows().back().from) {
     owed_.announce();
@@ -514,7 +184,7 @@ void CameraMerge::seal(Group& group, const Patience& patience) {
   account_through(instant, group);
 
   const auto is_overdue = [&](const Lane& lane) {
-    return !lane.place.is_left_behind() && lane.supply.reach() + MergeFront::kNextToOutput < instant &&
+    return !lane.place.is_left_behind() && lane.supply.reach() + Lane::kNextToOutput < instant &&
            !lane.supply.is_used_up() &&
            (lane.last_obstacle.standing == Standing::pending || !lane.has_counted_all() ||
             patience.may_lack_whole_sources());
@@ -522,92 +192,21 @@ void CameraMerge::seal(Group& group, const Patience& patience) {
   if (subscribed() && owed_.is_announced() && group.frames.size() == frames_before && front_.cover() < instant &&
       std::ranges::any_of(runs_.lanes(), is_overdue))
     (patience.may_lack_whole_sources() ? group.blind : group.late).push_back(&camera_);
-<<<<<<< HEAD
-  retire_lanes(patience, group);
-  retire_windows(patience);
-}
-
-void CameraMerge::name_forgotten_runs(Group& group) {
-  if (!std::exchange(owes_forgotten_gap_, false)) return;
-  group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost});
-  missed_uncounted_ |= !rules_.is_replay;
-}
-
-// Nothing tells how many more frames the run had, or whether its machine still has them.
-void CameraMerge::name_vanished(Lane& lane, Group& group) const {
-  if (!lane.has_vanished || lane.place.has_ended) return;
-  const GapReason reason = lane.place.last_time < rules_.horizon ? GapReason::expired : GapReason::unavailable;
-  add_gap(lane, lane.place.seq, Step::kToEndOfRun, reason, group);
-}
-
-void CameraMerge::retire_lanes(const Patience& patience, Group& group) {
-  const size_t retired = lanes_.remove_if([&](Lane& lane) {
-    // A run that no manifest lists may yet go on, until another follows it.
-    const bool was_followed =
-        lane.supply.is_used_up() && lane.supply.steps().empty() && lane.place.last_time + kLeastHistory < rules_.sealed;
-    if (!lane.is_finished() && !was_followed) return false;
-    name_vanished(lane, group);
-    if (lane.place.is_left_behind()) return true;
-    RunPlace& place = remembered_[lane.place.run] = lane.place;
-    place.is_open = false;
-    place.named_before = Gap::kToEndOfRun;
-    place.last_time = std::max({place.last_time, lane.supply.reach(), lane.supply.listed().earliest});
-    // Once it is forgotten, only its listed end tells that it is not new.
-    const std::vector<Stretch>& stretches = lane.supply.listed().stretches;
-    if (!stretches.empty() && stretches.back().latest != ClusterTime::max())
-      place.last_time = std::max(place.last_time, stretches.back().latest);
-    return true;
-  });
-  while (retired > 0 && remembered_.size() > kRunsAlwaysRemembered) {
-    const auto oldest =
-        std::ranges::min_element(remembered_, {}, [](const auto& each) { return each.second.last_time; });
-    const ClusterTime ended = std::min(oldest->second.last_time, rules_.sealed) + kLongestBundle;
-    // A run that turns up later is owed only from there on.
-    const bool may_turn_up = ended > std::min(patience.true_bound_on_unknown_runs(), rules_.sealed);
-    if (may_turn_up && remembered_.size() <= kMostRunsRemembered) break;
-    forgotten_before_ = std::max(forgotten_before_, std::min(ended, rules_.sealed));
-    forgotten_.add(oldest->second.machine, oldest->second.last_time + kLongestBundle);
-    remembered_.erase(oldest);
-  }
-}
-
-// A window that cannot be accounted for stays until the output closes. A gap to the end of the run would settle it, but
-// would also name frames that a later subscription releases.
-void CameraMerge::retire_windows(const Patience& patience) {
-  while (!owes_nothing() && !windows_.front().open()) {
-    const ClusterTime to = windows_.front().to;
-    // An output that waits for a run drops it a few nanoseconds past its reach, which leaves no room for a frame.
-    const ClusterTime reach_needed = to - kInstantGrain;
-    const auto is_past_it = [&](const Lane& lane) {
-      // Only a header tells whether a later time is that of a later era, which may have stamped an earlier frame.
-      const std::deque<Step>& steps = lane.supply.steps();
-      if (steps.empty())
-        return (lane.supply.is_used_up() && !lane.has_vanished) ||
-               (own_reach_of(lane) >= reach_needed &&
-                (lane.place.is_vouched_for || lane.supply.first_needed() >= lane.supply.listed().entries));
-      const bool is_vouched_for = steps.front().entry != nullptr && rules_.vouch_for(steps.front().entry->header);
-      return steps.front().time >= to && (is_vouched_for || claim_on(lane) == Claim::beyond);
-    };
-    const bool knows_all_runs = patience.true_bound_on_unknown_runs() >= to || cover() >= reach_needed;
-    if (!knows_all_runs || !std::ranges::all_of(lanes_, is_past_it)) return;
-    windows_.erase(windows_.begin());
-    began_by_era_ = rules_.present_era;
-    for (Lane& lane : lanes_) lane.place.is_entered = false;
-  }
-  if (owes_nothing()) put_lanes_aside();
-=======
-  runs_.name_unheard_runs(group);
   runs_.retire_lanes(patience, group);
   if (owed_.windows().front().open()) return;
-  owed_.retire(runs_.lanes(), std::max(patience.true_bound_on_unknown_runs(), front_.cover()), runs_.misdated());
+  owed_.retire(runs_.lanes(), patience.true_bound_on_unknown_runs(), front_.cover(), runs_.misdated());
   if (owes_nothing()) runs_.put_lanes_aside();
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+}
+
+void CameraMerge::name_unknown_runs(Group& group) {
+  missed_uncounted_ |= runs_.owes_a_gap_for_unknown_runs() && !rules_.is_replay;
+  runs_.name_unknown_runs(group);
 }
 
 void CameraMerge::close(Group& group, Closing how, const Patience& patience) {
   unsubscribe();
   if (subscribed()) group.dropped.push_back(&camera_);
-  name_forgotten_runs(group);
+  name_unknown_runs(group);
   if (owes_nothing()) return;
   account_through(group.instant - 1ns, group);
   for (Lane& lane : runs_.lanes()) {
@@ -617,7 +216,6 @@ void CameraMerge::close(Group& group, Closing how, const Patience& patience) {
          hole = lane.supply.obstacle())
       account_through(group.instant - 1ns, group);
   }
-  runs_.name_unheard_runs(group);
   const ClusterTime end = std::min(owed_.windows().back().to, rules_.sealed);
   const bool may_lack_runs =
       std::max({patience.true_bound_on_unknown_runs(), front_.cover(), choice_.covered_through()}) < end;
@@ -652,33 +250,13 @@ void CameraMerge::name_the_rest(Lane& lane, Closing how, const Patience& patienc
 
   GapReason reason = GapReason::closed;
   if (is_awaited && lane.wait == Lane::Wait::passed) {
-<<<<<<< HEAD
-    reason = may_be_nothing(lane, patience) ? GapReason::source_ended : reason_to_go_without(*obstacle);
-=======
-    const bool may_be_nothing =
-        obstacle->standing == Standing::unavailable && lane.has_counted_all() && !patience.may_lack_whole_sources();
-    reason = may_be_nothing ? GapReason::source_ended : reason_to_go_without(*obstacle);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+    reason = lane.may_lack_nothing(patience) ? GapReason::source_ended : reason_to_go_without(*obstacle);
   } else if (is_awaited && !was_wanted) {
     reason = reason_to_go_without(*obstacle);
   }
   lane.add_gap(lane.place.seq, Step::kToEndOfRun, reason, group);
 }
 
-<<<<<<< HEAD
-bool CameraMerge::is_stuck() const {
-  return subscribed() && watermark() < rules_.sealed + kNextToOutput &&
-         std::ranges::any_of(
-             lanes_, [&](const Lane& lane) { return lane.wait == Lane::Wait::awaiting && has_reached(lane); });
-}
-
-bool CameraMerge::is_held_up_by_members() const {
-  return std::ranges::any_of(lanes_, [&](const Lane& lane) {
-    const Hindrance hindrance = lane.obstacle.hindrance;
-    return lane.wait == Lane::Wait::awaiting && has_reached(lane) &&
-           (hindrance == Hindrance::silence || hindrance == Hindrance::overwritten) && is_stuck();
-  });
-=======
 // These change nothing that an application sees, so they need no group.
 void CameraMerge::skip_unowed() {
   ClusterTime limit = ClusterTime::max();
@@ -740,14 +318,12 @@ void CameraMerge::trim_lead_in() {
 }
 
 void CameraMerge::take_owed(Lane& lane, Group& group) {
-  const ListedRun& listed = lane.supply.listed();
-  if (lane.place.seq == 0 && listed.follows_forgotten_runs && rules_.jumped_at > owed_.windows().front().from)
-    runs_.note_unheard_runs();
   // The reader goes by time, and so leaves out the start of a run whose era began below the subscription.
   const Step& next = lane.supply.steps().front();
   if (next.entry != nullptr && next.time < owed_.windows().front().from && owed_.is_of_a_newer_era(next.entry->header))
     lane.add_gap(0, next.first_seq, GapReason::unsynced, group);
   choice_.begin_step(lane);
+  trail_.note_leaving({lane.place.run, lane.place.bundle}, rules_.run_for);
   const Step& step = lane.supply.steps().front();
   if (step.entry == nullptr) {
     name_missing(lane, group);
@@ -760,12 +336,16 @@ void CameraMerge::take_owed(Lane& lane, Group& group) {
   if (const std::optional<GapReason> objection = objection_to(lane, group)) {
     if (!rules_.decode_order && header.index < lane.references_end()) lane.offer_pending_references(group);
     lane.add_gap(header.seq, header.seq + 1, *objection, group);
-    if (rules_.keep_unaligned) group.unaligned.push_back(frame);
+    if (rules_.keep_unaligned) {
+      group.unaligned.push_back(frame);
+    } else {
+      note_missed({header.run, header.seq, header.seq + 1}, *objection);
+    }
     return choice_.step_over(lane, false);
   }
   invariant(header.instant == group.instant && header.seq >= lane.place.named_before);
   lane.place.named_before = header.seq + 1;
-  // A run that was listed only just now can cut into another's bundle.
+  // Another run's frame empties the decoder.
   for (Lane& other : runs_.lanes()) {
     if (!rules_.decode_order && other.place.run == choice_.decoding() && header.run != choice_.decoding())
       other.offer_pending_references(group);
@@ -774,7 +354,8 @@ void CameraMerge::take_owed(Lane& lane, Group& group) {
     // It is due like any other frame, but is no member.
     group.gaps.push_back({&camera_, header.run, header.seq, header.seq, GapReason::unsynced, true});
     if (rules_.keep_unaligned) group.unaligned.push_back(frame);
-    if (!rules_.decode_order) group.to_decode.push_back(frame);
+    // Members may refer to it.
+    if (!rules_.decode_order && header.index >= lane.place.decoded) group.to_decode.push_back(frame);
   } else {
     group.era = header.era;
     group.frames.push_back(frame);
@@ -848,7 +429,6 @@ void CameraMerge::note_missed(Range frames, GapReason reason) {
   } else if (missed_.size() < kMostLossesListed) {
     missed_.push_back({frames, *loss});
   }
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 }
 
 }  // namespace framealign

@@ -1,82 +1,11 @@
 #pragma once
 
-<<<<<<< HEAD
-#include <list>
-#include <map>
-
-#include "base/core/lifetime.h"
-#include "playout/complete/forgotten_runs.h"
-#include "playout/complete/misdated_runs.h"
-#include "playout/complete/patience.h"
-#include "playout/complete/resume_trail.h"
-#include "playout/complete/run_supply.h"
-=======
 #include "playout/complete/merge_front.h"
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+#include "playout/complete/resume_trail.h"
 #include "playout/ledger/ledger_reader.h"
 
 namespace framealign {
 
-<<<<<<< HEAD
-// What is the same for all of a complete output's cameras.
-struct MergeRules {
-  ClusterTime sealed{};  // nothing at or before this instant can be released any more
-  ClusterTime now{};
-  ClusterTime unknown_runs_after{};  // as far as the output waits for them
-  // The rings are about to overwrite the output's frames up to here, so waiting any further back would lose more than
-  // it saves.
-  ClusterTime floor{};
-  ClusterTime horizon{};  // they have already overwritten frames up to here
-  Patience::Mark run_for{};
-  Patience::Mark backlog_moved{};  // when an agent last saved frames that the output was waiting for
-  TrueOrder order;
-  uint32_t present_era = 0;
-  uint32_t subscribing_era = 0;  // whose present the subscriptions start from, or 0 if they start at a given instant
-  bool has_silent_member = false;
-  bool is_replay = false;
-  bool decode_order = false;
-  bool instant_picture = false;
-  bool keep_unaligned = false;
-
-  bool vouch_for(const EntryHeader& frame) const { return frame.is_placed() && order.admits(frame); }
-};
-
-// One run on its way through the merge.
-struct Lane {
-  enum class Wait : uint8_t {
-    fetching,  // for entries that are held, or for none
-    awaiting,  // for entries that are not held, and the output waits too
-    passed,    // for those still, but the output has gone on
-  };
-
-  // Whom it has to wait for. Each has a whole patience of its own.
-  enum class Cause : uint8_t { encoder, agent, nodes };
-
-  Lane(const RunPlace& start, const MergeRules& rules)
-      : place(start), supply(start, rules.keep_unaligned || start.is_left_behind()) {}
-
-  auto rank() const { return std::pair(place.on_air, place.run); }
-  bool is_finished() const { return supply.has_ended() && supply.steps().empty(); }
-
-  RunPlace place;  // just after its last step that was taken
-  RunSupply supply;
-  Wait wait = Wait::fetching;
-  Stretch obstacle;
-  uint64_t lacking = 0;     // as of the last listing
-  uint64_t held_until = 0;  // likewise: where its last stretch begins
-  Cause cause = Cause::encoder;
-  std::optional<Patience::Mark> progressed;     // or when that cause arose
-  std::optional<Patience::Mark> wanting_since;  // it has lacked entries, or been below the floor
-  uint32_t era = 0;                             // of its last step that was taken
-  bool is_hurried = false;    // it is below the floor, and not merely waiting to hear that its entries have expired
-  bool has_vanished = false;  // the nodes know nothing of its run, whose end it has not seen
-  // Its cursor had it open, with no manifest, as earlier releases did. Its machine may have more of it in a spool.
-  bool awaits_upgrade = false;
-  Lifetime lifetime;
-};
-
-=======
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 // One camera at a complete output: merges its runs into groups, so that each frame leaves or is named once, in order.
 class CameraMerge {
  public:
@@ -110,7 +39,7 @@ class CameraMerge {
     return !owes_nothing() && runs_.reach_back(listing, view);
   }
   void follow(const Listing& listing, const Patience& patience);
-  void note_runs_forgotten() { owes_forgotten_gap_ = true; }  // by the nodes, so none may be left to tell of them
+  void note_runs_forgotten() { runs_.note_runs_forgotten(); }
   // Asks for a little of each run, and says whether there was any.
   bool fetch(LedgerReader& reader, const RunSupply::Limits& limits,
              const std::function<void(uint32_t era)>& on_fetched);
@@ -120,14 +49,10 @@ class CameraMerge {
   void close(Group& group, Closing how, const Patience& patience);
 
   bool is_stuck() const;  // on entries that are not held, just where the output is
-<<<<<<< HEAD
   bool is_held_up_by_members() const;
   bool awaits_references() const;  // of frames that left before it resumed
-  Patience::Mark backlog_moved() const { return backlog_moved_; }
-  bool has_runs() const { return !lanes_.empty() || !remembered_.empty(); }
-=======
+  Patience::Mark backlog_moved() const { return runs_.backlog_moved(); }
   bool has_runs() const { return !runs_.lanes().empty() || !runs_.remembered().empty(); }
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   Duration lag() const { return lag_; }  // how far behind the present it must stay to have its next frame
   const Camera& camera() const { return camera_; }
   TrackState state() const;
@@ -137,33 +62,8 @@ class CameraMerge {
  private:
   using Claim = OwedTimes::Claim;
 
-<<<<<<< HEAD
-  // camera_merge.cpp: which runs there are, and how far they let the output go.
-  bool is_in_a_lane(RunId run) const;
-  bool has_lane_for(RunId run, const ListedRun& listed, uint64_t machine);  // it makes one if the run is owed
-  void go_on_behind_hole(std::list<Lane>::iterator lane, const Patience& patience);
-  void follow_unlisted(const Listing& listing);
-  void follow_upgrade(Lane& lane, const Patience& patience) const;
-  void follow_encoder(const Patience& patience);
-  void follow_progress(Lane& lane, const Patience& patience);
-  void follow_cause(Lane& lane, const Patience& patience) const;
-  bool has_reached(const Lane& lane) const;
-  void review_wait(Lane& lane, const Patience& patience);
-  static GapReason reason_to_go_without(const Stretch& stretch);
-  void put_lanes_aside();
-  ClusterTime own_reach_of(const Lane& lane) const;
-  ClusterTime reach_of(const Lane& lane) const;
-  static bool covers(const Lane& lane);
-  ClusterTime cover() const;
-  ClusterTime watermark() const;
-  bool is_inside_bundle() const;
-  void name_forgotten_runs(Group& group);
-  void name_vanished(Lane& lane, Group& group) const;
-  void retire_lanes(const Patience& patience, Group& group);
-  void retire_windows(const Patience& patience);
-=======
   Claim claim_on(const Lane& lane) const { return owed_.claim_on(lane, runs_.misdated()); }
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  void name_unknown_runs(Group& group);
   void name_the_rest(Lane& lane, Closing how, const Patience& patience, Group& group);
   void skip_unowed();
   void account_through(ClusterTime time, Group& group);
@@ -176,48 +76,15 @@ class CameraMerge {
 
   Camera camera_;
   const MergeRules& rules_;
-<<<<<<< HEAD
-  std::vector<Window> windows_;  // a closed one stays until all its frames are accounted for
-  bool announced_ = true;        // the last window's `added` has been given
-  bool drop_wanted_ = false;
-  Patience::Mark backlog_moved_{};
-  std::list<Lane> lanes_;                 // from the highest rank
-  std::map<RunId, RunPlace> remembered_;  // runs that are finished, or that an earlier subscription had
-  ClusterTime forgotten_before_{};        // finished runs that ended before this are no longer remembered
-  std::vector<RunId> passed_over_;        // by their manifests they could be owed, but they are not
-  ForgottenRuns forgotten_;
-  ClusterTime listed_through_{};  // it has heard of each run from before this, or has given a gap for them
-  bool owes_untraceable_gap_ = false;
-  bool owes_forgotten_gap_ = false;
-  std::vector<MissedRange> missed_;
-  bool missed_uncounted_ = false;
-  ResumeTrail trail_;
-  MisdatedRuns misdated_;
-  std::vector<RunId> strays_;  // that a cursor of an earlier release still owed a gap
-  Position decoder_at_;        // the last entry of the last whole bundle that the decoder was given
-  RunId decoding_ = 0;         // the run of the last frame that it was given
-  ClusterTime given_at_{};
-  ClusterTime covered_through_{};       // by frames that were vouched for
-  std::vector<Frame> lead_in_;          // for an instant picture, until the camera is announced
-  uint32_t began_by_era_ = UINT32_MAX;  // the first window's start is no time of a later era
-  uint32_t dropped_in_era_ = 0;
-  // Where the output last waited for the encoder. If that run ends, the encoder may bring its next frames to a new
-  // agent.
-  struct Handover {
-    RunId run = 0;
-    ClusterTime reach{};
-    Patience::Mark last_open{};
-  };
-  std::optional<Handover> handover_;
-=======
   OwedTimes owed_;
   CameraRuns runs_{camera_, rules_, owed_};
   SourceChoice choice_{rules_, runs_};
   MergeFront front_{rules_, runs_, choice_};
   std::vector<MissedRange> missed_;
+  bool missed_uncounted_ = false;
+  ResumeTrail trail_;
   std::vector<RunId> strays_;   // that a cursor of an earlier release still owed a gap
   std::vector<Frame> lead_in_;  // for an instant picture, until the camera is announced
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   Duration lag_{};
 };
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/core/limits.h"
-#include "playout/output/timing.h"
+#include "base/core/name_pattern.h"
 
 namespace framealign {
 namespace {
@@ -13,13 +13,19 @@ constexpr size_t kRunsAlwaysRemembered = 32;
 constexpr size_t kMostRunsRemembered = 1024;
 constexpr Duration kDoubtOfAJump = 10s;  // that nobody measured
 
+uint64_t machine_of(const RunKey& run, const Listing& listing) {
+  const auto found = listing.machines_of_runs.find(run);
+  return found != listing.machines_of_runs.end() ? found->second : MachineFloor::kAny;
+}
+
 }  // namespace
 
 void CameraRuns::resume(const CameraPlaces& places) {
   forgotten_before_ = places.forgotten_before;
+  forgotten_ = ForgottenRuns(places);
   for (const RunPlace& place : places.runs) {
     if (place.is_open && !owed_.owes_nothing()) {
-      lanes_.emplace_back(camera_, place, rules_);
+      lanes_.emplace_back(camera_, place, rules_).awaits_upgrade = place.machine == 0;
     } else {
       remembered_[place.run] = place;
     }
@@ -29,6 +35,7 @@ void CameraRuns::resume(const CameraPlaces& places) {
 
 void CameraRuns::add_to(CameraPlaces& places) const {
   places.forgotten_before = forgotten_before_;
+  places.floors = forgotten_.floors();
   for (const auto& [run, place] : remembered_) places.runs.push_back(place);
   for (const Lane& lane : lanes_) {
     RunPlace& place = places.runs.emplace_back(lane.place);
@@ -40,12 +47,15 @@ void CameraRuns::add_to(CameraPlaces& places) const {
 }
 
 void CameraRuns::add_to(LedgerQuery& query) const {
-  query.cameras.push_back(camera_.name);
+  query.cameras.push_back(pattern_for(camera_.name));
   query.starts[camera_.name] = std::min(owed_from(), misdated_.earliest());
   for (const Lane& lane : lanes_) query.places[{camera_.name, lane.place.run}] = lane.supply.first_needed();
 }
 
-RangeSet CameraRuns::kept() const {
+void CameraRuns::add_to(HeldCamera& held) const {
+  held.from = owed_from();
+  if (const ClusterTime first_from = owed_.windows().front().from; held.from > first_from)
+    std::tie(held.forgotten, held.first_from) = std::tie(forgotten_.floors(), first_from);
   RangeSet kept;
   for (const RunId run : passed_over_) kept.add({run, 0, Stretch::kToEndOfRun});
   for (const auto& [run, place] : remembered_) {
@@ -56,7 +66,7 @@ RangeSet CameraRuns::kept() const {
     const uint64_t first = lane.supply.steps().empty() ? lane.supply.first_needed() : lane.place.bundle;
     if (first < lane.place.limit) kept.remove({lane.place.run, first, lane.place.limit});
   }
-  return kept;
+  held.kept = kept.ranges();
 }
 
 bool CameraRuns::reach_back(const Listing& listing, const View& view) {
@@ -85,6 +95,10 @@ bool CameraRuns::reach_back(const Listing& listing, const View& view) {
     // left alone.
     if (!start && eras.front().era < rules_.subscribing_era && forgotten_before_ == ClusterTime{})
       start = listing.eras.earlier_start(eras, occasion_at(view, from), from);
+    // It has turned up after later runs were forgotten.
+    if (!start && first < forgotten_before_ && eras.back().latest >= owed_.windows().front().from &&
+        !forgotten_.may_include(machine_of(next->first, listing), first))
+      start = std::max(first, owed_.windows().front().from);
     if (start) misdated_.add(run, *start);
   }
   return misdated_.earliest() < asked_from;
@@ -105,13 +119,13 @@ void CameraRuns::rank_lanes() {
   lanes_.sort([](const Lane& a, const Lane& b) { return a.rank() > b.rank(); });
 }
 
-bool CameraRuns::has_lane_for(RunId run, const ListedRun& listed) {
+bool CameraRuns::has_lane_for(RunId run, const ListedRun& listed, uint64_t machine) {
   if (is_in_a_lane(run)) {
     if (!listed.on_air) note_off_air(run);
     return true;
   }
-  const bool is_misdated = misdated_.take(run);
-  RunPlace place{.run = run, .on_air = listed.on_air, .owed_from = is_misdated ? ClusterTime{} : forgotten_before_};
+  const bool is_new = misdated_.take(run) || !forgotten_.may_include(machine, listed.earliest);
+  RunPlace place{.run = run, .on_air = listed.on_air, .owed_from = is_new ? ClusterTime{} : forgotten_before_};
   // Nothing dates the end of what died with its agent. A bound on it can move later, even once the run is forgotten.
   const Stretch& last = listed.stretches.back();
   const bool is_tail = last.first > 0 && last.end == Stretch::kToEndOfRun;
@@ -141,46 +155,49 @@ void CameraRuns::go_on_behind_hole(std::list<Lane>::iterator lane, const Patienc
   ahead.broken_from = 0;
   Lane& added = *lanes_.emplace(lane, camera_, ahead, rules_);
   added.supply.follow(lane->supply.listed());
-  added.review_wait(patience, owed_.windows().front().from);
+  added.review_wait(patience, owed_.windows().front().from, backlog_moved_);
   lane->supply.end_at(lane->place.limit = *index);
 }
 
-// Nodes that have lost the last run that the output had frames of may have lost later ones, which it never heard of.
-void CameraRuns::look_for_amnesia(const Listing& listing) {
-  if (!listing.silent_members.empty()) return;
-  const RunPlace* last = nullptr;
-  const auto consider = [&](const RunPlace& place) {
-    if (place.first_time != ClusterTime{} && (last == nullptr || place.run > last->run)) last = &place;
-  };
-  for (const auto& [run, place] : remembered_) consider(place);
-  for (const Lane& lane : lanes_) consider(lane.place);
-  if (last == nullptr || last->last_time - kEncoderAllowance <= listing.horizon) return;
-  if (!listing.held.contains({camera_.name, last->run}))
-    owes_unheard_runs_ |= std::exchange(forgotten_by_nodes_, last->run) != last->run;
+// An agent lists its spool before it begins another run.
+void CameraRuns::follow_upgrade(Lane& lane, const Patience& patience) const {
+  const auto has_a_manifest = [](const Lane& each) { return each.supply.listed().source != 0; };
+  lane.awaits_upgrade = lane.awaits_upgrade && !lane.has_vanished && !lane.supply.has_ended() &&
+                        std::ranges::none_of(lanes_, has_a_manifest) && !patience.has_run_out({}, {}, {});
 }
 
-void CameraRuns::name_unheard_runs(Group& group) {
-  if (std::exchange(owes_unheard_runs_, false))
+void CameraRuns::follow_unlisted(const Listing& listing) {
+  const ClusterTime unread_from = std::max({listed_through_, rules_.sealed, owed_.windows().back().from});
+  if (owed_.subscribed() && unread_from < listing.horizon)
+    owes_untraceable_gap_ |= unread_from < listing.untraceable_until(camera_.name);
+  listed_through_ = std::max({listed_through_, listing.unknown_through, listing.horizon});
+}
+
+void CameraRuns::name_unknown_runs(Group& group) {
+  if (std::exchange(owes_untraceable_gap_, false))
+    group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::expired});
+  if (std::exchange(owes_forgotten_gap_, false))
     group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost});
 }
 
 void CameraRuns::follow(const Listing& listing, const Patience& patience) {
-  look_for_amnesia(listing);
+  follow_unlisted(listing);
   passed_over_.clear();
   for (auto next = listing.passed_over.lower_bound({camera_.name});
        next != listing.passed_over.end() && next->camera == camera_.name; ++next)
     passed_over_.push_back(next->run);
   for (auto next = listing.runs.lower_bound({camera_.name});
        next != listing.runs.end() && next->first.camera == camera_.name; ++next) {
-    if (!has_lane_for(next->first.run, next->second)) passed_over_.push_back(next->first.run);
+    if (!has_lane_for(next->first.run, next->second, machine_of(next->first, listing)))
+      passed_over_.push_back(next->first.run);
   }
   for (Lane& lane : lanes_) {
     const auto listed = listing.runs.find({camera_.name, lane.place.run});
     listed != listing.runs.end() ? lane.supply.follow(listed->second) : lane.supply.note_unlisted();
-    if (const auto source = listing.sources.find(lane.supply.listed().source); source != listing.sources.end())
-      lane.machine = source->second.machine;
+    if (lane.place.machine == 0) lane.place.machine = machine_of({camera_.name, lane.place.run}, listing);
     lane.has_vanished = !lane.supply.has_ended() && listing.vanished.contains({camera_.name, lane.place.run});
-    lane.review_wait(patience, owed_.windows().front().from);
+    follow_upgrade(lane, patience);
+    lane.review_wait(patience, owed_.windows().front().from, backlog_moved_);
   }
   if (rules_.keep_unaligned) {
     for (auto lane = lanes_.begin(); lane != lanes_.end(); ++lane) go_on_behind_hole(lane, patience);
@@ -198,7 +215,7 @@ void CameraRuns::retire_lanes(const Patience& patience, Group& group) {
     RunPlace& place = remembered_[lane.place.run] = lane.place;
     place.is_open = false;
     place.named_before = Gap::kToEndOfRun;
-    place.last_time = std::max(place.last_time, lane.supply.reach());
+    place.last_time = std::max({place.last_time, lane.supply.reach(), lane.supply.listed().earliest});
     // Once it is forgotten, only its listed end tells that it is not new.
     const std::vector<Stretch>& stretches = lane.supply.listed().stretches;
     if (!stretches.empty() && stretches.back().latest != ClusterTime::max())
@@ -213,6 +230,7 @@ void CameraRuns::retire_lanes(const Patience& patience, Group& group) {
     const bool may_turn_up = ended > std::min(patience.true_bound_on_unknown_runs(), rules_.sealed);
     if (may_turn_up && remembered_.size() <= kMostRunsRemembered) break;
     forgotten_before_ = std::max(forgotten_before_, std::min(ended, rules_.sealed));
+    forgotten_.add(oldest->second.machine, oldest->second.last_time + Lane::kLongestBundle);
     remembered_.erase(oldest);
   }
 }

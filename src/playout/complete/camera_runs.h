@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 
+#include "playout/complete/forgotten_runs.h"
 #include "playout/complete/owed_times.h"
 
 namespace framealign {
@@ -16,12 +17,13 @@ class CameraRuns {
   void resume(const CameraPlaces& places);
   void add_to(CameraPlaces& places) const;
   void add_to(LedgerQuery& query) const;
-  RangeSet kept() const;  // as a hold says it
+  void add_to(HeldCamera& held) const;  // while it is subscribed
 
   bool reach_back(const Listing& listing, const View& view);  // says whether it needs a listing from earlier on
   void follow(const Listing& listing, const Patience& patience);
-  void note_unheard_runs() { owes_unheard_runs_ = true; }
-  void name_unheard_runs(Group& group);
+  void note_runs_forgotten() { owes_forgotten_gap_ = true; }  // by the nodes, so none may be left to tell of them
+  bool owes_a_gap_for_unknown_runs() const { return owes_untraceable_gap_ || owes_forgotten_gap_; }
+  void name_unknown_runs(Group& group);
   void retire_lanes(const Patience& patience, Group& group);
   void put_lanes_aside();
 
@@ -30,15 +32,17 @@ class CameraRuns {
   const std::map<RunId, RunPlace>& remembered() const { return remembered_; }
   MisdatedRuns& misdated() { return misdated_; }
   const MisdatedRuns& misdated() const { return misdated_; }
-  ClusterTime owed_from() const { return std::max(owed_.windows().front().from, forgotten_before_); }
+  Patience::Mark backlog_moved() const { return backlog_moved_; }
 
  private:
+  ClusterTime owed_from() const { return std::max(owed_.windows().front().from, forgotten_before_); }
   bool is_in_a_lane(RunId run) const;
-  bool has_lane_for(RunId run, const ListedRun& listed);  // it makes one if the run is owed
+  bool has_lane_for(RunId run, const ListedRun& listed, uint64_t machine);  // it makes one if the run is owed
   void note_off_air(RunId run);
   void rank_lanes();
   void go_on_behind_hole(std::list<Lane>::iterator lane, const Patience& patience);
-  void look_for_amnesia(const Listing& listing);
+  void follow_unlisted(const Listing& listing);
+  void follow_upgrade(Lane& lane, const Patience& patience) const;
 
   const Camera& camera_;
   const MergeRules& rules_;
@@ -48,8 +52,11 @@ class CameraRuns {
   ClusterTime forgotten_before_{};        // finished runs that ended before this are no longer remembered
   std::vector<RunId> passed_over_;        // by their manifests they could be owed, but they are not
   MisdatedRuns misdated_;
-  RunId forgotten_by_nodes_ = 0;  // though the output has had frames of it
-  bool owes_unheard_runs_ = false;
+  ForgottenRuns forgotten_;
+  ClusterTime listed_through_{};  // it has heard of each run from before this, or has given a gap for them
+  bool owes_untraceable_gap_ = false;
+  bool owes_forgotten_gap_ = false;
+  Patience::Mark backlog_moved_{};
 };
 
 }  // namespace framealign

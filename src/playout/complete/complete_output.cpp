@@ -369,16 +369,15 @@ class CompleteOutput final : public Output {
     rules_.is_replay = is_replay();
     reader_->set_replay(is_replay());
     patience_.set_replay(is_replay());
-    patience_.follow(listing, followed_at_);
+    patience_.follow(listing, view().members.size(), followed_at_);
     rules_.floor = floor_by(listing);
     if (options_.behind > 0ns) {
       options_.behind = std::max(options_.behind, listing.least_delay + kFairPlayLead);
       rules_.floor = std::max(rules_.floor, surely_rewound(view(), rules_.now, options_.behind - kDecidesBeforeDue));
     }
     rules_.horizon = listing.horizon;
-    if (!view().skips.empty()) rules_.jumped_at = view().skips.back().to;
     rules_.has_silent_member = !listing.silent_members.empty();
-    const bool may_hurry = !patience_.may_lack_whole_sources() || listing.has_serving_member;
+    const bool may_hurry = !patience_.may_lack_whole_sources() || listing.silent_members.size() < view().members.size();
     rules_.unknown_runs_after =
         std::max(patience_.bound_on_unknown_runs(rules_.now),
                  may_hurry ? std::min(rules_.floor, rules_.now - kEncoderAllowance) : ClusterTime{});

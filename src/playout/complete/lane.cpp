@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "playout/output/timing.h"
+
 namespace framealign {
 namespace {
 
@@ -19,48 +21,66 @@ GapReason reason_to_go_without(const Stretch& stretch) {
   return stretch.standing == Standing::unavailable ? GapReason::unavailable : GapReason::late;
 }
 
-void Lane::follow_progress(const Patience& patience) {
+void Lane::follow_progress(const Patience& patience, Patience::Mark& backlog_moved) {
   const bool is_below_floor = own_reach() < rules.floor;
   if (!is_below_floor && supply.lacking() == 0) {
     wanting_since.reset();
   } else if (!wanting_since) {
     wanting_since = patience.mark();
   }
-  is_hurried = is_below_floor && (own_reach() > rules.horizon ||
+  is_hurried = is_below_floor && (own_reach() > rules.horizon || last_obstacle.hindrance == Hindrance::overwritten ||
                                   patience.mark() - wanting_since.value_or(patience.mark()) >= kTimeToConfirm);
-  excused_through = patience.excused_through(supply.listed().source);
   if (const std::vector<Stretch>& stretches = supply.listed().stretches; !stretches.empty()) {
     const uint64_t lacking = supply.lacking();
     const bool lacks_less = std::exchange(last_lacking, lacking) > lacking;
     const uint64_t last = stretches.back().first;
     const bool has_grown = std::exchange(held_until, last) != last;
     const bool has_no_hole = lacking <= supply.listed().entries - std::min(last, supply.listed().entries);
+    if (lacks_less && cause == Cause::agent && is_reached()) backlog_moved = patience.mark();
     if (lacks_less || (has_grown && has_no_hole) || !progressed) progressed = patience.mark();
   }
 }
 
-void Lane::review_wait(const Patience& patience, ClusterTime subscribed_from) {
-  follow_progress(patience);
+void Lane::follow_cause(const Patience& patience, Patience::Mark backlog_moved) {
+  if (last_obstacle.hindrance == Hindrance::unconfirmed) return;
+  Cause present = has_counted_all() ? Cause::encoder : Cause::agent;
+  if (last_obstacle.standing == Standing::unavailable) present = Cause::nodes;
+  if (std::exchange(cause, present) != present || (cause == Cause::nodes && !is_reached()))
+    progressed = patience.mark();
+  // Backlogs are saved oldest first, so its turn may have yet to come.
+  if (cause == Cause::agent && !is_reached())
+    progressed = std::max(progressed, std::optional(std::max(backlog_moved, rules.backlog_moved)));
+}
+
+// Whatever was acknowledged has two copies, so one silent member hides no such frame beyond those that are known.
+bool Lane::may_lack_nothing(const Patience& patience) const {
+  return last_obstacle.hindrance == Hindrance::silence && has_counted_all() && !patience.may_lack_whole_sources();
+}
+
+void Lane::review_wait(const Patience& patience, ClusterTime subscribed_from, Patience::Mark& backlog_moved) {
+  follow_progress(patience, backlog_moved);
   for (;;) {
     const Stretch* obstacle = supply.obstacle();
     wait = Wait::fetching;
     if (obstacle == nullptr) return;
     last_obstacle = *obstacle;
-    if (obstacle->standing == Standing::held) return;
+    if (obstacle->standing == Standing::held) return void(cause = Cause::encoder);
 
-    // Whatever was acknowledged has two copies, so one silent member hides no such frame beyond those that are known.
-    const bool may_be_nothing =
-        obstacle->standing == Standing::unavailable && has_counted_all() && !patience.may_lack_whole_sources();
-    const bool is_over =
-        patience.has_run_out(progressed.value_or(patience.mark()), obstacle->standing, supply.listed().source);
-    wait = is_over || may_be_nothing ? Wait::passed : Wait::awaiting;
+    follow_cause(patience, backlog_moved);
+    const bool is_over = patience.has_run_out(progressed.value_or(patience.mark()), *obstacle, supply.listed());
+    // It went on when that could be nothing, and the rings have turned since.
+    const bool was_nothing = obstacle->hindrance == Hindrance::overwritten && place.is_entered &&
+                             supply.first_needed() >= supply.listed().entries &&
+                             supply.reach() + kEncoderAllowance < rules.sealed;
+    wait = is_over || was_nothing || may_lack_nothing(patience) ? Wait::passed : Wait::awaiting;
+    if (obstacle->hindrance == Hindrance::unconfirmed) return;
 
     // An output that keeps unaligned frames still has a use for those whose time it has gone past.
     const ClusterTime useful_from = rules.keep_unaligned ? subscribed_from : rules.sealed;
     const bool is_of_no_use = obstacle->latest < useful_from - kLongestBundle;
     const bool is_next = supply.steps().empty();
     const bool is_forfeit = is_hurried && obstacle->latest <= rules.floor;
-    if (!is_of_no_use && !((is_over || is_forfeit) && is_next && !rules.keep_unaligned)) return;
+    if (!is_of_no_use && !(((is_over && is_reached()) || is_forfeit) && is_next && !rules.keep_unaligned)) return;
     if (!supply.give_up_obstacle(reason_to_go_without(*obstacle))) return;
   }
 }
@@ -70,20 +90,18 @@ ClusterTime Lane::own_reach() const { return rules.keep_unaligned ? supply.reach
 
 // As far as the output is concerned.
 ClusterTime Lane::reach() const {
+  if (supply.is_used_up() && awaits_upgrade) return std::max(supply.reach(), rules.floor);
   if (supply.is_used_up() || place.is_left_behind()) return ClusterTime::max();
   const Stretch* obstacle = supply.obstacle();
   if (obstacle == nullptr || obstacle->standing == Standing::held) return supply.reach();
   // The frames behind a hole are held, and only one that keeps unaligned frames can afford to pass them.
   const bool may_pass = rules.keep_unaligned || obstacle->end == Stretch::kToEndOfRun;
   if (wait == Wait::passed && obstacle->first == last_obstacle.first && may_pass) return ClusterTime::max();
-  const ClusterTime excused = std::max(excused_through, is_hurried ? rules.floor : ClusterTime{});
+  const ClusterTime excused = is_hurried ? rules.floor : ClusterTime{};
   return std::max(own_reach(), may_pass ? excused : std::min(excused, obstacle->latest - 1ms));
 }
 
-// While a run gives aligned frames, those of any run of lower rank are superseded, so nothing waits for them.
-bool Lane::covers() const {
-  return place.is_vouched_for && !place.is_left_behind() && (wait != Wait::passed || !supply.steps().empty());
-}
+bool Lane::is_giving() const { return !place.is_left_behind() && (wait != Wait::passed || !supply.steps().empty()); }
 
 bool Lane::is_due(ClusterTime time) const {
   const Step& step = supply.steps().front();

@@ -13,12 +13,16 @@ GapReason reason_to_go_without(const Stretch& stretch);
 // One run on its way through the merge.
 struct Lane {
   static constexpr Duration kLongestBundle = 500ms;
+  static constexpr Duration kNextToOutput = 100ms;
 
   enum class Wait : uint8_t {
     fetching,  // for entries that are held, or for none
     awaiting,  // for entries that are not held, and the output waits too
     passed,    // for those still, but the output has gone on
   };
+
+  // Whom it has to wait for. Each has a whole patience of its own.
+  enum class Cause : uint8_t { encoder, agent, nodes };
 
   Lane(const Camera& its_camera, const RunPlace& start, const MergeRules& its_rules)
       : camera(its_camera),
@@ -29,16 +33,23 @@ struct Lane {
   auto rank() const { return std::pair(place.on_air, place.run); }
   bool is_finished() const { return supply.has_ended() && supply.steps().empty(); }
 
-  bool is_of_another_machine_than(const std::string& other) const {
-    return !machine.empty() && !other.empty() && machine != other;
+  bool is_of_another_machine_than(uint64_t other) const {
+    return place.machine != 0 && other != 0 && place.machine != other;
   }
 
-  // How far it lets the output go.
-  void review_wait(const Patience& patience, ClusterTime subscribed_from);
-  void follow_progress(const Patience& patience);
+  // How far it lets the output go. The lanes of a camera share `backlog_moved`.
+  void review_wait(const Patience& patience, ClusterTime subscribed_from, Patience::Mark& backlog_moved);
+  void follow_progress(const Patience& patience, Patience::Mark& backlog_moved);
+  void follow_cause(const Patience& patience, Patience::Mark backlog_moved);
   ClusterTime own_reach() const;
   ClusterTime reach() const;
-  bool covers() const;
+  bool is_giving() const;
+  // While a run gives aligned frames, those of any run of lower rank are superseded, so nothing waits for them.
+  bool covers() const { return place.is_vouched_for && is_giving(); }
+  // The output has come to the end of what it can give.
+  bool is_reached() const { return supply.reach() < rules.sealed + kNextToOutput; }
+  bool holds_up_the_output() const { return wait == Wait::awaiting && is_reached(); }
+  bool may_lack_nothing(const Patience& patience) const;
   bool has_counted_all() const { return last_obstacle.first >= supply.listed().entries; }
 
   // Of its next step.
@@ -54,17 +65,18 @@ struct Lane {
   const MergeRules& rules;
   RunPlace place;  // just after its last step that was taken
   RunSupply supply;
-  std::string machine;  // empty until a manifest lists its run
   Wait wait = Wait::fetching;
   Stretch last_obstacle;
   uint64_t last_lacking = 0;  // as of the last listing
   uint64_t held_until = 0;    // likewise: where its last stretch begins
-  std::optional<Patience::Mark> progressed;
-  ClusterTime excused_through{};
+  Cause cause = Cause::encoder;
+  std::optional<Patience::Mark> progressed;     // or when that cause arose
   std::optional<Patience::Mark> wanting_since;  // it has lacked entries, or been below the floor
   uint32_t era = 0;                             // of its last step that was taken
   bool is_hurried = false;    // it is below the floor, and not merely waiting to hear that its entries have expired
   bool has_vanished = false;  // the nodes know nothing of its run, whose end it has not seen
+  // Its cursor had it open, with no manifest, as earlier releases did. Its machine may have more of it in a spool.
+  bool awaits_upgrade = false;
   Lifetime lifetime;
 };
 

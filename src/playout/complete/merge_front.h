@@ -7,8 +7,6 @@ namespace framealign {
 // How far a camera's runs, known or not, let a complete output go.
 class MergeFront {
  public:
-  static constexpr Duration kNextToOutput = 100ms;
-
   MergeFront(const MergeRules& rules, const CameraRuns& runs, const SourceChoice& choice)
       : rules_(rules), runs_(runs), choice_(choice) {}
 

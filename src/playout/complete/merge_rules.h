@@ -1,5 +1,6 @@
 #pragma once
 
+#include "playout/complete/patience.h"
 #include "playout/output/true_order.h"
 
 namespace framealign {
@@ -14,7 +15,8 @@ struct MergeRules {
   ClusterTime floor{};
   bool precedes_unmeasured_jump = false;  // so its start may be another moment in each era
   ClusterTime horizon{};                  // they have already overwritten frames up to here
-  ClusterTime jumped_at{};                // the latest era began here, as one does whenever all nodes have been down
+  Patience::Mark run_for{};
+  Patience::Mark backlog_moved{};  // when an agent last saved frames that the output was waiting for
   TrueOrder order;
   uint32_t present_era = 0;
   uint32_t subscribing_era = 0;  // whose present the subscriptions start from, or 0 if they start at a given instant

@@ -62,20 +62,24 @@ void OwedTimes::drop_at(const Group& group) {
 
 // A window that cannot be accounted for stays until the output closes. A gap to the end of the run would settle it, but
 // would also name frames that a later subscription releases.
-void OwedTimes::retire(std::list<Lane>& lanes, ClusterTime runs_known_through, const MisdatedRuns& misdated) {
+void OwedTimes::retire(std::list<Lane>& lanes, ClusterTime runs_known_through, ClusterTime covered_through,
+                       const MisdatedRuns& misdated) {
   while (!owes_nothing() && !windows_.front().open()) {
     const ClusterTime to = windows_.front().to;
+    // An output that waits for a run drops it a few nanoseconds past its reach, which leaves no room for a frame.
+    const ClusterTime reach_needed = to - kInstantGrain;
     const auto is_past_it = [&](const Lane& lane) {
       // Only a header tells whether a later time is that of a later era, which may have stamped an earlier frame.
       const std::deque<Step>& steps = lane.supply.steps();
       if (steps.empty())
         return (lane.supply.is_used_up() && !lane.has_vanished) ||
-               (lane.own_reach() >= to &&
+               (lane.own_reach() >= reach_needed &&
                 (lane.place.is_vouched_for || lane.supply.first_needed() >= lane.supply.listed().entries));
       const bool is_vouched_for = steps.front().entry != nullptr && rules_.vouch_for(steps.front().entry->header);
       return steps.front().time >= to && (is_vouched_for || claim_on(lane, misdated) == Claim::beyond);
     };
-    if (runs_known_through < to || !std::ranges::all_of(lanes, is_past_it)) return;
+    const bool knows_all_runs = runs_known_through >= to || covered_through >= reach_needed;
+    if (!knows_all_runs || !std::ranges::all_of(lanes, is_past_it)) return;
     windows_.erase(windows_.begin());
     began_by_era_ = rules_.present_era;
     for (Lane& lane : lanes) lane.place.is_entered = false;

@@ -20,7 +20,8 @@ class OwedTimes {
   void announce();
   bool unsubscribe();  // true if that takes back a subscription that was never announced
   void drop_at(const Group& group);
-  void retire(std::list<Lane>& lanes, ClusterTime runs_known_through, const MisdatedRuns& misdated);
+  void retire(std::list<Lane>& lanes, ClusterTime runs_known_through, ClusterTime covered_through,
+              const MisdatedRuns& misdated);
   void clear();
 
   const std::vector<Window>& windows() const { return windows_; }

@@ -39,13 +39,7 @@ ClusterTime start_of_newest_run(uint64_t source, const Listing& listing) {
 
 }  // namespace
 
-<<<<<<< HEAD
 void Patience::follow_members(const Listing& listing, size_t members, MachineTime now) {
-=======
-void Patience::follow(const Listing& listing, MachineTime now) {
-  const Duration step = now - std::exchange(followed_at_, now).value_or(now);
-  if (listing.has_serving_member) run_for_ += std::min(step, kLongestStep);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   // Machines that could reach no node need as long to come back as any other.
   if (may_lack_whole_sources() && listing.silent_members.size() < silent_members_.size()) members_returned_ = run_for_;
   if (!std::ranges::all_of(listing.silent_members,
@@ -58,7 +52,7 @@ void Patience::follow(const Listing& listing, MachineTime now) {
   least_delay_ = listing.least_delay;
   may_lack_sources_ = listing.may_lack_sources;
   unknown_through_ = listing.unknown_through;
-  goes_on_blind_ = unknown_through_ == ClusterTime{} && listing.has_serving_member &&
+  goes_on_blind_ = unknown_through_ == ClusterTime{} && listing.silent_members.size() < members &&
                    (goes_on_blind_ || is_brisk() || is_over(members_fell_silent_, true));
 }
 

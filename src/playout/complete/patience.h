@@ -16,14 +16,8 @@ class Patience {
   explicit Patience(Duration limit) : limit_(limit) {}
 
   void set_limit(Duration limit) { limit_ = limit; }
-<<<<<<< HEAD
   void follow(const Listing& listing, size_t members, MachineTime now);
   // Somebody waits for a replay, so it does not wait for sources that nobody knows of.
-=======
-  void follow(const Listing& listing, MachineTime now);
-  // Somebody waits for a replay, so it does not wait for sources that nobody knows of. Nor is what was saved before the
-  // nodes restarted kept from it by a machine that they have not heard since, unless its patience has been raised.
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   void set_replay(bool replay) { is_replay_ = replay; }
 
   std::string problem() const;  // the silent machine that it waits for, or has gone on without

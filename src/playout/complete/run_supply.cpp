@@ -10,8 +10,7 @@ namespace {
 
 constexpr uint64_t kFewestEntries = 8;  // that are read ahead; at first too, for a quick first frame
 constexpr uint64_t kMostEntries = 256;
-// A group waits for one fetch of each camera, so on a crowded link larger ones would make the output move in fits.
-constexpr uint64_t kMostAtOnce = 16;
+constexpr uint64_t kMostAtOnce = 64;
 constexpr uint64_t kBytesAtOnce = uint64_t{1} << 20;
 // Groups that only name overdue frames step on by 1 ns, so a reach that is a guess leaves them this much room.
 constexpr Duration kRoomForSweeps = 1ms;
@@ -49,12 +48,7 @@ void RunSupply::follow(const ListedRun& listed) {
 }
 
 // The reader takes an old run that no manifest lists for an earlier release's, whose holes will never fill. A header
-<<<<<<< HEAD
 // can show that it has a source after all, which no node knows of, and which may come back with the rest.
-=======
-// can show that it has a source after all. The nodes have then forgotten that source, which may come back with the
-// rest.
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 void RunSupply::doubt_unproven_losses() {
   if (listed_.source != 0 || !has_had_a_manifest_) return;
   for (Stretch& stretch : listed_.stretches) {

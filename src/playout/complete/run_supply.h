@@ -115,7 +115,6 @@ class RunSupply {
   bool has_had_a_manifest_ = false;
   bool is_used_up_ = false;
   bool has_seen_end_ = false;
-  bool has_had_a_manifest_ = false;
 };
 
 }  // namespace framealign

@@ -26,7 +26,7 @@ void SourceChoice::resume(const CameraPlaces& places) {
 // A run's frames can come before its manifest.
 void SourceChoice::follow_machines() {
   for (const Lane& lane : runs_.lanes()) {
-    if (lane.place.run == decoding_) given_by_ = lane.machine;
+    if (lane.place.run == decoding_) given_by_ = lane.place.machine;
   }
 }
 
@@ -59,7 +59,7 @@ void SourceChoice::note_given(const Lane& lane) {
   const EntryHeader& header = lane.supply.steps().front().entry->header;
   given_at_ = header.instant;
   given_capture_ = header.capture;
-  if (header.run != decoding_) given_by_ = lane.machine;
+  if (header.run != decoding_) given_by_ = lane.place.machine;
 }
 
 void SourceChoice::note_frame_taken(Lane& lane, const EntryHeader& header, bool given) {
@@ -159,7 +159,7 @@ bool SourceChoice::is_outranked(const Lane& lane, ClusterTime first, ClusterTime
     // A picture that is playing changes its source only at a keyframe that can still be given.
     if (const Step& step = lane.supply.steps().front(); step.entry != nullptr && first > rules_.sealed &&
                                                         is_playing(lane) &&
-                                                        lane.is_of_another_machine_than(other.machine)) {
+                                                        lane.is_of_another_machine_than(other.place.machine)) {
       if (takes_over_by(other, step.entry->header.capture + step.entry->header.rate.period() / 2)) return true;
       continue;
     }

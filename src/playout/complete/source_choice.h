@@ -23,7 +23,7 @@ class SourceChoice {
 
   RunId decoding() const { return decoding_; }
   ClusterTime given_at() const { return given_at_; }
-  const std::string& given_by() const { return given_by_; }
+  uint64_t given_by() const { return given_by_; }
   ClusterTime covered_through() const { return covered_through_; }
   bool is_playing(const Lane& lane) const;
   bool is_inside_bundle(const Lane& lane) const;
@@ -46,7 +46,7 @@ class SourceChoice {
   RunId decoding_ = 0;   // the run of the last frame that it was given
   ClusterTime given_at_{};
   ClusterTime given_capture_{};
-  std::string given_by_;           // that frame's machine
+  uint64_t given_by_ = 0;          // that frame's machine
   ClusterTime covered_through_{};  // by frames that were vouched for
 };
 

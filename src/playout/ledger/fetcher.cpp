@@ -41,11 +41,7 @@ std::optional<Fetcher::Offer> Fetcher::best_offer(const Job& job, Range entries,
   const auto rank = [&](const Offer& offer) {
     const Load& load = loads_[offer.copy->store];
     return std::tuple(offer.entries.first, offer.copy->store->is_silent(now), now < load.shunned_until,
-<<<<<<< HEAD
-                      lister_.is_draining(*offer.copy->store), load.bytes);
-=======
                       lister_.is_a_last_resort(*offer.copy->store), load.bytes);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   };
   std::optional<Offer> best;
   for (const RunEvidence::Copy& copy : evidence->copies()) {

@@ -44,12 +44,6 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
     if (fetcher_.has_finished()) review_by(host_.now() + kGatherAnswers);
   }
 
-<<<<<<< HEAD
-  void set_replay(bool replay) override {
-    lister_.set_replay(replay);
-    fetcher_.set_replay(replay);
-  }
-=======
   const Catalog& catalog() const override { return lister_.catalog(); }
 
   void publish(const CatalogRecord& record) override {
@@ -57,8 +51,10 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
     for (const auto& [name, store] : stores_) store->send(CatalogNews{{record}});
   }
 
-  void set_replay(bool replay) override { fetcher_.set_replay(replay); }
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+  void set_replay(bool replay) override {
+    lister_.set_replay(replay);
+    fetcher_.set_replay(replay);
+  }
   void report(const OutputReport& report) override { follower_.report(report); }
 
   void add_paths_to(OutputReport& report) override {

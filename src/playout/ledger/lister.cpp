@@ -7,7 +7,6 @@
 #include "base/core/limits.h"
 #include "base/core/name_pattern.h"
 #include "base/wire/fair_play.h"
-#include "base/wire/forgotten_runs.h"
 #include "cluster/links/placement.h"
 
 namespace framealign {
@@ -20,8 +19,6 @@ constexpr Duration kWatermarkOverdue = 3500ms;
 constexpr Duration kRefusalLasts = 1s;
 // A source that has just started may have frames this old from its encoder before any node knows of it.
 constexpr Duration kUnknownSourceAllowance = 3s;
-// The last agent's encoders may bring a new one frames that are this much older than its first watermarks.
-constexpr Duration kHeldThroughRestart = 10s;
 
 bool is_well_formed(const RunHolding& run) {
   uint64_t end = 0;
@@ -61,7 +58,6 @@ bool may_share_a_name(const std::string& name_or_pattern, const std::string& all
          name_or_pattern.ends_with(allowed.substr(allowed.size() - end));
 }
 
-<<<<<<< HEAD
 bool may_share_any(const std::vector<std::string>& wanted, const std::vector<std::string>& allowed) {
   return std::ranges::any_of(wanted, [&](const std::string& each) {
     return std::ranges::any_of(allowed, std::bind_front(may_share_a_name, std::cref(each)));
@@ -85,19 +81,7 @@ ClusterTime surely_listed_through(const ListedSource& source, const Manifest& ma
 auto summary_of(Listing& listing) {
   return std::tie(listing.sources, listing.silent_members, listing.may_lack_sources, listing.forbidden, listing.through,
                   listing.heard_through, listing.unknown_through, listing.horizon, listing.at_risk, listing.oldest,
-                  listing.unlisted);
-=======
-bool is_held(const RunEvidence& run) {
-  return std::ranges::any_of(run.copies(),
-                             [](const auto& copy) { return copy.is_current && !copy.holding.saved.empty(); });
-}
-
-auto summary_of(Listing& listing) {
-  return std::tie(listing.sources, listing.silent_members, listing.has_serving_member, listing.may_lack_sources,
-                  listing.forbidden, listing.through, listing.heard_through, listing.unknown_through, listing.horizon,
-                  listing.at_risk, listing.saved_before_restart, listing.oldest, listing.archived_from,
-                  listing.silent_archives, listing.least_delay);
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
+                  listing.unlisted, listing.archived_from, listing.silent_archives, listing.least_delay);
 }
 
 }  // namespace
@@ -147,8 +131,7 @@ void Lister::ask_afresh(LedgerLink& store) {
   dialogue = {.listed_in = round_.number,
               .open = round_,
               .has_sent_catalog = dialogue.has_sent_catalog,
-              .missed_its_chance = dialogue.missed_its_chance,
-              .records = std::move(dialogue.records)};
+              .missed_its_chance = dialogue.missed_its_chance};
   dialogue.open->began = host_.now();
   ListRuns request{round_.number, query_->cameras, query_->from, query_->to};
   request.cameras.insert(request.cameras.end(), query_->companions.begin(), query_->companions.end());
@@ -158,7 +141,7 @@ void Lister::ask_afresh(LedgerLink& store) {
 
 void Lister::on_up(LedgerLink& store) {
   dialogues_[&store] = {};
-  // It asks for what it knows too, to learn what the node has forgotten.
+  // It asks for what it knows too, since it may have that only from an archive.
   store.send(FollowCatalog{.kinds = followed_kinds_});
   ask_afresh(store);
 }
@@ -214,19 +197,8 @@ Result<> Lister::handle(const LedgerLink& store, const CatalogNews& news) {
     if (const Result<bool> merged = catalog_.merge(news, host_.now()); !merged)
       host_.log(Severity::warning, store.describe(merged.error()));
   }
-  Dialogue& dialogue = dialogues_[&store];
-  for (const CatalogRecord& record : news.records) dialogue.records.insert(record.key);
-  if (news.answers != 0) {
-    dialogue.has_sent_catalog = true;
-    catalog_revision_.reset();
-  }
+  if (news.answers != 0) dialogues_[&store].has_sent_catalog = true;
   return {};
-}
-
-bool Lister::is_known_to_a_node(SourceId source) const {
-  return std::ranges::any_of(dialogues_ | std::views::values, [&](const Dialogue& dialogue) {
-    return dialogue.has_sent_catalog && dialogue.records.contains({RecordKind::manifest, source});
-  });
 }
 
 void Lister::note_refused(const LedgerLink& store, const std::string& camera, Range entries) {
@@ -295,11 +267,8 @@ Circumstances Lister::survey_members(const View& view, MachineTime now, Listing&
     if (const ClusterTime oldest = dialogue.summary.oldest; oldest != ClusterTime{})
       summary.oldest = summary.oldest == ClusterTime{} ? oldest : std::min(summary.oldest, oldest);
     const bool is_overdue = dialogue.open && now - dialogue.open->began > kAnswerOverdue;
-    if (!is_overdue && dialogue.summary.coverage != Coverage::loading) {
+    if (!is_overdue && dialogue.summary.coverage != Coverage::loading)
       asked_at[member.name] = dialogue.answered.cluster_time;
-      summary.has_serving_member |=
-          dialogue.summary.coverage == Coverage::whole || dialogue.summary.oldest != ClusterTime{};
-    }
     if (is_overdue || dialogue.summary.coverage != Coverage::whole) {
       summary.silent_members.push_back(member.name);
     } else {
@@ -359,12 +328,8 @@ void Lister::recall_silent_members(Circumstances& found, Listing& summary) const
 void Lister::follow_catalog() {
   if (std::exchange(catalog_revision_, catalog_.revision()) == catalog_.revision()) return;
   cameras_of_.clear();
-<<<<<<< HEAD
   placed_.clear();
   const ClusterTime to = query_.value().to;
-=======
-  after_forgotten_.clear();
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   for (const auto& [id, source] : catalog_.sources()) {
     std::set<std::string> cameras;
     for (const ManifestRun& run : source.manifest.runs) {
@@ -372,8 +337,6 @@ void Lister::follow_catalog() {
       cameras.insert(run.camera);
       if (run.earliest <= to && (run.open() ? catalog_.is_open(id) : run.latest >= to)) placed_.insert(run.camera);
       to_review_.insert({run.camera, run.run});
-      if (follows_a_forgotten_source(catalog_, id, run, std::bind_front(&Lister::is_known_to_a_node, this)))
-        after_forgotten_.insert({run.camera, run.run});
     }
     cameras_of_[id].assign(cameras.begin(), cameras.end());
   }
@@ -423,13 +386,7 @@ void Lister::survey_sources(MachineTime now, Listing& summary) const {
         !cameras.empty() || source.heard || may_share_any(query_.value().cameras, known.manifest.may_begin);
     if (!source.heard) source.silent_since = known.heard_at;
     if (!source.matters) continue;
-<<<<<<< HEAD
     const ClusterTime through = surely_listed_through(source, known.manifest);
-=======
-    const bool is_starting = source.heard && source.through != ClusterTime{} && source.through < known.manifest.began;
-    const ClusterTime through =
-        is_starting ? std::max(source.through - kHeldThroughRestart, ClusterTime(1ns)) : source.through;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
     summary.through = std::min(summary.through, through);
     if (source.heard) summary.heard_through = std::min(summary.heard_through, through);
   }
@@ -512,11 +469,6 @@ bool Lister::review_run(const RunKey& key, const Circumstances& now) {
   RunEvidence& evidence = runs_[key];
   std::optional<ListedRun> run = evidence.review(key, word, now);
   listing_.passed_over.erase(key);
-  if (is_held(evidence)) {
-    listing_.held.insert(key);
-  } else {
-    listing_.held.erase(key);
-  }
   if (word || evidence.reach() > 0) listing_.vanished.erase(key);
   if (!run && word &&
       word->standing.listed.may_overlap(std::min(now.query.from, now.query.start_of(key.camera)), now.query.to))
@@ -525,7 +477,6 @@ bool Lister::review_run(const RunKey& key, const Circumstances& now) {
   if (!run) return listing_.runs.erase(key) > 0;
   if (word && run->follows == Position{} && evidence.opens_without_keyframe())
     run->follows = end_of_run_before(word->standing);
-  run->follows_forgotten_runs = after_forgotten_.contains(key);
   if (evidence.needs_earlier_run()) take_in_earlier_run(key, *run);
   ListedRun& listed = listing_.runs[key];
   if (listed == *run) return false;

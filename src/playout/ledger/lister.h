@@ -53,7 +53,6 @@ class Lister {
     Inventory summary;
     bool has_sent_catalog = false;
     bool missed_its_chance = false;  // an earlier query was listed without it, and it has not spoken since
-    std::set<RecordKey> records;     // that it has sent
   };
 
   std::vector<LedgerLink*> links_that_are_up() const;
@@ -73,11 +72,7 @@ class Lister {
   void survey_sources(MachineTime now, Listing& summary) const;
   void survey_unlisted(Listing& summary) const;
   void follow_catalog();
-<<<<<<< HEAD
   ClusterTime counted_by(SourceId source);
-=======
-  bool is_known_to_a_node(SourceId source) const;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   bool review_run(const RunKey& key, const Circumstances& now);
   Position end_of_run_before(const RunStanding& run) const;
   bool may_allow_a_camera(const std::vector<std::string>& allowed) const;
@@ -103,15 +98,11 @@ class Lister {
   std::set<std::string> placed_;  // a run of theirs goes on past the query's end, so no other machine matters for them
   std::map<SourceId, std::pair<uint64_t, ClusterTime>> dated_watermarks_;  // each with its number
   std::map<RunKey, RunEvidence> runs_;
-  std::set<RunKey> after_forgotten_;
   std::set<RunKey> to_review_;  // those with news, and those that are not settled
   std::set<RunKey> dropped_;
   bool review_all_ = false;
-<<<<<<< HEAD
   bool is_replay_ = false;
-=======
   bool has_seen_two_members_ = false;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   bool has_new_refusals_ = false;
   std::optional<MachineTime> refusals_end_;
   std::set<std::string> known_cameras_;

@@ -86,11 +86,7 @@ struct ListedRun {
   ClusterTime earliest{};  // by its manifest, or zero
   // Held entries from this index on may be from after the query's start, whatever their times say.
   uint64_t first_within = Stretch::kToEndOfRun;
-<<<<<<< HEAD
   bool awaits_its_manifest = false;  // it is held off air, so it is not from a release that had none
-=======
-  bool follows_forgotten_runs = false;  // it may, since the nodes have no record of its agent's last process
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   bool operator==(const ListedRun&) const = default;
 
   uint64_t first() const { return stretches.front().first; }
@@ -133,20 +129,11 @@ struct Listing {
   std::set<RunKey> passed_over;
   // The query has places in these, but no node that answers has an entry or a manifest of theirs.
   std::set<RunKey> vanished;
-<<<<<<< HEAD
   std::map<uint64_t, ListedSource> sources;         // by id
   std::vector<std::string> silent_members;          // they do not answer, or cannot yet say all that they hold
   std::optional<MachineTime> members_silent_since;  // no node has heard any of those since
   bool may_lack_sources = false;                    // that only those members know of
   std::vector<std::string> forbidden;               // the query's names that this key may not watch
-=======
-  std::set<RunKey> held;                     // some node that answers has an entry of these, whatever its time
-  std::map<uint64_t, ListedSource> sources;  // by id
-  std::vector<std::string> silent_members;   // they do not answer, or cannot yet say all that they hold
-  bool has_serving_member = false;           // it answers with what it holds, even if it has yet to catch up
-  bool may_lack_sources = false;             // that only those members know of
-  std::vector<std::string> forbidden;        // the query's names that this key may not watch
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   // No further run, and no further entry of a listed run, can be from before this. It is zero while so many members
   // are silent that a whole source could be unknown. A silent source that matters holds it back.
   ClusterTime through{};
@@ -161,30 +148,21 @@ struct Listing {
   std::vector<UntraceableRuns> unlisted;
 
   // To tell a user what does exist, whatever the query.
-<<<<<<< HEAD
-  std::vector<std::string> known_cameras;  // that this key may watch
-  ClusterTime horizon{};                   // frames up to here may have been overwritten
-  ClusterTime at_risk{};                   // and up to here they soon will be
-  ClusterTime oldest{};                    // the oldest frame that is held; zero if there is none
-
-  // Runs of that camera from before this may have come and gone with no trace, unless an earlier listing had them.
-  ClusterTime untraceable_until(const std::string& camera) const;
-=======
   std::vector<std::string> known_cameras;          // that this key may watch
   ClusterTime horizon{};                           // frames up to here may have been overwritten
   ClusterTime at_risk{};                           // and up to here they soon will be
-  ClusterTime saved_before_restart{};              // the newest frame that a member had on disk when it started
   ClusterTime oldest{};                            // the oldest frame that is held; zero if there is none
   ClusterTime archived_from = ClusterTime::max();  // and by an archive that answers
   std::vector<std::string> silent_archives;        // they may have what is called expired or lost
   Duration least_delay{};                          // of this key; younger entries are pending
 
+  // Runs of that camera from before this may have come and gone with no trace, unless an earlier listing had them.
+  ClusterTime untraceable_until(const std::string& camera) const;
   ClusterTime start_of_history() const {
     return oldest == ClusterTime{} && archived_from != ClusterTime::max()
                ? archived_from
                : std::min(std::max(oldest, horizon), archived_from);
   }
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
 };
 
 }  // namespace framealign

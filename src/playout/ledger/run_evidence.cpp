@@ -279,23 +279,8 @@ Stretch RunEvidence::describe(Range entries, const Accounts& accounts, const std
   } else if (missing_.contains(start)) {
     judge_missing(stretch, accounts, now);
   } else {
-<<<<<<< HEAD
     stretch.standing = Standing::pending;
     stretch.hindrance = Hindrance::unconfirmed;
-=======
-    stretch.standing = standing_of_ruled_out(stretch, missing_.contains(start), now);
-    // They follow a frame that is still within the history.
-    if (is_uncounted && stretch.standing == Standing::expired && last_time_ > now.horizon)
-      stretch.standing = Standing::lost;
-    // A backlog of older frames overwrote them out of turn. The silent member has had none of it, so may still have
-    // them.
-    const auto has_older = [&](const RangeSet& set) {
-      return !set.empty() && set.ranges().front().first < entries.first;
-    };
-    if (stretch.standing == Standing::expired && missing_despite_silent_ > 0 && !is_uncounted &&
-        (has_older(accounts.held) || has_older(accounts.to_come)))
-      stretch.standing = Standing::unavailable;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   }
   return stretch;
 }

@@ -43,11 +43,8 @@ class TrueOrder {
  private:
   bool combine();
   bool is_of_another_history(const Skip& skip, ClusterTime time) const;
-<<<<<<< HEAD
   bool is_of_a_forgotten_time(const EntryHeader& frame) const;
-=======
   bool is_overtaken_in(const Skip& skip) const;
->>>>>>> parent of f57666db (Go on from the tree of 19e255a8)
   bool is_unlisted(uint32_t era) const;
   bool is_before(const Skip& skip, const EntryHeader& frame) const;
   bool is_after(const Skip& skip, const EntryHeader& frame) const;
