@@ -142,7 +142,7 @@ Result<> Publisher::doubt(Slot slot, std::string_view reason) {
 }
 
 void Publisher::ask(const AskHouseTime& question) {
-  if (link_) wire::send(*link_, question);
+  if (link_ && agent_tells_house_time_) wire::send(*link_, question);
   push();
 }
 
@@ -284,6 +284,7 @@ void Publisher::on_closed(const std::string& reason) {
   for (const std::string& camera : may_have_lost_frames) whole_gops_.erase(camera);
   problem_ = fmt::format("no agent at {}: {}", options_.agent.text(), reason);
   in_flight_.clear();
+  agent_tells_house_time_ = false;
   for (auto& [slot, source] : sources_) {
     source.unanswered_tag = source.untaken = 0;
     source.gop_is_whole &=
@@ -294,7 +295,8 @@ void Publisher::on_closed(const std::string& reason) {
   retry_->set(next_connection_at_);
 }
 
-void Publisher::on(const Welcome& /*welcome*/) {
+void Publisher::on(const Welcome& welcome) {
+  agent_tells_house_time_ = welcome.has(Feature::house_time);
   problem_.clear();
   end_restart();
 }

@@ -145,6 +145,7 @@ class Publisher final : private Link::Handler {
   Slot next_slot_ = 0;
   PublisherCounts counts_;
   HouseTime house_time_;
+  bool agent_tells_house_time_ = false;
   std::map<Slot, InFlight> in_flight_;
   bool closings_are_planned_ = true;
   bool frames_lost_ =

@@ -41,8 +41,23 @@ bool CameraNameLease::introduce_to(StoreLink& store) {
   if (!store.up() || standing->current()) return false;
   *standing = {&store, store.connection()};
   tell_of_inherited_run(store);
-  claim_at(store);
+  review_protocols() ? claim_everywhere() : claim_at(store);
   return true;
+}
+
+// A store of an earlier protocol never says that the other source is silent. Beside one, a standby is only a spare,
+// which asks for the name until it is free.
+bool CameraNameLease::review_protocols() {
+  const bool all_know = std::ranges::all_of(standings_, [](const Standing& standing) {
+    return !standing.current() || standing.store->has(Feature::standbys);
+  });
+  if (std::exchange(stores_know_standbys_, all_know) == all_know) return false;
+  if (state_ == ClaimState::standing_by) refuse(other_source_has_it(), ClaimState::refused);
+  return is_standby_ || has_stood_by_;
+}
+
+std::string CameraNameLease::other_source_has_it() const {
+  return fmt::format("the other source of camera \"{}\" has its name", camera_);
 }
 
 void CameraNameLease::note_route(const std::vector<StoreLink*>& route) {
@@ -58,7 +73,8 @@ void CameraNameLease::note_route(const std::vector<StoreLink*>& route) {
 }
 
 void CameraNameLease::claim_at(StoreLink& store) const {
-  if (asks_) store.send(Claim{slot_, camera_, run_, store.leads_to_node_of(sole_store_), is_standby_ || has_stood_by_});
+  const bool as_standby = (is_standby_ || has_stood_by_) && stores_know_standbys_;
+  if (asks_) store.send(Claim{slot_, camera_, run_, store.leads_to_node_of(sole_store_), as_standby});
 }
 
 bool CameraNameLease::may_write_to(const StoreLink& store) const {
@@ -79,7 +95,11 @@ void CameraNameLease::on_answer(StoreLink& store, const ClaimAnswer& answer) {
     if (!first_grant_) first_grant_ = now;
     return;
   }
-  if (answer.verdict == ClaimVerdict::stand_by) return stand_by();
+  if (answer.verdict == ClaimVerdict::stand_by) {
+    if (stores_know_standbys_) return stand_by();
+    const ClaimVerdict verdict = run_ == 0 ? ClaimVerdict::taken : ClaimVerdict::superseded;
+    return on_answer(store, {answer.slot, answer.run, verdict, answer.newest_run, other_source_has_it()});
+  }
   // A refusal takes the frames that wait off the air, and this rival is most likely our own predecessor, dead without a
   // word.
   if (answer.namesake && !namesake_since_) namesake_since_ = now;

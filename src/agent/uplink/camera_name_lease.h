@@ -69,6 +69,8 @@ class CameraNameLease {
   bool all_agree(MachineTime now) const;
   void take_name(ClusterTime now);
   void stand_by();
+  bool review_protocols();  // whether that changes its claim
+  std::string other_source_has_it() const;
   bool other_source_is_silent(const Readiness& keyframe, Duration patience, MachineTime now,
                               ClusterTime cluster_now) const;
 
@@ -89,6 +91,7 @@ class CameraNameLease {
   bool asks_ = false;
   bool is_standby_ = false;
   bool has_stood_by_ = false;
+  bool stores_know_standbys_ = true;
   bool is_called_ = false;
   MachineTime head_start_ends_;  // that a standby gives the first source
   bool ever_granted_ = false;

@@ -19,9 +19,8 @@ bool StoreLags::assess(MachineTime now, bool one_copy) {
   Duration least_silence = kNoLag;
   bool changed = false;
   // An idle link is quick even while our own uplink is full, so it is no measure for the others.
-  const bool busy = std::ranges::count_if(stores_, [&](const auto& item) {
-                      return item.second->up() && item.second->carries_frames(now);
-                    }) > 1;
+  const auto is_busy = [&](const StoreLink& store) { return store.up() && store.carries_frames(now); };
+  const bool busy = stores_.one_to_each_node(is_busy).size() > 1;
   for (const auto& [name, store] : stores_) {
     if (store->up() && (store->carries_frames(now) || !busy)) quickest = std::min(quickest, store->lag(now));
     store->measure();
@@ -33,8 +32,7 @@ bool StoreLags::assess(MachineTime now, bool one_copy) {
   own_queue_ = std::max(own_queue_ - (now - std::exchange(assessed_at_, now)) / kOwnQueueFading,
                         quickest == kNoLag ? 0ns : std::min(quickest, kLongestOwnQueue));
   // A store that the others cannot hear would have a frame's only copy, and outputs may not hear it either.
-  const auto can_relay = [](const auto& item) { return item.second->can_relay(); };
-  const bool must_relay = one_copy && std::cmp_greater_equal(std::ranges::count_if(stores_, can_relay), kCopies);
+  const bool must_relay = one_copy && stores_.one_to_each_node(std::mem_fn(&StoreLink::can_relay)).size() >= kCopies;
   for (const auto& [name, store] : stores_)
     changed |= store->assess(now, std::max(quickest, own_queue_), least_silence, must_relay);
   return changed;

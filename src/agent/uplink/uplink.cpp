@@ -188,9 +188,7 @@ bool Uplink::has_listed_the_spool() const {
   return (spool_ == nullptr || spool_->has_given_all()) && std::ranges::none_of(cameras_, has_orphans);
 }
 
-size_t Uplink::stores_in_reach() const {
-  return static_cast<size_t>(std::ranges::count_if(stores_, [](const auto& each) { return each.second->up(); }));
-}
+size_t Uplink::stores_in_reach() const { return stores_.one_to_each_node(std::mem_fn(&StoreLink::up)).size(); }
 
 Announcer::Outlook Uplink::outlook(MachineTime now) const {
   return {.lineage = spool_ != nullptr ? spool_->lineage() : nullptr,
@@ -365,9 +363,8 @@ void Uplink::maintain_cameras(MachineTime now) {
   // Live outputs take a Release to mean that no other run will turn up.
   const bool knows_all = spool_ == nullptr || !spool_->more_is_expected();
   std::vector<ClusterTime> edges;
-  for (const auto& [name, store] : stores_) {
-    if (store->up()) edges.push_back(store->at_risk());
-  }
+  for (const StoreLink* store : stores_.one_to_each_node(std::mem_fn(&StoreLink::up)))
+    edges.push_back(store->at_risk());
   const ClusterTime at_risk = edge_of_history(std::move(edges), reading ? reading->estimate : ClusterTime{});
   for (auto next = cameras_.begin(); next != cameras_.end();) {
     CameraUplink& camera = next->second;

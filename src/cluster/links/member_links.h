@@ -66,6 +66,15 @@ class MemberLinks {
     }
   }
 
+  // The links that pass the test, but only one of two twins: for counting nodes.
+  std::vector<const MemberLink*> one_to_each_node(const auto& passes) const {
+    std::vector<const MemberLink*> found;
+    for (const auto& [name, link] : links_) {
+      if (passes(*link) && (link->network() == 0 || !passes(*find(name)))) found.push_back(link.get());
+    }
+    return found;
+  }
+
   const std::vector<Member>& members() const { return members_; }
   bool departed(const std::string& name) const { return departed_.contains(name); }
   auto begin() const { return links_.begin(); }

@@ -37,7 +37,10 @@ class ViewFollower {
   template <class T>
   void report(T message) {
     add_networks_to(message.process.networks);
-    for (const auto& source : sources_) source->send(message);
+    message.process.build = Build::own();
+    for (const auto& source : sources_) {
+      if (T::kType != MessageType::relay_report || source->has(Feature::relays)) source->send(message);
+    }
   }
 
  private:

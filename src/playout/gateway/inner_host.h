@@ -17,7 +17,11 @@ class InnerHost final : public Host {
   MachineTime now() const override { return host_.now(); }
   WallTime wall_now() const override { return host_.wall_now(); }
   Duration time_suspended() const override { return host_.time_suspended(); }
+  uint64_t boot_id() const override { return host_.boot_id(); }
   uint64_t random() override { return host_.random(); }
+  uint64_t secret_random() override { return host_.secret_random(); }
+  Strain strain() const override { return host_.strain(); }
+  CpuUse cpu_use() const override { return host_.cpu_use(); }
   std::vector<KernelLack> kernel_lacks() override { return host_.kernel_lacks(); }
   std::string interface_toward(const Address& peer) override { return host_.interface_toward(peer); }
   std::unique_ptr<Timer> make_timer(std::function<void()> fire) override { return host_.make_timer(std::move(fire)); }

@@ -378,12 +378,11 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
 }
 
 void CameraRelease::name_rest_of_run(const Progress& progress, const Hole& hole, Group& group) {
-  const bool displaced = tenure_of(progress.run) < tenure_of(hole.resume.run);
   if (const std::optional<uint64_t> first = hole.superseded_from) {
     if (progress.seq < *first) blame_.name_unseen(group, progress.run, progress.seq, *first - 1, GapReason::missed);
     account_.add_gap(group, progress.run, *first, Gap::kToEndOfRun, GapReason::superseded);
   } else {
-    blame_.name_rest_of_run(progress, displaced ? GapReason::source_ended : GapReason::late, group);
+    blame_.name_rest_of_run(progress, GapReason::late, group);
   }
 }
 

@@ -112,7 +112,8 @@ bool CameraFetcher::should_send(const Holder& holder) const {
 
 bool CameraFetcher::should_relay(const Holder& holder) const {
   const auto is_it = [&](const ReaderLink* node) { return node->leads_to_node_of(holder.store); };
-  return holder.store->is_relay() || std::ranges::any_of(relaying_nodes_, is_it);
+  return holder.store->has(Feature::relays) &&
+         (holder.store->is_relay() || std::ranges::any_of(relaying_nodes_, is_it));
 }
 
 void CameraFetcher::tell_who_sends() {

@@ -79,7 +79,8 @@ bool ReaderLink::is_idle(MachineTime now) const {
 }
 
 bool ReaderLink::was_clear_after(MachineTime time) const {
-  return extra_transit_ < kNoQueue && figures_.queue < kShortQueue && last_message_ - distance() - kJitter > time;
+  return transit_.is_known() && extra_transit_ < kNoQueue && figures_.queue < kShortQueue &&
+         last_message_ - distance() - kJitter > time;
 }
 
 Duration ReaderLink::since_last_packet(MachineTime now) const {

@@ -13,6 +13,7 @@ class Transit {
  public:
   Duration extra_time_of(SendStamp stamp, MachineTime now) {
     constexpr int kDriftAllowed = 1000;  // one part in this
+    if (stamp == kNoStamp) return 0ns;
     if (stamp_) {
       const Duration between_reads = now - read_at_;
       const std::chrono::milliseconds between_stamps(static_cast<int32_t>(stamp - *stamp_));
@@ -22,6 +23,7 @@ class Transit {
     read_at_ = now;
     return extra_;
   }
+  bool is_known() const { return stamp_.has_value(); }  // a store of protocol 2 stamps nothing
 
  private:
   std::optional<SendStamp> stamp_;
