@@ -242,14 +242,14 @@ TEST(CameraRelease, AFrameThatAStoreHadJustBeforeItWasDueWasOnItsWay) {
   }
 }
 
-TEST(CameraRelease, OnlyTheOpenEndOfAReplacedAgentsRunHasEnded) {
+TEST(CameraRelease, WhatCameInTimeOfAReplacedAgentsRunIsNotLate) {
   LiveTrack live;
   live.give(0, 4);
   live.seal_before(20);
   live.track().blame().note_in_time({kRun, 10, 17});
   live.give(0, 1, first_run_of(tenure_of(kRun) + 1), 30);
   live.seal_before(31);
-  EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] [10-16 missed] [17-end source_ended] 0 ");
+  EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] [10-16 missed] [17-end late] 0 ");
 }
 
 TEST(CameraRelease, ALapseBlamesNoFrameThatLeftItsEncoderAfterTheHindrance) {

@@ -17,15 +17,22 @@ TEST(Transit, TellsAWaitFromStampsThatWrapOrGoBack) {
 
 TEST(Transit, TakesNoDriftForAWait) {
   Transit transit;
-  for (SendStamp second = 0; second < 3600; ++second)
+  for (SendStamp second = 1; second < 3600; ++second)
     ASSERT_EQ(transit.extra_time_of(second * 1000, kStart + second * (1s + 500us)), 0ns);
 }
 
 TEST(Transit, LearnsThatItsFirstMessageHadWaited) {
   Transit transit;
-  transit.extra_time_of(0, kStart + 200ms);
-  EXPECT_EQ(transit.extra_time_of(300, kStart + 300ms), 0ns);
-  EXPECT_NEAR(to_ms(transit.extra_time_of(400, kStart + 440ms)), 40, 0.2);
+  transit.extra_time_of(1000, kStart + 200ms);
+  EXPECT_EQ(transit.extra_time_of(1300, kStart + 300ms), 0ns);
+  EXPECT_NEAR(to_ms(transit.extra_time_of(1400, kStart + 440ms)), 40, 0.2);
+}
+
+TEST(Transit, TakesNoWaitFromAStoreThatStampsNothing) {
+  Transit transit;
+  transit.extra_time_of(kNoStamp, kStart);
+  EXPECT_EQ(transit.extra_time_of(kNoStamp, kStart + 1s), 0ns);
+  EXPECT_FALSE(transit.is_known());
 }
 
 }  // namespace

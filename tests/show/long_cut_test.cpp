@@ -7,7 +7,7 @@ namespace {
 
 class LongCut : public testing::Test, protected Rig {
  protected:
-  LongCut() : Rig(uint64_t{4} << 30) {
+  explicit LongCut(size_t networks = 1) : Rig(uint64_t{4} << 30, networks) {
     machine.spool.size_limit = kRoom;
     on_air(machine);
     world.run_for(10s);
@@ -106,6 +106,23 @@ TEST_F(LongCut, ANodeThatIsCutOffWithItChangesNothing) {
   machine.computer.cut_off(island);
   world.run_for(150s);
   node.heal();
+  come_back_and_end_take();
+  EXPECT_EQ(replayed().released, take.taken.size());
+}
+
+class LongCutOnTwoNetworks : public LongCut {
+ protected:
+  LongCutOnTwoNetworks() : LongCut(kMostNetworks) {}
+};
+
+TEST_F(LongCutOnTwoNetworks, TwoLinksToANodeThatIsCutOffWithItAreNotTwoNodes) {
+  sim::Computer& node = *std::ranges::find_if(seats, [](const Seat& seat) { return !seat.node->leading(); })->computer;
+  const sim::Partition island{
+      [&](const sim::Computer& other) { return &other.whole() != &node && &other.whole() != &machine.computer; }};
+  const std::array cards{&node, node.second_card(), &machine.computer, machine.computer.second_card()};
+  for (sim::Computer* card : cards) card->cut_off(island);
+  world.run_for(150s);
+  for (sim::Computer* card : cards) card->heal();
   come_back_and_end_take();
   EXPECT_EQ(replayed().released, take.taken.size());
 }

@@ -193,7 +193,8 @@ void Rig::start_node(size_t index, const std::string& name) {
   options.when_full = seat.when_full;
   options.rack = seat.rack;
   if (world.has_two_networks) options.second_listen = options.second_address = seat.computer->second_card()->address();
-  seat.node = Node::start(process, process.open(*seat.drive), options, [](const Result<>& /*why*/) {}).value();
+  seat.node =
+      Node::start(seat.disguise(process), process.open(*seat.drive), options, [](const Result<>& /*why*/) {}).value();
 }
 
 size_t Rig::add_node(const std::string& name) {

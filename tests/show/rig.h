@@ -114,6 +114,7 @@ class Rig {
     RingOwner ring_owner;  // these: for its next start
     WhenFull when_full = WhenFull::overwrite;
     std::string rack;
+    std::function<Host&(Host& process)> disguise = std::identity();
   };
   std::vector<Seat> seats;
 

@@ -63,9 +63,9 @@ class InnerLink final : public Link {
 }  // namespace
 
 std::unique_ptr<Link> InnerHost::connect(const Address& to, Link::Handler& handler) {
-  if (to != address()) return host_.connect(to, handler);
-  auto dialed = std::make_unique<InnerLink>(host_);
-  auto accepted = std::make_unique<InnerLink>(host_);
+  if (to != address()) return ForwardingHost::connect(to, handler);
+  auto dialed = std::make_unique<InnerLink>(*this);
+  auto accepted = std::make_unique<InnerLink>(*this);
   InnerLink& far_end = *accepted;
   dialed->join(far_end);
   dialed->report_to(handler);
@@ -74,7 +74,7 @@ std::unique_ptr<Link> InnerHost::connect(const Address& to, Link::Handler& handl
 }
 
 Result<std::unique_ptr<Listener>> InnerHost::listen(const Address& at, Listener::Accept accept) {
-  if (at != address()) return host_.listen(at, std::move(accept));
+  if (at != address()) return ForwardingHost::listen(at, std::move(accept));
   accept_ = std::move(accept);
   return std::make_unique<Listener>();
 }

@@ -1,39 +1,20 @@
 #pragma once
 
-#include "base/core/host.h"
+#include "base/core/forwarding_host.h"
 
 namespace framealign {
 
 // A host with one more address, whose links stay inside the process and share their payloads.
-class InnerHost final : public Host {
+class InnerHost final : public ForwardingHost {
  public:
-  explicit InnerHost(Host& host) : host_(host) {}
+  explicit InnerHost(Host& host) : ForwardingHost(host) {}
   static Address address() { return {"inside this process"}; }
 
   std::unique_ptr<Link> connect(const Address& to, Link::Handler& handler) override;
   // At its own address, that lasts for as long as the host.
   Result<std::unique_ptr<Listener>> listen(const Address& at, Listener::Accept accept) override;
 
-  MachineTime now() const override { return host_.now(); }
-  WallTime wall_now() const override { return host_.wall_now(); }
-  Duration time_suspended() const override { return host_.time_suspended(); }
-  uint64_t boot_id() const override { return host_.boot_id(); }
-  uint64_t random() override { return host_.random(); }
-  uint64_t secret_random() override { return host_.secret_random(); }
-  Strain strain() const override { return host_.strain(); }
-  CpuUse cpu_use() const override { return host_.cpu_use(); }
-  std::vector<KernelLack> kernel_lacks() override { return host_.kernel_lacks(); }
-  std::string interface_toward(const Address& peer) override { return host_.interface_toward(peer); }
-  std::unique_ptr<Timer> make_timer(std::function<void()> fire) override { return host_.make_timer(std::move(fire)); }
-  Result<std::unique_ptr<DatagramSocket>> open_datagrams(const DatagramOptions& options,
-                                                         DatagramSocket::Receive receive) override {
-    return host_.open_datagrams(options, std::move(receive));
-  }
-  void log(Severity severity, std::string_view text) override { host_.log(severity, text); }
-  void count(std::string_view event) override { host_.count(event); }
-
  private:
-  Host& host_;
   Listener::Accept accept_;
 };
 
