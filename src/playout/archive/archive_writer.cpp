@@ -38,6 +38,16 @@ Result<> ArchiveWriter::go_on(IndexReader& reader) {
       });
 }
 
+Result<> ArchiveWriter::begin_again(uint64_t new_id) {
+  context_.archive = new_id;
+  root_ = {new_id};
+  added_.clear();
+  for (const auto& [run, entries] : unwritten_) {
+    for (const Entry& entry : entries | std::views::values) added_[run].add(Range::of(entry.header.position()));
+  }
+  return write_root().and_then([this] { return write_context(); });
+}
+
 void ArchiveWriter::add(const std::string& camera, const Entry& entry) {
   const RunKey run{camera, entry.header.run};
   RangeSet& added = added_[run];

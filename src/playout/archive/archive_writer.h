@@ -14,6 +14,9 @@ class ArchiveWriter {
   static Result<std::unique_ptr<ArchiveWriter>> open(ObjectStore& store, uint64_t new_id, archive::OnDamage on_damage);
   explicit ArchiveWriter(ObjectStore& store) : store_(store) {}
 
+  // For a store that has been emptied. The new archive gets all that has been added since the last commit.
+  Result<> begin_again(uint64_t new_id);
+
   void add(const std::string& camera, const Entry& entry);  // in any order; one that it has already is ignored
   // All that was added is durable once this has succeeded. After a failure, open the archive again.
   Result<> commit(uint64_t cluster, const View& view, const Catalog& catalog);
