@@ -82,6 +82,24 @@ TEST_F(PublisherTest, ALargeFrameLeavesWithoutAnotherCall) {
       run_until({host.get()}, [&] { return !received.empty() && received.back().payload.size() == kMaxFrameBytes; }));
 }
 
+TEST_F(PublisherTest, OnlyAnAgentThatKnowsTheQuestionIsAskedForTheHouseTime) {
+  for (const uint16_t version : {kOldestVersion, kNewestVersion}) {
+    const std::vector<Peer::Received>& received = agent.peers.back().received;
+    const auto count_of = [&](MessageType type) {
+      return std::ranges::count(received, static_cast<uint8_t>(type), &Peer::Received::type);
+    };
+    const uint64_t taken = publisher->counts().taken;
+    answer(Welcome{.version = version});
+    answer(FrameTaken{.slot = camera});
+    ASSERT_TRUE(run_until({host.get(), &publisher->host()}, [&] { return publisher->counts().taken > taken; }));
+    const auto frames = count_of(EncodedFrame::kType);
+    publisher->ask({});
+    ASSERT_TRUE(send(version, true));
+    ASSERT_TRUE(run_until({host.get(), &publisher->host()}, [&] { return count_of(EncodedFrame::kType) > frames; }));
+    EXPECT_EQ(count_of(AskHouseTime::kType), version_has(version, Feature::house_time) ? 1 : 0);
+  }
+}
+
 class ContinuingPublisherTest : public PublisherTest {
  protected:
   ContinuingPublisherTest() {
