@@ -38,6 +38,36 @@ TEST_F(S3Setup, VariablesComeBeforeFilesAndNeverMixWithTheirKeys) {
   EXPECT_THAT(find({{"AWS_ACCESS_KEY_ID", "E"}}).error(), HasSubstr("AWS_SECRET_ACCESS_KEY"));
 }
 
+TEST_F(S3Setup, FilesAreReadAsAmazonsToolsReadThem) {
+  const std::string token(3000, 'T');
+  std::ofstream(home / ".aws/credentials")
+      << "[default]\n  aws_access_key_id = A\n  aws_secret_access_key = B ;C\n  aws_session_token = " << token
+      << "==\n";
+  for (const char* config : {"[profile default]\nregion = eu-west-2\n", "[default]\nREGION = eu-west-2\n",
+                             "[default]\nregion: eu-west-2\n", "[profile  \"default\"]\nregion=eu-west-2",
+                             "[default]\nregion = eu-west-2\ndynamodb =\n  region = ap-south-1\n"}) {
+    std::ofstream(home / ".aws/config") << config;
+    const S3Settings found = find({}).value();
+    EXPECT_EQ(std::tie(found.region, found.secret, found.session_token), std::tuple("eu-west-2", "B ;C", token + "=="))
+        << config;
+  }
+  std::ofstream(home / ".aws/config")
+      << "[default]\nendpoint_url = http://all.test\nservices = ours\n[services ours]\n"
+         "s3 =\n  endpoint_url = http://s3.test\nsqs =\n  endpoint_url = http://sqs.test\n";
+  EXPECT_EQ(find({})->endpoint, "http://s3.test");
+}
+
+TEST_F(S3Setup, WhatMayHideAnEndpointIsNotPassedOver) {
+  const auto error_with = [this](const char* config, const char* profile) {
+    std::ofstream(home / ".aws/config") << config;
+    const auto found = find({{"AWS_ACCESS_KEY_ID", "A"}, {"AWS_SECRET_ACCESS_KEY", "B"}, {"AWS_PROFILE", profile}});
+    return found ? "" : found.error();
+  };
+  EXPECT_THAT(error_with("[default]\nendpoint_url\n", ""), HasSubstr("config: line 2"));
+  EXPECT_THAT(error_with("[default]\nservices = ours\n", ""), HasSubstr("[services ours]"));
+  EXPECT_THAT(error_with("[profile show]\nendpoint_url = http://s3.test\n", "shwo"), HasSubstr("no profile shwo"));
+}
+
 TEST_F(S3Setup, MistakesAreNamed) {
   EXPECT_THAT(find({}).error(), HasSubstr("AWS_ACCESS_KEY_ID"));
   const auto with = [this](const char* name, const char* value) {

@@ -33,6 +33,18 @@ class ArchiveTest(unittest.TestCase):
         recorder.wait()
         self.assertIn("no answer from the archive", cluster.run(*replay).stderr)
 
+    def test_a_folder_that_is_moved_while_it_records_is_followed_by_a_new_archive(self) -> None:
+        show = ArchivedShow(self.enterContext(Cluster()))
+        show.play({"left": "h264"})
+        day, morning = show.folder / "day", show.folder / "morning"
+        recorder = show.record(day, "--keep-ledger", "--rewind-s", "5")
+        show.wait_until_archived(day, time.time() + 1)
+        day.rename(morning)
+        show.wait_until_archived(day, time.time() + 1)
+        show.stop(recorder)
+        for folder in (morning, day):
+            self.assertIn("Every checksum is right", show.must("archive", folder, "--check"))
+
     def test_with_every_node_wiped_it_gives_the_pictures_that_the_rings_gave(self) -> None:
         cluster = self.enterContext(Cluster())
         show = ArchivedShow(cluster)

@@ -1,5 +1,6 @@
 #include "archive/made_archive.h"
 #include "archive/memory_store.h"
+#include "platform/objects/aws_file.h"
 #include "platform/objects/s3_settings.h"
 #include "playout/archive/archive.h"
 
@@ -47,7 +48,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   }
   fuzz::use(store);
   const std::string_view text = text_of(std::as_bytes(std::span(data, size)));
-  section_of_ini(text, "default");
+  std::ignore = AwsFile::parse(std::string(text));
   std::ignore = S3Place::parse(text);
   return 0;
 }

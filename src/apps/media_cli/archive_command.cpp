@@ -4,6 +4,7 @@
 
 #include "apps/cli/media_subcommands.h"
 #include "apps/media_cli/options.h"
+#include "media/out/record/recording_copy.h"
 #include "playout/archive/archive.h"
 #include "time/clock/time_of_day.h"
 
@@ -16,6 +17,7 @@ struct Arguments {
   bool checks = false;
   bool serves = false;
   std::optional<Address> listen;
+  std::string copy_to;
 };
 
 std::string date_text(const View& view, ClusterTime time) {
@@ -62,6 +64,11 @@ Result<int> describe(const Arguments& arguments) {
   });
 }
 
+Result<int> copy(const Arguments& arguments) {
+  const auto tell = [](Severity /*severity*/, std::string_view text) { fmt::print(stderr, "{}\n", text); };
+  return media::RecordingCopy(arguments.recording, arguments.copy_to, tell).finish().map([] { return kSuccess; });
+}
+
 Result<int> serve(const Arguments& arguments, ClusterOptions::Resolved cluster) {
   arguments.cluster.prefer_node_key(cluster);
   const auto host = RealHost::create();
@@ -83,9 +90,11 @@ const Subcommand kArchive(kArchiveCommand.name, kArchiveCommand.summary, [](CLI:
   auto* check = app.add_flag("--check", arguments->checks, "Also read all of it, and name any damage");
   auto* serving = app.add_flag("--serve", arguments->serves, "Serve it to its cluster's readers, as its recorder did");
   serving->excludes(check);
+  add_copy_option(app, arguments->copy_to, "Bring its copy there up to date")->excludes(check, serving);
   add_archive_address_option(app, "--listen", arguments->listen)->needs(serving);
   arguments->cluster.add_to(app, Role::output);
   return [arguments] {
+    if (!arguments->copy_to.empty()) return copy(*arguments);
     if (!arguments->serves) return describe(*arguments);
     return arguments->cluster.resolve().and_then(std::bind_front(serve, std::cref(*arguments)));
   };

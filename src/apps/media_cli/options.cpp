@@ -56,6 +56,14 @@ std::string check_place(const std::string& text) {
   return fmt::format("{} is a URL; give a folder on this machine, or s3://BUCKET/PREFIX", text);
 }
 
+CLI::Option* add_copy_option(CLI::App& app, std::string& bucket, const std::string& description) {
+  const auto check_bucket = [](const std::string& text) {
+    const Result<S3Place> place = S3Place::parse(text);
+    return place ? "" : place.error();
+  };
+  return app.add_option("--copy-to", bucket, description)->type_name("s3://BUCKET/PREFIX")->check(check_bucket);
+}
+
 void add_from_option(CLI::App& app, std::string& recording) {
   app.add_option("--from", recording, "Read the archive in this folder, or in s3://BUCKET/PREFIX, and need no cluster")
       ->type_name("FOLDER")

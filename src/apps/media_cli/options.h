@@ -24,6 +24,7 @@ class EndpointOptions {
   double latency_ms_ = to_ms(media::Endpoint::Srt().latency);
 };
 
+CLI::Option* add_copy_option(CLI::App& app, std::string& bucket, const std::string& description);
 std::string check_place(const std::string& text);  // of a folder or s3://; it gives the mistake, if any
 void add_from_option(CLI::App& app, std::string& recording);
 CLI::Option* add_archive_address_option(CLI::App& app, const std::string& name, std::optional<Address>& address);

@@ -38,6 +38,7 @@ class Served final : public ServedArchive {
   Served& operator=(const Served&) = delete;
 
   ~Served() override {
+    stop_.request_stop();
     host_->stop();
     if (loop_.joinable()) loop_.join();
     if (server_) server_->withdraw();
@@ -50,8 +51,10 @@ class Served final : public ServedArchive {
     const auto name_damage = [this](const std::string& sentence) {
       host_->post([this, sentence] { host_->log(Severity::error, sentence); });
     };
-    const auto archive = archive_store_of(recording).and_then(
-        [&](std::shared_ptr<ObjectStore>&& store) { return Archive::open(std::move(store), name_damage); });
+    const auto archive =
+        archive_store_of(recording, stop_.get_token()).and_then([&](std::shared_ptr<ObjectStore>&& store) {
+          return Archive::open(std::move(store), name_damage);
+        });
     if (!archive) return tl::unexpected(archive.error());
     if (options.nodes.empty() && (*archive)->snapshot()->newest == ClusterTime{})
       return failure("the archive of {} has no frames", recording);
@@ -79,6 +82,7 @@ class Served final : public ServedArchive {
   }
 
   std::unique_ptr<RealHost> host_;
+  std::stop_source stop_;
   asio::thread_pool readers_{kReadsAtOnce};
   std::unique_ptr<ArchiveServer> server_;
   std::thread loop_;
@@ -99,8 +103,8 @@ Result<std::unique_ptr<ServedArchive>> serve(const std::string& recording, HostO
 
 }  // namespace
 
-Result<std::shared_ptr<ObjectStore>> archive_store_of(const std::string& recording) {
-  return open_store(std::filesystem::path(recording) / "archive");
+Result<std::shared_ptr<ObjectStore>> archive_store_of(const std::string& recording, const std::stop_token& stop) {
+  return open_store(std::filesystem::path(recording) / "archive", stop);
 }
 
 Result<std::unique_ptr<ServedArchive>> ServedArchive::to_cluster(const std::string& recording,

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <stop_token>
 
 #include "base/core/object_store.h"
 #include "platform/io/real_host.h"
@@ -9,7 +10,7 @@
 namespace framealign::media {
 
 // Of the recording in a folder, or under s3://BUCKET/PREFIX.
-Result<std::shared_ptr<ObjectStore>> archive_store_of(const std::string& recording);
+Result<std::shared_ptr<ObjectStore>> archive_store_of(const std::string& recording, const std::stop_token& stop = {});
 
 // A recording's archive, served from threads of its own until this is destroyed.
 class ServedArchive {

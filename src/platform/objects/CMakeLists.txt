@@ -1,3 +1,4 @@
 find_package(CURL 7.86 REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
-framealign_part(objects fa_files CURL::libcurl OpenSSL::Crypto)
+pkg_check_modules(INIH REQUIRED IMPORTED_TARGET GLOBAL inih)
+framealign_part(objects fa_files CURL::libcurl OpenSSL::Crypto PkgConfig::INIH)

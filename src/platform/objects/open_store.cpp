@@ -57,9 +57,9 @@ class FolderStore final : public ObjectStore {
 
 }  // namespace
 
-Result<std::shared_ptr<ObjectStore>> open_store(const std::string& place) {
+Result<std::shared_ptr<ObjectStore>> open_store(const std::string& place, const std::stop_token& stop) {
   if (!is_in_s3(place)) return std::make_shared<FolderStore>(place);
-  return S3Place::parse(place).and_then(open_s3_store);
+  return S3Place::parse(place).and_then([&](const S3Place& bucket) { return open_s3_store(bucket, stop); });
 }
 
 }  // namespace framealign

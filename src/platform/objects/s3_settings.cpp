@@ -5,17 +5,12 @@
 
 #include "base/core/url.h"
 #include "base/files/descriptor.h"
+#include "platform/objects/aws_file.h"
 
 namespace framealign {
 namespace {
 
-using Section = std::map<std::string, std::string>;
-
-std::string_view without_blanks(std::string_view text) {
-  constexpr std::string_view kBlanks = " \t\r";
-  text.remove_prefix(std::min(text.find_first_not_of(kBlanks), text.size()));
-  return text.substr(0, text.find_last_not_of(kBlanks) + 1);
-}
+using Section = AwsFile::Section;
 
 std::string_view take_until(std::string_view& text, char separator) {
   const std::string_view taken = text.substr(0, text.find(separator));
@@ -28,11 +23,29 @@ bool is_plain(unsigned char letter) {
 }
 
 // One that the user has named must exist.
-Result<Section> read_section(const std::string& named, const std::filesystem::path& usual, const std::string& section) {
-  if (std::error_code error; named.empty() && !std::filesystem::exists(usual, error)) return {};
-  return read_file(named.empty() ? usual : std::filesystem::path(named)).map([&](const std::string& text) {
-    return section_of_ini(text, section);
+Result<AwsFile> read_aws_file(const std::string& named, const std::filesystem::path& usual) {
+  if (std::error_code error; named.empty() && !std::filesystem::exists(usual, error) && !error) return {};
+  const std::filesystem::path file = named.empty() ? usual : std::filesystem::path(named);
+  return read_file(file).and_then([&](const std::string& text) {
+    return AwsFile::parse(text).map_error([&](const std::string& why) { return file.string() + ": " + why; });
   });
+}
+
+// Whatever is passed over here may be an endpoint, without which the requests would go to Amazon.
+Result<Section> read_profile(const S3Settings::Environment& environment, const std::string& profile) {
+  const std::filesystem::path folder = environment("HOME") + "/.aws";
+  const Result<AwsFile> credentials = read_aws_file(environment("AWS_SHARED_CREDENTIALS_FILE"), folder / "credentials");
+  const Result<AwsFile> config = read_aws_file(environment("AWS_CONFIG_FILE"), folder / "config");
+  if (!credentials || !config) return tl::unexpected(credentials ? config.error() : credentials.error());
+  Section values = credentials->section(profile);
+  values.merge(config->section("profile " + profile));
+  if (profile == "default") values.merge(config->section(profile));
+  if (values.empty() && profile != "default") return failure("Amazon's settings files have no profile {}", profile);
+  if (!values.contains("services")) return values;
+  Section services = config->section("services " + values["services"]);
+  if (services.empty()) return failure("Amazon's config file has no [services {}]", values["services"]);
+  if (services.contains("s3.endpoint_url")) values["endpoint_url"] = services["s3.endpoint_url"];
+  return values;
 }
 
 Result<> check(const S3Settings& settings, const std::string& profile) {
@@ -66,28 +79,10 @@ Result<S3Place> S3Place::parse(std::string_view url) {
   return place;
 }
 
-Section section_of_ini(std::string_view text, std::string_view section) {
-  Section values;
-  for (bool is_inside = false; !text.empty();) {
-    std::string_view line = without_blanks(take_until(text, '\n'));
-    if (line.starts_with('[')) {
-      is_inside = without_blanks(take_until(line, ']').substr(1)) == section;
-    } else if (is_inside && !line.starts_with('#') && !line.starts_with(';')) {
-      const std::string_view key = without_blanks(take_until(line, '='));
-      values[std::string(key)] = without_blanks(line);
-    }
-  }
-  return values;
-}
-
 Result<S3Settings> S3Settings::find(const Environment& environment) {
   const std::string profile = environment("AWS_PROFILE").empty() ? "default" : environment("AWS_PROFILE");
-  const std::filesystem::path folder = environment("HOME") + "/.aws";
-  Result<Section> values = read_section(environment("AWS_SHARED_CREDENTIALS_FILE"), folder / "credentials", profile);
-  Result<Section> config = read_section(environment("AWS_CONFIG_FILE"), folder / "config",
-                                        profile == "default" ? profile : "profile " + profile);
-  if (!values || !config) return tl::unexpected(values ? config.error() : values.error());
-  values->merge(*config);
+  Result<Section> values = read_profile(environment, profile);
+  if (!values) return tl::unexpected(values.error());
   values->try_emplace("region", "us-east-1");
   // A secret or a token is good only with its own key id.
   if (!environment("AWS_ACCESS_KEY_ID").empty())

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <string>
 
 #include "base/core/result.h"
@@ -31,7 +30,5 @@ struct S3Settings {
   static Result<S3Settings> find(const Environment& environment);
   std::string url_of(const S3Place& place, const std::string& name) const;
 };
-
-std::map<std::string, std::string> section_of_ini(std::string_view text, std::string_view section);
 
 }  // namespace framealign

@@ -6,8 +6,11 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
+#include <condition_variable>
 #include <cstring>
 #include <mutex>
+#include <random>
 
 namespace framealign {
 namespace {
@@ -18,10 +21,17 @@ constexpr long kUploadBufferBytes = 1 << 20;
 constexpr size_t kMostAnswerBytes = size_t{1} << 30;
 constexpr size_t kLongestQuote = 200;
 
+constexpr std::chrono::milliseconds kFirstPause(50);
+constexpr std::chrono::seconds kRepeatsBeginWithin(5);
+
 constexpr long kOk = 200;
 constexpr long kNotFound = 404;
+constexpr long kRequestTimeout = 408;
+constexpr long kConflict = 409;  // with another request
 constexpr long kPreconditionFailed = 412;
 constexpr long kRangeNotSatisfiable = 416;
+constexpr long kTooManyRequests = 429;
+constexpr long kNotImplemented = 501;
 
 using Connection = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
 
@@ -37,6 +47,10 @@ struct Answer {
   std::vector<std::byte> body;
 
   bool is_good() const { return status / 100 == 2; }
+  bool may_pass() const {
+    return (status / 100 == 5 && status != kNotImplemented) || status == kRequestTimeout || status == kConflict ||
+           status == kTooManyRequests || (!is_good() && element("Code") == "RequestTimeout");
+  }
   std::string element(const std::string& name) const {
     const std::string_view text = text_of(body);
     const size_t tag = text.find('<' + name + '>');
@@ -79,6 +93,18 @@ size_t take_some(const char* bytes, size_t /*one*/, size_t size, void* into) {
   return body.size() <= kMostAnswerBytes ? size : 0;
 }
 
+int end_if_stopped(void* stop, curl_off_t /*to_get*/, curl_off_t /*got*/, curl_off_t /*to_send*/, curl_off_t /*sent*/) {
+  return static_cast<std::stop_token*>(stop)->stop_requested() ? 1 : 0;
+}
+
+// For half of that time or more, so that many readers do not come back together.
+void pause_for_about(std::chrono::milliseconds most, const std::stop_token& stop) {
+  std::mutex unshared;
+  std::unique_lock held(unshared);
+  const auto pause = most - most / 2 * (std::random_device()() % 100) / 100;
+  std::condition_variable_any().wait_for(held, stop, pause, [] { return false; });
+}
+
 // The server checks it, so nothing that was damaged on its way is stored.
 std::string sha256_text(std::span<const ByteView> pieces) {
   const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
@@ -96,7 +122,8 @@ Result<S3Settings> find_settings() {
   });
 }
 
-Result<Answer> perform(CURL* connection, const S3Settings& settings, const std::string& url, Request request) {
+Result<Answer> perform(CURL* connection, const S3Settings& settings, const std::string& url, Request request,
+                       std::stop_token stop) {
   request.headers.push_back("x-amz-content-sha256: " + sha256_text(request.body));
   if (!settings.session_token.empty()) request.headers.push_back("x-amz-security-token: " + settings.session_token);
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr, curl_slist_free_all);
@@ -118,6 +145,9 @@ Result<Answer> perform(CURL* connection, const S3Settings& settings, const std::
   set(CURLOPT_CONNECTTIMEOUT, kConnectWithinSeconds);
   set(CURLOPT_LOW_SPEED_LIMIT, 1L);
   set(CURLOPT_LOW_SPEED_TIME, kLongestStandstillSeconds);
+  set(CURLOPT_NOPROGRESS, 0L);
+  set(CURLOPT_XFERINFOFUNCTION, end_if_stopped);
+  set(CURLOPT_XFERINFODATA, &stop);
   set(CURLOPT_ERRORBUFFER, error.data());
   set(CURLOPT_WRITEFUNCTION, take_some);
   set(CURLOPT_WRITEDATA, &answer);
@@ -141,7 +171,8 @@ Result<Answer> perform(CURL* connection, const S3Settings& settings, const std::
 
 class S3Store final : public ObjectStore {
  public:
-  S3Store(S3Place place, S3Settings settings) : place_(std::move(place)), settings_(std::move(settings)) {}
+  S3Store(S3Place place, S3Settings settings, std::stop_token stop)
+      : place_(std::move(place)), stop_(std::move(stop)), settings_(std::move(settings)) {}
 
   Result<Contents> read(const std::string& name, uint64_t offset, size_t most_bytes) override {
     Request request{"GET", name};
@@ -160,11 +191,19 @@ class S3Store final : public ObjectStore {
     });
   }
 
+  // Some servers refuse the condition, and some ignore it. So it looks first, and the condition only settles a race.
   Result<bool> create(const std::string& name, std::span<const ByteView> pieces) override {
-    return ask({"PUT", name, {"If-None-Match: *"}, pieces}).and_then([&](const Answer& answer) -> Result<bool> {
-      if (!answer.is_good() && answer.status != kPreconditionFailed) return refusal(name, answer);
-      return answer.is_good();
-    });
+    const Result<Contents> earlier = read(name, 0, 1);
+    if (!earlier || *earlier) return earlier.map([](const Contents& /*start*/) { return false; });
+    if (takes_conditions_) {
+      const Result<Answer> answer = ask({"PUT", name, {"If-None-Match: *"}, pieces});
+      if (!answer) return tl::unexpected(answer.error());
+      if (answer->is_good()) return true;
+      if (answer->status == kPreconditionFailed) return has_other_contents(name, pieces).map(std::logical_not());
+      if (answer->status != kNotImplemented) return refusal(name, *answer);
+      takes_conditions_ = false;
+    }
+    return tell({"PUT", name, {}, pieces}).map([] { return true; });
   }
 
   Result<> replace(const std::string& name, ByteView contents) override {
@@ -177,7 +216,36 @@ class S3Store final : public ObjectStore {
   }
 
  private:
+  // A request that is repeated because its answer was lost meets its own object.
+  Result<bool> has_other_contents(const std::string& name, std::span<const ByteView> pieces) {
+    constexpr size_t kBytesAtOnce = size_t{16} << 20;
+    uint64_t offset = 0;
+    for (ByteView piece : pieces) {
+      while (!piece.empty()) {
+        const ByteView some = piece.first(std::min(piece.size(), kBytesAtOnce));
+        const Result<Contents> stored = read(name, offset, some.size());
+        if (!stored) return tl::unexpected(stored.error());
+        if (!*stored || !std::ranges::equal(**stored, some)) return true;
+        offset += some.size();
+        piece = piece.subspan(some.size());
+      }
+    }
+    return read(name, offset, 1).map([](const Contents& more) { return !more || !more->empty(); });
+  }
+
   Result<Answer> ask(const Request& request) {
+    const auto until = std::chrono::steady_clock::now() + kRepeatsBeginWithin;
+    for (auto pause = kFirstPause;; pause *= 2) {
+      Result<Answer> answer = ask_once(request);
+      const bool is_final = answer && !answer->may_pass();
+      // However long the first try took, there is a second.
+      const bool is_late = pause > kFirstPause && std::chrono::steady_clock::now() + pause > until;
+      if (is_final || is_late || stop_.stop_requested()) return answer;
+      pause_for_about(pause, stop_);
+    }
+  }
+
+  Result<Answer> ask_once(const Request& request) {
     std::unique_lock held(mutex_);
     if (idle_.empty()) idle_.emplace_back(curl_easy_init(), curl_easy_cleanup);
     Connection connection = std::move(idle_.back());
@@ -185,7 +253,7 @@ class S3Store final : public ObjectStore {
     const S3Settings settings = settings_;
     held.unlock();
     if (!connection) return failure("libcurl cannot start");
-    Result<Answer> answer = perform(connection.get(), settings, settings.url_of(place_, request.name), request);
+    Result<Answer> answer = perform(connection.get(), settings, settings.url_of(place_, request.name), request, stop_);
     held.lock();
     idle_.push_back(std::move(connection));
     if (!answer) return failure("{}: {}", place_of(request.name), answer.error());
@@ -208,6 +276,8 @@ class S3Store final : public ObjectStore {
   }
 
   S3Place place_;
+  std::stop_token stop_;
+  std::atomic<bool> takes_conditions_ = true;
   std::mutex mutex_;  // for what follows
   S3Settings settings_;
   std::vector<Connection> idle_;
@@ -215,9 +285,9 @@ class S3Store final : public ObjectStore {
 
 }  // namespace
 
-Result<std::shared_ptr<ObjectStore>> open_s3_store(const S3Place& place) {
+Result<std::shared_ptr<ObjectStore>> open_s3_store(const S3Place& place, const std::stop_token& stop) {
   return find_settings().map([&](S3Settings&& settings) -> std::shared_ptr<ObjectStore> {
-    return std::make_shared<S3Store>(place, std::move(settings));
+    return std::make_shared<S3Store>(place, std::move(settings), stop);
   });
 }
 

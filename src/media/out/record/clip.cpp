@@ -86,6 +86,12 @@ class ClipFiles : public Sink {
     return logs;
   }
 
+  bool lacks_what_is_unavailable() const {
+    return std::ranges::any_of(cameras_ | std::views::values, [](const Gathered& camera) {
+      return std::ranges::count(camera.lacks, Standing::unavailable, &Lack::standing) > 0;
+    });
+  }
+
   // One camera that cannot be written costs no other its file.
   Result<> finish() {
     Result<> all = periods_.size() > 1 ? half_frames::append(to_.folder, half_frame_rows_) : Result<>();
@@ -223,6 +229,13 @@ class Clipper {
   Result<> finish() {
     std::vector<std::string> absent = selection_.cameras;
     std::erase_if(absent, [this](const std::string& camera) { return files_.has_pictures_of(camera); });
+    const Listing& listing = client_.listing();
+    if (listing.archived_from != ClusterTime::max() && listing.silent_members.empty() &&
+        files_.lacks_what_is_unavailable()) {
+      return files_.finish().and_then([]() -> Result<> {
+        return failure("the files are short, since an archive could not be read; gaps.csv says what is unavailable");
+      });
+    }
     if (const std::vector<std::string> logs = files_.logs_that_may_get_more(); !logs.empty()) {
       client_.host().log(Severity::warning, fmt::format("a silent machine or node may have more of {}; see gaps.csv",
                                                         fmt::join(logs, ", ")));

@@ -15,6 +15,7 @@
 #include "media/out/record/plain_files.h"
 #include "media/out/record/recording.h"
 #include "media/out/record/recording_archive.h"
+#include "media/out/record/recording_copy.h"
 #include "media/out/record/show_notes.h"
 #include "platform/io/process_tuning.h"
 #include "playout/copier/copier.h"
@@ -159,9 +160,7 @@ class Recorder {
   Result<> start_copying() {
     recording_.emplace(host_, client_.calendar(), options_.to, state_);
     if (state_.keeps_archive) {
-      auto opened = RecordingArchive::open(client_, selection_, options_, *recording_);
-      if (!opened) return tl::unexpected(opened.error());
-      archive_ = std::move(*opened);
+      if (auto opened = archive_.emplace(client_, selection_, options_).open(*recording_); !opened) return opened;
     }
     copier_.emplace(host_, client_.reader(), keeper_.get(), chunks_, archive_ ? archive_->sink() : *recording_,
                     CopierOptions{.terms = state_.terms,
@@ -423,7 +422,10 @@ class Recorder {
     state_.terms = copier_->terms();
     if (state_.end != ClusterTime{})
       std::tie(state_.end, state_.era_of_end) = std::tie(copier_->end().time, copier_->end().era);
-    const Result<> done = lock_.hold().and_then([&] { return copier_->checkpoint(last); });
+    const Result<> done =
+        lock_.hold().and_then([this] { return archive_ ? archive_->begin_again_if_gone() : Result<>(); }).and_then([&] {
+          return copier_->checkpoint(last);
+        });
     if (done) keep_notes();
     if (copier_->written_through() != ClusterTime{}) state_.written_through = copier_->written_through();
     state_.terms = copier_->terms();
@@ -449,7 +451,7 @@ class Recorder {
   std::optional<FormerHold> former_hold_;
   ChunkFolder chunks_;
   std::optional<Recording> recording_;
-  std::unique_ptr<RecordingArchive> archive_;
+  std::optional<RecordingArchive> archive_;
   std::optional<Copier> copier_;
   uint64_t noted_revision_ = 0;  // of the catalog
   MachineTime asked_from_;       // since the time of day may be set while it waits for the nodes
@@ -474,7 +476,7 @@ Result<> go_on_from_the_folder(LedgerClient& client, Selection& selection, const
     if (state->hold != 0 && *is_its_own) state->former_holds.push_back(state->hold);
     state->hold = options.hold;
   }
-  state->keeps_archive |= options.keeps_archive;
+  state->keeps_archive |= options.keeps_archive || !options.copy_to.empty();
   if (state->hold == 0) state->hold = client.host().random() | 1;
   return Recorder(client, selection, options, *state, lock).run();
 }
@@ -521,15 +523,44 @@ Result<bool> end_without_writing(const Selection& selection, const RecordOptions
   });
 }
 
-// Its last run may have been killed between its end and this.
-void close_files_of_finished(const RecordOptions& options) {
+// Its last run may have been killed after its end, but before its files were plain or its copy was whole.
+Result<> tidy_after_the_end(const Selection& selection, const RecordOptions& options) {
   const auto finished = [&] {
     const std::optional<Checkpoint> state = peek_at_checkpoint(options.to.folder).value_or(std::nullopt);
     return state && state->reached_end && state->hold == options.hold ? state : std::nullopt;
   };
-  FolderLock lock(options.to.folder);
-  if (const std::optional<Checkpoint> state = finished() && lock.hold() ? finished() : std::nullopt)
-    make_files_plain(options.to, *state, [] { return true; });
+  std::optional<Checkpoint> state = finished();
+  if (FolderLock lock(options.to.folder); state && lock.hold()) {
+    state = finished();
+    if (state) make_files_plain(options.to, *state, [] { return true; });
+  }
+  if (!state || !state->keeps_archive || options.copy_to.empty()) return {};
+  return RecordingCopy(options.to.folder, options.copy_to, selection.host.logger).finish();
+}
+
+// How a recorder's run ended.
+struct Ending {
+  Result<> outcome;
+  // For its copy. There is no limit unless a user is in a hurry, or a gateway waits to start the next run.
+  std::optional<Duration> patience;
+};
+
+Ending record_in_folder(const Selection& selection, const RecordOptions& options, FolderLock lock) {
+  const Result<std::unique_ptr<LedgerClient>> opened = LedgerClient::open(selection, false);
+  if (!opened) return {tl::unexpected(opened.error()), 0ns};
+  LedgerClient& client = **opened;
+  const Result<> outcome = record_while_mounted(client, selection, options, lock);
+  if (client.stopping_at_once() || (!outcome && !client.stopping())) return {outcome, 0ns};
+  if (options.hold != 0 && (client.stopping() || !outcome)) return {outcome, kLastWordWithin};
+  return {outcome};
+}
+
+Result<> finish_copy(RecordingCopy& copy, const Ending& ending, const Logger& log) {
+  if (!ending.outcome && ending.patience == 0ns) return ending.outcome;  // which says to repeat the command
+  if (!ending.patience) log(Severity::info, "the files are written; finishing the copy, unless a signal stops that");
+  const Result<> copied = copy.finish(ending.patience);
+  if (!ending.outcome && !copied) log(Severity::error, copied.error());
+  return ending.outcome ? copied : ending.outcome;
 }
 
 }  // namespace
@@ -541,15 +572,15 @@ Result<> record(const Selection& selection, const RecordOptions& options) {
       !mounted && !options.may_be_gone && !peek_at_checkpoint(to.folder).value_or(std::nullopt))
     return mounted;
   const Result<bool> is_over = options.is_retired() ? end_without_writing(selection, options) : false;
-  if (is_over == true) close_files_of_finished(options);
-  if (is_over != false) return is_over.map([](bool /*it_is*/) {});
+  if (is_over != false) return is_over.and_then([&](bool /*it_is*/) { return tidy_after_the_end(selection, options); });
   io::raise_open_file_limit();                  // each camera has one
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);  // the write fails instead, and the camera goes on in another file
   FolderLock lock(to.folder);
   if (auto held = lock.hold(); !held) return held;
-  return LedgerClient::open(selection, false).and_then([&](const std::unique_ptr<LedgerClient>& client) {
-    return record_while_mounted(*client, selection, options, lock);
-  });
+  if (options.copy_to.empty()) return record_in_folder(selection, options, std::move(lock)).outcome;
+  RecordingCopy copy(to.folder, options.copy_to, selection.host.logger);
+  const Ending ending = record_in_folder(selection, options, std::move(lock));
+  return finish_copy(copy, ending, selection.host.logger);
 }
 
 }  // namespace framealign::media

@@ -23,6 +23,7 @@ struct RecordOptions {
   bool keeps_archive = false;              // a recording that has one goes on with it anyway
   std::filesystem::path archive_key_file;  // a node's, with which it serves that
   std::optional<Address> archive_listen;
+  std::string copy_to;  // s3://BUCKET/PREFIX, for its archive and notes
 };
 
 // Records every saved frame of the cameras until it is stopped. A pattern among them takes each camera that it matches,

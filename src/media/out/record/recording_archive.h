@@ -9,20 +9,23 @@ namespace framealign::media {
 // The archive that a recorder keeps beside its files, and serves to the cluster's readers.
 class RecordingArchive {
  public:
-  static Result<std::unique_ptr<RecordingArchive>> open(LedgerClient& client, const Selection& selection,
-                                                        const RecordOptions& options, Sink& files);
-  RecordingArchive(std::shared_ptr<ObjectStore> store, std::unique_ptr<ArchiveWriter> writer,
-                   const LedgerReader& reader, Sink& files)
-      : store_(std::move(store)), writer_(std::move(writer)), sink_(*writer_, reader, files) {}
+  RecordingArchive(LedgerClient& client, const Selection& selection, const RecordOptions& options)
+      : client_(client), selection_(selection), options_(options) {}
 
-  Sink& sink() { return sink_; }  // which passes everything on to the files
+  Result<> open(Sink& files);      // it goes on with the folder's archive, if there is one
+  Sink& sink() { return *sink_; }  // which passes everything on to the files
+  // Call it before each write. An archive that has been moved away is whole, and a new one follows it.
+  Result<> begin_again_if_gone();
 
  private:
-  void serve(Host& host, const Selection& selection, const RecordOptions& options);
+  void serve();
 
+  LedgerClient& client_;
+  const Selection& selection_;
+  const RecordOptions& options_;
   std::shared_ptr<ObjectStore> store_;
   std::unique_ptr<ArchiveWriter> writer_;
-  ArchivingSink sink_;
+  std::unique_ptr<ArchivingSink> sink_;
   std::unique_ptr<ServedArchive> served_;
 };
 
