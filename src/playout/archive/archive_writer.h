@@ -45,6 +45,9 @@ class ArchivingSink final : public Sink {
     archive_.add(handed.log, handed.entry);
     next_.take(camera, reel, handed);
   }
+  bool has_passed(const std::string& camera, size_t reel, const EntryHeader& sound) override {
+    return next_.has_passed(camera, reel, sound);
+  }
   Result<> write(std::span<Cut> cuts, bool last) override {
     return archive_.commit(reader_.cluster(), reader_.view(), reader_.catalog()).and_then([&] {
       return next_.write(cuts, last);

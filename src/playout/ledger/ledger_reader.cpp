@@ -48,7 +48,9 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
 
   void publish(const CatalogRecord& record) override {
     lister_.note_own(published_[record.key] = record);
-    for (const auto& [name, store] : stores_) store->send(CatalogNews{{record}});
+    for (const auto& [name, store] : stores_) {
+      if (store->has(Feature::archives)) store->send(CatalogNews{{record}});
+    }
   }
 
   void set_replay(bool replay) override {
@@ -138,7 +140,7 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
 
   void on_up(LedgerLink& store) override {
     lister_.on_up(store);
-    if (archives_.notice_of(store) != nullptr) return;
+    if (archives_.notice_of(store) != nullptr || !store.has(Feature::archives)) return;
     for (const auto& [key, record] : published_) store.send(CatalogNews{{record}});
   }
 

@@ -88,10 +88,7 @@ auto summary_of(Listing& listing) {
 
 Lister::Lister(Host& host, const LedgerLinks& stores, const ArchiveLinks& archives,
                std::vector<RecordKind> also_follows)
-    : host_(host), stores_(stores), archives_(archives), followed_kinds_(std::move(also_follows)) {
-  followed_kinds_.insert(followed_kinds_.end(),
-                         {RecordKind::manifest, RecordKind::source_closure, RecordKind::archive});
-}
+    : host_(host), stores_(stores), archives_(archives), also_follows_(std::move(also_follows)) {}
 
 std::vector<LedgerLink*> Lister::links_that_are_up() const {
   std::vector<LedgerLink*> links;
@@ -141,8 +138,15 @@ void Lister::ask_afresh(LedgerLink& store) {
 
 void Lister::on_up(LedgerLink& store) {
   dialogues_[&store] = {};
-  // It asks for what it knows too, since it may have that only from an archive.
-  store.send(FollowCatalog{.kinds = followed_kinds_});
+  FollowCatalog request{.kinds = {RecordKind::manifest, RecordKind::source_closure}, .known = catalog_.versions()};
+  // A node of an earlier release would hang up on an output's key.
+  if (store.has(Feature::archives)) {
+    request.kinds.push_back(RecordKind::archive);
+    request.kinds.insert(request.kinds.end(), also_follows_.begin(), also_follows_.end());
+  }
+  // What it has only from an archive, it wants the nodes' word on too.
+  std::erase_if(request.known, [this](const RecordVersion& each) { return only_archived_.contains(each.key.author); });
+  store.send(request);
   ask_afresh(store);
 }
 

@@ -82,7 +82,7 @@ class Lister {
   Host& host_;
   const LedgerLinks& stores_;
   const ArchiveLinks& archives_;
-  std::vector<RecordKind> followed_kinds_;
+  std::vector<RecordKind> also_follows_;
   std::optional<LedgerQuery> query_;
   CameraChoice cameras_;
   CameraChoice companions_;
