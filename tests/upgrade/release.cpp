@@ -2,7 +2,7 @@
 
 namespace framealign {
 
-const uint16_t kNewestVersion = 3;
+const uint16_t kNewestVersion = 4;
 const char* const kRelease = "later";
 
 }  // namespace framealign

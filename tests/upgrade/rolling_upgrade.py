@@ -12,7 +12,7 @@ from cluster import BUILD, PATIENCE, Cluster, wait_until
 
 THIS = BUILD / "framealign"
 LATER = BUILD / "tests/upgrade/later_release"
-LATER_MESSAGE = "a message of protocol 3"
+LATER_MESSAGE = "a message of protocol 4"
 PERIOD_NS = 10**9 / 60
 
 
@@ -102,7 +102,7 @@ def upgrade_on_air(cameras: int = 2, mbps: float = 0.5, ring_gb: float = 0.3) ->
         assert cluster.nodes["node1"].wait(PATIENCE) != 0
         cluster.start_node("node1")
         cluster.wait_until_ready("node1")
-        assert "Protocol 3 is in use" in cluster.run("upgrade").stdout
+        assert "Protocol 4 is in use" in cluster.run("upgrade").stdout
 
         for output in (new, recorder):
             output.await_groups(120)

@@ -25,7 +25,10 @@ void Monitor::hand_over_logbook(const Address& node, const std::string& page) {
 }
 
 void Monitor::put_on_air(const PutOnAir& request) {
-  for (const Member& member : survey_.view().members) survey_.tell(member.address, request);
+  for (const NodeAnswer& answer : survey_.answers()) {
+    if (answer.report && version_has(answer.report->build.newest_version, Feature::standbys))
+      survey_.tell(answer.address, request);
+  }
 }
 
 void Monitor::dismiss(const std::vector<std::string>& names) {

@@ -25,6 +25,8 @@ std::map<Build, NamesByKind> running_builds(const Overview& overview) {
   return builds;
 }
 
+std::string name_of(const Build& build) { return build.release.empty() ? "e21027e4 or earlier" : build.release; }
+
 std::string describe(const NamesByKind& processes) {
   std::vector<std::string> parts;
   for (const auto& [kind, names] : processes) parts.push_back(fmt::format("{}: {}", kind, some_of(names)));
@@ -35,7 +37,7 @@ std::string describe(const std::map<Build, NamesByKind>& builds) {
   std::vector<std::string> parts;
   parts.reserve(builds.size());
   for (const auto& [build, processes] : builds)
-    parts.push_back(fmt::format("{} ({})", build.release, describe(processes)));
+    parts.push_back(fmt::format("{} ({})", name_of(build), describe(processes)));
   return fmt::format("{}", fmt::join(parts, " and "));
 }
 
@@ -44,7 +46,7 @@ std::string describe(const std::map<Build, NamesByKind>& builds) {
 std::string list_releases(const Overview& overview) {
   std::string text = fmt::format("Protocol {} is in use.\n", overview.protocol);
   for (const auto& [build, processes] : running_builds(overview)) {
-    text += fmt::format("Release {}, which speaks up to protocol {}:\n", build.release, build.newest_version);
+    text += fmt::format("Release {}, which speaks up to protocol {}:\n", name_of(build), build.newest_version);
     for (const auto& [kind, names] : processes) text += fmt::format("  {:9}{}\n", kind, fmt::join(names, ", "));
   }
   return text;
