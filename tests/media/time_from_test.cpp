@@ -265,6 +265,24 @@ TEST(TimeFrom, ATimecodeMayCountPairsOfFrames) {
   }
 }
 
+// Such a camera takes its labels from the house's timecode, which counts at 29.97.
+TEST(TimeFrom, APairsLabelIsTheOneThatACameraAtHalfTheRateHas) {
+  const FrameRate rate{60000, 1001};
+  const FrameRate half{30000, 1001};
+  for (int day = 0; day < 20; ++day) {
+    SeiStamper stamper(TimeSource::timecode, rate);
+    const int64_t first = 2 * frame_number_at(kStart + 24h * day, half);
+    Stamp stamp;
+    WallTime exposed{};
+    for (int64_t number = first; number < first + 120; ++number) {
+      exposed = time_of_frame(number, rate);
+      const Timecode label = label_of(time_of_frame(number / 2, half), half);
+      stamp = stamper.add(TimelineTime(exposed - time_of_frame(first, rate)), {label}, exposed);
+    }
+    EXPECT_NEAR(to_ms(WallTime(stamp.reading) - exposed), 0, 0.01) << "on day " << day;
+  }
+}
+
 TEST(TimeFrom, ATimecodeAloneIsOnlyRoughAndRoundedPtssAreRefused) {
   const auto not_genlocked = [](TimeSource source) {
     return shoot({.time_from = source, .clock_error = 1ms}, 5s, [](Shot& /*shot*/) {}).between(0s);

@@ -29,10 +29,6 @@ Duration zone_offset_at(WallTime time) {
 
 Duration since_local_midnight(WallTime time) { return (time.time_since_epoch() + zone_offset_at(time)) % 24h; }
 
-int64_t first_frame_of_day(WallTime time, FrameRate rate) {
-  return frame_number_at(time - since_local_midnight(time), rate);
-}
-
 uint32_t whole_rate(FrameRate rate) { return static_cast<uint32_t>(std::lround(1.0 * rate.frames / rate.seconds)); }
 
 // Nearer than a camera's crystal keeps its rate.
@@ -45,6 +41,19 @@ FrameRate slowed(uint32_t whole) { return {whole * 1000, 1001}; }
 bool drops_frames(FrameRate rate) {
   const uint32_t whole = whole_rate(rate);
   return whole > 0 && whole % 30 == 0 && is_about(rate, slowed(whole));
+}
+
+// How many frames count as one in finding midnight. Drop-frame rates all go by 29.97, since it falls between frames,
+// and rates that each rounded it would disagree.
+uint32_t frames_in_step(FrameRate rate) { return drops_frames(rate) ? whole_rate(rate) / 30 : 1; }
+
+int64_t first_frame_of_day(WallTime time, FrameRate rate) {
+  const uint32_t step = frames_in_step(rate);
+  return step * frame_number_at(time - since_local_midnight(time), {rate.frames, rate.seconds * step});
+}
+
+int64_t first_frame_of_its_day(int64_t number, FrameRate rate) {
+  return first_frame_of_day(time_of_frame(number - number % frames_in_step(rate), rate), rate);
 }
 
 AVTimecode counter_at(FrameRate rate) {
@@ -81,7 +90,7 @@ bool timecode_counts_on(int64_t from, int64_t to, FrameRate rate) {
   const WallTime first = time_of_frame(from, rate);
   const WallTime second = time_of_frame(to, rate);
   return zone_offset_at(first) == zone_offset_at(second) &&
-         (!drops_frames(rate) || first_frame_of_day(first, rate) == first_frame_of_day(second, rate));
+         (!drops_frames(rate) || first_frame_of_its_day(from, rate) == first_frame_of_its_day(to, rate));
 }
 
 std::string timecode_of(int64_t number, FrameRate frame_rate) {
@@ -89,7 +98,7 @@ std::string timecode_of(int64_t number, FrameRate frame_rate) {
   number = frame_number_at(time_of_frame(number, frame_rate), rate);
   const AVTimecode timecode = counter_at(rate);
   if (timecode.fps < kMinTimecodeRate || timecode.fps > kMaxTimecodeRate) return {};
-  const int64_t today = number - first_frame_of_day(time_of_frame(number, rate), rate);
+  const int64_t today = number - first_frame_of_its_day(number, rate);
   std::array<char, AV_TIMECODE_STR_SIZE> text{};
   return av_timecode_make_string(&timecode, text.data(), static_cast<int>(today));
 }

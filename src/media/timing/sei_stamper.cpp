@@ -97,7 +97,6 @@ std::optional<Duration> SeiStamper::reading_of(const Label& label, WallTime now)
       last && last->timecode != label.timecode && nearest_periods(label.pts - last->pts, rate_.period()) == turns;
   const bool begins_label = labels_a_second_ >= rate || (follows_another && turns * labels_a_second_ <= rate);
   if (frame >= labels_a_second_ || !begins_label) return std::nullopt;
-  // It is counted in pictures, since on some dates a day at 29.97 fps begins a picture away from one at 59.94.
   const int64_t pictures_a_label = rate % labels_a_second_ == 0 ? rate / labels_a_second_ : 1;
   const auto counting = static_cast<uint32_t>(labels_a_second_ * pictures_a_label);
   const FrameRate counted_at =
