@@ -1,3 +1,5 @@
+#include "base/core/limits.h"
+#include "base/wire/marks.h"
 #include "io/harness.h"
 #include "media/router/name_budget.h"
 #include "media/router/route_desk.h"
@@ -23,7 +25,7 @@ TEST(RouteDesk, GathersNoMessageThatIsFarLargerThanARequest) {
     ++requests;
     answer(RouteAnswer{});
   };
-  RouteDesk desk(*host, handle, doorkeeper);
+  RouteDesk desk(*host, handle, {}, doorkeeper);
   const Address address = free_address();
   must(desk.listen(address));
   for (const size_t padding : {0, 1 << 20}) {
@@ -34,6 +36,27 @@ TEST(RouteDesk, GathersNoMessageThatIsFarLargerThanARequest) {
     ASSERT_TRUE(host->run_until([&] { return caller.is_closed; }, host->now() + kPatience));
     EXPECT_EQ(requests, 1);
   }
+}
+
+TEST(RouteDesk, TakesACueOfTheLongestPlaylistForAKeyWithManyPatterns) {
+  const auto host = must(RealHost::create());
+  const Doorkeeper doorkeeper({}, {"*"});
+  size_t items = 0;
+  const auto obey = [&](const Identity& /*caller*/, const ChannelRequest& request, const RouteDesk::Report& report) {
+    items = request.order.excerpts.size();
+    report(ChannelAnswer{});
+  };
+  RouteDesk desk(*host, {}, obey, doorkeeper);
+  const Address address = free_address();
+  must(desk.listen(address));
+  const std::string name(kMaxNameBytes, 'n');
+  const ChannelOrder cue{ChannelOrder::Verb::cue, std::vector(Playlist::kMostItems, Excerpt{name})};
+  Caller caller;
+  const auto link = host->connect(address, caller);
+  wire::send(*link, Hello{.purpose = Purpose::control, .name = "desk"});
+  wire::send(*link, ChannelRequest{name, cue, name, Role::output, std::vector(64, name)});
+  ASSERT_TRUE(host->run_until([&] { return caller.is_closed; }, host->now() + kPatience));
+  EXPECT_EQ(items, Playlist::kMostItems);
 }
 
 TEST(NameBudget, MadeUpNamesLeaveRoomForCamerasThatExist) {

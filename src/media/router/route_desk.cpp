@@ -2,9 +2,14 @@
 
 #include <utility>
 
+#include "base/core/limits.h"
+#include "base/wire/marks.h"
+
 namespace framealign::media {
 namespace {
-constexpr size_t kMostRequestBytes = 4096;
+// A cue of the longest playlist, and the patterns of the key that it speaks for.
+constexpr size_t kMostRequestBytes = size_t{64} << 10;
+static_assert(Playlist::kMostItems * (kMaxNameBytes + sizeof(Excerpt)) < kMostRequestBytes * 3 / 4);
 }  // namespace
 
 class RouteDesk::Caller final : public Link::Handler, public std::enable_shared_from_this<Caller> {
