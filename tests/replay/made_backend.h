@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdlib>
+#include <fstream>
 
 #include "apps/control/control_api.h"
 #include "testbed/world/world.h"
@@ -35,13 +36,19 @@ class MadeBackend final : public Backend {
   std::vector<ChannelRequest> requests;
 
  private:
+  static Result<> cut(const Clip& clip, const std::filesystem::path& to) {
+    std::filesystem::create_directory(to);
+    const std::ofstream file(to / (clip.span.cameras.front() + ".mp4"));
+    return {};
+  }
+
   struct RemoveFolder {
     void operator()(const std::string* folder) const { std::filesystem::remove_all(*folder); }
   };
 
   std::string folder_ = std::filesystem::temp_directory_path() / "clips-XXXXXX";
   std::unique_ptr<const std::string, RemoveFolder> remover_{::mkdtemp(folder_.data()) != nullptr ? &folder_ : nullptr};
-  ClipShop clips_{folder_, [](const Clip& /*clip*/, const std::filesystem::path& /*to*/) { return Result<>(); }};
+  ClipShop clips_{folder_, cut};
   Show show_{std::make_shared<Directory>(Directory{.cameras = {{"red", true}, {"blue", true}, {"a/b c", false}},
                                                    .oldest = kLive - 2min,
                                                    .rates = {{"red", {50, 1}}}}),

@@ -13,7 +13,6 @@ namespace fs = std::filesystem;
 
 constexpr Duration kLongestClip = 1h;
 constexpr size_t kBytesInAWrite = size_t{256} << 10;
-constexpr int64_t kMostDownloads = 64;
 
 bool may_watch_all(const Call& call, const std::vector<std::string>& cameras, size_t tracks) {
   for (size_t track = 0; track < tracks; ++track) {
@@ -102,7 +101,7 @@ WebResponse add_clip(const Call& call) {
     refuse(invalid, "out: a clip is at most an hour long; `framealign clip` cuts longer ones");
   clip.with_sound = may_watch_all(call, clip.span.cameras, media::kMaxTracks);
   if (!may_watch(call, clip)) refuse(forbidden, "the key \"{}\" may not watch cameras", call.key.key_name);
-  return json_response(json_of(call, granted(call.backend.clips().add(clip)), clip), 202);
+  return json_response(json_of(call, granted(call.backend.clips().add(clip, call.key)), clip), 202);
 }
 
 WebResponse list_clips(const Call& call) {
@@ -122,14 +121,12 @@ WebResponse remove_clip(const Call& call) {
 }
 
 WebResponse download(const Call& call) {
-  static const auto kSeats = std::make_shared<char>();  // each download holds a reference
   const auto [id, clip] = find_clip(call);
   if (!may_watch(call, clip)) refuse(forbidden, "the key \"{}\" may not watch cameras", call.key.key_name);
   if (clip.state == Clip::State::cutting) refuse(conflict, "the clip is still being cut");
-  if (kSeats.use_count() > kMostDownloads) refuse(unavailable, "{} files are being downloaded", kMostDownloads);
   for (const fs::path& file : call.backend.clips().files_of(id)) {
     if (file.filename() != call.names.back()) continue;
-    const auto send = [file, seat = kSeats](WebStream& to) {
+    const auto send = [file, seat = granted(call.backend.clips().seat_for_download(call.key))](WebStream& to) {
       std::ifstream from(file, std::ios::binary);
       std::string piece(kBytesInAWrite, '\0');
       while (from.read(piece.data(), std::ssize(piece)).gcount() > 0 &&

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "apps/control/call.h"
+#include "apps/control/shares.h"
 #include "platform/access/files.h"
 
 namespace framealign::control {
@@ -13,6 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMostClips = 1024;
+constexpr size_t kMostDownloads = 64;
 constexpr std::string_view kNoteExtension = ".clip";
 
 std::vector<fs::path> contents_of(const fs::path& folder) {
@@ -47,12 +49,14 @@ Result<> ClipShop::save(uint64_t id, const Clip& clip) {
   });
 }
 
-OrRefusal<uint64_t> ClipShop::add(const Clip& clip) {
+OrRefusal<uint64_t> ClipShop::add(const Clip& clip, const Identity& author) {
   std::random_device random;
   const uint64_t id = std::uniform_int_distribution<uint64_t>(1)(random);
   const std::scoped_lock held(mutex_);
-  if (clips_.size() >= kMostClips)
-    return refusal(Refusal::Kind::conflict, "there are {} clips; delete some", kMostClips);
+  const auto is_own = [&](const auto& each) { return each.second.span.author == author.key_name; };
+  const PoolUse use{kMostClips, clips_.size(), static_cast<size_t>(std::ranges::count_if(clips_, is_own))};
+  if (auto room = check_share(author, use, "clips", Refusal::Kind::conflict); !room)
+    return tl::unexpected(room.error());
   if (auto saved = save(id, clip); !saved) return refusal(Refusal::Kind::unavailable, "{}", saved.error());
   clips_[id] = clip;
   asio::post(cutters_, [this, id, cut = clip]() mutable {
@@ -84,5 +88,20 @@ std::map<uint64_t, Clip> ClipShop::clips() const {
 }
 
 std::vector<fs::path> ClipShop::files_of(uint64_t id) const { return contents_of(path_of(id)); }
+
+OrRefusal<std::shared_ptr<const void>> ClipShop::seat_for_download(const Identity& key) {
+  const std::scoped_lock held(mutex_);
+  std::erase_if(downloads_, [](const auto& seat) { return seat.expired(); });
+  const auto is_own = [&](const auto& seat) {
+    const auto name = seat.lock();
+    return name && *name == key.key_name;
+  };
+  const PoolUse use{kMostDownloads, downloads_.size(), static_cast<size_t>(std::ranges::count_if(downloads_, is_own))};
+  return check_share(key, use, "downloads under way", Refusal::Kind::unavailable).map([&] {
+    const auto seat = std::make_shared<const std::string>(key.key_name);
+    downloads_.push_back(seat);
+    return std::shared_ptr<const void>(seat);
+  });
+}
 
 }  // namespace framealign::control

@@ -27,10 +27,11 @@ class ClipShop {
 
   ClipShop(std::filesystem::path folder, Cut cut);  // with the clips that are there
 
-  OrRefusal<uint64_t> add(const Clip& clip);
+  OrRefusal<uint64_t> add(const Clip& clip, const Identity& author);
   OrRefusal<> remove(uint64_t id);
   std::map<uint64_t, Clip> clips() const;
   std::vector<std::filesystem::path> files_of(uint64_t id) const;
+  OrRefusal<std::shared_ptr<const void>> seat_for_download(const Identity& key);  // taken while that is held
 
  private:
   std::filesystem::path path_of(uint64_t id, std::string_view extension = "") const;
@@ -40,6 +41,7 @@ class ClipShop {
   const Cut cut_;
   mutable std::mutex mutex_;
   std::map<uint64_t, Clip> clips_;
+  std::vector<std::weak_ptr<const std::string>> downloads_;  // the name of each one's key
   asio::thread_pool cutters_{2};
 };
 

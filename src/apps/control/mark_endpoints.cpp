@@ -1,4 +1,5 @@
 #include "apps/control/call.h"
+#include "apps/control/shares.h"
 #include "time/clock/era_map.h"
 
 // Marks and playlists are kept in the same way, so most of this is for either.
@@ -164,7 +165,9 @@ WebResponse show(const Call& call) {
 template <class T>
 WebResponse add(const Call& call) {
   return store(call, 0, [&](const MarkBook& book) {
-    if (all_in<T>(book).size() >= T::kMost) refuse(conflict, "a show has at most {} {}s", T::kMost, kNoun<T>);
+    const auto is_own = [&](const auto& each) { return each.second.author == call.key.key_name; };
+    const auto own = static_cast<size_t>(std::ranges::count_if(all_in<T>(book), is_own));
+    granted(check_share(call.key, {T::kMost, all_in<T>(book).size(), own}, fmt::format("{}s", kNoun<T>), conflict));
     T record{.author = call.key.key_name};
     edit(call, book, record, true);
     return record;
