@@ -33,6 +33,18 @@ class BlankDisks : public Cluster {
   }
 };
 
+TEST_P(BlankDisks, FoundAClusterOnTheNewestProtocolButLeaveAnOlderClustersAsItIs) {
+  for (TestNode& node : nodes) {
+    EXPECT_EQ(node->enrolment().charter.protocol, kNewestVersion);
+    node.kill();
+    node.enrolment.charter.protocol = kOldestVersion;
+  }
+  nodes[0].wipe();
+  for (TestNode& node : nodes) node.start(seats);
+  run_for(8s);
+  for (TestNode& node : nodes) EXPECT_EQ(node->enrolment().charter.protocol, kOldestVersion);
+}
+
 TEST_P(BlankDisks, AWipedSeatMakesNoSecondMajorityWithAReplacedOne) {
   TestNode& replacement = replace(nodes[2]);
   part({&nodes[0], &nodes[2]}, {&nodes[1], &replacement});

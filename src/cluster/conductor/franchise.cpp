@@ -98,8 +98,19 @@ Result<> Franchise::raise_protocol(std::span<const Member> members) {
   return {};
 }
 
+// The newest that all speak. One that is silent may run the last release.
+uint16_t Franchise::founding_protocol() const {
+  uint16_t protocol = kNewestVersion;
+  for (const Peer& peer : peers_.live()) protocol = std::min(protocol, peer.newest_version);
+  return every_seat_is_present() ? protocol : kOldestVersion;
+}
+
 bool Franchise::revise(std::span<const Member> members, const SeatPlan& plan, ClusterTime now, bool leads_by_order) {
-  const uint16_t protocol = std::max(charter().protocol, std::exchange(ordered_protocol_, 0));
+  // A conductor that failed may have given its last charter to only some nodes.
+  uint64_t highest = charter().version;
+  for (const Peer& peer : peers_.live()) highest = std::max(highest, peer.status.charter);
+  const uint16_t protocol =
+      std::max(highest == 0 ? founding_protocol() : charter().protocol, std::exchange(ordered_protocol_, 0));
   Charter next{.protocol = protocol, .seats = seats_.holders(), .plan = plan};
   for (const Member& member : members) {
     const Peer* peer = peers_.find_live(member.name);
@@ -107,9 +118,6 @@ bool Franchise::revise(std::span<const Member> members, const SeatPlan& plan, Cl
     if (member.name == own_name_) disk = own_.disk;
     if (disk) next.disks.push_back({member.name, *disk});
   }
-  // A conductor that failed may have given its last charter to only some nodes.
-  uint64_t highest = charter().version;
-  for (const Peer& peer : peers_.live()) highest = std::max(highest, peer.status.charter);
   const bool lacks_witnesses = !has_admitted_majority() && (leads_by_order || every_seat_is_present());
   const bool is_news = next.disks != charter().disks || next.seats != charter().seats || plan != charter().plan ||
                        protocol != charter().protocol;

@@ -40,6 +40,7 @@ class Franchise {
   bool misses_a_member() const;
   bool every_seat_is_present() const;
   bool has_admitted_majority() const;
+  uint16_t founding_protocol() const;
 
   Host& host_;
   const Peers& peers_;
