@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "base/wire/bend_messages.h"
+#include "base/wire/crystal_stamps.h"
 #include "testbed/world/world.h"
 #include "time/clock/ntp.h"
 #include "time/clock/ntp_server.h"
@@ -110,6 +112,21 @@ TEST(HouseTimeTwins, AReferenceThatIsWrongFromTheStartAndALopsidedPath) {
   EXPECT_NEAR(to_ms(wrong.true_error()), -10, 1);
   EXPECT_TRUE(wrong.last.certified);
   EXPECT_TRUE(wrong.last.is_declared);
+}
+
+// A prober that knows of no references takes whatever follows the crystal's stamps for a bend.
+TEST_F(HouseTimeTest, AReferencesStampNeverTakesThePlaceOfABend) {
+  world.run_for(2s);
+  const size_t start = wire::encoded_size(TimeReply{}) + wire::encoded_size(CrystalStamps{});
+  std::optional<BendAnswer> answer;
+  const auto prober = *venue.process.open_datagrams(
+      {}, [&](const Datagram& reply) { answer = wire::decode<BendAnswer>(reply.bytes.subspan(start)); });
+  std::vector<std::byte> probe = wire::encode(TimeProbe{});
+  wire::append(probe, BendQuestion{line.cluster});
+  probe.resize(start + wire::encoded_size(BendAnswer{}));
+  prober->send(venue.computer.address(), probe);
+  world.run_for(1s);
+  EXPECT_LT(answer.value_or(BendAnswer{}).bend, 0ns);
 }
 
 TEST_F(HouseTimeTest, NoReferenceIsBelievedUnlessTheSettingsNameIt) {

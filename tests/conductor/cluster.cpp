@@ -31,6 +31,7 @@ void TestNode::start(const std::vector<Member>& seats, Identity identity) {
   ConductorOptions options{name, computer.address(), advertise.value_or(computer.address()), seats};
   options.declared_asymmetry = declared_asymmetry;
   options.declared_round_trip = declared_round_trip;
+  options.reference = reference;
   options.succession = succession;
   options.members = members;
   options.rack = rack;

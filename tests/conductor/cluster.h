@@ -32,6 +32,7 @@ class TestNode {
   ClusterTime stored_time{};
   std::optional<Duration> declared_asymmetry;
   std::optional<Duration> declared_round_trip;
+  std::optional<ReferenceOptions> reference;
   std::optional<Address> advertise;  // instead of its own
   conductor::Succession succession;
   std::vector<Member> replaced_seats;

@@ -1,4 +1,5 @@
 #include "conductor/cluster.h"
+#include "time/clock/ntp.h"
 #include "time/clock/time_of_day.h"
 
 namespace framealign::test {
@@ -120,6 +121,75 @@ TEST_P(Day, AConductorsClockThatIsSlewedBackDoesNotDragIt) {
   }
 }
 
+// An NTP server that is locked to GNSS, and ten minutes ahead of every node's own clock.
+class ReferencedDay : public Day {
+ protected:
+  WallTime house() const { return house_origin_ + world.now().time_since_epoch(); }
+
+  void restart_all_with_references_at(std::initializer_list<size_t> places) {
+    house_origin_ = nodes[0].computer.clock.wall_now() + 10min - world.now().time_since_epoch();
+    for (TestNode& node : nodes) {
+      node.kill();
+      node.reference.reset();
+    }
+    for (const size_t place : places) nodes[place].reference = {{address_}};
+    for (TestNode& node : nodes) node.start(seats);
+    ASSERT_TRUE(await_leader(10s));
+  }
+
+  double ms_from(WallTime right) {
+    const TestNode& conductor = *leader();
+    return std::abs(to_ms(*time_of_day(conductor->view(), conductor->now()->estimate) - right));
+  }
+
+ private:
+  WallTime house_origin_{};
+  sim::Computer& computer_ = world.add_computer("gnss", {});
+  Address address_{computer_.address().host, 123};
+  std::unique_ptr<DatagramSocket> server_ =
+      *computer_.start_process().open_datagrams({.bind = address_}, [this](const Datagram& datagram) {
+        datagram.reply(ntp::answer_to(datagram.bytes, {house(), house(), 10us, true}));
+      });
+};
+
+TEST_P(ReferencedDay, OneNodesReferenceOutranksTheOthersClocksWhoeverConducts) {
+  for (size_t place = 0; place < nodes.size(); ++place) {
+    restart_all_with_references_at({place});
+    for (int look = 0; look < 40; ++look) {
+      ASSERT_LT(ms_from(house()), 5) << "with a reference at node " << place << ", at look " << look;
+      run_for(250ms);
+    }
+  }
+}
+
+TEST_P(ReferencedDay, ItSettlesWithinTwoMillisecondsOfTheReferenceWhoeverConducts) {
+  for (size_t place = 0; place < nodes.size(); ++place) {
+    restart_all_with_references_at({place});
+    run_for(2min);
+    EXPECT_LT(ms_from(house()), 2) << "with a reference at node " << place;
+  }
+}
+
+TEST_P(ReferencedDay, OneWrongReferenceOfThreeIsOutvoted) {
+  restart_all_with_references_at({0, 1, 2});
+  run_for(5s);
+  TestNode& wrong = follower();
+  wrong.kill();
+  wrong.reference = ReferenceOptions{};  // its own clock
+  wrong.start(seats);
+  run_for(10s);
+  EXPECT_LT(ms_from(house()), 5);
+}
+
+TEST_P(ReferencedDay, TheNodesClocksCountAgainOnceNoneHasAReference) {
+  restart_all_with_references_at({2});
+  run_for(5s);
+  nodes[2].kill();
+  run_for(10s);
+  EXPECT_LT(ms_from(nodes[0].computer.clock.wall_now()), 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ReferencedDay, testing::Range<uint64_t>(1, 6));
 INSTANTIATE_TEST_SUITE_P(Seeds, Day, testing::Range<uint64_t>(1, 6));
 
 }  // namespace

@@ -282,9 +282,10 @@ class NodeConductor final : public Conductor {
         .ignores = peers_.ignored_instances(),
         .rack = options_.rack,
         .settings_hash = election_.seats().settings_hash(),
-        .wall = host_.wall_now(),
+        .wall = wall_now(),
         .retires = retires_};
     own.second_address = options_.second_address;
+    own.has_reference = reference_now().has_value();
     election_.franchise().describe(own);
     const bool resting = host_.now() < rest_until_;
     // The seats wait for a peer that knows the time, so it must be able to conduct or else to teach them.
@@ -489,29 +490,39 @@ class NodeConductor final : public Conductor {
   void measure_day_error() {
     const auto reading = time_.now(true);
     const bool has_time = reading && reading->certified && reading->era == view_.era;
-    day_error_ = has_time ? DayKeeper::error_of(view_, reading->estimate, host_.wall_now()) : std::nullopt;
+    day_error_ = has_time ? DayKeeper::error_of(view_, reading->estimate, wall_now()) : std::nullopt;
   }
 
-  DayKeeper::OtherClocks other_clocks() const {
-    DayKeeper::OtherClocks others{.nodes = 1};
+  std::optional<Duration> day_error_of(const Peer& peer) const {
+    const bool knows = peer.status.knows_day_error && peer.status.edition >= day_planned_in_;
+    return knows ? std::optional(peer.status.day_error) : std::nullopt;
+  }
+
+  // While any node has an outside reference, only those count. See journal/a-reference-outranks-the-median.md.
+  DayKeeper::OtherClocks other_clocks(const std::function<std::optional<Duration>(const Peer&)>& error_of) const {
+    const bool has_reference = reference_now().has_value();
+    DayKeeper::OtherClocks others;
+    others.are_references =
+        has_reference || std::ranges::any_of(peers_.live(), [](const Peer& peer) { return peer.status.has_reference; });
+    others.own_counts = has_reference == others.are_references;
+    others.nodes = others.own_counts ? 1 : 0;
     for (const Peer& peer : peers_.live()) {
+      if (peer.status.has_reference != others.are_references) continue;
       ++others.nodes;
-      if (peer.status.knows_day_error && peer.status.edition >= day_planned_in_)
-        others.errors.push_back(peer.status.day_error);
+      if (const std::optional<Duration> error = error_of(peer)) others.errors.push_back(*error);
     }
-    others.nodes = std::max(others.nodes, election_.seats().count());
+    if (!others.are_references) others.nodes = std::max(others.nodes, election_.seats().count());
     return others;
   }
 
   WallTime agreed_wall() const {
-    const WallTime own = host_.wall_now();
-    DayKeeper::OtherClocks others{.nodes = other_clocks().nodes};
-    for (const Peer& peer : peers_.live()) {
+    const WallTime own = wall_now();
+    const auto lead_of = [&](const Peer& peer) {
       const WallTime theirs = peer.status.wall;
-      if (theirs != WallTime{} && plausible_time(ClusterTime(theirs.time_since_epoch())))
-        others.errors.push_back(theirs + (host_.now() - peer.heard) - own);
-    }
-    return DayKeeper::agreed_wall(own, others);
+      const bool is_known = theirs != WallTime{} && plausible_time(ClusterTime(theirs.time_since_epoch()));
+      return is_known ? std::optional(theirs + (host_.now() - peer.heard) - own) : std::nullopt;
+    };
+    return DayKeeper::agreed_wall(own, other_clocks(lead_of));
   }
 
   void take_relay(const PhaseRelay& relay) {
@@ -538,7 +549,7 @@ class NodeConductor final : public Conductor {
     next.members = revise_members(next.members, status(), peers_, host_.now(), host_.now() >= judge_silence_from_);
     fitter_.revise(next, cluster_now, allowance_in_touch(next, cluster_now));
     time_.revise_skips(next);
-    day_.revise(next, cluster_now, wall_now(), other_clocks(), reference_now().has_value());
+    day_.revise(next, cluster_now, wall_now(), other_clocks(std::bind_front(&NodeConductor::day_error_of, this)));
 
     // A new view goes with it, since a follower notices only a view that it has missed.
     const bool has_new_charter = election_.revise_charter(next, cluster_now, leads_by_order_);

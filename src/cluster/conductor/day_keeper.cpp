@@ -46,7 +46,7 @@ void leave_room_for_the_old_time(View& view) {
 // The largest error that most nodes' clocks show, or exceed. One that cannot tell counts as showing none.
 Duration agreed_error(Duration own, DayKeeper::OtherClocks others) {
   std::vector<Duration>& errors = others.errors;
-  errors.push_back(own);
+  if (others.own_counts) errors.push_back(own);
   errors.resize(std::max(errors.size(), others.nodes));
   std::ranges::sort(errors);
   return std::clamp(0ns, errors[(errors.size() - 1) / 2], errors[errors.size() / 2]);
@@ -64,7 +64,7 @@ void DayKeeper::begin_line(View& view, uint32_t era, ClusterTime now, WallTime w
 
 WallTime DayKeeper::agreed_wall(WallTime own, const OtherClocks& others) {
   const Duration error = agreed_error(0ns, others);
-  return std::chrono::abs(error) > kStep ? own + error : own;
+  return !others.own_counts || std::chrono::abs(error) > kStep ? own + error : own;
 }
 
 void DayKeeper::disown_fresh_start(View& view) {
@@ -77,7 +77,7 @@ std::optional<Duration> DayKeeper::error_of(const View& view, ClusterTime now, W
   return planned ? std::optional(wall + kNotice - *planned) : std::nullopt;
 }
 
-void DayKeeper::revise(View& view, ClusterTime now, WallTime wall, const OtherClocks& others, bool is_reference) {
+void DayKeeper::revise(View& view, ClusterTime now, WallTime wall, const OtherClocks& others) {
   const std::vector<DayLine>& lines = view.day_lines;
   // A line that has turned up from some forgotten era must not time the present.
   if (lines.empty() || lines.back().start != line_.value_or(lines.back().start)) {
@@ -88,7 +88,7 @@ void DayKeeper::revise(View& view, ClusterTime now, WallTime wall, const OtherCl
   const DayMap before = day_map_of(view);
   leave_room_for_the_old_time(view);
   follow(view, now, agreed_error(error_of(view, now, wall).value_or(0ns), others),
-         is_reference ? kReferenceTolerance : kTolerance);
+         others.are_references ? kReferenceTolerance : kTolerance);
   // A new conductor's word outranks whatever the last one wrote to its own disk alone.
   if (!std::exchange(line_, lines.back().start) || day_map_of(view) != before) mark_revised(view, now);
 }

@@ -7,29 +7,30 @@
 
 namespace framealign::conductor {
 
-// Keeps the published time of day near the median of the nodes' wall clocks. It only appends, so a frame's timecode
-// never changes.
+// Keeps the published time of day near the median of the nodes' references, or else their wall clocks. It only appends,
+// so a frame's timecode never changes.
 class DayKeeper {
  public:
   struct OtherClocks {
-    size_t nodes = 0;              // this one and those that cannot tell too
+    size_t nodes = 0;              // whose clocks count, even if they cannot tell
     std::vector<Duration> errors;  // of the others that can, against the plan as it is now
+    bool are_references = false;   // so the time of day keeps closer to them
+    bool own_counts = true;
   };
 
   // For a time that has just begun, above `last_used`, which is empty if none is known. From where it takes over, the
   // time of day goes on from `wall`.
   static void begin_line(View& view, uint32_t era, ClusterTime now, WallTime wall,
                          std::optional<ClusterTime> last_used);
-  // This machine's time of day, unless most are far from it. The others' errors are against that.
+  // This machine's time of day, unless it does not count, or most are far from it. The others' errors are against that.
   static WallTime agreed_wall(WallTime own, const OtherClocks& others);
   // For an era that others went on using, unknown to the conductor, after the view's last line began.
   static void disown_fresh_start(View& view);
   // Of a wall clock, against the time of day as it is planned.
   static std::optional<Duration> error_of(const View& view, ClusterTime now, WallTime wall);
 
-  // Call several times a second. The time of day steps to this wall clock only with most of the nodes behind that.
-  // It keeps closer to one that `is_reference`.
-  void revise(View& view, ClusterTime now, WallTime wall, const OtherClocks& others, bool is_reference = false);
+  // Call several times a second.
+  void revise(View& view, ClusterTime now, WallTime wall, const OtherClocks& others);
 
  private:
   struct Reading {
