@@ -17,6 +17,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [Jitter or a queue](jitter-or-a-queue.md) | Put the doubt that jitter leaves into the bound, and refuse only what looks like a one-way queue |
 | [Busy hosts](clocks-on-busy-hosts.md) | Certify any hard bound that fits a window, and let needy clocks share the conductor's spare answers |
 | [House time](house-time.md) | A reference only takes the path out of each round trip, and agents serve NTP |
+| [A reference and the median](a-reference-outranks-the-median.md) | While any node has a reference, only references set the time of day |
 | [Capture time from the stream](capture-time-from-the-stream.md) | Blame an encoder's clock only for a step that its arrivals did not share, or a steady trend |
 | [Crystals](crystals.md) | Measure each node's own clock, so that handovers do not add up their doubts |
 | [Elections](elections-off-the-frame-path.md) | A lease with no disk, and a conductor that decides nothing about any frame |

@@ -4,12 +4,13 @@
 #include <map>
 
 #include "media/made_streams.h"
-#include "switcher/receiver/picture_decoder.h"
+#include "media/pictures/picture_decoder.h"
 
 namespace framealign::switcher {
 namespace {
 
 using media::Codec;
+using media::PictureDecoder;
 
 std::vector<Entry> entries_of(Codec codec, int count, const std::string& encoder) {
   std::vector<Entry> entries;

@@ -3,10 +3,14 @@
 #include <cstring>
 
 #include "media/made_streams.h"
-#include "switcher/receiver/picture_decoder.h"
+#include "media/pictures/picture_decoder.h"
 
 namespace framealign::switcher {
 namespace {
+
+using media::converted;
+using media::PictureDecoder;
+using media::Pixels;
 
 std::vector<Picture> pictures_of(const std::string& encoder, Pixels pixels = Pixels::as_coded) {
   PictureDecoder decoder(pixels);

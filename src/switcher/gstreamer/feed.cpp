@@ -27,7 +27,7 @@ void log(Severity severity, std::string_view text) {
 struct Feed::Shared {
   Shared(const Connection& connection, Held<GstClock> its_clock)
       : clock(std::move(its_clock)),
-        receiver(connection, [this] { return time_on(clock.get()); }, log, Pixels::as_coded) {}
+        receiver(connection, [this] { return time_on(clock.get()); }, log, media::Pixels::as_coded) {}
 
   Held<GstClock> clock;
   Receiver receiver;

@@ -21,7 +21,7 @@ std::shared_ptr<Receiver> shared_receiver(obs_data_t* settings) {
   const auto log = [](Severity severity, std::string_view text) {
     if (severity >= Severity::warning) blog(LOG_WARNING, "[framealign] %s", std::string(text).c_str());
   };
-  return std::make_shared<Receiver>(connection_in(settings), now, log, Pixels::square);
+  return std::make_shared<Receiver>(connection_in(settings), now, log, media::Pixels::square);
 }
 
 void* create(obs_data_t* settings, obs_source_t* handle) {

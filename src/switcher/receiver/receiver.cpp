@@ -49,7 +49,7 @@ Sight Receiver::Tap::sight() const {
   return track_->sight(listener_);
 }
 
-Receiver::Receiver(Connection connection, Clock clock, Logger logger, Pixels pixels)
+Receiver::Receiver(Connection connection, Clock clock, Logger logger, media::Pixels pixels)
     : clock_(std::move(clock)),
       logger_(std::move(logger)),
       pixels_(pixels),

@@ -39,7 +39,7 @@ class Receiver {
     Track* track_ = nullptr;
   };
 
-  Receiver(Connection connection, Clock clock, Logger logger, Pixels pixels);
+  Receiver(Connection connection, Clock clock, Logger logger, media::Pixels pixels);
 
   void reconnect(Connection connection);  // if it differs
   Connection connection() const;
@@ -55,7 +55,7 @@ class Receiver {
 
   Clock clock_;
   Logger logger_;
-  Pixels pixels_;
+  media::Pixels pixels_;
   std::mutex tapping_;        // held while a tap comes or goes, and taken first
   mutable std::mutex mutex_;  // of all below
   std::condition_variable_any reconnected_;

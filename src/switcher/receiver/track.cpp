@@ -7,7 +7,7 @@
 namespace framealign::switcher {
 
 Track::Track(std::string name, Lockstep& lockstep, std::mutex& mutex, const std::function<SwitcherTime()>& clock,
-             Pixels pixels)
+             media::Pixels pixels)
     : name_(std::move(name)),
       lockstep_(lockstep),
       lane_(lockstep.add(name_)),

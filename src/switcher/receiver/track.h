@@ -24,7 +24,7 @@ class Track {
  public:
   // `mutex` guards `lockstep`. Hold it for this, wake() and sight(), and for nothing else.
   Track(std::string name, Lockstep& lockstep, std::mutex& mutex, const std::function<SwitcherTime()>& clock,
-        Pixels pixels);
+        media::Pixels pixels);
 
   void wake();  // after a group or a tick
   Sight sight(const Listener& listener) const;
