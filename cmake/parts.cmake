@@ -41,13 +41,17 @@ function(framealign_page name)
   target_sources(fa_${name} PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/page_files.cpp)
 endfunction()
 
-# Makes this folder a GoogleTest program whose tests carry the CTest label NAME.
+# Makes this folder a GoogleTest program whose tests carry the CTest label NAME. With REAL_TIME, each gets two cores.
 function(framealign_tests name)
+  cmake_parse_arguments(tests REAL_TIME "" "" ${ARGN})
+  if(tests_REAL_TIME)
+    set(cores PROCESSORS 2 PROCESSOR_AFFINITY ON)
+  endif()
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_tests ${sources})
   target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name}_tests PRIVATE GTest::gtest_main GTest::gmock checkout ${ARGN})
-  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name})
+  target_link_libraries(${name}_tests PRIVATE GTest::gtest_main GTest::gmock checkout ${tests_UNPARSED_ARGUMENTS})
+  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name} ${cores})
 endfunction()
 
 # Makes each case in this folder's test_*.py a test with the CTest labels NAME and real_time, so that they can run side
@@ -72,11 +76,24 @@ function(framealign_python_tests name)
   endforeach()
 endfunction()
 
-# The other arguments are Python's. The cost starts it before the short tests, which then fill the gaps.
+# The other arguments are Python's.
 function(framealign_real_time_test label test)
   add_test(NAME ${test} COMMAND /usr/bin/python3 -B ${ARGN})
-  set_tests_properties(${test} PROPERTIES LABELS "${label};real_time" COST 1 ENVIRONMENT
+  set_tests_properties(${test} PROPERTIES LABELS "${label};real_time" ENVIRONMENT
     "FRAMEALIGN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_BINARY_DIR}/python")
+  framealign_own_cores(2 "^${test}$")
+endfunction()
+
+# Gives this folder's tests whose names match PATTERN that many cores each, or all that there are. Those with the most
+# start first, since smaller ones would never leave them room. Among equals, LONG ones do.
+function(framealign_own_cores cores pattern)
+  get_property(tests DIRECTORY PROPERTY TESTS)
+  list(FILTER tests INCLUDE REGEX ${pattern})
+  set(cost ${cores})
+  if(LONG IN_LIST ARGN)
+    set(cost ${cores}.5)
+  endif()
+  set_tests_properties(${tests} PROPERTIES PROCESSORS ${cores} PROCESSOR_AFFINITY ON COST ${cost})
 endfunction()
 
 # Preloads the sanitizer's runtime into only the Python that loads the library, since stock programs must not get it.

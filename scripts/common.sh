@@ -4,6 +4,9 @@ set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 readonly KIB_PER_COMPILER=1200000
+# Tests with these labels run on the real clock and judge by it, so they wait until the others are over.
+# shellcheck disable=SC2034
+readonly REAL_TIME='^(real_time|client|drill|io)$'
 
 # With both of these, the compiler's cache serves a checkout in any folder.
 export CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1
@@ -44,8 +47,8 @@ compile() {
   ninja -C "$1" -j "$(job_count)" "${@:2}"
 }
 
-# run_tests FOLDER [CTEST OPTION...]. Many tests run in real time, so each gets two cores to itself.
+# run_tests FOLDER [CTEST OPTION...]. A test in virtual time takes one job, and one in real time has cores of its own.
 run_tests() {
   LSAN_OPTIONS="suppressions=$PWD/tests/support/library-leaks.txt:print_suppressions=0" \
-    ctest --test-dir "$1" --output-on-failure --no-tests=error --timeout 600 -j "$((($(job_count) + 1) / 2))" "${@:2}"
+    ctest --test-dir "$1" --output-on-failure --no-tests=error --timeout 600 -j "$(job_count)" "${@:2}"
 }

@@ -1,1 +1,1 @@
-framealign_tests(client fa_client)
+framealign_tests(client REAL_TIME fa_client)

@@ -10,13 +10,7 @@ foreach(preload full_disk shifted_clocks sync_log)
 endforeach()
 framealign_python_tests(media)
 
-# Real encoders stamp frames as they are scheduled, so each of these runs gets four cores, or all that there are.
-get_property(shows DIRECTORY PROPERTY TESTS)
-set_tests_properties(${shows} PROPERTIES PROCESSORS 2 COST 2)
-# A late stamp costs a mosaic a picture, and uneven arrivals keep a stream off air, so these get the machine alone.
-set(alone ${shows})
-list(FILTER alone INCLUDE REGEX "^media.test_(serve|streams)")
-set_tests_properties(${alone} PROPERTIES RUN_SERIAL ON)
-# These measure their encoders' stamps to a millisecond, so they take turns. That is the longest run, so it starts first.
-list(FILTER shows INCLUDE REGEX "^media.test_inputs")
-set_tests_properties(${shows} PROPERTIES RESOURCE_LOCK stamps PROCESSORS 4 COST 4)
+# Real encoders stamp frames as they are scheduled. A late stamp costs a mosaic a picture, or keeps a stream off air,
+# and the tests of inputs measure stamps to a millisecond.
+framealign_own_cores(6 "^media.test_(serve|streams|inputs)")
+framealign_own_cores(4 "^media.test_router" LONG)

@@ -48,15 +48,19 @@ foreach(name output-joins-on-a-tight-link outage-on-a-tight-uplink priority-spre
   set_tests_properties(explore.${name} PROPERTIES LABELS explore)
 endforeach()
 
-foreach(first 1 101 201)
-  add_test(NAME explore.from_seed_${first} COMMAND framealign sim --explore 100 --seed ${first} --jobs 2 --no-shrink)
-  set_tests_properties(explore.from_seed_${first} PROPERTIES LABELS explore PROCESSORS 2)
-endforeach()
-add_test(NAME explore.edges COMMAND framealign sim --explore 60 --edges --jobs 2 --no-shrink)
-add_test(NAME explore.recordings COMMAND framealign sim --explore 60 --recordings --jobs 2 --no-shrink)
-add_test(NAME explore.racks COMMAND framealign sim --explore 20 --racks --jobs 2 --no-shrink)
-add_test(NAME explore.networks COMMAND framealign sim --explore 30 --networks --jobs 2 --no-shrink)
-set_tests_properties(explore.edges explore.networks explore.racks explore.recordings PROPERTIES LABELS explore PROCESSORS 2)
+# Draws the shows of the seeds 1 to COUNT, ten to a test, so that no long test is left running alone at the end.
+function(explore name count)
+  foreach(first RANGE 1 ${count} 10)
+    add_test(NAME explore.${name}_from_${first}
+             COMMAND framealign sim --explore 10 --seed ${first} --jobs 1 --no-shrink ${ARGN})
+    set_tests_properties(explore.${name}_from_${first} PROPERTIES LABELS explore COST 100)
+  endforeach()
+endfunction()
+explore(plain 300)
+explore(edges 60 --edges)
+explore(recordings 60 --recordings)
+explore(racks 20 --racks)
+explore(networks 30 --networks)
 
 # scripts/planted-bugs needs a build of its own. This only checks that its patches still fit the sources.
 file(GLOB patches CONFIGURE_DEPENDS ../planted/*.patch)

@@ -12,5 +12,5 @@ endif()
 
 framealign_python_tests(switcher)
 # OBS draws with the CPU here.
-get_property(shows DIRECTORY PROPERTY TESTS)
-set_tests_properties(${shows} PROPERTIES PROCESSORS 4 COST 2)
+framealign_own_cores(6 "^switcher.test_switchers" LONG)
+framealign_own_cores(4 "^switcher.test_(cuts|rough)" LONG)

@@ -21,7 +21,5 @@ copy_with_change(cluster/links/node_link.cpp "result = handle(message);"
   "if (message.type == 15) { host_.log(Severity::warning, \"a message of protocol 4\"); } else { result = handle(message); }")
 
 framealign_python_tests(upgrade)
-# It is long, so it starts as soon as the tests of encoders have.
-get_property(upgrades DIRECTORY PROPERTY TESTS)
-set_tests_properties(${upgrades} PROPERTIES PROCESSORS 2 COST 1.5)
+framealign_own_cores(2 "^upgrade" LONG)
 framealign_sanitize_library_python()
