@@ -22,7 +22,7 @@ bool is_contended(const ReaderLink& link) {
 
 // Even the quietest link waits in it, and no others fill the source's wire. A move would only send frames twice.
 bool queue_is_our_own(const ReaderLink& source, const ReaderLink& quietest, MachineTime now) {
-  return source.outputs_link_is_full || (quietest.extra_lag(now) > kOwnQueue && !is_contended(source));
+  return (source.outputs_link_is_full || quietest.extra_lag(now) > kOwnQueue) && !is_contended(source);
 }
 
 // Each gives the part of the source's cameras that should go to `other`.
