@@ -1,7 +1,7 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """Runs this build in one show with the real programs of the last release. CI has no second build, so run it by hand:
 
-    FRAMEALIGN_EARLIER=FOLDER PYTHONPATH=tests/support tests/upgrade/from_release.py
+    FRAMEALIGN_EARLIER=FOLDER PYTHONPATH=tests/support:build/python tests/upgrade/from_release.py
 
 FOLDER is that release's build. Without it, the release is built from its commit, in build/earlier.
 """

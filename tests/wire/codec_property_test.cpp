@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
+#include <set>
+
 #include "base/core/limits.h"
 #include "base/wire/reports.h"
 #include "base/wire/store_messages.h"
@@ -62,35 +64,43 @@ TYPED_TEST(Codec, DecodesWhatItEncodedAndIgnoresFieldsAddedLater) {
   });
 }
 
+// How many fields a message had in each earlier release.
 template <class T>
-bool is_of_an_earlier_release(const std::vector<std::byte>& encoded, size_t size) {
-  bool of_an_earlier_release = false;
-  if constexpr (std::is_same_v<T, OpenCamera>)
-    of_an_earlier_release = size + 1 == encoded.size() || (size + kOptionalInOpenCamera >= encoded.size() &&
-                                                           size + 1 + sizeof(Position) < encoded.size());
-  if constexpr (std::is_same_v<T, EncodedFrame>)
-    of_an_earlier_release = size + sizeof(Basis) + sizeof(Duration) == encoded.size();
-  if constexpr (std::is_same_v<T, Holdings>) of_an_earlier_release = size + sizeof(bool) == encoded.size();
-  if constexpr (std::is_same_v<T, NodeReport>) {
-    const NodeReport report = wire::decode<NodeReport>(encoded).value();
-    const size_t appended =
-        wire::nested_size(report.rolls) + wire::nested_size(report.refused) + wire::nested_size(report.catalog_problem);
-    of_an_earlier_release = size + appended == encoded.size();
-  }
-  if constexpr (std::is_same_v<T, TimeReply>) of_an_earlier_release = size + sizeof TimeReply::load == encoded.size();
-  if constexpr (std::is_same_v<T, Cursor>) {
-    of_an_earlier_release = size + wire::encoded_size(wire::decode<Cursor>(encoded)->unused) == encoded.size();
-  }
-  return of_an_earlier_release;
+std::set<size_t> earlier_field_counts() {
+  if (std::is_same_v<T, Hello>) return {7};
+  if (std::is_same_v<T, NodeReport>) return {30, 33};
+  if (std::is_same_v<T, OpenCamera>) return {8, 9, 10, 12};
+  if (std::is_same_v<T, EncodedFrame>) return {6, 8};
+  if (std::is_same_v<T, Receipt>) return {15};
+  if (std::is_same_v<T, Holdings>) return {7};
+  if (std::is_same_v<T, Subscribe>) return {6};
+  if (std::is_same_v<T, Notices>) return {9};
+  if (std::is_same_v<T, TimeReply>) return {7};
+  if (std::is_same_v<T, Cursor>) return {5};
+  return {};
+}
+
+template <class T>
+std::set<size_t> sizes_in_earlier_releases(const T& message) {
+  std::set<size_t> sizes;
+  size_t fields = 0;
+  wire::ByteCounter counter;
+  const auto count = [&]<class Field>(const Field& field) {
+    if constexpr (!wire::Marker<const Field>) {
+      wire::visit_nested<wire::layout_of<T>()>(field, counter);
+      if (earlier_field_counts<T>().contains(++fields)) sizes.insert(counter.total);
+    }
+  };
+  std::apply([&](const auto&... field) { (count(field), ...); }, message.fields());
+  return sizes;
 }
 
 TYPED_TEST(Codec, RefusesEveryShortenedMessage) {
   check([] {
     const auto encoded = draw_encoded<TypeParam>();
-    for (size_t size = 0; size < encoded.size(); ++size) {
-      RC_ASSERT(wire::decode<TypeParam>(ByteView(encoded).first(size)).has_value() ==
-                is_of_an_earlier_release<TypeParam>(encoded, size));
-    }
+    const std::set<size_t> earlier = sizes_in_earlier_releases(wire::decode<TypeParam>(encoded).value());
+    for (size_t size = 0; size < encoded.size(); ++size)
+      RC_ASSERT(wire::decode<TypeParam>(ByteView(encoded).first(size)).has_value() == earlier.contains(size));
   });
 }
 
