@@ -446,7 +446,9 @@ bool CameraFetcher::ask(Holder& holder, RangeSet& wanted, MachineTime now) {
 
 bool CameraFetcher::no_slower_than_source(const Holder& holder, MachineTime now) const {
   if (holder.store->silent(now)) return false;
-  return source_->silent(now) || holder.store->wait(now) <= std::max(source_->wait(now), kPromptLag);
+  // Of two far stores that both answer promptly, one is always a hair quicker.
+  const Duration prompt = source_->distance() + kPromptLag;
+  return source_->silent(now) || holder.store->wait(now) <= std::max(source_->wait(now), prompt);
 }
 
 void CameraFetcher::replace_source(const Holder& holder, MachineTime now) {
