@@ -210,6 +210,42 @@ TEST(RecordedFile, BecomesPlainThroughACrashAtAnyStepAndCanStillGoOn) {
   EXPECT_EQ(picture_times_in(file).size(), 5);
 }
 
+TEST(RecordedFile, PlainOnesKeepTheirPicturesWhateverTheCheckpoint) {
+  Take take;
+  std::vector<CameraState> checkpoints{take.camera};
+  for (const uint32_t part : {1, 1, 2, 2}) {
+    take.write(part);
+    checkpoints.push_back(take.camera);
+  }
+  for (const CameraState& checkpoint : checkpoints) {
+    for (const uint32_t part : {1, 2}) must(make_plain(take.file(part)));
+    const std::string ended = must(read_file(take.file(1)));
+    EXPECT_EQ(wire::encode(take.recovered(checkpoint)), wire::encode(take.camera));
+    for (const uint32_t part : {1, 2}) EXPECT_EQ(picture_times_in(take.file(part)).size(), 2);
+    EXPECT_EQ(must(read_file(take.file(1))) == ended, checkpoint.last_part() == 2);
+  }
+}
+
+TEST(RecordedFile, AnEarlierPlainOneThatHasLostItsEndPlaysAgain) {
+  for (const uintmax_t lost_of_its_body : {0, 50}) {
+    Take take;
+    for (const uint32_t part : {1, 1, 1, 2}) take.write(part);
+    const uintmax_t body_end = fs::file_size(take.file(1));
+    must(make_plain(take.file(1)));
+    fs::resize_file(take.file(1), lost_of_its_body > 0 ? body_end - lost_of_its_body : body_end + 100);
+    const CameraState found = take.recovered(take.camera);
+    EXPECT_EQ(picture_times_in(take.file(1)).size(), lost_of_its_body > 0 ? 2 : 3);
+    EXPECT_EQ(found.reels.size(), lost_of_its_body > 0 ? 2 : 1) << "a reel of its own fetches the rest";
+  }
+}
+
+TEST(RecordedFile, APlainOneDoesNotEndAsEarlierReleasesExpectAnUnfinishedWriteTo) {
+  Take take;
+  take.write(1);
+  must(make_plain(take.file(1)));
+  EXPECT_THAT(must(read_file(take.file(1))), ::testing::EndsWith(std::string("\0\0\0\x08mdat", 8)));
+}
+
 TEST(RecordedFile, OneThatIsDamagedIsNotMadePlain) {
   Take take;
   for (int cut = 0; cut < 3; ++cut) take.write(1);

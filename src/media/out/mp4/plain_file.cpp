@@ -18,6 +18,9 @@ using Buffer = std::vector<std::byte>;
 constexpr size_t kSwitchBytes = 28;
 constexpr size_t kSectorBytes = 512;
 constexpr std::string_view kPlainTag = "FA plain";
+// It follows the full header. Releases without plain files would cut that off as an unfinished write, but they leave a
+// file alone that has a body with no fragment's head.
+constexpr std::string_view kEmptyBody("\0\0\0\x08mdat", kBoxHeader);
 constexpr uint32_t kMovieHeaderBytes = 108;
 constexpr size_t kMostHeaderBytes = size_t{64} << 20;
 
@@ -80,7 +83,7 @@ Result<uint64_t> read_fragments(const Descriptor& file, uint64_t at, PlainHeader
     if (!start) return tl::unexpected(start.error());
     const uint64_t size = number_at(*start, 0, 4);
     const std::string_view type = type_of(*start);
-    if (type == "moov" ? at + size == length : type == "free" && size == 0) break;
+    if (type == "moov" ? at + size + kEmptyBody.size() == length : type == "free" && size == 0) break;
     if (size < kBoxHeader || at + size > length) return failure("it is damaged at byte {}", at);
     if (type == "moof") {
       const Result<> added = file.read_at(at, std::min(size, kMostHeaderBytes)).and_then([&](const Buffer& fragment) {
@@ -99,8 +102,9 @@ Result<> convert(const Descriptor& file, const Switch& from) {
   if (!old) return tl::unexpected(old.error());
   PlainHeader plain(std::move(*old));
   const Result<uint64_t> end = read_fragments(file, from.at + from.header_bytes, plain);
-  const Result<Buffer> header = end.and_then([&](uint64_t /*end*/) { return plain.finish(); });
+  Result<Buffer> header = end.and_then([&](uint64_t /*end*/) { return plain.finish(); });
   if (!header) return tl::unexpected(header.error());
+  std::ranges::copy(bytes_of(kEmptyBody), std::back_inserter(*header));
   // Until the header is whole, it hides in a box that readers skip, and whose size of zero means "to the end".
   return file.cut_to(*end)
       .and_then([&] { return file.write_durably_at(*end, bytes_of({"\0\0\0\0free", kBoxHeader})); })
@@ -139,7 +143,7 @@ Result<bool> is_plain_and_cut_short(const std::filesystem::path& file) {
       const uint64_t after_body = length_of(open) - std::min(found.body_end, length_of(open));
       if (after_body < kBoxHeader) return true;
       return open.read_at(found.body_end, kBoxHeader).map([&](const Buffer& start) {
-        return after_body < number_at(start, 0, 4);
+        return after_body < number_at(start, 0, 4) + kEmptyBody.size();
       });
     });
   });

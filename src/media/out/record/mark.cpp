@@ -70,8 +70,8 @@ Result<Tail> read_tail(const Descriptor& file, uint64_t from) {
     const uint64_t size = BitReader(*header).bits(32);
     const std::string_view type = text_of(*header).substr(kSizeBytes);
     const bool is_whole = size >= kBoxHeader && at + size <= length;
-    // Other programs write sizes of 0 and 1, for "to the end" and "64 bits".
-    if (type.starts_with("mdat") && (is_whole || size < kBoxHeader)) ++tail.bodies;
+    // Other programs write sizes of 0 and 1, for "to the end" and "64 bits". An empty body ends a plain file's header.
+    if (type.starts_with("mdat") && size != kBoxHeader && (is_whole || size < kBoxHeader)) ++tail.bodies;
     if (!is_whole) break;
     if (type.starts_with("moof")) ++tail.heads;
     if (type == kMarkType && size > kMarkHeader + kHashBytes) {
