@@ -10,6 +10,7 @@ namespace framealign::switcher {
 namespace {
 
 using media::Codec;
+using media::Picture;
 using media::PictureDecoder;
 
 std::vector<Entry> entries_of(Codec codec, int count, const std::string& encoder) {

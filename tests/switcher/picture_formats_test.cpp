@@ -9,6 +9,7 @@ namespace framealign::switcher {
 namespace {
 
 using media::converted;
+using media::Picture;
 using media::PictureDecoder;
 using media::Pixels;
 
