@@ -1,6 +1,7 @@
 // Agents, outputs and relays beside nodes that speak only protocol 2.
 #include <gmock/gmock.h>
 
+#include "base/wire/store_messages.h"
 #include "cluster/links/placement.h"
 #include "playout/gateway/inner_host.h"
 #include "playout/relay/site_relay.h"
