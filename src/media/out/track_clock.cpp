@@ -17,13 +17,13 @@ int64_t nearest_multiple(Duration span, Duration period) { return std::llround(t
 ClusterTime SlotPicker::pick(const EntryHeader& header) {
   const Duration period = header.rate.period();
   if (header.is_placed()) known_tick = header.tick;
-  if (header.is_placed() && header.key) phase = {};
+  if (header.key) phase = {};
   if (known_tick == ClusterTime{}) known_tick = header.capture;
   ClusterTime slot = known_tick + period * nearest_multiple(header.capture - phase - known_tick, period);
   if (header.bundle_offset == 0) {
     // Off centre, because genlocked cameras at half the beat's rate may expose exactly between two of their ticks.
     const Duration off_centre = header.capture - slot - period / 10;
-    const Duration hysteresis = header.is_placed() && header.key ? 0ns : std::max(kHysteresis, wander);
+    const Duration hysteresis = header.key ? 0ns : std::max(kHysteresis, wander);
     if (std::chrono::abs(off_centre) > period / 2 + hysteresis) slot += period * nearest_multiple(off_centre, period);
     phase = header.capture - slot;
   }

@@ -5,7 +5,6 @@
 
 #include "media/out/selection.h"
 #include "media/out/timecode.h"
-#include "time/beat/instants.h"
 
 // When a file starts and ends. Its samples are made in the two files beside this one.
 namespace framealign::media {
@@ -109,10 +108,6 @@ std::string CameraFileWriter::timecode_at(const EntryHeader& frame, ClusterTime 
 
 void CameraFileWriter::add(const Frame& frame, size_t track, bool follows_on) {
   const EntryHeader& header = frame.header;
-  // A frame of doubtful time has no tick, and a file that begins with one must still agree with the others.
-  if (track == 0 && state_.slots.known_tick == ClusterTime{} && !header.is_placed() &&
-      has_beat(calendar_.view(), header.rate))
-    state_.slots.known_tick = next_tick(calendar_.view(), header.rate, header.capture);
   if (track == 0 && !has_pictures_ && anchor_era_ == 0 && follows_on) recall_anchor(header);
   has_pictures_ = has_pictures_ || track == 0;
   const Position stands_at = follows_on ? orders_[track].next : header.position();

@@ -118,6 +118,7 @@ class CameraFileWriter {
   void note_progress();
 
   // camera_file_writer_pictures.cpp
+  ClusterTime pick_slot(SlotPicker& slots, const EntryHeader& picture) const;
   bool write_keyframe(ClusterTime now, bool last);
   bool awaits_more(const EntryHeader& keyframe, bool starts_part) const;
   void write_first_keyframe(const Pending& keyframe, const TrackFormat& format, bool old_part_takes_it);

@@ -3,15 +3,26 @@
 #include "media/out/record/camera_file_writer.h"
 #include "media/out/record/half_frames.h"
 #include "media/out/timecode.h"
+#include "time/beat/instants.h"
 
 namespace framealign::media {
+
+// A keyframe of doubtful time has no tick, and a file that begins with one must still agree with the others.
+ClusterTime CameraFileWriter::pick_slot(SlotPicker& slots, const EntryHeader& picture) const {
+  if (picture.key && !picture.is_placed() && has_beat(calendar_.view(), picture.rate))
+    slots.known_tick = next_tick(calendar_.view(), picture.rate, picture.capture);
+  const ClusterTime slot = slots.pick_for_file(picture);
+  if (!picture.is_placed()) slots.known_tick = slot;  // after a restart, that is the file's anchor
+  return slot;
+}
 
 // The next picture, which may start a part. False if that cannot be decided yet.
 bool CameraFileWriter::write_keyframe(ClusterTime now, bool last) {
   Pending next = pictures_.front();
   Frame& keyframe = next.frame;
   const EntryHeader& header = keyframe.header;
-  const ClusterTime slot = SlotPicker(state_.slots).pick_for_file(header);
+  SlotPicker trial = state_.slots;
+  const ClusterTime slot = pick_slot(trial, header);
   const auto format = TrackFormat::of(header.format, rate_for_files(header.rate), keyframe.payload.view());
   const bool fits = format && is_video(format->codec);
   if (fits && state_.part > 0) write_sound_before(slot, {});
@@ -53,7 +64,7 @@ bool CameraFileWriter::awaits_more(const EntryHeader& keyframe, bool starts_part
 void CameraFileWriter::write_first_keyframe(const Pending& keyframe, const TrackFormat& format,
                                             bool old_part_takes_it) {
   const EntryHeader& header = keyframe.frame.header;
-  const ClusterTime slot = state_.slots.pick_for_file(header);
+  const ClusterTime slot = pick_slot(state_.slots, header);
   const size_t leading = leading_frames();
   for (size_t each = 0; each <= leading; ++each) {
     const Frame& next = pictures_.front().frame;
@@ -107,7 +118,7 @@ bool CameraFileWriter::header_has_sets_of(const PictureHead& head) const {
 }
 
 void CameraFileWriter::write_picture() {
-  write_picture(pictures_.front(), state_.slots.pick_for_file(pictures_.front().frame.header));
+  write_picture(pictures_.front(), pick_slot(state_.slots, pictures_.front().frame.header));
   pictures_.pop_front();
 }
 
