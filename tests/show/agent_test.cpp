@@ -192,7 +192,8 @@ TEST(BadInput, ClosesThatLinkWithAReasonAndHarmsNothingElse) {
   rig.world.run_for(2s);
   const size_t frames_before = live.frames();
 
-  const Caller& from_the_future = rig.call_node({.version = 3, .name = "caller", .newest_version = 3});
+  const auto next = static_cast<uint16_t>(kNewestVersion + 1);
+  const Caller& from_the_future = rig.call_node({.version = next, .name = "caller", .newest_version = next});
   const Caller& malformed = rig.call_node({.purpose = Purpose::read, .name = "caller"});
   malformed.link->send(static_cast<uint8_t>(Subscribe::kType), bytes_of("x"), {});
   const Caller& corrupt = rig.call_node({.purpose = Purpose::publish, .name = "caller"});
@@ -200,7 +201,7 @@ TEST(BadInput, ClosesThatLinkWithAReasonAndHarmsNothingElse) {
   wire::send(*corrupt.link, Put{.header{.run = first_run_of(1), .hash = 1}}, Bytes::copy_of(bytes_of("frame")));
   rig.world.run_for(2s);
 
-  EXPECT_THAT(from_the_future.goodbye, HasSubstr("version 3 is not supported"));
+  EXPECT_THAT(from_the_future.goodbye, HasSubstr(fmt::format("version {} is not supported", next)));
   EXPECT_THAT(malformed.goodbye, HasSubstr("malformed"));
   EXPECT_THAT(corrupt.goodbye, HasSubstr("checksum"));
   EXPECT_TRUE(from_the_future.closed && malformed.closed && corrupt.closed);

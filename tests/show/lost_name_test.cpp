@@ -11,9 +11,11 @@ namespace {
 // An agent's link to one store.
 class Claimant : public Link::Handler {
  public:
-  Claimant(Rig& rig, const std::string& name, const Identity& key = {})
+  Claimant(Rig& rig, const std::string& name, const Identity& key = {}, Hello hello = {.purpose = Purpose::publish})
       : link(rig.world.add_computer(name).start_process(name, key).connect(rig.seats[0].computer->address(), *this)) {
-    wire::send(*link, Hello{.purpose = Purpose::publish, .name = name, .instance = hash_of(bytes_of(name))});
+    hello.name = name;
+    hello.instance = hash_of(bytes_of(name));
+    wire::send(*link, hello);
   }
 
   std::unique_ptr<Link> link;
@@ -60,6 +62,39 @@ TEST_F(CameraNames, AnAgentWhoseLinkOutlastsItsStallIsToldThatASpareHasItsName) 
   world.run_for(200ms);
   EXPECT_THAT(stalled.verdicts, testing::ElementsAre(ClaimVerdict::granted, ClaimVerdict::superseded));
   EXPECT_THAT(spare.verdicts, testing::ElementsAre(ClaimVerdict::granted, ClaimVerdict::granted));
+}
+
+TEST_F(CameraNames, OneThatAStandbyHasDisplacedIsToldOnlyToStandByIfItKnowsTheWord) {
+  for (const auto& [version, word] :
+       {std::pair(kNewestVersion, ClaimVerdict::stand_by), std::pair(kOldestVersion, ClaimVerdict::superseded)}) {
+    const std::string camera = fmt::format("stage-{}", version);
+    Claimant& first = guests.emplace_back(*this, camera + "-first", Identity{},
+                                          Hello{.purpose = Purpose::publish, .newest_version = version});
+    wire::send(*first.link, Claim{0, camera, first_run_of(1)});
+    world.run_for(100ms);
+    Claimant& standby = guests.emplace_back(*this, camera + "-standby");
+    wire::send(*standby.link, Claim{.camera = camera, .standby = true});
+    wire::send(*standby.link, Claim{.camera = camera, .run = first_run_of(2), .standby = true});
+    world.run_for(200ms);
+    EXPECT_THAT(first.verdicts, testing::ElementsAre(ClaimVerdict::granted, word));
+  }
+}
+
+TEST_F(CameraNames, ANodeOfProtocol2MayPadItsLinkAndMirrorAFrameWhichIsNotSaved) {
+  Claimant holder(*this, "holder", {}, {.purpose = Purpose::repair, .newest_version = kOldestVersion});
+  const Bytes payload = Bytes::copy_of(bytes_of("frame"));
+  const ClusterTime now = seats[0].node->cluster_now().value().estimate;
+  const EntryHeader header{.run = first_run_of(1), .bundle_time = now, .instant = now, .hash = hash_of(payload.view())};
+  wire::send(*holder.link, Claim{0, "stage"});
+  wire::send(*holder.link, Padding{}, payload);
+  const auto written = [&] { return seats[0].node->report().store.written_bytes; };
+  const uint64_t before = written();
+  wire::send(*holder.link, Put{.live = true, .header = header}, payload);
+  world.run_for(200ms);
+  EXPECT_EQ(written(), before);
+  wire::send(*holder.link, Put{.live = false, .header = header}, payload);
+  world.run_for(200ms);
+  EXPECT_GT(written(), before);
 }
 
 TEST_F(CameraNames, AKeyForSomeCamerasHoldsAtMostHalfOfThem) {

@@ -116,6 +116,14 @@ TEST_F(NodeCatalogTest, OnlyClosedSourcesAreForgottenOldestFirst) {
   EXPECT_EQ(node_->catalog().version_of(key_of(2)), 0U);
 }
 
+TEST_F(NodeCatalogTest, PlaylistsPushNoSourceOut) {
+  ASSERT_TRUE(node_->take(manifest_of(1, /*said_goodbye=*/true)));
+  for (uint64_t id = 1; id <= NodeCatalog::kUsualRecords; ++id)
+    ASSERT_TRUE(node_->take(CatalogRecord{{RecordKind::playlist, id}, 1}));
+  world_.run_for(2s);
+  EXPECT_EQ(node_->catalog().version_of(key_of(1)), 1U);
+}
+
 TEST_F(NodeCatalogTest, AGuestsAgentMaySpeakOnlyForSourcesOfItsOwnCameras) {
   const Identity guest{"guest", Role::agent, {"red-*"}};
   const std::vector<Manifest> manifests{

@@ -2,6 +2,7 @@
 
 #include "apps/show/show_holds.h"
 #include "apps/verdicts/finish_inquiry.h"
+#include "cluster/links/mark_book.h"
 #include "cluster/links/placement.h"
 #include "playout/copier/copier.h"
 #include "playout/copier/memory_folder.h"
@@ -855,6 +856,29 @@ TEST_F(HeldOnUnequalRings, ANodeDoesNotLeaveWithTheirOnlyCopies) {
   world.run_for(2min);
   EXPECT_EQ(saved_but_not_recorded(), 0);
   EXPECT_EQ(seats[ranked[1]].node->report().view.members.size(), 2);
+}
+
+TEST_F(HeldOnUnequalRings, AMarkThatNoOtherNodeHasRoomForHoldsUpNeitherFinishNorADrain) {
+  start_cameras(1);
+  const View view = seats[0].node->report().view;
+  const std::string holder = rank_members(view, "cam0").front()->name;
+  const Seat& grower = *std::ranges::find(seats, holder, [](const Seat& seat) { return seat.computer->name(); });
+  grower.drive->size_limit = uint64_t{1} << 40;
+  machine_->frame_bytes = 200'000;
+  Host& host = truck_.start_process();
+  MarkBook book(host, "desk");
+  const Ticker upkeep(host, 100ms, [&] { book.maintain(view); });
+  const ClusterTime in = grower.node->cluster_now().value().estimate;
+  world.run_for(5s);
+  book.put(7, Mark{"goal", "anna", {"cam0"}, {view.era, in}, {view.era, in + 2s}});
+  world.run_for(3min);
+  stop_cameras();
+  world.run_for(10s);
+  ASSERT_THAT(grower.node->report().holds, ElementsAre(testing::Field(&HoldStanding::state, HoldState::marked)));
+  EXPECT_EQ(finish().safety, Safety::safe);
+  grower.node->drain(Departure::for_good);
+  world.run_for(2min);
+  EXPECT_EQ(seats[&grower == seats.data() ? 1 : 0].node->report().view.members.size(), 2);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/wire/marks.h"
 #include "store/store_fixture.h"
 
 namespace framealign {
@@ -25,6 +26,10 @@ class Desk : public StoreTest {
     Result<> taken = desk_.take(hold, key);
     world_.run_for(30ms);
     return taken;
+  }
+  void put_mark(MarkId id, const Mark& mark) {
+    ASSERT_TRUE(catalog_.take(make_record({Mark::kKind, id}, ++version_, mark)));
+    world_.run_for(1s);
   }
   size_t bytes_in_catalog() const {
     size_t bytes = 0;
@@ -245,6 +250,34 @@ TEST_F(Desk, AClosedSourceIsNotForgottenWhileARecordingLacksItsTake) {
   catalog_.maintain();
   EXPECT_TRUE(catalog_.catalog().sources().contains(1));
   EXPECT_FALSE(catalog_.catalog().sources().contains(2));
+}
+
+TEST_F(Desk, AGuestsMarkKeepsNothingOfAnotherKeysCameras) {
+  put(100);
+  put_mark(1, {"goal", "truck", {"camera"}, {1, ClusterTime(1s)}, {1, ClusterTime(1095ms)}});
+  put_mark(2, {"all day", "guest", {"lobby"}, {1, ClusterTime(1ns)}, {1, ClusterTime(24h)}});
+  ASSERT_EQ(desk_.standings().size(), 1);
+  EXPECT_EQ(desk_.standings().at(0).lacked_entries, 10);
+  EXPECT_TRUE(holds_in(catalog_.catalog()).empty());
+}
+
+TEST_F(Desk, NoRecordingCanTakeThePlaceOfMarks) {
+  put(100);
+  const Mark goal{"goal", "truck", {"camera"}, {1, ClusterTime(1s)}, {1, ClusterTime(1095ms)}};
+  put_mark(1, goal);
+  EXPECT_THAT(put_hold(guest_, holds_for({{1, goal}}).begin()->first, HoldState::released).error(), HasSubstr("marks"));
+  EXPECT_EQ(desk_.standings().size(), 1);
+}
+
+TEST_F(Desk, AMarkKeepsARunThatAnotherEraHasDatedOutsideIt) {
+  put(100);
+  const ClusterTime began(1s);
+  const ManifestRun run{.camera = "camera", .run = kRun, .earliest = began, .eras = {{.era = 1, .first = {began}}}};
+  const Manifest manifest{.source = 7, .version = 1, .machine = "stage", .runs = {run}, .jumps = {{1, 2, 1h}}};
+  ASSERT_TRUE(catalog_.take(record_of(manifest)));
+  put_mark(1, {"goal", "truck", {"camera"}, {2, began + 1h}, {2, began + 1h + 500ms}});
+  ASSERT_EQ(desk_.standings().size(), 1);
+  EXPECT_EQ(desk_.standings().at(0).lacked_entries, 100);
 }
 
 }  // namespace
