@@ -1,5 +1,5 @@
-framealign_tests(archive fa_archive fa_objects fa_node fa_agent fa_complete fa_world)
-target_sources(archive_tests PRIVATE ../show/rig.cpp ../show/encoder.cpp)
+framealign_tests(archive fa_archive fa_objects fa_media_in fa_media_project fa_node fa_agent fa_complete fa_world)
+target_sources(archive_tests PRIVATE ../show/rig.cpp ../show/encoder.cpp ../media/made_streams.cpp)
 add_executable(archive_scale scale/main.cpp)
 target_include_directories(archive_scale PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(archive_scale PRIVATE fa_archive fa_objects)

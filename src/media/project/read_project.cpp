@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <charconv>
 #include <map>
 #include <numeric>
 #include <ranges>
@@ -16,18 +17,42 @@ namespace fs = std::filesystem;
 
 constexpr int kFramesSampledForRate = 256;
 constexpr int64_t kMostReordering = 16;  // frames, between a picture's decoding and its showing
+constexpr uint32_t kTimecodeTrack = four_characters("tmcd");
 constexpr AVRational kFlick{1, Flicks::period::den};
 
 // By the commonest step, since holes and stills would spoil a mean.
-FrameRate rate_of(AVStream& pictures) {
+int64_t usual_step_of(AVStream& pictures) {
   std::map<int64_t, int> steps;
   for (int each = 1; each < std::min(avformat_index_get_entries_count(&pictures), kFramesSampledForRate); ++each)
     ++steps[avformat_index_get_entry(&pictures, each)->timestamp -
             avformat_index_get_entry(&pictures, each - 1)->timestamp];
   steps.try_emplace(pictures.duration, 0);
-  const int64_t step = std::ranges::max_element(steps, {}, [](const auto& each) { return each.second; })->first;
-  const int64_t common = std::gcd<int64_t>(pictures.time_base.den, step);
-  return {static_cast<uint32_t>(pictures.time_base.den / common), static_cast<uint32_t>(step / common)};
+  return std::ranges::max_element(steps, {}, [](const auto& each) { return each.second; })->first;
+}
+
+// A camera may send only every second frame, say, so the timecode's track tells the rate. But that counts 23.976 as 24.
+FrameRate rate_of(AVStream& pictures, AVRational counted) {
+  if (counted.num <= 0 || counted.den <= 0) return {0, 1};
+  const int64_t step = usual_step_of(pictures);
+  const int64_t frames = av_rescale_q(step, pictures.time_base, av_inv_q(counted));
+  const FrameRate of_timecode{static_cast<uint32_t>(counted.num), static_cast<uint32_t>(counted.den)};
+  if (frames <= 0 || step % frames != 0) return of_timecode;
+  const int64_t common = std::gcd<int64_t>(pictures.time_base.den, step / frames);
+  const FrameRate rate{static_cast<uint32_t>(pictures.time_base.den / common),
+                       static_cast<uint32_t>(step / frames / common)};
+  return plausible_rate(rate) && timecode_rate(rate) == of_timecode ? rate : of_timecode;
+}
+
+// Earlier releases stated none, and counted at the default rate.
+FrameRate rate_of_sound_alone(const AVFormatContext& movie) {
+  constexpr std::string_view kOpening = "timecode at ";
+  const AVDictionaryEntry* description = av_dict_get(movie.metadata, "description", nullptr, 0);
+  std::string_view text = description != nullptr ? description->value : "";
+  if (!text.starts_with(kOpening)) return {};
+  text.remove_prefix(kOpening.size());
+  uint16_t whole = 0;
+  const char* end = std::from_chars(text.begin(), text.end(), whole).ptr;
+  return *end == '.' ? FrameRate{(whole + 1U) * 1000, 1001} : FrameRate{whole, 1};
 }
 
 Result<int64_t> frame_of(std::string_view timecode, WallTime near, FrameRate rate) {
@@ -72,21 +97,24 @@ Result<Footage> read_footage(const fs::path& file, const std::string& gaps,
   Footage footage{camera_of_file(file), file};
   const AVDictionaryEntry* timecode = av_dict_get(movie->metadata, "comment", nullptr, 0);
   AVStream* pictures = nullptr;
+  AVRational counted{};
   for (AVStream* stream : std::span(movie->streams, movie->nb_streams)) {
     const AVCodecParameters& format = *stream->codecpar;
     const Flicks length(av_rescale_q(std::max<int64_t>(stream->duration, 0), stream->time_base, kFlick));
     if (format.codec_type == AVMEDIA_TYPE_VIDEO) {
       std::tie(footage.width, footage.height, footage.length) = std::tie(format.width, format.height, length);
       pictures = stream;
-      footage.rate = rate_of(*stream);
       timecode = av_dict_get(stream->metadata, "timecode", nullptr, 0);
     } else if (format.codec_type == AVMEDIA_TYPE_AUDIO) {
       ++footage.sound_tracks;
       footage.sound_channels += format.ch_layout.nb_channels;
       footage.sample_rate = format.sample_rate;
       if (footage.width == 0) footage.length = std::max(footage.length, length);
+    } else if (format.codec_tag == kTimecodeTrack) {
+      counted = av_mul_q(stream->avg_frame_rate, {1, 1});  // in its lowest terms
     }
   }
+  footage.rate = pictures != nullptr ? rate_of(*pictures, counted) : rate_of_sound_alone(*movie);
   if (timecode == nullptr || !plausible_rate(footage.rate)) return failure("it has no timecode");
   return frame_of(timecode->value, near, footage.rate).map([&](int64_t first_frame) {
     footage.first_frame = first_frame;
@@ -96,6 +124,11 @@ Result<Footage> read_footage(const fs::path& file, const std::string& gaps,
     if (pictures != nullptr) add_holes(footage, *pictures, gaps, near);
     return std::move(footage);
   });
+}
+
+Result<std::string> read_if_present(const fs::path& file) {
+  if (std::error_code error; !fs::exists(file, error) && !error) return {};
+  return read_file(file);
 }
 
 // A timecode has no date. Those of a recording are within 23 hours after its start.
@@ -121,11 +154,13 @@ Result<Project> read_project(const fs::path& folder, const std::function<void(co
   Result<ShowNotes> notes = load_notes(place);
   if (!notes) return tl::unexpected(notes.error());
   const WallTime near = time_near(place) + notes->move_to_this_time_zone();
-  const std::string gaps = read_file(place / GapIndex::kFileName).value_or("");
-  const auto shifts = half_frames::parse(read_file(place / half_frames::kFileName).value_or(""));
+  const Result<std::string> gaps = read_if_present(place / GapIndex::kFileName);
+  if (!gaps) return tl::unexpected(gaps.error());
+  const auto shifts = read_if_present(place / half_frames::kFileName).map(half_frames::parse);
+  if (!shifts) return tl::unexpected(shifts.error());
 
   std::vector<Result<Footage>> read(files.size());
-  do_side_by_side(files.size(), [&](size_t each) { read[each] = read_footage(files[each], gaps, shifts, near); });
+  do_side_by_side(files.size(), [&](size_t each) { read[each] = read_footage(files[each], *gaps, *shifts, near); });
   std::vector<Footage> footage;
   for (size_t each = 0; each < files.size(); ++each) {
     if (!read[each]) warn(fmt::format("{} is left out: {}", files[each].string(), read[each].error()));

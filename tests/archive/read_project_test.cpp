@@ -1,0 +1,87 @@
+#include <gmock/gmock.h>
+
+#include "media/out/mp4/movie.h"
+#include "media/out/timecode.h"
+#include "media/project/project.h"
+#include "media/shoot.h"
+
+namespace framealign::media {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class ExportedFolder : public testing::Test {
+ protected:
+  ExportedFolder() { fs::create_directories(folder); }
+  ~ExportedFolder() override { fs::remove_all(folder); }
+
+  // Each file begins 0.8 s into a second.
+  static int64_t first_frame_at(FrameRate rate) {
+    const WallTime now(std::chrono::floor<std::chrono::hours>(std::chrono::system_clock::now().time_since_epoch()));
+    return frame_number_at(now + 800ms, rate);
+  }
+
+  void write_pictures(const std::string& file, FrameRate rate, int64_t frames_apart) {
+    const Bytes picture = Bytes::adopt(made::video(Codec::h264, 1, "bframes=0").at(0).bytes);
+    const TrackFormat format = TrackFormat::of(static_cast<uint32_t>(Codec::h264), rate, picture.view()).value();
+    const MovieLayout layout{{{0, format}}, first_frame_at(rate)};
+    write(file, layout, picture, frames_apart * layout.ticks_per_frame());
+  }
+
+  void write_sound(const std::string& file, FrameRate rate_of_its_camera) {
+    const Bytes sound = Bytes::copy_of(bytes_of("\xf8\xff\xfe"));
+    const TrackFormat format = TrackFormat::of(opus_format(1), {48'000, 960}, sound.view()).value();
+    write(file, {{{1, format}}, first_frame_at(rate_of_its_camera), rate_of_its_camera}, sound, 960);
+  }
+
+  void write(const std::string& file, const MovieLayout& layout, const Bytes& payload, int64_t ticks) {
+    const std::unique_ptr<Movie> movie = Movie::create(folder / file, Container::mp4, layout, false).value();
+    for (int64_t at = 0; at < 30 * ticks; at += ticks)
+      ASSERT_TRUE(movie->write({payload, at, at, ticks, true, layout.tracks.front().number}));
+    ASSERT_TRUE(movie->finish());
+  }
+
+  Result<Project> read() const {
+    return read_project(folder, [](const std::string& warning) { ADD_FAILURE() << warning; });
+  }
+
+  shooting::InZone zone{"UTC"};
+  const fs::path folder = fs::temp_directory_path() / fmt::format("framealign-export-{}", ::getpid());
+};
+
+TEST_F(ExportedFolder, AFileThatBeginsAtAPartOfItsRateKeepsItsPlace) {
+  for (const FrameRate rate : {FrameRate{60, 1}, FrameRate{60'000, 1001}, FrameRate{24'000, 1001}}) {
+    for (const int64_t frames_apart : {1, 2, 3}) {
+      write_pictures("cam.mp4", rate, frames_apart);
+      const Result<Project> project = read();
+      ASSERT_TRUE(project) << project.error();
+      EXPECT_EQ(project->footage.at(0).rate, rate);
+      EXPECT_EQ(project->footage.at(0).first_frame, first_frame_at(rate));
+    }
+  }
+}
+
+TEST_F(ExportedFolder, SoundAloneIsPlacedByTheRateThatItStates) {
+  for (const FrameRate rate : {FrameRate{25, 1}, FrameRate{30'000, 1001}, FrameRate{60, 1}}) {
+    write_sound("cam.mp4", rate);
+    const Result<Project> project = read();
+    ASSERT_TRUE(project) << project.error();
+    EXPECT_EQ(project->footage.at(0).rate, rate);
+    EXPECT_EQ(project->footage.at(0).first_frame, first_frame_at(rate));
+  }
+}
+
+TEST_F(ExportedFolder, NotesThatCannotBeReadAreNotTakenForEmpty) {
+  write_pictures("cam.mp4", {25, 1}, 1);
+  for (const char* name : {"gaps.csv", "half-frames.tsv"}) {
+    fs::create_symlink(name, folder / name);  // which fails to open, even for root
+    const Result<Project> project = read();
+    EXPECT_THAT(project ? "" : project.error(), HasSubstr(name));
+    fs::remove(folder / name);
+  }
+  EXPECT_TRUE(read());
+}
+
+}  // namespace
+}  // namespace framealign::media
