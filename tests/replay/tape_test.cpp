@@ -71,6 +71,38 @@ TEST_F(Tapes, WhatTheRingsHaveOverwrittenIsExpired) {
   EXPECT_EQ(hole_at(early), Standing::expired);
 }
 
+TEST_F(Tapes, ANameThatLooksLikeAPatternGetsOnlyItsOwnFrames) {
+  Encoder bracketed(machine_, "stage[1]?");
+  Encoder starred(machine_, "c*");
+  bracketed.begin_take();
+  starred.begin_take();
+  rig_.world.run_for(8s);
+  EXPECT_EQ(frames_on(*load(reading_.now() - 3s, "stage[1]?")), 50);
+  EXPECT_EQ(frames_on(*load(reading_.now() - 3s, "c*")), 50);
+  EXPECT_EQ(reading_.listing().runs.size(), 1);
+}
+
+TEST_F(Tapes, WhatOnlyASilentNodeCouldTellOfIsUnavailable) {
+  const ClusterTime early = reading_.now() - 5s;
+  const auto standing_of_unlisted = [&] {
+    const Tape::Hole* hole = nullptr;
+    const std::shared_ptr<Tape> tape = load(early, "unlisted");
+    return (hole = tape->hole_within(early, early)) != nullptr ? std::optional(hole->standing) : std::nullopt;
+  };
+  EXPECT_EQ(standing_of_unlisted(), std::nullopt);
+  for (const size_t seat : {1, 2}) reading_.computer.cut_off_from(*rig_.seats[seat].computer);
+  rig_.world.run_for(4s);
+  EXPECT_EQ(standing_of_unlisted(), Standing::unavailable) << "both holders may be silent";
+
+  reading_.computer.heal();
+  machine_.frame_bytes = 400'000;
+  rig_.world.run_for(1min);
+  EXPECT_EQ(standing_of_unlisted(), Standing::expired);
+  reading_.computer.cut_off_from(*rig_.seats[1].computer);
+  rig_.world.run_for(4s);
+  EXPECT_EQ(standing_of_unlisted(), Standing::unavailable) << "its ring may be longer";
+}
+
 TEST_F(Tapes, ItHasTheKeyframeOfAGopThatBeganOverAMinuteBefore) {
   machine_.frame_bytes = 1000;
   Encoder encoder(machine_, "long", {.gop = 9000});

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/core/name_pattern.h"
 #include "base/core/track_name.h"
 #include "playout/output/timing.h"
 
@@ -45,7 +46,8 @@ bool may_yet_call_some_gone(const Listing& listing, ClusterTime now) {
 void TapeLoader::load(Tapes tapes, ClusterTime from, ClusterTime to) {
   LedgerQuery query{.from = from, .to = to + 1ns};
   for (const auto& tape : tapes)
-    (camera_of(tape->track()) == tape->track() ? query.cameras : query.companions).push_back(tape->track());
+    (camera_of(tape->track()) == tape->track() ? query.cameras : query.companions)
+        .push_back(pattern_for(tape->track()));
   reader_.list(std::move(query));
   job_ = std::make_unique<Job>();
   std::tie(job_->tapes, job_->from, job_->to) = std::tuple(std::move(tapes), from, to);
@@ -89,8 +91,14 @@ TapeLoader::Plan TapeLoader::plan_for(const std::shared_ptr<Tape>& tape, Cluster
       }
     }
   }
-  if (runs.empty() && job_->from <= listing.horizon)
-    plan.holes.push_back({.to = listing.horizon, .standing = Standing::expired});
+  if (!runs.empty()) return plan;
+  // Each ring has its own horizon, and a saved frame has only two holders.
+  if (listing.may_lack_sources) {
+    plan.holes.push_back({.from = job_->from, .to = job_->to, .standing = Standing::unavailable});
+  } else if (job_->from <= listing.horizon) {
+    plan.holes.push_back({.to = listing.horizon,
+                          .standing = listing.silent_members.empty() ? Standing::expired : Standing::unavailable});
+  }
   return plan;
 }
 
