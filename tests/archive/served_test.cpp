@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "archive/made_archive.h"
 #include "archive/memory_store.h"
 #include "ledger/reading.h"
 #include "playout/archive/archive_server.h"
@@ -56,6 +57,17 @@ class ServedArchives : public testing::Test {
       seat.node.reset();
       seat.computer->lose_power();
     }
+  }
+
+  void wipe_the_nodes() {
+    for (Rig::Seat& seat : rig.seats) {
+      if (std::exchange(seat.node, nullptr)) seat.computer->lose_power();
+    }
+    for (size_t seat = 0; seat < rig.seats.size(); ++seat) {
+      rig.seats[seat].drive = &rig.seats[seat].computer->add_drive(kMinRingBytes);
+      rig.start_node(seat);
+    }
+    rig.world.run_for(15s);
   }
 
   Viewer& replay(std::vector<Address> nodes = {}) {
@@ -147,16 +159,77 @@ TEST_F(ServedArchives, OneThatHasDiedIsNamedAndHoldsUpNobody) {
 TEST_F(ServedArchives, AClusterThatHasForgottenEverythingReplaysFromItWithTheTimeOfDay) {
   const std::optional<WallTime> day = time_of_day(recorder.reader->view(), start);
   end_the_show();
-  for (size_t seat = 0; seat < rig.seats.size(); ++seat) {
-    rig.seats[seat].drive = &rig.seats[seat].computer->add_drive(kMinRingBytes);
-    rig.start_node(seat);
-  }
-  rig.world.run_for(15s);
+  wipe_the_nodes();
   serve();
   EXPECT_EQ(fates_of_a_replay().released, take.taken.size());
   Reading reading(rig, "reader");
   reading.list({{"take"}, start});
   EXPECT_EQ(time_of_day(reading.reader->view(), start), day);
+}
+
+TEST_F(ServedArchives, WhatAMachineThatTheNodesHaveForgottenMayHaveIsNotCalledLost) {
+  take.begin_take();
+  rig.world.run_for(4s);
+  machine.computer.cut_off();
+  rig.world.run_for(4s);
+  checkpoints.reset();
+  copier.reset();
+  wipe_the_nodes();
+  serve();
+  Reading reading(rig, "reader");
+  reading.list({{"take"}, start});
+  rig.world.run_for(2s);
+  EXPECT_EQ(reading.standing_of("take", take.taken.back()), Standing::unavailable);
+  EXPECT_FALSE(reading.ever_said.contains(Standing::lost));
+
+  const Viewer& viewer = replay();
+  rig.world.run_for(8s);
+  EXPECT_GT(viewer.groups.back().instant, start + 30s) << "nobody knows of that machine, so a replay does not wait";
+  EXPECT_EQ(viewer.mentions(take.taken.front()), 1);
+
+  take.end_take();
+  machine.computer.heal();
+  rig.world.run_for(20s);
+  EXPECT_EQ(reading.standing_of("take", take.taken.back()), Standing::held);
+}
+
+TEST_F(ServedArchives, WhatDiedWithAnAgentThatWasSucceededIsStillLost) {
+  take.begin_take();
+  rig.world.run_for(4s);
+  take.hang();
+  machine.kill_agent();
+  machine.start_agent();
+  rig.world.run_for(8s);
+  ASSERT_EQ(recorder.standing_of("take", {take.taken.back().run, 100'000}), Standing::lost);
+  end_the_show();
+  wipe_the_nodes();
+  serve();
+  Reading reading(rig, "reader");
+  reading.list({{"take"}, start});
+  rig.world.run_for(2s);
+  EXPECT_EQ(reading.standing_of("take", {take.taken.back().run, 100'000}), Standing::lost);
+}
+
+TEST_F(ServedArchives, ItKeepsNoSecretAndTellsAKeyOfNoOtherCamera) {
+  constexpr SourceId kSource = 99;
+  Catalog catalog;
+  ASSERT_TRUE(catalog.merge(record_of(Manifest{.source = kSource,
+                                               .version = 1,
+                                               .machine = "guest",
+                                               .runs = {{.camera = made::camera(0), .run = made::kRun}},
+                                               .key_cameras = {made::camera(0), "private"},
+                                               .spool_secret = 1234})));
+  writer->add(made::camera(0), made::entry(0, 0));
+  ASSERT_TRUE(writer->commit(0, {}, catalog));
+  const std::shared_ptr<const Archive::Snapshot> written = Archive::open(store, on_damage).value()->snapshot();
+  for (const CatalogRecord& record : written->context.manifests)
+    EXPECT_EQ(body_of<Manifest>(record).value_or(Manifest{.spool_secret = 1}).spool_secret, 0);
+
+  serve();
+  Reading guest(rig, "guest", {"guest", Role::output, {made::camera(0)}});
+  guest.list({{made::camera(0)}});
+  rig.world.run_for(1s);
+  EXPECT_THAT(guest.reader->catalog().sources().at(kSource).manifest.key_cameras, ElementsAre(made::camera(0)));
 }
 
 TEST_F(ServedArchives, ItStandsAloneAndDamageCostsOnlyItsOwnFrame) {

@@ -5,6 +5,7 @@
 
 #include "base/wire/archive_notice.h"
 #include "base/wire/fair_play.h"
+#include "base/wire/restrict_manifest.h"
 #include "time/clock/day_map.h"
 
 namespace framealign {
@@ -55,27 +56,25 @@ Result<> ArchiveSession::handle(const Heartbeat& heartbeat) {
 }
 
 Result<> ArchiveSession::handle(const FollowCatalog& request) {
-  told_versions_.emplace();
-  for (const auto& [key, version] : request.known) {
-    if (key.kind == RecordKind::manifest) (*told_versions_)[key.author] = version;
-  }
+  told_sources_.emplace();
   tell_of_context(request.number);
   return {};
 }
 
 void ArchiveSession::tell_of_context(uint64_t answers) {
-  if (!told_versions_) return;
+  if (!told_sources_) return;
   const std::shared_ptr<const Archive::Snapshot> snapshot = context_.archive->snapshot();
   const View& view = snapshot->context.view;
   if (std::exchange(told_day_, day_map_of(view)) != day_map_of(view)) wire::send(link_, view);
+  const std::set closed(snapshot->context.closed.begin(), snapshot->context.closed.end());
   for (const CatalogRecord& record : snapshot->context.manifests) {
-    uint64_t& told = (*told_versions_)[record.key.author];
-    std::optional<Manifest> manifest = told < record.version ? body_of<Manifest>(record) : std::nullopt;
-    if (!manifest) continue;
-    told = record.version;
-    std::erase_if(manifest->runs, [this](const ManifestRun& run) { return !may_see(run.camera); });
-    std::erase_if(manifest->may_begin, [this](const std::string& each) { return !is_pattern(each) && !may_see(each); });
-    wire::send(link_, CatalogNews{{make_record(record.key, told, *manifest), archives_closure_of(record.key.author)}});
+    const SourceId source = record.key.author;
+    const ToldSource word{record.version, context_.stands_alone || closed.contains(source)};
+    if (std::exchange((*told_sources_)[source], word) == word) continue;
+    CatalogNews news{{record}};
+    restrict_manifest(news.records.front(), std::bind_front(&ArchiveSession::may_see, this), /*keeps_secret=*/false);
+    if (word.is_closed) news.records.push_back(archives_closure_of(source));
+    wire::send(link_, news);
   }
   if (answers != 0) wire::send(link_, CatalogNews{.answers = answers});
 }

@@ -19,6 +19,7 @@ class ArchiveSession final : public Session {
     Offload offload;
     std::function<ClusterTime(Duration)> time_ago;  // by the cluster's clock; zero while that is unknown
     std::function<void(const Result<>&)> on_read;   // of the store
+    bool stands_alone = false;                      // with no cluster, no source can bring any more
   };
 
   ArchiveSession(const Context& context, Link& link);
@@ -35,6 +36,11 @@ class ArchiveSession final : public Session {
     std::set<std::string> told_cameras;
     std::optional<uint64_t> first_poll;  // which waits a moment for the first survey
     Lifetime lifetime;
+  };
+  struct ToldSource {
+    uint64_t version = 0;
+    bool is_closed = false;
+    bool operator==(const ToldSource&) const = default;
   };
   struct OpenFetch {
     std::string camera;
@@ -61,7 +67,7 @@ class ArchiveSession final : public Session {
   const Context& context_;
   Link& link_;
   std::optional<Query> query_;
-  std::optional<std::map<SourceId, uint64_t>> told_versions_;  // once it follows the catalog
+  std::optional<std::map<SourceId, ToldSource>> told_sources_;  // once it follows the catalog
   DayMap told_day_;
   std::map<uint64_t, OpenFetch> fetches_;  // by ticket
   size_t reads_ = 0;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/wire/archive_notice.h"
+#include "base/wire/restrict_manifest.h"
 #include "time/clock/day_map.h"
 
 namespace framealign {
@@ -71,13 +73,24 @@ bool ArchiveWriter::follow(uint64_t cluster, const View& view, const Catalog& ca
   const auto is_archived = [this](const ManifestRun& run) { return added_.contains({run.camera, run.run}); };
   for (const CatalogRecord* record : catalog.records_of(RecordKind::manifest)) {
     if (std::ranges::none_of(catalog.sources().at(record->key.author).manifest.runs, is_archived)) continue;
+    has_changed |= follow_closure(record->key.author, catalog);
     auto kept = std::ranges::find(context_.manifests, record->key, &CatalogRecord::key);
     if (kept == context_.manifests.end()) kept = context_.manifests.emplace(kept);
     if (kept->version >= record->version) continue;
     *kept = *record;
+    restrict_manifest(*kept, [](const std::string& /*camera*/) { return true; }, /*keeps_secret=*/false);
     has_changed = true;
   }
   return has_changed;
+}
+
+bool ArchiveWriter::follow_closure(SourceId source, const Catalog& catalog) {
+  // The reader has that source only from an archive, so it knows no better.
+  if (catalog.version_of(archives_closure_of(source).key) != 0) return false;
+  if (catalog.is_open(source)) return std::erase(context_.closed, source) > 0;
+  if (std::ranges::count(context_.closed, source) > 0) return false;
+  context_.closed.push_back(source);
+  return true;
 }
 
 Result<> ArchiveWriter::write_context() {

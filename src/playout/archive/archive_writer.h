@@ -24,6 +24,7 @@ class ArchiveWriter {
  private:
   Result<> go_on(archive::IndexReader& reader);
   bool follow(uint64_t cluster, const View& view, const Catalog& catalog);
+  bool follow_closure(SourceId source, const Catalog& catalog);
   Result<> write_context();
   Result<> write_pack();
   Result<> write_page(const archive::Page& page) { return store_.replace(page.part.index_name(), seal(page)); }

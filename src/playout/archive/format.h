@@ -113,7 +113,8 @@ struct Context {
   uint64_t cluster = 0;
   View view;
   std::vector<CatalogRecord> manifests;
-  FRAMEALIGN_FIELDS(archive, cluster, view, manifests)
+  std::vector<SourceId> closed;  // of those, by a goodbye, a successor or an operator
+  FRAMEALIGN_FIELDS(archive, cluster, view, manifests, closed)
 
   bool well_formed() const;
 };

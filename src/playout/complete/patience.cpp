@@ -116,6 +116,7 @@ bool Patience::is_over(Mark since, bool heard) const {
 bool Patience::has_run_out(Mark since, const Stretch& entries, const ListedRun& run) const {
   if (entries.hindrance == Hindrance::unconfirmed) return false;
   if (entries.hindrance == Hindrance::refusal) return is_over(since, true);
+  if (entries.hindrance == Hindrance::forgotten) return is_replay_ || is_over(since, true);
   // Otherwise a node that died long ago would hold up every replay from the start of the history.
   if (entries.hindrance == Hindrance::overwritten && is_replay_ && members_silent_for_ >= limit_) return true;
   if (entries.hindrance != Hindrance::none) return is_over(std::min(since, run_for_ - held_up_by_members_), true);

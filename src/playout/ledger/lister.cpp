@@ -468,7 +468,8 @@ bool Lister::review_run(const RunKey& key, const Circumstances& now) {
     const ClusterTime through = catalog_.through(standing->source);
     const ClusterTime counted = counted_by(standing->source);
     listing_.machines_of_runs[key] = standing->machine;
-    word = {std::move(*standing), through, counted};
+    const bool is_forgotten = forgotten_.contains(standing->source) && !standing->listed.saved;
+    word = {std::move(*standing), through, counted, is_forgotten};
   }
   RunEvidence& evidence = runs_[key];
   std::optional<ListedRun> run = evidence.review(key, word, now);

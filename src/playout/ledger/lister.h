@@ -92,6 +92,7 @@ class Lister {
   ClusterTime asked_at_{};  // the answers take in all that was saved by then
   Catalog catalog_;
   std::set<SourceId> only_archived_;  // no node has told of these
+  std::set<SourceId> forgotten_;      // of those, the ones that no archive has seen closed
   JumpLog jumps_;
   std::optional<uint64_t> catalog_revision_;
   std::map<SourceId, std::vector<std::string>> cameras_of_;

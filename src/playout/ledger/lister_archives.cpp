@@ -17,21 +17,27 @@ void Lister::on_archives_changed() {
   }
 }
 
-// The nodes' word on a source stands.
+// The nodes' word on a source stands. One that they do not know of must hold up no reader, as it would not with no
+// archive. So it gets a closure, but what it may still have is not called lost.
 void Lister::take_manifests_of_archive(const CatalogNews& news) {
   for (const CatalogRecord& record : news.records) {
     const SourceId source = record.key.author;
     const bool is_the_nodes = catalog_.sources().contains(source) && !only_archived_.contains(source);
-    if (record.key.kind != RecordKind::manifest || is_the_nodes || catalog_.merge(record) != true) continue;
-    only_archived_.insert(source);
-    note_own(archives_closure_of(source));
+    if (record.key.kind != RecordKind::manifest || is_the_nodes || !catalog_.merge(record)) continue;
+    const CatalogRecord closure = archives_closure_of(source);
+    if (only_archived_.insert(source).second) forgotten_.insert(source);
+    if (std::ranges::count(news.records, closure.key, &CatalogRecord::key) > 0) forgotten_.erase(source);
+    note_own(closure);
+    review_all_ = true;
   }
 }
 
 // An archive may be first to tell of a source that is still open.
 void Lister::prefer_the_nodes_word(const CatalogNews& news) {
   const auto reopen = [this](SourceId source) {
-    if (only_archived_.erase(source) > 0) catalog_.forget(archives_closure_of(source).key);
+    if (only_archived_.erase(source) == 0) return;
+    forgotten_.erase(source);
+    catalog_.forget(archives_closure_of(source).key);
   };
   for (const CatalogRecord& record : news.records) reopen(record.key.author);
   for (const Watermark& watermark : news.watermarks) reopen(watermark.source);

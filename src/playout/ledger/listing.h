@@ -52,6 +52,7 @@ constexpr bool is_gone(Standing standing) { return standing >= Standing::dropped
 // Why entries that no source has yet to save are neither held nor gone. Where a stretch has several, the last counts.
 enum class Hindrance : uint8_t {
   none,
+  forgotten,    // their source was open when an archive last heard of it, and no node knows of it
   overwritten,  // the rings that answer have overwritten them, but a silent member's may not have
   silence,      // of members that may have them
   refusal,      // by the stores that list them

@@ -276,6 +276,9 @@ Stretch RunEvidence::describe(Range entries, const Accounts& accounts, const std
   } else if (accounts.to_come.contains(start)) {
     stretch.standing = Standing::pending;
     if (is_uncounted && word && word->standing.may_grow) stretch.earliest = std::max(stretch.earliest, word->through);
+  } else if (missing_.contains(start) && word && word->is_forgotten) {
+    stretch.standing = Standing::unavailable;
+    stretch.hindrance = Hindrance::forgotten;
   } else if (missing_.contains(start)) {
     judge_missing(stretch, accounts, now);
   } else {

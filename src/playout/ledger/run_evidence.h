@@ -43,6 +43,7 @@ class RunEvidence {
     RunStanding standing;
     ClusterTime through{};
     ClusterTime counted_by = ClusterTime::max();  // no entry that it counts is later
+    bool is_forgotten = false;                    // only an archive tells of it, and it may have more of the run
   };
 
   void note_holding(LedgerLink& store, RunHolding holding);
