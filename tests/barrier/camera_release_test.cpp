@@ -467,6 +467,15 @@ TEST(CameraRelease, TheRestOfARunThatANewerOneDisplacesIsLate) {
   EXPECT_EQ(live.story, "0 [1-end late] 0 ");
 }
 
+TEST(CameraRelease, WhatASourceCapturesOnceItsStandbyIsOnAirIsSuperseded) {
+  LiveTrack live;
+  live.track().note_standby();
+  live.give(0, 1);
+  live.give(0, 1, first_run_of(10), 5);
+  live.seal_before(6);
+  EXPECT_EQ(live.story, "0 [1-5 late] [6-end superseded] 0 ");
+}
+
 TEST(CameraRelease, ANewerRunWithEarlierTimesStillEndsTheOlderOneWithAGap) {
   LiveTrack live(50);
   live.give(0, 1, kRun, 50);

@@ -354,7 +354,8 @@ struct Presence {
   bool sole = false;     // as in the agent's last Claim
   Duration listening{};  // since the store started or was last paused
   UnlistedRuns unlisted;
-  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening, unlisted)
+  bool has_standby = false;  // so a source may be displaced while its frames still come in time
+  FRAMEALIGN_FIELDS(slot, agent, newest_run, spread, sole, listening, unlisted, wire::kMayEnd, has_standby)
   bool operator==(const Presence&) const = default;
 };
 

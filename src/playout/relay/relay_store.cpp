@@ -100,9 +100,11 @@ void RelayStore::on_in_time(StoredCamera& camera, Range seqs) {
 
 void RelayStore::on_presence(StoredCamera& camera, const CameraFetcher& supply) {
   if (!supply.knows_presence()) return;
-  relayed_.at(camera.id).note_presence(
-      {.agent = supply.agent(), .newest_run = supply.newest_run(), .unlisted = supply.unlisted_runs()},
-      std::max(began_, listening_together_since(supply)));
+  relayed_.at(camera.id).note_presence({.agent = supply.agent(),
+                                        .newest_run = supply.newest_run(),
+                                        .unlisted = supply.unlisted_runs(),
+                                        .has_standby = supply.has_standby()},
+                                       std::max(began_, listening_together_since(supply)));
 }
 
 void RelayStore::maintain() {

@@ -309,7 +309,8 @@ void Subscription::on_presence() {
                     .newest_run = claim.newest_run(),
                     .spread = camera.demand.spread(),
                     .sole = claim.sole_store(),
-                    .unlisted = context_.sources.unlisted_runs(camera.name, claim.newest_run(), claim.is_free())};
+                    .unlisted = context_.sources.unlisted_runs(camera.name, claim.newest_run(), claim.is_free()),
+                    .has_standby = claim.has_standby()};
   if (const Hearsay* hearsay = camera.hearsay) {
     if (!hearsay->presence) return;
     presence = *hearsay->presence;

@@ -15,9 +15,6 @@ uint64_t least_frames_in(Duration span, FrameRate rate) {
   return static_cast<uint64_t>(std::max(span - span / kRateTolerance - 2 * kHalfWindow, Duration{}) / rate.period());
 }
 
-// A run that goes on has not ended there.
-GapReason before_other_frames(GapReason reason) { return reason == GapReason::source_ended ? GapReason::late : reason; }
-
 }  // namespace
 
 uint64_t most_frames_in(Duration span, FrameRate rate) {
@@ -193,15 +190,15 @@ void Blame::name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group
   name_until(end, GapReason::awaiting_keyframe);  // they may yet reach a store in time
 }
 
-void Blame::name_rest_of_run(const Progress& progress, GapReason reason, Group& group) const {
+void Blame::name_rest_of_run(const Progress& progress, GapReason reason, Group& group, uint64_t last) const {
   if (progress.run == 0 || progress.ended) return;
   uint64_t first = progress.seq;
   const auto name_until = [&](ClusterTime time, GapReason part_reason) {
-    const uint64_t end = progress.seq + least_frames_in(time - progress.last_time, progress.rate);
+    const uint64_t end = std::min(progress.seq + least_frames_in(time - progress.last_time, progress.rate), last);
     if (first < end) name_unseen(group, progress.run, std::exchange(first, end), end - 1, part_reason);
   };
   if (const Lapse lapse = blamed_lapse(); lapse.through > progress.last_time) {
-    name_until(lapse.from, before_other_frames(reason));
+    name_until(lapse.from, reason);
     if (lapse.open()) {
       reason = reason_in_lapse();
     } else {
@@ -216,7 +213,7 @@ void Blame::name_rest_of_run(const Progress& progress, GapReason reason, Group& 
     name_until(proven_late_through(), reason);
     reason = GapReason::missed;
   }
-  name_unseen(group, progress.run, first, Gap::kToEndOfRun, reason);
+  name_unseen(group, progress.run, first, last, reason);
 }
 
 // What a store offers did exist. It was late, unless a store has said that it came in time.
@@ -259,10 +256,10 @@ void Blame::name_timely(Group& group, Range frames) const {
 }
 
 void Blame::name_by_arrival(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const {
-  while (reason == GapReason::late || reason == GapReason::source_ended || reason == GapReason::missed) {
+  while (reason == GapReason::late || reason == GapReason::missed) {
     const auto in_time = in_time_.first_from({run, first});
     if (!in_time || in_time->run != run || in_time->first > last) break;
-    if (in_time->first > first) account_.add_gap(group, run, first, in_time->first - 1, before_other_frames(reason));
+    if (in_time->first > first) account_.add_gap(group, run, first, in_time->first - 1, reason);
     const uint64_t end = std::min(in_time->end - 1, last) + 1;
     name_timely(group, {run, in_time->first, end});
     if (in_time->end > last) return;

@@ -52,7 +52,8 @@ class Blame {
 
   // Each of these divides its frames among their reasons.
   void name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group& group) const;
-  void name_rest_of_run(const Progress& progress, GapReason reason, Group& group) const;
+  void name_rest_of_run(const Progress& progress, GapReason reason, Group& group,
+                        uint64_t last = Gap::kToEndOfRun) const;
   void name_whole_run(RunId run, GapReason reason, Group& group) const;
   void name_unseen(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;
   void name_by_arrival(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) const;

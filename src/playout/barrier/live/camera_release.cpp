@@ -148,8 +148,8 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
     });
   }
   if (const std::optional<Position> rest = runs_.take_owed_rest()) {
-    account_.add_stray(
-        [&] { blame_.name_by_arrival(group, rest->run, rest->index, Gap::kToEndOfRun, GapReason::source_ended); });
+    const GapReason reason = reason_for_run(rest->run, state_.progress.run);
+    account_.add_stray([&] { blame_.name_by_arrival(group, rest->run, rest->index, Gap::kToEndOfRun, reason); });
   }
   latest_missed_ = {};
   if (windows_.phase() == Windows::Phase::leaving) {
@@ -381,6 +381,12 @@ void CameraRelease::name_rest_of_run(const Progress& progress, const Hole& hole,
   if (const std::optional<uint64_t> first = hole.superseded_from) {
     if (progress.seq < *first) blame_.name_unseen(group, progress.run, progress.seq, *first - 1, GapReason::missed);
     account_.add_gap(group, progress.run, *first, Gap::kToEndOfRun, GapReason::superseded);
+  } else if (may_still_be_sending(progress.run, hole.resume.run) && progress.run != 0 && !progress.ended &&
+             hole.vouched_for) {
+    // What it captures after its successor's start is not yet due, and may reach a store in time.
+    const uint64_t overlap = progress.seq + most_frames_in(hole.due - progress.last_time, progress.rate);
+    if (overlap > progress.seq) blame_.name_rest_of_run(progress, GapReason::late, group, overlap - 1);
+    account_.add_gap(group, progress.run, overlap, Gap::kToEndOfRun, GapReason::superseded);
   } else {
     blame_.name_rest_of_run(progress, GapReason::late, group);
   }
@@ -424,10 +430,14 @@ void CameraRelease::name_runs_before(RunId end, RunId after, GapReason reason, G
   }
 }
 
-// An agent that was displaced may still be sending its run, and the last of that in time.
+// A spare gets the name only from an agent that has long been silent, but a standby takes it at once.
+bool CameraRelease::may_still_be_sending(RunId run, RunId successor) const {
+  return has_standby_ && tenure_of(run) < tenure_of(successor) && !runs_.was_released(run);
+}
+
+// Nothing tells which frames of an unseen run overlap its successor's.
 GapReason CameraRelease::reason_for_run(RunId unseen, RunId reached) const {
-  const bool was_displaced = tenure_of(unseen) < tenure_of(reached) && !runs_.was_released(unseen);
-  return was_displaced ? GapReason::source_ended : GapReason::late;
+  return may_still_be_sending(unseen, reached) ? GapReason::missed : GapReason::late;
 }
 
 // The agent before may have had runs that we never heard of.

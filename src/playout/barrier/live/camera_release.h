@@ -28,6 +28,8 @@ class CameraRelease {
 
   void accept(Entry entry, std::optional<LeftOut> left_out);
   void note_agent(AgentState agent, RunId newest_run);
+  void note_standby() { has_standby_ = true; }
+  bool has_standby() const { return has_standby_; }
   // A silent machine may have captured runs from then on. It is `its_own` if the camera was last there.
   void note_unheard_from(ClusterTime time, bool its_own) {
     unheard_from_ = time;
@@ -88,6 +90,7 @@ class CameraRelease {
   void pass_unnamed(const Progress& progress, const Hole& hole);
   void name_hole_of_earlier_era(const Progress& progress, const Hole& hole, Group& group);
   void name_runs_before(RunId end, RunId after, GapReason reason, Group& group);
+  bool may_still_be_sending(RunId run, RunId successor) const;
   GapReason reason_for_run(RunId unseen, RunId reached) const;
   void note_any_new_agent(const Progress& progress, const Hole& hole, Group& group);
 
@@ -111,6 +114,7 @@ class CameraRelease {
   Blame blame_{state_, rules_, windows_, account_};
   Position lead_in_from_;  // the last keyframe before the subscription, for an instant picture
   bool agent_is_alive_ = false;
+  bool has_standby_ = false;
   ClusterTime unheard_from_ = ClusterTime::max();
   bool own_machine_is_unheard_ = false;
   std::optional<uint32_t> last_era_;  // of the entry before `progress`

@@ -263,6 +263,7 @@ void CameraFetcher::on_gone(const ReaderLink& store, Range range) {
 }
 
 void CameraFetcher::on_presence(const ReaderLink& store, const Presence& presence) {
+  if (presence.has_standby) track_.note_standby();
   if (Holder* holder = holder_at(&store)) {
     holder->presence = presence;
     holder->listening_since = host_.now() - std::clamp(presence.listening, 0ns, kLongAgo);

@@ -71,6 +71,7 @@ class CameraFetcher {
   AgentState agent() const { return agent_; }
   const UnlistedRuns& unlisted_runs() const { return unlisted_; }
   RunId newest_run() const { return newest_run_; }
+  bool has_standby() const { return track_.has_standby(); }
   uint64_t spread() const { return spread_; }
   uint64_t deliveries() const { return deliveries_; }
   ClusterTime horizon() const;  // some store has overwritten frames up to here
