@@ -77,8 +77,8 @@ class MixedShow(unittest.TestCase):
         self.cluster.program = program
 
     def recorded(self, folder: str, camera: Camera) -> list[int]:
-        parts = sorted((self.cluster.folder / folder).glob(f"{camera.name}*.mp4"), key=lambda part: (len(part.name), part))
-        return [number for part in parts for number in numbers_in(part)]
+        parts = (self.cluster.folder / folder).glob(f"{camera.name}*.mp4")
+        return sorted(number for part in parts for number in numbers_in(part))
 
     def await_recording(self, folder: str, camera: Camera) -> None:
         number = self.studio.number_now() + FPS
@@ -86,9 +86,24 @@ class MixedShow(unittest.TestCase):
 
     def assert_recorded_whole(self, folder: str, camera: Camera) -> None:
         """The last few may await a picture that is sent before them and shown after."""
-        recorded = sorted(set(self.recorded(folder, camera)))[:-camera.b_frames - 1]
+        recorded = self.recorded(folder, camera)[:-camera.b_frames - 1]
         encoded = numbers_in(self.cluster.folder / f"{camera.stream_port}.ts")
         self.assertEqual(recorded, [number for number in encoded if recorded[0] <= number <= recorded[-1]])
+
+    def record_a_while(self, program: Path, camera: Camera) -> None:
+        recorder = self.cluster.start(program, "record", camera.name, "--to", self.cluster.folder / "take")
+        self.await_recording("take", camera)
+        stop(recorder)
+
+    def commit_upgrade(self) -> None:
+        self.move_nodes_to(THIS)
+        stop(self.cluster.agent)
+        self.cluster.start(THIS, "agent", "--name", "stage")
+        self.wait_until_on_air("cam")
+        self.assertIn("Protocol 2 is in use", self.cluster.run("upgrade").stdout)
+        wait_until(lambda: "upgrade --commit" in self.cluster.run("status").stdout, "status asks for the last step")
+        self.cluster.run("upgrade", "--commit").check_returncode()
+        self.assertIn("Protocol 3 is in use", self.cluster.run("upgrade").stdout)
 
     def start_gateway(self, program: Path) -> subprocess.Popen[str]:
         return self.cluster.start(program, "gateway", "--name", "truck", "--listen", f"unix:{self.cluster.folder}/g")
@@ -133,14 +148,7 @@ class MixedShow(unittest.TestCase):
     def test_an_upgrade_is_committed_and_both_releases_call_its_show_safe(self) -> None:
         camera = Camera("cam")
         self.roll((camera, EARLIER))
-        self.move_nodes_to(THIS)
-        stop(self.cluster.agent)
-        self.cluster.start(THIS, "agent", "--name", "stage")
-        self.wait_until_on_air("cam")
-        self.assertIn("Protocol 2 is in use", self.cluster.run("upgrade").stdout)
-        wait_until(lambda: "upgrade --commit" in self.cluster.run("status").stdout, "status asks for the last step")
-        self.cluster.run("upgrade", "--commit").check_returncode()
-        self.assertIn("Protocol 3 is in use", self.cluster.run("upgrade").stdout)
+        self.commit_upgrade()
         for process in (self.studio.encoders["cam"], self.studio.ingests["cam"]):
             self.studio.signal(process, signal.SIGTERM)
         for self.cluster.program in RELEASES.values():
@@ -150,13 +158,20 @@ class MixedShow(unittest.TestCase):
     def test_each_release_goes_on_with_a_recording_that_the_other_ended(self) -> None:
         camera = Camera("cam")
         self.roll((camera, EARLIER))
-        ended: list[int] = []
+        self.move_nodes_to(THIS)
         for program in (EARLIER, *THERE_AND_BACK_AND_THERE):
-            recorder = self.cluster.start(program, "record", "cam", "--to", self.cluster.folder / "take")
-            self.await_recording("take", camera)
-            stop(recorder)
-            self.assertLessEqual(set(ended), set(ended := self.recorded("take", camera)))
+            self.record_a_while(program, camera)
         self.assert_recorded_whole("take", camera)
+
+    def test_the_earlier_release_does_no_harm_to_a_plain_file(self) -> None:
+        camera = Camera("cam")
+        self.roll((camera, EARLIER))
+        self.commit_upgrade()
+        self.record_a_while(THIS, camera)
+        plain = (self.cluster.folder / "take/cam.mp4").read_bytes()
+        self.assertNotIn(b"moov", plain[:100])
+        self.record_a_while(EARLIER, camera)
+        self.assertEqual((self.cluster.folder / "take/cam.mp4").read_bytes(), plain)
 
     def test_a_camera_too_hot_for_two_nodes_reaches_the_outputs_of_both_releases(self) -> None:
         self.start_machine("hot", EARLIER, "--cameras", "1", "--mbps", "48")

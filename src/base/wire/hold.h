@@ -202,7 +202,8 @@ struct HoldReceipt {
   Duration time_left = kNoEndInSight;  // until this node's disk is full, and it overwrites what the hold lacks
   std::string refusal;                 // empty if it was taken
   uint64_t author = 0;                 // of that version; 0 if unknown
-  FRAMEALIGN_FIELDS(id, version, version_on_disk, time_left, refusal, wire::kMayEnd, author)
+  uint16_t protocol = kOldestVersion;  // that the cluster has committed to
+  FRAMEALIGN_FIELDS(id, version, version_on_disk, time_left, refusal, wire::kMayEnd, author, wire::kMayEnd, protocol)
 };
 
 // Agents carry holds through the loss of every node's disk, on their publish links. A node tells of each change to

@@ -43,6 +43,7 @@ Result<> HoldKeeper::Holder::handle(Message& message) {
       return body.hold.check().map([&] { owner_.note_earlier(std::move(body)); });
     } else {
       if (body.refusal.empty()) owner_.note_receipt(body, version_sent);
+      owner_.protocol_ = std::max(owner_.protocol_, body.protocol);
       receipt = std::move(body);
     }
     return {};

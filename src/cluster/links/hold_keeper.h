@@ -40,6 +40,7 @@ class HoldKeeper {
   // Until the first node overwrites what the hold lacks. Empty while none expects to.
   std::optional<Duration> time_left() const;
   std::string refusal() const;  // empty, or why a node will not take it
+  bool cluster_has(Feature feature) const { return version_has(protocol_, feature); }  // by any receipt so far
 
   // For a hold whose id may have been copied. It falls silent whenever another author overrules it, until `reclaim` or
   // `answer_rival`. It takes up an inherited hold only from an author that was seen to end, or from a namesake that may
@@ -89,6 +90,7 @@ class HoldKeeper {
   uint64_t highest_version_ = 0;
   uint64_t ended_at_version_ = 0;  // a node saw the author of that one end
   unsigned reclaims_ = 0;
+  uint16_t protocol_ = kOldestVersion;
   std::string own_refusal_;
   bool is_a_proxy_ = false;
   bool yields_ = false;

@@ -20,7 +20,7 @@ ControlSession::ControlSession(Node& node, Conductor& conductor, std::optional<R
       board_(board),
       link_(link),
       catalog_(holds.catalog(), link),
-      hold_(holds, link),
+      hold_(holds, link, [&conductor] { return conductor.enrolment().charter.protocol; }),
       name_(hello.name),
       instance_(hello.instance),
       peer_host_(Address::parse(link.peer_address()).value_or(Address{}).host),

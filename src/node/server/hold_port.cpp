@@ -62,6 +62,7 @@ void HoldPort::send_receipt() {
   receipt_.version_on_disk = desk_.catalog().version_on_disk(key);
   receipt_.time_left = desk_.time_left_for(receipt_.id);
   receipt_.author = desk_.last_author_of(receipt_.id);
+  receipt_.protocol = protocol_();
   wire::send(link_, receipt_);
 }
 

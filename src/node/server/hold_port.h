@@ -9,7 +9,8 @@ namespace framealign {
 // A node's side of the link of one hold's author.
 class HoldPort : private NodeCatalog::Watcher, private HoldDesk::Author {
  public:
-  HoldPort(HoldDesk& desk, Link& link) : desk_(desk), link_(link) {}
+  HoldPort(HoldDesk& desk, Link& link, std::function<uint16_t()> protocol)
+      : desk_(desk), link_(link), protocol_(std::move(protocol)) {}
   HoldPort(const HoldPort&) = delete;
   HoldPort& operator=(const HoldPort&) = delete;
   ~HoldPort() override;
@@ -38,6 +39,7 @@ class HoldPort : private NodeCatalog::Watcher, private HoldDesk::Author {
 
   HoldDesk& desk_;
   Link& link_;
+  std::function<uint16_t()> protocol_;  // the charter's
   bool is_watching_ = false;
   bool is_author_ = false;
   bool will_return_ = false;     // it has said that it hangs up only since it cannot hear this node

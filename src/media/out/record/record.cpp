@@ -319,7 +319,8 @@ class Recorder {
     const std::string what = what_it_lacks();
     if (!client_.stopping_at_once()) client_.wait([this] { return keeper_->is_stored(); }, kLastWordWithin);
     if (!state_.reached_end) return shortfall(what);
-    if (!state_.is_a_shows || options_.is_retired()) close_files();
+    // The last release could go on after a plain file only from the next keyframe.
+    if (options_.is_retired() || (!state_.is_a_shows && keeper_->cluster_has(Feature::plain_files))) close_files();
     if (options_.is_retired() && !keeper_->is_stored() && keeper_->refusal().empty())
       return failure("the nodes have yet to hear that the recording is over");
     if (const std::vector<std::string> silent = copier_->hold().cameras_silent_at_the_end(); !silent.empty()) {
