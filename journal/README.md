@@ -179,7 +179,8 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | Decision | What was chosen |
 | --- | --- |
 | [Protocol 2](protocol-2.md) | A length on every nested struct between peers, and the old layout for files and other programs |
-| [Upgrading on air](upgrading-on-air.md) | Nodes keep to the old protocol until one command, and encoders keep frames through an agent's restart |
+| [Upgrading on air](upgrading-on-air.md) | One command ends an upgrade, and encoders keep frames through an agent's restart |
+| [Protocol 3](protocol-3.md) | The released fields stay first, links use the newest version at once, and only what is stored waits for the commit |
 | [Keys that cannot make keys](keys-that-cannot-make-keys.md) | A short signed voucher for each key, which TLS, datagrams and passwords all carry |
 | [Events come from what outputs lacked](events-come-from-what-outputs-lacked.md) | Outputs and recorders report each freeze, with its times |
 | [Work that was set aside](work-that-was-set-aside.md) | Keep it in the history, and port only its bug fixes |

@@ -4,7 +4,7 @@
 
 ## One last command
 
-The charter, which every node keeps on disk, has the protocol in use. A node offers no more than that in its Welcome. `framealign upgrade --commit` has the conductor raise it.
+The charter, which every node keeps on disk, has the protocol in use. A node offers no more than that in its Welcome. `framealign upgrade --commit` has the conductor raise it. (Links no longer wait for that: see [protocol 3](protocol-3.md).)
 
 | Option | Why not |
 | --- | --- |
