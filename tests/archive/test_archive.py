@@ -45,6 +45,13 @@ class ArchiveTest(unittest.TestCase):
         for folder in (morning, day):
             self.assertIn("Every checksum is right", show.must("archive", folder, "--check"))
 
+    def test_a_key_with_a_least_delay_is_refused_where_nothing_could_enforce_it(self) -> None:
+        show = ArchivedShow(self.enterContext(Cluster()))
+        key = show.must("key", "issue", "partner", "--role", "output", "--least-delay-s", "20").strip()
+        refused = show.cluster.run("clip", "left", "--from", str(show.folder), "--key", key, "--last-s", "1", "--to",
+                                   str(show.folder / "clip"))
+        self.assertIn("least delay", refused.stderr)
+
     def test_with_every_node_wiped_it_gives_the_pictures_that_the_rings_gave(self) -> None:
         cluster = self.enterContext(Cluster())
         show = ArchivedShow(cluster)

@@ -102,6 +102,8 @@ Result<media::Selection> SelectionOptions::resolve(KeyOf key) const {
     media::Selection selection{
         cameras_, !no_audio_, {.name = name_, .nodes = cluster.nodes, .relays = cluster.relays}, cluster.host};
     if (from_.empty()) return selection;
+    if (selection.identity().least_delay > 0ns)
+      return failure("--from reads all of an archive, so it cannot keep this key's least delay; leave --from out");
     selection.output.relays.clear();
     return media::ServedArchive::in_place_of(from_, selection.host, selection.output.nodes).map([&](auto&& archive) {
       selection.archive = std::forward<decltype(archive)>(archive);

@@ -121,6 +121,7 @@ void GapIndex::add_plain(std::string row) {
 
 void GapIndex::add_left_out(std::string_view log, const EntryHeader& header, std::string timecode,
                             std::string_view reason) {
+  ++frames_left_out;
   add_seqs({cell_of(log), fmt::format("no,{}", reason), header.run}, header.seq, header.seq, std::move(timecode));
 }
 

@@ -32,18 +32,19 @@ class GapIndex {
   int64_t note_hole(const std::string& camera, Range frames);
   void note_pictures(const std::string& camera, Range frames);
   std::map<std::string, PictureMap> picture_maps;  // by camera
-  // Rows that go again once their frames come are not kept here.
   struct Hole {
     std::string timecode;
     int64_t frames = 0;
   };
   static std::vector<Hole> holes_in(std::string_view text, std::string_view camera);  // of a gaps.csv
 
+  // Rows that go again once their frames come are not kept here.
   static std::string row_of(const Lack& lack, std::string_view timecode);
 
   std::string rows() const;
   uint64_t revision() const { return revision_; }
 
+  uint64_t frames_left_out = 0;  // since this process began
   // For status.
   std::map<std::string, uint64_t> missing_pictures;  // by camera
   uint64_t newly_missing = 0;                        // of those, since this process began

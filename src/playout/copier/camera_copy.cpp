@@ -95,7 +95,6 @@ void CameraCopy::survey(const Listing& listing) {
     time_holes(log, found.pieces);
     log.outside = std::move(found.outside);
     log.later = std::move(found.later);
-    log.in_reserve = std::move(found.in_reserve);
     log.presumed_later = std::move(found.presumed_later);
     log.in_reserve = std::move(found.in_reserve);
     pieces_.insert(pieces_.end(), found.pieces.begin(), found.pieces.end());
@@ -157,7 +156,7 @@ void CameraCopy::note_bad_chunk(const Log& log, Position position, const std::st
 
 void CameraCopy::hand_on(const Piece& piece, Position from, ClusterTime through, const ReelPlan& plan) {
   Log& log = logs_.at(*piece.log);
-  Handed handed{.log = *piece.log, .source = piece.source};
+  Handed handed{.log = *piece.log, .source = piece.source, .on_air = piece.on_air};
   handed.opens_run = piece.opens_run && from == piece.entries.start();
   size_t reel = 0;
   for (Position next = from; next != piece.entries.limit() && log.stock.time_of(next) <= through; ++next.index) {

@@ -14,6 +14,7 @@ struct Handed {
   Entry entry;
   bool follows_on = false;  // nothing of its stream is missing since the reel's last entry of this log
   bool opens_run = false;   // its run's earlier entries are no part of the recording
+  bool on_air = true;       // live outputs could follow its run
 };
 
 // Entries of one run that a reel has without a break.

@@ -136,6 +136,7 @@ class Surveyor {
     piece.opens_run = piece.entries.first <= listed.first() && (!done || done->first > piece.entries.first);
     piece.follows = piece.entries.first == 0 ? listed.follows : Position{};
     piece.awaits_its_manifest = listed.awaits_its_manifest;
+    piece.on_air = listed.on_air;
     piece.usual_entry_bytes = listed.usual_entry_bytes;
     const auto source = listing_.sources.find(piece.source = listed.source);
     piece.is_heard = source != listing_.sources.end() && source->second.heard;

@@ -23,6 +23,7 @@ struct Piece {
   bool is_heard = false;    // its source
   bool is_stalled = false;  // nothing about it has changed for as long as the copier's patience
   bool awaits_its_manifest = false;
+  bool on_air = true;
 
   bool is_here() const { return !standing; }
   bool is_gone() const { return standing && framealign::is_gone(*standing); }

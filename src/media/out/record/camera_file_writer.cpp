@@ -106,7 +106,7 @@ std::string CameraFileWriter::timecode_at(const EntryHeader& frame, ClusterTime 
   return timecode_of(frame_number_at(time_of_day_at(time), rate), rate);
 }
 
-void CameraFileWriter::add(const Frame& frame, size_t track, bool follows_on) {
+void CameraFileWriter::add(const Frame& frame, size_t track, bool follows_on, bool on_air) {
   const EntryHeader& header = frame.header;
   if (track == 0 && !has_pictures_ && anchor_era_ == 0 && follows_on) recall_anchor(header);
   has_pictures_ = has_pictures_ || track == 0;
@@ -120,7 +120,8 @@ void CameraFileWriter::add(const Frame& frame, size_t track, bool follows_on) {
     return;
   }
   if (header.capture < bounds_in(header.era).start && (track != 0 || !is_decodable)) return;
-  if (is_decodable) return (track == 0 ? pictures_ : sounds_).push_back({frame, track, stands_at});
+  if (is_decodable)
+    return (track == 0 ? pictures_ : sounds_).push_back({frame, track, stands_at, ClusterTime::max(), on_air});
   // An open GOP's first keyframe brings some that were shown before it, and before the recording.
   if (state_.part == 0 && header.seq < header.index && header.capture < start_of_recording_) return;
   const uint32_t era_being_written = std::exchange(era_, header.era);

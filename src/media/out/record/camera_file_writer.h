@@ -13,6 +13,7 @@
 #include "media/out/record/clip_bounds.h"
 #include "media/out/record/decodability.h"
 #include "media/out/record/leftovers.h"
+#include "media/out/record/on_air_rows.h"
 #include "media/out/record/part_contents.h"
 #include "playout/output/group.h"
 
@@ -49,13 +50,14 @@ class CameraFileWriter {
     std::vector<Sample> samples;
     bool sets_vary = false;  // a picture has parameter sets that the layout lacks
     PartContents contents;
+    on_air::Changes air;  // from its first picture on
   };
   using Bounds = ClipBounds;  // without them, a file starts at its first keyframe
 
   CameraFileWriter(State state, std::optional<Bounds> bounds, Calendar calendar, GapIndex& gaps);
 
   // Each track's in decode order. It `follows_on` if nothing of its stream is missing since the last.
-  void add(const Frame& frame, size_t track, bool follows_on);
+  void add(const Frame& frame, size_t track, bool follows_on, bool on_air = true);
   bool has_passed(const EntryHeader& sound);  // its file of pictures begins later, so it would leave that out
   // Everything that is ready. A keyframe that may start a file waits a little for its sound, and sound that this file
   // cannot take waits for the next. Nothing waits past the `last` cut: it is written, or gets a row.
@@ -82,6 +84,7 @@ class CameraFileWriter {
     size_t track = 0;
     Position stands_at;                      // in the stream; a run that carries one on begins at its old place
     ClusterTime since = ClusterTime::max();  // the first cut that saw it
+    bool on_air = true;
   };
 
   // By which a track's count of samples is ahead of its time.
@@ -128,6 +131,7 @@ class CameraFileWriter {
   bool header_has_sets_of(const PictureHead& head) const;
   void write_picture();
   void write_picture(const Pending& picture, ClusterTime slot);
+  void note_air(const Pending& picture, int64_t number);
   void note_half_frames(const EntryHeader& picture, int64_t number);
   void note_refresh(const Frame& keyframe, ClusterTime slot);
   bool follows_last_picture(const EntryHeader& header) const;

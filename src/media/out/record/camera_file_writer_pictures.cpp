@@ -148,7 +148,16 @@ void CameraFileWriter::write_picture(const Pending& picture, ClusterTime slot) {
   shows_pictures_ = shows_pictures_ || is_shown(header);
   emit(state_.tracks[0].clock.next(header, frame.payload, (number - state_.layout.first_frame) * duration, duration));
   note_written(frame, slot);
+  note_air(picture, number);
   if (!header_has_sets_of(head)) passages_.back().sets_vary = true;
+}
+
+void CameraFileWriter::note_air(const Pending& picture, int64_t number) {
+  on_air::Changes& air = passages_.back().air;
+  if (!air.empty() && air.rbegin()->second == picture.on_air) return;
+  const EntryHeader& header = picture.frame.header;
+  const int64_t first_of_bundle = number - static_cast<int64_t>(header.seq - header.bundle_first());
+  air[std::max<int64_t>(first_of_bundle - state_.layout.first_frame, 0)] = picture.on_air;
 }
 
 // B-frames come after a later picture, so each of those that a change has overtaken gets a row.

@@ -1,5 +1,8 @@
 #include "media/out/record/camera_reels.h"
 
+#include <algorithm>
+#include <numeric>
+
 #include "media/out/timecode.h"
 
 namespace framealign::media {
@@ -29,13 +32,30 @@ void CameraReels::take(size_t reel, const Handed& handed) {
   while (reels_.size() <= reel)
     add({.camera = camera_, .layout = {.rate_without_picture = rate_without_picture_.value_or(FrameRate{})}}, {});
   const Camera* log = &logs_.try_emplace(handed.log, Camera{handed.log}).first->second;
+  if (reels_[reel].waiting.empty() && !handed.on_air) reels_[reel].began_off_air = handed.entry.header.bundle_time;
   reels_[reel].waiting[log].push_back(handed);
   if (handed.entry.header.kind == EntryKind::end) return;
-  reels_[reel].writer.add({log, handed.entry.header, handed.entry.payload}, track_of(handed), handed.follows_on);
+  reels_[reel].writer.add({log, handed.entry.header, handed.entry.payload}, track_of(handed), handed.follows_on,
+                          handed.on_air);
+}
+
+// A source that is on air shows within a moment, if there is one.
+bool CameraReels::gives_way(const Strand& strand, ClusterTime through) const {
+  const auto has_a_file = [](const Strand& each) { return each.writer.state().part > 0; };
+  return strand.began_off_air && std::ranges::none_of(reels_, has_a_file) &&
+         through < std::max(*strand.began_off_air, start_of_recording_) + kOtherTracksShowWithin;
+}
+
+std::vector<size_t> CameraReels::order_of_writing() const {
+  std::vector<size_t> order(reels_.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_partition(order, [this](size_t reel) { return !reels_[reel].began_off_air; });
+  return order;
 }
 
 std::vector<CameraFileWriter::Passage> CameraReels::cut(size_t reel, ClusterTime through, bool last) {
   Strand& strand = reels_[reel];
+  if (!last && gives_way(strand, through)) return {};
   std::vector<CameraFileWriter::Passage> passages = strand.writer.cut(through, last);
   for (auto& [log, waiting] : strand.waiting) {
     for (; !waiting.empty() && !strand.writer.waits_with(*log, waiting.front().entry.header.position());

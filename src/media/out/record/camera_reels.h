@@ -26,6 +26,8 @@ class CameraReels {
   void take(size_t reel, const Handed& handed);
   std::vector<CameraFileWriter::Passage> cut(size_t reel, ClusterTime through, bool last);
 
+  // Those that began on air come first, so that a camera's first file is one of theirs.
+  std::vector<size_t> order_of_writing() const;
   size_t size() const { return reels_.size(); }
   CameraFileWriter& writer(size_t reel) { return reels_[reel].writer; }
   std::vector<Reel> written() const;  // once the passages of every cut are
@@ -36,8 +38,10 @@ class CameraReels {
     CameraFileWriter writer;
     Reel written;
     std::map<const Camera*, std::deque<Handed>> waiting;
+    std::optional<ClusterTime> began_off_air;
   };
 
+  bool gives_way(const Strand& strand, ClusterTime through) const;
   size_t track_of(const Handed& handed) const;
 
   std::string camera_;

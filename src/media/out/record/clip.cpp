@@ -8,6 +8,7 @@
 
 #include "base/files/descriptor.h"
 #include "base/files/durable.h"
+#include "media/out/record/air_splice.h"
 #include "media/out/record/camera_reels.h"
 #include "media/out/record/chunk_folder.h"
 #include "media/out/record/half_frames.h"
@@ -32,17 +33,20 @@ using EndsOfStills = std::map<std::string, ClusterTime>;
 // A file's tracks are fixed once it is begun, and sound may start at any time. So files are written at the end.
 class ClipFiles : public Sink {
  public:
-  ClipFiles(const Destination& to, ClipBounds bounds, Calendar calendar, const PictureRates& rates)
-      : to_(to), bounds_(bounds), calendar_(calendar), rates_(rates) {}
+  ClipFiles(const Destination& to, ClipBounds bounds, const LedgerClient& client, const PictureRates& rates)
+      : to_(to), bounds_(bounds), client_(client), calendar_(client.calendar()), rates_(rates) {}
 
   Result<CameraRecord> open(const std::string& camera) override {
     Gathered& gathered = cameras_.emplace(camera, Gathered{{camera, bounds_, calendar_, gaps_}}).first->second;
     if (rates_.contains(camera)) gathered.reels.count_sound_at(rates_.at(camera));
+    if (has_two_sources(camera)) gathered.aired.emplace(camera, bounds_, calendar_);
     return {};
   }
 
   void take(const std::string& camera, size_t reel, const Handed& handed) override {
-    cameras_.at(camera).reels.take(reel, handed);
+    Gathered& gathered = cameras_.at(camera);
+    gathered.reels.take(reel, handed);
+    if (gathered.aired) gathered.aired->splice.take(reel, handed);
   }
 
   Result<> write(std::span<Cut> cuts, bool last) override {
@@ -54,6 +58,7 @@ class ClipFiles : public Sink {
         lead_needed_ = std::max(lead_needed_, camera.reels.writer(reel).lead_needed());
         half_frame_rows_ += camera.reels.writer(reel).take_half_frame_rows();
       }
+      if (camera.aired) cut_aired(camera, cut, last);
       camera.lacks = cut.lacks;
       cut.written = camera.reels.written();
     }
@@ -72,7 +77,8 @@ class ClipFiles : public Sink {
   bool has_pictures_of(const std::string& name) {
     const auto found = cameras_.find(name);
     return found != cameras_.end() && std::ranges::any_of(found->second.parts, [&](const auto& part) {
-             return !found->second.reels.writer(part.first.first).missed_its_pictures();
+             const size_t reel = part.first.first;
+             return reel != kSpliced && !found->second.reels.writer(reel).missed_its_pictures();
            });
   }
 
@@ -94,13 +100,15 @@ class ClipFiles : public Sink {
 
   // One camera that cannot be written costs no other its file.
   Result<> finish() {
-    Result<> all = periods_.size() > 1 ? half_frames::append(to_.folder, half_frame_rows_) : Result<>();
+    Result<> all =
+        periods_.size() > 1 ? append_rows(to_.folder / half_frames::kFileName, half_frame_rows_) : Result<>();
     std::string rows = std::string(GapIndex::kHeader) + gaps_.rows();
     for (auto& [name, camera] : cameras_) {
       rows += camera.reels.rows_of(camera.lacks);
-      for (uint32_t number = 0; const Part& part : std::exchange(camera.parts, {}) | std::views::values) {
-        if (auto written = write_file(to_.file_of(name, ++number), part); !written && all) all = written;
+      for (uint32_t number = 0; const Part* part : files_of(camera)) {
+        if (auto written = write_file(to_.file_of(name, ++number), *part); !written && all) all = written;
       }
+      camera.parts.clear();
     }
     const std::filesystem::path index_file = to_.folder / GapIndex::kFileName;
     return Descriptor::open(index_file, O_WRONLY | O_CREAT | O_EXCL)
@@ -115,16 +123,66 @@ class ClipFiles : public Sink {
     SampleStore samples;
     HeldPicture held;
     bool sets_vary = false;
+    on_air::Changes air;
+  };
+  // What a camera with two sources had on air.
+  struct Aired {
+    Aired(const std::string& camera, ClipBounds bounds, Calendar calendar) : reels(camera, bounds, calendar, *gaps) {}
+    bool has_all_of(size_t reel) const { return gaps->frames_left_out == 0 && splice.has_all_of(reel); }
+
+    std::unique_ptr<GapIndex> gaps = std::make_unique<GapIndex>();  // no loss, since the sources have files too
+    CameraReels reels;                                              // there is one
+    AirSplice splice;
   };
   struct Gathered {
     CameraReels reels;
     std::map<std::pair<size_t, uint32_t>, Part> parts;  // by reel, and that reel's number for it
     std::vector<Lack> lacks;
+    std::optional<Aired> aired;
   };
+  static constexpr size_t kSpliced = SIZE_MAX;  // in place of a reel
+
+  bool has_two_sources(const std::string& camera) const {
+    std::set<uint64_t> sources;
+    for (const auto& [key, run] : client_.listing().runs) {
+      if (key.camera == camera && run.source != 0) sources.insert(run.source);
+    }
+    return sources.size() > 1;
+  }
+
+  void cut_aired(Gathered& camera, const Cut& cut, bool last) {
+    if (cut.through.empty()) return;
+    auto& [gaps, reels, splice] = *camera.aired;
+    const ClusterTime through = std::ranges::min(cut.through);
+    for (const Handed& handed : splice.release_before(last ? ClusterTime::max() : through)) reels.take(0, handed);
+    if (reels.size() == 0) return;
+    for (CameraFileWriter::Passage& passage :
+         reels.cut(0, last ? std::ranges::max(cut.through) : splice.released_before(), last))
+      hold(camera.parts[{kSpliced, passage.part}], passage);
+  }
+
+  // What was on air comes first, and then each source that has more.
+  static std::vector<const Part*> files_of(Gathered& camera) {
+    const bool is_spliced = camera.parts.contains({kSpliced, 1}) && camera.reels.size() > 1 &&
+                            !camera.aired->reels.writer(0).missed_its_pictures();
+    std::vector<size_t> reels = camera.reels.order_of_writing();
+    if (is_spliced) {
+      std::erase_if(reels, [&](size_t reel) { return camera.aired->has_all_of(reel); });
+      reels.insert(reels.begin(), kSpliced);
+    }
+    std::vector<const Part*> files;
+    for (const size_t reel : reels) {
+      for (const auto& [key, part] : camera.parts) {
+        if (key.first == reel) files.push_back(&part);
+      }
+    }
+    return files;
+  }
 
   void hold(Part& part, CameraFileWriter::Passage& passage) {
     part.layout = std::move(passage.layout);
     if (part.layout.format_of(0) != nullptr) periods_.insert(part.layout.rate().period());
+    part.air.merge(passage.air);
     part.sets_vary = part.sets_vary || passage.sets_vary;
     for (Sample& sample : passage.samples) {
       bytes_ += sample.payload.size();
@@ -138,11 +196,16 @@ class ClipFiles : public Sink {
         .and_then([&](const std::unique_ptr<Movie>& movie) {
           const auto write = [&](const Sample& sample) { return movie->write(part.held.place(sample)); };
           return part.samples.for_each(write).and_then([&] { return movie->finish(); });
+        })
+        .and_then([&] {
+          bool was_on_air = true;
+          return append_rows(to_.folder / on_air::kFileName, on_air::rows_of(file.filename(), part.air, was_on_air));
         });
   }
 
   const Destination& to_;
   ClipBounds bounds_;
+  const LedgerClient& client_;
   Calendar calendar_;
   const PictureRates& rates_;
   GapIndex gaps_;
@@ -174,7 +237,7 @@ class Clipper {
         selection_(selection),
         end_(read.end),
         patience_(patience),
-        files_(to, bounds, client.calendar(), rates),
+        files_(to, bounds, client, rates),
         chunks_(to.folder),
         copier_(client.host(), client.reader(), nullptr, chunks_, files_,
                 {terms_from(read.start, stills), sound_names(selection.with_sound), patience, true}) {}

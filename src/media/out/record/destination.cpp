@@ -76,6 +76,13 @@ Result<std::vector<std::byte>> read_if_there(const std::filesystem::path& file, 
   });
 }
 
+Result<> append_rows(const std::filesystem::path& file, const std::string& rows) {
+  if (rows.empty()) return {};
+  return Descriptor::open(file, O_WRONLY | O_CREAT | O_APPEND)
+      .and_then([&](const Descriptor& open) { return open.write(bytes_of(rows)); })
+      .and_then([&] { return sync_file(file); });
+}
+
 void do_side_by_side(size_t count, const std::function<void(size_t)>& work) {
   std::atomic<size_t> next = 0;
   const auto take_turns = [&] {

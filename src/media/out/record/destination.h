@@ -23,6 +23,8 @@ struct Destination {
 // Each file's write is mostly a wait for the disk. In turn, those of a second can take more than a second.
 void do_side_by_side(size_t count, const std::function<void(size_t)>& work);
 
+Result<> append_rows(const std::filesystem::path& file, const std::string& rows);  // none make no file
+
 // Neither takes a failure for absence. A file that is not there reads as empty.
 Result<bool> is_there(const std::filesystem::path& file);
 Result<std::vector<std::byte>> read_if_there(const std::filesystem::path& file, size_t most_bytes = SIZE_MAX);

@@ -1,11 +1,8 @@
 #include "media/out/record/half_frames.h"
 
-#include <fcntl.h>
+#include <fmt/format.h>
 
 #include <sstream>
-
-#include "base/files/descriptor.h"
-#include "base/files/durable.h"
 
 namespace framealign::media::half_frames {
 
@@ -26,13 +23,6 @@ std::map<FileKey, Shifts> parse(std::string_view rows) {
       files[file][frame] = halves;
   }
   return files;
-}
-
-Result<> append(const std::filesystem::path& folder, const std::string& rows) {
-  if (rows.empty()) return {};
-  return Descriptor::open(folder / kFileName, O_WRONLY | O_CREAT | O_APPEND)
-      .and_then([&](const Descriptor& file) { return file.write(bytes_of(rows)); })
-      .and_then([&] { return sync_file(folder / kFileName); });
 }
 
 }  // namespace framealign::media::half_frames

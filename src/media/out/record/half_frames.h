@@ -1,10 +1,7 @@
 #pragma once
 
-#include <filesystem>
 #include <map>
 #include <string>
-
-#include "base/core/result.h"
 
 // A file puts each picture on the nearest timecode of its own rate. So a 25 fps camera can be a frame away from a 50
 // that exposed with it. These rows say by how much, wherever that changes, so that a project can put it back.
@@ -18,6 +15,5 @@ using FileKey = std::pair<std::string, std::string>;  // its camera, and its fir
 
 std::string row_of(const FileKey& file, int64_t frame, int halves);  // which is -1, 0 or 1
 std::map<FileKey, Shifts> parse(std::string_view rows);              // it passes over damaged ones
-Result<> append(const std::filesystem::path& folder, const std::string& rows);
 
 }  // namespace framealign::media::half_frames

@@ -50,8 +50,12 @@ Result<CameraRecord> Recording::open(const std::string& camera) {
   for (size_t track = 0; track < kMaxTracks; ++track) {
     if (auto loaded = leftovers.load(track_name(camera, track)); !loaded) return tl::unexpected(loaded.error());
   }
+  const Result<std::vector<std::byte>> air = read_if_there(to_.folder / on_air::kFileName);
+  if (!air) return tl::unexpected(air.error());
   return recover(to_, state).map([&](const std::set<size_t>& stuck) {
     OpenCamera opened{place, {camera, {}, calendar_, gaps_, state_.start}, std::move(leftovers)};
+    for (const auto& [file, changes] : on_air::parse(text_of(*air)))
+      opened.files_on_air[file] = changes.rbegin()->second;
     CameraReels& reels = cameras_.emplace(camera, std::move(opened)).first->second.reels;
     const uint64_t largest = largest_parts_.try_emplace(camera, UINT64_MAX).first->second;
     for (const ReelState& each : state.reels)
@@ -134,12 +138,26 @@ bool Recording::make_parts_smaller(CameraState& camera, size_t reel, const Batch
   return largest > kSmallestPart;
 }
 
+// The passages went into that reel's last parts.
+void Recording::note_air(OpenCamera& camera, size_t reel, std::span<const CameraFileWriter::Passage> written) {
+  const CameraState& state = state_.cameras[camera.place];
+  for (const PartContents& part : state.parts | std::views::reverse) {
+    if (written.empty()) return;
+    if (part.reel != reel) continue;
+    const std::string name = to_.file_of(state.name, part.part).filename();
+    bool& was_on_air = camera.files_on_air.try_emplace(name, true).first->second;
+    camera.on_air_rows += on_air::rows_of(name, written.back().air, was_on_air);
+    written = written.first(written.size() - 1);
+  }
+}
+
 Result<> Recording::write_batch(Cut& cut, const Batch& batch, bool last) {
-  auto& [place, reels, leftovers] = cameras_.at(cut.camera);
-  CameraState& state = state_.cameras[place];
-  Result<> done = leftovers.keep(batch.leftovers);
-  for (size_t reel = 0; done && reel < reels.size(); ++reel) {
-    CameraFileWriter& writer = reels.writer(reel);
+  OpenCamera& camera = cameras_.at(cut.camera);
+  CameraState& state = state_.cameras[camera.place];
+  Result<> done = camera.leftovers.keep(batch.leftovers);
+  for (const size_t reel : camera.reels.order_of_writing()) {
+    if (!done) break;
+    CameraFileWriter& writer = camera.reels.writer(reel);
     const auto& [moved_to, passages] = batch.reels[reel];
     const uint32_t first_part = reel < state.reels.size() ? state.reels[reel].file.reel.part : 0;
     done = write_passages(to_, passages, reel, writer.state(), (*cut.written)[reel], state, moved_to);
@@ -148,6 +166,7 @@ Result<> Recording::write_batch(Cut& cut, const Batch& batch, bool last) {
       if (each.reel == reel && each.part >= first_part && (last || each.part < writer.state().part))
         state_length(to_.file_of(cut.camera, each.part), each);
     }
+    if (done) note_air(camera, reel, passages);
     if (!done && !moved_to.empty()) tethers_.at({cut.camera, reel}).file = Descriptor();
     if (!done && says_too_large(done.error())) cut.is_mended = make_parts_smaller(state, reel, batch.reels[reel]);
   }
@@ -160,13 +179,16 @@ Result<> Recording::write(std::span<Cut> cuts, bool last) {
   std::vector<Batch> batches;
   for (Cut& cut : cuts) batches.push_back(take_batch(cut, last));
   if (auto written = write_gaps(); !written) return written;
-  if (half_frames::append(to_.folder, half_frame_rows_)) half_frame_rows_.clear();  // no picture waits for these
+  if (append_rows(to_.folder / half_frames::kFileName, half_frame_rows_))
+    half_frame_rows_.clear();  // no picture waits for these
   do_side_by_side(cuts.size(), [&](size_t each) {
     if (const Result<> done = write_batch(cuts[each], batches[each], last); !done)
       cuts[each].written = tl::unexpected(done.error());
   });
   for (Cut& cut : cuts) {
-    cut.unplayable = cameras_.at(cut.camera).leftovers.of_unknown_format();
+    OpenCamera& camera = cameras_.at(cut.camera);
+    cut.unplayable = camera.leftovers.of_unknown_format();
+    if (append_rows(to_.folder / on_air::kFileName, camera.on_air_rows)) camera.on_air_rows.clear();
     tether_files(cut.camera);
   }
   return save_checkpoint(to_.folder, state_, false);

@@ -26,6 +26,8 @@ class Recording : public Sink {
     size_t place = 0;  // in the checkpoint
     CameraReels reels;
     Leftovers leftovers;
+    std::map<std::string, bool> files_on_air;  // by name, as their last rows say
+    std::string on_air_rows;                   // that are not in their file yet
   };
   // A reel's current file, so that it can be reached if it is moved.
   struct Tether {
@@ -44,6 +46,7 @@ class Recording : public Sink {
 
   Batch take_batch(Cut& cut, bool last);
   Result<> write_batch(Cut& cut, const Batch& batch, bool last);
+  void note_air(OpenCamera& camera, size_t reel, std::span<const CameraFileWriter::Passage> written);
   bool make_parts_smaller(CameraState& camera, size_t reel, const Batch::OfReel& refused);
   void tether_files(const std::string& camera);
   std::filesystem::path follow_moved_file(CameraFileWriter& writer, Tether& tether);
