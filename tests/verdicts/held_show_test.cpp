@@ -870,7 +870,7 @@ TEST_F(HeldOnUnequalRings, AMarkThatNoOtherNodeHasRoomForHoldsUpNeitherFinishNor
   const Ticker upkeep(host, 100ms, [&] { book.maintain(view); });
   const ClusterTime in = grower.node->cluster_now().value().estimate;
   world.run_for(5s);
-  book.put(7, Mark{"goal", "anna", {"cam0"}, {view.era, in}, {view.era, in + 2s}});
+  book.put(7, Mark{"first half", "anna", {"cam0"}, {view.era, in}, {view.era, in + 2min}});
   world.run_for(3min);
   stop_cameras();
   world.run_for(10s);

@@ -153,8 +153,10 @@ void Repair::round() {
     if (camera.saved.empty()) continue;
     const std::vector<Peer> peers = peers_for(camera);
     for (const Peer& peer : peers) surveys[peer.member->name].push_back(camera.name);
-    if (RangeSet lacking = see_to(camera, peers, as_of, homeless); !lacking.empty())
-      short_of_copies[camera.id] = std::move(lacking);
+    RangeSet wanted = entries_within(horizon_for(camera), camera, store_.chapters());
+    RangeSet lacking = see_to(camera, wanted, peers, as_of, homeless);
+    lacking.add(see_to_marks(camera, store_.retention().only_marked_in(camera).without(wanted), peers, as_of));
+    if (!lacking.empty()) short_of_copies[camera.id] = std::move(lacking);
   }
   store_.retention().note_homeless(homeless);
   if (store_.is_checked() || store_.ring_is_lost()) {
@@ -168,9 +170,9 @@ void Repair::round() {
 }
 
 // Returns those of its entries that are short of copies.
-RangeSet Repair::see_to(StoredCamera& camera, const std::vector<Peer>& peers, MachineTime& as_of, Entries& homeless) {
+RangeSet Repair::see_to(StoredCamera& camera, RangeSet wanted, const std::vector<Peer>& peers, MachineTime& as_of,
+                        Entries& homeless) {
   const RangeSet settled = settled_entries(camera);
-  RangeSet wanted = entries_within(horizon_for(camera), camera, store_.chapters());
   const RangeSet old = store_.retention().lacked_in(camera).without(wanted);
   wanted.add(old);
   RangeSet lacking = wanted.without(confirmed_elsewhere(camera, peers, as_of));
@@ -180,8 +182,12 @@ RangeSet Repair::see_to(StoredCamera& camera, const std::vector<Peer>& peers, Ma
   RangeSet needs_room = overdue.without(saved_since(camera, overdue, store_.ring().newest() - kDefaultHistory));
   needs_room.add(old);
   RangeSet stuck = without_room(camera, overdue, needs_room, peers);
-  if (!stuck.empty()) {
-    const RangeSet excused = not_worth_waiting_for(camera, stuck, old, peers);
+  if (!stuck.empty() && !counts_for_nothing()) {
+    // Nobody may ever resume an output that was stopped on purpose, so on full disks only a drain waits for it.
+    ClusterTime horizon{};
+    for (const Peer& peer : peers) horizon = std::max(horizon, memory_.horizon_of(peer.member->name));
+    const RangeSet excused = stuck.without(saved_since(camera, stuck.without(old), horizon + 1ns))
+                                 .without(store_.retention().lacked_in(camera, false));
     for (RangeSet* entries : {&lacking, &overdue, &stuck}) entries->remove(excused);
   }
   census_.short_of_copies += overdue.size();
@@ -190,16 +196,24 @@ RangeSet Repair::see_to(StoredCamera& camera, const std::vector<Peer>& peers, Ma
   return lacking;
 }
 
-// Of entries that no peer has room for. Marks lapse on full disks. Nobody may ever resume an output that was stopped on
-// purpose, so only a drain waits for that.
-RangeSet Repair::not_worth_waiting_for(const StoredCamera& camera, const RangeSet& stuck, const RangeSet& old,
-                                       const std::vector<Peer>& peers) {
-  using enum Retention::Weight;
-  if (counts_for_nothing()) return stuck.shared_with(old).without(store_.retention().lacked_in(camera, put_down));
-  ClusterTime horizon{};
-  for (const Peer& peer : peers) horizon = std::max(horizon, memory_.horizon_of(peer.member->name));
-  return stuck.without(saved_since(camera, stuck.without(old), horizon + 1ns))
-      .without(store_.retention().lacked_in(camera, recording));
+// Marks lapse on a full disk, so only rings that can grow get their frames, and nobody waits for any other.
+// Returns those that are short of copies, and can have them.
+RangeSet Repair::see_to_marks(StoredCamera& camera, RangeSet marked, const std::vector<Peer>& peers,
+                              MachineTime& as_of) {
+  if (!marked.empty()) marked.remove(confirmed_elsewhere(camera, peers, as_of));
+  if (marked.empty()) return {};
+  std::vector<Peer> growing;
+  std::vector<Holding> at_best;
+  for (const Peer& peer : peers) {
+    const RangeSet* held = peer.link->holdings(camera, host_.now());
+    const bool grows = peer.link->can_grow() && peer.link->answering(host_.now());
+    if (grows) growing.push_back(peer);
+    if (grows || held != nullptr) at_best.push_back({peer.link->location(), grows ? &marked : held});
+  }
+  if (store_.disk().readable()) plan(camera, marked, {}, growing);
+  RangeSet lacking = marked.shared_with(held_elsewhere(at_best));
+  census_.short_of_copies += lacking.size();
+  return lacking;
 }
 
 // Those that would still be short of copies if each peer took all that holds leave it room for.

@@ -54,9 +54,9 @@ class Repair {
   RangeSet held_elsewhere(std::span<const Holding> holdings) const;
   RangeSet held_too_near(Location location, std::span<const Holding> holdings) const;
   RangeSet confirmed_elsewhere(const StoredCamera& camera, const std::vector<Peer>& peers, MachineTime& as_of) const;
-  RangeSet see_to(StoredCamera& camera, const std::vector<Peer>& peers, MachineTime& as_of, Entries& homeless);
-  RangeSet not_worth_waiting_for(const StoredCamera& camera, const RangeSet& stuck, const RangeSet& old,
-                                 const std::vector<Peer>& peers);
+  RangeSet see_to(StoredCamera& camera, RangeSet wanted, const std::vector<Peer>& peers, MachineTime& as_of,
+                  Entries& homeless);
+  RangeSet see_to_marks(StoredCamera& camera, RangeSet marked, const std::vector<Peer>& peers, MachineTime& as_of);
   RangeSet without_room(const StoredCamera& camera, const RangeSet& mine, const RangeSet& old,
                         const std::vector<Peer>& peers) const;
   void plan(StoredCamera& camera, RangeSet mine, const RangeSet& old, const std::vector<Peer>& peers);

@@ -93,6 +93,7 @@ void RepairLink::take(const Holdings& holdings) {
   open_surveys_.pop_front();
   if (holdings.ring != RingState::checked) confirmed_as_of_.reset();
   memory_.note(member(), instance(), disk(), holdings);
+  can_grow_ = holdings.can_grow;
   has_room_for_held_ = holdings.can_grow || holdings.has_room_for_held;
   has_lost_its_ring_ = holdings.ring >= RingState::unreadable;
   // A disk that fails gets the same time to come back as a node does.

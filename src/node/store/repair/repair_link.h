@@ -24,6 +24,7 @@ class RepairLink : public WriterLink {
   // The node runs as this process now. One that lost power leaves its link open for a while.
   void forget_any_process_but(uint64_t instance);
   bool answering(MachineTime now) const;
+  bool can_grow() const { return can_grow_; }
   bool has_room_for_held() const { return has_room_for_held_; }  // entries from before its horizon
   bool has_lost_its_ring() const { return has_lost_its_ring_; }
   bool takes_copies(MachineTime now) const;          // at once, or when its disk has a moment
@@ -53,6 +54,7 @@ class RepairLink : public WriterLink {
   std::map<uint32_t, RangeSet> copying_;
   BoundSlots bound_;
   uint64_t instance_ = 0;  // of the process that `holdings_` came from
+  bool can_grow_ = true;
   bool has_room_for_held_ = true;
   bool has_lost_its_ring_ = false;
   bool has_disk_problem_ = false;

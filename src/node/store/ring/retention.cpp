@@ -14,11 +14,6 @@ constexpr size_t kReviewsForRate = 20;
 // A mark must never stop new frames from being saved.
 bool has_lapsed(const Hold& hold, const Ring& ring) { return hold.state == HoldState::marked && !ring.can_grow(); }
 
-Retention::Weight weight_of(const Hold& hold) {
-  if (hold.state == HoldState::marked) return Retention::Weight::marked;
-  return hold.state == HoldState::put_down ? Retention::Weight::put_down : Retention::Weight::recording;
-}
-
 }  // namespace
 
 RangeSet Retention::lacked_in(Honoured& honoured, const StoredCamera& log) {
@@ -185,13 +180,24 @@ bool Retention::lacks_any_of(const Ring::Segment& segment) {
   return false;
 }
 
-RangeSet Retention::lacked_in(const StoredCamera& log, Weight least) {
+RangeSet Retention::lacked_in(const StoredCamera& log, bool with_put_down) {
   wake_for_what_turned_up();
   RangeSet lacked;
   for (Honoured* honoured : awake_ | std::views::values) {
-    if (weight_of(honoured->hold) >= least) lacked.add(kept_in(*honoured, log));
+    const HoldState state = honoured->hold.state;
+    if (state != HoldState::marked && (with_put_down || state != HoldState::put_down))
+      lacked.add(kept_in(*honoured, log));
   }
   return lacked;
+}
+
+RangeSet Retention::only_marked_in(const StoredCamera& log) {
+  wake_for_what_turned_up();
+  RangeSet marked;
+  for (Honoured* honoured : awake_ | std::views::values) {
+    if (honoured->hold.state == HoldState::marked) marked.add(lacked_in(*honoured, log));
+  }
+  return marked.empty() ? marked : marked.without(lacked_in(log));
 }
 
 bool Retention::may_lack(const StoredCamera& log, const EntryHeader& entry) {
@@ -204,7 +210,8 @@ bool Retention::may_lack(const StoredCamera& log, const EntryHeader& entry) {
   return std::ranges::any_of(
              honoured_ | std::views::values,
              [&](Honoured& each) {
-               return (each.hold.overlaps(entry.bundle_time, reach) || each.wanted_at_any_time.contains(camera)) &&
+               return !has_lapsed(each.hold, ring_) &&
+                      (each.hold.overlaps(entry.bundle_time, reach) || each.wanted_at_any_time.contains(camera)) &&
                       each.cameras.includes(camera) && !owed(each.hold.progress_of(camera), itself).empty();
              }) ||
          std::ranges::any_of(awake_ | std::views::values, [&](const Honoured* each) {

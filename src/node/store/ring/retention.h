@@ -15,8 +15,6 @@ namespace framealign {
 class Retention {
  public:
   using RunsByCamera = std::map<std::string, RangeSet>;
-  // How long a hold is worth waiting for, once no disk has room for its copies.
-  enum class Weight : uint8_t { marked, put_down, recording };
 
   Retention(Ring& ring, Chapters& chapters, std::deque<StoredCamera>& cameras)
       : ring_(ring), chapters_(chapters), cameras_(cameras) {}
@@ -29,7 +27,8 @@ class Retention {
   void note_homeless(const std::map<uint32_t, RangeSet>& entries);  // by camera id: no peer has room for their copies
   void maintain(MachineTime now);
   bool lacks_any_of(const Ring::Segment& segment);
-  RangeSet lacked_in(const StoredCamera& log, Weight least = Weight::marked);
+  RangeSet lacked_in(const StoredCamera& log, bool with_put_down = true);  // by outputs
+  RangeSet only_marked_in(const StoredCamera& log);
   bool may_lack(const StoredCamera& log, const EntryHeader& entry);  // which the store need not have
   std::vector<HoldStanding> standings() const;  // of the open holds, and of complete ones that lack something
   Duration time_left_for(HoldId id) const;
