@@ -84,5 +84,51 @@ TEST(BrokenBundle, ItsUnbrokenStartIsReleased) {
   EXPECT_THAT(named, ElementsAre(std::pair(3, GapReason::source_ended), std::pair(5, GapReason::source_ended)));
 }
 
+// The stores are being asked again about the rest of the bundle, and then the run leaves the listing.
+class UnlistedInABundle : public testing::Test {
+ protected:
+  void begin_at(ClusterTime start) {
+    rules.sealed = start - 1ms;
+    Stretch& rest = listing.runs.begin()->second.stretches.back();
+    std::tie(rest.standing, rest.hindrance) = std::pair(Standing::pending, Hindrance::unconfirmed);
+    camera.subscribe(start);
+    follow_for(1s);
+    camera.fetch(reader, {1 << 20, ClusterTime::max()}, on_fetched);
+    for (const auto& answer : reader.answers) answer();
+    ASSERT_LT(camera.outlook().watermark, kStart + 1s);
+    listing.runs.clear();
+  }
+
+  void follow_for(Duration span) {
+    for (const MachineTime end = now + span; now < end; now += 1s) {
+      patience.follow(listing, 1, now);
+      camera.follow(listing, patience);
+    }
+  }
+
+  MergeRules rules{.now = kStart + 1min, .unknown_runs_after = kStart + 1min};
+  CrashedInABundle reader;
+  Listing listing = reader.listing();
+  Patience patience{1min};
+  MachineTime now;
+  CameraMerge camera{{.camera = "camera"}, 0, rules};
+  std::function<void(uint32_t)> on_fetched = [](uint32_t /*era*/) {};
+};
+
+TEST_F(UnlistedInABundle, ARunThatProvesTooEarlyHoldsUpNothing) {
+  begin_at(kStart + 2s);
+  listing.passed_over.insert({"camera", kRun});
+  follow_for(1s);
+  EXPECT_EQ(camera.outlook().watermark, kStart + 1min);
+}
+
+TEST_F(UnlistedInABundle, AnyOtherIsWaitedForOnlyOnePatience) {
+  begin_at(kStart);
+  follow_for(59s);
+  EXPECT_LT(camera.outlook().watermark, kStart + 1s);
+  follow_for(3s);
+  EXPECT_EQ(camera.outlook().watermark, kStart + 1min);
+}
+
 }  // namespace
 }  // namespace framealign

@@ -192,10 +192,14 @@ void CameraRuns::follow(const Listing& listing, const Patience& patience) {
       passed_over_.push_back(next->first.run);
   }
   for (Lane& lane : lanes_) {
-    const auto listed = listing.runs.find({camera_.name, lane.place.run});
-    listed != listing.runs.end() ? lane.supply.follow(listed->second) : lane.supply.note_unlisted();
-    if (lane.place.machine == 0) lane.place.machine = machine_of({camera_.name, lane.place.run}, listing);
-    lane.has_vanished = !lane.supply.has_ended() && listing.vanished.contains({camera_.name, lane.place.run});
+    const RunKey run{camera_.name, lane.place.run};
+    if (const auto listed = listing.runs.find(run); listed != listing.runs.end()) {
+      lane.supply.follow(listed->second);
+    } else {
+      lane.supply.note_unlisted(!lane.place.is_entered && listing.passed_over.contains(run));
+    }
+    if (lane.place.machine == 0) lane.place.machine = machine_of(run, listing);
+    lane.has_vanished = !lane.supply.has_ended() && listing.vanished.contains(run);
     follow_upgrade(lane, patience);
     lane.review_wait(patience, owed_.windows().front().from, backlog_moved_);
   }

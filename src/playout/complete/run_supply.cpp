@@ -105,8 +105,12 @@ void RunSupply::end_at(uint64_t index) {
   keep_to_own_part();
 }
 
-void RunSupply::note_unlisted() {
-  if (listed_.stretches.empty() || hand_.empty()) is_used_up_ = true;
+void RunSupply::note_unlisted(bool is_unwanted) {
+  if (is_unwanted || listed_.stretches.empty() || hand_.empty()) is_used_up_ = true;
+  // No answer will come for these now, and no patience runs while one is expected.
+  for (Stretch& stretch : listed_.stretches) {
+    if (stretch.hindrance == Hindrance::unconfirmed) stretch.hindrance = Hindrance::none;
+  }
 }
 
 bool RunSupply::is_had(uint64_t index) const {

@@ -57,7 +57,8 @@ class RunSupply {
         reach_(start.last_time) {}
 
   void follow(const ListedRun& listed);
-  void note_unlisted();  // the nodes know nothing of it from its place on
+  // The nodes know nothing of it from its place on. `is_unwanted`: or they show that none of it is owed.
+  void note_unlisted(bool is_unwanted);
   const ListedRun& listed() const { return listed_; }
   uint64_t first_needed() const { return next_; }
 
