@@ -287,7 +287,8 @@ std::optional<GapReason> CameraMerge::objection_to(const Lane& lane, const Group
     // By this era's clock, the frames of an earlier one look late even when they are not.
     if (header.era < rules_.order.last_released().era && !rules_.order.precedes_jumps(header.era, header.instant, 0))
       return GapReason::unsynced;
-    return GapReason::late;
+    // A drop between two eras leaves frames owed that may have been captured after it.
+    return !subscribed() && rules_.order.reaches_back(header) ? GapReason::unsynced : GapReason::late;
   }
   // Frames stored by 0.1.0 do not carry their era in their instants, and a group never mixes eras.
   if (!group.frames.empty() && header.era != group.era) return GapReason::unsynced;

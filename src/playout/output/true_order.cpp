@@ -71,12 +71,10 @@ bool TrueOrder::note_present(uint32_t era, ClusterTime now) {
          });
 }
 
-bool TrueOrder::note_released(uint32_t era, ClusterTime instant) {
+void TrueOrder::note_released(uint32_t era, ClusterTime instant) {
   released_era_ = era;
   released_ = instant;
   after_release_ = {};
-  return era < known_from_era_ ||
-         std::ranges::any_of(skips_, [&](const Skip& skip) { return !skip.measured && skip.era > era; });
 }
 
 bool TrueOrder::end_eras_before(uint32_t era, ClusterTime instant) {
@@ -121,12 +119,12 @@ bool TrueOrder::may_be_overtaken(const EntryHeader& frame, uint32_t earlier_era)
   const auto is_unsure = [&](const Skip& skip) {
     return skip.era > earlier_era && skip.era <= frame.era && !skip.measured;
   };
-  return reaches_back(frame) || (present_ != ClusterTime{} && std::ranges::any_of(skips_, is_unsure));
+  return reaches_back(frame) || (!is_live() && std::ranges::any_of(skips_, is_unsure));
 }
 
 // Only a recorder can tell, since it waits for the view of any era that it meets.
 bool TrueOrder::is_unlisted(uint32_t era) const {
-  if (present_ == ClusterTime{} || !is_begun_afresh(era) || era == released_era_ || era < known_from_era_) return false;
+  if (is_live() || !is_begun_afresh(era) || era == released_era_ || era < known_from_era_) return false;
   return std::ranges::find(skips_, era, &Skip::era) == skips_.end();
 }
 
@@ -146,8 +144,7 @@ ClusterTime TrueOrder::true_place_of(ClusterTime instant) const {
 }
 
 bool TrueOrder::is_before(const Skip& skip, const EntryHeader& frame) const {
-  const bool is_live = present_ == ClusterTime{};
-  return (is_live ? !skip.measured : awaits_measurement(skip, present_)) || precedes(skip, frame.capture);
+  return (is_live() ? !skip.measured : awaits_measurement(skip, present_)) || precedes(skip, frame.capture);
 }
 
 bool TrueOrder::is_after(const Skip& skip, const EntryHeader& frame) const {
@@ -158,15 +155,15 @@ bool TrueOrder::is_after(const Skip& skip, const EntryHeader& frame) const {
     return !may_have_overrun || is_captured_since ||
            frame.instant + kInstantGrain + 2 * kHalfWindow >= released_ + most_of(skip);
   }
-  if (skip.measured) return false;
-  // As between two shows, nobody knew both times. The new era may reach back, but not past what has been released.
+  if (skip.measured && is_live()) return false;
+  // The new era may reach back, as an agent that has lost the old time does, but not past what has been released.
   if (released_era_ == 0) return true;
   ClusterTime earliest = frame.instant;
   for (const Skip& between : skips_) {
     if (between.era > released_era_ && between.era <= frame.era)
       earliest = std::max(earliest - most_of(between), ClusterTime{});
   }
-  return released_era_ >= skip.era || earliest >= released_;
+  return earliest >= released_ || (released_era_ >= skip.era && !skip.measured);
 }
 
 }  // namespace framealign

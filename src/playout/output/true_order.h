@@ -13,7 +13,7 @@ namespace framealign {
 // Keeps an output's frames in true order across jumps of the time. A frame on the wrong side of one was timed by a
 // machine that knew only one of the two eras. Where nobody measured a skip, it is taken to be as long as it can be.
 //
-// Each call that changes it returns whether the frames in hand must be judged again.
+// A call that changes it and has a result returns whether the frames in hand must be judged again.
 class TrueOrder {
  public:
   bool learn(std::span<const Skip> published);
@@ -21,7 +21,7 @@ class TrueOrder {
   bool note_measured(const Skip& skip);  // by this output's own clock
   // These two are for a recorder. A live output has one era at a time, so unmeasured skips do not concern it.
   bool note_present(uint32_t era, ClusterTime now);
-  bool note_released(uint32_t era, ClusterTime instant);
+  void note_released(uint32_t era, ClusterTime instant);
   // These two are for a live output, which goes by its own rough idea of a skip until that is measured.
   bool end_eras_before(uint32_t era, ClusterTime instant);
   void begin_era_at(uint32_t era, ClusterTime instant) { entered_ = {era, instant}; }
@@ -37,6 +37,7 @@ class TrueOrder {
   ClusterTime true_place_of(ClusterTime instant) const;
 
  private:
+  bool is_live() const { return present_ == ClusterTime{}; }
   bool combine();
   bool is_of_another_history(const Skip& skip, ClusterTime time) const;
   bool is_of_a_forgotten_time(const EntryHeader& frame) const;
