@@ -64,16 +64,22 @@ bool Copies::is_too_close(const StoreLink& store, Separation apart, bool live) c
   return furthest != Separation::none && furthest < apart;
 }
 
-// A store that has forgotten it has a short ring. Sending it there again is of use only as the second copy.
-StoreLink* Copies::forgetful_store_to_use(const Route& route, bool live) {
-  const auto counts = [&](const Copy& copy) { return copy.counts(live); };
-  if (std::ranges::none_of(copies_, counts) || widest_between(counts) >= route.apart) return nullptr;
-  const auto found = std::ranges::find_if(route.stores, [&](const StoreLink* store) {
-    const Copy* copy = copy_at(*store);
-    return copy != nullptr && copy->forgotten && store->health() == StoreHealth::good &&
-           !is_too_close(*store, route.apart, live);
-  });
-  return found != route.stores.end() ? *found : nullptr;
+// A store that has forgotten it has a short ring. Sending it there again is of use only if that makes both copies.
+Copies::Targets Copies::forgetful_stores_to_use(const Route& route, bool live) const {
+  if (std::ranges::none_of(copies_, &Copy::forgotten)) return {};
+  Copies trial = *this;
+  Targets targets;
+  const auto has_both = [&] {
+    return trial.widest_between([&](const Copy& copy) { return copy.counts(live); }) >= route.apart;
+  };
+  for (StoreLink* store : route.stores) {
+    const Copy* copy = trial.copy_at(*store);
+    if (has_both() || copy == nullptr || !copy->forgotten || store->health() != StoreHealth::good) continue;
+    if (trial.is_too_close(*store, route.apart, live)) continue;
+    trial.note_sent(*store, live);
+    targets.all.at(targets.count++) = store;
+  }
+  return has_both() ? targets : Targets{};
 }
 
 Copies::Targets Copies::missing(const Route& route, bool live) const {
@@ -94,7 +100,7 @@ Copies::Targets Copies::missing(const Route& route, bool live) const {
       continue;
     if (const Copy* copy = trial.copy_at(*store); copy == nullptr || (copy->refused && saves)) add(store);
   }
-  if (StoreLink* store = trial.forgetful_store_to_use(route, live)) add(store);
+  std::ranges::for_each(trial.forgetful_stores_to_use(route, live).stores(), add);
   // Bad disks can push copies so far down the ranking that no output is looking there.
   const auto has_it = [&](const StoreLink* store) { return trial.copy_at(*store) != nullptr; };
   for (StoreLink* store : route.watched) {

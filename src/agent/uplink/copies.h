@@ -72,7 +72,7 @@ class Copies {
   Separation widest_between(Test test) const;
   bool is_too_close(const StoreLink& store, Separation apart, bool live) const;
   Copy* copy_at(const StoreLink& store);
-  StoreLink* forgetful_store_to_use(const Route& route, bool live);
+  Targets forgetful_stores_to_use(const Route& route, bool live) const;
 
   std::array<Copy, kMost> copies_{};
 };
