@@ -25,6 +25,7 @@ All three are about the instants that a jump skips. Two kinds of frame lie there
 ## What failed
 
 The first try only deleted the refusal, and 300 drawn shows held. Seed 71001091 did not: frames that reached back *past* what had been released now counted as vouched for, passed for later than a drop, and got no gap. A drop among such frames also called the rest `late`.
+A replay that had released nothing was given frames from before its start, so there a measured skip still refuses them.
 Dropping the shortcut in `lead_over` mended the time of day, but left the cut-off machine's `capture_ns` as it was.
 
 ## Test

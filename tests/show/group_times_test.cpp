@@ -195,6 +195,18 @@ TEST_F(AgentStartsInABlackout, NoneIsCalledLateIfItsCameraIsDroppedAmongThem) {
   EXPECT_EQ(recorder.gapped(GapReason::late), 0);
 }
 
+TEST_F(AgentStartsInABlackout, AReplayGetsNoneFromBeforeItsStart) {
+  const Viewer& recorder = record_until_the_nodes_start({"roof"});
+  end_the_show();
+  const WallTime start = late_began + 3s;
+  const Viewer& replay = add_viewer(
+      {.cameras = {"roof"}, .mode = OutputMode::complete, .start = cluster_time_of(recorder.output->view(), start)});
+  world.run_for(8s);
+  const auto times = times_of_day_at(replay);
+  ASSERT_FALSE(times.empty());
+  EXPECT_GE(times.front().second, start);
+}
+
 using LiveOutputs = GroupTimes;
 
 TEST_F(LiveOutputs, MarkNoCameraForTheJumpOfANewEra) {

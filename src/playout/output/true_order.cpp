@@ -155,7 +155,8 @@ bool TrueOrder::is_after(const Skip& skip, const EntryHeader& frame) const {
     return !may_have_overrun || is_captured_since ||
            frame.instant + kInstantGrain + 2 * kHalfWindow >= released_ + most_of(skip);
   }
-  if (skip.measured && is_live()) return false;
+  // Until a recorder has released something, nothing shows that the frame is from after its start.
+  if (skip.measured && (is_live() || released_era_ == 0)) return false;
   // The new era may reach back, as an agent that has lost the old time does, but not past what has been released.
   if (released_era_ == 0) return true;
   ClusterTime earliest = frame.instant;
