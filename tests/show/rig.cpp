@@ -180,6 +180,7 @@ void Rig::start_node(size_t index, const std::string& name) {
   seat.node.reset();
   seat.computer->restore_power();
   sim::Process& process = seat.computer->start_process();
+  seat.process = &process;
   NodeOptions options{name.empty() ? seat.computer->name() : name, seat.computer->address(), seat.computer->address(),
                       members()};
   options.ring_owner = seat.ring_owner;

@@ -114,6 +114,7 @@ class Rig {
     RingOwner ring_owner;  // these: for its next start
     WhenFull when_full = WhenFull::overwrite;
     std::string rack;
+    sim::Process* process = nullptr;
   };
   std::vector<Seat> seats;
 

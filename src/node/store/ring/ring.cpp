@@ -315,9 +315,11 @@ void Ring::write_next() {
   for (WriteQueue* lane : lanes()) {
     if (commits_.empty() && std::exchange(lane->due, false) && !lane->queue.empty()) write_batch(*lane);
   }
+  // Copies get their turn when the disk is idle, which it never is if each small batch has a slow sync of its own.
+  const uint64_t least_bytes = from_repair_.queue.empty() ? kLargeBatchBytes : kMaxRepairBatchBytes;
   // Each segment that a failing disk opened would cost its history.
   while (!commits_.empty() && commits_.size() < kMostCommitsAtOnce && !failing_ &&
-         from_agents_.waiting_bytes >= kLargeBatchBytes && write_batch(from_agents_)) {
+         from_agents_.waiting_bytes >= least_bytes && write_batch(from_agents_)) {
   }
 }
 

@@ -54,10 +54,10 @@ void WriteGate::note_problem(std::string problem) {
   last_problem_ = host_.now();
 }
 
+// A disk that is only slow to answer is not full, and agents' entries wait for one batch of copies at most.
 bool WriteGate::has_room_for_repair() const {
-  return !ring_.copies_must_wait() && !line_.until() && has_room_for_backlog() &&
-         ring_.oldest_wait(host_.now(), Ring::Origin::repair) < kBusyDisk &&
-         ring_.queued_bytes(Ring::Origin::repair) <= kRepairQueueBytes / 2;
+  const bool keeps_up = !line_.until() && (saving_ || problem_ == kTooSlow);
+  return keeps_up && !ring_.copies_must_wait() && ring_.queued_bytes(Ring::Origin::repair) <= kRepairQueueBytes / 2;
 }
 
 bool WriteGate::has_room_for_backlog() const {

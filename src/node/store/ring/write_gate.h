@@ -23,7 +23,7 @@ class WriteGate {
   void note_problem(std::string problem);
 
   bool saving() const { return saving_; }
-  bool has_room_for_repair() const;  // so that repair never pushes live frames' commits into a backlog
+  bool has_room_for_repair() const;
   bool has_room_for_backlog() const;
   std::optional<ClusterTime> saves_until() const { return line_.until(); }  // set while the disk is behind the show
   // Unless zero: frames up to here are older than the history, and had better stay in their spools for now.
