@@ -69,6 +69,25 @@ TEST_P(BlankDisks, AWipedSeatMakesNoSecondMajorityWithARetiredOne) {
   EXPECT_TRUE(leader() == &nodes[2] || leader() == &heir);
 }
 
+// Each knows only the others of its settings, so the heirs must find them.
+TEST_P(BlankDisks, SeatsThatHaveAllLeftAndStartAgainEmptyJoinTheirHeirs) {
+  for (size_t seat = 0; seat < seats.size(); ++seat) join();
+  run_for(3s);
+  for (size_t seat = 0; seat < seats.size(); ++seat) {
+    nodes[seat]->leave();
+    ASSERT_TRUE(run_until([&] { return nodes[seat]->has_left(); }, 15s));
+    nodes[seat].kill();
+    run_for(3s);
+  }
+  run_for(15s);
+  const TestNode* heir = leader();
+  ASSERT_NE(heir, nullptr);
+  for (size_t seat = 0; seat < seats.size(); ++seat) restart_wiped(nodes[seat]);
+  run_for(15s);
+  EXPECT_EQ(leader(), heir);
+  for (const TestNode& node : nodes) EXPECT_EQ(node->view().members.size(), nodes.size()) << node.name;
+}
+
 TEST_P(BlankDisks, AWipedSeatThatHearsEverySeatStillDoesNotBackAReplacedOne) {
   TestNode& replacement = replace(nodes[2]);
   if (leader() != &replacement && GetParam() % 2 == 0) {

@@ -431,6 +431,10 @@ class NodeConductor final : public Conductor {
           election_.seats().seat_of(member.name) ? !live : member.name == view_.conductor || (in_office() && !live);
       if (wanted) peers_.call(*socket_, member, own);
     }
+    // Seats that have left and start again empty call only each other, and would found a second cluster.
+    for (const Member& seat : options_.seats) {
+      if (seat.name != own.name && !election_.seats().seat_of(seat.name)) peers_.call(*socket_, seat, own);
+    }
   }
 
   void follow_and_relay() {

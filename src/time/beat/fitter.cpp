@@ -171,7 +171,10 @@ void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
     const auto leader = party.leader ? std::optional(Leader{*party.leader->beat, party.leader->fit}) : std::nullopt;
     revise_sharing(view, party.fit, is_settled(*party.beat), now);
     revise_most_allowance(view, party.fit);
-    revise_beat(*party.beat, party.fit, leader ? &*leader : nullptr, now);
+    const auto moves_at = revise_beat(*party.beat, party.fit, leader ? &*leader : nullptr, now);
+    for (const Beat& other : beats) {
+      if (moves_at && !fits.contains(other.family)) doubt_beat_left_behind(view, other.family, *moves_at);
+    }
   }
 }
 

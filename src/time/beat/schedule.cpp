@@ -23,6 +23,8 @@ constexpr Duration kPaddingInBounds = 500us;         // no clock errs by its who
 constexpr Duration kDriftBetweenConductors = 500us;  // 30 ppm, until the next but one has corrected the beat
 constexpr Duration kFitLag = 300us;
 constexpr Duration kLeaderTolerance = 250us;
+// With more, a tick of 50 fps would reach those of 60 fps that are other exposures.
+constexpr Duration kDoubtLeftBehind = 1ms;
 constexpr Duration kTightestRoom = 100us;  // none at all would mark a beat that may be chance
 constexpr double kSureDeviations = 3;
 constexpr Duration kKeptBehind = kLongestBridge + 1min;  // for the frames of a cut, which are stamped again
@@ -196,6 +198,8 @@ Sharing sharing_for(const Fit& fit, const Sharing& last, bool last_is_settled) {
                  .findings = fit.settled ? fit.findings : last.findings,
                  .most_allowance = last.most_allowance,
                  .even_room = std::min(fit.even_room, kMostRoom)};
+  if (!fit.settled && last.doubt == kDoubtLeftBehind)
+    wanted.doubt = std::max(wanted.doubt, last.doubt);  // it may still be left behind
   // The evidence may be with a camera that is cut off, or with the last conductor.
   const bool keeps_standing = fit.someone_missing && last_is_settled && last.earliest < last.latest;
   if (!fit.credible && !fit.on_house && !fit.can_move() && !keeps_standing) wanted.earliest = wanted.latest = 0ns;
@@ -225,16 +229,27 @@ void trim(Beat& beat, ClusterTime now) {
 
 }  // namespace
 
-void revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now) {
+std::optional<ClusterTime> revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now) {
   std::optional<ClusterTime> from;
   if (!is_settled(beat)) {
     if (beat.segments.empty() || fit.settled || has_strayed(beat, fit, leader, now)) from = now + kFirstNotice;
   } else if (fit.settled) {
     from = leader != nullptr ? when_apart(beat, fit, *leader, now) : when_off(beat, fit, now);
   }
-  if (!from) return;
+  if (!from) return std::nullopt;
   leader != nullptr ? follow(beat, fit, *leader, *from) : lead(beat, fit, *from);
   trim(beat, now);
+  return from;
+}
+
+void doubt_beat_left_behind(View& view, uint64_t family, ClusterTime others_move_at) {
+  const ClusterTime from = others_move_at - kSameMoment;
+  Sharing wanted = sharing_at(view, family, from);
+  if (wanted.doubt >= kDoubtLeftBehind || (wanted.basis != Genlock::genlocked && !wanted.is_sure)) return;
+  wanted.start = from;
+  wanted.doubt = kDoubtLeftBehind;
+  std::erase_if(view.sharing, [&](const Sharing& entry) { return entry.family == family && entry.start >= from; });
+  view.sharing.push_back(wanted);
 }
 
 void revise_most_allowance(View& view, const Fit& fit) {
