@@ -452,7 +452,7 @@ class NodeConductor final : public Conductor {
     }
     // Seats that have left and start again empty call only each other, and would found a second cluster.
     for (const Member& seat : options_.seats) {
-      if (seat.name != own.name && !election_.seats().seat_of(seat.name)) peers_.call(*socket_, seat, own);
+      if (seat.name != own.name && !election_.seats().seat_of(seat.name)) peers_.call(sockets, seat, own);
     }
   }
 

@@ -124,8 +124,8 @@ void RepairLink::take(const Receipt& receipt) {
   }
   open_bytes_ -= arrived;
   // A store that is only slow to answer has no queue: its machine has all that was sent.
-  flow_.measure(host().now());
-  const bool in_the_way = extra_lag(host().now()) > kQueueingLag && flow_.meter().whole_wait() > 0ns;
+  flow_->measure(host().now());
+  const bool in_the_way = extra_lag(host().now()) > kQueueingLag && flow_->meter().whole_wait() > 0ns;
   // Each round trip, the window halves or grows by an eighth.
   window_ = std::clamp(in_the_way ? window_ - std::min(window_, arrived / 2) : window_ + arrived / 8, kLeastWindow,
                        kMaxWindow);
