@@ -44,7 +44,6 @@ known_issue(end_of_a_take_pauses_a_recorder 3 tests/ledger/ledger_tests --gtest_
 known_issue(every_disk_is_lost_after_a_seat_left 2 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/every_disk_is_lost_after_a_seat_left.toml)
 known_issue(every_machine_boots_cut_off 3 tests/verdicts/verdicts_tests --gtest_also_run_disabled_tests --gtest_filter=HeldShow.DISABLED_FinishAwaitsAShows*)
 known_issue(failover_on_full_links 5 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/failover_on_full_links.toml --explore 300 --seed 1 --no-shrink --stop-at-first --jobs 1)
-known_issue(false_expired_after_blackouts 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/false_expired_after_blackouts.toml)
 known_issue(false_unavailable_among_many_faults 10 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/false_unavailable_among_many_faults.toml)
 known_issue(false_unsynced_after_blackouts 10 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/false_unsynced_after_blackouts.toml)
 known_issue(far_narrow_link_withholds_frames 10 framealign sim tests/scenarios/far-narrow-link-through-other-faults.toml --explore 15 --seed 1 --no-shrink --stop-at-first --jobs 1)

@@ -149,6 +149,35 @@ TEST_P(ProofOfLostDisks, TheirFramesAreLostThoughTheRunsStartHasExpired) {
 
 INSTANTIATE_TEST_SUITE_P(TakeIsOver, ProofOfLostDisks, testing::Bool());
 
+// The still hides where the frames that were overwritten end, and those that went with the disks begin.
+TEST_F(Proof, AHoleThatMustEndPastTheHorizonIsNotCalledExpired) {
+  stage.begin_take();
+  turn_the_rings();
+  stage.hang();
+  rig.world.run_for(30s);
+  stage.end_still();
+  rig.world.run_for(5s);
+  const Position frame = stage.taken[stage.taken.size() - 200];
+  restart({holder(0), holder(1)}, true);
+  const Viewer& replay = rig.add_viewer({.cameras = {"stage"}, .mode = OutputMode::complete, .rewind = 1h});
+  rig.world.run_for(10s);
+  EXPECT_GT(replay.frames(), 500);
+  EXPECT_THAT(Fates(replay.groups, {frame}).reasons, testing::ElementsAre(GapReason::lost));
+}
+
+TEST_F(Proof, OneThatOnlyEndsInAStillIs) {
+  stage.begin_take();
+  rig.world.run_for(10s);
+  stage.hang();
+  turn_the_rings();
+  const std::vector<Position> before = stage.taken;
+  stage.end_still();
+  rig.world.run_for(5s);
+  const Viewer& replay = rig.add_viewer({.cameras = {"stage"}, .mode = OutputMode::complete, .rewind = 1h});
+  rig.world.run_for(10s);
+  EXPECT_THAT(Fates(replay.groups, before).reasons, testing::ElementsAre(GapReason::expired));
+}
+
 TEST_F(Proof, AStillThatOutlastsTheHistoryIsNoLoss) {
   stage.begin_take();
   rig.world.run_for(10s);

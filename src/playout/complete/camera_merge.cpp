@@ -28,6 +28,13 @@ uint64_t most_frames_in(Duration span, FrameRate rate) {
   return static_cast<uint64_t>(std::max(span + span / kRateTolerance + 2 * kHalfWindow, Duration{}) / rate.period());
 }
 
+// By the count of its frames, since a still may lie between the last of them and the next.
+bool must_end_after(ClusterTime time, const Step& hole) {
+  if (hole.earliest > time) return true;
+  return hole.neighbour && hole.end_seq - hole.first_seq >
+                               most_frames_in(time + Lane::kLongestBundle - hole.earliest, hole.neighbour->rate) + 1;
+}
+
 }  // namespace
 
 CameraMerge::CameraMerge(TrackState state, uint32_t number, const MergeRules& rules)
@@ -406,7 +413,7 @@ void CameraMerge::name_missing(Lane& lane, Group& group) {
   }
   GapReason reason = step.reason;
   // A stretch is called expired by its start, though its end may have gone with a disk.
-  if (reason == GapReason::expired && step.earliest > rules_.horizon)
+  if (reason == GapReason::expired && must_end_after(rules_.horizon, step))
     reason = rules_.has_silent_member ? GapReason::unavailable : GapReason::lost;
   if (reason == GapReason::late) {
     // Guessed instants err early, so a frame among them is given up before it is due.

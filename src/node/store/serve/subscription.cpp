@@ -21,6 +21,15 @@ bool is_young(const Held& held, const Advance& credit) {
   return std::chrono::milliseconds(credit.in_time_below - age) > LiveSender::kUrgent / 2;
 }
 
+// As a store does that stood in for another for a while.
+bool holds_part_but_not_the_end(const StoredCamera& camera, const RunStanding& standing) {
+  const auto holds_any_from = [&](uint64_t index) {
+    const std::optional<StoredCamera::Item> found = camera.first_from({standing.listed.run, index});
+    return found && found->position.run == standing.listed.run;
+  };
+  return standing.entries > 0 && holds_any_from(0) && !holds_any_from(standing.entries - 1);
+}
+
 }  // namespace
 
 Subscription::Subscription(const Context& context, StoredCamera& camera, const Subscribe& request)
@@ -68,7 +77,10 @@ void Subscription::tell_of_earlier_runs() {
     const ManifestRun& run = standing.listed;
     if (!run.on_air || run.run == from_.run) continue;
     if (std::max(run.earliest, run.latest) < from_time_) {
-      if (from_.run == 0 && standing.is_final()) runs_over_.push_back(run.run);
+      if (from_.run != 0 || !standing.is_final()) continue;
+      runs_over_.push_back(run.run);
+      // Its reader would take it for a run that may go on, in an era whose times say nothing.
+      if (holds_part_but_not_the_end(camera, standing)) next_ = std::max(next_, {run.run + 1, 0});
     } else if (standing.entries > 0 && !camera.run_ends.contains(run.run)) {
       tell_of_run(run.run);
     }
