@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/links/placement.h"
 #include "playout/complete/camera_merge.h"
 #include "playout/complete/start_output.h"
 #include "show/encoder.h"
@@ -66,6 +67,36 @@ TEST_F(Waiting, ANodeThatHasLongBeenDownCostsNoFrame) {
   rig.seats[1].computer->lose_power();
   shoot(3 * kPatience);
   for (const Viewer* recorder : recorders) expect_every_frame(recorder->groups);
+}
+
+TEST_F(Waiting, UnacknowledgedFramesThatTurnUpAfterTheirAgentsEndAreNoLoss) {
+  const Viewer& recorder = rig.add_viewer(complete());
+  stage.begin_take();
+  rig.world.run_for(5s);
+  const size_t holder = rank_members(recorder.output->view(), "stage")[0]->name[0] - 'a';
+  sim::Computer& away = *rig.seats[holder].computer;
+  away.cut_off({.from = [&](const sim::Computer& other) { return &other != &machine.computer; }});
+  rig.world.run_for(5s);
+  machine.computer.cut_off({.from = [&](const sim::Computer& other) { return &other != &away; }});
+  rig.world.run_for(300ms);
+  stage.hang();
+  machine.computer.lose_power();
+  away.lose_power();
+  const std::vector<Position> unacknowledged(stage.taken.begin() + static_cast<ptrdiff_t>(stage.saved),
+                                             stage.taken.end());
+  machine.computer.heal();
+  machine.computer.restore_power();
+  machine.start_agent();
+  rig.world.run_for(10s);
+  Encoder next_take(machine, "stage");
+  next_take.begin_take();
+  rig.world.run_for(5s);
+  ASSERT_GT(Fates(recorder.groups, next_take.taken).released, 0);
+
+  away.heal();
+  rig.start_node(holder);
+  rig.world.run_for(10s);
+  EXPECT_THAT(Fates(recorder.groups, unacknowledged).reasons, testing::ElementsAre(GapReason::source_ended));
 }
 
 TEST_F(Waiting, AReplayThatIsBehindOutlastsAShortCut) {

@@ -391,6 +391,8 @@ std::optional<GapReason> CameraMerge::objection_to(const Lane& lane, const Group
     if (rules_.order.overlaps_former_era(header)) return GapReason::unsynced;
     // A drop between two eras leaves frames owed that may have been captured after it.
     if (!subscribed() && rules_.order.reaches_back(header)) return GapReason::unsynced;
+    // With all nodes up, the run would have ended before it.
+    if (header.bundle_end() > lane.unacknowledged_from) return GapReason::source_ended;
     return choice_.another_run_had(lane, header.instant) ? GapReason::superseded : GapReason::late;
   }
   // Frames stored by 0.1.0 do not carry their era in their instants, and a group never mixes eras.

@@ -72,6 +72,8 @@ void Lane::review_wait(const Patience& patience, ClusterTime subscribed_from, Pa
     const bool was_nothing = obstacle->hindrance == Hindrance::overwritten && place.is_entered &&
                              supply.first_needed() >= supply.listed().entries &&
                              supply.reach() + kEncoderAllowance < rules.sealed;
+    if (may_lack_nothing(patience) && obstacle->end == Stretch::kToEndOfRun)
+      unacknowledged_from = std::min(unacknowledged_from, obstacle->first);
     wait = is_over || was_nothing || may_lack_nothing(patience) ? Wait::passed : Wait::awaiting;
     if (obstacle->hindrance == Hindrance::unconfirmed) return;
 
