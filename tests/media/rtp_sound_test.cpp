@@ -30,6 +30,9 @@ class RtpTie : public ::testing::Test, private PieceSink {
     }
   }
 
+  void report_as(uint8_t source) { report(pictures_, {.source = source}, 0); }
+  const Timing& last_picture() const { return last_picture_; }
+
   Sender picture{.reports_at = 0ms};
   Sender sound{.reports_at = 500ms};
   Duration now{};
@@ -38,15 +41,17 @@ class RtpTie : public ::testing::Test, private PieceSink {
   std::unique_ptr<RealHost> host = must(RealHost::create());
 
  private:
+  void report(RtpStream& stream, const Sender& sender, uint32_t ticks) const {
+    const Duration clock = now + sender.clock_step;
+    const std::array<uint32_t, 7> words{
+        htonl(0x80c80006), htonl(sender.source), htonl(4'000'000'000U + static_cast<uint32_t>(clock / 1s)),
+        htonl(static_cast<uint32_t>(clock % 1s * (int64_t{1} << 32) / 1s)), htonl(ticks)};
+    stream.add(std::as_bytes(std::span(words)), MachineTime(1h + now));
+  }
+
   void send(RtpStream& stream, const Sender& sender, unsigned type, int64_t rate) const {
     const auto ticks = static_cast<uint32_t>((now - sender.origin) * rate / 1s);
-    if (now % 1s == sender.reports_at) {
-      const Duration clock = now + sender.clock_step;
-      const std::array<uint32_t, 7> report{
-          htonl(0x80c80006), htonl(sender.source), htonl(4'000'000'000U + static_cast<uint32_t>(clock / 1s)),
-          htonl(static_cast<uint32_t>(clock % 1s * (int64_t{1} << 32) / 1s)), htonl(ticks)};
-      stream.add(std::as_bytes(std::span(report)), MachineTime(1h + now));
-    }
+    if (now % 1s == sender.reports_at) report(stream, sender, ticks);
     made::Buffer packet = made::rtp_packet(type, static_cast<uint16_t>(now / kPeriod), ticks, true, bytes_of("AAAAA"));
     packet[11] = std::byte{sender.source};
     stream.add(packet, MachineTime(1h + now));
@@ -91,6 +96,19 @@ TEST_F(RtpTie, IgnoresAStepOfTheSendersClock) {
   picture.clock_step = sound.clock_step = 3s;
   play(5s);
   EXPECT_LT(std::ranges::max(apart), 1ms);
+}
+
+TEST_F(RtpTie, AnotherSourcesReportTakesNothingFromThisOne) {
+  picture.reports_at = 500ms;
+  report_as(9);
+  play(100ms);
+  EXPECT_THAT(last_picture().stamp.fault, ::testing::HasSubstr("none with this stream's SSRC"));
+  play(500ms);
+  const Duration before = last_picture().stamp.reading;
+  report_as(9);
+  play(100ms);
+  EXPECT_EQ(last_picture().stamp.fault, "");
+  EXPECT_EQ(last_picture().stamp.reading - before, 100ms);
 }
 
 TEST_F(RtpTie, IsDoubtedUntilBothTracksHaveReported) {

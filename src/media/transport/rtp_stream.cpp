@@ -21,6 +21,8 @@ constexpr Duration kMostToSlew = 40ms;
 constexpr std::string_view kNoReports =
     "no RTCP sender reports come on the next port up, or in the RTSP session; send them there, or declare the "
     "encoder's delay";
+constexpr std::string_view kStrangersReports =
+    "RTCP sender reports have come, but none with this stream's SSRC; mend the sender, or declare the encoder's delay";
 
 // GStreamer can put its pipeline's clock in the NTP fields. Anything else is a time of day, which wraps in 2036.
 Stamp stamp_of(uint32_t ntp_seconds, Duration fraction) {
@@ -82,6 +84,7 @@ struct RtpStream::Source {
   std::optional<Duration> zero_read;
   uint64_t reports_read = 0;  // by the stream, when that was set
   std::optional<TieToLeader> tie;
+  std::optional<Report> report;  // its latest
 };
 
 RtpStream::RtpStream(Options options, PieceSink& sink, TsReader& transport_stream)
@@ -97,7 +100,11 @@ void RtpStream::add(ByteView datagram, MachineTime now) {
     if (source_ && header->payload_type != source_->payload_type && now - source_->last_heard < kSilentAfter) return;
     tend(MachineTime::max());
     if (source_ && source_->reader && options_.leader == nullptr) sink_.end_of_stream();
+    const std::optional<Report> last = source_ ? source_->report : std::nullopt;
     source_ = std::make_unique<Source>();
+    for (const std::optional<Report>& report : {strangers_report_, last}) {
+      if (report && report->source == header->source) source_->report = report;
+    }
     source_->id = header->source;
     source_->payload_type = header->payload_type;
     source_->first_heard = now;
@@ -120,17 +127,15 @@ void RtpStream::add_report(ByteView datagram) {
   const uint32_t source = bits.skip(32).bits(32);
   const uint32_t seconds = bits.bits(32);
   const Duration fraction(bits.bits(32) * int64_t{1'000'000'000} >> 32);
-  report_ = {source, bits.bits(32), stamp_of(seconds, fraction)};
-  ++reports_;
+  const bool is_ours = source_ && source_->id == source;
+  (is_ours ? source_->report : strangers_report_) = {source, bits.bits(32), stamp_of(seconds, fraction), ++reports_};
 }
-
-bool RtpStream::reported() const { return report_ && report_->source == source_->id; }
 
 void RtpStream::tend(MachineTime now) {
   if (!source_) return;
   std::deque<RtpPacket>& ordered = source_->ordered;
   source_->order.release(now, ordered);
-  const bool awaits_report = options_.expect_reports && source_->holds_transport_stream != true && !reported() &&
+  const bool awaits_report = options_.expect_reports && source_->holds_transport_stream != true && !source_->report &&
                              now < source_->first_heard + kFirstReportWithin && ordered.size() < kMaxWaitingPackets;
   for (; !awaits_report && !ordered.empty(); ordered.pop_front()) pass(ordered.front());
 }
@@ -208,16 +213,15 @@ bool RtpStream::open_depacketiser(const RtpHeader& header) {
 
 Timing RtpStream::timing_of(uint32_t ticks, MachineTime arrival) {
   Source& source = *source_;
-  Timing timing{.stamp = {.fault = kNoReports, .source = TimeSource::rtcp}};
+  Timing timing{.stamp = {.fault = strangers_report_ ? kStrangersReports : kNoReports, .source = TimeSource::rtcp}};
   if (!source.counter) return timing;
   timing.pts = source.counter->unwrap(ticks);
   if (source.zero_arrived == MachineTime{}) source.zero_arrived = arrival - timing.pts.time_since_epoch();
-  if (report_ && reported()) {
-    const Duration since = source.counter->between(report_->ticks, ticks);
-    timing.stamp = {report_->stamp.clock, report_->stamp.reading + since, "", TimeSource::rtcp,
-                    std::chrono::abs(since)};
+  if (const std::optional<Report>& report = source.report) {
+    const Duration since = source.counter->between(report->ticks, ticks);
+    timing.stamp = {report->stamp.clock, report->stamp.reading + since, "", TimeSource::rtcp, std::chrono::abs(since)};
     source.zero_read = timing.stamp.reading - timing.pts.time_since_epoch();
-    source.reports_read = reports_;
+    source.reports_read = report->number;
   }
   if (!options_.fault.empty()) timing.stamp.fault = options_.fault;
   tie_to_leader(timing);

@@ -35,10 +35,10 @@ class RtpStream {
     uint32_t source = 0;
     uint32_t ticks = 0;
     Stamp stamp;
+    uint64_t number = 0;
   };
 
   void add_report(ByteView datagram);
-  bool reported() const;
   void pass(const RtpPacket& packet);
   bool open_depacketiser(const RtpHeader& header);
   void tie_to_leader(Timing& timing);
@@ -48,7 +48,7 @@ class RtpStream {
   PieceSink& sink_;
   TsReader& transport_stream_;
   std::unique_ptr<Source> source_;
-  std::optional<Report> report_;
+  std::optional<Report> strangers_report_;  // a new source's may come before its first packet
   uint64_t reports_ = 0;
 };
 
