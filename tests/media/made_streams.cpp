@@ -124,8 +124,8 @@ Buffer transport_stream(Codec codec, const std::vector<Pes>& packets, int pid, s
       put_packets(out, 0, counters[0], table(0, programs));
       put_packets(out, kMapPid, counters[1], table(2, map));
     }
-    const auto& [bytes, stamps, has_length] = packets[number];
-    const size_t length = bytes.size() + (stamps ? 13 : 3);
+    const auto& [bytes, stamps, has_length, length_error] = packets[number];
+    const auto length = static_cast<size_t>(std::ssize(bytes) + (stamps ? 13 : 3) + length_error);
     Buffer pes;
     put(pes, 0x1e0, 4);
     put(pes, has_length && length < 65536 ? length : 0, 2);

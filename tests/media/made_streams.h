@@ -27,6 +27,7 @@ struct Pes {
   Buffer bytes;
   std::optional<std::pair<int64_t, int64_t>> pts_and_dts;
   bool has_length = true;
+  int length_error = 0;
 };
 // One program, whose picture is on `pid`. With `pcr_lead`, each stamped packet has a PCR so far before its DTS.
 Buffer transport_stream(Codec codec, const std::vector<Pes>& packets, int pid = 0x100,

@@ -341,6 +341,32 @@ TEST(Transport, WithoutLengthsTheLastFrameIsKeptOnlyIfItsPaddingShowsItWhole) {
   }
 }
 
+TEST(Transport, APesLengthThatIsALittleWrongLosesNoPicture) {
+  const std::vector<Frame>& frames = sources()[0].frames;
+  for (const bool is_filled : {false, true}) {
+    std::vector<Pes> packets = one_pes_each(frames);
+    for (Pes& pes : packets) {
+      const auto room = static_cast<int>(183 - (pes.bytes.size() + 18) % 184);
+      if (is_filled) pes.bytes.insert(pes.bytes.end(), room, std::byte{0xff});
+      pes.length_error = is_filled ? -room : 3;
+    }
+    Rig rig;
+    rig.play({transport_stream(Codec::h264, packets)}, false);
+    ASSERT_EQ(rig.out.pictures.size(), frames.size());
+    for (size_t i = 0; i < frames.size(); ++i)
+      ASSERT_TRUE(std::ranges::equal(rig.out.pictures[i].payload.view(), frames[i].bytes)) << i;
+  }
+}
+
+TEST(Transport, ButOneThatSixteenLostPacketsWouldExplainIsALoss) {
+  std::vector<Pes> packets = one_pes_each(sources()[0].frames);
+  packets[20].length_error = 16 * 184;
+  Rig rig;
+  rig.play({transport_stream(Codec::h264, packets)}, false);
+  EXPECT_LT(rig.out.pictures.size(), packets.size());
+  EXPECT_TRUE(std::ranges::any_of(rig.out.pictures, &Packet::after_loss));
+}
+
 TEST(Transport, AnyMuxDelayIsAFault) {
   for (const int64_t lead : {0, 900, 9000, 63000}) {
     Rig rig;

@@ -61,6 +61,13 @@ bool is_filler(ByteView datagram) {
 
 bool starts_pes(const TsHeader& header) { return header.starts && BitReader(header.payload).bits(24) == 1; }
 
+size_t length_of_pes(const TsHeader& start) { return BitReader(start.payload).skip(32).bits(16); }
+
+size_t bytes_after_header_of_pes(const TsHeader& start) {
+  const size_t header = 3 + byte_at(start.payload, 8);
+  return std::max(length_of_pes(start), header) - header;
+}
+
 bool has_start_of_pes(ByteView datagram) {
   for (size_t at = 0; at + kTsPacketBytes <= datagram.size(); at += kTsPacketBytes) {
     if (starts_pes(TsHeader(datagram.subspan(at, kTsPacketBytes)))) return true;
@@ -214,13 +221,15 @@ void TsCleaner::add_to_stream(Stream& stream, const TsHeader& header, ByteView p
   const bool after_restart = header.starts && shows_a_restart(stream, header, arrival.time);
   stream.heard_at = arrival.time;
   if (header.starts) {
+    if (!stream.notes.empty()) stream.notes.back().is_followed = !stream.lost;
     while (stream.notes.size() >= kMaxNotes) stream.notes.pop_front();
     stream.notes.push_back({.position = end_position(),
                             .after_loss = std::exchange(stream.lost, false),
                             .near_loss = std::exchange(stream.losses_before, losses_) != losses_,
                             .tables_came = tables_came_,
                             .after_restart = after_restart,
-                            .has_length = BitReader(header.payload).skip(32).bits(16) != 0});
+                            .has_length = length_of_pes(header) != 0,
+                            .stated_bytes = bytes_after_header_of_pes(header)});
     stream.skipping = false;
   }
   if (stream.skipping) return;

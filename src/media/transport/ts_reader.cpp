@@ -39,6 +39,21 @@ const AVStream* picture_of(const AVFormatContext& demuxer, const AVProgram& prog
   return first;
 }
 
+// The demuxer calls a PES packet corrupt if its length is wrong at all. But a loss that the counters do not show takes
+// sixteen packets, so one that is out by less than a packet is its muxer's mistake. Empty if it may not be whole.
+std::optional<ByteView> whole_contents(const AVPacket& packet, const TsCleaner::PesNotes& notes) {
+  const ByteView bytes = view_of(packet);
+  if (notes.cut_short && !notes.has_length) return std::nullopt;
+  if ((packet.flags & AV_PKT_FLAG_CORRUPT) == 0) return bytes;
+  if (!notes.has_length) return std::nullopt;
+  if (bytes.size() > notes.stated_bytes) {
+    const bool is_filled = text_of(bytes).find_first_not_of('\xff', notes.stated_bytes) == std::string_view::npos;
+    return is_filled ? std::optional(bytes.first(notes.stated_bytes)) : std::nullopt;
+  }
+  const bool was_ended = notes.padded || notes.is_followed;
+  return was_ended && notes.stated_bytes - bytes.size() < kTsPacketBytes ? std::optional(bytes) : std::nullopt;
+}
+
 std::string not_a_transport_stream(std::vector<std::byte> start) {
   const auto size = static_cast<int>(start.size());
   start.resize(start.size() + AVPROBE_PADDING_SIZE);
@@ -177,7 +192,10 @@ void TsReader::pass(const AVFormatContext& demuxer, const AVPacket& packet) {
     track.reader.emplace();
     track.lost = true;
   }
-  if (!notes || (notes->cut_short && !notes->has_length) || (packet.flags & AV_PKT_FLAG_CORRUPT) != 0) {
+  const std::optional<ByteView> contents = notes ? whole_contents(packet, *notes) : std::nullopt;
+  if (!notes || !contents) {
+    if (notes && notes->has_length && std::cmp_greater(packet.size, notes->stated_bytes))
+      sink_.remark("PES packets are longer than they say, so they are left out; have the muxer state no length");
     track.lost = true;
     return;
   }
@@ -190,7 +208,8 @@ void TsReader::pass(const AVFormatContext& demuxer, const AVPacket& packet) {
               .tables_came = notes->tables_came,
               .with_pictures = picture != nullptr && can_carry_picture(*picture->codecpar)};
   if (packet.pts != AV_NOPTS_VALUE) piece.timing = timing_of(packet, *notes);
-  if (track.reader) track.reader->pass(stream, packet, piece, sink_);
+  piece.bytes = *contents;
+  if (track.reader) track.reader->pass(*stream.codecpar, side_data_of(packet, AV_PKT_DATA_NEW_EXTRADATA), piece, sink_);
 }
 
 Timing TsReader::timing_of(const AVPacket& packet, const TsCleaner::PesNotes& notes) {
