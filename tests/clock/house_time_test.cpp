@@ -190,6 +190,26 @@ TEST_F(HouseTimeTest, OneThatIsUnlockedRoughOrMissingAtTheNodeIsNamed) {
   EXPECT_THAT(far.clock->report().problem, HasSubstr("on each node too"));
 }
 
+TEST(Ntp, AnOrphanedServerHasNoOutsideSource) {
+  using namespace std::string_view_literals;
+  for (const auto& [source, is_outside] : {std::pair("GPS\0"sv, true), {"LOOP", false}, {"\x7f\0\0\1"sv, false}}) {
+    std::vector<std::byte> packet = ntp::answer_to(ntp::question(7), {kNoon, kNoon, 0ns, true});
+    std::ranges::copy(bytes_of(source), packet.begin() + 12);
+    EXPECT_EQ(ntp::read_answer(packet, 7, kNoon).value().has_outside_source, is_outside) << source;
+  }
+}
+
+TEST(Ntp, ClientsAndActivePeersAreAnsweredButNoAnswerIs) {
+  std::vector<int> modes;
+  for (int mode = 0; mode < 8; ++mode) {
+    std::vector<std::byte> packet = ntp::question(7);
+    packet[0] = std::byte(0x20 | mode);
+    const std::vector<std::byte> reply = ntp::answer_to(packet, {kNoon, kNoon, 0ns});
+    modes.push_back(reply.empty() ? 0 : std::to_integer<int>(reply[0]) & 7);
+  }
+  EXPECT_THAT(modes, testing::ElementsAre(0, 2, 0, 4, 0, 0, 0, 0));
+}
+
 TEST_F(HouseTimeTest, AnAgentServesTheTimeOfDayAndSaysWhenItCannotVouchForIt) {
   far.stated_error.reset();
   start();

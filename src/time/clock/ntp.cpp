@@ -1,6 +1,7 @@
 #include "time/clock/ntp.h"
 
 #include <algorithm>
+#include <array>
 
 namespace framealign::ntp {
 namespace {
@@ -26,6 +27,7 @@ constexpr uint64_t kModeMask = 0x07;
 constexpr uint64_t kVersionMask = 0x38;
 constexpr uint64_t kUnlocked = 0xc0;
 constexpr uint64_t kVersion4 = 0x20;
+constexpr uint64_t kActivePeer = 1;  // as Windows asks
 constexpr uint64_t kClient = 3;
 constexpr uint64_t kServer = 4;
 constexpr uint64_t kNoStratum = 16;
@@ -33,6 +35,8 @@ constexpr uint64_t kOurSource = 0x46414c4e;  // "FALN"
 // What chrony and ntpd name when they serve their own crystal, and state no error for.
 constexpr uint64_t kLocalClock = 0x7f7f0100;
 constexpr uint64_t kLocalSource = 0x4c4f434c;  // "LOCL"
+constexpr uint64_t kOrphan = 0x7f000001;
+constexpr uint64_t kOrphanSource = 0x4c4f4f50;  // "LOOP"
 constexpr int64_t kSecondsFrom1900To1970 = 2'208'988'800;
 constexpr int64_t kNsPerSecond = 1'000'000'000;
 
@@ -74,7 +78,9 @@ std::optional<Answer> read_answer(ByteView packet, uint64_t nonce, WallTime now)
   Answer answer{time_of(get(packet, kReceived), now), time_of(get(packet, kSent), now)};
   const uint64_t stratum = get(packet, kStratum);
   const uint64_t source = get(packet, kSource);
-  answer.has_outside_source = source >> 8 != kLocalClock >> 8 && source != kLocalSource && source != kOurSource;
+  answer.has_outside_source =
+      source >> 8 != kLocalClock >> 8 &&
+      std::ranges::count(std::array{kLocalSource, kOrphan, kOrphanSource, kOurSource}, source) == 0;
   if (get(packet, kFlags) < kUnlocked && stratum > 0 && stratum < kNoStratum)
     answer.error = Duration((get(packet, kRootDelay) / 2 + get(packet, kRootDispersion) + 1) * kNsPerSecond >> 16);
   return answer;
@@ -82,9 +88,10 @@ std::optional<Answer> read_answer(ByteView packet, uint64_t nonce, WallTime now)
 
 std::vector<std::byte> answer_to(ByteView packet, const Answer& answer) {
   constexpr int8_t kMicrosecond = -20;  // as a power of two
-  if (packet.size() < kPacketBytes || (get(packet, kFlags) & kModeMask) != kClient) return {};
+  const uint64_t mode = packet.size() < kPacketBytes ? 0 : get(packet, kFlags) & kModeMask;
+  if (mode != kClient && mode != kActivePeer) return {};
   std::vector<std::byte> reply(kPacketBytes);
-  put(reply, kFlags, (answer.error ? 0 : kUnlocked) | (get(packet, kFlags) & kVersionMask) | kServer);
+  put(reply, kFlags, (answer.error ? 0 : kUnlocked) | (get(packet, kFlags) & kVersionMask) | (mode + 1));
   put(reply, kStratum, answer.error ? 1 : kNoStratum);
   put(reply, kPoll, get(packet, kPoll));
   put(reply, kPrecision, static_cast<uint8_t>(kMicrosecond));
