@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "made_streams.h"
+#include "media/common/frame_numbers.h"
+#include "media/timing/sei_stamper.h"
 
 namespace framealign::media {
 namespace {
@@ -97,6 +99,37 @@ TEST(SeiTimes, ReadsHevcAndKeepsTheUnitsThatALabelLeavesOut) {
   EXPECT_EQ(read(only_frames), (Timecode{kTimecode.second, 6}));
   EXPECT_EQ(read({{4, 5}, {0, 3}, {0, 9}, {1, 1}, {41, 6}, {0, 1}}), (Timecode{kTimecode.second + 1, 0, true}));
   EXPECT_FALSE(read({{0, 5}, {0b100, 3}, {5, 9}, {40, 6}, {39, 6}, {24, 5}}));
+}
+
+// Its label for that second of the day, with only so many of its units.
+Fields partial_timecode(int32_t second, int32_t frame, int units) {
+  Fields fields{{0, 5}, {0, 3}, {frame, 9}};
+  for (int unit = 0; unit < units; ++unit, second /= 60)
+    fields = fields + Fields{{1, 1}, {second % 60, unit < 2 ? 6 : 5}};
+  return units < 3 ? fields + Fields{{0, 1}} : fields;
+}
+
+TEST(SeiTimes, UnitsThatAreLeftOutMayBeUnchangedOrZeroThroughMidnight) {
+  constexpr int32_t kDay = 86'400;
+  const Buffer plain = made::video(Codec::hevc, 1, "").at(0).bytes;
+  const WallTime midnight = nearest_local_time(0s, WallTime(1'799'500'000s));
+  for (const auto& [leaves_out_zeros, first] : {std::pair(false, -3), {true, -3}, {true, 58}}) {
+    SeiTimeReader reader(Codec::hevc);
+    SeiStamper stamper(TimeSource::timecode, {25, 1});
+    for (int number = 0; number < 25 * 70; ++number) {
+      const int32_t second = (kDay + first + number / 25) % kDay;
+      const int changed = number == 0 || second % 3600 == 0 ? 3 : 1 + static_cast<int>(second % 60 == 0);
+      const int not_zero =
+          static_cast<int>(second > 0) + static_cast<int>(second >= 60) + static_cast<int>(second >= 3600);
+      const int units = leaves_out_zeros ? not_zero : changed * static_cast<int>(number % 25 == 0);
+      const Buffer label =
+          bytes_with(Fields{{0b0110, 4}} + partial_timecode(second, number % 25, units) + Fields{{1, 6}});
+      const WallTime exposed = midnight + first * 1s + number * 40ms;
+      const SeiTimes times = reader.read(read_picture_head(Codec::hevc, with_sei(Codec::hevc, plain, 136, label)));
+      const Stamp stamp = stamper.add(TimelineTime(number * 40ms), times, exposed + 700ms);
+      ASSERT_EQ(to_ms(WallTime(stamp.reading) - exposed), 0) << leaves_out_zeros << first << " at " << number;
+    }
+  }
 }
 
 TEST(SeiTimes, ReadsMisbInEachOfItsFormsAndNoneThatIsCutShort) {

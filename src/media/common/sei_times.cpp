@@ -1,6 +1,7 @@
 #include "media/common/sei_times.h"
 
 #include <array>
+#include <utility>
 
 #include "media/common/picture_numbers.h"
 
@@ -73,34 +74,32 @@ SeiTimes SeiTimeReader::read(const PictureHead& head) {
     for_each_sei(codec_, unit, [&](size_t type, ByteView message) {
       if (type == kUnregistered && !times.misb) times.misb = read_misb(message);
       if (type == (codec_ == Codec::h264 ? kPictureTiming : kTimeCode) && !times.timecode)
-        times.timecode = read_timecodes(message);
+        read_timecodes(message, times);
     });
   }
   return times;
 }
 
 // There may be one for each field. This gives the first.
-std::optional<Timecode> SeiTimeReader::read_timecodes(ByteView message) {
+void SeiTimeReader::read_timecodes(ByteView message, SeiTimes& times) {
   constexpr std::array<uint32_t, 16> kCountByStructure{1, 1, 1, 2, 2, 3, 3, 2, 3};
-  if (codec_ == Codec::h264 && !layout_.has_timecodes) return std::nullopt;
+  if (codec_ == Codec::h264 && !layout_.has_timecodes) return;
   BitReader reader(message);
-  std::optional<Timecode> first;
   std::optional<int32_t> second = last_second_;
   for (uint32_t count = codec_ == Codec::h264 ? kCountByStructure[reader.skip(layout_.delay_bits).bits(4)]
                                               : reader.bits(2);
        count > 0; --count) {
     if (reader.bits(1) == 0) continue;
-    const std::optional<Timecode> next = read_timecode(reader, second);
-    if (!next || reader.position() > 8 * message.size()) break;
-    if (!first) first = next;
-    second = next->second;
+    const SeiTimes next = read_timecode(reader, second);
+    if (!next.timecode || reader.position() > 8 * message.size()) break;
+    if (!times.timecode) times = {next.timecode, times.misb, next.second_with_zeros};
+    second = next.timecode->second;
     reader.skip(codec_ == Codec::h264 ? layout_.offset_bits : reader.bits(5));
   }
   last_second_ = second;
-  return first;
 }
 
-std::optional<Timecode> SeiTimeReader::read_timecode(BitReader& reader, std::optional<int32_t> last_second) const {
+SeiTimes SeiTimeReader::read_timecode(BitReader& reader, std::optional<int32_t> last_second) const {
   constexpr uint32_t kDropFrameCounting = 4;
   constexpr std::array<std::pair<int, int32_t>, 3> kBitsAndLimits{{{6, 60}, {6, 60}, {5, 24}}};
   const uint32_t counting = reader.skip(codec_ == Codec::h264 ? 3 : 1).bits(5);
@@ -111,16 +110,16 @@ std::optional<Timecode> SeiTimeReader::read_timecode(BitReader& reader, std::opt
   int32_t unit = 1;
   for (const auto& [bits, limit] : kBitsAndLimits) {
     if (!is_full && reader.bits(1) == 0) {
-      if (!last_second) return std::nullopt;
-      timecode.second += *last_second / unit * unit;
-      break;
+      if (!last_second && unit == 1) return {};
+      const int32_t stated = std::exchange(timecode.second, timecode.second + last_second.value_or(0) / unit * unit);
+      return {.timecode = timecode, .second_with_zeros = stated};
     }
     const auto value = static_cast<int32_t>(reader.bits(bits));
-    if (value >= limit) return std::nullopt;
+    if (value >= limit) return {};
     timecode.second += value * unit;
     unit *= limit;
   }
-  return timecode;
+  return {timecode};
 }
 
 }  // namespace framealign::media

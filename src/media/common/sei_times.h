@@ -25,6 +25,8 @@ struct MisbTime {
 struct SeiTimes {
   std::optional<Timecode> timecode;
   std::optional<MisbTime> misb;
+  // If the timecode leaves units out. By the standard they have not changed, but GStreamer leaves out those that are 0.
+  std::optional<int32_t> second_with_zeros;
 };
 
 // Takes pictures in decode order. A message that is damaged or cut short counts as none.
@@ -42,8 +44,8 @@ class SeiTimeReader {
   };
 
   static Layout layout_in(ByteView sequence_set);
-  std::optional<Timecode> read_timecodes(ByteView message);
-  std::optional<Timecode> read_timecode(BitReader& reader, std::optional<int32_t> last_second) const;
+  void read_timecodes(ByteView message, SeiTimes& times);
+  SeiTimes read_timecode(BitReader& reader, std::optional<int32_t> last_second) const;
 
   Codec codec_;
   Layout layout_;

@@ -36,7 +36,8 @@ Duration unix_time_of(const MisbTime& time, WallTime now) {
 Stamp SeiStamper::add(TimelineTime pts, const SeiTimes& times, WallTime now) {
   ++turns_;
   std::optional<Duration> reading;
-  if (source_ == TimeSource::timecode && times.timecode) reading = reading_of({pts, *times.timecode, turns_}, now);
+  if (source_ == TimeSource::timecode && times.timecode)
+    reading = reading_of({pts, completed(*times.timecode, times.second_with_zeros, pts, now), turns_}, now);
   if (source_ == TimeSource::misb && times.misb) {
     reading = unix_time_of(*times.misb, now);
     if (std::exchange(is_locked_, times.misb->is_locked) != times.misb->is_locked) believed_.reset();
@@ -56,6 +57,20 @@ Stamp SeiStamper::add(TimelineTime pts, const SeiTimes& times, WallTime now) {
           .fault = is_locked_ ? "" : kEncoderUnlocked,
           .source = source_,
           .counted_for = since};
+}
+
+// Of the two ways to fill in the units that it leaves out, the one that follows from the pictures before.
+Timecode SeiStamper::completed(Timecode timecode, std::optional<int32_t> second_with_zeros, TimelineTime pts,
+                               WallTime now) const {
+  if (!second_with_zeros) return timecode;
+  const WallTime expected = believed_ ? WallTime(counted_on(*believed_, pts)) : now;
+  const Duration into_second =
+      timecode.frame * Duration(1s) / (labels_a_second_ > 0 ? labels_a_second_ : whole_rate_of(rate_));
+  const auto distance = [&](int32_t second) {
+    return std::chrono::abs(nearest_local_time(second * 1s + into_second, expected) - expected);
+  };
+  if (distance(*second_with_zeros) < distance(timecode.second)) timecode.second = *second_with_zeros;
+  return timecode;
 }
 
 Duration SeiStamper::counted_on(const Point& from, TimelineTime pts) const {

@@ -30,6 +30,7 @@ class SeiStamper {
     int64_t turn = 0;
   };
 
+  Timecode completed(Timecode timecode, std::optional<int32_t> second_with_zeros, TimelineTime pts, WallTime now) const;
   std::optional<Duration> reading_of(const Label& label, WallTime now);
   void learn_counting(const Label& label);
   Duration counted_on(const Point& from, TimelineTime pts) const;
