@@ -29,6 +29,7 @@ struct Shot {
   bool has_sei = true;
   bool is_locked = true;
   int32_t frames_a_label = 1;
+  std::optional<Timecode> label;  // in place of one that counts from midnight
 };
 
 struct Fate {
@@ -95,7 +96,7 @@ Fates shoot(TimingOptions options, Duration length, const std::function<void(Sho
                    .stated_rate = rate,
                    .key = number == 0};
     if (shot.has_sei) {
-      Timecode label = label_of(read, rate);
+      Timecode label = shot.label.value_or(label_of(read, rate));
       label.frame /= shot.frames_a_label;
       picture.sei = {label, MisbTime{read.time_since_epoch(), shot.is_locked}};
     }
@@ -116,7 +117,7 @@ Fates shoot(TimingOptions options, Duration length, const std::function<void(Sho
 }
 
 TimingOptions by(TimeSource source, Duration clock_error = 1ms) {
-  return {.time_from = source, .clock_error = clock_error, .genlocked = true};
+  return {.time_from = source, .clock_error = clock_error, .daily_jam = 0h, .genlocked = true};
 }
 
 TEST(TimeFrom, EveryFrameIsLiveWhileThePathSlowsAndRecoversAndTheCameraDropsFrames) {
@@ -280,6 +281,28 @@ TEST(TimeFrom, APairsLabelIsTheOneThatACameraAtHalfTheRateHas) {
       stamp = stamper.add(TimelineTime(exposed - time_of_frame(first, rate)), {label}, exposed);
     }
     EXPECT_NEAR(to_ms(WallTime(stamp.reading) - exposed), 0, 0.01) << "on day " << day;
+  }
+}
+
+TEST(TimeFrom, ADropFrameTimecodeJoinsGroupsOnlyByTheTimeAtWhichItWasSet) {
+  const FrameRate rate{30000, 1001};
+  const WallTime midnight = nearest_local_time(0s, kStart);
+  // A generator that is set at 18:30 runs on through midnight.
+  for (const Duration running : {Duration(99min), Duration(11h)}) {
+    const WallTime start = midnight + 1110min + running;
+    const int64_t counted = frame_number_at(start, rate) - frame_number_at(midnight + 1110min, rate);
+    const auto set_in_the_evening = [&](Shot& shot) {
+      const WallTime as_if_from_midnight = time_of_frame(frame_number_at(midnight, rate) + counted + shot.number, rate);
+      Timecode& label = shot.label.emplace(label_of(as_if_from_midnight, rate));
+      label.second = (label.second + 1110 * 60) % 86'400;
+    };
+    const auto fates_with = [&](std::optional<Duration> jam) {
+      TimingOptions options = by(TimeSource::timecode);
+      options.daily_jam = jam;
+      return shoot(options, 9s, set_in_the_evening, rate, start).between(0s);
+    };
+    EXPECT_THAT(fates_with(1110min), all_live());
+    EXPECT_THAT(fates_with(std::nullopt), all_say("--daily-jam"));
   }
 }
 

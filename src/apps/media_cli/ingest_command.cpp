@@ -1,4 +1,5 @@
 #include <csignal>
+#include <regex>
 
 #include "apps/cli/media_subcommands.h"
 #include "apps/cli/reload.h"
@@ -33,6 +34,7 @@ struct Arguments {
   std::optional<double> declared_delay_ms;
   std::string time_from;
   std::optional<double> clock_error_ms;
+  std::string daily_jam;
   std::string print_command;
   std::string settings;
   std::string socket;
@@ -42,12 +44,19 @@ struct Arguments {
   }
 };
 
+std::optional<Duration> parse_daily_jam(const std::string& text) {
+  if (!std::regex_match(text, std::regex(R"(([01]\d|2[0-3]):[0-5]0)"))) return std::nullopt;
+  return std::stoi(text) * 1h + std::stoi(text.substr(3)) * 1min;
+}
+
 void check_timing(const Arguments& arguments) {
   if (arguments.time_from.empty() == arguments.clock_error_ms.has_value()) {
     throw CLI::ValidationError(
         "--time-from and --clock-error-ms go together, since nothing in a stream shows how good its clock is; 1 ms "
         "suits NTP on a LAN");
   }
+  if (!arguments.daily_jam.empty() && arguments.time_from != "timecode")
+    throw CLI::ValidationError("--daily-jam needs --time-from timecode");
   if (!arguments.time_from.empty() && arguments.declared_delay_ms)
     throw CLI::ValidationError(
         "--time-from replaces --declared-delay-ms; for a steady lag of the encoder's stamps, give --offset-ms");
@@ -84,6 +93,12 @@ void declare(CLI::App& app, Arguments& arguments) {
   app.add_option("--clock-error-ms", arguments.clock_error_ms,
                  "With --time-from: how far the encoder's clock may be from this machine's")
       ->check(CLI::Range(0.0, kMaxClockErrorMs));
+  app.add_option("--daily-jam", arguments.daily_jam,
+                 "For a drop-frame timecode: the local time at which its generator is set to the time of day")
+      ->type_name("HH:MM")
+      ->check([](const std::string& text) {
+        return parse_daily_jam(text) ? "" : "give a time on a multiple of ten minutes, such as 00:00 or 04:30";
+      });
   app.add_flag("--hidden-drops", arguments.hidden_drops,
                "With a declared delay: the path never slows, so frames that stay later follow dropped ones");
   app.add_flag("--prompt-stamps", arguments.prompt_stamps,
@@ -119,6 +134,7 @@ Result<media::IngestOptions> resolve(const Arguments& arguments) {
       options.timing.time_from = static_cast<media::TimeSource>(source);
   }
   options.timing.clock_error = from_ms(arguments.clock_error_ms.value_or(0));
+  options.timing.daily_jam = parse_daily_jam(arguments.daily_jam);
   options.timing.hidden_drops = arguments.hidden_drops;
   options.timing.prompt_stamps = arguments.prompt_stamps;
   options.timing.locked_sound = arguments.locked_sound;

@@ -47,9 +47,10 @@ bool drops_frames(FrameRate rate) {
 // and rates that each rounded it would disagree.
 uint32_t frames_in_step(FrameRate rate) { return drops_frames(rate) ? whole_rate(rate) / 30 : 1; }
 
-int64_t first_frame_of_day(WallTime time, FrameRate rate) {
+int64_t first_frame_of_day(WallTime time, FrameRate rate, Duration jam = {}) {
   const uint32_t step = frames_in_step(rate);
-  return step * frame_number_at(time - since_local_midnight(time), {rate.frames, rate.seconds * step});
+  return step *
+         frame_number_at(time - (since_local_midnight(time) - jam + 24h) % 24h, {rate.frames, rate.seconds * step});
 }
 
 int64_t first_frame_of_its_day(int64_t number, FrameRate rate) {
@@ -113,14 +114,15 @@ WallTime nearest_local_time(Duration wanted, WallTime now) {
   return std::get<WallTime>(std::min({by_offset_at(now - 12h), by_offset_at(now), by_offset_at(now + 12h)}));
 }
 
-std::optional<WallTime> time_of_timecode(int64_t second, int64_t frame, FrameRate rate, WallTime now) {
+std::optional<WallTime> time_of_timecode(int64_t second, int64_t frame, FrameRate rate, WallTime now, Duration jam) {
   const int64_t fps = whole_rate(rate);
-  const int64_t minutes = second / 60;
+  const int64_t counted = (second * 1s - jam + 24h) % 24h / 1s;
+  const int64_t minutes = counted / 60;
   // Drop-frame skips the first numbers of nine minutes in ten.
   const int64_t skipped = drops_frames(rate) ? fps / 15 : 0;
   if (frame >= fps || (second % 60 == 0 && minutes % 10 != 0 && frame < skipped)) return std::nullopt;
-  const int64_t today = second * fps + frame - skipped * (minutes - minutes / 10);
-  return time_of_frame(first_frame_of_day(nearest_local_time(second * 1s, now), rate) + today, rate);
+  const int64_t today = counted * fps + frame - skipped * (minutes - minutes / 10);
+  return time_of_frame(first_frame_of_day(nearest_local_time(second * 1s, now), rate, jam) + today, rate);
 }
 
 }  // namespace framealign::media

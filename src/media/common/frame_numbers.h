@@ -27,6 +27,8 @@ bool timecode_counts_on(int64_t from, int64_t to, FrameRate rate);
 // The moment nearest `now` at which the local time is `wanted` after midnight.
 WallTime nearest_local_time(Duration wanted, WallTime now);
 // The same for a timecode's second of the day and frame. Empty if a timecode that counts at `rate` has no such frame.
-std::optional<WallTime> time_of_timecode(int64_t second, int64_t frame, FrameRate rate, WallTime now);
+// It was last set to the time of day at `jam` after midnight, which is a multiple of ten minutes.
+std::optional<WallTime> time_of_timecode(int64_t second, int64_t frame, FrameRate rate, WallTime now,
+                                         Duration jam = {});
 
 }  // namespace framealign::media

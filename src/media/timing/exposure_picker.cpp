@@ -1,6 +1,7 @@
 #include "media/timing/exposure_picker.h"
 
 #include "media/timing/cadence.h"
+#include "media/timing/sei_stamper.h"
 
 namespace framealign::media {
 namespace {
@@ -14,7 +15,7 @@ constexpr std::string_view kBetweenExposures =
 }  // namespace
 
 void pick_exposure(Captured& labelled, const HouseTime& house, Duration period) {
-  if (!labelled.doubt.empty()) return;
+  if (!labelled.doubt.empty() || labelled.assumption == kUnknownJam) return;
   if (!house.has_beat) {
     labelled.error += period / 2;
     labelled.assumption = kNoBeatYet;

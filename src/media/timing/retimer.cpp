@@ -225,7 +225,7 @@ void Retimer::stamp_by_sei() {
   const WallTime now = stamps_.rough_time_of_day_at(last_arrival_);
   if (!sei_) {
     // The first pictures count back from a later one's time.
-    sei_.emplace(source, rate());
+    sei_.emplace(source, rate(), options_.daily_jam);
     for (const Turn& turn : unjudged_) sei_->add(turn.pts, turn.sei, now);
   }
   for (Turn& turn : unjudged_)
@@ -358,10 +358,12 @@ void Retimer::judge_encoders_clock(Captured& time, const Turn& turn) {
   // A label may be rounded either way, and a free-running camera's slips as it drifts.
   const Duration rounding = options_.time_from == TimeSource::timecode ? rate().period() : 0ns;
   const Duration error = options_.clock_error + (options_.genlocked ? 0ns : rounding);
-  if (!clock_watch_) clock_watch_.emplace(error, rounding);
+  const Duration stray = sei_ && sei_->needs_daily_jam() ? kMostDropFrameError : 0ns;
+  if (!clock_watch_) clock_watch_.emplace(error, rounding + stray);
   const std::string_view earlier_doubt = time.doubt;
   clock_watch_->judge(time, turn.came, turn.arrival.has_value(), reading_.period);
   clock_fault_ = time.doubt == earlier_doubt ? turn.stamp.doubt : time.doubt;
+  if (stray > 0ns) time.widen_to(time.error + stray, kUnknownJam);
   time.widen_to(time.error + error, error > options_.clock_error ? kOnlyLabelled : kRoughEncoderClock);
 }
 

@@ -34,6 +34,7 @@ struct TimingOptions {
   bool exact_stamps = false;  // each is its frame's capture time, as in framealignsink, so they are not judged
   std::optional<TimeSource> time_from;  // an encoder's own clock, on whatever host
   Duration clock_error{};               // of that clock
+  std::optional<Duration> daily_jam;    // when, after midnight, its timecode is set to the time of day
   bool genlocked = false;
 
   bool reads_sei() const { return time_from == TimeSource::timecode || time_from == TimeSource::misb; }

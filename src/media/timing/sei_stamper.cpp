@@ -114,9 +114,11 @@ std::optional<Duration> SeiStamper::reading_of(const Label& label, WallTime now)
   if (frame >= labels_a_second_ || !begins_label) return std::nullopt;
   const int64_t pictures_a_label = rate % labels_a_second_ == 0 ? rate / labels_a_second_ : 1;
   const auto counting = static_cast<uint32_t>(labels_a_second_ * pictures_a_label);
+  drops_frames_ |= drops_frames;
   const FrameRate counted_at =
       drops_frames && counting % 30 == 0 ? FrameRate{counting * 1000, 1001} : FrameRate{counting, 1};
-  const std::optional<WallTime> time = time_of_timecode(second, frame * pictures_a_label, counted_at, now);
+  const std::optional<WallTime> time =
+      time_of_timecode(second, frame * pictures_a_label, counted_at, now, daily_jam_.value_or(0ns));
   return time ? std::optional(time->time_since_epoch()) : std::nullopt;
 }
 

@@ -9,14 +9,21 @@ namespace framealign::media {
 inline constexpr std::string_view kEncoderUnlocked =
     "the encoder says that its clock is not locked; check its NTP, PTP or GPS";
 
+inline constexpr std::string_view kUnknownJam =
+    "drop-frame timecode strays from the time of day by several frames, according to when its generator was set; give "
+    "that time as --daily-jam";
+inline constexpr Duration kMostDropFrameError = 150ms;  // 60 ms within ten minutes, and 86 ms in a day
+
 // Gives each picture a stamp from the times in its SEI. A picture that has none, or one that no other bears out, counts
 // on from the last by its PTS. So damage to one picture's SEI costs nothing.
 class SeiStamper {
  public:
-  SeiStamper(TimeSource source, FrameRate rate) : source_(source), rate_(rate) {}
+  SeiStamper(TimeSource source, FrameRate rate, std::optional<Duration> daily_jam = {})
+      : source_(source), rate_(rate), daily_jam_(daily_jam) {}
 
   // In capture order. `now` is the time of day at which the picture came, which gives a timecode its date.
   Stamp add(TimelineTime pts, const SeiTimes& times, WallTime now);
+  bool needs_daily_jam() const { return !daily_jam_ && drops_frames_; }
 
  private:
   struct Point {
@@ -38,6 +45,8 @@ class SeiStamper {
 
   TimeSource source_;
   FrameRate rate_;
+  std::optional<Duration> daily_jam_;
+  bool drops_frames_ = false;
   int64_t turns_ = 0;
   std::optional<Point> believed_;
   std::optional<Point> stray_;  // the last since then
