@@ -42,6 +42,7 @@ struct Fate {
 
 struct Fates {
   std::vector<Fate> all;
+  size_t most_held = 0;                                                   // at once, after the first second
   std::vector<std::tuple<MachineTime, TimelineTime, WallTime>> observed;  // each arrival, with its PTS and its time
 
   // What is said of the frames in that span, once each. A live frame that is out of place counts as "wrong".
@@ -110,6 +111,7 @@ Fates shoot(TimingOptions options, Duration length, const std::function<void(Sho
         fate = {fate.at, time.time - origin - fate.at, time};
       }
     }
+    if (shot.at > 1s) fates.most_held = std::max(fates.most_held, fates.all.size() - judged);
   }
   EXPECT_LT(fates.all.size() - judged, 3);
   fates.all.resize(judged);
@@ -220,6 +222,13 @@ TEST(TimeFrom, AClockThatIsSteadilyBehindIsTheTwinOfASlowerEncoder) {
     EXPECT_THAT(slower.between(0s), all_live());
     EXPECT_THAT(behind.between(0s), all_say("wrong"));
   }
+}
+
+TEST(TimeFrom, SenderReportsThatStepWithinTheClocksErrorHoldNoPictureBack) {
+  const auto step = [](Shot& shot) { shot.clock_ahead = shot.at / 4s % 2 == 0 ? -4ms : 4ms; };
+  const Fates fates = shoot(by(TimeSource::rtcp, 5ms), 20s, step, {30, 1});
+  EXPECT_LE(fates.most_held, 1);
+  EXPECT_THAT(fates.between(0s), all_say("not known closely enough"));
 }
 
 TEST(TimeFrom, NoOtherHostsClockIsBelievedUnasked) {

@@ -100,6 +100,7 @@ void Retimer::note_jump() {
   fit_ = ArrivalFit(options_.hidden_drops, options_.rate);
   cadence_ = {};
   sei_.reset();
+  reported_lead_.reset();
   evidence_.skip();
   last_pts_.reset();
   wrong_rate_since_.reset();
@@ -242,6 +243,7 @@ void Retimer::judge_turns() {
     last_pts_ = turn.pts;
     evidence_.add(turn.pts, reading_.period);
     if (turn.arrival && turn.stamp.doubt.empty()) ages_.add(turn.stamp.time, *turn.arrival);
+    if (options_.time_from == TimeSource::rtcp) take_out_reported_steps(turn);
     smoothing_.push_back(turn);
     if (smoother_) {
       smoother_->add(turn.stamp, smoothed_);
@@ -250,6 +252,16 @@ void Retimer::judge_turns() {
     }
     pass_smoothed();
   }
+}
+
+// A new sender report moves all later times at once. The smoother would take that for late stamps, and hold the frames.
+void Retimer::take_out_reported_steps(Turn& turn) {
+  if (turn.stamp.time != MachineTime{}) {
+    const Duration lead = turn.stamp.time.time_since_epoch() - turn.pts.time_since_epoch();
+    reported_steps_ += lead - std::exchange(reported_lead_, lead).value_or(lead);
+    turn.stamp.time -= reported_steps_;
+  }
+  turn.reported_steps = reported_steps_;
 }
 
 void Retimer::follow_cadence(const Turn& turn) {
@@ -338,6 +350,7 @@ void Retimer::pass_smoothed() {
     const std::string_view fault = timeline_fault();
     if (!fault.empty() && turn.stamp.doubt.empty()) time.doubt = fault;
     if (!options_.prompt_stamps && options_.time_from != TimeSource::timecode) count_lateness(time, turn);
+    if (time.time != MachineTime{}) time.time += turn.reported_steps;
     if (options_.time_from) judge_encoders_clock(time, turn);
     times_.push_back(time);
   }

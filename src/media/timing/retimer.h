@@ -95,6 +95,7 @@ class Retimer {
     bool stamps_jumped = false;
     Arrival came;  // even where `arrival` is not known
     SeiTimes sei;
+    Duration reported_steps{};  // taken out of its stamp until that is smoothed
   };
 
   Bundler new_bundler() const;
@@ -104,6 +105,7 @@ class Retimer {
   void set_rate(FrameRate rate);
   void judge_turns();
   void stamp_by_sei();
+  void take_out_reported_steps(Turn& turn);
   void follow_cadence(const Turn& turn);
   Duration period_after(Duration measured) const;
   bool is_rate_stated() const { return rate_ == options_.rate || rate_ == stated_rate_; }
@@ -147,6 +149,8 @@ class Retimer {
   AgeWatch ages_;
   std::optional<SeiStamper> sei_;
   std::optional<EncoderClockWatch> clock_watch_;
+  std::optional<Duration> reported_lead_;  // of the last stamp over its PTS
+  Duration reported_steps_{};
   std::string_view clock_fault_;
   bool is_on_grid_ = false;  // the last stamp is a whole number of periods since 1970
 
