@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/core/limits.h"
 #include "time/clock/cluster_clock.h"
 #include "time/clock/era_change.h"
 #include "time/clock/time_of_day.h"
@@ -30,6 +31,15 @@ ClusterTime start_by_day(const RunEra& era, const Occasion& start, ClusterTime u
 bool is_foreign(const View& view, uint32_t era, ClusterTime first_instant) {
   if (view.day_lines.empty() || !is_first_era(view.day_lines.front().era)) return false;
   return is_first_era(era) || is_begun_afresh(era) || first_instant < view.day_lines.front().start;
+}
+
+// Otherwise its time of day for that era is a guess, which may be near the truth by chance.
+bool has_measured(const View& view, uint32_t era, ClusterTime time) {
+  const auto leads_to_it = [&](const DayLine& line) { return line.era <= era && line.start <= time; };
+  const auto forgot_it = [&](const DayLine& line) { return line.is_fresh_start && line.start > time; };
+  const auto end = std::ranges::upper_bound(view.skips, era, {}, &Skip::era);
+  return std::ranges::any_of(view.day_lines, leads_to_it) ||
+         (end != view.skips.end() && end->measured && std::ranges::none_of(view.day_lines, forgot_it));
 }
 
 }  // namespace
@@ -91,7 +101,8 @@ void EraMap::find_forgotten(const View& view) {
   for (const auto& [era, anchor] : anchors_) {
     const std::optional<WallTime> by_view = time_of_day(view, anchor.instant, era);
     if (era == 0 || !by_view || std::ranges::count(view.day_lines, era, &DayLine::era) > 0) continue;
-    if (std::chrono::abs(*by_view - anchor.wall) > kSameTimeOfDay || is_foreign(view, era, anchor.instant))
+    const Duration same = has_measured(view, era, anchor.instant) ? kSameTimeOfDay : kHalfWindow;
+    if (std::chrono::abs(*by_view - anchor.wall) > same || is_foreign(view, era, anchor.instant))
       forgotten_.emplace(era, anchor);
   }
 }
