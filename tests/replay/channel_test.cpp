@@ -56,9 +56,11 @@ class SlowLine final : public DeckLine {
 class ReplayChannel : public testing::Test {
  protected:
   explicit ReplayChannel(const Encoding& encoding = {"plain", Codec::h264, "keyint=40:bframes=0"}) {
-    history_.tracks = {{"main", numbered::pictures(encoding, kFrames, 0)},
-                       {"side", numbered::pictures({"other", Codec::h264, "keyint=25:bframes=0", 128}, kFrames, kSide)},
-                       {"main.audio", numbered::sound(kFrames)}};
+    history_.tracks = {
+        {"main", numbered::pictures(encoding, kFrames, 0)},
+        {"side",
+         numbered::pictures({"other", Codec::h264, "keyint=25:bframes=0:colormatrix=bt470bg", 128}, kFrames, kSide)},
+        {"main.audio", numbered::sound(kFrames)}};
     reader_.reset(avcodec_alloc_context3(avcodec_find_decoder(id_of(encoding.codec))));
     reader_->err_recognition = AV_EF_EXPLODE;
     invariant(avcodec_open2(reader_.get(), reader_->codec, nullptr) == 0);
@@ -108,6 +110,7 @@ class ReplayChannel : public testing::Test {
       for (const Owned<AVFrame> picture(av_frame_alloc()); avcodec_receive_frame(reader_.get(), picture.get()) == 0;) {
         ASSERT_EQ(picture->width, 64);
         seen_.push_back(numbered::number_in(*picture));
+        colours_[seen_.back() >= kSide ? "side" : "main"].insert(picture->colorspace);
         slots_.emplace_back(Duration(picture->pts));
       }
     }
@@ -154,6 +157,7 @@ class ReplayChannel : public testing::Test {
   RunId last_run_ = 0;
   std::vector<int> seen_;
   std::vector<ClusterTime> slots_;
+  std::map<std::string, std::set<AVColorSpace>> colours_;
   std::vector<Entry> heard_;
   size_t checked_ = 0;
   bool is_untouched_ = false;  // the last frame was the live camera's own
@@ -197,6 +201,19 @@ TEST_F(ReplayChannel, ReadersGetTheLiveCamerasOwnFramesAgainFromItsNextKeyframe)
   ASSERT_TRUE(order({Verb::live}));
   world_.run_for(42 * kPeriod);
   EXPECT_TRUE(is_untouched_);
+}
+
+class HighDefinitionChannel : public ReplayChannel {
+ protected:
+  HighDefinitionChannel() : ReplayChannel({"tagged", Codec::h264, "keyint=40:bframes=0:colormatrix=bt709"}) {}
+};
+
+TEST_F(HighDefinitionChannel, EachAngleKeepsItsOwnColours) {
+  const auto excerpt_of = [](const char* camera) { return Excerpt{camera, instant_of(60), instant_of(70)}; };
+  ASSERT_TRUE(order({Verb::cue, {excerpt_of("main"), excerpt_of("side")}, true}));
+  EXPECT_EQ(replayed(), run_of(60, 70) + run_of(kSide + 60, kSide + 70));
+  EXPECT_THAT(colours_["main"], testing::ElementsAre(AVCOL_SPC_BT709));
+  EXPECT_THAT(colours_["side"], testing::ElementsAre(AVCOL_SPC_BT470BG));
 }
 
 TEST_F(ReplayChannel, ACueLateInAKeyframesPeriodPlaysAtAnySpeed) {

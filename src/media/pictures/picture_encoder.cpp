@@ -23,6 +23,8 @@ AVPixelFormat pixels_for(const AVCodec& codec, int wanted) {
   return AV_PIX_FMT_YUV420P;
 }
 
+double stretch_of(AVRational aspect) { return aspect.num > 0 ? av_q2d(aspect) : 1; }
+
 void describe(AVCodecContext& context, const TrackFormat& format, const AVFrame& like) {
   const double frames_in_a_second = 1 / to_seconds(format.rate.period());
   context.width = format.width;
@@ -68,6 +70,15 @@ Result<std::unique_ptr<PictureEncoder>> PictureEncoder::open(const TrackFormat& 
   return check(avcodec_open2(encoder->context_.get(), codec, options.get()), "open its encoder").map([&] {
     return std::move(encoder);
   });
+}
+
+bool PictureEncoder::has_looks_of(const AVFrame& picture) const {
+  const AVCodecContext& own = *context_;
+  const bool has_fields = (static_cast<unsigned>(own.flags) & AV_CODEC_FLAG_INTERLACED_DCT) != 0;
+  return std::tie(own.color_range, own.color_primaries, own.color_trc, own.colorspace) ==
+             std::tie(picture.color_range, picture.color_primaries, picture.color_trc, picture.colorspace) &&
+         own.pix_fmt == pixels_for(*own.codec, picture.format) && has_fields == (picture.interlaced_frame != 0) &&
+         stretch_of(own.sample_aspect_ratio) == stretch_of(picture.sample_aspect_ratio);
 }
 
 Owned<AVFrame> PictureEncoder::fitted(const AVFrame& picture) {

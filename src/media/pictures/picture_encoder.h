@@ -13,7 +13,8 @@ class PictureEncoder {
   // The stream has the pixels and colours of `like`, as far as the encoder knows them.
   static Result<std::unique_ptr<PictureEncoder>> open(const TrackFormat& format, const AVFrame& like);
 
-  Result<Entry> encode(const AVFrame& picture);  // of its header, only the format, rate and `key` are set
+  bool has_looks_of(const AVFrame& picture) const;  // its colours, the shape of its pixels, and any fields
+  Result<Entry> encode(const AVFrame& picture);     // of its header, only the format, rate and `key` are set
 
  private:
   struct FreeScaler {

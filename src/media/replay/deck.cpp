@@ -203,7 +203,7 @@ Deck::Shot Deck::show(const Slot& slot) {
 }
 
 Result<Entry> Deck::encode(const Sight& sight, const Slot& slot) {
-  if (!encoder_) {
+  if (!encoder_ || !encoder_->has_looks_of(*sight.picture)) {
     TrackFormat format{
         codec_of(sight.frame.format).value(), slot.rate, {}, sight.picture->width, sight.picture->height};
     if (live_keyframe_)
