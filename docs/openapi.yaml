@@ -373,6 +373,7 @@ components:
             properties:
               name: {$ref: "#/components/schemas/Name"}
               items: {type: array, maxItems: 256, items: {$ref: "#/components/schemas/Item"}}
+              revision: {type: string, description: "As you read it. If the playlist has changed since, the answer is 409."}
   responses:
     Channel:
       description: The channel, once any order has taken effect. A live one refuses play, step, speed and angle with 409.
@@ -428,18 +429,19 @@ components:
         camera: {type: string}
     Channel:
       type: object
-      required: [name, state, camera, live_camera]
+      required: [name, state, camera, live_camera, revision]
       properties:
         name: {type: string}
         state: {enum: [live, paused, playing]}
-        camera: {type: string, description: On air}
+        camera: {type: string, description: "On air. A camera that the key does not cover has an empty name."}
         live_camera: {type: string}
+        revision: {type: integer, description: "It changes with each order but a route, and when the router restarts"}
         at: {$ref: "#/components/schemas/Instant"}
         timecode: {type: [string, "null"]}
         speed: {$ref: "#/components/schemas/Speed"}
         item: {type: integer, minimum: 1}
         items: {type: integer, minimum: 1}
-        problem: {type: string, description: "Why the picture is held, or its time is in doubt"}
+        problem: {type: string, description: "Why the picture is held or its time is in doubt, or an item was left out"}
     Mark:
       type: object
       required: [id, name, author, cameras, in, out]
@@ -462,12 +464,13 @@ components:
         speed: {type: number, minimum: 0.01, maximum: 4, default: 1}
     Playlist:
       type: object
-      required: [id, name, author, items]
+      required: [id, name, author, items, revision]
       properties:
         id: {$ref: "#/components/schemas/Id"}
         name: {$ref: "#/components/schemas/Name"}
         author: {type: string}
         items: {type: array, items: {$ref: "#/components/schemas/Item"}}
+        revision: {type: string}
     Clip:
       type: object
       required: [id, name, state, cameras, in, out, files]

@@ -118,6 +118,37 @@ TEST_F(Api, APlaylistPlaysItsMarksAsTheyNowAreAndKeepsThemFromDeletion) {
   expect_refusal(anna_, 409, "the playlist \"best\" has this mark", "DELETE marks/" + goal_);
 }
 
+TEST_F(Api, AnEditOfAPlaylistThatHasChangedSinceIsRefused) {
+  const json read = ask("POST", "playlists", R"({"name": "best"})");
+  const std::string path = "playlists/" + read["id"].get<std::string>();
+  const json added = ask("POST", path + "/items", json{{"mark", goal_}}.dump());
+  expect_refusal(anna_, 409, "revision: ", "PATCH " + path,
+                 json{{"items", json::array()}, {"revision", read["revision"]}}.dump());
+  EXPECT_TRUE(
+      ask("PATCH", path, json{{"items", json::array()}, {"revision", added["revision"]}}.dump())["items"].empty());
+}
+
+TEST_F(Api, ANarrowKeyLeavesOthersPlaylistsAloneAndHearsOfNoOtherCamera) {
+  const auto playlist_of = [&](const json& cameras) -> std::string {
+    json items = json::array();
+    for (const json& camera : cameras) items.push_back({{"mark", goal_}, {"camera", camera}});
+    return ask("POST", "playlists", json{{"name", "best"}, {"items", items}}.dump())["id"];
+  };
+  for (const json& cameras : {json::array(), json::array({"red"})})
+    expect_refusal(coach_, 403, "the key \"coach\" covers only some", "DELETE playlists/" + playlist_of(cameras));
+  const json own = json::parse(backend_.ask(coach_, "POST", "playlists", R"({"name": "drills"})").body);
+  EXPECT_EQ(backend_.ask(coach_, "DELETE", "playlists/" + own["id"].get<std::string>(), "").status, 200);
+
+  const Identity guest{"guest", Role::output, {"blue", "replay"}};
+  const std::string cue = json{{"playlist", playlist_of(json::array({"blue", "red"}))}}.dump();
+  expect_refusal(guest, 403, "the key \"guest\" does not cover all", "POST channels/replay/cue", cue);
+  backend_.problem = "red gives no live picture";
+  EXPECT_EQ(ask("GET", "channels/replay")["problem"], backend_.problem);
+  for (const auto& [method, path] :
+       {std::pair<std::string, std::string>("DELETE", "marks/" + goal_), {"GET", "channels/replay"}, {"GET", "routes"}})
+    EXPECT_THAT(backend_.ask(guest, method, path, "").body, testing::Not(testing::HasSubstr("red"))) << path;
+}
+
 TEST(ApiSite, ItTakesNeitherARevokedKeyNorAnotherSitesPage) {
   const Issuer issuer = Issuer::for_new_cluster();
   const Key key = issuer.issue({"anna", Role::output}).value();

@@ -320,6 +320,8 @@ TEST_F(ReplayChannel, AHoleIsRefusedAsACueAndHeldThroughInPlay) {
                       {"side", instant_of(61), instant_of(63)},
                       {"main", instant_of(5), instant_of(6)}},
                      true}));
+  ASSERT_TRUE(world_.run_until([this] { return mixer_.state().excerpt == 2; }, 8s));
+  EXPECT_THAT(mixer_.state().problem, HasSubstr("item 2 of a replay is left out"));
   std::vector<int> numbers = replayed();
   std::erase(numbers, kSide + 80);  // it stays while the second item is passed over
   EXPECT_EQ(numbers, run_of(kSide + 50, kSide + 59) + run_of(kSide + 59, kSide + 59, 15) +

@@ -15,7 +15,7 @@ class MadeBackend final : public Backend {
 
   OrRefusal<ChannelAnswer> ask_router(const ChannelRequest& request) override {
     requests.push_back(request);
-    return ChannelAnswer{{{request.channel, "red"}}};
+    return ChannelAnswer{{{.name = request.channel, .live_camera = "red", .problem = problem}}};
   }
   OrRefusal<> read_marks(const std::function<void(const MarkBook&)>& read) override {
     read(book);
@@ -34,6 +34,7 @@ class MadeBackend final : public Backend {
   sim::World world{1};
   MarkBook book{world.add_computer("gateway").start_process(), "desk"};
   std::vector<ChannelRequest> requests;
+  std::string problem;  // of every channel
 
  private:
   static Result<> cut(const Clip& clip, const std::filesystem::path& to) {

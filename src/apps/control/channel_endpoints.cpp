@@ -6,23 +6,36 @@ namespace {
 using enum Refusal::Kind;
 using Verb = ChannelOrder::Verb;
 
+std::string as_seen(const Call& call, const std::string& camera) { return call.may_see(camera) ? camera : ""; }
+
+bool may_hear(const Call& call, const std::string& problem) {
+  return std::ranges::none_of(call.show.directory->cameras, [&](const auto& each) {
+    return !call.may_see(each.first) && problem.find(each.first) != std::string::npos;
+  });
+}
+
 Json json_of(const Call& call, const ChannelState& channel) {
-  Json json{
-      {"name", channel.name}, {"state", "live"}, {"camera", channel.live_camera}, {"live_camera", channel.live_camera}};
-  if (channel.mode == ChannelState::Mode::live) return json;
+  const bool is_live = channel.mode == ChannelState::Mode::live;
+  const std::string& camera = is_live ? channel.live_camera : channel.camera;
+  Json json{{"name", channel.name},
+            {"state", "live"},
+            {"camera", as_seen(call, camera)},
+            {"live_camera", as_seen(call, channel.live_camera)},
+            {"revision", channel.revision}};
+  if (!channel.problem.empty())
+    json["problem"] = may_hear(call, channel.problem) ? channel.problem : "it lacks a picture";
+  if (is_live) return json;
   json.update(Json{{"state", channel.mode == ChannelState::Mode::paused ? "paused" : "playing"},
-                   {"camera", channel.camera},
                    {"at", channel.at.time_since_epoch() / 1us},
                    {"timecode", call.timecode(channel.tick, channel.rate)},
                    {"speed", channel.speed},
                    {"item", channel.excerpt + 1},
                    {"items", channel.excerpts}});
-  if (!channel.problem.empty()) json["problem"] = channel.problem;
   return json;
 }
 
-Json route_of(const Call& /*call*/, const ChannelState& channel) {
-  return {{"destination", channel.name}, {"camera", channel.live_camera}};
+Json route_of(const Call& call, const ChannelState& channel) {
+  return {{"destination", channel.name}, {"camera", as_seen(call, channel.live_camera)}};
 }
 
 using Describe = Json (*)(const Call&, const ChannelState&);

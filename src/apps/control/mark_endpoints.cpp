@@ -49,11 +49,25 @@ const T& find(const Call& call, const MarkBook& book, const std::string& id) {
 }
 
 template <class T>
-const T& find_to_change(const Call& call, const MarkBook& book) {
-  const T& record = find<T>(call, book, call.names.front());
-  for (const std::string& camera : cameras_of(record)) call.require_use_of(camera);
+const T& find_to_use(const Call& call, const MarkBook& book, const std::string& id) {
+  const T& record = find<T>(call, book, id);
+  if (!std::ranges::all_of(cameras_of(record), std::bind_front(&Call::may_use, &call)))
+    refuse(forbidden, "the key \"{}\" does not cover all of that {}'s cameras", call.key.key_name, kNoun<T>);
   return record;
 }
+
+// A playlist's cameras say little of whose it is, and an empty one has none.
+template <class T>
+const T& find_to_change(const Call& call, const MarkBook& book) {
+  const T& record = find_to_use<T>(call, book, call.names.front());
+  const bool covers_all = call.key.may(Action::administer) || std::ranges::count(call.key.cameras, "*") > 0;
+  if (std::is_same_v<T, Playlist> && !covers_all && record.author != call.key.key_name)
+    refuse(forbidden, "the key \"{}\" covers only some cameras, so it changes only its own playlists",
+           call.key.key_name);
+  return record;
+}
+
+std::string revision_of(const Playlist& playlist) { return text_of_id(hash_of(wire::encode(playlist))); }
 
 Json json_of(const Call& call, MarkId id, const Mark& mark) {
   return {{"id", text_of_id(id)},
@@ -72,7 +86,11 @@ Json json_of(const Call& call, MarkId id, const Playlist& playlist) {
     if (call.may_see(item.camera))
       items.push_back({{"mark", text_of_id(item.mark)}, {"camera", item.camera}, {"speed", item.speed}});
   }
-  return {{"id", text_of_id(id)}, {"name", playlist.name}, {"author", playlist.author}, {"items", items}};
+  return {{"id", text_of_id(id)},
+          {"name", playlist.name},
+          {"author", playlist.author},
+          {"items", items},
+          {"revision", revision_of(playlist)}};
 }
 
 // A new one needs every field that has no default.
@@ -104,7 +122,9 @@ Playlist::Item item_in(const Call& call, const MarkBook& book, const Json& objec
 }
 
 void edit(const Call& call, const MarkBook& book, Playlist& playlist, bool is_new) {
-  const Fields fields(call.body, {"name", "items"});
+  const Fields fields(call.body, {"name", "items", "revision"});
+  if (fields.has("revision") && fields.text("revision") != revision_of(playlist))
+    refuse(conflict, "revision: somebody has changed the playlist since");
   if (is_new || fields.has("name")) playlist.name = fields.text("name");
   if (!fields.has("items")) return;
   playlist.items.clear();
@@ -198,7 +218,7 @@ WebResponse remove(const Call& call) {
     find_to_change<T>(call, book);
     for (const auto& [its_id, playlist] : book.playlists()) {
       if (std::is_same_v<T, Mark> && std::ranges::count(playlist.items, id, &Playlist::Item::mark) > 0)
-        refuse(conflict, "the playlist \"{}\" has this mark", playlist.name);
+        refuse(conflict, "the playlist \"{}\" has this mark", is_visible(call, playlist) ? playlist.name : "...");
     }
     return book.remove({T::kKind, id});
   });
@@ -214,7 +234,7 @@ Mark find_mark(const Call& call, const std::string& id) {
 std::vector<Excerpt> excerpts_of_playlist(const Call& call, const std::string& id) {
   return read_book(call, [&](const MarkBook& book) {
     std::vector<Excerpt> excerpts;
-    for (const Playlist::Item& item : find<Playlist>(call, book, id).items) {
+    for (const Playlist::Item& item : find_to_use<Playlist>(call, book, id).items) {
       // Another gateway may have deleted it just as it was added.
       if (const auto mark = book.marks().find(item.mark); mark != book.marks().end())
         excerpts.push_back({item.camera, mark->second.in.time, mark->second.out.time, item.speed});

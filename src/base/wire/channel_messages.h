@@ -68,8 +68,10 @@ struct ChannelState {
   double speed = 1;
   uint32_t excerpt = 0;  // from 0
   uint32_t excerpts = 0;
-  std::string problem;  // why the picture is held, or is not aligned
-  FRAMEALIGN_FIELDS(name, live_camera, mode, camera, at, tick, rate, speed, excerpt, excerpts, problem)
+  std::string
+      problem;  // why the picture is held, or is not aligned, or an item was left out; a live one may have one too
+  uint32_t revision = 0;  // changes with each order but a route, and when the router restarts
+  FRAMEALIGN_FIELDS(name, live_camera, mode, camera, at, tick, rate, speed, excerpt, excerpts, problem, revision)
 };
 
 struct ChannelRequest {

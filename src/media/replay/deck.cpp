@@ -108,6 +108,7 @@ std::optional<OrRefusal<>> Deck::move_playhead(Pending& pending) {
   if (!moved.sight().picture) return refusal(Refusal::Kind::conflict, "{}", moved.sight().problem);
   if (order.verb == Verb::cue) {
     cue_ = order;
+    left_out_.clear();
     begin_excerpt(0, std::move(moved), order.plays);
   } else {
     playhead_ = std::move(moved);
@@ -135,8 +136,8 @@ void Deck::end_excerpt() {
   if (!next_) return cue_.ending == ChannelOrder::Ending::hold ? playhead_.value().hold() : go_live();
   if (!next_->look()) return;
   if (!next_->sight().picture) {
-    host_.log(Severity::warning,
-              fmt::format("item {} of a replay is left out: {}", next_excerpt_ + 1, next_->sight().problem));
+    left_out_ = fmt::format("item {} of a replay is left out: {}", next_excerpt_ + 1, next_->sight().problem);
+    host_.log(Severity::warning, left_out_);
     return prepare_excerpt_after(next_excerpt_);
   }
   begin_excerpt(next_excerpt_, std::move(*next_), true);
@@ -219,6 +220,7 @@ Result<Entry> Deck::encode(const Sight& sight, const Slot& slot) {
 ChannelState Deck::state() const {
   if (!playhead_) return {};
   ChannelState state = playhead_->state();
+  if (state.problem.empty()) state.problem = left_out_;
   state.excerpt = static_cast<uint32_t>(excerpt_);
   state.excerpts = static_cast<uint32_t>(cue_.excerpts.size());
   return state;

@@ -65,6 +65,7 @@ class Deck {
   std::unique_ptr<TapeLoader> loader_;
   std::deque<Pending> pending_;
 
+  std::string left_out_;  // the last item of this cue that was, and why
   ChannelOrder cue_;
   size_t excerpt_ = 0;
   std::optional<Playhead> playhead_;  // none while it is live

@@ -46,7 +46,9 @@ struct Stream {
   bool awaits_first_camera = false;  // a reload has named it, and no route has been made since
   std::optional<Request> request;
   Group inbox;                         // its cameras' part of the present group
-  std::unique_ptr<ReplayMixer> mixer;  // of a destination
+  std::unique_ptr<ReplayMixer> mixer;  // this and the rest are of a destination
+  uint32_t revision = 0;
+  MachineTime last_live_picture{};
 
   bool is_destination() const { return !first_camera.empty(); }
 };
@@ -149,7 +151,9 @@ class Router {
     const bool is_replay = stream.mixer && stream.mixer->state().mode != ChannelState::Mode::live;
     const std::string shown = is_replay ? "" : camera;
     for (const Frame& frame : frames.to_decode) {
-      if (frame.camera->name != camera || std::exchange(stream.pictured, shown) == shown) continue;
+      if (frame.camera->name != camera) continue;
+      stream.last_live_picture = host_.now();
+      if (std::exchange(stream.pictured, shown) == shown) continue;
       cuts_.note(name,
                  {time_of_day(feed_.output().view(), frame.header.tick, frame.header.era).value_or(WallTime{}), shown});
     }
@@ -202,7 +206,10 @@ class Router {
       names_.allow(splicer.on_air());
       const auto [entry, is_new] = streams_.try_emplace(name, Stream{splicer, first_camera});
       Stream& stream = entry->second;
-      if (is_new) stream.mixer = make_mixer(stream);
+      if (is_new) {
+        stream.mixer = make_mixer(stream);
+        stream.revision = static_cast<uint32_t>(host_.random());
+      }
       if (std::exchange(stream.first_camera, first_camera) != first_camera) follow_options(name, stream);
       // So that a route which the options have overruled cannot come back with their old camera.
       if (is_new) save_route(name, stream);
@@ -340,8 +347,11 @@ class Router {
     ChannelAnswer answer;
     for (const auto& [name, camera] : routes()) {
       if ((!only.empty() && name != only) || !may_list(caller, name, camera)) continue;
-      ChannelState& state = answer.channels.emplace_back(streams_.at(name).mixer->state());
-      std::tie(state.name, state.live_camera) = std::tie(name, camera);
+      const Stream& stream = streams_.at(name);
+      ChannelState& state = answer.channels.emplace_back(stream.mixer->state());
+      std::tie(state.name, state.live_camera, state.revision) = std::tie(name, camera, stream.revision);
+      if (state.mode == ChannelState::Mode::live && host_.now() > stream.last_live_picture + kPicturesShowWithin)
+        state.problem = fmt::format("{} gives no live picture", camera);
     }
     if (only.empty() || !answer.channels.empty()) return answer;
     return refusal(Refusal::Kind::unknown, "{} is not a destination that this key may see", only);
@@ -362,7 +372,10 @@ class Router {
     }
     Stream& stream = streams_.at(name);
     stream.mixer->order(order, stream.splicer.on_air(),
-                        [state, report](const OrRefusal<ChannelState>& outcome) { report(outcome.and_then(state)); });
+                        [&stream, state, report](const OrRefusal<ChannelState>& outcome) {
+                          if (outcome) ++stream.revision;
+                          report(outcome.and_then(state));
+                        });
   }
 
   RouteAnswer answer_with(std::vector<Route> routes) const {
