@@ -2,12 +2,13 @@
 
 /** @typedef {{id: string, name: string, cameras: string[], in: number, out: number, in_timecode: string | null}} Mark */
 /** @typedef {{mark: string, camera: string, speed: number}} Item */
-/** @typedef {{id: string, name: string, items: Item[]}} Playlist */
+/** @typedef {{id: string, name: string, items: Item[], revision: string}} Playlist */
 /**
  * @typedef {object} Channel
  * @property {string} name
  * @property {'live' | 'paused' | 'playing'} state
  * @property {string} camera
+ * @property {number} revision
  * @property {number} [at]
  * @property {string} [timecode]
  * @property {number} [speed]

@@ -24,8 +24,10 @@ let layout = new Layout(null);
 let cameras = [];
 let scrubbedAt = -Infinity;
 let holdsScrubber = false;
-const desk = new Desk(player, () => [...new Set([layout.cameras[layout.selected], ...layout.cameras.slice(0, layout.size)])]
-  .flatMap((name) => cameras.find((camera) => camera.name === name)?.name ?? []));
+const known = (/** @type {string | null} */ name) => cameras.find((camera) => camera.name === name)?.name ?? null;
+const desk = new Desk(player,
+  () => [...new Set([layout.cameras[layout.selected], ...layout.cameras.slice(0, layout.size)])].flatMap((name) => known(name) ?? []),
+  () => known(layout.cameras[layout.selected]));
 
 // The tile whose frames and timecode the transport goes by.
 const lead = () => [tiles[layout.selected], ...tiles].find((tile) => tile.state === 'locked') ??
@@ -104,6 +106,10 @@ const jump = (/** @type {number} */ seconds) => {
 const changeSpeed = (/** @type {number} */ step) => {
   player.playAt(SPEEDS.includes(player.speed) ? SPEEDS[SPEEDS.indexOf(player.speed) + step] ?? player.speed : 1);
 };
+const goLive = () => {
+  desk.inPoint = null;
+  player.goLive();
+};
 const shuttle = (/** @type {1 | -1} */ direction) => {
   const pace = player.paused ? 0 : player.speed * direction;
   player.playAt(direction * (pace < 1 ? 1 : Math.min(2 * pace, FASTEST)));
@@ -122,8 +128,9 @@ const ACTIONS = {
   'j': () => shuttle(-1),
   'k': () => player.pause(true),
   'l': () => shuttle(1),
-  'End': () => player.goLive(),
-  'e': () => player.goLive(),
+  'End': goLive,
+  'e': goLive,
+  'Shift+End': () => desk.takeLive(),
   'i': () => desk.markIn(lead()),
   'o': () => desk.markOut(lead()),
   'a': () => desk.toggleAir(),
@@ -145,7 +152,10 @@ const ACTIONS = {
   't': () => layout.swap(0, layout.selected),
   'f': () => layout.toggleRate(layout.selected),
   'z': () => { layout.zoomed = !layout.zoomed; },
-  'Escape': () => { layout.zoomed = false; },
+  'Escape': () => {
+    layout.zoomed = false;
+    desk.inPoint = null;
+  },
   'v': () => layout.reshape(SHAPES[(SHAPES.indexOf(layout.shape) + 1) % SHAPES.length]),
   '?': () => help.showModal(),
 };
@@ -160,11 +170,12 @@ function act(action) {
 function onKey(event) {
   const {key, target} = event;
   const isTyping = target instanceof HTMLInputElement && (target === timecode || desk.panel.contains(target));
+  if (target === desk.channelChoice && (key === 'ArrowUp' || key === 'ArrowDown')) return;
   if (event.ctrlKey || event.metaKey || event.altKey || isTyping || document.querySelector('dialog[open]')) return;
   const action = (event.shiftKey && ACTIONS[`Shift+${key}`]) || ACTIONS[key.length === 1 ? key.toLowerCase() : key];
   if (!action) return;
   event.preventDefault();
-  act(action);
+  if (!event.repeat || ![ACTIONS.o, ACTIONS.a].includes(action)) act(action);
 }
 
 /** @param {boolean} released */
