@@ -263,6 +263,7 @@ void CameraFetcher::on_gone(const ReaderLink& store, Range range) {
 }
 
 void CameraFetcher::on_presence(const ReaderLink& store, const Presence& presence) {
+  if (presence.has_standby) track_.note_standby();
   if (Holder* holder = holder_at(&store)) {
     holder->presence = presence;
     holder->listening_since = host_.now() - std::clamp(presence.listening, 0ns, kLongAgo);
@@ -446,7 +447,9 @@ bool CameraFetcher::ask(Holder& holder, RangeSet& wanted, MachineTime now) {
 
 bool CameraFetcher::no_slower_than_source(const Holder& holder, MachineTime now) const {
   if (holder.store->silent(now)) return false;
-  return source_->silent(now) || holder.store->wait(now) <= std::max(source_->wait(now), kPromptLag);
+  // Of two far stores that both answer promptly, one is always a hair quicker.
+  const Duration prompt = source_->distance() + kPromptLag;
+  return source_->silent(now) || holder.store->wait(now) <= std::max(source_->wait(now), prompt);
 }
 
 void CameraFetcher::replace_source(const Holder& holder, MachineTime now) {
