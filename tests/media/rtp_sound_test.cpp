@@ -101,9 +101,9 @@ TEST_F(RtpTie, IgnoresAStepOfTheSendersClock) {
 TEST_F(RtpTie, AnotherSourcesReportTakesNothingFromThisOne) {
   picture.reports_at = 500ms;
   report_as(9);
-  play(100ms);
+  play(400ms);
   EXPECT_THAT(last_picture().stamp.fault, ::testing::HasSubstr("none with this stream's SSRC"));
-  play(500ms);
+  play(200ms);
   const Duration before = last_picture().stamp.reading;
   report_as(9);
   play(100ms);

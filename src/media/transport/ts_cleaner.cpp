@@ -61,11 +61,19 @@ bool is_filler(ByteView datagram) {
 
 bool starts_pes(const TsHeader& header) { return header.starts && BitReader(header.payload).bits(24) == 1; }
 
-size_t length_of_pes(const TsHeader& start) { return BitReader(start.payload).skip(32).bits(16); }
+// With its header. It is 0 if it states none.
+int64_t size_of_pes(const TsHeader& start) {
+  const int64_t length = BitReader(start.payload).skip(32).bits(16);
+  return length == 0 ? 0 : 6 + length;
+}
 
-size_t bytes_after_header_of_pes(const TsHeader& start) {
-  const size_t header = 3 + byte_at(start.payload, 8);
-  return std::max(length_of_pes(start), header) - header;
+// Some muxers fill a PES packet's last packet after its payload, where the standard has them do it before.
+void move_filling_to_adaptation_field(std::span<std::byte> packet, size_t payload, size_t filling) {
+  const size_t start = kTsPacketBytes - payload;
+  std::ranges::rotate(packet.subspan(start), packet.end() - static_cast<ptrdiff_t>(filling));
+  packet[3] |= std::byte{0x20};
+  packet[4] = std::byte(start + filling - 5);
+  if (start <= 5 && start + filling > 5) packet[5] = std::byte{0};  // its flags
 }
 
 bool has_start_of_pes(ByteView datagram) {
@@ -228,20 +236,27 @@ void TsCleaner::add_to_stream(Stream& stream, const TsHeader& header, ByteView p
                             .near_loss = std::exchange(stream.losses_before, losses_) != losses_,
                             .tables_came = tables_came_,
                             .after_restart = after_restart,
-                            .has_length = length_of_pes(header) != 0,
-                            .stated_bytes = bytes_after_header_of_pes(header)});
+                            .has_length = size_of_pes(header) != 0,
+                            .bytes_to_come = size_of_pes(header)});
     stream.skipping = false;
   }
   if (stream.skipping) return;
-  if (!stream.notes.empty()) {
-    PesNotes& notes = stream.notes.back();
-    notes.arrival = arrival;
-    notes.padded = header.padded;
-    notes.is_ours = false;
-    if (!notes.pcr) notes.pcr = header.pcr;
-  }
   clean_.insert(clean_.end(), packet.begin(), packet.end());
   clean_[clean_.size() - kTsPacketBytes + 3] = (packet[3] & std::byte{0xf0}) | std::byte(stream.next_counter++ & 0xf);
+  if (stream.notes.empty()) return;
+  PesNotes& notes = stream.notes.back();
+  notes.arrival = arrival;
+  notes.padded = header.padded;
+  notes.is_ours = false;
+  if (!notes.pcr) notes.pcr = header.pcr;
+  if (!notes.has_length) return;
+  const int64_t wanted = std::exchange(notes.bytes_to_come, notes.bytes_to_come - std::ssize(header.payload));
+  if (wanted <= 0 || notes.bytes_to_come >= 0) return;
+  const ByteView rest = header.payload.subspan(static_cast<size_t>(wanted));
+  if (std::ranges::any_of(rest, [](std::byte byte) { return byte != std::byte{0xff}; })) return;
+  move_filling_to_adaptation_field(std::span(clean_).last(kTsPacketBytes), header.payload.size(), rest.size());
+  notes.bytes_to_come = 0;
+  notes.padded = true;
 }
 
 // It reads only as much of a program's map as fits in one packet, which is some twenty streams.

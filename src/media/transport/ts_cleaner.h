@@ -29,11 +29,11 @@ class TsCleaner {
     MachineTime tables_came{};
     bool after_restart = false;  // of its muxer
     bool has_length = false;
-    size_t stated_bytes = 0;   // after its header, if it has a length
-    bool is_followed = false;  // by the next, with nothing lost between
-    bool padded = false;       // so its sender ended it there
-    bool cut_short = false;    // or may be
-    bool is_ours = false;      // and most likely stays empty
+    int64_t bytes_to_come = 0;  // by that length
+    bool is_followed = false;   // by the next, with nothing lost between
+    bool padded = false;        // so its sender ended it there
+    bool cut_short = false;     // or may be
+    bool is_ours = false;       // and most likely stays empty
   };
 
   void add(ByteView bytes, Arrival arrival);

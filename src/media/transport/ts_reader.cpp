@@ -40,18 +40,12 @@ const AVStream* picture_of(const AVFormatContext& demuxer, const AVProgram& prog
 }
 
 // The demuxer calls a PES packet corrupt if its length is wrong at all. But a loss that the counters do not show takes
-// sixteen packets, so one that is out by less than a packet is its muxer's mistake. Empty if it may not be whole.
-std::optional<ByteView> whole_contents(const AVPacket& packet, const TsCleaner::PesNotes& notes) {
-  const ByteView bytes = view_of(packet);
-  if (notes.cut_short && !notes.has_length) return std::nullopt;
-  if ((packet.flags & AV_PKT_FLAG_CORRUPT) == 0) return bytes;
-  if (!notes.has_length) return std::nullopt;
-  if (bytes.size() > notes.stated_bytes) {
-    const bool is_filled = text_of(bytes).find_first_not_of('\xff', notes.stated_bytes) == std::string_view::npos;
-    return is_filled ? std::optional(bytes.first(notes.stated_bytes)) : std::nullopt;
-  }
+// sixteen packets, so one that is short by less than a packet is its muxer's mistake.
+bool is_whole(const AVPacket& packet, const TsCleaner::PesNotes& notes) {
+  if (!notes.has_length && notes.cut_short) return false;
+  if ((packet.flags & AV_PKT_FLAG_CORRUPT) == 0) return true;
   const bool was_ended = notes.padded || notes.is_followed;
-  return was_ended && notes.stated_bytes - bytes.size() < kTsPacketBytes ? std::optional(bytes) : std::nullopt;
+  return was_ended && notes.bytes_to_come > 0 && std::cmp_less(notes.bytes_to_come, kTsPacketBytes);
 }
 
 std::string not_a_transport_stream(std::vector<std::byte> start) {
@@ -192,9 +186,8 @@ void TsReader::pass(const AVFormatContext& demuxer, const AVPacket& packet) {
     track.reader.emplace();
     track.lost = true;
   }
-  const std::optional<ByteView> contents = notes ? whole_contents(packet, *notes) : std::nullopt;
-  if (!notes || !contents) {
-    if (notes && notes->has_length && std::cmp_greater(packet.size, notes->stated_bytes))
+  if (!notes || !is_whole(packet, *notes)) {
+    if (notes && notes->bytes_to_come < 0)
       sink_.remark("PES packets are longer than they say, so they are left out; have the muxer state no length");
     track.lost = true;
     return;
@@ -208,8 +201,7 @@ void TsReader::pass(const AVFormatContext& demuxer, const AVPacket& packet) {
               .tables_came = notes->tables_came,
               .with_pictures = picture != nullptr && can_carry_picture(*picture->codecpar)};
   if (packet.pts != AV_NOPTS_VALUE) piece.timing = timing_of(packet, *notes);
-  piece.bytes = *contents;
-  if (track.reader) track.reader->pass(*stream.codecpar, side_data_of(packet, AV_PKT_DATA_NEW_EXTRADATA), piece, sink_);
+  if (track.reader) track.reader->pass(stream, packet, piece, sink_);
 }
 
 Timing TsReader::timing_of(const AVPacket& packet, const TsCleaner::PesNotes& notes) {

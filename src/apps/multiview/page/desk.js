@@ -58,10 +58,10 @@ export class Desk {
     const orders = gang?.orders ?? 0;
     this.nextLookAt = Infinity;
     const lists = this.panel.hidden ? ['channels'] : ['channels', 'marks', 'playlists'];
-    const [{channels = [], error = ''}, ...others] = await Promise.all(
+    const [{channels, error}, ...others] = await Promise.all(
       lists.map((list) => this.api.ask('GET', list).catch(({message}) => (list === 'channels' ? {error: message} : {}))));
     if (look !== this.looks) return;
-    Object.assign(this, {channels, noChannel: error, nextLookAt: performance.now() + LOOK_INTERVAL_MS});
+    Object.assign(this, {channels: channels ?? [], noChannel: error ?? '', nextLookAt: performance.now() + LOOK_INTERVAL_MS});
     Object.assign(this.library.known, ...others);
     this.drawChannels();
     this.library.draw();
