@@ -25,10 +25,12 @@ class StandbyTest(unittest.TestCase):
         sources = {machine: Camera("wide", "udp", lookahead=0, b_frames=0, gop=GOP, mistakes=marked(mark))
                    for machine, mark in MARKS.items()}
         studio.start_exposing(list(sources.values()))
+        broken = cluster.folder / "broken"  # or a killed encoder could be back before the standby's next keyframe
+        once_mended = f"while [ -e {broken} ]; do sleep 0.05; done; "
         (cluster.folder / "pair.toml").write_text("".join(
             f'[[camera]]\nname = "wide"\nmachine = "{machine}"\nstandby = {json.dumps(machine == "spare")}\n'
             f'from = "{studio.address_of(camera)}"\n'
-            f"encoder = {json.dumps(studio.encoder_of(camera))}\n"
+            f"encoder = {json.dumps(once_mended + studio.encoder_of(camera))}\n"
             for machine, camera in sources.items()))
         agents = {machine: studio.shell(f"exec framealign agent --name {machine} --show pair.toml "
                                         f"--socket {cluster.folder}/{machine}.sock") for machine in MARKS}
@@ -52,8 +54,10 @@ class StandbyTest(unittest.TestCase):
         wait_until_shown("first")
         before = len(decoder.pictures)
 
+        broken.touch()
         signal_all_of("first", signal.SIGKILL, "ffmpeg")
         wait_until_shown("spare")
+        broken.unlink()
         wait_until(lambda: cluster.run("on-air", "first").returncode == 0, "the first is back on air")
         wait_until_shown("first")
         decoder.wait_for(2 * FPS)
