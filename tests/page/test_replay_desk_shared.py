@@ -57,7 +57,7 @@ class SharedDeskTest(unittest.TestCase):
         wait_until(lambda: self.api.ask("GET", "/channels/replay")["state"] == state, f"the channel is {state}")
 
     def add_mark(self, name: str, at: float = -4, cameras: tuple[str, ...] = ("goal", "wide")) -> str:
-        return str(self.api.ask("POST", "/marks", {"name": name, "cameras": cameras, "in": at})["id"])
+        return str(self.api.ask("POST", "/marks", {"name": name, "cameras": [*cameras], "in": at})["id"])
 
     def mark_names(self) -> list[str]:
         return [mark["name"] for mark in self.api.ask("GET", "/marks")["marks"]]
