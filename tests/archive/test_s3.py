@@ -11,6 +11,7 @@ import threading
 import time
 import unittest
 from collections.abc import Callable
+from functools import partial
 
 from archived_show import ArchivedShow, checksums, clock_text
 from cluster import BUILD, PATIENCE, Cluster, wait_until
@@ -155,14 +156,14 @@ class S3Test(unittest.TestCase):
             answers.wait()
             return 503
         relay.trouble = hang
-        recorder = self.cluster.start(self.cluster.program, "record", "*", "--to", self.day, "--copy-to", self.copy,
-                                      stderr=subprocess.PIPE)
+        recorder = self.cluster.start("sh", "-c", 'exec "$@" 2>&1', "sh", self.cluster.program, "record", "*",
+                                      "--to", self.day, "--copy-to", self.copy, stdout=subprocess.PIPE)
         wait_until(asked.is_set, "it has asked the store")
         self.show.wait_until_archived(self.day, time.time() + 2)
         self.assertGreater(len(numbers_in(self.day / "cam.mp4")), FPS)
         answers.set()
         recorder.terminate()
-        self.assertRegex(recorder.communicate(timeout=PATIENCE)[1], "is not whole.*503.*sends the rest")
+        self.assertRegex(recorder.communicate(timeout=PATIENCE)[0], "is not whole.*503.*sends the rest")
         self.assertEqual(recorder.returncode, 2)
 
         notes = {"start_ns": 1, "zone_offset_s": 0, "marks": [{"id": 1, "name": "goal", "in_ns": 2, "out_ns": 3}],
@@ -192,12 +193,13 @@ class S3Test(unittest.TestCase):
 
         packs: list[str] = []
 
-        def refuse_all_packs_but_one(request: Relayed) -> int | None:
+        def refuse_all_packs_but_one(status: int, request: Relayed) -> int | None:
             packs.extend([request.path] * request.path.endswith(".frames"))
-            return 403 if request.path in packs and request.path != packs[0] else None
-        relay.trouble = refuse_all_packs_but_one
-        short = self.cluster.run("clip", "cam", "--from", self.copy, *span, "--to", str(show.folder / "short"))
-        self.assertEqual((short.returncode, "could not be read" in short.stderr), (2, True), short.stderr)
+            return status if request.path in packs and request.path != packs[0] else None
+        for status in (403, 503):
+            relay.trouble = partial(refuse_all_packs_but_one, status)
+            short = self.cluster.run("clip", "cam", "--from", self.copy, *span, "--to", f"{show.folder}/short-{status}")
+            self.assertEqual((short.returncode, "could not be read" in short.stderr), (2, True), short.stderr)
 
 
 if __name__ == "__main__":

@@ -66,7 +66,7 @@ class LateFramesTest(unittest.TestCase):
         recorder.terminate()
         self.assertEqual(recorder.wait(PATIENCE), 0)
         self.assertEqual(self.pending(), set())
-        self.assertEqual({file.name for file in self.take.iterdir()},
+        self.assertEqual({file.name for file in self.take.iterdir()} - {"on-air.tsv"},
                          {"cam.mp4", "cam.2.mp4", "other.mp4", "gaps.csv", "record.state"})
         for name in ("cam.mp4", "cam.2.mp4", "other.mp4"):
             numbers = numbers_in(self.take / name)[:-Camera.b_frames - 1]

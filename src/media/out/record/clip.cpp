@@ -259,8 +259,10 @@ class Clipper {
       if (client_.host().now() - moved_at > patience_ + kAnswerWithin)
         return finish_short("the cluster stopped answering");
     }
-    if (has_met_damage()) client_.wait([] { return false; }, kTimeToConfirmALoss);
+    const bool was_refused = has_met_damage();
+    if (was_refused) client_.wait([] { return false; }, kTimeToConfirmALoss);
     if (auto cut = copier_.checkpoint(true); !cut || asks_for_lead()) return cut;
+    if (was_refused && still_lacks_what_an_archive_has()) return finish_short("an archive could not be read");
     return finish();
   }
 
@@ -284,6 +286,12 @@ class Clipper {
            });
   }
 
+  // A refusal is soon forgotten, so those frames may be being asked for again.
+  bool still_lacks_what_an_archive_has() const {
+    return (selection_.archive || client_.listing().archived_from != ClusterTime::max()) &&
+           (files_.lacks_what_is_unavailable() || copier_.outlook() == Copier::Outlook::copying);
+  }
+
   Result<> finish_short(std::string_view why) {
     const Result<> finished = copier_.checkpoint(true).and_then([this] { return finish(); });
     return failure("{}; {}", why, finished ? "the files are short" : finished.error());
@@ -292,13 +300,6 @@ class Clipper {
   Result<> finish() {
     std::vector<std::string> absent = selection_.cameras;
     std::erase_if(absent, [this](const std::string& camera) { return files_.has_pictures_of(camera); });
-    const Listing& listing = client_.listing();
-    if (listing.archived_from != ClusterTime::max() && listing.silent_members.empty() &&
-        files_.lacks_what_is_unavailable()) {
-      return files_.finish().and_then([]() -> Result<> {
-        return failure("the files are short, since an archive could not be read; gaps.csv says what is unavailable");
-      });
-    }
     if (const std::vector<std::string> logs = files_.logs_that_may_get_more(); !logs.empty()) {
       client_.host().log(Severity::warning, fmt::format("a silent machine or node may have more of {}; see gaps.csv",
                                                         fmt::join(logs, ", ")));
