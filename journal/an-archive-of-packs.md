@@ -31,8 +31,7 @@ Three things are easy to get wrong:
 - Nodes trim their map to the time of day with their rings. The archive keeps the whole map, and readers merge it in.
 
 ## S3
-libcurl signs the requests. Amazon's SDK is not in Debian 12, and its default chain of credentials calls a metadata address. A recorder's checkpoint simply blocks while the server is away, since its hold already keeps the frames.
-Returning the error instead would make the copier set a good chunk aside as damaged. A pack is written with `If-None-Match`, so a second recorder on the same prefix stops before it overwrites a frame.
+libcurl signs the requests. Amazon's SDK is not in Debian 12, and its default chain of credentials calls a metadata address. A recorder first wrote straight to the bucket, and blocked while the server was away. [A copier has replaced that](one-recorder.md).
 
 ## Measurements
 `scripts/measure-archive` ran on two cores of a busy machine. Each range is of three rounds.
