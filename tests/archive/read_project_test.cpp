@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/files/durable.h"
 #include "media/out/mp4/movie.h"
 #include "media/out/timecode.h"
 #include "media/project/project.h"
@@ -72,9 +73,34 @@ TEST_F(ExportedFolder, SoundAloneIsPlacedByTheRateThatItStates) {
   }
 }
 
+TEST_F(ExportedFolder, ADestinationFollowsTheSourceThatWasOnAir) {
+  constexpr FrameRate kRate{25, 1};
+  std::string rows;
+  const std::map<std::string, on_air::Changes> files{{"cam.mp4", {{10, false}, {24, true}}},
+                                                     {"cam.2.mp4", {{0, false}, {8, true}, {20, false}}}};
+  for (const auto& [file, changes] : files) {
+    write_pictures(file, kRate, 1);
+    bool was_on_air = true;
+    rows += on_air::rows_of(file, changes, was_on_air);
+  }
+  ASSERT_TRUE(replace_file(folder / on_air::kFileName, bytes_of(rows)));
+  const WallTime start = time_of_frame(first_frame_at(kRate), kRate);
+  ASSERT_TRUE(save_notes(folder, {.start = start, .cuts = {{start, "programme", "cam"}}}));
+
+  const Project project = read().value();
+  std::vector<std::string> takes;
+  for (const Project::Take& take : project.programmes.at(0).takes) {
+    const size_t footage = project.angles.at(take.angle.value_or(0)).shots.at(0).footage;
+    const std::string file = take.angle ? project.footage[footage].file.filename() : "nothing";
+    takes.push_back(fmt::format("{} from {} for {}", file, take.at / project.frame(), take.length / project.frame()));
+  }
+  EXPECT_THAT(takes, testing::ElementsAre("cam.mp4 from 0 for 8", "cam.2.mp4 from 8 for 12", "nothing from 20 for 4",
+                                          "cam.mp4 from 24 for 6"));
+}
+
 TEST_F(ExportedFolder, NotesThatCannotBeReadAreNotTakenForEmpty) {
   write_pictures("cam.mp4", {25, 1}, 1);
-  for (const char* name : {"gaps.csv", "half-frames.tsv"}) {
+  for (const char* name : {"gaps.csv", "half-frames.tsv", "on-air.tsv"}) {
     fs::create_symlink(name, folder / name);  // which fails to open, even for root
     const Result<Project> project = read();
     EXPECT_THAT(project ? "" : project.error(), HasSubstr(name));

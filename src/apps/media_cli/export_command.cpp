@@ -15,10 +15,15 @@ struct Arguments {
 
 Result<int> run(const Arguments& arguments) {
   prepare_libav(Severity::error);
-  return media::read_project(arguments.folder, [](const std::string& text) { fmt::print(stderr, "{}\n", text); })
+  bool lacks_a_file = false;
+  const auto warn = [&](const std::string& text) {
+    fmt::print(stderr, "{}\n", text);
+    lacks_a_file = true;
+  };
+  return media::read_project(arguments.folder, warn)
       .map(arguments.format == "otio" ? media::otio_of : media::fcpxml_of)
       .and_then([](const std::string& text) { return Descriptor(::dup(STDOUT_FILENO)).write(bytes_of(text)); })
-      .map([] { return kSuccess; });
+      .map([&] { return lacks_a_file ? kFailure : kSuccess; });
 }
 
 const Subcommand kExport(kExportCommand.name, kExportCommand.summary, [](CLI::App& app) -> Run {

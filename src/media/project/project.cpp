@@ -5,6 +5,7 @@
 #include <cctype>
 #include <charconv>
 #include <map>
+#include <set>
 
 #include "base/core/url.h"
 #include "media/common/libav.h"
@@ -54,7 +55,7 @@ class Planner {
       Project::Programme programme{destination};
       for (auto cut = shown.begin(); cut != shown.end(); ++cut) {
         const Flicks end = std::next(cut) != shown.end() ? std::next(cut)->first : project_.length;
-        programme.takes.push_back({angle_for(cut->second, cut->first, end), cut->first, end - cut->first});
+        std::ranges::copy(takes_of(cut->second, cut->first, end), std::back_inserter(programme.takes));
       }
       if (std::ranges::any_of(programme.takes, [](const Project::Take& take) { return take.angle.has_value(); }))
         project_.programmes.push_back(std::move(programme));
@@ -68,6 +69,14 @@ class Planner {
   }
 
  private:
+  // A part of a shot, all of which was on air or off it.
+  struct Airing {
+    size_t angle = 0;
+    Flicks from{};
+    Flicks until{};
+    bool is_on_air = true;
+  };
+
   Flicks place_of(WallTime time) const {
     return (frame_number_at(time, project_.rate) - first_frame_) * project_.frame();
   }
@@ -121,17 +130,48 @@ class Planner {
     project_.length = std::max(project_.length, end);
   }
 
-  std::optional<size_t> angle_for(const std::string& camera, Flicks from, Flicks until) const {
-    std::optional<size_t> best;
-    Flicks most(-1);
-    for (size_t number = 0; number < project_.angles.size(); ++number) {
-      if (project_.angles[number].camera != camera) continue;
-      Flicks covered{};
-      for (const Project::Shot& shot : project_.angles[number].shots)
-        covered += std::max(std::min(shot.end(), until) - std::max(shot.at, from), Flicks{});
-      if (covered > most) std::tie(best, most) = std::tie(number, covered);
+  std::vector<Airing> airings_of(const std::string& camera) const {
+    std::vector<Airing> airings;
+    for (size_t angle = 0; angle < project_.angles.size(); ++angle) {
+      if (project_.angles[angle].camera != camera) continue;
+      for (const Project::Shot& shot : project_.angles[angle].shots) {
+        const Footage& footage = project_.footage[shot.footage];
+        airings.push_back({angle, shot.at, shot.end()});
+        for (const auto& [frame, is_on_air] : footage.air) {
+          const Flicks change = shot.at + flicks_of(frame, footage.rate) - shot.into_file;
+          airings.back().until = next_frame(std::clamp(change, shot.at, shot.end()));
+          airings.push_back({angle, airings.back().until, shot.end(), is_on_air});
+        }
+      }
     }
-    return best;
+    std::erase_if(airings, [](const Airing& each) { return each.from >= each.until; });
+    return airings;
+  }
+
+  // Of two sources on air, the later has taken over. With none, the last angle stays, unless it has other pictures.
+  static std::optional<size_t> angle_at(Flicks time, const std::vector<Airing>& airings, std::optional<size_t> last) {
+    const Airing* latest = nullptr;
+    for (const Airing& each : airings) {
+      if (time < each.from || each.until <= time) continue;
+      if (!each.is_on_air && each.angle == last) last.reset();
+      if (each.is_on_air && (latest == nullptr || each.from > latest->from)) latest = &each;
+    }
+    return latest != nullptr ? std::optional(latest->angle) : last;
+  }
+
+  std::vector<Project::Take> takes_of(const std::string& camera, Flicks from, Flicks until) const {
+    std::vector<Airing> airings = airings_of(camera);
+    std::optional<size_t> angle = airings.empty() ? std::nullopt : std::optional(airings.front().angle);
+    std::erase_if(airings, [&](const Airing& each) { return each.until <= from || until <= each.from; });
+    std::set<Flicks> changes{from, until};
+    for (const Airing& each : airings) changes.insert({std::max(each.from, from), std::min(each.until, until)});
+    std::vector<Project::Take> takes;
+    for (auto change = changes.begin(); *change < until; ++change) {
+      angle = angle_at(*change, airings, angle);
+      if (takes.empty() || takes.back().angle != angle) takes.push_back({angle, *change});
+      takes.back().length = *std::next(change) - takes.back().at;
+    }
+    return takes;
   }
 
   Project& project_;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "media/out/record/half_frames.h"
+#include "media/out/record/on_air_rows.h"
 #include "media/out/record/show_notes.h"
 
 // A recording as an editor's program sees it.
@@ -35,6 +36,7 @@ struct Footage {
   int sample_rate = 0;
   std::vector<Hole> holes;  // in order
   half_frames::Shifts shifts;
+  on_air::Changes air;
 
   std::string url() const;
 };

@@ -158,13 +158,15 @@ Result<Project> read_project(const fs::path& folder, const std::function<void(co
   if (!gaps) return tl::unexpected(gaps.error());
   const auto shifts = read_if_present(place / half_frames::kFileName).map(half_frames::parse);
   if (!shifts) return tl::unexpected(shifts.error());
+  auto air = read_if_present(place / on_air::kFileName).map(on_air::parse);
+  if (!air) return tl::unexpected(air.error());
 
   std::vector<Result<Footage>> read(files.size());
   do_side_by_side(files.size(), [&](size_t each) { read[each] = read_footage(files[each], *gaps, *shifts, near); });
   std::vector<Footage> footage;
   for (size_t each = 0; each < files.size(); ++each) {
     if (!read[each]) warn(fmt::format("{} is left out: {}", files[each].string(), read[each].error()));
-    if (read[each]) footage.push_back(*read[each]);
+    if (read[each]) footage.emplace_back(*read[each]).air = std::move((*air)[files[each].filename()]);
   }
   return plan_project(place.filename(), std::move(footage), *notes).map_error([&](const std::string& why) {
     return fmt::format("cannot export {}: {}", folder.string(), why);
