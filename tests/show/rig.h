@@ -115,6 +115,7 @@ class Rig {
     WhenFull when_full = WhenFull::overwrite;
     std::string rack;
     std::function<Host&(Host& process)> disguise = std::identity();
+    sim::Process* process = nullptr;
   };
   std::vector<Seat> seats;
 

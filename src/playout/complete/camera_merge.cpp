@@ -382,6 +382,8 @@ std::optional<GapReason> CameraMerge::objection_to(const Lane& lane, const Group
     if (header.era < rules_.order.last_released().era && !rules_.order.precedes_jumps(header.era, header.instant, 0))
       return GapReason::unsynced;
     if (rules_.order.overlaps_former_era(header)) return GapReason::unsynced;
+    // A drop between two eras leaves frames owed that may have been captured after it.
+    if (!subscribed() && rules_.order.reaches_back(header)) return GapReason::unsynced;
     return choice_.another_run_had(lane, header.instant) ? GapReason::superseded : GapReason::late;
   }
   // Frames stored by 0.1.0 do not carry their era in their instants, and a group never mixes eras.
