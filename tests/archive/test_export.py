@@ -97,6 +97,10 @@ class ExportTest(unittest.TestCase):
         gaps.write_text(gaps.read_text() + gaps.read_text().replace("right<1>", "left"))
         cluster.environment["TZ"] = "XYZ-5:30"
         self.assertEqual(show.must("export", day), text)
+        (day / "damaged.mp4").write_bytes(bytes(100))
+        partial = cluster.run("export", str(day))
+        self.assertEqual((partial.returncode, partial.stdout), (1, text))
+        self.assertIn("damaged.mp4 is left out", partial.stderr)
 
 
 if __name__ == "__main__":
