@@ -166,7 +166,7 @@ bool Fetcher::is_overtaken(const Request& request, MachineTime now) {
   if (now < loads_[&rival].shunned_until) return false;
   // One that is at work only shares its queue. On a far path, a link that has been left idle is slow to speed up again.
   const Load& own = loads_[request.store];
-  if (own.is_at_work(now) && 2 * loads_[&rival].bytes > own.bytes) return false;
+  if (own.is_at_work(now) && loads_[&rival].bytes + (2 * request.bytes) > own.bytes) return false;
   return waited > least + 2 * queue_at(rival, now);
 }
 
