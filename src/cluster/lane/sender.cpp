@@ -108,15 +108,17 @@ size_t Sender::window(MachineTime now) {
   }
   const Duration empty_path =
       path_.least_round_trip() + std::min<Duration>(std::chrono::microseconds(report_.held_us), kLongestHold);
-  const double rate = sending_rate();
   if (!path_.has_seen_trains())
     return std::max(kFirstWindow, kLeastWindow * packet_bytes()) +
-           static_cast<size_t>(std::max(rate, best_beside_rate_) * to_seconds(empty_path));
+           static_cast<size_t>(std::max(sending_rate(), best_beside_rate_) * to_seconds(empty_path));
 
+  const Duration allowed = allowed_queue(now);
+  // The trains of busy lanes show only their shares, and the window is shared out again below.
+  const bool has_room = path_.round_trip() < path_.least_round_trip() + allowed;
+  const double rate = std::max(sending_rate(), has_room ? share_.delivery_rate() : 0);
   const auto flying = static_cast<double>(flying_bytes_);
   const Duration own = from_seconds(flying / rate);
   const Duration trip = std::max(report_delay_, flight_.empty() ? 0ns : now - flight_.front().packet.sent);
-  const Duration allowed = allowed_queue(now);
   // Other senders give way too, so each cuts only its own part of a queue that is too long.
   const double kept = std::min(to_seconds(empty_path + allowed) / to_seconds(trip + 1us), 1.0);
   const Duration by_other_senders = from_seconds(kept * to_seconds(std::min(beside_, trip - own)));
@@ -344,6 +346,7 @@ MachineTime Sender::settle(MachineTime now) {
     flying_stream_bytes_ -= flying.piece.size;
     if (missing || number < known_from) note_lost(flying);
     if (number < known_from) continue;
+    if (!missing) share_.note_delivered(flying.size, now);
     size_.note_fate(flying.size, !missing);
     const bool is_probe = flying.piece.size == 0 && !flying.block;
     if (!is_probe || flying.size <= kSafePacketBytes) path_.note_fate(flying.packet, !missing);

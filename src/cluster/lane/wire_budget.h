@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/core/time.h"
+#include "base/core/recent_rate.h"
 
 namespace framealign::lane {
 
@@ -16,6 +16,8 @@ struct WireBudget {
   double reckoned_rate = 0;  // of that place. It is no less than the next, so others' queue cannot wear it down.
   double best_train_rate = 0;
   MachineTime best_seen_at{};
+  uint64_t delivered_bytes = 0;  // this and the next: by all of them, on that path
+  RecentRate delivery;
   const WireShare* first_in_line = nullptr;  // of the lanes that others hold up on that path
   Duration its_wait{};
   MachineTime it_asked_at{};

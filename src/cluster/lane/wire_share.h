@@ -62,6 +62,11 @@ class WireShare {
     budget_->drained_at = std::max(budget_->drained_at, now) + span;
   }
 
+  void note_delivered(size_t bytes, MachineTime now) {
+    if (budget_->is_one_path) budget_->delivery.note(budget_->delivered_bytes += bytes, now);
+  }
+  double delivery_rate() const { return budget_->delivery.per_second(); }  // zero unless they are on one path
+
   // A busy lane is woken by its reports, and would always take the room before one whose frames have waited longer.
   bool has_its_turn(Duration wait, bool is_held_by_others, MachineTime now) {
     WireBudget& budget = *budget_;
