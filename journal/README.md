@@ -54,6 +54,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [A retired node's seat](seats-of-retired-nodes.md) | It passes to an heir |
 | [Two networks](two-networks.md) | Live links come in twins, so that no frame waits for a timer, and other links call again by the other network |
 | [A standby source](a-standby-source.md) | Its agent takes the name at a keyframe, once the stores say that the first is silent |
+| [Beside nodes of protocol 2](clients-beside-nodes-of-protocol-2.md) | A standby is only a spare, and hot cameras come from their holders |
 | [Site relays](site-relays.md) | A store's live side, fed as an output is. One of a pair pulls, and the other copies it. |
 | [Racks](racks.md) | Domains take turns in the ranking, and two copies are as far apart as the working nodes allow |
 | [Seats that pass on](seats-that-pass-on.md) | A silent seat is made vacant and then filled, and a working one names its own heir |
