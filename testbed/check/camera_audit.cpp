@@ -21,12 +21,6 @@ std::string_view unless(bool plausible, std::string_view objection) {
 // The reference that a B-frame lacks may be the one that was unsynced.
 bool blames_clock(GapReason reason) { return reason == GapReason::unsynced || reason == GapReason::awaiting_keyframe; }
 
-// A frame counts as saved from when the next agent was to find it in the spool. A later fault may have undone that.
-bool died_in_its_spool(const Fact& fact, const MachineFaults& machine) {
-  const std::optional<Span> for_good = machine.deaths.first_overlap({kNever, kNever});
-  return for_good && for_good->from + kHandOverSlack < fact.saved_at;
-}
-
 }  // namespace
 
 void OutputState::note_delay(Duration in_force) {
@@ -368,9 +362,8 @@ bool CameraAudit::output_knew_of_its_trouble(const Fact& fact) const {
   const OutputFaults& faults = output_.faults;
   const Span on_its_way{fact.captured, due_time(fact)};
   const auto at = [](TrueTime time) { return Span{time, time}; };
-  const bool was_back_for_it = fact.captured < output_.resumed && output_.resumed < fact.handed;
   // Each of these spans goes on for a time to resume, after its fault has ended.
-  const bool restarted = !was_back_for_it && faults.restarts.overlaps(on_its_way) &&
+  const bool restarted = faults.restarts.overlaps(on_its_way) &&
                          faults.restarts.overlaps({on_its_way.from + kTimeToResume, on_its_way.until + kTimeToResume});
   const Spans& seen = faults_.camera(ledger_.camera()).stalls.overlaps(on_its_way) ? faults.stoppages : faults.trouble;
   return faults.pause_starts.overlaps(on_its_way) || restarted ||
@@ -406,8 +399,6 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
   switch (reason) {
     case GapReason::late:
     case GapReason::source_ended: {
-      // The output named it on turning to the other source, before any store had it.
-      if (reason == GapReason::source_ended && output_.live() && ledger_.air().is_displaced(fact)) return {};
       // An early acknowledgement proves that the frame reached a node in time, whatever befell the output.
       const Duration margin = margin_for_reasons() + findings_.reference_error;
       return unless(!saved_whole || ledger_.bundle_saved_at(debt.place) + margin > due || nodes_were_out,
@@ -499,7 +490,7 @@ bool CameraAudit::close_debt(const Debt& debt, bool overdue) {
                      "{} left {:.0f} ms early with only its clock in doubt, but got {}", describe(fact),
                      to_ms(due_time(fact) - fact.handed), describe_gap(fact));
   }
-  if (!fact.saved || died_in_its_spool(fact, faults_.machine(ledger_.info().machine))) return true;
+  if (!fact.saved) return true;
   // An output that is killed for good says nothing more, and its cursor tells how far it had got.
   if (gap == nullptr && output_.faults.dead_from == kNever) {
     if (std::exchange(last_missing_, debt.place) + 1 == debt.place) {

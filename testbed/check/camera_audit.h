@@ -18,7 +18,6 @@ struct OutputState {
   const OutputFaults& faults;
   Duration delay{};     // live: the one in force
   TrueTime received{};  // the latest group's
-  TrueTime resumed{};   // the first group's, after its latest restart
   uint64_t group = 0;
   bool had_timely_frames = false;
   bool closed_waiting = false;          // for a machine whose fault never ends

@@ -21,6 +21,10 @@ constexpr Duration kTimeToOpen = 1s;
 using SpansByNode = std::map<uint32_t, Spans>;
 
 bool is_death(EventKind kind) { return kind == EventKind::kill || kind == EventKind::power_loss; }
+// For one relay to miss the other, ask the nodes, and bring its idle links up to speed.
+constexpr Duration kTimeToMissARelay = 150ms;
+constexpr int kRoundTripsToChangeRelays = 6;
+
 bool is_bad_disk(EventKind kind) {
   return kind == EventKind::slow_disk || kind == EventKind::full_disk || kind == EventKind::unreadable_disk;
 }
@@ -324,8 +328,10 @@ void Faults::rebuild_output(uint32_t index) {
   const auto note = [&](const EventInfo& info) { add_event(faults, output, info); };
   if (output.site) {
     for_events_on(TargetKind::line, *output.site, note);
-    if (output.mode == OutputMode::live) add_faults_of_relays(faults, *output.site);
-    faults.site_trouble = faults.trouble;
+    if (output.mode == OutputMode::live) {
+      add_faults_of_relays(faults, output);
+      faults.site_trouble = faults.trouble;
+    }
   }
   for_events_on(TargetKind::output, index, note);
 }
@@ -347,14 +353,16 @@ void Faults::add_event(OutputFaults& faults, const OutputInfo& output, const Eve
 }
 
 // One relay's death or pause excuses nothing. That it runs and is cut off takes its partner longer to tell.
-void Faults::add_faults_of_relays(OutputFaults& faults, uint32_t site) const {
+void Faults::add_faults_of_relays(OutputFaults& faults, const OutputInfo& output) const {
+  const uint32_t site = output.site.value_or(0);
   SpansByNode down;
   std::vector<Span> cuts;
   for (uint32_t relay = site * kRelaysPerSite; relay < (site + 1) * kRelaysPerSite; ++relay) {
     for_events_on(TargetKind::relay, relay, [&](const EventInfo& info) {
       down[relay].add(span_of(info, kNodeRecovery));
+      faults.link.add_detour(info.from, kTimeToMissARelay + kRoundTripsToChangeRelays * output.round_trip);
       if (info.event.kind == EventKind::partition && info.event.from == Peers::nodes)
-        cuts.push_back({info.from, std::min(info.until, info.from + kTimeToResume) + kTimeToResume});
+        cuts.push_back({info.from, info.from + kTimeToResume});
     });
   }
   Spans stopped = too_many(down, {}, 0s);

@@ -48,7 +48,7 @@ struct OutputFaults {
   Shortages shortages;
   NarrowLink link;
   Spans pause_starts;
-  Spans site_trouble;           // the part of its trouble that was its line's or its relays', which it cannot see
+  Spans site_trouble;           // live: the part of its trouble that was its line's or its relays', which it cannot see
   Spans restarts;               // from its death until it has resumed
   TrueTime dead_from = kNever;  // killed, with no restart
 };
@@ -108,7 +108,7 @@ class Faults {
   void rebuild_machine(uint32_t index);
   void rebuild_camera(uint32_t index);
   void add_event(OutputFaults& faults, const OutputInfo& output, const EventInfo& info) const;
-  void add_faults_of_relays(OutputFaults& faults, uint32_t site) const;
+  void add_faults_of_relays(OutputFaults& faults, const OutputInfo& output) const;
   void rebuild_output(uint32_t index);
   void rebuild_cluster();
 

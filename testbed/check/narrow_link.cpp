@@ -40,6 +40,12 @@ void NarrowLink::add_outage(const EventInfo& info, Duration round_trip) {
   outages_.add(span);
 }
 
+void NarrowLink::add_detour(TrueTime from, Duration length) {
+  const Span span{from, from + length + kQueueDrains};
+  hold_ups_.push_back({span, length});
+  outages_.add(span);
+}
+
 Duration NarrowLink::floor_at(TrueTime time) const {
   Duration total{};
   for (const HoldUp& each : hold_ups_) {

@@ -24,6 +24,7 @@ class NarrowLink {
   bool add(const EventInfo& info, const Traffic& traffic, Duration recovery);
   void add_queue(Span span) { queues_.add(span); }  // whose hold-up is counted elsewhere
   void add_outage(const EventInfo& info, Duration round_trip);
+  void add_detour(TrueTime from, Duration length);  // its traffic has to find another way
   bool slowed(Span span) const { return queues_.overlaps(span) || outages_.overlaps(span); }
   Duration hold_up(Span span) const;
   Duration floor_at(TrueTime time) const;          // what every packet waits

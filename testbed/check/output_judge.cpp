@@ -154,9 +154,6 @@ void OutputJudge::check_order(const OutputBatch& group) {
   }
   last_instant_ = group.instant;
   state_.group = group.group;
-  const std::optional<Span> restart = state_.faults.restarts.last_overlap({state_.received, group.received});
-  if (restart && state_.received < restart->until - kTimeToResume && restart->until - kTimeToResume <= group.received)
-    state_.resumed = group.received;
   state_.received = group.received;
 }
 

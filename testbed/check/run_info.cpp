@@ -1,8 +1,6 @@
 #include "testbed/check/run_info.h"
 
 #include <algorithm>
-#include <cmath>
-#include <ranges>
 
 #include "base/core/limits.h"
 #include "cluster/links/placement.h"
@@ -25,30 +23,6 @@ Duration time_to_resend(const Plan& plan, const CableKeys& cable, Duration round
   return cable.loss > 0 || plan.scenario.cluster.cable.loss > 0 ? kRoundTripsToResend * round_trip : 0ns;
 }
 
-// Two free-running cameras that are declared genlocked, and happen to keep step, send what a true pair would.
-bool false_declarations_agree(const Plan& plan) {
-  // Ten seconds of stamps cannot tell these from none.
-  constexpr Duration kSamePhase = 1ms;
-  constexpr double kSameRatePpm = 40;
-  auto wrong = plan.cameras | std::views::filter([](const CameraPlan& camera) {
-                 return camera.phase == Phase::free && camera.declared == Genlock::genlocked;
-               });
-  return std::ranges::any_of(wrong, [&](const CameraPlan& a) {
-    return std::ranges::any_of(wrong, [&](const CameraPlan& b) {
-      const double apart =
-          std::remainder(to_seconds(a.exposure_offset - b.exposure_offset), to_seconds(a.rate.period()));
-      return a.index < b.index && !b.standby_of && a.rate == b.rate && std::abs(apart) <= to_seconds(kSamePhase) &&
-             std::abs(a.exposure_ppm - b.exposure_ppm) <= kSameRatePpm;
-    });
-  });
-}
-
-// Only cameras of `Phase::genlock` must leave in one group.
-Phase judged_phase(const Plan& plan, const CameraPlan& camera) {
-  const bool is_outvoted = camera.declared == Genlock::undeclared && false_declarations_agree(plan);
-  return camera.declared == Genlock::free_running || is_outvoted ? Phase::free : camera.phase;
-}
-
 void describe_machine(const Plan& plan, const MachinePlan& machine, std::vector<CameraInfo>& cameras) {
   double mbps = 0;
   double burst_megabits = 0;  // a keyframe from each camera at once
@@ -65,7 +39,7 @@ void describe_machine(const Plan& plan, const MachinePlan& machine, std::vector<
   for (const CameraPlan& camera : plan.cameras_of(machine)) {
     cameras.push_back({.machine = machine.index,
                        .rate = camera.rate,
-                       .phase = judged_phase(plan, camera),
+                       .phase = camera.declared == Genlock::free_running ? Phase::free : camera.phase,
                        .gop_frames = camera.gop_frames,
                        .b_frames = camera.b_frames,
                        .mbps = camera.mbps,
@@ -91,18 +65,11 @@ bool link_may_carry(const Plan& plan, const OutputPlan& output, const CameraPlan
   return !camera.standby_of && (output.site ? std::ranges::any_of(plan.outputs, neighbour_may) : may_watch(output));
 }
 
-// For one relay to miss the other, ask the nodes, and bring its idle links up to speed.
-Duration time_to_change_relays(const Plan& plan, const OutputPlan& output) {
-  const auto hits_a_relay = [](const Event& event) { return event.target.kind == TargetKind::relay; };
-  return output.site && std::ranges::any_of(plan.scenario.events, hits_a_relay) ? 150ms + 6 * output.round_trip : 0ns;
-}
-
 OutputInfo describe_output(const Plan& plan, const OutputPlan& output) {
   const bool fixed = output.mode == OutputMode::live && !output.auto_delay;
   OutputInfo info{output.name,  output.mode,   fixed ? std::optional(output.delay) : std::nullopt,
                   output.start, output.rewind, output.round_trip};
-  Duration transit = output.round_trip / 2 + time_to_resend(plan, output.cable, output.round_trip) +
-                     time_to_change_relays(plan, output);
+  Duration transit = output.round_trip / 2 + time_to_resend(plan, output.cable, output.round_trip);
   if (output.link_mbps) {
     double mbps = 0;
     double burst_megabits = 0;

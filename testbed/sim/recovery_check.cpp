@@ -59,6 +59,7 @@ void RecoveryCheck::take(const CaptureBatch& batch) {
     CameraProgress& camera = cameras_[row.camera];
     if (row.captured < last_stretch_) continue;
     first_in_last_stretch_.try_emplace({plan_.cameras[row.camera].standby_of.value_or(row.camera), row.run}, row.seq);
+    camera.was_on_air |= row.on_air;
     if (camera.first_seq) continue;
     camera.first_seq = {row.run, row.seq};
     camera.first_index = {row.run, row.index};
@@ -93,7 +94,8 @@ bool RecoveryCheck::can_be_seen(const CameraPlan& camera, const OutputPlan& outp
 void RecoveryCheck::find_stuck_cameras(const OutputPlan& output, std::vector<std::string>& failures) const {
   for (const auto& [camera, seen] : seen_[output.index]) {
     const auto hides_it = [&](const CameraPlan& source) {
-      return source.standby_of.value_or(source.index) == camera && !can_be_seen(source, output);
+      const bool was_on_air = !source.standby_of || cameras_[source.index].was_on_air;
+      return source.standby_of.value_or(source.index) == camera && was_on_air && !can_be_seen(source, output);
     };
     if (seen || std::ranges::any_of(plan_.cameras, hides_it)) continue;
     failures.push_back(fmt::format("{}, output {} gets no frame of camera {}", kStuckPrefix, output.index, camera));

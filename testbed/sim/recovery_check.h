@@ -33,6 +33,7 @@ class RecoveryCheck {
     std::optional<FrameName> first_seq;  // the first frame captured in the last stretch
     FrameName first_index;
     bool saved = false;
+    bool was_on_air = false;  // in the last stretch
   };
 
   bool can_be_seen(const CameraPlan& camera, const OutputPlan& output) const;

@@ -331,6 +331,37 @@ TEST(Checker, AHealthyOutputMaySayMissedButNotOfALateCamera) {
   EXPECT_FALSE(accepts_missed(1402));
 }
 
+// Its frames have 180 ms to spare, which is less than a change of relays takes.
+IdealShow show_at_a_site(const std::string& events) {
+  return IdealShow(fmt::format(R"(duration_s = 20
+    machines = [{{cameras = 2, keyframes_together = true, buffer_jitter_ms = 0, buffer_ms = 1220}}]
+    outputs = [{{site = "studio"}}, {{site = "studio", mode = "complete"}}]
+    events = [{}])",
+                               events));
+}
+
+TEST(Checker, ARelaysFaultExcusesFramesOnlyAsItBegins) {
+  const auto is_excused = [](const std::string& events) {
+    IdealShow show = show_at_a_site(events);
+    show.replace_with_gap(kLive, 0, 600, 659, GapReason::late);
+    return show.judge().count(Breach::withheld) == 0;
+  };
+  EXPECT_TRUE(is_excused(event("kill", "relay:0", 11.2)));
+  EXPECT_FALSE(is_excused(event("kill", "relay:0", 3)));
+  EXPECT_TRUE(is_excused(event("partition", "relay:0", 11, R"(from = "nodes", for_s = 9)")));
+  EXPECT_FALSE(is_excused(event("partition", "relay:0", 7, R"(from = "nodes", for_s = 9)")));
+}
+
+TEST(Checker, ASitesOutageMakesMissedTrueButNotUnavailable) {
+  const auto accepts = [](uint32_t output, GapReason reason) {
+    IdealShow show = show_at_a_site(event("partition", "line:0", 11));
+    show.replace_with_gap(output, 0, 600, 659, reason);
+    return show.judge().count(Breach::mismarked) == 0;
+  };
+  EXPECT_TRUE(accepts(kLive, GapReason::missed));
+  EXPECT_FALSE(accepts(kRecorder, GapReason::unavailable));
+}
+
 TEST(Checker, ACameraThatIsAddedAgainAwaitsOnlyItsNextKeyframe) {
   const auto accepts_wait = [](bool is_added_again, uint64_t last) {
     IdealShow show = show_with("", ", buffer_jitter_ms = 0, buffer_ms = 1300");
