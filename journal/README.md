@@ -101,6 +101,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | --- | --- |
 | [Mixed rates in a project](mixed-rates-in-a-project.md) | A recording notes where a slow camera's timecodes are half a frame off |
 | [An archive of packs](an-archive-of-packs.md) | One pack a second under a tree of indexes, which readers ask as they ask a node |
+| [One recorder](one-recorder.md) | It writes to a folder, and a thread that only reads that copies the archive to S3 |
 | [Plain files in place](plain-files-in-place.md) | Append a full header, then switch to it in one sector; projects go by the files' timecodes |
 | [A fair-play delay](a-fair-play-delay.md) | A paced complete output, and keys that only the servers of the past accept |
 | [Ordinary streams](ordinary-streams.md) | libav demuxes and parses, under our own transport, framing and timing |

@@ -5,6 +5,7 @@ import json
 import os
 import secrets
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -171,6 +172,25 @@ class S3Test(unittest.TestCase):
         (self.day / "notes.json").write_text(json.dumps(notes))
         relay.trouble = lambda request: None
         self.show.must("archive", self.day, "--copy-to", self.copy)
+        self.assert_copy_is_whole()
+
+    def test_a_shows_recording_is_run_until_its_copy_is_whole(self) -> None:
+        cluster, relay = self.cluster, self.enterContext(Relay(self.server))
+        cluster.environment["XDG_STATE_HOME"] = str(cluster.folder)
+        output = '[[output]]\nname = "iso"\nmachine = "truck"\nrun = "record"\ncameras = ["cam"]\n'
+        (cluster.folder / "show.toml").write_text(f'{output}to = "day"\ncopy_to = "{self.copy}"\n')
+        gateway = cluster.start(cluster.program, "gateway", "--name", "truck", "--listen", f"unix:{cluster.folder}/g")
+        self.show.wait_until_archived(self.copy, time.time())
+
+        relay.trouble = lambda request: 403
+        (cluster.folder / "show.toml").write_text(f'{output}to = "next"\n')
+        gateway.send_signal(signal.SIGHUP)
+        wait_until(lambda: "is not whole" in str(cluster.status()["problems"]), "status names the copy")
+        wait_until((cluster.folder / "next/cam.mp4").exists, "the next recording has begun")
+        relay.trouble = lambda request: None
+        wait_until(lambda: "is not whole" not in str(cluster.status()["problems"]), "the copy has been finished")
+        root = (self.day / "archive/root").read_bytes()
+        wait_until(lambda: self.server.curl("show/day%20one/archive/root").stdout == root, "it has the last pack")
         self.assert_copy_is_whole()
 
     def test_a_failed_request_is_repeated_or_is_an_error(self) -> None:

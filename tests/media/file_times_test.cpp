@@ -281,6 +281,17 @@ TEST(FileTimes, DropFrameRatesAgreeOnEveryDate) {
   }
 }
 
+TEST(FileTimes, AStreamsTimecodeIsTheSameMomentAtEitherDropFrameRateOnEveryDate) {
+  const InZone zone("UTC");
+  const FrameRate fast{60000, 1001};
+  for (int day = 0; day < 400; ++day) {
+    const WallTime now = kNoon + day * 24h;
+    const WallTime time = time_of_timecode(12h / 1s, 14, fast, now).value_or(WallTime{});
+    ASSERT_EQ(time_of_timecode(12h / 1s, 7, {30000, 1001}, now), time) << day;
+    ASSERT_EQ(timecode_of(frame_number_at(time, fast), fast), "12:00:00;14") << day;
+  }
+}
+
 TEST(FileTimes, AClipOfSoundAloneHasItsTimecodeInAComment) {
   Shoot shoot({{kStart + 2s, kStart + 3s}});
   for (Duration at = 0s; at < 4s; at += kSoundPeriod) shoot.add_sound(at);
