@@ -141,6 +141,25 @@ TEST(Backlog, ALaterTakeIsNotGivenUpWhileAnEarlierOneIsBeingSaved) {
   EXPECT_EQ(camera.outlook().event, ClusterTime::max()) << "it has a gap to give";
 }
 
+TEST(Backlog, ASilentMachinesTakeIsNotGivenUpBeforeTheOutputHasComeToIt) {
+  const ClusterTime start(1h);
+  MergeRules rules{.sealed = start, .now = start + 1min};
+  CameraMerge camera({.camera = "stage", .windows = {{start}}}, 0, rules);
+  Patience patience(kPatience);
+  Listing listing{.ready = true};
+  listing.sources[1] = {.through = start + 10s};
+  listing.runs[{"stage", 1}] = {
+      .source = 1, .stretches = {{0, 200, Standing::pending, start + 5s, start + 9s}}, .entries = 200};
+  for (Duration waited{}; waited < 2 * kPatience; waited += 1s) {
+    patience.follow(listing, 3, MachineTime(waited));
+    camera.follow(listing, patience);
+  }
+  EXPECT_EQ(camera.outlook().event, ClusterTime::max()) << "it has a gap to give";
+  rules.sealed = start + 4950ms;
+  camera.follow(listing, patience);
+  EXPECT_NE(camera.outlook().event, ClusterTime::max());
+}
+
 TEST_F(Waiting, ACameraWhoseTimeFallsInDoubtDoesNotPauseTheOthers) {
   const Viewer& recorder = rig.add_viewer({.cameras = {"neighbour", "stage"}, .mode = OutputMode::complete});
   stage.begin_take();
