@@ -45,6 +45,10 @@ class EarlierHost final : public ForwardingHost {
         host.unknown_.insert("a relayed subscription");
       } else if (type == RelayReport::kType) {
         host.unknown_.insert("a relay's report");
+      } else if (type == FollowCatalog::kType) {
+        const FollowCatalog request = wire::decode<FollowCatalog>(message.body).value();
+        const auto is_new = [](RecordKind kind) { return kind > RecordKind::hold_closure; };
+        if (!request.as_node && std::ranges::any_of(request.kinds, is_new)) host.unknown_.insert("a kind of record");
       }
       next.on_message(message);
     }
@@ -150,6 +154,15 @@ TEST_P(EarlierNodes, ASiteRelayServesAndSendsThemNoReport) {
   ASSERT_TRUE(relay);
   const Viewer& viewer = rig.add_viewer({.relays = {computer.address()}});
   rig.world.run_for(5s);
+  EXPECT_TRUE(plays(viewer, machine));
+  EXPECT_THAT(unknown, testing::IsEmpty());
+}
+
+TEST_P(EarlierNodes, ACompleteOutputAsksThemOfNoArchive) {
+  downgrade(GetParam());
+  const Machine& machine = rig.on_air(rig.add_machine());
+  const Viewer& viewer = rig.add_viewer({.mode = OutputMode::complete});
+  rig.world.run_for(8s);
   EXPECT_TRUE(plays(viewer, machine));
   EXPECT_THAT(unknown, testing::IsEmpty());
 }
