@@ -406,8 +406,6 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
   switch (reason) {
     case GapReason::late:
     case GapReason::source_ended: {
-      // The output named it on turning to the other source, before any store had it.
-      if (reason == GapReason::source_ended && output_.live() && ledger_.air().is_displaced(fact)) return {};
       // An early acknowledgement proves that the frame reached a node in time, whatever befell the output.
       const Duration margin = margin_for_reasons() + findings_.reference_error;
       return unless(!saved_whole || ledger_.bundle_saved_at(debt.place) + margin > due || nodes_were_out,
