@@ -251,6 +251,20 @@ TEST_F(ServedArchives, ItStandsAloneAndDamageCostsOnlyItsOwnFrame) {
   EXPECT_THAT(damage, ElementsAre(testing::HasSubstr("0000002.frames is damaged")));
 }
 
+TEST_F(ServedArchives, ItListsForADelayedKeyOnlyWhatThatMayHave) {
+  serve();
+  take.begin_take();
+  Reading delayed(rig, "delayed", {.role = Role::output, .least_delay = 20s});
+  delayed.list({{"take"}, delayed.now()});
+  rig.world.run_for(25s);
+  const RunId run = take.taken.back().run;
+  const Stretch held = delayed.listing().runs.at({"take", run}).stretches.front();
+  EXPECT_EQ(held.standing, Standing::held);
+  EXPECT_LT(held.latest, delayed.now() - 20s);
+  const Range all{run, held.first, held.end};
+  EXPECT_EQ(delayed.fetch("take", all).size(), all.size());
+}
+
 TEST_F(ServedArchives, AKeyGetsFromItOnlyItsOwnCamerasAndNothingTooYoung) {
   turn_the_rings();
   serve();
@@ -262,6 +276,7 @@ TEST_F(ServedArchives, AKeyGetsFromItOnlyItsOwnCamerasAndNothingTooYoung) {
 
   Reading delayed(rig, "delayed", {.role = Role::output, .least_delay = other.now() - start + 20s});
   delayed.list({{"take"}});
+  EXPECT_EQ(delayed.standing_of("take", some.start()), Standing::pending);
   EXPECT_THAT(delayed.fetch("take", some), IsEmpty());
   rig.world.run_for(25s);
   EXPECT_EQ(delayed.fetch("take", some).size(), some.size());

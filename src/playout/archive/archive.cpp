@@ -154,7 +154,7 @@ Result<> Archive::find_lead_in(const IndexedRun& run, RunHolding& holding) {
   return {};
 }
 
-Result<std::vector<SavedSpan>> Archive::undamaged_spans(const IndexedRun& run) {
+Result<std::vector<SavedSpan>> Archive::undamaged_spans(const IndexedRun& run, uint64_t end) {
   const RangeSet damaged = damaged_in(run.run);
   std::vector<SavedSpan> spans;
   for (const Extent& whole : run.joined()) {
@@ -167,7 +167,7 @@ Result<std::vector<SavedSpan>> Archive::undamaged_spans(const IndexedRun& run) {
       });
     };
     RangeSet sound;
-    sound.add({run.run.run, whole.first, whole.end});
+    sound.add({run.run.run, whole.first, std::clamp(end, whole.first, whole.end)});
     sound.remove(damaged);
     for (const Range& range : sound.ranges()) {
       const Result<ClusterTime> earliest = time_of(range.first, whole.earliest);
@@ -179,7 +179,7 @@ Result<std::vector<SavedSpan>> Archive::undamaged_spans(const IndexedRun& run) {
   return spans;
 }
 
-Result<RunHolding> Archive::holding(const IndexedRun& run, ClusterTime from, ClusterTime to) {
+Result<RunHolding> Archive::holding(const IndexedRun& run, ClusterTime from, ClusterTime to, ClusterTime young_from) {
   const Extent& first = run.extents.front();
   const Extent& last = run.extents.back();
   RunHolding holding{.log = run.run.camera,
@@ -187,7 +187,8 @@ Result<RunHolding> Archive::holding(const IndexedRun& run, ClusterTime from, Clu
                      .opens_without_keyframe = first.first == 0 && !first.opens_with_keyframe,
                      .usual_entry_bytes = static_cast<uint32_t>((first.payload_bytes + last.payload_bytes) /
                                                                 (first.end - first.first + last.end - last.first))};
-  return undamaged_spans(run)
+  return first_reaching(run, 0, young_from)
+      .and_then([&](uint64_t young) { return undamaged_spans(run, holding.withheld_from = young); })
       .and_then([&](std::vector<SavedSpan>&& spans) {
         holding.saved = std::move(spans);
         return first_reaching(run, 0, to);

@@ -25,7 +25,9 @@ class Archive {
   std::shared_ptr<const Snapshot> snapshot() const;  // this and edition() do not block
   uint64_t edition() const;                          // it rises whenever holding() may say something new
 
-  Result<RunHolding> holding(const archive::IndexedRun& run, ClusterTime from, ClusterTime to);
+  // It withholds the entries from `young_from` on.
+  Result<RunHolding> holding(const archive::IndexedRun& run, ClusterTime from, ClusterTime to,
+                             ClusterTime young_from = ClusterTime::max());
   // Reads some entries from the front of `wanted`, and takes off it all that it has dealt with.
   Result<std::vector<Entry>> read_some(const std::string& camera, Range& wanted);
   Result<uint64_t> check();  // reads everything, and gives the number of entries that damage has cost
@@ -44,7 +46,7 @@ class Archive {
   Result<> locate_in(archive::Part part, const RunKey& run, Range entries, std::vector<Located>& found);
   Result<uint64_t> first_reaching(const archive::IndexedRun& run, uint64_t least_index, ClusterTime time);
   Result<> find_lead_in(const archive::IndexedRun& run, RunHolding& holding);
-  Result<std::vector<SavedSpan>> undamaged_spans(const archive::IndexedRun& run);
+  Result<std::vector<SavedSpan>> undamaged_spans(const archive::IndexedRun& run, uint64_t end);
   Result<std::vector<Entry>> read_neighbours(const RunKey& run, std::span<const Located> places);
   RangeSet damaged_in(const RunKey& run) const;
   void note_damaged(const RunKey& run, const RangeSet& entries, const std::string& object, std::string_view why);

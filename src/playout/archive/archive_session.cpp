@@ -15,9 +15,11 @@ constexpr size_t kMostReads = 4;
 constexpr size_t kMostQueuedBytes = size_t{4} << 20;
 constexpr size_t kRunsInAPart = 2048;
 constexpr Duration kLookAgainAtAFullLink = 5ms;
-constexpr Duration kRetryAfter = 1s;
+constexpr Duration kLookAgainAfter = 1s;
+constexpr Duration kLongestUsualBundle = 500ms;  // the index has only a bundle's first time
 
-Result<std::vector<RunHolding>> holdings_for(Archive& archive, const ListRuns& request, const Identity& peer) {
+Result<std::vector<RunHolding>> holdings_for(Archive& archive, const ListRuns& request, const Identity& peer,
+                                             ClusterTime young_from) {
   const CameraChoice choice(request.cameras);
   std::map<std::string, ClusterTime> starts;
   for (const auto& [camera, from] : request.starts) starts[camera] = from;
@@ -32,7 +34,7 @@ Result<std::vector<RunHolding>> holdings_for(Archive& archive, const ListRuns& r
     const auto next = std::next(run);
     const bool is_over = run->extents.back().latest < from && next != runs.end() && next->run.camera == camera &&
                          next->extents.front().opens_with_keyframe && next->extents.front().earliest < from;
-    Result<RunHolding> holding = archive.holding(*run, is_over ? ClusterTime{} : from, request.to);
+    Result<RunHolding> holding = archive.holding(*run, is_over ? ClusterTime{} : from, request.to, young_from);
     if (!holding) return tl::unexpected(holding.error());
     if (is_over) holding->places = {.bundle_before = run->extents.back().end - 1};
     holdings.push_back(std::move(*holding));
@@ -99,13 +101,19 @@ Result<> ArchiveSession::check() {
   return {};
 }
 
+ClusterTime ArchiveSession::released_through() const {
+  const Duration delay = link_.peer().least_delay;
+  return delay > 0ns ? context_.time_ago(delay) : ClusterTime::max();
+}
+
 void ArchiveSession::survey() {
   const uint64_t edition = context_.archive->edition();
   if (!query_ || query_->edition == edition || context_.host.now() < query_->survey_after) return;
   query_->survey_after = MachineTime::max();
+  const ClusterTime young_from = std::max(released_through(), ClusterTime(kLongestUsualBundle)) - kLongestUsualBundle;
   auto take = query_->lifetime.guard(std::bind_front(&ArchiveSession::take_survey, this, edition));
-  context_.offload([archive = context_.archive, request = query_->request, peer = link_.peer(), take] {
-    return std::bind_front(take, holdings_for(*archive, request, peer));
+  context_.offload([archive = context_.archive, request = query_->request, peer = link_.peer(), young_from, take] {
+    return std::bind_front(take, holdings_for(*archive, request, peer, young_from));
   });
 }
 
@@ -113,8 +121,11 @@ void ArchiveSession::take_survey(uint64_t edition, Result<std::vector<RunHolding
   context_.on_read(holdings.map([](const auto& /*holdings*/) {}));
   if (!query_) return;
   query_->coverage = holdings ? Coverage::whole : Coverage::partial;
-  query_->survey_after = context_.host.now() + (holdings ? 0s : kRetryAfter);
-  if (holdings) query_->edition = edition;
+  // What it withholds grows old enough with no new edition.
+  const auto withholds_some = [](const RunHolding& each) { return each.withheld_from != RunPlaces::kNone; };
+  const bool is_final = holdings && std::ranges::none_of(*holdings, withholds_some);
+  query_->survey_after = context_.host.now() + (is_final ? 0s : kLookAgainAfter);
+  if (is_final) query_->edition = edition;
   for (RunHolding& holding : std::move(holdings).value_or(std::vector<RunHolding>())) {
     const RunKey run{holding.log, holding.run};
     const uint64_t hash = hash_of(wire::encode(holding));
@@ -184,8 +195,7 @@ void ArchiveSession::deliver(uint64_t ticket, Range rest, const Result<std::vect
   --reads_;
   context_.on_read(entries.map([](const auto& /*entries*/) {}));
   if (const auto fetch = fetches_.find(ticket); fetch != fetches_.end()) {
-    const Duration delay = link_.peer().least_delay;
-    const ClusterTime latest = delay > 0ns ? context_.time_ago(delay) : ClusterTime::max();
+    const ClusterTime latest = released_through();
     for (const Entry& entry : entries ? std::span(*entries) : std::span<const Entry>()) {
       if (latest_capture_of(entry.header) <= latest)
         wire::send(link_, FetchedEntry{ticket, entry.header}, entry.payload);

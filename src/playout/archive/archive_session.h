@@ -56,6 +56,7 @@ class ArchiveSession final : public Session {
   Result<> handle(const Heartbeat& heartbeat);
   Result<> check() override;
   bool may_see(const std::string& camera) const { return link_.peer().may(Action::watch_the_past, camera); }
+  ClusterTime released_through() const;  // to its key
   void tell_of_context(uint64_t answers);
   void survey();
   void take_survey(uint64_t edition, Result<std::vector<RunHolding>> holdings);
