@@ -10,7 +10,9 @@ namespace framealign::media {
 namespace {
 
 namespace fs = std::filesystem;
+using testing::ContainsRegex;
 using testing::HasSubstr;
+using testing::Not;
 
 class ExportedFolder : public testing::Test {
  protected:
@@ -23,10 +25,10 @@ class ExportedFolder : public testing::Test {
     return frame_number_at(now + 800ms, rate);
   }
 
-  void write_pictures(const std::string& file, FrameRate rate, int64_t frames_apart) {
-    const Bytes picture = Bytes::adopt(made::video(Codec::h264, 1, "bframes=0").at(0).bytes);
+  void write_pictures(const std::string& file, FrameRate rate, int64_t frames_apart, const char* coding = "bframes=0") {
+    const Bytes picture = Bytes::adopt(made::video(Codec::h264, 1, coding).at(0).bytes);
     const TrackFormat format = TrackFormat::of(static_cast<uint32_t>(Codec::h264), rate, picture.view()).value();
-    const MovieLayout layout{{{0, format}}, first_frame_at(rate)};
+    const MovieLayout layout{{{0, format, PictureLook::of(Codec::h264, picture.view())}}, first_frame_at(rate)};
     write(file, layout, picture, frames_apart * layout.ticks_per_frame());
   }
 
@@ -96,6 +98,23 @@ TEST_F(ExportedFolder, ADestinationFollowsTheSourceThatWasOnAir) {
   }
   EXPECT_THAT(takes, testing::ElementsAre("cam.mp4 from 0 for 8", "cam.2.mp4 from 8 for 12", "nothing from 20 for 4",
                                           "cam.mp4 from 24 for 6"));
+}
+
+TEST_F(ExportedFolder, FcpxmlStatesTheShapeOfPixelsAndTheOrderOfFields) {
+  write_pictures("cam.mp4", {25, 1}, 1);
+  EXPECT_THAT(fcpxml_of(read().value()), Not(ContainsRegex("pasp|fieldOrder")));
+  write_pictures("cam.mp4", {25, 1}, 1, "bframes=0:tff=1:sar=4/3");
+  EXPECT_THAT(fcpxml_of(read().value()),
+              ContainsRegex(R"("format1"[^>]* paspH="4" paspV="3" fieldOrder="upper first")"));
+  write_pictures("cam.mp4", {25, 1}, 1, "bframes=0:bff=1");
+  EXPECT_THAT(fcpxml_of(read().value()), ContainsRegex(R"("format1"[^>]* fieldOrder="lower first")"));
+}
+
+TEST_F(ExportedFolder, FcpxmlForbidsChangingTheSpeedOfACameraWithAnotherRate) {
+  write_pictures("cam.mp4", {60, 1}, 1);
+  EXPECT_THAT(fcpxml_of(read().value()), Not(HasSubstr("conform-rate")));
+  write_pictures("ntsc.mp4", {60'000, 1001}, 1);
+  EXPECT_THAT(fcpxml_of(read().value()), ContainsRegex(R"(name="ntsc"[^>]*>[^<]*<conform-rate scaleEnabled="0"/>)"));
 }
 
 TEST_F(ExportedFolder, NotesThatCannotBeReadAreNotTakenForEmpty) {

@@ -39,7 +39,7 @@ class Writer {
   std::string write() && {
     open("fcpxml", {{"version", "1.10"}});
     open("resources");
-    write_format(project_.rate, project_.width, project_.height);
+    write_format(project_.rate, project_.width, project_.height, project_.scan);
     for (size_t number = 0; number < project_.footage.size(); ++number) write_asset(number);
     write_multicam();
     close();
@@ -77,12 +77,18 @@ class Writer {
   static std::string counting_of(FrameRate rate) { return drops_frames(rate) ? "DF" : "NDF"; }
   std::string place(Flicks at) const { return seconds(project_.timecode + at); }
 
-  std::string write_format(FrameRate rate, int width, int height) {
-    const auto [format, is_new] =
-        formats_.try_emplace({rate.frames, rate.seconds, width, height}, fmt::format("format{}", formats_.size() + 1));
+  std::string write_format(FrameRate rate, int width, int height, const Scan& scan) {
+    const auto [format, is_new] = formats_.try_emplace({rate.frames, rate.seconds, width, height, scan},
+                                                       fmt::format("format{}", formats_.size() + 1));
     Attributes attributes{{"id", format->second}, {"frameDuration", seconds(rate.seconds, rate.frames)}};
     if (width > 0)
       attributes.insert(attributes.end(), {{"width", std::to_string(width)}, {"height", std::to_string(height)}});
+    if (scan.pixel_width != scan.pixel_height) {
+      attributes.emplace_back("paspH", std::to_string(scan.pixel_width));
+      attributes.emplace_back("paspV", std::to_string(scan.pixel_height));
+    }
+    if (scan.fields != Scan::Fields::progressive)
+      attributes.emplace_back("fieldOrder", scan.fields == Scan::Fields::upper_first ? "upper first" : "lower first");
     if (is_new) leaf("format", attributes);
     return format->second;
   }
@@ -94,9 +100,10 @@ class Writer {
                           {"start", seconds(footage.timecode)},
                           {"duration", seconds(footage.length)}};
     if (footage.width > 0) {
-      attributes.insert(attributes.end(), {{"hasVideo", "1"},
-                                           {"videoSources", "1"},
-                                           {"format", write_format(footage.rate, footage.width, footage.height)}});
+      attributes.insert(attributes.end(),
+                        {{"hasVideo", "1"},
+                         {"videoSources", "1"},
+                         {"format", write_format(footage.rate, footage.width, footage.height, footage.scan)}});
     }
     if (footage.sound_tracks > 0) {
       attributes.insert(attributes.end(), {{"hasAudio", "1"},
@@ -116,20 +123,27 @@ class Writer {
             {"tcFormat", counting_of(project_.rate)}};
   }
 
+  void write_shot(const Project::Shot& shot) {
+    const Footage& footage = project_.footage[shot.footage];
+    const Attributes attributes{
+        {"ref", asset_id(shot.footage)},    {"name", footage.camera},
+        {"offset", place(shot.at)},         {"start", seconds(footage.timecode + shot.into_file)},
+        {"duration", seconds(shot.length)}, {"tcFormat", counting_of(footage.rate)}};
+    if (footage.width == 0 || footage.rate == project_.rate) return leaf("asset-clip", attributes);
+    // By default a rate that is near the timeline's is played at that one, and so drifts from the other angles.
+    open("asset-clip", attributes);
+    leaf("conform-rate", {{"scaleEnabled", "0"}});
+    close();
+  }
+
   void write_multicam() {
     open("media", {{"id", kMulticam}, {"name", project_.name}});
     open("multicam", timeline());
     for (size_t number = 0; const Project::Angle& angle : project_.angles) {
       open("mc-angle", {{"name", angle.name}, {"angleID", angle_id(number++)}});
       for (Flicks reached{}; const Project::Shot& shot : angle.shots) {
-        const Footage& footage = project_.footage[shot.footage];
         if (shot.at > reached) leaf("gap", {{"offset", place(reached)}, {"duration", seconds(shot.at - reached)}});
-        leaf("asset-clip", {{"ref", asset_id(shot.footage)},
-                            {"name", angle.camera},
-                            {"offset", place(shot.at)},
-                            {"start", seconds(footage.timecode + shot.into_file)},
-                            {"duration", seconds(shot.length)},
-                            {"tcFormat", counting_of(footage.rate)}});
+        write_shot(shot);
         reached = shot.end();
       }
       close();
@@ -164,7 +178,7 @@ class Writer {
   const Project& project_;
   std::string text_ = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<!DOCTYPE fcpxml>\n";
   std::vector<std::string_view> open_;
-  std::map<std::tuple<uint32_t, uint32_t, int, int>, std::string> formats_;
+  std::map<std::tuple<uint32_t, uint32_t, int, int, Scan>, std::string> formats_;
 };
 
 }  // namespace

@@ -209,7 +209,7 @@ Result<Project> plan_project(std::string name, std::vector<Footage> footage, con
   std::ranges::sort(footage, {},
                     [](const Footage& each) { return std::tie(each.camera, each.first_frame, each.file); });
   const Footage model = model_among(footage);
-  Project project{std::move(name), model.rate, model.width, model.height};
+  Project project{std::move(name), model.rate, model.width, model.height, model.scan};
   Flicks start = Flicks::max();
   for (const Footage& each : footage) {
     const int halves = each.shifts.empty() ? 0 : each.shifts.begin()->second;

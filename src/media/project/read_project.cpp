@@ -43,6 +43,29 @@ FrameRate rate_of(AVStream& pictures, AVRational counted) {
   return plausible_rate(rate) && timecode_rate(rate) == of_timecode ? rate : of_timecode;
 }
 
+// Only the first picture's own header tells of its fields.
+Scan scan_of(AVFormatContext& movie, const AVStream& pictures) {
+  Scan scan;
+  if (const AVRational shape = pictures.sample_aspect_ratio; shape.num > 0 && shape.den > 0)
+    std::tie(scan.pixel_width, scan.pixel_height) = std::tie(shape.num, shape.den);
+  const std::unique_ptr<AVCodecParserContext, decltype(&av_parser_close)> parser(
+      av_parser_init(pictures.codecpar->codec_id), av_parser_close);
+  const Owned<AVCodecContext> codec(avcodec_alloc_context3(nullptr));
+  const Owned<AVPacket> packet(av_packet_alloc());
+  invariant(codec != nullptr && packet != nullptr);
+  if (!parser || avcodec_parameters_to_context(codec.get(), pictures.codecpar) < 0) return scan;
+  while (av_read_frame(&movie, packet.get()) >= 0 && packet->stream_index != pictures.index)
+    av_packet_unref(packet.get());
+  if (packet->size == 0) return scan;
+  parser->flags = PARSER_FLAG_COMPLETE_FRAMES;
+  uint8_t* frame = nullptr;
+  int size = 0;
+  av_parser_parse2(parser.get(), codec.get(), &frame, &size, packet->data, packet->size, 0, 0, 0);
+  if (parser->field_order == AV_FIELD_TT) scan.fields = Scan::Fields::upper_first;
+  if (parser->field_order == AV_FIELD_BB) scan.fields = Scan::Fields::lower_first;
+  return scan;
+}
+
 // Earlier releases stated none, and counted at the default rate.
 FrameRate rate_of_sound_alone(const AVFormatContext& movie) {
   constexpr std::string_view kOpening = "timecode at ";
@@ -121,7 +144,10 @@ Result<Footage> read_footage(const fs::path& file, const std::string& gaps,
     footage.timecode = count_of_timecode(timecode->value, footage.rate);
     if (const auto its = shifts.find({footage.camera, timecode->value}); its != shifts.end())
       footage.shifts = its->second;
-    if (pictures != nullptr) add_holes(footage, *pictures, gaps, near);
+    if (pictures != nullptr) {
+      add_holes(footage, *pictures, gaps, near);
+      footage.scan = scan_of(*movie, *pictures);
+    }
     return std::move(footage);
   });
 }
