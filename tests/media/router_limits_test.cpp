@@ -4,6 +4,7 @@
 #include "media/router/name_budget.h"
 #include "media/router/route_desk.h"
 #include "media/router/srt_port.h"
+#include "platform/io/envelope.h"
 
 namespace framealign::media {
 namespace {
@@ -51,11 +52,18 @@ TEST(RouteDesk, TakesACueOfTheLongestPlaylistForAKeyWithManyPatterns) {
   must(desk.listen(address));
   const std::string name(kMaxNameBytes, 'n');
   const ChannelOrder cue{ChannelOrder::Verb::cue, std::vector(Playlist::kMostItems, Excerpt{name})};
-  Caller caller;
-  const auto link = host->connect(address, caller);
-  wire::send(*link, Hello{.purpose = Purpose::control, .name = "desk"});
-  wire::send(*link, ChannelRequest{name, cue, name, Role::output, std::vector(64, name)});
-  ASSERT_TRUE(host->run_until([&] { return caller.is_closed; }, host->now() + kPatience));
+  // A message is measured against the limit only if it comes in pieces, as it does over any network.
+  const Descriptor caller = raw_connection(address);
+  const auto send_in_pieces = [&]<class Request>(const Request& request) {
+    const std::vector<std::byte> body = wire::encode(request);
+    const std::array envelope{io::Envelope(static_cast<uint8_t>(Request::kType), body.size(), 0)};
+    raw_send(caller, std::as_bytes(std::span(envelope)));
+    host->run_until(host->now() + 50ms);
+    raw_send(caller, body);
+  };
+  send_in_pieces(Hello{.purpose = Purpose::control, .name = "desk"});
+  send_in_pieces(ChannelRequest{name, cue, name, Role::output, std::vector(64, name)});
+  ASSERT_TRUE(host->run_until([&] { return items > 0; }, host->now() + kPatience));
   EXPECT_EQ(items, Playlist::kMostItems);
 }
 

@@ -261,6 +261,11 @@ TEST(TimeFrom, PicturesWhoseSeiIsMissingOrDamagedKeepTheirTimes) {
   }
 }
 
+TEST(TimeFrom, APicturesBoundGrowsWithTheTimeSinceItsStreamLastGaveOne) {
+  const Fates fates = shoot(by(TimeSource::misb), 12s, [](Shot& shot) { shot.has_sei = shot.at < 1s; });
+  EXPECT_NEAR(to_ms(fates.all.back().verdict.error), 1 + 1.1, 0.05);
+}
+
 TEST(TimeFrom, ATimecodeMayCountPairsOfFrames) {
   for (const FrameRate rate : {FrameRate{50, 1}, {60000, 1001}}) {
     // Midnight falls elsewhere among the frames on each of these days.

@@ -376,6 +376,7 @@ void Retimer::judge_encoders_clock(Captured& time, const Turn& turn) {
   const std::string_view earlier_doubt = time.doubt;
   clock_watch_->judge(time, turn.came, turn.arrival.has_value(), reading_.period);
   clock_fault_ = time.doubt == earlier_doubt ? turn.stamp.doubt : time.doubt;
+  time.error = std::max(time.error, turn.stamp.error);  // the smoother gives only its own
   if (stray > 0ns) time.widen_to(time.error + stray, kUnknownJam);
   time.widen_to(time.error + error, error > options_.clock_error ? kOnlyLabelled : kRoughEncoderClock);
 }

@@ -7,7 +7,7 @@
 namespace framealign::media {
 
 inline constexpr std::string_view kEncoderUnlocked =
-    "the encoder says that its clock is not locked; check its NTP, PTP or GPS";
+    "the encoder says that its clock is not locked, or that it cannot tell; check its NTP, PTP or GPS";
 
 inline constexpr std::string_view kUnknownJam =
     "drop-frame timecode strays from the time of day by several frames, according to when its generator was set; give "
