@@ -22,7 +22,12 @@ struct Site {
         process(computer.start_process()),
         server(*process.open_datagrams({.bind = address()}, [this, &world](const Datagram& datagram) {
           const WallTime time = kNoon + world.now().time_since_epoch() + wrong_by;
-          datagram.reply(ntp::answer_to(datagram.bytes, {time, time, stated_error, true}));
+          std::vector<std::byte> reply = ntp::answer_to(datagram.bytes, {time, time, stated_error, true});
+          if (time - std::exchange(last_asked, time) < least_spacing) {
+            reply[1] = std::byte{0};
+            std::ranges::copy(bytes_of("RATE"), reply.begin() + 12);
+          }
+          datagram.reply(reply);
         })) {}
 
   Address address() const { return {computer.address().host, kNtpPort}; }
@@ -34,6 +39,8 @@ struct Site {
   sim::Process& process;
   Duration wrong_by{};
   std::optional<Duration> stated_error = 100us;
+  Duration least_spacing = Duration::min();  // of the questions that it answers
+  WallTime last_asked{};
   std::unique_ptr<DatagramSocket> server;
   std::unique_ptr<ClusterClock> clock;
 };
@@ -188,6 +195,16 @@ TEST_F(HouseTimeTest, OneThatIsUnlockedRoughOrMissingAtTheNodeIsNamed) {
   far.stated_error = 100us;
   EXPECT_EQ(certified_for(20s), 0);
   EXPECT_THAT(far.clock->report().problem, HasSubstr("on each node too"));
+}
+
+TEST_F(HouseTimeTest, OneThatLimitsItsClientsIsAskedLessOften) {
+  far.least_spacing = 1900ms;
+  start();
+  world.run_for(20s);
+  EXPECT_EQ(certified_for(1min), 1);
+  far.least_spacing = 1h;
+  world.run_for(20s);
+  EXPECT_THAT(far.clock->report().problem, HasSubstr("refuses this machine's questions"));
 }
 
 TEST(Ntp, AnOrphanedServerHasNoOutsideSource) {

@@ -36,7 +36,8 @@ constexpr uint64_t kOurSource = 0x46414c4e;  // "FALN"
 constexpr uint64_t kLocalClock = 0x7f7f0100;
 constexpr uint64_t kLocalSource = 0x4c4f434c;  // "LOCL"
 constexpr uint64_t kOrphan = 0x7f000001;
-constexpr uint64_t kOrphanSource = 0x4c4f4f50;  // "LOOP"
+constexpr uint64_t kOrphanSource = 0x4c4f4f50;                                  // "LOOP"
+constexpr std::array<uint64_t, 3> kKisses{0x52415445, 0x44454e59, 0x52535452};  // "RATE", "DENY" and "RSTR"
 constexpr int64_t kSecondsFrom1900To1970 = 2'208'988'800;
 constexpr int64_t kNsPerSecond = 1'000'000'000;
 
@@ -81,6 +82,7 @@ std::optional<Answer> read_answer(ByteView packet, uint64_t nonce, WallTime now)
   answer.has_outside_source =
       source >> 8 != kLocalClock >> 8 &&
       std::ranges::count(std::array{kLocalSource, kOrphan, kOrphanSource, kOurSource}, source) == 0;
+  answer.is_refusal = stratum == 0 && std::ranges::count(kKisses, source) > 0;
   if (get(packet, kFlags) < kUnlocked && stratum > 0 && stratum < kNoStratum)
     answer.error = Duration((get(packet, kRootDelay) / 2 + get(packet, kRootDispersion) + 1) * kNsPerSecond >> 16);
   return answer;

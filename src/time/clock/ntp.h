@@ -14,6 +14,7 @@ struct Answer {
   WallTime sent{};
   std::optional<Duration> error;    // that the server states; empty if it says that it is not locked
   bool has_outside_source = false;  // it serves neither its own crystal nor a cluster's time
+  bool is_refusal = false;          // a "kiss of death", which has no time and asks for fewer questions
 };
 
 std::vector<std::byte> question(uint64_t nonce);

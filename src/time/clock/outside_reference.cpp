@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kAskEvery = 500ms;
 constexpr Duration kStaleAfter = 10s;
+constexpr Duration kMostSpacing = 8s;  // which ntpd's limit allows
+static_assert(kMostSpacing + kAskEvery < kStaleAfter);
 constexpr Duration kSpell = 10s;
 constexpr Duration kDoubtLasts = kSpell + 5s;
 constexpr Duration kPathNoise = 500us;
@@ -31,6 +33,7 @@ Result<> OutsideReference::open() {
 }
 
 void OutsideReference::ask() {
+  if (host_.now() < asked_ + least_spacing_) return;
   asked_ = host_.now();
   if (options_.server) {
     nonce_ = host_.random();
@@ -42,12 +45,17 @@ void OutsideReference::ask() {
 
 void OutsideReference::receive(const Datagram& datagram) {
   const std::optional<ntp::Answer> answer = ntp::read_answer(datagram.bytes, nonce_, host_.wall_now());
+  if (answer && answer->is_refusal) {
+    least_spacing_ = std::clamp(2 * least_spacing_, 2 * kAskEvery, kMostSpacing);
+    servers_fault_ = "refuses this machine's questions; allow it two a second there";
+    return;
+  }
   if (!answer || answer->sent < answer->received ||
       answer->sent - answer->received > datagram.received - asked_ + kPathNoise)
     return;
-  server_is_unlocked_ = !answer->has_outside_source || !answer->error || *answer->error > kMostError;
-  if (answer->error && !server_is_unlocked_)
-    note(asked_, answer->received, answer->sent, datagram.received, *answer->error);
+  const bool is_unlocked = !answer->has_outside_source || !answer->error || *answer->error > kMostError;
+  servers_fault_ = is_unlocked ? "says that it is locked to no source" : "";
+  if (answer->error && !is_unlocked) note(asked_, answer->received, answer->sent, datagram.received, *answer->error);
 }
 
 void OutsideReference::note(MachineTime asked, WallTime received, WallTime sent, MachineTime returned, Duration error) {
@@ -132,8 +140,7 @@ std::string OutsideReference::problem() const {
   const std::optional<ReferenceStamp> reading = reading_at(now);
   if (!reading) {
     return fmt::format("the outside reference at {} {}", options_.server.value_or(Address{}).text(),
-                       server_is_unlocked_ ? "says that it is locked to no source"
-                                           : "does not answer NTP; chrony needs `allow 127.0.0.1`");
+                       servers_fault_.empty() ? "does not answer NTP; chrony needs `allow 127.0.0.1`" : servers_fault_);
   }
   if (disagrees()) {
     return "the outside reference disagrees with the round trips, so this machine's or a node's is wrong; if a route "

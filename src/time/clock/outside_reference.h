@@ -54,7 +54,8 @@ class OutsideReference {
   Ticker ticker_;
   uint64_t nonce_ = 0;
   MachineTime asked_{};
-  bool server_is_unlocked_ = false;
+  Duration least_spacing_{};  // of questions, since the server has refused some
+  std::string_view servers_fault_;
 
   std::optional<OffsetRange> range_;
   MachineTime origin_{};
