@@ -27,7 +27,7 @@ EncoderLink::EncoderLink(const IntakeContext& context, std::unique_ptr<Link> lin
 void EncoderLink::on_message(Message& message) {
   const auto route = [&](const auto& decoded) { return handle(decoded, message.payload); };
   const Result<> result = greeted_ ? wire::dispatch<EncodedFrame, Anchor, OpenCamera, Doubt, CloseCamera, HandOverOffer,
-                                                    AskHouseTime, Heartbeat, Goodbye>(message, route)
+                                                    AskHouseTime, ExpectFrames, Heartbeat, Goodbye>(message, route)
                                    : greet(message);
   if (!result) refuse(result.error());
 }
@@ -36,6 +36,7 @@ void EncoderLink::on_closed(const std::string& /*reason*/) {
   closed_(*link_);
   for (auto& [number, slot] : slots_) detach(slot, false);
   slots_.clear();
+  expected_.clear();
   link_.reset();
 }
 
@@ -144,6 +145,17 @@ Result<> EncoderLink::handle(const HandOverOffer& /*offer*/, Bytes& /*payload*/)
 
 Result<> EncoderLink::handle(const AskHouseTime& question, Bytes& /*payload*/) {
   wire::send(*link_, house_time_for(question, context_));
+  return {};
+}
+
+Result<> EncoderLink::handle(const ExpectFrames& frames, Bytes& /*payload*/) {
+  if (auto named = check_name(frames.camera); !named) return named;
+  if (!link_->peer().may(Action::publish, frames.camera)) return failure("this key may not publish {}", frames.camera);
+  expected_.erase(frames.camera);
+  if (!frames.any()) return {};
+  if (expected_.size() >= kMaxCamerasPerAgent) return failure("an encoder has at most {} cameras", kMaxCamerasPerAgent);
+  const MachineTime to = std::clamp(frames.to, MachineTime{}, host_.now());
+  expected_[frames.camera] = {frames.camera, std::clamp(frames.from, MachineTime{}, to), to};
   return {};
 }
 

@@ -48,6 +48,7 @@ class CaptureAgent final : public Agent {
   }
 
   void expect_cameras(std::vector<std::string> names) override { uplink_.announcer().expect_cameras(std::move(names)); }
+  void leave_pipes_open(const std::vector<std::string>& cameras) override { uplink_.leave_pipes_open(cameras); }
 
   void ask_to_hand_over() override { intake_->ask_to_hand_over(); }
   bool is_handing_over() const override { return intake_->is_handing_over(); }

@@ -4,6 +4,7 @@
 #include "apps/cli/spool_files.h"
 #include "apps/show/restart_in_place.h"
 #include "apps/show/show_option.h"
+#include "media/common/codec.h"
 #include "platform/access/files.h"
 #include "platform/access/keys.h"
 
@@ -31,6 +32,16 @@ void follow_show(Agent& agent, const show::Plan& share, std::vector<std::string>
   }
   agent.expect_cameras(std::move(cameras));
   agent.stand_by_for(standby_for);
+}
+
+std::vector<std::string> tracks_with_kept_pipes(const show::Plan& share) {
+  std::vector<std::string> tracks;
+  for (const show::Task& task : share.tasks) {
+    if (!task.keeps_its_pipe()) continue;
+    tracks.insert(tracks.end(), {task.name, task.name + ".audio"});
+    for (size_t track = 2; track < media::kMaxTracks; ++track) tracks.push_back(fmt::format("{}.audio{}", task.name, track));
+  }
+  return tracks;
 }
 
 int save_what_is_left(RealHost& host, Agent& agent, std::optional<double> limit_s, const std::function<bool()>& hurry) {
@@ -72,14 +83,21 @@ Ending run_until_signalled(RealHost& host, Agent& agent, show::ShowRunner& show,
       restarts = true;
     }
   });
+  std::vector<std::string> piped;
   host.run_until([&] {
-    if (const auto share = show.take_new_share()) follow_show(agent, *share, settings.standby_for);
+    if (const auto share = show.take_new_share()) {
+      follow_show(agent, *share, settings.standby_for);
+      piped = tracks_with_kept_pipes(*share);
+    }
     return stops > 0 || restarts;
   });
 
   const auto hurry = [&] { return stops > 1; };
   host.log(Severity::info, stops > 0 ? "saving what is left; a second signal stops it at once" : "restarting in place");
-  if (stops > 0) show.finish(host, hurry);
+  if (stops > 0) {
+    agent.leave_pipes_open(piped);
+    show.finish(host, hurry);
+  }
   const int exit_code =
       save_what_is_left(host, agent, stops > 0 ? settings.finish_s : to_seconds(kLongestHandOver), hurry);
   if (stops == 0) return {exit_code, show.keep()};

@@ -133,6 +133,7 @@ enum class MessageType : uint8_t {
   hand_over_offer = 230,
   hand_over = 231,
   // 192 to 239 may be ignored (codec.h), and those from 240 are about keys (platform/access/revocations.h).
+  expect_frames = 229,  // from an encoder (encoder_messages.h)
 };
 
 // Programs that were written from docs/protocol.md speak these, so they keep the packed layout for good.

@@ -72,6 +72,8 @@ void PictureTrack::note_sound(size_t track) {
   if (retimer_) retimer_->note_sound(track);
 }
 
+bool PictureTrack::may_be_still(MachineTime now) const { return may_go_on() && now - last_piece_ > kStillAfter; }
+
 void PictureTrack::ask_house_time(MachineTime now) {
   stamps_.follow(publisher_.house_time());
   if (now < next_question_) return;
@@ -82,6 +84,7 @@ void PictureTrack::ask_house_time(MachineTime now) {
 
 Result<> PictureTrack::tend(MachineTime now) {
   if (options_.timing.time_from) ask_house_time(now);
+  outlet_.note_holding(may_go_on() && (depth_ > 0 || !outlet_.was_prompt()) ? last_piece_ : MachineTime{}, now);
   if (!framer_ || now - last_piece_ < kPausedAfter) return {};
   if (now - last_heard_ > kLongSilence) return note_silence();
   framer_->pause(framed_);

@@ -94,7 +94,9 @@ void CameraMerge::follow(const Listing& listing, const Patience& patience) {
   if (owes_nothing()) return;
   runs_.follow(listing, patience);
   choice_.follow_machines();
-  if (!rules_.keep_unaligned) front_.follow_encoder(patience);
+  if (rules_.keep_unaligned) return;
+  front_.follow_encoder(patience);
+  front_.follow_expected(listing, camera_.name, owed_.WINDOWS, patience);
 }
 
 bool CameraMerge::fetch(LedgerReader& reader, const RunSupply::Limits& limits,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/core/limits.h"
 #include "playout/output/timing.h"
 
 namespace framealign {
@@ -12,6 +13,16 @@ void MergeFront::follow_encoder(const Patience& patience) {
   } else if (handover_ && (patience.mark() - handover_->last_open >= kEncoderAllowance ||
                            (!runs_.lanes().empty() && runs_.lanes().front().place.run > handover_->run))) {
     handover_.reset();
+  }
+}
+
+// Patience runs from the frames' capture, so a replay does not wait again for an encoder that died long ago.
+void MergeFront::follow_expected(const Listing& listing, const std::string& camera, ClusterTime owed_from, const Patience& patience) {
+  expected_from_ = ClusterTime::max();
+  for (const ExpectedFrames& frames : listing.expected) {
+    const bool is_of_use = frames.to + kHalfWindow >= std::max(rules_.sealed, owed_from);
+    if (frames.camera == camera && is_of_use && rules_.now - frames.from < patience.limit())
+      expected_from_ = std::min(expected_from_, frames.from);
   }
 }
 
@@ -36,8 +47,8 @@ ClusterTime MergeFront::cover() const {
 
 ClusterTime MergeFront::watermark() const {
   ClusterTime next_run_after = rules_.unknown_runs_after;
-  if (handover_) {
-    ClusterTime reach = std::max({handover_->reach, choice_.covered_through(), rules_.floor});
+  if (const ClusterTime from = std::min(handover_ ? handover_->reach : ClusterTime::max(), expected_from_); from != ClusterTime::max()) {
+    ClusterTime reach = std::max({from, choice_.covered_through(), rules_.floor});
     for (const Lane& lane : runs_.lanes())
       reach = std::max(reach, lane.supply.awaits_encoder() ? lane.reach() : lane.supply.reach());
     next_run_after = std::min(next_run_after, reach);

@@ -11,6 +11,7 @@ class MergeFront {
       : rules_(rules), runs_(runs), choice_(choice) {}
 
   void follow_encoder(const Patience& patience);
+  void follow_expected(const Listing& listing, const std::string& camera, ClusterTime owed_from, const Patience& patience);
   ClusterTime cover() const;
   ClusterTime watermark() const;  // it has every frame to release at or before this
 
@@ -27,6 +28,7 @@ class MergeFront {
   const CameraRuns& runs_;
   const SourceChoice& choice_;
   std::optional<Handover> handover_;
+  ClusterTime expected_from_ = ClusterTime::max();  // an encoder or a pipe may still bring frames from then on
 };
 
 }  // namespace framealign
