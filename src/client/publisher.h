@@ -141,8 +141,8 @@ class Publisher final : private Link::Handler {
   uint64_t connections_ = 0;
   MachineTime next_connection_at_;
   std::map<Slot, Source> sources_;
-  std::map<std::string, Position> whole_gops_;  // where those of forgotten sources ended
-  std::optional<Restart> restart_;              // of the agent
+  std::map<std::string, Position> whole_gops_;    // where those of forgotten sources ended
+  std::optional<Restart> restart_;                // of the agent
   std::map<std::string, ExpectFrames> expected_;  // by camera
   Slot next_slot_ = 0;
   PublisherCounts counts_;

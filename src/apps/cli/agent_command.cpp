@@ -39,7 +39,8 @@ std::vector<std::string> tracks_with_kept_pipes(const show::Plan& share) {
   for (const show::Task& task : share.tasks) {
     if (!task.keeps_its_pipe()) continue;
     tracks.insert(tracks.end(), {task.name, task.name + ".audio"});
-    for (size_t track = 2; track < media::kMaxTracks; ++track) tracks.push_back(fmt::format("{}.audio{}", task.name, track));
+    for (size_t track = 2; track < media::kMaxTracks; ++track)
+      tracks.push_back(fmt::format("{}.audio{}", task.name, track));
   }
   return tracks;
 }

@@ -28,7 +28,7 @@ struct OpenCamera {
   Position follows;             // if it continues: the last frame of that run, unless the agent has yet to name it
   bool may_hide_loss = false;   // its frames reach the encoder's program in a way that cannot show every lost packet
   bool pts_is_a_clock = false;  // it runs on through a dropped frame, where a count of frames would hide that
-  bool is_labelled = false;    // its times come from timecodes, so anchored cameras overrule it about the beat
+  bool is_labelled = false;     // its times come from timecodes, so anchored cameras overrule it about the beat
   FRAMEALIGN_FIELDS(slot, name, rate, format, ticks_per_second, wrap_bits, offset, declared_delay, wire::kMayEnd,
                     genlock, wire::kMayEnd, continues, wire::kMayEnd, follows, may_hide_loss, wire::kMayEnd,
                     pts_is_a_clock, wire::kMayEnd, is_labelled)

@@ -96,7 +96,7 @@ void CameraMerge::follow(const Listing& listing, const Patience& patience) {
   choice_.follow_machines();
   if (rules_.keep_unaligned) return;
   front_.follow_encoder(patience);
-  front_.follow_expected(listing, camera_.name, owed_.WINDOWS, patience);
+  front_.follow_expected(listing, camera_.name, owed_.windows().back().from, patience);
 }
 
 bool CameraMerge::fetch(LedgerReader& reader, const RunSupply::Limits& limits,

@@ -17,7 +17,8 @@ void MergeFront::follow_encoder(const Patience& patience) {
 }
 
 // Patience runs from the frames' capture, so a replay does not wait again for an encoder that died long ago.
-void MergeFront::follow_expected(const Listing& listing, const std::string& camera, ClusterTime owed_from, const Patience& patience) {
+void MergeFront::follow_expected(const Listing& listing, const std::string& camera, ClusterTime owed_from,
+                                 const Patience& patience) {
   expected_from_ = ClusterTime::max();
   for (const ExpectedFrames& frames : listing.expected) {
     const bool is_of_use = frames.to + kHalfWindow >= std::max(rules_.sealed, owed_from);
@@ -47,7 +48,8 @@ ClusterTime MergeFront::cover() const {
 
 ClusterTime MergeFront::watermark() const {
   ClusterTime next_run_after = rules_.unknown_runs_after;
-  if (const ClusterTime from = std::min(handover_ ? handover_->reach : ClusterTime::max(), expected_from_); from != ClusterTime::max()) {
+  if (const ClusterTime from = std::min(handover_ ? handover_->reach : ClusterTime::max(), expected_from_);
+      from != ClusterTime::max()) {
     ClusterTime reach = std::max({from, choice_.covered_through(), rules_.floor});
     for (const Lane& lane : runs_.lanes())
       reach = std::max(reach, lane.supply.awaits_encoder() ? lane.reach() : lane.supply.reach());

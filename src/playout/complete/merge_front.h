@@ -11,7 +11,8 @@ class MergeFront {
       : rules_(rules), runs_(runs), choice_(choice) {}
 
   void follow_encoder(const Patience& patience);
-  void follow_expected(const Listing& listing, const std::string& camera, ClusterTime owed_from, const Patience& patience);
+  void follow_expected(const Listing& listing, const std::string& camera, ClusterTime owed_from,
+                       const Patience& patience);
   ClusterTime cover() const;
   ClusterTime watermark() const;  // it has every frame to release at or before this
 

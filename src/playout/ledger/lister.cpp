@@ -82,7 +82,8 @@ ClusterTime surely_listed_through(const ListedSource& source, const Manifest& ma
 auto summary_of(Listing& listing) {
   return std::tie(listing.sources, listing.silent_members, listing.may_lack_sources, listing.forbidden, listing.through,
                   listing.heard_through, listing.unknown_through, listing.horizon, listing.at_risk, listing.oldest,
-                  listing.unlisted, listing.archived_from, listing.silent_archives, listing.least_delay, listing.expected);
+                  listing.unlisted, listing.archived_from, listing.silent_archives, listing.least_delay,
+                  listing.expected);
 }
 
 }  // namespace
