@@ -138,6 +138,20 @@ TEST_F(Expecting, WhatWaitsInAPipeForTheNextAgentReachesACompleteOutput) {
   expect_every_frame(output);
 }
 
+TEST_F(Expecting, SoItDoesIfItsRunIsListedLongAfterItAndBeforeItsFirstFrame) {
+  shoot_until_the_agent_stops();
+  rig.world.run_for(20s);
+  machine.start_agent();
+  stage.begin_take(19s);
+  stage.hang();
+  rig.world.run_for(4s);
+  stage.recover();
+  rig.world.run_for(3s);
+  stage.end_take();
+  rig.world.run_for(15s);
+  expect_every_frame(output);
+}
+
 TEST_F(Expecting, NothingWaitsOnceThatPipeHasClosed) {
   Recording recording(rig, "stage");
   shoot_until_the_agent_stops();

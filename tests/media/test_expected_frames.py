@@ -82,6 +82,20 @@ class ExpectedFramesTest(unittest.TestCase):
         wait_until(lambda: len(self.runs()) > 1, "the output has gone on")
         self.assert_safe_with_nothing_late()
 
+    def test_pictures_that_wait_long_in_the_pipe_keep_their_times(self) -> None:
+        self.begin()
+        encoder = self.encode(26)
+        wait_until(self.runs, "it has begun")
+        self.cluster.agent.terminate()
+        self.assertEqual(self.cluster.agent.wait(PATIENCE), 0)
+        time.sleep(16)
+        self.cluster.start(self.cluster.program, "agent", "--name", "stage")
+        self.assertEqual(encoder.wait(PATIENCE), 0)
+        self.assert_safe_with_nothing_late()
+        times = [int(group["instant_ns"]) / 1e9 for group in self.groups() if group.get("frames")]
+        self.assertGreater(times[-1] - times[0], 20)
+        self.assertLess(max(later - earlier for earlier, later in zip(times, times[1:])), 5)
+
     def test_nothing_waits_for_an_encoder_that_has_closed_its_pipe(self) -> None:
         self.begin()
         encoder = self.encode(60)

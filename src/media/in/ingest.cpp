@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "agent/uplink/timing.h"
 #include "base/core/identity.h"
 #include "media/in/encoder_commands.h"
 
@@ -143,6 +144,8 @@ void Ingest::remark(const std::string& text) {
   if (remarks_.size() < kMaxRemarks && remarks_.insert(text).second)
     host_.log(Severity::warning, options_.camera + ": " + text);
 }
+
+void Ingest::note_backlog() { stamps_.note_backlog(uplink::kSuccessorWithin); }
 
 void Ingest::note_silence() {
   note(pictures_.note_silence());

@@ -54,6 +54,10 @@ void StampReader::start_timeline() {
   last_picture_ = {};
 }
 
+void StampReader::note_backlog(Duration longest_wait) {
+  backlog_ = {host_.now() - longest_wait - kMaxAge, host_.now()};
+}
+
 // A frame that its encoder already had when this one left may come any time later, as after a still.
 bool StampReader::Believed::leads_to(MachineTime next) const {
   return next > capture - kNeighboursWithin && next < arrival + kNeighboursWithin;
@@ -100,7 +104,8 @@ Captured StampReader::read(const Packet& packet, bool is_picture) {
   const Duration age = arrival - *time;
   Believed& last = is_picture ? last_picture_ : last_sound_;
   if (age < 0ns && clock.has_stepped_since(arrival - kStepShowsFor)) return {.doubt = kClockStepped};
-  if (age < -kMaxAge || (age > kMaxAge && !last.leads_to(*time))) return {.doubt = kNotTimeOfDay};
+  if (age < -kMaxAge || (age > kMaxAge && !last.leads_to(*time) && !backlog_.leads_to(*time)))
+    return {.doubt = kNotTimeOfDay};
   if (age < 0ns && is_picture) distrust_until_ = arrival + kDistrustFor;
   if (arrival < distrust_until_) return {.doubt = kInTheFuture};
   last = {*time, arrival};

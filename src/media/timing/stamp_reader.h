@@ -15,8 +15,9 @@ class StampReader {
  public:
   StampReader(Host& host, bool on_this_machine);
 
-  void watch_clocks();    // many times a second
-  void start_timeline();  // of the pictures
+  void watch_clocks();                       // many times a second
+  void start_timeline();                     // of the pictures
+  void note_backlog(Duration longest_wait);  // the stream's first bytes were waiting when it was opened
   Captured read(const Packet& packet, bool is_picture);
   // For an encoder whose clock follows this machine's, or the one that its agent serves. Nothing is checked here.
   Captured read_remote(const Stamp& stamp, TimeSource wanted, MachineTime arrival) const;
@@ -43,6 +44,7 @@ class StampReader {
   Duration day_lead_{};  // of the encoder's time of day over this machine's raw clock
   Believed last_picture_;
   Believed last_sound_;
+  Believed backlog_;  // it leads to any stamp from that wait
   MachineTime distrust_until_{};
 };
 

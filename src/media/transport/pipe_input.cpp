@@ -30,6 +30,7 @@ class PipeInput final : public Input {
   Result<> run(const KeepWaiting& keep_waiting) override {
     Result<> outcome;
     std::vector<std::byte> buffer(kLargestDatagram);
+    if (outlasts_its_writers_ && pipe_.readable_within(0ns)) sink_.note_backlog();
     reader_.run([&] {
       if (pipe_.readable_within(kInputPollInterval)) {
         const Result<bool> goes_on = read_some(buffer);

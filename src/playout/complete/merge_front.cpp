@@ -51,8 +51,11 @@ ClusterTime MergeFront::watermark() const {
   if (const ClusterTime from = std::min(handover_ ? handover_->reach : ClusterTime::max(), expected_from_);
       from != ClusterTime::max()) {
     ClusterTime reach = std::max({from, choice_.covered_through(), rules_.floor});
-    for (const Lane& lane : runs_.lanes())
+    for (const Lane& lane : runs_.lanes()) {
+      // A run with no frame yet may begin with those that are expected, however old they are.
+      if (lane.supply.listed().entries == 0 && from == expected_from_) continue;
       reach = std::max(reach, lane.supply.awaits_encoder() ? lane.reach() : lane.supply.reach());
+    }
     next_run_after = std::min(next_run_after, reach);
   }
   ClusterTime watermark = std::max(next_run_after, cover());
