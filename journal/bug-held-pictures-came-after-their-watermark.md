@@ -30,6 +30,10 @@ A watermark allows 3.2 s for a camera with no open run. `ingest` ends a run afte
 The span first began at the last picture that `ingest` had sent. In two stills of four, B-frames from before it were still in the encoder, and were `late`.
 They are now awaited, but [half a bundle](bug-the-edges-of-a-long-still.md) still breaks that GOP.
 
+## Longer in the pipe
+After 10 s there, a first stamp passed for a wrong clock. 400 pictures were `unsynced`, and dated up to 13.6 s late with a bound of 2.1 s. If bytes are waiting when `ingest` opens its pipe, it now believes stamps from as far back as the pipe can have been kept.
+Their run can also be listed before its first frame, and a complete output then went on to 13 s before that. An empty run no longer ends the wait. Both took ten lines.
+
 ## Test
 `Expecting.*` in virtual time, and `test_expected_frames.py` with x264.
 
