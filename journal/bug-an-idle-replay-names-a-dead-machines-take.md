@@ -14,11 +14,11 @@ The run is still open, and only the time at which its last watermark was heard d
 
 ## Fix
 
-None yet. The catalog would have to store that time.
+Each watermark says when it was sent, and nodes already store a silent source's last one. `Lister::counted_by` goes by that, and guesses only for an agent of an earlier release.
 
 ## Test
 
-`idle_replay_names_a_dead_machines_take` fails. `IdleReplayAfter.HasNoGap` passes for takes that were closed, or whose agent came back, through overwriting, restarts and wipes.
+`IdleReplay.HasNoGapForADeadMachineAfterARestartOfAllNodes` fails without it. `IdleReplayAfter.HasNoGap` passes for takes that were closed, or whose agent came back, through overwriting, restarts and wipes.
 
 ## What was tried
 
@@ -27,4 +27,4 @@ A run whose agent died with all the disks leaves no trace, so that cluster looks
 
 ## Cost
 
-None.
+Six lines and one appended field. No state or named duration.

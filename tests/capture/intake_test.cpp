@@ -236,15 +236,6 @@ TEST_F(IntakeTest, AnchorsThatAreOldFromTheStartDateNoFrame) {
   EXPECT_THAT(state().reason, HasSubstr("this machine's clock"));
 }
 
-// A known issue: an encoder that has held its frames for that long sends the same.
-TEST_F(IntakeTest, DISABLED_NorDoOnesThatAreTenSecondsEarly) {
-  anchors_are_early_by = 10s;
-  start_granted();
-  play(30 * kGop);
-  ASSERT_FALSE(logs.entries.empty());
-  EXPECT_GT(logs.entries.front().instant, ScriptedClock::truth(origin) - 3s);
-}
-
 TEST_F(IntakeTest, NorDoTheyOnceTheyAreMended) {
   anchors_are_early_by = 1min;
   start_granted();

@@ -69,7 +69,7 @@ INSTANTIATE_TEST_SUITE_P(, IdleReplayAfter,
                                           testing::Values(Fate::overwritten, Fate::overwritten_and_restarted,
                                                           Fate::wiped, Fate::restarted)));
 
-TEST_F(IdleReplay, DISABLED_HasNoGapForADeadMachineAfterARestartOfAllNodes) {
+TEST_F(IdleReplay, HasNoGapForADeadMachineAfterARestartOfAllNodes) {
   expect_no_gap(Ending::killed_for_good, Fate::overwritten_and_restarted, 0s, 40s);
 }
 

@@ -40,6 +40,20 @@ void Encoder::end_still() {
   timer_->set(start_ + kRate.period() * frames_ + options_.buffering);
 }
 
+void Encoder::fall_silent(bool may_hold) {
+  const MachineTime last = start_ + kRate.period() * (frames_ - 1);
+  if (may_hold) wire::send(*link_, ExpectFrames{camera_, last, last + options_.buffering});
+  wire::send(*link_, CloseCamera{});
+}
+
+void Encoder::go_on_after_silence(uint64_t held) {
+  wire::send(*link_, OpenCamera{.name = camera_, .rate = kRate, .continues = true});
+  wire::send(*link_, Anchor{.ticks = frames_ * kTicksPerFrame, .time = start_ + kRate.period() * frames_});
+  for (; held > 0; --held) hand_over();
+  wire::send(*link_, ExpectFrames{camera_});
+  end_still();
+}
+
 // One bundle at a time, with its last frame first.
 void Encoder::hand_over() {
   const bool key = frames_ % options_.gop == 0;

@@ -36,6 +36,9 @@ class Encoder : private Link::Handler {
   void recover() { timer_->set(host_.now()); }  // with every frame since
   void end_still();                             // after hang(), in the same run, with no frame since
 
+  void fall_silent(bool may_hold);  // as `ingest` does in a still: it ends the run, and says what may still come
+  void go_on_after_silence(uint64_t held);  // in a new run, with so many frames from before it
+
   std::vector<Position> taken;  // by seq
   size_t saved = 0;
 

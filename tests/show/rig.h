@@ -36,6 +36,7 @@ class Machine : private Link::Handler {
 
   void add_camera(const std::string& camera);  // with the same frames; only the first camera's are noted here
   void kill_agent();
+  sim::Process& agents_process() { return *process_; }
   void start_agent();  // again; the camera stays silent
   void start_encoder();
   void stop_encoder() {

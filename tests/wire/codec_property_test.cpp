@@ -45,7 +45,7 @@ void check(Property property) {
 
 template <class T>
 class Codec : public testing::Test {};
-constexpr size_t kOptionalInOpenCamera = 3 + sizeof(Position);
+constexpr size_t kOptionalInOpenCamera = 4 + sizeof(Position);
 
 using Messages = testing::Types<Hello, View, PhaseReport, NodeReport, OpenCamera, EncodedFrame, Put, Receipt, Holdings,
                                 Subscribe, Notices, TimeReply, Cursor>;
@@ -66,7 +66,8 @@ template <class T>
 bool is_of_an_earlier_release(const std::vector<std::byte>& encoded, size_t size) {
   bool of_an_earlier_release = false;
   if constexpr (std::is_same_v<T, OpenCamera>)
-    of_an_earlier_release = size + kOptionalInOpenCamera >= encoded.size() && size + sizeof(Position) < encoded.size();
+    of_an_earlier_release = size + 1 == encoded.size() || (size + kOptionalInOpenCamera >= encoded.size() &&
+                                                           size + sizeof(Position) + 1 < encoded.size());
   if constexpr (std::is_same_v<T, EncodedFrame>)
     of_an_earlier_release = size + sizeof(Basis) + sizeof(Duration) == encoded.size();
   if constexpr (std::is_same_v<T, Holdings>) of_an_earlier_release = size + sizeof(bool) == encoded.size();

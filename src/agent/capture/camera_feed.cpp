@@ -65,7 +65,7 @@ void CameraFeed::pump(MachineTime now) {
     takes_.pop_front();
     last_busy_ = now;
   }
-  if (std::ranges::none_of(takes_, &EncoderSession::has_waiting_frames)) return;
+  if (!has_waiting_frames()) return;
   can_write() ? keep_waiting_frames_safe(now) : draft_waiting_frames(now);
   for (const auto& take : takes_) take->shed_overflow(*log_, now);
   retry_->set(now + kRetryInterval);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -23,6 +24,7 @@ class CameraFeed final : CameraLog::Observer {
 
   EncoderSession* open_take() const { return !takes_.empty() && takes_.back()->open() ? takes_.back().get() : nullptr; }
   bool has_takes() const { return !takes_.empty(); }
+  bool has_waiting_frames() const { return std::ranges::any_of(takes_, &EncoderSession::has_waiting_frames); }
   bool awaits_name() const { return has_takes() && !can_write(); }
   std::optional<CameraPhase> phase(MachineTime now) const;
   size_t unlogged_frames() const;

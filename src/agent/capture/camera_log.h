@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -15,7 +16,8 @@ enum class ClaimState : uint8_t { pending, granted, refused, forbidden };
 struct RunPlan {
   RunId reserved = 0;
   Position follows;
-  bool may_be_on_air = true;  // live outputs could decode it from its first frame
+  bool may_be_on_air = true;          // live outputs could decode it from its first frame
+  std::optional<MachineTime> opened;  // its take, at the earliest, unless it goes on from another run
 };
 
 struct BegunRun {
@@ -62,11 +64,14 @@ class CameraLog {
   virtual bool has_yet_to_save(Range frames) const = 0;  // any of them
 };
 
+using FramesExpected = std::map<std::string, ExpectFrames>;  // by camera
+
 class CameraLogs {
  public:
   virtual ~CameraLogs() = default;
   // Fails if the name is bad or already open here, or there are too many. The observer is never called from inside.
   virtual Result<std::unique_ptr<CameraLog>> open(const std::string& name, CameraLog::Observer& observer) = 0;
+  virtual void expect(const FramesExpected& /*all*/) {}
 };
 
 }  // namespace framealign

@@ -1,5 +1,6 @@
 #include "agent/capture/encoder_link.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/core/limits.h"
@@ -23,9 +24,9 @@ EncoderLink::EncoderLink(Host& host, std::unique_ptr<Link> link, FindFeed find_f
 void EncoderLink::on_message(Message& message) {
   const auto route = [&](const auto& decoded) { return handle(decoded, message.payload); };
   const Result<> result =
-      greeted_
-          ? wire::dispatch<EncodedFrame, Anchor, OpenCamera, Doubt, CloseCamera, Heartbeat, Goodbye>(message, route)
-          : greet(message);
+      greeted_ ? wire::dispatch<EncodedFrame, Anchor, OpenCamera, Doubt, CloseCamera, ExpectFrames, Heartbeat, Goodbye>(
+                     message, route)
+               : greet(message);
   if (!result) refuse(result.error());
 }
 
@@ -33,6 +34,7 @@ void EncoderLink::on_closed(const std::string& /*reason*/) {
   closed_(*link_);
   for (auto& [number, slot] : slots_) detach(slot, false);
   slots_.clear();
+  expected_.clear();
   link_.reset();
 }
 
@@ -122,6 +124,17 @@ Result<> EncoderLink::handle(const CloseCamera& camera, Bytes& /*payload*/) {
     detach(*slot, !camera.unplanned);
     slots_.erase(camera.slot);
   });
+}
+
+Result<> EncoderLink::handle(const ExpectFrames& frames, Bytes& /*payload*/) {
+  if (auto named = check_name(frames.camera); !named) return named;
+  if (!link_->peer().may(Action::publish, frames.camera)) return failure("this key may not publish {}", frames.camera);
+  expected_.erase(frames.camera);
+  if (!frames.any()) return {};
+  if (expected_.size() >= kMaxCamerasPerAgent) return failure("an encoder has at most {} cameras", kMaxCamerasPerAgent);
+  const MachineTime to = std::clamp(frames.to, MachineTime{}, host_.now());
+  expected_[frames.camera] = {frames.camera, std::clamp(frames.from, MachineTime{}, to), to};
+  return {};
 }
 
 Result<> EncoderLink::handle(const Goodbye& goodbye, Bytes& /*payload*/) {

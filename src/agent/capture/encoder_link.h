@@ -24,6 +24,7 @@ class EncoderLink final : public Link::Handler {
   void hang_up();  // once it has been told the names of its last frames
   bool closed() const { return !link_; }
   void report_refusals(std::vector<CameraReport>& reports) const;  // of names that are busy on this machine
+  const FramesExpected& expected() const { return expected_; }
 
  private:
   struct Slot {
@@ -41,6 +42,7 @@ class EncoderLink final : public Link::Handler {
   Result<> handle(const EncodedFrame& frame, Bytes& payload);
   Result<> handle(const Doubt& doubt, Bytes& payload);
   Result<> handle(const CloseCamera& camera, Bytes& payload);
+  Result<> handle(const ExpectFrames& frames, Bytes& payload);
   Result<> handle(const Goodbye& goodbye, Bytes& payload);
   static Result<> handle(const Heartbeat& /*heartbeat*/, Bytes& /*payload*/) { return {}; }
   Result<Slot*> find_slot(uint32_t number);
@@ -57,6 +59,7 @@ class EncoderLink final : public Link::Handler {
   bool greeted_ = false;
   std::map<uint32_t, Slot> slots_;
   std::map<std::string, RunId> last_runs_;  // of the cameras that it has closed
+  FramesExpected expected_;
 };
 
 }  // namespace framealign

@@ -174,6 +174,8 @@ bool EncoderSession::begin_run(CameraLog& log, const LastFrame& last, bool has_n
   } else if (goes_on_) {
     plan.follows = last.position;
     plan.may_be_on_air = starts_at_key;
+  } else if (is_first) {
+    plan.opened = timeline_.opened();
   }
   if (!(has_name && plan.may_be_on_air) && ready_.empty() && overflowed_.empty() && reserved_ == 0) return false;
   const BegunRun begun = log.begin_run(plan);
@@ -193,7 +195,8 @@ bool EncoderSession::needs_new_run(bool has_name) const {
 
 // An encoder that states a basis has judged the frame's time for itself.
 bool EncoderSession::may_follow_a_drop(const RawFrame& frame) const {
-  return frame.basis == Basis::none && !frame.doubted && timeline_.drops().may_follow_a_drop(frame.pts, frame.arrival);
+  return !camera_.pts_is_a_clock && frame.basis == Basis::none && !frame.doubted &&
+         timeline_.drops().may_follow_a_drop(frame.pts, frame.arrival);
 }
 
 bool EncoderSession::awaits_word_of_a_drop(MachineTime now) const {

@@ -123,8 +123,19 @@ class IntakeImpl final : public Intake {
     context_.era_views.keep_newest();
     for (const auto& encoder : encoders_) encoder->tick(now);
     for (auto& [name, feed] : feeds_) feed.tick(now);
+    if (listener_) tell_expected_frames();
     std::erase_if(feeds_, [&](const auto& entry) { return entry.second.idle_for(now) > kRememberIdleFeeds; });
     std::erase_if(partings_, [&](const auto& entry) { return now - entry.second.at > kRememberAgents; });
+  }
+
+  // Frames that have come are still expected until they are in the log.
+  void tell_expected_frames() {
+    std::erase_if(expected_, [this](const auto& entry) {
+      const auto feed = feeds_.find(entry.first);
+      return feed == feeds_.end() || !feed->second.has_waiting_frames();
+    });
+    for (const auto& encoder : encoders_) expected_.insert(encoder->expected().begin(), encoder->expected().end());
+    context_.logs.expect(expected_);
   }
 
   void watch_for_era(MachineTime now) {
@@ -137,6 +148,7 @@ class IntakeImpl final : public Intake {
   IntakeContext context_;
   std::map<std::string, CameraFeed> feeds_;
   std::map<std::string, Parting> partings_;
+  FramesExpected expected_;
   std::vector<std::unique_ptr<EncoderLink>> encoders_;
   std::unique_ptr<Listener> listener_;
   Ticker ticker_;

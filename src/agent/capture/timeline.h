@@ -45,6 +45,7 @@ class Timeline {
   const JumpWatch& jumps() const { return jumps_; }
   const DropWatch& drops() const { return drops_; }
 
+  MachineTime opened() const { return opened_; }
   bool tied() const;
   CaptureTime capture_of(TimelineTime pts, MachineTime arrival) const;
   CaptureTime latest_exposure(MachineTime now) const;

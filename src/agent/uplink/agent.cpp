@@ -40,6 +40,7 @@ class CaptureAgent final : public Agent {
   }
 
   void expect_cameras(std::vector<std::string> names) override { uplink_.announcer().expect_cameras(std::move(names)); }
+  void leave_pipes_open(const std::vector<std::string>& cameras) override { uplink_.leave_pipes_open(cameras); }
 
   void finish(std::function<void()> done) override {
     if (intake_) {

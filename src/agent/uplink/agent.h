@@ -33,6 +33,8 @@ class Agent {
 
   // Those that its show file gives it. Until it meets another, recordings of other cameras need not wait for it.
   virtual void expect_cameras(std::vector<std::string> names) = 0;
+  // It is about to stop, and these cameras' pipes keep what their encoders write for the next agent.
+  virtual void leave_pipes_open(const std::vector<std::string>& cameras) = 0;
 
   // Stops taking frames, and calls `done` once everything taken is saved.
   virtual void finish(std::function<void()> done) = 0;

@@ -50,7 +50,7 @@ void Announcer::maintain(const Outlook& outlook, MachineTime now) {
   const auto is_behind = [this](const StoreLink* store) {
     return told_[store].connection != store->connection() || told_[store].version != manifest_.version;
   };
-  if (is_due || std::ranges::any_of(stores, is_behind)) tell(stores, outlook.through, now);
+  if (is_due || std::ranges::any_of(stores, is_behind)) tell(stores, outlook, now);
 }
 
 void Announcer::say_goodbye(const Outlook& outlook, MachineTime now) {
@@ -58,7 +58,7 @@ void Announcer::say_goodbye(const Outlook& outlook, MachineTime now) {
   revise(outlook, now);
   std::vector<StoreLink*> stores;
   for (const auto& [name, store] : stores_) stores.push_back(store.get());
-  tell(stores, outlook.through, now);
+  tell(stores, outlook, now);
 }
 
 bool Announcer::on_called_closed(const CalledClosed& called) {
@@ -125,6 +125,7 @@ void Announcer::revise(const Outlook& outlook, MachineTime now) {
   }
   set(manifest_.last_words, std::vector(outlook.last_words.begin(), outlook.last_words.end()));
   set(manifest_.spool_unusable, outlook.spool_unusable);
+  set(manifest_.expected, outlook.expected);
   set(manifest_.jumps, jumps_.jumps());
   set(manifest_.predecessors_listed, manifest_.predecessors_listed || (outlook.has_listed_the_spool && lists_all_));
   if (manifest_.began == ClusterTime{}) set(manifest_.began, outlook.began);
@@ -147,14 +148,15 @@ std::vector<StoreLink*> Announcer::listeners() const {
   return stores;
 }
 
-void Announcer::tell(const std::vector<StoreLink*>& stores, ClusterTime through, MachineTime now) {
+void Announcer::tell(const std::vector<StoreLink*>& stores, const Outlook& outlook, MachineTime now) {
   next_watermark_ = now + Watermark::kInterval;
   last_watermark_ = last_word_by(now).watermark;
   CatalogNews news{.watermarks = {{.source = manifest_.source,
                                    .version = manifest_.version,
                                    .number = last_watermark_,
-                                   .through = lists_all_ ? through : ClusterTime{},
-                                   .progress = book_.progress()}}};
+                                   .through = lists_all_ ? outlook.through : ClusterTime{},
+                                   .progress = book_.progress(),
+                                   .sent = outlook.present}}};
   for (StoreLink* store : stores) {
     const Told before = std::exchange(told_[store], {store->connection(), manifest_.version});
     const bool has_manifest = before.connection == store->connection() && before.version == manifest_.version;

@@ -23,6 +23,8 @@ class Announcer {
     bool spool_unusable = false;
     ClusterTime began{};
     ClusterTime through{};
+    ClusterTime present{};  // at the latest; zero if unknown
+    std::vector<ExpectedFrames> expected;
   };
 
   Announcer(SourceId source, std::string machine, const RunBook& book, const View& view,
@@ -56,7 +58,7 @@ class Announcer {
   std::vector<StoreLink*> listeners() const;
   void note_what_may_begin();
   void remind(StoreLink& store) const;
-  void tell(const std::vector<StoreLink*>& stores, ClusterTime through, MachineTime now);
+  void tell(const std::vector<StoreLink*>& stores, const Outlook& outlook, MachineTime now);
 
   const RunBook& book_;
   const View& view_;

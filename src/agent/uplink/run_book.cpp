@@ -46,10 +46,13 @@ RunBook::Tally& RunBook::tally_of(const std::string& log, RunId run) {
   return tally;
 }
 
-void RunBook::begin(const std::string& log, RunId run, Position follows, ClusterTime not_before, MachineTime now) {
+void RunBook::begin(const std::string& log, RunId run, const Beginning& beginning, MachineTime now) {
   Tally& tally = tally_of(log, run);
-  tally.listed.follows = follows;
-  if (!tally.first_timed) tally.listed.earliest = tally.last_instant = not_before;
+  tally.listed.follows = beginning.follows;
+  if (!tally.first_timed) {
+    tally.listed.earliest = tally.last_instant = beginning.not_before;
+    tally.opened = beginning.opened;
+  }
   ++edition_;
   tally.last_entry_at = now;
 }
@@ -101,6 +104,7 @@ void RunBook::note_era(Tally& tally, const EntryHeader& header, const View& view
       eras.erase(eras.begin());
     }
     era = eras.insert(eras.end(), {header.era, {header.bundle_time}});
+    note_early_start(tally, era->guesses, header);
     ++edition_;
   }
   note_guess(tally, era->guesses, header);
@@ -108,6 +112,13 @@ void RunBook::note_era(Tally& tally, const EntryHeader& header, const View& view
   if (era->first.wall != WallTime{} || view.era < header.era) return;
   era->first.wall = std::max(time_of_day(view, era->first.instant, era->era).value_or(WallTime{}), WallTime{});
   edition_ += era->first.wall != WallTime{} ? 1 : 0;
+}
+
+// Anchors that are too early look like a long wait in the encoder. A recording that ran when the take opened gets both.
+void RunBook::note_early_start(Tally& tally, std::vector<Guesses>& all, const EntryHeader& header) {
+  const ClusterTime opened = std::exchange(tally.opened, {});
+  if (header.kind != EntryKind::end && opened - header.bundle_time > uplink::kUnannouncedFrames)
+    all.push_back({header.bundle_time, opened, opened - header.bundle_time});
 }
 
 // They end only once the run has passed their doubt, so a camera that flickers does not keep changing the manifest.
@@ -272,11 +283,11 @@ std::vector<RunProgress> RunBook::progress() const {
   return all;
 }
 
-ClusterTime RunBook::open_runs_through(MachineTime now) const {
+ClusterTime RunBook::open_runs_through(MachineTime all_read_by) const {
   ClusterTime through = ClusterTime::max();
   for (const auto& [log, runs] : unsaved_) {
     for (const auto& [run, tally] : runs) {
-      if (tally.listed.open() && now - tally.last_entry_at < uplink::kLongestEncoderStall)
+      if (tally.listed.open() && all_read_by - tally.last_entry_at < uplink::kLongestEncoderStall)
         through = std::min(through, tally.last_instant);
     }
   }

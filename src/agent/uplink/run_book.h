@@ -13,8 +13,14 @@ namespace framealign {
 // The runs that a source answers for: its own, and those that it found in the spool.
 class RunBook {
  public:
-  // `log` is as log_name() gives it, here and below. No frame of the run is expected from before `not_before`.
-  void begin(const std::string& log, RunId run, Position follows, ClusterTime not_before, MachineTime now);
+  struct Beginning {
+    Position follows;
+    ClusterTime not_before{};  // no frame of the run is expected from before this
+    ClusterTime opened{};      // its take; zero if that is not known, or was in another run
+  };
+
+  // `log` is as log_name() gives it, here and below.
+  void begin(const std::string& log, RunId run, const Beginning& beginning, MachineTime now);
   // Lists its run, if that is new.
   void note_entry(const std::string& log, const EntryHeader& header, const View& view, MachineTime now);
   // For a run of an earlier agent, once all that the spool has of it has been noted. That agent was gone by `until`.
@@ -32,8 +38,8 @@ class RunBook {
   // The latest saved runs, and then the others as if they had been cut short at their last acknowledged entries.
   std::vector<ManifestRun> acknowledged(size_t most_saved) const;
   std::vector<RunProgress> progress() const;
-  // No open run has a frame still to come from before this, unless its encoder has been silent for long.
-  ClusterTime open_runs_through(MachineTime now) const;
+  // No open run has a frame still to come from before this, unless its encoder was silent for long by then.
+  ClusterTime open_runs_through(MachineTime all_read_by) const;
 
  private:
   struct Tally {
@@ -47,6 +53,7 @@ class RunBook {
     // Of the entries that only the machine's time of day dates: the first one's instant, plus a period for each.
     std::optional<ClusterTime> orphans_end_by_rate;
     ClusterTime guesses_reach{};  // no frame of a guessed time was captured after this
+    ClusterTime opened{};         // until its first entry
     MachineTime last_entry_at;
     std::vector<Range> unsaved;
   };
@@ -55,6 +62,7 @@ class RunBook {
   ManifestRun* listing_of(const ManifestRun& run);
   void note_times(Tally& tally, const EntryHeader& header);
   void note_era(Tally& tally, const EntryHeader& header, const View& view);
+  static void note_early_start(Tally& tally, std::vector<Guesses>& all, const EntryHeader& header);
   void note_guess(Tally& tally, std::vector<Guesses>& all, const EntryHeader& header);
   void end_eras(Tally& tally);
   void keep_saved(ManifestRun run);

@@ -30,6 +30,8 @@ inline constexpr Duration kRelayTimeout = 2s;
 inline constexpr Duration kUnannouncedFrames = 3200ms;
 // It waits this long for an open run's encoder. After that it takes the picture to be still.
 inline constexpr Duration kLongestEncoderStall = 10s;
+// A pipe outlasts its agent by this long, and an encoder that holds frames is given as long.
+inline constexpr Duration kSuccessorWithin = 30s;
 
 // Sockets that have a queue for this long mean a full uplink. A burst of keyframes is over sooner.
 inline constexpr Duration kFullAfter = 300ms;

@@ -124,23 +124,30 @@ Result<std::unique_ptr<CameraLog>> Uplink::open(const std::string& name, CameraL
 
 BegunRun Uplink::begin_run(CameraUplink& camera, const RunPlan& plan) {
   const BegunRun run = numbers_.begin(camera, plan);
-  book_.begin(log_for(camera, run, open_log_).name, run.id, plan.follows, through(host_.now()), host_.now());
+  const MachineTime now = host_.now();
+  const std::optional<ClockReading> reading = plan.opened ? clock_.at(now) : std::nullopt;
+  const ClusterTime opened = reading ? earliest_time_of(*plan.opened, *reading, now) : ClusterTime{};
+  const ClusterTime not_before = std::min(through(now), expectations_.earliest_of(camera.name));
+  book_.begin(log_for(camera, run, open_log_).name, run.id, {plan.follows, not_before, opened}, now);
   // Its newest frames leave first. A reader that found those of an unlisted run would take the rest to be lost.
-  announce_soon_->set(host_.now());
+  announce_soon_->set(now);
   return run;
+}
+
+ClusterTime Uplink::earliest_time_of(MachineTime time, const ClockReading& reading, MachineTime now) const {
+  return std::max(by_earliest_era(clock_, reading, time, now).earliest() - (now - time), ClusterTime{});
 }
 
 // As far as frames go that have yet to be appended to any run.
 ClusterTime Uplink::through(MachineTime now) const {
   const std::optional<ClockReading> reading = clock_.at(now);
   if (!reading || (spool_ != nullptr && (spool_->more_is_expected() || !spool_->left_behind().empty()))) return {};
-  MachineTime oldest = now;
+  MachineTime oldest = pauses_.earliest_sending(now);  // of what its encoders' sockets may still hold
   for (const auto& [slot, camera] : cameras_) {
     if (camera.drafts.has_orphans()) return {};
     if (camera.observer != nullptr) oldest = std::min(oldest, camera.observer->waiting_since().value_or(now));
   }
-  oldest -= uplink::kUnannouncedFrames;
-  return std::max(by_earliest_era(clock_, *reading, oldest, now).earliest() - (now - oldest), ClusterTime{});
+  return earliest_time_of(oldest - uplink::kUnannouncedFrames, *reading, now);
 }
 
 bool Uplink::idle() const {
@@ -158,17 +165,23 @@ size_t Uplink::stores_in_reach() const {
 }
 
 Announcer::Outlook Uplink::outlook(MachineTime now) const {
+  const std::optional<ClockReading> reading = clock_.at(now);
   return {.lineage = spool_ != nullptr ? spool_->lineage() : nullptr,
           .last_words = spool_ != nullptr ? spool_->inheritance().last_words() : std::span<const LastWord>(),
           .has_listed_the_spool = has_listed_the_spool(),
           .spool_unusable = spool_ != nullptr && spool_->has_unusable_file(),
           .began = recovery_.began_by(now),
-          .through = std::min(through(now), book_.open_runs_through(now))};
+          .through = std::min(through(now), book_.open_runs_through(pauses_.earliest_sending(now))),
+          .present = reading && reading->certified ? reading->latest() : ClusterTime{},
+          .expected = expectations_.list()};
 }
 
 void Uplink::announce(MachineTime now) {
   for (const auto& [slot, log] : cameras_) book_.note_unsaved(log.name, log.outbox.unsaved());
-  if (const std::optional<ClockReading> reading = clock_.at(now)) announcer_.note_time(*reading, now);
+  if (const std::optional<ClockReading> reading = clock_.at(now)) {
+    announcer_.note_time(*reading, now);
+    expectations_.date([&](MachineTime time) { return earliest_time_of(time, *reading, now); });
+  }
   if (spool_ != nullptr) notes_.maintain(*spool_, has_listed_the_spool());
   announcer_.maintain(outlook(now), now);
 }
@@ -176,6 +189,8 @@ void Uplink::announce(MachineTime now) {
 void Uplink::append(CameraUplink& camera, CameraUplink& log, Entry entry, MachineTime arrived, bool was_draft) {
   const MachineTime now = host_.now();
   if (log.outbox.unsaved().empty()) last_saved_ = now;
+  pauses_.note_running(now);
+  pauses_.note_frame(now - entry.header.age_us * 1us, now);
   if (was_draft) {
     camera.drafts.give_times(entry.header, {log.name, log.outbox});
   } else {
@@ -195,6 +210,7 @@ void Uplink::on_view() {
 }
 
 void Uplink::say_goodbye() {
+  expectations_.pass_on(host_.now());
   announce(host_.now());
   if (spool_ != nullptr) notes_.write_last(*spool_, stores_in_reach() > 0);
   announcer_.say_goodbye(outlook(host_.now()), host_.now());
@@ -300,6 +316,7 @@ void Uplink::on_receipt(StoreLink& store, const Receipt& receipt) {
 void Uplink::tick() {
   const MachineTime now = host_.now();
   timer_->set(now + kTick);
+  pauses_.note_running(now);
   stores_.maintain(now);
   if (lags_.assess(now, sender_.sends_one_copy())) route_all();
   review_spread(now);

@@ -4,8 +4,10 @@
 #include <string>
 
 #include "agent/capture/camera_log.h"
+#include "agent/capture/pause_watch.h"
 #include "agent/uplink/announcer.h"
 #include "agent/uplink/backlog_keeper.h"
+#include "agent/uplink/expectations.h"
 #include "agent/uplink/note_keeper.h"
 #include "agent/uplink/restamper.h"
 #include "agent/uplink/run_numbers.h"
@@ -26,6 +28,10 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
          Spool* spool);
 
   Result<std::unique_ptr<CameraLog>> open(const std::string& name, CameraLog::Observer& observer) override;
+  void expect(const FramesExpected& all) override { expectations_.follow(all); }
+  void leave_pipes_open(const std::vector<std::string>& cameras) {
+    expectations_.leave_pipes_open(cameras, host_.now());
+  }
   void on_view();
   void note_view_is_fresh(bool is_fresh) { restamper_.note_view_is_fresh(is_fresh); }
   Announcer& announcer() { return announcer_; }
@@ -58,6 +64,7 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   void maintain_cameras(MachineTime now);
   void append(CameraUplink& camera, CameraUplink& log, Entry entry, MachineTime arrived, bool was_draft);
   BegunRun begin_run(CameraUplink& camera, const RunPlan& plan);
+  ClusterTime earliest_time_of(MachineTime time, const ClockReading& reading, MachineTime now) const;
   ClusterTime through(MachineTime now) const;
   Announcer::Outlook outlook(MachineTime now) const;
   bool has_listed_the_spool() const;
@@ -89,6 +96,8 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   NoteKeeper notes_{host_, clock_, book_, announcer_};
   RunNumbers numbers_{host_, clock_, spool_};
   StoreLags lags_{stores_, clock_, host_.now()};
+  PauseWatch pauses_{host_.now(), Watermark::kInterval};
+  Expectations expectations_;
   size_t opened_here_ = 0;
   uint32_t last_slot_ = 0;
   uint64_t dropped_frames_ = 0;

@@ -28,6 +28,7 @@ int run_until_signalled(RealHost& host, Agent& agent, show::ShowRunner& show, st
   });
 
   host.log(Severity::info, "saving what is left; a second signal stops it at once");
+  agent.leave_pipes_open(show.tracks_with_kept_pipes());
   show.finish(host, [&] { return signals_caught > 1; });
   bool saved = false;
   agent.finish([&] { saved = true; });

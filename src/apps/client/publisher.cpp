@@ -105,6 +105,15 @@ Result<> Publisher::doubt(Slot slot, std::string_view reason) {
   });
 }
 
+void Publisher::expect(const ExpectFrames& frames) {
+  const auto told = expected_.find(frames.camera);
+  if (told == expected_.end() ? !frames.any() : told->second == frames) return;
+  expected_.erase(frames.camera);
+  if (frames.any()) expected_[frames.camera] = frames;
+  if (link_) wire::send(*link_, frames);
+  push();
+}
+
 Result<bool> Publisher::send(Slot slot, FrameTiming timing, Bytes payload) {
   if (payload.empty() || payload.size() > kMaxFrameBytes) {
     return failure("a frame needs 1 to {} bytes, and this one has {}", kMaxFrameBytes, payload.size());
@@ -180,6 +189,7 @@ void Publisher::connect() {
   for (auto& [slot, source] : sources_) {
     if (!source.closed) announce(source);
   }
+  for (const ExpectFrames& frames : expected_ | std::views::values) wire::send(*link_, frames);
 }
 
 void Publisher::announce(Source& source) {

@@ -55,6 +55,7 @@ class Publisher final : private Link::Handler {
   Result<> anchor(Slot slot, uint64_t ticks, MachineTime time, Duration error = Anchor().error);
   // While there is a reason, frames are saved as unsynced: the encoder knows that their stamps are wrong.
   Result<> doubt(Slot slot, std::string_view reason);
+  void expect(const ExpectFrames& frames);  // the agent, and any later one, hears of each change
   // In decode order. False if it was left out: there is no agent, or the camera awaits a keyframe. It waits only a
   // moment for a busy agent.
   Result<bool> send(Slot slot, FrameTiming timing, Bytes payload);
@@ -119,7 +120,8 @@ class Publisher final : private Link::Handler {
   uint64_t connections_ = 0;
   MachineTime next_connection_at_;
   std::map<Slot, Source> sources_;
-  std::map<std::string, Position> whole_gops_;  // where those of forgotten sources ended
+  std::map<std::string, Position> whole_gops_;    // where those of forgotten sources ended
+  std::map<std::string, ExpectFrames> expected_;  // by camera
   Slot next_slot_ = 0;
   PublisherCounts counts_;
   std::map<Slot, InFlight> in_flight_;

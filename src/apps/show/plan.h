@@ -23,6 +23,8 @@ struct Task {
   std::string encoder;                   // a shell command; it writes to that pipe, if there is one
   std::string place;                     // where its stream comes from or goes to, with no secret in it
   FRAMEALIGN_FIELDS(name, machine, runner, command, words, fixed_words, reads_pipe, encoder, place)
+
+  bool keeps_its_pipe() const { return reads_pipe && encoder.empty(); }  // through a restart of its agent
 };
 
 struct Plan {

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "apps/cli/media_subcommands.h"
+#include "media/common/codec.h"
 #include "platform/access/files.h"
 
 namespace framealign::show {
@@ -91,6 +92,18 @@ void ShowRunner::follow(const std::vector<Task>& tasks) {
   supervisor_->follow(tasks);
   const std::scoped_lock lock(names_mutex_);
   std::ranges::transform(tasks, std::back_inserter(new_names_.emplace()), &Task::name);
+  piped_tracks_.clear();
+  for (const Task& task : tasks) {
+    if (!task.keeps_its_pipe()) continue;
+    piped_tracks_.insert(piped_tracks_.end(), {task.name, task.name + ".audio"});
+    for (size_t track = 2; track < media::kMaxTracks; ++track)
+      piped_tracks_.push_back(fmt::format("{}.audio{}", task.name, track));
+  }
+}
+
+std::vector<std::string> ShowRunner::tracks_with_kept_pipes() {
+  const std::scoped_lock lock(names_mutex_);
+  return piped_tracks_;
 }
 
 std::optional<std::vector<std::string>> ShowRunner::take_new_names() {

@@ -34,6 +34,7 @@ class ShowRunner {
 
   // The names of its tasks, if it has read the file since the last call.
   std::optional<std::vector<std::string>> take_new_names();
+  std::vector<std::string> tracks_with_kept_pipes();
 
   // Asks every task to stop, and runs the caller's loop until they have, or `hurry` says so.
   void finish(RealHost& callers_host, const std::function<bool()>& hurry);
@@ -69,6 +70,7 @@ class ShowRunner {
   bool has_plan_ = false;
   std::mutex names_mutex_;
   std::optional<std::vector<std::string>> new_names_;
+  std::vector<std::string> piped_tracks_;
   std::atomic<Phase> phase_ = Phase::running;
   std::atomic<bool> finished_ = false;
   std::thread thread_;

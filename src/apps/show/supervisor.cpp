@@ -37,7 +37,7 @@ struct SavedTakes {
 };
 
 // A pipe stays when its camera is retired: an encoder that opened its path would otherwise fill the disk.
-Result<Descriptor> open_pipe(const fs::path& path) {
+Result<Descriptor> open_pipe(const fs::path& path, int access) {
   const auto folder_access = fs::perms::owner_all | fs::perms::group_read | fs::perms::group_exec;
   if (auto made = make_folder(path.parent_path(), folder_access); !made) return tl::unexpected(made.error());
   std::error_code error;
@@ -45,7 +45,7 @@ Result<Descriptor> open_pipe(const fs::path& path) {
     return failure("cannot make the pipe {}: {}", path.string(), errno_text());
   }
   fs::permissions(path, kForTheGroup, error);
-  Result<Descriptor> pipe = Descriptor::open(path, O_RDWR);
+  Result<Descriptor> pipe = Descriptor::open(path, access == O_RDONLY ? access | O_NONBLOCK : access);
   if (pipe) ::fcntl(pipe->get(), F_SETPIPE_SZ, kPipeBytes);
   return pipe;
 }
@@ -201,8 +201,11 @@ void Supervisor::stand_in_or_finish(Running& running) const {
 
 void Supervisor::set_up(Running& running) {
   running.pipe_problem.clear();
-  if (running.task && running.task->reads_pipe && !running.pipe) {
-    Result<Descriptor> pipe = open_pipe(pipe_of(*running.task));
+  // An encoder of the user's is the only writer, so that the input can tell when it has gone.
+  const int access = running.task && running.task->encoder.empty() ? O_RDONLY : O_RDWR;
+  if (running.task && running.task->reads_pipe &&
+      (!running.pipe || (::fcntl(running.pipe.get(), F_GETFL) & O_ACCMODE) != access)) {
+    Result<Descriptor> pipe = open_pipe(pipe_of(*running.task), access);
     if (pipe) {
       running.pipe = std::move(*pipe);
     } else {
@@ -220,7 +223,7 @@ void Supervisor::set_up(Running& running) {
 }
 
 void Supervisor::keep_pipe(Running& running) {
-  const bool wanted = running.task && running.task->reads_pipe && running.task->encoder.empty() && running.pipe;
+  const bool wanted = running.task && running.task->keeps_its_pipe() && running.pipe;
   if (!wanted) running.pipe_keeper.reset();
   if (!wanted || running.pipe_keeper) return;
   auto keeper = Child::start(host_, {.arguments = {"/bin/sh", "-c", kPipeKeeperScript},

@@ -24,11 +24,13 @@ struct OpenCamera {
   Duration offset{};            // from the sensor to the anchor's stamp
   Duration declared_delay{-1};  // for an encoder that cannot anchor: from capture to hand-over
   Genlock genlock = Genlock::undeclared;
-  bool continues = false;      // its first frame may be no keyframe, but the next after the camera's last run
-  Position follows;            // if it continues: the last frame of that run, unless the agent has yet to name it
-  bool may_hide_loss = false;  // its frames reach the encoder's program in a way that cannot show every lost packet
+  bool continues = false;       // its first frame may be no keyframe, but the next after the camera's last run
+  Position follows;             // if it continues: the last frame of that run, unless the agent has yet to name it
+  bool may_hide_loss = false;   // its frames reach the encoder's program in a way that cannot show every lost packet
+  bool pts_is_a_clock = false;  // it runs on through a dropped frame, where a count of frames would hide that
   FRAMEALIGN_FIELDS(slot, name, rate, format, ticks_per_second, wrap_bits, offset, declared_delay, wire::kMayEnd,
-                    genlock, wire::kMayEnd, continues, wire::kMayEnd, follows, may_hide_loss)
+                    genlock, wire::kMayEnd, continues, wire::kMayEnd, follows, may_hide_loss, wire::kMayEnd,
+                    pts_is_a_clock)
 };
 
 // One exposure's PTS and the machine's clock at that exposure, taken before the encoder. May precede the first frame.
@@ -76,6 +78,19 @@ struct CloseCamera {
   uint32_t slot = 0;
   bool unplanned = false;  // its source went away, so status should miss it
   FRAMEALIGN_FIELDS(slot, wire::kMayEnd, unplanned)
+};
+
+// The camera's encoder is silent, and may be holding frames that were captured between these times. That stands, open
+// or closed, until the next such message or the link's end. With no times, it holds none.
+struct ExpectFrames {
+  static constexpr auto kType = MessageType::expect_frames;
+  std::string camera;
+  MachineTime from{};
+  MachineTime to{};
+  FRAMEALIGN_FIELDS(camera, from, to)
+  bool operator==(const ExpectFrames&) const = default;
+
+  bool any() const { return to != MachineTime{}; }
 };
 
 enum class CameraCondition : uint8_t {

@@ -41,13 +41,17 @@ bool Manifest::well_formed() const {
   const auto is_possible = [](const Jump& jump) {
     return -Jump::kLongest <= jump.length && jump.length <= Jump::kLongest;
   };
+  const auto is_plausible = [](const ExpectedFrames& frames) {
+    return check_name(frames.camera) && plausible_time(frames.from) && plausible_time(frames.to) &&
+           plausible_time(frames.lapses);
+  };
   return source != 0 && version != 0 && check_name(machine) && plausible_time(began) &&
          plausible_time(unlisted_until) && std::ranges::all_of(runs, is_well_formed) && jumps.size() <= kMostJumps &&
-         std::ranges::all_of(jumps, is_possible);
+         std::ranges::all_of(jumps, is_possible) && std::ranges::all_of(expected, is_plausible);
 }
 
 bool Watermark::well_formed() const {
-  return plausible_time(through) && plausible_time(ClusterTime(age)) &&
+  return plausible_time(through) && plausible_time(sent) && plausible_time(ClusterTime(age)) &&
          std::ranges::all_of(progress, [](const RunProgress& run) {
            return run.entries <= kMostEntries && are_ranges_of(run.run, run.unsaved, RunProgress::kMostUnsaved);
          });

@@ -104,6 +104,16 @@ struct LastWord {
   bool operator==(const LastWord&) const = default;
 };
 
+// Frames that an encoder or a pipe may still bring, from further back than a watermark allows for.
+struct ExpectedFrames {
+  std::string camera;
+  ClusterTime from{};  // they are captured between these
+  ClusterTime to{};
+  ClusterTime lapses{};  // unless zero: its source stops, and only a successor that begins by then can get them
+  FRAMEALIGN_FIELDS(camera, from, to, lapses)
+  bool operator==(const ExpectedFrames&) const = default;
+};
+
 // Changes when a run begins, ends or is saved, and not as frames flow.
 struct Manifest {
   static constexpr auto kLayout = wire::Layout::growable;
@@ -130,9 +140,10 @@ struct Manifest {
   std::vector<LastWord> last_words;
   bool spool_unusable = false;  // it cannot read a spool that may hold frames
   uint64_t spool_secret = 0;    // by which a successor with another key proves itself; nodes tell it only to nodes
+  std::vector<ExpectedFrames> expected;
   FRAMEALIGN_FIELDS(source, version, machine, predecessors, generation, predecessors_listed, said_goodbye, outlived,
                     began, unlisted_until, runs, jumps, may_begin, wire::kMayEnd, key_cameras, last_words,
-                    spool_unusable, wire::kMayEnd, spool_secret)
+                    spool_unusable, wire::kMayEnd, spool_secret, wire::kMayEnd, expected)
   bool operator==(const Manifest&) const = default;
 
   bool well_formed() const;
@@ -159,11 +170,12 @@ struct Watermark {
   uint64_t version = 0;  // of the manifest that it goes with
   uint64_t number = 0;   // counts the source's watermarks from 1
   // Each frame that was captured before this is counted in `progress`, or is in a saved run. Zero says nothing.
-  // One that its encoder held for longer than encoders may is saved all the same, and is `late` at ordered outputs.
+  // But for those that its manifest expects, one that its encoder held for longer is `late` at ordered outputs.
   ClusterTime through{};
   Duration age{};  // since the source sent it, as of when a node passes it on
   std::vector<RunProgress> progress;
-  FRAMEALIGN_FIELDS(source, version, number, through, age, progress)
+  ClusterTime sent{};  // at the latest, so no entry that it counts was captured later. Zero says nothing.
+  FRAMEALIGN_FIELDS(source, version, number, through, age, progress, wire::kMayEnd, sent)
   bool operator==(const Watermark&) const = default;
 
   bool well_formed() const;

@@ -110,6 +110,7 @@ enum class MessageType : uint8_t {
   hold_receipt = 163,
   hold_reminders = 170,
   // 192 to 239 may be ignored (codec.h), and those from 240 are about keys (platform/access/revocations.h).
+  expect_frames = 229,  // from an encoder (encoder_messages.h)
 };
 
 // Programs that were written from docs/protocol.md speak these, so they keep the packed layout for good.

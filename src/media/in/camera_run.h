@@ -32,6 +32,7 @@ class CameraRun {
   bool is_undecodable() const { return camera_.follows == OpenCamera::kAfterLoss; }
   MachineTime guess_time_of(const Packet& frame) const;  // by its DTS, if the timeline goes on as it has
   CameraState state() const { return publisher_.state(slot_).value(); }
+  MachineTime last_time() const { return last_.value_or(MachineTime{}); }
   std::string_view doubt() const { return doubt_; }  // of the last frame
   std::string_view assumption() const { return assumption_; }
   Duration delay() const { return delay_; }      // the last bundle's quickest frame's, from capture to us

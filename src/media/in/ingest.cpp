@@ -90,6 +90,7 @@ Ingest::SoundTrack* Ingest::sound_track(size_t track) {
 
 void Ingest::add_sound(const Piece& piece, SoundTrack& track) {
   if (!track.framer || track.framer->format() != piece.format) track.framer.emplace(piece.format);
+  track.last_piece = host_.now();
   std::deque<Packet> frames;
   track.framer->add(piece, frames);
   if (track.framer->lacks_channel_list()) {
@@ -178,7 +179,11 @@ void Ingest::tend() {
   if (now < next_report_) return;
   next_report_ = now + kReportInterval;
   pictures_.outlet().tend(now);
-  for (SoundTrack& track : sounds_) track.outlet.tend(now);
+  for (SoundTrack& track : sounds_) {
+    // A muxer may keep the sound until the next picture.
+    track.outlet.note_holding(pictures_.may_be_still(now) ? track.last_piece : MachineTime{}, now);
+    track.outlet.tend(now);
+  }
   advise();
 }
 

@@ -26,12 +26,14 @@ class Ingest final : private PieceSink {
   struct SoundTrack {
     TrackOutlet outlet;
     std::optional<SoundFramer> framer;
+    MachineTime last_piece{};
   };
 
   void add(const Piece& piece) override;
   void refuse(size_t track, const std::string& cause) override;
   void remark(const std::string& text) override;
   void note_connected() override { pictures_.note_encoder_alive(); }
+  void note_writer(bool is_there) override { pictures_.note_encoder_gone(!is_there); }
   void note_silence() override;
   void end_of_stream() override;
 

@@ -69,7 +69,10 @@ void PictureTrack::note_sound(size_t track) {
   if (retimer_) retimer_->note_sound(track);
 }
 
+bool PictureTrack::may_be_still(MachineTime now) const { return may_go_on() && now - last_piece_ > kStillAfter; }
+
 Result<> PictureTrack::tend(MachineTime now) {
+  outlet_.note_holding(may_go_on() && (depth_ > 0 || !outlet_.was_prompt()) ? last_piece_ : MachineTime{}, now);
   if (!framer_ || now - last_piece_ < kPausedAfter) return {};
   if (now - last_heard_ > kLongSilence) return note_silence();
   framer_->pause(framed_);

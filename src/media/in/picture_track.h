@@ -18,6 +18,7 @@ class PictureTrack {
   Result<> add(const Piece& piece);
   Result<> refuse(const std::string& cause);
   void note_encoder_alive() { last_heard_ = host_.now(); }  // so a pause is a still picture, however long
+  void note_encoder_gone(bool is_gone) { encoder_is_gone_ = is_gone; }
   void note_sound(size_t track);
   void note_new_rate() { has_new_rate_ = true; }  // in the options
   Result<> tend(MachineTime now);
@@ -29,9 +30,11 @@ class PictureTrack {
 
   TrackOutlet& outlet() { return outlet_; }
   bool has_started() const { return retimer_ && !is_silent_; }
+  bool may_be_still(MachineTime now) const;
   std::optional<Tie> take_tie() { return std::exchange(tie_, std::nullopt); }  // if it is new
 
  private:
+  bool may_go_on() const { return retimer_ && !before_reconnection_ && !encoder_is_gone_; }
   Result<> take_framed();
   Result<> finish_framing();
   void note_loss_before(const Packet& picture);
@@ -64,6 +67,7 @@ class PictureTrack {
   bool may_continue_ = false;     // only silence has broken it
   bool follows_a_still_ = false;  // the run that is about to be opened
   bool has_new_rate_ = false;     // since this timeline began
+  bool encoder_is_gone_ = false;  // though its stream has no end
   int depth_ = 0;                 // of reordering
   MachineTime last_piece_{};
   MachineTime last_heard_{};  // on any track

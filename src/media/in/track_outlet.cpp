@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "agent/capture/stamper.h"
+#include "base/wire/manifest.h"
 
 namespace framealign::media {
 namespace {
@@ -39,7 +40,10 @@ Result<> TrackOutlet::send(TimedBundle bundle, const CameraRun* picture) {
   for (Captured& captured : bundle.times) {
     if (captured.time != MachineTime{}) captured.time -= trim_.at(captured.time);
   }
-  return run_->send(std::move(bundle), picture, silence_ended_);
+  return run_->send(std::move(bundle), picture, silence_ended_).map([this] {
+    last_capture_ = run_->last_time();
+    was_prompt_ = run_->doubt().empty() && run_->delay() < camera_.rate.period();
+  });
 }
 
 Result<> TrackOutlet::send_undecodable(Packet frame) {
@@ -54,6 +58,7 @@ Result<> TrackOutlet::send_undecodable(Packet frame) {
     if (!started) return started;
   }
   last_used_ = publisher_.now();
+  last_capture_ = captured.time;
   frame.timing.pts -= frame.timing.decode_lead;
   return run_->send({.frames = {std::move(frame)}, .ranks = {0}, .times = {captured}}, nullptr, {});
 }
@@ -72,6 +77,18 @@ Result<> TrackOutlet::refuse(const std::string& cause) {
   }
   refusal_ = cause;
   return run_->refuse(cause);
+}
+
+void TrackOutlet::note_holding(MachineTime until, MachineTime now) {
+  if (now < next_word_) return;
+  next_word_ = now + Watermark::kInterval;
+  // Until then its open run tells that more may come.
+  const bool is_behind = last_capture_ != MachineTime{} && now - last_capture_ > kLongSilence / 2;
+  const bool may_hold = is_behind && until != MachineTime{};
+  // B-frames that are still in the encoder are shown before the last picture that left it.
+  const MachineTime from = last_capture_ - (is_picture_ ? kLongestBuffering : 0ns);
+  publisher_.expect(may_hold ? ExpectFrames{camera_.name, from, std::max(last_capture_, until)}
+                             : ExpectFrames{camera_.name});
 }
 
 void TrackOutlet::tend(MachineTime now) {

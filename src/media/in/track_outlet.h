@@ -19,6 +19,9 @@ class TrackOutlet {
   // After a loss. Such frames go into a run of their own, at about their times, unless the track has had none yet.
   Result<> send_undecodable(Packet frame);
   void note_transport(bool may_hide_loss) { camera_.may_hide_loss = may_hide_loss; }  // for the next run
+  // The encoder may hold frames that it had by `until`. Zero: it holds none.
+  void note_holding(MachineTime until, MachineTime now);
+  bool was_prompt() const { return was_prompt_; }  // the last frame came before the next can have been captured
   void end_run();
   Result<> refuse(const std::string& cause);  // ends any run
   void tend(MachineTime now);                 // about once a second
@@ -42,6 +45,9 @@ class TrackOutlet {
   MachineTime last_used_{};
   MachineTime silence_ended_{};
   Duration last_delay_{};
+  MachineTime last_capture_{};
+  MachineTime next_word_{};
+  bool was_prompt_ = false;
   std::string reported_;
   Duration reported_delay_{};
 };

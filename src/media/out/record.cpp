@@ -156,6 +156,7 @@ class Recorder {
                                   .sound = sound_names(selection_.with_sound),
                                   .settled_through = state_.settled_through,
                                   .seen_through = std::max(state_.seen_through, state_.written_through)});
+    copier_->await_encoders(options_.is_retired());
     for (const CameraState& camera : state_.cameras) copier_->take_up(camera.name);
     if (state_.end != ClusterTime{}) copier_->end_at(state_.end, state_.era_of_end);
     return save().map(options_.on_begun);
@@ -265,6 +266,7 @@ class Recorder {
     }
     if (moved_at_ && std::exchange(fetched_, copier_->entries_fetched()) != copier_->entries_fetched())
       moved_at_ = host_.now();
+    copier_->await_encoders(options_.is_retired());
     const bool ends = client_.stopping() || options_.is_retired();
     if (ends == (state_.end != ClusterTime{}) || !now) return {};
     state_.is_retired = options_.is_retired();
@@ -310,7 +312,9 @@ class Recorder {
     if (!state_.reached_end) return shortfall(what);
     if (options_.is_retired() && !keeper_->is_stored() && keeper_->refusal().empty())
       return failure("the nodes have yet to hear that the recording is over");
-    if (const std::vector<std::string> silent = copier_->hold().cameras_silent_at_the_end(); !silent.empty()) {
+    std::set<std::string> silent = copier_->cameras_that_may_bring_more();
+    for (const std::string& camera : copier_->hold().cameras_silent_at_the_end()) silent.insert(camera);
+    if (!silent.empty()) {
       host_.log(Severity::warning,
                 fmt::format("{} sent nothing around the end. If that was a stalled encoder and not a still, the nodes "
                             "keep its late frames, and `finish` will say to repeat this command",
@@ -343,6 +347,9 @@ class Recorder {
     if (!machines.empty())
       return fmt::format("may lack what a silent machine has captured: {}", fmt::join(machines, ", "));
     if (copier_->outlook() == Copier::Outlook::has_what_answers) {
+      if (const std::set<std::string> cameras = copier_->cameras_that_may_bring_more();
+          nodes.empty() && !cameras.empty())
+        return fmt::format("may lack what a silent encoder holds: {}", fmt::join(cameras, ", "));
       return nodes.empty() ? "lack a backlog that has not come"
                            : fmt::format("may lack what a silent node holds: {}", fmt::join(nodes, ", "));
     }

@@ -26,6 +26,7 @@ class PieceSink {
   virtual void refuse(size_t track, const std::string& cause) = 0;
   virtual void remark(const std::string& text) = 0;  // may be repeated too
   virtual void note_connected() {}                   // the encoder is there, though it may send nothing
+  virtual void note_writer(bool /*is_there*/) {}     // of a named pipe
   virtual void note_silence() {}                     // it may be gone, or may go on where it stopped
   virtual void end_of_stream() = 0;                  // whatever comes next is from another connection
 };

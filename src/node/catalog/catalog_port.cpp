@@ -17,7 +17,9 @@ constexpr size_t kNewsBytes = size_t{256} << 10;
 void restrict_manifest(CatalogRecord& record, const Catalog::CameraFilter& is_allowed, bool keeps_secret) {
   std::optional<Manifest> manifest = body_of<Manifest>(record);
   if (!manifest) return;
-  const size_t runs = std::erase_if(manifest->runs, [&](const ManifestRun& run) { return !is_allowed(run.camera); });
+  const size_t runs =
+      std::erase_if(manifest->runs, [&](const ManifestRun& run) { return !is_allowed(run.camera); }) +
+      std::erase_if(manifest->expected, [&](const ExpectedFrames& frames) { return !is_allowed(frames.camera); });
   const auto is_forbidden_name = [&](const std::string& each) {
     return each.find_first_of("*?[") == std::string::npos && !is_allowed(each);
   };

@@ -241,6 +241,16 @@ void CameraMerge::follow_encoder(const Patience& patience) {
   }
 }
 
+// Patience runs from the frames' capture, so a replay does not wait again for an encoder that died long ago.
+void CameraMerge::follow_expected(const Listing& listing, const Patience& patience) {
+  expected_from_ = ClusterTime::max();
+  for (const ExpectedFrames& frames : listing.expected) {
+    const bool is_of_use = frames.to + kHalfWindow >= std::max(rules_.sealed, windows_.back().from);
+    if (frames.camera == camera_.name && is_of_use && rules_.now - frames.from < patience.limit())
+      expected_from_ = std::min(expected_from_, frames.from);
+  }
+}
+
 void CameraMerge::follow_unlisted(const Listing& listing) {
   const ClusterTime unread_from = std::max({listed_through_, rules_.sealed, windows_.back().from});
   if (subscribed() && unread_from < listing.horizon)
@@ -272,6 +282,7 @@ void CameraMerge::follow(const Listing& listing, const Patience& patience) {
     for (auto lane = lanes_.begin(); lane != lanes_.end(); ++lane) go_on_behind_hole(lane, patience);
   } else {
     follow_encoder(patience);
+    follow_expected(listing, patience);
   }
 }
 
@@ -401,8 +412,9 @@ ClusterTime CameraMerge::cover() const {
 
 ClusterTime CameraMerge::watermark() const {
   ClusterTime next_run_after = rules_.unknown_runs_after;
-  if (handover_) {
-    ClusterTime reach = std::max({handover_->reach, covered_through_, rules_.floor});
+  if (const ClusterTime from = std::min(handover_ ? handover_->reach : ClusterTime::max(), expected_from_);
+      from != ClusterTime::max()) {
+    ClusterTime reach = std::max({from, covered_through_, rules_.floor});
     for (const Lane& lane : lanes_)
       reach = std::max(reach, lane.supply.awaits_encoder() ? reach_of(lane) : lane.supply.reach());
     next_run_after = std::min(next_run_after, reach);

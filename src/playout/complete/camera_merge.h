@@ -130,6 +130,7 @@ class CameraMerge {
   void follow_unlisted(const Listing& listing);
   void follow_upgrade(Lane& lane, const Patience& patience) const;
   void follow_encoder(const Patience& patience);
+  void follow_expected(const Listing& listing, const Patience& patience);
   void follow_progress(Lane& lane, const Patience& patience);
   void follow_cause(Lane& lane, const Patience& patience) const;
   bool has_reached(const Lane& lane) const;
@@ -207,6 +208,7 @@ class CameraMerge {
     Patience::Mark last_open{};
   };
   std::optional<Handover> handover_;
+  ClusterTime expected_from_ = ClusterTime::max();  // an encoder or a pipe may still bring frames from then on
   Duration lag_{};
 };
 

@@ -16,6 +16,7 @@ class Patience {
   explicit Patience(Duration limit) : limit_(limit) {}
 
   void set_limit(Duration limit) { limit_ = limit; }
+  Duration limit() const { return limit_; }
   void follow(const Listing& listing, size_t members, MachineTime now);
   // Somebody waits for a replay, so it does not wait for sources that nobody knows of.
   void set_replay(bool replay) { is_replay_ = replay; }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/core/track_name.h"
+
 namespace framealign {
 namespace {
 
@@ -358,7 +360,7 @@ Copier::Outlook Copier::judge() const {
   if (!now || now->estimate < end || has_missed_a_jump()) return Outlook::copying;
   // With many members silent, nothing is known of any source, however long it waits.
   const bool is_blind = listing.heard_through == ClusterTime{} && context_.host.now() - last_saw_ > kLongestBlindWait;
-  bool is_whole = listing.through >= end;
+  bool is_whole = listing.through >= end && (!awaits_encoders_ || cameras_that_may_bring_more().empty());
   for (const Camera& camera : cameras_ | std::views::values) {
     if (camera.copy ? camera.copy->expects_more() : camera.failure.empty()) return Outlook::copying;
     is_whole = is_whole && camera.copy && camera.copy->is_whole();
@@ -372,6 +374,17 @@ Copier::Outlook Copier::judge() const {
       context_.passes_holes && std::ranges::all_of(scope_.terms(), has_passed_the_end, &Term::cameras);
   if (listing.heard_through < end && !is_blind && !is_enough) return Outlook::copying;
   return is_whole ? Outlook::whole : Outlook::has_what_answers;
+}
+
+std::set<std::string> Copier::cameras_that_may_bring_more() const {
+  std::set<std::string> cameras;
+  for (const ExpectedFrames& frames : reader_.listing().expected) {
+    for (const std::string& camera : {frames.camera, camera_of(frames.camera)}) {
+      const Period period = scope_.period_of(camera);
+      if (frames.from < period.until && frames.to >= period.since) cameras.insert(camera_of(camera));
+    }
+  }
+  return cameras;
 }
 
 std::vector<std::string> Copier::failures() const {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,7 +32,7 @@ class Copier {
  public:
   enum class Outlook : uint8_t {
     copying,           // more can be had, or its end has not come
-    has_what_answers,  // the rest is with machines or nodes that are silent
+    has_what_answers,  // the rest is with machines, nodes or encoders that are silent
     whole,             // nothing more will ever exist
   };
 
@@ -43,6 +44,8 @@ class Copier {
   void end_at(ClusterTime end, uint32_t era = 0);    // of every term; the greatest time takes that back
   void pause_at(ClusterTime end, uint32_t era = 0);  // the same, but its hold still wants what comes later
   void set_patience(Duration patience) { context_.patience = patience; }
+  // For a recording that nobody will repeat: it is not whole while an encoder or a pipe may bring frames of its time.
+  void await_encoders(bool await) { awaits_encoders_ = await; }
 
   // To be kept for the next run, since it restates them in later eras.
   const std::vector<Term>& terms() const { return scope_.terms(); }
@@ -59,6 +62,7 @@ class Copier {
   uint64_t entries_fetched() const { return entries_fetched_; }
   std::vector<std::string> failures() const;  // why the sink takes nothing of some cameras just now
   bool has_only_failures() const;
+  std::set<std::string> cameras_that_may_bring_more() const;
   Hold hold();
 
  private:
@@ -119,6 +123,7 @@ class Copier {
   size_t bytes_since_checkpoint_ = 0;  // fetched, or left in memory by it
   uint64_t entries_fetched_ = 0;
   Outlook outlook_ = Outlook::copying;
+  bool awaits_encoders_ = false;
   ClusterTime written_through_{};
   ClusterTime settled_through_;
   ClusterTime seen_through_;

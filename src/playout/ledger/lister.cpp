@@ -6,6 +6,7 @@
 
 #include "base/core/limits.h"
 #include "base/core/name_pattern.h"
+#include "base/core/track_name.h"
 #include "cluster/links/placement.h"
 
 namespace framealign {
@@ -80,7 +81,7 @@ ClusterTime surely_listed_through(const ListedSource& source, const Manifest& ma
 auto summary_of(Listing& listing) {
   return std::tie(listing.sources, listing.silent_members, listing.may_lack_sources, listing.forbidden, listing.through,
                   listing.heard_through, listing.unknown_through, listing.horizon, listing.at_risk, listing.oldest,
-                  listing.unlisted);
+                  listing.unlisted, listing.expected);
 }
 
 }  // namespace
@@ -356,6 +357,36 @@ void Lister::survey_sources(MachineTime now, Listing& summary) const {
   }
 }
 
+void Lister::survey_expected(Listing& summary) const {
+  for (const KnownSource& source : catalog_.sources() | std::views::values) {
+    for (const ExpectedFrames& frames : source.manifest.expected) {
+      if ((cameras_.includes(frames.camera) || companions_.includes(frames.camera)) &&
+          may_still_come(frames, source.manifest, summary.unknown_through))
+        summary.expected.push_back(frames);
+    }
+  }
+}
+
+bool Lister::may_still_come(const ExpectedFrames& frames, const Manifest& teller, ClusterTime all_known_through) const {
+  if (catalog_.is_open(teller.source)) return true;
+  ClusterTime lapses = frames.lapses;
+  // After a crash, the encoder tells the successor as soon as it connects.
+  if (const std::optional<SourceId> heir =
+          lapses == ClusterTime{} ? catalog_.successor_of(teller.source) : std::nullopt)
+    lapses = catalog_.sources().at(*heir).manifest.began + kUnknownSourceAllowance;
+  if (all_known_through >= lapses) return false;
+  const std::string camera = camera_of(frames.camera);
+  const auto has_brought_them = [&](const ManifestRun& run) {
+    return run.camera == camera && !run.eras.empty() && (run.open() || run.latest > frames.from) &&
+           std::ranges::count(teller.runs, run.run, &ManifestRun::run) == 0;
+  };
+  return std::ranges::none_of(catalog_.sources() | std::views::values, [&](const KnownSource& other) {
+    const Manifest& later = other.manifest;
+    return later.machine == teller.machine && later.began > frames.from && later.source != teller.source &&
+           std::ranges::any_of(later.runs, has_brought_them);
+  });
+}
+
 void Lister::survey_unlisted(Listing& summary) const {
   for (const KnownSource& source : catalog_.sources() | std::views::values) {
     const Manifest& manifest = source.manifest;
@@ -369,6 +400,7 @@ ClusterTime Lister::counted_by(SourceId source) {
   const KnownSource& known = catalog_.sources().at(source);
   if (!known.heard_at || round_.cluster_time == ClusterTime{} || catalog_.is_heard(source, round_.began))
     return ClusterTime::max();
+  if (known.watermark.sent != ClusterTime{}) return known.watermark.sent + Watermark::kInterval;
   auto& [number, time] = dated_watermarks_[source];
   if (std::exchange(number, known.watermark.number) != known.watermark.number)
     time = std::max(round_.cluster_time - (round_.began - *known.heard_at) + Watermark::kInterval,
@@ -393,6 +425,7 @@ bool Lister::review(const View& view) {
   follow_catalog();
   listing_.eras.follow(catalog_, view, jumps_.jumps());
   survey_sources(now, summary);
+  survey_expected(summary);
   survey_unlisted(summary);
   circumstances.manifests_through = std::bind_front(&Lister::manifests_through, this);
   listing_.members_silent_since = summary.members_silent_since;

@@ -59,6 +59,8 @@ class Lister {
   void recall_silent_members(Circumstances& found, Listing& summary) const;
   ClusterTime manifests_through(const std::string& camera) const;
   void survey_sources(MachineTime now, Listing& summary) const;
+  void survey_expected(Listing& summary) const;
+  bool may_still_come(const ExpectedFrames& frames, const Manifest& teller, ClusterTime all_known_through) const;
   void survey_unlisted(Listing& summary) const;
   void follow_catalog();
   ClusterTime counted_by(SourceId source);

@@ -137,8 +137,9 @@ struct Listing {
   // No further run, and no further entry of a listed run, can be from before this. It is zero while so many members
   // are silent that a whole source could be unknown. A silent source that matters holds it back.
   ClusterTime through{};
-  ClusterTime heard_through{};    // the same, were the silent sources closed
-  ClusterTime unknown_through{};  // and were all the listed ones
+  ClusterTime heard_through{};           // the same, were the silent sources closed
+  ClusterTime unknown_through{};         // and were all the listed ones
+  std::vector<ExpectedFrames> expected;  // of the query's cameras, in spite of those three
 
   // To find runs whose times put them outside the query, though they were captured within it.
   std::map<RunKey, std::vector<RunEra>>

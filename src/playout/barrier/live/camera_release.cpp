@@ -59,7 +59,9 @@ void CameraRelease::accept(Entry entry, std::optional<LeftOut> left_out) {
 void CameraRelease::note_agent(AgentState agent, RunId newest_run) {
   agent_is_alive_ = agent == AgentState::alive;
   outlook_.reset();
-  if (agent == AgentState::released) runs_.note_released(newest_run);
+  if (agent != AgentState::released) return;
+  runs_.note_released(newest_run);
+  free_after_ = newest_run;
 }
 
 // No group takes a lead-in until all of it is in hand.
@@ -128,8 +130,10 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
   if (!subscribed() || !state_.announced || group.frames.size() > frames_before) return false;
   const Progress& progress = state_.progress;
   const Duration period = progress.rate.period();
-  const bool behind =
-      progress.last_time + period - std::min(period / 2, kEarliestMark) <= instant && !knows_next_frame(newest_run);
+  // An agent asks for the name as a take opens, a round trip before it can name the run.
+  const bool is_opening = agent_is_alive_ && free_after_ == newest_run && hand_.empty();
+  const bool behind = progress.last_time + period - std::min(period / 2, kEarliestMark) <= instant &&
+                      (is_opening || !knows_next_frame(newest_run));
   // A frame can miss its instant and still arrive before the next group. That group must then bear the mark.
   const bool unmarked = marked_late_at_ < latest_missed_;
   if (behind || unmarked) marked_late_at_ = instant;

@@ -103,6 +103,7 @@ class CameraRelease {
   Blame blame_{state_, rules_, windows_, account_};
   Position lead_in_from_;  // the last keyframe before the subscription, for an instant picture
   bool agent_is_alive_ = false;
+  std::optional<RunId> free_after_;  // the newest run when no agent last had the name
   ClusterTime unheard_from_ = ClusterTime::max();
   bool own_machine_is_unheard_ = false;
   std::optional<uint32_t> last_era_;  // of the entry before `progress`
