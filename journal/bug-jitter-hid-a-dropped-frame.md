@@ -14,11 +14,11 @@ The watch is off for any encoder that often comes most of a period late.
 
 ## Fix
 
-None yet.
+Every late frame is suspected. The guess at whether an encoder is "usually steady" is gone. An encoder whose PTS runs on through a drop says so with `pts_is_a_clock`, and is never suspected.
 
 ## Test
 
-`tests/known_issues/hidden_drop_of_an_unsteady_encoder.py`.
+`WrongStamps.NorDoesOneOfAnUnsteadyEncoder`, and the scenarios `steady-encoders-state-no-clock` and `unsteady-encoders-state-no-clock`.
 
 ## What was tried
 
@@ -33,4 +33,9 @@ We then counted a frame as late from seven eighths of a period, in place of thre
 | Seven eighths | 0 | 1 | 50 | 50 |
 
 That only moves the limit by 2 ms, and halves the margin for a steady encoder's drop, so it was not kept. No threshold can pass a whole period: a quick frame after a drop then has the same stamp and arrival as a slow one with no drop.
-Only the next anchor tells them apart, and to wait for it makes every such camera up to a second later. `WrongStamps.DISABLED_NorDoesOneOfAnUnsteadyEncoder` shows the bug in virtual time.
+Only the next anchor tells them apart, and to wait for it makes every such camera up to a second later.
+
+## Cost
+
+The watch lost 42 lines, five fields and four constants, one of them a named duration. The statement took about 20 lines in the protocol and the three libraries.
+The test encoders' PTS is their capture time, so they make the statement. With none, and 40 ms of jitter, 18 of 12,000 frames were `assumed`: the last of each take, which no later frame or anchor could clear. An anchor at the close clears them.

@@ -171,6 +171,10 @@ fa_result fa_open_camera(fa_publisher* publisher, const fa_camera_options* optio
 /* The same, for a camera that is known to be genlocked or free-running. */
 fa_result fa_open_camera_as(fa_publisher* publisher, const fa_camera_options* options, fa_genlock genlock,
                             uint32_t* camera);
+/* The same. `pts_is_a_clock` says that the PTS runs on through a frame that the camera drops, as a count of frames does
+ * not. Otherwise a frame that comes late waits until a quick one or an anchor rules a drop out. */
+fa_result fa_open_camera_with(fa_publisher* publisher, const fa_camera_options* options, fa_genlock genlock,
+                              bool pts_is_a_clock, uint32_t* camera);
 /* `time_ns` is fa_now() at the exposure whose PTS is `ticks`, taken before the encoder. One a second is enough. */
 fa_result fa_anchor(fa_publisher* publisher, uint32_t camera, uint64_t ticks, int64_t time_ns);
 /* In decode order. The data is copied. FA_NO if it was left out, for want of an agent or an earlier keyframe. */

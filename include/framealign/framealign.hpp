@@ -108,9 +108,10 @@ class Publisher {
   explicit Publisher(const fa_publisher_options& options = {})
       : handle_(detail::checked(fa_publish(&options)), fa_publisher_free) {}
 
-  Camera open_camera(const fa_camera_options& options, fa_genlock genlock = FA_UNDECLARED) {
+  Camera open_camera(const fa_camera_options& options, fa_genlock genlock = FA_UNDECLARED,
+                     bool pts_is_a_clock = false) {
     uint32_t number = 0;
-    detail::checked(fa_open_camera_as(handle_.get(), &options, genlock, &number));
+    detail::checked(fa_open_camera_with(handle_.get(), &options, genlock, pts_is_a_clock, &number));
     return {handle_.get(), number};
   }
   bool finish(std::chrono::nanoseconds timeout) { return detail::checked(fa_finish(handle_.get(), timeout.count())); }

@@ -103,6 +103,7 @@ void CameraPlayer::wake() {
   if (!restarts_at_ && now >= next_anchor_) send_anchor(now);
   while (next_output() <= now) {
     if (!model_.next_bundle_due()) {
+      if (!camera_.pts_is_a_clock) send_anchor(now);  // nothing else can clear its last frames of a drop
       if (opened_) send(CloseCamera{});
       closed_ = true;
       return;
@@ -127,7 +128,8 @@ void CameraPlayer::open(TrueTime now) {
                   .format = kGeneratedFormat,
                   .ticks_per_second = EncoderModel::kTicksPerSecond,
                   .wrap_bits = EncoderModel::kWrapBits,
-                  .genlock = camera_.declared});
+                  .genlock = camera_.declared,
+                  .pts_is_a_clock = camera_.pts_is_a_clock});
   awaits_keyframe_ = true;
   for (const Anchor& anchor : recent_anchors_) send(anchor);
   if (recent_anchors_.empty()) send_anchor(now);

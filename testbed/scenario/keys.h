@@ -65,6 +65,7 @@ void list(Keys& keys, MachineBlock& block) {
   keys.read("b_frames", block.b_frames, 0, kMaxBundleFrames - 1);
   keys.read_choice("phase", block.phase, kPhaseNames);
   keys.read_choice("declared", block.declared, kDeclaredNames);
+  keys.read("pts_is_a_clock", block.pts_is_a_clock);
   keys.read("drift_ppm", block.drift_ppm, -kMaxPpm, kMaxPpm);
   keys.read("wander_ppm", block.wander_ppm, -kMaxPpm, kMaxPpm);
   keys.read("encoder_drift_ppm", block.encoder_drift_ppm, -kMaxPpm, kMaxPpm);

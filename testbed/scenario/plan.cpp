@@ -50,6 +50,7 @@ CameraPlan draw_camera(const Plan& plan, const MachineBlock& block, const House&
                     .b_frames = block.b_frames,
                     .phase = block.phase,
                     .declared = block.declared,
+                    .pts_is_a_clock = block.pts_is_a_clock,
                     .exposure_offset = house.offset + draw_between(random, -kGenlockError, kGenlockError),
                     .exposure_ppm = house.ppm,
                     .encoder_drift_ppm = random.within(block.encoder_drift_ppm),

@@ -36,6 +36,7 @@ struct CameraPlan {
   uint32_t b_frames = 0;
   Phase phase = Phase::genlock;
   Genlock declared = Genlock::undeclared;
+  bool pts_is_a_clock = true;
   // Exposures are at true times `exposure_offset + n * period * (1 + exposure_ppm / 1e6)`.
   Duration exposure_offset{};
   double exposure_ppm = 0;

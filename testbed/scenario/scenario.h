@@ -63,6 +63,7 @@ struct MachineBlock {
   uint32_t b_frames = 0;
   Phase phase = Phase::genlock;
   Genlock declared = Genlock::undeclared;
+  bool pts_is_a_clock = true;  // what its encoders state; it always is
   NumberRange drift_ppm{-200, 200};
   NumberRange wander_ppm{1, 1};
   NumberRange encoder_drift_ppm;

@@ -200,7 +200,7 @@ TEST_F(WrongStamps, NorDoesOneOnABusyMachine) {
   EXPECT_EQ(aligned_from(420), 380U);
 }
 
-TEST_F(WrongStamps, DISABLED_NorDoesOneOfAnUnsteadyEncoder) {
+TEST_F(WrongStamps, NorDoesOneOfAnUnsteadyEncoder) {
   pause = camera.rate.period();
   anchors_the_jump = false;
   std::mt19937_64 random(1);
@@ -225,12 +225,13 @@ TEST_F(WrongStamps, AnAnchoredEncoderThatSlowsOrStumblesLosesNothing) {
   EXPECT_EQ(aligned_from(0), 800U);
 }
 
-TEST_F(WrongStamps, AnEncoderThatFallsBehindAtEachKeyframeIsSoonBelieved) {
+TEST_F(WrongStamps, AnEncoderThatFallsBehindAtEachKeyframeIsBelievedIfItsPtsIsAClock) {
+  camera.pts_is_a_clock = true;
   anchors_the_jump = false;
   handed_over = [this](int frame) { return captured(frame) + buffering + std::max(70ms - frame % 120 * 700us, 0us); };
   play(1200);
-  EXPECT_EQ(aligned_from(180), 1020U);
-  for (const EntryHeader& entry : std::span(logs.entries).subspan(180)) ASSERT_LT(entry.age_us, 100'000U);
+  EXPECT_EQ(aligned_from(0), 1200U);
+  for (const EntryHeader& entry : logs.entries) ASSERT_LT(entry.age_us, 100'000U);
 }
 
 TEST_F(WrongStamps, JitterUnderADeclaredDelayIsNoSlowdown) {

@@ -39,6 +39,7 @@ keyframes_together = true
 b_frames = 2
 phase = "free"
 declared = "genlock"
+pts_is_a_clock = false
 drift_ppm = [-1, 1]
 wander_ppm = 2
 encoder_drift_ppm = [-50, 50]
@@ -79,12 +80,11 @@ TEST(Scenario, ReadsEveryKey) {
   ASSERT_TRUE(scenario) << scenario.error();
   EXPECT_EQ(scenario->seed, 9007199254740993U);
   EXPECT_EQ(scenario->cluster, (ClusterBlock{5, {7, 7}, 900, {.loss = 0.1}, 20, true, 0.1, false, false}));
-  EXPECT_EQ(
-      scenario->machines.at(0),
-      (MachineBlock{
-          2,       3,      {60000, 1001}, {1, 2},     30,     4.5,      true,    2, Phase::free, Genlock::genlocked,
-          {-1, 1}, {2, 2}, {-50, 50},     {100, 100}, {0, 5}, {30, 40}, {-2, 2}, 3, 100,         {0.02, 5, 2, 30},
-          true}));
+  EXPECT_EQ(scenario->machines.at(0),
+            (MachineBlock{2,          3,           {60000, 1001},      {1, 2},  30,      4.5,    true,
+                          2,          Phase::free, Genlock::genlocked, false,   {-1, 1}, {2, 2}, {-50, 50},
+                          {100, 100}, {0, 5},      {30, 40},           {-2, 2}, 3,       100,    {0.02, 5, 2, 30},
+                          true}));
   EXPECT_EQ(scenario->outputs.at(1).rtt_ms, (NumberRange{20, 60}));
   EXPECT_EQ(scenario->outputs.at(1).link_mbps, 50);
   EXPECT_EQ(scenario->outputs.at(1).cable.loss, 0.01);

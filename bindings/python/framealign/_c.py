@@ -83,7 +83,7 @@ SIGNATURES: dict[str, list[Any]] = {
     "fa_subscriber_free": [None, c_void_p],
     "fa_subscriber_abandon": [None, c_void_p],
     "fa_publish": [c_void_p, POINTER(PublisherOptions)],
-    "fa_open_camera_as": [c_int, c_void_p, POINTER(CameraOptions), c_int, POINTER(c_uint32)],
+    "fa_open_camera_with": [c_int, c_void_p, POINTER(CameraOptions), c_int, c_bool, POINTER(c_uint32)],
     "fa_anchor": [c_int, c_void_p, c_uint32, c_uint64, c_int64],
     "fa_send": [c_int, c_void_p, c_uint32, c_char_p, c_size_t, c_uint64, c_uint64, c_bool],
     "fa_restart_timeline": [c_int, c_void_p, c_uint32],

@@ -27,8 +27,10 @@ class Publisher(_c.Owner):
 
     def open_camera(self, name: str, fps: float | Fraction = 60, *, ticks_per_second: int = 90000, wrap_bits: int = 64,
                     format: int = 0, offset: float = 0, declared_delay: float = 0,
-                    genlocked: bool | None = None) -> "Camera":
-        """`genlocked` is True on the house signal, and False if free-running. With None, the cluster guesses."""
+                    genlocked: bool | None = None, pts_is_a_clock: bool = False) -> "Camera":
+        """`genlocked` is True on the house signal, and False if free-running. With None, the cluster guesses.
+
+        `pts_is_a_clock` says that the PTS runs on through a dropped frame, so late frames need not wait."""
         if genlocked not in GENLOCK:
             raise _c.Error("genlocked must be True, False or None")
         rate = exact_rate(fps)
@@ -37,7 +39,7 @@ class Publisher(_c.Owner):
         options = _c.CameraOptions(encode(name), rate.numerator, rate.denominator, ticks_per_second, wrap_bits, format,
                                    to_ns(offset), to_ns(declared_delay))
         number = c_uint32()
-        self._call(library.fa_open_camera_as, options, GENLOCK[genlocked], byref(number))
+        self._call(library.fa_open_camera_with, options, GENLOCK[genlocked], pts_is_a_clock, byref(number))
         return Camera(self, number.value)
 
     def finish(self, timeout: float = 10) -> bool:

@@ -80,7 +80,7 @@ void Timeline::add_anchor(const Anchor& anchor, MachineTime now) {
   if (anchor.time >= timely_from && !std::exchange(has_timely_anchor_, true) && error > anchor.error + kRoughError)
     earliest_capture_ = timely_from;
   jumps_.note_anchor(latest_exposure_, {anchor.time, anchor.error + rounding_});
-  drops_.note_anchor(latest_exposure_, error > period_ / 2);
+  drops_.note_anchor(latest_exposure_);
 }
 
 std::optional<TimelineTime> Timeline::note_arrival(TimelineTime pts, TimelineTime dts, MachineTime arrival) {
@@ -117,7 +117,7 @@ void Timeline::note_hand_over(TimelineTime pts, MachineTime arrival) {
     const bool ends_the_wait = before_silence_ && before_silence_->arrival == quickest_->arrival;
     if (ends_the_wait || arrival < expected - kQuickestError) last_gain_ = arrival;
     quickest_ = {pts, arrival};
-    drops_.note_anchor(pts, /*shows_a_jump=*/false);
+    drops_.note_anchor(pts);
   }
   if (arrival >= last_gain_ + kQuickestSeenAfter && quickest_->arrival >= last_gain_) before_silence_.reset();
 }

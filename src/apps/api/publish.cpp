@@ -16,7 +16,7 @@ namespace {
 constexpr uint32_t kMostWrapBits = 64;
 static_assert(Genlock{FA_GENLOCKED} == Genlock::genlocked && Genlock{FA_FREE_RUNNING} == Genlock::free_running);
 
-Result<OpenCamera> camera_from(const fa_camera_options& options, uint32_t genlock) {
+Result<OpenCamera> camera_from(const fa_camera_options& options, uint32_t genlock, bool pts_is_a_clock) {
   if (genlock > FA_FREE_RUNNING) return failure("genlock must be FA_UNDECLARED, FA_GENLOCKED or FA_FREE_RUNNING");
   if (options.wrap_bits > kMostWrapBits) return failure("timestamps have at most {} bits", kMostWrapBits);
   OpenCamera camera{.name = text_of(options.name), .format = options.format, .offset = Duration(options.offset_ns)};
@@ -25,6 +25,7 @@ Result<OpenCamera> camera_from(const fa_camera_options& options, uint32_t genloc
   if (options.wrap_bits != 0) camera.wrap_bits = static_cast<uint8_t>(options.wrap_bits);
   if (options.declared_delay_ns > 0) camera.declared_delay = Duration(options.declared_delay_ns);
   camera.genlock = static_cast<Genlock>(genlock);
+  camera.pts_is_a_clock = pts_is_a_clock;
   return camera;
 }
 
@@ -50,8 +51,13 @@ fa_result fa_open_camera(fa_publisher* publisher, const fa_camera_options* optio
 
 fa_result fa_open_camera_as(fa_publisher* publisher, const fa_camera_options* options, fa_genlock genlock,
                             uint32_t* camera) {
+  return fa_open_camera_with(publisher, options, genlock, false, camera);
+}
+
+fa_result fa_open_camera_with(fa_publisher* publisher, const fa_camera_options* options, fa_genlock genlock,
+                              bool pts_is_a_clock, uint32_t* camera) {
   return guarded(FA_ERROR, [&] {
-    return camera_from(*options, genlock)
+    return camera_from(*options, genlock, pts_is_a_clock)
         .and_then([&](const OpenCamera& setup) { return publisher->inner->add_camera(setup); })
         .map([&](Publisher::Slot slot) {
           *camera = slot;
