@@ -92,7 +92,10 @@ class ExpectedFramesTest(unittest.TestCase):
         self.cluster.start(self.cluster.program, "agent", "--name", "stage")
         self.assertEqual(encoder.wait(PATIENCE), 0)
         self.assert_safe_with_nothing_late()
-        times = [int(group["instant_ns"]) / 1e9 for group in self.groups() if group.get("frames")]
+        # A new agent's clock cannot vouch for the oldest of them, so only the recording has them all.
+        times = sorted(map(float, subprocess.check_output(
+            ["ffprobe", "-v", "fatal", "-select_streams", "v", "-show_entries", "packet=pts_time", "-of",
+             "default=nw=1:nk=1", self.folder / "first/screen.mp4"]).split()))
         self.assertGreater(times[-1] - times[0], 20)
         self.assertLess(max(later - earlier for earlier, later in zip(times, times[1:])), 5)
 
