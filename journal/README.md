@@ -44,6 +44,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [A disk that falls behind](a-disk-that-falls-behind.md) | Keep it busy and the heap warm; saving in the order of capture stops a recorder's loss |
 | [Rings that grow](rings-that-grow.md) | They grow to hold 2 minutes, with no setting |
 | [Holds](holds-and-a-full-disk.md) | A ring grows to keep what a recording lacks. On a full disk, repair and old backlogs wait, and then the oldest frames go. |
+| [Holds for marks](holds-for-marks.md) | One for each key, whose frames are copied only to rings that can grow |
 | [A complete output's hold](a-complete-outputs-hold.md) | It ends with a close, or with the death of a process that kept no cursor, and never by a timer |
 | [What a complete output waits for](what-a-complete-output-waits-for.md) | Stalled encoders, holes that it leaves behind, and when it must hurry |
 | [`finish`](finish-needs-evidence.md) | A function of manifests and holds, with no memory to expire |
@@ -149,6 +150,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | Decision | What was chosen |
 | --- | --- |
 | [The checker](checking-without-trusting-the-product.md) | It sees only what clients sent and got, and the faults |
+| [The checker's excuses](the-checkers-excuses.md) | Take out those that outlived their bugs, and narrow the rest to the time of their fault |
 | [A second checker](a-second-checker-from-the-protocol-page.md) | Python, written from the protocol page alone |
 | [New promises from outside](new-promises-checked-from-outside.md) | Judge standbys by exposures, `record` by its bytes, and a line by its router |
 | [The simulator](simulator.md) | The shipped logic in virtual time, with stand-in payloads |

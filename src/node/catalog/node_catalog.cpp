@@ -74,8 +74,8 @@ void NodeCatalog::take_over() {
 }
 
 NodeCatalog::Room NodeCatalog::room_of(RecordKey key) {
-  if (key.kind == RecordKind::manifest || key.kind == RecordKind::source_closure) return kOfSources;
-  return is_of_a_hold(key) ? kOfHolds : kOfOthers;
+  if (key.kind == RecordKind::manifest || key.kind == RecordKind::source_closure) return of_sources;
+  return is_of_a_hold(key) ? of_holds : of_others;
 }
 
 // Only an admin sends closures, and they are what makes room.
@@ -161,7 +161,7 @@ void NodeCatalog::flush_soon() {
 void NodeCatalog::maintain() {
   if (host_.now() >= next_review_) {
     next_review_ = host_.now() + kReviewInterval;
-    if (usage_[kOfSources].is_over(1)) forget_oldest_sources();
+    if (usage_[of_sources].is_over(1)) forget_oldest_sources();
     uint64_t last_words = 0;
     for (const auto& [id, source] : catalog_.sources()) {
       if (has_fallen_silent(id)) last_words += source.watermark.number;
@@ -180,7 +180,7 @@ void NodeCatalog::forget_oldest_sources() {
   std::ranges::sort(closed);
   const auto is_known = [this](SourceId id) { return catalog_.sources().contains(id); };
   for (const auto& [began, id] : closed) {
-    if (!usage_[kOfSources].is_over(1)) return;
+    if (!usage_[of_sources].is_over(1)) return;
     if (std::ranges::any_of(catalog_.sources().at(id).manifest.predecessors, is_known)) continue;
     if (std::ranges::any_of(watchers_, [id](Watcher* watcher) { return watcher->needs(id); })) continue;
     for (const uint64_t closer : catalog_.closers_of(id)) forget({RecordKind::source_closure, closer});

@@ -39,7 +39,7 @@ class NodeCatalog {
   Result<bool> take(const CatalogRecord& record, From from = From::author);
   Result<bool> take(const Watermark& watermark, From from);
   bool has_room_for(RecordKey key) const;
-  bool has_room_for_reminders() const { return !usage_[kOfHolds].is_over(1); }  // the rest is for recorders
+  bool has_room_for_reminders() const { return !usage_[of_holds].is_over(1); }  // the rest is for recorders
   // One such word could leave no version for the next.
   bool is_a_leap(RecordVersion word) const {
     return word.version > catalog_.version_of(word.key) + (uint64_t{1} << 32);
@@ -61,7 +61,7 @@ class NodeCatalog {
   void maintain();  // a few times a second
 
  private:
-  enum Room : uint8_t { kOfSources, kOfHolds, kOfOthers, kRooms };
+  enum Room : uint8_t { of_sources, of_holds, of_others, rooms };
   struct Usage {
     size_t records = 0;
     size_t bytes = 0;  // of their bodies
@@ -81,7 +81,7 @@ class NodeCatalog {
   uint64_t cluster_;
   Catalog catalog_;
   HoldTerms hold_terms_;
-  std::array<Usage, kRooms> usage_;
+  std::array<Usage, rooms> usage_;
   std::map<RecordKey, std::string> refused_;
   std::map<std::pair<std::string, RunId>, ClusterTime> unended_;
   std::string problem_;
