@@ -133,7 +133,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [What status remembers](what-status-remembers.md) | Processes say goodbye, and every node's page keeps the history |
 | [More than three nodes](what-held-only-for-three-nodes.md) | Agents look past draining stores, and status goes by each node's own figures |
 | [Replay channels](replay-channels.md) | A deck encodes replays on the live beat, from tapes that are loaded a second at a time |
-| [Marks and the API](marks-in-the-catalog.md) | Records in the catalog, with one hold from the first mark to the last |
+| [Marks and the API](marks-in-the-catalog.md) | Records in the catalog, for which nodes hold frames |
 | [The multiview](a-multiview-from-reels.md) | Browsers read shared reels, and the page keeps the clock |
 | [HTTP](http-without-a-server-library.md) | A parser, not a server library |
 | [CPU](cpu-for-a-show.md) | Let input gather, read in large blocks, and pass payloads by reference |
