@@ -58,10 +58,13 @@ class ArchiveTest(unittest.TestCase):
         cameras = show.play({"left": "h264-b", "left.audio": "adts", "right": "h264"})
         day = show.folder / "day"
         recorder = show.record(day, "--keep-ledger", "--rewind-s", "5")
+        show.wait_until_archived(day, time.time())
         start = time.time() + 1
         span = ["--start", clock_text(start), "--end", clock_text(start + 1)]
         from_rings = show.clip("rings", "left", "right", *span)
         self.assertGreater(len(from_rings["left.mp4"]), 1.5 * FPS)
+        show.wait_until_archived(day, start + 1)
+        wait_until((day / "archive/0000/0000002.frames").exists, "the pack that is damaged below is not the last")
         stopped = time.time()
         show.stop(recorder)
         cameras.kill()

@@ -115,7 +115,7 @@ class S3Test(unittest.TestCase):
         for file in filter(os.path.exists, files):
             stored = self.server.curl(f"show/day%20one/{file.relative_to(self.day)}")
             self.assertEqual(stored.stdout, file.read_bytes(), file)
-        self.assertEqual(self.show.must("archive", self.copy, "--check"), self.show.must("archive", self.day, "--check"))
+        self.assertEqual(*(self.show.must("archive", place, "--check") for place in (self.copy, self.day)))
 
     def test_a_store_that_is_away_costs_no_frame(self) -> None:
         cluster, show, server, day = self.cluster, self.show, self.server, self.copy

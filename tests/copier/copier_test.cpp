@@ -173,6 +173,21 @@ TEST_F(Copying, WhatIsGoneIsPassedInOneFileAndStaysNamedWhenTheNodesForgetIt) {
   EXPECT_THAT(copier->hold().progress.at(0).missed, ElementsAre(MissedRange{{1, 25, 43}, Loss::dropped}));
 }
 
+TEST_F(Copying, LostFramesAtTheEndOfARunThatWasCutShortAreToldFromThoseThatMayNeverHaveExisted) {
+  add_run("cam", 1, 100, {.is_cut_short = true}).set(90, 100, lost);
+  run_for(11s);
+  for (const bool is_forgotten : {false, true}) {
+    if (is_forgotten) ledger.runs.clear();
+    start();
+    run_for(2s);
+    std::vector<Range> lacks;
+    for (const Lack& lack : folder.records().at("cam").lacks) lacks.push_back(lack.entries);
+    EXPECT_THAT(lacks, ElementsAre(Range{1, 90, 100}, Range{1, 100, Stretch::kToEndOfRun}));
+    EXPECT_THAT(copier->hold().progress.at(0).missed,
+                ElementsAre(MissedRange{{1, 90, Stretch::kToEndOfRun}, Loss::lost}));
+  }
+}
+
 TEST_F(Copying, RunsGoInTheOrderOfTheirTimesAndJoinWhereOneFollowsAnother) {
   add_run("cam", 5, 15, {.has_ended = true});
   add_run("cam", 900, 20, {.start = 1500ms, .follows = {5, 14}, .first_key = 5, .has_ended = true}).set(0, 20, pending);

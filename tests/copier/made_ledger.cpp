@@ -40,7 +40,7 @@ std::vector<Stretch> Ledger::stretches_of(const RunKey& key, const Run& run, Clu
     add({index, index + 1, run.entries[index], time_of(run, index), time_of(run, index)});
   const ClusterTime next = time_of(run, run.entries.size());
   if (!run.has_ended) {
-    add({run.entries.size(), Stretch::kToEndOfRun, Standing::pending,
+    add({run.entries.size(), Stretch::kToEndOfRun, run.is_cut_short ? Standing::lost : Standing::pending,
          sources.at(run.source).heard ? std::max(next, present - 1s) : next});
   }
   return stretches;

@@ -25,6 +25,7 @@ class Ledger : public LedgerReader {
     std::vector<Standing> entries;  // none is the run's end
     uint64_t first_within = Stretch::kToEndOfRun;
     bool awaits_its_manifest = false;
+    bool is_cut_short = false;  // so whatever else it had is lost
 
     void set(uint64_t first, uint64_t end, Standing standing);
   };

@@ -17,6 +17,17 @@ Loss loss_of(Standing standing) {
   return standing == Standing::expired ? Loss::expired : Loss::lost;
 }
 
+// A loss that reaches an open end is one range, since all of it is owed again if its source comes back.
+void add_missed(std::vector<MissedRange>& missed, const Lack& lack) {
+  const Loss loss = loss_of(lack.standing);
+  if (!lack.has_known_end() && !missed.empty() && missed.back().loss == loss &&
+      missed.back().entries.limit() == lack.entries.start()) {
+    missed.back().entries.end = lack.entries.end;
+  } else {
+    missed.push_back({lack.entries, loss});
+  }
+}
+
 }  // namespace
 
 CameraCopy::CameraCopy(std::string camera, CameraRecord record, Context& context)
@@ -358,7 +369,7 @@ std::vector<HeldCamera> CameraCopy::progress(bool wants_later) const {
     for (const Range& range : log.in_reserve.ranges()) progress.resumes_from.push_back(range.start());
     progress.in_chunks = chunks_for_files(name, plan).ranges();
     for (const Lack& lack : record_.lacks) {
-      if (lack.log == name && is_gone(lack.standing)) progress.missed.push_back({lack.entries, loss_of(lack.standing)});
+      if (lack.log == name && is_gone(lack.standing)) add_missed(progress.missed, lack);
     }
     for (const Range& entries : log.unplayable.ranges()) progress.missed.push_back({entries, Loss::unwritten});
   }

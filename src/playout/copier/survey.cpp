@@ -168,6 +168,9 @@ class Surveyor {
         RangeSet& later = is_only_presumed(*piece, listed, reached) ? survey_.presumed_later : survey_.later;
         return later.add({run, piece->entries.first, kNoEnd});
       }
+      // Frames that are known to be lost must not pass for those that may never have existed.
+      if (piece->standing == Standing::lost && listed != nullptr && piece->entries.first < listed->entries)
+        piece->entries.end = std::min(piece->entries.end, listed->entries);
       at = piece->entries.limit();
       reached = piece->is_here() ? stock_.time_of({run, at.index - 1}) : piece->time;
       if (may_prove_needless(*piece, listed)) {
