@@ -162,6 +162,7 @@ void EncoderSession::write(CameraLog& log, Stamper& stamper, LastFrame& last, bo
       has_name = has_name || try_to_take_over(log, now);
     }
     if (!needs_new_run(has_name) && (open_ || !ready_.empty())) return;
+    withdraw_drafts(log);  // frames that it leaves the air with belong to the next run
     end_run(log, stamper, now);
   }
 }
