@@ -56,3 +56,15 @@ Once, the release's own decoder read this build's samples, and gave back its own
 
 `tests/upgrade/from_release.py` needs a second build, so it is run by hand. It upgrades a show of the release's programs, rolls it back and upgrades it again, with old and new agents, inputs and outputs side by side throughout.
 The release's nodes mirror a hot camera to others, and ours pull it, so one case runs 26 outputs of both releases on a camera of 48 Mbps through each mix of nodes.
+Five planted changes (a missing `kMayEnd`, two fields swapped, `wants_lane` for `resumable`, and a field added to `Member` and to `Task` in files) each failed it by name.
+
+## Why the test of upgrades once failed in CI
+
+That run's log is gone, so this is not proven. The test passed 28 times of 28 here, five at once on four cores of a crowded machine, and the archive's test that failed beside it 18 of 18. Two provoked conditions do fail it every time:
+
+| Condition | What happens |
+| --- | --- |
+| The restarted agent comes 2 s later | It cannot vouch for the oldest frames that were kept for it, so 60 are `unsynced`. They are saved, as the manual says, but the test looks for them in groups. |
+| Every process stops for 300 ms | The live outputs give about 15 frames up as `slow_output`. At their delay of 1,400 ms a frame has only 100 ms left to be live. |
+
+Four unrelated tests failed in that same run, which suggests a stall of the whole machine. Real-time tests now have cores of their own. The test is unchanged.
