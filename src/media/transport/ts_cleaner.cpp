@@ -249,12 +249,16 @@ void TsCleaner::add_to_stream(Stream& stream, const TsHeader& header, ByteView p
   notes.padded = header.padded;
   notes.is_ours = false;
   if (!notes.pcr) notes.pcr = header.pcr;
-  if (!notes.has_length) return;
-  const int64_t wanted = std::exchange(notes.bytes_to_come, notes.bytes_to_come - std::ssize(header.payload));
+  if (notes.has_length) count_toward_length(notes, header.payload);
+}
+
+// Of the packet that has just been passed on.
+void TsCleaner::count_toward_length(PesNotes& notes, ByteView payload) {
+  const int64_t wanted = std::exchange(notes.bytes_to_come, notes.bytes_to_come - std::ssize(payload));
   if (wanted <= 0 || notes.bytes_to_come >= 0) return;
-  const ByteView rest = header.payload.subspan(static_cast<size_t>(wanted));
+  const ByteView rest = payload.subspan(static_cast<size_t>(wanted));
   if (std::ranges::any_of(rest, [](std::byte byte) { return byte != std::byte{0xff}; })) return;
-  move_filling_to_adaptation_field(std::span(clean_).last(kTsPacketBytes), header.payload.size(), rest.size());
+  move_filling_to_adaptation_field(std::span(clean_).last(kTsPacketBytes), payload.size(), rest.size());
   notes.bytes_to_come = 0;
   notes.padded = true;
 }

@@ -72,6 +72,7 @@ class TsCleaner {
 
   void add_packet(ByteView packet, Arrival arrival);
   void add_to_stream(Stream& stream, const TsHeader& header, ByteView packet, Arrival arrival);
+  void count_toward_length(PesNotes& notes, ByteView payload);
   bool shows_a_restart(const Stream& stream, const TsHeader& header, MachineTime now) const;
   void follow_table_counter(const TsHeader& header, MachineTime now);
   void add_table(ByteView packet, ByteView payload);

@@ -134,6 +134,15 @@ std::map<uint64_t, Fit> Fitter::fit_families(View& view, ClusterTime now) {
   return fits;
 }
 
+void Fitter::review_families(const View& view, ClusterTime now) {
+  for (auto& [id, family] : families_) {
+    if (now < started_ + kLeastRollCall) family.inherit(sharing_at(view, id, ClusterTime::max()));
+    family.forget_the_silent(now);
+    if (family.empty()) places_.release(id);
+  }
+  std::erase_if(families_, [](const auto& entry) { return entry.second.empty(); });
+}
+
 void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
   std::vector<Beat>& beats = view.beats;
   if (started_ == ClusterTime{}) {
@@ -149,12 +158,7 @@ void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
   if (now - last_fit_ < (starting ? kFirstFitInterval : kFitInterval)) return;
   last_fit_ = now;
 
-  for (auto& [id, family] : families_) {
-    if (now < started_ + kLeastRollCall) family.inherit(sharing_at(view, id, ClusterTime::max()));
-    family.forget_the_silent(now);
-    if (family.empty()) places_.release(id);
-  }
-  std::erase_if(families_, [](const auto& entry) { return entry.second.empty(); });
+  review_families(view, now);
   const std::map<uint64_t, Fit> fits = fit_families(view, now);
   order_unsettled(beats, fixed_places_, fits);
   std::vector<Party> parties;
