@@ -5,12 +5,14 @@ import json
 import os
 import secrets
 import shutil
+import signal
 import subprocess
 import sys
 import threading
 import time
 import unittest
 from collections.abc import Callable
+from functools import partial
 
 from archived_show import ArchivedShow, checksums, clock_text
 from cluster import BUILD, PATIENCE, Cluster, wait_until
@@ -113,7 +115,7 @@ class S3Test(unittest.TestCase):
         for file in filter(os.path.exists, files):
             stored = self.server.curl(f"show/day%20one/{file.relative_to(self.day)}")
             self.assertEqual(stored.stdout, file.read_bytes(), file)
-        self.assertEqual(self.show.must("archive", self.copy, "--check"), self.show.must("archive", self.day, "--check"))
+        self.assertEqual(*(self.show.must("archive", place, "--check") for place in (self.copy, self.day)))
 
     def test_a_store_that_is_away_costs_no_frame(self) -> None:
         cluster, show, server, day = self.cluster, self.show, self.server, self.copy
@@ -155,14 +157,14 @@ class S3Test(unittest.TestCase):
             answers.wait()
             return 503
         relay.trouble = hang
-        recorder = self.cluster.start(self.cluster.program, "record", "*", "--to", self.day, "--copy-to", self.copy,
-                                      stderr=subprocess.PIPE)
+        recorder = self.cluster.start("sh", "-c", 'exec "$@" 2>&1', "sh", self.cluster.program, "record", "*",
+                                      "--to", self.day, "--copy-to", self.copy, stdout=subprocess.PIPE)
         wait_until(asked.is_set, "it has asked the store")
         self.show.wait_until_archived(self.day, time.time() + 2)
         self.assertGreater(len(numbers_in(self.day / "cam.mp4")), FPS)
         answers.set()
         recorder.terminate()
-        self.assertRegex(recorder.communicate(timeout=PATIENCE)[1], "is not whole.*503.*sends the rest")
+        self.assertRegex(recorder.communicate(timeout=PATIENCE)[0], "is not whole.*503.*sends the rest")
         self.assertEqual(recorder.returncode, 2)
 
         notes = {"start_ns": 1, "zone_offset_s": 0, "marks": [{"id": 1, "name": "goal", "in_ns": 2, "out_ns": 3}],
@@ -170,6 +172,25 @@ class S3Test(unittest.TestCase):
         (self.day / "notes.json").write_text(json.dumps(notes))
         relay.trouble = lambda request: None
         self.show.must("archive", self.day, "--copy-to", self.copy)
+        self.assert_copy_is_whole()
+
+    def test_a_shows_recording_is_run_until_its_copy_is_whole(self) -> None:
+        cluster, relay = self.cluster, self.enterContext(Relay(self.server))
+        cluster.environment["XDG_STATE_HOME"] = str(cluster.folder)
+        output = '[[output]]\nname = "iso"\nmachine = "truck"\nrun = "record"\ncameras = ["cam"]\n'
+        (cluster.folder / "show.toml").write_text(f'{output}to = "day"\ncopy_to = "{self.copy}"\n')
+        gateway = cluster.start(cluster.program, "gateway", "--name", "truck", "--listen", f"unix:{cluster.folder}/g")
+        self.show.wait_until_archived(self.copy, time.time())
+
+        relay.trouble = lambda request: 403
+        (cluster.folder / "show.toml").write_text(f'{output}to = "next"\n')
+        gateway.send_signal(signal.SIGHUP)
+        wait_until(lambda: "is not whole" in str(cluster.status()["problems"]), "status names the copy")
+        wait_until((cluster.folder / "next/cam.mp4").exists, "the next recording has begun")
+        relay.trouble = lambda request: None
+        wait_until(lambda: "is not whole" not in str(cluster.status()["problems"]), "the copy has been finished")
+        root = (self.day / "archive/root").read_bytes()
+        wait_until(lambda: self.server.curl("show/day%20one/archive/root").stdout == root, "it has the last pack")
         self.assert_copy_is_whole()
 
     def test_a_failed_request_is_repeated_or_is_an_error(self) -> None:
@@ -192,12 +213,13 @@ class S3Test(unittest.TestCase):
 
         packs: list[str] = []
 
-        def refuse_all_packs_but_one(request: Relayed) -> int | None:
+        def refuse_all_packs_but_one(status: int, request: Relayed) -> int | None:
             packs.extend([request.path] * request.path.endswith(".frames"))
-            return 403 if request.path in packs and request.path != packs[0] else None
-        relay.trouble = refuse_all_packs_but_one
-        short = self.cluster.run("clip", "cam", "--from", self.copy, *span, "--to", str(show.folder / "short"))
-        self.assertEqual((short.returncode, "could not be read" in short.stderr), (2, True), short.stderr)
+            return status if request.path in packs and request.path != packs[0] else None
+        for status in (403, 503):
+            relay.trouble = partial(refuse_all_packs_but_one, status)
+            short = self.cluster.run("clip", "cam", "--from", self.copy, *span, "--to", f"{show.folder}/short-{status}")
+            self.assertEqual((short.returncode, "could not be read" in short.stderr), (2, True), short.stderr)
 
 
 if __name__ == "__main__":

@@ -24,10 +24,11 @@ def start_pair(studio: Studio) -> dict[str, subprocess.Popen[str]]:
     sources = {machine: Camera("wide", "udp", lookahead=0, b_frames=0, gop=GOP, mistakes=marked(mark))
                for machine, mark in MARKS.items()}
     studio.start_exposing(list(sources.values()))
+    once_mended = f"while [ -e {cluster.folder / 'broken'} ]; do sleep 0.05; done; "
     (cluster.folder / "pair.toml").write_text("".join(
         f'[[camera]]\nname = "wide"\nmachine = "{machine}"\nstandby = {json.dumps(machine == "spare")}\n'
         f'from = "{studio.address_of(camera)}"\n'
-        f"encoder = {json.dumps(studio.encoder_of(camera))}\n"
+        f"encoder = {json.dumps(once_mended + studio.encoder_of(camera))}\n"
         for machine, camera in sources.items()))
     return {machine: studio.shell(f"exec framealign agent --name {machine} --show pair.toml "
                                   f"--socket {cluster.folder}/{machine}.sock") for machine in MARKS}
@@ -60,8 +61,10 @@ class StandbyTest(unittest.TestCase):
         wait_until_shown("first")
         before = len(decoder.pictures)
 
+        (cluster.folder / "broken").touch()  # or it could be back before the spare's next keyframe
         signal_all_of("first", signal.SIGKILL, "ffmpeg")
         wait_until_shown("spare")
+        (cluster.folder / "broken").unlink()
         wait_until(lambda: cluster.run("on-air", "first").returncode == 0, "the first is back on air")
         wait_until_shown("first")
         decoder.wait_for(2 * FPS)

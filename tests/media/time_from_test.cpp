@@ -29,6 +29,7 @@ struct Shot {
   bool has_sei = true;
   bool is_locked = true;
   int32_t frames_a_label = 1;
+  std::optional<Timecode> label;  // in place of one that counts from midnight
 };
 
 struct Fate {
@@ -41,6 +42,7 @@ struct Fate {
 
 struct Fates {
   std::vector<Fate> all;
+  size_t most_held = 0;                                                   // at once, after the first second
   std::vector<std::tuple<MachineTime, TimelineTime, WallTime>> observed;  // each arrival, with its PTS and its time
 
   // What is said of the frames in that span, once each. A live frame that is out of place counts as "wrong".
@@ -95,7 +97,7 @@ Fates shoot(TimingOptions options, Duration length, const std::function<void(Sho
                    .stated_rate = rate,
                    .key = number == 0};
     if (shot.has_sei) {
-      Timecode label = label_of(read, rate);
+      Timecode label = shot.label.value_or(label_of(read, rate));
       label.frame /= shot.frames_a_label;
       picture.sei = {label, MisbTime{read.time_since_epoch(), shot.is_locked}};
     }
@@ -109,6 +111,7 @@ Fates shoot(TimingOptions options, Duration length, const std::function<void(Sho
         fate = {fate.at, time.time - origin - fate.at, time};
       }
     }
+    if (shot.at > 1s) fates.most_held = std::max(fates.most_held, fates.all.size() - judged);
   }
   EXPECT_LT(fates.all.size() - judged, 3);
   fates.all.resize(judged);
@@ -116,7 +119,7 @@ Fates shoot(TimingOptions options, Duration length, const std::function<void(Sho
 }
 
 TimingOptions by(TimeSource source, Duration clock_error = 1ms) {
-  return {.time_from = source, .clock_error = clock_error, .genlocked = true};
+  return {.time_from = source, .clock_error = clock_error, .daily_jam = 0h, .genlocked = true};
 }
 
 TEST(TimeFrom, EveryFrameIsLiveWhileThePathSlowsAndRecoversAndTheCameraDropsFrames) {
@@ -221,6 +224,13 @@ TEST(TimeFrom, AClockThatIsSteadilyBehindIsTheTwinOfASlowerEncoder) {
   }
 }
 
+TEST(TimeFrom, SenderReportsThatStepWithinTheClocksErrorHoldNoPictureBack) {
+  const auto step = [](Shot& shot) { shot.clock_ahead = shot.at / 4s % 2 == 0 ? -4ms : 4ms; };
+  const Fates fates = shoot(by(TimeSource::rtcp, 5ms), 20s, step, {30, 1});
+  EXPECT_LE(fates.most_held, 1);
+  EXPECT_THAT(fates.between(0s), all_say("not known closely enough"));
+}
+
 TEST(TimeFrom, NoOtherHostsClockIsBelievedUnasked) {
   const Fates fates = shoot({}, 9s, [](Shot& /*shot*/) {});
   EXPECT_TRUE(std::ranges::none_of(fates.all, &Fate::is_live));
@@ -249,6 +259,11 @@ TEST(TimeFrom, PicturesWhoseSeiIsMissingOrDamagedKeepTheirTimes) {
     EXPECT_THAT(rare.between(0s, 10s), all_live());
     EXPECT_THAT(rare.between(21s), all_say("the pictures carry no"));
   }
+}
+
+TEST(TimeFrom, APicturesBoundGrowsWithTheTimeSinceItsStreamLastGaveOne) {
+  const Fates fates = shoot(by(TimeSource::misb), 12s, [](Shot& shot) { shot.has_sei = shot.at < 1s; });
+  EXPECT_NEAR(to_ms(fates.all.back().verdict.error), 1 + 1.1, 0.05);
 }
 
 TEST(TimeFrom, ATimecodeMayCountPairsOfFrames) {
@@ -280,6 +295,28 @@ TEST(TimeFrom, APairsLabelIsTheOneThatACameraAtHalfTheRateHas) {
       stamp = stamper.add(TimelineTime(exposed - time_of_frame(first, rate)), {label}, exposed);
     }
     EXPECT_NEAR(to_ms(WallTime(stamp.reading) - exposed), 0, 0.01) << "on day " << day;
+  }
+}
+
+TEST(TimeFrom, ADropFrameTimecodeJoinsGroupsOnlyByTheTimeAtWhichItWasSet) {
+  const FrameRate rate{30000, 1001};
+  const WallTime midnight = nearest_local_time(0s, kStart);
+  // A generator that is set at 18:30 runs on through midnight.
+  for (const Duration running : {Duration(99min), Duration(11h)}) {
+    const WallTime start = midnight + 1110min + running;
+    const int64_t counted = frame_number_at(start, rate) - frame_number_at(midnight + 1110min, rate);
+    const auto set_in_the_evening = [&](Shot& shot) {
+      const WallTime as_if_from_midnight = time_of_frame(frame_number_at(midnight, rate) + counted + shot.number, rate);
+      Timecode& label = shot.label.emplace(label_of(as_if_from_midnight, rate));
+      label.second = (label.second + 1110 * 60) % 86'400;
+    };
+    const auto fates_with = [&](std::optional<Duration> jam) {
+      TimingOptions options = by(TimeSource::timecode);
+      options.daily_jam = jam;
+      return shoot(options, 9s, set_in_the_evening, rate, start).between(0s);
+    };
+    EXPECT_THAT(fates_with(1110min), all_live());
+    EXPECT_THAT(fates_with(std::nullopt), all_say("--daily-jam"));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "agent/uplink/timing.h"
 #include "base/core/identity.h"
 #include "media/in/encoder_commands.h"
 
@@ -93,6 +94,7 @@ Ingest::SoundTrack* Ingest::sound_track(size_t track) {
 
 void Ingest::add_sound(const Piece& piece, SoundTrack& track) {
   if (!track.framer || track.framer->format() != piece.format) track.framer.emplace(piece.format);
+  track.last_piece = host_.now();
   std::deque<Packet> frames;
   track.framer->add(piece, frames);
   if (track.framer->lacks_channel_list()) {
@@ -143,6 +145,8 @@ void Ingest::remark(const std::string& text) {
     host_.log(Severity::warning, options_.camera + ": " + text);
 }
 
+void Ingest::note_backlog() { stamps_.note_backlog(uplink::kSuccessorWithin); }
+
 void Ingest::note_silence() {
   note(pictures_.note_silence());
   close_sound();
@@ -181,7 +185,11 @@ void Ingest::tend() {
   if (now < next_report_) return;
   next_report_ = now + kReportInterval;
   pictures_.outlet().tend(now);
-  for (SoundTrack& track : sounds_) track.outlet.tend(now);
+  for (SoundTrack& track : sounds_) {
+    // A muxer may keep the sound until the next picture.
+    track.outlet.note_holding(pictures_.may_be_still(now) ? track.last_piece : MachineTime{}, now);
+    track.outlet.tend(now);
+  }
   advise();
 }
 

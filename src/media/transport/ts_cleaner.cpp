@@ -61,6 +61,21 @@ bool is_filler(ByteView datagram) {
 
 bool starts_pes(const TsHeader& header) { return header.starts && BitReader(header.payload).bits(24) == 1; }
 
+// With its header. It is 0 if it states none.
+int64_t size_of_pes(const TsHeader& start) {
+  const int64_t length = BitReader(start.payload).skip(32).bits(16);
+  return length == 0 ? 0 : 6 + length;
+}
+
+// Some muxers fill a PES packet's last packet after its payload, where the standard has them do it before.
+void move_filling_to_adaptation_field(std::span<std::byte> packet, size_t payload, size_t filling) {
+  const size_t start = kTsPacketBytes - payload;
+  std::ranges::rotate(packet.subspan(start), packet.end() - static_cast<ptrdiff_t>(filling));
+  packet[3] |= std::byte{0x20};
+  packet[4] = std::byte(start + filling - 5);
+  if (start <= 5 && start + filling > 5) packet[5] = std::byte{0};  // its flags
+}
+
 bool has_start_of_pes(ByteView datagram) {
   for (size_t at = 0; at + kTsPacketBytes <= datagram.size(); at += kTsPacketBytes) {
     if (starts_pes(TsHeader(datagram.subspan(at, kTsPacketBytes)))) return true;
@@ -214,25 +229,38 @@ void TsCleaner::add_to_stream(Stream& stream, const TsHeader& header, ByteView p
   const bool after_restart = header.starts && shows_a_restart(stream, header, arrival.time);
   stream.heard_at = arrival.time;
   if (header.starts) {
+    if (!stream.notes.empty()) stream.notes.back().is_followed = !stream.lost;
     while (stream.notes.size() >= kMaxNotes) stream.notes.pop_front();
     stream.notes.push_back({.position = end_position(),
                             .after_loss = std::exchange(stream.lost, false),
                             .near_loss = std::exchange(stream.losses_before, losses_) != losses_,
                             .tables_came = tables_came_,
                             .after_restart = after_restart,
-                            .has_length = BitReader(header.payload).skip(32).bits(16) != 0});
+                            .has_length = size_of_pes(header) != 0,
+                            .bytes_to_come = size_of_pes(header)});
     stream.skipping = false;
   }
   if (stream.skipping) return;
-  if (!stream.notes.empty()) {
-    PesNotes& notes = stream.notes.back();
-    notes.arrival = arrival;
-    notes.padded = header.padded;
-    notes.is_ours = false;
-    if (!notes.pcr) notes.pcr = header.pcr;
-  }
   clean_.insert(clean_.end(), packet.begin(), packet.end());
   clean_[clean_.size() - kTsPacketBytes + 3] = (packet[3] & std::byte{0xf0}) | std::byte(stream.next_counter++ & 0xf);
+  if (stream.notes.empty()) return;
+  PesNotes& notes = stream.notes.back();
+  notes.arrival = arrival;
+  notes.padded = header.padded;
+  notes.is_ours = false;
+  if (!notes.pcr) notes.pcr = header.pcr;
+  if (notes.has_length) count_toward_length(notes, header.payload);
+}
+
+// Of the packet that has just been passed on.
+void TsCleaner::count_toward_length(PesNotes& notes, ByteView payload) {
+  const int64_t wanted = std::exchange(notes.bytes_to_come, notes.bytes_to_come - std::ssize(payload));
+  if (wanted <= 0 || notes.bytes_to_come >= 0) return;
+  const ByteView rest = payload.subspan(static_cast<size_t>(wanted));
+  if (std::ranges::any_of(rest, [](std::byte byte) { return byte != std::byte{0xff}; })) return;
+  move_filling_to_adaptation_field(std::span(clean_).last(kTsPacketBytes), payload.size(), rest.size());
+  notes.bytes_to_come = 0;
+  notes.padded = true;
 }
 
 // It reads only as much of a program's map as fits in one packet, which is some twenty streams.

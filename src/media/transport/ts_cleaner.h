@@ -29,9 +29,11 @@ class TsCleaner {
     MachineTime tables_came{};
     bool after_restart = false;  // of its muxer
     bool has_length = false;
-    bool padded = false;     // so its sender ended it there
-    bool cut_short = false;  // or may be
-    bool is_ours = false;    // and most likely stays empty
+    int64_t bytes_to_come = 0;  // by that length
+    bool is_followed = false;   // by the next, with nothing lost between
+    bool padded = false;        // so its sender ended it there
+    bool cut_short = false;     // or may be
+    bool is_ours = false;       // and most likely stays empty
   };
 
   void add(ByteView bytes, Arrival arrival);
@@ -70,6 +72,7 @@ class TsCleaner {
 
   void add_packet(ByteView packet, Arrival arrival);
   void add_to_stream(Stream& stream, const TsHeader& header, ByteView packet, Arrival arrival);
+  void count_toward_length(PesNotes& notes, ByteView payload);
   bool shows_a_restart(const Stream& stream, const TsHeader& header, MachineTime now) const;
   void follow_table_counter(const TsHeader& header, MachineTime now);
   void add_table(ByteView packet, ByteView payload);

@@ -39,6 +39,15 @@ const AVStream* picture_of(const AVFormatContext& demuxer, const AVProgram& prog
   return first;
 }
 
+// The demuxer calls a PES packet corrupt if its length is wrong at all. But a loss that the counters do not show takes
+// sixteen packets, so one that is short by less than a packet is its muxer's mistake.
+bool is_whole(const AVPacket& packet, const TsCleaner::PesNotes& notes) {
+  if (!notes.has_length && notes.cut_short) return false;
+  if ((packet.flags & AV_PKT_FLAG_CORRUPT) == 0) return true;
+  const bool was_ended = notes.padded || notes.is_followed;
+  return was_ended && notes.bytes_to_come > 0 && std::cmp_less(notes.bytes_to_come, kTsPacketBytes);
+}
+
 std::string not_a_transport_stream(std::vector<std::byte> start) {
   const auto size = static_cast<int>(start.size());
   start.resize(start.size() + AVPROBE_PADDING_SIZE);
@@ -177,7 +186,9 @@ void TsReader::pass(const AVFormatContext& demuxer, const AVPacket& packet) {
     track.reader.emplace();
     track.lost = true;
   }
-  if (!notes || (notes->cut_short && !notes->has_length) || (packet.flags & AV_PKT_FLAG_CORRUPT) != 0) {
+  if (!notes || !is_whole(packet, *notes)) {
+    if (notes && notes->bytes_to_come < 0)
+      sink_.remark("PES packets are longer than they say, so they are left out; have the muxer state no length");
     track.lost = true;
     return;
   }
