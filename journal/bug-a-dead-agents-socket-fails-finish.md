@@ -18,7 +18,7 @@ None yet.
 
 ## Test
 
-`dead_agents_socket_fails_finish`, which fails.
+It has been [fixed since](bug-unacknowledged-frames-failed-finish.md).
 
 ## What was tried
 

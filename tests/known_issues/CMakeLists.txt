@@ -35,7 +35,6 @@ known_issue(copy_takes_a_cut_off_namesakes_hold 3 tests/ledger/ledger_tests --gt
 known_issue(crashed_copy_leaves_a_hold 3 tests/ledger/ledger_tests --gtest_also_run_disabled_tests --gtest_filter=KeptForAnOutput.DISABLED_NoHold*)
 known_issue(cut_off_output_hides_forgotten_takes 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=Note.DISABLED_SoHasOne*)
 known_issue(cut_off_output_says_missed_as_a_rack_dies 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/cut_off_output_says_missed_as_a_rack_dies.toml)
-known_issue(dead_agents_socket_fails_finish 120)
 known_issue(distant_machine_is_unsynced_after_a_blackout 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/distant_machine_is_unsynced_after_a_blackout.toml)
 known_issue(dropped_camera_of_an_archived_folder_loses_the_downtime 100)
 known_issue(emptied_folder_repeats_beside_a_silent_machine 3 tests/verdicts/verdicts_tests --gtest_also_run_disabled_tests --gtest_filter=HeldShow.DISABLED_AnEmptiedFolder*)
