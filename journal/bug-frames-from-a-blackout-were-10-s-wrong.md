@@ -32,6 +32,10 @@ Dropping the shortcut in `lead_over` mended the time of day, but left the cut-of
 
 `AgentStartsInABlackout.*`, `GroupTimes.FramesFromAfterAMissedJumpHaveCaptureTimesOfTheNewEra` and `recorder-drops-a-camera-whose-frames-reach-back.toml`.
 
+Of 3,000 new `--blackouts` seeds, 13 failed. Twelve fail without this change too. In the other, 72001492, a replay begins with the same frames from before its start either way, and the checker flags them only now.
+
+One exposure in the 4 ms after a jump can still be a member of an old era's group at a machine that is cut off, and of a new one's elsewhere. That is our reading of one frame in 3,291, in one real run of three.
+
 ## Cost
 
 About 20 more lines, and no state or duration. An empty group that has a cut-off machine's frames has a time of day 10 s before theirs, as the groups after it already had.
