@@ -106,7 +106,6 @@ void CameraCopy::survey(const Listing& listing) {
     time_holes(log, found.pieces);
     log.outside = std::move(found.outside);
     log.later = std::move(found.later);
-    log.in_reserve = std::move(found.in_reserve);
     log.presumed_later = std::move(found.presumed_later);
     log.in_reserve = std::move(found.in_reserve);
     pieces_.insert(pieces_.end(), found.pieces.begin(), found.pieces.end());
