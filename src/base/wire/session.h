@@ -21,7 +21,7 @@ inline bool speaks_any_of(uint16_t oldest, uint16_t newest) {
 
 // What an earlier release would refuse or misread, by the version that brought it. A link may carry it if both ends
 // speak that version, and it may be stored once the cluster has committed to that.
-enum class Feature : uint16_t {
+enum class Feature : uint16_t {  // NOLINT(performance-enum-size): as wide as a version
   standbys = 3,     // ClaimVerdict::stand_by, AirNews and PutOnAir
   relays = 3,       // Subscribe::relayed and RelayReport
   archives = 3,     // following RecordKind::archive and the other kinds above hold_closure
