@@ -345,19 +345,22 @@ MachineTime Sender::settle(MachineTime now) {
     flying_bytes_ -= flying.size;
     flying_stream_bytes_ -= flying.piece.size;
     if (missing || number < known_from) note_lost(flying);
-    if (number < known_from) continue;
-    if (!missing) share_.note_delivered(flying.size, now);
-    size_.note_fate(flying.size, !missing);
-    const bool is_probe = flying.piece.size == 0 && !flying.block;
-    if (!is_probe || flying.size <= kSafePacketBytes) path_.note_fate(flying.packet, !missing);
-    packets_lost_ += missing && !is_probe ? 1 : 0;
-    // An output judges its link by what arrives, so loss must not take from its limit too.
-    if (missing && limit_) within_limit_at_ -= from_seconds(flying.size / *limit_);
+    if (number >= known_from) learn_from(flying, missing, now);
   }
   // The peer can forget a block whose shards come far apart.
   if (flight_.empty() && lost_.empty() && !block_ && stream_.confirmed() < next_offset_)
     send_again({stream_.confirmed(), static_cast<size_t>(next_offset_ - stream_.confirmed())});
   return MachineTime::max();
+}
+
+void Sender::learn_from(const Flying& flying, bool missing, MachineTime now) {
+  if (!missing) share_.note_delivered(flying.size, now);
+  size_.note_fate(flying.size, !missing);
+  const bool is_probe = flying.piece.size == 0 && !flying.block;
+  if (!is_probe || flying.size <= kSafePacketBytes) path_.note_fate(flying.packet, !missing);
+  packets_lost_ += missing && !is_probe ? 1 : 0;
+  // An output judges its link by what arrives, so loss must not take from its limit too.
+  if (missing && limit_) within_limit_at_ -= from_seconds(flying.size / *limit_);
 }
 
 void Sender::note_lost(const Flying& flying) {

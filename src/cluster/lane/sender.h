@@ -70,6 +70,7 @@ class Sender {
   Piece next_piece(size_t most) const;
   void note_taken(Piece piece);
   MachineTime settle(MachineTime now);
+  void learn_from(const Flying& flying, bool missing, MachineTime now);
   void note_lost(const Flying& flying);
   void send_again(Piece piece);
   Duration waited(MachineTime now) const;
