@@ -156,6 +156,12 @@ class Surveyor {
     return era;
   }
 
+  // Frames that are known to be lost must not pass for those that may never have existed.
+  static void end_loss_at_known_end(Piece& piece, const ListedRun* listed) {
+    if (piece.standing == Standing::lost && listed != nullptr && piece.entries.first < listed->entries)
+      piece.entries.end = std::min(piece.entries.end, listed->entries);
+  }
+
   void walk(RunId run, const ListedRun* listed, std::span<const Stretch> stretches) {
     const bool is_awake = awake_.contains(run);
     ClusterTime reached = is_awake ? ClusterTime{} : period_.since;
@@ -168,9 +174,7 @@ class Surveyor {
         RangeSet& later = is_only_presumed(*piece, listed, reached) ? survey_.presumed_later : survey_.later;
         return later.add({run, piece->entries.first, kNoEnd});
       }
-      // Frames that are known to be lost must not pass for those that may never have existed.
-      if (piece->standing == Standing::lost && listed != nullptr && piece->entries.first < listed->entries)
-        piece->entries.end = std::min(piece->entries.end, listed->entries);
+      end_loss_at_known_end(*piece, listed);
       at = piece->entries.limit();
       reached = piece->is_here() ? stock_.time_of({run, at.index - 1}) : piece->time;
       if (may_prove_needless(*piece, listed)) {
