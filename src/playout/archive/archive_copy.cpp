@@ -42,14 +42,14 @@ Result<Root> ArchiveCopy::find_place(IndexReader& original, const Context& conte
   if (Result<> claimed = claim(context); !claimed) return tl::unexpected(claimed.error());
   const Result<ObjectStore::Contents> stored = to_.read(kRootName, 0, ObjectStore::kAll);
   if (!stored) return tl::unexpected(stored.error());
-  const Result<Root> copied = unseal<Root>(stored->value_or(std::vector<std::byte>()));
+  Result<Root> copied = unseal<Root>(stored->value_or(std::vector<std::byte>()));
   if (!copied || copied->archive != context.archive) {
-    const Root empty{context.archive};
-    return to_.replace(kRootName, seal(empty)).map([&] { return empty; });
+    Root empty{context.archive};
+    return to_.replace(kRootName, seal(empty)).map([&] { return std::move(empty); });
   }
   if (copied->packs > root.packs) return refusal();
   return (copied->packs == 0 ? Result<>() : copy_frames(original, {0, copied->packs - 1})).and_then([&] {
-    return copied;
+    return std::move(copied);
   });
 }
 
