@@ -386,23 +386,26 @@ std::optional<GapReason> CameraMerge::objection_to(const Lane& lane, const Group
   if (choice_.is_superseded(lane) || (header.instant == group.instant && choice_.given_at() == group.instant))
     return GapReason::superseded;
   if (header.instant != group.instant || !subscribed() || !owed_.is_announced() ||
-      header.instant < owed_.windows().back().from) {
-    // By this era's clock, the frames of an earlier one look late even when they are not.
-    if (header.era < rules_.order.last_released().era && !rules_.order.precedes_jumps(header.era, header.instant, 0))
-      return GapReason::unsynced;
-    if (rules_.order.overlaps_former_era(header)) return GapReason::unsynced;
-    // A drop between two eras leaves frames owed that may have been captured after it.
-    if (!subscribed() && rules_.order.reaches_back(header)) return GapReason::unsynced;
-    // With all nodes up, the run would have ended before it.
-    if (header.bundle_end() > lane.unacknowledged_from) return GapReason::source_ended;
-    return choice_.another_run_had(lane, header.instant) ? GapReason::superseded : GapReason::late;
-  }
+      header.instant < owed_.windows().back().from)
+    return reason_for_being_passed(lane, header);
   // Frames stored by 0.1.0 do not carry their era in their instants, and a group never mixes eras.
   if (!group.frames.empty() && header.era != group.era) return GapReason::unsynced;
   const Duration period = header.rate.period();
   if (choice_.follows_another_source(lane, period / 2)) return GapReason::superseded;
   if (choice_.has_references(lane, false)) return std::nullopt;
   return choice_.follows_another_source(lane, period) ? GapReason::superseded : GapReason::awaiting_keyframe;
+}
+
+GapReason CameraMerge::reason_for_being_passed(const Lane& lane, const EntryHeader& header) const {
+  // By this era's clock, the frames of an earlier one look late even when they are not.
+  if (header.era < rules_.order.last_released().era && !rules_.order.precedes_jumps(header.era, header.instant, 0))
+    return GapReason::unsynced;
+  if (rules_.order.overlaps_former_era(header)) return GapReason::unsynced;
+  // A drop between two eras leaves frames owed that may have been captured after it.
+  if (!subscribed() && rules_.order.reaches_back(header)) return GapReason::unsynced;
+  // With all nodes up, the run would have ended before it.
+  if (header.bundle_end() > lane.unacknowledged_from) return GapReason::source_ended;
+  return choice_.another_run_had(lane, header.instant) ? GapReason::superseded : GapReason::late;
 }
 
 // We have not seen these frames' instants, so the camera's rate tells which of them the subscription covers.

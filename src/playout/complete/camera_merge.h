@@ -71,6 +71,7 @@ class CameraMerge {
   void trim_lead_in();
   void take_owed(Lane& lane, Group& group);
   std::optional<GapReason> objection_to(const Lane& lane, const Group& group) const;
+  GapReason reason_for_being_passed(const Lane& lane, const EntryHeader& header) const;
   void name_missing(Lane& lane, Group& group);
   void note_missed(Range frames, GapReason reason);
 
