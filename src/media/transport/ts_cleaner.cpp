@@ -249,11 +249,12 @@ void TsCleaner::add_to_stream(Stream& stream, const TsHeader& header, ByteView p
   notes.padded = header.padded;
   notes.is_ours = false;
   if (!notes.pcr) notes.pcr = header.pcr;
-  if (notes.has_length) count_toward_length(notes, header.payload);
+  count_toward_length(notes, header.payload);
 }
 
 // Of the packet that has just been passed on.
 void TsCleaner::count_toward_length(PesNotes& notes, ByteView payload) {
+  if (!notes.has_length) return;
   const int64_t wanted = std::exchange(notes.bytes_to_come, notes.bytes_to_come - std::ssize(payload));
   if (wanted <= 0 || notes.bytes_to_come >= 0) return;
   const ByteView rest = payload.subspan(static_cast<size_t>(wanted));
