@@ -69,6 +69,11 @@ class Tries {
   std::set<std::string> named_damage_;
 };
 
+Duration pause_after(const Result<Tries::Progress>& progress, Duration last_pause) {
+  if (!progress) return std::min(kLookInterval + 2 * last_pause, kLongestPause);
+  return *progress == Tries::Progress::behind ? 0ns : kLookInterval;
+}
+
 }  // namespace
 
 RecordingCopy::RecordingCopy(std::filesystem::path folder, std::string place, Logger logger)
@@ -98,8 +103,7 @@ void RecordingCopy::run(const std::stop_token& stop) {
     if (!progress && (!was_failing || pause == kLongestPause))
       logger_(Severity::error, "the copy is falling behind, and is tried again: " + progress.error());
     if (progress && was_failing) logger_(Severity::info, fmt::format("the copy to {} goes on", place_));
-    pause = progress == behind ? 0ns
-                               : kLookInterval + (progress ? 0ns : std::min(2 * pause, kLongestPause - kLookInterval));
+    pause = pause_after(progress, pause);
     was_failing = !progress;
   }
 }
