@@ -63,7 +63,7 @@ TEST(BrokenBundle, ItsUnbrokenStartIsReleased) {
   MergeRules rules{.sealed = kStart - 1ms, .now = kStart + 1min, .unknown_runs_after = kStart + 1min};
   CrashedInABundle reader;
   Patience patience(1min);
-  patience.follow(reader.listing(), 1, {});
+  patience.follow(reader.listing(), 3, {});
   CameraMerge camera({.camera = "camera"}, 0, rules);
   camera.subscribe(kStart);
   camera.follow(reader.listing(), patience);

@@ -16,6 +16,9 @@ set_tests_properties(scenario.small-link-of-a-high-priority PROPERTIES LABELS ex
 add_test(NAME scenario.cameras-are-added-on-starved-links
          COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/camera-is-added-on-a-starved-link.toml --explore 20 --seed 1 --jobs 1 --no-shrink)
 set_tests_properties(scenario.cameras-are-added-on-starved-links PROPERTIES LABELS explore)
+add_test(NAME scenario.node-dies-while-replays-catch-up.2
+         COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/node-dies-while-replays-catch-up.toml --seed 2)
+set_tests_properties(scenario.node-dies-while-replays-catch-up.2 PROPERTIES LABELS scenarios)
 # Only exploring limits a show's events.
 add_test(NAME scenario.automatic-delay-does-not-spin
          COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/sweeps/automatic-delay-does-not-spin.toml --explore 1 --jobs 1 --no-shrink)
@@ -42,7 +45,8 @@ foreach(run three-lanes-share-a-far-uplink.3 three-lanes-share-a-far-uplink.11 h
 endforeach()
 
 # Each of these failed with some of its first seeds.
-foreach(name output-joins-on-a-tight-link outage-on-a-tight-uplink priority-spreads-a-small-link)
+foreach(name output-joins-on-a-tight-link outage-on-a-tight-uplink priority-spreads-a-small-link
+             small-link-keeps-what-fits)
   add_test(NAME explore.${name}
            COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/${name}.toml --explore 60 --seed 1 --jobs 1 --no-shrink)
   set_tests_properties(explore.${name} PROPERTIES LABELS explore)

@@ -167,7 +167,8 @@ TEST_F(ShortHistory, TheFramesBehindAHoleAreGivenThoughItIsClosedBeforeThatFills
   rig.world.run_for(2s);
   const std::vector<Position> live_again = stage.taken;
   rig.world.run_for(35s);
-  while (machine.agent->uplink_report().unsaved_frames > 100) rig.world.run_for(100ms);
+  for (Duration waited = 35s; waited < 45s && machine.agent->uplink_report().unsaved_frames > 100; waited += 100ms)
+    rig.world.run_for(100ms);
   ASSERT_GT(machine.agent->uplink_report().unsaved_frames, 25);
   recorder.groups.push_back(*recorder.output->close());
   const Fates fates(recorder.groups, live_again);
