@@ -44,7 +44,7 @@ class CameraBudget {
     bool crowded = false;      // every one of them lags
     bool has_idle = false;     // some store that it uses has no frame waiting
     bool lossy = false;
-    bool one_bad_path = false;  // one link loses packets, and the others are sound and have no frame waiting
+    bool one_bad_path = false;  // one link loses packets or lags, and the others are sound and have no frame waiting
     bool contended = false;     // some node's wire is full, so other outputs may have seen the same room
   };
 

@@ -84,19 +84,20 @@ bool all_links_share_a_queue(Feeds& feeds, MachineTime now) {
 
 // If the output's own link were too small, the others would lose packets or wait in its queue too.
 bool only_one_path_is_bad(Feeds& feeds, MachineTime now) {
-  size_t lossy = 0;
+  size_t bad = 0;
   size_t sound = 0;
   for (const auto& link : feeds.links()) {
     if (link->subscriptions == 0) continue;
-    if (link->figures().lossy()) {
-      ++lossy;
+    // A lane slows down before it loses packets, so its path may show only as a lag.
+    if (link->figures().lossy() || (link->has_lane() && link->flowing(now) && link->extra_lag(now) > kOthersQueue)) {
+      ++bad;
     } else if (link->silent(now) || link->wait(now) >= link->distance() + CameraBudget::kFull) {
       return false;
     } else {
       ++sound;
     }
   }
-  return lossy == 1 && sound > 0;
+  return bad == 1 && sound > 0;
 }
 
 Duration queue_on_other_links(Feeds& feeds, const ReaderLink& link, MachineTime now) {
