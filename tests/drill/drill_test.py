@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import random
 import signal
 import subprocess
 import sys
@@ -129,9 +128,7 @@ class Drill(unittest.TestCase):
         path = "rtt_ms = 20\nloss = 0.02\njitter_ms = 0.2\nreordered = 0.02\n"
         far = (f"[[machines]]\ncameras = 2\nbuffer_ms = 20\ndeclared_asymmetry_ms = 2\nloss_burst_ms = 5\n{path}"
                f"[[outputs]]\n{path}[[outputs]]\nmode = 'complete'\n{path}")
-        seed = f"seed = {random.randrange(10**6)}\n"
-        print(seed, end="")
-        self.scenario.write_text(f"{seed}duration_s = 6\n{SHOW}{far}{event(2, 'power_loss', 'node:1', for_s=2)}")
+        self.scenario.write_text(f"duration_s = 6\n{SHOW}{far}{event(2, 'power_loss', 'node:1', for_s=2)}")
         drill = self.start("drill", self.scenario, "--dir", self.rings, "--json", stderr=subprocess.PIPE)
         assert drill.stderr
         network = next(line for line in drill.stderr if line.startswith("network: "))
