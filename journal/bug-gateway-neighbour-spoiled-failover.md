@@ -18,7 +18,8 @@ An output does not lead a camera whose recent frames all left their encoder afte
 
 ## Test
 
-`SharedCameraTest.AnOutputForWhichEveryFrameIsOverdueDoesNotLead`.
+`GatewayTest.ANeighbourForWhichEveryFrameIsOverdueDoesNotSpoilAFailover`. The first test went with `SharedCamera`, when a relay inside the gateway replaced it.
+`GatewayTest.ANeighbourThatLeavesWhileANodeAnswersNoRequestCostsAnotherNothing` guards that class's other fix for a failover. Neither new test has been seen to fail.
 
 ## What was tried
 

@@ -18,7 +18,7 @@ It keeps frames that a recorder has yet to ask for, while that recorder is withi
 
 ## Test
 
-`SharedCameraTest.FramesWaitForARecorderThatTrailsButNotForAReplayFarBehind`.
+None now. Its test went with the sharing of frames with recorders: only live outputs share a camera, by a relay inside the gateway.
 
 ## What was tried
 

@@ -225,6 +225,29 @@ TEST_F(GatewayTest, ClientsThatComeAndGoCostAnotherNothing) {
   EXPECT_EQ(viewer_->gapped(GapReason::late) + viewer_->gapped(GapReason::slow_output), 0);
 }
 
+TEST_F(GatewayTest, ANeighbourForWhichEveryFrameIsOverdueDoesNotSpoilAFailover) {
+  const Viewer& neighbour = watch({.delay = 60ms});
+  viewer_ = &watch();
+  disturb_each_node([](sim::Computer& node) { node.cut_off(); });
+  EXPECT_EQ(neighbour.frames(), 0);
+}
+
+TEST_F(GatewayTest, ANeighbourThatLeavesWhileANodeAnswersNoRequestCostsAnotherNothing) {
+  site_.computer.up.delay = site_.computer.down.delay = 20ms;
+  viewer_ = &watch();
+  for (int turn = 0; turn < 12; ++turn) {
+    Viewer& passer = watch({.delay = kDefaultDelay - 300ms});
+    rig_.world.run_for(3s);
+    site_.computer.cut_off_from(*rig_.seats[turn % 3].computer, true);
+    rig_.world.run_for(30ms + turn / 3 * 40ms);
+    passer.output.reset();
+    rig_.world.run_for(2s);
+    site_.computer.heal();
+  }
+  EXPECT_GT(viewer_->frames(), 59 * 50);
+  EXPECT_EQ(viewer_->gapped(GapReason::late) + viewer_->gapped(GapReason::slow_output), 0);
+}
+
 class GatewayDeath : public GatewayTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(Silent, GatewayDeath, testing::Bool());
 
