@@ -31,7 +31,7 @@ Of the 40 seeds, 10 still withheld frames and 1 froze. With [cameras that stay a
 
 ## Test
 
-`tests/scenarios/deep-buffer-hides-a-small-link.toml` and `PairedLinks.ALinkThatWaitsBehindAnothersBurstStaysWhereItIs`. `tests/known_issues/small_link_freezes_kept_camera.toml` shows what is left.
+`tests/scenarios/deep-buffer-hides-a-small-link.toml` and `PairedLinks.ALinkThatWaitsBehindAnothersBurstStaysWhereItIs`. What was left failed 1 show in 50. It is now `tests/scenarios/small-link-keeps-what-fits.toml`, whose first 500 seeds pass with lanes.
 
 ## What was tried
 

@@ -43,6 +43,16 @@ Our guess that the third could go altogether was wrong. Without it, 6 of the 150
 
 Three of these leave the checker blind, and are not proofs. It does not check that the cameras which fit play unbroken on a site's small line, or on starved nodes whose outputs all have one priority. And picture freeze is not measured across a change of source.
 
+## The check from outside
+
+The merge brought three changes to `tests/conformance` too. A reviewer accepted them by reading. They were not among those that we took out to see what failed.
+
+| Rule | Was | Is |
+| --- | --- | --- |
+| A recorder goes on through a node's fault (`check_recorder_pace`) | Within 2 s | Within 3 s, if the group before the pause names the first frame that an encoder doubts. A recorder may wait for a camera. |
+| When that pace is judged | In any fault of a node, even an unplanned lack of CPU | Only in planned faults. So a pause beside a node that was merely starved is not seen. |
+| A live output changes era only in an outage (`check_eras`) | By when the groups were handed over | By when they were captured, which is one delay earlier |
+
 ## The explorer's budget
 
 A show may take 5 million events, and 10,000 more for each camera-second. With lanes, the most that any of 479 drawn shows took was 24% of its budget, and the largest took 2.5 million events. So the budget stays.

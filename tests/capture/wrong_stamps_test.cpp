@@ -19,7 +19,7 @@ class WrongStamps : public ::testing::Test {
   }
 
   void play(int frames) {
-    const auto intake = Intake::start(host, {.waiting_limit{.most = size_t{1} << 24}}, clock, view, logs).value();
+    auto intake = Intake::start(host, {.waiting_limit{.most = size_t{1} << 24}}, clock, view, logs).value();
     ScriptedEncoder encoder(host);
     encoder.send(Hello{.purpose = Purpose::encode, .name = "encoder"});
     encoder.send(camera);
@@ -39,6 +39,7 @@ class WrongStamps : public ::testing::Test {
       frame_by_hash[hash_of(payload.view())] = frame;
       encoder.send(EncodedFrame{0, 0, stamp(frame), stamp(frame), frame % 10 == 0, hash_of(payload.view())}, payload);
     }
+    intake.reset();  // it names any held frames to the encoder
   }
 
   void jump_by(Duration jump) {
@@ -209,6 +210,34 @@ TEST_F(WrongStamps, NorDoesOneOfAnUnsteadyEncoder) {
   EXPECT_EQ(aligned_from(420), 380U);
 }
 
+TEST_F(WrongStamps, DISABLED_AHiddenDropJustAfterTheStartMisplacesNoFrame) {
+  pause = camera.rate.period();
+  anchors_the_jump = false;
+  jump_at = 1;
+  handed_over = [this](int frame) { return std::max(captured(frame), captured(6)) + buffering; };
+  play(800);
+  EXPECT_EQ(aligned_from(420), 380U);
+}
+
+TEST_F(WrongStamps, DISABLED_AHiddenDropJustAfterAStallMisplacesNoFrame) {
+  pause = camera.rate.period();
+  anchors_the_jump = false;
+  jump_at = 305;
+  handed_over = [this](int frame) {
+    const MachineTime sent = captured(frame) + buffering;
+    return frame < 280 ? sent : std::max(sent, captured(296) + buffering + (frame - 280) * 10ms);
+  };
+  play(800);
+  EXPECT_EQ(aligned_from(420), 380U);
+}
+
+TEST_F(WrongStamps, DISABLED_AHiddenDropJustBeforeTheEndMisplacesNoFrame) {
+  pause = camera.rate.period();
+  anchors_the_jump = false;
+  play(jump_at + 2);
+  EXPECT_GE(aligned_from(0), 320U);
+}
+
 TEST_F(WrongStamps, NorDoesOneUnderADeclaredDelay) {
   pause = camera.rate.period();
   camera.declared_delay = buffering;
@@ -232,6 +261,22 @@ TEST_F(WrongStamps, AnEncoderThatFallsBehindAtEachKeyframeIsBelievedIfItsPtsIsAC
   play(1200);
   EXPECT_EQ(aligned_from(0), 1200U);
   for (const EntryHeader& entry : logs.entries) ASSERT_LT(entry.age_us, 100'000U);
+}
+
+TEST_F(WrongStamps, OneThatDoesNotSaySoHasEveryFrameKeptAndNoneMisplaced) {
+  anchors_the_jump = false;
+  handed_over = [this](int frame) { return captured(frame) + buffering + std::max(70ms - frame % 120 * 700us, 0us); };
+  play(1200);
+  EXPECT_EQ(logs.entries.size(), 1201U) << "with the run's end";
+}
+
+TEST_F(WrongStamps, DISABLED_OneThatDoesNotSaySoIsAlignedAndInTime) {
+  anchors_the_jump = false;
+  handed_over = [this](int frame) { return captured(frame) + buffering + std::max(70ms - frame % 120 * 700us, 0us); };
+  play(1200);
+  EXPECT_EQ(aligned_from(0), 1200U);
+  EXPECT_EQ(aligned_from(180), 1020U);
+  for (const EntryHeader& entry : std::span(logs.entries).subspan(180)) ASSERT_LT(entry.age_us, 100'000U);
 }
 
 TEST_F(WrongStamps, JitterUnderADeclaredDelayIsNoSlowdown) {

@@ -52,6 +52,11 @@ foreach(name output-joins-on-a-tight-link outage-on-a-tight-uplink priority-spre
   set_tests_properties(explore.${name} PROPERTIES LABELS explore)
 endforeach()
 
+# The drawn shows' encoders all state that their PTS is a clock, which is not the libraries' default.
+add_test(NAME explore.steady-encoders-state-no-clock
+         COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/steady-encoders-state-no-clock.toml --explore 60 --seed 1 --jobs 1 --no-shrink)
+set_tests_properties(explore.steady-encoders-state-no-clock PROPERTIES LABELS explore)
+
 # Draws the shows of the seeds 1 to COUNT, ten to a test, so that no long test is left running alone at the end.
 function(explore name count)
   foreach(first RANGE 1 ${count} 10)
