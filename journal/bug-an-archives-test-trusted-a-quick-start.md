@@ -10,6 +10,6 @@ Load did not show it: 42 runs of 42 passed, seven at a time on four cores. We ha
 | Had made one pack | 3 | The second, which the test damages, was not there. |
 | Had made two | 3 | The damaged frame was the archive's last, and `gaps.csv` did not call it `lost`. |
 
-The test now waits for the archive. We cannot tell which of the three CI met.
+The test now waits for the archive, and passes 16 runs of 16 with the same waits. We cannot tell which of the three CI met.
 
 The third was also a wrong answer, with or without an archive. A listing joins neighbours of one standing, so lost frames at the end of a run that was cut short became one stretch with its open end. That row says `source_ended`, with no count, as if they might never have existed. The copier now parts the two where the run is known to reach. Its hold still names one range, since `finish` asks again for all of that if the source returns. It costs 14 lines.
