@@ -456,8 +456,11 @@ void CameraFetcher::replace_source(const Holder& holder, MachineTime now) {
   // Before its first frame, a camera's deadline is unknown and taken to be now, so the source has had no fair chance.
   if (holder.store->silent(now) || (deliveries_ == 0 && !source_->silent(now))) return;
   // A source that is only queued keeps the camera. Otherwise outputs move together, and fill the next node's link.
+  // Held by its window, it sends in fits, as far apart as the queues on its path make its round trip.
+  const Duration known_queue = source_->usual_wait() - 3 * source_->distance();
+  const bool is_between_fits = source_->up() && now - source_->last_message() < 2 * known_queue;
   const Duration queued =
-      source_->silent(now) ? 0ns : std::max(source_->usual_wait() - 3 * source_->distance(), source_->extra_lag(now));
+      source_->silent(now) && !is_between_fits ? 0ns : std::max(known_queue, source_->extra_lag(now));
   const bool only_queued = !no_slower_than_source(holder, now) || (queued > kPromptLag && queued < kHopelessQueue);
   // One that no longer gets the camera has an idle link, which only seems quick.
   const bool has_stopped = source_->caught_up_to() > holder_at(source_)->delivered_at + kStoppedSource;
