@@ -22,11 +22,11 @@ inline bool speaks_any_of(uint16_t oldest, uint16_t newest) {
 // What an earlier release would refuse or misread, by the version that brought it. A link may carry it if both ends
 // speak that version, and it may be stored once the cluster has committed to that.
 enum class Feature : uint16_t {  // NOLINT(performance-enum-size): as wide as a version
-  standbys = 3,     // ClaimVerdict::stand_by, AirNews and PutOnAir
-  relays = 3,       // Subscribe::relayed and RelayReport
-  archives = 3,     // following RecordKind::archive and the other kinds above hold_closure
-  house_time = 3,   // AskHouseTime
-  plain_files = 3,  // in a recording that may yet go on
+  standbys = 3,                  // ClaimVerdict::stand_by, AirNews and PutOnAir
+  relays = 3,                    // Subscribe::relayed and RelayReport
+  archives = 3,                  // following RecordKind::archive and the other kinds above hold_closure
+  house_time = 3,                // AskHouseTime
+  plain_files = 3,               // in a recording that may yet go on
 };
 constexpr bool version_has(uint16_t version, Feature feature) { return version >= static_cast<uint16_t>(feature); }
 
