@@ -1,6 +1,6 @@
 #pragma once
 
-#include "playout/gateway/gateway.h"
+#include "gateway/gateway.h"
 #include "testbed/scenario/plan.h"
 
 namespace framealign {

@@ -6,9 +6,9 @@
 
 #include "base/wire/group_messages.h"
 #include "base/wire/store_messages.h"
+#include "gateway/timing.h"
 #include "playout/barrier/barrier.h"
 #include "playout/barrier/live/camera_release.h"
-#include "playout/gateway/timing.h"
 
 namespace framealign {
 namespace {

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "agent/uplink/agent.h"
+#include "node/relay/site_relay.h"
 #include "node/server/node.h"
-#include "playout/relay/site_relay.h"
 #include "testbed/scenario/clock_model.h"
 #include "testbed/scenario/scenario.h"
 

@@ -1,10 +1,10 @@
 #include <gmock/gmock.h>
 
 #include "base/wire/group_messages.h"
+#include "gateway/gateway.h"
 #include "io/harness.h"
 #include "node/server/node.h"
 #include "platform/io/revoker.h"
-#include "playout/gateway/gateway.h"
 #include "playout/output/cursor.h"
 
 namespace framealign::testing {

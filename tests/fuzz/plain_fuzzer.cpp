@@ -1,6 +1,6 @@
 #include "base/wire/group_messages.h"
 #include "fuzz/small_show.h"
-#include "playout/gateway/gateway.h"
+#include "gateway/gateway.h"
 #include "testbed/plain/plain_client.h"
 
 // What plain clients and stores send to a gateway whose two clients share a camera.

@@ -3,8 +3,8 @@
 
 #include "base/wire/store_messages.h"
 #include "cluster/links/placement.h"
-#include "playout/gateway/inner_host.h"
-#include "playout/relay/site_relay.h"
+#include "gateway/inner_host.h"
+#include "node/relay/site_relay.h"
 #include "show/rig.h"
 
 namespace framealign::rig {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "playout/gateway/gateway.h"
+#include "gateway/gateway.h"
 #include "show/rig.h"
 #include "testbed/plain/plain_client.h"
 

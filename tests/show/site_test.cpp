@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "playout/relay/site_relay.h"
+#include "node/relay/site_relay.h"
 #include "show/rig.h"
 
 namespace framealign::rig {

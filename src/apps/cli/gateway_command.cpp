@@ -2,8 +2,8 @@
 
 #include "apps/cli/cluster_options.h"
 #include "apps/show/show_option.h"
+#include "gateway/gateway.h"
 #include "platform/access/files.h"
-#include "playout/gateway/gateway.h"
 
 namespace framealign::cli {
 namespace {

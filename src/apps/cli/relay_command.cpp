@@ -1,7 +1,7 @@
 #include <csignal>
 
 #include "apps/cli/cluster_options.h"
-#include "playout/relay/site_relay.h"
+#include "node/relay/site_relay.h"
 
 namespace framealign::cli {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <memory>
 
+#include "node/relay/pull.h"
 #include "node/store/store.h"
-#include "playout/relay/pull.h"
 
 namespace framealign {
 

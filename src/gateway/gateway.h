@@ -4,8 +4,8 @@
 
 #include "cluster/links/sessions.h"
 #include "cluster/links/view_follower.h"
-#include "playout/gateway/hold_releases.h"
-#include "playout/gateway/inner_relay.h"
+#include "gateway/hold_releases.h"
+#include "gateway/inner_relay.h"
 
 namespace framealign {
 

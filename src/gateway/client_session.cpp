@@ -1,8 +1,8 @@
-#include "playout/gateway/client_session.h"
+#include "gateway/client_session.h"
 
+#include "gateway/timing.h"
+#include "gateway/warm_up.h"
 #include "playout/barrier/barrier.h"
-#include "playout/gateway/timing.h"
-#include "playout/gateway/warm_up.h"
 #include "playout/output/cursor.h"
 #include "playout/output/frame_finder.h"
 

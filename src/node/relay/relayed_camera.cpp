@@ -1,4 +1,4 @@
-#include "playout/relay/relayed_camera.h"
+#include "node/relay/relayed_camera.h"
 
 #include <algorithm>
 #include <ranges>

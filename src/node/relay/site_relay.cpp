@@ -1,9 +1,9 @@
-#include "playout/relay/site_relay.h"
+#include "node/relay/site_relay.h"
 
 #include "cluster/links/sessions.h"
 #include "cluster/links/view_follower.h"
-#include "playout/relay/partner.h"
-#include "playout/relay/relay_store.h"
+#include "node/relay/partner.h"
+#include "node/relay/relay_store.h"
 
 namespace framealign {
 namespace {

@@ -10,8 +10,8 @@
 #include "cluster/links/lookup_line.h"
 #include "cluster/links/session.h"
 #include "cluster/links/view_follower.h"
-#include "playout/gateway/hold_releases.h"
-#include "playout/gateway/inner_relay.h"
+#include "gateway/hold_releases.h"
+#include "gateway/inner_relay.h"
 #include "playout/output/cursor.h"
 
 namespace framealign {

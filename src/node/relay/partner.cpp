@@ -1,4 +1,4 @@
-#include "playout/relay/partner.h"
+#include "node/relay/partner.h"
 
 namespace framealign {
 namespace {

@@ -1,8 +1,8 @@
-#include "playout/gateway/inner_relay.h"
+#include "gateway/inner_relay.h"
 
+#include "node/relay/relay_store.h"
 #include "playout/barrier/barrier.h"
 #include "playout/complete/start_output.h"
-#include "playout/relay/relay_store.h"
 
 namespace framealign {
 

@@ -1,4 +1,4 @@
-#include "playout/relay/pull.h"
+#include "node/relay/pull.h"
 
 #include <algorithm>
 #include <ranges>

@@ -1,6 +1,6 @@
-#include "playout/gateway/gateway.h"
+#include "gateway/gateway.h"
 
-#include "playout/gateway/client_session.h"
+#include "gateway/client_session.h"
 
 namespace framealign {
 namespace {

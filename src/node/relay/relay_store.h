@@ -1,8 +1,8 @@
 #pragma once
 
 #include "cluster/links/session.h"
-#include "playout/relay/pull.h"
-#include "playout/relay/relayed_camera.h"
+#include "node/relay/pull.h"
+#include "node/relay/relayed_camera.h"
 
 namespace framealign {
 

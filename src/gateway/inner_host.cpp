@@ -1,4 +1,4 @@
-#include "playout/gateway/inner_host.h"
+#include "gateway/inner_host.h"
 
 #include "base/core/lifetime.h"
 

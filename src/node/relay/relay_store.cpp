@@ -1,4 +1,4 @@
-#include "playout/relay/relay_store.h"
+#include "node/relay/relay_store.h"
 
 #include "cluster/links/placement.h"
 #include "node/store/serve/reader_session.h"

@@ -2,7 +2,7 @@
 
 #include "base/wire/store_messages.h"
 #include "cluster/links/sessions.h"
-#include "playout/gateway/inner_host.h"
+#include "gateway/inner_host.h"
 #include "playout/output/output.h"
 
 namespace framealign {
