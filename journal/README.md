@@ -3,7 +3,7 @@
 One entry for each decision: the problem, the options with their numbers, and what failed. An entry's figures and commits are those of its time.
 [The manual](../README.md#documentation) describes today's product.
 
-Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its test, what was tried and what it cost.
+Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, the fix, its test, what was tried and what it cost.
 
 ## Time
 
@@ -24,7 +24,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [Blank disks](a-blank-disk-does-not-vote.md) | They vote once a majority has admitted them, or while every seat is present |
 | [Handovers](eras-and-handovers.md) | Continue the time with an announced allowance, and branch when that grows too large |
 | [Order across eras](true-order-across-eras.md) | Change era by capture time, after a notice, and let clocks measure the skip |
-| [False `unsynced` gaps](bug-false-unsynced.md) | Refuse an era that jumps back, and count each jump once |
+| [False `unsynced` gaps](bugs/false-unsynced.md) | Refuse an era that jumps back, and count each jump once |
 | [Beats](grouping-and-beats.md) | Segments of ticks, published ahead, from which every agent computes the same integer |
 | [A few genlocked cameras](a-few-genlocked-cameras.md) | The other families' house signal picks them out |
 | [Declared genlock](declared-genlock.md) | Encoders say it. A declaration chooses among windows, and never widens one. |
@@ -73,7 +73,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [Driving TCP](tcp-for-a-show.md) | Send each frame as soon as a store has it, over BBR that is restarted and capped |
 | [The lane's sockets](lane-sockets.md) | A connected UDP socket for each lane, at the node's usual port |
 | [One frame on a LAN](one-frame-on-a-lan.md) | The only large wait left is `ingest`'s hold, which stays the default |
-| [Slewed clocks](bug-a-clock-was-outside-its-bound-after-a-handover.md#a-second-cause-slews) | Stated bounds allow for a sudden change of 100 ppm |
+| [Slewed clocks](bugs/a-clock-was-outside-its-bound-after-a-handover.md#a-second-cause-slews) | Stated bounds allow for a sudden change of 100 ppm |
 | [A spare connection](a-spare-connection.md) | A near, lossy link moves to a second connection while the first waits for its timer |
 | [Far and lossy at once](far-and-lossy.md) | Trust the kernel's counts only once they are traced; warm links early; pace those that overflow |
 | [Joining over a cold link](joining-over-a-cold-link.md) | A camera begins 12 round trips later, and a gateway pads its first heartbeats |
@@ -173,6 +173,10 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [B-frames without their reference](b-frames-without-their-reference.md) | A bundle that has begun is finished first, and patience runs while any member serves |
 | [Three releases compared](three-releases-compared.md) | One rule judges each from its records |
 | [Ten times, on real machines](ten-times-on-real-machines.md) | What loopback and the simulator had not shown |
+| [Excuses taken out](excuses-taken-out.md) | Which excuses the checkers lost, and what that showed |
+| [Withheld frames that stay](withheld-frames-that-stay.md) | Traces of open bugs, and the attempts that failed |
+| [A long absence wastes part of a ring](a-long-absence-wastes-part-of-a-ring.md) | An open bug |
+| [A dead member fails `check`](a-dead-member-fails-check.md) | Why that is meant |
 | [Clock figures](clock-figures.md) | Every condition of the clock study, and whole clusters |
 | [Figures from before the deadline scheduler](figures-before-the-deadline-scheduler.md) | Failover, size and CPU with CUBIC and a lead of 750 ms |
 | [Moving a plain client](moving-a-plain-client.md) | Trunks, standbys and referrals between nodes, which the gateway replaced |
@@ -187,4 +191,5 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its
 | [Protocol 3](protocol-3.md) | The released fields stay first, links use the newest version at once, and only what is stored waits for the commit |
 | [Keys that cannot make keys](keys-that-cannot-make-keys.md) | A short signed voucher for each key, which TLS, datagrams and passwords all carry |
 | [Events come from what outputs lacked](events-come-from-what-outputs-lacked.md) | Outputs and recorders report each freeze, with its times |
-| [Work that was set aside](work-that-was-set-aside.md) | Keep it in the history, and port only its bug fixes |
+| [Sources that only an archive knows](sources-that-only-an-archive-knows.md) | Their missing frames are `unavailable`, and not `lost` |
+| [Work that was set aside](work-that-was-set-aside.md) | Fix the known bugs first, and then bring it back in one merge |

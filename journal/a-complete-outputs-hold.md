@@ -42,7 +42,7 @@ A gateway's session is also overruled when its client has moved to another gatew
 | Take a new hold when first overruled | A dead predecessor's last version can arrive late, and nobody would then end the old hold. |
 | Take one at the next group | A session that was left behind can still have 64 requests to answer. |
 
-In the test, two outputs of the library part within 2 s, and two clients of a gateway within 10 s. [A later fix](bug-a-copy-took-over-a-recorders-hold.md) parts a copy that starts while the first is silent. Before it, we took that case for an assumption, as follows.
+In the test, two outputs of the library part within 2 s, and two clients of a gateway within 10 s. [A later fix](bugs/a-copy-took-over-a-recorders-hold.md) parts a copy that starts while the first is silent. Before it, we took that case for an assumption, as follows.
 A test of twins cuts off a recorder in one world and kills it in another, and the nodes' holds are the same to the byte. Keeping the first hold too would make `finish` fail after every real power loss, and grow the rings until the disks were full.
 Comparing the outputs' names does not tell them apart either, since a program may be renamed between two runs. In the world where the first returns, all 3,950 frames that it lacks are named, and its successor has them.
 An output that crashes before it has stored a cursor with its new hold leaves that one open, until an operator gives it up.

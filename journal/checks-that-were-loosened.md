@@ -7,7 +7,7 @@ A check counts as weaker unless it was shown to be as strict. The rows that say 
 | What changed | Commits | Verdict |
 | --- | --- | --- |
 | A far output gets four more round trips at a run's start and after a stall | 6325f8af | **Still weaker.** It hides frames lost while TCP speeds up. The old rule failed none of 1,200 new drawn shows, and one of CI's 447 scenarios: `far-link-stays-cold-between-keyframes` loses 36 frames, though their keyframe left 165 ms before it was due, on a round trip of 128 ms. |
-| A false "safe" is excused once every disk is lost, and for an agent's last second | bdb0c3fd, 34376275 | **Still weaker,** but [narrowed](bug-simulated-agents-kept-no-note.md). It hides only frames that no note counts either: an agent's last 200 ms, or those of a machine that never returns. |
+| A false "safe" is excused once every disk is lost, and for an agent's last second | bdb0c3fd, 34376275 | **Still weaker,** but [narrowed](bugs/simulated-agents-kept-no-note.md). It hides only frames that no note counts either: an agent's last 200 ms, or those of a machine that never returns. |
 | A live output's `missed` is accepted unless it must have known better | 009fd69a, 6325f8af, bd9e4872 | **Still weaker.** It hides `missed` for a frame that a node had. The old rule failed 3 of those 1,200 shows, and six scenarios. |
 | Four groups a period are not demanded where a path or a queue explains a wide bound | 7c71e254 | **Still weaker.** The old check asked too much of loose clocks. But the new one trusts the product's own bound, so a needlessly wide one excuses itself. |
 | A clock is in doubt while every node's link has a queue after trouble | 7c71e254 | **Still weaker.** It hides a clock that could have locked, and its frames, for as long as the queues last. Without it, `era-begins-behind-every-nodes-queue` fails. |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-On cloud hosts whose conductor is cut off every 12 s, one show in seven [split genlocked exposures](bug-exposures-split-after-handovers.md), and one in a hundred jumped to a new era.
+On cloud hosts whose conductor is cut off every 12 s, one show in seven [split genlocked exposures](bugs/exposures-split-after-handovers.md), and one in a hundred jumped to a new era.
 We had read this as a fault of the beat, or as the price of each handover's jump. The conductors' log lines in one show said otherwise:
 
 | Handover | 1 | 2 | 3 | 5 | 6 |

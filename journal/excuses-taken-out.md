@@ -17,7 +17,7 @@
 
 **What failed.** We also tried to owe a recorder every frame of a machine's long cut that was saved within `history_s` of its capture. `slow-encoders-behind-a-long-backlog` and
 `backlog-trickles-in-as-the-history-runs-out` then failed, by about 40 GOPs each. Their backlogs are larger than the rings, and are sent oldest first, so they overwrite the live frames that came before them.
-The recorder passes the backlog's end to save those. That excuse went [once the rings kept both](bug-a-backlog-overwrote-newer-frames.md).
+The recorder passes the backlog's end to save those. That excuse went [once the rings kept both](bugs/a-backlog-overwrote-newer-frames.md).
 
 Owing a gap for each run also failed `output-closes-before-it-hears-of-a-run`, whose output is cut off for good and cannot learn the run's name.
 

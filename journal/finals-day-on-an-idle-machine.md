@@ -4,7 +4,7 @@
 
 `scripts/bench --from-records` judges a drill by what its clients got, since older checkers owe no frame at a short delay. On one failing drill, its counts and its freeze equalled today's checker's exactly.
 Builds 272142c and 66335ba7 ran in turn on an idle 32-core machine, with three new seeds. Each show loses one of three nodes, except the first two. The later build did not yet have
-[the line for the CPU](overload-is-a-slope.md#the-first-second-and-a-simulated-cpu) or [the fix for recorders' pauses](bug-a-dead-node-had-the-shortest-queue.md).
+[the line for the CPU](overload-is-a-slope.md#the-first-second-and-a-simulated-cpu) or [the fix for recorders' pauses](bugs/a-dead-node-had-the-shortest-queue.md).
 
 | Show | 272142c | 66335ba7 |
 | --- | --- | --- |

@@ -25,6 +25,6 @@ It does not say `lost`, which needs proof. It does not name them at once, since 
 
 ## What still fails
 
-- 9845 also had a second run, which every disk and its machine forgot. That has [its own entry](bug-wiped-disks-hid-whole-runs.md).
+- 9845 also had a second run, which every disk and its machine forgot. That has [its own entry](bugs/wiped-disks-hid-whole-runs.md).
 - In 9237 with `--blackouts`, a replay went past a machine that had been silent since all nodes restarted, and the machine then returned with its spool. In the shrunk show, 15 frames of one camera and 11 of another were `late`. That is the assumption about replays in the manual, which the checker does not know.
 - In 2003220 the output is right. A machine that is cut off loses power, and the checker counts its spool as saved, since it is due to return. It is then killed for good before it does. When that kill lasts 5 s instead, all 1,680 frames arrive. We left the checker as it is.

@@ -21,7 +21,7 @@ These runs shared eight cores with each other and with compilers. None lost an a
 
 | Found | How it showed |
 | --- | --- |
-| A change of source could lose an exposure at a complete output, or give it twice | Both sources' frames were `superseded` at three takeovers of four. [That is fixed](bug-a-complete-output-changed-source-by-rank.md). |
+| A change of source could lose an exposure at a complete output, or give it twice | Both sources' frames were `superseded` at three takeovers of four. [That is fixed](bugs/a-complete-output-changed-source-by-rank.md). |
 | `on-air` skipped B-frames at live outputs | Two pictures, whose reference the new source displaced |
 | A standby with a faster encoder froze the picture for longer than the manual said | With 24 against 214 ms and a GOP of one, the freeze was 250 ms. |
 | A far, lossy output blamed itself for a stalled encoder | Frames that left the encoder 950 ms after they were due were `slow_output`, between others that were `late`. |

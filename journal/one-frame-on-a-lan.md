@@ -30,7 +30,7 @@ So the grace was left alone. A show of 240 cameras has not been tried at that de
 
 With `--no-hold`, the router is 14 ms behind plain SRT. With sound it is 29 ms behind the median, and 17 behind the p99. The encoder's muxer holds pictures for their sound by varying amounts, and a steady delay must cover the longest.
 
-The hold is a whole frame, and the only large wait that is ours. We kept it as the default: only the next picture's start proves that one has ended, and [a picture that is cut](bug-split-pictures-were-lost-or-cut.md) is a wrong answer.
+The hold is a whole frame, and the only large wait that is ours. We kept it as the default: only the next picture's start proves that one has ended, and [a picture that is cut](bugs/split-pictures-were-lost-or-cut.md) is a wrong answer.
 
 `ingest` lets SRT's messages [gather](ordinary-streams.md) for up to 40 ms, so we made it wait for input instead. That gained nothing, and was dropped. A trace of one run showed that it was polling each millisecond anyway, since it had found libsrt's times late.
 On an idle machine, where the handshake is prompt, the gathering may well show.

@@ -74,5 +74,5 @@ With six cores, and a later build, two more drills withheld nothing. `rack-loses
 
 On three cores, six nodes lost a rack for the full five minutes, got it back empty, and lost another. They withheld none of 501,516 frames, with a freeze of 4.9 ms.
 
-A further 200 shows of `--racks` found [one bug](bug-a-reader-began-inside-a-bundle.md), which is fixed. Their worst freeze was 5.9 s, which we noted as accepted by the checker.
+A further 200 shows of `--racks` found [one bug](bugs/a-reader-began-inside-a-bundle.md), which is fixed. Their worst freeze was 5.9 s, which we noted as accepted by the checker.
 That note was probably wrong. The checker reports every freeze of over 2 s where it measures it, and the summary takes its worst figure from failed shows too. On a later build the same 200 shows all held, with a worst freeze of 3.8 ms.

@@ -65,7 +65,7 @@ At first a draft just stayed until its numbered entry was on some disk. A crash 
 | Write the numbers anywhere in the spool | They must outlive the drafts, so segments would pin each other, and a full spool could not take them. |
 | **Append each draft's final header to the draft's own segment, and send it only then** | Kept. Both go in one write of the free mark, and no payload is copied. |
 
-Frames that can still be live do not wait. If the disk refuses the numbers, the frames are sent all the same, and the numbers are tried again. [The stores' word](bug-a-crash-on-a-bad-disk-saved-pictures-twice.md) covers a crash before that works.
+Frames that can still be live do not wait. If the disk refuses the numbers, the frames are sent all the same, and the numbers are tried again. [The stores' word](bugs/a-crash-on-a-bad-disk-saved-pictures-twice.md) covers a crash before that works.
 A crash between two segments' numbers leaves a run that starts inside a GOP.
 
 ## Left

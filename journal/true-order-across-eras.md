@@ -115,7 +115,7 @@ cannot collide between eras that are under 4,096 apart, and deleted both the shi
 
 An era that jumps takes over 1 s after it begins. Frames captured before then stay in the old era, however long their encoders hold them.
 A clock that knows both times measures the **skip** between them, and the view passes it on. A frame on the wrong side of the
-jump would leave out of true order, so it gets an `unsynced` gap. (A complete output has since been let [give those that keep the order](bug-frames-from-a-blackout-were-10-s-wrong.md).) That is the fate of what a cut-off machine captures until it returns.
+jump would leave out of true order, so it gets an `unsynced` gap. (A complete output has since been let [give those that keep the order](bugs/frames-from-a-blackout-were-10-s-wrong.md).) That is the fate of what a cut-off machine captures until it returns.
 If no clock knew both times, a recorder takes the skip to be as long as it can be. Old frames from over 1 s after the latest time that the new conductor
 knew of then get gaps, and so do frames from before the new era began, if they would follow the old era's.
 

@@ -35,7 +35,7 @@ Three cases are left that no default can cover without doubting every camera: la
 
 ## A path that returns slower
 The line under the arrivals knows its slope from 10 s of frames, so after a minute of silence its doubt swallowed a step of 15 ms. `SilenceWatch` measures the drift over all that was heard, before the silence and after, and what that does not explain counts as error.
-Adding the whole doubt to the bound would be simpler, but by our arithmetic it would take every young camera out of its groups after any still. Until 30 s have been heard, a drift that no crystal could have is taken for [the encoder's wander](bug-wander-was-carried-over-an-outage.md).
+Adding the whole doubt to the bound would be simpler, but by our arithmetic it would take every young camera out of its groups after any still. Until 30 s have been heard, a drift that no crystal could have is taken for [the encoder's wander](bugs/wander-was-carried-over-an-outage.md).
 Over 128 models, with outages of 3 to 600 s and steps of up to 12 ms, no aligned frame is 4 ms off. Judging only the end of each line left 4.7 ms in the frames that were held for it, so each frame is judged.
 
 Trying that on pictures which wait for sound found two more wrong answers.

@@ -1,6 +1,6 @@
 # Withheld frames that stay
 
-Each of these known issues was traced in the simulator, in one to three seeds, by printing each link's queue, lag, rate and pace at each review. No attempt below was kept. The first two have since been [mostly fixed](bug-a-hole-made-frames-come-twice.md).
+Each of these known issues was traced in the simulator, in one to three seeds, by printing each link's queue, lag, rate and pace at each review. No attempt below was kept. The first two have since been [mostly fixed](bugs/a-hole-made-frames-come-twice.md).
 
 | Test | What the trace showed | Attempt | Seeds that fail, before and after |
 | --- | --- | --- | --- |
@@ -13,7 +13,7 @@ Each of these known issues was traced in the simulator, in one to three seeds, b
 
 `shallow_switch_sheds_cameras` loses a third of its packets from the start, and is padded meanwhile. We made no attempt at it.
 
-These were tried before [a renewed link took its new distance](bug-a-longer-path-passed-for-a-queue.md). It looks worth trying to fetch the shed frames that are not yet due when a camera returns.
+These were tried before [a renewed link took its new distance](bugs/a-longer-path-passed-for-a-queue.md). It looks worth trying to fetch the shed frames that are not yet due when a camera returns.
 
 The freeze of 5.9 s in [the shows with racks](racks.md) has no recorded seed. In seeds 1 to 200 of `--racks`, the worst freeze of a picture is 3.9 ms.
 

@@ -5,7 +5,7 @@ Then: Timely frames are withheld, mostly as `shed`, for as long as the loss last
 The output has 150 Mbps at the default delay, on a link with no limit. A preloaded library refuses TCP_RTO_MIN_US, as
 those kernels do. Control: the kernel's own answer, which needs Linux 6.15.
 
-Cause: each lost resend stalls a connection for 200 ms (journal/bug-a-lossy-lan-waited-for-tcps-timer.md).
+Cause: each lost resend stalls a connection for 200 ms (journal/bugs/a-lossy-lan-waited-for-tcps-timer.md).
 """
 import os
 import subprocess
