@@ -41,6 +41,16 @@ void clean(AgentReport& agent) {
   for (std::string& camera : agent.standby_for) make_printable(camera);
 }
 
+void clean(OutputReport& output) {
+  make_printable(output.name);
+  clean(output.process);
+  for (WatchedCamera& camera : output.watched) make_printable(camera.name);
+  for (GapTotal& gap : output.gaps) make_printable(gap.camera);
+  for (HoleTotal& hole : output.holes) make_printable(hole.camera);
+  for (Freeze& freeze : output.freezes) make_printable(freeze.camera);
+  std::erase_if(output.freezes, [](const Freeze& freeze) { return !freeze.is_plausible(); });
+}
+
 }  // namespace
 
 void make_printable(std::string& text) {
@@ -75,15 +85,7 @@ void make_printable(NodeReport& report) {
     for (std::string* text : {&relay.name, &relay.address, &relay.partner}) make_printable(*text);
     for (std::string& camera : relay.shed) make_printable(camera);
   }
-  for (OutputReport& output : report.outputs) {
-    make_printable(output.name);
-    clean(output.process);
-    for (WatchedCamera& camera : output.watched) make_printable(camera.name);
-    for (GapTotal& gap : output.gaps) make_printable(gap.camera);
-    for (HoleTotal& hole : output.holes) make_printable(hole.camera);
-    for (Freeze& freeze : output.freezes) make_printable(freeze.camera);
-    std::erase_if(output.freezes, [](const Freeze& freeze) { return !freeze.is_plausible(); });
-  }
+  for (OutputReport& output : report.outputs) clean(output);
 }
 
 }  // namespace framealign
