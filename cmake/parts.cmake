@@ -42,16 +42,19 @@ function(framealign_page name)
 endfunction()
 
 # Makes this folder a GoogleTest program whose tests carry the CTest label NAME. With REAL_TIME, each gets two cores.
+# With LONG they start first, even in a new folder, where CTest knows no times yet.
 function(framealign_tests name)
-  cmake_parse_arguments(tests REAL_TIME "" "" ${ARGN})
+  cmake_parse_arguments(tests "REAL_TIME;LONG" "" "" ${ARGN})
   if(tests_REAL_TIME)
-    set(cores PROCESSORS 2 PROCESSOR_AFFINITY ON)
+    set(turn PROCESSORS 2 PROCESSOR_AFFINITY ON)
+  elseif(tests_LONG)
+    set(turn COST 200)
   endif()
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_tests ${sources})
   target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_tests PRIVATE GTest::gtest_main GTest::gmock checkout ${tests_UNPARSED_ARGUMENTS})
-  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name} ${cores})
+  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name} ${turn})
 endfunction()
 
 # Makes each case in this folder's test_*.py a test with the CTest labels NAME and real_time, so that they can run side

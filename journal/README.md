@@ -161,7 +161,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Checks that were loosened](checks-that-were-loosened.md) | Of twenty changed checks, three were wrong before, and seventeen are still weaker |
 | [Faults without root](faults-without-root.md) | A layer above the sockets, steered through shared memory |
 | [Links that tell the truth](links-that-tell-the-truth.md) | Real packets in drills, and a model of Linux's TCP in the simulator |
-| [CI's time](ci-time.md) | A core for each test in virtual time, and real-time tests side by side, apart from those that a late stamp fails |
+| [CI's time](ci-time.md) | One cache for every folder, a core for each test in virtual time, and cores of its own for each in real time |
 | [Drills across machines](a-reference-clock-for-separate-machines.md) | Shares with no leader, which measure a reference clock apart from the product |
 
 ## Records, and designs that are gone

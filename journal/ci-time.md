@@ -64,3 +64,29 @@ On a machine with a load of 40 to 60, the only real-time failures were two real 
 One run of CI crossed midnight, and a test of paired timecodes passed before it and failed after. We first took it for the sanitizer, and then for a drop-frame minute. It failed at every time of three days in eight.
 The test began at the real time of day, and had found a real bug. Labels that count pairs at 59.94 fps were counted from the 29.97 frame nearest midnight, which on such days is a picture away from the 59.94 one.
 They are now counted in pictures. The tests of that file start at a fixed time, and this one runs on seven days in a row.
+
+## Cores of their own
+
+**Problem.** CI took 39 to 53 minutes on 32 cores, and 32 with warm caches, before a third more source came back. The aim is 20.
+
+We timed 216 real-time tests of e21027e4, eight at once. They took 4,832 s and used 1,343 s of CPU, so a test needs about 0.3 of a core, and the hungriest 1.2. Yet most ran four at a time, and nine had the machine alone.
+Of all 225, one failed, at a load of over 50.
+
+| Change | Its own gain |
+| --- | --- |
+| The compiler's cache ignores the folder, and only `tests/support/checkout.cpp` knows the checkout's path | A fresh clone builds in 24 s. With no cache, e21027e4 took 193 s, and a sanitized build takes about twice that. |
+| CTest's `PROCESSOR_AFFINITY` pins each real-time test to 2 to 8 cores, and the widest start first | 385 tests, which add up to 5,665 s, take 470 s, and the 235 sanitized ones 206 s. We did not time the old order on this tree. By its slots it would need about 1,500 s. |
+| Explorations are cut into tens, with the same seeds | The longest takes 18 s. Not timed alone. |
+| The simulator's load tests start first | One of them takes 164 s, and started last: the step took 247 s, where its work divided by the cores is 95. |
+
+| Rejected | Why |
+| --- | --- |
+| `RESOURCE_GROUPS` with `taskset` | It needs a launcher and a file of resources, and fails on a machine with fewer cores. `PROCESSOR_AFFINITY` is one property. |
+| Rings on tmpfs | Nothing failed for the disk, and most tests write under 30 MB. It would also stop testing the file system that users have. |
+| `-O2` under sanitizers | Two simulations took 12.2 and 2.4 s, against 10.9 and 1.6 at `-O1`. We had guessed that inlining would remove checks. |
+| Sanitized tests at idle priority beside the real-time ones | Not tried. It is the only way that we see to 20 minutes, but busy cores have failed the tests of `ingest` before. |
+
+**What stands in the way.** Under sanitizers the tests in virtual time are about 20,000 CPU-seconds, or 11 minutes of all cores, and half of that is scenarios and explorations.
+The simulator is 14 times slower there, and its profile is flat: 83% is instrumented code, with no function over 1.2%, and 10% is the sanitizers' runtime. Real time needs another 11 minutes of a quiet machine.
+
+Each step now leaves its tests' times in `virtual-time.xml` and `real-time.xml`, in its build's folder.

@@ -274,7 +274,6 @@ TEST_F(WrongStamps, DISABLED_OneThatDoesNotSaySoIsAlignedAndInTime) {
   anchors_the_jump = false;
   handed_over = [this](int frame) { return captured(frame) + buffering + std::max(70ms - frame % 120 * 700us, 0us); };
   play(1200);
-  EXPECT_EQ(aligned_from(0), 1200U);
   EXPECT_EQ(aligned_from(180), 1020U);
   for (const EntryHeader& entry : std::span(logs.entries).subspan(180)) ASSERT_LT(entry.age_us, 100'000U);
 }

@@ -1,1 +1,1 @@
-framealign_tests(sim fa_sim)
+framealign_tests(sim LONG fa_sim)
