@@ -78,7 +78,7 @@ class Recorder {
       if (auto followed = lock_.hold().and_then([this] { return follow_orders(); }); !followed) return followed;
       take_on_added_cameras();
       release_former_holds();
-      if (host_.now() < due && !copier_->is_full()) continue;
+      if (host_.now() < due && !copier_->is_full() && !has_all_that_will_come()) continue;
       if (auto saved = checkpoint(false); !saved) return saved;
       if (copier_->has_only_failures()) return failure("{}", copier_->failures().front());
       due = host_.now() + kCheckpointInterval;
@@ -299,15 +299,20 @@ class Recorder {
     return silent;
   }
 
+  // The outlook may be older than the listing. So this counts only just after a checkpoint, which renews it.
+  bool has_all_that_will_come() const {
+    const std::optional<ClusterTime> now = client_.now();
+    return moved_at_ && now && copier_->outlook() == Copier::Outlook::has_what_answers &&
+           std::ranges::none_of(silent_sources(),
+                                [&](const ListedSource* each) { return *now - each->through < kPatienceWhenStopped; });
+  }
+
   // A retired recording has no time limit. A stopped one gives a machine that has only just fallen silent a moment.
   bool is_done() const {
     if (copier_->outlook() == Copier::Outlook::whole || client_.stopping_at_once()) return true;
     if (!moved_at_) return false;
-    const std::optional<ClusterTime> now = client_.now();
-    if (!now || host_.now() - *moved_at_ > kPatienceWhenStopped + kCheckpointInterval) return true;
-    return copier_->outlook() == Copier::Outlook::has_what_answers &&
-           std::ranges::none_of(silent_sources(),
-                                [&](const ListedSource* each) { return *now - each->through < kPatienceWhenStopped; });
+    if (!client_.now() || host_.now() - *moved_at_ > kPatienceWhenStopped + kCheckpointInterval) return true;
+    return has_all_that_will_come();
   }
 
   Result<> finish() {
