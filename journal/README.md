@@ -45,6 +45,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Rings that grow](rings-that-grow.md) | They grow to hold 2 minutes, with no setting |
 | [Holds](holds-and-a-full-disk.md) | A ring grows to keep what a recording lacks. On a full disk, repair and old backlogs wait, and then the oldest frames go. |
 | [Holds for marks](holds-for-marks.md) | One for each key, whose frames are copied only to rings that can grow |
+| [Edits take turns](edits-take-turns.md) | Paxos in the gateway, over records of the catalog, so that no operator's edit replaces another's unseen |
 | [A complete output's hold](a-complete-outputs-hold.md) | It ends with a close, or with the death of a process that kept no cursor, and never by a timer |
 | [What a complete output waits for](what-a-complete-output-waits-for.md) | Stalled encoders, holes that it leaves behind, and when it must hurry |
 | [`finish`](finish-needs-evidence.md) | A function of manifests and holds, with no memory to expire |

@@ -21,7 +21,7 @@ class MadeBackend final : public Backend {
     read(book);
     return {};
   }
-  OrRefusal<> change_marks(const ChangeMarks& change) override {
+  OrRefusal<> change_marks(RecordKey /*key*/, const ChangeMarks& change) override {
     return change(book).map([](RecordVersion /*stored*/) {});
   }
   ClipShop& clips() override { return clips_; }

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "cluster/links/mark_book.h"
+#include "cluster/links/mark_edit.h"
 #include "cluster/links/view_follower.h"
 #include "show/rig.h"
 
@@ -47,6 +47,31 @@ class Marks : public testing::Test, protected Rig {
   void store(const MarkBook& book, RecordVersion record) {
     EXPECT_FALSE(book.is_stored(record));
     EXPECT_TRUE(world.run_until([&] { return book.is_stored(record); }, 2s));
+  }
+
+  static MarkEdit append(MarkBook& book, MarkId mark) {
+    return {book, {Playlist::kKind, kGoal}, [mark](MarkBook& its_book) {
+              Playlist playlist = its_book.playlists().at(kGoal);
+              playlist.items.push_back({mark, "camera"});
+              its_book.put(kGoal, playlist);
+              return true;
+            }};
+  }
+
+  // How many are done.
+  size_t advance(std::span<MarkEdit> edits, Duration most) {
+    size_t done = 0;
+    for (Duration time{}; time < most && done < edits.size(); time += 10ms) {
+      world.run_for(10ms);
+      done = std::ranges::count(edits, MarkEdit::Stage::done, &MarkEdit::advance);
+    }
+    return done;
+  }
+
+  std::vector<MarkId> items_at_a_new_gateway() {
+    std::vector<MarkId> marks;
+    for (const Playlist::Item& item : open_book().playlists().at(kGoal).items) marks.push_back(item.mark);
+    return marks;
   }
 
   Mark play_a_goal() {
@@ -126,6 +151,37 @@ TEST_F(Marks, TwoGatewaysThatChangeOneAtOnceAgreeAndANodeThatMissedADeletionDoes
   world.run_for(10s);
   EXPECT_THAT(second.marks(), IsEmpty());
   EXPECT_THAT(open_book().marks(), IsEmpty());
+}
+
+TEST_F(Marks, EditsOfOnePlaylistAtSeveralGatewaysAreEachMadeOnce) {
+  world.run_for(5s);
+  const std::array books{&open_book(), &open_book(), &open_book()};
+  store(*books[0], books[0]->put(kGoal, Playlist{"best", "anna"}));
+  std::vector<MarkId> made;
+  for (Duration apart = 0ms; apart <= 600ms; apart += 40ms) {
+    std::vector<MarkEdit> edits;
+    for (MarkBook* book : {books[0], books[1], books[2], books[0]}) {
+      edits.push_back(append(*book, made.emplace_back(made.size() + 1)));
+      advance(edits, apart);
+    }
+    ASSERT_EQ(advance(edits, 6s), edits.size()) << to_ms(apart);
+  }
+  EXPECT_THAT(items_at_a_new_gateway(), testing::UnorderedElementsAreArray(made));
+}
+
+TEST_F(Marks, AnEditNeedsAMajorityAndOneThatWasAbandonedHoldsUpNoOther) {
+  world.run_for(5s);
+  MarkBook& first = open_book();
+  MarkBook& second = open_book();
+  store(first, first.put(kGoal, Playlist{"best", "anna"}));
+  for (const size_t seat : {0, 1}) seats[seat].computer->lose_power();
+  std::array abandoned{append(first, 1)};
+  EXPECT_EQ(advance(abandoned, 5s), 0);
+  EXPECT_FALSE(abandoned[0].may_have_taken_effect());
+  start_node(0);
+  std::array later{append(second, 2)};
+  EXPECT_EQ(advance(later, 20s), 1);
+  EXPECT_THAT(items_at_a_new_gateway(), ElementsAre(2));
 }
 
 TEST_F(Marks, ItsFramesOutlastTheHistoryAndEachDiskInTurn) {

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "client/router_call.h"
+#include "cluster/links/mark_edit.h"
 #include "media/out/record/clip.h"
 #include "playout/tape/tape_loader.h"
 
@@ -38,8 +39,13 @@ ClusterBackend::ClusterBackend(RealHost& host, const View& view, Options options
     : host_(host),
       options_(std::move(options)),
       book_(host, options_.cluster.output.name),
-      upkeep_(host, kUpkeepInterval, [this, &view] { book_.maintain(view); }),
-      clips_(options_.clips, std::bind_front(&ClusterBackend::cut, this)) {}
+      upkeep_(host, kUpkeepInterval,
+              [this, &view] {
+                if (!options_.archives_marks) book_.maintain(view);
+              }),
+      clips_(options_.clips, std::bind_front(&ClusterBackend::cut, this)) {
+  if (options_.archives_marks) book_.stand_in_for_members(*options_.archives_marks);
+}
 
 void ClusterBackend::close() {
   const std::scoped_lock held(mutex_);
@@ -82,19 +88,44 @@ OrRefusal<> ClusterBackend::read_marks(const std::function<void(const MarkBook&)
   return outcome;
 }
 
-OrRefusal<> ClusterBackend::change_marks(const ChangeMarks& change) {
-  OrRefusal<RecordVersion> changed = refusal(unavailable, "too few nodes answer to store that");
-  on_books_thread([&] {
-    if (book_.can_store()) changed = change(book_);
-  });
-  if (!changed) return tl::unexpected(changed.error());
-  bool is_stored = false;
-  for (const Duration deadline = raw_now() + kAnswerWithin; !is_stored;) {
-    if (raw_now() > deadline) return refusal(unavailable, "the change is made, but two nodes have yet to store it");
+bool ClusterBackend::wait_on_books_thread(const std::function<bool()>& is_over) {
+  bool it_is = false;
+  for (const Duration deadline = raw_now() + kAnswerWithin; raw_now() < deadline;) {
+    on_books_thread([&] { it_is = is_over(); });
+    if (it_is) break;
     std::this_thread::sleep_for(kLookInterval);
-    on_books_thread([&] { is_stored = book_.is_stored(*changed); });
   }
-  return {};
+  return it_is;
+}
+
+OrRefusal<> ClusterBackend::change_marks(RecordKey key, const ChangeMarks& change) {
+  if (options_.archives_marks) return refusal(conflict, "an archive's marks can be read, but not changed");
+  bool can_store = false;
+  on_books_thread([&] { can_store = book_.can_store(); });
+  if (!can_store) return refusal(unavailable, "too few nodes answer to store that");
+  return key.author == 0 ? add_record(change) : edit_record(key, change);
+}
+
+OrRefusal<> ClusterBackend::add_record(const ChangeMarks& change) {
+  OrRefusal<RecordVersion> added = refusal(unavailable, "the multiview is stopping");
+  on_books_thread([&] { added = change(book_); });
+  if (!added) return tl::unexpected(added.error());
+  if (wait_on_books_thread([&] { return book_.is_stored(*added); })) return {};
+  return refusal(unavailable, "the change is made, but two nodes have yet to store it");
+}
+
+OrRefusal<> ClusterBackend::edit_record(RecordKey key, const ChangeMarks& change) {
+  OrRefusal<> outcome;
+  MarkEdit edit(book_, key, [&](MarkBook& book) {
+    outcome = change(book).map([](RecordVersion /*written*/) {});
+    return outcome.has_value();
+  });
+  const bool is_over = wait_on_books_thread([&] { return edit.advance() >= MarkEdit::Stage::done; });
+  if (is_over) return outcome;
+  on_books_thread([&] { edit.give_up(); });
+  return refusal(
+      unavailable, "too few nodes answer, or too many operators are changing it, so {}",
+      edit.may_have_taken_effect() ? "the change may not last; look before you repeat it" : "it is unchanged");
 }
 
 Result<> ClusterBackend::cut(const Clip& clip, const std::filesystem::path& folder) const {

@@ -14,7 +14,8 @@ class ClusterBackend final : public Backend {
   struct Options {
     Address router;
     std::filesystem::path clips;
-    media::Selection cluster;  // with no cameras
+    media::Selection cluster;                              // with no cameras
+    std::optional<std::map<MarkId, Mark>> archives_marks;  // if one stands in for the nodes
   };
 
   ClusterBackend(RealHost& host, const View& view, Options options);
@@ -22,11 +23,14 @@ class ClusterBackend final : public Backend {
 
   OrRefusal<ChannelAnswer> ask_router(const ChannelRequest& request) override;
   OrRefusal<> read_marks(const std::function<void(const MarkBook&)>& read) override;
-  OrRefusal<> change_marks(const ChangeMarks& change) override;
+  OrRefusal<> change_marks(RecordKey key, const ChangeMarks& change) override;
   ClipShop& clips() override { return clips_; }
 
  private:
-  void on_books_thread(const std::function<void()>& work);  // returns once that has run, or never will
+  void on_books_thread(const std::function<void()>& work);          // returns once that has run, or never will
+  bool wait_on_books_thread(const std::function<bool()>& is_over);  // false if that takes too long
+  OrRefusal<> add_record(const ChangeMarks& change);
+  OrRefusal<> edit_record(RecordKey key, const ChangeMarks& change);
   Result<> cut(const Clip& clip, const std::filesystem::path& folder) const;
 
   RealHost& host_;

@@ -43,7 +43,8 @@ class Backend {
   virtual ~Backend() = default;
   virtual OrRefusal<ChannelAnswer> ask_router(const ChannelRequest& request) = 0;
   virtual OrRefusal<> read_marks(const std::function<void(const MarkBook&)>& read) = 0;
-  virtual OrRefusal<> change_marks(const ChangeMarks& change) = 0;  // and waits until that is stored
+  // And waits until that is stored. The key's author is 0 for a new record. `change` may be called more than once.
+  virtual OrRefusal<> change_marks(RecordKey key, const ChangeMarks& change) = 0;
   virtual ClipShop& clips() = 0;
 };
 

@@ -67,7 +67,10 @@ const T& find_to_change(const Call& call, const MarkBook& book) {
   return record;
 }
 
-std::string revision_of(const Playlist& playlist) { return text_of_id(hash_of(wire::encode(playlist))); }
+std::string revision_of(Playlist playlist) {
+  playlist.earlier_versions.clear();
+  return text_of_id(hash_of(wire::encode(playlist)));
+}
 
 Json json_of(const Call& call, MarkId id, const Mark& mark) {
   return {{"id", text_of_id(id)},
@@ -146,15 +149,15 @@ auto read_book(const Call& call, const Read& read) {
   return granted(std::move(found));
 }
 
-void change_book(const Call& call, const std::function<RecordVersion(MarkBook&)>& change) {
-  granted(call.backend.change_marks([&](MarkBook& book) { return caught([&] { return change(book); }); }));
+void change_book(const Call& call, RecordKey key, const std::function<RecordVersion(MarkBook&)>& change) {
+  granted(call.backend.change_marks(key, [&](MarkBook& book) { return caught([&] { return change(book); }); }));
 }
 
 // `id` is 0 for a new one.
 template <class Make>
 WebResponse store(const Call& call, MarkId id, const Make& make) {
   WebResponse response;
-  change_book(call, [&](MarkBook& book) {
+  change_book(call, {std::invoke_result_t<Make, const MarkBook&>::kKind, id}, [&](MarkBook& book) {
     const auto record = make(book);
     require_valid(record.check());
     const MarkId stored_as = id != 0 ? id : book.new_id();
@@ -214,7 +217,7 @@ WebResponse append_item(const Call& call) {
 template <class T>
 WebResponse remove(const Call& call) {
   const MarkId id = id_in(call.names.front());
-  change_book(call, [&](MarkBook& book) {
+  change_book(call, {T::kKind, id}, [&](MarkBook& book) {
     find_to_change<T>(call, book);
     for (const auto& [its_id, playlist] : book.playlists()) {
       if (std::is_same_v<T, Mark> && std::ranges::count(playlist.items, id, &Playlist::Item::mark) > 0)

@@ -47,8 +47,8 @@ Result<int> run(const Arguments& arguments, ClusterOptions::Resolved setup) {
     if (auto made = make_private_folder(state_folder()); !made) return tl::unexpected(made.error());
     options.certificate = state_folder() / "multiview.pem";
   }
-  options.reads_an_archive = !arguments.from.empty();
-  if (options.reads_an_archive) options.output.relays.clear();
+  options.archive = arguments.from;
+  if (options.reads_an_archive()) options.output.relays.clear();
   const auto archive = arguments.from.empty()
                            ? nullptr
                            : media::ServedArchive::in_place_of(arguments.from, options.host, options.output.nodes);

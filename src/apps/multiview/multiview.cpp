@@ -10,7 +10,9 @@
 #include "apps/multiview/site.h"
 #include "apps/web/certificate.h"
 #include "apps/web/loopback.h"
+#include "media/out/record/show_notes.h"
 #include "platform/io/process_tuning.h"
+#include "platform/objects/open_store.h"
 #include "playout/ledger/ledger_reader.h"
 
 namespace framealign::multiview {
@@ -35,6 +37,24 @@ Result<Site::Rules> rules_for(const Options& options) {
   });
 }
 
+Result<std::map<MarkId, Mark>> marks_of_recording(const std::string& recording) {
+  const auto text = open_store(recording, {}).and_then([](const std::shared_ptr<ObjectStore>& store) {
+    return store->read(media::ShowNotes::kFileName, 0, ObjectStore::kAll);
+  });
+  if (!text) return tl::unexpected(text.error());
+  const Result<media::ShowNotes> notes = *text ? media::ShowNotes::parse(text_of(**text)) : media::ShowNotes{};
+  if (!notes) return failure("cannot read {}/{}: {}", recording, media::ShowNotes::kFileName, notes.error());
+  std::map<MarkId, Mark> marks;
+  for (const media::ShowNotes::Mark& noted : notes->marks) {
+    Mark mark{
+        noted.name, noted.author, noted.cameras, {0, noted.in_instant, noted.in}, {0, noted.out_instant, noted.out}};
+    if (const Result<> valid = mark.check(); !valid)
+      return failure("a mark of {}/{} is damaged: {}", recording, media::ShowNotes::kFileName, valid.error());
+    marks.emplace(noted.id, std::move(mark));
+  }
+  return marks;
+}
+
 void run_backstage(RealHost& host, const Options& options, LedgerReader& ledger, Shelf& shelf) {
   StatusSurvey survey(host, options.output.nodes);
   DirectoryKeeper keeper;
@@ -45,14 +65,14 @@ void run_backstage(RealHost& host, const Options& options, LedgerReader& ledger,
   const Ticker look(host, kLookInterval, [&] {
     if (const Listing& listing = ledger.listing(); listing.ready) {
       stored = {listing.known_cameras.begin(), listing.known_cameras.end()};
-      archived_from = options.reads_an_archive ? listing.start_of_history() : listing.archived_from;
+      archived_from = options.reads_an_archive() ? listing.start_of_history() : listing.archived_from;
     }
     if (looks % kLooksPerListing == 0) ledger.list({});
     const int phase = looks++ % kLooksPerSurvey;
     if (phase == kLooksPerSurvey - 1) survey.ask();
     std::optional<Directory> directory =
         phase == 0 ? keeper.update(survey.answers(), stored, host.now(), archived_from) : std::nullopt;
-    if (directory && options.reads_an_archive) {
+    if (directory && options.reads_an_archive()) {
       for (auto& [name, is_online] : directory->cameras) is_online = true;  // so the page gives each a tile
     }
     RevokedKeys revoked = host.revoked_keys();
@@ -86,8 +106,14 @@ Result<> serve(const Options& options, Site::Rules rules, const Certificate& cer
   const auto signals = (*host)->watch_signals({SIGINT, SIGTERM}, [&](int /*signal*/) { (*host)->stop(); });
   const auto live = LivePuller::start(**host, options.output, shelf);
   if (!live) return tl::unexpected(live.error());
-  control::ClusterBackend backend(**backstage_host, (*ledger)->view(),
-                                  {options.router, options.clips, {.output = options.output, .host = options.host}});
+  control::ClusterBackend::Options control{
+      options.router, options.clips, {.output = options.output, .host = options.host}};
+  if (options.reads_an_archive()) {
+    auto marks = marks_of_recording(options.archive);
+    if (!marks) (*host)->log(Severity::error, marks.error() + "; it goes on without marks");
+    control.archives_marks = std::move(marks).value_or(std::map<MarkId, Mark>());
+  }
+  control::ClusterBackend backend(**backstage_host, (*ledger)->view(), std::move(control));
   Site site(shelf, std::move(rules), [&](const auto&... call) { return control::answer_api(call..., backend); });
   const auto server = WebServer::start(options.listen, std::bind_front(&Site::answer, &site), certificate.context,
                                        WebServer::Urgency::ordinary);
@@ -97,7 +123,7 @@ Result<> serve(const Options& options, Site::Rules rules, const Certificate& cer
   std::string problem;
   const Ticker report(**host, 1s, [&] {
     const std::string before = std::exchange(problem, (*live)->output().problem());
-    if (problem != before && !problem.empty() && !options.reads_an_archive) (*host)->log(Severity::warning, problem);
+    if (problem != before && !problem.empty() && !options.reads_an_archive()) (*host)->log(Severity::warning, problem);
   });
   const std::jthread backstage([&] {
     run_backstage(**backstage_host, options, **ledger, shelf);

@@ -17,8 +17,10 @@ struct Options {
   Address router;
   std::filesystem::path clips;
   OutputOptions output;
-  bool reads_an_archive = false;  // that stands in for the nodes
-  HostOptions host;               // with a node's key, since only that can check other keys, or with none
+  std::string archive;  // the recording whose archive stands in for the nodes, if one does
+  HostOptions host;     // with a node's key, since only that can check other keys, or with none
+
+  bool reads_an_archive() const { return !archive.empty(); }
 };
 
 Result<> run(const Options& options);  // until SIGINT or SIGTERM

@@ -8,10 +8,10 @@
 #include "base/wire/hold.h"
 
 // Operators' marks and playlists are records of the catalog. Any gateway may write one, and the highest version wins.
-// A record with no body says that it was deleted.
+// A change takes its turn first, by `MarkEdit`. A record with no body says that it was deleted.
 namespace framealign {
 
-using MarkId = uint64_t;  // random, and never 0; a playlist has one too
+using MarkId = uint64_t;  // random and odd; a playlist has one too
 
 inline constexpr double kFastestReplay = 4;
 inline constexpr double kSlowestReplay = 0.01;
@@ -27,8 +27,9 @@ struct Mark {
   std::string author;                // the name of the key that made it
   std::vector<std::string> cameras;  // its angles, the best first
   Occasion in;
-  Occasion out;  // its last picture
-  FRAMEALIGN_FIELDS(name, author, cameras, in, out)
+  Occasion out;                            // its last picture
+  std::vector<uint64_t> earlier_versions;  // the last few that it was made from
+  FRAMEALIGN_FIELDS(name, author, cameras, in, out, wire::kMayEnd, earlier_versions)
   bool operator==(const Mark&) const = default;
 
   Result<> check() const;
@@ -51,7 +52,8 @@ struct Playlist {
   std::string name;
   std::string author;
   std::vector<Item> items;
-  FRAMEALIGN_FIELDS(name, author, items)
+  std::vector<uint64_t> earlier_versions;  // as in Mark
+  FRAMEALIGN_FIELDS(name, author, items, wire::kMayEnd, earlier_versions)
   bool operator==(const Playlist&) const = default;
 
   Result<> check() const;

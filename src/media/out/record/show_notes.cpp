@@ -23,6 +23,9 @@ WallTime plausible(WallTime time) { return std::clamp(time, WallTime{}, WallTime
 WallTime time_in(const json& object, const char* key) {
   return plausible(WallTime(Duration(object.at(key).get_ref<const json::number_unsigned_t&>())));
 }
+ClusterTime instant_in(const json& object, const char* key) {
+  return object.contains(key) ? ClusterTime(time_in(object, key).time_since_epoch()) : ClusterTime{};
+}
 
 }  // namespace
 
@@ -32,7 +35,9 @@ Result<ShowNotes> ShowNotes::parse(std::string_view text) try {
   ShowNotes notes{time_in(all, "start_ns"), 1s * std::lround(std::clamp(offset, -to_seconds(24h), to_seconds(24h)))};
   for (const json& mark : all.at("marks"))
     notes.marks.push_back({mark.at("id").get_ref<const json::number_unsigned_t&>(), mark.at("name"),
-                           time_in(mark, "in_ns"), time_in(mark, "out_ns")});
+                           time_in(mark, "in_ns"), time_in(mark, "out_ns"), mark.value("author", ""),
+                           mark.value("cameras", std::vector<std::string>()), instant_in(mark, "in_instant_ns"),
+                           instant_in(mark, "out_instant_ns")});
   for (const json& cut : all.at("cuts"))
     notes.cuts.push_back({time_in(cut, "time_ns"), cut.at("destination"), cut.at("camera")});
   return notes;
@@ -46,8 +51,14 @@ std::string ShowNotes::text() const {
            {"marks", json::array()},
            {"cuts", json::array()}};
   for (const Mark& mark : marks)
-    all["marks"].push_back(
-        {{"id", mark.id}, {"name", mark.name}, {"in_ns", to_ns(mark.in)}, {"out_ns", to_ns(mark.out)}});
+    all["marks"].push_back({{"id", mark.id},
+                            {"name", mark.name},
+                            {"in_ns", to_ns(mark.in)},
+                            {"out_ns", to_ns(mark.out)},
+                            {"author", mark.author},
+                            {"cameras", mark.cameras},
+                            {"in_instant_ns", to_ns(mark.in_instant)},
+                            {"out_instant_ns", to_ns(mark.out_instant)}});
   for (const Cut& cut : cuts)
     all["cuts"].push_back({{"time_ns", to_ns(cut.time)}, {"destination", cut.destination}, {"camera", cut.camera}});
   return all.dump(1, ' ', false, json::error_handler_t::replace) + '\n';
@@ -59,7 +70,8 @@ bool ShowNotes::follow(const Catalog& catalog, WallTime its_start) {
   const std::vector<Mark> former_marks = marks;
   std::erase_if(marks, [&](const Mark& mark) { return catalog.version_of({RecordKind::mark, mark.id}) > 0; });
   for (const auto& [id, mark] : marks_in(catalog))
-    marks.push_back({id, mark.name, plausible(mark.in.day), plausible(mark.out.day)});
+    marks.push_back({id, mark.name, plausible(mark.in.day), plausible(mark.out.day), mark.author, mark.cameras,
+                     mark.in.time, mark.out.time});
   std::ranges::sort(marks, {}, &Mark::id);
   std::set<Cut> all(cuts.begin(), cuts.end());
   for (const CatalogRecord* record : catalog.records_of(RecordKind::cuts)) {

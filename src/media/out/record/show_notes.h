@@ -15,6 +15,11 @@ struct ShowNotes {
     std::string name;
     WallTime in{};
     WallTime out{};  // of its last frame
+    // For replays from its archive.
+    std::string author;
+    std::vector<std::string> cameras;
+    ClusterTime in_instant{};
+    ClusterTime out_instant{};
     bool operator==(const Mark&) const = default;
   };
   struct Cut {
