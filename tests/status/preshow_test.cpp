@@ -208,6 +208,14 @@ TEST(Preshow, NamesCamerasThatMayHideALossAndPasses) {
               Contains(::testing::Field(&Finding::summary, HasSubstr("can hide lost packets of stage-1,"))));
 }
 
+TEST(Preshow, NamesCamerasWhosePacketsMayBeAlteredAndPasses) {
+  MadeUpShow show;
+  show.agents[0].cameras[1].may_be_altered = true;
+  EXPECT_THAT(reasons_against(show), IsEmpty());
+  EXPECT_THAT(check_preshow(show.step(), {}),
+              Contains(::testing::Field(&Finding::summary, ::testing::EndsWith("altered packets of stage-1"))));
+}
+
 TEST(Preshow, AContradictedDeclarationFailsAndIsAProblem) {
   MadeUpShow show;
   show.agents[0].cameras[1].genlock = Genlock::genlocked;

@@ -51,7 +51,8 @@ EncoderSession::EncoderSession(IntakeContext& context, const OpenCamera& camera,
               .rate = camera.rate,
               .genlock = camera.genlock,
               .format = camera.format,
-              .may_hide_loss = camera.may_hide_loss} {}
+              .may_hide_loss = camera.may_hide_loss,
+              .may_be_altered = camera.may_be_altered} {}
 
 EncoderSession::~EncoderSession() {
   while (!ready_.empty()) pop_ready();

@@ -29,9 +29,10 @@ struct OpenCamera {
   bool may_hide_loss = false;   // its frames reach the encoder's program in a way that cannot show every lost packet
   bool pts_is_a_clock = false;  // it runs on through a dropped frame, where a count of frames would hide that
   bool is_labelled = false;     // its times come from timecodes, so anchored cameras overrule it about the beat
+  bool may_be_altered = false;  // its frames come encrypted, but nothing shows that they are as they were sent
   FRAMEALIGN_FIELDS(slot, name, rate, format, ticks_per_second, wrap_bits, offset, declared_delay, wire::kMayEnd,
                     genlock, wire::kMayEnd, continues, wire::kMayEnd, follows, may_hide_loss, wire::kMayEnd,
-                    pts_is_a_clock, wire::kMayEnd, is_labelled)
+                    pts_is_a_clock, wire::kMayEnd, is_labelled, wire::kMayEnd, may_be_altered)
 };
 
 // One exposure's PTS and the machine's clock at that exposure, taken before the encoder. May precede the first frame.

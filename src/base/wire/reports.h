@@ -98,11 +98,13 @@ struct CameraReport {
   uint32_t format = 0;
   bool shed = false;  // saved later and not live, since the uplink is too small
   std::vector<std::string> holders;
-  bool may_hide_loss = false;  // as in OpenCamera
-  bool is_standby = false;     // by declaration
-  bool stands_by = false;      // the camera's other source is on air
+  bool may_hide_loss = false;   // as in OpenCamera
+  bool is_standby = false;      // by declaration
+  bool stands_by = false;       // the camera's other source is on air
+  bool may_be_altered = false;  // as in OpenCamera
   FRAMEALIGN_FIELDS(name, rate, condition, reason, frames, bytes, worst_age, genlock, genlock_finding, usual_age,
-                    format, shed, holders, wire::kPeersOnly, may_hide_loss, wire::kMayEnd, is_standby, stands_by)
+                    format, shed, holders, wire::kPeersOnly, may_hide_loss, wire::kMayEnd, is_standby, stands_by,
+                    wire::kMayEnd, may_be_altered)
 };
 
 struct UplinkReport {

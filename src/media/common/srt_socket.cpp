@@ -23,6 +23,9 @@ constexpr int kBufferBytesAMessage = 1472;  // as libsrt counts them, however sh
 constexpr int kSharedSendBytes = 8 << 20;
 // The older handshake ends before any keys are shown, so libsrt would admit a peer that has none.
 constexpr int kFirstVersionWithKeysInHandshake = SRT_MAKE_VERSION_VALUE(1, 3, 0);
+// SRTO_CRYPTOMODE, which only some builds of libsrt 1.5.2 and later have. Their listeners take what a caller asks for.
+constexpr int kCipherOption = 62;
+constexpr int kAesGcm = 2;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kTimeToRead = 500ms;
 
@@ -163,19 +166,28 @@ int64_t SrtSocket::now() { return srt_time_now(); }
 
 Result<SrtSocket> SrtSocket::call(const Endpoint& to, const KeepWaiting& keep_waiting, int messages_held) {
   Result<SrtSocket> socket = create(to.srt, messages_held);
+  if (socket && !to.srt.passphrase.empty() && socket->set(kCipherOption, kAesGcm)) {
+    const Result<> connected = socket->connect(to, keep_waiting);
+    if (connected) return socket;
+    if (!keep_waiting() || srt_getrejectreason(socket->handle_) == SRT_REJ_TIMEOUT)
+      return tl::unexpected(connected.error());
+    socket = create(to.srt, messages_held);
+  }
   if (!socket) return socket;
-  const Result<> bound = port_to_call_from(to).and_then(
-      [&](const Descriptor& port) { return socket->bind(port, SrtSide::caller, !to.srt.passphrase.empty()); });
-  if (!bound) return tl::unexpected(bound.error());
+  return socket->connect(to, keep_waiting).map([&] { return std::move(*socket); });
+}
+
+Result<> SrtSocket::connect(const Endpoint& to, const KeepWaiting& keep_waiting) const {
+  Result<> bound = port_to_call_from(to).and_then(
+      [&](const Descriptor& port) { return bind(port, SrtSide::caller, !to.srt.passphrase.empty()); });
+  if (!bound) return bound;
   const asio::ip::udp::endpoint address = address_of(to);
-  if (srt_connect(socket->handle_, address.data(), static_cast<int>(address.size())) == SRT_ERROR) {
+  if (srt_connect(handle_, address.data(), static_cast<int>(address.size())) == SRT_ERROR) {
     return failure("cannot call {}: {}", to.url(), srt_getlasterror_str());
   }
-  while (srt_getsockstate(socket->handle_) == SRTS_CONNECTING && keep_waiting()) {
-    socket->await(SRT_EPOLL_OUT, kPollInterval);
-  }
-  if (srt_getsockstate(socket->handle_) == SRTS_CONNECTED) return socket;
-  return failure("cannot call {}: {}", to.url(), srt_rejectreason_str(srt_getrejectreason(socket->handle_)));
+  while (srt_getsockstate(handle_) == SRTS_CONNECTING && keep_waiting()) await(SRT_EPOLL_OUT, kPollInterval);
+  if (connected()) return {};
+  return failure("cannot call {}: {}", to.url(), srt_rejectreason_str(srt_getrejectreason(handle_)));
 }
 
 SrtSocket SrtSocket::accept() const { return SrtSocket(srt_accept(handle_, nullptr, nullptr)); }
@@ -193,6 +205,8 @@ Duration SrtSocket::round_trip() const {
 bool SrtSocket::connected() const { return srt_getsockstate(handle_) == SRTS_CONNECTED; }
 
 bool SrtSocket::encrypted() const { return get(SRTO_SNDKMSTATE) == SRT_KM_S_SECURED; }
+
+bool SrtSocket::is_authenticated() const { return encrypted() && get(kCipherOption) == kAesGcm; }
 
 void SrtSocket::await_delivery(const KeepWaiting& keep_waiting) const {
   while (connected() && get(SRTO_SNDDATA) > 0 && keep_waiting()) std::this_thread::sleep_for(kPollInterval);

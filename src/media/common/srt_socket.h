@@ -37,7 +37,7 @@ class SrtSocket {
   // out among them. `admit` must outlive them.
   static Result<std::vector<SrtSocket>> listen_for_readers(const Endpoint& at, size_t count, const Admit& admit);
   static int64_t now();  // for `sent_at`
-  // Waits for the answer. A failure says why the other end refused.
+  // Waits for the answer. A failure says why the other end refused. It takes AES-GCM if both ends have that.
   static Result<SrtSocket> call(const Endpoint& to, const KeepWaiting& keep_waiting,
                                 int messages_held = kUsualMessagesHeld);
 
@@ -62,6 +62,7 @@ class SrtSocket {
   Duration round_trip() const;
   bool connected() const;
   bool encrypted() const;
+  bool is_authenticated() const;  // by AES-GCM, so altered packets are dropped
   std::string stream_id() const;
   std::string peer() const;
 
@@ -73,6 +74,7 @@ class SrtSocket {
   explicit SrtSocket(int handle) : handle_(handle) {}
   static Result<SrtSocket> create(const Endpoint::Srt& options, int messages_held);
   Result<> bind(const Descriptor& port, SrtSide side, bool needs_passphrase) const;
+  Result<> connect(const Endpoint& to, const KeepWaiting& keep_waiting) const;
   template <class T>
   bool set(int option, T value) const;
   int get(int option) const;

@@ -145,6 +145,11 @@ void Ingest::remark(const std::string& text) {
     host_.log(Severity::warning, options_.camera + ": " + text);
 }
 
+void Ingest::note_cipher(bool hides_changes) {
+  pictures_.outlet().note_cipher(hides_changes);
+  for (SoundTrack& track : sounds_) track.outlet.note_cipher(hides_changes);
+}
+
 void Ingest::note_backlog() { stamps_.note_backlog(uplink::kSuccessorWithin); }
 
 void Ingest::note_silence() {

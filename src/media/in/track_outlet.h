@@ -19,6 +19,7 @@ class TrackOutlet {
   // After a loss. Such frames go into a run of their own, at about their times, unless the track has had none yet.
   Result<> send_undecodable(Packet frame);
   void note_transport(bool may_hide_loss) { camera_.may_hide_loss = may_hide_loss; }  // for the next run
+  void note_cipher(bool hides_changes) { camera_.may_be_altered = hides_changes; }    // so is this
   // The encoder may hold frames that it had by `until`. Zero: it holds none.
   void note_holding(MachineTime until, MachineTime now);
   bool was_prompt() const { return was_prompt_; }  // the last frame came before the next can have been captured

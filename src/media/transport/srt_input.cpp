@@ -35,6 +35,7 @@ class SrtInput final : public Input {
       if (!connection) continue;
       const Duration latency = connection.receive_latency();
       last_heard_ = host_.now() + latency;
+      sink_.note_cipher(connection.encrypted() && !connection.is_authenticated());
       last_message_.reset();
       closed_at_.reset();
       SrtArrivals arrivals(latency, watch_);

@@ -83,6 +83,9 @@ Finding check_cameras(const Overview& overview, size_t wanted) {
   if (const std::string names = names_of(overview, &CameraStatus::may_hide_loss); !names.empty()) {
     finding.summary += fmt::format("; bare UDP can hide lost packets of {}, where RTP or SRT would show them", names);
   }
+  if (const std::string names = names_of(overview, &CameraStatus::may_be_altered); !names.empty()) {
+    finding.summary += fmt::format("; SRT without AES-GCM would not show altered packets of {}", names);
+  }
   add_problems(finding, overview, {Subject::camera});
   std::set<std::string> sources;  // a camera's sound is no further camera
   for (const CameraStatus& camera : overview.cameras) {

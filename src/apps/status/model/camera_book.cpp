@@ -154,6 +154,7 @@ CameraStatus CameraBook::status_of(const Memory& memory, MachineTime now) {
       camera.reason = "waiting for its first frame";
     }
     camera.may_hide_loss = report.may_hide_loss;
+    camera.may_be_altered = report.may_be_altered;
     camera.genlock = report.genlock;
     camera.genlock_finding = report.genlock_finding;
     camera.holders = report.holders;

@@ -73,6 +73,7 @@ struct CameraStatus {
   Genlock genlock = Genlock::undeclared;
   GenlockFinding genlock_finding = GenlockFinding::none;
   bool may_hide_loss = false;
+  bool may_be_altered = false;
   FrameRate rate;
   uint32_t format = 0;
   double bytes_per_second = 0;
