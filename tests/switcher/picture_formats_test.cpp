@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "media/made_streams.h"
@@ -32,12 +33,55 @@ TEST(PictureFormats, EveryPictureTellsOfItsFields) {
   }
 }
 
-TEST(PictureFormats, DISABLED_FieldsOfHevcAreNotCalledProgressive) {
-  PictureDecoder decoder;
-  for (const media::made::Frame& frame : media::made::video(media::Codec::hevc, 8, "interlace=tff:bframes=0")) {
-    const EntryHeader header{.format = static_cast<uint32_t>(media::Codec::hevc), .key = frame.key};
-    const Picture picture = decoder.decode({header, Bytes::copy_of(frame.bytes)}).value();
-    EXPECT_TRUE(!picture || picture->interlaced_frame != 0);
+std::vector<int> row_of(const AVFrame& picture, ptrdiff_t row) {
+  const uint8_t* start = picture.data[0] + row * picture.linesize[0];
+  return {start, start + picture.width};
+}
+
+void expect_made_from_field(const AVFrame& whole, int first_row, const std::function<std::vector<int>(int)>& line) {
+  EXPECT_EQ(whole.interlaced_frame, 0);
+  for (int row = first_row; row + 2 < whole.height; row += 2) {
+    std::vector<int> between = line(row / 2);
+    ASSERT_EQ(row_of(whole, row), between) << row;
+    std::ranges::transform(between, line(row / 2 + 1), between.begin(), [](int a, int b) { return (a + b + 1) / 2; });
+    ASSERT_EQ(row_of(whole, row + 1), between) << row;
+  }
+}
+
+// Only SEI says that a picture is a field.
+Entry without_sei(Entry frame) {
+  constexpr unsigned kPrefixSei = 39;
+  std::vector<std::byte> rest;
+  for (const ByteView unit : media::made::units_of(frame.payload.view())) {
+    if (std::to_integer<unsigned>(unit[0]) >> 1 != kPrefixSei) media::append_unit(rest, unit);
+  }
+  return {frame.header, Bytes::adopt(std::move(rest))};
+}
+
+TEST(PictureFormats, EachFieldOfHevcIsAWholePictureWithItsLinesInPlace) {
+  for (int first_row : {0, 1}) {
+    PictureDecoder decoder;
+    PictureDecoder unaware;
+    const std::string encoder = first_row == 0 ? "bframes=0:interlace=tff" : "bframes=0:interlace=bff";
+    for (const media::made::Frame& frame : media::made::video(media::Codec::hevc, 8, encoder)) {
+      const Entry entry{{.format = static_cast<uint32_t>(media::Codec::hevc), .key = frame.key},
+                        Bytes::copy_of(frame.bytes)};
+      const Picture whole = decoder.decode(entry).value();
+      const Picture field = unaware.decode(without_sei(entry)).value();
+      EXPECT_EQ(field->interlaced_frame, 1);  // as its SPS says
+      ASSERT_EQ(whole->height, 2 * field->height);
+      expect_made_from_field(*whole, first_row, [&](int row) { return row_of(*field, row); });
+      first_row = 1 - first_row;
+    }
+  }
+}
+
+TEST(PictureFormats, AnInterlacedPictureIsMadeProgressiveFromItsFirstField) {
+  const Picture both = pictures_of("tff=1").back();
+  for (const int first : {0, 1}) {
+    const auto whole = progressive_from(*both, first == 0 ? media::Scan::top_first : media::Scan::bottom_first);
+    ASSERT_EQ(whole->height, both->height);
+    expect_made_from_field(*whole, first, [&](int row) { return row_of(*both, 2 * row + first); });
   }
 }
 

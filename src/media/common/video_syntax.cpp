@@ -219,11 +219,12 @@ PictureFacts PictureParser::read(ByteView frame) {
   int parsed_size = 0;
   av_parser_parse2(parser_.get(), context_.get(), &parsed, &parsed_size, packet->data, packet->size, 0, 0, 0);
   PictureFacts facts{.width = parser_->width, .height = parser_->height, .order_count = parser_->output_picture_number};
-  facts.is_field = codec_ == Codec::h264 && (parser_->picture_structure == AV_PICTURE_STRUCTURE_TOP_FIELD ||
-                                             parser_->picture_structure == AV_PICTURE_STRUCTURE_BOTTOM_FIELD);
+  const bool is_top = parser_->picture_structure == AV_PICTURE_STRUCTURE_TOP_FIELD;
+  const bool is_field = is_top || parser_->picture_structure == AV_PICTURE_STRUCTURE_BOTTOM_FIELD;
+  facts.is_field = is_field && codec_ == Codec::h264;
   facts.pairs_with_last = facts.is_field && parser_->field_order != AV_FIELD_UNKNOWN;
-  if (facts.is_field) {
-    facts.top_field_first = parser_->picture_structure == AV_PICTURE_STRUCTURE_TOP_FIELD;
+  if (is_field) {
+    (facts.is_field ? facts.top_field_first : facts.lone_field_is_top) = is_top;
   } else if (parser_->field_order == AV_FIELD_TT || parser_->field_order == AV_FIELD_BB) {
     facts.top_field_first = parser_->field_order == AV_FIELD_TT;
   }

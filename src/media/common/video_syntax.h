@@ -57,7 +57,8 @@ struct PictureFacts {
   int order_count = 0;  // rises in capture order, from each IDR
   bool is_field = false;
   bool pairs_with_last = false;
-  std::optional<bool> top_field_first;  // unless both fields are of one moment
+  std::optional<bool> top_field_first;    // unless both fields are of one moment
+  std::optional<bool> lone_field_is_top;  // HEVC codes each field as a picture, which is a frame of its own here
   std::optional<FrameRate> stated_rate;
 };
 

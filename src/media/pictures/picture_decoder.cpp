@@ -10,8 +10,6 @@ extern "C" {
 #include <cmath>
 #include <utility>
 
-#include "media/common/picture_numbers.h"
-
 namespace framealign::media {
 namespace {
 
@@ -27,12 +25,6 @@ int width_with(Pixels pixels, const AVFrame& picture) {
   const bool is_plausible = stretch >= 1 / kMostStretch && stretch <= kMostStretch;
   if (pixels == Pixels::as_coded || !is_plausible || stretch == 1) return picture.width;
   return 2 * std::max(static_cast<int>(std::lround(picture.width * stretch / 2)), 1);
-}
-
-bool may_have_fields(Codec codec, const PictureHead& keyframe) {
-  return codec == Codec::h264 && std::ranges::any_of(keyframe.parameter_sets, [codec](ByteView set) {
-           return is_sequence_set(id_of_parameter_set(codec, set)) && read_h264_numbering(set).may_have_fields;
-         });
 }
 
 }  // namespace
@@ -103,8 +95,7 @@ void PictureDecoder::take_reordered_pictures() {
 
 void PictureDecoder::note_keyframe(const Entry& frame, Codec codec) {
   const PictureHead head = read_picture_head(codec, frame.payload.view());
-  fields_.reset();
-  if (may_have_fields(codec, head)) fields_.emplace(codec);
+  scans_.emplace(codec, head);
   if (head.instant_refresh) frames_to_refresh_ = 0;
   if (frame.header.position() == next_) return;
   // After a gap, the decoder's old pictures would pass for the new ones' references.
@@ -126,6 +117,7 @@ Result<Picture> PictureDecoder::decode(const Entry& frame) {
 
   if (frame.header.key) note_keyframe(frame, *codec);
   next_ = {frame.header.run, frame.header.index + 1};
+  const Scan scan = scans_ ? scans_->read(frame.payload.view()) : Scan::progressive;
   const int outcome = avcodec_send_packet(context_.get(), packet_of(frame.payload.view()).get());
   take_reordered_pictures();
   Owned<AVFrame> picture = std::move(current_);
@@ -136,14 +128,12 @@ Result<Picture> PictureDecoder::decode(const Entry& frame) {
     return failure("it is waiting for intra refresh to make its picture whole");
   }
   if (!picture || frame.header.instant < whole_from_) return nullptr;
-  // libavcodec tells of fields only in the pictures that it has reordered.
-  const std::optional<bool> top_first = fields_ ? fields_->read(frame.payload.view()).top_field_first : std::nullopt;
-  picture->interlaced_frame = top_first.has_value() ? 1 : 0;
-  picture->top_field_first = top_first == true ? 1 : 0;
-  return as_given(std::move(picture));
+  return as_given(std::move(picture), scan);
 }
 
-Result<Picture> PictureDecoder::as_given(Owned<AVFrame> picture) const {
+Result<Picture> PictureDecoder::as_given(Owned<AVFrame> picture, Scan scan) const {
+  picture->interlaced_frame = scan == Scan::top_first || scan == Scan::bottom_first ? 1 : 0;
+  picture->top_field_first = scan == Scan::top_first ? 1 : 0;
   const auto spare_width = static_cast<size_t>(std::max(picture->width - context_->width, 0));
   const auto spare_height = static_cast<size_t>(std::max(picture->height - context_->height, 0));
   picture->crop_left = std::min(crop_left_, spare_width);
@@ -157,6 +147,7 @@ Result<Picture> PictureDecoder::as_given(Owned<AVFrame> picture) const {
   if (format != coded || width_with(pixels_, *picture) != picture->width)
     picture = converted(*picture, format, pixels_);
   if (!picture) return failure("its pixel format cannot be shown");
+  if (scan == Scan::top_field || scan == Scan::bottom_field) picture = progressive_from(*picture, scan);
   return Picture(std::move(picture));
 }
 

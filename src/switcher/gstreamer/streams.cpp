@@ -49,6 +49,11 @@ class PictureStream final : public Stream {
     shown_ = sight.picture;
     // Some cameras mix both kinds of picture, and a muxer would not follow caps that changed with them.
     has_had_fields_ = has_had_fields_ || shown_->interlaced_frame != 0;
+    if (shown_->interlaced_frame != 0 && !may_tell_of_fields_) {
+      const media::Scan scan = shown_->top_field_first != 0 ? media::Scan::top_first : media::Scan::bottom_first;
+      copy_ = copy_of(*media::progressive_from(*shown_, scan), rate_, false);
+      return;
+    }
     copy_ = copy_of(*shown_, rate_, has_had_fields_ && may_tell_of_fields_);
   }
 
