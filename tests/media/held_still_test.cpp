@@ -64,6 +64,74 @@ struct Screen {
   std::vector<MachineTime> captures;  // in decode order
 };
 
+// With no B-frames, and stamps that must be judged.
+struct PromptScreen {
+  explicit PromptScreen(const std::string& encoder) : tape(made::video(Codec::h264, 120, encoder)) {
+    options.camera = "screen";
+    track.emplace(*publisher, options, stamps, [](const std::string& /*remark*/) {});
+  }
+
+  void show(size_t count) {
+    for (; count > 0; --count, captured += kPeriod) {
+      const MachineTime stamp = captured + 53us * static_cast<int64_t>(shown % 7);
+      must(track->add({.format = static_cast<uint32_t>(Codec::h264),
+                       .bytes = tape.at(shown++).bytes,
+                       .timing = Timing{.pts = TimelineTime(stamp.time_since_epoch()),
+                                        .stamp = {.exact = Moment{stamp}},
+                                        .has_dts = true},
+                       .arrival = {captured + 5ms},
+                       .end = Piece::End::of_frame}));
+    }
+  }
+  void rest(Duration span) { must(track->tend(publisher->now() + span)); }
+  void be_still(Duration still) {
+    for (Duration span = 500ms; span < still; span += 500ms) rest(span);
+    captured += still;
+  }
+
+  template <class Message>
+  std::vector<Message> sent() {
+    const MachineTime until = host->now() + 50ms;
+    run_until({host.get(), &publisher->host()}, [&] { return host->now() > until; });
+    std::vector<Message> messages;
+    for (const auto& message : agent.peers.front().received) {
+      if (message.type == static_cast<uint8_t>(Message::kType))
+        messages.push_back(wire::decode<Message>(bytes_of(message.body)).value_or(Message{}));
+    }
+    return messages;
+  }
+
+  static constexpr Duration kPeriod = FrameRate{30, 1}.period();
+  std::vector<made::Frame> tape;
+  size_t shown = 0;
+  TempFolder folder;
+  std::unique_ptr<RealHost> host = RealHost::create().value();
+  Server agent{*host, {folder / "agent"}};
+  std::unique_ptr<Publisher> publisher = Publisher::open({.agent = agent.address}).value();
+  MachineTime captured = publisher->now();
+  IngestOptions options;
+  StampReader stamps{publisher->host(), false};
+  std::optional<PictureTrack> track;
+};
+
+TEST(HeldStill, ARunThatGoesOnAtARecoveryPointBeginsWithNoKeyframe) {
+  for (const bool refreshes : {true, false}) {
+    PromptScreen screen(refreshes ? "keyint=15:bframes=0:intra-refresh=1:qp=48" : "keyint=15:bframes=0:scenecut=0");
+    const auto key = std::ranges::find(screen.tape.begin() + 60, screen.tape.end(), true, &made::Frame::key);
+    const auto before = static_cast<size_t>(key - screen.tape.begin());
+    screen.show(before);
+    screen.be_still(12s);
+    screen.show(30);
+    screen.rest(500ms);
+    const std::vector<EncodedFrame> sent = screen.sent<EncodedFrame>();
+    ASSERT_EQ(sent.size(), before + 30);
+    EXPECT_NE(sent[before].slot, sent[before - 1].slot);
+    EXPECT_EQ(sent[before].key, !refreshes);
+    EXPECT_TRUE(sent[before + 15].key);
+    EXPECT_TRUE(screen.sent<OpenCamera>().back().continues);
+  }
+}
+
 TEST(HeldStill, EachPictureKeepsItsTimeAndDecodingNeverGoesBack) {
   for (const Duration still : {2s, 11s}) {
     for (int64_t moving = 70; moving < 74; ++moving) {

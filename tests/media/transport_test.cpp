@@ -141,6 +141,29 @@ class Mangler {
   std::mt19937_64 random_;
 };
 
+// Each long still begins a new demuxer, and the picture after it may be as small as this.
+TEST(TsReader, PassesOnASmallFirstPictureWithoutWaitingForMore) {
+  struct Counter final : PieceSink {
+    void add(const Piece& /*piece*/) override { ++pieces; }
+    void refuse(size_t /*track*/, const std::string& /*cause*/) override {}
+    void remark(const std::string& /*text*/) override {}
+    void end_of_stream() override {}
+    int pieces = 0;
+  } sink;
+  Buffer picture = video(Codec::h264, 2, "bframes=0").at(1).bytes;
+  picture.resize(40);
+  const std::unique_ptr<RealHost> host = must(RealHost::create());
+  TsReader reader({}, sink, *host);
+  std::vector<int> pieces_at_each_wait;
+  reader.run([&] {
+    if (pieces_at_each_wait.empty())
+      reader.add(transport_stream(Codec::h264, {{picture, std::pair(0, 0)}}), {host->now()});
+    pieces_at_each_wait.push_back(sink.pieces);
+    return pieces_at_each_wait.size() < 2;
+  });
+  EXPECT_EQ(pieces_at_each_wait, (std::vector{0, 1}));
+}
+
 struct Source {
   Codec codec;
   std::vector<Frame> frames;

@@ -71,14 +71,17 @@ TEST(PicturesAfterAGap, NoneIsShownUntilItIsRefreshed) {
     expect_only_true_pictures_after_any_gap(entries_of(Codec::h264, 260, encoder + ":intra-refresh=1:qp=48"), 9);
 }
 
-// `ingest` begins a run after a long still, and a live output is not told that this goes on from the last.
-TEST(PicturesAfterAStill, DISABLED_NoneIsHiddenAtARecoveryPoint) {
+// `ingest` begins a run after a long still. It calls no recovery point there a keyframe, as HeldStill checks.
+TEST(PicturesAfterAStill, NoneIsHiddenAtARecoveryPoint) {
   std::vector<Entry> entries = entries_of(Codec::h264, 60, "keyint=15:bframes=0:intra-refresh=1:qp=48");
+  const Pictures truth = decoded(entries);
+  ASSERT_EQ(truth.size(), entries.size());
   const auto next_run =
       std::ranges::find_if(entries.begin() + 1, entries.end(), [](const Entry& each) { return each.header.key; });
   for (auto each = next_run; each != entries.end(); ++each)
     std::tie(each->header.run, each->header.index) = std::pair(2, each - next_run);
-  EXPECT_EQ(decoded(entries).size(), entries.size());
+  next_run->header.key = false;
+  EXPECT_EQ(decoded(entries), truth);
 }
 
 }  // namespace

@@ -28,6 +28,11 @@ bool is_same_encoder(const Packet& earlier, const Packet& later) {
          std::chrono::abs(slip) < kPathsDifferBy && !StampReader::reads_time_of_day(later.timing.stamp);
 }
 
+bool starts_a_refresh(const Packet& keyframe) {
+  const PictureHead head = read_picture_head(static_cast<Codec>(keyframe.format), keyframe.payload.view());
+  return !head.instant_refresh && head.recovers_after > 0;
+}
+
 }  // namespace
 
 PictureTrack::PictureTrack(Publisher& publisher, const IngestOptions& options, StampReader& stamps, Remark remark)
@@ -251,7 +256,9 @@ void PictureTrack::pick_exposures(TimedBundle& bundle) {
 Result<> PictureTrack::send_timed() {
   while (std::optional<TimedBundle> bundle = retimer_ ? retimer_->take() : std::nullopt) {
     if (bundle->starts_run) {
-      const Packet& first = bundle->frames.front();
+      Packet& first = bundle->frames.front();
+      // Live outputs take a run to follow on only if it begins with no keyframe, and would hide a whole refresh.
+      if (follows_a_still_ && first.key && starts_a_refresh(first)) first.key = false;
       const bool continues = std::exchange(follows_a_still_, false) || !first.key || bundle->ranks.front() > 0;
       if (auto started = outlet_.start_run(first.format, retimer_->rate(), *bundle->starts_run, continues); !started)
         return started;

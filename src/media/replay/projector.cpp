@@ -62,7 +62,11 @@ bool Projector::has_begun_early_enough(const Lineage& lineage) const {
 const Entry& Projector::next_toward(const Lineage& lineage) {
   const std::vector<const Entry*>& frames = lineage.frames;
   const auto last = std::ranges::find(frames, last_, [](const Entry* frame) { return frame->header.position(); });
-  if (has_begun_early_enough(lineage) && last != frames.begin() && last != frames.end()) return **std::prev(last);
+  if (has_begun_early_enough(lineage) && last != frames.begin() && last != frames.end()) {
+    const Entry& next = **std::prev(last);
+    decoder_.note_nothing_missing_before(next.header.position());
+    return next;
+  }
   decoder_.forget_references();
   start_ = frames.back()->header.instant;
   return *frames.back();

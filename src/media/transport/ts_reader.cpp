@@ -19,6 +19,18 @@ constexpr Duration kMuxDelayShowsWithin = 3s;
 constexpr std::string_view kMuxDelay =
     "the muxer has a delay, which may move every PTS by twice as much; give ffmpeg -mpegts_copyts 1 -muxdelay 0";
 
+// A new demuxer gives nothing until enough packets have shown it their size, which one small picture does not.
+ByteView null_packets() {
+  static const std::vector<std::byte> packets = [] {
+    constexpr size_t kCount = 16;
+    constexpr std::array kHeader{kTsSync, std::byte{0x1f}, std::byte{0xff}, std::byte{0x10}};
+    std::vector<std::byte> bytes(kCount * kTsPacketBytes, std::byte{0xff});
+    for (size_t at = 0; at < bytes.size(); at += kTsPacketBytes) std::ranges::copy(kHeader, &bytes[at]);
+    return bytes;
+  }();
+  return packets;
+}
+
 std::span<const unsigned> streams_of(const AVProgram& program) {
   return {program.stream_index, program.nb_stream_indexes};
 }
@@ -65,6 +77,7 @@ void TsReader::run(const Pump& pump) {
   bool has_begun = false;
   for (ended_ = false; !ended_;) {
     cleaner_.start_reading();
+    lead_in_ = null_packets();
     Demuxer demuxer;
     const auto opened = demuxer.open("mpegts", [&](std::span<std::byte> into) { return read(into, pump); },
                                      {{"max_packet_size", std::to_string(kMaxFrameBytes)}, {"scan_all_pmts", "0"}});
@@ -82,6 +95,11 @@ void TsReader::run(const Pump& pump) {
 }
 
 int TsReader::read(std::span<std::byte> into, const Pump& pump) {
+  if (const size_t size = std::min(lead_in_.size(), into.size()); size > 0) {
+    std::ranges::copy(lead_in_.first(size), into.begin());
+    lead_in_ = lead_in_.subspan(size);
+    return static_cast<int>(size);
+  }
   while (true) {
     if (const size_t size = cleaner_.read(into); size > 0) {
       if (has_program_) puzzled_since_.reset();  // a still may leave only tables and other programs
@@ -160,7 +178,7 @@ const AVProgram* TsReader::choose_program(const AVFormatContext& demuxer) {
 
 void TsReader::pass(const AVFormatContext& demuxer, const AVPacket& packet) {
   const AVStream& stream = *demuxer.streams[packet.stream_index];
-  const std::optional<TsCleaner::PesNotes> notes = cleaner_.take(stream.id, packet.pos);
+  const std::optional<TsCleaner::PesNotes> notes = cleaner_.take(stream.id, packet.pos - std::ssize(null_packets()));
   const AVProgram* program = choose_program(demuxer);
   has_program_ &= program != nullptr && program->nb_stream_indexes > 0;
   if (program == nullptr) return;

@@ -44,6 +44,7 @@ class TsReader {
   PieceSink& sink_;
   Host& host_;
   TsCleaner cleaner_;
+  ByteView lead_in_;  // that the demuxer has yet to read
   TickCounter counter_{kVideoTicksPerSecond, 33};
   std::array<Track, kMaxTracks> tracks_;
   MachineTime mux_delay_until_{};
