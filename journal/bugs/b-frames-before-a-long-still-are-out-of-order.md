@@ -1,7 +1,5 @@
 # B-frames before a long still are out of order
 
-Still open. One fix was tried and taken back, because it lost pictures.
-
 ## Found by
 A model that tested the fixes of stills. See also [the edges of a long still](the-edges-of-a-long-still.md).
 
@@ -25,8 +23,11 @@ The ten are those that never left the encoder. So the attempt cures the order, w
 
 `ingest` cannot tell a still from a hung encoder, and does not know when a recording stops. Keeping back only the last bundle would lose fewer pictures, and a limit on the wait would bring the bug back for longer stills. Stopping or killing `ingest` while it keeps pictures was not tested.
 
-## Left to try
-Send the half bundle as now, and let a run that continues begin with pictures that are shown before the last run's end. `TrackClock::fit_among_neighbours` puts each bundle after all earlier ones, so it would have to reorder across two runs, and the flushed P-frame's DTS would have to leave room. Whether the agent also moves those pictures was not checked.
+## Fix
+`ingest` still sends the half bundle. `TrackClock` lets the first bundles of a run that begins with no keyframe keep their own times, if those lie between the last DTS and the last PTS. Negative composition offsets were expected to be needed, and are not: the flushed P-frame's DTS already leaves room for its B-frames.
 
 ## Test
-`b_frames_before_a_long_still_are_out_of_order`, in `tests/known_issues`. It passed with the attempt, so a fix must also be checked with a recording that stops in the still.
+`FileTimes.BFramesFromBeforeAStillKeepTheirPlaces`. No picture is kept back, so a recording that stops in the still has what it had.
+
+## Cost
+One flag, which is not stored. The agent cannot give these pictures instants before the P-frame's, so an ordered output still names them `unsynced`, and waits for the next keyframe. They are seconds too late for a live one anyway.

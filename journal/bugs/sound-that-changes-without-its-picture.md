@@ -10,7 +10,16 @@ A camera's picture stopped, and its sound restarted in stereo after mono. No MP4
 Another format needs another file, which begins at the picture's next keyframe. Sound waits 30 s for that.
 
 ## What was weighed
-A file of sound alone could begin then. But the writer cannot tell a dead picture from a still, whose next frames need the old file, and would then be unwritten instead. The cure is a reel of its own for such sound, and the copier, which chooses reels, does not read formats. Neither was built.
+| Option | Verdict |
+| --- | --- |
+| End the file, and begin one of sound alone | The writer cannot tell a dead picture from a still, whose next frames need the old file |
+| Repeat the still's GOP in a new file | That GOP may be hours old, and is not known after a restart |
+| Another track in the same file | Players take the first, and `export` would misname it |
+| The copier chooses another reel | It must choose before anybody knows whether a keyframe will come |
+| **The writer hands such sound back, and `CameraReels` gives it a reel of its own** | Chosen. Its entries move too, so each file's mark covers just what that file has. |
 
 ## Test
-`tests/known_issues/sound_that_changes_without_its_picture_is_unwritten.py`. It is still open.
+`ChangedSound.*`.
+
+## Cost
+That sound is written 30 s late, and each restart of the recorder gives it a new file. The copier's numbers for reels and the files' can differ, so `CameraReels` maps them. The spliced file of a clip with two sources still leaves such sound out.

@@ -102,7 +102,7 @@ int64_t worst_count_of(const CameraFileWriter::Passage& file) {
   return worst;
 }
 
-TEST(FileTimes, DISABLED_AShortHoleInSoundOfGuessedTimeIsFilled) {
+TEST(FileTimes, AShortHoleInSoundOfGuessedTimeIsFilled) {
   Shoot shoot;
   shoot.kind = EntryKind::unsynced;
   for (Duration at = 0s; at < 4s; at += kSoundPeriod) {
@@ -111,6 +111,66 @@ TEST(FileTimes, DISABLED_AShortHoleInSoundOfGuessedTimeIsFilled) {
   }
   shoot.cut(4s, true);
   EXPECT_THAT(shoot.counts(1), ElementsAre(200));
+}
+
+TEST(FileTimes, AShortHoleIsFilledInItsPlaceButLateGuessesAreNone) {
+  Shoot shoot;
+  shoot.kind = EntryKind::unsynced;
+  for (Duration at = 0s; at < 8s; at += kSoundPeriod) {
+    if (at % shoot.rate.period() == 0ns) shoot.add_picture(at);
+    if (at < 5s || at >= 5100ms) shoot.add_sound(at + (at >= 4s && at < 4400ms ? (4400ms - at) / 2 : 0ns));
+    if (at % 100ms == 0ns) shoot.cut(at);
+  }
+  shoot.cut(8s, true);
+  ASSERT_THAT(shoot.counts(1), ElementsAre(400));
+  for (int64_t counted = 0; const Sample& sample : shoot.files.at(0).samples) {
+    if (sample.track != 1) continue;
+    ASSERT_TRUE(counted < 225 * sample.duration || sample.pts == counted) << counted;
+    counted += sample.duration;
+  }
+}
+
+// `ingest` sends half a bundle at a long still, and the encoder lets go of its B-frames afterwards.
+TEST(FileTimes, BFramesFromBeforeAStillKeepTheirPlaces) {
+  using Bundles = std::vector<std::vector<int>>;  // of exposures, in decode order
+  const Bytes bytes = Bytes::adopt(made::video(Codec::h264, 1, "bframes=0").at(0).bytes);
+  for (const auto& [before, after] :
+       {std::pair<Bundles, Bundles>({{8}}, {{6, 5}, {7}}), {{{8, 6}}, {{5}, {7}}}, {{{8, 6, 5}}, {{7}}}}) {
+    Shoot shoot;
+    std::vector<int64_t> exposures;
+    const auto add = [&](const Bundles& bundles) {
+      for (const std::vector<int>& bundle : bundles) {
+        const uint64_t first = shoot.pictures;
+        for (const int exposure : bundle) {
+          EntryHeader header =
+              shoot.header_at(exposure * 40ms, shoot.pictures++, static_cast<uint32_t>(Codec::h264), shoot.rate);
+          header.seq = first + std::ranges::count_if(bundle, [&](int other) { return other < exposure; });
+          header.key = exposure == 0;
+          header.bundle_offset = static_cast<uint8_t>(header.index - first);
+          header.bundle_size = static_cast<uint8_t>(bundle.size());
+          header.bundle_time = kStart + std::ranges::min(bundle) * 40ms;
+          header.decode_lead_us = static_cast<uint32_t>((exposure + 2 - std::ssize(exposures)) * 40'000);
+          shoot.writer->add({&shoot.camera, header, bytes}, 0, !header.key);
+          exposures.push_back(exposure);
+        }
+      }
+    };
+    add({{0}, {4, 2, 1, 3}});
+    add(before);
+    shoot.cut(10s);
+    shoot.restart_encoder();
+    add(after);
+    add({{12, 10, 9, 11}});
+    shoot.cut(20s, true);
+    std::vector<int64_t> shown;
+    for (int64_t dts = TrackClock::kNever; const Sample& sample : shoot.files.at(0).samples) {
+      EXPECT_GT(sample.dts, std::exchange(dts, sample.dts));
+      EXPECT_LE(sample.dts, sample.pts);
+      shown.push_back(sample.pts / sample.duration);
+    }
+    EXPECT_EQ(shown, exposures);
+    EXPECT_THAT(shoot.gaps.rows(), IsEmpty());
+  }
 }
 
 TEST(FileTimes, SoundThatBeginsLateHasSilenceBeforeIt) {

@@ -54,8 +54,10 @@ int64_t TrackClock::fit_among_neighbours(int64_t pts, int64_t rank) const {
 }
 
 Sample TrackClock::next(const EntryHeader& header, Bytes payload, int64_t pts, int64_t duration) {
+  may_have_stragglers = !header.key && (header.index == 0 || may_have_stragglers);
   if (header.bundle_offset == 0 || bundle_pts.size() != header.bundle_size) {
-    earlier_bundles_pts = greatest_pts;
+    may_have_stragglers = may_have_stragglers && last_dts < pts && pts < greatest_pts;
+    earlier_bundles_pts = may_have_stragglers ? last_dts : greatest_pts;
     bundle_pts.assign(header.bundle_size, kNever);
   }
   const uint64_t rank = header.seq - header.bundle_first();

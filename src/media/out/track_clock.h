@@ -45,6 +45,8 @@ struct TrackClock {
   int64_t earlier_bundles_pts = kNever;
   std::vector<int64_t> bundle_pts;  // in capture order; kNever for those yet to come
   FRAMEALIGN_FIELDS(last_dts, greatest_pts, earlier_bundles_pts, bundle_pts)
+  // Its run took up a GOP after a still, so it may have B-frames that are shown before the last run's last picture.
+  bool may_have_stragglers = false;
 
  private:
   int64_t fit_among_neighbours(int64_t pts, int64_t rank) const;

@@ -2,6 +2,8 @@
 
 #include <deque>
 #include <optional>
+#include <ranges>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -65,6 +67,9 @@ class CameraFileWriter {
   bool end_part() { return !std::exchange(part_is_over_, true); }  // its file can take no more; false if that is known
   bool end_part_at_keyframe() { return !std::exchange(part_is_ending_, true); }     // false if it is doing so
   std::vector<Leftover> take_leftovers() { return std::exchange(leftovers_, {}); }  // a clip has none
+  // Sound that has waited in vain for the next file is then not left out, but must be given to another writer.
+  void hand_back_stray_sound() { hands_back_strays_ = true; }
+  std::set<std::pair<const Camera*, Position>> take_stray_sound() { return std::exchange(strays_, {}); }
   std::string take_half_frame_rows() { return std::exchange(half_frame_rows_, {}); }
   // A part of about this size ends at its next keyframe.
   void limit_parts_to(uint64_t bytes, uint64_t so_far) { std::tie(most_bytes_, bytes_) = std::pair(bytes, so_far); }
@@ -86,6 +91,8 @@ class CameraFileWriter {
     ClusterTime since = ClusterTime::max();  // the first cut that saw it
     bool on_air = true;
   };
+
+  using Later = std::ranges::subrange<std::deque<Pending>::const_iterator>;
 
   // By which a track's count of samples is ahead of its time.
   struct Surplus {
@@ -144,10 +151,11 @@ class CameraFileWriter {
   bool has_heard_all_sound() const;
   bool sound_has_changed() const;
   void write_sound_before(ClusterTime until, ClusterTime give_up_through);
-  bool write_sound(const Pending& sound, bool may_wait);
+  bool write_sound(const Pending& sound, Later later, bool may_wait);
+  std::optional<Duration> lateness_of_guess(const Pending& sound, Later later, Duration period) const;
   void note_surplus(const Pending& sound, int64_t pts);
   bool sound_runs_long(ClusterTime time) const;
-  void fill_with_silence(const Pending& sound, int64_t pts, int64_t duration);
+  void fill_with_silence(const Pending& sound, int64_t pts, int64_t duration, Duration wander);
   void emit_sound(const Pending& sound, Bytes payload, int64_t pts, int64_t duration);
 
   State state_;
@@ -159,6 +167,8 @@ class CameraFileWriter {
   std::deque<Pending> sounds_;  // each track's in order
   std::vector<Passage> passages_;
   std::vector<Leftover> leftovers_;
+  std::set<std::pair<const Camera*, Position>> strays_;
+  bool hands_back_strays_ = false;
   std::string half_frame_rows_;
   std::optional<std::pair<int64_t, int>> last_shift_;  // the latest frame of this part that has a row, and its halves
   ClusterTime anchor_;       // the file keeps the time of day of this moment, its last keyframe, through any step

@@ -10,6 +10,7 @@ namespace framealign::media {
 namespace {
 
 constexpr Duration kGuessesWander = 250ms;
+constexpr Duration kGuessesCatchUpWithin = 1s;
 constexpr Duration kLongestSilence = 24h;
 constexpr Duration kMostSurplus = 40ms;   // a picture at 25 fps
 constexpr Duration kShortestPart = 1min;  // that is ended for a surplus
@@ -61,16 +62,31 @@ bool CameraFileWriter::has_passed(const EntryHeader& sound) {
 // What has waited since `give_up_through` waits no more.
 void CameraFileWriter::write_sound_before(ClusterTime until, ClusterTime give_up_through) {
   std::array<bool, kMaxTracks> waits{};
-  for (Pending& sound : std::exchange(sounds_, {})) {
-    bool& its_track_waits = waits[sound.track];
-    its_track_waits =
-        its_track_waits || sound.frame.header.capture >= until || !write_sound(sound, sound.since > give_up_through);
-    if (its_track_waits) sounds_.push_back(std::move(sound));
+  std::deque<Pending> all = std::exchange(sounds_, {});
+  for (auto sound = all.begin(); sound != all.end(); ++sound) {
+    bool& its_track_waits = waits[sound->track];
+    its_track_waits = its_track_waits || sound->frame.header.capture >= until ||
+                      !write_sound(*sound, {std::next(sound), all.cend()}, sound->since > give_up_through);
+    if (its_track_waits) sounds_.push_back(std::move(*sound));
   }
 }
 
-// False if it waits for the next part.
-bool CameraFileWriter::write_sound(const Pending& sound, bool may_wait) {
+// How much too late the frames after it show its time to be. Empty if too few have come to tell.
+std::optional<Duration> CameraFileWriter::lateness_of_guess(const Pending& sound, Later later, Duration period) const {
+  const ClusterTime time = capture_of(sound.frame.header);
+  Duration counted{};
+  Duration lateness{};
+  for (const Pending& other : later) {
+    if (other.track != sound.track) continue;
+    counted += period;
+    lateness = std::max(lateness, time + counted - capture_of(other.frame.header));
+    if (counted >= kGuessesCatchUpWithin) return lateness;
+  }
+  return std::nullopt;
+}
+
+// False if it waits for the next part, or to see whether it follows a hole.
+bool CameraFileWriter::write_sound(const Pending& sound, Later later, bool may_wait) {
   const EntryHeader& header = sound.frame.header;
   era_ = header.era;
   const auto give_up = [&](std::string_view reason) {
@@ -91,29 +107,42 @@ bool CameraFileWriter::write_sound(const Pending& sound, bool may_wait) {
     // Only a file's first write can have samples from before its start.
     const bool is_too_early = into_file < 0ns && !part_is_new_ && step_to(latest) > -kStepBack;
     if (is_for_next_part && !is_too_early && may_wait) return false;
+    if (is_for_next_part && !is_too_early && hands_back_strays_)
+      return strays_.emplace(sound.frame.camera, header.position()).second;
     if (is_for_next_part || is_too_early) return give_up(name_of(GapReason::awaiting_keyframe));
   }
   if (layout.format_of(track) == nullptr)
     layout.tracks.insert(std::ranges::upper_bound(layout.tracks, track, {}, &MovieLayout::Track::number),
                          {track, *format});
   const int64_t pts = to_ticks(is_alone ? std::max(into_file, 0ns) : into_file, layout.tick_of(track));
-  fill_with_silence(sound, pts, format->rate.seconds);
+  const int64_t duration = format->rate.seconds;
+  const State::Track& so_far = state_.tracks[track];
+  const bool has_begun = so_far.clock.greatest_pts != TrackClock::kNever && so_far.counted != TrackClock::kNever;
+  const int64_t lead = pts - (has_begun ? so_far.counted : 0);
+  if (is_guessed(header) && lead >= duration && lead < to_ticks(kGuessesWander, layout.tick_of(track))) {
+    // A short hole looks like a late guess, except that it lasts.
+    const std::optional<Duration> lateness = lateness_of_guess(sound, later, format->rate.period());
+    if (!lateness && has_begun && may_wait) return false;
+    const int64_t late_by = lateness ? to_ticks(*lateness, layout.tick_of(track)) : lead;
+    if (lead - late_by >= duration) fill_with_silence(sound, pts - late_by, duration, 0ns);
+  }
+  fill_with_silence(sound, pts, duration, is_guessed(header) ? kGuessesWander : 0ns);
   note_surplus(sound, pts);
-  emit_sound(sound, sound.frame.payload, pts, format->rate.seconds);
+  emit_sound(sound, sound.frame.payload, pts, duration);
   note_written(sound.frame, header.capture);
   return true;
 }
 
 // Editors and converters count samples from the file's start. They would play sound early that begins late, follows a
 // hole, or has a slow clock.
-void CameraFileWriter::fill_with_silence(const Pending& sound, int64_t pts, int64_t duration) {
+void CameraFileWriter::fill_with_silence(const Pending& sound, int64_t pts, int64_t duration, Duration may_wander) {
   State::Track& track = state_.tracks[sound.track];
   const int64_t last = track.clock.greatest_pts;
   const int64_t last_duration = sound_durations_[sound.track] > 0 ? sound_durations_[sound.track] : duration;
   const int64_t end = last == TrackClock::kNever ? std::min<int64_t>(pts, 0) : last + last_duration;
   if (last == TrackClock::kNever || track.counted == TrackClock::kNever) track.counted = end;
   const AVRational tick = state_.layout.tick_of(sound.track);
-  const int64_t wander = is_guessed(sound.frame.header) ? to_ticks(kGuessesWander, tick) : 0;
+  const int64_t wander = to_ticks(may_wander, tick);
   const bool follows_a_hole = pts - end >= std::max(wander, duration * 3 / 4);
   if (!follows_a_hole && pts - track.counted < std::max(wander, duration)) return;
   const Bytes silence = pts - end <= to_ticks(kLongestSilence, tick) ? silence_like(sound.frame) : Bytes();

@@ -13,10 +13,36 @@ SoundNames sound_names(bool is_wanted) {
   return names;
 }
 
-CameraFileWriter& CameraReels::add(CameraFileWriter::State state, Reel written) {
-  reels_.push_back({{std::move(state), bounds_, calendar_, gaps_}, std::move(written)});
+CameraFileWriter::State CameraReels::new_file() const {
+  return {.camera = camera_, .layout = {.rate_without_picture = rate_without_picture_.value_or(FrameRate{})}};
+}
+
+CameraReels::Strand& CameraReels::add_strand(CameraFileWriter::State state, Reel written, size_t paced_by) {
+  reels_.push_back(
+      {.writer = {std::move(state), bounds_, calendar_, gaps_}, .written = std::move(written), .paced_by = paced_by});
   reels_.back().writer.set_start_of_recording(start_of_recording_);
-  return reels_.back().writer;
+  if (keeps_stray_sound_) reels_.back().writer.hand_back_stray_sound();
+  return reels_.back();
+}
+
+CameraFileWriter& CameraReels::add(CameraFileWriter::State state, Reel written) {
+  copiers_reels_.push_back(reels_.size());
+  return add_strand(std::move(state), std::move(written), copiers_reels_.size() - 1).writer;
+}
+
+CameraReels::Strand& CameraReels::strand_for_strays_of(Strand& strand) {
+  if (strand.for_strays) return reels_[*strand.for_strays];
+  strand.for_strays = reels_.size();
+  return add_strand(new_file(), {}, strand.paced_by);
+}
+
+std::optional<size_t> CameraReels::copiers_number_of(size_t reel) const {
+  const size_t number = reels_[reel].paced_by;
+  return copiers_reels_[number] == reel ? std::optional(number) : std::nullopt;
+}
+
+bool CameraReels::has_passed(size_t copiers_reel, const EntryHeader& sound) {
+  return copiers_reel < copiers_reels_.size() && writer(copiers_reels_[copiers_reel]).has_passed(sound);
 }
 
 // Sound that is named as a camera must not take the place of a picture.
@@ -28,15 +54,18 @@ size_t CameraReels::track_of(const Handed& handed) const {
   return track;
 }
 
-void CameraReels::take(size_t reel, const Handed& handed) {
-  while (reels_.size() <= reel)
-    add({.camera = camera_, .layout = {.rate_without_picture = rate_without_picture_.value_or(FrameRate{})}}, {});
+void CameraReels::take(size_t copiers_reel, const Handed& handed) {
+  while (copiers_reels_.size() <= copiers_reel) add(new_file(), {});
+  give(reels_[copiers_reels_[copiers_reel]], handed);
+}
+
+void CameraReels::give(Strand& strand, const Handed& handed) {
   const Camera* log = &logs_.try_emplace(handed.log, Camera{handed.log}).first->second;
-  if (reels_[reel].waiting.empty() && !handed.on_air) reels_[reel].began_off_air = handed.entry.header.bundle_time;
-  reels_[reel].waiting[log].push_back(handed);
+  if (strand.waiting.empty() && !handed.on_air) strand.began_off_air = handed.entry.header.bundle_time;
+  strand.waiting[log].push_back(handed);
   if (handed.entry.header.kind == EntryKind::end) return;
-  reels_[reel].writer.add({log, handed.entry.header, handed.entry.payload}, track_of(handed), handed.follows_on,
-                          handed.on_air);
+  strand.writer.add({log, handed.entry.header, handed.entry.payload}, track_of(handed), handed.follows_on,
+                    handed.on_air);
 }
 
 // A source that is on air shows within a moment, if there is one.
@@ -53,14 +82,22 @@ std::vector<size_t> CameraReels::order_of_writing() const {
   return order;
 }
 
-std::vector<CameraFileWriter::Passage> CameraReels::cut(size_t reel, ClusterTime through, bool last) {
+std::vector<CameraFileWriter::Passage> CameraReels::cut(size_t reel, std::span<const ClusterTime> all_through,
+                                                        bool last) {
   Strand& strand = reels_[reel];
+  invariant(strand.paced_by < all_through.size());
+  const ClusterTime through = all_through[strand.paced_by];
   if (!last && gives_way(strand, through)) return {};
   std::vector<CameraFileWriter::Passage> passages = strand.writer.cut(through, last);
+  const auto strays = strand.writer.take_stray_sound();
   for (auto& [log, waiting] : strand.waiting) {
     for (; !waiting.empty() && !strand.writer.waits_with(*log, waiting.front().entry.header.position());
          waiting.pop_front()) {
-      strand.written.note(waiting.front());
+      if (strays.contains({log, waiting.front().entry.header.position()})) {
+        give(strand_for_strays_of(strand), waiting.front());
+      } else {
+        strand.written.note(waiting.front());
+      }
     }
   }
   return passages;

@@ -53,7 +53,7 @@ class ClipFiles : public Sink {
     for (Cut& cut : cuts) {
       Gathered& camera = cameras_.at(cut.camera);
       for (size_t reel = 0; reel < camera.reels.size(); ++reel) {
-        for (CameraFileWriter::Passage& passage : camera.reels.cut(reel, cut.through.at(reel), last))
+        for (CameraFileWriter::Passage& passage : camera.reels.cut(reel, cut.through, last))
           hold(camera.parts[{reel, passage.part}], passage);
         lead_needed_ = std::max(lead_needed_, camera.reels.writer(reel).lead_needed());
         half_frame_rows_ += camera.reels.writer(reel).take_half_frame_rows();
@@ -127,7 +127,9 @@ class ClipFiles : public Sink {
   };
   // What a camera with two sources had on air.
   struct Aired {
-    Aired(const std::string& camera, ClipBounds bounds, Calendar calendar) : reels(camera, bounds, calendar, *gaps) {}
+    Aired(const std::string& camera, ClipBounds bounds, Calendar calendar) : reels(camera, bounds, calendar, *gaps) {
+      reels.leave_out_stray_sound();
+    }
     bool has_all_of(size_t reel) const { return gaps->frames_left_out == 0 && splice.has_all_of(reel); }
 
     std::unique_ptr<GapIndex> gaps = std::make_unique<GapIndex>();  // no loss, since the sources have files too
@@ -156,8 +158,8 @@ class ClipFiles : public Sink {
     const ClusterTime through = std::ranges::min(cut.through);
     for (const Handed& handed : splice.release_before(last ? ClusterTime::max() : through)) reels.take(0, handed);
     if (reels.size() == 0) return;
-    for (CameraFileWriter::Passage& passage :
-         reels.cut(0, last ? std::ranges::max(cut.through) : splice.released_before(), last))
+    const std::array handed_through{last ? std::ranges::max(cut.through) : splice.released_before()};
+    for (CameraFileWriter::Passage& passage : reels.cut(0, handed_through, last))
       hold(camera.parts[{kSpliced, passage.part}], passage);
   }
 
@@ -167,7 +169,10 @@ class ClipFiles : public Sink {
                             !camera.aired->reels.writer(0).missed_its_pictures();
     std::vector<size_t> reels = camera.reels.order_of_writing();
     if (is_spliced) {
-      std::erase_if(reels, [&](size_t reel) { return camera.aired->has_all_of(reel); });
+      std::erase_if(reels, [&](size_t reel) {
+        const std::optional<size_t> source = camera.reels.copiers_number_of(reel);
+        return source && camera.aired->has_all_of(*source);
+      });
       reels.insert(reels.begin(), kSpliced);
     }
     std::vector<const Part*> files;

@@ -77,8 +77,7 @@ void Recording::take(const std::string& camera, size_t reel, const Handed& hande
 }
 
 bool Recording::has_passed(const std::string& camera, size_t reel, const EntryHeader& sound) {
-  CameraReels& reels = cameras_.at(camera).reels;
-  return reel < reels.size() && reels.writer(reel).has_passed(sound);
+  return cameras_.at(camera).reels.has_passed(reel, sound);
 }
 
 void Recording::tether_files(const std::string& camera) {
@@ -111,8 +110,8 @@ Recording::Batch Recording::take_batch(Cut& cut, bool last) {
   CameraState& state = state_.cameras[camera.place];
   Batch batch;
   for (size_t reel = 0; reel < reels.size(); ++reel) {
-    batch.reels.push_back({follow_moved_file(reels.writer(reel), tethers_[{cut.camera, reel}]),
-                           reels.cut(reel, cut.through.at(reel), last)});
+    batch.reels.push_back(
+        {follow_moved_file(reels.writer(reel), tethers_[{cut.camera, reel}]), reels.cut(reel, cut.through, last)});
     std::ranges::move(reels.writer(reel).take_leftovers(), std::back_inserter(batch.leftovers));
     half_frame_rows_ += reels.writer(reel).take_half_frame_rows();
   }
