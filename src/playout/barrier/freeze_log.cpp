@@ -16,7 +16,7 @@ void FreezeLog::take(const Group& group) {
   for (const Gap& gap : group.gaps) {
     if (gap.is_assumed) {
       note_picture(*gap.camera, latest_, kNoRate);
-    } else {
+    } else if (gap.reason != GapReason::superseded) {  // if its other source has no picture either, that is overdue
       note_missed(gap, group.kept_of(gap).size());
     }
   }

@@ -20,6 +20,8 @@ void AirWatch::start(MachineTime now) {
 }
 
 void AirWatch::note_frame(const EntryHeader& header, MachineTime now) {
+  // A connector lets go of a dead encoder's last picture only after a pause, so it takes two to end a silence.
+  if (header.bundle_offset == 0) is_straggler_ = !is_straggler_ && !has_ended_ && is_silent(now);
   const Duration pause = now - std::exchange(last_frame_, now).value_or(now);
   reached_ = header.bundle_time + (header.bundle_size - 1) * header.rate.period();
   has_ended_ = header.kind == EntryKind::end;
@@ -32,7 +34,8 @@ void AirWatch::note_frame(const EntryHeader& header, MachineTime now) {
 }
 
 bool AirWatch::is_silent(MachineTime now) const {
-  return has_ended_ || now - last_frame_.value_or(now) > std::max(longest_pause_, longest_before_) + kBeyondUsual;
+  return has_ended_ || is_straggler_ ||
+         now - last_frame_.value_or(now) > std::max(longest_pause_, longest_before_) + kBeyondUsual;
 }
 
 }  // namespace framealign

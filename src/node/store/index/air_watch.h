@@ -19,6 +19,7 @@ class AirWatch {
   std::optional<MachineTime> last_frame_;
   ClusterTime reached_{};
   bool has_ended_ = false;
+  bool is_straggler_ = false;  // the last bundle came alone, after a silence
   MachineTime span_began_;
   Duration longest_pause_{};  // in this span
   Duration longest_before_{};
