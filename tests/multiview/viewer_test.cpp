@@ -173,6 +173,18 @@ TEST_F(ViewerTest, OnlyCamerasThatTheKeyAndTheMultiviewCoverAreNamedOrPulled) {
   EXPECT_THAT(shelf.replays, IsEmpty());
 }
 
+TEST_F(ViewerTest, NoCameraIsCalledUnknownBeforeTheNodesHaveListedTheirs) {
+  const auto listed =
+      std::exchange(shelf.directory, std::make_shared<Directory>(Directory{.has_stored_cameras = false}));
+  Page page({{1, "red-1", true}, {2, "absent", true}});
+  page.read(shelf);
+  EXPECT_THAT(page.troubles, IsEmpty());
+  shelf.directory = listed;
+  play_live(0, 10, {&page});
+  EXPECT_THAT(page.troubles[1], IsEmpty());
+  EXPECT_THAT(page.troubles[2], ElementsAre("unknown"));
+}
+
 TEST_F(ViewerTest, ACameraWithNoPictureIsLabelledWithTheReason) {
   Page page({{1, "red-1", true}});
   play_live(0, 10, {&page});

@@ -18,6 +18,7 @@ struct Directory {
   std::map<std::string, std::string> true_names;  // of those that a page knows by another, since theirs is not text
   std::map<std::string, FrameRate> rates;         // of those that have been heard
   std::set<std::string> sounds;
+  bool has_stored_cameras = true;  // the nodes have listed those that no agent sends
 
   const std::string& true_name(const std::string& shown) const {
     const auto found = true_names.find(shown);

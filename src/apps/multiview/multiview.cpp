@@ -60,11 +60,13 @@ void run_backstage(RealHost& host, const Options& options, LedgerReader& ledger,
   DirectoryKeeper keeper;
   std::set<std::string> stored;
   ClusterTime archived_from = ClusterTime::max();
+  bool has_listed = false;
   int looks = 0;
   survey.ask();
   const Ticker look(host, kLookInterval, [&] {
     if (const Listing& listing = ledger.listing(); listing.ready) {
       stored = {listing.known_cameras.begin(), listing.known_cameras.end()};
+      has_listed = true;
       archived_from = options.reads_an_archive() ? listing.start_of_history() : listing.archived_from;
     }
     if (looks % kLooksPerListing == 0) ledger.list({});
@@ -72,6 +74,7 @@ void run_backstage(RealHost& host, const Options& options, LedgerReader& ledger,
     if (phase == kLooksPerSurvey - 1) survey.ask();
     std::optional<Directory> directory =
         phase == 0 ? keeper.update(survey.answers(), stored, host.now(), archived_from) : std::nullopt;
+    if (directory) directory->has_stored_cameras = has_listed;
     if (directory && options.reads_an_archive()) {
       for (auto& [name, is_online] : directory->cameras) is_online = true;  // so the page gives each a tile
     }

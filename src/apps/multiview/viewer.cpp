@@ -105,7 +105,8 @@ Batch Viewer::next_batch(Shelf& shelf, Duration now) {
       if (forbidden_.contains(id)) {
         feed.refuse("forbidden", batch);
       } else if (!told_->cameras.contains(feed.camera()) && !told_->sounds.contains(feed.camera())) {
-        feed.refuse("unknown", batch);  // an output that asked for it would be a problem on the status page
+        // An output that asked for it would be a problem on the status page.
+        if (told_->has_stored_cameras) feed.refuse("unknown", batch);
       } else {
         feed.read(shelf, until_, now, batch);
       }
