@@ -175,6 +175,33 @@ TEST_F(FairPlay, NoFrameComesEarlyAfterEveryNodeIsWiped) {
   }
 }
 
+// An encoder whose clock is 10 s slow sends just what this one does, though each picture is new when it leaves.
+TEST_F(FairPlay, AnotherClocksWordShortensNoDelay) {
+  constexpr Duration kSlowBy = 10s;
+  Encoder game(machine, "game", {.buffering = kSlowBy, .basis = Basis::declared});
+  rig.world.run_for(1s);
+  const OutputOptions options{.cameras = {"game"}, .mode = OutputMode::complete};
+  OutputOptions behind = options;
+  behind.behind = 20s + kSlowBy + kFairPlayLead;
+  Spectator recorder(rig, "recorder", options, key_with(20s));
+  Spectator feed(rig, "feed", behind, key_with(20s));
+  Reading reading(rig, "reader", key_with(20s));
+  rig.world.run_for(1s);
+  game.begin_take();
+  rig.world.run_for(25s);
+  reading.list({{"game"}});
+  EXPECT_THAT(reading.fetch("game", Range::of(game.taken.front())), IsEmpty());
+  rig.world.run_for(100ms);
+  EXPECT_EQ(reading.standing_of("game", game.taken.front()), Standing::pending);
+  game.end_take();
+  rig.world.run_for(40s);
+  for (const Spectator* guest : {&recorder, &feed}) {
+    EXPECT_EQ(Fates(guest->groups, game.taken).released, game.taken.size());
+    EXPECT_THAT(guest->ages, testing::Each(testing::Ge(20s + kSlowBy)));
+  }
+  feed.expect_steady_at(behind.behind);
+}
+
 TEST_F(FairPlay, AKeyWithADelayGetsNoYoungerFrameByAnyPath) {
   rig.world.run_for(40s);
   Spectator live(rig, "live", {}, key_with(30s));

@@ -141,7 +141,8 @@ struct FetchedEntry {
 struct FetchEnded {
   static constexpr auto kType = MessageType::fetch_ended;
   uint64_t ticket = 0;
-  FRAMEALIGN_FIELDS(ticket)
+  bool has_withheld = false;  // some proved too young for the reader's key, which only their headers could show
+  FRAMEALIGN_FIELDS(ticket, wire::kMayEnd, has_withheld)
 };
 
 }  // namespace framealign

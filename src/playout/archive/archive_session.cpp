@@ -196,14 +196,16 @@ void ArchiveSession::deliver(uint64_t ticket, Range rest, const Result<std::vect
   context_.on_read(entries.map([](const auto& /*entries*/) {}));
   if (const auto fetch = fetches_.find(ticket); fetch != fetches_.end()) {
     const ClusterTime latest = released_through();
+    bool has_withheld = false;
     for (const Entry& entry : entries ? std::span(*entries) : std::span<const Entry>()) {
-      if (latest_capture_of(entry.header) <= latest)
-        wire::send(link_, FetchedEntry{ticket, entry.header}, entry.payload);
+      has_withheld = latest_capture_of(entry.header) > latest;
+      if (has_withheld) break;
+      wire::send(link_, FetchedEntry{ticket, entry.header}, entry.payload);
     }
     fetch->second.rest = rest;
     fetch->second.is_reading = false;
-    if (!entries || rest.first >= rest.end) {
-      wire::send(link_, FetchEnded{ticket});
+    if (!entries || has_withheld || rest.first >= rest.end) {
+      wire::send(link_, FetchEnded{ticket, has_withheld});
       fetches_.erase(fetch);
     }
   }

@@ -105,12 +105,15 @@ void Fetcher::finish_if_done(uint64_t job_id) {
   jobs_.erase(found);
 }
 
-void Fetcher::refuse_rest(const Request& request) {
+void Fetcher::refuse_rest(const Request& request, bool is_too_young) {
   const Job& job = jobs_.at(request.job);
   RangeSet asked;
   asked.add(request.entries);
   const RangeSet rest = job.lacking.shared_with(asked);
-  for (const Range& range : rest.ranges()) lister_.note_refused(*request.store, job.run.camera, range);
+  for (const Range& range : rest.ranges()) {
+    lister_.note_refused(*request.store, job.run.camera, range);
+    if (is_too_young) lister_.note_too_young(*request.store, job.run, range);
+  }
 }
 
 Result<> Fetcher::handle(const LedgerLink& store, const FetchedEntry& fetched, Bytes payload) {
@@ -136,7 +139,7 @@ Result<> Fetcher::handle(const LedgerLink& store, const FetchedEntry& fetched, B
 void Fetcher::handle(const LedgerLink& store, const FetchEnded& ended) {
   const auto found = requests_.find(ended.ticket);
   if (found == requests_.end() || found->second.store != &store) return;
-  refuse_rest(found->second);
+  refuse_rest(found->second, ended.has_withheld);
   close(found, found->second.moves);
 }
 

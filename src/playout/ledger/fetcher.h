@@ -65,7 +65,7 @@ class Fetcher {
   std::optional<Offer> best_offer(const Job& job, Range entries, const LedgerLink* except, MachineTime now);
   void ask(uint64_t job, Range entries, uint32_t moves);
   void close(Requests::iterator place, uint32_t moves);  // and asks elsewhere for what it has not brought
-  void refuse_rest(const Request& request);
+  void refuse_rest(const Request& request, bool is_too_young = false);
   void finish_if_done(uint64_t job);
   Duration queue_at(const LedgerLink& store, MachineTime now);
   bool is_overtaken(const Request& request, MachineTime now);

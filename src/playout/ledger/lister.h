@@ -29,6 +29,9 @@ class Lister {
   Result<> handle(LedgerLink& store, Inventory& inventory);
   Result<> handle(const LedgerLink& store, const CatalogNews& news);
   void note_refused(const LedgerLink& store, const std::string& camera, Range entries);
+  void note_too_young(const LedgerLink& store, const RunKey& run, Range refused) {
+    if (const auto found = runs_.find(run); found != runs_.end()) found->second.note_too_young(store, refused);
+  }
 
   bool has_new_refusals() const { return has_new_refusals_; }  // since the last review
   bool review(const View& view);                               // returns whether the listing has changed

@@ -86,8 +86,17 @@ void RunEvidence::note_refused(const LedgerLink& store, Range entries) {
   }
 }
 
+void RunEvidence::note_too_young(const LedgerLink& store, Range refused) {
+  for (Copy& copy : copies_) {
+    if (copy.store == &store) copy.too_young.add(refused);
+  }
+}
+
 void RunEvidence::forget_refusals() {
-  for (Copy& copy : copies_) copy.refused.clear();
+  for (Copy& copy : copies_) {
+    copy.refused.clear();
+    copy.too_young.clear();
+  }
 }
 
 std::vector<RunEra> RunEvidence::ended_where_held(std::vector<RunEra> eras) const {
@@ -247,7 +256,8 @@ RunEvidence::Accounts RunEvidence::accounts_of(RunId run, const std::optional<So
   for (const Copy& copy : copies_) {
     if (!copy.is_current && !copy.is_missed) continue;
     accounts.to_come.add({run, copy.holding.withheld_from, Stretch::kToEndOfRun});
-    const RangeSet saved = set_of(run, copy.holding.saved);
+    accounts.to_come.add(copy.too_young);
+    const RangeSet saved = set_of(run, copy.holding.saved).without(copy.too_young);
     accounts.listed.add(saved);
     if (copy.is_current) accounts.held.add(saved.without(copy.refused));
   }

@@ -38,6 +38,7 @@ class RunEvidence {
     bool is_current = true;  // otherwise its store has gone, and it only shows what existed
     bool is_missed = false;  // it has gone, and may have the only copy, as an archive does
     RangeSet refused;        // listed, but a fetch has lately come back without them
+    RangeSet too_young;      // those of them that the reader's key may have only later
   };
   struct SourceWord {
     RunStanding standing;
@@ -49,6 +50,7 @@ class RunEvidence {
   void note_holding(LedgerLink& store, RunHolding holding);
   void note_store_gone(const LedgerLink& store, bool is_missed);
   void note_refused(const LedgerLink& store, Range entries);
+  void note_too_young(const LedgerLink& store, Range refused);
   void forget_refusals();
   void note_query_began();
   bool note_leads_in() { return !std::exchange(leads_in_, true); }  // to a run that the query takes in

@@ -39,8 +39,12 @@ Result<> EntryServer::open(const FetchEntries& request) {
   return {};
 }
 
-void EntryServer::send_entry(uint64_t ticket, const Entry& entry) {
-  if (latest_capture_of(entry.header) > released_through_()) return;
+void EntryServer::send_entry(uint64_t ticket, OpenFetch& fetch, const Entry& entry) {
+  if (latest_capture_of(entry.header) > released_through_()) {
+    fetch.has_withheld = true;
+    fetch.rest.first = fetch.rest.end;  // those after it reached their agent no sooner
+    return;
+  }
   send(FetchedEntry{ticket, entry.header}, entry.payload);
   store_.note_sent(entry.payload.size());
   place_.note_sent(entry.payload.size(), host_.now());
@@ -53,7 +57,7 @@ void EntryServer::serve() {
     const Obstacle obstacle = serve(ticket, fetch, now);
     if (obstacle == Obstacle::wire) return;
     if (obstacle == Obstacle::none && fetch.reads == 0) {
-      send(FetchEnded{ticket});
+      send(FetchEnded{ticket, fetch.has_withheld});
       next = fetches_.erase(next);
     } else {
       ++next;
@@ -80,8 +84,8 @@ EntryServer::Obstacle EntryServer::serve(uint64_t ticket, OpenFetch& fetch, Mach
                !place_.may_send(precedence_of(fetch, item->held.time), now)) {
       obstacle = Obstacle::wire;
     } else if (const Entry* entry = item->held.in_memory) {
-      send_entry(ticket, *entry);
       rest.first = item->position.index + 1;
+      send_entry(ticket, fetch, *entry);
     } else {
       wanted.push_back({&*fetch.camera, item->position});
       wanted_bytes += kRecordHeaderBytes + item->held.payload_bytes;
@@ -108,7 +112,7 @@ void EntryServer::read(uint64_t ticket, OpenFetch& fetch, std::vector<Store::Wan
     if (const auto open = fetches_.find(ticket); open != fetches_.end() && open->second.reads > 0) {
       --open->second.reads;
       for (const std::optional<Entry>& entry : entries) {
-        if (entry) send_entry(ticket, *entry);
+        if (entry) send_entry(ticket, open->second, *entry);
       }
     }
     serve_timer_->set(host_.now());

@@ -35,10 +35,11 @@ class EntryServer {
     Range rest;  // that has been neither sent nor asked of the disk
     bool replay = false;
     size_t reads = 0;
+    bool has_withheld = false;
   };
   enum class Obstacle : uint8_t { none, disk, wire };
 
-  void send_entry(uint64_t ticket, const Entry& entry);
+  void send_entry(uint64_t ticket, OpenFetch& fetch, const Entry& entry);
   void serve();
   Obstacle serve(uint64_t ticket, OpenFetch& fetch, MachineTime now);
   Precedence precedence_of(const OpenFetch& fetch, ClusterTime time) const;
