@@ -65,5 +65,20 @@ TEST(Datagrams, WithoutKeysOnlyItsOwnUsersAreHeard) {
   EXPECT_THAT(heard, ::testing::ElementsAre("own"));
 }
 
+// A connected socket takes nothing from any other address, and neither does an NTP client.
+TEST(Datagrams, APublicServiceAnswersFromTheAddressThatWasAsked) {
+  const auto host = must(RealHost::create());
+  const uint16_t port = free_address().port;
+  const auto echo = must(host->open_datagrams({.bind = {"0.0.0.0", port}, .is_public = true},
+                                              [](const Datagram& datagram) { datagram.reply(datagram.bytes); }));
+  const Descriptor client = new_socket(SOCK_DGRAM);
+  const sockaddr_in second{AF_INET, htons(port), {htonl(INADDR_LOOPBACK + 1)}};
+  ASSERT_EQ(connect(client.get(), reinterpret_cast<const sockaddr*>(&second), sizeof second), 0);
+  raw_send(client, bytes_of("time?"));
+  std::array<char, 8> reply{};
+  EXPECT_TRUE(
+      run_until({host.get()}, [&] { return recv(client.get(), reply.data(), 8, MSG_DONTWAIT | MSG_PEEK) > 0; }));
+}
+
 }  // namespace
 }  // namespace framealign::testing

@@ -18,12 +18,50 @@ using Udp = asio::ip::udp;
 constexpr int kDatagramsPerTurn = 256;
 constexpr int kReceiveBufferBytes = 2 << 20;
 constexpr Duration kSenderLifetime = 2s;
+constexpr size_t kAddressControlBytes = CMSG_SPACE(sizeof(in_pktinfo)) + CMSG_SPACE(sizeof(in6_pktinfo));
+
+// The address of this machine that a datagram was sent to. Other protocols' clients ignore a reply from any other.
+class AskedAddress {
+ public:
+  static void ask_for(int socket) {
+    set_option(socket, IPPROTO_IP, IP_PKTINFO, 1);
+    set_option(socket, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
+  }
+
+  AskedAddress() = default;
+  explicit AskedAddress(msghdr& received) {
+    if (const auto v4 = attachment_of<in_pktinfo>(received, IPPROTO_IP, IP_PKTINFO)) {
+      attach(IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = v4->ipi_spec_dst});
+    } else if (const auto v6 = attachment_of<in6_pktinfo>(received, IPPROTO_IPV6, IPV6_PKTINFO)) {
+      if (!IN6_IS_ADDR_MULTICAST(&v6->ipi6_addr))
+        attach(IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = v6->ipi6_addr});
+    }
+  }
+
+  void make_source_of(msghdr& reply) const {
+    reply.msg_control = bytes_ > 0 ? const_cast<std::byte*>(control_.data()) : nullptr;
+    reply.msg_controllen = bytes_;
+  }
+
+ private:
+  template <class T>
+  void attach(int level, int type, const T& value) {
+    const cmsghdr header{.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = type};
+    std::memcpy(control_.data(), &header, sizeof header);
+    std::memcpy(control_.data() + CMSG_LEN(0), &value, sizeof value);
+    bytes_ = CMSG_SPACE(sizeof value);
+  }
+
+  alignas(cmsghdr) std::array<std::byte, kAddressControlBytes> control_{};
+  size_t bytes_ = 0;
+};
 
 class UdpSocket final : public DatagramSocket {
  public:
   UdpSocket(Loop& loop, Authorizer* authorizer, LaneTable& lanes, Receive receive)
       : loop_(loop), lanes_(lanes), receive_(std::make_shared<Receive>(std::move(receive))), socket_(loop.context()) {
-    if (authorizer != nullptr) gate_.emplace(loop, *authorizer, std::bind_front(&UdpSocket::transmit, this));
+    if (authorizer != nullptr)
+      gate_.emplace(loop, *authorizer, std::bind_front(&UdpSocket::transmit, this, AskedAddress()));
   }
 
   Result<> open(const DatagramOptions& options) {
@@ -38,6 +76,7 @@ class UdpSocket final : public DatagramSocket {
     }
     if (!socket_.open(local.protocol(), error)) {
       tune(options.dscp);
+      if (options.is_public) AskedAddress::ask_for(socket_.native_handle());
       error = socket_.bind(local, error);
     }
     if (error)
@@ -71,15 +110,18 @@ class UdpSocket final : public DatagramSocket {
     set_option(handle, IPPROTO_IPV6, IPV6_TCLASS, dscp << 2);
   }
 
-  void send_to(const Udp::endpoint& to, ByteView bytes) { gate_ ? gate_->send(to, bytes) : transmit(to, bytes, {}); }
+  void send_to(const Udp::endpoint& to, ByteView bytes) {
+    gate_ ? gate_->send(to, bytes) : transmit({}, to, bytes, {});
+  }
 
-  void transmit(Udp::endpoint to, ByteView bytes, ByteView trailer) {
+  void transmit(const AskedAddress& source, Udp::endpoint to, ByteView bytes, ByteView trailer) {
     std::array<iovec, 2> slots{{{const_cast<std::byte*>(bytes.data()), bytes.size()},
                                 {const_cast<std::byte*>(trailer.data()), trailer.size()}}};
-    const msghdr message{.msg_name = to.data(),
-                         .msg_namelen = static_cast<socklen_t>(to.size()),
-                         .msg_iov = slots.data(),
-                         .msg_iovlen = slots.size()};
+    msghdr message{.msg_name = to.data(),
+                   .msg_namelen = static_cast<socklen_t>(to.size()),
+                   .msg_iov = slots.data(),
+                   .msg_iovlen = slots.size()};
+    source.make_source_of(message);
     if (sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT) < 0) loop_.count("datagram_not_sent");
   }
 
@@ -95,7 +137,7 @@ class UdpSocket final : public DatagramSocket {
 
   bool receive_one() {
     std::array<std::byte, LaneTable::kLargestPacket> buffer;  // NOLINT(*-member-init)
-    alignas(cmsghdr) std::array<std::byte, StampReader::kControlBytes> control{};
+    alignas(cmsghdr) std::array<std::byte, StampReader::kControlBytes + kAddressControlBytes> control{};
     Udp::endpoint from;
     iovec slot{buffer.data(), buffer.size()};
     msghdr message{from.data(), static_cast<socklen_t>(from.capacity()), &slot, 1, control.data(), control.size()};
@@ -112,7 +154,7 @@ class UdpSocket final : public DatagramSocket {
         (keyless_service_ && !is_own_users(from))) {
       loop_.count("datagram_refused");
     } else {
-      deliver(bytes, from, received);
+      deliver(bytes, from, AskedAddress(message), received);
     }
     return true;
   }
@@ -127,7 +169,7 @@ class UdpSocket final : public DatagramSocket {
            (is_from_own_user(sender, *keyless_service_) && own_senders_.insert(sender).second);
   }
 
-  void deliver(ByteView bytes, const Udp::endpoint& from, MachineTime received) {
+  void deliver(ByteView bytes, const Udp::endpoint& from, const AskedAddress& asked, MachineTime received) {
     std::optional<DatagramSeal::Opened> opened;
     if (gate_) {
       const auto alive = lifetime_.token();
@@ -138,7 +180,7 @@ class UdpSocket final : public DatagramSocket {
     // A datagram names only its key's role, so it grants no camera.
     const Identity sender = opened ? Identity{.role = role_of(opened->sender), .cameras = {}} : Identity{};
     const std::function<void(ByteView)> reply = lifetime_.guard([&](ByteView answer) {
-      gate_&& opened ? gate_->reply(from, opened->sender, answer) : transmit(from, answer, {});
+      gate_&& opened ? gate_->reply(from, opened->sender, answer) : transmit(asked, from, answer, {});
     });
     const auto receive = receive_;  // it may destroy this socket
     (*receive)(Datagram{bytes, received, sender, reply});
