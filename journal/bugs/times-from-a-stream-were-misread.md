@@ -9,6 +9,7 @@ A model found these by checking `--time-from` and the reference against the stan
 | 180 of 300 pictures were live beside another RTP source | A port kept one sender report, whoever had sent it. | Each source keeps its own. | `RtpTie.AnotherSourcesReportTakesNothingFromThisOne` |
 | A step of 8 ms in the sender reports cost a second of pictures | The smoother took it for late stamps, and held 36 frames to see them catch up. | Stamps are smoothed on the RTP timeline, and the reports' steps are added afterwards. | `TimeFrom.SenderReportsThatStepWithinTheClocksErrorHoldNoPictureBack` |
 | An ntpd in orphan mode passed for a locked reference | Its two names for its own crystal were not known. | They are. | `Ntp.AnOrphanedServerHasNoOutsideSource` |
+| An encoder that asked for the time at a machine's second address ignored the answer | A socket on 0.0.0.0 replied from the address that the kernel chose. | It replies from the one that was asked. | `Datagrams.APublicServiceAnswersFromTheAddressThatWasAsked` |
 | A bound stayed at 1 ms, 11 s after the last SEI time | The smoother gives out only its own error, so the timeline's drift was dropped. | It is put back afterwards. | `TimeFrom.APicturesBoundGrowsWithTheTimeSinceItsStreamLastGaveOne` |
 
 ## What was weighed
@@ -17,7 +18,7 @@ A model found these by checking `--time-from` and the reference against the stan
 
 **The jam cannot be measured.** A timecode that is 100 ms early looks just like an encoder that is 100 ms slower. Assuming midnight and saying so in the manual would have left a silent wrong answer.
 
-**MISB's "lock unknown"** still counts as unlocked. The same bit is set by an encoder that has lost its lock, and nothing then bounds its time.
+**MISB's "lock unknown"** is the same bit as a lost lock, so it first counted as unlocked, and an encoder that always sets it was never on air. Its history tells the two apart: a stream that has never stated a lock is now `assumed`, and one that has is `unsynced` while the bit is set. Neither joins a group.
 
 ## Cost
 

@@ -247,6 +247,25 @@ TEST(TimeFrom, MisbSaysWhenItIsUnlockedAndMayCountFromTai) {
   EXPECT_THAT(fates.between(6100ms), all_live());
 }
 
+TEST(TimeFrom, MisbThatHasNeverStatedALockPlaysButJoinsNoGroupUntilItDoes) {
+  const Fates fates = shoot(by(TimeSource::misb), 12s, [](Shot& shot) { shot.is_locked = shot.at >= 8s; });
+  EXPECT_THAT(fates.between(0s, 8s), all_say("only assumed"));
+  EXPECT_TRUE(std::ranges::all_of(fates.all, [](const Fate& fate) { return fate.verdict.doubt.empty(); }));
+  EXPECT_THAT(fates.between(8s), all_live());
+}
+
+TEST(TimeFrom, AClockThatIsSetAsItFirstLocksIsBelievedFromThen) {
+  for (const Duration ahead : {-80ms, 40ms}) {
+    const Fates fates = shoot(by(TimeSource::misb), 14s, [&](Shot& shot) {
+      shot.is_locked = shot.at >= 8s;
+      shot.clock_ahead = shot.is_locked ? 0ms : ahead;
+    });
+    EXPECT_TRUE(std::ranges::none_of(fates.all, [](const Fate& fate) { return fate.at < 8s && fate.is_live(); }));
+    EXPECT_FALSE(fates.between(8s).contains("wrong"));
+    EXPECT_THAT(fates.between(10s), all_live());
+  }
+}
+
 TEST(TimeFrom, PicturesWhoseSeiIsMissingOrDamagedKeepTheirTimes) {
   for (const TimeSource source : {TimeSource::timecode, TimeSource::misb}) {
     const Fates damaged = shoot(by(source), 9s, [](Shot& shot) {

@@ -229,8 +229,10 @@ void Retimer::stamp_by_sei() {
     sei_.emplace(source, rate(), options_.daily_jam);
     for (const Turn& turn : unjudged_) sei_->add(turn.pts, turn.sei, now);
   }
-  for (Turn& turn : unjudged_)
+  for (Turn& turn : unjudged_) {
     turn.stamp = stamps_.read_remote(sei_->add(turn.pts, turn.sei, now), source, turn.came.time);
+    turn.is_lock_unknown = sei_->is_lock_unknown();
+  }
 }
 
 void Retimer::judge_turns() {
@@ -349,6 +351,7 @@ void Retimer::pass_smoothed() {
     // Stamps that count would fail other tests too, but that is not what is wrong with them.
     const std::string_view fault = timeline_fault();
     if (!fault.empty() && turn.stamp.doubt.empty()) time.doubt = fault;
+    if (turn.is_lock_unknown) time.assumption = kLockUnknown;
     if (!options_.prompt_stamps && options_.time_from != TimeSource::timecode) count_lateness(time, turn);
     if (time.time != MachineTime{}) time.time += turn.reported_steps;
     if (options_.time_from) judge_encoders_clock(time, turn);
@@ -372,7 +375,8 @@ void Retimer::judge_encoders_clock(Captured& time, const Turn& turn) {
   const Duration rounding = options_.time_from == TimeSource::timecode ? rate().period() : 0ns;
   const Duration error = options_.clock_error + (options_.genlocked ? 0ns : rounding);
   const Duration stray = sei_ && sei_->needs_daily_jam() ? kMostDropFrameError : 0ns;
-  if (!clock_watch_) clock_watch_.emplace(error, rounding + stray);
+  const bool has_just_locked = std::exchange(was_lock_unknown_, turn.is_lock_unknown) && !turn.is_lock_unknown;
+  if (!clock_watch_ || has_just_locked) clock_watch_.emplace(error, rounding + stray);
   const std::string_view earlier_doubt = time.doubt;
   clock_watch_->judge(time, turn.came, turn.arrival.has_value(), reading_.period);
   clock_fault_ = time.doubt == earlier_doubt ? turn.stamp.doubt : time.doubt;

@@ -95,6 +95,7 @@ class Retimer {
     bool stamps_jumped = false;
     Arrival came;  // even where `arrival` is not known
     SeiTimes sei;
+    bool is_lock_unknown = false;
     Duration reported_steps{};  // taken out of its stamp until that is smoothed
   };
 
@@ -152,6 +153,7 @@ class Retimer {
   std::optional<Duration> reported_lead_;  // of the last stamp over its PTS
   Duration reported_steps_{};
   std::string_view clock_fault_;
+  bool was_lock_unknown_ = false;
   bool is_on_grid_ = false;  // the last stamp is a whole number of periods since 1970
 
   std::deque<Turn> unjudged_;

@@ -40,7 +40,7 @@ Stamp SeiStamper::add(TimelineTime pts, const SeiTimes& times, WallTime now) {
     reading = reading_of({pts, completed(*times.timecode, times.second_with_zeros, pts, now), turns_}, now);
   if (source_ == TimeSource::misb && times.misb) {
     reading = unix_time_of(*times.misb, now);
-    if (std::exchange(is_locked_, times.misb->is_locked) != times.misb->is_locked) believed_.reset();
+    note_lock(times.misb->is_locked);
   }
   if (reading) {
     const Point point{pts, *reading, turns_};
@@ -54,9 +54,15 @@ Stamp SeiStamper::add(TimelineTime pts, const SeiTimes& times, WallTime now) {
     return {.fault = has_labels ? kCountingUnknown : kNoTimecode, .source = source_};
   }
   return {.reading = counted_on(*believed_, pts),
-          .fault = is_locked_ ? "" : kEncoderUnlocked,
+          .fault = lock_ == Lock::lost ? kEncoderUnlocked : "",
           .source = source_,
           .counted_for = since};
+}
+
+void SeiStamper::note_lock(bool is_locked) {
+  const Lock otherwise = lock_ == Lock::held || lock_ == Lock::lost ? Lock::lost : Lock::unknown;
+  const Lock lock = is_locked ? Lock::held : otherwise;
+  if (std::exchange(lock_, lock) != lock) believed_.reset();
 }
 
 // Of the two ways to fill in the units that it leaves out, the one that follows from the pictures before.

@@ -7,7 +7,10 @@
 namespace framealign::media {
 
 inline constexpr std::string_view kEncoderUnlocked =
-    "the encoder says that its clock is not locked, or that it cannot tell; check its NTP, PTP or GPS";
+    "the encoder says that its clock is not locked, though it was; check its NTP, PTP or GPS";
+inline constexpr std::string_view kLockUnknown =
+    "the encoder has never said that its clock is locked, so its MISB times are only assumed to be right; check its "
+    "NTP, PTP or GPS, and that it clears the status bit for an unknown lock";
 
 inline constexpr std::string_view kUnknownJam =
     "drop-frame timecode strays from the time of day by several frames, according to when its generator was set; give "
@@ -24,8 +27,11 @@ class SeiStamper {
   // In capture order. `now` is the time of day at which the picture came, which gives a timecode its date.
   Stamp add(TimelineTime pts, const SeiTimes& times, WallTime now);
   bool needs_daily_jam() const { return !daily_jam_ && drops_frames_; }
+  // MISB has one bit for a lost lock and for an encoder that cannot tell, and some always set it.
+  bool is_lock_unknown() const { return lock_ == Lock::unknown; }
 
  private:
+  enum class Lock : uint8_t { unstated, unknown, held, lost };
   struct Point {
     TimelineTime pts{};
     Duration reading{};
@@ -39,6 +45,7 @@ class SeiStamper {
 
   Timecode completed(Timecode timecode, std::optional<int32_t> second_with_zeros, TimelineTime pts, WallTime now) const;
   std::optional<Duration> reading_of(const Label& label, WallTime now);
+  void note_lock(bool is_locked);
   void learn_counting(const Label& label);
   Duration counted_on(const Point& from, TimelineTime pts) const;
   bool bears_out(const std::optional<Point>& earlier, const Point& point) const;
@@ -50,7 +57,7 @@ class SeiStamper {
   int64_t turns_ = 0;
   std::optional<Point> believed_;
   std::optional<Point> stray_;  // the last since then
-  bool is_locked_ = true;
+  Lock lock_ = Lock::unstated;
 
   int64_t labels_a_second_ = 0;  // once that is known; above 30 fps, an encoder may count pairs of frames
   std::optional<Label> first_of_second_;
