@@ -20,4 +20,7 @@ Such a camera is `unsynced` until its path is quick again, or its encoder restar
 
 ## With fresh stamps
 No observer can decide that. `Twins.AReconnectionOverASlowerPathAndACameraThatHasRestarted` gives the same stamps at the same moments for a path that is 40 ms slower, and for a camera that restarted 40 ms later. To doubt both would leave no way to bring a camera back.
-`DeclaredDelay.DISABLED_AReconnectionOverASlowerPathWithFreshStampsIsNotAlignedWrongly` shows the error.
+
+That argument left out the round trip, which SRT, RTSP and RTMP all have. `PathGrowth` adds to the bound all that a connection's least round trip exceeds the least of any earlier one by, since all of it may be on the way here. The test is `Reconnection.WithFreshStampsAndALongerRoundTripIsOnlyAssumed`.
+libsrt starts each connection with a constant, or with the last one's figure, so its round trip counts only once it has changed. The twins remain for UDP, RTP and a path behind a relay.
+The cost: a camera whose way *back* grows by 3 ms is `assumed` until `ingest` restarts.

@@ -9,8 +9,13 @@ namespace {
 
 using namespace framealign::testing;
 
+struct Said {
+  std::string doubt;
+  std::string assumption;
+};
+
 // After 4 s the connection is lost for 9 s.
-std::string doubt_after_reconnection(Duration slower_by, bool stamps_restart) {
+Said after_reconnection(Duration slower_by, bool stamps_restart, Duration round_trip_grows_by = {}) {
   const auto publisher = must(Publisher::open({.agent = free_address()}));
   IngestOptions options;
   options.camera = "crane";
@@ -28,17 +33,40 @@ std::string doubt_after_reconnection(Duration slower_by, bool stamps_restart) {
                       .end = Piece::End::of_frame}));
     }
   };
+  options.path.note_connection(20ms);
   play(0s, 0s);
   must(track.end_of_connection());
   must(track.refuse("it does not answer"));
+  options.path.note_connection(20ms + round_trip_grows_by);
   play(stamps_restart ? 5s : 13s, 13s + slower_by);
-  return std::string(track.outlet().run()->doubt());
+  return {std::string(track.outlet().run()->doubt()), std::string(track.outlet().run()->assumption())};
 }
 
 TEST(Reconnection, OverASlowerPathIsDoubtedUnlessTheEncoderHasRestarted) {
-  EXPECT_THAT(doubt_after_reconnection(40ms, false), ::testing::HasSubstr("later than they did"));
-  EXPECT_EQ(doubt_after_reconnection(0ms, false), "");
-  EXPECT_EQ(doubt_after_reconnection(40ms, true), "");
+  EXPECT_THAT(after_reconnection(40ms, false).doubt, ::testing::HasSubstr("later than they did"));
+  EXPECT_EQ(after_reconnection(0ms, false).doubt, "");
+  EXPECT_EQ(after_reconnection(40ms, true).doubt, "");
+}
+
+TEST(Reconnection, WithFreshStampsAndALongerRoundTripIsOnlyAssumed) {
+  const Said longer = after_reconnection(40ms, true, 40ms);
+  EXPECT_EQ(longer.doubt, "");
+  EXPECT_THAT(longer.assumption, ::testing::HasSubstr("round trip is longer"));
+  for (const Duration change : {-10ms, 0ms, 1ms}) EXPECT_EQ(after_reconnection(0ms, true, change).assumption, "");
+}
+
+TEST(PathGrowth, AddsAllThatTheRoundTripHasGrownByUntilItIsShortAgain) {
+  PathGrowth path;
+  const auto error_with = [&](Duration round_trip) {
+    path.note_connection(round_trip);
+    Captured time{.error = 1ms};
+    path.widen(time);
+    return time.error;
+  };
+  EXPECT_EQ(error_with(20ms), 1ms);
+  EXPECT_EQ(error_with(60ms), 41ms);
+  EXPECT_EQ(error_with(50ms), 31ms);
+  EXPECT_EQ(error_with(20ms), 1ms);
 }
 
 }  // namespace

@@ -619,15 +619,12 @@ Verdict around_a_reconnection(double later_phase, double slower) {
   });
 }
 
+// Behind a relay, or over UDP, no round trip shows the difference.
 TEST(Twins, AReconnectionOverASlowerPathAndACameraThatHasRestarted) {
   const Verdict restarted = around_a_reconnection(0.04, 0);
   expect_twins(restarted, around_a_reconnection(0, 0.04));
   EXPECT_GT(restarted.live_share, 0.95);
   EXPECT_LT(restarted.worst_live_ms, 1);
-}
-
-TEST(DeclaredDelay, DISABLED_AReconnectionOverASlowerPathWithFreshStampsIsNotAlignedWrongly) {
-  EXPECT_LT(around_a_reconnection(0, 0.04).worst_live_ms, 4);
 }
 
 TEST(DeclaredDelay, DISABLED_ACameraOnAPathThatJittersBy25MsIsSoonAligned) {

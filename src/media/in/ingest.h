@@ -34,6 +34,9 @@ class Ingest final : private PieceSink {
   void remark(const std::string& text) override;
   void note_connected() override { pictures_.note_encoder_alive(); }
   void note_writer(bool is_there) override { pictures_.note_encoder_gone(!is_there); }
+  void note_round_trip(Duration least) override {
+    if (options_.timing.declared_delay) options_.path.note_connection(least);
+  }
   void note_backlog() override;
   void note_silence() override;
   void end_of_stream() override;

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/wire/genlock.h"
+#include "media/timing/path_growth.h"
 #include "media/timing/retimer.h"
 #include "media/timing/trim.h"
 #include "media/transport/input.h"
@@ -14,6 +15,7 @@ struct IngestOptions {
   InputOptions input;
   TimingOptions timing;
   Trim trim;
+  PathGrowth path;
   Genlock genlock = Genlock::undeclared;
   bool with_sound = true;
   // --no-hold: cuts the wait for each picture from a frame period to 0.3 ms. It is off because a picture is damaged if

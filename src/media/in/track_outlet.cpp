@@ -14,6 +14,7 @@ constexpr Duration kWorthRetelling = 20ms;
 TrackOutlet::TrackOutlet(Publisher& publisher, const IngestOptions& options, size_t track)
     : publisher_(publisher),
       trim_(options.trim),
+      path_(options.path),
       camera_{.name = track_name(options.camera, track)},
       is_picture_(track == 0),
       basis_(options.timing.declared_delay || options.timing.time_from || (track > 0 && options.timing.locked_sound)
@@ -42,6 +43,7 @@ Result<> TrackOutlet::send(TimedBundle bundle, const CameraRun* picture) {
     silence_ended_ = now;
   for (Captured& captured : bundle.times) {
     if (captured.time != MachineTime{}) captured.time -= trim_.at(captured.time);
+    path_.widen(captured);
   }
   return run_->send(std::move(bundle), picture, silence_ended_).map([this] {
     last_capture_ = run_->last_time();

@@ -35,6 +35,7 @@ class TrackOutlet {
 
   Publisher& publisher_;
   const Trim& trim_;
+  const PathGrowth& path_;
   OpenCamera camera_;
   bool is_picture_;
   Basis basis_;

@@ -25,12 +25,13 @@ class PieceSink {
   virtual void add(const Piece& piece) = 0;
   // Said again and again, for as long as something comes for this track that cannot be carried.
   virtual void refuse(size_t track, const std::string& cause) = 0;
-  virtual void remark(const std::string& text) = 0;  // may be repeated too
-  virtual void note_connected() {}                   // the encoder is there, though it may send nothing
-  virtual void note_writer(bool /*is_there*/) {}     // of a named pipe
-  virtual void note_backlog() {}                     // bytes were waiting in that pipe when it was opened
-  virtual void note_silence() {}                     // it may be gone, or may go on where it stopped
-  virtual void end_of_stream() = 0;                  // whatever comes next is from another connection
+  virtual void remark(const std::string& text) = 0;    // may be repeated too
+  virtual void note_connected() {}                     // the encoder is there, though it may send nothing
+  virtual void note_writer(bool /*is_there*/) {}       // of a named pipe
+  virtual void note_round_trip(Duration /*least*/) {}  // of this connection so far
+  virtual void note_backlog() {}                       // bytes were waiting in that pipe when it was opened
+  virtual void note_silence() {}                       // it may be gone, or may go on where it stopped
+  virtual void end_of_stream() = 0;                    // whatever comes next is from another connection
 };
 
 struct InputOptions {

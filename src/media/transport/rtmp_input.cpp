@@ -12,6 +12,7 @@
 
 #include "media/transport/flv_reader.h"
 #include "media/transport/inputs.h"
+#include "media/transport/tcp_round_trip.h"
 
 namespace framealign::media {
 namespace {
@@ -165,6 +166,7 @@ class RtmpInput final : public Input {
     connection_ = connection_at(from_.address).value_or(-1);  // the only one, since nothing listened meanwhile
     announce_large_chunks(connection_);
     probe_while_silent(connection_);
+    note_round_trip_of(connection_, sink_);
     MachineTime heard_at = host_.now();
     const auto has_rival = [this] { return caller_ && caller_->code >= 0; };
     call.keep_waiting = [&] {

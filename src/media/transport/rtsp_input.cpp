@@ -7,6 +7,7 @@
 #include "media/transport/inputs.h"
 #include "media/transport/rtp_stream.h"
 #include "media/transport/rtsp_call.h"
+#include "media/transport/tcp_round_trip.h"
 
 namespace framealign::media {
 namespace {
@@ -115,6 +116,7 @@ class RtspInput final : public Input {
     if (playing_) stop_playing();
     playing_ = std::move(dialling_);
     packet_at_ = host_.now();
+    note_round_trip_of(playing_->handle(), sink_);  // its handshakes met no queue of its own pictures
     const std::vector<RtspSession::Track>& tracks = playing_->session().tracks();
     const bool with_pictures = tracks.front().medium.is_picture;
     for (const auto& [medium, channel] : tracks) {

@@ -37,6 +37,8 @@ class SrtInput final : public Input {
       last_heard_ = host_.now() + latency;
       last_message_.reset();
       closed_at_.reset();
+      unmeasured_round_trip_ = connection.round_trip();
+      least_round_trip_ = Duration::max();
       SrtArrivals arrivals(latency, watch_);
       reader_.run([&] { return receive(connection, latency, arrivals) && keep_waiting(); });
     }
@@ -79,10 +81,16 @@ class SrtInput final : public Input {
       last_message_ = *message;
       reader_.add(ByteView(buffer).first(message->size), arrivals.take(last_heard_ - message->waited));
     }
-    if (messages > 0) arrivals.note_round_trip(connection.round_trip());
+    if (messages > 0) note_round_trip(connection.round_trip(), arrivals);
     if (expect_stills_) reader_.note_connected();
     drained_ = messages < kMessagesAtOnce;
     return true;
+  }
+
+  void note_round_trip(Duration round_trip, SrtArrivals& arrivals) {
+    arrivals.note_round_trip(round_trip);
+    if (round_trip != unmeasured_round_trip_ && round_trip < least_round_trip_)
+      sink_.note_round_trip(least_round_trip_ = round_trip);
   }
 
   // What a peer sent before it closed is still given only at its time.
@@ -123,6 +131,8 @@ class SrtInput final : public Input {
   MachineTime last_heard_{};
   std::optional<MachineTime> closed_at_;
   std::optional<SrtSocket::Received> last_message_;
+  Duration unmeasured_round_trip_{};  // libsrt begins with a constant, or with the last connection's
+  Duration least_round_trip_{};       // of this one
   bool drained_ = false;
 };
 
