@@ -30,5 +30,8 @@ After a true outage of over 2 minutes these frames, which are `unsynced` anyway,
 
 ## Across a reboot
 
-No observer can date these frames better. `Twins.ALongRebootAndAShortOneThatSetsTheTimeOfDay` has a machine that was off for 60 s, and one that was off for 5 s while its clock was set 55 s forward. Neither had reached a node, both leave the same spool, and both return at the same moment.
+A machine that has had the cluster's time since it booted can do better. Its agent's note keeps the cluster's time of day at that boot, each later agent of the same boot inherits it, and each draft carries the result beside the machine's own. Such drafts are dated by the cluster's time of day alone, however long the outage was. The test is `By/RebootInACut`.
+Counting forward from the note's `reached` at recovery was weighed. The note is rewritten by each agent, so after two reboots it no longer says which drafts it is good for. The cost is one field of the note, and no timer.
+
+For any other machine, no observer can date these frames better. `Twins.ALongRebootAndAShortOneThatSetsTheTimeOfDay` has a machine that was off for 60 s, and one that was off for 5 s while its clock was set 55 s forward. Neither had reached a node, both leave the same spool, and both return at the same moment.
 The frames are saved, and are `unsynced` with no basis and no bound, so it is now [an assumption](../../docs/assumptions.md#cameras).

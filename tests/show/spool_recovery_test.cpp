@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "agent/uplink/spool_file.h"
+#include "agent/uplink/timing.h"
 #include "show/spool_fixtures.h"
 #include "support/checkout.h"
 
@@ -294,6 +295,29 @@ TEST_P(TimeOfDayIsSet, WhileDraftsAreWritten) {
 }
 
 INSTANTIATE_TEST_SUITE_P(By, TimeOfDayIsSet, testing::Values(-7200, 60, 7200));
+
+// The parameter: seconds by which the reboot sets the machine's time of day.
+class RebootInACut : public NamelessAgent, public testing::WithParamInterface<int> {};
+
+TEST_P(RebootInACut, MisdatesNoFrameOfAMachineThatWasInTouch) {
+  Machine& machine = start_cut_off();
+  const ClusterTime went_off = rig.seats[0].node->cluster_now().value().estimate;
+  machine.computer.lose_power();
+  machine.computer.clock.step_wall(GetParam() * 1s);
+  rig.world.run_for(40s);
+  come_back(machine);
+  expect_each_once(machine, end - kLastSecond);
+  const uint64_t hash = machine.hash_of_frame(end - 10 * kFramesPerSecond);
+  std::vector<double> early_by_s;
+  for (const Group& group : keeper->groups) {
+    for (const Frame& frame : group.unaligned) {
+      if (frame.header.hash == hash) early_by_s.push_back(to_seconds(went_off - 10s - frame.header.capture));
+    }
+  }
+  EXPECT_THAT(early_by_s, testing::ElementsAre(testing::DoubleNear(to_seconds(uplink::kOrphanCaution), 0.6)));
+}
+
+INSTANTIATE_TEST_SUITE_P(By, RebootInACut, testing::Values(-7200, -30, 0, 7200));
 
 // A machine that has never reached a node takes 20 s of frames, and loses power. It is back after 90 s in all.
 EntryHeader first_frame_of_a_machine_whose_clock_is(Duration slow_by) {

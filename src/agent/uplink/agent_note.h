@@ -25,7 +25,9 @@ struct AgentNote {
   Occasion reached;               // the cluster's time, to the second
   std::vector<ManifestRun> runs;  // as far as they were acknowledged, oldest first
   std::vector<Hold> holds;
-  FRAMEALIGN_FIELDS(number, file, boot, day_at_boot, last_words, cluster, destination, reached, runs, holds)
+  Duration clusters_day_at_boot{};  // zero if no agent has had the cluster's time since
+  FRAMEALIGN_FIELDS(number, file, boot, day_at_boot, last_words, cluster, destination, reached, runs, holds,
+                    wire::kMayEnd, clusters_day_at_boot)
 };
 
 }  // namespace framealign

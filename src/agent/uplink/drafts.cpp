@@ -7,10 +7,13 @@
 
 namespace framealign {
 
-// Only the time of day means anything to the next agent, which may run after a reboot.
+// Only the time of day means anything to the next agent, which may run after a reboot. `capture` is the machine's,
+// which that reboot may set, and `tick` is the cluster's, or zero.
 void Drafts::add(Entry draft, MachineTime arrived) {
   draft.header.kind = EntryKind::unsynced;
   draft.header.capture = ClusterTime(std::max(host_.wall_now().time_since_epoch() - (host_.now() - arrived), 0ns));
+  if (const auto day = spool_ != nullptr ? spool_->inheritance().clusters_day_at(arrived) : std::nullopt)
+    draft.header.tick = ClusterTime(std::max(day->time_since_epoch(), 0ns));
   invariant(is_draft(draft.header));
   const auto payload_bytes = static_cast<uint32_t>(draft.payload.size());
   waiting_.push_back({std::move(draft), arrived, payload_bytes});
@@ -25,7 +28,6 @@ void Drafts::recover(const std::vector<SpoolScan::Found>& left_behind, MachineTi
         {{found.record.header}, {}, found.record.payload_bytes, found.offset, /*offered=*/true, /*recovered=*/true});
   }
   std::ranges::sort(recovered(), {}, [](const Draft& draft) { return draft.entry.header.position(); });
-  date_recovered(uplink::kLongestOrphanPause);
 }
 
 std::ranges::subrange<std::deque<Drafts::Draft>::iterator> Drafts::recovered() {
@@ -33,7 +35,7 @@ std::ranges::subrange<std::deque<Drafts::Draft>::iterator> Drafts::recovered() {
 }
 
 // Counts back from this agent's start, since they all came before that.
-void Drafts::date_recovered(Duration longest_pause) {
+void Drafts::date_recovered(Duration longest_pause, std::optional<WallTime> clusters_day) {
   MachineTime next_arrived = agent_began_;
   ClusterTime next_day_time(host_.wall_now().time_since_epoch() - (host_.now() - agent_began_));
   if (spool_ != nullptr) next_day_time -= spool_->inheritance().day_was_set_by();
@@ -41,7 +43,13 @@ void Drafts::date_recovered(Duration longest_pause) {
     const EntryHeader& header = draft.entry.header;
     const Duration pause = std::exchange(next_day_time, header.capture) - header.capture;
     const bool believed = pause >= 0ns && pause - header.rate.period() <= longest_pause;
-    draft.arrived = next_arrived -= believed ? pause : header.rate.period();
+    if (clusters_day && header.tick != ClusterTime{}) {
+      const Duration ago = clusters_day->time_since_epoch() - header.tick.time_since_epoch();
+      next_arrived = std::min(next_arrived, host_.now() - ago);
+    } else {
+      next_arrived -= believed ? pause : header.rate.period();
+    }
+    draft.arrived = next_arrived;
   }
 }
 
@@ -109,13 +117,17 @@ size_t Drafts::whole_bundle_at(size_t place) const {
 }
 
 // The run gets no `end` entry: its own agent may have gone on with it, on a disk that took no note of that.
-bool Drafts::save_first_orphan_run(Home home, const ClockReading& now) {
+bool Drafts::save_first_orphan_run(Home home, const ClockReading& now, std::optional<WallTime> clusters_day) {
   const Draft& oldest = orphans_.front();
   const RunId run = oldest.entry.header.run;
   bool has_saved_some = false;
   ClusterTime& instant = last_orphan_instant_;
-  if (oldest.recovered && arrival_of(oldest, now) < timed_until_ - uplink::kOrphanSlack)
-    date_recovered(uplink::kShortOrphanPause);
+  if (oldest.recovered) {
+    const auto is_too_early = [&] { return arrival_of(oldest, now) < timed_until_ - uplink::kOrphanSlack; };
+    date_recovered(uplink::kLongestOrphanPause, clusters_day);
+    if (is_too_early()) date_recovered(uplink::kShortOrphanPause, clusters_day);
+    if (is_too_early()) date_recovered(uplink::kShortOrphanPause, std::nullopt);  // the cluster's has been set
+  }
   // Its earlier frames may have had their true times, and those never go back.
   if (oldest.entry.header.index > 0 && oldest.recovered)
     instant = std::max(instant, std::min(timed_until_, arrival_of(oldest, now)));

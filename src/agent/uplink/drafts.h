@@ -40,8 +40,8 @@ class Drafts {
     bool is_inherited = false;
   };
   OrphanRun first_orphan_run() const { return {orphans_.front().entry.header.run, orphans_.front().recovered}; }
-  // Returns whether any was in a whole bundle.
-  bool save_first_orphan_run(Home home, const ClockReading& now);
+  // Returns whether any was in a whole bundle. `clusters_day` is its time of day now.
+  bool save_first_orphan_run(Home home, const ClockReading& now, std::optional<WallTime> clusters_day);
 
   // As in Outbox.
   bool offer_to_spool(MachineTime arrived_by, size_t room, std::vector<Spool::Item>& items);
@@ -68,7 +68,7 @@ class Drafts {
   };
 
   std::ranges::subrange<std::deque<Draft>::iterator> recovered();  // the first of the orphans
-  void date_recovered(Duration longest_pause);
+  void date_recovered(Duration longest_pause, std::optional<WallTime> clusters_day);
   std::optional<Draft> take_oldest(RunId run);
   ClusterTime arrival_of(const Draft& draft, const ClockReading& now) const;
   void hand_over(Draft draft, const EntryHeader& header, Home home, bool may_be_live = false);

@@ -19,6 +19,16 @@ Duration Inheritance::day_at_boot() const {
   return day / kDayGrain * kDayGrain;
 }
 
+std::optional<WallTime> Inheritance::clusters_day_at(MachineTime time) const {
+  if (clusters_day_at_boot_ == 0ns) return std::nullopt;
+  return WallTime(clusters_day_at_boot_ + time.time_since_epoch() + host_.time_suspended());
+}
+
+void Inheritance::note_clusters_day(WallTime now) {
+  const Duration at_boot = now.time_since_epoch() - host_.now().time_since_epoch() - host_.time_suspended();
+  if (std::chrono::abs(at_boot - clusters_day_at_boot_) > kDayGrain) clusters_day_at_boot_ = at_boot;
+}
+
 void Inheritance::wait_for_rivals(Duration until_they_are_past_us) {
   const MachineTime heard_by = began_ + until_they_are_past_us + Watermark::kInterval + kWatermarkArrivesWithin;
   rivals_speak_by_ = std::max(rivals_speak_by_, heard_by);
@@ -41,7 +51,10 @@ void Inheritance::add(AgentNote note, bool is_the_original) {
     if (known == last_words_.end()) known = last_words_.insert(known, word);
     known->watermark = std::max(known->watermark, word.watermark);
   }
-  if (note.boot != 0 && note.boot == host_.boot_id()) day_at_boot_ = note.day_at_boot;
+  if (note.boot != 0 && note.boot == host_.boot_id()) {
+    day_at_boot_ = note.day_at_boot;
+    if (clusters_day_at_boot_ == 0ns) clusters_day_at_boot_ = note.clusters_day_at_boot;
+  }
   const Duration lead = note.reached.time.time_since_epoch() - host_.wall_now().time_since_epoch();
   if (note.destination == destination_ && lead > 0ns && lead < kLongestLead) time_ahead_ = note.reached;
   untaken_.push_back(std::move(note));
@@ -58,6 +71,7 @@ AgentNote Inheritance::begin_note() const {
   AgentNote note = untaken_.empty() ? AgentNote{.destination = destination_} : untaken_.front();
   note.boot = host_.boot_id();
   note.day_at_boot = day_at_boot();
+  note.clusters_day_at_boot = clusters_day_at_boot_;
   note.last_words = last_words_;
   return note;
 }

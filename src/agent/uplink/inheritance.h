@@ -21,6 +21,9 @@ class Inheritance {
   bool has_waited_for_rivals() const { return host_.now() >= rivals_speak_by_; }
   // How far the machine's time of day has been set forward since the last note. Zero if it has rebooted.
   Duration day_was_set_by() const { return day_at_boot_ ? day_at_boot() - *day_at_boot_ : 0ns; }
+  // The cluster's time of day, if this agent or an earlier one has had it since the machine booted.
+  std::optional<WallTime> clusters_day_at(MachineTime time) const;
+  void note_clusters_day(WallTime now);
   // The time that this agent's cluster had reached, if one that began afresh from the time of day would be behind it.
   std::optional<Occasion> take_time_ahead() { return std::exchange(time_ahead_, std::nullopt); }
   // Those that are of this cluster, under any of its identities. The rest are dropped.
@@ -40,6 +43,7 @@ class Inheritance {
   std::vector<AgentNote> untaken_;
   std::vector<LastWord> last_words_;
   std::optional<Duration> day_at_boot_;
+  Duration clusters_day_at_boot_{};  // as in a note
   std::optional<Occasion> time_ahead_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agent/uplink/timing.h"
+#include "time/clock/time_of_day.h"
 
 namespace framealign {
 
@@ -14,6 +15,7 @@ using Steps = std::chrono::duration<int64_t, std::ratio<1, 2>>;
 
 void NoteKeeper::maintain(Spool& spool, bool has_listed_the_spool) {
   inherit(spool, has_listed_the_spool);
+  note_time_of_day(spool.inheritance());
   NoteFile* file = spool.note_file();
   if (file == nullptr || !file->can_write() || host_.now() < next_note_) return;
   next_note_ = host_.now() + AgentNote::kInterval - uplink::kTick / 2;
@@ -40,6 +42,12 @@ void NoteKeeper::inherit(Spool& spool, bool has_listed_the_spool) {
     announcer_.inherit_holds({std::move(note.holds)});
   }
   if (has_listed_the_spool) book_.inherit(std::exchange(unlisted_, {}));
+}
+
+void NoteKeeper::note_time_of_day(Inheritance& inheritance) const {
+  const std::optional<ClockReading> reading = clock_.at(host_.now());
+  if (!reading || !reading->certified || reading->era > view_.era) return;
+  if (const auto day = time_of_day(view_, reading->estimate, reading->era)) inheritance.note_clusters_day(*day);
 }
 
 AgentNote NoteKeeper::compose(Spool& spool) {

@@ -9,8 +9,8 @@ namespace framealign {
 // Passes on what earlier agents noted, and keeps this agent's own note current. No frame waits for either.
 class NoteKeeper {
  public:
-  NoteKeeper(Host& host, ClusterClock& clock, RunBook& book, Announcer& announcer)
-      : host_(host), clock_(clock), book_(book), announcer_(announcer) {}
+  NoteKeeper(Host& host, const View& view, ClusterClock& clock, RunBook& book, Announcer& announcer)
+      : host_(host), view_(view), clock_(clock), book_(book), announcer_(announcer) {}
 
   void maintain(Spool& spool, bool has_listed_the_spool);  // each tick
   // Holds that end after a goodbye would stay open in the note, so it keeps them only if no node can have been told.
@@ -18,9 +18,11 @@ class NoteKeeper {
 
  private:
   void inherit(Spool& spool, bool has_listed_the_spool);
+  void note_time_of_day(Inheritance& inheritance) const;
   AgentNote compose(Spool& spool);
 
   Host& host_;
+  const View& view_;
   ClusterClock& clock_;
   RunBook& book_;
   Announcer& announcer_;

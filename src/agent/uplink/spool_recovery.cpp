@@ -4,6 +4,7 @@
 #include <map>
 
 #include "agent/uplink/forgotten_time.h"
+#include "time/clock/time_of_day.h"
 
 namespace framealign {
 namespace {
@@ -95,12 +96,13 @@ ClusterTime SpoolRecovery::began_by(MachineTime now) const {
 bool SpoolRecovery::save_orphans(CameraUplink& camera, const ClockReading& reading, MachineTime now) {
   bool found_any = false;
   while (camera.drafts.has_orphans()) {
+    const auto day = reading.era <= view_.era ? time_of_day(view_, reading.estimate, reading.era) : std::nullopt;
     const auto [run, is_inherited] = camera.drafts.first_orphan_run();
     const bool has_take = !is_inherited && camera.observer != nullptr;
     if (has_take && camera.lease.state() == ClaimState::pending) break;
     CameraUplink& log = log_for(camera, {run, has_take && camera.goes_on_air(run)}, open_log_);
     const bool has_saved_some =
-        camera.drafts.save_first_orphan_run({log.name, log.outbox}, by_earliest_era(clock_, reading, began_, now));
+        camera.drafts.save_first_orphan_run({log.name, log.outbox}, by_earliest_era(clock_, reading, began_, now), day);
     host_.count("spool_orphans_saved");
     found_any = true;
     if (!has_saved_some || has_take) continue;
