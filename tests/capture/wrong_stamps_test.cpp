@@ -210,7 +210,7 @@ TEST_F(WrongStamps, NorDoesOneOfAnUnsteadyEncoder) {
   EXPECT_EQ(aligned_from(420), 380U);
 }
 
-TEST_F(WrongStamps, DISABLED_AHiddenDropJustAfterTheStartMisplacesNoFrame) {
+TEST_F(WrongStamps, AHiddenDropJustAfterTheStartMisplacesNoFrame) {
   pause = camera.rate.period();
   anchors_the_jump = false;
   jump_at = 1;
@@ -219,7 +219,29 @@ TEST_F(WrongStamps, DISABLED_AHiddenDropJustAfterTheStartMisplacesNoFrame) {
   EXPECT_EQ(aligned_from(420), 380U);
 }
 
-TEST_F(WrongStamps, DISABLED_AHiddenDropJustAfterAStallMisplacesNoFrame) {
+// As when one loop captures and encodes, and the camera drops frames while the encoder starts.
+TEST_F(WrongStamps, NorDoThoseThatASlowFirstFrameMakesUpFor) {
+  pause = 3 * camera.rate.period();
+  anchors_the_jump = false;
+  jump_at = 1;
+  handed_over = [this](int frame) { return captured(frame) + buffering + (frame == 0 ? pause : 0ns); };
+  play(800);
+  EXPECT_EQ(aligned_from(420), 380U);
+}
+
+TEST_F(WrongStamps, NorDoesOneAsAnEncoderRecoversFromALongSlowSpell) {
+  pause = camera.rate.period();
+  anchors_the_jump = false;
+  jump_at = 305;
+  handed_over = [this](int frame) {
+    const Duration behind = frame < 130 ? 0ms : std::clamp<Duration>(100ms - (frame - 301) * 5ms, 0ms, 100ms);
+    return captured(frame) + buffering + behind;
+  };
+  play(800);
+  EXPECT_EQ(aligned_from(420), 380U);
+}
+
+TEST_F(WrongStamps, AHiddenDropJustAfterAStallMisplacesNoFrame) {
   pause = camera.rate.period();
   anchors_the_jump = false;
   jump_at = 305;
@@ -231,7 +253,7 @@ TEST_F(WrongStamps, DISABLED_AHiddenDropJustAfterAStallMisplacesNoFrame) {
   EXPECT_EQ(aligned_from(420), 380U);
 }
 
-TEST_F(WrongStamps, DISABLED_AHiddenDropJustBeforeTheEndMisplacesNoFrame) {
+TEST_F(WrongStamps, AHiddenDropJustBeforeTheEndMisplacesNoFrame) {
   pause = camera.rate.period();
   anchors_the_jump = false;
   play(jump_at + 2);
@@ -243,6 +265,16 @@ TEST_F(WrongStamps, NorDoesOneUnderADeclaredDelay) {
   camera.declared_delay = buffering;
   play(6000);
   EXPECT_EQ(logs.entries.size(), 6001U);
+}
+
+TEST_F(WrongStamps, ABurstAfterALongStallIsClearedByItsLastFrames) {
+  camera.declared_delay = buffering;
+  handed_over = [this](int frame) {
+    const MachineTime sent = captured(frame) + buffering;
+    return frame < 300 ? sent : std::max(sent, captured(420) + (frame - 300) * 100us);
+  };
+  play(800);
+  EXPECT_EQ(aligned_from(0), 800U);
 }
 
 TEST_F(WrongStamps, AnAnchoredEncoderThatSlowsOrStumblesLosesNothing) {
@@ -270,13 +302,34 @@ TEST_F(WrongStamps, OneThatDoesNotSaySoHasEveryFrameKeptAndNoneMisplaced) {
   EXPECT_EQ(logs.entries.size(), 1201U) << "with the run's end";
 }
 
-TEST_F(WrongStamps, DISABLED_OneThatDoesNotSaySoIsAlignedAndInTime) {
+TEST_F(WrongStamps, OneThatDoesNotSaySoIsAlignedByItsNextAnchor) {
   anchors_the_jump = false;
   handed_over = [this](int frame) { return captured(frame) + buffering + std::max(70ms - frame % 120 * 700us, 0us); };
   play(1200);
   EXPECT_EQ(aligned_from(180), 1020U);
-  for (const EntryHeader& entry : std::span(logs.entries).subspan(180)) ASSERT_LT(entry.age_us, 100'000U);
+  for (const EntryHeader& entry : std::span(logs.entries).subspan(180)) ASSERT_LT(entry.age_us, 1'000'000U);
 }
+
+// Such an encoder, and one that is a period quicker but whose camera drops the frame after a keyframe, hand over the
+// same stamps at the same moments until the next anchor. To align either's frames sooner would misplace the other's.
+class SlowKeyframeTwins : public WrongStamps, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(SlowKeyframeTwins, BothWaitForTheNextAnchor) {
+  const bool drops = GetParam();
+  jump_at = 241;
+  pause = drops ? camera.rate.period() : 0ns;
+  anchors_the_jump = false;
+  handed_over = [this](int frame) {
+    const MachineTime by_its_stamp = captured(frame) - (frame >= jump_at ? pause : 0ns);
+    return by_its_stamp + buffering + std::max(70ms - frame % 120 * 700us, 0us);
+  };
+  play(302);
+  for (const EntryHeader& entry : std::span(logs.entries).subspan(241, 30)) {
+    EXPECT_GT(entry.age_us, 400'000U);
+    EXPECT_EQ(entry.kind, drops ? EntryKind::unsynced : EntryKind::aligned);
+  }
+}
+INSTANTIATE_TEST_SUITE_P(CameraDrops, SlowKeyframeTwins, ::testing::Bool());
 
 TEST_F(WrongStamps, JitterUnderADeclaredDelayIsNoSlowdown) {
   camera.declared_delay = buffering;

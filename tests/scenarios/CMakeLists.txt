@@ -56,6 +56,9 @@ endforeach()
 add_test(NAME explore.steady-encoders-state-no-clock
          COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/steady-encoders-state-no-clock.toml --explore 60 --seed 1 --jobs 1 --no-shrink)
 set_tests_properties(explore.steady-encoders-state-no-clock PROPERTIES LABELS explore)
+add_test(NAME scenario.unsteady-encoders-state-no-clock.10
+         COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/unsteady-encoders-state-no-clock.toml --seed 10)
+set_tests_properties(scenario.unsteady-encoders-state-no-clock.10 PROPERTIES LABELS scenarios)
 
 # Draws the shows of the seeds 1 to COUNT, ten to a test, so that no long test is left running alone at the end.
 function(explore name count)

@@ -9,7 +9,6 @@ namespace {
 constexpr Duration kSpan = 500ms;
 constexpr Duration kUnevenStampsAreTrustedFor = 1s;
 constexpr int kRateSlack = 500;  // one part in this many, which covers 59.94 frames counted as 60
-constexpr int64_t kSteadyFrames = 3;
 
 }  // namespace
 
@@ -20,39 +19,50 @@ bool DropWatch::counts_frames(TimelineTime dts) {
   return reads_a_clock_for_ == 0ns;
 }
 
-void DropWatch::note_frame(TimelineTime pts, TimelineTime dts, MachineTime arrival) {
-  const Duration lag = arrival.time_since_epoch() - dts.time_since_epoch();
-  least_lag_ = std::min(least_lag_, lag);
-  const bool is_late = lag - least_lag() >= period_ * 3 / 4;
-  if (!counts_frames(dts) || !is_late) {
+void DropWatch::note_frame(TimelineTime pts, TimelineTime dts, MachineTime arrival, std::optional<Duration> delay) {
+  if (delay) delay = std::max(*delay, 0ns);
+  // An encoder that is catching up could hide a drop in what it gains.
+  if (delay && *delay < usual_delay() - period_ / 4)
+    least_delay_ = former_least_delay_ = std::min(quickest_, usual_delay());
+  if (!counts_frames(dts) || (delay && *delay < usual_delay() + period_ * 3 / 4)) {
     late_.reset();
-  } else if (late_ || pts > anchored_through_) {
-    if (!late_) late_ = {pts, arrival};
-    late_->until = arrival;
-    late_->least_lag = std::min(late_->least_lag, lag);
-    ++late_->count;
+    if (delay) note_timely(arrival, *delay);
+    return;
   }
-  if (late_ || arrival - span_began_ < kSpan) return;
+  if (!late_) late_ = {arrival};
+  if (delay) note_late(pts, arrival, *delay);
+}
+
+void DropWatch::note_timely(MachineTime arrival, Duration delay) {
+  quickest_ = std::min(quickest_, delay);
+  least_delay_ = std::min(least_delay_, delay);
+  if (arrival - span_began_ < kSpan) return;
   span_began_ = arrival;
-  former_least_lag_ = std::exchange(least_lag_, lag);
+  former_least_delay_ = std::exchange(least_delay_, delay);
+}
+
+void DropWatch::note_late(TimelineTime pts, MachineTime arrival, Duration delay) {
+  if (!late_) return;
+  std::optional<Level>& level = late_->level;
+  const bool is_young = level && arrival - level->since < kSpan / 2;
+  if (!level || (!is_young && delay < level->first_least_delay - period_ / 4)) level = {arrival, delay, delay};
+  level->least_delay = std::min(level->least_delay, delay);
+  if (is_young) level->first_least_delay = level->least_delay;
+  if (!level->steady_at && arrival - level->since >= kSpan) level->steady_at = pts;
+  adopt_proven_level();
 }
 
 // If there was a drop, this anchor contradicts the one before, which puts the frames between them in doubt.
 void DropWatch::note_anchor(TimelineTime stamp) {
   anchored_through_ = stamp;
-  if (!late_ || stamp < late_->first) return;
-  least_lag_ = former_least_lag_ = late_->least_lag;
-  late_.reset();
+  adopt_proven_level();
 }
 
-void DropWatch::forget_arrivals() {
-  least_lag_ = former_least_lag_ = Duration::max();
-  late_.reset();
-}
-
-Duration DropWatch::steady_lateness() const {
-  if (!late_ || late_->count < kSteadyFrames || late_->until - late_->since < period_) return {};
-  return late_->least_lag - least_lag();
+void DropWatch::adopt_proven_level() {
+  if (!late_ || !late_->level || late_->level->steady_at.value_or(TimelineTime::max()) > anchored_through_) return;
+  least_delay_ = former_least_delay_ = late_->level->least_delay;
+  quickest_ = std::min(quickest_, least_delay_);
+  late_->level.reset();
 }
 
 }  // namespace framealign

@@ -8,41 +8,50 @@ namespace framealign {
 
 // Stamps that count frames hide one that the source dropped, and every frame after it comes a period later than they
 // say. A slow encoder looks the same, until a frame comes quickly again or an anchor tells the two apart.
+// Nothing is known of a new encoder but that its delay is not negative. A longer one counts as usual only once it has
+// held steady, and an anchor has shown that it hides no drop.
 class DropWatch {
  public:
   DropWatch(Duration period, Duration tick) : period_(period), tick_(tick) {}
 
-  void note_frame(TimelineTime pts, TimelineTime dts, MachineTime arrival);  // in decode order
+  // In decode order. `delay` is from the time of its DTS until its arrival, if the timeline is tied to a clock yet.
+  void note_frame(TimelineTime pts, TimelineTime dts, MachineTime arrival, std::optional<Duration> delay);
   void note_anchor(TimelineTime stamp);
-  void forget_arrivals();  // the stamps no longer mean what they did
+  void note_jump() { late_.reset(); }  // the stamps no longer mean what they did
 
   bool may_follow_a_drop(TimelineTime pts, MachineTime arrival) const {
     return late_ && arrival >= late_->since && pts > anchored_through_;
   }
-  // How late such frames come. Zero unless several have come at their usual pace, which a hiccup does not explain.
-  Duration steady_lateness() const;
+  Duration usual_delay() const { return std::min(least_delay_, former_least_delay_); }
 
  private:
-  struct LateFrames {
-    TimelineTime first{};
+  // Late frames that have not become any quicker.
+  struct Level {
     MachineTime since{};
-    MachineTime until{};
-    Duration least_lag = Duration::max();
-    int64_t count = 0;
+    Duration first_least_delay{};  // in its first half span
+    Duration least_delay{};
+    std::optional<TimelineTime> steady_at;
+  };
+  struct LateFrames {
+    MachineTime since{};
+    std::optional<Level> level;
   };
 
   bool counts_frames(TimelineTime dts);
-  Duration least_lag() const { return std::min(least_lag_, former_least_lag_); }
+  void note_timely(MachineTime arrival, Duration delay);
+  void note_late(TimelineTime pts, MachineTime arrival, Duration delay);
+  void adopt_proven_level();
 
   Duration period_;
   Duration tick_;
   TimelineTime anchored_through_ = TimelineTime::min();
   std::optional<TimelineTime> last_dts_;
   Duration reads_a_clock_for_{};
-  // Of arrivals behind their stamps, in the present span of time and the one before.
-  Duration least_lag_ = Duration::max();
-  Duration former_least_lag_ = Duration::max();
+  // Of frames that follow no drop, in the present span of time and the one before.
+  Duration least_delay_{};
+  Duration former_least_delay_{};
   MachineTime span_began_{};
+  Duration quickest_ = Duration::max();  // that there has ever been
   std::optional<LateFrames> late_;
 };
 

@@ -12,8 +12,7 @@
 namespace framealign {
 namespace {
 
-constexpr Duration kLongestWait = kDefaultDelay - 200ms;  // for a first anchor, or for the clock to lock
-constexpr Duration kLongestWaitAfterADrop = 750ms;        // so that the frame can still be in the spool within a second
+constexpr Duration kLongestWait = kDefaultDelay - 200ms;  // for an anchor, or for the clock to lock
 constexpr Duration kFirstAnchorWithin = 3s;
 constexpr Duration kBurstComesWithin = 200ms;
 constexpr Duration kLongestUsualPeriod = 42ms;
@@ -31,6 +30,12 @@ CaptureTime with_encoders_word(CaptureTime capture, const RawFrame& frame) {
   (capture.basis == Basis::assumed ? capture.assumed_away : capture.moment.error) += frame.error;
   if (capture.basis != Basis::assumed) capture.encoders_error = frame.error;
   return capture;
+}
+
+// A frame waits until it would be late, or as long again if it came late.
+MachineTime end_of_wait(const RawFrame& frame, const CaptureTime& capture) {
+  const bool came_in_time = capture.known() && frame.arrival - capture.moment.time < kLongestWait;
+  return (came_in_time ? capture.moment.time : frame.arrival) + kLongestWait;
 }
 
 size_t weight_of(const RawFrame& frame) { return sizeof frame + frame.payload.size(); }
@@ -216,8 +221,7 @@ bool EncoderSession::awaits_word_of_a_drop(MachineTime now) const {
   if (!open_ || std::ranges::none_of(bundle, std::bind_front(&EncoderSession::may_follow_a_drop, this))) return false;
   return std::ranges::all_of(bundle, [&](const RawFrame& frame) {
     const CaptureTime capture = timeline_.capture_of(frame.pts, frame.arrival);
-    return capture.known() &&
-           now < std::min(frame.arrival + kLongestWaitAfterADrop, capture.moment.time + kLongestWait) &&
+    return capture.known() && now < std::max(end_of_wait(frame, capture), frame.arrival + kBurstComesWithin) &&
            !context_.waiting_limit.exceeded_by(context_.waiting_bytes, now - frame.arrival);
   });
 }
@@ -253,8 +257,7 @@ bool EncoderSession::awaits_first_beat(const RawFrame& frame, MachineTime now) c
          !context_.waiting_limit.exceeded_by(context_.waiting_bytes, now - frame.arrival);
 }
 
-// Sent now, the frame would be unsynced or misplaced for good. It waits until it would be late, or as long again if it
-// came late.
+// Sent now, the frame would be unsynced or misplaced for good.
 bool EncoderSession::worth_waiting(const RawFrame& frame, MachineTime now) const {
   if (!may_wait_ || context_.closing) return false;
   const bool expect_believed = open_ && written_ == 0 && now < frame.arrival + kBurstComesWithin;
@@ -265,9 +268,7 @@ bool EncoderSession::worth_waiting(const RawFrame& frame, MachineTime now) const
   const bool expect_lock = !reading.certified && context_.clock.expects_lock();
   if (!expect_anchor && !expect_lock && !expects_beat(reading, now)) return false;
   if (frame.doubted || context_.waiting_limit.exceeded_by(context_.waiting_bytes, now - frame.arrival)) return false;
-  const CaptureTime capture = timeline_.capture_of(frame.pts, frame.arrival);
-  const bool came_in_time = capture.known() && frame.arrival - capture.moment.time < kLongestWait;
-  return now < (came_in_time ? capture.moment.time : frame.arrival) + kLongestWait;
+  return now < end_of_wait(frame, timeline_.capture_of(frame.pts, frame.arrival));
 }
 
 CaptureTime EncoderSession::capture_of(const RawFrame& frame) const {
@@ -277,9 +278,10 @@ CaptureTime EncoderSession::capture_of(const RawFrame& frame) const {
   if (frame.doubted)
     return {.problem = kDoubted, .roughly = latest_capture(stated.moment.time), .hint = stated.moment.time};
   CaptureTime capture = with_encoders_word(stated, frame);
-  if (const Duration lateness = timeline_.drops().steady_lateness(); lateness > 0ns && may_follow_a_drop(frame)) {
+  if (may_follow_a_drop(frame)) {
+    const Duration delay = frame.arrival - capture.moment.time + (frame.pts - frame.dts);
     capture.basis = Basis::assumed;
-    capture.assumed_away += lateness + period_;
+    capture.assumed_away += std::max(delay - timeline_.drops().usual_delay(), 0ns) + period_;
   }
   return capture;
 }

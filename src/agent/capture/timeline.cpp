@@ -86,9 +86,9 @@ void Timeline::add_anchor(const Anchor& anchor, MachineTime now) {
 std::optional<TimelineTime> Timeline::note_arrival(TimelineTime pts, TimelineTime dts, MachineTime arrival) {
   const bool went_back = jumps_.note_frame(pts, dts, arrival);
   if (went_back || jumps_.doubts_last_frame()) {
-    drops_.forget_arrivals();
+    drops_.note_jump();
   } else {
-    drops_.note_frame(pts, dts, arrival);
+    drops_.note_frame(pts, dts, arrival, delay_of(dts, arrival));
   }
   if (!declared() || !fit_.empty()) return went_back ? std::optional(dts) : std::nullopt;
   if (went_back) {
@@ -96,16 +96,23 @@ std::optional<TimelineTime> Timeline::note_arrival(TimelineTime pts, TimelineTim
     slowdown_.note_jump();
   }
   slowdown_.note_hand_over(pts, arrival);
-  note_hand_over(pts, arrival);
+  note_hand_over(pts, dts, arrival);
   return went_back ? std::optional(TimelineTime::min()) : std::nullopt;
+}
+
+// With a declared delay, only what it exceeds the quickest frame's by.
+std::optional<Duration> Timeline::delay_of(TimelineTime dts, MachineTime arrival) const {
+  if (const std::optional<Moment> turn = fit_.at(dts)) return arrival - turn->time;
+  if (!declared()) return std::nullopt;
+  return quickest_ ? (arrival - quickest_->arrival) - (dts - quickest_->dts) : 0ns;
 }
 
 // Frames that waited through a silence come in a burst, each quicker than the last. By then the leak is so wide that
 // one which still waited passes for the quickest, so none is believed until they have stopped gaining.
-void Timeline::note_hand_over(TimelineTime pts, MachineTime arrival) {
+void Timeline::note_hand_over(TimelineTime pts, TimelineTime dts, MachineTime arrival) {
   if (!quickest_) {
     first_arrival_ = arrival;
-    quickest_ = {pts, arrival};
+    quickest_ = {pts, dts, arrival};
   } else if (!before_silence_ && arrival - last_arrival_ > period_ + kQuickestSeenAfter) {
     before_silence_ = quickest_;
     last_gain_ = arrival;
@@ -116,7 +123,7 @@ void Timeline::note_hand_over(TimelineTime pts, MachineTime arrival) {
   if (arrival <= expected + std::min(drift_since_quickest(pts), 0ns) + (arrival - quickest_->arrival) / kQuickestLeak) {
     const bool ends_the_wait = before_silence_ && before_silence_->arrival == quickest_->arrival;
     if (ends_the_wait || arrival < expected - kQuickestError) last_gain_ = arrival;
-    quickest_ = {pts, arrival};
+    quickest_ = {pts, dts, arrival};
     drops_.note_anchor(pts);
   }
   if (arrival >= last_gain_ + kQuickestSeenAfter && quickest_->arrival >= last_gain_) before_silence_.reset();

@@ -55,13 +55,15 @@ class Timeline {
   // The quickest hand-over seen lately, which is the one that a declared delay describes.
   struct Quickest {
     TimelineTime pts{};
+    TimelineTime dts{};
     MachineTime arrival{};
 
     Moment hand_over_of(TimelineTime frame) const;
   };
 
   bool declared() const { return declared_delay_ >= 0ns; }
-  void note_hand_over(TimelineTime pts, MachineTime arrival);
+  std::optional<Duration> delay_of(TimelineTime dts, MachineTime arrival) const;
+  void note_hand_over(TimelineTime pts, TimelineTime dts, MachineTime arrival);
   Duration drift_since_quickest(TimelineTime pts) const;
   Moment by_declared_delay(TimelineTime pts) const;
 
