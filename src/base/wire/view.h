@@ -49,12 +49,21 @@ struct BeatSegment {
   bool operator==(const BeatSegment&) const = default;
 };
 
+// Where a beat stood in the view's order, for the instants before `until`.
+struct FormerPlace {
+  ClusterTime until{};
+  uint8_t place = 0;
+  FRAMEALIGN_FIELDS(until, place)
+  bool operator==(const FormerPlace&) const = default;
+};
+
 // When the cameras of one family of rates expose. Rates that differ by a power of two are one family.
 struct Beat {
   uint64_t family = 0;                // the nominal period of its rate above 32 and up to 64 fps, in units of 2^-32 ns
   ClusterTime since{};                // before this, the family keeps to its nominal grid
   std::vector<BeatSegment> segments;  // by start; the first reaches back to `since`, and the last has no end
-  FRAMEALIGN_FIELDS(family, since, segments)
+  std::vector<FormerPlace> former_places;  // oldest first
+  FRAMEALIGN_FIELDS(family, since, segments, wire::kPeersOnly, wire::kMayEnd, former_places)
   bool operator==(const Beat&) const = default;
 };
 

@@ -117,8 +117,13 @@ Family::Cameras Family::cameras() const {
   for (const auto& [key, track] : tracks_) {
     const PhaseSample& latest = track.latest();
     if (is_anchored && latest.phase.is_labelled) continue;
-    // A camera whose agent has restarted has two tracks, and must not bear out its own declaration.
+    // A camera whose agent has restarted has two tracks, and must not pass for a pair, or bear out its own declaration.
     const bool may_be_replaced = newest_heard - track.heard() > kMissed && latest.phase.exposure < newest_start;
+    const auto is_its_successor = [&](const PhaseFit& other) {
+      return latest.phase.camera != 0 && other.latest().phase.camera == latest.phase.camera &&
+             other.heard() > track.heard();
+    };
+    if (may_be_replaced && std::ranges::any_of(tracks_ | std::views::values, is_its_successor)) continue;
     const bool is_free = latest.phase.genlock == Genlock::free_running;
     (is_free ? cameras.free : cameras.candidates)
         .push_back({track.line(), tempo_of(latest.phase.rate), latest.phase.bound, latest.phase.rate, latest.agent,

@@ -42,10 +42,10 @@ std::vector<Camera> envoys_of(std::span<const Camera> cameras) {
   return envoys;
 }
 
-// Earlier beats keep their ticks, and later ones come to them. So while no instant depends on the order yet, those that
-// cannot move go first and then the best timed, and those that meet the others only by chance, such as 59.94 fps, go
-// last. A party that may be no party goes ahead only if there are no two others that it could draw apart.
-void order_unsettled(std::vector<Beat>& beats, size_t fixed_places, const std::map<uint64_t, Fit>& fits) {
+// Earlier beats keep their ticks, and later ones come to them. So until they have settled, those that cannot move go
+// first and then the best timed, and those that meet the others only by chance, such as 59.94 fps, go last. A party
+// that may be no party goes ahead only if there are no two others that it could draw apart.
+std::vector<Beat> in_best_order(std::vector<Beat> beats, size_t fixed_places, const std::map<uint64_t, Fit>& fits) {
   const auto after_settled = std::ranges::find_if(std::views::reverse(beats), is_settled).base();
   const auto first =
       std::max(after_settled, beats.begin() + static_cast<ptrdiff_t>(std::min(fixed_places, beats.size())));
@@ -57,10 +57,10 @@ void order_unsettled(std::vector<Beat>& beats, size_t fixed_places, const std::m
     return std::tuple(!goes_ahead, fit.can_move(), !fit.credible, fit.doubt_grade(),
                       std::abs(std::remainder(rate, 1)) > 1e-4);
   });
+  return beats;
 }
 
-// A new order also changes the instants of frames that slow encoders still hold. Declared beats gain too little from
-// it.
+// An agent that has yet to find a new conductor would miss a new order. Declared beats gain too little from it.
 size_t places_through_last_declared(const View& view) {
   const auto is_declared = [&](const Beat& beat) {
     return sharing_at(view, beat.family, ClusterTime::max()).basis == Genlock::genlocked;
@@ -160,7 +160,7 @@ void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
 
   review_families(view, now);
   const std::map<uint64_t, Fit> fits = fit_families(view, now);
-  order_unsettled(beats, fixed_places_, fits);
+  revise_order(beats, in_best_order(beats, fixed_places_, fits), now);
   std::vector<Party> parties;
   for (Beat& beat : beats) {
     if (const auto fit = fits.find(beat.family); fit != fits.end()) parties.push_back({&beat, fit->second});

@@ -71,13 +71,18 @@ bool is_due_for_routine(const Beat& beat, ClusterTime now) {
   return now + kFullNotice - beat.segments.back().start >= kRoutineInterval;
 }
 
+// A change falls between ticks, those of 240 fps too, so that no exposure sees both sides of it.
+ClusterTime between_ticks(const Beat& beat, ClusterTime near) {
+  const BeatSegment segment = stretch_at(&beat, beat.family, near).segment;
+  return time_at(segment, nearest_step(segment, near, 0) + 3 * steps_at(3));
+}
+
 // Replaces whatever was planned from about `from` on with `line`.
 void write(Beat& beat, const Fit& fit, const Line& line, ClusterTime from) {
   const BeatSegment old = stretch_at(&beat, beat.family, from).segment;
   BeatSegment next = line.segment(fit.family);
   next.settled = fit.settled;
-  // The change falls between ticks, those of 240 fps too, so that no exposure sees a tick of each segment.
-  next.start = time_at(old, nearest_step(old, from, 0) + 3 * steps_at(3));
+  next.start = between_ticks(beat, from);
   // Of the equivalent origins, the one that keeps slower cameras' ticks where they were.
   constexpr int kKeptLevel = -4;
   const ClusterTime old_tick = time_at(old, nearest_step(old, from, kKeptLevel));
@@ -252,6 +257,27 @@ std::optional<ClusterTime> revise_beat(Beat& beat, const Fit& fit, const Leader*
   leader != nullptr ? follow(beat, fit, *leader, *from) : lead(beat, fit, *from);
   trim(beat, now);
   return from;
+}
+
+void revise_order(std::vector<Beat>& beats, std::vector<Beat> wanted, ClusterTime now) {
+  const auto is_about_to_move = [&](const Beat& beat) {
+    return !beat.former_places.empty() && beat.former_places.back().until > now;
+  };
+  if (!std::ranges::equal(beats, wanted, {}, &Beat::family, &Beat::family) &&
+      std::ranges::none_of(beats, is_about_to_move)) {
+    // Frames that quick encoders have handed over rest on the old order, and so must those that slow ones still hold.
+    const bool is_published = !beats.front().segments.empty();
+    for (Beat& beat : wanted) {
+      const auto place = static_cast<uint8_t>(std::ranges::find(beats, beat.family, &Beat::family) - beats.begin());
+      if (is_published) beat.former_places.push_back({between_ticks(beats.front(), now + kFirstNotice), place});
+    }
+    beats = std::move(wanted);
+  }
+  for (Beat& beat : beats) {
+    std::vector<FormerPlace>& places = beat.former_places;
+    while (!places.empty() && (places.front().until < now - kKeptBehind || places.size() > kMaxSegments))
+      places.erase(places.begin());
+  }
 }
 
 void doubt_beat_left_behind(View& view, uint64_t family, ClusterTime others_move_at) {

@@ -18,6 +18,8 @@ struct Leader {
 
 // Returns when it changes, if it does.
 std::optional<ClusterTime> revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now);
+// `wanted` has the same beats in any order.
+void revise_order(std::vector<Beat>& beats, std::vector<Beat> wanted, ClusterTime now);
 // A genlocked beat whose cameras are away cannot move with the others. It must still share their ticks on its return.
 void doubt_beat_left_behind(View& view, uint64_t family, ClusterTime others_move_at);
 void revise_sharing(View& view, const Fit& fit, bool beat_is_settled, ClusterTime now);

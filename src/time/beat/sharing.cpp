@@ -4,6 +4,7 @@
 #include <array>
 #include <optional>
 #include <span>
+#include <tuple>
 
 namespace framealign::beat {
 namespace {
@@ -122,6 +123,12 @@ std::optional<Tick> twin_of(const Tick& tick, const View& view, size_t place) {
   return are_twins(tick, nearest) ? std::optional(nearest) : std::nullopt;
 }
 
+size_t place_at(const View& view, size_t beat, ClusterTime time) {
+  const std::vector<FormerPlace>& places = view.beats[beat].former_places;
+  const auto former = std::ranges::find_if(places, [&](const FormerPlace& each) { return time < each.until; });
+  return former != places.end() ? former->place : beat;
+}
+
 // A tick, its twins, theirs and so on, which are the same from whichever of them one starts. Twins join, the likeliest
 // first, for as long as some instant suits all of a party.
 class Meeting {
@@ -130,7 +137,9 @@ class Meeting {
     for (size_t index = 0; index < count_; ++index) {
       for (size_t beat = 0; beat < view.beats.size(); ++beat) add_twin(ticks_[index], view, beat);
     }
-    std::ranges::sort(ticks(), {}, [](const Tick& tick) { return std::pair(tick.beat, tick.time); });
+    std::ranges::sort(ticks(), {}, [&](const Tick& tick) {
+      return std::tuple(place_at(view, tick.beat, own.time), tick.beat, tick.time);
+    });
     for (size_t index = 0; index < count_; ++index) {
       const Tick& tick = ticks_[index];
       parties_[index] = {index, uint64_t{1} << (tick.beat % 64), tick.leeway, tick.utmost, tick.safe};
