@@ -45,4 +45,4 @@ Handovers are not its cause. Seeds 68 and 232 of 600 broke the bound, and by mor
 With no handovers, 2 of 100 shows break the bound, and none does with steady rates.
 
 We let the rate change by 50 ppm a second. None of those 100 shows then broke the bound. But with six cuts of the conductor, 9 of 40 shows failed in place of 1, with `unsynced` frames, split exposures and a freeze of 4 s. So it was not kept.
-`CloudClock.DISABLED_StaysInsideItsBound` shows the bug.
+`Twins.ASuddenChangeOfRateBehindAQueueLooksLikeQueuesThatShift` gives the same stamps for a slewed clock and a steady one. So it is now an assumption, and the manual calls the bound conditional.

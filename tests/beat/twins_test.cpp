@@ -55,6 +55,50 @@ TEST(GenlockTwins, TwoPairsWhoseCamerasEachHaveAMachine) {
   EXPECT_GT(split, 0);
 }
 
+// Two lone cameras are all that is left while a genlocked one is away. Which of them it will join shows only on its
+// return.
+int count_returns_that_split(FrameRate rate, Duration apart, const Venue::Source& returning, bool declares) {
+  const std::array<Duration, 2> phases{0ns, apart};
+  std::array<Venue, 2> twins;
+  for (size_t genlocked = 0; genlocked < twins.size(); ++genlocked) {
+    for (size_t lone = 0; lone < phases.size(); ++lone) {
+      const Genlock truth = lone == genlocked ? Genlock::genlocked : Genlock::free_running;
+      twins[genlocked].add(
+          {rate, 1 + lone, lone == genlocked, declares ? truth : Genlock::undeclared, to_seconds(phases[lone])});
+    }
+    twins[genlocked].settle();
+    EXPECT_EQ(twins[genlocked].sharing_of(rate).findings.in_doubt, !declares);
+  }
+  EXPECT_EQ(twins[0].reports() == twins[1].reports(), !declares);
+  int split = 0;
+  for (size_t genlocked = 0; genlocked < twins.size(); ++genlocked) {
+    Venue::Source camera = returning;
+    camera.phase += to_seconds(phases[genlocked]);
+    camera.declared = declares ? Genlock::genlocked : Genlock::undeclared;
+    twins[genlocked].add(camera);
+    split += twins[genlocked].splits_within(10s) > 0 ? 1 : 0;
+  }
+  return split;
+}
+
+TEST(GenlockTwins, ACameraThatReturnsToOneOfTwoLoneOnes) {
+  const Venue::Source distant{k60, kDistantMachine, true};
+  EXPECT_EQ(count_returns_that_split(k60, 3ms, distant, false), 1);
+  EXPECT_EQ(count_returns_that_split(k60, 3ms, distant, true), 0);
+}
+
+// Its stamps differ a little from its mate's, and the other camera's ticks lie on each side of them.
+TEST(GenlockTwins, AFastCameraThatReturnsToOneOfTwoLoneOnes) {
+  constexpr FrameRate k240{240, 1};
+  int split = 0;
+  for (const double phase : {-60e-6, 60e-6}) {
+    const Venue::Source beside{.rate = k240, .machine = 3, .genlocked = true, .phase = phase};
+    split += count_returns_that_split(k240, k240.period() / 2, beside, false);
+    EXPECT_EQ(count_returns_that_split(k240, k240.period() / 2, beside, true), 0);
+  }
+  EXPECT_GT(split, 0);
+}
+
 TEST(GenlockTwins, ADeclaredPairAndOneThatKeepsStepByChance) {
   int split = 0;
   for (Duration apart = 500us; apart < k60.period(); apart += 500us) {

@@ -170,6 +170,35 @@ TEST(Twins, AOneWayQueueFromTheStartLooksLikeALongerPathUnlessTheRoundTripIsDecl
   EXPECT_FALSE(is_told.at(MachineTime(20s)).certified);
 }
 
+// Both directions begin to queue. In one case the hosts slew the two clocks apart just then, and in the other the
+// queues shift by as much, which is well within what they vary by.
+TEST(Twins, ASuddenChangeOfRateBehindAQueueLooksLikeQueuesThatShift) {
+  constexpr Duration kBegins = 60s;
+  const auto gained = [&](Duration time) { return std::max(time - kBegins, 0ns) / 5000; };
+  const auto queue = [&](Duration time, Duration cycle) { return time < kBegins ? 550us : 6ms + time % cycle / 200; };
+  const auto slewed = [&](Duration time) {
+    return trip_over(time, queue(time, 1700ms), queue(time, 1100ms), gained(time));
+  };
+  const auto steady = [&](Duration time) {
+    return trip_over(time, queue(time, 1700ms) + gained(time), queue(time, 1100ms) - gained(time), 0ns);
+  };
+  timing::Estimator estimator({}, steady(0s));
+  Duration beyond_bound = Duration::min();
+  for (Duration time = 20ms; time < kBegins + 15s; time += 20ms) {
+    ASSERT_EQ(slewed(time).received, steady(time).received);
+    ASSERT_EQ(slewed(time).returned, steady(time).returned);
+    if (time % 1s == 0s) estimator.end_second(MachineTime(time));
+    const timing::Estimate estimate = estimator.at(MachineTime(time));
+    estimator.add(steady(time));
+    if (time < kBegins) continue;
+    const Duration error = estimate.time - ClusterTime(1h + time);
+    ASSERT_TRUE(estimate.certified) << "the steady clock's cameras must stay on air, at " << to_seconds(time);
+    ASSERT_LE(abs(error), estimate.bound);
+    beyond_bound = std::max(beyond_bound, abs(error - gained(time)) - estimate.bound);
+  }
+  EXPECT_GT(beyond_bound, 0ns) << "so the bound is conditional";
+}
+
 TEST(Twins, OppositeCreepLooksLikeASmallChangeOfRate) {
   expect_twins(condition_named("both creep oppositely"), condition_named("both"), 2);
 }

@@ -200,6 +200,16 @@ TEST(Preshow, AsksForADeclarationWhereTheGuessIsInDoubt) {
   EXPECT_THAT(show.step().problems, IsEmpty());
 }
 
+TEST(Preshow, CallsAnyUndeclaredGenlockAGuess) {
+  MadeUpShow show;
+  const auto says_so = Contains(::testing::Field(&Finding::summary, HasSubstr("kept together only by a guess")));
+  EXPECT_THAT(check_preshow(show.step(), {}), says_so);
+  for (auto& agent : show.agents) {
+    for (auto& camera : agent.cameras) camera.genlock = Genlock::genlocked;
+  }
+  EXPECT_THAT(check_preshow(show.step(), {}), ::testing::Not(says_so));
+}
+
 TEST(Preshow, NamesCamerasThatMayHideALossAndPasses) {
   MadeUpShow show;
   show.agents[0].cameras[1].may_hide_loss = true;
