@@ -54,6 +54,31 @@ Result<pid_t> spawn(const Child::Options& options, int input, int errors) {
   return id;
 }
 
+class RealChild final : public Child {
+ public:
+  ~RealChild() override;
+
+  bool tell(const std::vector<std::string>& words) const override;
+  bool has_answered() const override;
+  void signal(int number) const override;
+  void drop_priority() const override;
+  void let_go() override { id_ = 0; }
+  Kept keep() override;
+  bool group_has_gone() const override { return !watch_; }
+  std::optional<Ending> ending() override;
+
+ private:
+  friend class Child;
+  bool read_some();
+
+  pid_t id_ = 0;
+  Descriptor input_;
+  Descriptor errors_;
+  std::unique_ptr<WatchHandle> watch_;
+  OnLine on_line_;
+  std::string line_;
+};
+
 }  // namespace
 
 int keep_open(const Descriptor& descriptor) {
@@ -64,7 +89,7 @@ std::unique_ptr<Child> Child::adopt(RealHost& host, const Kept& kept, OnLine on_
   siginfo_t state{};
   if (kept.id <= 0 || ::waitid(P_PID, static_cast<id_t>(kept.id), &state, WEXITED | WNOHANG | WNOWAIT) != 0)
     return nullptr;
-  auto child = std::make_unique<Child>();
+  auto child = std::make_unique<RealChild>();
   child->id_ = kept.id;
   child->input_ = Descriptor(kept.input);
   child->errors_ = Descriptor(kept.errors);
@@ -75,10 +100,10 @@ std::unique_ptr<Child> Child::adopt(RealHost& host, const Kept& kept, OnLine on_
   return child;
 }
 
-Child::Kept Child::keep() { return {std::exchange(id_, 0), keep_open(input_), keep_open(errors_)}; }
+Child::Kept RealChild::keep() { return {std::exchange(id_, 0), keep_open(input_), keep_open(errors_)}; }
 
 Result<std::unique_ptr<Child>> Child::start(RealHost& host, const Options& options) {
-  auto child = std::make_unique<Child>();
+  auto child = std::make_unique<RealChild>();
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) return failure("{}", errno_text());
   child->input_ = Descriptor(ends[0]);
@@ -92,37 +117,37 @@ Result<std::unique_ptr<Child>> Child::start(RealHost& host, const Options& optio
         child->watch_ = std::move(watch);
         return spawn(options, its_input.get(), its_errors.get());
       })
-      .map([&](pid_t id) {
+      .map([&](pid_t id) -> std::unique_ptr<Child> {
         child->id_ = id;
         return std::move(child);
       });
 }
 
 // It is reaped only here, so until then no other process can have its number.
-Child::~Child() {
+RealChild::~RealChild() {
   if (id_ == 0) return;
   signal(SIGKILL);
   while (::waitpid(id_, nullptr, 0) < 0 && errno == EINTR) {
   }
 }
 
-bool Child::tell(const std::vector<std::string>& words) const {
+bool RealChild::tell(const std::vector<std::string>& words) const {
   const std::vector<std::byte> message = wire::encode(words);
   return ::send(input_.get(), message.data(), message.size(), MSG_DONTWAIT | MSG_NOSIGNAL) >= 0;
 }
 
-bool Child::has_answered() const {
+bool RealChild::has_answered() const {
   char answer = 0;
   return ::recv(input_.get(), &answer, 1, MSG_DONTWAIT | MSG_PEEK) > 0;
 }
 
-void Child::signal(int number) const { ::kill(-id_, number); }
+void RealChild::signal(int number) const { ::kill(-id_, number); }
 
-void Child::drop_priority() const {
+void RealChild::drop_priority() const {
   if (::getpriority(PRIO_PROCESS, 0) < 0) ::setpriority(PRIO_PGRP, static_cast<id_t>(id_), 0);
 }
 
-std::optional<Child::Ending> Child::ending() {
+std::optional<Child::Ending> RealChild::ending() {
   siginfo_t state{};
   if (::waitid(P_PID, static_cast<id_t>(id_), &state, WEXITED | WNOHANG | WNOWAIT) != 0) return Ending{};
   if (state.si_pid == 0) return std::nullopt;
@@ -132,7 +157,7 @@ std::optional<Child::Ending> Child::ending() {
 }
 
 // A carriage return takes back its line, as it does a progress meter on a terminal.
-bool Child::read_some() {
+bool RealChild::read_some() {
   std::array<char, kLongestLine> buffer{};
   const ssize_t size = ::read(errors_.get(), buffer.data(), buffer.size());
   if (size == 0) watch_.reset();

@@ -40,32 +40,22 @@ class Child {
   Child() = default;
   Child(const Child&) = delete;
   Child& operator=(const Child&) = delete;
-  ~Child();  // kills the whole group
+  virtual ~Child() = default;  // kills the whole group
 
-  bool tell(const std::vector<std::string>& words) const;  // false if it has no room for them just now
-  bool has_answered() const;
-  void signal(int number) const;
-  void drop_priority() const;  // to the usual, if ours is above that
-  void let_go() { id_ = 0; }   // so that it outlives us
-  Kept keep();                 // likewise, and its descriptors outlast an exec
+  virtual bool tell(const std::vector<std::string>& words) const = 0;  // false if it has no room for them just now
+  virtual bool has_answered() const = 0;
+  virtual void signal(int number) const = 0;
+  virtual void drop_priority() const = 0;  // to the usual, if ours is above that
+  virtual void let_go() = 0;               // so that it outlives us
+  virtual Kept keep() = 0;                 // likewise, and its descriptors outlast an exec
 
-  bool group_has_gone() const { return !watch_; }  // as far as its standard error tells
+  virtual bool group_has_gone() const = 0;  // as far as its standard error tells
 
   struct Ending {
     bool by_signal = false;
     int number = 0;  // that signal, or its exit code
   };
-  std::optional<Ending> ending();  // once it has ended, and all its lines have been passed on
-
- private:
-  bool read_some();
-
-  pid_t id_ = 0;
-  Descriptor input_;
-  Descriptor errors_;
-  std::unique_ptr<WatchHandle> watch_;
-  OnLine on_line_;
-  std::string line_;
+  virtual std::optional<Ending> ending() = 0;  // once it has ended, and all its lines have been passed on
 };
 
 }  // namespace framealign::show

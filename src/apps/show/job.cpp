@@ -42,7 +42,7 @@ Child::Kept Job::keep() {
 }
 
 void Job::adopt(const Child::Kept& kept) {
-  child_ = Child::adopt(host_, kept, [this](std::string_view line) { pass_on(line); });
+  child_ = shell_.adopt(kept, [this](std::string_view line) { pass_on(line); });
   running_ = wanted_.value_or(Program{});
   started_ = host_.now();
 }
@@ -84,8 +84,8 @@ void Job::start(MachineTime now) {
   running_ = *wanted_;
   was_reloaded_ = has_ended_well_ = false;
   last_line_.clear();
-  auto child = Child::start(
-      host_, {running_.arguments, running_.folder, running_.output, [this](std::string_view line) { pass_on(line); }});
+  auto child = shell_.start(
+      {running_.arguments, running_.folder, running_.output, [this](std::string_view line) { pass_on(line); }});
   if (!child) return fail(child.error(), now);
   if (!running_.is_ours()) {
     (*child)->drop_priority();

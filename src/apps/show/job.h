@@ -1,6 +1,6 @@
 #pragma once
 
-#include "apps/show/child.h"
+#include "apps/show/shell.h"
 
 namespace framealign::show {
 
@@ -26,7 +26,7 @@ class Job {
   static constexpr Duration kTimeToStop = 20s;
   static constexpr Duration kEncodersTimeToStop = 2s;
 
-  Job(RealHost& host, std::string label) : host_(host), label_(std::move(label)) {}
+  Job(Shell& shell, std::string label) : shell_(shell), host_(shell.host()), label_(std::move(label)) {}
   Job(const Job&) = delete;
   Job& operator=(const Job&) = delete;
 
@@ -47,7 +47,8 @@ class Job {
   void fail(const std::string& cause, MachineTime now);
   void pass_on(std::string_view line);
 
-  RealHost& host_;
+  Shell& shell_;
+  Host& host_;
   std::string label_;
   std::optional<Program> wanted_;
   Program running_;

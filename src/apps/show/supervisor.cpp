@@ -52,12 +52,12 @@ Result<Descriptor> open_pipe(const fs::path& path, int access) {
 
 }  // namespace
 
-Supervisor::Running::Running(RealHost& host, const Task& first)
+Supervisor::Running::Running(Shell& shell, const Task& first)
     : name(first.name),
       records(is_recording(first)),
       last_task(first),
-      command(host, name),
-      encoder(host, name + "'s encoder") {}
+      command(shell, name),
+      encoder(shell, name + "'s encoder") {}
 
 // `record` would refuse the folder, and nothing would be recorded.
 Result<> Supervisor::check_recordings_go_on(const std::vector<Task>& tasks) {
@@ -65,8 +65,7 @@ Result<> Supervisor::check_recordings_go_on(const std::vector<Task>& tasks) {
   for (const Task& task : tasks) {
     const auto found = running_.find(key_of(task));
     if (found == running_.end() || !changes_its_files(found->second.last_task, task)) continue;
-    if (std::error_code error;
-        found->second.is_unfinished && fs::exists(options_.folder / task.place / "record.state", error))
+    if (found->second.is_unfinished && shell_.exists(options_.folder / task.place / "record.state"))
       return failure("output {}: a recording keeps its format and no_audio; to change them, give it a new `to`",
                      task.name);
   }
@@ -79,7 +78,7 @@ void Supervisor::follow(const std::vector<Task>& tasks) {
   std::map<std::string, const Task*> wanted;
   for (const Task& task : tasks) {
     wanted[key_of(task)] = &task;
-    running_.try_emplace(key_of(task), host_, task);
+    running_.try_emplace(key_of(task), shell_, task);
   }
   for (auto& [key, running] : running_) {
     const auto task = wanted.find(key);
@@ -124,11 +123,11 @@ KeptShow Supervisor::keep() {
 
 void Supervisor::adopt(const KeptShow& kept) {
   for (const KeptShow::Camera& camera : kept.cameras) {
-    Running& running = running_.try_emplace(key_of(camera.task), host_, camera.task).first->second;
+    Running& running = running_.try_emplace(key_of(camera.task), shell_, camera.task).first->second;
     running.task = camera.task;
     running.since = host_.now();
     running.pipe = Descriptor(camera.pipe);
-    running.pipe_keeper = Child::adopt(host_, camera.pipe_keeper, [](std::string_view /*line*/) {});
+    running.pipe_keeper = shell_.adopt(camera.pipe_keeper, [](std::string_view /*line*/) {});
     set_up(running);
     running.encoder.adopt(camera.encoder);
     // New settings may name another socket.
@@ -140,11 +139,11 @@ void Supervisor::adopt(const KeptShow& kept) {
 
 // The show file may have changed while this was not running, or just before it stopped.
 void Supervisor::load_takes() {
-  const std::string saved = read_private_file(options_.takes).value_or("");
+  const std::string saved = shell_.read(options_.takes).value_or("");
   const auto takes = wire::decode<SavedTakes>(bytes_of(saved)).value_or(SavedTakes());
   saved_takes_ = wire::encode(takes);
   for (const Task& task : takes.unfinished) {
-    Running& running = running_.try_emplace(key_of(task), host_, task).first->second;
+    Running& running = running_.try_emplace(key_of(task), shell_, task).first->second;
     running.since = host_.now();
     running.is_unfinished = true;
     running.stands_in = std::ranges::count(takes.standing_in, key_of(task)) > 0;
@@ -170,9 +169,7 @@ void Supervisor::save_takes() {
   }
   const std::vector<std::byte> bytes = wire::encode(takes);
   if (!saved_takes_ || std::exchange(*saved_takes_, bytes) == bytes) return;
-  const Result<> kept = make_private_folder(options_.takes.parent_path()).and_then([&] {
-    return write_private_file(options_.takes, text_of(bytes), IfExists::replace);
-  });
+  const Result<> kept = shell_.write(options_.takes, text_of(bytes));
   if (!kept) host_.log(Severity::warning, "cannot keep the list of recordings: " + kept.error());
 }
 
@@ -188,8 +185,7 @@ void Supervisor::wind_down(Running& running) {
   };
   if (is_stopping_ && !running.records && std::ranges::any_of(running_, is_recording_still)) return;
   const auto folder_of = [this](const Running& each) {
-    std::error_code reported_by_the_recorder;
-    return fs::weakly_canonical(options_.folder / each.last_task.place / "", reported_by_the_recorder) / "";
+    return shell_.canonical(options_.folder / each.last_task.place / "") / "";
   };
   bool awaits_successor = false;
   bool passes_its_folder = false;  // to another name
@@ -253,10 +249,10 @@ void Supervisor::keep_pipe(Running& running) {
   const bool wanted = running.task && running.task->keeps_its_pipe() && running.pipe;
   if (!wanted) running.pipe_keeper.reset();
   if (!wanted || running.pipe_keeper) return;
-  auto keeper = Child::start(host_, {.arguments = {"/bin/sh", "-c", kPipeKeeperScript},
-                                     .folder = "/",
-                                     .output = running.pipe.get(),
-                                     .on_line = [](std::string_view /*line*/) {}});
+  auto keeper = shell_.start({.arguments = {"/bin/sh", "-c", kPipeKeeperScript},
+                              .folder = "/",
+                              .output = running.pipe.get(),
+                              .on_line = [](std::string_view /*line*/) {}});
   if (keeper) {
     running.pipe_keeper = std::move(*keeper);
   } else {
@@ -283,10 +279,9 @@ fs::path Supervisor::pipe_of(const Task& task) const { return camera_pipe(option
 
 // It has yet to hear a node, but its folder says when it was asked for, so it is owed that time all the same.
 bool Supervisor::awaits_the_nodes(const Running& running) const {
-  std::error_code reported_by_the_recorder;
   return running.records && !running.is_unfinished && !running.is_finishing && !is_stopping_ &&
          !running.command.is_idle() && running.command.failure().empty() &&
-         fs::exists(options_.folder / running.last_task.place / "record.state", reported_by_the_recorder);
+         shell_.exists(options_.folder / running.last_task.place / "record.state");
 }
 
 void Supervisor::tend() {

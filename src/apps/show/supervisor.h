@@ -37,7 +37,7 @@ class Supervisor {
     std::function<LastRun(const Task& recording, bool is_whole)> last_run_of;
   };
 
-  Supervisor(RealHost& host, Options options) : host_(host), options_(std::move(options)) {}
+  Supervisor(Shell& shell, Options options) : shell_(shell), host_(shell.host()), options_(std::move(options)) {}
 
   Result<> check_recordings_go_on(const std::vector<Task>& tasks);  // if it were to follow these
   void follow(const std::vector<Task>& tasks);                      // touches only what has changed
@@ -53,7 +53,7 @@ class Supervisor {
 
  private:
   struct Running {
-    Running(RealHost& host, const Task& first);
+    Running(Shell& shell, const Task& first);
     std::string name;
     bool records;
     std::optional<Task> task;  // empty once it is retired
@@ -82,7 +82,8 @@ class Supervisor {
   Program command_for(const Task& task) const;
   std::filesystem::path pipe_of(const Task& task) const;
 
-  RealHost& host_;
+  Shell& shell_;
+  Host& host_;
   Options options_;
   std::map<std::string, Running> running_;
   std::optional<std::vector<std::byte>> saved_takes_;  // empty until they are loaded

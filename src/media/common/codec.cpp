@@ -47,18 +47,6 @@ AVCodecID id_of(Codec codec) {
   return AV_CODEC_ID_NONE;
 }
 
-std::string track_name(const std::string& camera, size_t track) {
-  return track == 0 ? camera : camera + ".audio" + (track == 1 ? "" : std::to_string(track));
-}
-
-std::string camera_of(const std::string& name) {
-  std::string camera = name.substr(0, name.rfind('.'));
-  for (size_t track = 1; track < kMaxTracks && !camera.empty(); ++track) {
-    if (track_name(camera, track) == name) return camera;
-  }
-  return name;
-}
-
 std::optional<TrackFormat> TrackFormat::of(uint32_t format, FrameRate rate, ByteView keyframe) {
   const std::optional<Codec> codec = codec_of(format);
   if (!codec) return std::nullopt;

@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <csignal>
 #include <ranges>
 
 #include "base/core/name_pattern.h"
@@ -56,22 +55,25 @@ std::vector<WatchedCamera> watched_in(const Listing& listing, const std::vector<
 }  // namespace
 
 Result<std::unique_ptr<LedgerClient>> LedgerClient::open(const Selection& selection, bool is_replay) {
-  Result<std::unique_ptr<RealHost>> host = RealHost::create(selection.host);
-  if (!host) return tl::unexpected(host.error());
+  return CommandLoop::open(selection.host).and_then([&](std::unique_ptr<CommandLoop>&& loop) {
+    return open(std::move(loop), selection, is_replay);
+  });
+}
+
+Result<std::unique_ptr<LedgerClient>> LedgerClient::open(std::unique_ptr<CommandLoop> loop, const Selection& selection,
+                                                         bool is_replay) {
   auto client = std::make_unique<LedgerClient>();
-  client->host_ = std::move(*host);
+  client->loop_ = std::move(loop);
   const OutputOptions& output = selection.output;
   LedgerOptions options{output.name, output.nodes, is_replay, output.clock};
   if (!is_replay) options.also_follows = {RecordKind::mark, RecordKind::cuts};
-  auto reader = LedgerReader::open(*client->host_, options, [] {});
+  auto reader = LedgerReader::open(client->host(), options, [] {});
   if (!reader) return tl::unexpected(reader.error());
   client->reader_ = std::move(*reader);
-  client->signals_ = client->host_->watch_signals({SIGINT, SIGTERM},
-                                                  [self = client.get()](int /*signal*/) { ++self->signals_caught_; });
-  client->identity_ = {.name = output.name, .instance = client->host_->random(), .complete = true, .replay = is_replay};
+  client->identity_ = {.name = output.name, .instance = client->host().random(), .complete = true, .replay = is_replay};
   client->key_ = selection.identity();
   if (selection.with_sound) client->sound_key_ = client->key_;
-  client->began_ = client->host_->now();
+  client->began_ = client->host().now();
   return client;
 }
 
@@ -81,13 +83,14 @@ std::optional<ClusterTime> LedgerClient::now() const {
 }
 
 bool LedgerClient::wait(const std::function<bool()>& done, Duration longest) {
-  const int caught = signals_caught_;
-  host_->run_until(MachineTime::min());  // a caller that is always busy must still serve its sockets and signals
-  host_->run_until([&] { return signals_caught_ != caught || done(); }, host_->now() + longest);
+  const int caught = loop_->signals_caught();
+  // A caller that is always busy must still serve its sockets and signals.
+  loop_->run_until([] { return false; }, MachineTime::min());
+  loop_->run_until([&] { return loop_->signals_caught() != caught || done(); }, host().now() + longest);
   std::string problem = reader_->problem();
   if (problem.empty() && !listing().forbidden.empty())
     problem = fmt::format("this key may not watch {}", fmt::join(listing().forbidden, ", "));
-  if (problem != std::exchange(logged_problem_, problem) && !problem.empty()) host_->log(Severity::warning, problem);
+  if (problem != std::exchange(logged_problem_, problem) && !problem.empty()) host().log(Severity::warning, problem);
   return done();
 }
 
@@ -106,13 +109,13 @@ void LedgerClient::warn_of_uncovered_sound(const std::vector<std::string>& camer
       uncovered.push_back(track_name(name, 1));
   }
   if (uncovered.empty()) return;
-  host_->log(Severity::warning, fmt::format("this key does not cover {}, so the files will lack any such sound; use a "
+  host().log(Severity::warning, fmt::format("this key does not cover {}, so the files will lack any such sound; use a "
                                             "key that does, or --no-audio",
                                             fmt::join(uncovered, ", ")));
 }
 
 void LedgerClient::report(const std::vector<std::string>& cameras, const Progress& progress) {
-  const Duration uptime = host_->now() - began_;
+  const Duration uptime = host().now() - began_;
   identity_.number = std::max(identity_.number + 1, static_cast<uint64_t>(uptime / kAgentTick));
   OutputReport report = identity_;
   report.last_instant = progress.written_through;
@@ -123,8 +126,8 @@ void LedgerClient::report(const std::vector<std::string>& cameras, const Progres
   report.cameras = static_cast<uint32_t>(report.watched.size());
   if (progress.gaps != nullptr) {
     if (std::exchange(newly_missing_, progress.gaps->newly_missing) != progress.gaps->newly_missing)
-      last_hole_at_ = host_->now();
-    if (newly_missing_ > 0) report.since_a_hole = host_->now() - last_hole_at_;
+      last_hole_at_ = host().now();
+    if (newly_missing_ > 0) report.since_a_hole = host().now() - last_hole_at_;
     for (const auto& [log, frames] : progress.gaps->unsynced_frames)
       report.gaps.push_back({log, GapReason::unsynced, frames, frames});
     for (const auto& [camera, frames] : progress.gaps->missing_pictures) {
@@ -138,7 +141,7 @@ void LedgerClient::report(const std::vector<std::string>& cameras, const Progres
   }
   report.gaps.resize(std::min(report.gaps.size(), kMostReportedRows));
   report.watched.resize(std::min(report.watched.size(), kMostReportedRows));
-  report.process = {uptime, progress.says_goodbye, host_->kernel_lacks()};
+  report.process = {uptime, progress.says_goodbye, host().kernel_lacks()};
   reader_->report(report);
 }
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "media/out/command_loop.h"
 #include "media/out/gap_index.h"
 #include "media/out/selection.h"
 #include "playout/ledger/ledger_reader.h"
@@ -12,8 +13,10 @@ namespace framealign::media {
 class LedgerClient {
  public:
   static Result<std::unique_ptr<LedgerClient>> open(const Selection& selection, bool is_replay);
+  static Result<std::unique_ptr<LedgerClient>> open(std::unique_ptr<CommandLoop> loop, const Selection& selection,
+                                                    bool is_replay);
 
-  RealHost& host() { return *host_; }
+  Host& host() { return loop_->host(); }
   LedgerReader& reader() { return *reader_; }
   const Listing& listing() const { return reader_->listing(); }
   Calendar calendar() const { return {reader_->view(), &listing().eras}; }
@@ -23,8 +26,8 @@ class LedgerClient {
   bool wait(const std::function<bool()>& done, Duration longest);
   Result<> list(LedgerQuery query);  // and wait for the answer
   bool may_watch(const std::string& camera) const { return !key_ || key_->may(Action::watch_the_past, camera); }
-  bool stopping() const { return signals_caught_ > 0; }
-  bool stopping_at_once() const { return signals_caught_ > 1; }
+  bool stopping() const { return loop_->signals_caught() > 0; }
+  bool stopping_at_once() const { return loop_->signals_caught() > 1; }
 
   struct Progress {
     ClusterTime written_through;
@@ -37,10 +40,8 @@ class LedgerClient {
   void report(const std::vector<std::string>& cameras, const Progress& progress);
 
  private:
-  std::unique_ptr<RealHost> host_;
+  std::unique_ptr<CommandLoop> loop_;
   std::unique_ptr<LedgerReader> reader_;
-  std::unique_ptr<WatchHandle> signals_;
-  int signals_caught_ = 0;
   std::string logged_problem_;
   OutputReport identity_;
   std::optional<Identity> key_;

@@ -7,12 +7,6 @@
 
 namespace framealign::media {
 
-SoundNames sound_names(bool is_wanted) {
-  SoundNames names{.is_wanted = is_wanted};
-  for (size_t track = 1; track < kMaxTracks; ++track) names.suffixes.push_back(track_name("", track));
-  return names;
-}
-
 CameraFileWriter& CameraReels::add(CameraFileWriter::State state, Reel written) {
   reels_.push_back({{std::move(state), bounds_, calendar_, gaps_}, std::move(written)});
   reels_.back().writer.set_start_of_recording(start_of_recording_);

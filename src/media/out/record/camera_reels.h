@@ -8,8 +8,6 @@
 
 namespace framealign::media {
 
-SoundNames sound_names(bool is_wanted);
-
 // Gives each of a camera's reels a writer, and knows which of the copier's entries those have dealt with.
 class CameraReels {
  public:

@@ -14,6 +14,7 @@
 #include "media/out/record/half_frames.h"
 #include "media/out/record/held_picture.h"
 #include "media/out/record/sample_store.h"
+#include "media/out/record/sound_names.h"
 #include "media/out/timecode.h"
 #include "playout/copier/copier.h"
 

@@ -4,20 +4,11 @@
 
 #include <algorithm>
 #include <cmath>
-#include <csignal>
 #include <ranges>
 
 #include "base/core/name_pattern.h"
-#include "media/out/ledger_client.h"
-#include "media/out/record/chunk_folder.h"
-#include "media/out/record/folder_lock.h"
 #include "media/out/record/former_hold.h"
-#include "media/out/record/plain_files.h"
-#include "media/out/record/recording.h"
-#include "media/out/record/recording_archive.h"
-#include "media/out/record/recording_copy.h"
-#include "media/out/record/show_notes.h"
-#include "platform/io/process_tuning.h"
+#include "media/out/record/sound_names.h"
 #include "playout/copier/copier.h"
 #include "time/clock/time_of_day.h"
 
@@ -32,12 +23,13 @@ constexpr Duration kLongestRewind = 24h;
 constexpr Duration kPatienceWhenStopped = 15s;
 constexpr Duration kLastWordWithin = 3s;
 
-Result<Checkpoint> load_or_begin(const Selection& selection, const RecordOptions& options, WallTime now) {
+Result<Checkpoint> load_or_begin(const Selection& selection, const RecordOptions& options, RecordFolder& folder,
+                                 WallTime now) {
   const Destination& to = options.to;
-  const Result<std::optional<Checkpoint>> saved = load_checkpoint(to.folder);
+  const Result<std::optional<Checkpoint>> saved = folder.load();
   if (!saved) return tl::unexpected(saved.error());
   Checkpoint fresh{.container = to.container, .with_sound = selection.with_sound, .asked_from = now - options.rewind};
-  if (!*saved) return to.create_empty().map([&] { return fresh; });
+  if (!*saved) return folder.create_empty().map([&] { return fresh; });
   const Checkpoint& checkpoint = **saved;
   if (checkpoint.start == ClusterTime{}) {
     if (checkpoint.asked_from != WallTime{})
@@ -59,14 +51,13 @@ Result<Checkpoint> load_or_begin(const Selection& selection, const RecordOptions
 class Recorder {
  public:
   Recorder(LedgerClient& client, Selection& selection, const RecordOptions& options, Checkpoint& state,
-           FolderLock& lock)
+           RecordFolder& folder)
       : client_(client),
         host_(client.host()),
         selection_(selection),
         options_(options),
         state_(state),
-        lock_(lock),
-        chunks_(options.to.folder) {}
+        folder_(folder) {}
 
   Result<> run() {
     if (auto begun = begin(); !begun) return begun;
@@ -75,7 +66,7 @@ class Recorder {
     bool warned = false;
     while (!is_done()) {
       client_.wait([this] { return copier_->is_full(); }, kLookInterval);
-      if (auto followed = lock_.hold().and_then([this] { return follow_orders(); }); !followed) return followed;
+      if (auto followed = folder_.hold().and_then([this] { return follow_orders(); }); !followed) return followed;
       take_on_added_cameras();
       release_former_holds();
       if (host_.now() < due && !copier_->is_full() && !has_all_that_will_come()) continue;
@@ -110,7 +101,7 @@ class Recorder {
     return may_be_a_copy() && word && word->name != selection_.output.name;
   }
 
-  bool may_be_a_copy() const { return options_.hold == 0 && state_.inode != 0 && state_.inode != lock_.inode(); }
+  bool may_be_a_copy() const { return options_.hold == 0 && state_.inode != 0 && state_.inode != folder_.inode(); }
 
   Result<> answer_rival() {
     if (keeper_->is_deposed()) keeper_->answer_rival();
@@ -138,7 +129,7 @@ class Recorder {
     keeper_->maintain(client_.reader().view());
     state_.hold = keeper_->id();
     state_.is_a_shows &= !may_be_a_copy() && keeper_->earlier_word().value_or(Hold{}).is_open();
-    state_.inode = lock_.inode();
+    state_.inode = folder_.inode();
     const Hold word = show_hold();
     const bool is_new = state_.start == ClusterTime{};
     if (auto left = leave_what_it_has_passed(word); !left) return left;
@@ -158,11 +149,10 @@ class Recorder {
   }
 
   Result<> start_copying() {
-    recording_.emplace(host_, client_.calendar(), options_.to, state_);
-    if (state_.keeps_archive) {
-      if (auto opened = archive_.emplace(client_, selection_, options_).open(*recording_); !opened) return opened;
-    }
-    copier_.emplace(host_, client_.reader(), keeper_.get(), chunks_, archive_ ? archive_->sink() : *recording_,
+    Result<std::unique_ptr<RecordFiles>> files = folder_.open_files(client_, state_);
+    if (!files) return tl::unexpected(files.error());
+    files_ = std::move(*files);
+    copier_.emplace(host_, client_.reader(), keeper_.get(), files_->chunks(), files_->sink(),
                     CopierOptions{.terms = state_.terms,
                                   .sound = sound_names(selection_.with_sound),
                                   .settled_through = state_.settled_through,
@@ -220,7 +210,7 @@ class Recorder {
     for (Term& term : state_.terms) term.until = std::min(term.until, state_.end);
     if (state_.reached_end) {
       state_.terms.clear();
-      for (CameraState& camera : state_.cameras) camera.pictures.excuse_until(start.day);
+      folder_.excuse_holes(state_, start.day);
     }
     for (const std::string& cameras : selection_.cameras)
       state_.terms.push_back(
@@ -318,7 +308,7 @@ class Recorder {
   Result<> finish() {
     if (auto saved = checkpoint(true); !saved) return saved;
     state_.reached_end = copier_->outlook() == Copier::Outlook::whole;
-    chunks_.remove_if_empty();
+    files_->tidy();
     warn_of_absent_cameras();
     if (auto saved = save(); !saved) return saved;
     // A show's hold tells what it lacks, and another name may go on with its folder.
@@ -348,19 +338,13 @@ class Recorder {
       client_.wait([] { return true; }, 0s);
       return !client_.stopping_at_once();
     };
-    for (const std::string& warning : make_files_plain(options_.to, state_, goes_on))
-      host_.log(Severity::warning, warning);
+    for (const std::string& warning : folder_.make_plain(state_, goes_on)) host_.log(Severity::warning, warning);
   }
 
   Result<> check_for_missing_cameras() const {
     if (const std::vector<std::string>& forbidden = client_.listing().forbidden; !forbidden.empty())
       return failure("the files lack {}, which this key may not watch", fmt::join(forbidden, ", "));
-    std::vector<std::string> unwritten;
-    for (const CameraState& camera : state_.cameras) {
-      const auto has_pictures = [](const ReelState& each) { return each.file.reel.layout.format_of(0) != nullptr; };
-      if (camera.missing_pictures > 0 && std::ranges::none_of(camera.reels, has_pictures))
-        unwritten.push_back(camera.name);
-    }
+    const std::vector<std::string> unwritten = files_->unwritten_cameras();
     if (unwritten.empty()) return {};
     return failure("the files lack {}, whose frames no file can take; those are kept in {}", fmt::join(unwritten, ", "),
                    (options_.to.folder / Leftovers::kFolderName).string());
@@ -411,7 +395,7 @@ class Recorder {
   }
 
   void report(bool says_goodbye) {
-    LedgerClient::Progress progress{state_.written_through, copier_->entries_fetched(), &recording_->gaps()};
+    LedgerClient::Progress progress{state_.written_through, copier_->entries_fetched(), &files_->gaps()};
     for (const CameraState& camera : state_.cameras)
       std::ranges::copy(camera.lacks, std::back_inserter(progress.lacks));
     progress.says_goodbye = says_goodbye;
@@ -419,15 +403,7 @@ class Recorder {
   }
 
   Result<> save() const {
-    return lock_.hold().and_then([this] { return save_checkpoint(options_.to.folder, state_, true); });
-  }
-
-  // It looks again at each revision, so a failure costs no more than a warning.
-  void keep_notes() {
-    const Catalog& catalog = client_.reader().catalog();
-    if (std::exchange(noted_revision_, catalog.revision()) == catalog.revision()) return;
-    if (const Result<> kept = update_notes(options_.to.folder, catalog, state_.asked_from); !kept)
-      host_.log(Severity::warning, "marks and cuts are not being kept: " + kept.error());
+    return folder_.hold().and_then([this] { return folder_.save(state_); });
   }
 
   Result<> checkpoint(bool last) {
@@ -435,11 +411,10 @@ class Recorder {
     state_.terms = copier_->terms();
     if (state_.end != ClusterTime{})
       std::tie(state_.end, state_.era_of_end) = std::tie(copier_->end().time, copier_->end().era);
-    const Result<> done =
-        lock_.hold().and_then([this] { return archive_ ? archive_->begin_again_if_gone() : Result<>(); }).and_then([&] {
-          return copier_->checkpoint(last);
-        });
-    if (done) keep_notes();
+    const Result<> done = folder_.hold().and_then([this] { return files_->prepare_write(); }).and_then([&] {
+      return copier_->checkpoint(last);
+    });
+    if (done) files_->keep_notes();
     if (copier_->written_through() != ClusterTime{}) state_.written_through = copier_->written_through();
     state_.terms = copier_->terms();
     if (done && taken_on_ != 0 && copier_->written_through() != ClusterTime{})
@@ -453,36 +428,33 @@ class Recorder {
   }
 
   LedgerClient& client_;
-  RealHost& host_;
+  Host& host_;
   Selection& selection_;
   const RecordOptions& options_;
   Checkpoint& state_;
-  FolderLock& lock_;
+  RecordFolder& folder_;
   std::unique_ptr<HoldKeeper> keeper_;
   std::optional<HoldKeeper> added_;  // until it has heard what that holds
   HoldId taken_on_ = 0;              // that hold, until this one's has listed its cameras
   std::optional<FormerHold> former_hold_;
-  ChunkFolder chunks_;
-  std::optional<Recording> recording_;
-  std::optional<RecordingArchive> archive_;
+  std::unique_ptr<RecordFiles> files_;
   std::optional<Copier> copier_;
-  uint64_t noted_revision_ = 0;  // of the catalog
-  MachineTime asked_from_;       // since the time of day may be set while it waits for the nodes
+  MachineTime asked_from_;  // since the time of day may be set while it waits for the nodes
   std::string refusal_;
   std::optional<MachineTime> moved_at_;  // once it is stopped: when it last got a frame
   uint64_t fetched_ = 0;
 };
 
 Result<> go_on_from_the_folder(LedgerClient& client, Selection& selection, const RecordOptions& options,
-                               FolderLock& lock, const std::optional<ClockReading>& retired_at) {
-  Result<Checkpoint> state = load_or_begin(selection, options, client.host().wall_now());
+                               RecordFolder& folder, const std::optional<ClockReading>& retired_at) {
+  Result<Checkpoint> state = load_or_begin(selection, options, folder, client.host().wall_now());
   if (!state) return tl::unexpected(state.error());
   if (retired_at && state->start != ClusterTime{} && state->end == ClusterTime{})
     std::tie(state->end, state->era_of_end, state->is_retired) =
         std::tuple(retired_at->estimate, retired_at->era, true);
   if (options.hold != 0 && state->hold != options.hold) {
     std::erase(state->former_holds, options.hold);
-    const bool may_be_a_copy = state->hold != 0 && state->inode != 0 && state->inode != lock.inode();
+    const bool may_be_a_copy = state->hold != 0 && state->inode != 0 && state->inode != folder.inode();
     const std::string& name = selection.output.name;
     const Result<bool> is_its_own = may_be_a_copy ? FormerHold(client, state->hold, name).is_named(name) : true;
     if (!is_its_own) return tl::unexpected(is_its_own.error());
@@ -491,39 +463,40 @@ Result<> go_on_from_the_folder(LedgerClient& client, Selection& selection, const
   }
   state->keeps_archive |= options.keeps_archive || !options.copy_to.empty();
   if (state->hold == 0) state->hold = client.host().random() | 1;
-  return Recorder(client, selection, options, *state, lock).run();
+  return Recorder(client, selection, options, *state, folder).run();
 }
 
 // Under a gateway, a command that ended would be started again, and would record under the mount point.
 Result<> record_while_mounted(LedgerClient& client, Selection selection, const RecordOptions& options,
-                              FolderLock& lock) {
+                              RecordFolder& folder) {
   std::optional<ClockReading> retired_at;  // while its folder could not note that
   while (true) {
-    Result<> outcome = go_on_from_the_folder(client, selection, options, lock, std::exchange(retired_at, {}));
-    if (outcome || !lock.disk_is_unmounted()) return outcome;
+    Result<> outcome = go_on_from_the_folder(client, selection, options, folder, std::exchange(retired_at, {}));
+    if (outcome || !folder.disk_is_unmounted()) return outcome;
     client.host().log(Severity::error, outcome.error() + "; the nodes keep its frames until it is back");
-    while (lock.disk_is_unmounted()) {
+    while (folder.disk_is_unmounted()) {
       if (client.stopping()) return failure("{}; repeat the command to get the rest", outcome.error());
       client.wait([] { return false; }, kCheckpointInterval);
       if (options.take_new_cameras) selection.cameras = options.take_new_cameras().value_or(selection.cameras);
       if (!retired_at) retired_at = client.reader().now();
       if (!options.is_retired()) retired_at.reset();
     }
-    lock = FolderLock(options.to.folder);
-    if (auto held = lock.hold(); !held) return held;
+    folder.let_go();
+    if (auto held = folder.hold(); !held) return held;
   }
 }
 
 // Ends the hold of a retired recording that has nothing left to write. False if it has, or if its hold still wants
 // more, as it does after its gateway has stopped.
-Result<bool> end_without_writing(const Selection& selection, const RecordOptions& options) {
-  const Result<std::optional<Checkpoint>> found = peek_at_checkpoint(options.to.folder);
+Result<bool> end_without_writing(const Selection& selection, const RecordOptions& options, const RecordFolder& folder,
+                                 const OpenClient& open_client) {
+  const Result<std::optional<Checkpoint>> found = folder.peek();
   if (!found) return tl::unexpected(found.error());
   const std::optional<Checkpoint>& state = *found;
   const bool has_its_folder = state && (state->hold == options.hold || state->hold == 0 || options.hold == 0);
   if (has_its_folder && !state->reached_end) return false;
   if (options.hold == 0 || (state && std::ranges::count(state->former_holds, options.hold) > 0)) return true;
-  return LedgerClient::open(selection, false).and_then([&](const std::unique_ptr<LedgerClient>& client) {
+  return open_client().and_then([&](const std::unique_ptr<LedgerClient>& client) {
     FormerHold hold(*client, options.hold, selection.output.name);
     return hold.is_open().and_then([&](bool is_open) -> Result<bool> {
       if (is_open && !state && options.owes_more && !options.may_be_gone) return false;
@@ -537,18 +510,20 @@ Result<bool> end_without_writing(const Selection& selection, const RecordOptions
 }
 
 // Its last run may have been killed after its end, but before its files were plain or its copy was whole.
-Result<> tidy_after_the_end(const Selection& selection, const RecordOptions& options) {
+Result<> tidy_after_the_end(const RecordOptions& options, RecordFolder& folder) {
   const auto finished = [&] {
-    const std::optional<Checkpoint> state = peek_at_checkpoint(options.to.folder).value_or(std::nullopt);
+    const std::optional<Checkpoint> state = folder.peek().value_or(std::nullopt);
     return state && state->reached_end && state->hold == options.hold ? state : std::nullopt;
   };
   std::optional<Checkpoint> state = finished();
-  if (FolderLock lock(options.to.folder); state && lock.hold()) {
+  if (state && folder.hold()) {
     state = finished();
-    if (state) make_files_plain(options.to, *state, [] { return true; });
+    if (state) folder.make_plain(*state, [] { return true; });
+    folder.let_go();
   }
   if (!state || !state->keeps_archive || options.copy_to.empty()) return {};
-  return RecordingCopy(options.to.folder, options.copy_to, selection.host.logger).finish();
+  folder.begin_copy();
+  return folder.finish_copy({});
 }
 
 // How a recorder's run ended.
@@ -558,42 +533,40 @@ struct Ending {
   std::optional<Duration> patience;
 };
 
-Ending record_in_folder(const Selection& selection, const RecordOptions& options, FolderLock lock) {
-  const Result<std::unique_ptr<LedgerClient>> opened = LedgerClient::open(selection, false);
+Ending record_in_folder(const Selection& selection, const RecordOptions& options, RecordFolder& folder,
+                        const OpenClient& open_client) {
+  const Result<std::unique_ptr<LedgerClient>> opened = open_client();
   if (!opened) return {tl::unexpected(opened.error()), 0ns};
   LedgerClient& client = **opened;
-  const Result<> outcome = record_while_mounted(client, selection, options, lock);
+  const Result<> outcome = record_while_mounted(client, selection, options, folder);
   if (client.stopping_at_once() || (!outcome && !client.stopping())) return {outcome, 0ns};
   if (options.hold != 0 && (client.stopping() || !outcome)) return {outcome, kLastWordWithin};
   return {outcome};
 }
 
-Result<> finish_copy(RecordingCopy& copy, const Ending& ending, const Logger& log) {
+Result<> finish_copy(RecordFolder& folder, const Ending& ending, const Logger& log) {
   if (!ending.outcome && ending.patience == 0ns) return ending.outcome;  // which says to repeat the command
   if (!ending.patience) log(Severity::info, "the files are written; finishing the copy, unless a signal stops that");
-  const Result<> copied = copy.finish(ending.patience);
+  const Result<> copied = folder.finish_copy(ending.patience);
   if (!ending.outcome && !copied) log(Severity::error, copied.error());
   return ending.outcome ? copied : ending.outcome;
 }
 
 }  // namespace
 
-Result<> record(const Selection& selection, const RecordOptions& options) {
-  const Destination& to = options.to;
+Result<> record(const Selection& selection, const RecordOptions& options, RecordFolder& folder,
+                const OpenClient& open_client) {
   if (auto named = selection.places(); !named) return tl::unexpected(named.error());
-  if (auto mounted = check_mounted(to.folder);
-      !mounted && !options.may_be_gone && !peek_at_checkpoint(to.folder).value_or(std::nullopt))
+  if (auto mounted = folder.check_mounted(); !mounted && !options.may_be_gone && !folder.peek().value_or(std::nullopt))
     return mounted;
-  const Result<bool> is_over = options.is_retired() ? end_without_writing(selection, options) : false;
-  if (is_over != false) return is_over.and_then([&](bool /*it_is*/) { return tidy_after_the_end(selection, options); });
-  io::raise_open_file_limit();                  // each camera has one
-  std::ignore = std::signal(SIGXFSZ, SIG_IGN);  // the write fails instead, and the camera goes on in another file
-  FolderLock lock(to.folder);
-  if (auto held = lock.hold(); !held) return held;
-  if (options.copy_to.empty()) return record_in_folder(selection, options, std::move(lock)).outcome;
-  RecordingCopy copy(to.folder, options.copy_to, selection.host.logger);
-  const Ending ending = record_in_folder(selection, options, std::move(lock));
-  return finish_copy(copy, ending, selection.host.logger);
+  const Result<bool> is_over =
+      options.is_retired() ? end_without_writing(selection, options, folder, open_client) : false;
+  if (is_over != false) return is_over.and_then([&](bool /*it_is*/) { return tidy_after_the_end(options, folder); });
+  if (auto held = folder.hold(); !held) return held;
+  if (!options.copy_to.empty()) folder.begin_copy();
+  const Ending ending = record_in_folder(selection, options, folder, open_client);
+  folder.let_go();
+  return options.copy_to.empty() ? ending.outcome : finish_copy(folder, ending, selection.host.logger);
 }
 
 }  // namespace framealign::media

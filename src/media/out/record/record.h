@@ -2,6 +2,7 @@
 
 #include "base/wire/hold.h"
 #include "media/out/record/destination.h"
+#include "media/out/record/record_folder.h"
 #include "media/out/selection.h"
 
 namespace framealign::media {
@@ -29,5 +30,10 @@ struct RecordOptions {
 // Records every saved frame of the cameras until it is stopped. A pattern among them takes each camera that it matches,
 // as that turns up. Given a folder that it has used before, it fetches whatever that still lacks.
 Result<> record(const Selection& selection, const RecordOptions& options);
+
+// The same, with no disk, socket or clock but these.
+using OpenClient = std::function<Result<std::unique_ptr<LedgerClient>>()>;
+Result<> record(const Selection& selection, const RecordOptions& options, RecordFolder& folder,
+                const OpenClient& open_client);
 
 }  // namespace framealign::media

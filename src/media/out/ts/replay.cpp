@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "media/out/record/camera_reels.h"
+#include "media/out/record/sound_names.h"
 #include "media/out/ts/lead_ins.h"
 #include "media/out/ts/outlet.h"
 #include "media/out/ts/serve.h"

@@ -1,0 +1,69 @@
+#pragma once
+
+#include "apps/show/show_holds.h"
+#include "apps/show/supervisor.h"
+#include "cluster/links/view_follower.h"
+
+namespace framealign::show {
+
+// Runs an agent's or a gateway's share of each plan that it is given, and tells status what it expects.
+class ShowShare {
+ public:
+  struct Options {
+    Runner runner = Runner::agent;
+    std::string machine;
+    std::filesystem::path file;
+    bool may_be_absent = false;       // until a reload finds it
+    std::filesystem::path last_good;  // where it keeps the plan, for a start that finds the file bad
+    Address agent_socket;
+    std::vector<std::string> words;  // for every command
+    std::vector<Address> nodes;
+    HostOptions host;
+    KeptShow kept;
+  };
+  using OnShare = std::function<void(const Plan& share)>;
+
+  // `program` is framealign-media.
+  ShowShare(Shell& shell, Options options, std::filesystem::path program, OnShare on_share);
+  ShowShare(const ShowShare&) = delete;
+  ShowShare& operator=(const ShowShare&) = delete;
+
+  bool is_reporting() const { return follower_.has_value(); }  // from when there is a file
+  void begin_reporting();
+  void load_nothing();                     // there has been no file
+  void load(const Result<Plan>& planned);  // or what is wrong with the file
+  void tend();                             // every Supervisor::kTendInterval
+
+  // Asks every task to stop. Tend it until it is idle, and then say goodbye, which kills what is left.
+  void stop();
+  bool is_idle() const { return supervisor_->is_idle(); }
+  void say_goodbye();
+  KeptShow keep();  // in place of those, before an exec
+
+ private:
+  std::optional<Plan> last_good_plan() const;
+  bool folder_is_there(const Task& recording) const;
+  void take_over_recordings();
+  std::vector<Task> share_of(const Plan& plan) const;
+  void name_uncovered_cameras(const Plan& plan, Task& task) const;
+  void adopt(const Plan& plan);
+  void follow(const Plan& share);
+  void send_report();
+
+  Shell& shell_;
+  Host& host_;
+  Options options_;
+  OnShare on_share_;
+  std::optional<Supervisor> supervisor_;
+  std::optional<ViewFollower> follower_;
+  ShowHolds holds_{host_, std::bind_front(&ShowShare::folder_is_there, this)};
+  std::vector<Task> all_tasks_;  // of every machine
+  ShowReport report_;
+  MachineTime began_ = host_.now();
+  MachineTime next_report_{};
+  bool has_plan_ = false;
+  MachineTime stopped_at_{};
+  std::vector<TaskReport> cut_short_;
+};
+
+}  // namespace framealign::show
