@@ -85,7 +85,10 @@ void PlainRule::judge(const std::vector<Recording>& recordings, const IsOnADisk&
 void PlainRule::judge_frame(uint32_t number, const Recording& recording, uint32_t camera, uint64_t hash, bool is_in_it,
                             const IsOnADisk& is_on_a_disk, Report& report) const {
   const Frame& frame = cameras_[camera].frames.at(hash);
-  if (!frame.acknowledged || frame.captured < recording.period.from || frame.captured > recording.period.until) return;
+  const bool is_owed = recording.periods.empty()
+                           ? frame.captured >= recording.period.from && frame.captured <= recording.period.until
+                           : recording.periods[camera].overlaps({frame.captured, frame.captured});
+  if (!frame.acknowledged || !is_owed) return;
   checking::tally(report.verdict.figures.kept, is_in_it);
   const auto& [told, first_had] = claims_[number];
   const auto safe = told.upper_bound(frame.handed);

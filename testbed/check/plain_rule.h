@@ -7,6 +7,7 @@
 
 #include "testbed/check/findings.h"
 #include "testbed/check/rows.h"
+#include "testbed/check/spans.h"
 
 namespace framealign {
 
@@ -24,7 +25,8 @@ class PlainRule {
     std::vector<uint32_t> cameras;
     checking::Span period;  // it owes the frames that were captured in this
     std::vector<Kept> frames;
-    bool has_healed = true;  // otherwise it may lack frames, but may not then be called safe
+    bool has_healed = true;                // otherwise it may lack frames, but may not then be called safe
+    std::vector<checking::Spans> periods;  // if there are any: by camera, in place of `period`
   };
   // What the disks have of a frame once the run is over.
   using IsOnADisk = std::function<bool(uint32_t camera, Position position)>;

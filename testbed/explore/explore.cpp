@@ -10,6 +10,7 @@
 #include "testbed/explore/draw_racks.h"
 #include "testbed/explore/draw_recordings.h"
 #include "testbed/explore/draw_scale.h"
+#include "testbed/explore/draw_show_file.h"
 #include "testbed/explore/draw_sites.h"
 #include "testbed/explore/draw_standbys.h"
 #include "testbed/explore/shrink.h"
@@ -69,6 +70,7 @@ Scenario nth_scenario(const ExploreOptions& options, uint64_t n) {
   if (options.edges) draw_edges(scenario);
   if (options.scale) draw_scale(scenario);
   if (options.recordings) draw_recordings(scenario);
+  if (options.show_file) draw_show_file(scenario);
   if (options.racks) draw_racks(scenario);
   if (options.networks) draw_networks(scenario);
   if (options.standbys) draw_standbys(scenario);

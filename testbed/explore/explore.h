@@ -17,6 +17,7 @@ struct ExploreOptions {
   bool edges = false;
   bool scale = false;
   bool recordings = false;
+  bool show_file = false;
   bool racks = false;
   bool networks = false;
   bool standbys = false;

@@ -24,6 +24,7 @@ void list(Keys& keys, Scenario& scenario) {
   keys.read("duration_s", scenario.duration_s, kLeastInterval, kMaxSeconds);
   keys.read("timely_ms", scenario.timely_ms, 0, to_ms(kMaxDelay));
   keys.read("needs_timely_frames", scenario.needs_timely_frames);
+  keys.read("show_file", scenario.show_file);
 }
 
 template <class Keys>
@@ -81,6 +82,7 @@ void list(Keys& keys, MachineBlock& block) {
   list(keys, block.cable);
   keys.read("stamp_on_arrival", block.stamp_on_arrival);
   keys.read("standby", block.standby);
+  keys.read("sound", block.sound);
 }
 
 template <class Keys>
@@ -111,6 +113,22 @@ void list(Keys& keys, RecordingBlock& block) {
   keys.read("stop_s", block.stop_s, 0, kMaxSeconds);
   keys.read("rtt_ms", block.rtt_ms, 0, kMaxDelayMs);
   keys.read("link_mbps", block.link_mbps, kLeastMbps, kMaxMbps);
+  keys.read("off", block.off);
+}
+
+template <class Keys>
+void list(Keys& keys, EditBlock& edit) {
+  keys.read("at_s", edit.at_s, 0, kMaxSeconds);
+  keys.read_choice("do", edit.kind, kEditKindNames);
+  keys.read("output", edit.output, 0, kMaxOutputs);
+  keys.read("camera", edit.camera, 0, kMaxCameras);
+  keys.read("new_folder", edit.new_folder);
+  keys.read("late_s", edit.late_s, 0, kMaxSeconds);
+  keys.read("stopped_s", edit.stopped_s, 0, kMaxSeconds);
+  keys.read("pulls_power", edit.pulls_power);
+  keys.read("after_safe", edit.after_safe);
+  keys.read_choice("folder", edit.folder, kFolderFateNames);
+  keys.read("folder_for_s", edit.folder_for_s, 0, kMaxSeconds);
 }
 
 // `event.kind` must be set: it decides which keys there are.

@@ -89,7 +89,11 @@ MachinePlan draw_machine(const Plan& plan, const MachineBlock& block) {
 void add_machines(Plan& plan, const MachineBlock& block, const House& house) {
   for (uint32_t place = 0; place < block.count; ++place) {
     MachinePlan machine = draw_machine(plan, block);
-    for (uint32_t camera = 0; camera < block.cameras; ++camera) plan.cameras.push_back(draw_camera(plan, block, house));
+    for (uint32_t camera = 0; camera < block.cameras; ++camera) {
+      CameraPlan drawn = draw_camera(plan, block, house);
+      if (block.sound && camera % 2 == 1) drawn.name = plan.cameras.back().name + ".audio";
+      plan.cameras.push_back(std::move(drawn));
+    }
     plan.machines.push_back(std::move(machine));
   }
 }
@@ -183,7 +187,8 @@ RecordingPlan draw_recording(const Plan& plan, const RecordingBlock& block) {
           .rewind = from_seconds(block.rewind_s),
           .stop = block.stop_s ? std::optional(from_seconds(*block.stop_s)) : std::nullopt,
           .round_trip = from_ms(random.within(block.rtt_ms)),
-          .link_mbps = block.link_mbps};
+          .link_mbps = block.link_mbps,
+          .is_off = block.off};
 }
 
 void draw_nodes(Plan& plan) {

@@ -116,6 +116,7 @@ struct RecordingPlan {
   std::optional<Duration> stop;  // empty: once the show is over and its faults have healed
   Duration round_trip{};
   std::optional<double> link_mbps;
+  bool is_off = false;  // in the first show file
 };
 
 // One firing of an event, on one target.

@@ -56,6 +56,7 @@ void read_machines(TableReader& table, Scenario& scenario) {
   MachineBlock& block = scenario.machines.emplace_back();
   scenario_keys::list(table, block);
   read_frame_rate(table, block.fps);
+  if (block.sound && !scenario.show_file) table.reject("sound", "needs show_file = true");
   if (std::max(-block.asymmetry_ms.low, block.asymmetry_ms.high) > block.rtt_ms.high) {
     table.reject("asymmetry_ms", "cannot be more than rtt_ms, the whole round trip");
   }
@@ -98,12 +99,27 @@ void read_recordings(TableReader& table, Scenario& scenario) {
   RecordingBlock& block = scenario.recordings.emplace_back();
   scenario_keys::list(table, block);
   read_number_or_word(table, "cameras", "all", block.cameras, int64_t{1}, int64_t{scenario.camera_names()});
+  if (scenario.show_file && (block.stop_s || block.start_s.high > 0))
+    table.reject(block.stop_s ? "stop_s" : "start_s", R"(with a show file, use an edit with do = "off")");
+  if (block.off && !scenario.show_file) table.reject("off", "needs show_file = true");
   if (block.stop_s && *block.stop_s < block.start_s.high) table.reject("stop_s", "is before start_s");
   if (block.start_s.high > scenario.duration_s) table.reject("start_s", "is after the show");
   if (2 * block.rewind_s > scenario.cluster.history_s) table.reject("rewind_s", "is over half of history_s");
   if (scenario.count_of(TargetKind::recording) > scenario_keys::kMaxOutputs) {
     table.reject("count", fmt::format("makes more than {} recordings in all", scenario_keys::kMaxOutputs));
   }
+}
+
+void read_edit(TableReader& table, Scenario& scenario) {
+  EditBlock& edit = scenario.edits.emplace_back();
+  scenario_keys::list(table, edit);
+  const bool takes_it_away = edit.folder == FolderFate::archived || edit.folder == FolderFate::emptied;
+  if (!scenario.show_file) table.reject("at_s", "an edit needs show_file = true");
+  if (takes_it_away && !edit.stopped_s) table.reject("folder", "needs stopped_s");
+  if (edit.pulls_power && !edit.stopped_s) table.reject("pulls_power", "needs stopped_s");
+  if (edit.after_safe && !edit.stopped_s) table.reject("after_safe", "needs stopped_s");
+  if (edit.folder_for_s && (takes_it_away || edit.folder == FolderFate::kept))
+    table.reject("folder_for_s", R"(needs a folder that is "full", "read_only" or "unmounted")");
 }
 
 double firings_of(const Event& event, const Scenario& scenario) {
@@ -179,6 +195,9 @@ void read_scenario(TableReader& top, Scenario& scenario) {
   top.tables("outputs", [&](TableReader& table) { read_outputs(table, scenario); });
   top.tables("recordings", [&](TableReader& table) { read_recordings(table, scenario); });
   top.tables("events", [&](TableReader& table) { read_event(table, scenario); });
+  top.tables("edits", [&](TableReader& table) { read_edit(table, scenario); });
+  if (scenario.show_file && scenario.count_of(TargetKind::recording) == 0)
+    top.reject("show_file", "needs a [[recordings]] block");
 
   Scenario again;
   top.tables("events", [&](TableReader& table) {

@@ -79,6 +79,7 @@ struct MachineBlock {
   CableKeys cable;
   bool stamp_on_arrival = false;
   bool standby = false;
+  bool sound = false;
   bool operator==(const MachineBlock&) const = default;
 };
 
@@ -115,7 +116,32 @@ struct RecordingBlock {
   std::optional<double> stop_s;
   NumberRange rtt_ms{0.2, 0.2};
   std::optional<double> link_mbps;
+  bool off = false;
   bool operator==(const RecordingBlock&) const = default;
+};
+
+enum class EditKind : uint8_t { nothing, drop_camera, add_camera, no_audio, off, rename, move, split, merge };
+inline constexpr auto kEditKindNames = std::to_array<std::string_view>(
+    {"nothing", "drop_camera", "add_camera", "no_audio", "off", "rename", "move", "split", "merge"});
+
+enum class FolderFate : uint8_t { kept, archived, emptied, full, read_only, unmounted };
+inline constexpr auto kFolderFateNames =
+    std::to_array<std::string_view>({"kept", "archived", "emptied", "full", "read_only", "unmounted"});
+
+// Of the show file. Each is possible whatever came before, so that any can be left out.
+struct EditBlock {
+  double at_s = 0;
+  EditKind kind = EditKind::nothing;  // `do`
+  uint32_t output = 0;
+  uint32_t camera = 0;
+  bool new_folder = false;
+  double late_s = 0;
+  std::optional<double> stopped_s;
+  bool pulls_power = false;
+  bool after_safe = false;
+  FolderFate folder = FolderFate::kept;
+  std::optional<double> folder_for_s;
+  bool operator==(const EditBlock&) const = default;
 };
 
 struct Scenario {
@@ -124,11 +150,13 @@ struct Scenario {
   double duration_s = 30;
   double timely_ms = to_ms(kDefaultTimely);
   bool needs_timely_frames = true;
+  bool show_file = false;
   ClusterBlock cluster;
   std::vector<MachineBlock> machines;
   std::vector<OutputBlock> outputs;
   std::vector<RecordingBlock> recordings;
   std::vector<Event> events;
+  std::vector<EditBlock> edits;
 
   std::vector<const OutputBlock*> sites() const;  // the first block of each
   uint32_t count_of(TargetKind kind) const;       // nodes: those at the start

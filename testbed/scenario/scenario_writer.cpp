@@ -86,6 +86,7 @@ std::string to_toml(const Scenario& scenario) {
   for (const OutputBlock& block : scenario.outputs) text += outputs_table(block);
   for (const RecordingBlock& block : scenario.recordings) text += recordings_table(block);
   for (const Event& event : scenario.events) text += events_table(event);
+  for (const EditBlock& edit : scenario.edits) text += "\n[[edits]]\n" + changed_keys(edit);
   return text;
 }
 

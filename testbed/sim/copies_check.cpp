@@ -24,7 +24,8 @@ void CopiesCheck::count_copies(uint32_t ready_node, TrueTime saved_before) {
   std::vector<std::map<std::string, RangeSet>> disks(plan_.nodes.size());
   for (const NodePlan& node : plan_.nodes) {
     auto& domain = disks[domain_of(node.index, plan_.scenario.cluster.racks)];
-    for (const auto& [camera, entries] : intact_entries_on(stage_.drive_of(node.index))) domain[camera].add(entries);
+    for (const auto& [camera, entries] : intact_entries_on(stage_.drive_of(node.index), {}, stage_.cluster_id()))
+      domain[camera].add(entries);
   }
   const TrueTime oldest = stage_.now() - from_seconds(plan_.scenario.cluster.history_s);
   for (const CameraPlan& camera : plan_.cameras) {

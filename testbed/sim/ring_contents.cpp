@@ -5,13 +5,14 @@
 
 namespace framealign::sim {
 
-std::map<std::string, RangeSet> intact_entries_on(Drive& drive, ClusterTime from) {
+std::map<std::string, RangeSet> intact_entries_on(Drive& drive, ClusterTime from, uint64_t cluster) {
   World world;
   Computer& computer = world.add_computer("reader");
   Drive& copy = computer.add_drive(drive.size());
   copy.contents() = drive.contents();
   Process& process = computer.start_process();
-  Store store(process, process.open(copy), 0, [](const Result<>& recovered) { invariant(recovered.has_value()); });
+  Store store(process, process.open(copy), 0, [](const Result<>& recovered) { invariant(recovered.has_value()); },
+              {cluster});
   invariant(world.run_until([&] { return store.ring().recovered(); }, 1min));
 
   std::map<std::string, RangeSet> intact;

@@ -4,6 +4,8 @@
 
 #include "agent/uplink/note_file.h"
 #include "platform/io/real_host.h"
+#include "testbed/sim/recording/gateway_machine.h"
+#include "testbed/sim/recording/hand_machine.h"
 
 namespace framealign::sim {
 namespace {
@@ -177,7 +179,7 @@ void SimStage::start(Party party) {
   if (party.kind == TargetKind::node) start_node(party.index);
   if (party.kind == TargetKind::machine) start_machine(party.index);
   if (party.kind == TargetKind::output) start_output(party.index);
-  if (party.kind == TargetKind::recording) start_recorder(party.index);
+  if (party.kind == TargetKind::recording) recording(party.index).start();
   if (party.kind == TargetKind::relay) start_relay(party.index);
 }
 
@@ -190,8 +192,9 @@ void SimStage::start_node(uint32_t index) {
     if (!outcome) hooks_.fail(fmt::format("{} stopped: {}", site.computer->name(), outcome.error()));
     site.process->kill();
   };
-  auto node =
-      Node::start(*site.process, site.process->open(*site.drive), node_options(plan_, index, addresses_), on_stop);
+  NodeOptions options = node_options(plan_, index, addresses_);
+  options.ring_owner.cluster = cluster_id();
+  auto node = Node::start(*site.process, site.process->open(*site.drive), options, on_stop);
   if (!node) {
     hooks_.fail(fmt::format("{} did not start: {}", site.computer->name(), node.error()));
     return;
@@ -235,14 +238,22 @@ void SimStage::start_output(uint32_t index) {
                               rows_);
 }
 
-void SimStage::start_recorder(uint32_t index) {
-  RecordingSite& site = recordings_[index];
-  site.process = &site.computer->start_process({}, {.key_name = "output", .role = Role::output});
-  site.recorder = std::make_unique<Recorder>(*site.process, plan_, plan_.recordings[index], site.state,
-                                             Recorder::Options{.nodes = nodes_to_call(),
-                                                               .true_now = [&world = world_] { return world.now(); },
-                                                               .capture_start = capture_start_,
-                                                               .fail = hooks_.fail});
+void SimStage::set_up_recordings() {
+  for (const RecordingPlan& planned : plan_.recordings) {
+    RecordingSite& site = recordings_[planned.index];
+    if (plan_.scenario.show_file) {
+      site.machine = std::make_unique<GatewayMachine>(*site.computer, nodes_to_call());
+      continue;
+    }
+    auto machine =
+        std::make_unique<HandMachine>(*site.computer, nodes_to_call(), plan_, planned, capture_start_, hooks_.fail);
+    world_.on_log = [&user = *machine, others = world_.on_log](const Process& process, Severity severity,
+                                                               std::string_view text) {
+      user.read_log_line(process, text);
+      if (others) others(process, severity, text);
+    };
+    site.machine = std::move(machine);
+  }
 }
 
 void SimStage::start_relay(uint32_t index) {
@@ -274,20 +285,21 @@ void SimStage::kill(Party party) {
     outputs_[party.index].gateway_process->kill();
     return outputs_[party.index].gateway.reset();
   }
-  site(party).process->kill();
+  if (party.kind != TargetKind::recording) site(party).process->kill();
   destroy_logic(party);
 }
 
 void SimStage::cut_power(Party party) {
   site(party).computer->lose_power(party.kind == TargetKind::machine ? machines_[party.index].encoders : nullptr);
   destroy_logic(party);
+  if (party.kind == TargetKind::recording) recording(party.index).disk().lose_power();
 }
 
 void SimStage::destroy_logic(Party party) {
   if (party.kind == TargetKind::node) nodes_[party.index].node.reset();
   if (party.kind == TargetKind::machine) machines_[party.index].agent.reset();
   if (party.kind == TargetKind::output) outputs_[party.index].viewer.reset();
-  if (party.kind == TargetKind::recording) recordings_[party.index].recorder.reset();
+  if (party.kind == TargetKind::recording) recording(party.index).kill();
   if (party.kind == TargetKind::relay) relays_[party.index].relay.reset();
 }
 
@@ -319,6 +331,7 @@ void SimStage::set_conditions(Party party, const Conditions& conditions) {
   }
   if (site.process != nullptr) site.process->limit_cpu(conditions.cpu_mbps);
   set_paused(site.process, conditions.paused);
+  if (party.kind == TargetKind::recording) recording(party.index).set_paused(conditions.paused);
 }
 
 void SimStage::change_disk(uint32_t node, DiskFate fate) {
@@ -351,6 +364,7 @@ void SimStage::change_drift(Party party, Duration over, double ppm) {
 
 void SimStage::capture(TrueTime start, TrueTime end) {
   capture_start_ = start;
+  set_up_recordings();
   for (CloudHost& host : cloud_) host.load(start, end, plan_.scenario.cluster.cloud_wait_ms);
   for (const MachineSite& machine : machines_) machine.generator->capture(start, end);
 }

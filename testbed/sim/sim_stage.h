@@ -12,7 +12,7 @@
 #include "testbed/director/stage.h"
 #include "testbed/plain/output_gateway.h"
 #include "testbed/sim/cloud_host.h"
-#include "testbed/sim/recorder.h"
+#include "testbed/sim/recording/recording_machine.h"
 #include "testbed/world/world.h"
 
 namespace framealign::sim {
@@ -32,10 +32,10 @@ class SimStage final : public Stage {
   const Computer& computer_of(Party party) const { return *site(party).computer; }
   Drive& drive_of(uint32_t node) { return *nodes_[node].drive; }
   TrueTime disk_lost_at(uint32_t node) const { return nodes_[node].disk_lost_at; }  // or any of it; zero if never
+  uint64_t cluster_id() const { return plan_.recordings.empty() ? 0 : 1; }          // a recorder takes 0 for no answer
   Host& start_operator();  // with an admin's key, on a computer that no event befalls
   std::vector<Address> nodes_to_call() const { return known_nodes(plan_, addresses_); }
-  RecordingState& recording(uint32_t index) { return recordings_[index].state; }
-  Recorder* recorder(uint32_t index) { return recordings_[index].recorder.get(); }  // null while it is dead
+  RecordingMachine& recording(uint32_t index) { return *recordings_[index].machine; }  // from the start of capture
 
   SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks);
   ~SimStage() override;
@@ -90,8 +90,7 @@ class SimStage final : public Stage {
     std::unique_ptr<SiteRelay> relay;
   };
   struct RecordingSite : Site {
-    RecordingState state;
-    std::unique_ptr<Recorder> recorder;
+    std::unique_ptr<RecordingMachine> machine;
   };
 
   void build(Site& site, Peers kind, const std::string& name, const ClockPlan& clock);
@@ -104,7 +103,7 @@ class SimStage final : public Stage {
   void start_node(uint32_t index);
   void start_machine(uint32_t index);
   void start_output(uint32_t index);
-  void start_recorder(uint32_t index);
+  void set_up_recordings();
   void start_relay(uint32_t index);
   void start_gateway(uint32_t index);
   void destroy_logic(Party party);

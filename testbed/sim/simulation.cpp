@@ -7,7 +7,7 @@
 #include "testbed/sim/day_check.h"
 #include "testbed/sim/huge_pages.h"
 #include "testbed/sim/racks_check.h"
-#include "testbed/sim/recording_check.h"
+#include "testbed/sim/recording/recording_check.h"
 #include "testbed/sim/recovery_check.h"
 
 namespace framealign::sim {

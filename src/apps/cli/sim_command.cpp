@@ -22,6 +22,7 @@ struct SimArguments {
   bool edges = false;
   bool scale = false;
   bool recordings = false;
+  bool show_file = false;
   bool racks = false;
   bool networks = false;
   bool standbys = false;
@@ -63,6 +64,7 @@ Result<int> run_sim(const SimArguments& arguments) {
                        .edges = arguments.edges,
                        .scale = arguments.scale,
                        .recordings = arguments.recordings,
+                       .show_file = arguments.show_file,
                        .racks = arguments.racks,
                        .networks = arguments.networks,
                        .standbys = arguments.standbys,
@@ -104,6 +106,8 @@ Run configure(CLI::App& app) {
   app.add_flag("--recordings", arguments->recordings,
                "Draw recordings in place of outputs, with long stops and dead machines")
       ->needs(explore);
+  app.add_flag("--show-file", arguments->show_file, "Have gateways run those from a show file, and draw its edits")
+      ->needs("--recordings");
   app.add_flag("--racks", arguments->racks, "Draw nodes in racks, and faults that hit a whole rack")->needs(explore);
   app.add_flag("--networks", arguments->networks, "Draw two networks, of which one dies, flaps or loses a direction")
       ->needs(explore);
