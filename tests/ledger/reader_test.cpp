@@ -191,6 +191,26 @@ TEST_F(Reader, BothHoldersOfALongQueueAreKeptAtWorkOnASlowPath) {
   EXPECT_LT(to_seconds(rig.world.now() - began), to_seconds(from_one_holder));
 }
 
+TEST_F(Reader, AHolderThatReturnsIsGivenHalfOfALongQueue) {
+  constexpr uint64_t kFetches = 100;
+  constexpr uint64_t kEntries = 10;
+  rig.world.run_for(25s);
+  machine.stop_encoder();
+  reading.list({{"camera"}});
+  holder(0).up.mbps = holder(1).up.mbps = 2;
+  holder(1).cut_off_from(reading.computer);
+  rig.world.run_for(5s);
+  for (uint64_t first = 0; first < kFetches * kEntries; first += kEntries)
+    reading.reader->fetch("camera", {run(), first, first + kEntries}, [](const std::vector<Entry>&) {});
+  rig.world.run_for(1s);
+  const auto moved = [&, before = rig.world.count_of("ledger_fetch_moved")] {
+    return rig.world.count_of("ledger_fetch_moved") - before;
+  };
+  holder(1).heal();
+  ASSERT_TRUE(rig.world.run_until([&] { return moved() > 1; }, 10s));
+  EXPECT_NEAR(static_cast<double>(moved()), kFetches / 2.0, kFetches / 12.0);
+}
+
 TEST_F(Reader, ACutOffSourceIsPendingForAsLongAsItIsAway) {
   reading.list({{"camera"}});
   machine.computer.cut_off();
