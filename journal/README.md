@@ -89,6 +89,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Failover on lossy paths](lossy-paths.md) | A second connection for live outputs, and cameras leave a queued link early |
 | [Spreading load](spreading-load.md) | Outputs move cameras by chance to quieter holders, and hot cameras get mirrors |
 | [Whose fault a gap is](whose-fault-a-gap-is.md) | Stores say how old each frame was on arrival, and blame needs a fact |
+| [No blame for links](a-live-output-does-not-judge-its-links.md) | `slow_output` is only for a program that was not taking groups. What links cost is `missed`. |
 | [When input may not gather](when-input-may-not-gather.md) | Not at a short delay, nor in the middle of a large frame |
 | [Far outputs and cold links](far-outputs-and-cold-links.md) | Keep a link at speed while a camera awaits its keyframe |
 | [Needless resends are no loss](needless-resends-are-no-loss.md) | Leave out the packets that the receiver got twice |

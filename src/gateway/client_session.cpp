@@ -144,7 +144,9 @@ void ClientSession::give_up_unseen_cameras(std::vector<TrackState>& tracks) {
   std::erase_if(tracks, [&](const TrackState& track) {
     if (excess == 0 || track.progress.run != 0 || track.windows.back().open()) return false;
     --excess;
-    given_up_.push_back({track.camera, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::late});
+    const bool may_say_missed = knows_all_reasons_ && options_.mode == OutputMode::live;
+    given_up_.push_back(
+        {track.camera, Gap::kLaterRuns, 0, Gap::kToEndOfRun, may_say_missed ? GapReason::missed : GapReason::late});
     return true;
   });
 }

@@ -8,7 +8,6 @@ namespace framealign::checking {
 namespace {
 
 constexpr Duration kHandOverSlack = 100ms;  // a fault this soon after a due time may still catch the hand-over
-constexpr Duration kLapseDoubt = 200ms;     // an output cannot tell more closely when its link stopped
 constexpr Duration kGuessError = 1s;        // of an unsynced frame's instant
 constexpr Duration kLookBack = 2s;          // from where a subscription certainly began to where it may have
 constexpr Duration kFirstFrames = 500ms;    // of a run
@@ -356,27 +355,41 @@ bool CameraAudit::link_was_small(Span span) const {
           (findings_.run.capped_nodes || cluster.narrow_node.overlaps({span.from - kClusterRecovery, span.until})));
 }
 
-// It can see its process stop. A cut or a small link takes time to show, as does the queue of a stall's burst, and
-// congestion may delay just one frame.
-bool CameraAudit::output_knew_of_its_trouble(const Fact& fact) const {
-  const OutputFaults& faults = output_.faults;
-  const Span on_its_way{fact.captured, due_time(fact)};
-  const auto at = [](TrueTime time) { return Span{time, time}; };
-  // Each of these spans goes on for a time to resume, after its fault has ended.
-  const bool restarted = faults.restarts.overlaps(on_its_way) &&
-                         faults.restarts.overlaps({on_its_way.from + kTimeToResume, on_its_way.until + kTimeToResume});
-  const Spans& seen = faults_.camera(ledger_.camera()).stalls.overlaps(on_its_way) ? faults.stoppages : faults.trouble;
-  return faults.pause_starts.overlaps(on_its_way) || restarted ||
-         (seen.overlaps(at(fact.handed - kLapseDoubt)) && seen.overlaps(at(fact.handed + kTimeToResume)) &&
-          !faults.link.queues().overlaps(on_its_way));
+// A program that has started again takes no group until it has the time.
+bool CameraAudit::program_may_have_been_behind(const Fact& fact) const {
+  const TrueTime due = due_time(fact);
+  const Spans& halts = output_.faults.halts;
+  if (halts.overlaps({due - kTimeToResume, due + kHandOverSlack})) return true;
+  const auto restart = output_.faults.restarts.last_overlap({TrueTime{}, due});
+  return restart && (faults_.cluster().trouble.overlaps({restart->until, restart->until}) ||
+                     output_.faults.trouble.overlaps({restart->until + 1ns, restart->until + 1ns}));
+}
+
+// The program was stopped as the frame fell due, and the stores that had it in time could say so afterwards.
+// After a node's fault, the first store to be heard may be one that never had it.
+bool CameraAudit::was_plainly_the_programs_fault(const Fact& fact, const Debt& debt, Span until_named) const {
+  const TrueTime due = due_time(fact);
+  const std::optional<Span> halt = output_.faults.halts.first_overlap({due, due});
+  if (!halt || halt->until == kNever) return false;
+  if (output_.info.site && halt->longer_than(kMaxLiveAge)) return false;  // its relays have forgotten
+  const bool is_noticed = halt->longer_than(kHandOverSlack) || output_.faults.restarts.overlaps({due, due});
+  return is_noticed && fact.saved && !ledger_.bundle_may_be_broken(debt.place) &&
+         ledger_.bundle_saved_at(debt.place) + margin_for_reasons() <= due &&
+         !until_named.longer_than(findings_.run.history) && !output_.faults.site_trouble.overlaps(until_named) &&
+         !faults_.cluster().trouble.overlaps(until_named) && !faults_.cluster().one_node.overlaps(until_named);
 }
 
 // And the output heard its stores promptly, so it must have known that.
 bool CameraAudit::was_plainly_late(const Fact& fact, Span until_named) const {
   const OutputFaults& faults = output_.faults;
+  // Nothing tells the times of a run that passed unseen while its machine was away, or was displaced.
+  const FrameRanges::Range* gap = gaps_.find(fact.name);
+  const bool is_unseen = gap != nullptr && gap->first.seq == 0 && gap->last.seq == UINT64_MAX;
+  const bool was_away = faults_.machine(ledger_.info().machine).stoppages.overlaps(until_named);
+  if (is_unseen && (was_away || ledger_.air().partner())) return false;
   return fact.saved && fact.handed > due_time(fact) && output_.info.transit == 0ns &&
          !faults.trouble.overlaps(until_named) && !faults.link.slowed(until_named) &&
-         !faults_.cluster().one_node.overlaps(until_named);
+         !faults_.cluster().one_node.overlaps(until_named) && !faults_.cluster().trouble.overlaps(until_named);
 }
 
 // Its bundle overlaps frames of the other source, which outrank it or were given in its place.
@@ -392,7 +405,6 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
   const CameraInfo& camera = ledger_.info();
   const TrueTime due = due_time(fact);
   const Span until_named{fact.captured, std::max({debt.passed, due, output_.received})};
-  const Span until_missed{fact.captured, output_.live() ? due + kLapseDoubt : until_named.until};
   const bool nodes_were_out = faults_.cluster().trouble.overlaps(until_named);
   const bool output_was_out = output_.faults.trouble.overlaps(until_named);
   const bool saved_whole = fact.saved && !ledger_.bundle_may_be_broken(debt.place);
@@ -404,15 +416,10 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
       return unless(!saved_whole || ledger_.bundle_saved_at(debt.place) + margin > due || nodes_were_out,
                     "it was saved well before it was due");
     }
-    case GapReason::slow_output: {
-      // A machine in trouble may reach only the slow node in time, whose cable is then one of the output's links.
-      const bool at_a_slow_node =
-          fact.handed + margin_for_reasons() <= due && faults_.cluster().narrow_node.overlaps({fact.handed, due});
-      // With two nodes out of reach, an output cannot tell their fault from its own link's.
-      return unless(output_.faults.link.slowed(until_missed) || (output_.info.transit > 0ns && fact.handed < due) ||
-                        output_.faults.trouble.overlaps(until_missed) || nodes_were_out || at_a_slow_node,
-                    "nothing was wrong with the output");
-    }
+    case GapReason::slow_output:
+      if (!output_.live()) return "that reason is for the other kind of output";
+      if (fact.handed > due + findings_.reference_error) return "it left its encoder after it was due";
+      return unless(program_may_have_been_behind(fact), "the output's program was running");
     case GapReason::shed:
       return unless(link_was_small({fact.captured - kMaxFreeze, due}) ||
                         faults_.cluster().short_of_cpu.overlaps({fact.captured, due}),
@@ -441,19 +448,22 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
     case GapReason::unavailable:
     case GapReason::missed: {
       if (output_.live() != (reason == GapReason::missed)) return "that reason is for the other kind of output";
+      if (output_.live()) return objection_to_missed(fact, debt, until_named);
       return objection_to_unproven(fact, until_named, saved_whole);
     }
   }
   return {};
 }
 
+// It blames nobody, so it is wrong only where the output had the evidence for more.
+std::string_view CameraAudit::objection_to_missed(const Fact& fact, const Debt& debt, Span until_named) const {
+  if (was_plainly_late(fact, until_named)) return "it left its encoder after it was due";
+  return unless(!was_plainly_the_programs_fault(fact, debt, until_named), "a node had it, and the program was stopped");
+}
+
 std::string_view CameraAudit::objection_to_unproven(const Fact& fact, Span until_named, bool saved_whole) const {
   const bool nodes_were_out = faults_.cluster().trouble.overlaps(until_named);
   const bool output_was_out = output_.faults.trouble.overlaps(until_named);
-  if (output_.faults.site_trouble.overlaps(until_named)) return {};
-  if (output_.live() && !nodes_were_out && !output_knew_of_its_trouble(fact)) {
-    return unless(!was_plainly_late(fact, until_named), "it left its encoder after it was due");
-  }
   // An output that comes back can ask the stores, for as long as they have the frame.
   const bool found_no_store =
       output_.faults.stoppages.overlaps({kNever, kNever}) || until_named.longer_than(findings_.run.history);
@@ -556,10 +566,11 @@ const FrameRanges::Range* CameraAudit::gap_of(const Fact& fact) const {
   if (!unheard_of || fact.captured >= lost_runs_named_at_) return nullptr;
   // A run can be named unless its stores are away, or have forgotten it.
   const Span until_named{fact.captured, lost_runs_named_at_};
-  const bool may_be_forgotten = until_named.longer_than(findings_.run.history) ||
-                                faults_.cluster().copies_lost.overlaps(until_named) ||
-                                faults_.cluster().trouble.overlaps({lost_runs_named_at_, lost_runs_named_at_}) ||
-                                output_.faults.stoppages.overlaps({kNever, kNever});
+  const bool may_be_forgotten =
+      until_named.longer_than(findings_.run.history) || faults_.cluster().copies_lost.overlaps(until_named) ||
+      faults_.cluster().trouble.overlaps({lost_runs_named_at_, lost_runs_named_at_}) ||
+      output_.faults.stoppages.overlaps({kNever, kNever}) ||
+      (output_.live() && output_.faults.trouble.overlaps({lost_runs_named_at_, lost_runs_named_at_}));
   return may_be_forgotten ? &unheard_runs_ : nullptr;
 }
 

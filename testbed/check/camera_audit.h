@@ -85,8 +85,10 @@ class CameraAudit {
   bool is_timely(const Fact& fact) const;
   void check_late_mark(const Fact& fact);
   void check_reason(const Fact& fact, const Debt& debt, GapReason reason);
-  bool output_knew_of_its_trouble(const Fact& fact) const;
+  bool program_may_have_been_behind(const Fact& fact) const;
+  bool was_plainly_the_programs_fault(const Fact& fact, const Debt& debt, Span until_named) const;
   bool was_plainly_late(const Fact& fact, Span until_named) const;
+  std::string_view objection_to_missed(const Fact& fact, const Debt& debt, Span until_named) const;
   std::string_view objection_to_unproven(const Fact& fact, Span until_named, bool saved_whole) const;
   bool had_from_partner(Span captured) const;
   void check_exposure_is_new(const Fact& fact);

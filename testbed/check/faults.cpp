@@ -158,21 +158,28 @@ size_t most_seats_in(size_t domains, const RunInfo& run) {
 // A wiped seat has no vote until a majority admits it, or every seat is there. So it and an absent one are two faults.
 void add_waits_for_admission(const RunInfo& run, const SpansByNode& down, Spans& leaderless) {
   const uint32_t seats = seats_for(run.nodes);
+  std::multimap<TrueTime, std::pair<uint32_t, Span>> absences;
   for (const auto& [absent, spans] : down) {
-    for (const Span& away : spans.all()) {
-      std::map<uint32_t, TrueTime> wiped;
-      for (const EventInfo& info : run.events) {
-        const Target& target = info.event.target;
-        const uint32_t unit = domain_of(target.first, run.racks);
-        const bool is_other_seat = target.kind == TargetKind::node && unit != absent && unit < seats;
-        if (is_other_seat && is_death(info.event.kind) && info.event.disk == DiskFate::empty &&
-            info.from < away.until && later_by(info.until, kNodeRecovery) > away.from)
-          wiped.emplace(unit, info.from);
-      }
-      if (absent >= seats || wiped.empty() || most_seats_in(wiped.size() + 1, run) <= seats / 2) continue;
-      const TrueTime last_wipe = std::ranges::max(wiped | std::views::values);
-      leaderless.add({std::max(away.from, last_wipe), later_by(away.until, kClusterRecovery)});
+    for (const Span& away : spans.all()) absences.emplace(away.from, std::pair(absent, away));
+  }
+  // Nobody admits it while there is no conductor.
+  const auto admitted_by = [&](const EventInfo& info) {
+    const TrueTime back = later_by(info.until, kNodeRecovery);
+    return leaderless.last_overlap({back, back}).value_or(Span{back, back}).until;
+  };
+  for (const auto& [absent, away] : absences | std::views::values) {
+    std::map<uint32_t, TrueTime> wiped;
+    for (const EventInfo& info : run.events) {
+      const Target& target = info.event.target;
+      const uint32_t unit = domain_of(target.first, run.racks);
+      const bool is_other_seat = target.kind == TargetKind::node && unit != absent && unit < seats;
+      if (is_other_seat && is_death(info.event.kind) && info.event.disk == DiskFate::empty && info.from < away.until &&
+          admitted_by(info) > away.from)
+        wiped.emplace(unit, info.from);
     }
+    if (absent >= seats || wiped.empty() || most_seats_in(wiped.size() + 1, run) <= seats / 2) continue;
+    const TrueTime last_wipe = std::ranges::max(wiped | std::views::values);
+    leaderless.add({std::max(away.from, last_wipe), later_by(away.until, kClusterRecovery)});
   }
 }
 
@@ -348,6 +355,7 @@ void Faults::add_event(OutputFaults& faults, const OutputInfo& output, const Eve
     faults.stoppages.add(span);
   }
   if (info.event.kind == EventKind::pause && !info.event.gateway) faults.pause_starts.add({info.from, info.from});
+  if (info.event.kind == EventKind::pause || is_death(info.event.kind)) faults.halts.add(span_of(info, 0s));
   if (is_death(info.event.kind) && info.until != kNever) faults.restarts.add(span);
   if (is_death(info.event.kind) && info.until == kNever) faults.dead_from = std::min(faults.dead_from, info.from);
 }

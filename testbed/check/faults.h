@@ -48,6 +48,7 @@ struct OutputFaults {
   Shortages shortages;
   NarrowLink link;
   Spans pause_starts;
+  Spans halts;                  // its process or its gateway's was paused or dead; no time is added for recovery
   Spans site_trouble;           // live: the part of its trouble that was its line's or its relays', which it cannot see
   Spans restarts;               // from its death until it has resumed
   TrueTime dead_from = kNever;  // killed, with no restart

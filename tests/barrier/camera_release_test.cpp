@@ -65,7 +65,10 @@ class LiveTrack {
   }
 
   void stall_until(uint64_t frame) { rules_.sealed = instant_of(next_frame_ = frame) - 1ns; }
-  void hinder() { track_->blame().note_output_hindered(instant_of(next_frame_)); }
+  // The program took no groups while these frames fell due.
+  void note_absence(uint64_t first, uint64_t end) {
+    track_->blame().note_absence(instant_of(first) - 1ms, instant_of(end) - 5ms);
+  }
   void without_decode_order() { rules_.decode_order = false; }
   void set_delay(Duration delay, Duration margin = {}) {
     rules_.due_at_age = delay;
@@ -91,7 +94,10 @@ class LiveTrack {
   std::vector<uint64_t> late;
 
  private:
-  void start(TrackState state) { track_ = std::make_unique<CameraRelease>(std::move(state), 0, rules_); }
+  void start(TrackState state) {
+    track_ = std::make_unique<CameraRelease>(std::move(state), 0, rules_);
+    track_->blame().note_spoken_through(ClusterTime::max());
+  }
 
   void note(const Group& group) {
     for (const Gap& gap : group.gaps) {
@@ -221,24 +227,60 @@ TEST(CameraRelease, OnlyThePartOfAHoleThatAStoreHadInTimeIsTheOutputsFault) {
   live.give(0, 4);
   live.seal_before(20);
   live.track().blame().note_in_time({kRun, 10, 17});
-  live.hinder();
+  live.note_absence(4, 30);
   live.give(30, 31);
   live.seal_before(31);
   EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] [10-16 slow_output] [17-29 late] 30 ");
 }
 
-// The other holder has yet to say whether it had the frame sooner.
-TEST(CameraRelease, AFrameThatAStoreHadJustBeforeItWasDueWasOnItsWay) {
-  for (const bool is_hindered : {false, true}) {
+TEST(CameraRelease, AFrameInHandIsTheOutputsFaultOnlyIfItCameInTimeAndFellDueInAnAbsence) {
+  const auto story_of = [](Duration age, bool is_absent) {
     LiveTrack live;
     live.set_delay(100ms, 25ms);
     live.seal_before(1);
     live.track().blame().note_spoken_through({});
-    live.track().blame().note_arrival(header_at(0), arrival_age(90ms));
+    live.track().blame().note_arrival(header_at(0), arrival_age(age));
     live.give(0, 1);
-    if (is_hindered) live.hinder();
+    if (is_absent) live.note_absence(0, 1);
     live.seal_before(2);
-    EXPECT_EQ(live.story, is_hindered ? "[0-0 slow_output] " : "[0-0 missed] ");
+    return live.story;
+  };
+  EXPECT_EQ(story_of(70ms, true), "[0-0 slow_output] ");
+  EXPECT_EQ(story_of(70ms, false), "[0-0 missed] ");
+  EXPECT_EQ(story_of(90ms, true), "[0-0 missed] ");
+}
+
+TEST(CameraRelease, BFramesWhoseReferenceComesAfterThemDoNotAwaitAKeyframe) {
+  LiveTrack live;
+  live.give(0, 1);
+  live.track().accept({header_at(1)}, LeftOut::undecodable);
+  live.give(2, 4);
+  live.seal_before(2);
+  live.give(1, 2);
+  live.seal_before(4);
+  EXPECT_EQ(live.story, "0 [1-1 missed] [2-2 awaiting_keyframe] 3 ");
+}
+
+TEST(CameraRelease, ASuccessorsFramesAreNamedThoughADisplacedSourceHasSettledTheirWindow) {
+  constexpr RunId kStandbys = first_run_of(10);
+  for (const uint64_t first_given : {0, 20}) {
+    LiveTrack live;
+    live.track().note_standby();
+    live.give(0, 40);
+    live.seal_before(20);
+    live.track().unsubscribe();
+    live.seal_before(30);
+    ASSERT_TRUE(live.track().owes_nothing());
+    live.track().subscribe(instant_of(40));
+    live.give(20, 50);
+    live.seal_before(50);
+    live.give(first_given, 40, kStandbys, 10);
+    live.seal_before(51);
+    RangeSet named;
+    for (const Gap& gap : live.gaps) {
+      if (gap.run == kStandbys) named.add({gap.run, gap.first_seq, gap.last_seq + 1});
+    }
+    EXPECT_TRUE(named.contains({kStandbys, 0, 10})) << live.story;
   }
 }
 
@@ -252,18 +294,15 @@ TEST(CameraRelease, WhatCameInTimeOfAReplacedAgentsRunIsNotLate) {
   EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] [10-16 missed] [17-end late] 0 ");
 }
 
-TEST(CameraRelease, ALapseBlamesNoFrameThatLeftItsEncoderAfterTheHindrance) {
+TEST(CameraRelease, AnAbsenceTakesNoFrameThatFellDueOutsideIt) {
   LiveTrack live;
-  live.set_delay(50ms);
-  live.give(0, 10);
-  live.seal_before(10);
-  live.track().blame().begin_lapse(instant_of(10));
-  live.track().blame().end_lapse(instant_of(50));
-  live.hinder();
-  live.seal_before(32);
-  live.give(10, 31);
-  live.seal_before(33);
-  EXPECT_EQ(live.story, "0 1 2 3 4 5 6 7 8 9 [10-25 slow_output] [26-30 missed] ");
+  live.give(0, 4);
+  live.seal_before(20);
+  live.track().blame().note_in_time({kRun, 4, 30});
+  live.note_absence(10, 20);
+  live.give(30, 31);
+  live.seal_before(31);
+  EXPECT_EQ(live.story, "0 1 2 3 [4-9 missed] [10-20 slow_output] [21-29 missed] 30 ");
 }
 
 TEST(CameraRelease, TimelyFramesThatANodeHadNoCpuForAreShed) {
@@ -275,17 +314,6 @@ TEST(CameraRelease, TimelyFramesThatANodeHadNoCpuForAreShed) {
   live.give(30, 31);
   live.seal_before(31);
   EXPECT_EQ(live.story, "0 1 2 3 [4-5 late] [6-16 shed] [17-19 missed] [20-29 late] 30 ");
-}
-
-TEST(CameraRelease, AnOutputIsBlamedOnlyForFramesThatWereOnTheirWayWhileItWasHindered) {
-  LiveTrack live;
-  live.hinder();
-  live.give(0, 4);
-  live.seal_before(20);
-  live.track().blame().note_in_time({kRun, 10, 17});
-  live.give(30, 31);
-  live.seal_before(31);
-  EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] [10-16 missed] [17-29 late] 30 ");
 }
 
 TEST(CameraRelease, AFrameIsLateOnlyOnceTheStoresWouldHaveSpokenOfIt) {
@@ -303,7 +331,8 @@ TEST(CameraRelease, APauseInAnEarlierEraIsNotToBlame) {
   live.give(0, 4);
   live.seal_before(4);
   live.track().blame().begin_lapse(instant_of(3));
-  live.hinder();
+  live.track().blame().note_in_time({kRun, 4, 8});
+  live.note_absence(4, 8);
   live.enter_era(2, 10);
   live.seal_before(12);
   live.close();
@@ -341,16 +370,15 @@ TEST(CameraRelease, ALapseIsForgottenOnceTheStoresAreHeardAgain) {
   EXPECT_EQ(live.story, "0 1 2 3 [4-29 late] 30 ");
 }
 
-TEST(CameraRelease, AHoleIsTheOutputsFaultFromWhereItStoppedHearingTheStores) {
+TEST(CameraRelease, AHoleIsLateOnlyUntilTheOutputStoppedHearingTheStores) {
   LiveTrack live;
   live.give(0, 4);
   live.seal_before(20);
   live.track().blame().begin_lapse(instant_of(12));
   live.restart_from_cursor();
-  live.hinder();
   live.give(30, 31);
   live.seal_before(31);
-  EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-29 slow_output] 30 ");
+  EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-29 missed] 30 ");
 }
 
 TEST(CameraRelease, AStallsBacklogThatFallsDueInALapseIsNotCalledLost) {
@@ -359,20 +387,20 @@ TEST(CameraRelease, AStallsBacklogThatFallsDueInALapseIsNotCalledLost) {
   live.give(0, 4);
   live.seal_before(32);
   live.track().blame().begin_lapse(instant_of(12));
-  live.hinder();
   EntryHeader first_of_burst = header_at(30);
   first_of_burst.age_us = 110'000;
   live.give(first_of_burst);
   live.seal_before(33);
-  EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-29 slow_output] [30-30 late] ");
+  EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-29 missed] [30-30 late] ");
 }
 
-TEST(CameraRelease, ALapseTakesTheFirstFrameOfAHoleThatEndsItsRun) {
+TEST(CameraRelease, AnAbsenceTakesTheFirstFrameOfAHoleThatEndsItsRun) {
   LiveTrack live;
   live.give(0, 4);
   live.seal_before(4);
   live.track().blame().begin_lapse(instant_of(3) + 1ms);
-  live.hinder();
+  live.track().blame().note_in_time({kRun, 4, 10});
+  live.note_absence(4, 10);
   EntryHeader end{kRun, 10, 10, instant_of(9), instant_of(9)};
   end.rate = kRate;
   end.kind = EntryKind::end;
@@ -431,10 +459,9 @@ TEST(CameraRelease, ALapseStandsForWhatTheStoresHaveOverwritten) {
   live.track().blame().begin_lapse(instant_of(14));
   live.track().blame().end_lapse(instant_of(20));
   live.restart_from_cursor();
-  live.hinder();
   live.give(30, 31);
   live.seal_before(31);
-  EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-20 slow_output] [21-29 late] 30 ");
+  EXPECT_EQ(live.story, "0 1 2 3 [4-11 late] [12-20 missed] [21-29 late] 30 ");
 }
 
 TEST(CameraRelease, OnlyThePartOfAHoleThatTheAgentDroppedIsAnOverflow) {
@@ -643,9 +670,10 @@ TEST(CameraRelease, AnOutputThatClosesInALapseNamesWhatFellDueInIt) {
   live.give(0, 4);
   live.seal_before(4);
   live.track().blame().begin_lapse(instant_of(3));
-  live.hinder();
+  live.track().blame().note_in_time({kRun, 4, 8});
+  live.note_absence(4, 8);
   live.close();
-  EXPECT_EQ(live.story, "0 1 2 3 [4-end slow_output] [0-end slow_output] ");
+  EXPECT_EQ(live.story, "0 1 2 3 [4-7 slow_output] [8-end missed] [0-end missed] ");
 }
 
 TEST(CameraRelease, ADroppedCameraStillOwesTheRunsThatAnEarlierAgentMayHaveSpooled) {
@@ -660,24 +688,19 @@ TEST(CameraRelease, ADroppedCameraStillOwesTheRunsThatAnEarlierAgentMayHaveSpool
   EXPECT_EQ(live.gaps.back().reason, GapReason::missed);
 }
 
-TEST(CameraRelease, ASlowEncodersFramesAreLateThroughALapse) {
-  for (const bool stalled : {false, true}) {
-    LiveTrack live;
-    live.set_delay(1s);
-    const auto give = [&](uint64_t index) {
-      EntryHeader header = header_at(index);
-      header.capture = header.instant;
-      header.age_us = 2'000'000 - (stalled ? static_cast<uint32_t>(header.seq) * 10'000 : 0);
-      live.give(header);
-    };
-    for (uint64_t index = 0; index < 40; ++index) give(index);
-    live.seal_before(40);
-    live.track().blame().begin_lapse(instant_of(39));
-    live.hinder();
-    live.seal_before(50);
-    live.close();
-    EXPECT_EQ(live.gaps.front().reason, stalled ? GapReason::slow_output : GapReason::late);
+TEST(CameraRelease, InALapseASlowEncodersFramesAreLateOnlyByTheirOwnAge) {
+  LiveTrack live;
+  live.set_delay(1s);
+  live.seal_before(40);
+  live.track().blame().begin_lapse(instant_of(0) - 1ms);
+  for (uint64_t index = 0; index < 40; ++index) {
+    EntryHeader header = header_at(index);
+    header.age_us = 2'000'000;
+    live.give(header);
   }
+  live.seal_before(50);
+  live.close();
+  EXPECT_EQ(live.story, "[0-39 late] [40-end missed] [0-end missed] ");
 }
 
 TEST(CameraRelease, FinishesABundleWhoseEraItLeavesHalfwayThrough) {

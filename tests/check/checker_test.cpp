@@ -309,14 +309,22 @@ TEST(Checker, LostNeedsTwoLostDisksAndUnavailableTwoAbsentNodes) {
   EXPECT_TRUE(is_true(GapReason::lost, event("kill", "node:0-1", 11, R"(for_s = 1, disk = "empty")")));
 }
 
-TEST(Checker, AnOutputsOwnOutageMakesMissedTrueOnlyIfItNeverEnds) {
-  const auto accepts_missed = [](const std::string& events) {
-    IdealShow show = show_with(events, ", buffer_jitter_ms = 0, buffer_ms = 1300");
-    show.replace_with_gap(kLive, 0, 600, 659, GapReason::missed);
+TEST(Checker, OnlyAStoppedProgramIsASlowOutputAndItMustSaySo) {
+  const auto accepts = [](const std::string& events, GapReason reason) {
+    IdealShow show = show_with(events);
+    show.replace_with_gap(kLive, 0, 600, 659, reason);
     return show.judge().count(Breach::mismarked) == 0;
   };
-  EXPECT_TRUE(accepts_missed(R"({do = "partition", target = "output:0", at_s = 11})"));
-  EXPECT_FALSE(accepts_missed(event("partition", "output:0", 11)));
+  for (const char* stop : {"pause", "kill"}) {
+    EXPECT_TRUE(accepts(event(stop, "output:0", 11), GapReason::slow_output));
+    EXPECT_FALSE(accepts(event(stop, "output:0", 11), GapReason::missed));
+  }
+  for (const std::string& other :
+       {event("partition", "output:0", 11), event("throttle", "output:0", 11, "mbps = 1"),
+        event("pause", "node:0-1", 11), event("congest", "node:0", 9, "for_s = 5, queue_ms = 80")}) {
+    EXPECT_FALSE(accepts(other, GapReason::slow_output)) << other;
+    EXPECT_TRUE(accepts(other, GapReason::missed)) << other;
+  }
 }
 
 TEST(Checker, AHealthyOutputMaySayMissedButNotOfALateCamera) {
@@ -382,16 +390,12 @@ TEST(Checker, OnlyARecordersLastGroupMaySayThatItIsClosed) {
   EXPECT_THAT(breaches_of(show), testing::Contains("mismarked"));
 }
 
-TEST(Checker, ASlowNodeExplainsASlowOutputOnlyForFramesThatCouldHaveReachedItInTime) {
-  const auto breaches_with = [](const std::string& events, const char* buffer) {
-    IdealShow show = show_with(events + R"({do = "congest", target = "node:0", at_s = 9, for_s = 5, queue_ms = 80},)",
-                               fmt::format(", buffer_jitter_ms = 0, buffer_ms = {}", buffer));
-    show.replace_with_gap(kLive, 0, 600, 659, GapReason::slow_output);
-    return breaches_of(show);
-  };
-  EXPECT_THAT(breaches_with("", "200"), ElementsAre("withheld"));
-  EXPECT_THAT(breaches_with(event("partition", "machine:0", 8), "200"), IsEmpty());
-  EXPECT_THAT(breaches_with(event("partition", "machine:0", 8), "1300"), ElementsAre("mismarked"));
+TEST(Checker, AStoppedProgramIsNotToBlameForAFrameThatLeftItsEncoderLate) {
+  IdealShow show = show_with(event("pause", "output:0", 11), ", buffer_jitter_ms = 0, buffer_ms = 1300");
+  show.replace_with_gap(kLive, 0, 600, 659, GapReason::slow_output);
+  auto& last = show.captured(0, 659).row;
+  last.handed = last.captured + 1402ms;
+  EXPECT_EQ(show.judge().count(Breach::mismarked), 1);
 }
 
 TEST(Checker, AFrameIsTimelyUpTo120MsBeforeItIsDue) {

@@ -242,13 +242,10 @@ def is_false(reason: str, frame: Frame, gop: list[Frame], view: View, excuses: E
     if reason == "slow_output":
         if acknowledged_in_time(frame, due):
             return False
-        if excuses.paths.disturbed(view.output.name, capture, missed_at + LAPSE_DOUBT):
-            return False
-        if frame.sent.at <= due - AT_A_NODE_BY and (
-                view.output.loss or excuses.paths.shortage(view.output.name, capture, missed_at)):
-            return False
-        # With two nodes out of reach, an output cannot tell their fault from its own link's.
-        return not excuses.output(view, capture, missed_at + LAPSE_DOUBT) and not excuses.outage(capture, missed_at)
+        # A gateway cannot tell a client that does not ask for groups from one whose link holds them back.
+        name, until = view.output.name, missed_at + LAPSE_DOUBT
+        held_back = view.output.plain and (view.output.loss or excuses.paths.disturbed(name, capture, until))
+        return frame.sent.at > due + WINDOW or not (held_back or excuses.output(view, capture, until))
     if reason == "shed":  # Its camera may have been left out since its GOP began.
         since = gop[0].sent.capture
         return not (excuses.paths.too_small(view.output.name, since, missed_at)

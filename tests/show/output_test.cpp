@@ -276,14 +276,14 @@ TEST_P(OutputTest, NoLengthOfAbsenceMakesAPunctualCameraLate) {
   EXPECT_GT(missed, 50);
 }
 
-TEST_P(OutputTest, ACursorRemembersWhoseFaultItsUnnamedFramesAre) {
+TEST_P(OutputTest, ACursorRemembersThatItsUnnamedFramesMayHaveComeInTime) {
   Viewer& viewer = watch({});
   rig_.world.run_for(3s);
   viewer.computer.cut_off();
   rig_.world.run_for(kDefaultDelay + 1250ms);  // it plays on from the frames in hand
   const Viewer& heir = watch({.cursor = viewer.output->cursor()});
   rig_.world.run_for(3s);
-  EXPECT_GT(heir.gapped(GapReason::slow_output), 50);
+  EXPECT_GT(heir.gapped(GapReason::missed) + heir.gapped(GapReason::slow_output), 50);
   EXPECT_EQ(heir.gapped(GapReason::late), 0);
 }
 

@@ -132,7 +132,6 @@ void Pull::tick() {
   for (Feed* feed : feeds_.active()) feed->track.pass_on(feed->supply.first_on_offer());
   rank_cameras();
   shedding_.review(host_, feeds_, rules_.due_at_age, now);
-  links_.are_full = shedding_.links_are_full();
   fetch_missing();
   feeds_.advance(credit_for(*need_), now);
   if (reaches_further_back) ask_again_for_late_frames(now);

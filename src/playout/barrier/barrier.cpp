@@ -24,7 +24,6 @@ constexpr uint64_t kTicksPerSparseCredit = 3;
 static_assert(2 * kTicksPerSparseCredit * kAdvanceInterval + kFetchBeforeDue < kCreditAhead);
 // A link is seen to lag only once the next credit has gone unanswered.
 constexpr Duration kTimeToNoticeALapse = (kTicksPerSparseCredit + 1) * kAdvanceInterval;
-constexpr Duration kLongestStep = kAdvanceInterval * 3 / 2;  // between the groups of an output that keeps up
 constexpr uint64_t kTicksPerSecond = 1s / kAdvanceInterval;
 
 // A timer that only ever moves earlier until it fires.
@@ -86,11 +85,17 @@ class Barrier final : public Output, private Feeds::Observer {
 
   const Group* next() override {
     const auto now = read_time();
-    if (!now || !started_ || closed_) return nullptr;
+    if (!now || !started_ || closed_) {
+      awaited_since_ = MachineTime::max();
+      return nullptr;
+    }
     rules_.present_era = rules_.subscribing_era = now->cluster.era;
     const Schedule::Next next = schedule_.next(*now);
     if (next.retry) ready_.set_no_later_than(*next.retry);
-    if (!next.seal) return nullptr;
+    if (!next.seal) {
+      awaited_since_ = next.retry.value_or(MachineTime::max());
+      return nullptr;
+    }
 
     begin_group(next.seal->instant, next.seal->due, next.seal->era);
     const bool was_away = group_.instant > rules_.sealed + kTimeToNoticeALapse;
@@ -98,10 +103,8 @@ class Barrier final : public Output, private Feeds::Observer {
     const bool only_jumps = was_away && group_.era != era_ &&
                             !rules_.order.precedes_jumps(era_, rules_.sealed + kTimeToNoticeALapse, rules_.jumped_era);
     if (was_away && !only_jumps) away_until_ = now->cluster.estimate - delay_;
-    const bool is_behind = std::exchange(has_just_resumed_, false) || next.seal->too_old ||
-                           now->cluster.estimate > group_.due + kUsualMargin ||
-                           (group_.era == era_ && group_.instant > rules_.sealed + kLongestStep);
-    follow_lapses(was_away, is_behind, now->machine);
+    follow_lapses(was_away || has_just_resumed_, now->machine);
+    note_any_absence(*now);
     if (next.seal->too_old) rules_.sealed = group_.instant;
     for (Feed* feed : feeds_.active()) seal(*feed, only_jumps, now->machine);
     owed_references_.remove_if([this](OwedReferences& owed) { return owed.add_to(group_); });
@@ -112,7 +115,7 @@ class Barrier final : public Output, private Feeds::Observer {
   const Group* close() override {
     if (std::exchange(closed_, true) || !started_) return nullptr;
     begin_group(rules_.sealed + 1ns, rules_.sealed + 1ns + delay_, era_);
-    follow_lapses(false, false, host_.now());
+    follow_lapses(false, host_.now());
     for (Feed* feed : feeds_.active()) feed->track.close(group_, feed->supply.newest_run());
     finish_group();
     say_goodbye();
@@ -132,7 +135,10 @@ class Barrier final : public Output, private Feeds::Observer {
     cursor_.cluster = cluster_;
     cursor_.present_era = std::max(rules_.present_era, rules_.coming_era);
     cursor_.tracks.resize(feeds_.all().size());
-    for (const Feed& feed : feeds_.all()) cursor_.tracks[feed.track.camera().number] = feed.track.state();
+    for (const Feed& feed : feeds_.all()) {
+      TrackState& state = cursor_.tracks[feed.track.camera().number] = feed.track.state();
+      state.lapse = feed.track.blame().lapse_for_cursor();
+    }
     for (const Feed* feed : to_add_) {
       CameraRelease added(feed->track.state(), feed->track.camera().number, rules_);
       added.subscribe(rules_.sealed + 1ns);
@@ -371,26 +377,37 @@ class Barrier final : public Output, private Feeds::Observer {
     with_time([&](const Now& now) { store.advance(credit(now), now.machine); });
   }
 
-  bool links_are_full() const { return shared_ != nullptr ? shared_->are_full : shedding_.links_are_full(); }
-  OwnLinks& own_links() { return (shared_ != nullptr ? shared_->feeds : feeds_).own_links(); }
-
   // As it comes into this process.
   const CameraFetcher& outer_supply(const Feed& feed) const {
     const Feed* outer = shared_ != nullptr ? shared_->feeds.find(feed.track.camera().name) : nullptr;
     return outer != nullptr && !outer->supply.holders().empty() ? outer->supply : feed.supply;
   }
 
-  void follow_lapses(bool was_away, bool is_behind, MachineTime now) {
-    if (links_are_full()) own_links().note_proof();
-    own_links().review(delay_, now);
-    if (own_links().held_up_at() >= std::exchange(lapses_followed_at_, now)) {
-      for (Feed* feed : feeds_.active()) feed->track.blame().note_frames_held_up(group_.instant);
+  // The program is absent from when a group is ready until it has taken all that are. That goes by the machine's clock,
+  // since a jump of the cluster's is no fault of the program's.
+  void note_any_absence(const Now& now) {
+    awaited_since_ = std::min(awaited_since_, now.machine);
+    const ClusterTime falling_due = now.cluster.estimate - delay_;
+    const bool era_is_new = std::exchange(absence_era_, rules_.era) != rules_.era;
+    if (std::exchange(has_just_resumed_, false)) {
+      absence_ = {now.machine - (falling_due - rules_.sealed), now.machine};
+    } else if (now.machine > awaited_since_ + kUsualMargin) {
+      const MachineTime from = awaited_since_ - kHalfWindow;
+      absence_ = {absence_ && from <= absence_->second ? std::min(from, absence_->first) : from, now.machine};
+    } else if (!era_is_new || !absence_) {
+      return;
     }
-    const bool is_hindered = is_behind || own_links().at_fault();
-    for (Feed* feed : feeds_.active()) follow_lapse(*feed, was_away, is_hindered, now);
+    // It takes a moment to ask for what comes next.
+    const ClusterTime through = falling_due - (now.machine - absence_->second) + kUsualMargin;
+    for (Feed* feed : feeds_.active())
+      feed->track.blame().note_absence(falling_due - (now.machine - absence_->first), through);
   }
 
-  void follow_lapse(Feed& feed, bool was_away, bool is_hindered, MachineTime now) {
+  void follow_lapses(bool was_away, MachineTime now) {
+    for (Feed* feed : feeds_.active()) follow_lapse(*feed, was_away, now);
+  }
+
+  void follow_lapse(Feed& feed, bool was_away, MachineTime now) {
     CameraRelease& track = feed.track;
     track.note_unheard_from(feed.supply.unlisted_runs().from, feed.supply.unlisted_runs().of_its_own_source);
     const ClusterTime instant = group_.instant;
@@ -402,7 +419,7 @@ class Barrier final : public Output, private Feeds::Observer {
       const Duration unnoticed = kTimeToNoticeALapse - (delay_ - rules_.oldest_in_time);
       track.blame().begin_lapse(std::max(rules_.sealed - unnoticed, ClusterTime{}));
     }
-    gather_testimony(feed, was_away || just_woke || is_hindered, now);
+    gather_testimony(feed, now);
     if (!track.blame().in_lapse() || just_woke || feed.supply.unheard_at(instant, now, follower_.in_touch())) return;
     const bool was_stopped = away_until_ > track.state().lapse.from;
     if (was_stopped && may_have_forgotten_runs(outer_supply(feed), lost_touch_at(track, now)))
@@ -410,24 +427,18 @@ class Barrier final : public Output, private Feeds::Observer {
     // A horizon is the time of a bundle's first frame.
     const Duration longest_bundle = track.state().progress.rate.period() * static_cast<int64_t>(kMaxBundleFrames);
     const ClusterTime horizon = feed.supply.horizon();
-    track.blame().end_lapse(std::max(horizon == ClusterTime{} ? horizon : horizon + longest_bundle, away_until_));
+    track.blame().end_lapse(horizon == ClusterTime{} ? horizon : horizon + longest_bundle);
   }
 
   MachineTime lost_touch_at(const CameraRelease& track, MachineTime now) const {
     return now - (group_.instant - track.state().lapse.from);
   }
 
-  void gather_testimony(Feed& feed, bool stood_still, MachineTime now) {
+  void gather_testimony(Feed& feed, MachineTime now) const {
     CameraRelease& track = feed.track;
-    const ClusterTime instant = group_.instant;
-    if (stood_still || links_are_full()) track.blame().note_output_hindered(std::max(instant, away_until_));
     if (!closed_ && !track.blame().in_lapse() && !track.misses_next_frame()) return;
     track.blame().note_spoken_through(spoken_through(feed.supply, now));
-    track.blame().note_spoken_past_hand(have_spoken_past(feed.supply, track.hand().last_by(instant)));
-    if (track.blame().in_lapse() && missed_a_running_store(outer_supply(feed), lost_touch_at(track, now), now)) {
-      track.blame().note_output_hindered(instant);
-      own_links().note_proof();
-    }
+    track.blame().note_spoken_past_hand(have_spoken_past(feed.supply, track.hand().last_by(group_.instant)));
   }
 
   void begin_group(ClusterTime instant, ClusterTime due, uint32_t era) {
@@ -503,7 +514,7 @@ class Barrier final : public Output, private Feeds::Observer {
   std::optional<Now> recent_;
   Group group_;
   mutable Cursor cursor_;     // kept only for its memory: a gateway asks for a cursor with every group
-  ClusterTime away_until_{};  // it took no group until then, so its lapses stand whatever the stores say
+  ClusterTime away_until_{};  // it took no group until then
   uint64_t cluster_ = 0;
   Origin origin_ = Origin::this_cluster;
   uint64_t next_group_ = 0;
@@ -512,7 +523,9 @@ class Barrier final : public Output, private Feeds::Observer {
   GapTally gaps_;
   uint64_t ticks_ = 0;
   MachineTime last_tick_ = host_.now();
-  MachineTime lapses_followed_at_ = host_.now();
+  std::optional<std::pair<MachineTime, MachineTime>> absence_;  // the latest
+  uint32_t absence_era_ = 0;                                    // in whose time the cameras were last told of it
+  MachineTime awaited_since_ = MachineTime::max();              // the program should have called for a group
   bool started_ = false;
   bool has_just_resumed_ = false;  // so it has stood still, however briefly
   bool woken_ = false;

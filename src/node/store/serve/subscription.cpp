@@ -209,6 +209,13 @@ void Subscription::notice(Position position, const Held& held) {
   tell_if_in_time(position, held);
 }
 
+// From a relay. Its reader names frames that the relay lacks once it has a later one.
+void Subscription::tell_in_time(Range seqs) {
+  append_range(sender_.notices().in_time, slot_, seqs);
+  if (seqs.size() > kMaxBundleFrames && camera.index.find(seqs.start()) == nullptr)
+    sender_.send_notices_before_next_frame();
+}
+
 void Subscription::tell_if_in_time(Position position, const Held& held) {
   if (held.age >= sender_.credit().in_time_below) return;
   Range range = Range::of(position);
@@ -223,9 +230,8 @@ void Subscription::notice_cold_stretch(Position start) {
   last_time_ = camera.first_from({next_.run, next_.index - 1}).value_or(StoredCamera::Item{}).held.time;
   append_range(sender_.notices().held, slot_, {next_.run, start.index, next_.index});
   tell_of_arrivals({next_.run, start.index, next_.index});
-  // A live reader names this whole run once it has a later one's frame, and must know by then which came in time.
-  const bool missed_whole_run = from_ <= Position{start.run, 0} && start.run < camera.newest.run;
-  if (missed_whole_run) sender_.send_notices_before_next_frame();
+  // A live reader names these once it has a later frame, and must know by then which came in time.
+  sender_.send_notices_before_next_frame();
 }
 
 void Subscription::tell_of_arrivals(Range range) {

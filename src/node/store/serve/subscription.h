@@ -53,7 +53,7 @@ class Subscription : private StoredCamera::Watcher, private Overload::Stream {
   int32_t importance() const { return importance_; }
   ClusterTime from_time() const { return from_time_; }
   void tell_of_run(RunId run);
-  void tell_in_time(Range seqs) { append_range(sender_.notices().in_time, slot_, seqs); }
+  void tell_in_time(Range seqs);
   void tell_shed(Range range) { append_range(sender_.notices().shed, slot_, range); }
 
   StoredCamera& camera;

@@ -17,6 +17,7 @@ Duration longest_step(const Progress& progress) { return progress.rate.period() 
 
 // A displaced source's backlog may have taken `last_time` beyond this part of its successor's run.
 ClusterTime start_of(const Hole& hole, const Progress& progress) {
+  if (tenure_of(hole.resume.run) != tenure_of(progress.run)) return {};
   if (hole.resume.run != progress.run || hole.reach > progress.last_time) return progress.last_time;
   return hole.reach -
          hole.rate.period() * static_cast<int64_t>(std::min<uint64_t>(hole.resume.index - progress.seq, UINT32_MAX));
@@ -134,7 +135,7 @@ const CameraRelease::Outlook& CameraRelease::outlook() {
 bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
   const ClusterTime instant = group.instant;
   invariant(instant >= rules_.sealed);
-  blame_.take_blame_if_hindered(instant);
+  if (has_standby_ && blame_.in_lapse()) runs_.note_unreleased_tenure();  // it may be taking over unheard
   if (const auto start = unannounced_start()) {
     if (instant < *start && state_.windows.size() == 1) return false;
     if (instant >= *start) {
@@ -183,7 +184,6 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
 }
 
 void CameraRelease::close(Group& group, RunId newest_run) {
-  blame_.take_blame_if_hindered(group.instant);
   wind_up(group);
   name_the_rest(group, newest_run);
   forget_subscription(group);
@@ -224,7 +224,9 @@ CameraRelease::Verdict CameraRelease::judge(const LogWalk& walk, const InHand& i
   if (header.instant <= rules_.sealed) return {Fate::gap, blame_.reason_for_missing(header)};
   if (!item.has_payload || !walk.references_are_given(header)) {
     // A frame can come after it is due and still before the next group.
-    return {Fate::gap, rules_.sent_late(header) ? GapReason::late : GapReason::awaiting_keyframe};
+    if (rules_.sent_late(header)) return {Fate::gap, GapReason::late};
+    // A reference that is shown later may yet come, and be given.
+    return {Fate::gap, walk.has_lost_a_reference(header) ? GapReason::awaiting_keyframe : GapReason::missed};
   }
   if (header.instant <= walk.progress().last_time) return {Fate::gap, GapReason::unsynced};  // it would break the order
   if (Position{header.run, header.seq} < state_.wound_back_from) return {Fate::decode_only};  // it was named early
@@ -238,7 +240,11 @@ CameraRelease::Verdict CameraRelease::judge_outside_windows(const LogWalk& walk,
   const bool leads_in = rules_.instant_picture && subscribed() && header.instant < state_.windows.back().from &&
                         header.position() >= lead_in_from_;
   const bool decodes = leads_in && item.has_payload && walk.references_are_given(header);
-  return {decodes ? Fate::decode_only : Fate::ignore};
+  if (decodes) return {Fate::decode_only};
+  // A displaced source has taken us past it, and may have settled a window that it is in.
+  if (windows_.may_have_retired_any() && rules_.vouch_for(header) && header.instant < walk.progress().last_time)
+    return {Fate::gap, GapReason::missed};
+  return {Fate::ignore};
 }
 
 // What could not be judged before its group was known.
@@ -333,6 +339,16 @@ void CameraRelease::name_with_frame(const InHand& item, GapReason reason, Group&
     group.unaligned.push_back({&camera_, header, item.entry.payload});
 }
 
+// A displaced source's backlog settles the windows that it reaches. Its successor's frames of that time are still owed
+// a gap, and they are those before this seq.
+uint64_t CameraRelease::end_of_overlap(const Progress& progress, const Hole& hole) const {
+  const bool may_overlap = has_standby_ || tenure_of(hole.resume.run) != tenure_of(progress.run);
+  if (!may_overlap || !windows_.may_have_retired_any() || owes_nothing() || !hole.vouched_for ||
+      last_era_.value_or(hole.era) != hole.era)
+    return 0;
+  return hole.resume.index - std::min(hole.resume.index, most_frames_in(hole.reach - progress.last_time, hole.rate));
+}
+
 // We have not seen these frames' instants, so the camera's rate tells which of them the subscription covers.
 uint64_t CameraRelease::first_owed(const Progress& progress, const Hole& hole, const Window& window) {
   uint64_t first = hole.resume.run == progress.run ? progress.seq : 0;
@@ -350,18 +366,20 @@ uint64_t CameraRelease::first_owed(const Progress& progress, const Hole& hole, c
 void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group& group) {
   const Window* window = windows_.first_window_in(start_of(hole, progress), hole.reach);
   const bool is_below = windows_.is_below_its_start(hole.era, hole.due);
-  if (window == nullptr && is_below) window = &state_.windows.front();
-  if (window == nullptr) return name_hole_of_earlier_era(progress, hole, group);
   const bool same_run = hole.resume.run == progress.run;
-  const GapReason reason = GapReason::late;
+  const uint64_t start = same_run ? progress.seq : 0;
+  const uint64_t overlap_end = is_below ? start : std::max(start, end_of_overlap(progress, hole));
+  if (window == nullptr && (is_below || overlap_end > start)) window = &state_.windows.front();
+  if (window == nullptr) return name_hole_of_earlier_era(progress, hole, group);
+  blame_.place_absences(progress, &hole);
 
   if (!same_run) {
     name_rest_of_run(progress, hole, group);
-    name_runs_before(hole.resume.run, progress.run, blame_.reason_for_unseen(reason, progress.last_time, hole.reach),
-                     group);
+    name_runs_before(hole.resume.run, progress.run, blame_.reason_for_unseen(progress.last_time, hole.reach), group);
   }
 
-  uint64_t first = first_owed(progress, hole, *window);
+  if (overlap_end > start) blame_.name_unseen(group, hole.resume.run, start, overlap_end - 1, GapReason::missed);
+  const uint64_t first = std::max(first_owed(progress, hole, *window), overlap_end);
   uint64_t end = hole.resume.index;
   if (const ClusterTime to = state_.windows.back().to; same_run && to < hole.reach) {
     // After passing a hole to reach this bundle, `last_time` is its first frame's own.
@@ -385,12 +403,12 @@ void CameraRelease::name_rest_of_run(const Progress& progress, const Hole& hole,
   if (const std::optional<uint64_t> first = hole.superseded_from) {
     if (progress.seq < *first) blame_.name_unseen(group, progress.run, progress.seq, *first - 1, GapReason::missed);
     account_.add_gap(group, progress.run, *first, Gap::kToEndOfRun, GapReason::superseded);
-  } else if (may_still_be_sending(progress.run, hole.resume.run) && progress.run != 0 && !progress.ended &&
-             hole.vouched_for) {
+  } else if (may_still_be_sending(progress.run, hole.resume.run) && progress.run != 0 && !progress.ended) {
     // What it captures after its successor's start is not yet due, and may reach a store in time.
     const uint64_t overlap = progress.seq + most_frames_in(hole.due - progress.last_time, progress.rate);
     if (overlap > progress.seq) blame_.name_rest_of_run(progress, GapReason::late, group, overlap - 1);
-    account_.add_gap(group, progress.run, overlap, Gap::kToEndOfRun, GapReason::superseded);
+    account_.add_gap(group, progress.run, overlap, Gap::kToEndOfRun,
+                     hole.vouched_for ? GapReason::superseded : GapReason::missed);
   } else {
     blame_.name_rest_of_run(progress, GapReason::late, group);
   }
@@ -430,7 +448,7 @@ void CameraRelease::name_runs_before(RunId end, RunId after, GapReason reason, G
   const std::vector<RunId> passed = runs_.pass_between(after, end);
   for (const RunId run : passed) {
     const bool may_go_on = run == passed.back() && reason == GapReason::late;
-    blame_.name_whole_run(run, may_go_on ? reason_for_run(run, end) : reason, group);
+    blame_.name_unseen(group, run, 0, Gap::kToEndOfRun, may_go_on ? reason_for_run(run, end) : reason);
   }
 }
 
@@ -489,9 +507,11 @@ void CameraRelease::retire_windows(Group& group, RunId newest_run, bool blind) {
   const Duration wait = newest_run == 0 ? kDefaultHistory : kEncoderAllowance;
   while (has_closed_window()) {
     const ClusterTime to = state_.windows.front().to;
+    const bool is_passed = state_.progress.last_time >= to - 1ns;
+    // A displaced source's frames do not speak for its successor's.
+    if (is_passed && has_standby_ && tenure_of(newest_run) > tenure_of(state_.progress.run)) return;
     // Only a camera that owes nothing can wind back for its next instant picture.
-    const bool accounted_for = state_.progress.last_time >= to - 1ns ||
-                               (rules_.instant_picture && !subscribed() && next_frame_is_beyond(to)) ||
+    const bool accounted_for = is_passed || (rules_.instant_picture && !subscribed() && next_frame_is_beyond(to)) ||
                                (instant > std::max(to, windows_.entered_era_at()) + wait && !blind &&
                                 knows_next_frame(newest_run) && (unheard_from_ >= to || !hand_.empty()));
     if (!accounted_for) return;
@@ -521,14 +541,12 @@ void CameraRelease::name_the_rest(Group& group, RunId newest_run) {
   const bool stretched = windows_.is_stretched();
   if (lapsed || stretched || (may_owe && !knows_next_frame(newest_run))) {
     const ClusterTime from = std::max(progress.last_time, state_.windows.front().from);
-    GapReason reason = blame_.reason_for_unseen(GapReason::late, from, group.instant);
-    if (lapsed && reason == GapReason::slow_output) reason = blame_.reason_for_later_runs();
+    blame_.place_absences(progress, nullptr);
     blame_.name_rest_of_run(progress, GapReason::late, group);
-    name_later_runs(newest_run, reason, group);
+    name_later_runs(newest_run, blame_.reason_for_unseen(from, group.instant), group);
   }
   if (lapsed || (may_owe && may_have_unheard_runs())) {
-    account_.add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun,
-                     lapsed ? blame_.reason_for_later_runs() : GapReason::late);
+    account_.add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, lapsed ? GapReason::missed : GapReason::late);
   } else if (may_owe && state_.has_lapse_ahead() && hand_.empty()) {
     // The stores that could not speak for that time may have lost whole runs of it.
     account_.add_gap(group, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::missed);

@@ -4,6 +4,7 @@
 
 #include "playout/barrier/live/blame.h"
 #include "playout/barrier/live/known_runs.h"
+#include "playout/barrier/live/windows.h"
 
 namespace framealign {
 
@@ -84,6 +85,7 @@ class CameraRelease {
   void note_last_entry(const EntryHeader& header);
   void carry_out(LogWalk& walk, const InHand& item, Verdict verdict, Group& group);
   void name_with_frame(const InHand& item, GapReason reason, Group& group);
+  uint64_t end_of_overlap(const Progress& progress, const Hole& hole) const;
   uint64_t first_owed(const Progress& progress, const Hole& hole, const Window& window);
   void name_hole(const Progress& progress, const Hole& hole, Group& group);
   void name_rest_of_run(const Progress& progress, const Hole& hole, Group& group);
@@ -111,7 +113,7 @@ class CameraRelease {
   Windows windows_{state_, rules_};
   KnownRuns runs_{state_};
   FrameAccount account_{camera_, state_};
-  Blame blame_{state_, rules_, windows_, account_};
+  Blame blame_{state_, rules_, account_};
   Position lead_in_from_;  // the last keyframe before the subscription, for an instant picture
   bool agent_is_alive_ = false;
   bool has_standby_ = false;

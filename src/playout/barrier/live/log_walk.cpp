@@ -95,7 +95,6 @@ Hole LogWalk::hole_at(const EntryHeader& head, Position resume, ClusterTime due,
           .ends_run = head.kind == EntryKind::end,
           .of_orphans = is_of_orphans(head),
           .vouched_for = rules_.vouch_for(head),
-          .sent_late = rules_.sent_late(head),
           .doubt = latest_time_of(head) - head.instant,
           .followed = hand_.back().entry.header.position() >= resume};
 }
@@ -149,17 +148,24 @@ bool LogWalk::admits_era(const EntryHeader& header) const {
 
 bool LogWalk::references_are_given(const EntryHeader& header) const {
   if (header.key) return true;
-  if (progress_.ended && progress_.broken_from != Progress::kIntact) return false;
-  if (header.index >= progress_.broken_from) return false;
+  for (size_t at = at_; at < at_ + header.bundle_offset; ++at) {
+    if (hand_[at].entry.header.seq > header.seq && !hand_[at].has_payload) return false;
+  }
+  return !has_lost_a_reference(header);
+}
+
+bool LogWalk::has_lost_a_reference(const EntryHeader& header) const {
+  if (header.key) return false;
+  if (progress_.ended && progress_.broken_from != Progress::kIntact) return true;
+  if (header.index >= progress_.broken_from) return true;
   // References that are shown later have not been judged yet.
   for (size_t at = at_; at < at_ + header.bundle_offset; ++at) {
     const EntryHeader& reference = hand_[at].entry.header;
     const bool keeps_its_place = reference.era == header.era || !rules_.order.may_be_overtaken(reference, header.era);
     const bool aligned = reference.is_placed() && keeps_its_place && admits_era(reference);
-    const bool given = aligned && hand_[at].has_payload;
-    if (reference.seq > header.seq && !given) return false;
+    if (reference.seq > header.seq && !aligned) return true;
   }
-  return true;
+  return false;
 }
 
 // The frames of the current bundle that have left need those before this index.

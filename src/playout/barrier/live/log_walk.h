@@ -19,7 +19,6 @@ struct Hole {
   bool ends_run = false;
   bool of_orphans = false;
   bool vouched_for = true;
-  bool sent_late = false;                   // that entry left its encoder after it was due
   Duration doubt{};                         // how much later than `due` it may have been captured
   bool followed = true;                     // by an entry in hand; the rest of a bundle may just be on its way
   uint64_t not_yet_due = UINT64_MAX;        // the first seq that is given up early, with the rest of its bundle
@@ -41,6 +40,7 @@ class LogWalk {
   void step_over(const EntryHeader& header, bool is_given);
   bool admits_era(const EntryHeader& header) const;
   bool references_are_given(const EntryHeader& header) const;
+  bool has_lost_a_reference(const EntryHeader& header) const;  // for good, whatever payloads may yet come
   uint64_t references_end() const;
   void offer_pending_references(const Camera& camera, Group& group);
   // That frame and those that it needs, in decode order. Its bundle was at that place.

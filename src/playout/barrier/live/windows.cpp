@@ -51,6 +51,7 @@ void Windows::drop(ClusterTime instant, uint32_t era) {
 
 void Windows::retire_first() {
   invariant(has_closed_window());
+  may_have_retired_any_ = true;
   state_.windows.erase(state_.windows.begin());
 }
 

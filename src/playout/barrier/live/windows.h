@@ -44,6 +44,7 @@ class Windows {
   const Window* first_window_in(ClusterTime after, ClusterTime before) const;
   bool may_be_subscribed_in(uint32_t era) const;
   bool is_below_its_start(uint32_t era, ClusterTime instant) const;
+  bool may_have_retired_any() const { return may_have_retired_any_; }
   bool is_stretched() const { return stretched_from_ && has_closed_window(); }
   uint32_t dropped_in_era() const { return dropped_in_era_; }
   ClusterTime entered_era_at() const { return entered_era_at_; }
@@ -51,6 +52,7 @@ class Windows {
  private:
   TrackState& state_;  // of which it changes `windows`, `announced` and `drop_wanted`
   const ReleaseRules& rules_;
+  bool may_have_retired_any_ = state_.progress.run != 0;  // a cursor does not say
   ClusterTime entered_era_at_{};
   uint32_t began_by_era_ = UINT32_MAX;         // the first window's start is no time of a later one
   uint32_t dropped_in_era_ = 0;                // the last closed window's end is a time of this era

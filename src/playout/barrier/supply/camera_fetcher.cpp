@@ -241,9 +241,7 @@ void CameraFetcher::on_held(const ReaderLink& store, Range range, MachineTime no
   if (holder == nullptr) return;
   holder->reached = std::max(holder->reached, range.limit());
   if (received_.contains(range)) return;
-  const Duration listening = now - holder->listening_since.value_or(now - kLongAgo);
   track_.runs().note_run(range.run);
-  track_.blame().note_held(range, store.useful_from() + kMaxLiveAge - listening);
   holder->offered.add(range);
   has_offers_ = true;
   last_notice_ = now;

@@ -291,13 +291,11 @@ Result<> Feeds::on_received(ReaderLink& store, const Delivery& delivery, Bytes& 
   feed.track.blame().note_arrival(entry.header, delivery.age);
   const auto left_out = delivery.with_payload ? std::nullopt : std::optional(delivery.left_out);
   if (left_out == LeftOut::too_late && entry.header.instant > std::max(rules_.sealed, store.useful_from())) {
-    own_links_.note_no_time_for_frame(store, delivery.payload_bytes);
     feed.supply.on_withheld(store, entry.header.position());
     // Without its header, the rest of its bundle could not be released.
     if (entry.header.bundle_size > 1) feed.track.accept(std::move(entry), left_out);
     return {};
   }
-  own_links_.note_frame(store, entry.payload.size());
   if (!feed.supply.on_delivered(store, entry.header.position())) return {};
   if (options_.decode_rough) place_if_rough(entry.header, view_);
   feed.balance.note_delivered(entry.payload.size());
@@ -319,7 +317,6 @@ Result<> Feeds::on_received(ReaderLink& store, const Notices& notices, Bytes& /*
     }
   }
   const MachineTime now = host_.now();
-  own_links_.note_notices(store);
   for (const auto& [slot, range] : notices.gone) {
     CameraRelease& track = feeds_[slot].track;
     feeds_[slot].supply.on_gone(store, range);

@@ -10,7 +10,6 @@
 #include "playout/barrier/supply/camera_budget.h"
 #include "playout/barrier/supply/camera_fetcher.h"
 #include "playout/barrier/supply/load_balance.h"
-#include "playout/barrier/supply/own_links.h"
 #include "playout/output/frame_finder.h"
 #include "playout/output/output.h"
 
@@ -87,7 +86,6 @@ class Feeds : private ReaderLink::Observer {
   void advance(const Advance& credit, MachineTime now);
   bool both_holders() const { return options_.both_holders; }
   auto links() const { return links_ | std::views::values; }
-  OwnLinks& own_links() { return own_links_; }
   void maintain_links(MachineTime now);
   void review_placement(MachineTime now);  // once a second
   void find_frame(const std::string& camera, RunId run, uint64_t seq, FrameFinder::Done done);
@@ -122,7 +120,6 @@ class Feeds : private ReaderLink::Observer {
   std::optional<MachineTime> keep_holders_until_;
   size_t newcomers_ = 0;  // until then, a camera that is added looks this much further down its ranking
   MemberLinks<ReaderLink> links_;
-  OwnLinks own_links_{links_};
   std::deque<Feed> feeds_;  // by Camera::number, which is also the slot
   std::map<std::string, Feed*> by_name_;
   std::vector<Feed*> active_;

@@ -91,16 +91,6 @@ Duration ReaderLink::since_last_packet(MachineTime now) const {
   return now - last_packet_;
 }
 
-bool ReaderLink::answers_promptly(MachineTime now) const {
-  return up() && answered_until_ != ClusterTime{} && wait(now) <= 3 * distance() + kUsualMargin;
-}
-
-bool ReaderLink::runs_but_answers_late(Duration delay) const {
-  // Adding cameras queues their first frames on all links for a moment, and more of them at a longer delay.
-  const Duration harmless = std::max<Duration>(kUsualMargin, delay / 16);
-  return up() && (met_again_ || wait(last_message_) > 3 * distance() + harmless);
-}
-
 bool ReaderLink::is_shaky(MachineTime now) const {
   if (twin() == nullptr || !twin()->up()) return false;
   if (figures_.loss() > 2 * twin()->figures_.loss() + kTellingLoss &&
@@ -133,7 +123,6 @@ bool ReaderLink::overloaded(Duration long_queue, MachineTime now) const {
 void ReaderLink::on_up() {
   lag_.reset();
   transit_ = {};
-  met_again_ = std::exchange(last_instance_, instance()) == instance();
   last_cut_ = MachineTime::min();
   answered_ = asked_;
   answered_until_ = {};
@@ -167,8 +156,9 @@ Result<> ReaderLink::handle(Message& message) {
                    std::clamp<Duration>(body.upstream.extra, 0ns, 24h)};
       if (body.answered > answered_) {
         last_progress_ = last_message_;
-        met_again_ = false;
-        answered_until_ = asked_until_[body.answered % kMaxUnanswered] - upstream_.wait;
+        // A relay that has lost the nodes does not take back what it has passed on.
+        const ClusterTime asked_until = asked_until_[body.answered % kMaxUnanswered];
+        answered_until_ = std::max(asked_until - upstream_.wait, std::min(answered_until_, asked_until));
       }
       answered_ = std::max(answered_, body.answered);
       lag_.answered(body.answered, host().now());

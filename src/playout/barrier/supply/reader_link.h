@@ -54,9 +54,6 @@ class ReaderLink : public NodeLink {
   bool silent(MachineTime now) const;
   // Its store then decides what to leave out, and its queue says nothing of the link.
   bool is_short_of_cpu(MachineTime now) const { return now < short_of_cpu_at_ + 1s; }
-  bool answers_promptly(MachineTime now) const;
-  // It was last heard while it owed an answer that was overdue by enough to matter at this delay.
-  bool runs_but_answers_late(Duration delay) const;
   // As the store last said. Unlike lag, its queue shows only that too little is carried.
   const SenderFigures& figures() const { return figures_; }
   size_t take_received() { return std::exchange(received_bytes_, 0); }  // payloads and padding, since the last call
@@ -69,7 +66,6 @@ class ReaderLink : public NodeLink {
   // It has been full for all the time that its rate covers, and its queue is long or has lasted.
   bool overloaded(Duration long_queue, MachineTime now) const;
   MachineTime last_message() const { return last_message_; }
-  Duration extra_transit() const { return extra_transit_; }  // of its last frame or notices
   uint64_t asked() const { return asked_; }
   uint64_t answered() const { return answered_; }
   ClusterTime useful_from() const { return useful_from_; }        // `since`, had the link no queue
@@ -84,7 +80,6 @@ class ReaderLink : public NodeLink {
 
   LinkWatch watch;
   size_t subscriptions = 0;
-  MachineTime waited_until = MachineTime::min();  // when a message last came that had been held up
 
   bool output_is_short = false;       // so a second copy, by whichever link, takes room from other frames
   bool output_is_tight = false;       // so there is room for one only while this link brings nothing
@@ -117,8 +112,6 @@ class ReaderLink : public NodeLink {
   MachineTime last_asked_;
   mutable MachineTime last_packet_;
   mutable MachineTime last_looked_;
-  uint64_t last_instance_ = 0;
-  bool met_again_ = false;  // the same process as on the last connection, and it has yet to answer a credit
   uint64_t acknowledged_bytes_ = 0;
   MachineTime last_acknowledged_;  // by the store's kernel, or nothing was owed
   MachineTime last_cut_ = MachineTime::min();

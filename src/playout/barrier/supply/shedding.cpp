@@ -213,7 +213,7 @@ CameraBudget::Links Shedding::measure_links(Feeds& feeds, MachineTime now) {
     links.contended |= link->figures().wire_full && static_cast<double>(link->load()) > kOthersLoad * need;
   }
   const auto waits_for_cpu = [&](const auto& link) { return link->is_short_of_cpu(now); };
-  links.crowded = crowded_ = all_links_lag(feeds, now) && std::ranges::none_of(feeds.links(), waits_for_cpu);
+  links.crowded = all_links_lag(feeds, now) && std::ranges::none_of(feeds.links(), waits_for_cpu);
   links.one_bad_path = only_one_path_is_bad(feeds, now);
   allow_for_distance(feeds, links, now);
   if (!flowing) stood_still_at_ = now;

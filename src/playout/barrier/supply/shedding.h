@@ -17,7 +17,6 @@ class Shedding {
   void note_new_ranking() { reranked_ = true; }
   void note_new_priority() { budget_.forget_relapses(); }
   bool watchful() const { return budget_.is_short() || budget_.on_trial(); }  // so it wants a review at each tick
-  bool links_are_full() const { return budget_.is_short() || crowded_; }
 
  private:
   void rank_cameras(Feeds& feeds, MachineTime now);
@@ -37,7 +36,6 @@ class Shedding {
   MachineTime own_link_full_at_ = MachineTime::min();
   MachineTime roomy_at_ = MachineTime::min();
   bool reranked_ = false;
-  bool crowded_ = false;
   std::vector<Feed*> ranked_;
   std::vector<CameraBudget::Camera> cameras_;
 };

@@ -35,17 +35,6 @@ bool have_spoken_past(const CameraFetcher& supply, Position position) {
   return std::cmp_less(std::ranges::count_if(supply.witnesses(), has_not), kCopies);
 }
 
-bool missed_a_running_store(const CameraFetcher& supply, MachineTime lost_touch_at, MachineTime now) {
-  return std::ranges::any_of(supply.witnesses(), [&](const CameraFetcher::Holder& holder) {
-    const ReaderLink& store = *holder.store;
-    if (!holder.listening_since || store.silent(now) || store.is_short_of_cpu(now)) return false;
-    // One that has started since gets some time to be found.
-    const MachineTime began = *holder.listening_since;
-    const MachineTime audible_from = began < lost_touch_at ? lost_touch_at : began + kQuietWait;
-    return (store.extra_lag(now) > kPromisedMargin ? now : store.last_interrupted()) > audible_from;
-  });
-}
-
 bool may_have_forgotten_runs(const CameraFetcher& supply, MachineTime lost_touch_at) {
   const auto is_new = [&](const CameraFetcher::Holder& holder) { return holder.listening_since > lost_touch_at; };
   return std::cmp_greater_equal(std::ranges::count_if(supply.witnesses(), is_new), kCopies);

@@ -10,10 +10,7 @@ ClusterTime spoken_through(const CameraFetcher& supply, MachineTime now);
 // All but one have told of a later entry. That does not speak for a hole, since a backlog leaves its agent last.
 bool have_spoken_past(const CameraFetcher& supply, Position position);
 
-// Since it lost touch, the output has failed to hear a store that was running. Silence alone may be the nodes' fault.
-bool missed_a_running_store(const CameraFetcher& supply, MachineTime lost_touch_at, MachineTime now);
-
-// Two stores have started since then, so a whole run may have been lost with their disks.
+// Two stores have started since the output lost touch, so a whole run may have been lost with their disks.
 bool may_have_forgotten_runs(const CameraFetcher& supply, MachineTime lost_touch_at);
 
 }  // namespace framealign
