@@ -99,6 +99,35 @@ TEST_F(Absence, ACameraStoppedOnPurposeIsNoProblem) {
   EXPECT_THAT(show.first_look().problems, IsEmpty());
 }
 
+TEST_F(Absence, ACameraStoppedOnPurposeIsAProblemWhileALiveOutputWaitsForIt) {
+  OutputReport& desk = show.add_output("desk");
+  show.step(5);
+  const CameraReport camera = show.agents[0].cameras.back();
+  close_camera(true);
+  EXPECT_THAT(show.step(10).problems, ElementsAre(says("stage-3 was stopped, and desk has no picture of it")));
+  show.agents[0].cameras.push_back(camera);
+  show.agents[0].closed.clear();
+  show.step();
+  show.miss(desk, {"stage-3", GapReason::source_ended}, 11s);
+  const Overview overview = show.step(10);
+  EXPECT_THAT(overview.problems, IsEmpty());
+  ASSERT_EQ(overview.incidents.size(), 1U);
+  EXPECT_THAT(overview.incidents[0].hits, ElementsAre(testing::FieldsAre("desk", 0, 11s)));
+}
+
+TEST_F(Absence, ButNotOnceItIsDismissedNorForARecorder) {
+  show.add_output("desk");
+  show.step(5);
+  close_camera(true);
+  show.outputs[0].complete = true;
+  EXPECT_THAT(show.step().problems, IsEmpty());
+  show.outputs[0].complete = false;
+  const Overview overview = show.step();
+  ASSERT_EQ(overview.problems.size(), 1U);
+  show.dismiss(overview.problems[0].dismiss);
+  EXPECT_THAT(show.step().problems, IsEmpty());
+}
+
 TEST_F(Absence, ACameraThatWasNotIsOneUntilItIsDismissed) {
   show.step();
   close_camera(false);

@@ -149,6 +149,23 @@ TEST_F(BlackoutTest, TheOutageIsOneEventThatExplainsItsFreezes) {
   EXPECT_THAT(overview.incidents[0].hits, ElementsAre(Field(&Hit::output, "desk")));
 }
 
+TEST_F(BlackoutTest, ThePageWhoseDiskIsAMomentOlderBlamesTheOutageToo) {
+  show.add_output("desk");
+  show.step(5);
+  Tracker older(stored());
+  show.step(2);
+  const WallTime began = show.time_of_day();
+  const Tracker newer(stored());
+  show.now += 20s;
+  start_with(older, newer);
+  show.tracker = std::move(older);
+  show.step(3);
+  show.miss(show.outputs.back(), {"stage-0", GapReason::source_ended}, 1s);
+  const Overview overview = show.step(30);
+  ASSERT_THAT(overview.incidents, ElementsAre(Field(&Incident::what, HasSubstr("nodes were down"))));
+  EXPECT_EQ(overview.incidents[0].began, began);
+}
+
 TEST_F(BlackoutTest, OneNodesRestartIsNoOutageOfAll) {
   Tracker page(stored());
   show.step(20);

@@ -49,7 +49,7 @@ TEST_F(BlameTest, AnEncoderThatIsBackWithinOneReportStillHasAnEvent) {
   EXPECT_THAT(overview.incidents[0].hits, ElementsAre(FieldsAre("desk", 0, 700ms)));
 }
 
-TEST_F(BlameTest, TheTimeBetweenTwoTakesIsNoEvent) {
+TEST_F(BlameTest, TheTimeBetweenTwoTakesIsNoFaultOfTheCamera) {
   const std::vector<CameraReport> cameras = show.agents[0].cameras;
   show.agents[0].cameras.erase(show.agents[0].cameras.begin());
   show.agents[0].closed = {{"stage-0", 0s, true}};
@@ -58,7 +58,28 @@ TEST_F(BlameTest, TheTimeBetweenTwoTakesIsNoEvent) {
   show.agents[0].cameras = cameras;
   show.agents[0].closed.clear();
   freeze.to = show.time_of_day();
-  EXPECT_THAT(show.step(60).incidents, IsEmpty());
+  const Overview overview = show.step(60);
+  ASSERT_EQ(overview.incidents.size(), 1U);
+  EXPECT_EQ(overview.incidents[0].what, "stage-0 was stopped, and desk has no picture of it");
+  EXPECT_EQ(overview.incidents[0].severity, Severity::warning);
+}
+
+TEST_F(BlameTest, HundredsOfTakesPushOutNoFault) {
+  show.dead_node = "node2";
+  show.step(5);
+  show.dead_node.clear();
+  const std::vector<CameraReport> cameras = show.agents[0].cameras;
+  for (size_t take = 0; take <= History::kMostIncidents; ++take) {
+    show.agents[0].cameras.erase(show.agents[0].cameras.begin());
+    show.agents[0].closed = {{"stage-0", 0s, true}};
+    show.step();
+    show.agents[0].cameras = cameras;
+    show.agents[0].closed.clear();
+    show.step(9);
+  }
+  const std::vector<Incident> incidents = show.step().incidents;
+  ASSERT_EQ(incidents.size(), History::kMostIncidents);
+  EXPECT_EQ(incidents.back().cause, "node_down");
 }
 
 TEST_F(BlameTest, MachinesThatFallSilentInTurnHaveAnEventEach) {
@@ -172,7 +193,8 @@ TEST_F(BlameTest, AnEncoderThatBufferedAndHasStoppedDoesNotMakeTheDelayTooShort)
   show.miss(desk(), {"stage-0", GapReason::late, 300}, 5s);
   show.agents[0].cameras.erase(show.agents[0].cameras.begin());
   show.agents[0].closed = {{"stage-0", 0s, true}};
-  for (int second = 0; second < 12; ++second) EXPECT_THAT(show.step().problems, IsEmpty());
+  for (int second = 0; second < 12; ++second)
+    EXPECT_THAT(show.step().problems, ElementsAre(testing::Field(&Problem::cause, "stopped")));
 }
 
 TEST_F(BlameTest, ARecorderGivesWayOnlyToLiveOutputsThatExist) {

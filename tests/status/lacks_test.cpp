@@ -41,6 +41,27 @@ TEST(Lacks, AHoleAfterADismissalIsANewProblem) {
   EXPECT_THAT(show.first_look().problems, ElementsAre(says("lacks 420 pictures")));
 }
 
+TEST(Lacks, ARestartBringsBackNoDismissedHoleAndAddsNoOutputToAnEvent) {
+  MadeUpShow show;
+  show.add_output("iso").complete = true;
+  show.step(5);
+  show.outputs[0].holes = {{"stage-0", 360}};
+  show.miss(show.outputs[0], {"stage-0", GapReason::expired, 360}, 6s);
+  show.step(60);
+  show.dismiss({"iso"});
+  show.outputs[0].process.goodbye = true;
+  show.step();
+  show.outputs[0].silence = 1s;
+  show.step(5);
+  OutputReport& again = show.add_output("iso");
+  std::tie(again.complete, again.holes, again.since_a_hole) = std::tuple(true, show.outputs[0].holes, 70s);
+  const Overview overview = show.step(3);
+  EXPECT_THAT(overview.problems, IsEmpty());
+  const auto hit_only_iso = ElementsAre(Field(&Incident::hits, ElementsAre(Field(&Hit::output, "iso"))));
+  EXPECT_THAT(overview.incidents, hit_only_iso);
+  EXPECT_THAT(show.first_look().incidents, hit_only_iso);
+}
+
 TEST(Lacks, WhatARecorderIsToldAsItResumesIsAnEventThatOutlastsIt) {
   MadeUpShow show;
   show.step(5);

@@ -227,6 +227,9 @@ bool Tracker::take_wish_for_logbooks(MachineTime now) {
 void Tracker::hear_stored(const Overview& overview, MachineTime now) {
   if (stored_) {
     Logbook stored = *std::exchange(stored_, std::nullopt);
+    const bool was_in_mid_show = std::ranges::any_of(stored.agents, [](const AgentReport& agent) {
+      return !agent.process.goodbye && agent.silence < kOfflineAfter;
+    });
     if (stored.written < blind_.from || stored.written >= blind_.to) {
       stored.agents.clear();
       stored.outputs.clear();
@@ -236,11 +239,8 @@ void Tracker::hear_stored(const Overview& overview, MachineTime now) {
     }
     stored.blind = blind_;
     hear(stored, now);
-    const auto was_at_work = [](const AgentReport& agent) {
-      return !agent.process.goodbye && agent.silence < kOfflineAfter;
-    };
-    if (std::ranges::any_of(stored.agents, was_at_work) && stored.written < time_of_day(now))
-      history_.note_outage({stored.written, std::min(blind_.to, time_of_day(now))}, overview);
+    const BlindSpell outage{blind_.from, std::min(blind_.to, time_of_day(now))};
+    if (was_in_mid_show && outage.from < outage.to) history_.note_outage(outage, overview);
   }
   if (blind_.to == WallTime::max()) compare_at_ = now + kTimeToShare;
   blind_.to = std::min(blind_.to, time_of_day(now));

@@ -224,9 +224,33 @@ class MachineDiagnosis {
     return problem;
   }
 
+  // Whoever stopped it may not know who was watching.
+  Problem* name_those_left_without(const CameraStatus& camera) {
+    const std::string picture = camera_of(camera.name);
+    const bool goes_with_its_picture =
+        picture != camera.name && std::ranges::any_of(cameras_[camera.machine], [&](const CameraStatus* other) {
+          return other->name == picture && other->state == CameraAirState::stopped;
+        });
+    if (goes_with_its_picture || overview_.is_dismissed(camera.name, camera.silence)) return nullptr;
+    std::vector<std::string> outputs;
+    for (const size_t place : camera.watchers) {
+      const OutputStatus& output = overview_.outputs[place];
+      if (!output.report.complete) outputs.push_back(output.label);
+    }
+    if (outputs.empty()) return nullptr;
+    Problem& problem = problems_.add_alike({}, Severity::warning, "stopped",
+                                           fmt::format("{} was stopped, and {} {} no picture of it", camera.name,
+                                                       some_of(outputs), outputs.size() == 1 ? "has" : "have"),
+                                           std::string("start it again") + kOrDismiss);
+    problem.dismiss = {camera.name};
+    problem.began_ago = camera.silence;
+    return &problem;
+  }
+
   Problem* examine_state(const CameraStatus& camera) {
     using enum CameraAirState;
-    if (camera.state == stopped || (camera.state == on_air && !is_behind(camera))) return nullptr;
+    if (camera.state == stopped) return name_those_left_without(camera);
+    if (camera.state == on_air && !is_behind(camera)) return nullptr;
     if (is_behind(camera)) return &name_buffering(camera);
     if (camera.state == offline) {
       Problem& problem = problems_.add_alike(

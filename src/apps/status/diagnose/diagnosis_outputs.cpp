@@ -11,6 +11,7 @@ namespace framealign {
 namespace {
 
 constexpr Duration kLongQueue = 100ms;
+constexpr Duration kAges = 24h * 3650;  // and yet safe to add to
 
 // Outputs ask for a camera's sound in case it has any.
 bool is_sound_of_another(const std::string& name, const OutputReport& report) {
@@ -142,7 +143,9 @@ class OutputDiagnosis {
 
   // The history has each cause.
   void examine_holes(const OutputStatus& output) {
-    const Duration last_grew = output.silence + std::min(output.report.since_a_hole, output.latest.uptime);
+    const Duration told = output.report.since_a_hole;
+    const Duration last_grew =
+        output.silence + (told == Duration::max() ? output.latest.uptime : std::min(told, kAges));
     if (output.report.holes.empty() || overview_.is_dismissed(output.report.name, last_grew)) return;
     uint64_t frames = 0;
     std::vector<std::string> cameras;

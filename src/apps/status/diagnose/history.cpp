@@ -250,13 +250,13 @@ std::shared_ptr<Episode> History::last_resort_for(const Freeze& freeze, const st
 }
 
 // An encoder that comes back too slow to be live makes one freeze with its absence, in which no frame was late.
-void History::pass_on_to_buffering(const Freeze& freeze, const std::string& output, KnownFreeze& known) const {
+void History::pass_on_to_buffering(const Freeze& freeze, KnownFreeze& known) const {
   const Incident& silence = known.cause->incident;
   if (!(is_a_silence(silence.cause) || silence.cause == "restarting") || freeze.to < silence.until + kOfflineAfter)
     return;
   auto buffering = find(problem_key("buffering", Subject::camera, camera_of(freeze.camera)), freeze.to, freeze.to);
   if (!buffering || buffering->incident.until <= silence.until || buffering->incident.began > freeze.to) return;
-  Hit& hit = known.cause->hit_of(output);
+  Hit& hit = known.cause->hit_of(known.output);
   hit.frames -= std::min(hit.frames, std::exchange(known.frames_charged, 0));
   hit.freeze = std::min(hit.freeze, silence.until - silence.began);
   known.cause = std::move(buffering);
@@ -267,16 +267,17 @@ void History::blame(const Overview& overview) {
   auto before = std::exchange(freezes_, {});
   for (const OutputStatus& output : overview.outputs) {
     if (output.report.replay) continue;  // what it lacks was told of at the time
+    const std::string& label = output.online ? output.label : output.report.name;
     for (const Freeze& freeze : output.report.freezes) {
       const FreezeId id(output.report.instance, freeze.number);
       freezes_.insert(before.extract(id));
-      KnownFreeze& known = freezes_.try_emplace(id, KnownFreeze{now}).first->second;
-      if (!known.cause) known.cause = direct_cause_of(freeze, known.first_heard, output.label, episodes_);
+      KnownFreeze& known = freezes_.try_emplace(id, KnownFreeze{now, label}).first->second;
+      if (!known.cause) known.cause = direct_cause_of(freeze, known.first_heard, known.output, episodes_);
       if (!known.cause && std::chrono::abs(now - known.first_heard) > kWaitForACause)
-        known.cause = last_resort_for(freeze, output.label);
+        known.cause = last_resort_for(freeze, known.output);
       if (!known.cause) continue;
-      pass_on_to_buffering(freeze, output.label, known);
-      Hit& hit = known.cause->hit_of(output.label);
+      pass_on_to_buffering(freeze, known);
+      Hit& hit = known.cause->hit_of(known.output);
       hit.frames += freeze.frames - std::min(freeze.frames, known.frames_charged);
       hit.freeze = std::max(hit.freeze, freeze.to - freeze.from);
       known.frames_charged = std::max(known.frames_charged, freeze.frames);
@@ -285,7 +286,7 @@ void History::blame(const Overview& overview) {
   }
 }
 
-// Warnings that cost nothing go first, so that a flickering one does not push out a freeze.
+// Warnings that cost nothing, or were meant, go first, so that a flickering one does not push out a freeze.
 void History::forget_old(WallTime now) {
   for (const auto& episode : episodes_) {
     if (now - episode->incident.until < kWaitForACause + kExplainsFor) continue;
@@ -294,7 +295,9 @@ void History::forget_old(WallTime now) {
     episode->off_air.clear();
   }
   const auto is_slight = [](const auto& episode) {
-    return episode->incident.severity < Severity::error && episode->hits.empty() && episode->incident.hits.empty();
+    const Incident& incident = episode->incident;
+    return incident.cause == "stopped" ||
+           (incident.severity < Severity::error && episode->hits.empty() && incident.hits.empty());
   };
   while (episodes_.size() > kMostIncidents) {
     const bool many_are_slight = std::cmp_greater(std::ranges::count_if(episodes_, is_slight), kMostIncidents / 4);

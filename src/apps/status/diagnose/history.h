@@ -29,6 +29,7 @@ class History {
   using FreezeId = std::pair<uint64_t, uint64_t>;  // its output's instance, and its own number
   struct KnownFreeze {
     WallTime first_heard;
+    std::string output;  // as it was labelled then: a successor takes its name
     std::shared_ptr<Episode> cause;
     uint64_t frames_charged = 0;
   };
@@ -48,7 +49,7 @@ class History {
   void note_expected_cameras(const Overview& overview);
   std::shared_ptr<Episode> episode_of_its_own(const Freeze& freeze);
   std::shared_ptr<Episode> last_resort_for(const Freeze& freeze, const std::string& output);
-  void pass_on_to_buffering(const Freeze& freeze, const std::string& output, KnownFreeze& known) const;
+  void pass_on_to_buffering(const Freeze& freeze, KnownFreeze& known) const;
   void blame(const Overview& overview);
   void forget_old(WallTime now);
   void note_majority(MajoritySpell spell);
