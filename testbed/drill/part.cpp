@@ -139,6 +139,13 @@ class Part : public Link::Handler, public RowSink {
     real_disk_ = std::move(*disk);
     if (briefing_.faulty_disk) faulty_disk_.emplace(*real_host_, *real_disk_, board_.disks.at(index_));
     NodeOptions options = node_options(plan_, index_, briefing_.nodes);
+    if (plan_.scenario.cluster.keeps_keepsakes) {
+      auto keepsake = real_host_->open_disk(std::filesystem::path(ring_file(index_)) += ".keepsake",
+                                            {.at_first = Disk::kBlockBytes, .readers = 1});
+      if (!keepsake) return tl::unexpected(keepsake.error());
+      keepsake_ = std::move(*keepsake);
+      options.keepsake = keepsake_.get();
+    }
     if (briefing_.beyond_loopback) {
       options.listen.host = options.listen.host.find(':') == std::string::npos ? "0.0.0.0" : "::";
       if (options.second_address.port == options.listen.port) options.second_listen.reset();
@@ -205,6 +212,7 @@ class Part : public Link::Handler, public RowSink {
   std::unique_ptr<Link> control_;
   std::unique_ptr<ImpairedHost> impaired_host_;
   std::unique_ptr<Disk> real_disk_;
+  std::unique_ptr<Disk> keepsake_;
   std::optional<FaultyDisk> faulty_disk_;
   std::unique_ptr<Node> node_;
   std::unique_ptr<StatusServer> status_page_;

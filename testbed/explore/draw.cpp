@@ -124,6 +124,7 @@ Scenario draw_scenario(uint64_t seed, bool hard_paths) {
   }
   draw_faults(dice, scenario);
   draw_gateways(scenario);
+  scenario.cluster.keeps_keepsakes = Dice(seed, "keepsakes").chance(0.5);
   if (hard_paths) draw_ordinary_paths(scenario);
   return scenario;
 }

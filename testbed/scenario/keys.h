@@ -52,6 +52,7 @@ void list(Keys& keys, ClusterBlock& block) {
   keys.read("cloud_wait_ms", block.cloud_wait_ms, 0, kMaxDelayMs);
   keys.read("bbr", block.bbr);
   keys.read("inspect", block.inspect);
+  keys.read("keeps_keepsakes", block.keeps_keepsakes);
 }
 
 template <class Keys>

@@ -52,6 +52,7 @@ struct ClusterBlock {
   std::optional<uint32_t> racks;
   std::optional<uint32_t> node_cores;
   uint32_t networks = 1;
+  bool keeps_keepsakes = false;  // otherwise a node loses its keepsake with its disk, so it has none
   bool operator==(const ClusterBlock&) const = default;
 };
 

@@ -58,6 +58,7 @@ SimStage::SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks)
     site.computer->up.delay = site.computer->down.delay = node_delay;
     site.drive = &site.computer->add_drive(node.first_ring_bytes);
     site.drive->size_limit = node.ring_bytes;
+    if (plan.scenario.cluster.keeps_keepsakes) site.keepsake = &site.computer->add_drive(Disk::kBlockBytes);
     addresses_.push_back(site.computer->address());
   }
   for (const MachinePlan& machine : plan.machines) {
@@ -190,8 +191,9 @@ void SimStage::start_node(uint32_t index) {
     if (!outcome) hooks_.fail(fmt::format("{} stopped: {}", site.computer->name(), outcome.error()));
     site.process->kill();
   };
-  auto node =
-      Node::start(*site.process, site.process->open(*site.drive), node_options(plan_, index, addresses_), on_stop);
+  NodeOptions options = node_options(plan_, index, addresses_);
+  if (site.keepsake != nullptr) options.keepsake = &site.process->open(*site.keepsake);
+  auto node = Node::start(*site.process, site.process->open(*site.drive), options, on_stop);
   if (!node) {
     hooks_.fail(fmt::format("{} did not start: {}", site.computer->name(), node.error()));
     return;

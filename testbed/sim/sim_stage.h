@@ -67,6 +67,7 @@ class SimStage final : public Stage {
   };
   struct NodeSite : Site {
     Drive* drive = nullptr;
+    Drive* keepsake = nullptr;
     Platter old_contents;
     TrueTime disk_lost_at{};
     std::unique_ptr<Node> node;

@@ -161,7 +161,7 @@ TEST_F(Note, AResumedOutputHasAGapForTakesThatNeitherTheNodesNorTheNoteRemember)
   EXPECT_EQ(Fates(put_down(rig.add_viewer(options)), {}).blanket_gaps, 0U);
 }
 
-TEST_F(Note, DISABLED_SoHasOneThatWasCutOff) {
+TEST_F(Note, SoHasOneThatWasCutOff) {
   Viewer& output = rig.add_viewer({.cameras = {"brief"}, .mode = OutputMode::complete});
   rig.world.run_for(10s);
   output.computer.cut_off();

@@ -296,14 +296,6 @@ TEST_F(DiskFaultsTest, AGuestsAgentCannotMakeThemUp) {
   EXPECT_EQ(std::ranges::count(members, "of *", &Member::name), 1);
 }
 
-TEST_F(DiskFaultsTest, DISABLED_TheyAreRememberedThoughNoAgentRuns) {
-  ASSERT_TRUE(becomes_ready(add_node("added")));
-  end_the_show(1s);
-  for (const Seat& seat : seats) seat.computer->lose_power();
-  for (const size_t index : order_) wipe(index);
-  EXPECT_FALSE(becomes_ready(1));
-}
-
 TEST_F(DiskFaultsTest, ANodeThatIsGoneIsNotAwaitedOnceTheRingsHaveOutlivedItsFrames) {
   const size_t added = add_node("added");
   for (int camera = 1; camera < 12; ++camera) machine_.add_camera(fmt::format("camera-{}", camera));

@@ -193,6 +193,8 @@ void Rig::start_node(size_t index, const std::string& name) {
   options.ring_owner = seat.ring_owner;
   options.when_full = seat.when_full;
   options.rack = seat.rack;
+  options.may_found = seat.may_found;
+  if (seat.keepsake != nullptr) options.keepsake = &process.open(*seat.keepsake);
   if (world.has_two_networks) options.second_listen = options.second_address = seat.computer->second_card()->address();
   seat.node =
       Node::start(seat.disguise(process), process.open(*seat.drive), options, [](const Result<>& /*why*/) {}).value();
@@ -201,8 +203,18 @@ void Rig::start_node(size_t index, const std::string& name) {
 size_t Rig::add_node(const std::string& name) {
   sim::Computer& computer = world.add_computer(name);
   seats.push_back({&computer, &computer.add_drive(seats.front().drive->size())});
+  if (seats.front().keepsake != nullptr) seats.back().keepsake = &computer.add_drive(Disk::kBlockBytes);
   start_node(seats.size() - 1);
   return seats.size() - 1;
+}
+
+void Rig::give_keepsakes() {
+  for (size_t index = 0; index < seats.size(); ++index) {
+    seats[index].keepsake = &seats[index].computer->add_drive(Disk::kBlockBytes);
+    seats[index].computer->lose_power();
+    start_node(index);
+    world.run_for(4s);
+  }
 }
 
 Machine& Rig::add_machine(const std::string& camera, BacklogLimit backlog) {

@@ -102,6 +102,7 @@ class Rig {
   explicit Rig(uint64_t ring_bytes = kMinRingBytes, size_t networks = 1);
   void start_node(size_t index, const std::string& name = {});  // by default, its seat's
   size_t add_node(const std::string& name);                     // with no seat, at the end of `seats`
+  void give_keepsakes();  // restarts the seats with them, and gives one to each node that is added
   Machine& add_machine(const std::string& camera = "camera", BacklogLimit backlog = {});
   Viewer& add_viewer(OutputOptions options);
   Caller& call_node(const Hello& hello, const std::optional<Address>& node = {});
@@ -117,6 +118,8 @@ class Rig {
     std::string rack;
     std::function<Host&(Host& process)> disguise = std::identity();
     sim::Process* process = nullptr;
+    sim::Drive* keepsake = nullptr;
+    bool may_found = true;
   };
   std::vector<Seat> seats;
 

@@ -25,7 +25,9 @@ struct AgentNote {
   Occasion reached;               // the cluster's time, to the second
   std::vector<ManifestRun> runs;  // as far as they were acknowledged, oldest first
   std::vector<Hold> holds;
-  FRAMEALIGN_FIELDS(number, file, boot, day_at_boot, last_words, cluster, destination, reached, runs, holds)
+  std::vector<EraStart> era_starts;
+  FRAMEALIGN_FIELDS(number, file, boot, day_at_boot, last_words, cluster, destination, reached, runs, holds,
+                    wire::kMayEnd, era_starts)
 };
 
 }  // namespace framealign

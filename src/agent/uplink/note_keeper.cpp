@@ -37,6 +37,7 @@ void NoteKeeper::inherit(Spool& spool, bool has_listed_the_spool) {
   if (!cluster) return;
   for (AgentNote& note : spool.inheritance().take_notes(cluster->identity, cluster->former)) {
     std::ranges::move(note.runs, std::back_inserter(unlisted_));
+    eras_.inherit(note.era_starts);
     announcer_.inherit_holds({std::move(note.holds)});
   }
   if (has_listed_the_spool) book_.inherit(std::exchange(unlisted_, {}));
@@ -55,6 +56,7 @@ AgentNote NoteKeeper::compose(Spool& spool) {
     reached_ = {reading->era, std::chrono::floor<std::chrono::seconds>(reading->estimate)};
   note.cluster = cluster->identity;
   note.reached = reached_;
+  note.era_starts = eras_.seen();
   note.runs = unlisted_;
   std::ranges::move(book_.acknowledged(AgentNote::kMostSavedRuns), std::back_inserter(note.runs));
   note.holds = announcer_.open_holds().holds;

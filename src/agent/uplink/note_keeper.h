@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/uplink/announcer.h"
+#include "agent/uplink/era_witness.h"
 #include "agent/uplink/spool.h"
 #include "time/clock/cluster_clock.h"
 
@@ -9,8 +10,8 @@ namespace framealign {
 // Passes on what earlier agents noted, and keeps this agent's own note current. No frame waits for either.
 class NoteKeeper {
  public:
-  NoteKeeper(Host& host, ClusterClock& clock, RunBook& book, Announcer& announcer)
-      : host_(host), clock_(clock), book_(book), announcer_(announcer) {}
+  NoteKeeper(Host& host, ClusterClock& clock, RunBook& book, Announcer& announcer, EraWitness& eras)
+      : host_(host), clock_(clock), book_(book), announcer_(announcer), eras_(eras) {}
 
   void maintain(Spool& spool, bool has_listed_the_spool);  // each tick
   // Holds that end after a goodbye would stay open in the note, so it keeps them only if no node can have been told.
@@ -24,6 +25,7 @@ class NoteKeeper {
   ClusterClock& clock_;
   RunBook& book_;
   Announcer& announcer_;
+  EraWitness& eras_;
   std::vector<ManifestRun> unlisted_;  // until the spool's own word on them is in the book
   Occasion reached_;
   MachineTime next_note_;

@@ -22,11 +22,13 @@ void set_urgency(std::span<StoreLink* const> stores, const Outbox::Waiting* live
 
 using namespace uplink;
 
-Sender::Sender(Host& host, const ClusterClock& clock, const MemberLinks<StoreLink>& stores, const Outboxes& outboxes)
+Sender::Sender(Host& host, const ClusterClock& clock, const MemberLinks<StoreLink>& stores, const Outboxes& outboxes,
+               const EraWitness& eras)
     : host_(host),
       clock_(clock),
       stores_(stores),
       by_name_(outboxes),
+      eras_(eras),
       budget_(host.now()),
       shortage_(host.now()),
       poll_(host.make_timer([this] { send_all(); })) {}
@@ -140,6 +142,7 @@ Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Erran
     return Outcome::stuck;
   }
 
+  eras_.disown_if_reused(waiting.entry.header);
   if (urgent) set_urgency(targets, &waiting);
   if (relay) {
     targets[0]->relay(outbox.slot(), waiting.entry, live, *targets[1], now);

@@ -6,6 +6,7 @@
 
 #include "agent/uplink/backlog_budget.h"
 #include "agent/uplink/clock_lull.h"
+#include "agent/uplink/era_witness.h"
 #include "agent/uplink/outbox.h"
 #include "agent/uplink/shortage.h"
 #include "cluster/links/member_links.h"
@@ -18,7 +19,8 @@ namespace framealign {
 class Sender {
  public:
   // `outboxes` is kept current by the caller, who then calls on_cameras(). They stay live in that order.
-  Sender(Host& host, const ClusterClock& clock, const MemberLinks<StoreLink>& stores, const Outboxes& outboxes);
+  Sender(Host& host, const ClusterClock& clock, const MemberLinks<StoreLink>& stores, const Outboxes& outboxes,
+         const EraWitness& eras);
 
   void on_cameras();
   void on_append(Outbox& outbox);
@@ -48,6 +50,7 @@ class Sender {
   const ClusterClock& clock_;
   const MemberLinks<StoreLink>& stores_;
   const Outboxes& by_name_;
+  const EraWitness& eras_;
   std::vector<Outbox*> outboxes_;
   BacklogBudget budget_;
   Shortage shortage_;

@@ -235,6 +235,7 @@ void Uplink::append(CameraUplink& camera, CameraUplink& log, Entry entry, Machin
 }
 
 void Uplink::on_view() {
+  eras_.follow(view_);
   if (!stores_.follow(view_)) return;
   review_spread(host_.now());
   route_all();
@@ -305,7 +306,8 @@ void Uplink::bring_up_to_date(CameraUplink& camera, StoreLink& store) {
   for (const Range& range : camera.dropped.ranges()) store.send(Dropped{{camera.outbox.slot(), range}});
 }
 
-void Uplink::on_connection_change(StoreLink& /*store*/) {
+void Uplink::on_connection_change(StoreLink& store) {
+  if (store.up()) eras_.hear(store.era_starts());
   spread_.note_connection();
   take_over_spool();
   route_all();
@@ -370,6 +372,8 @@ void Uplink::tick() {
   take_over_spool();
   maintain_cameras(now);
   announce(now);
+  // The conductor begins a new era when it hears of a higher one.
+  if (eras_.is_reused(view_.era)) clock_.note_used(view_.era + 1, {});
   restamper_.maintain(stores_in_reach());
   keeper_.maintain(view_.members.size() < kCopies);
   sender_.review(lags_.queue(now));

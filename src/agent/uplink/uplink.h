@@ -93,12 +93,13 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   CameraUplinks cameras_;
   Outboxes outboxes_;
   DraftsByCamera drafts_;
-  Sender sender_{host_, clock_, stores_, outboxes_};
+  EraWitness eras_;
+  Sender sender_{host_, clock_, stores_, outboxes_, eras_};
   BacklogKeeper keeper_;
   Restamper restamper_{host_, clock_, view_, spool_, outboxes_};
   OpenLog open_log_ = std::bind_front(&Uplink::camera_named, this);
   SpoolRecovery recovery_{host_, view_, clock_, book_, open_log_};
-  NoteKeeper notes_{host_, clock_, book_, announcer_};
+  NoteKeeper notes_{host_, clock_, book_, announcer_, eras_};
   RunNumbers numbers_{host_, clock_, spool_};
   StoreLags lags_{stores_, clock_, host_.now()};
   CameraChoice standby_for_;

@@ -69,6 +69,21 @@ Result<uint64_t> cluster_identity(const HostOptions& host, const std::vector<Mem
   });
 }
 
+// Null without keys, where nothing outlasts the data folder, or if it cannot be opened.
+std::unique_ptr<Disk> open_keepsake(RealHost& host, const KeySettings& keys, const std::filesystem::path& key_file,
+                                    const std::string& node) {
+  if (keys.keepsakes.empty() && key_file.empty()) return nullptr;
+  const std::filesystem::path folder = keys.keepsakes.empty() ? key_file.parent_path() / "keepsakes" : keys.keepsakes;
+  auto disk = make_private_folder(folder).and_then([&] {
+    return host.open_disk(folder / (folder_name_for(node) + ".node"), {.at_first = Disk::kBlockBytes, .readers = 1});
+  });
+  if (disk) return std::move(*disk);
+  host.log(Severity::warning, fmt::format("this node has no keepsake: {}. Let this user write there, or set "
+                                          "keys.keepsakes",
+                                          disk.error()));
+  return nullptr;
+}
+
 // The settings come first.
 show::NodeBlock place_of(RealHost& host, const NodeArguments& arguments, const NodeSetup& plan) {
   const NodeOptions& node = plan.options;
@@ -140,6 +155,8 @@ Result<int> run_node(const NodeArguments& arguments) {
   io::warm_heap_for_ring(plan->ring.at_first);
   const auto ring = (*host)->open_disk(plan->folder / "ring", plan->ring);
   if (!ring) return tl::unexpected(ring.error());
+  const auto keepsake = open_keepsake(**host, setup->settings.keys, setup->host.key_file, plan->options.name);
+  plan->options.keepsake = keepsake.get();
   plan->options.capacity = capacity_of(setup->settings.node, *plan);
   return serve(**host, arguments, setup->host, **ring, *plan);
 }

@@ -139,6 +139,7 @@ Result<NodeSetup> plan_node(const Settings& settings) {
   if (auto used = second ? use_second_address(options, *second) : Result<>(); !used)
     return tl::unexpected(used.error());
   options.when_full = node.refuses_when_full ? WhenFull::refuse : WhenFull::overwrite;
+  options.may_found = node.may_found;
   options.memory_bytes = node.memory_mb ? *node.memory_mb << kMegabyteBits : usable_memory_bytes() / 2;
   options.reference = reference_of(settings.clock);
   options.probe_dscp = settings.clock.probe_dscp;

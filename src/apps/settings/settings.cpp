@@ -80,6 +80,7 @@ class SettingsReader {
     read_path(table, "viewer", keys.viewer);
     read_path(table, "admin", keys.admin);
     read_path(table, "revoked", keys.revoked);
+    read_path(table, "keepsakes", keys.keepsakes);
     table.read("encrypt", keys.encrypt);
   }
 
@@ -97,6 +98,7 @@ class SettingsReader {
     std::string status;
     table.read("status", status);
     if (auto set = set_status_address(node, status); !set) table.reject("status", set.error());
+    table.read("may_found", node.may_found);
     table.read("link_mbps", node.link_mbps, 0, kMaxRate);
     table.read("disk_mb_per_s", node.disk_mb_per_s, 0, kMaxRate);
   }

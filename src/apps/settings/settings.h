@@ -26,6 +26,7 @@ struct KeySettings {
   std::filesystem::path viewer;
   std::filesystem::path admin;
   std::filesystem::path revoked;
+  std::filesystem::path keepsakes;
   bool encrypt = true;
   bool operator==(const KeySettings&) const = default;
 };
@@ -45,6 +46,7 @@ struct NodeSettings {
   std::optional<Address> status;
   double link_mbps = 0;
   double disk_mb_per_s = 0;
+  bool may_found = true;
   bool operator==(const NodeSettings&) const = default;
 };
 

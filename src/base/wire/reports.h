@@ -336,7 +336,9 @@ struct Votes {
   bool awaits_admission = false;        // its disk is new, and no majority has admitted it
   std::vector<std::string> configured;  // the seats that its settings name, where new clients look for the cluster
   bool names_second_addresses = false;  // for any of those
-  FRAMEALIGN_FIELDS(seats, counted, awaits_admission, wire::kMayEnd, configured, wire::kMayEnd, names_second_addresses)
+  std::vector<std::string> unmet;       // the seats that it has not heard since it started
+  FRAMEALIGN_FIELDS(seats, counted, awaits_admission, wire::kMayEnd, configured, wire::kMayEnd, names_second_addresses,
+                    unmet)
 };
 
 struct NodeReport {
@@ -376,7 +378,7 @@ struct NodeReport {
                     view.beats, view.allowance, view.day, clock, store, agents, outputs, seats, capacity, ring_limit,
                     time_of_day, kernel_lacks, page, dismissals, logbook, shows, roll, votes, namesakes, unreached,
                     holds, wire::kMayEnd, rolls, refused, catalog_problem, wire::kMayEnd, build, protocol, networks,
-                    relays)
+                    relays, view.history)
 };
 
 enum class CommandKind : uint8_t { drain = 0, promote = 1, commit_upgrade = 2 };

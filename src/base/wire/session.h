@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/wire/codec.h"
+#include "base/wire/history.h"
 
 namespace framealign {
 
@@ -191,7 +192,8 @@ struct Welcome {
   static constexpr uint64_t kAnyCluster = 0;
   std::vector<uint64_t> former_clusters;
   uint16_t version = kNewestVersion;  // that the link speaks
-  FRAMEALIGN_FIELDS(name, instance, disk, cluster, former_clusters, version)
+  std::vector<EraStart> era_starts;   // the latest, for an agent
+  FRAMEALIGN_FIELDS(name, instance, disk, cluster, former_clusters, version, wire::kMayEnd, era_starts)
 
   bool has(Feature feature) const { return version_has(version, feature); }
 };

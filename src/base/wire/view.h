@@ -151,8 +151,9 @@ struct View {
   std::vector<Sharing> sharing;     // each family's by start; its first also reaches back
   std::vector<Skip> skips;          // the recent ones, oldest first
   std::vector<DayLine> day_lines;   // by start
+  History history;
   FRAMEALIGN_FIELDS(era, epoch, version, conductor, members, beats, allowance, day, handovers, sharing, skips,
-                    day_lines)
+                    day_lines, wire::kPeersOnly, wire::kMayEnd, history)
 
   bool newer_than(const View& other) const {
     return std::tie(era, epoch, version) > std::tie(other.era, other.epoch, other.version);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/conductor/allowance.h"
+#include "cluster/conductor/chronicle.h"
 #include "cluster/conductor/day_keeper.h"
 #include "cluster/conductor/election.h"
 #include "cluster/conductor/eras.h"
@@ -117,6 +118,7 @@ class NodeConductor final : public Conductor {
     time_.note_stored({era, newest});
   }
 
+  void note_history_is_whole() override { chronicle_.note_whole(); }
   void note_horizon(ClusterTime horizon) override { horizon_ = horizon; }
   void note_skips(std::span<const Skip> skips) override { time_.note_skips(skips); }
 
@@ -188,6 +190,9 @@ class NodeConductor final : public Conductor {
     Votes votes{static_cast<uint32_t>(election_.seats().count()), election_.voters(status()), !enrolment().is_admitted};
     for (const Member& seat : options_.seats) votes.configured.push_back(seat.name);
     votes.names_second_addresses = std::ranges::any_of(options_.seats, &Member::has_two_networks);
+    for (const std::string& holder : election_.seats().holders()) {
+      if (!holder.empty() && holder != options_.name && !met_.contains(holder)) votes.unmet.push_back(holder);
+    }
     return votes;
   }
   std::vector<Member> namesakes() const override { return peers_.namesakes(); }
@@ -241,11 +246,19 @@ class NodeConductor final : public Conductor {
                        options_.name, listed->address.text());
   }
 
+  bool is_forbidden_to_found() const {
+    const auto remembers = [](const Peer& peer) { return peer.status.charter != 0 || peer.status.is_admitted; };
+    return !options_.may_found && enrolment().charter.version == 0 && !enrolment().is_admitted &&
+           std::ranges::none_of(peers_.live(), remembers);
+  }
+
   void warn_of_misfit() {
     std::string problem = misfit();
     if (problem.empty() && election_.is_seat() && !election_.franchise().counts(status()) && view_.conductor.empty())
       problem =
           "this node's disk is new or restored, so it votes only once every node is up, or a conductor has admitted it";
+    if (is_forbidden_to_found())
+      problem = "no node remembers a cluster, and may_found is false; bring back a disk, or promote a node";
     if (problem.empty()) {
       next_warning_ = host_.now() + kMisfitPatience;
     } else if (host_.now() >= next_warning_) {
@@ -287,6 +300,7 @@ class NodeConductor final : public Conductor {
     own.second_address = options_.second_address;
     own.has_reference = reference_now().has_value();
     election_.franchise().describe(own);
+    chronicle_.describe(own);
     const bool resting = host_.now() < rest_until_;
     // The seats wait for a peer that knows the time, so it must be able to conduct or else to teach them.
     const bool can_teach = member_index() < view_.members.size() && time_.can_be_followed();  // clocks probe members
@@ -294,7 +308,7 @@ class NodeConductor final : public Conductor {
     own.time_grade = resting || !is_of_use ? 0 : time_.grade();
     if (!own.has_time() && (time_.awaits_confirmation() || time_.is_learning_a_promoted_time())) own.may_vote = false;
     if (is_ignored() || (!has_voted_ && knows_less_than_its_peers())) own.may_vote = false;
-    if (!election_.franchise().counts(own)) own.may_vote = false;
+    if (!election_.franchise().counts(own) || is_forbidden_to_found()) own.may_vote = false;
     if (own.may_vote && !resting && election_.could_win(own) && better_informed_peer() == nullptr) {
       own.fitness = would_rather_follow() ? Fitness::departing : Fitness::fit;
       if (!own.has_time()) own.fitness = Fitness::timeless;
@@ -328,6 +342,7 @@ class NodeConductor final : public Conductor {
       time_.note_used(theirs.high_water, theirs.highest_era_used_until);
       time_.note_skip(theirs.skip);
       time_.note_jump(theirs.jumped_era);
+      if (election_.seats().seat_of(theirs.name)) met_.insert(theirs.name);
     }
     if (heard->believed && heard->beacon.type == BeaconType::answer) {
       note_round_trip(datagram.received - heard->beacon.echo.time);
@@ -576,6 +591,7 @@ class NodeConductor final : public Conductor {
     const uint32_t new_era = leads_by_order_ ? next_promoted_era(highest, member_index()) : next_elected_era(highest);
     const bool may_have_rival = leads_by_order_ || (!was_in_office && may_be_led_by_order(era_before, next));
     const bool continued = (!may_have_rival && time_.continue_era(next)) || branch_era(next, new_era);
+    if (next.history.id == 0) next.history = chronicle_.latest();
     if (!continued) begin_era(next, leads_by_order_ ? new_era : next_begun_era(highest, host_.wall_now()));
     last_followed_ = host_.now();
 
@@ -605,9 +621,23 @@ class NodeConductor final : public Conductor {
   }
 
   void begin_era(View& next, uint32_t era) {
-    time_.begin_era(next, era);
+    const bool is_broken = chronicle_.is_broken(next.members);
+    const bool has_a_past = time_.high_water().era != 0;
+    time_.begin_era(next, era, is_broken ? reached_by_the_day() : ClusterTime{});
+    if (is_broken) next.history = {host_.random() | 1, era, time_.now(true)->estimate, has_a_past};
+    if (is_broken && has_a_past) {
+      host_.count("conductor_history_was_lost");
+      host_.log(Severity::warning, "nodes have lost their disks, so takes from before now may be unknown");
+    }
     next.allowance = allowance_out_of_touch(least_round_trip_);
     next.handovers = {};
+  }
+
+  // No ring tells how far the last era came, and a machine that is cut off may still be going on with it.
+  ClusterTime reached_by_the_day() const {
+    if (known_day_.segments.empty()) return {};
+    const DaySegment& last = known_day_.segments.back();
+    return last.start + (agreed_wall() - last.wall);
   }
 
   void resign_if_lapsed() {
@@ -644,6 +674,7 @@ class NodeConductor final : public Conductor {
     view_ = std::move(view);
     note_day(day_map_of(view_));
     election_.follow(view_);
+    chronicle_.follow(view_);
     tell_clock();
     if (day_error_) measure_day_error();  // its beacons give that with this view's edition
     links_.pass_view_down();
@@ -663,6 +694,8 @@ class NodeConductor final : public Conductor {
   View view_;
   Peers peers_;
   Election election_;
+  Chronicle chronicle_{peers_, options_.history, options_.has_lost_its_history};
+  std::set<std::string> met_;  // seats that this process has heard
   Timekeeper time_;
   ProbeServer probe_server_{host_, peers_.instance()};
   ViewLinks links_;

@@ -31,6 +31,9 @@ struct ConductorOptions {
   std::string rack;
   Address second_address;
   std::optional<Address> second_listen;  // unless `listen` takes both networks
+  History history;                       // from this node's disk
+  bool has_lost_its_history = false;     // that disk is blank or rolled back, so `day` is at most a keepsake's
+  bool may_found = true;
 };
 
 // Every node's part in the lease, the timebase, the member list and the beats. It also answers clock probes.
@@ -42,6 +45,7 @@ class Conductor {
 
   // The newest era and time on this node's disk. It does not vote before the first call.
   virtual void note_stored(uint32_t era, ClusterTime newest) = 0;
+  virtual void note_history_is_whole() = 0;                  // its disk only seemed to be blank
   virtual void note_horizon(ClusterTime horizon) = 0;        // its ring has overwritten the frames before this
   virtual void note_skips(std::span<const Skip> skips) = 0;  // that its disk has kept
   virtual void on_phase_report(uint64_t agent_instance, const PhaseReport& report, const KeyId& key) = 0;

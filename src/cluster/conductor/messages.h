@@ -150,11 +150,14 @@ struct Status {
   bool retires = false;          // it drains for good, and not for a restart
   Address second_address;
   bool has_reference = false;  // `wall` and `day_error` are by an outside reference instead
+  History history;
+  bool has_lost_its_history = false;  // its disk is blank or rolled back, and it has had no conductor's view since
   FRAMEALIGN_FIELDS(name, address, seats_hash, edition, high_water, office, fitness, intent, disk_read, may_vote,
                     time_grade, heirs, skip, has_clear_link, jumped_era, highest_era_used_until, horizon,
                     knows_day_error, day_error, holders_hash, ignores, disk, is_admitted, charter, charter_kept,
                     wire::kMayEnd, rack, vacancies_stay, settings_hash, wire::kMayEnd, misses_a_member, wire::kMayEnd,
-                    wall, wire::kMayEnd, retires, wire::kMayEnd, second_address, has_reference)
+                    wall, wire::kMayEnd, retires, wire::kMayEnd, second_address, has_reference, history,
+                    has_lost_its_history)
 
   bool has_time() const { return time_grade > 0; }
 };

@@ -251,11 +251,12 @@ void Timekeeper::stand_in_for_lost_skips(View& view) const {
   merge_skips(skips, std::array{stand_in_skip(jumped_era_, known_until, high_water_.time)});
 }
 
-void Timekeeper::begin_era(View& view, uint32_t era) {
+void Timekeeper::begin_era(View& view, uint32_t era, ClusterTime reached) {
   invariant(era > high_water_.era);
   conductor_heard_ = host_.now();
   const ClusterTime wall(host_.wall_now().time_since_epoch());
-  const ClusterTime start = std::max(std::min(wall, kLatestStart), high_water_.time + kEraGap);
+  const ClusterTime start =
+      std::max(std::min(std::max(wall, reached + kEraGap), kLatestStart), high_water_.time + kEraGap);
   if (high_water_.era > 0) {
     stand_in_for_lost_skips(view);
     // A node that has restarted cannot tell an outage, which did pass, from a skip of more than the usual gap.

@@ -52,7 +52,8 @@ class Timekeeper {
   // Continues the line as another era, which owes nothing to the old one's other lines. False if it cannot.
   bool branch_era(const View& view, uint32_t era);
   // Its epoch is above the view's. Notes in `view` how much time it skips.
-  void begin_era(View& view, uint32_t era);
+  // An earlier era may have `reached` a time that nobody has told of.
+  void begin_era(View& view, uint32_t era, ClusterTime reached);
   uint32_t era_of_line() const { return continuable().value_or(Timebase{}).lineage.era; }
   bool has_heard_of_a_later_era() const { return own_ && high_water_.era > own_->lineage.era; }
   bool defines_the_time() const { return own_.has_value(); }

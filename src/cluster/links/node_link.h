@@ -45,6 +45,7 @@ class NodeLink : private Link::Handler {
   uint64_t disk() const { return welcome_.disk; }
   uint64_t cluster() const { return welcome_.cluster; }
   const std::vector<uint64_t>& former_clusters() const { return welcome_.former_clusters; }
+  const std::vector<EraStart>& era_starts() const { return welcome_.era_starts; }
   const std::string& member() const { return welcome_.name; }
   MachineTime changed_at() const { return changed_at_; }  // when it last came up or went down
   MachineTime last_heard() const { return last_heard_; }  // as of the last call to maintain()

@@ -11,6 +11,7 @@
 #include "node/server/conduct_session.h"
 #include "node/server/control_session.h"
 #include "node/server/hot_cameras.h"
+#include "node/server/keepsake.h"
 #include "node/store/lasting_facts.h"
 #include "node/store/repair/catch_up.h"
 #include "node/store/repair/repair.h"
@@ -18,6 +19,7 @@
 #include "node/store/serve/ledger_session.h"
 #include "node/store/serve/reader_session.h"
 #include "node/store/serve/writer_session.h"
+#include "time/clock/day_map.h"
 #include "time/clock/surely_rewound.h"
 #include "time/clock/time_of_day.h"
 
@@ -43,6 +45,7 @@ class ClusterNode final : public Node {
         upkeep_(host, Sessions::kCheckInterval, [this] { maintain(); }) {
     if (!options_.second_address.host.empty()) store_.wires().tell_cards_apart();
     if (options_.when_full == WhenFull::refuse) store_.refuse_when_full();
+    if (options_.keepsake != nullptr) keepsake_.emplace(host, *options_.keepsake, facts_, options_.seats);
   }
 
   Result<> open() {
@@ -62,7 +65,10 @@ class ClusterNode final : public Node {
                                       .enrolment = facts_.get().enrolment,
                                       .rack = options_.rack,
                                       .second_address = options_.second_address,
-                                      .second_listen = options_.second_listen};
+                                      .second_listen = options_.second_listen,
+                                      .history = facts_.get().history,
+                                      .has_lost_its_history = facts_.get().has_lost_its_history,
+                                      .may_found = options_.may_found};
     store_.note_skips(facts_.get().skips);
     return Conductor::start(host_, conducting, [this](const View& view) { on_view(view); })
         .and_then([this](std::unique_ptr<Conductor> conductor) {
@@ -169,6 +175,11 @@ class ClusterNode final : public Node {
     }
     facts_.take_over(store_.ring().former_clusters());
     catalog_.take_over();
+    // Earlier releases kept no facts.
+    if (facts_.were_missing() && store_.found_until() != ClusterTime{}) {
+      facts_.change([](Facts& facts) { facts.has_lost_its_history = false; });
+      conductor_->note_history_is_whole();
+    }
     note_unended_runs();
     conductor_->note_stored(store_.ring().era(), store_.ring().newest());
     conductor_->note_skips(store_.ring().skips());
@@ -195,6 +206,8 @@ class ClusterNode final : public Node {
     facts_.change([&](Facts& facts) {
       std::tie(facts.day, facts.day_lines) = conductor_->day().fields();
       facts.skips = store_.ring().skips();
+      facts.has_lost_its_history &= view.era == 0;
+      if (view.history.id != 0) facts.history = view.history;
     });
     offer_view();
   }
@@ -240,7 +253,8 @@ class ClusterNode final : public Node {
             store_.ring().identity(options_.name),
             options_.ring_owner.cluster,
             has_yet_to_adopt ? std::vector{Welcome::kAnyCluster} : facts_.get().former_clusters,
-            hello.agreed_version()};
+            hello.agreed_version(),
+            hello.purpose == Purpose::publish ? era_starts(view_) : std::vector<EraStart>()};
   }
 
   Result<std::unique_ptr<Session>> open_session(Link& link, const Hello& hello) {
@@ -297,6 +311,7 @@ class ClusterNode final : public Node {
     if (catch_up_ && !is_adopting && conductor_->could_take_over() && catch_up_->try_to_finish()) catch_up_.reset();
     remember_enrolment();
     remember_members();
+    if (keepsake_ && repair_) keepsake_->maintain();
     board_.forget_old();
     review_sources();
     if (host_.now() - view_offered_at_ > kViewRenewal && conductor_->view_is_current()) offer_view();
@@ -379,6 +394,7 @@ class ClusterNode final : public Node {
   MachineTime draining_since_;
   std::optional<MachineTime> left_at_;
   LastingFacts facts_;
+  std::optional<Keepsake> keepsake_;
   NodeCatalog catalog_;
   CatalogPeers catalog_peers_{host_, catalog_, view_, Hello{.name = options_.name, .instance = instance_}};
   SilentSources silent_sources_{catalog_.catalog()};

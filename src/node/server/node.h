@@ -35,6 +35,8 @@ struct NodeOptions {
   std::string rack;
   Address second_address;                // on a second network; with no host if it has none
   std::optional<Address> second_listen;  // unless `listen` takes both networks
+  Disk* keepsake = nullptr;              // outlasts the ring's disk; only its side file is used
+  bool may_found = true;                 // otherwise seats that remember no cluster wait for `promote`
 };
 
 enum class Departure : uint8_t {

@@ -16,7 +16,17 @@ struct FactsHeader {
   FRAMEALIGN_FIELDS(magic, version, hash)
 };
 
-Result<Facts> decode_facts(const Bytes& file) {
+bool has_only_changed_seats(const Facts& facts, const RingOwner& owner) {
+  const auto was_a_member = [&](const Member& seat) {
+    return std::ranges::count(facts.members, Member{seat.name, seat.address}) > 0;
+  };
+  return facts.is_keyless &&
+         2 * std::ranges::count_if(owner.known_by_seats, was_a_member) > std::ssize(owner.known_by_seats);
+}
+
+}  // namespace
+
+Result<Facts> facts_in(const Bytes& file) {
   if (file.empty()) return Facts{};
   ByteView rest = file.view();
   FactsHeader header;
@@ -28,15 +38,11 @@ Result<Facts> decode_facts(const Bytes& file) {
   return facts;
 }
 
-bool has_only_changed_seats(const Facts& facts, const RingOwner& owner) {
-  const auto was_a_member = [&](const Member& seat) {
-    return std::ranges::count(facts.members, Member{seat.name, seat.address}) > 0;
-  };
-  return facts.is_keyless &&
-         2 * std::ranges::count_if(owner.known_by_seats, was_a_member) > std::ssize(owner.known_by_seats);
+Bytes file_of_facts(ByteView encoded) {
+  std::vector<std::byte> file = wire::encode(FactsHeader{.hash = hash_of(encoded)});
+  file.insert(file.end(), encoded.begin(), encoded.end());
+  return Bytes::adopt(std::move(file));
 }
-
-}  // namespace
 
 std::vector<Member> Facts::members_with_racks() const {
   std::vector<Member> located = members;
@@ -46,7 +52,7 @@ std::vector<Member> Facts::members_with_racks() const {
 
 LastingFacts::LastingFacts(Host& host, Disk& disk, const RingOwner& owner)
     : host_(host), disk_(disk), retry_(host.make_timer([this] { save(); })) {
-  const Result<Facts> found = disk.side_file(SideFile::facts).and_then(decode_facts);
+  const Result<Facts> found = disk.side_file(SideFile::facts).and_then(facts_in);
   were_damaged_ = !found;
   were_missing_ = found && disk.side_file(SideFile::facts)->empty();
   if (!found)
@@ -61,6 +67,7 @@ LastingFacts::LastingFacts(Host& host, Disk& disk, const RingOwner& owner)
     if (!owner.adopts && !went_back && !has_only_changed_seats(facts_, owner)) facts_ = {};
   }
   facts_.knows_no_past |= were_missing_;
+  facts_.has_lost_its_history |= were_missing_;
   // Earlier releases admitted no disks, so one that remembers the members has been one of them.
   facts_.enrolment.is_admitted |= facts_.enrolment.disk == 0 && !facts_.members.empty();
   if (const uint64_t ring_file = disk.file_identity(); ring_file != 0) {
@@ -86,8 +93,7 @@ void LastingFacts::save() {
   if (!may_write_ || writing_) return;
   std::vector<std::byte> body = wire::encode(facts_);
   if (body == saved_) return;
-  std::vector<std::byte> file = wire::encode(FactsHeader{.hash = hash_of(body)});
-  file.insert(file.end(), body.begin(), body.end());
+  Bytes file = file_of_facts(body);
   writing_ = true;
   const uint64_t charter = charter_kept_by(facts_.enrolment, facts_.succession);
   auto finish = [this, body = std::move(body), charter](const Result<>& written) {
@@ -102,7 +108,7 @@ void LastingFacts::save() {
     if (!was_failing) host_.log(Severity::warning, written.error());
     retry_->set(host_.now() + kRetryInterval);
   };
-  disk_.replace_side_file(SideFile::facts, Bytes::adopt(std::move(file)), lifetime_.guard(std::move(finish)));
+  disk_.replace_side_file(SideFile::facts, std::move(file), lifetime_.guard(std::move(finish)));
 }
 
 }  // namespace framealign

@@ -73,15 +73,21 @@ struct Facts {
   std::vector<std::string> racks;  // of `members`
 
   uint64_t ring_file = 0;  // its identity, which shows whether these facts have been copied
+
+  History history;
+  bool has_lost_its_history = false;  // it was found blank or rolled back, and no conductor's view has come since
   FRAMEALIGN_FIELDS(day, wire::kMayEnd, cluster, former_clusters, wire::kMayEnd, day_lines, skips, wire::kMayEnd,
                     is_keyless, members, members_as_of, member_disks, has_lost_history, found_until, wire::kMayEnd,
                     unused.agents, wire::kMayEnd, succession, wire::kMayEnd, unused.instances, unused.departed,
                     wire::kMayEnd, knows_no_past, wire::kMayEnd, unused.tenants, wire::kMayEnd, replaced_seats,
                     unused.numberings, wire::kMayEnd, enrolment, wire::kMayEnd, racks, wire::kMayEnd, ring_file,
-                    wire::kMayEnd)
+                    wire::kMayEnd, history, has_lost_its_history, wire::kMayEnd)
 
   std::vector<Member> members_with_racks() const;
 };
+
+Result<Facts> facts_in(const Bytes& file);  // an empty one has none
+Bytes file_of_facts(ByteView encoded);
 
 // Keeps the facts in the disk's side file. Each change is written in the background, and again until that succeeds.
 class LastingFacts {

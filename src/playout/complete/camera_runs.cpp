@@ -101,7 +101,15 @@ bool CameraRuns::reach_back(const Listing& listing, const View& view) {
       start = std::max(first, owed_.windows().front().from);
     if (start) misdated_.add(run, *start);
   }
-  return misdated_.earliest() < asked_from;
+  // A listing goes by time, so its start moves on with a backlog of an earlier era. Only a place in the query stops
+  // that.
+  const auto would_skip_owed_frames = [&](const Lane& lane) {
+    const auto listed = listing.runs.find({camera_.name, lane.place.run});
+    if (listed == listing.runs.end() || listed->second.first() <= lane.supply.first_needed()) return false;
+    return lane.place.is_entered ||
+           (!lane.supply.steps().empty() && owed_.claim_on(lane, misdated_) == OwedTimes::Claim::owed);
+  };
+  return misdated_.earliest() < asked_from || std::ranges::any_of(lanes_, would_skip_owed_frames);
 }
 
 bool CameraRuns::is_in_a_lane(RunId run) const {

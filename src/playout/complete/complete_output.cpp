@@ -140,6 +140,7 @@ class CompleteOutput final : public Output {
     cursor.cluster = cluster_;
     cursor.records = !is_replay();
     cursor.hold = hold_ ? hold_->id() : 0;
+    cursor.history = followed_history_;
     cursor.present_era = followed_in_era_ != 0 ? followed_in_era_ : rules_.present_era;
     for (const CameraMerge& camera : cameras_) cursor.tracks.push_back(camera.state());
     for (const auto& [camera, since] : to_add_) {
@@ -244,6 +245,7 @@ class CompleteOutput final : public Output {
     era_ = cursor.era;
     rules_.order.note_released(cursor.released_era, cursor.released);
     rules_.present_era = followed_in_era_ = cursor.present_era;
+    followed_history_ = cursor.history;
     options_.delay = cursor.delay;
     if (cursor.records) options_.rewind = 0ns;
     cluster_ = cursor.cluster;
@@ -365,6 +367,7 @@ class CompleteOutput final : public Output {
     if (nodes_have_forgotten(std::exchange(followed_in_era_, rules_.present_era))) {
       for (CameraMerge* camera : active_) camera->note_runs_forgotten();
     }
+    if (view().history.id != 0) followed_history_ = view().history.id;
     has_caught_up_ = has_caught_up_ || is_within(kEncoderAllowance + kRecorderTrail);
     rules_.is_replay = is_replay();
     reader_->set_replay(is_replay());
@@ -395,6 +398,10 @@ class CompleteOutput final : public Output {
 
   // Then they have lost their disks since, and an agent that has restarted too recalls only some of its runs.
   bool nodes_have_forgotten(uint32_t era) const {
+    const History& history = view().history;
+    if (era != 0 && history.id != 0 && history.id != followed_history_ && (followed_history_ != 0 || era < history.era))
+      return true;
+    // A conductor of an earlier release names no history.
     if (era == 0 || era == rules_.present_era || view().day_lines.empty()) return false;
     const DayLine& first = view().day_lines.front();
     return first.era > era || (first.is_fresh_start && first.era != era && first.start > rules_.sealed);
@@ -537,6 +544,7 @@ class CompleteOutput final : public Output {
   mutable std::optional<uint64_t> groups_at_cursor_;  // when one was last taken
   uint32_t era_ = 0;
   uint32_t followed_in_era_ = 0;
+  uint64_t followed_history_ = 0;
   uint32_t newest_era_ = 0;  // of any frame that has come
   bool started_ = false;
   bool has_listed_ = false;

@@ -39,13 +39,15 @@ struct Ledgered {
   static constexpr auto kLayout = wire::Layout::growable;
   std::vector<TrackPlaces> tracks;
   HoldId hold = 0;
-  FRAMEALIGN_FIELDS(tracks, wire::kMayEnd, hold)
+  uint64_t history = 0;
+  FRAMEALIGN_FIELDS(tracks, wire::kMayEnd, hold, wire::kMayEnd, history)
 };
 
 bool take_places(ByteView bytes, Cursor& cursor) {
   std::optional<Ledgered> ledgered = wire::decode<Ledgered>(bytes);
   if (!ledgered) return false;
   cursor.hold = ledgered->hold;
+  cursor.history = ledgered->history;
   for (auto& [number, places] : ledgered->tracks) {
     if (number >= cursor.tracks.size()) return false;
     cursor.tracks[number].places = std::move(places);
@@ -54,7 +56,7 @@ bool take_places(ByteView bytes, Cursor& cursor) {
 }
 
 void append_places(std::vector<std::byte>& bytes, const Cursor& cursor) {
-  Ledgered ledgered{.hold = cursor.hold};
+  Ledgered ledgered{.hold = cursor.hold, .history = cursor.history};
   for (uint32_t number = 0; number < cursor.tracks.size(); ++number) {
     if (const auto& places = cursor.tracks[number].places) ledgered.tracks.push_back({number, *places});
   }

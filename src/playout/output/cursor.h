@@ -125,6 +125,7 @@ struct Cursor {
   uint32_t present_era = 0;  // and then the newest era that it had seen, or 0
   bool records = false;      // and whether it is a recorder, as a rewound output is once it has caught up
   HoldId hold = 0;           // a complete output's, which comes after its places
+  uint64_t history = 0;      // and then the id of the one that it had followed
 };
 
 std::vector<std::byte> encode_cursor(const Cursor& cursor);

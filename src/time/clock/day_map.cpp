@@ -101,6 +101,16 @@ std::vector<ClusterTime> fresh_starts(const View& view) {
   return starts;
 }
 
+std::vector<EraStart> era_starts(const View& view) {
+  std::vector<EraStart> starts;
+  for (const DayLine& line : view.day_lines) {
+    // A line that does not reach back only takes up an era again.
+    if (line.reaches_back_to < line.start) starts.push_back({line.era, line.start});
+  }
+  if (starts.size() > EraStart::kMostListed) starts.erase(starts.begin(), starts.end() - EraStart::kMostListed);
+  return starts;
+}
+
 std::vector<FirstEra> first_eras(const View& view) {
   std::vector<FirstEra> firsts;
   for (const DayLine& line : view.day_lines) {

@@ -18,6 +18,9 @@ void keep_the_past(View& view, const View& earlier);
 // Where the cluster began with no memory of any time before. Eras' numbers may begin lower there.
 std::vector<ClusterTime> fresh_starts(const View& view);
 
+// The latest that the view has, oldest first.
+std::vector<EraStart> era_starts(const View& view);
+
 // An era that began with no jump, since no earlier one was known.
 struct FirstEra {
   uint32_t era = 0;

@@ -484,6 +484,11 @@ bool CameraRelease::may_have_unheard_runs() const {
 // would also name frames that a later subscription releases.
 void CameraRelease::retire_windows(Group& group, RunId newest_run, bool blind) {
   if (!has_closed_window()) return;
+  // An era that the nodes forgot may have run ahead of this one, so its times do not show that a window is over.
+  const std::optional<uint32_t> era = hand_.empty() ? last_era_ : hand_.front().entry.header.era;
+  const bool has_passed_its_end = state_.progress.last_time >= state_.windows.front().to - 1ns;
+  if (has_passed_its_end && era && windows_.may_be_subscribed_in(*era) && !(hand_.empty() && state_.progress.ended))
+    return;
   const ClusterTime instant = group.instant;
   // Stores that know nothing of the camera may have lost their disks, and its agent may yet call them.
   const Duration wait = newest_run == 0 ? kDefaultHistory : kEncoderAllowance;
