@@ -1,5 +1,6 @@
 """Prints live groups from a gateway's local socket, with no library: plain_client.py SOCKET CAMERA..."""
 import io
+import os
 import socket
 import struct
 import sys
@@ -8,6 +9,7 @@ from typing import Any
 
 HELLO, WELCOME, GOODBYE, WATCH, GROUP_FRAME, GROUP_SEAL, READY, TROUBLE = 1, 2, 3, 48, 50, 51, 52, 55
 path, cameras, cursor = sys.argv[1], sys.argv[2:], b""
+instance = os.urandom(8)
 
 
 def text(raw: bytes) -> bytes:
@@ -32,7 +34,7 @@ while True:
         with socket.socket(socket.AF_UNIX) as link, link.makefile("rb") as stream:
             link.settimeout(0.75)
             link.connect(path)
-            send(HELLO, struct.pack("<IHB", 0x4E4C4146, 1, 4) + text(b"example") + bytes(8))
+            send(HELLO, struct.pack("<IHB", 0x4E4C4146, 1, 4) + text(b"example") + instance)
             names = struct.pack("<I", len(cameras)) + b"".join(text(camera.encode()) for camera in cameras)
             send(WATCH, bytes(4) + names + struct.pack("<?q", False, 1_400_000_000) + bytes(28) + text(cursor))
             frames = []

@@ -42,12 +42,25 @@ bool is_wanted(const TrackState& track) {
 
 HoldId hold_of(ByteView cursor) { return decode_cursor(cursor).value_or(Cursor{}).hold; }
 
+// A link that timed out may have been cut.
+bool is_a_hang_up(std::string_view reason) {
+  return std::ranges::any_of(std::array{"closed", "reset", "Broken pipe"},
+                             [&](const char* word) { return reason.find(word) != std::string_view::npos; });
+}
+
 }  // namespace
 
 // A client that never had a cursor cannot come back for its frames.
 ClientSession::~ClientSession() {
   if (keeps_its_place_ && !client_has_cursor_) pass_hold_to({});
 }
+
+void ClientSession::on_closed(const std::string& reason) {
+  if (client_has_cursor_ && is_a_hang_up(reason) && hold() != 0)
+    releases_.vacate(hold(), options_.name, options_.client_place.session);
+}
+
+HoldId ClientSession::hold() const { return hold_of(output_ ? output_->cursor() : options_.cursor); }
 
 Result<> ClientSession::on_message(Message& message) {
   return wire::dispatch<Ready, Heartbeat, Watch, ChangeCameras, Rank, Lookup, Goodbye>(
@@ -125,9 +138,9 @@ void ClientSession::end_output() {
 
 // The subscription ends on purpose, and so does its hold, unless that cursor goes on with it.
 void ClientSession::pass_hold_to(ByteView cursor) {
-  const HoldId former = hold_of(output_ ? output_->cursor() : options_.cursor);
+  const HoldId former = hold();
   const HoldId next = hold_of(cursor);
-  releases_.cancel(next);
+  options_.client_place.session = releases_.cancel(next).value_or(options_.client_place.session);
   if (former != 0 && former != next) {
     if (output_) output_->set_resumes(Resumes::never);
     releases_.add(former, options_.name, options_.client);

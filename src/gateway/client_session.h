@@ -30,6 +30,7 @@ class ClientSession final : public Session {
 
   Result<> on_message(Message& message) override;
   Result<> check() override;
+  void on_closed(const std::string& reason) override;
   bool needs_heartbeats() const override { return false; }
 
  private:
@@ -52,6 +53,7 @@ class ClientSession final : public Session {
   Result<> forget_dropped_cameras();
   void give_up_unseen_cameras(std::vector<TrackState>& tracks);
   void end_output();
+  HoldId hold() const;
   void pass_hold_to(ByteView cursor);
   void warm_up();
   bool can_send() const;

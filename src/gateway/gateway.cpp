@@ -7,6 +7,15 @@ namespace {
 
 constexpr size_t kCrowd = 256;  // clients
 
+// A client on this machine cannot outlive its boot.
+AuthorPlace place_of_client(Host& host, const Link& link, const Hello& hello) {
+  AuthorPlace place{.session = host.random() | 1, .client = hello.instance};
+  const Address from = Address::parse(link.peer_address()).value_or(Address{.port = 1});
+  if (from.is_local_socket() || from.host.starts_with("127.") || from.host == "::1")
+    std::tie(place.machine, place.boot) = std::pair(host.machine_id(), host.boot_id());
+  return place;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Gateway>> Gateway::start(Host& host, GatewayOptions options) {
@@ -28,10 +37,13 @@ Result<std::unique_ptr<Session>> Gateway::open_session(Link& link, const Hello& 
   if (hello.purpose != Purpose::watch) return failure("this is a gateway, which serves only plain clients");
   if (!link.peer().may(Action::watch)) return failure("{}", link.peer().why_it_may_not_watch());
   wire::send(link, Welcome{.name = "gateway", .version = hello.agreed_version()});
-  return std::make_unique<ClientSession>(
-      host_, link, relay_, releases_,
-      OutputOptions{.name = hello.name, .nodes = options_.nodes, .relays = options_.relays, .client = link.peer()},
-      sessions_.size() > kCrowd);
+  return std::make_unique<ClientSession>(host_, link, relay_, releases_,
+                                         OutputOptions{.name = hello.name,
+                                                       .nodes = options_.nodes,
+                                                       .relays = options_.relays,
+                                                       .client = link.peer(),
+                                                       .client_place = place_of_client(host_, link, hello)},
+                                         sessions_.size() > kCrowd);
 }
 
 }  // namespace framealign

@@ -33,12 +33,12 @@ class Gateway {
   Hello hello_{.name = "gateway", .instance = host_.random()};
   ViewFollower cluster_{host_, options_.nodes, hello_, [this] { relay_.on_view(); }};
   InnerRelay relay_{host_, hello_, cluster_.view(), options_.nodes, options_.relays};
-  HoldReleases releases_{host_};
+  HoldReleases releases_{host_, cluster_.view()};
   Sessions sessions_{host_, [this](Link& link, const Hello& hello) { return open_session(link, hello); }};
   std::unique_ptr<Listener> listener_;
   Ticker upkeep_{host_, Sessions::kCheckInterval, [this] {
                    cluster_.maintain(host_.now());
-                   releases_.maintain(cluster_.view());
+                   releases_.maintain();
                    sessions_.check();
                  }};
 };

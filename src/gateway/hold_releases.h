@@ -1,32 +1,53 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "cluster/links/hold_keeper.h"
 
 namespace framealign {
 
-// Releases the holds of clients that have said goodbye. Their outputs may be at rest, or cut off from the nodes, and
-// their sessions end at once.
+// Tells the nodes of clients that have gone. Their outputs may be at rest, or cut off from the nodes, and their
+// sessions end at once.
 class HoldReleases {
  public:
-  explicit HoldReleases(Host& host) : host_(host) {}
+  HoldReleases(Host& host, const View& view) : host_(host), view_(view) {}
 
+  // Its client has said goodbye.
   void add(HoldId id, const std::string& name, const Identity& client) {
     if (keepers_.size() >= kMostAtOnce) return;  // status and `finish` name such a hold
+    keepers_.erase(id);
     keepers_.try_emplace(id, host_, id, name, client).first->second.publish({.state = HoldState::released});
   }
-  void cancel(HoldId id) { keepers_.erase(id); }
+  // Its client has hung up, so the hold stays, and may pass to whoever has its cursor.
+  void vacate(HoldId id, const std::string& name, uint64_t session) {
+    if (keepers_.size() >= kMostAtOnce) return;
+    HoldKeeper& keeper = keepers_.try_emplace(id, host_, id, name).first->second;
+    keeper.report_end_of(session);
+    keeper.maintain(view_);
+  }
+  // A newcomer has that hold's cursor. It must answer for the session that is returned, of whose end the nodes may not
+  // have heard.
+  std::optional<uint64_t> cancel(HoldId id) {
+    const auto keeper = keepers_.extract(id);
+    return keeper && keeper.mapped().ended_session() != 0 ? std::optional(keeper.mapped().ended_session())
+                                                          : std::nullopt;
+  }
 
-  void maintain(const View& view) {
-    std::erase_if(keepers_, [](const auto& each) { return each.second.is_stored() || !each.second.refusal().empty(); });
-    for (auto& [id, keeper] : keepers_) keeper.maintain(view);
+  void maintain() {
+    std::erase_if(keepers_, [](const auto& each) {
+      const HoldKeeper& keeper = each.second;
+      return keeper.ended_session() != 0 ? keeper.knows_earlier_word()
+                                         : keeper.is_stored() || !keeper.refusal().empty();
+    });
+    for (auto& [id, keeper] : keepers_) keeper.maintain(view_);
   }
 
  private:
   static constexpr size_t kMostAtOnce = 256;
 
   Host& host_;
+  const View& view_;
   std::map<HoldId, HoldKeeper> keepers_;
 };
 

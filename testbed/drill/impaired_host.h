@@ -14,6 +14,10 @@ class ImpairedHost : public Host {
 
   MachineTime now() const override { return vantage_.host.now(); }
   WallTime wall_now() const override { return vantage_.host.wall_now(); }
+  uint64_t boot_id() const override { return vantage_.host.boot_id(); }
+  uint64_t machine_id() const override { return vantage_.host.machine_id(); }
+  uint64_t process_id() const override { return vantage_.host.process_id(); }
+  bool has_ended(uint64_t process) const override { return vantage_.host.has_ended(process); }
   uint64_t random() override { return vantage_.host.random(); }
   std::unique_ptr<Timer> make_timer(std::function<void()> fire) override {
     return vantage_.host.make_timer(std::move(fire));

@@ -123,8 +123,8 @@ class PlainClient final : public Output, private Link::Handler {
     if (link_ || closed_) return;
     link_ = host_.connect(gateways_[turn_], *this);
     silent_ticks_ = 0;
-    send(
-        Hello{.version = kPublicVersion, .purpose = Purpose::watch, .name = options_.name, .instance = host_.random()});
+    if (instance_ == 0) instance_ = host_.random();
+    send(Hello{.version = kPublicVersion, .purpose = Purpose::watch, .name = options_.name, .instance = instance_});
     watch();
     for (size_t open = 0; open < std::min(searches_.size(), kMaxOpenLookups); ++open) send(searches_[open].request);
   }
@@ -246,6 +246,7 @@ class PlainClient final : public Output, private Link::Handler {
   std::vector<Address> gateways_;
   MachineTime began_ = host_.now();
   size_t turn_ = 0;
+  uint64_t instance_ = 0;
   std::unique_ptr<Link> link_;
   bool welcomed_ = false;
   int silent_ticks_ = 0;

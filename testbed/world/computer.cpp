@@ -166,6 +166,17 @@ Drive& Computer::add_drive(uint64_t size) {
 
 uint64_t Process::boot_id() const { return hash_of(bytes_of(computer_.name()), computer_.power_losses_); }
 
+uint64_t Process::machine_id() const { return hash_of(bytes_of(computer_.name())) | 1; }
+
+uint64_t Process::process_id() const {
+  const auto& all = computer_.processes_;
+  return static_cast<uint64_t>(std::ranges::find(all, this, &std::unique_ptr<Process>::get) - all.begin()) + 1;
+}
+
+bool Process::has_ended(uint64_t process) const {
+  return process - 1 < computer_.processes_.size() && !computer_.processes_[process - 1]->alive();
+}
+
 void Computer::lose_power(const Process* spared) {
   ++power_losses_;
   powered_ = false;

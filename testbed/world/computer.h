@@ -35,6 +35,9 @@ class Process final : public Host {
   WallTime wall_now() const override { return clock_.wall_now(); }
   Duration time_suspended() const override { return suspended; }
   uint64_t boot_id() const override;
+  uint64_t machine_id() const override;
+  uint64_t process_id() const override;
+  bool has_ended(uint64_t process) const override;
   uint64_t random() override { return random_.next(); }
   Strain strain() const override;
   std::string interface_toward(const Address& peer) override;

@@ -102,8 +102,7 @@ TEST_F(Forgetting, TheNodesKeepSuchATakeForARecorderThatIsAway) {
   EXPECT_EQ(most_lacked(), 0);
 }
 
-// A known issue.
-TEST_F(Forgetting, DISABLED_ATakeFromAnotherSpoolOfTheSameMachineIsNamedThoughManyLaterOnesCameFirst) {
+TEST_F(Forgetting, ATakeFromAnotherSpoolOfTheSameMachineIsNamedThoughManyLaterOnesCameFirst) {
   const Viewer& recorder = record({.keep_unaligned = true});
   Machine& namesake = rig.add_machine("elsewhere");
   namesake.computer.cut_off();
@@ -174,8 +173,8 @@ TEST(CursorWithoutFloors, OpensAndItsOneTimeHoldsForEveryMachine) {
   EXPECT_EQ(cursor.hold, 9);
   EXPECT_EQ(places.runs.at(0).seq, 50);
   EXPECT_EQ(places.missed.size(), 1);
-  EXPECT_TRUE(ForgottenRuns(places).may_include(3, ClusterTime(59s)));
-  EXPECT_FALSE(ForgottenRuns(places).may_include(3, ClusterTime(61s)));
+  EXPECT_TRUE(ForgottenRuns(places).may_include({3}, ClusterTime(59s)));
+  EXPECT_FALSE(ForgottenRuns(places).may_include({3}, ClusterTime(61s)));
 }
 
 }  // namespace

@@ -130,6 +130,12 @@ TEST_F(NodeCatalogTest, AGuestsAgentMaySpeakOnlyForSourcesOfItsOwnCameras) {
       {.source = 1, .version = 1, .machine = "stage", .runs = {{.camera = "wide", .run = 1}}},
       {.source = 2, .version = 1, .machine = "idle", .key_cameras = {"blue-*"}},
       {.source = 4, .version = 1, .machine = "idle with a wide key", .spool_secret = 5},
+      {.source = 6, .version = 1, .machine = "idle, of an earlier release"},
+      {.source = 7,
+       .version = 1,
+       .machine = "lent it a camera",
+       .runs = {{.camera = "red-1", .run = 1}},
+       .spool_secret = 5},
       {.source = 5, .version = 1, .machine = "own", .spool_secret = 7},
       {.source = 3, .version = 1, .machine = "own", .runs = {{.camera = "red-1", .run = 1}}}};
   for (const Manifest& manifest : manifests) {

@@ -24,9 +24,9 @@ void Inheritance::wait_for_rivals(Duration until_they_are_past_us) {
   rivals_speak_by_ = std::max(rivals_speak_by_, heard_by);
 }
 
-void Inheritance::add_without_note(SourceId writer) {
+void Inheritance::add_without_note(SourceId writer, bool is_the_original) {
   if (std::ranges::count(last_words_, writer, &LastWord::source) > 0) return;
-  last_words_.push_back({writer, LastWord::kUnknown});
+  last_words_.push_back({writer, is_the_original ? LastWord::kUnknown : LastWord::kNoProof});
   wait_for_rivals(uplink::kUnannouncedFrames);
 }
 

@@ -36,7 +36,8 @@ RunBook::Tally& RunBook::tally_of(const std::string& log, RunId run) {
   Tally& tally = place->second;
   if (!is_new) return tally;
   ++edition_;
-  tally.listed = {.camera = std::string(camera_of_log(log)), .run = run, .on_air = !is_off_air_log(log)};
+  tally.listed = {
+      .camera = std::string(camera_of_log(log)), .run = run, .on_air = !is_off_air_log(log), .spool = inherited_spool_};
   // A second spool may have more of a run that was thought to be saved.
   const auto same = std::ranges::find_if(saved_, std::bind_front(are_of_one_log_and_run, std::cref(tally.listed)));
   if (same == saved_.end()) return tally;
@@ -50,6 +51,7 @@ void RunBook::begin(const std::string& log, RunId run, const Beginning& beginnin
   Tally& tally = tally_of(log, run);
   tally.listed.follows = beginning.follows;
   if (!tally.first_timed) {
+    tally.listed.spool = own_spool_;
     tally.listed.earliest = tally.last_instant = beginning.not_before;
     tally.opened = beginning.opened;
   }
@@ -218,6 +220,7 @@ ManifestRun* RunBook::listing_of(const ManifestRun& run) {
 void RunBook::inherit(std::vector<ManifestRun> runs) {
   for (ManifestRun& run : runs | std::views::reverse) {
     if (ManifestRun* listed = listing_of(run)) {
+      listed->spool = run.spool;
       if (listed->cut_short && run.end > listed->end)
         std::tie(listed->end, listed->cut_short) = std::pair(run.end, run.cut_short);
     } else if (saved_.size() < Manifest::kMostSavedRuns) {

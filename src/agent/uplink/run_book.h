@@ -19,6 +19,10 @@ class RunBook {
     ClusterTime opened{};      // its take; zero if that is not known, or was in another run
   };
 
+  // For the runs that begin from now on, and for those that turn up.
+  void note_spools(uint64_t own, uint64_t inherited) {
+    std::tie(own_spool_, inherited_spool_) = std::pair(own, inherited);
+  }
   // `log` is as log_name() gives it, here and below.
   void begin(const std::string& log, RunId run, const Beginning& beginning, MachineTime now);
   // Lists its run, if that is new.
@@ -71,6 +75,8 @@ class RunBook {
   std::deque<ManifestRun> saved_;                          // oldest first
   ClusterTime unlisted_until_{};
   uint64_t edition_ = 0;
+  uint64_t own_spool_ = 0;
+  uint64_t inherited_spool_ = 0;
 };
 
 }  // namespace framealign

@@ -47,7 +47,7 @@ void Spool::read_sources(Part& part) {
   if (const std::optional<AgentNote>& note = part.note->found()) {
     inheritance_.add(*note, part.note->is_the_original());
   } else if (const std::optional<SourceId> writer = last_agent(); writer && writer != known) {
-    inheritance_.add_without_note(*writer);
+    inheritance_.add_without_note(*writer, lineage_ && lineage_->found_the_original());
   }
 }
 

@@ -42,6 +42,11 @@ Bytes SpoolSources::file() const {
   return Bytes::adopt(std::move(bytes));
 }
 
+uint64_t SpoolLineage::id_of(const Disk& spool) const {
+  const uint64_t file = spool.file_identity();
+  return file != 0 ? hash_of(wire::encode(file), host_.machine_id()) | 1 : 0;
+}
+
 bool SpoolLineage::add_sources_of(Disk& spool, const std::string& spool_name, MachineTime opened) {
   if (!spool.side_file(SideFile::sources) && host_.now() - opened < kUnreadableIsDamageAfter) {
     host_.count("spool_sources_unread");
@@ -51,6 +56,8 @@ bool SpoolLineage::add_sources_of(Disk& spool, const std::string& spool_name, Ma
   const Result<SpoolSources> found = spool.side_file(SideFile::sources).and_then([](const Bytes& file) {
     return SpoolSources::from_file(file.view());
   });
+  found_the_original_ = found && found->spool != 0 && found->spool == id_of(spool);
+  predecessors_.spool = found && &spool == &spool_ ? found->spool : 0;  // a stray's runs are not told from its own
   if (found) {
     std::vector<SourceId>& sources = predecessors_.sources;
     const std::set<SourceId> known(sources.begin(), sources.end());
@@ -83,7 +90,7 @@ void SpoolLineage::note_tenure(RunId run) { is_due_ |= tenure_of(std::exchange(l
 
 void SpoolLineage::maintain() {
   if (!has_read_own_ || !is_due_ || is_writing_ || host_.now() < retry_at_) return;
-  SpoolSources all{predecessors_.generation + 1, predecessors_.sources, last_tenure_, predecessors_.secret};
+  SpoolSources all{predecessors_.generation + 1, predecessors_.sources, last_tenure_, predecessors_.secret, spool_id_};
   keep_last(all.sources, kept_in_file_);
   all.sources.push_back(own_);
   is_due_ = false;

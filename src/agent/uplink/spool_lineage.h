@@ -17,7 +17,8 @@ struct SpoolSources {
   std::vector<SourceId> sources;
   RunId last_tenure = 0;  // a run of it, for an agent that must number frames before it has reached any node
   uint64_t secret = 0;    // as Manifest::spool_secret
-  FRAMEALIGN_FIELDS(generation, sources, wire::kMayEnd, last_tenure, wire::kMayEnd, secret)
+  uint64_t spool = 0;     // the id of the one that the last of them had
+  FRAMEALIGN_FIELDS(generation, sources, wire::kMayEnd, last_tenure, wire::kMayEnd, secret, wire::kMayEnd, spool)
 
   static Result<SpoolSources> from_file(ByteView file);  // none if it is empty
   Bytes file() const;
@@ -33,6 +34,10 @@ class SpoolLineage {
   // The nodes have this source's word that they are closed, so the next agent needs to repeat only the latest.
   void note_predecessors_closed();
   void note_tenure(RunId run);
+  // As ManifestRun::spool, for its own runs and for those that it finds.
+  uint64_t spool_id() const { return spool_id_; }
+  uint64_t inherited_spool_id() const { return predecessors_.spool; }
+  bool found_the_original() const { return found_the_original_; }  // the last spool that was added is no copy
   RunId last_tenure() const { return last_tenure_; }
   void maintain();  // writes the file until that succeeds
 
@@ -43,9 +48,13 @@ class SpoolLineage {
   bool has_tried_to_write() const { return has_tried_; }
 
  private:
+  uint64_t id_of(const Disk& spool) const;
+
   Host& host_;
   Disk& spool_;
   SourceId own_;
+  uint64_t spool_id_ = id_of(spool_);
+  bool found_the_original_ = false;
   SpoolSources predecessors_;
   RunId last_tenure_ = 0;
   size_t kept_in_file_ = SpoolSources::kMost;

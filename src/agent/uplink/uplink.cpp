@@ -109,6 +109,8 @@ void Uplink::take_over_spool() {
   const auto has_slot_for = [this](const std::string& log) {
     return outboxes_.contains(log) || cameras_.size() - opened_here_ < kMaxCamerasPerAgent;
   };
+  if (const SpoolLineage* lineage = spool_ != nullptr ? spool_->lineage() : nullptr)
+    book_.note_spools(lineage->spool_id(), lineage->inherited_spool_id());
   if (spool_ != nullptr && recovery_.take_over(*spool_, stores_, has_slot_for)) last_saved_ = host_.now();
 }
 

@@ -47,6 +47,7 @@ Result<> expect_show(const std::filesystem::path& file, FinishTerms& terms) {
         terms.recorded[member.name()] = cameras_of(member);
       } else if (run != member.values.end() && std::ranges::count(run->second.words, "library") > 0) {
         terms.unheard_outputs.insert(member.name());
+        terms.recorded[member.name()] = cameras_of(member);
       }
     }
   });
@@ -107,10 +108,15 @@ int finish(RealHost& host, const ClusterOptions::Resolved& setup, FinishTerms te
   Monitor monitor(host, setup.nodes);
   Overview overview = monitor.look();
   for (const ShowPart& part : overview.roll.parts) {
-    if (part.runner == Runner::agent) terms.machines.insert(part.machine);
+    if (part.runner != Runner::agent) continue;
+    terms.machines.insert(part.machine);
+    terms.captured[part.machine] = part.cameras;
   }
   for (const auto* outputs : {&overview.outputs, &overview.earlier_outputs}) {
-    for (const OutputStatus& output : *outputs) terms.unheard_outputs.erase(output.report.name);
+    for (const OutputStatus& output : *outputs) {
+      if (may_be_the_shows_output(terms, output.report.name, output.report.process.key_cameras))
+        terms.unheard_outputs.erase(output.report.name);
+    }
   }
   FinishInquiry inquiry(host, setup.nodes, std::move(terms));
   pass_on_what_status_misses(overview, inquiry);

@@ -5,12 +5,14 @@
 
 #include "apps/cli/media_subcommands.h"
 #include "apps/settings/resolve.h"
+#include "base/core/camera_choice.h"
 #include "base/core/name_pattern.h"
 
 namespace framealign::show {
 namespace {
 
 constexpr std::string_view kAfterScheme = "://";
+constexpr size_t kMostCamerasInARoll = 1024;  // each machine sends it every second
 
 // Of the paths and queries in its URLs. They choose a stream but may hold its key, so this has only eight bits. Any
 // change of one character shows.
@@ -25,6 +27,25 @@ uint32_t checksum_of_paths(std::string_view text) {
     for (const char letter : url) sum = (sum * 37 + static_cast<unsigned char>(letter)) % kPrime;
   }
   return sum;
+}
+
+// Those that it captures or records. If there are more than `most`, they are picked evenly.
+std::vector<std::string> cameras_of_part(const Plan& plan, const ShowPart& part, size_t most) {
+  std::vector<std::string> all;
+  for (const Task& task : plan.tasks) {
+    if (task.machine != part.machine || task.runner != part.runner) continue;
+    if (task.runner == Runner::agent) all.push_back(task.name);
+    if (is_recording(task)) std::ranges::move(cameras_of(task), std::back_inserter(all));
+  }
+  if (part.runner == Runner::gateway) {
+    const CameraChoice recorded(std::exchange(all, {}));
+    for (const Task& task : plan.tasks) {
+      if (task.runner == Runner::agent && recorded.includes(task.name)) all.push_back(task.name);
+    }
+  }
+  std::vector<std::string> picked(std::min(all.size(), most));
+  for (size_t place = 0; place < picked.size(); ++place) picked[place] = all[place * all.size() / picked.size()];
+  return picked;
 }
 
 }  // namespace
@@ -50,6 +71,8 @@ ShowRoll Plan::roll() const {
   for (const std::string& machine : finishing_machines) digests.try_emplace({machine, Runner::agent});
   ShowRoll roll{modified};
   for (const auto& [part, digest] : digests) roll.parts.push_back({part.first, part.second, digest});
+  for (ShowPart& part : roll.parts)
+    part.cameras = cameras_of_part(*this, part, std::max<size_t>(kMostCamerasInARoll / roll.parts.size(), 1));
   return roll;
 }
 

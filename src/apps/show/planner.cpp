@@ -104,6 +104,7 @@ class TaskPlanner {
   Result<> read_options() {
     const auto keys = keys_of(app_, member_.runner);
     for (const auto& [key, value] : options_) {
+      if (key == "cameras" && !is_camera() && task_.command.empty()) continue;  // only `finish` reads them
       const auto option = keys.find(key);
       if (option == keys.end()) {
         std::string known = is_camera() ? "encoder, standby, " : "";

@@ -10,6 +10,7 @@
 #include "base/core/camera_choice.h"
 #include "base/core/track_name.h"
 #include "base/wire/debts.h"
+#include "base/wire/show_rolls.h"
 #include "cluster/links/placement.h"
 
 namespace framealign {
@@ -116,6 +117,8 @@ class Judge {
   void judge_stopped_machines(ClusterTime show_began) {
     std::set<std::string> stopped = terms_.machines;
     for (const auto& [id, source] : catalog_.sources()) {
+      const auto cameras = terms_.captured.find(source.manifest.machine);
+      if (cameras != terms_.captured.end() && !vouches_for(source.manifest.key_cameras, cameras->second)) continue;
       if (catalog_.is_open(id) || is_given_up(id) || ran_until(source) >= show_began)
         stopped.erase(source.manifest.machine);
     }
@@ -222,7 +225,12 @@ class Judge {
       }
     }
     std::ranges::set_difference(terms_.recordings, open, std::inserter(unheard_, unheard_.end()));
-    std::ranges::set_difference(terms_.unheard_outputs, names_of_holds_, std::inserter(unheard_, unheard_.end()));
+    for (const std::string& name : terms_.unheard_outputs) {
+      const auto is_its = [&](const Hold& hold) {
+        return hold.name == name && may_be_the_shows_output(terms_, name, hold.key_cameras);
+      };
+      if (std::ranges::none_of(holds_, is_its)) unheard_.insert(name);
+    }
     std::erase_if(unheard_, [this](const std::string& name) { return terms_.without.contains(name); });
     if (!unheard_.empty())
       await("the show file expects {}; start or mend each, or give it up with --without", fmt::join(unheard_, ", "));
@@ -509,6 +517,16 @@ class Judge {
 };
 
 }  // namespace
+
+bool may_be_the_shows_output(const FinishTerms& terms, const std::string& name,
+                             const std::vector<std::string>& key_cameras) {
+  const auto named = terms.recorded.find(name);
+  const bool names_some = named != terms.recorded.end() && !named->second.empty();
+  const CameraChoice wanted(names_some ? named->second : std::vector<std::string>{"*"});
+  return std::ranges::all_of(terms.cameras, [&](const std::string& camera) {
+    return !wanted.includes(camera) || key_allows(key_cameras, camera);
+  });
+}
 
 FinishVerdict judge_finish(const Catalog& catalog, const FinishEvidence& evidence, const FinishTerms& terms) {
   return Judge(catalog, evidence, terms).run();

@@ -28,7 +28,8 @@ struct FinishTerms {
   std::set<std::string> silent_machines;
   std::set<std::string> silent_recorders;
   bool may_close = true;                                     // otherwise nobody else hears of what is given up
-  std::map<std::string, std::vector<std::string>> recorded;  // the names and patterns of each of `recordings`
+  std::map<std::string, std::vector<std::string>> recorded;  // the names and patterns of each of those outputs
+  std::map<std::string, std::vector<std::string>> captured;  // the cameras of each of `machines`, if they are known
   std::set<HoldId> successors;                               // as an earlier verdict of this inquiry found them
 };
 
@@ -77,6 +78,10 @@ struct FinishVerdict {
   }
   bool has_due_dismissals() const { return safety >= Safety::incomplete && !dismissals.empty(); }
 };
+
+// Whether that key covers the show file's cameras that this output has. If the file names none, it has them all.
+bool may_be_the_shows_output(const FinishTerms& terms, const std::string& name,
+                             const std::vector<std::string>& key_cameras);
 
 FinishVerdict judge_finish(const Catalog& catalog, const FinishEvidence& evidence, const FinishTerms& terms);
 

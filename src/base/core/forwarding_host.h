@@ -19,6 +19,9 @@ class ForwardingHost : public Host {
   WallTime wall_now() const override { return host_.wall_now(); }
   Duration time_suspended() const override { return host_.time_suspended(); }
   uint64_t boot_id() const override { return host_.boot_id(); }
+  uint64_t machine_id() const override { return host_.machine_id(); }
+  uint64_t process_id() const override { return host_.process_id(); }
+  bool has_ended(uint64_t process) const override { return host_.has_ended(process); }
   uint64_t random() override { return host_.random(); }
   uint64_t secret_random() override { return host_.secret_random(); }
   Strain strain() const override { return host_.strain(); }

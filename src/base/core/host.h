@@ -190,6 +190,10 @@ class Host {
   virtual Duration time_suspended() const { return {}; }
   // Processes that have the same one have the same `now`. 0 if it is not known.
   virtual uint64_t boot_id() const { return 0; }
+  virtual uint64_t machine_id() const { return 0; }  // lasts through reboots; 0 if it is not known
+  virtual uint64_t process_id() const { return 0; }  // among those of this boot; 0 if it is not known
+  // For such an id. False also where it cannot tell, as for a process of another container.
+  virtual bool has_ended(uint64_t /*process*/) const { return false; }
   virtual uint64_t random() = 0;
   // On a real host, nobody can work it out from those. A simulation has nobody to hide it from.
   virtual uint64_t secret_random() { return static_cast<uint64_t>(now().time_since_epoch().count()); }

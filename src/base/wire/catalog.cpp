@@ -77,6 +77,7 @@ bool has_run_on(const KnownSource& source, const Manifest& heir) {
   const LastWord* last = last_word_of(source.manifest.source, heir);
   if (has(source.manifest.outlived, heir.source)) return true;
   if (last == nullptr) return false;
+  if (last->watermark == LastWord::kNoProof) return true;
   if (last->watermark != LastWord::kUnknown) return source.watermark.number > last->watermark;
   return heir.began != ClusterTime{} && source.watermark.through > heir.began;
 }
@@ -298,6 +299,10 @@ RunStanding Catalog::standing_of(const std::vector<Listing>& listings) const {
   }
   const bool was_left_open = std::ranges::any_of(listings, [](const Listing& listing) { return listing.run->open(); });
   if (was_left_open && !standing.may_grow) cut_short(standing);
+  const auto rank = [](const Listing& listing) {
+    return std::pair(seniority(listing.source->manifest), !listing.run->on_air);
+  };
+  standing.listed.spool = std::ranges::min(listings, {}, rank).run->spool;  // a successor may only have inferred it
   put_in_order(standing);
   return standing;
 }

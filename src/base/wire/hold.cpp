@@ -34,9 +34,11 @@ std::string_view name_of(Loss loss) {
   return kNames.at(static_cast<size_t>(loss));
 }
 
-bool may_be_forgotten(const std::vector<MachineFloor>& floors, uint64_t machine, ClusterTime began) {
+bool may_be_forgotten(const std::vector<MachineFloor>& floors, uint64_t machine, uint64_t spool, ClusterTime began) {
   return std::ranges::any_of(floors, [&](const MachineFloor& floor) {
-    const bool may_be_its = floor.machine == machine || floor.machine == MachineFloor::kAny;
+    const bool spools_are_known = floor.spool != MachineFloor::kAny && spool != MachineFloor::kAny;
+    const bool may_be_its =
+        spools_are_known ? floor.spool == spool : floor.machine == machine || floor.machine == MachineFloor::kAny;
     return machine == MachineFloor::kAny || (may_be_its && began < floor.before);
   });
 }
@@ -98,6 +100,12 @@ Result<> Hold::check() const {
 CatalogRecord record_of(const Hold& hold) { return make_record({RecordKind::hold, hold.id}, hold.version, hold); }
 
 CatalogRecord closure_of(const Hold& hold) { return {{RecordKind::hold_closure, hold.id}, hold.version, {}}; }
+
+CatalogRecord vacancy_of(const Hold& hold) { return {{RecordKind::hold_vacancy, hold.id}, hold.version, {}}; }
+
+bool is_vacant(const Catalog& catalog, const Hold& hold) {
+  return hold.place.is_vacant || catalog.version_of({RecordKind::hold_vacancy, hold.id}) == hold.version;
+}
 
 Result<Hold> hold_in(const Catalog& catalog, HoldId id) {
   const auto record = catalog.records().find({RecordKind::hold, id});

@@ -49,12 +49,13 @@ struct MachineFloor {
   static constexpr size_t kMostMachines = 64;  // any others share a floor
   uint64_t machine = kAny;
   ClusterTime before{};
-  FRAMEALIGN_FIELDS(machine, before)
+  uint64_t spool = kAny;  // as in ManifestRun
+  FRAMEALIGN_FIELDS(machine, before, wire::kMayEnd, spool)
   bool operator==(const MachineFloor&) const = default;
 };
 
-// Whether a run of that machine may be one of those.
-bool may_be_forgotten(const std::vector<MachineFloor>& floors, uint64_t machine, ClusterTime began);
+// Whether a run of that machine and spool may be one of those.
+bool may_be_forgotten(const std::vector<MachineFloor>& floors, uint64_t machine, uint64_t spool, ClusterTime began);
 
 struct HeldCamera {
   std::string name;
@@ -96,6 +97,20 @@ struct Debt {
   bool operator==(const Debt&) const = default;
 };
 
+// Where a hold's author runs, so that a newcomer can tell whether it has ended. Each part is 0 if it is not known.
+struct AuthorPlace {
+  uint64_t machine = 0;  // these three are as in Host
+  uint64_t boot = 0;
+  uint64_t process = 0;
+  uint64_t session = 0;    // random; unless it is 0, the author is a gateway's client, and the rest is of that client
+  uint64_t client = 0;     // the instance in its Hello
+  bool is_vacant = false;  // only in reminders: the author was seen to end
+  FRAMEALIGN_FIELDS(machine, boot, process, session, client, is_vacant)
+  bool operator==(const AuthorPlace&) const = default;
+
+  bool is_at_a_gateway() const { return session != 0; }
+};
+
 // It has one author at a time, and the highest version wins. An old copy only makes a node keep more.
 struct Hold {
   static constexpr auto kLayout = wire::Layout::growable;
@@ -121,9 +136,10 @@ struct Hold {
   std::vector<Debt> debts;      // for whoever goes on in another folder; if empty, all `cameras` are owed since `from`
   HoldId reminds_of = 0;        // unless 0: it is an agent's word of that hold
   ClusterTime heard_through{};  // unless zero: its files reach this far, but for what silent machines hold
+  AuthorPlace place;
   FRAMEALIGN_FIELDS(id, version, name, cameras, from, to, state, progress, key_name, key_cameras, wire::kMayEnd,
                     ends_with_author, start, end, wire::kMayEnd, written_through, awaited, wire::kMayEnd, author, debts,
-                    reminds_of, wire::kMayEnd, heard_through)
+                    reminds_of, wire::kMayEnd, heard_through, wire::kMayEnd, place)
   bool operator==(const Hold&) const = default;
 
   bool is_open() const {
@@ -143,11 +159,17 @@ struct Hold {
 CatalogRecord record_of(const Hold& hold);
 // An operator's word that this version of the hold is not worth waiting for.
 CatalogRecord closure_of(const Hold& hold);
+// A node's word that the author of this version has ended.
+CatalogRecord vacancy_of(const Hold& hold);
+bool is_vacant(const Catalog& catalog, const Hold& hold);
 // With the closures applied. One that is malformed is an error, which names its id.
 Result<Hold> hold_in(const Catalog& catalog, HoldId id);  // of version 0 if there is none
 std::vector<Hold> holds_in(const Catalog& catalog);       // the sound ones
 
 inline constexpr Duration kNoEndInSight = Duration::max();
+
+// What a full disk has done about a hold.
+enum class Squeeze : uint8_t { unknown = 0, none = 1, refuses_new_frames = 2, overwrites_its_frames = 3 };
 
 // What one node keeps for an open hold.
 struct HoldStanding {
@@ -160,8 +182,9 @@ struct HoldStanding {
   Duration time_left = kNoEndInSight;  // until the disk is full and that one is overwritten, at the recent rate
   bool author_is_heard = false;
   bool lacks_room_for_copies = false;  // some of them are short of copies, and no other node has room
+  Squeeze squeeze = Squeeze::unknown;
   FRAMEALIGN_FIELDS(id, name, state, lacked_entries, oldest_lacked, lacked_for, time_left, author_is_heard,
-                    wire::kMayEnd, lacks_room_for_copies)
+                    wire::kMayEnd, lacks_room_for_copies, wire::kMayEnd, squeeze)
 };
 
 // HoldAnswer answers it.
@@ -169,7 +192,8 @@ struct AskHold {
   static constexpr auto kType = MessageType::ask_hold;
   HoldId id = 0;
   bool probes_author = false;  // for `author_is_alive`, which can take a second to find out
-  FRAMEALIGN_FIELDS(id, wire::kMayEnd, probes_author)
+  uint64_t ended_session = 0;  // unless 0: a gateway's word that this session's client has hung up
+  FRAMEALIGN_FIELDS(id, wire::kMayEnd, probes_author, wire::kMayEnd, ended_session)
 };
 
 struct HoldAnswer {

@@ -86,7 +86,9 @@ struct ManifestRun {
   bool cut_short = false;      // its source died, so it has no such entry, and stores may hold some beyond `end`
   bool saved = false;          // it has ended, and each entry has been acknowledged or dropped
   std::vector<Range> dropped;  // by the agent, so they will never come; the first kMostDropped ranges
-  FRAMEALIGN_FIELDS(camera, run, on_air, follows, earliest, latest, eras, end, cut_short, saved, dropped)
+  uint64_t spool = 0;          // that it began on, where a copy is another spool; 0 if that is not known
+  FRAMEALIGN_FIELDS(camera, run, on_air, follows, earliest, latest, eras, end, cut_short, saved, dropped, wire::kMayEnd,
+                    spool)
   bool operator==(const ManifestRun&) const = default;
 
   bool open() const { return end == kOpen; }
@@ -98,6 +100,7 @@ struct ManifestRun {
 // The highest number that a source can have given a watermark, if it ended where its spool does.
 struct LastWord {
   static constexpr uint64_t kUnknown = UINT64_MAX;  // it left no note
+  static constexpr uint64_t kNoProof = 0;           // nor does anything else show that this is its spool and no copy
   SourceId source = 0;
   uint64_t watermark = 0;
   FRAMEALIGN_FIELDS(source, watermark)
@@ -197,6 +200,7 @@ enum class RecordKind : uint8_t {
   hold_closure = 4,
   mark = 5,
   playlist = 6,
+  hold_vacancy = 7,
   archive = 16,
   cuts = 17
 };

@@ -71,7 +71,9 @@ struct ProcessReport {
   std::string host;  // in a NodeReport: the address that it came from
   Build build;
   NetworkReport networks;
-  FRAMEALIGN_FIELDS(uptime, goodbye, kernel_lacks, links, host, wire::kPeersOnly, wire::kMayEnd, build, networks)
+  std::vector<std::string> key_cameras{"*"};  // in a NodeReport: the patterns of the key that it came with
+  FRAMEALIGN_FIELDS(uptime, goodbye, kernel_lacks, links, host, wire::kPeersOnly, wire::kMayEnd, build, networks,
+                    wire::kMayEnd, key_cameras)
 };
 
 struct ClockReport {

@@ -39,8 +39,13 @@ struct ShowPart {
   std::string machine;
   Runner runner = Runner::agent;
   uint32_t digest = 0;
-  FRAMEALIGN_FIELDS(machine, runner, digest)
-  bool operator==(const ShowPart&) const = default;
+  // That it captures or records, as many as fit. Any key may use its name, so only one that covers these counts.
+  std::vector<std::string> cameras;
+  FRAMEALIGN_FIELDS(machine, runner, digest, wire::kPeersOnly, wire::kMayEnd, cameras)
+  // An earlier release leaves the cameras out.
+  bool operator==(const ShowPart& other) const {
+    return machine == other.machine && runner == other.runner && digest == other.digest;
+  }
 };
 
 // All that a show file expects. A newer one replaces it only if its key covers the same cameras.

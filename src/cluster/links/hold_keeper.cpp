@@ -29,7 +29,7 @@ void HoldKeeper::Holder::on_up() {
 
 void HoldKeeper::Holder::ask() {
   asked_at = host().now();
-  send(AskHold{owner_.id_, owner_.is_claiming_});
+  send(AskHold{owner_.id_, owner_.is_claiming_, owner_.ended_session_});
 }
 
 Result<> HoldKeeper::Holder::handle(Message& message) {
@@ -77,9 +77,29 @@ void HoldKeeper::settle_claim() {
       (std::ranges::none_of(holders_, has_answered) || !std::ranges::all_of(holders_, is_done)))
     return;
   is_claiming_ = false;
-  const bool is_in_use = earlier_ && earlier_->version > ended_at_version_ &&
-                         (earlier_->state == HoldState::recording || earlier_->state == HoldState::replaying);
-  if (is_in_use && (earlier_->name != hello_.name || has_a_living_rival_)) move_to_own_hold();
+  if (earlier_ && !may_succeed(*earlier_)) move_to_own_hold();
+}
+
+// An author that is silent may be cut off, and a name may have been copied with the cursor, so neither proves anything.
+bool HoldKeeper::may_succeed(const Hold& earlier) const {
+  if (earlier.state != HoldState::recording && earlier.state != HoldState::replaying) return true;
+  if (has_a_living_rival_) return false;
+  if (earlier.version <= ended_at_version_) return true;
+  const AuthorPlace& place = earlier.place;
+  const bool is_this_boot = place.boot != 0 && place.boot == host_.boot_id();
+  const bool is_this_machine = place.machine != 0 && place.machine == host_.machine_id();
+  if (is_this_machine && place.boot != 0 && host_.boot_id() != 0 && !is_this_boot) return true;
+  const bool is_a_namesake = earlier.name == hello_.name;
+  if (place.is_at_a_gateway())
+    return place.session == place_.session || (is_a_namesake && place.client != 0 && place.client == place_.client);
+  if (!is_this_boot || place.process == 0) return false;
+  // A rival in this process is in touch if we are, and has answered its probe.
+  return place.process == host_.process_id() ? is_a_namesake : host_.has_ended(place.process);
+}
+
+void HoldKeeper::part_from_others(bool is_inherited) {
+  std::tie(yields_, is_claiming_) = std::pair(true, is_inherited);
+  place_ = {host_.machine_id(), host_.boot_id(), host_.process_id()};
 }
 
 // The id follows from the old one, so a successor that has only that finds this hold again.
@@ -164,6 +184,7 @@ void HoldKeeper::publish(Hold hold) {
   hold.id = id_;
   hold.name = hello_.name;
   hold.author = hello_.instance;
+  hold.place = place_;
   hold.key_name = client_.key_name;
   hold.key_cameras = client_.cameras;
   hold.version = latest_ ? latest_->version : 0;
@@ -187,7 +208,7 @@ void HoldKeeper::send_latest() {
   if (!latest_) return;
   for (const auto& [member, holder] : holders_) {
     if (holder->up() && std::exchange(holder->version_sent, latest_->version) != latest_->version)
-      holder->send(PutHold{*latest_, is_a_proxy_});
+      holder->send(PutHold{*latest_, place_.is_at_a_gateway()});
   }
 }
 

@@ -43,11 +43,13 @@ class HoldKeeper {
   bool cluster_has(Feature feature) const { return version_has(protocol_, feature); }  // by any receipt so far
 
   // For a hold whose id may have been copied. It falls silent whenever another author overrules it, until `reclaim` or
-  // `answer_rival`. It takes up an inherited hold only from an author that was seen to end, or from a namesake that may
-  // be dead.
-  void part_from_others(bool is_inherited) { std::tie(yields_, is_claiming_) = std::pair(true, is_inherited); }
-  void speak_by_proxy() { is_a_proxy_ = true; }  // so a namesake may take the hold up while this process lives
-  HoldId id() const { return id_; }              // which changes when it parts from another author
+  // `answer_rival`. It takes up an inherited hold only with proof that its author has ended, or is this one.
+  void part_from_others(bool is_inherited);
+  void speak_for_client(const AuthorPlace& place) { place_ = place; }  // after that, in a gateway
+  // For a gateway, which publishes nothing then. The nodes have heard it once it `knows_earlier_word`.
+  void report_end_of(uint64_t session) { ended_session_ = session; }
+  uint64_t ended_session() const { return ended_session_; }
+  HoldId id() const { return id_; }  // which changes when it parts from another author
   bool is_deposed() const { return is_deposed_; }
   void reclaim();
   void answer_rival();
@@ -72,6 +74,7 @@ class HoldKeeper {
 
   void note_earlier(HoldAnswer answer);
   void settle_claim();
+  bool may_succeed(const Hold& earlier) const;
   void move_to_own_hold();
   uint64_t next_version(HoldState state);
   void note_receipt(const HoldReceipt& receipt, uint64_t version_sent);
@@ -83,6 +86,8 @@ class HoldKeeper {
   HoldId id_;
   Hello hello_;
   Identity client_;
+  AuthorPlace place_;
+  uint64_t ended_session_ = 0;
   std::optional<Hold> earlier_;
   std::optional<ClusterTime> lacks_from_;
   std::optional<Hold> latest_;   // with the version under which it is being sent
@@ -92,7 +97,6 @@ class HoldKeeper {
   unsigned reclaims_ = 0;
   uint16_t protocol_ = kOldestVersion;
   std::string own_refusal_;
-  bool is_a_proxy_ = false;
   bool yields_ = false;
   bool is_claiming_ = false;   // it has yet to learn whose hold it is
   bool was_in_force_ = false;  // some node has had our word as its latest

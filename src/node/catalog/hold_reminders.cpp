@@ -18,7 +18,8 @@ Hold terms_of(Hold hold, uint64_t version) {
           .to = hold.to,
           .start = hold.start,
           .end = hold.end,
-          .author = hold.is_reminder() ? hold.author : mark_of_key(hold.key_name)};
+          .author = hold.is_reminder() ? hold.author : mark_of_key(hold.key_name),
+          .place = hold.place};
 }
 
 }  // namespace
@@ -32,6 +33,7 @@ void HoldTerms::note(const Catalog& catalog, HoldId id) {
   }
   auto& [known, edition] = terms_[id];
   const uint64_t version = hold->version;
+  if (hold->state == HoldState::put_down || is_vacant(catalog, *hold)) hold->place = {.is_vacant = true};
   Hold terms = terms_of(std::move(*hold), known.version);
   if (terms == known) return;
   known = std::move(terms);

@@ -14,10 +14,12 @@ bool may_speak_for(const Catalog& catalog, SourceId source, const Identity& agen
   if (known == catalog.sources().end()) return true;
   const Manifest& manifest = known->second.manifest;
   if (key_covers(agent.cameras, manifest.key_cameras)) return true;
-  // A machine may have been given a narrower key, and a node of an earlier release calls each key a wide one.
+  // A machine may have been given a narrower key. Its spool then vouches for it, or, from before spools had secrets,
+  // the runs that it has made.
   const auto is_allowed = [&](const ManifestRun& run) { return key_allows(agent.cameras, run.camera); };
-  if (!manifest.runs.empty()) return std::ranges::all_of(manifest.runs, is_allowed);
-  return manifest.spool_secret != 0 ? manifest.spool_secret == spool_secret : allows_all(manifest.key_cameras);
+  const bool is_vouched_for =
+      manifest.spool_secret != 0 ? manifest.spool_secret == spool_secret : !manifest.runs.empty();
+  return is_vouched_for && std::ranges::all_of(manifest.runs, is_allowed);
 }
 
 bool has_room_for(const NodeCatalog& catalog, const CatalogRecord& manifest, const Identity& agent) {

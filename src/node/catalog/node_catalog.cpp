@@ -15,7 +15,9 @@ constexpr Duration kReviewInterval = 1s;
 constexpr Duration kLeastRest = 200ms;
 constexpr double kWrittenBytesPerSecond = 2 << 20;
 
-bool is_of_a_hold(RecordKey key) { return key.kind == RecordKind::hold || key.kind == RecordKind::hold_closure; }
+bool is_of_a_hold(RecordKey key) {
+  return key.kind == RecordKind::hold || key.kind == RecordKind::hold_closure || key.kind == RecordKind::hold_vacancy;
+}
 
 // Earlier ones may have been left out to save room, or be from a release that had no manifests.
 ClusterTime lists_all_runs_since(const Catalog& catalog) {

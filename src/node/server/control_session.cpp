@@ -81,6 +81,7 @@ template <class Report>
 Result<> ControlSession::post(Report& report) {
   report.instance = instance_;
   report.process.host = peer_host_;
+  report.process.key_cameras = link_.peer().cameras;
   board_.post(std::move(report));
   return handle(Heartbeat{});
 }

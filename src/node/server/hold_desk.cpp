@@ -47,6 +47,7 @@ HoldDesk::HoldDesk(NodeCatalog& catalog, Retention& retention, const View& view,
 
 void HoldDesk::on_record(RecordKey key, NodeCatalog::From /*from*/) {
   if (is_by_an_operator(key.kind)) return marked_.note_change();
+  if (key.kind == RecordKind::hold_vacancy) return;
   if (key.kind != RecordKind::hold && key.kind != RecordKind::hold_closure) return misdated_.note_source(key.author);
   if (is_kept_for_marks(key.author)) return;
   Result<Hold> hold = hold_in(catalog_.catalog(), key.author);
@@ -174,7 +175,8 @@ void HoldDesk::forget_released() {
   for (; ended > kMostEnded && released.size() > kFewestReleased; --ended, released.pop_back()) {
     const auto [released_at, id] = released.back();
     if (released_at > told_until && released.size() <= kMostReleased) return;
-    for (const RecordKind kind : {RecordKind::hold, RecordKind::hold_closure}) catalog_.forget({kind, id});
+    for (const RecordKind kind : {RecordKind::hold, RecordKind::hold_closure, RecordKind::hold_vacancy})
+      catalog_.forget({kind, id});
     known_.erase(id);
   }
 }
@@ -192,23 +194,31 @@ bool HoldDesk::may_take_over(HoldId id, const Identity& author) const {
          std::ranges::all_of(hold.cameras, may_record);
 }
 
-// A key has at most half of the catalog's room for holds.
+// A key has at most half of the catalog's room for holds, of which a gateway's clients leave half.
 Result<> HoldDesk::check_share(const Hold& hold, size_t bytes) const {
   const auto before = known_.find(hold.id);
   const bool was_its_own = before != known_.end() && before->second.terms.key_name == hold.key_name;
   const bool opens = hold.is_open() && (before == known_.end() || !before->second.terms.is_open());
   if (hold.state == HoldState::released || (was_its_own && !opens && bytes <= before->second.bytes)) return {};
+  const bool is_a_clients = hold.place.is_at_a_gateway();
   size_t open = 0;
+  size_t open_for_its_client = 0;
   size_t all = 0;
   for (const auto& [id, other] : known_) {
     if (id == hold.id || is_over(other.terms) || other.terms.key_name != hold.key_name) continue;
-    open += other.terms.is_open() ? 1 : 0;
+    if (other.terms.is_open() && other.terms.place.is_at_a_gateway() == is_a_clients) {
+      ++open;
+      open_for_its_client += is_a_clients && other.terms.place.client == hold.place.client ? 1 : 0;
+    }
     bytes += other.bytes;
     ++all;
   }
   if (opens && open >= kMostOpenForAKey)
     return failure("this key has {} open holds; `finish --without` closes them", kMostOpenForAKey);
-  if (all >= NodeCatalog::kUsualRecords / 2 || bytes > NodeCatalog::kUsualBytes)
+  if (opens && open_for_its_client >= kMostOpenForAClient)
+    return failure("this client has {} open holds; `finish --without` closes them", kMostOpenForAClient);
+  const size_t shares = is_a_clients ? 2 : 1;
+  if (all >= NodeCatalog::kUsualRecords / 2 / shares || bytes > NodeCatalog::kUsualBytes / shares)
     return failure("this key's holds fill its share of the catalog; `finish --without` closes them");
   return {};
 }
@@ -256,13 +266,22 @@ void HoldDesk::note_author_went(HoldId id, Author* author) {
 void HoldDesk::note_author_died(HoldId id, uint64_t version) {
   const auto known = known_.find(id);
   if (known == known_.end() || known->second.terms.version != version) return;
-  if (Result<Hold> hold = hold_in(catalog_.catalog(), id);
-      hold && hold->ends_with_author && hold->state != HoldState::given_up) {
+  Result<Hold> hold = hold_in(catalog_.catalog(), id);
+  if (!hold || hold->state == HoldState::given_up) return;
+  if (hold->ends_with_author) {
     ++hold->version;
     hold->state = HoldState::abandoned;
     std::ignore = catalog_.take(record_of(*hold));
+  } else if (hold->state == HoldState::recording && !hold->place.is_at_a_gateway()) {
+    std::ignore = catalog_.take(vacancy_of(*hold));
   }
-  known->second.author_has_ended = true;
+}
+
+// A gateway also hangs up for a client that is only paused, and a client can outlive its gateway.
+void HoldDesk::note_client_hung_up(HoldId id, uint64_t session, const Identity& gateway) {
+  const auto known = known_.find(id);
+  if (known != known_.end() && known->second.terms.place.session == session && may_take_over(id, gateway))
+    std::ignore = catalog_.take(vacancy_of(known->second.terms));
 }
 
 HoldAnswer HoldDesk::answer(HoldId id, const Identity& asker, bool is_its_author) const {
@@ -270,14 +289,16 @@ HoldAnswer HoldDesk::answer(HoldId id, const Identity& asker, bool is_its_author
   if (const auto known = known_.find(id); known != known_.end() && may_take_over(id, asker)) {
     answer.hold = known->second.terms;  // its author knows its progress better
     answer.author_is_connected = authors_.count(id) > (is_its_author ? 1U : 0U);
-    answer.author_has_ended = known->second.author_has_ended;
+    answer.author_has_ended = is_vacant(catalog_.catalog(), answer.hold);
     if (answer.hold.state == HoldState::recording && answer.hold.written_through == ClusterTime{})
       answer.lacks_from = std::min({answer.now, listed_through(catalog_.catalog()), retention_.lacks_from(id)});
   }
   const auto reminder = reminders_.lower_bound({id, 0});
   if (!known_.contains(id) && reminder != reminders_.end() && reminder->first == id &&
-      may_take_over(reminder->second, asker))
+      may_take_over(reminder->second, asker)) {
     answer.hold = known_.at(reminder->second).terms;
+    answer.author_has_ended = answer.hold.place.is_vacant;
+  }
   return answer;
 }
 

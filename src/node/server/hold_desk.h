@@ -13,7 +13,9 @@ namespace framealign {
 // Has a node's store honour the holds in its catalog, and knows which of their authors are connected.
 class HoldDesk : private NodeCatalog::Watcher {
  public:
+  // A gateway's clients have as many again, so that they cannot crowd out its recordings, nor one of them the others.
   static constexpr size_t kMostOpenForAKey = 1024;
+  static constexpr size_t kMostOpenForAClient = kMostOpenForAKey * 3 / 4;
   // Beyond these, an ended hold that `finish` would pass is cut down to a released one, and those are then forgotten.
   static constexpr size_t kMostEnded = 1024;
   static constexpr size_t kMostEndedBytes = size_t{4} << 20;
@@ -42,12 +44,12 @@ class HoldDesk : private NodeCatalog::Watcher {
   void note_author_came(HoldId id, Author* author) { authors_.emplace(id, author); }
   void note_author_went(HoldId id, Author* author);
   void note_author_died(HoldId id, uint64_t version);  // after it had spoken that one
+  void note_client_hung_up(HoldId id, uint64_t session, const Identity& gateway);
 
  private:
   struct Known {
     Hold terms;  // without its progress
     size_t bytes = 0;
-    bool author_has_ended = false;
     bool is_unsettled = false;  // it has ended, and was found to lack something
   };
 

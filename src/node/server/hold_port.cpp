@@ -26,6 +26,7 @@ Result<> HoldPort::on_message(const Message& message) {
 
 Result<> HoldPort::handle(const AskHold& request) {
   asked_ = request.id;
+  if (request.ended_session != 0) desk_.note_client_hung_up(request.id, request.ended_session, link_.peer());
   if (request.probes_author && !probes_until_ && desk_.answer(request.id, link_.peer()).author_is_connected) {
     probes_until_ = checks_ + kChecksForAProbe;
     std::ranges::for_each(rivals_for(request.id), &Author::probe);

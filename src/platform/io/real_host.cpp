@@ -12,6 +12,7 @@
 #include "platform/io/interfaces.h"
 #include "platform/io/kernel_lacks.h"
 #include "platform/io/listener.h"
+#include "platform/io/process_identity.h"
 #include "platform/io/process_tuning.h"
 #include "platform/io/udp_socket.h"
 #include "platform/io/watches.h"
@@ -58,6 +59,9 @@ class Driver final : public RealHost {
                                     .value_or(0);
     return kId;
   }
+  uint64_t machine_id() const override { return io::machine_id(); }
+  uint64_t process_id() const override { return io::process_id(); }
+  bool has_ended(uint64_t process) const override { return io::has_ended(process); }
   uint64_t random() override { return random_(); }
   uint64_t secret_random() override {
     std::random_device device;

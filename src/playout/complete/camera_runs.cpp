@@ -13,9 +13,9 @@ constexpr size_t kRunsAlwaysRemembered = 32;
 constexpr size_t kMostRunsRemembered = 1024;
 constexpr Duration kDoubtOfAJump = 10s;  // that nobody measured
 
-uint64_t machine_of(const RunKey& run, const Listing& listing) {
-  const auto found = listing.machines_of_runs.find(run);
-  return found != listing.machines_of_runs.end() ? found->second : MachineFloor::kAny;
+RunOrigin origin_of(const RunKey& run, const Listing& listing) {
+  const auto found = listing.origins_of_runs.find(run);
+  return found != listing.origins_of_runs.end() ? found->second : RunOrigin{};
 }
 
 }  // namespace
@@ -97,7 +97,7 @@ bool CameraRuns::reach_back(const Listing& listing, const View& view) {
       start = listing.eras.earlier_start(eras, occasion_at(view, from), from);
     // It has turned up after later runs were forgotten.
     if (!start && first < forgotten_before_ && eras.back().latest >= owed_.windows().front().from &&
-        !forgotten_.may_include(machine_of(next->first, listing), first))
+        !forgotten_.may_include(origin_of(next->first, listing), first))
       start = std::max(first, owed_.windows().front().from);
     if (start) misdated_.add(run, *start);
   }
@@ -119,12 +119,12 @@ void CameraRuns::rank_lanes() {
   lanes_.sort([](const Lane& a, const Lane& b) { return a.rank() > b.rank(); });
 }
 
-bool CameraRuns::has_lane_for(RunId run, const ListedRun& listed, uint64_t machine) {
+bool CameraRuns::has_lane_for(RunId run, const ListedRun& listed, RunOrigin origin) {
   if (is_in_a_lane(run)) {
     if (!listed.on_air) note_off_air(run);
     return true;
   }
-  const bool is_new = misdated_.take(run) || !forgotten_.may_include(machine, listed.earliest);
+  const bool is_new = misdated_.take(run) || !forgotten_.may_include(origin, listed.earliest);
   RunPlace place{.run = run, .on_air = listed.on_air, .owed_from = is_new ? ClusterTime{} : forgotten_before_};
   // Nothing dates the end of what died with its agent. A bound on it can move later, even once the run is forgotten.
   const Stretch& last = listed.stretches.back();
@@ -188,7 +188,7 @@ void CameraRuns::follow(const Listing& listing, const Patience& patience) {
     passed_over_.push_back(next->run);
   for (auto next = listing.runs.lower_bound({camera_.name});
        next != listing.runs.end() && next->first.camera == camera_.name; ++next) {
-    if (!has_lane_for(next->first.run, next->second, machine_of(next->first, listing)))
+    if (!has_lane_for(next->first.run, next->second, origin_of(next->first, listing)))
       passed_over_.push_back(next->first.run);
   }
   for (Lane& lane : lanes_) {
@@ -198,7 +198,10 @@ void CameraRuns::follow(const Listing& listing, const Patience& patience) {
     } else {
       lane.supply.note_unlisted(!lane.place.is_entered && listing.passed_over.contains(run));
     }
-    if (lane.place.machine == 0) lane.place.machine = machine_of(run, listing);
+    if (lane.place.machine == 0) {
+      const RunOrigin origin = origin_of(run, listing);
+      std::tie(lane.place.machine, lane.place.spool) = std::pair(origin.machine, origin.spool);
+    }
     lane.has_vanished = !lane.supply.has_ended() && listing.vanished.contains(run);
     follow_upgrade(lane, patience);
     lane.review_wait(patience, owed_.windows().front().from, backlog_moved_);
@@ -234,7 +237,7 @@ void CameraRuns::retire_lanes(const Patience& patience, Group& group) {
     const bool may_turn_up = ended > std::min(patience.true_bound_on_unknown_runs(), rules_.sealed);
     if (may_turn_up && remembered_.size() <= kMostRunsRemembered) break;
     forgotten_before_ = std::max(forgotten_before_, std::min(ended, rules_.sealed));
-    forgotten_.add(oldest->second.machine, oldest->second.last_time + Lane::kLongestBundle);
+    forgotten_.add({oldest->second.machine, oldest->second.spool}, oldest->second.last_time + Lane::kLongestBundle);
     remembered_.erase(oldest);
   }
 }

@@ -37,7 +37,7 @@ class CameraRuns {
  private:
   ClusterTime owed_from() const { return std::max(owed_.windows().front().from, forgotten_before_); }
   bool is_in_a_lane(RunId run) const;
-  bool has_lane_for(RunId run, const ListedRun& listed, uint64_t machine);  // it makes one if the run is owed
+  bool has_lane_for(RunId run, const ListedRun& listed, RunOrigin origin);  // it makes one if the run is owed
   void note_off_air(RunId run);
   void rank_lanes();
   void go_on_behind_hole(std::list<Lane>::iterator lane, const Patience& patience);

@@ -10,6 +10,7 @@ OutputHold::OutputHold(Host& host, HoldId id, const OutputOptions& options, bool
       resumes_(is_inherited ? Resumes::always : Resumes::never),
       is_known_to_nodes_(is_inherited) {
   keeper_.part_from_others(is_inherited);
+  if (options.client_place.is_at_a_gateway()) keeper_.speak_for_client(options.client_place);
 }
 
 void OutputHold::note_group_given() {
@@ -42,7 +43,6 @@ void OutputHold::follow(Hold lacked, bool is_replay) {
 }
 
 void OutputHold::set_resumes(Resumes resumes) {
-  if (resumes == Resumes::unless_a_replay) keeper_.speak_by_proxy();
   if (std::exchange(resumes_, resumes) != resumes) publish();
 }
 

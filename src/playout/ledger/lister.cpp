@@ -121,7 +121,7 @@ void Lister::drop(const RunKey& run) {
   dropped_.insert(run);
   listing_.runs.erase(run);
   listing_.eras_of_runs.erase(run);
-  listing_.machines_of_runs.erase(run);
+  listing_.origins_of_runs.erase(run);
 }
 
 void Lister::ask_afresh(LedgerLink& store) {
@@ -501,7 +501,7 @@ bool Lister::review_run(const RunKey& key, const Circumstances& now) {
   if (std::optional<RunStanding> standing = catalog_.run(key.camera, key.run)) {
     const ClusterTime through = catalog_.through(standing->source);
     const ClusterTime counted = counted_by(standing->source);
-    listing_.machines_of_runs[key] = standing->machine;
+    listing_.origins_of_runs[key] = {standing->machine, standing->listed.spool};
     const bool is_forgotten = forgotten_.contains(standing->source) && !standing->listed.saved;
     word = {std::move(*standing), through, counted, is_forgotten};
   }

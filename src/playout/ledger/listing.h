@@ -122,6 +122,12 @@ struct UntraceableRuns {
 };
 
 // What exists, as far as the nodes that answer can tell.
+// Where a run was captured. Either is 0 if it is not known.
+struct RunOrigin {
+  uint64_t machine = 0;  // a hash of its name
+  uint64_t spool = 0;    // as in ManifestRun
+};
+
 struct Listing {
   // Each member has answered this query, or has had its chance. Until then the rest is empty.
   bool ready = false;
@@ -146,7 +152,7 @@ struct Listing {
   std::map<RunKey, std::vector<RunEra>>
       eras_of_runs;  // each of its cameras' that a manifest lists, as far as it is held
   EraMap eras;
-  std::map<RunKey, uint64_t> machines_of_runs;  // for those too: a hash of its name, which is not 0
+  std::map<RunKey, RunOrigin> origins_of_runs;  // for those too
   std::vector<UntraceableRuns> unlisted;
 
   // To tell a user what does exist, whatever the query.

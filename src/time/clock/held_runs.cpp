@@ -26,7 +26,7 @@ bool has_turned_up_late(const Hold& hold, const RunStanding& run) {
   if (camera == nullptr || camera->forgotten.empty() || eras.empty()) return false;
   const ClusterTime began = eras.front().first.instant;
   return began < camera->from && eras.back().latest >= camera->first_from &&
-         !may_be_forgotten(camera->forgotten, run.machine, began);
+         !may_be_forgotten(camera->forgotten, run.machine, run.listed.spool, began);
 }
 
 RangeSet frames_of(const RunStanding& run) {

@@ -119,7 +119,8 @@ std::set<std::string> machines_that_have_not_run(const Overview& overview) {
   for (const ShowPart& part : overview.roll.parts) {
     const auto has_run_it = [&](const RunnerStatus& runner) {
       return runner.report.runner == part.runner && runner.report.name == part.machine &&
-             (part.runner == Runner::agent || runner.report.digest == part.digest);
+             (part.runner == Runner::agent || runner.report.digest == part.digest) &&
+             vouches_for(runner.report.process.key_cameras, part.cameras);
     };
     if (std::ranges::none_of(overview.runners, has_run_it)) absent.insert(part.machine);
   }

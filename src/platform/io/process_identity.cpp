@@ -1,0 +1,61 @@
+#include "platform/io/process_identity.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <csignal>
+#include <filesystem>
+#include <set>
+#include <string>
+
+#include "base/core/bytes.h"
+#include "platform/access/files.h"
+
+namespace framealign::io {
+namespace {
+
+constexpr int kPidBits = 32;
+
+std::string text_in(const std::filesystem::path& file) { return read_file(file).value_or(""); }
+
+// Machines that were cloned from one image can share all else.
+std::string least_card_address() {
+  std::set<std::string> addresses;
+  std::error_code error;
+  for (std::filesystem::directory_iterator card("/sys/class/net", error), end; !error && card != end;
+       card.increment(error)) {
+    std::error_code ignored;
+    if (std::filesystem::exists(card->path() / "device", ignored)) addresses.insert(text_in(card->path() / "address"));
+  }
+  return addresses.empty() ? "" : *addresses.begin();
+}
+
+// A pid means something only within it.
+uint64_t pid_namespace() {
+  struct stat facts{};
+  return ::stat("/proc/self/ns/pid", &facts) == 0 ? static_cast<uint32_t>(facts.st_ino) : 0;
+}
+
+}  // namespace
+
+uint64_t machine_id() {
+  static const uint64_t kId = [] {
+    const std::string marks = text_in("/etc/machine-id") + least_card_address();
+    return marks.empty() ? 0 : hash_of(bytes_of(marks + text_in("/proc/sys/kernel/hostname"))) | 1;
+  }();
+  return kId;
+}
+
+uint64_t process_id() {
+  const uint64_t space = pid_namespace();
+  return space == 0 ? 0 : (space << kPidBits) | static_cast<uint32_t>(::getpid());
+}
+
+bool has_ended(uint64_t process) {
+  const auto pid = static_cast<pid_t>(static_cast<uint32_t>(process));
+  const uint64_t space = process >> kPidBits;
+  return pid > 0 && space != 0 && space == pid_namespace() && ::kill(pid, 0) != 0 && errno == ESRCH;
+}
+
+}  // namespace framealign::io
