@@ -44,6 +44,8 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [A disk that falls behind](a-disk-that-falls-behind.md) | Keep it busy and the heap warm; saving in the order of capture stops a recorder's loss |
 | [Rings that grow](rings-that-grow.md) | They grow to hold 2 minutes, with no setting |
 | [Holds](holds-and-a-full-disk.md) | A ring grows to keep what a recording lacks. On a full disk, repair and old backlogs wait, and then the oldest frames go. |
+| [Rings that refuse](rings-that-refuse.md) | They save in order, keep a reserve for what the slowest recorder needs next, and reuse spent segments out of turn |
+| [Proof of an end](proof-of-an-end.md) | A hold passes on only when its author was seen to end. Silence and a name prove nothing. |
 | [Holds for marks](holds-for-marks.md) | One for each key, whose frames are copied only to rings that can grow |
 | [A complete output's hold](a-complete-outputs-hold.md) | It ends with a close, or with the death of a process that kept no cursor, and never by a timer |
 | [What a complete output waits for](what-a-complete-output-waits-for.md) | Stalled encoders, holes that it leaves behind, and when it must hurry |

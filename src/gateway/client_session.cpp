@@ -143,7 +143,7 @@ void ClientSession::pass_hold_to(ByteView cursor) {
   options_.client_place.session = releases_.cancel(next).value_or(options_.client_place.session);
   if (former != 0 && former != next) {
     if (output_) output_->set_resumes(Resumes::never);
-    releases_.add(former, options_.name, options_.client);
+    releases_.add(former, options_.name, options_.client, options_.client_place);
   }
   options_.cursor.assign(cursor.begin(), cursor.end());
   client_has_cursor_ = !cursor.empty();

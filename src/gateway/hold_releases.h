@@ -14,10 +14,12 @@ class HoldReleases {
   HoldReleases(Host& host, const View& view) : host_(host), view_(view) {}
 
   // Its client has said goodbye.
-  void add(HoldId id, const std::string& name, const Identity& client) {
+  void add(HoldId id, const std::string& name, const Identity& client, const AuthorPlace& place) {
     if (keepers_.size() >= kMostAtOnce) return;  // status and `finish` name such a hold
     keepers_.erase(id);
-    keepers_.try_emplace(id, host_, id, name, client).first->second.publish({.state = HoldState::released});
+    HoldKeeper& keeper = keepers_.try_emplace(id, host_, id, name, client).first->second;
+    keeper.speak_for_client(place);
+    keeper.release_if_vacant();
   }
   // Its client has hung up, so the hold stays, and may pass to whoever has its cursor.
   void vacate(HoldId id, const std::string& name, uint64_t session) {
@@ -37,8 +39,7 @@ class HoldReleases {
   void maintain() {
     std::erase_if(keepers_, [](const auto& each) {
       const HoldKeeper& keeper = each.second;
-      return keeper.ended_session() != 0 ? keeper.knows_earlier_word()
-                                         : keeper.is_stored() || !keeper.refusal().empty();
+      return keeper.ended_session() != 0 ? keeper.knows_earlier_word() : keeper.has_no_more_to_say();
     });
     for (auto& [id, keeper] : keepers_) keeper.maintain(view_);
   }

@@ -274,7 +274,7 @@ class RefusingRings : public testing::Test {
   Viewer* recorder = nullptr;
 };
 
-TEST_F(RefusingRings, DISABLED_ARecorderThatCatchesUpWaitsForWhatIsInTheSpools) {
+TEST_F(RefusingRings, ARecorderThatCatchesUpWaitsForWhatIsInTheSpools) {
   recorder->computer.cut_off();
   rig.world.run_for(140s);
   const ClusterTime healed = rig.seats[0].node->report().now;
@@ -282,6 +282,36 @@ TEST_F(RefusingRings, DISABLED_ARecorderThatCatchesUpWaitsForWhatIsInTheSpools) 
   rig.world.run_for(3min);
   EXPECT_EQ(recorder->gapped(GapReason::late) + recorder->gapped(GapReason::expired), 0);
   EXPECT_GT(recorder->groups.back().instant, healed);
+}
+
+// The rings fill with the other cameras' later frames, which it cannot take before that machine's.
+TEST_F(RefusingRings, TheyHaveRoomForTheMachineThatARecorderWaitsFor) {
+  machines[1]->computer.cut_off();
+  ASSERT_TRUE(rig.world.run_until([&] { return rig.world.count_of("store_stopped_saving") >= 3; }, 2min));
+  rig.world.run_for(10s);
+  const ClusterTime healed = rig.seats[0].node->report().now;
+  machines[1]->computer.heal();
+  ASSERT_TRUE(rig.world.run_until([&] { return recorder->groups.back().instant > healed; }, 2min));
+  EXPECT_EQ(recorder->gapped(GapReason::late) + recorder->gapped(GapReason::expired), 0);
+}
+
+// Its backlog is several times the reserve, and lies behind frames that the recorder needs later.
+TEST_F(RefusingRings, AlsoIfThatMachineIsHeavyAndTheNodesRestart) {
+  machines[1]->computer.cut_off();
+  machines[1]->frame_bytes = 150'000;
+  ASSERT_TRUE(rig.world.run_until([&] { return rig.world.count_of("store_stopped_saving") >= 3; }, 2min));
+  const ClusterTime healed = rig.seats[0].node->report().now;
+  machines[1]->frame_bytes = machines[0]->frame_bytes = 1000;
+  machines[1]->computer.heal();
+  ASSERT_TRUE(rig.world.run_until([&] { return rig.world.count_of("ring_reused_out_of_turn") > 0; }, 2min));
+  for (size_t seat = 0; seat < rig.seats.size(); ++seat) {
+    rig.seats[seat].computer->lose_power();
+    rig.start_node(seat);
+    rig.world.run_for(5s);
+  }
+  ASSERT_TRUE(rig.world.run_until([&] { return recorder->groups.back().instant > healed; }, 5min));
+  for (const GapReason reason : {GapReason::late, GapReason::expired, GapReason::lost, GapReason::unavailable})
+    EXPECT_EQ(recorder->gapped(reason), 0);
 }
 
 TEST_F(Merge, FramesOfAbsentHoldersAreUnavailableOnceItsPatienceIsOver) {

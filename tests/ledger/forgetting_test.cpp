@@ -83,14 +83,14 @@ TEST_F(Forgetting, ATakeFromAnUnknownMachineIsNamedThoughManyLaterOnesCameFirst)
 
 TEST_F(Forgetting, TheNodesKeepSuchATakeForARecorderThatIsAway) {
   for (const Rig::Seat& seat : rig.seats) seat.drive->size_limit = uint64_t{1} << 40;
-  const Viewer& before = record({.keep_unaligned = true});
+  Viewer& before = record({.keep_unaligned = true});
   before.output->set_resumes(Resumes::always);
   Machine& unknown = rig.add_machine("elsewhere");
   const std::unique_ptr<Encoder> early = shoot_unheard(unknown);
   shoot(47);
   rig.world.run_for(30s);
   const std::vector<std::byte> cursor = before.output->cursor();
-  before.computer.lose_power();
+  before.output.reset();
   EXPECT_EQ(most_lacked(), 0);
   unknown.computer.heal();
   rig.world.run_for(20s);
@@ -153,6 +153,17 @@ TEST_F(Forgetting, FramesThatCameAfterItsPatienceCountAsMissedUnlessItKeptThem) 
   for (const MissedRange& range : places_of(recorder).missed) missed += range.entries.size();
   EXPECT_EQ(missed, recorder.gapped(GapReason::late));
   EXPECT_THAT(places_of(keeper).missed, testing::IsEmpty());
+}
+
+TEST(Floors, ThoseOfManySpoolsStillForgetNothingAndLeaveOtherMachinesAlone) {
+  ForgottenRuns forgotten;
+  const auto end_of = [](uint64_t spool) { return ClusterTime(spool * 1min); };
+  for (uint64_t spool = 1; spool <= 200; ++spool) forgotten.add({7, spool}, end_of(spool));
+  EXPECT_LE(forgotten.floors().size(), MachineFloor::kMostMachines + 1);
+  for (uint64_t spool = 1; spool <= 200; ++spool) EXPECT_TRUE(forgotten.may_include({7, spool}, end_of(spool) - 1s));
+  EXPECT_FALSE(forgotten.may_include({9, 201}, end_of(1)));
+  EXPECT_FALSE(forgotten.may_include({7, 201}, end_of(150)));
+  EXPECT_TRUE(forgotten.may_include({7}, end_of(150))) << "an earlier release names no spool";
 }
 
 TEST(CursorWithoutFloors, OpensAndItsOneTimeHoldsForEveryMachine) {

@@ -83,7 +83,7 @@ TEST_F(KeptForAnOutput, ItsOwnHoldThoughAnotherStartsFromItsCursorWhileItIsSilen
   const std::vector<std::byte> cursor = original.output->cursor();
   original.computer.cut_off();
   rig.world.run_for(30s);
-  record("copy", cursor).computer.lose_power();
+  record("copy", cursor).output.reset();
   EXPECT_THAT(holders(), testing::ElementsAre("copy", "original"));
   record("copy", cursor).output->close();
   rig.world.run_for(2s);
@@ -103,15 +103,14 @@ TEST_F(KeptForAnOutput, ItsOwnHoldThoughANamesakeStartsFromItsCursorWhileItIsPau
   EXPECT_EQ(rig.seats[0].node->report().holds.size(), 2);
 }
 
-// A known issue: the nodes see the same as in the next test.
-TEST_F(KeptForAnOutput, DISABLED_ItsOwnHoldThoughANamesakeStartsFromItsCursorWhileItIsCutOff) {
+TEST_F(KeptForAnOutput, ItsOwnHoldThoughANamesakeStartsFromItsCursorWhileItIsCutOff) {
   const Viewer& original = record("iso");
   original.computer.cut_off();
   record("iso", original.output->cursor());
   EXPECT_EQ(rig.seats[0].node->report().holds.size(), 2);
 }
 
-// Another: its successor has only the old cursor, and finds that hold free.
+// A known issue: its successor has only the old cursor, and finds that hold free.
 TEST_F(KeptForAnOutput, DISABLED_NoHoldThoughACopyCrashesBeforeItStoresItsCursor) {
   const Viewer& original = record("original");
   const std::vector<std::byte> cursor = original.output->cursor();
@@ -124,10 +123,43 @@ TEST_F(KeptForAnOutput, DISABLED_NoHoldThoughACopyCrashesBeforeItStoresItsCursor
   EXPECT_THAT(holders(), testing::IsEmpty());
 }
 
-TEST_F(KeptForAnOutput, OneHoldThoughItResumesElsewhereTheMomentThatItLosesPower) {
-  const Viewer& original = record("iso");
-  original.computer.lose_power();
-  record("iso", original.output->cursor());
+TEST_F(KeptForAnOutput, OneHoldThoughItResumesOnItsMachineAfterAPowerLossOrAnUnheardCrash) {
+  sim::Computer& truck = rig.world.add_computer("truck");
+  sim::Process* process = nullptr;
+  std::unique_ptr<Output> output;
+  const auto resume = [&] {
+    OutputOptions options{.name = "iso",
+                          .nodes = {rig.seats[0].computer->address()},
+                          .cameras = {"camera"},
+                          .mode = OutputMode::complete};
+    if (output) options.cursor = output->cursor();
+    process = &truck.start_process();
+    output = start_output(*process, options, [] {}).value();
+    output->set_resumes(Resumes::always);
+    rig.world.run_for(5s);
+    EXPECT_EQ(rig.seats[0].node->report().holds.size(), 1);
+    EXPECT_TRUE(rig.seats[0].node->report().holds.at(0).author_is_heard);
+  };
+  resume();
+  truck.lose_power();
+  truck.restore_power();
+  resume();
+  truck.cut_off();
+  rig.world.run_for(20s);
+  process->kill();
+  truck.heal();
+  resume();
+}
+
+TEST_F(KeptForAnOutput, OneHoldThoughTheNodesThatSawItEndHaveRestarted) {
+  Viewer& first = record("iso");
+  const std::vector<std::byte> cursor = first.output->cursor();
+  first.output.reset();
+  rig.world.run_for(2s);
+  for (const Rig::Seat& seat : rig.seats) seat.computer->lose_power();
+  for (size_t seat = 0; seat < rig.seats.size(); ++seat) rig.start_node(seat);
+  rig.world.run_for(10s);
+  record("iso", cursor);
   EXPECT_EQ(rig.seats[0].node->report().holds.size(), 1);
 }
 

@@ -79,7 +79,7 @@ TEST_F(Note, NorDoesOneFromAReleaseThatWroteNone) {
   EXPECT_EQ(output.gapped(GapReason::source_ended), 0U);
 }
 
-TEST_F(Note, DISABLED_NotEvenWhileTheOriginalIsCutOff) {
+TEST_F(Note, NotEvenWhileTheOriginalIsCutOff) {
   rig.world.run_for(3s);
   Machine& copy = copy_machine();
   copy.note_file.contents() = {};

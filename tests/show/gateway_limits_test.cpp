@@ -3,7 +3,6 @@
 #include "base/wire/group_messages.h"
 #include "show/gateways.h"
 
-// A disabled test is a known issue, and tests/known_issues runs it.
 namespace framealign::rig {
 namespace {
 
@@ -35,7 +34,7 @@ TEST_F(GatewayLimits, AClientMayGoThroughCamerasThatDoNotExist) {
   EXPECT_GE(client.frames(), 49);
 }
 
-TEST_F(GatewayLimits, DISABLED_LeakedRecordersLeaveAHoldForTheNext) {
+TEST_F(GatewayLimits, LeakedRecordersLeaveAHoldForTheNext) {
   constexpr size_t kLeaked = 2100;
   Host& leaker = rig.world.add_computer("leaker").start_process();
   std::deque<Caller> leaked;

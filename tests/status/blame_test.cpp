@@ -253,6 +253,7 @@ TEST_F(BlameTest, OnePauseOfAnOutputIsOneEvent) {
 TEST_F(BlameTest, TheEventOfAHoldKeepsItsWorstWords) {
   for (const Duration left : {60s, 0s, 40s}) {
     show.nodes[0].holds = {{1, "iso", HoldState::recording, 120, {}, 2min, left, true}};
+    show.nodes[0].holds[0].squeeze = left == 0s ? Squeeze::overwrites_its_frames : Squeeze::none;
     show.step(2);
   }
   EXPECT_THAT(show.step().incidents, ElementsAre(testing::Field(&Incident::what, HasSubstr("being overwritten"))));

@@ -35,6 +35,18 @@ TEST(Finish, WaitsForAMachineThatHasNeverRunAndAGatewayThatRunsAnOlderShowFile) 
   EXPECT_THAT(machines_that_have_not_run(show.step()), ElementsAre("stage"));
 }
 
+TEST(Finish, AGuestDoesNotPassForAGatewayEvenInALogbook) {
+  MadeUpShow show(0);
+  show.runners.push_back({.name = "truck", .instance = 1, .runner = Runner::gateway, .digest = 7});
+  show.runners[0].process.key_cameras = {"red-*"};
+  show.nodes[0].roll = {show.time_of_day(), {{"truck", Runner::gateway, 7, {"red-1", "wide"}}}};
+  EXPECT_THAT(machines_that_have_not_run(show.step()), ElementsAre("truck"));
+  const std::string stored = Logbook{.runners = {outline_of(show.runners[0], 1h)}}.encode();
+  EXPECT_THAT(Logbook::decode(stored).value_or(Logbook{}).runners.at(0).process.key_cameras, ElementsAre("red-*"));
+  show.runners[0].process.key_cameras.emplace_back("wide");
+  EXPECT_THAT(machines_that_have_not_run(show.step()), testing::IsEmpty());
+}
+
 TEST(Finish, NamesACameraThatARecordersKeyDoesNotCover) {
   MadeUpShow show(1);
   show.add_output("iso").watched[1].supply = Supply::forbidden;

@@ -100,7 +100,11 @@ TEST(Lacks, ARecordingWithNoRecorderIsAWarningAndThenAnAlarmThatCannotBeDismisse
   hold.time_left = 14min;
   EXPECT_THAT(show.step().problems,
               ElementsAre(testing::AllOf(says("another 14 min"), Field(&Problem::severity, Severity::error))));
-  hold.time_left = 0s;
+  std::tie(hold.time_left, hold.squeeze) = std::pair(0s, Squeeze::none);
+  EXPECT_THAT(show.step().problems, ElementsAre(says("are almost full")));
+  hold.squeeze = Squeeze::refuses_new_frames;
+  EXPECT_THAT(show.step().problems, ElementsAre(says("new frames are refused")));
+  hold.squeeze = Squeeze::overwrites_its_frames;
   EXPECT_THAT(show.step().problems, ElementsAre(says("are being overwritten")));
 }
 

@@ -269,6 +269,20 @@ TEST_F(Holds, SuchCopiesGetAShareOfItAndThenItSaysThatItHasNoRoom) {
   EXPECT_FALSE(store_->holdings({}).has_room_for_held);
 }
 
+TEST_F(Holds, ItsFramesAreSaidToBeOverwrittenOnlyOnceSomeAre) {
+  drive_.size_limit = drive_.size();
+  hold();
+  bool had_no_time_left = false;
+  while (world_.count_of("ring_overwrote_lacked_frames") == 0) {
+    ASSERT_NE(standing().squeeze, Squeeze::overwrites_its_frames);
+    had_no_time_left |= standing().time_left == 0s;
+    capture(20);
+  }
+  EXPECT_TRUE(had_no_time_left);
+  capture(100);
+  EXPECT_EQ(standing().squeeze, Squeeze::overwrites_its_frames);
+}
+
 TEST_F(Holds, TheTimeLeftReachesZeroThoughTheDiskEndsInPartOfASegment) {
   drive_.size_limit = ((kSegments + 1) * kSegmentBytes) - 1;
   hold();

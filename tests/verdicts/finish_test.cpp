@@ -496,6 +496,22 @@ TEST_F(Finish, SoundThatARecordingsKeyLacksIsALoss) {
   EXPECT_TRUE(is_safe());
 }
 
+TEST_F(Finish, AGuestsAgentDoesNotPassForAMachineByItsName) {
+  terms_ = {.machines = {"booth"}, .captured = {{"booth", {"cam", "close"}}}};
+  manifests_[0].key_cameras = {"cam*"};
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("the show file expects booth;")));
+  manifests_[0].key_cameras = {"c*"};
+  EXPECT_TRUE(is_safe());
+}
+
+TEST_F(Finish, NorDoesAGuestsOutputForOneOfTheShow) {
+  record(600).key_cameras = {"red-*"};
+  terms_ = {.cameras = {"cam"}, .unheard_outputs = {"iso"}};
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("the show file expects iso;")));
+  terms_.recorded["iso"] = {"red-*"};
+  EXPECT_THAT(awaited(), IsEmpty());
+}
+
 TEST_F(Finish, AShowFilesCamerasAndLibraryOutputsMustHaveRunToo) {
   record(600).state = HoldState::released;
   terms_ = {.cameras = {"cam", "caster"}, .unheard_outputs = {"archiver", "iso"}};

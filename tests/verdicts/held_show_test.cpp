@@ -835,14 +835,15 @@ TEST_F(HeldOnUnequalRings, AFixedRingThatHasTurnedGetsCopiesOfAShortTake) {
   EXPECT_EQ(standings(ranked[2]).at(0).lacked_entries, standings(ranked[1]).at(0).lacked_entries);
 }
 
-TEST_F(HeldOnUnequalRings, FinishDoesNotAwaitRoomForAnOutputThatWasStoppedOnPurpose) {
+TEST_F(HeldOnUnequalRings, FinishAwaitsSecondCopiesForAnOutputThatWasStoppedOnPurposeUntilItIsGivenUp) {
   outlast_the_second_copies();
   Host& host = desk_.start_process();
   HoldKeeper keeper(host, 7, "iso");
   const Ticker upkeep(host, 50ms, [&] { keeper.maintain(seats[0].node->report().view); });
   keeper.publish({.cameras = {"cam0"}, .state = HoldState::put_down});
   world.run_for(30s);
-  const FinishVerdict verdict = finish();
+  EXPECT_THAT(finish().awaited, ElementsAre(HasSubstr("recording iso leaves no room for second copies")));
+  const FinishVerdict verdict = finish({.without = {"iso"}});
   EXPECT_EQ(verdict.safety, Safety::safe) << testing::PrintToString(verdict.awaited);
 }
 

@@ -47,6 +47,16 @@ class Desk : public StoreTest {
                  [this] { return ClusterTime(1h + process_->now().time_since_epoch()); }};
 };
 
+TEST_F(Desk, AGatewaysClientsLeaveRoomForItsRecordings) {
+  HoldId id = 1;
+  const auto put_for_a_client = [&] {
+    return desk_.take({.id = id, .version = 2, .name = "leak", .place = {.session = id, .client = id}}, truck_);
+  };
+  while (id < 5000 && put_for_a_client()) ++id;
+  EXPECT_EQ(id, HoldDesk::kMostOpenForAKey + 1);
+  EXPECT_TRUE(put_hold(truck_, id + 1));
+}
+
 TEST_F(Desk, AKeyHoldsOnlyTheCamerasThatItMayWatch) {
   ASSERT_TRUE(put_hold(guest_, 1));
   ASSERT_TRUE(put_hold(truck_, 2));

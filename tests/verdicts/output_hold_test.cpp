@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "apps/verdicts/finish_inquiry.h"
+#include "gateway/timing.h"
 #include "playout/complete/start_output.h"
 #include "show/gateways.h"
 
@@ -289,13 +290,17 @@ class SucceededOutput : public HeldOutput {
   }
   size_t successors_frames() const { return successor_->frames(); }
 
-  void expect_the_first_to_return_with_named_gaps_and_a_hold() {
+  void expect_the_first_to_be_awaited_and_to_lose_nothing() {
+    EXPECT_THAT(finish().awaited, ElementsAre(HasSubstr("recorder iso went silent before the end")));
     truck_.heal();
     world.run_for(1min);
     EXPECT_EQ(open_holds(), 2);
-    EXPECT_NE(finish().safety, Safety::safe);
-    EXPECT_GT(frames_lacked(), 0);
-    EXPECT_EQ(frames_lacked(), expired_);
+    EXPECT_EQ(finish().safety, Safety::safe);
+    EXPECT_EQ(frames_lacked(), 0);
+  }
+  void expect_the_first_to_be_given_up_alone() {
+    EXPECT_EQ(finish({.without = {"iso"}}).safety, Safety::safe);
+    EXPECT_EQ(open_holds(), 1);
   }
 
  private:
@@ -305,26 +310,71 @@ class SucceededOutput : public HeldOutput {
 };
 
 TEST(Twins, ARecorderThatIsCutOffWhileItsCursorIsResumedLooksDead) {
-  const SucceededOutput dead(true);
+  SucceededOutput dead(true);
   SucceededOutput cut_off(false);
   EXPECT_THAT(dead.holds_at_the_nodes(), testing::Not(IsEmpty()));
   EXPECT_EQ(dead.holds_at_the_nodes(), cut_off.holds_at_the_nodes());
   EXPECT_EQ(dead.successors_frames(), cut_off.successors_frames());
-  cut_off.expect_the_first_to_return_with_named_gaps_and_a_hold();
+  cut_off.expect_the_first_to_be_awaited_and_to_lose_nothing();
+  dead.expect_the_first_to_be_given_up_alone();
+}
+
+TEST_F(HeldOutput, AGatewaysPausedClientKeepsItsHoldThoughANamesakeStartsFromItsCursor) {
+  const GatewaySite site(*this, "gateway");
+  start_recorder({}, {site.address()});
+  process_->pause();
+  world.run_for(5s);
+  add_plain_viewer(*this, {.name = "iso", .mode = OutputMode::complete, .cursor = output_->cursor()}, {site.address()});
+  world.run_for(10s);
+  EXPECT_EQ(open_holds(), 2);
+  process_->resume();
+  world.run_for(10s);
+  EXPECT_EQ(open_holds(), 2);
+}
+
+TEST_F(HeldOutput, AGatewaysClientThatRestartsAtOnceHasOneHold) {
+  const GatewaySite site(*this, "gateway");
+  start_recorder({}, {site.address()});
+  for (const bool nodes_hear_of_it : {true, false}) {
+    const std::vector<std::byte> cursor = output_->cursor();
+    if (!nodes_hear_of_it) site.computer.cut_off({[this](const sim::Computer& other) { return &other != &truck_; }});
+    process_->kill();
+    start_recorder({.cursor = cursor}, {site.address()});
+    site.computer.heal();
+    world.run_for(10s);
+    EXPECT_EQ(open_holds(), 1);
+  }
+}
+
+TEST_F(HeldOutput, ACursorKeepsItsHoldThroughALiveOutputUntilThatCloses) {
+  start_recorder();
+  const std::vector<std::byte> cursor = keep_cursor();
+  kill_recorder();
+  const Viewer& live = add_viewer({.name = "iso", .cursor = cursor});
+  world.run_for(3s);
+  start_recorder({.cursor = live.output->cursor()});
+  EXPECT_EQ(open_holds(), 1);
+  live.output->close();
+  world.run_for(3s);
+  EXPECT_EQ(open_holds(), 1) << "that hold is in use";
+  const std::vector<std::byte> later = output_->cursor();
+  kill_recorder();
+  const Viewer& last = add_viewer({.name = "iso", .cursor = later});
+  world.run_for(3s);
+  last.output->close();
+  world.run_for(3s);
+  EXPECT_EQ(open_holds(), 0);
 }
 
 TEST_F(HeldOutput, TheSessionThatAGatewaysClientLeftBehindLeavesNoHold) {
   for (const Duration cut : {0s, 2s, 6s}) {
     const GatewaySite first(*this, fmt::format("first{}", cut / 1s));
     const GatewaySite second(*this, fmt::format("second{}", cut / 1s));
-    start_recorder({}, {first.address()});
-    const std::vector<std::byte> cursor = output_->cursor();
-    first.computer.cut_off();
-    truck_.lose_power();
-    output_.reset();
     const Viewer& moved =
-        add_plain_viewer(*this, {.name = "iso", .mode = OutputMode::complete, .cursor = cursor}, {second.address()});
-    world.run_for(cut);
+        add_plain_viewer(*this, {.name = "iso", .mode = OutputMode::complete}, {first.address(), second.address()});
+    world.run_for(5s);
+    first.computer.cut_off();
+    world.run_for(kGatewaySilenceLimit + cut);
     first.computer.heal();
     world.run_for(30s);
     EXPECT_EQ(open_holds(), 1);

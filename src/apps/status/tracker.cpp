@@ -79,6 +79,7 @@ std::vector<HoldStanding> holds_in(const std::vector<NodeAnswer>& answers) {
       all.lacked_entries = std::max(all.lacked_entries, hold.lacked_entries);
       all.lacked_for = std::max(all.lacked_for, hold.lacked_for);
       all.time_left = std::min(all.time_left, hold.time_left);
+      all.squeeze = std::max(all.squeeze, hold.squeeze);
       all.author_is_heard |= hold.author_is_heard;
     }
   }

@@ -97,6 +97,11 @@ bool HoldKeeper::may_succeed(const Hold& earlier) const {
   return place.process == host_.process_id() ? is_a_namesake : host_.has_ended(place.process);
 }
 
+void HoldKeeper::release_if_vacant() {
+  yields_ = is_claiming_ = true;
+  publish({.state = HoldState::released});
+}
+
 void HoldKeeper::part_from_others(bool is_inherited) {
   std::tie(yields_, is_claiming_) = std::pair(true, is_inherited);
   place_ = {host_.machine_id(), host_.boot_id(), host_.process_id()};
@@ -105,7 +110,8 @@ void HoldKeeper::part_from_others(bool is_inherited) {
 // The id follows from the old one, so a successor that has only that finds this hold again.
 void HoldKeeper::move_to_own_hold() {
   host_.log(Severity::warning,
-            "another recorder uses a copy of this one's cursor or folder, so this one takes a new hold");
+            "another recorder has had this one's cursor or folder, and may still run, so this one takes a new hold; if "
+            "that one is gone for good, give it up with `finish --without`");
   id_ = hash_of(bytes_of(hello_.name), id_) | 1;
   if (!waiting_) waiting_ = latest_;
   if (waiting_) waiting_->id = id_;

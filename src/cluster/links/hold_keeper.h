@@ -46,6 +46,8 @@ class HoldKeeper {
   // `answer_rival`. It takes up an inherited hold only with proof that its author has ended, or is this one.
   void part_from_others(bool is_inherited);
   void speak_for_client(const AuthorPlace& place) { place_ = place; }  // after that, in a gateway
+  void release_if_vacant();  // for one that has only the cursor, so that a copy cannot end the original's hold
+  bool has_no_more_to_say() const { return is_stored() || is_deposed_ || !refusal().empty(); }
   // For a gateway, which publishes nothing then. The nodes have heard it once it `knows_earlier_word`.
   void report_end_of(uint64_t session) { ended_session_ = session; }
   uint64_t ended_session() const { return ended_session_; }

@@ -157,6 +157,7 @@ void HoldDesk::release_settled() {
                                                .to = hold.to,
                                                .state = HoldState::released,
                                                .key_name = hold.key_name,
+                                               .key_cameras = hold.key_cameras,
                                                .end = {.time = clock_()},
                                                .written_through = hold.written_through}));
   }
@@ -239,6 +240,7 @@ Result<> HoldDesk::take(Hold hold, const Identity& sender) {
     hold.cameras = {};
     hold.progress = {};
     hold.awaited = {};
+    hold.place = {};
     hold.end = {.time = clock_()};
   }
   const CatalogRecord record = record_of(hold);

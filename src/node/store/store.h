@@ -107,6 +107,7 @@ class Store : public LiveStore, private Ring::Observer {
     return retention_.may_lack(cameras()[copy.camera_id], copy.entry.header);
   }
   bool is_lacked(const Ring::Segment& segment) override { return retention_.lacks_any_of(segment); }
+  void on_overwriting_lacked(const Ring::Segment& segment) override { retention_.note_overwriting(segment); }
 
   void note_found(StoredCamera& camera, Range entries, ClusterTime newest);
   void save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot);

@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 
+#include "cluster/links/hold_keeper.h"
 #include "cluster/links/view_follower.h"
 #include "playout/barrier/live/owed_references.h"
 #include "playout/barrier/live/schedule.h"
@@ -116,8 +117,11 @@ class Barrier final : public Output, private Feeds::Observer {
     for (Feed* feed : feeds_.active()) feed->track.close(group_, feed->supply.newest_run());
     finish_group();
     say_goodbye();
+    if (hold_ != 0) release_.emplace(host_, hold_, options_.name, options_.client).release_if_vacant();
     return &group_;
   }
+
+  bool is_saying_goodbye() const override { return release_ && !release_->has_no_more_to_say(); }
 
   void say_goodbye() override {
     said_goodbye_ = true;
@@ -130,6 +134,7 @@ class Barrier final : public Output, private Feeds::Observer {
     cursor_ = {next_group_, rules_.sealed, era_, delay_, std::move(cursor_.tracks)};
     std::tie(cursor_.released_era, cursor_.released) = std::tie(era_, rules_.sealed);
     cursor_.cluster = cluster_;
+    cursor_.hold = hold_;
     cursor_.present_era = std::max(rules_.present_era, rules_.coming_era);
     cursor_.tracks.resize(feeds_.all().size());
     for (const Feed& feed : feeds_.all()) cursor_.tracks[feed.track.camera().number] = feed.track.state();
@@ -222,6 +227,7 @@ class Barrier final : public Output, private Feeds::Observer {
     rules_.era = era_;
     delay_ = options_.auto_delay ? std::min(cursor.delay, options_.delay) : cursor.delay;
     cluster_ = cursor.cluster;
+    hold_ = cursor.hold;
     rules_.present_era = cursor.present_era;
     if (cluster_ != 0) origin_ = Origin::unknown;
     note_time_used();
@@ -293,6 +299,7 @@ class Barrier final : public Output, private Feeds::Observer {
       follower_.maintain(machine);
       feeds_.maintain_links(machine);
       check_origin();
+      if (release_) release_->maintain(follower_.view());
     }
     with_time([this](const Now& now) {
       if (closed_) return;
@@ -502,6 +509,8 @@ class Barrier final : public Output, private Feeds::Observer {
   std::list<OwedReferences> owed_references_;
   std::optional<Now> recent_;
   Group group_;
+  HoldId hold_ = 0;  // of the complete output whose cursor it began from; it lasts until close()
+  std::optional<HoldKeeper> release_;
   mutable Cursor cursor_;     // kept only for its memory: a gateway asks for a cursor with every group
   ClusterTime away_until_{};  // it took no group until then, so its lapses stand whatever the stores say
   uint64_t cluster_ = 0;

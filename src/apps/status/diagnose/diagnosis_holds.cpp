@@ -14,9 +14,15 @@ std::string shortfall_of(const HoldStanding& hold) {
 }
 
 std::string prospect_of(const HoldStanding& hold) {
+  if (hold.squeeze == Squeeze::overwrites_its_frames)
+    return "the nodes' disks are full, so its oldest frames are being overwritten";
+  if (hold.squeeze == Squeeze::refuses_new_frames)
+    return "the nodes' disks are full, so new frames are refused, and wait in their spools";
   if (hold.time_left == kNoEndInSight) return "the nodes keep that while their disks have room";
+  if (hold.time_left < 1s && hold.squeeze == Squeeze::none)
+    return "the nodes' disks are almost full, so they cannot keep that much longer";
   if (hold.time_left < 1s)
-    return "the nodes' disks are full, so its oldest frames are being overwritten, or new ones refused";
+    return "the nodes' disks are full, so its oldest frames may be overwritten, or new ones refused";
   return fmt::format("the nodes have room to keep that for another {}", describe(hold.time_left));
 }
 

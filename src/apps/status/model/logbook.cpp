@@ -18,7 +18,16 @@ void fit(std::vector<Item>& items, size_t most_bytes) {
 }
 
 ProcessReport outline_of(const ProcessReport& process) {
-  return {.uptime = process.uptime, .goodbye = process.goodbye, .host = process.host};
+  return {
+      .uptime = process.uptime, .goodbye = process.goodbye, .host = process.host, .key_cameras = process.key_cameras};
+}
+
+// In the order of Logbook::keys.
+std::vector<ProcessReport*> keyed_processes_in(Logbook& logbook) {
+  std::vector<ProcessReport*> processes;
+  for (ShowReport& runner : logbook.runners) processes.push_back(&runner.process);
+  for (OutputReport& output : logbook.outputs) processes.push_back(&output.process);
+  return processes;
 }
 
 }  // namespace
@@ -34,7 +43,9 @@ std::string Logbook::encode() && {
   fit(roll.parts, kShare / 4);
   for (Incident& incident : incidents) incident_names.push_back(std::move(incident.names));
   fit(incident_names, kShare);
-  fit(cameras, kShare - wire::encoded_size(Logbook{.majority_spells = majority_spells}));
+  for (const ProcessReport* process : keyed_processes_in(*this)) keys.push_back(process->key_cameras);
+  fit(keys, kShare / 4);
+  fit(cameras, kShare - wire::encoded_size(Logbook{.majority_spells = majority_spells, .keys = keys}));
   return std::string(text_of(wire::encode(*this)));
 }
 
@@ -44,6 +55,10 @@ std::optional<Logbook> Logbook::decode(const std::string& bytes) {
   std::vector<std::vector<std::string>> names = std::exchange(logbook->incident_names, {});
   names.resize(logbook->incidents.size());
   for (size_t place = 0; place < names.size(); ++place) logbook->incidents[place].names = std::move(names[place]);
+  std::vector<std::vector<std::string>> keys = std::exchange(logbook->keys, {});
+  const std::vector<ProcessReport*> processes = keyed_processes_in(*logbook);
+  for (size_t place = 0; place < std::min(keys.size(), processes.size()); ++place)
+    processes[place]->key_cameras = std::move(keys[place]);
   return logbook;
 }
 

@@ -59,8 +59,9 @@ struct Logbook {
   ShowRoll roll;
   WallTime unused{};  // stored logbooks have a place for it
   std::vector<MajoritySpell> majority_spells;
+  std::vector<std::vector<std::string>> keys;  // encoded only: the patterns of the first runners' and outputs' keys
   FRAMEALIGN_FIELDS(written, incidents, dismissals, agents, outputs, cameras, wire::kMayEnd, shortfalls, incident_names,
-                    blind, wire::kMayEnd, runners, roll, unused, wire::kMayEnd, majority_spells)
+                    blind, wire::kMayEnd, runners, roll, unused, wire::kMayEnd, majority_spells, wire::kMayEnd, keys)
 
   std::string encode() &&;  // as much as a node takes
   static std::optional<Logbook> decode(const std::string& bytes);

@@ -183,12 +183,14 @@ RangeSet Repair::see_to(StoredCamera& camera, RangeSet wanted, const std::vector
   needs_room.add(old);
   RangeSet stuck = without_room(camera, overdue, needs_room, peers);
   if (!stuck.empty() && !counts_for_nothing()) {
-    // Nobody may ever resume an output that was stopped on purpose, so on full disks only a drain waits for it.
+    // Nobody may ever resume an output that was stopped on purpose, so on full disks only `finish` and a drain
+    // wait for its copies.
     ClusterTime horizon{};
     for (const Peer& peer : peers) horizon = std::max(horizon, memory_.horizon_of(peer.member->name));
     const RangeSet excused = stuck.without(saved_since(camera, stuck.without(old), horizon + 1ns))
                                  .without(store_.retention().lacked_in(camera, false));
     for (RangeSet* entries : {&lacking, &overdue, &stuck}) entries->remove(excused);
+    stuck.add(excused.shared_with(store_.retention().lacked_in(camera)));
   }
   census_.short_of_copies += overdue.size();
   if (!stuck.empty()) homeless[camera.id] = std::move(stuck);

@@ -14,6 +14,8 @@ constexpr size_t kReviewsForRate = 20;
 // A mark must never stop new frames from being saved.
 bool has_lapsed(const Hold& hold, const Ring& ring) { return hold.state == HoldState::marked && !ring.can_grow(); }
 
+void lower(std::optional<ClusterTime>& least, ClusterTime time) { least = std::min(time, least.value_or(time)); }
+
 }  // namespace
 
 RangeSet Retention::lacked_in(Honoured& honoured, const StoredCamera& log) {
@@ -102,14 +104,19 @@ void Retention::review() {
   wake_for_what_turned_up();
   std::optional<ClusterTime> lowest;
   Duration time_left = kNoEndInSight;
+  std::optional<ClusterTime> kept_from;
+  std::optional<ClusterTime> needed_from;
   for (auto next = awake_.begin(); next != awake_.end();) {
     Honoured& honoured = *next->second;
     const std::optional<ClusterTime> rank = review(honoured);
     // Nobody may ever take it up, so it must not stop a full disk's repairs for good.
-    const bool is_forlorn = honoured.hold.state == HoldState::put_down && honoured.standing.time_left < 1s;
+    const bool is_forlorn =
+        honoured.hold.state == HoldState::put_down && honoured.standing.time_left < 1s && !ring_.refuses_when_full();
     if (rank && !is_forlorn && !has_lapsed(honoured.hold, ring_)) {
       lowest = std::min(*rank, lowest.value_or(*rank));
       time_left = std::min(time_left, honoured.standing.time_left);
+      lower(kept_from, honoured.standing.oldest_lacked);
+      if (honoured.needed_from) lower(needed_from, *honoured.needed_from);
     }
     if (rank || honoured.hold.is_open() || !honoured.wanted_at_any_time.empty()) {
       ++next;
@@ -120,6 +127,7 @@ void Retention::review() {
     next = awake_.erase(next);
   }
   ring_.note_lacked_from(lowest, time_left);
+  ring_.note_hold_times(kept_from.value_or(ClusterTime{}), needed_from.value_or(ClusterTime{}));
 }
 
 std::optional<Retention::Whereabouts> Retention::whereabouts_of(StoredCamera& log, Position position) {
@@ -135,6 +143,7 @@ std::optional<Retention::Whereabouts> Retention::whereabouts_of(StoredCamera& lo
 std::optional<ClusterTime> Retention::review(Honoured& honoured) {
   HoldStanding& standing = honoured.standing;
   standing.lacked_entries = 0;
+  honoured.needed_from.reset();
   std::optional<ClusterTime> oldest;
   ClusterTime lowest = ClusterTime::max();
   ClusterTime first_saved_at = ring_.newest();
@@ -146,38 +155,54 @@ std::optional<ClusterTime> Retention::review(Honoured& honoured) {
       const std::optional<Whereabouts> first = whereabouts_of(log, range.start());
       if (!first) continue;
       lowest = std::min(lowest, ring_.segment(first->segment).rank);
-      oldest = std::min(first->time, oldest.value_or(first->time));
+      lower(oldest, first->time);
     }
     // What is kept only for an older cursor does not put its output behind.
     for (const Range& range : lacked.ranges()) {
-      if (const std::optional<Whereabouts> first = whereabouts_of(log, range.start()))  // it may be a backlog
-        first_saved_at = std::min(first_saved_at, std::max(first->time, ring_.segment(first->segment).first_rank));
+      const std::optional<Whereabouts> first = whereabouts_of(log, range.start());
+      if (!first) continue;
+      lower(honoured.needed_from, first->time);
+      // It may be a backlog.
+      first_saved_at = std::min(first_saved_at, std::max(first->time, ring_.segment(first->segment).first_rank));
     }
   }
   standing.lacked_for = ring_.newest() - first_saved_at;
   standing.time_left = kNoEndInSight;
   standing.oldest_lacked = oldest.value_or(ClusterTime{});
+  const bool was_overwriting = std::exchange(standing.squeeze, Squeeze::none) == Squeeze::overwrites_its_frames;
   if (!oldest) return std::nullopt;
   const uint64_t room = ring_.room_before(lowest);
-  const uint64_t left = room - std::min(room, ring_.queued_bytes(Ring::Origin::agent));
+  const uint64_t left = room - std::min(room, ring_.queued_bytes(Ring::Origin::agent) + ring_.reserve());
+  if (left == 0 && ring_.is_in_its_reserve()) standing.squeeze = Squeeze::refuses_new_frames;
+  if (left == 0 && was_overwriting) standing.squeeze = Squeeze::overwrites_its_frames;
   const double seconds = static_cast<double>(left) / std::max(bytes_per_second_, 1e-9);
   if (seconds < to_seconds(24h * 365)) standing.time_left = from_seconds(seconds);
   return lowest;
 }
 
-bool Retention::lacks_any_of(const Ring::Segment& segment) {
-  wake_for_what_turned_up();
-  for (Honoured* honoured : awake_ | std::views::values) {
-    if (has_lapsed(honoured->hold, ring_)) continue;
-    std::map<uint32_t, RangeSet> by_camera;
-    for (const auto& [camera_id, entries] : segment.stretches) {
-      const auto [kept, is_new] = by_camera.try_emplace(camera_id);
-      if (is_new) kept->second = kept_in(*honoured, cameras_[camera_id]);
-      const std::optional<Range> first = kept->second.first_from(entries.start());
-      if (first && first->start() < entries.limit()) return true;
-    }
+bool Retention::has_any_of(Honoured& honoured, const Ring::Segment& segment, bool with_its_trail) {
+  std::map<uint32_t, RangeSet> by_camera;
+  for (const auto& [camera_id, entries] : segment.stretches) {
+    const auto [kept, is_new] = by_camera.try_emplace(camera_id);
+    const StoredCamera& log = cameras_[camera_id];
+    if (is_new) kept->second = with_its_trail ? kept_in(honoured, log) : lacked_in(honoured, log);
+    const std::optional<Range> first = kept->second.first_from(entries.start());
+    if (first && first->start() < entries.limit()) return true;
   }
   return false;
+}
+
+bool Retention::lacks_any_of(const Ring::Segment& segment) {
+  wake_for_what_turned_up();
+  return std::ranges::any_of(awake_ | std::views::values, [&](Honoured* honoured) {
+    return !has_lapsed(honoured->hold, ring_) && has_any_of(*honoured, segment, true);
+  });
+}
+
+void Retention::note_overwriting(const Ring::Segment& segment) {
+  for (Honoured* honoured : awake_ | std::views::values) {
+    if (has_any_of(*honoured, segment, false)) honoured->standing.squeeze = Squeeze::overwrites_its_frames;
+  }
 }
 
 RangeSet Retention::lacked_in(const StoredCamera& log, bool with_put_down) {

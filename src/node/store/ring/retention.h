@@ -27,6 +27,7 @@ class Retention {
   void note_homeless(const std::map<uint32_t, RangeSet>& entries);  // by camera id: no peer has room for their copies
   void maintain(MachineTime now);
   bool lacks_any_of(const Ring::Segment& segment);
+  void note_overwriting(const Ring::Segment& segment);
   RangeSet lacked_in(const StoredCamera& log, bool with_put_down = true);  // by outputs
   RangeSet only_marked_in(const StoredCamera& log);
   bool may_lack(const StoredCamera& log, const EntryHeader& entry);  // which the store need not have
@@ -46,6 +47,7 @@ class Retention {
     HoldStanding standing;
     HeldCameras cameras;
     RunsByCamera wanted_at_any_time;
+    std::optional<ClusterTime> needed_from;  // the oldest frame that it has yet to fetch
   };
   static constexpr std::pair kNoTimes{ClusterTime::max(), ClusterTime::min()};
 
@@ -55,6 +57,7 @@ class Retention {
   static RangeSet kept_in(Honoured& honoured, const StoredCamera& log) {
     return kept_in(honoured, log, lacked_in(honoured, log));
   }
+  bool has_any_of(Honoured& honoured, const Ring::Segment& segment, bool with_its_trail);
   void wake_for_what_turned_up();
   std::optional<Whereabouts> whereabouts_of(StoredCamera& log, Position position);
   void review();

@@ -19,6 +19,7 @@ constexpr size_t kRiskyShare = 8;                             // the oldest eigh
 constexpr int kWatchedShare = 4;  // it grows by what is in the oldest quarter, so before any of that is at risk
 constexpr Duration kPromptCommit = 100ms;
 constexpr Duration kStuckQueue = 1s;
+constexpr Duration kLeastLead = 2 * kMaxLiveAge;  // an ordered output reads a little beyond what it says it has
 constexpr uint64_t kGrowthBytes = 16 * kSegmentBytes;
 constexpr uint64_t kMostDigestBytes = uint64_t{1} << 20;  // in one batch
 static_assert(kMaxFrameBytes + kMostDigestBytes + Disk::kBlockBytes <= kSegmentBytes);
@@ -251,14 +252,16 @@ void Ring::on_scanned(Result<> result) {
   observer_.on_recovered(std::move(result));
 }
 
-ClusterTime Ring::end_of_old() const { return std::max(std::min(at_risk_, newest_ - kBacklogAge), ClusterTime{}); }
+ClusterTime Ring::end_of_old() const {
+  return guards_a_hold() ? ClusterTime{} : std::max(std::min(at_risk_, newest_ - kBacklogAge), ClusterTime{});
+}
 
 // A backlog that went on to fill the ring would overwrite the newer frames that came beside its start, before a
 // recorder could get to them. So the rest of it is kept apart, and overwrites itself.
 Ring::WriteQueue& Ring::lane_for_agents(const Write& write) {
   const ClusterTime time = write.entry.header.bundle_time;
   bytes_since_backlog_ += cost_of(write.entry);  // live frames share its segments, and turn the ring as well
-  if (time >= newest_ - kBacklogAge) return from_agents_;
+  if (time >= newest_ - kBacklogAge || guards_a_hold()) return from_agents_;
   if (write.queued_at > std::exchange(last_backlog_at_, write.queued_at) + kBacklogAge)
     bytes_since_backlog_ = old_backlog_bytes_ = 0;
   if (is_older_than_history(time)) {
@@ -455,10 +458,24 @@ std::optional<uint64_t> Ring::choose_segment(WriteQueue& lane) {
     return order_.front();
   }
   const bool cannot_wait = &lane == &from_agents_ || (&lane == &from_repair_ && overwrites_lacked_);
-  if (grows() || !cannot_wait || refuses_when_full_) return std::nullopt;
+  if (grows()) return std::nullopt;
+  if (refuses_when_full_) return &lane != &from_repair_ ? choose_spent() : std::nullopt;
+  if (!cannot_wait) return std::nullopt;
   overwrites_lacked_ = true;
+  observer_.on_overwriting_lacked(segments_[order_.front()]);
   host_.count("ring_overwrote_lacked_frames");
   return order_.front();
+}
+
+// A backlog is written after frames that its recorder will need later, so its room comes free out of turn.
+std::optional<uint64_t> Ring::choose_spent() {
+  for (; !spent_.empty(); spent_.pop_front()) {
+    const uint64_t number = spent_.front();
+    if (segments_[number].shelved || !is_finished(number) || observer_.is_lacked(segments_[number])) continue;
+    host_.count("ring_reused_out_of_turn");
+    return number;
+  }
+  return std::nullopt;
 }
 
 // It has had its share of the ring.
@@ -505,6 +522,7 @@ void Ring::open_segment(WriteQueue& lane, uint64_t number) {
   std::deque<uint64_t>& pool = !unused_.empty() && unused_.front() == number ? unused_ : order_;
   pool.erase(std::ranges::find(pool, number));
   std::erase(old_backlog_segments_, number);
+  std::erase(spent_, number);
   if (&lane == &old_backlog_) old_backlog_segments_.push_back(number);
   for (WriteQueue* each : lanes()) {
     if (each->segment == number) each->segment.reset();
@@ -548,9 +566,37 @@ uint64_t Ring::room_before(ClusterTime rank) const {
   return (segments_before(rank) + (most_bytes / kSegmentBytes) - segments_.size()) * kSegmentBytes;
 }
 
+uint64_t Ring::reserve() const {
+  return refuses_when_full_ ? std::max(segments_.size() / kRiskyShare, size_t{1}) * kSegmentBytes : 0;
+}
+
 // It leaves room for what is queued, which would otherwise wait unacknowledged.
-bool Ring::is_refusing() const {
-  return refuses_when_full_ && lacked_from_ && !can_grow() && room_before(*lacked_from_) <= from_agents_.queued_bytes;
+uint64_t Ring::room_for_agents() const {
+  if (!guards_a_hold()) return UINT64_MAX;
+  const uint64_t room = room_before(lacked_from_.value_or(newest_)) + (spent_.size() * kSegmentBytes);
+  return room - std::min(room, from_agents_.queued_bytes + old_backlog_.queued_bytes);
+}
+
+bool Ring::is_in_its_reserve() const { return room_for_agents() <= reserve(); }
+
+bool Ring::has_no_room() const { return room_for_agents() == 0; }
+
+// At the show's rate this takes half of what is left, so some room always stays for the very next frames.
+ClusterTime Ring::needed_until() const {
+  const double share =
+      static_cast<double>(std::min(room_for_agents(), reserve())) / static_cast<double>(capacity()) / 2;
+  return needed_from_ + std::max(from_seconds(to_seconds(newest_ - needed_from_) * share), kLeastLead);
+}
+
+void Ring::note_hold_times(ClusterTime kept_from, ClusterTime needed_from) {
+  needed_from_ = std::max(kept_from, needed_from);
+  spent_.clear();
+  if (!guards_a_hold()) return;
+  for (const uint64_t number :
+       order_ | std::views::drop(segments_before(lacked_from_.value_or(newest_)) - unused_.size())) {
+    const Segment& segment = segments_[number];
+    if (segment.newest < kept_from && !segment.shelved && is_finished(number)) spent_.push_back(number);
+  }
 }
 
 // The last quarter of a large disk can take hours to fill, for which new frames must not stay on one disk.
@@ -590,6 +636,11 @@ Duration Ring::oldest_wait(MachineTime now, Origin origin) const {
   if (const auto first = std::ranges::find(commits_, &lane, &Commit::lane); first != commits_.end())
     return now - first->first_queued_at;
   return lane.queue.empty() ? Duration{} : now - lane.queue.front().queued_at;
+}
+
+// Recorders would stop waiting, and agents would skip ahead, for fear of what a refusing ring never does.
+ClusterTime Ring::at_risk() const {
+  return guards_a_hold() && (pressed_ || at_risk_ >= needed_from_) ? ClusterTime{} : at_risk_;
 }
 
 ClusterTime Ring::oldest() const {

@@ -67,6 +67,7 @@ class Ring : private RingScan::Observer {
     virtual void on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) = 0;
     virtual bool may_be_lacked(const Write& copy) = 0;
     virtual bool is_lacked(const Segment& segment) = 0;  // by some recording; never asked of one that is shelved
+    virtual void on_overwriting_lacked(const Segment& segment) = 0;
   };
 
   Ring(Host& host, Disk& disk, DiskWatch& watch, RingOwner owner, Observer& observer);
@@ -86,7 +87,14 @@ class Ring : private RingScan::Observer {
   bool can_grow() const { return room_to_grow() >= kSegmentBytes; }
   uint64_t room_before(ClusterTime rank) const;  // what can be written, growth included, until that rank is reused
   void refuse_when_full() { refuses_when_full_ = true; }  // in place of overwriting what a recording lacks
-  bool is_refusing() const;
+  bool refuses_when_full() const { return refuses_when_full_; }
+  // Such a ring keeps a reserve for the frames that its recorders need next, without which they could free no room.
+  uint64_t reserve() const;
+  bool is_in_its_reserve() const;
+  bool has_no_room() const;
+  ClusterTime needed_until() const;  // what the reserve may be used for
+  // The times of the oldest frames that a hold keeps, and that one has yet to fetch. Zero if there is none.
+  void note_hold_times(ClusterTime kept_from, ClusterTime needed_from);
   bool copies_must_wait() const;   // the recording may yet lose nothing
   bool has_room_for_held() const;  // for copies from before its horizon or the usual history
   // A backlog that is older than the history gets a share of the ring, and then overwrites only itself.
@@ -125,7 +133,7 @@ class Ring : private RingScan::Observer {
   ClusterTime newest() const { return newest_; }
   ClusterTime oldest() const;
   ClusterTime horizon() const { return horizon_; }
-  ClusterTime at_risk() const { return at_risk_; }
+  ClusterTime at_risk() const;
 
  private:
   struct WriteQueue {
@@ -172,6 +180,10 @@ class Ring : private RingScan::Observer {
   bool knows_next_segment() const;
   std::optional<uint64_t> choose_segment(WriteQueue& lane);
   std::optional<uint64_t> choose_for_old_backlog();
+  // Nothing that is lacked can be overwritten then, so a backlog need not be kept apart.
+  bool guards_a_hold() const { return refuses_when_full_ && lacked_from_ && !can_grow(); }
+  std::optional<uint64_t> choose_spent();
+  uint64_t room_for_agents() const;
   bool is_worth_a_segment(WriteQueue& copies);
   bool grows();
   uint64_t room_to_grow() const;
@@ -209,7 +221,9 @@ class Ring : private RingScan::Observer {
   MachineTime last_backlog_at_{};
   std::optional<ClusterTime> lacked_from_;
   Duration time_left_{};
-  bool pressed_ = false;            // it cannot grow, and what a recording lacks will soon be reused
+  ClusterTime needed_from_{};
+  std::deque<uint64_t> spent_;  // of a refusing ring: behind one that is lacked, with only older frames than any hold's
+  bool pressed_ = false;        // it cannot grow, and what a recording lacks will soon be reused
   bool overwrites_lacked_ = false;  // as it did in the last segment that it reused
   bool refuses_when_full_ = false;
   uint64_t last_sequence_ = 0;

@@ -20,13 +20,14 @@ static_assert(kLongestQueue < kMaxLiveAge && kMaxFrameBytes < kRepairQueueBytes)
 bool WriteGate::admit(const Entry& entry, Ring::Origin origin) {
   const uint64_t bytes = ring_.queued_bytes(origin) + entry.payload.size();
   if (origin == Ring::Origin::repair) return bytes <= kRepairQueueBytes;
-  if (ring_.is_refusing()) {
-    note_problem(std::string(kFull));
-    return false;
-  }
   if (ring_.is_older_than_history(entry.header.bundle_time) && ring_.queued_old_backlog() > kQueueBytes) return false;
   const bool fits =
       bytes <= kQueueBytes || (bytes <= memory_limit_ && ring_.oldest_wait(host_.now(), origin) < kLongestQueue);
+  if (ring_.is_in_its_reserve()) {
+    note_problem(std::string(kFull));
+    line_.admit(entry.header.bundle_time, false);  // so that what it refuses is later saved in order
+    return fits && !ring_.has_no_room() && entry.header.bundle_time <= ring_.needed_until();
+  }
   if (!fits) note_problem(std::string(kTooSlow));
   return line_.admit(entry.header.bundle_time, fits);
 }
@@ -34,8 +35,8 @@ bool WriteGate::admit(const Entry& entry, Ring::Origin origin) {
 void WriteGate::review(MachineTime now, Duration elapsed, MachineTime listening_since) {
   const Duration wait = ring_.oldest_wait(now, Ring::Origin::agent);
   const bool was_behind = line_.until().has_value();
-  line_.advance(elapsed, wait);
-  if (ring_.is_refusing()) {
+  if (!ring_.is_in_its_reserve()) line_.advance(elapsed, wait);
+  if (ring_.is_in_its_reserve() || (line_.until() && problem_ == kFull)) {
     note_problem(std::string(kFull));
   } else if (line_.until() || (wait > kSlowDisk && now - listening_since > kSlowDisk)) {
     note_problem(std::string(kTooSlow));
@@ -44,6 +45,10 @@ void WriteGate::review(MachineTime now, Duration elapsed, MachineTime listening_
   }
   if (ring_is_lost()) note_problem(watch_.problem());
   if (now - last_problem_ > kDiskWellAgain) problem_.clear();
+}
+
+std::optional<ClusterTime> WriteGate::saves_until() const {
+  return ring_.is_in_its_reserve() ? ring_.needed_until() : line_.until();
 }
 
 void WriteGate::note_problem(std::string problem) {
@@ -62,7 +67,7 @@ bool WriteGate::has_room_for_repair() const {
 
 bool WriteGate::has_room_for_backlog() const {
   const Duration wait = ring_.oldest_wait(host_.now(), Ring::Origin::agent);
-  return line_.until() ? wait < kSlowDisk && !ring_is_lost() : saving_ && wait < kBusyDisk;
+  return saves_until() ? wait < kSlowDisk && !ring_is_lost() && !ring_.has_no_room() : saving_ && wait < kBusyDisk;
 }
 
 }  // namespace framealign

@@ -25,7 +25,7 @@ class WriteGate {
   bool saving() const { return saving_; }
   bool has_room_for_repair() const;
   bool has_room_for_backlog() const;
-  std::optional<ClusterTime> saves_until() const { return line_.until(); }  // set while the disk is behind the show
+  std::optional<ClusterTime> saves_until() const;  // set while the disk is behind the show, or refuses for a hold
   // Unless zero: frames up to here are older than the history, and had better stay in their spools for now.
   ClusterTime saves_after() const { return ring_.old_backlog_must_wait() ? ring_.end_of_old() : ClusterTime{}; }
   const std::string& problem() const { return problem_; }
