@@ -40,16 +40,13 @@ Debts debts_of(const Hold& hold) {
 }
 
 Debts debts_left_by(const Hold& hold, const std::vector<std::string>& cameras) {
-  if (!hold.is_honoured()) return {};
-  const Debts all = between(hold.is_reminder() ? share_of(debts_of(hold), cameras) : debts_of(hold), hold.written_through);
-  if (hold.behind.empty()) return all;
-  Debts left = between(all, hold.heard_through);
-  for (const Debt& debt : between(all, {}, hold.heard_through)) {
-    for (const uint64_t machine : hold.behind) {
-      if (debt.machine == 0 || debt.machine == machine) left.push_back({debt.cameras, debt.since, debt.until, machine});
-    }
+  if (!hold.is_open()) return {};
+  Debts debts = hold.is_reminder() ? share_of(debts_of(hold), cameras) : debts_of(hold);
+  for (const std::string& each : cameras) {
+    const auto goes_on = [&](const Debt& debt) { return debt.until == hold.to && includes(debt.cameras, each); };
+    if (std::ranges::none_of(debts, goes_on)) debts.push_back({each, hold.from, hold.to});
   }
-  return left;
+  return between(std::move(debts), hold.written_through);
 }
 
 Hold hold_for(const Debts& debts, bool with_sound, HoldState state) {
@@ -83,31 +80,21 @@ Debts share_of(const Debts& debts, const std::vector<std::string>& cameras) {
     }
     for (const std::string& each : cameras) {
       if (includes_with_sound(debt.cameras, each) || may_overlap(debt.cameras, each))
-        share.push_back({each, debt.since, debt.until, debt.machine});
+        share.push_back({each, debt.since, debt.until});
     }
   }
   return share;
 }
 
-Debts without(const Debts& debts, Debts others) {
+Debts not_among(Debts debts, Debts others) {
   std::ranges::sort(others, {}, &Debt::since);
-  Debts left;
-  for (Debt rest : debts) {
+  std::erase_if(debts, [&](const Debt& debt) {
+    ClusterTime reach = debt.since;
     for (const Debt& other : others) {
-      if (rest.since >= rest.until || other.since >= rest.until) break;
-      if (other.until <= rest.since || (other.machine != 0 && other.machine != rest.machine) ||
-          !includes(other.cameras, rest.cameras))
-        continue;
-      if (rest.since < other.since) left.push_back({rest.cameras, rest.since, other.since, rest.machine});
-      rest.since = other.until;
+      if (other.since <= reach && reach < other.until && includes(other.cameras, debt.cameras)) reach = other.until;
     }
-    if (rest.since < rest.until) left.push_back(std::move(rest));
-  }
-  return left;
-}
-
-Debts not_among(Debts debts, const Debts& others) {
-  std::erase_if(debts, [&](const Debt& debt) { return without({debt}, others).empty(); });
+    return reach >= debt.until;
+  });
   return debts;
 }
 

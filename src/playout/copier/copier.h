@@ -126,7 +126,6 @@ class Copier {
   bool awaits_encoders_ = false;
   ClusterTime written_through_{};
   ClusterTime settled_through_;
-  std::set<uint64_t> behind_;  // the machines that keep those two apart; 0 is an unknown one
   ClusterTime seen_through_;
   MachineTime last_saw_;  // that enough members answered to know of every source
   Ticker ticker_;

@@ -51,34 +51,6 @@ void bound_size_of(Hold& hold, const Listing& listing) {
 
 }  // namespace
 
-// Pictures that an encoder holds through a still are no lack yet, but whoever goes on from here must begin before them.
-void Copier::note_written_through(ClusterTime through, std::span<const Sink::Cut> cuts) {
-  const Listing& listing = reader_.listing();
-  written_through_ = through;
-  behind_ = {0};
-  if (through == ClusterTime{} || listing.through == ClusterTime{}) return;
-  settled_through_ = std::min(through, listing.through);
-  behind_.clear();
-  for (const ListedSource& source : listing.sources | std::views::values) {
-    if (source.matters && !source.closed && source.through < through) behind_.insert(machine_id_of(source.machine));
-  }
-  const auto hold_back = [&](ClusterTime time, auto run, const std::string& log) {
-    if (time >= through) return;
-    settled_through_ = std::min(settled_through_, time);
-    const auto is_of_the_log = [&] { return run != listing.machines_of_runs.end() && run->first.camera == log; };
-    if (!is_of_the_log()) behind_.insert(0);
-    for (; is_of_the_log(); ++run) behind_.insert(run->second);
-  };
-  for (const Sink::Cut& cut : cuts) {
-    for (const Lack& lack : cut.lacks) {
-      if (!is_gone(lack.standing))
-        hold_back(lack.time, listing.machines_of_runs.find({lack.log, lack.entries.run}), lack.log);
-    }
-  }
-  for (const ExpectedFrames& frames : listing.expected)
-    hold_back(frames.from, listing.machines_of_runs.lower_bound({frames.camera}), frames.camera);
-}
-
 Hold Copier::hold() {
   const LedgerQuery query = scope_.query();
   Hold hold{.cameras = query.cameras, .from = query.from, .to = is_pausing_ ? Hold::kOpenEnded : query.to};
@@ -108,10 +80,7 @@ Hold Copier::hold() {
   for (const auto& [id, source] : listing.sources) {
     if (source.matters && !source.closed && source.through < hold.to) hold.awaited.push_back({id, source.machine});
   }
-  if (written_through_ > hold.written_through && !behind_.empty() && !behind_.contains(0)) {
-    hold.heard_through = written_through_;
-    hold.behind.assign(behind_.begin(), behind_.end());
-  }
+  if (has_a_silent_source(listing) && written_through_ > hold.written_through) hold.heard_through = written_through_;
   for (const Term& term : scope_.terms()) {
     if (term.untraced_from != ClusterTime{}) progress_of(hold.progress, term.cameras).missed_uncounted = true;
   }
