@@ -98,12 +98,3 @@ function(framealign_own_cores cores pattern)
   endif()
   set_tests_properties(${tests} PROPERTIES PROCESSORS ${cores} PROCESSOR_AFFINITY ON COST ${cost})
 endfunction()
-
-# Preloads the sanitizer's runtime into only the Python that loads the library, since stock programs must not get it.
-function(framealign_sanitize_library_python)
-  if(CMAKE_BUILD_TYPE STREQUAL Sanitize)
-    get_property(tests DIRECTORY PROPERTY TESTS)
-    set_property(TEST ${tests} APPEND PROPERTY ENVIRONMENT
-      "LIBRARY_ENVIRONMENT=LD_PRELOAD=libasan.so.8:libstdc++.so.6 ASAN_OPTIONS=detect_leaks=0")
-  endif()
-endfunction()

@@ -4,5 +4,5 @@ framealign_python_tests(operations)
 if(CMAKE_BUILD_TYPE STREQUAL Sanitize)
   get_property(tests DIRECTORY PROPERTY TESTS)
   set_property(TEST ${tests} APPEND PROPERTY ENVIRONMENT
-    "LD_PRELOAD=libasan.so.8 libstdc++.so.6" ASAN_OPTIONS=detect_leaks=0)
+    "LD_PRELOAD=${SANITIZER_RUNTIME} libstdc++.so.6" ASAN_OPTIONS=detect_leaks=0)
 endif()
