@@ -69,5 +69,43 @@ TEST(TrueOrder, ItsOwnMeasurementDoesNotHideABriefEraThatTheListHasDropped) {
   }
 }
 
+// Era 16 is too brief to stay in the list, so its jump passes to that of era 17, which nobody has measured yet.
+class BriefEra : public testing::Test {
+ protected:
+  static constexpr uint32_t kBrief = kMaxSkips;
+  static Skip skip_into(uint32_t era, bool measured) {
+    const ClusterTime to(1000s + era * 14s - (era > kBrief ? 2s : 0s));
+    return {to, 10s, era, measured, measured ? 0s : 10s};
+  }
+  BriefEra() {
+    for (uint32_t era = 1; era < kBrief + 3; ++era) publish(skip_into(era, era <= kBrief));
+    // Its machine was cut off, and it was captured a second after the brief era took over.
+    coasted.era = kBrief - 1;
+    coasted.capture = coasted.instant = takes_over_at(skip_into(kBrief, true)) - 9s;
+  }
+  void publish(const Skip& skip) { merge_skips(published, {&skip, 1}); }
+  bool admits_coasted_frame() const {
+    TrueOrder order;
+    order.learn(published);
+    order.note_present(kBrief + 2, skip_into(kBrief + 2, true).to + 5s);
+    return order.admits(coasted);
+  }
+
+  std::vector<Skip> published;
+  EntryHeader coasted;
+};
+
+TEST_F(BriefEra, ItsJumpStillCountsOnceTheNextIsMeasured) {
+  ASSERT_EQ(std::ranges::count(published, kBrief, &Skip::era), 0);
+  publish(skip_into(kBrief + 1, true));
+  EXPECT_FALSE(admits_coasted_frame());
+}
+
+TEST_F(BriefEra, AndOnceTheNextTwoAreMeasuredAsOne) {
+  ASSERT_EQ(std::ranges::count(published, kBrief, &Skip::era), 0);
+  publish({skip_into(kBrief + 2, true).to, 20s, kBrief + 2, true});
+  EXPECT_FALSE(admits_coasted_frame());
+}
+
 }  // namespace
 }  // namespace framealign

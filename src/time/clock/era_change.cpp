@@ -23,6 +23,11 @@ bool spans(const Skip& later, const Skip& earlier) {
 // Frames between the former era's last and this skip's takeover are out of order.
 ClusterTime forbids_from(const Skip& skip) { return takes_over_at(skip) - most_of(skip); }
 
+// A full list may have passed brief eras' jumps on to this skip, and a measurement of its own does not take those in.
+Duration inherited_by(const Skip& skip, std::span<const Skip> skips) {
+  return skips.size() >= kMaxSkips && &skip != &skips.back() && skip.longest > skip.length ? skip.longest : 0ns;
+}
+
 // A machine may coast on the time from before a run of brief eras, so only the skip of a long era may be forgotten. A
 // brief one's passes to the next, and its own frames count as out of order.
 void shorten(std::vector<Skip>& skips) {
@@ -54,9 +59,12 @@ bool merge_skips(std::vector<Skip>& skips, std::span<const Skip> news) {
     const auto place = std::ranges::lower_bound(skips, skip.era, {}, &Skip::era);
     if (place == skips.end() || place->era != skip.era) {
       skips.insert(place, skip);
-    } else if ((is_stand_in(*place) && !is_stand_in(skip)) ||
-               (skip.measured && !place->measured && std::chrono::abs(skip.to - place->to) < kJumpNotice)) {
+    } else if (is_stand_in(*place) && !is_stand_in(skip)) {
       *place = skip;
+    } else if (skip.measured && !place->measured && std::chrono::abs(skip.to - place->to) < kJumpNotice) {
+      const Duration inherited = inherited_by(*place, skips);
+      *place = skip;
+      place->longest = std::max(skip.longest, inherited);
     } else if (skip.measured == place->measured && skip.to == place->to) {
       place->longest = std::max(place->longest, skip.longest);
     }
@@ -68,7 +76,7 @@ bool merge_skips(std::vector<Skip>& skips, std::span<const Skip> news) {
 std::vector<Skip> without_overlaps(std::vector<Skip> skips) {
   for (Skip& earlier : skips) {
     if (std::ranges::any_of(skips, [&](const Skip& later) { return spans(later, earlier); }))
-      earlier = {.to = earlier.to, .era = earlier.era, .measured = true};
+      earlier = {.to = earlier.to, .era = earlier.era, .measured = true, .longest = inherited_by(earlier, skips)};
   }
   return skips;
 }
