@@ -182,7 +182,16 @@ ClusterTime Uplink::through(MachineTime now) const {
     if (camera.drafts.has_orphans()) return {};
     if (camera.observer != nullptr) oldest = std::min(oldest, camera.observer->waiting_since().value_or(now));
   }
-  return earliest_time_of(oldest - uplink::kUnannouncedFrames, *reading, now);
+  oldest -= uplink::kUnannouncedFrames;
+  ClusterTime earliest = earliest_time_of(oldest, *reading, now);
+  if (!reading->change.jumps) return earliest;
+  // The era before the jump may have no reading of that moment, and yet give its lower times to frames that followed.
+  const MachineTime jumped = now - std::max(reading->estimate - reading->change.from, 0ns);
+  for (MachineTime later = oldest; later < jumped;) {
+    later = std::min(later + Watermark::kInterval, jumped);
+    earliest = std::min(earliest, earliest_time_of(later, *reading, now));
+  }
+  return earliest;
 }
 
 bool Uplink::idle() const {
