@@ -46,6 +46,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Holds](holds-and-a-full-disk.md) | A ring grows to keep what a recording lacks. On a full disk, repair and old backlogs wait, and then the oldest frames go. |
 | [Holds for marks](holds-for-marks.md) | One for each key, whose frames are copied only to rings that can grow |
 | [A complete output's hold](a-complete-outputs-hold.md) | It ends with a close, or with the death of a process that kept no cursor, and never by a timer |
+| [A complete output's reasons](a-complete-outputs-reasons.md) | No reason by a neighbour's header, by a slow answer or by one short fetch |
 | [What a complete output waits for](what-a-complete-output-waits-for.md) | Stalled encoders, holes that it leaves behind, and when it must hurry |
 | [`finish`](finish-needs-evidence.md) | A function of manifests and holds, with no memory to expire |
 | [Status that missed a recorder's loss](status-that-missed-a-recorders-loss.md) | Judge a recorder by its pace, and count from zero for a young one |

@@ -18,8 +18,8 @@ The output remembers where it went past the run on those grounds. A frame from t
 
 ## Test
 
-`Waiting.UnacknowledgedFramesThatTurnUpAfterTheirAgentsEndAreNoLoss`.
+The two cases of `DeadAgent`.
 
 ## Cost
 
-Five more lines and one number for each run, and no duration. Cursors do not have that number, so an output that resumes just then, and finds the frames there, still says `late`.
+Five more lines and one number for each run, and no duration. At first cursors lacked that number, so an output that resumed just then still said `late`. They now have it, at 8 bytes a run.

@@ -535,7 +535,8 @@ bool CameraAudit::recorder_excused(const Fact& fact, const Debt& debt, const Fra
   if (gap->reason == GapReason::expired) {
     const Span waiting{fact.captured, debt.passed};
     const bool fell_behind = output_.info.rewind > 0s || output_.faults.trouble.overlaps(waiting) ||
-                             faults_.cluster().cannot_save.overlaps(waiting);
+                             faults_.cluster().cannot_save.overlaps(waiting) ||
+                             faults_.cluster().narrow_node.overlaps(waiting);
     return fell_behind && debt.passed - fact.captured > findings_.run.history;
   }
   // Its instant may lie far ahead of its capture, so a recorder can pass later frames before it comes to read this one.

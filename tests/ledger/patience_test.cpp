@@ -69,34 +69,56 @@ TEST_F(Waiting, ANodeThatHasLongBeenDownCostsNoFrame) {
   for (const Viewer* recorder : recorders) expect_every_frame(recorder->groups);
 }
 
-TEST_F(Waiting, UnacknowledgedFramesThatTurnUpAfterTheirAgentsEndAreNoLoss) {
-  const Viewer& recorder = rig.add_viewer(complete());
-  stage.begin_take();
-  rig.world.run_for(5s);
-  const size_t holder = rank_members(recorder.output->view(), "stage")[0]->name[0] - 'a';
-  sim::Computer& away = *rig.seats[holder].computer;
-  away.cut_off({.from = [&](const sim::Computer& other) { return &other != &machine.computer; }});
-  rig.world.run_for(5s);
-  machine.computer.cut_off({.from = [&](const sim::Computer& other) { return &other != &away; }});
-  rig.world.run_for(300ms);
-  stage.hang();
-  machine.computer.lose_power();
-  away.lose_power();
-  const std::vector<Position> unacknowledged(stage.taken.begin() + static_cast<ptrdiff_t>(stage.saved),
-                                             stage.taken.end());
-  machine.computer.heal();
-  machine.computer.restore_power();
-  machine.start_agent();
-  rig.world.run_for(10s);
-  Encoder next_take(machine, "stage");
-  next_take.begin_take();
-  rig.world.run_for(5s);
-  ASSERT_GT(Fates(recorder.groups, next_take.taken).released, 0);
+// An agent dies with a node that has the only copies of its last frames, and the output goes on with the next take.
+class DeadAgent : public Waiting {
+ protected:
+  void SetUp() override {
+    stage.begin_take();
+    rig.world.run_for(5s);
+    holder = rank_members(recorder.output->view(), "stage")[0]->name[0] - 'a';
+    sim::Computer& away = *rig.seats[holder].computer;
+    away.cut_off({.from = [&](const sim::Computer& other) { return &other != &machine.computer; }});
+    rig.world.run_for(5s);
+    machine.computer.cut_off({.from = [&](const sim::Computer& other) { return &other != &away; }});
+    rig.world.run_for(300ms);
+    stage.hang();
+    machine.computer.lose_power();
+    away.lose_power();
+    unacknowledged.assign(stage.taken.begin() + static_cast<ptrdiff_t>(stage.saved), stage.taken.end());
+    machine.computer.heal();
+    machine.computer.restore_power();
+    machine.start_agent();
+    rig.world.run_for(10s);
+    Encoder& next_take = next.emplace(machine, "stage");
+    next_take.begin_take();
+    rig.world.run_for(5s);
+    ASSERT_GT(Fates(recorder.groups, next_take.taken).released, 0);
+  }
+  void bring_the_node_back() {
+    rig.seats[holder].computer->heal();
+    rig.start_node(holder);
+    rig.world.run_for(10s);
+  }
 
-  away.heal();
-  rig.start_node(holder);
-  rig.world.run_for(10s);
+  Viewer& recorder = rig.add_viewer(complete());
+  size_t holder = 0;
+  std::vector<Position> unacknowledged;
+  std::optional<Encoder> next;
+};
+
+TEST_F(DeadAgent, UnacknowledgedFramesThatTurnUpAfterItsEndAreNoLoss) {
+  bring_the_node_back();
   EXPECT_THAT(Fates(recorder.groups, unacknowledged).reasons, testing::ElementsAre(GapReason::source_ended));
+}
+
+TEST_F(DeadAgent, NorAreTheyToAnOutputThatResumesFromACursor) {
+  OutputOptions options = complete();
+  options.cursor = recorder.output->cursor();
+  recorder.computer.lose_power();
+  bring_the_node_back();
+  const Viewer& resumed = rig.add_viewer(options);
+  rig.world.run_for(10s);
+  EXPECT_THAT(Fates(resumed.groups, unacknowledged).reasons, testing::ElementsAre(GapReason::source_ended));
 }
 
 TEST_F(Waiting, AReplayThatIsBehindOutlastsAShortCut) {

@@ -178,6 +178,23 @@ TEST_F(Proof, OneThatOnlyEndsInAStillIs) {
   EXPECT_THAT(Fates(replay.groups, before).reasons, testing::ElementsAre(GapReason::expired));
 }
 
+TEST_F(Proof, SoIsOneThatFollowsWhatAnAgentDropped) {
+  Machine& cramped = rig.on_air(rig.add_machine("beside", {.usual = 3'000'000, .most = 3'000'000}));
+  Encoder take{cramped, "take", {.frame_bytes = 200}};
+  take.begin_take();
+  rig.world.run_for(3s);
+  cramped.computer.cut_off();
+  rig.world.run_for(5s);
+  cramped.computer.heal();
+  turn_the_rings();
+  const Viewer& replay = rig.add_viewer({.cameras = {"take"}, .mode = OutputMode::complete, .rewind = 1h});
+  rig.world.run_for(10s);
+  EXPECT_GT(replay.frames(), 500);
+  EXPECT_GT(replay.gapped(GapReason::agent_overflow), 0);
+  EXPECT_GT(replay.gapped(GapReason::expired), 500);
+  EXPECT_EQ(replay.gapped(GapReason::lost), 0);
+}
+
 TEST_F(Proof, AStillThatOutlastsTheHistoryIsNoLoss) {
   stage.begin_take();
   rig.world.run_for(10s);

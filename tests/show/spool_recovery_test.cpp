@@ -451,7 +451,8 @@ TEST_F(SpoolTest, SoIsWhatTheSpoolKeptForAWhileThoughItsTimeIsGuessedEarly) {
   ASSERT_GT(dropped, 10 * kFramesPerSecond);
   const RunId first_run = machine.taken.begin()->first.run;
   for (uint64_t seq = 0; seq < 10 * kFramesPerSecond; ++seq) ASSERT_EQ(viewer.mentions({first_run, seq}), 1) << seq;
-  EXPECT_EQ(viewer.gapped(GapReason::late), 0);
+  // The output had gone past some before the agent dropped them. `finish` counts both reasons.
+  EXPECT_EQ(viewer.gapped(GapReason::agent_overflow) + viewer.gapped(GapReason::late), dropped);
 }
 
 TEST_F(SpoolTest, ACameraThatSendsFarMoreThanItDeclaredStillSavesItsBacklog) {

@@ -404,7 +404,7 @@ GapReason CameraMerge::reason_for_being_passed(const Lane& lane, const EntryHead
   // A drop between two eras leaves frames owed that may have been captured after it.
   if (!subscribed() && rules_.order.reaches_back(header)) return GapReason::unsynced;
   // With all nodes up, the run would have ended before it.
-  if (header.bundle_end() > lane.unacknowledged_from) return GapReason::source_ended;
+  if (header.bundle_end() > lane.place.unacknowledged_from) return GapReason::source_ended;
   return choice_.another_run_had(lane, header.instant) ? GapReason::superseded : GapReason::late;
 }
 
@@ -422,15 +422,10 @@ void CameraMerge::name_missing(Lane& lane, Group& group) {
   // A stretch is called expired by its start, though its end may have gone with a disk.
   if (reason == GapReason::expired && must_end_after(rules_.horizon, step))
     reason = rules_.has_silent_member ? GapReason::unavailable : GapReason::lost;
-  if (reason == GapReason::late) {
-    // Guessed instants err early, so a frame among them is given up before it is due.
-    const bool is_guessed = step.neighbour ? !rules_.vouch_for(*step.neighbour) : false;
-    if (is_guessed && (lane.place.seq == 0 || !lane.place.is_vouched_for)) {
-      reason = GapReason::unsynced;
-    } else if (choice_.is_outranked(lane, step.earliest, step.earliest + kUsualBundle)) {
-      reason = GapReason::superseded;
-    }
-  }
+  // Any other reason would keep these from `finish`, so another source must have had both their ends.
+  if (reason == GapReason::late && choice_.is_outranked(lane, step.earliest, step.earliest + kUsualBundle) &&
+      choice_.is_outranked(lane, std::max(step.latest - kUsualBundle, step.earliest), step.latest))
+    reason = GapReason::superseded;
   note_missed({lane.place.run, std::max(first, lane.place.named_before), step.end_seq}, reason);
   lane.add_gap(first, step.end_seq, reason, group);
   lane.place.is_entered = true;

@@ -73,7 +73,7 @@ void Lane::review_wait(const Patience& patience, ClusterTime subscribed_from, Pa
                              supply.first_needed() >= supply.listed().entries &&
                              supply.reach() + kEncoderAllowance < rules.sealed;
     if (may_lack_nothing(patience) && obstacle->end == Stretch::kToEndOfRun)
-      unacknowledged_from = std::min(unacknowledged_from, obstacle->first);
+      place.unacknowledged_from = std::min(place.unacknowledged_from, obstacle->first);
     wait = is_over || was_nothing || may_lack_nothing(patience) ? Wait::passed : Wait::awaiting;
     if (obstacle->hindrance == Hindrance::unconfirmed) return;
 

@@ -67,9 +67,8 @@ struct Lane {
   RunSupply supply;
   Wait wait = Wait::fetching;
   Stretch last_obstacle;
-  uint64_t last_lacking = 0;                  // as of the last listing
-  uint64_t held_until = 0;                    // likewise: where its last stretch begins
-  uint64_t unacknowledged_from = UINT64_MAX;  // by index: its dead agent had no receipts for these, if they exist
+  uint64_t last_lacking = 0;  // as of the last listing
+  uint64_t held_until = 0;    // likewise: where its last stretch begins
   Cause cause = Cause::encoder;
   std::optional<Patience::Mark> progressed;     // or when that cause arose
   std::optional<Patience::Mark> wanting_since;  // it has lacked entries, or been below the floor

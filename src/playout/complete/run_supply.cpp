@@ -289,6 +289,7 @@ bool RunSupply::make_steps_of_bundle(const EntryHeader& any) {
     reach_ = std::max(reach_, time);
     has_seen_end_ |= header.kind == EntryKind::end;
   }
+  seen_through_ = reach_;
   next_ = end;
   next_seq_ = std::max(next_seq_, end);
   is_used_up_ = has_seen_end_;
@@ -308,7 +309,7 @@ bool RunSupply::make_step_of_hole() {
     if (next->standing == Standing::held) return false;
     after = nullptr;
   }
-  const ClusterTime earliest = std::max(stretch->earliest, reach_);
+  const ClusterTime earliest = std::max(stretch->earliest, seen_through_);
   const ClusterTime latest = after != nullptr ? after->bundle_time : stretch->latest;
   if (end < listed_.stretches.back().end || after != nullptr || (end == limit_ && end != Stretch::kToEndOfRun)) {
     add_missing(end, *reason, earliest, latest, after);
@@ -327,12 +328,13 @@ bool RunSupply::make_step_of_hole() {
 void RunSupply::add_missing(uint64_t end_seq, GapReason reason, ClusterTime earliest, ClusterTime latest,
                             const EntryHeader* neighbour) {
   if (end_seq <= next_seq_) return;
-  Step& step = steps_.emplace_back(Step{.first_seq = std::exchange(next_seq_, end_seq),
-                                        .end_seq = end_seq,
-                                        .time = (neighbour != nullptr ? latest : earliest) - kRoomForSweeps,
-                                        .reason = reason,
-                                        .earliest = earliest,
-                                        .latest = latest});
+  Step& step =
+      steps_.emplace_back(Step{.first_seq = std::exchange(next_seq_, end_seq),
+                               .end_seq = end_seq,
+                               .time = (neighbour != nullptr ? latest : std::max(earliest, reach_)) - kRoomForSweeps,
+                               .reason = reason,
+                               .earliest = earliest,
+                               .latest = latest});
   reach_ = std::max(reach_, step.time);
   if (neighbour != nullptr) step.neighbour = *neighbour;
 }

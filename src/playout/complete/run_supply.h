@@ -54,7 +54,8 @@ class RunSupply {
         limit_(start.limit),
         next_(start.bundle),
         next_seq_(start.seq),
-        reach_(start.last_time) {}
+        reach_(start.last_time),
+        seen_through_(start.last_time) {}
 
   void follow(const ListedRun& listed);
   // The nodes know nothing of it from its place on. `is_unwanted`: or they show that none of it is owed.
@@ -113,6 +114,7 @@ class RunSupply {
   GapReason given_up_reason_ = GapReason::late;
   std::deque<Step> steps_;
   ClusterTime reach_{};
+  ClusterTime seen_through_{};  // by entries alone, where `reach_` passes all the holes before the next of them
   bool has_had_a_manifest_ = false;
   bool is_used_up_ = false;
   bool has_seen_end_ = false;

@@ -33,6 +33,10 @@ class LedgerLink final : public NodeLink {
     return path.silence > kLongestSilence + kRoundTripsToRepair * path.round_trip;
   }
 
+  bool has_sent_nothing_for(Duration span, MachineTime now) const {
+    return now - last_heard() > span && facts().silence > span;
+  }
+
   LinkReport take_report(MachineTime now) {
     LinkReport report;
     add_path_to(report, now);

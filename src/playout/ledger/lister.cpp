@@ -210,7 +210,7 @@ Result<> Lister::handle(const LedgerLink& store, const CatalogNews& news) {
 void Lister::note_refused(const LedgerLink& store, const std::string& camera, Range entries) {
   const auto found = runs_.find({camera, entries.run});
   if (found == runs_.end()) return;
-  found->second.note_refused(store, entries);
+  found->second.note_refused(store, entries, round_.number + 1);
   to_review_.insert(found->first);
   has_new_refusals_ = true;
   if (!refusals_end_) refusals_end_ = host_.now() + kRefusalLasts;
@@ -272,7 +272,9 @@ Circumstances Lister::survey_members(const View& view, MachineTime now, Listing&
     at_risk.push_back(dialogue.summary.at_risk);
     if (const ClusterTime oldest = dialogue.summary.oldest; oldest != ClusterTime{})
       summary.oldest = summary.oldest == ClusterTime{} ? oldest : std::min(summary.oldest, oldest);
-    const bool is_overdue = dialogue.open && now - dialogue.open->began > kAnswerOverdue;
+    // A node answers in turn, so while its bytes keep coming the answer is only behind frames on a congested link.
+    const bool is_overdue = dialogue.open && now - dialogue.open->began > kAnswerOverdue &&
+                            entry->first->has_sent_nothing_for(kAnswerOverdue, now);
     if (!is_overdue && dialogue.summary.coverage != Coverage::loading)
       asked_at[member.name] = dialogue.answered.cluster_time;
     if (is_overdue || dialogue.summary.coverage != Coverage::whole) {

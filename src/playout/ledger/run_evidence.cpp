@@ -80,7 +80,8 @@ void RunEvidence::note_store_gone(const LedgerLink& store, bool is_missed) {
   }
 }
 
-void RunEvidence::note_refused(const LedgerLink& store, Range entries) {
+void RunEvidence::note_refused(const LedgerLink& store, Range entries, uint64_t next_round) {
+  refused_round_ = next_round;
   for (Copy& copy : copies_) {
     if (copy.store == &store) copy.refused.add(entries);
   }
@@ -269,8 +270,9 @@ Stretch RunEvidence::describe(Range entries, const Accounts& accounts, const std
   if (accounts.held.contains(start)) {
     stretch.standing = Standing::held;
   } else if (accounts.listed.contains(start)) {
-    stretch.standing = Standing::unavailable;
-    stretch.hindrance = Hindrance::refusal;
+    const bool is_confirmed = now.answered_round >= refused_round_;
+    stretch.standing = is_confirmed ? Standing::unavailable : Standing::pending;
+    stretch.hindrance = is_confirmed ? Hindrance::refusal : Hindrance::unconfirmed;
   } else if (accounts.dropped.contains(start)) {
     stretch.standing = Standing::dropped;
   } else if (accounts.to_come.contains(start)) {

@@ -48,7 +48,7 @@ class RunEvidence {
 
   void note_holding(LedgerLink& store, RunHolding holding);
   void note_store_gone(const LedgerLink& store, bool is_missed);
-  void note_refused(const LedgerLink& store, Range entries);
+  void note_refused(const LedgerLink& store, Range entries, uint64_t next_round);
   void forget_refusals();
   void note_query_began();
   bool note_leads_in() { return !std::exchange(leads_in_, true); }  // to a run that the query takes in
@@ -110,6 +110,8 @@ class RunEvidence {
   RangeSet suspected_;
   uint64_t suspected_round_ = 0;
   RangeSet missing_;
+  // Likewise a fetch may come back short because the ring has overwritten them, which the store's next answer tells.
+  uint64_t refused_round_ = 0;
   size_t missing_despite_silent_ = 0;  // members, when that was found
   bool has_had_word_ = false;
   bool is_settled_ = false;

@@ -62,9 +62,11 @@ struct RunPlace {
   FrameRate rate;
   uint64_t limit = UINT64_MAX;  // it stays behind for a hole before this index, where another place has gone on
   uint64_t machine = 0;         // a hash of the name of the one that listed it, if that is known
+  // By index: its dead agent had no receipts for these, if they exist.
+  uint64_t unacknowledged_from = UINT64_MAX;
   FRAMEALIGN_FIELDS(run, on_air, owed_from, is_open, bundle, seq, broken_from, decoded, named_before, is_entered,
                     is_vouched_for, has_ended, first_time, last_time, rate, wire::kMayEnd, limit, wire::kMayEnd,
-                    machine)
+                    machine, wire::kMayEnd, unacknowledged_from)
 
   bool is_left_behind() const { return limit != UINT64_MAX; }
   bool is_finished() const { return named_before == UINT64_MAX; }

@@ -1,0 +1,128 @@
+#include <gmock/gmock.h>
+
+#include "playout/complete/camera_merge.h"
+
+// A complete output names frames that it has not seen only by what it knows, so that `finish` hears of each loss.
+namespace framealign {
+namespace {
+
+constexpr RunId kRun = first_run_of(1);
+constexpr RunId kSparesRun = first_run_of(2);
+constexpr ClusterTime kStart(100s);
+constexpr Duration kPeriod = 20ms;
+constexpr uint64_t kBacklog = 100;
+
+constexpr ClusterTime time_of(uint64_t index) { return kStart + static_cast<int64_t>(index) * kPeriod; }
+
+// Each run begins at the same moment, with keyframes only, and its last entry is of the kind that it is given.
+class Shelf final : public LedgerReader {
+ public:
+  void add(RunId run, std::vector<Stretch> stretches, EntryKind last) {
+    const uint64_t entries = stretches.back().end;
+    listing_.runs[{"camera", run}] = {.source = run, .stretches = std::move(stretches), .entries = entries};
+    last_entries_[{run, entries - 1}] = last;
+  }
+
+  void fetch(const std::string& /*camera*/, Range entries, Fetched done) override {
+    std::vector<Entry> fetched;
+    for (uint64_t index = entries.first; index < entries.end; ++index) {
+      EntryHeader& header = fetched.emplace_back().header;
+      header = {.run = entries.run, .index = index, .seq = index, .era = 1, .rate = {50, 1}, .key = true};
+      header.bundle_time = header.instant = header.capture = time_of(index);
+      if (const auto last = last_entries_.find(header.position()); last != last_entries_.end())
+        header.kind = last->second;
+    }
+    done(std::move(fetched));
+  }
+
+  void list(LedgerQuery /*query*/) override {}
+  const Listing& listing() const override { return listing_; }
+  void set_replay(bool /*replay*/) override {}
+  void report(const OutputReport& /*report*/) override {}
+  std::optional<ClockReading> now() const override { return {}; }
+  const View& view() const override { return view_; }
+  uint64_t cluster() const override { return 0; }
+  std::optional<bool> continues(uint64_t /*cluster*/) const override { return true; }
+  std::string problem() const override { return {}; }
+
+ private:
+  Listing listing_{.ready = true, .unknown_through = kStart + 1min};
+  std::map<Position, EntryKind> last_entries_;
+  View view_;
+};
+
+// The output has gone past a take, whose newest entry is saved before its backlog.
+class PassedBacklog : public testing::Test {
+ protected:
+  PassedBacklog() { camera_.subscribe(kStart); }
+
+  void give_spares_frames(uint64_t count) {
+    shelf_.add(kSparesRun, {{0, count + 1, Standing::held, kStart, time_of(count)}}, EntryKind::end);
+    take_groups();
+  }
+
+  std::set<GapReason> reasons_if_followed_by(EntryKind newest) {
+    rules_.sealed = kStart + 30s;
+    shelf_.add(kRun,
+               {{0, kBacklog, Standing::pending, kStart, time_of(kBacklog)},
+                {kBacklog, kBacklog + 1, Standing::held, time_of(kBacklog), time_of(kBacklog)}},
+               newest);
+    std::set<GapReason> reasons;
+    for (const Gap& gap : take_groups()) {
+      if (gap.run == kRun && gap.first_seq < kBacklog) reasons.insert(gap.reason);
+    }
+    return reasons;
+  }
+
+  bool finish_hears_of_it() const {
+    const CameraPlaces places = camera_.state().places.value_or(CameraPlaces{});
+    return !places.missed.empty() && places.missed[0].entries.first == 0 && places.missed[0].entries.end >= kBacklog;
+  }
+
+ private:
+  std::vector<Gap> take_groups() {
+    patience_.follow(shelf_.listing(), 3, {});
+    camera_.follow(shelf_.listing(), patience_);
+    std::vector<Gap> gaps;
+    for (;;) {
+      while (camera_.fetch(shelf_, {1 << 20, ClusterTime::max()}, on_fetched_)) continue;
+      const ClusterTime event = camera_.outlook().event;
+      if (event == ClusterTime::max()) return gaps;
+      Group group{.instant = std::max(event, rules_.sealed + 1ns)};
+      camera_.seal(group, patience_);
+      rules_.sealed = group.instant;
+      gaps.insert(gaps.end(), group.gaps.begin(), group.gaps.end());
+    }
+  }
+
+  MergeRules rules_{.sealed = kStart - 1ms, .now = kStart + 1min, .unknown_runs_after = kStart + 1min};
+  Shelf shelf_;
+  Patience patience_{1min};
+  CameraMerge camera_{{.camera = "camera"}, 0, rules_};
+  std::function<void(uint32_t)> on_fetched_ = [](uint32_t /*era*/) {};
+};
+
+TEST_F(PassedBacklog, IsLateThoughOnlyTheEndOfItsRunIsSaved) {
+  EXPECT_EQ(reasons_if_followed_by(EntryKind::end), std::set{GapReason::late});
+  EXPECT_TRUE(finish_hears_of_it());
+}
+
+TEST_F(PassedBacklog, IsLateThoughTheFrameAfterItHasNoGoodTime) {
+  EXPECT_EQ(reasons_if_followed_by(EntryKind::unsynced), std::set{GapReason::late});
+  EXPECT_TRUE(finish_hears_of_it());
+}
+
+TEST_F(PassedBacklog, IsLateThoughASpareHadItsFirstFrames) {
+  give_spares_frames(kBacklog / 4);
+  EXPECT_EQ(reasons_if_followed_by(EntryKind::aligned), std::set{GapReason::late});
+  EXPECT_TRUE(finish_hears_of_it());
+}
+
+TEST_F(PassedBacklog, IsSupersededIfASpareHadThemAll) {
+  give_spares_frames(2 * kBacklog);
+  EXPECT_EQ(reasons_if_followed_by(EntryKind::aligned), std::set{GapReason::superseded});
+  EXPECT_FALSE(finish_hears_of_it());
+}
+
+}  // namespace
+}  // namespace framealign
