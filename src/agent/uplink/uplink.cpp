@@ -109,6 +109,8 @@ void Uplink::take_over_spool() {
   const auto has_slot_for = [this](const std::string& log) {
     return outboxes_.contains(log) || cameras_.size() - opened_here_ < kMaxCamerasPerAgent;
   };
+  if (const SpoolLineage* lineage = spool_ != nullptr ? spool_->lineage() : nullptr)
+    book_.note_spools(lineage->spool_id(), lineage->inherited_spool_id());
   if (spool_ != nullptr && recovery_.take_over(*spool_, stores_, has_slot_for)) last_saved_ = host_.now();
 }
 
@@ -182,7 +184,16 @@ ClusterTime Uplink::through(MachineTime now) const {
     if (camera.drafts.has_orphans()) return {};
     if (camera.observer != nullptr) oldest = std::min(oldest, camera.observer->waiting_since().value_or(now));
   }
-  return earliest_time_of(oldest - uplink::kUnannouncedFrames, *reading, now);
+  oldest -= uplink::kUnannouncedFrames;
+  ClusterTime earliest = earliest_time_of(oldest, *reading, now);
+  if (!reading->change.jumps) return earliest;
+  // The era before the jump may have no reading of that moment, and yet give its lower times to frames that followed.
+  const MachineTime jumped = now - std::max(reading->estimate - reading->change.from, 0ns);
+  for (MachineTime later = oldest; later < jumped;) {
+    later = std::min(later + Watermark::kInterval, jumped);
+    earliest = std::min(earliest, earliest_time_of(later, *reading, now));
+  }
+  return earliest;
 }
 
 bool Uplink::idle() const {
