@@ -109,6 +109,8 @@ void Uplink::take_over_spool() {
   const auto has_slot_for = [this](const std::string& log) {
     return outboxes_.contains(log) || cameras_.size() - opened_here_ < kMaxCamerasPerAgent;
   };
+  if (const SpoolLineage* lineage = spool_ != nullptr ? spool_->lineage() : nullptr)
+    book_.note_spools(lineage->spool_id(), lineage->inherited_spool_id());
   if (spool_ != nullptr && recovery_.take_over(*spool_, stores_, has_slot_for)) last_saved_ = host_.now();
 }
 
@@ -182,7 +184,16 @@ ClusterTime Uplink::through(MachineTime now) const {
     if (camera.drafts.has_orphans()) return {};
     if (camera.observer != nullptr) oldest = std::min(oldest, camera.observer->waiting_since().value_or(now));
   }
-  return earliest_time_of(oldest - uplink::kUnannouncedFrames, *reading, now);
+  oldest -= uplink::kUnannouncedFrames;
+  ClusterTime earliest = earliest_time_of(oldest, *reading, now);
+  if (!reading->change.jumps) return earliest;
+  // The era before the jump may have no reading of that moment, and yet give its lower times to frames that followed.
+  const MachineTime jumped = now - std::max(reading->estimate - reading->change.from, 0ns);
+  for (MachineTime later = oldest; later < jumped;) {
+    later = std::min(later + Watermark::kInterval, jumped);
+    earliest = std::min(earliest, earliest_time_of(later, *reading, now));
+  }
+  return earliest;
 }
 
 bool Uplink::idle() const {
@@ -235,6 +246,7 @@ void Uplink::append(CameraUplink& camera, CameraUplink& log, Entry entry, Machin
 }
 
 void Uplink::on_view() {
+  eras_.follow(view_);
   if (!stores_.follow(view_)) return;
   review_spread(host_.now());
   route_all();
@@ -305,7 +317,8 @@ void Uplink::bring_up_to_date(CameraUplink& camera, StoreLink& store) {
   for (const Range& range : camera.dropped.ranges()) store.send(Dropped{{camera.outbox.slot(), range}});
 }
 
-void Uplink::on_connection_change(StoreLink& /*store*/) {
+void Uplink::on_connection_change(StoreLink& store) {
+  if (store.up()) eras_.hear(store.era_starts());
   spread_.note_connection();
   take_over_spool();
   route_all();
@@ -370,6 +383,8 @@ void Uplink::tick() {
   take_over_spool();
   maintain_cameras(now);
   announce(now);
+  // The conductor begins a new era when it hears of a higher one.
+  if (eras_.is_reused(view_.era)) clock_.note_used(view_.era + 1, {});
   restamper_.maintain(stores_in_reach());
   keeper_.maintain(view_.members.size() < kCopies);
   sender_.review(lags_.queue(now));
