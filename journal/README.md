@@ -44,8 +44,11 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [A disk that falls behind](a-disk-that-falls-behind.md) | Keep it busy and the heap warm; saving in the order of capture stops a recorder's loss |
 | [Rings that grow](rings-that-grow.md) | They grow to hold 2 minutes, with no setting |
 | [Holds](holds-and-a-full-disk.md) | A ring grows to keep what a recording lacks. On a full disk, repair and old backlogs wait, and then the oldest frames go. |
+| [Rings that refuse](rings-that-refuse.md) | They save in order, keep a reserve for what the slowest recorder needs next, and reuse spent segments out of turn |
+| [Proof of an end](proof-of-an-end.md) | A hold passes on only when its author was seen to end. Silence and a name prove nothing. |
 | [Holds for marks](holds-for-marks.md) | One for each key, whose frames are copied only to rings that can grow |
 | [A complete output's hold](a-complete-outputs-hold.md) | It ends with a close, or with the death of a process that kept no cursor, and never by a timer |
+| [A complete output's reasons](a-complete-outputs-reasons.md) | No reason by a neighbour's header, by a slow answer or by one short fetch |
 | [What a complete output waits for](what-a-complete-output-waits-for.md) | Stalled encoders, holes that it leaves behind, and when it must hurry |
 | [`finish`](finish-needs-evidence.md) | A function of manifests and holds, with no memory to expire |
 | [Status that missed a recorder's loss](status-that-missed-a-recorders-loss.md) | Judge a recorder by its pace, and count from zero for a young one |
@@ -89,6 +92,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Failover on lossy paths](lossy-paths.md) | A second connection for live outputs, and cameras leave a queued link early |
 | [Spreading load](spreading-load.md) | Outputs move cameras by chance to quieter holders, and hot cameras get mirrors |
 | [Whose fault a gap is](whose-fault-a-gap-is.md) | Stores say how old each frame was on arrival, and blame needs a fact |
+| [No blame for links](a-live-output-does-not-judge-its-links.md) | `slow_output` is only for a program that was not taking groups. What links cost is `missed`. |
 | [When input may not gather](when-input-may-not-gather.md) | Not at a short delay, nor in the middle of a large frame |
 | [Far outputs and cold links](far-outputs-and-cold-links.md) | Keep a link at speed while a camera awaits its keyframe |
 | [Needless resends are no loss](needless-resends-are-no-loss.md) | Leave out the packets that the receiver got twice |
