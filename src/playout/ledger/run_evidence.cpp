@@ -80,14 +80,24 @@ void RunEvidence::note_store_gone(const LedgerLink& store, bool is_missed) {
   }
 }
 
-void RunEvidence::note_refused(const LedgerLink& store, Range entries) {
+void RunEvidence::note_refused(const LedgerLink& store, Range entries, uint64_t next_round) {
+  refused_round_ = next_round;
   for (Copy& copy : copies_) {
     if (copy.store == &store) copy.refused.add(entries);
   }
 }
 
+void RunEvidence::note_too_young(const LedgerLink& store, Range refused) {
+  for (Copy& copy : copies_) {
+    if (copy.store == &store) copy.too_young.add(refused);
+  }
+}
+
 void RunEvidence::forget_refusals() {
-  for (Copy& copy : copies_) copy.refused.clear();
+  for (Copy& copy : copies_) {
+    copy.refused.clear();
+    copy.too_young.clear();
+  }
 }
 
 std::vector<RunEra> RunEvidence::ended_where_held(std::vector<RunEra> eras) const {
@@ -247,7 +257,8 @@ RunEvidence::Accounts RunEvidence::accounts_of(RunId run, const std::optional<So
   for (const Copy& copy : copies_) {
     if (!copy.is_current && !copy.is_missed) continue;
     accounts.to_come.add({run, copy.holding.withheld_from, Stretch::kToEndOfRun});
-    const RangeSet saved = set_of(run, copy.holding.saved);
+    accounts.to_come.add(copy.too_young);
+    const RangeSet saved = set_of(run, copy.holding.saved).without(copy.too_young);
     accounts.listed.add(saved);
     if (copy.is_current) accounts.held.add(saved.without(copy.refused));
   }
@@ -269,8 +280,9 @@ Stretch RunEvidence::describe(Range entries, const Accounts& accounts, const std
   if (accounts.held.contains(start)) {
     stretch.standing = Standing::held;
   } else if (accounts.listed.contains(start)) {
-    stretch.standing = Standing::unavailable;
-    stretch.hindrance = Hindrance::refusal;
+    const bool is_confirmed = now.answered_round >= refused_round_;
+    stretch.standing = is_confirmed ? Standing::unavailable : Standing::pending;
+    stretch.hindrance = is_confirmed ? Hindrance::refusal : Hindrance::unconfirmed;
   } else if (accounts.dropped.contains(start)) {
     stretch.standing = Standing::dropped;
   } else if (accounts.to_come.contains(start)) {

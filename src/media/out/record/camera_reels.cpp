@@ -7,12 +7,6 @@
 
 namespace framealign::media {
 
-SoundNames sound_names(bool is_wanted) {
-  SoundNames names{.is_wanted = is_wanted};
-  for (size_t track = 1; track < kMaxTracks; ++track) names.suffixes.push_back(track_name("", track));
-  return names;
-}
-
 CameraFileWriter::State CameraReels::new_file() const {
   return {.camera = camera_, .layout = {.rate_without_picture = rate_without_picture_.value_or(FrameRate{})}};
 }
