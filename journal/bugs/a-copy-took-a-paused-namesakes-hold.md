@@ -23,4 +23,4 @@ Within 15 s of a power loss, a resumed output's first word to the nodes comes up
 ## A failed attempt at the namesake that is cut off
 A newcomer took a hold of its own whenever the last author was not seen to end. `copy_takes_a_cut_off_namesakes_hold` then passed. But an output that resumes after a power loss, and a client that moves to another gateway, each left a hold that nobody would end, so the rings grew and `finish` waited. Three tests failed, and it was taken back.
 
-No rule can serve both. `OneHoldThoughItResumesElsewhereTheMomentThatItLosesPower` and the disabled test before it differ only in whether the first computer is off or cut off, and either way it sends nothing. Only the user knows, and says so by giving a copy another name. This stays a known issue and no assumption, since the default is not the safe one.
+No rule can serve both. `OneHoldThoughItResumesElsewhereTheMomentThatItLosesPower` and the disabled test before it differ only in whether the first computer is off or cut off, and either way it sends nothing. Only the user knows, and says so by giving a copy another name. It was [fixed later](../proof-of-an-end.md) by taking the safe side, with proofs for the usual cases.

@@ -12,12 +12,12 @@
 
 **Cost.** Each camera of a hold has two appended fields. Nodes of an earlier release ignore them.
 
-## Still open
+## From a second spool
 
-A take from a second spool under the same machine's name is taken for forgotten, and skipped by complete outputs. `record` forgets no runs, and is not affected.
-
-`take_from_a_second_spool_is_skipped` shows it.
+A take from a second spool under the same machine's name was still taken for forgotten, and skipped by complete outputs.
 
 **Tried:** a floor for each agent process in place of each machine. That test then passes, but two worse things fail. An output that resumes from a stored cursor gave 690 frames a second time, since its floors no longer matched. And after 100 restarts of one agent the floors were used up, so a take of an unknown machine was skipped, which works today. A floor for each tenure has the same limit sooner, since each take has its own.
 
-**Untried:** an id for each spool in its manifests, with floors that go by that and fall back to the name.
+**Fix.** Each run says which spool file it began on, and floors go by that, or by the name where either is unknown. A copy of a spool is another spool. The id is the run's and not the manifest's, since a successor on a copy lists its predecessor's runs again. Past 65 floors, the oldest of one machine are merged first, so only its oldest takes are in doubt.
+
+**Test.** `Forgetting.ATakeFromAnotherSpool…` and `Floors.*`.

@@ -21,6 +21,8 @@ None is possible with ordered groups and bounded memory. Each case has a twin in
 
 `SilenceTwinsOnFullDisks` shows equal listings for the dead and the cut-off machine, that the other camera loses nothing in either, and that each late frame is named once. `SilenceTwins.AnEncoderThatHasEnded…` shows the other pair.
 
+`HeldOutput.FinishFailsForABacklog…` shows that `finish` fails in either case. The first show had failed only by a mistake of the checker, which took a spool's frames for saved when their agent restarted, though it was still cut off.
+
 ## What was tried
 
 A backlog waits in its spool while the ring's oldest segment is held, even once live frames are overwriting held ones. We let it take segments then, as repair may. That moved the ring's edge on faster, and hurried the output more:

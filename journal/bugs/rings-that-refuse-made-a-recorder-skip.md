@@ -14,11 +14,11 @@ It is told that its frames are about to be overwritten, which such a ring never 
 
 ## Fix
 
-None yet. Each attempt below was taken out.
+[A reserve, and reuse out of turn](../rings-that-refuse.md). Each attempt below came before that, and was taken out.
 
 ## Test
 
-`refusing_rings_make_a_recorder_skip`, which fails.
+`RefusingRings.*`.
 
 ## What was tried
 

@@ -522,7 +522,12 @@ bool CameraAudit::beyond_reach(const Fact& fact, TrueTime until, Duration outage
 bool CameraAudit::recorder_excused(const Fact& fact, const Debt& debt, const FrameRanges::Range* gap) const {
   const Duration patience = std::min(kDefaultPatience, findings_.run.history);
   const Span at_source{fact.captured, fact.handed + kTimeToSave};
-  const bool saved_too_late = fact.saved_at - fact.captured > patience - kMachineRecovery;
+  // A spool's frames count as saved from its agent's restart, but that agent may still be cut off.
+  const Spans& outages = faults_.machine(ledger_.info().machine).outages;
+  const std::optional<Span> cut =
+      fact.only_spooled ? outages.first_overlap({fact.saved_at, fact.saved_at}) : std::nullopt;
+  const TrueTime saved_at = std::max(fact.saved_at, cut ? cut->until - kMachineRecovery : fact.saved_at);
+  const bool saved_too_late = saved_at - fact.captured > patience - kMachineRecovery;
   const std::optional<Span> disks_full = faults_.cluster().cannot_save.first_overlap({fact.captured, debt.passed});
   const bool outwaited =
       gap != nullptr && gap->reason == GapReason::late && disks_full &&

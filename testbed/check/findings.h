@@ -40,6 +40,12 @@ class Histogram {
 };
 
 // What the parts of the checker know in common, and where they put what they find.
+struct Landmark {  // a released frame, which ties cluster time to true time
+  ClusterTime instant{};
+  TrueTime captured{};
+  TrueTime received{};
+};
+
 struct Findings {
   static constexpr size_t kDetailsPerBreach = 4;
 
@@ -65,6 +71,7 @@ struct Findings {
   Faults faults;
   Duration reference_error;
   TrueTime now{};
+  std::optional<Landmark> landmark;  // the latest of any live output
   Verdict verdict;
   Histogram lateness;
   Histogram ack_latency;

@@ -244,6 +244,7 @@ void OutputJudge::check_hand_over(const OutputBatch& group, Span captured) {
 // Instants must keep pace with true time, whichever node keeps the timebase. Only a new era may jump.
 void OutputJudge::check_timebase(const OutputBatch& group, TrueTime captured) {
   const std::optional<Landmark> last = std::exchange(landmark_, Landmark{group.instant, captured, group.received});
+  if (state_.live()) findings_.landmark = landmark_;
   if (!last ||
       findings_.faults.cluster().unsettled.overlaps({last->captured, std::max(group.received, captured + kMaxLiveAge)}))
     return;
@@ -332,8 +333,13 @@ Span OutputJudge::true_time_of(const OutputBatch& group) const {
     const bool rough = findings_.faults.cluster().one_node.overlaps({findings_.run.start, group.received});
     // A recorder may have waited long for its first group, while cluster time drifted against true time.
     const Duration doubt = error + scaled(group.due - group.instant, state_.live() ? 0 : kMaxTimebaseError);
-    return {latest - kHandOverSlack - doubt,
-            latest + doubt + std::max(rough ? kHandOverSlack : 0s, unavoidably_early(group.received))};
+    Span span{latest - kHandOverSlack - doubt,
+              latest + doubt + std::max(rough ? kHandOverSlack : 0s, unavoidably_early(group.received))};
+    // It can also have begun fast, for a cause that no event shows. Another output's frames tell.
+    const std::optional<Landmark>& other = findings_.landmark;
+    if (other && state_.live() && !findings_.faults.cluster().unsettled.overlaps({other->captured, group.received}))
+      span.until = std::max(span.until, other->captured + (group.instant - other->instant) + error);
+    return span;
   }
   const Duration since = group.instant - landmark_->instant;
   if (since != 0s && findings_.faults.cluster().unsettled.overlaps({landmark_->captured, group.received})) {

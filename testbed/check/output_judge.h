@@ -26,12 +26,6 @@ class OutputJudge {
   bool is_catching_up() const;  // a recorder that is still being given frames over a bad link
 
  private:
-  struct Landmark {  // a released frame, which ties cluster time to true time
-    ClusterTime instant{};
-    TrueTime captured{};
-    TrueTime received{};
-  };
-
   uint32_t source_of(const OutputRow& row);
   void repeat_for_standbys(OutputBatch& batch);
   bool knows_frames(const OutputBatch& batch);

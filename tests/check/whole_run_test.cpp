@@ -1,6 +1,9 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <fstream>
+#include <sstream>
+
 #include "testbed/check/audit.h"
 #include "testbed/sim/simulation.h"
 
@@ -46,6 +49,26 @@ TEST(WholeRun, ViewersResumeRepickAndRewindAndTheRecordAgrees) {
   EXPECT_GT(verdict.figures.recorded.whole, 15'000U);
   EXPECT_GT(verdict.figures.late_marks, 0U);
   EXPECT_EQ(verify_record(folder).value().text(), verdict.text());
+  std::filesystem::remove_all(folder);
+}
+
+// An overloaded node stamps probes late, which no event of a drill shows.
+TEST(WholeRun, AnOutputWhoseClockBeginsFastIsNotOwedFramesFromBeforeItsSubscription) {
+  const std::filesystem::path folder = fmt::format("{}fast-clock-{}", testing::TempDir(), getpid());
+  EXPECT_TRUE(verdict_of(R"(seed = 1
+    duration_s = 12
+    needs_timely_frames = false
+    machines = [{cameras = 2, mbps = 2}]
+    outputs = [{start_s = 3}, {}]
+    events = [{at_s = 3.0005, do = "congest", target = "output:0", direction = "up", floor_ms = 1200, for_s = 20}])",
+                         {.record = folder})
+                  .held());
+  std::stringstream text;
+  text << std::ifstream(folder / "run.json").rdbuf();
+  RunInfo run = parse_run_json(text.str()).value();
+  run.events.clear();
+  std::ofstream(folder / "run.json") << to_json(run);
+  EXPECT_EQ(verify_record(folder).value().count(Breach::missing), 0U);
   std::filesystem::remove_all(folder);
 }
 

@@ -162,8 +162,10 @@ TEST(TrailingRecorder, RepairLeavesOneThatIsAwayAnEighthOfEachRing) {
   EXPECT_LE(used(), kRingBytes / 8 * 7);
 }
 
-TEST(TrailingRecorder, DISABLED_GetsABacklogThatIsLargerThanFullRings) {
+// The backlog is larger than the rings, which cannot grow beyond `most_bytes`.
+void expect_fates_of_a_long_backlog(uint64_t most_bytes, const std::function<void(const Fates&, size_t)>& check) {
   Rig rig(uint64_t{512} << 20);
+  for (const Rig::Seat& seat : rig.seats) seat.drive->size_limit = most_bytes;
   rig.on_air(rig.add_machine("healthy")).frame_bytes = 200'000;
   Machine& machine = rig.on_air(rig.add_machine("neighbour"));
   machine.spool.size_limit = uint64_t{4} << 30;
@@ -178,7 +180,20 @@ TEST(TrailingRecorder, DISABLED_GetsABacklogThatIsLargerThanFullRings) {
   machine.computer.heal();
   rig.world.run_for(3min);
   ASSERT_EQ(stage.saved, stage.taken.size());
-  EXPECT_EQ(Fates(recorder.groups, stage.taken).released, stage.taken.size());
+  check(Fates(recorder.groups, stage.taken), stage.taken.size());
+}
+
+TEST(TrailingRecorder, GetsABacklogThatIsLargerThanRingsThatCanGrow) {
+  expect_fates_of_a_long_backlog(uint64_t{4} << 30,
+                                 [](const Fates& fates, size_t all) { EXPECT_EQ(fates.released, all); });
+}
+
+// SilenceTwinsOnFullDisks shows why it cannot wait.
+TEST(TrailingRecorder, NamesWhatItLacksOfOneThatIsLargerThanFullRings) {
+  expect_fates_of_a_long_backlog(uint64_t{512} << 20, [](const Fates& fates, size_t /*all*/) {
+    EXPECT_EQ(fates.unmentioned + fates.repeated, 0);
+    EXPECT_EQ(fates.reasons, std::set{GapReason::late});
+  });
 }
 
 // Copies of all that it lacks would overwrite a third of it.

@@ -203,6 +203,23 @@ TEST_F(HeldOutput, WhatFullDisksOverwroteFailsFinishEvenAfterItHasResumed) {
   EXPECT_THAT(verdict.losses, ElementsAre(HasSubstr("for good: expired")));
 }
 
+TEST_F(HeldOutput, FinishFailsForABacklogThatFullDisksMadeItGoOnWithout) {
+  for (const Seat& seat : seats) seat.drive->size_limit = seat.drive->size();
+  Machine& remote = on_air(add_machine("remote"));
+  const Viewer& recorder = add_viewer({.name = "iso", .cameras = {"camera", "remote"}, .mode = OutputMode::complete});
+  machine_.frame_bytes = 300'000;
+  world.run_for(3s);
+  remote.computer.cut_off();
+  world.run_for(55s);
+  EXPECT_THAT(finish().awaited, testing::Contains(HasSubstr("went silent during the show")));
+  remote.stop_encoder();
+  remote.computer.heal();
+  const FinishVerdict verdict = finish();
+  EXPECT_GT(recorder.gapped(GapReason::late), 0);
+  EXPECT_EQ(verdict.safety, Safety::incomplete) << testing::PrintToString(verdict.awaited);
+  EXPECT_THAT(verdict.losses, testing::Contains(HasSubstr("frames of remote for good")));
+}
+
 TEST_F(HeldOutput, FinishAwaitsOneThatWasRewoundAndHasYetToCatchUp) {
   world.run_for(1min);
   is_taking_ = false;

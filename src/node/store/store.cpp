@@ -127,6 +127,7 @@ void Store::tick() {
   chapters_.maintain();
   retention_.maintain(now);
   memory_.evict_old(now);
+  if (!retention_.has_an_open_hold()) gate_.note_no_hold_is_open();
   gate_.review(now, elapsed, listening_since_);
   for (const auto& [id, writer] : writers_) writer->on_tick(now);
   if (now - last_measured_ < kDemandInterval) return;

@@ -35,6 +35,7 @@ uint64_t entries_within(Duration span, const Stretch& held) {
 void RunSupply::follow(const ListedRun& listed) {
   listed_ = listed;
   doubt_unproven_losses();
+  split_holes_at_what_is_in_hand();
   if (may_split_) keep_to_own_part();
   // The reader has found a later keyframe before the start.
   if (listed.first() > next_) {
@@ -53,6 +54,25 @@ void RunSupply::doubt_unproven_losses() {
   if (listed_.source != 0 || !has_had_a_manifest_) return;
   for (Stretch& stretch : listed_.stretches) {
     if (stretch.standing == Standing::lost) stretch.standing = Standing::unavailable;
+  }
+}
+
+// The rings may have overwritten entries since they were fetched, and going on past such a hole would make those late.
+void RunSupply::split_holes_at_what_is_in_hand() {
+  std::vector<Stretch>& stretches = listed_.stretches;
+  for (const auto& [index, entry] : hand_) {
+    const auto hole = std::ranges::upper_bound(stretches, index, {}, &Stretch::end);
+    if (hole == stretches.end() || hole->first > index || hole->standing == Standing::held || is_gone(hole->standing))
+      continue;
+    const ClusterTime time = entry.header.bundle_time;
+    std::vector<Stretch> parts{
+        *hole, {.first = index, .end = index + 1, .standing = Standing::held, .earliest = time, .latest = time}, *hole};
+    std::tie(parts.front().end, parts.front().latest) = std::pair(index, std::max(time, hole->earliest));
+    std::tie(parts.back().first, parts.back().earliest) = std::pair(index + 1, std::min(time, hole->latest));
+    std::erase_if(parts, [](const Stretch& part) { return part.first == part.end; });
+    for (Stretch& earlier : std::ranges::subrange(stretches.begin(), hole))
+      earlier.latest = std::min(earlier.latest, std::max(time, earlier.earliest));
+    stretches.insert(stretches.erase(hole), parts.begin(), parts.end());
   }
 }
 

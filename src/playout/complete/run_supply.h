@@ -92,6 +92,7 @@ class RunSupply {
   bool is_had(uint64_t index) const;  // or being fetched
   void doubt_unproven_losses();
   void keep_to_own_part();
+  void split_holes_at_what_is_in_hand();
   const Stretch* held_behind_hole() const;
   void make_steps();
   bool make_steps_of_bundle(const EntryHeader& any);

@@ -244,6 +244,10 @@ bool Retention::may_lack(const StoredCamera& log, const EntryHeader& entry) {
          });
 }
 
+bool Retention::has_an_open_hold() const {
+  return std::ranges::any_of(awake_ | std::views::values, [](const Honoured* each) { return each->hold.is_open(); });
+}
+
 bool Retention::keeps_nothing_for(HoldId id) {
   wake_for_what_turned_up();
   const auto found = awake_.find(id);

@@ -33,6 +33,7 @@ class Retention {
   bool may_lack(const StoredCamera& log, const EntryHeader& entry);  // which the store need not have
   std::vector<HoldStanding> standings() const;  // of the open holds, and of complete ones that lack something
   Duration time_left_for(HoldId id) const;
+  bool has_an_open_hold() const;
   bool keeps_nothing_for(HoldId id);
   ClusterTime lacks_from(HoldId id);  // zero until the ring has been read
   bool any_hold_on(const std::string& camera, const std::function<bool(const Hold&)>& test);  // not marks

@@ -15,6 +15,7 @@ class SavingLine {
   bool admit(ClusterTime time, bool fits);
   // `wait`: of the oldest frame in the disk's queue.
   void advance(Duration elapsed, Duration wait);
+  void drop() { until_.reset(); }
   std::optional<ClusterTime> until() const { return until_; }  // empty while the disk keeps up
 
  private:

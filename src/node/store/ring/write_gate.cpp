@@ -47,6 +47,10 @@ void WriteGate::review(MachineTime now, Duration elapsed, MachineTime listening_
   if (now - last_problem_ > kDiskWellAgain) problem_.clear();
 }
 
+void WriteGate::note_no_hold_is_open() {
+  if (problem_ == kFull && !ring_.is_in_its_reserve()) line_.drop();
+}
+
 std::optional<ClusterTime> WriteGate::saves_until() const {
   return ring_.is_in_its_reserve() ? ring_.needed_until() : line_.until();
 }

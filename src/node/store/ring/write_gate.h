@@ -20,6 +20,7 @@ class WriteGate {
   bool admit(const Entry& entry, Ring::Origin origin);
   // At each commit. The time for which the store itself was paused, before `listening_since`, is not the disk's fault.
   void review(MachineTime now, Duration elapsed, MachineTime listening_since);
+  void note_no_hold_is_open();  // so nobody needs what was refused to be saved in order
   void note_problem(std::string problem);
 
   bool saving() const { return saving_; }
