@@ -69,7 +69,7 @@ TEST_F(BlameTest, HundredsOfTakesPushOutNoFault) {
   show.step(5);
   show.dead_node.clear();
   const std::vector<CameraReport> cameras = show.agents[0].cameras;
-  for (size_t take = 0; take <= History::kMostIncidents; ++take) {
+  for (size_t take = 0; take <= IncidentLog::kMostIncidents; ++take) {
     show.agents[0].cameras.erase(show.agents[0].cameras.begin());
     show.agents[0].closed = {{"stage-0", 0s, true}};
     show.step();
@@ -78,7 +78,7 @@ TEST_F(BlameTest, HundredsOfTakesPushOutNoFault) {
     show.step(9);
   }
   const std::vector<Incident> incidents = show.step().incidents;
-  ASSERT_EQ(incidents.size(), History::kMostIncidents);
+  ASSERT_EQ(incidents.size(), IncidentLog::kMostIncidents);
   EXPECT_EQ(incidents.back().cause, "node_down");
 }
 

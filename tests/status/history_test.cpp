@@ -256,14 +256,14 @@ TEST_F(HistoryTest, AFlickeringWarningDoesNotPushOutAFailure) {
   show.dead_node = "node2";
   show.step(5);
   show.dead_node.clear();
-  for (size_t count = 0; count < History::kMostIncidents + 20; ++count) {
+  for (size_t count = 0; count < IncidentLog::kMostIncidents + 20; ++count) {
     show.nodes[0].store.commit_time = 1s;
     show.step();
     show.nodes[0].store.commit_time = 4ms;
     show.step(7);
   }
   const Overview overview = show.first_look();
-  EXPECT_EQ(overview.incidents.size(), History::kMostIncidents);
+  EXPECT_EQ(overview.incidents.size(), IncidentLog::kMostIncidents);
   EXPECT_EQ(overview.incidents.back().cause, "node_down");
 }
 

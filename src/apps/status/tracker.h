@@ -70,7 +70,7 @@ class Tracker {
   ShortfallBook shortfalls_;
   ShowBook show_;
   std::map<std::string, WallTime> dismissals_;
-  History history_;
+  IncidentLog history_;
   ClusterTime last_capture_{};
   std::optional<Logbook> stored_;
   BlindSpell blind_;

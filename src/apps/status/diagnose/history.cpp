@@ -72,7 +72,7 @@ void add_to(Episode& episode, const Problem& problem, WallTime now) {
 
 }  // namespace
 
-void History::record(const Overview& overview) {
+void IncidentLog::record(const Overview& overview) {
   if (overview.nodes_answering() > 0) counting_since_ = std::min(counting_since_, overview.time_of_day);
   const auto before =
       std::exchange(majority_at_, overview.majority_answers() ? std::optional(overview.time_of_day) : std::nullopt);
@@ -90,8 +90,8 @@ void History::record(const Overview& overview) {
 }
 
 // The parts of each line. Silences that are over come first, since they explain what follows them.
-std::vector<std::vector<Problem>> History::worth_recording(const Overview& overview,
-                                                           const CamerasByName& cameras) const {
+std::vector<std::vector<Problem>> IncidentLog::worth_recording(const Overview& overview,
+                                                               const CamerasByName& cameras) const {
   const bool after_a_failure = std::ranges::any_of(episodes_, [&](const auto& episode) {
     const Incident& incident = episode->incident;
     return incident.cause == "node_down" && overview.time_of_day - incident.until < kSameIncidentWithin;
@@ -115,7 +115,7 @@ std::vector<std::vector<Problem>> History::worth_recording(const Overview& overv
   return worthy;
 }
 
-std::shared_ptr<Episode> History::find(const std::string& key, WallTime began, WallTime until) const {
+std::shared_ptr<Episode> IncidentLog::find(const std::string& key, WallTime began, WallTime until) const {
   const auto found = std::ranges::find_if(episodes_, [&](const auto& episode) {
     const Incident& known = episode->incident;
     return began <= known.until + kSameIncidentWithin && known.began <= until + kSameIncidentWithin &&
@@ -124,7 +124,7 @@ std::shared_ptr<Episode> History::find(const std::string& key, WallTime began, W
   return found != episodes_.end() ? *found : nullptr;
 }
 
-std::shared_ptr<Episode> History::episode_for(const std::string& key, WallTime began, WallTime until) {
+std::shared_ptr<Episode> IncidentLog::episode_for(const std::string& key, WallTime began, WallTime until) {
   std::shared_ptr<Episode> episode = find(key, began, until);
   if (!episode) {
     episode = std::make_shared<Episode>(Episode{{.key = key, .began = began, .until = until}});
@@ -135,7 +135,7 @@ std::shared_ptr<Episode> History::episode_for(const std::string& key, WallTime b
 }
 
 // A machine or a camera that comes back is behind, or unsure of its time, for a moment. What lasts is recorded later.
-bool History::is_part_of_a_silence(const Problem& problem, WallTime now) const {
+bool IncidentLog::is_part_of_a_silence(const Problem& problem, WallTime now) const {
   if (is_a_silence(problem.cause)) return false;
   const WallTime last_seen = now - problem.ended_ago;
   const bool is_slowness = problem.cause == "slow_machine" || problem.cause == "slow_output";
@@ -148,7 +148,7 @@ bool History::is_part_of_a_silence(const Problem& problem, WallTime now) const {
 }
 
 // Problems that share a line share an incident only if they began together.
-void History::record(std::span<const Problem> alike, const Overview& overview, const CamerasByName& cameras) {
+void IncidentLog::record(std::span<const Problem> alike, const Overview& overview, const CamerasByName& cameras) {
   const WallTime now = overview.time_of_day;
   std::map<std::shared_ptr<Episode>, std::vector<Problem>> shares;
   std::vector<const Problem*> fresh;
@@ -179,8 +179,8 @@ void History::record(std::span<const Problem> alike, const Overview& overview, c
 }
 
 // An output that has never had a picture of a camera has no freeze to tell of.
-void History::hit_watchers(Episode& episode, const Problem& problem, const Overview& overview,
-                           const CamerasByName& cameras) {
+void IncidentLog::hit_watchers(Episode& episode, const Problem& problem, const Overview& overview,
+                               const CamerasByName& cameras) {
   for (const std::string& name : problem.off_air) {
     const auto camera = cameras.find(name);
     if (camera == cameras.end()) continue;
@@ -191,7 +191,7 @@ void History::hit_watchers(Episode& episode, const Problem& problem, const Overv
 }
 
 // Nodes that were down stay so. If one more has cost the majority it is named, unless another observer refutes that.
-void History::record_nodes_without_majority(const Overview& overview) {
+void IncidentLog::record_nodes_without_majority(const Overview& overview) {
   const WallTime now = overview.time_of_day;
   std::vector<const Problem*> fresh;
   for (const Problem& problem : overview.problems) {
@@ -209,7 +209,7 @@ void History::record_nodes_without_majority(const Overview& overview) {
   add_to(*episode, problem, now);
 }
 
-void History::note_expected_cameras(const Overview& overview) {
+void IncidentLog::note_expected_cameras(const Overview& overview) {
   auto before = std::exchange(expected_since_, {});
   for (const CameraStatus& camera : overview.cameras) {
     if (camera.state == CameraAirState::stopped) continue;
@@ -219,7 +219,7 @@ void History::note_expected_cameras(const Overview& overview) {
 }
 
 // Null for a camera that sent nothing while nothing was expected of it.
-std::shared_ptr<Episode> History::episode_of_its_own(const Freeze& freeze) {
+std::shared_ptr<Episode> IncidentLog::episode_of_its_own(const Freeze& freeze) {
   std::shared_ptr<Episode> episode;
   if (freeze.nothing_was_sent()) {
     const auto expected = expected_since_.find(freeze.camera);
@@ -242,7 +242,7 @@ std::shared_ptr<Episode> History::episode_of_its_own(const Freeze& freeze) {
   return episode;
 }
 
-std::shared_ptr<Episode> History::last_resort_for(const Freeze& freeze, const std::string& output) {
+std::shared_ptr<Episode> IncidentLog::last_resort_for(const Freeze& freeze, const std::string& output) {
   // Those who were watching when it began have looked further, and a second guess would list it twice.
   if (freeze.from < counting_since_) return outage_behind(freeze, episodes_);
   auto cause = wider_cause_of(freeze, output, episodes_);
@@ -250,7 +250,7 @@ std::shared_ptr<Episode> History::last_resort_for(const Freeze& freeze, const st
 }
 
 // An encoder that comes back too slow to be live makes one freeze with its absence, in which no frame was late.
-void History::pass_on_to_buffering(const Freeze& freeze, KnownFreeze& known) const {
+void IncidentLog::pass_on_to_buffering(const Freeze& freeze, KnownFreeze& known) const {
   const Incident& silence = known.cause->incident;
   if (!(is_a_silence(silence.cause) || silence.cause == "restarting") || freeze.to < silence.until + kOfflineAfter)
     return;
@@ -262,7 +262,7 @@ void History::pass_on_to_buffering(const Freeze& freeze, KnownFreeze& known) con
   known.cause = std::move(buffering);
 }
 
-void History::blame(const Overview& overview) {
+void IncidentLog::blame(const Overview& overview) {
   const WallTime now = overview.time_of_day;
   auto before = std::exchange(freezes_, {});
   for (const OutputStatus& output : overview.outputs) {
@@ -287,7 +287,7 @@ void History::blame(const Overview& overview) {
 }
 
 // Warnings that cost nothing, or were meant, go first, so that a flickering one does not push out a freeze.
-void History::forget_old(WallTime now) {
+void IncidentLog::forget_old(WallTime now) {
   for (const auto& episode : episodes_) {
     if (now - episode->incident.until < kWaitForACause + kExplainsFor) continue;
     episode->problem_keys.clear();
@@ -308,7 +308,7 @@ void History::forget_old(WallTime now) {
 }
 
 // Another's count is kept apart from ours, since it has the same frames.
-void History::merge(const Logbook& logbook) {
+void IncidentLog::merge(const Logbook& logbook) {
   for (const MajoritySpell& spell : logbook.majority_spells) note_majority(spell);
   for (const Incident& other : logbook.incidents) {
     Episode& episode = *episode_for(other.key, other.began, other.until);
@@ -329,7 +329,7 @@ void History::merge(const Logbook& logbook) {
   drop_refuted_outages();
 }
 
-void History::note_outage(BlindSpell outage, const Overview& overview) {
+void IncidentLog::note_outage(BlindSpell outage, const Overview& overview) {
   for (const NodeStatus& node : overview.nodes) {
     const auto before = find(problem_key("node_down", Subject::node, node.name), outage.from, outage.from);
     if (before && node.state == NodeState::down) extend(before->incident, outage.to, outage.to);
@@ -342,7 +342,7 @@ void History::note_outage(BlindSpell outage, const Overview& overview) {
   drop_refuted_outages();
 }
 
-void History::note_majority(MajoritySpell spell) {
+void IncidentLog::note_majority(MajoritySpell spell) {
   if (spell.to < spell.from) return;
   std::erase_if(majority_spells_, [&](const MajoritySpell& known) {
     const bool overlap = known.from <= spell.to && spell.from <= known.to;
@@ -355,7 +355,7 @@ void History::note_majority(MajoritySpell spell) {
 }
 
 // An observer that is cut off cannot tell that from the loss of the majority. One that heard a majority all along can.
-void History::drop_refuted_outages() {
+void IncidentLog::drop_refuted_outages() {
   std::erase_if(episodes_, [this](const auto& episode) {
     const Incident& incident = episode->incident;
     const bool is_unseen = incident.cause == kNodesDown;
@@ -369,7 +369,7 @@ void History::drop_refuted_outages() {
   });
 }
 
-bool History::take_wish_to_compare(WallTime now) {
+bool IncidentLog::take_wish_to_compare(WallTime now) {
   bool wish = false;
   for (const auto& episode : episodes_) {
     if (now - episode->incident.until > kCountIsFinal) wish |= std::exchange(episode->joined_late, false);
@@ -377,7 +377,7 @@ bool History::take_wish_to_compare(WallTime now) {
   return wish;
 }
 
-std::vector<Incident> History::latest_first() const {
+std::vector<Incident> IncidentLog::latest_first() const {
   std::vector<Incident> incidents;
   for (const auto& episode : episodes_) {
     Incident& incident = incidents.emplace_back(episode->incident);

@@ -12,7 +12,7 @@ namespace framealign {
 
 // Turns the problems of each moment into incidents with a beginning and an end, and lays each freeze that an output
 // tells of at the door of one of them.
-class History {
+class IncidentLog {
  public:
   static constexpr size_t kMostIncidents = 300;
 
