@@ -110,7 +110,7 @@ void WriterSession::tell_who_has_the_name(Slot& slot, MachineTime now) {
   if (slot.granted_run != 0 && claim.has_passed_from(slot.granted_run))
     answer(slot, {slot.number, slot.camera->name, slot.granted_run});
   // At first the other source may have yet to find this store.
-  if (!slot.stands_by || (!slot.told && store_.listening_for() <= kAgentSilence)) return;
+  if (!slot.stands_by || (!slot.told && store_.listening_for() <= kAgentSilence && !claim.hears_frames(now))) return;
   const AirNews news = claim.air_news(slot.number, now);
   if (std::exchange(slot.told, news) != news) wire::send(link_, news);
 }
