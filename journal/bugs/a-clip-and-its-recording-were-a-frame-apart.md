@@ -38,3 +38,6 @@ A camera that is 200 ppm slow leaves one slot in 5,000 empty, so about one clip 
 
 The same test found that `unsynced` keyframes still kept the margin's memory, so a clip and a recording could differ throughout such a stretch. Now every keyframe starts afresh, including one that a clip with intra refresh does not mark.
 An `unsynced` one takes its tick from the view, which keeps beats for 11 minutes. A later clip extends the oldest that is left, so frames that `gaps.csv` calls `unsynced` can still differ by one.
+
+## A search
+Four drifting cameras, two with B-frames, were recorded and clipped on two busy cores. Of 4,076 clips' files, with 87,000 pictures, none was a frame from its recording throughout. Three, all of one clip, each had one picture a frame later. That run was not kept. It is what `HeldPicture` does when a clip begins at a timecode that the camera skipped, but the second half of the search, which looked for that, met no such start.

@@ -13,7 +13,7 @@ A live channel whose camera is dead, and an item that is left out, are now in th
 A click was lost if a rename redrew its row between press and release, and a new mark could slide under the pointer. Rows are now kept and updated in place, and do not move for 3 s after the pointer has moved over their list. The test of that still failed: the press also cleared a message above the lists, which moved them by a line. Messages now have a fixed height.
 
 ## An edit sent back a whole playlist, from a copy up to a second old
-The desk now reads it afresh, and sends its `revision` with the edit. Two multiviews that change one playlist within the nodes' round trip can still lose an edit, since the later record wins.
+The desk now reads it afresh, and sends its `revision` with the edit. Two multiviews that change one playlist within the nodes' round trip could still lose an edit, until [edits took turns](../edits-take-turns.md).
 
 ## Pools had no shares
 One key could take all marks, clips or downloads. A flat half would let two guests take everything, so a key may hold only as many as it leaves free: a half for the first, a quarter for the next. An admin has no share, nor has a cluster without keys.

@@ -44,18 +44,20 @@ class ExportTest(unittest.TestCase):
         router = Router(show.studio, "--destination air=left --delay-ms 800")
         multiview = Multiview(show.studio)
         api = Api(multiview.port, multiview.issue("anna"))
-        recorder = show.record(day, "--rewind-s", "5")
+        recorder = show.record(day, "--rewind-s", "5", "--keep-ledger")
         broken = show.play({"right<1>": "h264-b"})
         wait_until((day / "right%3C1%3E.mp4").exists, "it records the second camera")
         broken.kill()
         time.sleep(1)
         show.play({"right<1>": "h264-b"})
         wait_until(lambda: router.route("air", "right<1>").returncode == 0, "the router cuts")
-        api.ask("POST", "/marks", {"name": "1 & 0", "cameras": ["left"], "in": -0.5, "out": -0.1})
+        mark = api.ask("POST", "/marks", {"name": "1 & 0", "cameras": ["left"], "in": -0.5, "out": -0.1})
         notes = day / "notes.json"
         wait_until(lambda: notes.exists() and all(word in notes.read_text() for word in ("right", "&")), "it has both")
         show.stop(recorder)
         show.wipe_cluster()
+        archived = Api(Multiview(show.studio, f"--from '{day}'").port, api.headers["Authorization"].split()[1])
+        wait_until(lambda: archived.exchange("GET", "/marks") == (200, {"marks": [mark]}), "its archive has the mark")
 
         text = show.must("export", day, "--format", "fcpxml")
         if dtd := os.environ.get("FCPXML_DTD"):

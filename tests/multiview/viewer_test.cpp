@@ -212,6 +212,21 @@ TEST_F(ViewerTest, AnOldKeyframeIsLabelledAtOnceFromItsOwnEnd) {
   }
 }
 
+TEST_F(ViewerTest, ALeadInThatEndsBeforeABundleIsNoAbsence) {
+  Frame last = frame_at(29);
+  last.header.decode_lead_us = 100'000;  // as of a P-frame with three B-frames
+  Reel reel(camera.name, std::nullopt);
+  reel.take({.instant = instant_of(32), .to_decode = {frame_at(25), last}}, {});
+  EXPECT_EQ(reel.end(), 2);
+  reel.take({.instant = instant_of(37)}, {});
+  EXPECT_EQ(reel.end(), 3);
+
+  Reel within(camera.name, std::nullopt);
+  within.take({.instant = instant_of(28), .to_decode = {frame_at(25), frame_at(29), frame_at(26), frame_at(27)}}, {});
+  within.take({.instant = instant_of(28) + 10ms}, {});
+  EXPECT_EQ(within.end(), 4);
+}
+
 TEST_F(ViewerTest, AJumpOfTheTimeIsNoAbsenceUnlessTheCameraStaysAway) {
   Reel reel(camera.name, std::nullopt);
   reel.take({.instant = instant_of(25), .era = 1, .frames = {frame_at(25)}, .to_decode = {frame_at(25)}}, {});

@@ -4,15 +4,14 @@
 #include <thread>
 
 #include "apps/control/cluster_backend.h"
+#include "apps/multiview/archived_day.h"
 #include "apps/multiview/directory.h"
 #include "apps/multiview/live_puller.h"
 #include "apps/multiview/replay_puller.h"
 #include "apps/multiview/site.h"
 #include "apps/web/certificate.h"
 #include "apps/web/loopback.h"
-#include "media/out/record/show_notes.h"
 #include "platform/io/process_tuning.h"
-#include "platform/objects/open_store.h"
 #include "playout/ledger/ledger_reader.h"
 
 namespace framealign::multiview {
@@ -37,25 +36,8 @@ Result<Site::Rules> rules_for(const Options& options) {
   });
 }
 
-Result<std::map<MarkId, Mark>> marks_of_recording(const std::string& recording) {
-  const auto text = open_store(recording, {}).and_then([](const std::shared_ptr<ObjectStore>& store) {
-    return store->read(media::ShowNotes::kFileName, 0, ObjectStore::kAll);
-  });
-  if (!text) return tl::unexpected(text.error());
-  const Result<media::ShowNotes> notes = *text ? media::ShowNotes::parse(text_of(**text)) : media::ShowNotes{};
-  if (!notes) return failure("cannot read {}/{}: {}", recording, media::ShowNotes::kFileName, notes.error());
-  std::map<MarkId, Mark> marks;
-  for (const media::ShowNotes::Mark& noted : notes->marks) {
-    Mark mark{
-        noted.name, noted.author, noted.cameras, {0, noted.in_instant, noted.in}, {0, noted.out_instant, noted.out}};
-    if (const Result<> valid = mark.check(); !valid)
-      return failure("a mark of {}/{} is damaged: {}", recording, media::ShowNotes::kFileName, valid.error());
-    marks.emplace(noted.id, std::move(mark));
-  }
-  return marks;
-}
-
-void run_backstage(RealHost& host, const Options& options, LedgerReader& ledger, Shelf& shelf) {
+void run_backstage(RealHost& host, const Options& options, const std::map<std::string, FrameRate>& archived_rates,
+                   LedgerReader& ledger, Shelf& shelf) {
   StatusSurvey survey(host, options.output.nodes);
   DirectoryKeeper keeper;
   std::set<std::string> stored;
@@ -77,6 +59,7 @@ void run_backstage(RealHost& host, const Options& options, LedgerReader& ledger,
     if (directory) directory->has_stored_cameras = has_listed;
     if (directory && options.reads_an_archive()) {
       for (auto& [name, is_online] : directory->cameras) is_online = true;  // so the page gives each a tile
+      directory->rates = archived_rates;
     }
     RevokedKeys revoked = host.revoked_keys();
     auto view = std::make_shared<const View>(ledger.view());
@@ -90,6 +73,9 @@ void run_backstage(RealHost& host, const Options& options, LedgerReader& ledger,
 
 Result<> serve(const Options& options, Site::Rules rules, const Certificate& certificate) {
   io::raise_open_file_limit();
+  const auto archived_rates =
+      options.reads_an_archive() ? rates_in_archive(options.archive) : std::map<std::string, FrameRate>();
+  if (!archived_rates) return tl::unexpected(archived_rates.error());
   Shelf shelf;
   const auto host = RealHost::create(options.host);
   if (!host) return tl::unexpected(host.error());
@@ -129,7 +115,7 @@ Result<> serve(const Options& options, Site::Rules rules, const Certificate& cer
     if (problem != before && !problem.empty() && !options.reads_an_archive()) (*host)->log(Severity::warning, problem);
   });
   const std::jthread backstage([&] {
-    run_backstage(**backstage_host, options, **ledger, shelf);
+    run_backstage(**backstage_host, options, *archived_rates, **ledger, shelf);
     backend.close();
   });
   const std::jthread replays([&] { (*replay_host)->run(); });

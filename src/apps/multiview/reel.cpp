@@ -70,10 +70,15 @@ void Reel::take(const Group& group, const View& view) {
   for (const Frame& frame : std::ranges::subrange(frames.begin(), rest)) {
     add(frame, view);
     last_shown_ = std::max(last_shown_, frame.header.instant);
+    reordering_ = std::max<Duration>(reordering_, frame.header.decode_lead_us * 1us);
   }
   const bool leads_on = rest != frames.begin() && rest != frames.end() && rest->header.run == frames.front().header.run;
-  if (!leads_on && group.instant > last_shown_ + period_ * 5 / 2) note_absence(group, view);
-  for (const Frame& frame : std::ranges::subrange(rest, frames.end())) add(frame, view);
+  const Duration usual_wait = period_ * 5 / 2 + (last_shown_ < start_ ? reordering_ : 0ns);
+  if (!leads_on && group.instant > last_shown_ + usual_wait) note_absence(group, view);
+  for (const Frame& frame : std::ranges::subrange(rest, frames.end())) {
+    add(frame, view);
+    if (is_from_before(frame)) last_shown_ = std::max(last_shown_, frame.header.instant);
+  }
   const auto is_beside_group = [&](const Gap& gap) { return gap.is_assumed && is_ours(gap); };
   if (std::ranges::any_of(group.frames, is_ours) || std::ranges::any_of(group.gaps, is_beside_group))
     last_shown_ = group.instant;

@@ -71,6 +71,7 @@ class Reel {
   ClusterTime last_shown_{};
   ClusterTime latest_frame_{};  // B-frames' references come ahead of their time
   ClusterTime trouble_from_{};
+  Duration reordering_{};    // of its lead-in, whose last pictures may come only with a later one
   Duration period_ = 100ms;  // until a frame tells
   std::string_view trouble_;
   std::optional<LastGap> last_gap_;
