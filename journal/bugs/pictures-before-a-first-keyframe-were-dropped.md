@@ -26,7 +26,8 @@ Seven tests of whole shows failed as well, and passed only once their rig began 
 The cause was not traced. With all cores taken away at random for up to 1.2 s, it passed 52 times of 52 with the change, and 52 of 52 without it.
 
 The pictures in question cannot be decoded, and `send` says that they were not taken. So the old bug was the lesser, and both the change and the rig's were undone.
-A second attempt needs drafts that keep what their run follows, and new runs that are listed before they are sent.
+A second attempt needed [spooled runs that are not joined to others](a-spooled-run-forgot-its-loss.md), and new runs that are listed before they are sent. Both now hold.
+It has not been made. The library could reopen its slot as a run after a loss, which leaves the rig alone, but the agent must then keep the timeline, or the first live GOP starts with cold anchors. `ingest` has no rate or format yet for such pictures. And an open GOP's B-frames come after their keyframe, so they need a third run, or that keyframe must be held back.
 
 ## Test
 

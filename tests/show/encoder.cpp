@@ -59,6 +59,16 @@ void Encoder::go_on_after_silence(uint64_t held) {
   end_still();
 }
 
+void Encoder::go_on_after_a_loss() {
+  frames_ += frames_ % options_.gop == 0 ? 1 : 0;
+  wire::send(*link_, OpenCamera{.name = camera_,
+                                .rate = kRate,
+                                .continues = true,
+                                .follows = OpenCamera::kAfterLoss,
+                                .pts_is_a_clock = true});
+  wire::send(*link_, Anchor{.ticks = frames_ * kTicksPerFrame, .time = start_ + kRate.period() * frames_});
+}
+
 // One bundle at a time, with its last frame first.
 void Encoder::hand_over() {
   const bool key = frames_ % options_.gop == 0;

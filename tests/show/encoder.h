@@ -41,6 +41,8 @@ class Encoder : private Link::Handler {
   void fall_silent(bool may_hold);  // as `ingest` does in a still: it ends the run, and says what may still come
   void go_on_after_silence(uint64_t held);  // in a new run, with so many frames from before it
 
+  void go_on_after_a_loss();  // in a new run, which cannot be decoded
+
   std::vector<Position> taken;  // by seq
   size_t saved = 0;
 

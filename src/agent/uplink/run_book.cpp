@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "agent/uplink/timing.h"
+#include "base/wire/encoder_messages.h"
 #include "time/clock/time_of_day.h"
 
 namespace framealign {
@@ -60,8 +61,12 @@ void RunBook::begin(const std::string& log, RunId run, const Beginning& beginnin
 }
 
 void RunBook::note_entry(const std::string& log, const EntryHeader& header, const View& view, MachineTime now) {
+  const bool is_from_a_spool = !unsaved_[log].contains(header.run);
   Tally& tally = tally_of(log, header.run);
   ManifestRun& listed = tally.listed;
+  // A spool does not say whether such a run followed a loss, and readers would guess that it did not.
+  if (is_from_a_spool && !listed.on_air && header.index == 0 && !header.key && header.kind != EntryKind::end)
+    listed.follows = std::max(listed.follows, OpenCamera::kAfterLoss);
   tally.entries = std::max(tally.entries, header.index + 1);
   tally.last_entry_at = now;
   note_times(tally, header);
