@@ -99,6 +99,10 @@ TEST_F(Keepsakes, AVolumeThatIsRolledBackMustBeAdmittedAgain) {
   start_node(0);
   EXPECT_TRUE(report_of(0).votes.awaits_admission);
   EXPECT_EQ(report_of(0).view.members.size(), 4U);
+  world.run_for(20ms);
+  stop_all();
+  start_node(0);
+  EXPECT_TRUE(report_of(0).votes.awaits_admission);
 }
 
 TEST_F(Keepsakes, OneThatIsDamagedOrCannotBeWrittenStopsNothing) {

@@ -209,6 +209,7 @@ size_t Rig::add_node(const std::string& name) {
 }
 
 void Rig::give_keepsakes() {
+  world.run_for(3s);
   for (size_t index = 0; index < seats.size(); ++index) {
     seats[index].keepsake = &seats[index].computer->add_drive(Disk::kBlockBytes);
     seats[index].computer->lose_power();

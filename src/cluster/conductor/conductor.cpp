@@ -592,7 +592,7 @@ class NodeConductor final : public Conductor {
     const bool may_have_rival = leads_by_order_ || (!was_in_office && may_be_led_by_order(era_before, next));
     const bool continued = (!may_have_rival && time_.continue_era(next)) || branch_era(next, new_era);
     if (next.history.id == 0) next.history = chronicle_.latest();
-    if (!continued) begin_era(next, leads_by_order_ ? new_era : next_begun_era(highest, host_.wall_now()));
+    if (!continued) begin_era(next, leads_by_order_ ? new_era : next_begun_era(highest, host_.wall_now(), own_lot()));
     last_followed_ = host_.now();
 
     const auto own_line = time_.timebase();
@@ -612,6 +612,14 @@ class NodeConductor final : public Conductor {
     next.version = 0;
     next.conductor = options_.name;
     day_ = {};
+  }
+
+  Lot own_lot() const {
+    const Seats& seats = election_.seats();
+    const std::optional<size_t> seat = seats.seat_of(options_.name);
+    if (!seat) return {};
+    const bool has_moved = std::ranges::count(replaced_seats(), options_.name, &Member::name) > 0;
+    return Lot::of_seat(*seat, seats.count(), has_moved || seats.named_in(*seat) != Edition{});
   }
 
   bool branch_era(View& next, uint32_t era) {

@@ -6,7 +6,7 @@ namespace framealign::conductor {
 namespace {
 
 constexpr uint32_t kMembersApart = 128;
-constexpr uint32_t kSecondsApart = kInstantGrain.count() / kEraStride - 1;  // so instants still tell the two apart
+constexpr uint32_t kSecondsApart = 255;
 constexpr uint32_t kFirstEras = kFirstFreshEra / kFirstEraStride - 1;
 static_assert(kFirstFreshEra % kEraStride != 0);
 
@@ -20,12 +20,19 @@ uint32_t next_elected_era(uint32_t highest_known) {
   return era;
 }
 
-uint32_t next_begun_era(uint32_t highest_known, WallTime now) {
+Lot Lot::of_seat(size_t seat, size_t seats, bool has_changed_hands) {
+  invariant(seat < seats);
+  return {static_cast<uint32_t>(has_changed_hands ? seats + seat : seat), static_cast<uint32_t>(2 * seats)};
+}
+
+uint32_t next_begun_era(uint32_t highest_known, WallTime now, Lot lot) {
   const auto second = static_cast<uint32_t>(now.time_since_epoch() / 1s);
   if (highest_known == 0) return 1 + (1 + second % kFirstEras) * kFirstEraStride;
   uint32_t era = std::max(highest_known + 1, kFirstFreshEra);
-  while (!is_begun_afresh(era)) ++era;
-  return era + second % kSecondsApart * kEraStride;
+  while (!is_begun_afresh(era) || era / kEraStride % lot.of != lot.own) ++era;
+  era += second % kSecondsApart * lot.of * kEraStride;
+  const bool looks_the_same = instant_in_era({}, era) == instant_in_era({}, highest_known);
+  return looks_the_same ? era + lot.of * kEraStride : era;
 }
 
 uint32_t next_promoted_era(uint32_t highest_known, size_t member) {

@@ -8,9 +8,18 @@ namespace framealign::conductor {
 
 bool is_promoted_era(uint32_t era);
 uint32_t next_elected_era(uint32_t highest_known);
+// Seats that were rolled back can make a second majority. Its conductor has another seat than the true one, or is the
+// seat's first holder while the true one is not, so each of those has numbers of its own.
+struct Lot {
+  uint32_t own = 0;
+  uint32_t of = 1;
+
+  static Lot of_seat(size_t seat, size_t seats, bool has_changed_hands);
+};
+
 // For a time that starts afresh. An era that every node has forgotten may have begun from the same `highest_known`, and
 // its frames may yet turn up, so the number also counts the seconds of the day.
-uint32_t next_begun_era(uint32_t highest_known, WallTime now);
+uint32_t next_begun_era(uint32_t highest_known, WallTime now, Lot lot);
 // No other member, elected or promoted, can choose this number.
 uint32_t next_promoted_era(uint32_t highest_known, size_t member);
 

@@ -31,15 +31,14 @@ const Peer* Franchise::seated_peer(const std::string& holder) const {
   return peer != nullptr && peer->status.seats_hash == seats_.hash() ? peer : nullptr;
 }
 
-// By the newest charter that an admitted seat has.
+// By the newest charter that an admitted seat has, or else that any keepsake had.
 bool Franchise::vacancies_stay() const {
-  std::pair<uint64_t, bool> newest;
-  if (own_.is_admitted) newest = {charter().version, charter().plan.vacancies_stay};
+  std::tuple newest{own_.is_admitted, charter().version, charter().plan.vacancies_stay};
   for (const std::string& holder : seats_.holders()) {
-    if (const Peer* peer = seated_peer(holder); peer != nullptr && peer->status.is_admitted)
-      newest = std::max(newest, {peer->status.charter, peer->status.vacancies_stay});
+    if (const Peer* peer = seated_peer(holder); peer != nullptr)
+      newest = std::max(newest, {peer->status.is_admitted, peer->status.charter, peer->status.vacancies_stay});
   }
-  return newest.second;
+  return std::get<2>(newest);
 }
 
 bool Franchise::misses_a_member() const {

@@ -43,11 +43,11 @@ void recall_time(Facts& facts, const Facts& kept) {
   merge_skips(facts.skips, kept.skips);
 }
 
-void recall_members(Facts& facts, const Facts& kept) {
+void recall_members(Facts& facts, const Facts& kept, uint64_t new_disk) {
   std::tie(facts.members, facts.racks, facts.members_as_of) = std::tie(kept.members, kept.racks, kept.members_as_of);
   std::tie(facts.succession, facts.replaced_seats) = std::tie(kept.succession, kept.replaced_seats);
   // The copy may be old too, so the disk must be admitted again.
-  facts.enrolment = {.charter = kept.enrolment.charter};
+  facts.enrolment = {.disk = new_disk, .charter = kept.enrolment.charter};
   // It knows who holds the seats, so a member with none need not be there for an election.
   conductor::Charter& charter = facts.enrolment.charter;
   std::erase_if(charter.disks, [&](const conductor::AdmittedDisk& disk) {
@@ -71,7 +71,7 @@ Keepsake::Keepsake(Host& host, Disk& disk, LastingFacts& facts, const std::vecto
   host.log(Severity::warning, "this node's disk is empty or older than its keepsake, so it may have lost frames");
   facts.change([&](Facts& changed) {
     recall_time(changed, *kept);
-    if (lacks_a_charter) recall_members(changed, *kept);
+    if (lacks_a_charter) recall_members(changed, *kept, host.random() | 1);
     changed.history = kept->history;
     changed.has_lost_its_history |= !facts.were_damaged();
   });

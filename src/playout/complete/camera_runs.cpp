@@ -1,6 +1,7 @@
 #include "playout/complete/camera_runs.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/core/limits.h"
 #include "base/core/name_pattern.h"
@@ -174,6 +175,15 @@ void CameraRuns::follow_upgrade(Lane& lane, const Patience& patience) const {
                         std::ranges::none_of(lanes_, has_a_manifest) && !patience.has_run_out({}, {}, {});
 }
 
+void CameraRuns::follow_vanished(Lane& lane, const Listing& listing, const Patience& patience) const {
+  const bool may_have_expired = std::max(lane.place.last_time, owed_.windows().front().from) < listing.horizon;
+  const bool is_its_machine_back =
+      std::ranges::count(listing.origins_of_runs | std::views::values, lane.place.machine, &RunOrigin::machine) > 0;
+  lane.awaits_its_machine = lane.has_vanished && !lane.place.has_ended && !is_its_machine_back &&
+                            (lane.awaits_its_machine || !may_have_expired);
+  if (lane.awaits_its_machine) lane.wait = patience.has_run_out({}, {}, {}) ? Lane::Wait::passed : Lane::Wait::awaiting;
+}
+
 void CameraRuns::follow_unlisted(const Listing& listing) {
   const ClusterTime unread_from = std::max({listed_through_, rules_.sealed, owed_.windows().back().from});
   if (owed_.subscribed() && unread_from < listing.horizon)
@@ -213,6 +223,7 @@ void CameraRuns::follow(const Listing& listing, const Patience& patience) {
     lane.has_vanished = !lane.supply.has_ended() && listing.vanished.contains(run);
     follow_upgrade(lane, patience);
     lane.review_wait(patience, owed_.windows().front().from, backlog_moved_);
+    follow_vanished(lane, listing, patience);
   }
   if (rules_.keep_unaligned) {
     for (auto lane = lanes_.begin(); lane != lanes_.end(); ++lane) go_on_behind_hole(lane, patience);
@@ -224,7 +235,7 @@ void CameraRuns::retire_lanes(const Patience& patience, Group& group) {
     // A run that no manifest lists may yet go on, until another follows it.
     const bool was_followed =
         lane.supply.is_used_up() && lane.supply.steps().empty() && lane.place.last_time + kLeastHistory < rules_.sealed;
-    if (!lane.is_finished() && !was_followed) return false;
+    if (!lane.is_finished() && (!was_followed || lane.awaits_its_machine)) return false;
     lane.name_vanished(group);
     if (lane.place.is_left_behind()) return true;
     RunPlace& place = remembered_[lane.place.run] = lane.place;

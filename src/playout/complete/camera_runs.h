@@ -42,6 +42,7 @@ class CameraRuns {
   void rank_lanes();
   void go_on_behind_hole(std::list<Lane>::iterator lane, const Patience& patience);
   void follow_unlisted(const Listing& listing);
+  void follow_vanished(Lane& lane, const Listing& listing, const Patience& patience) const;
   void follow_upgrade(Lane& lane, const Patience& patience) const;
 
   const Camera& camera_;

@@ -92,7 +92,8 @@ ClusterTime Lane::own_reach() const { return rules.keep_unaligned ? supply.reach
 
 // As far as the output is concerned.
 ClusterTime Lane::reach() const {
-  if (supply.is_used_up() && awaits_upgrade) return std::max(supply.reach(), rules.floor);
+  if (supply.is_used_up() && (awaits_upgrade || (awaits_its_machine && wait == Wait::awaiting)))
+    return std::max(supply.reach(), rules.floor);
   if (supply.is_used_up() || place.is_left_behind()) return ClusterTime::max();
   const Stretch* obstacle = supply.obstacle();
   if (obstacle == nullptr || obstacle->standing == Standing::held) return supply.reach();

@@ -77,6 +77,8 @@ struct Lane {
   bool has_vanished = false;  // the nodes know nothing of its run, whose end it has not seen
   // Its cursor had it open, with no manifest, as earlier releases did. Its machine may have more of it in a spool.
   bool awaits_upgrade = false;
+  // Its run went with the nodes' disks, and its machine has not been heard since, so the run may yet go on.
+  bool awaits_its_machine = false;
   Lifetime lifetime;
 };
 
