@@ -54,7 +54,6 @@ known_issue(late_frames_blame_a_far_gateway 5 framealign sim --explore 1 --paths
 known_issue(lone_picture_between_long_stills_breaks_its_gop 80)
 known_issue(long_cut_that_no_node_ran_through 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=LongCut.DISABLED_*)
 known_issue(lossy_rack_sheds_a_camera 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/lossy_rack_sheds_a_camera.toml)
-known_issue(machine_dies_before_a_wipe 3 tests/verdicts/verdicts_tests --gtest_also_run_disabled_tests --gtest_filter=HeldShow.DISABLED_FinishAwaitsAMachine*)
 known_issue(moved_recording_leaves_a_hold_that_nobody_owns 100)
 known_issue(narrow_link_holds_back_a_lesser_output 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/narrow_link_holds_back_a_lesser_output.toml --explore 100 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(no_instant_picture_deep_in_a_gop 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=CompleteOutput.DISABLED_*)

@@ -87,6 +87,17 @@ TEST_F(Keepsakes, TheHistoryOutlastsBlackoutsAndTheLossOfOneDisk) {
   }
 }
 
+TEST_F(Keepsakes, ButNotTheLossOfTwo) {
+  const History first = report_of(0).view.history;
+  stop_all();
+  lose_keepsakes();
+  start_node(0);
+  start_empty({1, 2});
+  ASSERT_TRUE(elects());
+  EXPECT_NE(report_of(0).view.history.id, first.id);
+  EXPECT_TRUE(report_of(0).view.history.follows_a_wipe);
+}
+
 TEST_F(Keepsakes, AVolumeThatIsRolledBackMustBeAdmittedAgain) {
   const sim::Platter snapshot = seats[0].drive->contents();
   const size_t added = add_node("added");

@@ -770,15 +770,6 @@ TEST_F(HeldShow, DISABLED_FinishAwaitsAShowsOnlyMachineThatBootsCutOffOnALaterDa
   EXPECT_NE(finish(show).safety, Safety::safe);
 }
 
-TEST_F(HeldShow, DISABLED_FinishAwaitsAMachineThatDiedBeforeEveryDiskWasLost) {
-  on_air(add_machine("wide")).stop_encoder();
-  start_cameras(1);
-  machine_->computer.lose_power();
-  for (size_t node = 0; node < seats.size(); ++node) restart_node(node, true);
-  wait_until_ready();
-  EXPECT_NE(finish().safety, Safety::safe);
-}
-
 class HeldOnUnequalRings : public HeldShow {
  protected:
   // Returns the seats in the camera's order.

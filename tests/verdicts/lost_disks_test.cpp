@@ -46,7 +46,6 @@ TEST_F(LostDisks, FinishKnowsThatAMachineMayHaveDiedBeforeThem) {
   EXPECT_THAT(verdict.losses, Contains(HasSubstr("lost their disks")));
   EXPECT_THAT(finish({.machines = {idle.agent_name, dead.agent_name}}).awaited, Contains(HasSubstr(dead.agent_name)));
   EXPECT_EQ(finish({.accepts_losses = true}).safety, Safety::safe);
-  EXPECT_EQ(finish().safety, Safety::safe);
 }
 
 TEST_F(LostDisks, AndSoItDoesByTheKeepsakesIfNoAgentRanThroughTheWipe) {
@@ -102,7 +101,8 @@ class RolledBackMachine : public LostDisks, public testing::WithParamInterface<b
   static void expect_right_groups(const Viewer& viewer, const Machine& one, const Machine& other) {
     std::map<uint64_t, uint64_t> numbers;
     for (const Machine* machine : {&one, &other}) {
-      for (uint64_t frame = 0; frame < machine->frames_handed(); ++frame) numbers[machine->hash_of_frame(frame)] = frame;
+      for (uint64_t frame = 0; frame < machine->frames_handed(); ++frame)
+        numbers[machine->hash_of_frame(frame)] = frame;
     }
     std::set<Position> given;
     size_t wide = 0;
@@ -135,7 +135,9 @@ class RolledBackMachine : public LostDisks, public testing::WithParamInterface<b
           ++mentions[next->first];
       }
     }
-    const auto is_amiss = [&](Position frame) { return frame > from && (mentions[frame] != 1 || !had.contains(frame)); };
+    const auto is_amiss = [&](Position frame) {
+      return frame > from && (mentions[frame] != 1 || !had.contains(frame));
+    };
     EXPECT_EQ(std::ranges::count_if(machine.saved, is_amiss), 0);
     EXPECT_EQ(machine.saved.size(), machine.taken.size());
   }
@@ -151,7 +153,8 @@ TEST_P(RolledBackMachine, ASecondConductorCostsTimeButNoAnswer) {
   on_air(one);
   on_air(other);
   const Viewer& live = add_viewer({.cameras = {"one", "other"}});
-  const Viewer& complete = add_viewer({.cameras = {"one", "other"}, .mode = OutputMode::complete, .keep_unaligned = true});
+  const Viewer& complete =
+      add_viewer({.cameras = {"one", "other"}, .mode = OutputMode::complete, .keep_unaligned = true});
   world.run_for(2s);
   const std::array first{one.taken.rbegin()->first, other.taken.rbegin()->first};
   take_snapshot_and_replace_a_seat();
@@ -178,13 +181,14 @@ TEST_P(RolledBackMachine, ASecondConductorCostsTimeButNoAnswer) {
 }
 
 TEST_P(RolledBackMachine, ItsHalfDoesNotCallAShowSafeThatOnlyTheOtherKnowsOf) {
-  Machine& rehearsal = on_air(add_machine("rehearsal"));
-  rehearsal.stop_encoder();
+  Machine& rehearsal = add_machine("rehearsal");
+  rehearsal.spool.size_limit = uint64_t{1} << 30;
+  on_air(rehearsal).stop_encoder();
   bool has_stopped = false;
   rehearsal.agent->finish([&] { has_stopped = true; });
   ASSERT_TRUE(world.run_until([&] { return has_stopped; }, 20s));
-  rehearsal.kill_agent();
   world.run_for(3s);
+  rehearsal.kill_agent();
   take_snapshot_and_replace_a_seat();
   keep_from(on_air(add_machine("show")).computer, {0, 2});
   keep_from(desk_, {1, kReplacement});

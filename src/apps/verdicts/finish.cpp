@@ -12,6 +12,7 @@
 #include "base/wire/debts.h"
 #include "base/wire/show_rolls.h"
 #include "cluster/links/placement.h"
+#include "time/clock/timebase.h"
 
 namespace framealign {
 namespace {
@@ -38,6 +39,8 @@ class Judge {
     judge_unlisted();
     judge_catalogs();
     judge_nodes();
+    judge_history();
+    judge_unmet_seats();
     conclude();
     return std::move(verdict_);
   }
@@ -483,6 +486,33 @@ class Judge {
     if (single_copies > 0 && saving < kCopies)
       await("frames have only one copy, and no other node can take a second; start one");
     if (single_copies > 0 && saving >= kCopies) await("the nodes are making second copies");
+  }
+
+  // A machine that has been silent since the nodes lost their disks is in no catalog. Only a show file knows of it.
+  void judge_history() {
+    const auto follows_a_wipe = [](const NodeReport* node) { return node->view.history.follows_a_wipe; };
+    if (!terms_.machines.empty() || std::ranges::none_of(answering(), follows_a_wipe)) return;
+    verdict_.losses.emplace_back(
+        "The nodes have lost their disks, so a machine that has been silent since may be unknown. With --show, each is "
+        "checked.");
+    has_unaccepted_losses_ |= !terms_.accepts_losses;
+  }
+
+  // Nodes that were rolled back make a majority of their own, and the show may be running on the seats out of sight.
+  void judge_unmet_seats() {
+    const std::vector<const NodeReport*> reports = answering();
+    const auto has_run_here = [&](const KnownSource& source) {
+      return catalog_.is_open(source.manifest.source) || ran_until(source) >= time_of_epoch(reports[0]->view.epoch);
+    };
+    if (std::ranges::any_of(catalog_.sources() | std::views::values, has_run_here)) return;
+    for (const MemberEvidence& member : evidence_.members) {
+      const auto has_not_met_it = [&](const NodeReport* node) {
+        return std::ranges::count(node->votes.unmet, member.name) > 0;
+      };
+      if (!member.report && !terms_.without.contains(member.name) && std::ranges::all_of(reports, has_not_met_it))
+        await("the nodes have not heard {} or any machine since they started; start it, or give it up with --without",
+              member.name);
+    }
   }
 
   void conclude() {

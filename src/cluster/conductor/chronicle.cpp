@@ -25,12 +25,17 @@ History Chronicle::latest() const {
 }
 
 // The nodes that kept their disks may have been away while the others saved a take.
-bool Chronicle::is_broken(std::span<const Member> members) const {
-  size_t lost = is_lost_ ? 1 : 0;
+bool Chronicle::is_broken(const Status& own, const Charter& charter) const {
+  // A new node, or one that has yet to hear of a new cluster's first view, had nothing to lose.
+  const auto has_lost_some = [&](const Status& node) {
+    const auto listed = std::ranges::find(charter.disks, node.name, &AdmittedDisk::member);
+    const bool had_another_disk = listed != charter.disks.end() && listed->disk != node.disk;
+    return node.has_lost_its_history && (had_another_disk || node.history.id != 0);
+  };
+  size_t lost = has_lost_some(own) ? 1 : 0;
   bool is_any_whole = !is_lost_;
   for (const Peer& peer : peers_.live()) {
-    const bool was_a_member = std::ranges::count(members, peer.status.name, &Member::name) > 0;
-    lost += peer.status.has_lost_its_history && was_a_member ? 1 : 0;
+    lost += has_lost_some(peer.status) ? 1 : 0;
     is_any_whole |= !peer.status.has_lost_its_history;
   }
   return lost >= kCopies || !is_any_whole;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <span>
-
 #include "cluster/conductor/peers.h"
 
 namespace framealign::conductor {
@@ -18,7 +16,7 @@ class Chronicle {
 
   History latest() const;  // that any node in touch remembers
   // For a conductor that cannot continue the time, so that no node in touch has outlasted the loss.
-  bool is_broken(std::span<const Member> members) const;
+  bool is_broken(const Status& own, const Charter& charter) const;
 
  private:
   const Peers& peers_;

@@ -629,7 +629,7 @@ class NodeConductor final : public Conductor {
   }
 
   void begin_era(View& next, uint32_t era) {
-    const bool is_broken = chronicle_.is_broken(next.members);
+    const bool is_broken = chronicle_.is_broken(status(), enrolment().charter);
     const bool has_a_past = time_.high_water().era != 0;
     time_.begin_era(next, era, is_broken ? reached_by_the_day() : ClusterTime{});
     if (is_broken) next.history = {host_.random() | 1, era, time_.now(true)->estimate, has_a_past};
