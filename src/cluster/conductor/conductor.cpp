@@ -619,7 +619,8 @@ class NodeConductor final : public Conductor {
     const std::optional<size_t> seat = seats.seat_of(options_.name);
     if (!seat) return {};
     const bool has_moved = std::ranges::count(replaced_seats(), options_.name, &Member::name) > 0;
-    return Lot::of_seat(*seat, seats.count(), has_moved || seats.named_in(*seat) != Edition{});
+    const bool has_changed_hands = has_moved || seats.named_in(*seat) != Edition{};
+    return Lot::of_seat(*seat, seats.count(), has_changed_hands ? std::optional(options_.advertise) : std::nullopt);
   }
 
   bool branch_era(View& next, uint32_t era) {

@@ -20,9 +20,12 @@ uint32_t next_elected_era(uint32_t highest_known) {
   return era;
 }
 
-Lot Lot::of_seat(size_t seat, size_t seats, bool has_changed_hands) {
+Lot Lot::of_seat(size_t seat, size_t seats, const std::optional<Address>& later_holder) {
   invariant(seat < seats);
-  return {static_cast<uint32_t>(has_changed_hands ? seats + seat : seat), static_cast<uint32_t>(2 * seats)};
+  const auto lots = static_cast<uint32_t>(2 * seats);
+  if (!later_holder) return {static_cast<uint32_t>(seat), lots};
+  return {static_cast<uint32_t>(seats + seat), lots,
+          static_cast<uint32_t>(hash_of(wire::encode(*later_holder)) % kSecondsApart)};
 }
 
 uint32_t next_begun_era(uint32_t highest_known, WallTime now, Lot lot) {
@@ -30,7 +33,7 @@ uint32_t next_begun_era(uint32_t highest_known, WallTime now, Lot lot) {
   if (highest_known == 0) return 1 + (1 + second % kFirstEras) * kFirstEraStride;
   uint32_t era = std::max(highest_known + 1, kFirstFreshEra);
   while (!is_begun_afresh(era) || era / kEraStride % lot.of != lot.own) ++era;
-  era += second % kSecondsApart * lot.of * kEraStride;
+  era += (second + lot.shift) % kSecondsApart * lot.of * kEraStride;
   const bool looks_the_same = instant_in_era({}, era) == instant_in_era({}, highest_known);
   return looks_the_same ? era + lot.of * kEraStride : era;
 }

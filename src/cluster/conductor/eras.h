@@ -13,8 +13,9 @@ uint32_t next_elected_era(uint32_t highest_known);
 struct Lot {
   uint32_t own = 0;
   uint32_t of = 1;
+  uint32_t shift = 0;  // later holders of one seat share a lot, so at least they do not draw alike in one second
 
-  static Lot of_seat(size_t seat, size_t seats, bool has_changed_hands);
+  static Lot of_seat(size_t seat, size_t seats, const std::optional<Address>& later_holder);
 };
 
 // For a time that starts afresh. An era that every node has forgotten may have begun from the same `highest_known`, and
