@@ -153,7 +153,8 @@ void Lister::on_up(LedgerLink& store) {
 }
 
 void Lister::on_down(const LedgerLink& store) {
-  dialogues_.erase(&store);
+  const auto dialogue = dialogues_.extract(&store);
+  may_know_more_than_nodes_ |= dialogue && dialogue.mapped().has_sent_catalog;
   const ArchiveNotice* archive = archives_.notice_of(store);
   for (auto& [key, evidence] : runs_) evidence.note_store_gone(store, archive != nullptr && archive->is_served);
   review_all_ = true;
@@ -511,9 +512,7 @@ bool Lister::review_run(const RunKey& key, const Circumstances& now) {
   std::optional<ListedRun> run = evidence.review(key, word, now);
   listing_.passed_over.erase(key);
   if (word || evidence.reach() > 0) listing_.vanished.erase(key);
-  if (!run && word &&
-      word->standing.listed.may_overlap(std::min(now.query.from, now.query.start_of(key.camera)), now.query.to))
-    listing_.passed_over.insert(key);
+  if (!run && word && may_seem_wanted(word->standing, now.query)) listing_.passed_over.insert(key);
   if (word) listing_.eras_of_runs[key] = evidence.ended_where_held(word->standing.listed.eras);
   if (!run) return listing_.runs.erase(key) > 0;
   if (word && run->follows == Position{} && evidence.opens_without_keyframe())
@@ -523,6 +522,14 @@ bool Lister::review_run(const RunKey& key, const Circumstances& now) {
   if (listed == *run) return false;
   listed = std::move(*run);
   return true;
+}
+
+// A node may come back with an old disk, and only a source that lives can tell it again where its runs ended.
+bool Lister::may_seem_wanted(const RunStanding& run, const LedgerQuery& query) const {
+  const ManifestRun& listed = run.listed;
+  if (listed.may_overlap(std::min(query.from, query.start_of(listed.camera)), query.to)) return true;
+  return may_know_more_than_nodes_ && listed.earliest < query.to &&
+         (listed.cut_short || !catalog_.is_open(run.source) || !catalog_.is_heard(run.source, host_.now()));
 }
 
 // An encoder may say that it continues its last run, all of which was saved, without naming that to a new agent.

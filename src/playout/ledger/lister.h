@@ -76,6 +76,7 @@ class Lister {
   void follow_catalog();
   ClusterTime counted_by(SourceId source);
   bool review_run(const RunKey& key, const Circumstances& now);
+  bool may_seem_wanted(const RunStanding& run, const LedgerQuery& query) const;  // to the nodes, by its manifest
   Position end_of_run_before(const RunStanding& run) const;
   bool may_allow_a_camera(const std::vector<std::string>& allowed) const;
   void take_in_earlier_run(const RunKey& key, const ListedRun& run);
@@ -103,6 +104,7 @@ class Lister {
   std::map<RunKey, RunEvidence> runs_;
   std::set<RunKey> to_review_;  // those with news, and those that are not settled
   std::set<RunKey> dropped_;
+  bool may_know_more_than_nodes_ = false;
   bool review_all_ = false;
   bool is_replay_ = false;
   bool has_seen_two_members_ = false;
