@@ -173,6 +173,20 @@ TEST_F(Copying, WhatIsGoneIsPassedInOneFileAndStaysNamedWhenTheNodesForgetIt) {
   EXPECT_THAT(copier->hold().progress.at(0).missed, ElementsAre(MissedRange{{1, 25, 43}, Loss::dropped}));
 }
 
+TEST_F(Copying, AnOldLossHoldsUpNothingWhenANodeFallsSilent) {
+  add_run("cam", 1, 100).set(25, 43, expired);
+  run_for(11s);
+  add_run("cam", 1, 130).set(25, 43, unavailable);
+  run_for(3s);
+  EXPECT_THAT(reels_of("cam"), ElementsAre("1:0-25 1:43-130"));
+  EXPECT_GT(copier->written_through(), kStart + 10s);
+  EXPECT_THAT(copier->hold().progress.at(0).missed, ElementsAre(MissedRange{{1, 25, 43}, Loss::expired}));
+  add_run("cam", 1, 130);  // its disk had them after all
+  run_for(3s);
+  EXPECT_THAT(copier->hold().progress.at(0).missed, IsEmpty());
+  EXPECT_TRUE(hold_keeps("cam", {1, 0, 130}));
+}
+
 TEST_F(Copying, LostFramesAtTheEndOfARunThatWasCutShortAreToldFromThoseThatMayNeverHaveExisted) {
   add_run("cam", 1, 100, {.is_cut_short = true}).set(90, 100, lost);
   run_for(11s);

@@ -37,7 +37,8 @@ std::vector<Stretch> Ledger::stretches_of(const RunKey& key, const Run& run, Clu
     stretches.back().latest = next.latest;
   };
   for (uint64_t index = first; index < run.entries.size(); ++index)
-    add({index, index + 1, run.entries[index], time_of(run, index), time_of(run, index)});
+    add({index, index + 1, run.entries[index], time_of(run, index), time_of(run, index),
+         run.entries[index] == Standing::unavailable ? Hindrance::silence : Hindrance::none});
   const ClusterTime next = time_of(run, run.entries.size());
   if (!run.has_ended) {
     add({run.entries.size(), Stretch::kToEndOfRun, run.is_cut_short ? Standing::lost : Standing::pending,

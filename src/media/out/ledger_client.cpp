@@ -14,17 +14,17 @@ namespace {
 constexpr Duration kAnswerWithin = 10s;
 constexpr size_t kMostReportedRows = 2048;
 
-GapReason reason_of(Standing gone) {
-  if (gone == Standing::dropped) return GapReason::agent_overflow;
-  return gone == Standing::expired ? GapReason::expired : GapReason::lost;
+GapReason reason_of(const Lack& gone) {
+  if (gone.standing == Standing::dropped) return GapReason::agent_overflow;
+  if (gone.standing == Standing::lost && !gone.has_known_end()) return GapReason::source_ended;
+  return gone.standing == Standing::expired ? GapReason::expired : GapReason::lost;
 }
 
 std::vector<GapTotal> totals_of(const std::vector<Lack>& lacks) {
   std::map<std::pair<std::string, GapReason>, GapTotal> totals;
   for (const Lack& lack : lacks) {
     if (!is_gone(lack.standing)) continue;
-    const bool only_ended = lack.standing == Standing::lost && !lack.has_known_end();
-    const GapReason reason = only_ended ? GapReason::source_ended : reason_of(lack.standing);
+    const GapReason reason = reason_of(lack);
     GapTotal& total = totals.try_emplace({lack.log, reason}, GapTotal{lack.log, reason}).first->second;
     total.frames += lack.has_known_end() ? lack.entries.size() : 0;
     total.open_ends += lack.has_known_end() ? 0 : 1;
@@ -53,6 +53,16 @@ std::vector<WatchedCamera> watched_in(const Listing& listing, const std::vector<
 }
 
 }  // namespace
+
+GapReason reason_for(const Freeze& hole, std::span<const Lack> lacks, const Calendar& calendar) {
+  constexpr Duration kLongestBundle = 1s;  // a lack is dated by the bundle before it
+  for (const Lack& lack : lacks) {
+    if (lack.log != hole.camera || !is_gone(lack.standing) || reason_of(lack) == GapReason::source_ended) continue;
+    const WallTime began = calendar.time_of_day(lack.time, lack.era);
+    if (began >= hole.from - kLongestBundle && began < hole.to) return reason_of(lack);
+  }
+  return GapReason::source_ended;
+}
 
 Result<std::unique_ptr<LedgerClient>> LedgerClient::open(const Selection& selection, bool is_replay) {
   return CommandLoop::open(selection.host).and_then([&](std::unique_ptr<CommandLoop>&& loop) {
@@ -100,6 +110,10 @@ Result<> LedgerClient::list(LedgerQuery query) {
   return stopping() ? failure("stopped") : failure("the cluster does not answer. {}", reader_->problem());
 }
 
+void LedgerClient::note_holes_grew_at(WallTime time) {
+  if (time != WallTime{}) last_hole_at_ = host().now() - std::max(host().wall_now() - time, 0ns);
+}
+
 // Nodes do not tell of sound that a key may not watch, so it cannot know whether there is any.
 void LedgerClient::warn_of_uncovered_sound(const std::vector<std::string>& cameras) {
   std::vector<std::string> uncovered;
@@ -120,22 +134,20 @@ void LedgerClient::report(const std::vector<std::string>& cameras, const Progres
   OutputReport report = identity_;
   report.last_instant = progress.written_through;
   report.frames = progress.frames;
-  const std::vector<GapTotal> lacks = totals_of(progress.lacks);
-  report.gaps = lacks;
+  report.gaps = totals_of(progress.lacks);
   if (!progress.says_goodbye) report.watched = watched_in(listing(), cameras, sound_key_);
   report.cameras = static_cast<uint32_t>(report.watched.size());
   if (progress.gaps != nullptr) {
-    if (std::exchange(newly_missing_, progress.gaps->newly_missing) != progress.gaps->newly_missing)
+    if (std::exchange(newly_missing_, progress.gaps->newly_missing) < progress.gaps->newly_missing)
       last_hole_at_ = host().now();
-    if (newly_missing_ > 0) report.since_a_hole = host().now() - last_hole_at_;
+    if (last_hole_at_) report.since_a_hole = host().now() - *last_hole_at_;
     for (const auto& [log, frames] : progress.gaps->unsynced_frames)
       report.gaps.push_back({log, GapReason::unsynced, frames, frames});
     for (const auto& [camera, frames] : progress.gaps->missing_pictures) {
       if (frames > 0) report.holes.push_back({camera, frames});
     }
     for (Freeze hole : progress.gaps->recent_holes) {
-      const auto lack = std::ranges::find(lacks, hole.camera, &GapTotal::camera);
-      if (lack != lacks.end()) hole.reason = lack->reason;
+      hole.reason = reason_for(hole, progress.lacks, calendar());
       report.freezes.push_back(std::move(hole));
     }
   }

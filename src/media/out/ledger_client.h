@@ -9,6 +9,9 @@
 
 namespace framealign::media {
 
+// That of the loss with which it begins. A hole that has none is the camera's own.
+GapReason reason_for(const Freeze& hole, std::span<const Lack> lacks, const Calendar& calendar);
+
 // A ledger reader for a command that blocks, until SIGINT or SIGTERM.
 class LedgerClient {
  public:
@@ -36,6 +39,7 @@ class LedgerClient {
     std::vector<Lack> lacks;
     bool says_goodbye = false;  // one that ends without this is missed by status
   };
+  void note_holes_grew_at(WallTime time);  // in an earlier run
   void warn_of_uncovered_sound(const std::vector<std::string>& cameras);
   void report(const std::vector<std::string>& cameras, const Progress& progress);
 
@@ -48,7 +52,7 @@ class LedgerClient {
   std::optional<Identity> sound_key_;  // if it takes sound
   MachineTime began_;
   uint64_t newly_missing_ = 0;
-  MachineTime last_hole_at_;
+  std::optional<MachineTime> last_hole_at_;
 };
 
 }  // namespace framealign::media

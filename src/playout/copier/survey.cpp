@@ -15,6 +15,11 @@ std::optional<Range> next_in_run(const RangeSet& set, Position from) {
   return range && range->run == from.run ? range : std::nullopt;
 }
 
+// No node lists it and no source promises it, but not every member has just said so.
+bool is_only_unproven(const Stretch& stretch) {
+  return stretch.hindrance != Hindrance::none && stretch.hindrance != Hindrance::refusal;
+}
+
 class Surveyor {
  public:
   Surveyor(const std::string& log, const Listing& listing, const Period& period, const CameraRecord& record,
@@ -123,12 +128,27 @@ class Surveyor {
       }
       if (here.first == at.index) return Piece{&log_, here, std::nullopt, stock_.time_of(at)};
       const Span* before = record_.span_that_ends_at(log_, at);
-      return Piece{&log_,
-                   {at.run, at.index, std::min({done.first, here.first, stretches.front().end})},
-                   stretches.front().standing,
-                   std::max(stretches.front().earliest, before != nullptr ? before->last_time : ClusterTime{})};
+      Piece piece{&log_,
+                  {at.run, at.index, std::min({done.first, here.first, stretches.front().end})},
+                  stretches.front().standing,
+                  std::max(stretches.front().earliest, before != nullptr ? before->last_time : ClusterTime{})};
+      if (is_only_unproven(stretches.front())) recall_loss(piece);
+      return piece;
     }
     return std::nullopt;
+  }
+
+  // A member that falls silent, or has yet to be asked again, is no sign that what it lacked has come back.
+  void recall_loss(Piece& piece) const {
+    for (const Lack& lack : record_.lacks) {
+      const Range& gone = lack.entries;
+      if (!is_gone(lack.standing) || lack.log != log_ || gone.run != piece.entries.run ||
+          gone.end <= piece.entries.first)
+        continue;
+      const bool covers_its_start = gone.first <= piece.entries.first;
+      piece.entries.end = std::min(piece.entries.end, covers_its_start ? gone.end : gone.first);
+      if (covers_its_start) piece.standing = lack.standing;
+    }
   }
 
   void describe(Piece& piece, const ListedRun& listed) const {

@@ -21,7 +21,9 @@ class DiskFiles final : public RecordFiles {
         folder_(to.folder),
         state_(state),
         chunks_(to.folder),
-        recording_(client.host(), client.calendar(), to, state) {}
+        recording_(client.host(), client.calendar(), to, state) {
+    client.note_holes_grew_at(state.holes_grew_at);
+  }
 
   Result<> open_archive(const Selection& selection, const RecordOptions& options) {
     return archive_.emplace(client_, selection, options).open(recording_);
@@ -35,6 +37,7 @@ class DiskFiles final : public RecordFiles {
 
   // It looks again at each revision, so a failure costs no more than a warning.
   void keep_notes() override {
+    note_new_holes();
     const Catalog& catalog = client_.reader().catalog();
     if (std::exchange(noted_revision_, catalog.revision()) == catalog.revision()) return;
     if (const Result<> kept = update_notes(folder_, catalog, state_.asked_from); !kept)
@@ -52,12 +55,20 @@ class DiskFiles final : public RecordFiles {
   }
 
  private:
+  // Status goes by this to tell the holes that were dismissed from new ones. The next write would save it too.
+  void note_new_holes() {
+    if (std::exchange(newly_missing_, gaps().newly_missing) >= gaps().newly_missing) return;
+    state_.holes_grew_at = client_.host().wall_now();
+    std::ignore = save_checkpoint(folder_, state_, false);
+  }
+
   LedgerClient& client_;
   std::filesystem::path folder_;
-  const Checkpoint& state_;
+  Checkpoint& state_;
   ChunkFolder chunks_;
   Recording recording_;
   std::optional<RecordingArchive> archive_;
+  uint64_t newly_missing_ = 0;
   uint64_t noted_revision_ = 0;  // of the catalog
 };
 

@@ -68,9 +68,11 @@ struct Checkpoint {
   bool is_a_shows = false;           // its hold is one that a gateway gave it
   WallTime turned_on_at{};           // as `asked_from`, for one that is retired and has yet to begin again
   bool keeps_archive = false;
+  WallTime holes_grew_at{};  // by this machine's clock; zero if that is not known
   FRAMEALIGN_FIELDS(container, with_sound, asked_from, start, written_through, end, reached_end, cluster, hold, terms,
                     cameras, era_of_end, wire::kMayEnd, settled_through, former_holds, inode, is_retired, wire::kMayEnd,
-                    seen_through, wire::kMayEnd, is_a_shows, turned_on_at, wire::kMayEnd, keeps_archive)
+                    seen_through, wire::kMayEnd, is_a_shows, turned_on_at, wire::kMayEnd, keeps_archive, wire::kMayEnd,
+                    holes_grew_at)
 };
 
 std::vector<std::byte> encode_checkpoint(const Checkpoint& checkpoint);
