@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "io/harness.h"
+#include "media/out/ledger_client.h"
 #include "media/out/record/folder_lock.h"
 #include "media/out/record/recording.h"
 #include "playout/copier/camera_copy.h"
@@ -98,7 +99,7 @@ TEST_F(TroubledDisk, AnEarlierFileThatHasLostItsEndIsMadeGood) {
   EXPECT_THAT(written(), ElementsAre(Range{1, 0, 100}));
 }
 
-TEST_F(TroubledDisk, DISABLED_SoIsOneThatAnEarlierReleaseEnded) {
+TEST_F(TroubledDisk, SoIsOneThatAnEarlierReleaseEnded) {
   must(restart());
   write({1, 0, 40});
   const uint64_t first_write = fs::file_size(folder / "cam.mp4");
@@ -108,6 +109,41 @@ TEST_F(TroubledDisk, DISABLED_SoIsOneThatAnEarlierReleaseEnded) {
   state.cameras.at(0).parts.clear();  // 19e255a8 did not store them
   must(restart());
   EXPECT_THAT(written(), ElementsAre(Range{1, 0, 40}, Range{2, 0, 50}));
+}
+
+TEST_F(TroubledDisk, SuchAFileMayHaveBeenCutAnywhereOrNotAtAll) {
+  must(restart());
+  write({1, 0, 40});
+  const uint64_t first_write = fs::file_size(folder / "cam.mp4");
+  write({1, 40, 100});
+  write({2, 0, 50});
+  state.cameras.at(0).parts.clear();
+  const Checkpoint old = state;
+  const std::string whole = must(read_file(folder / "cam.mp4"));
+  const auto written_with = [&](uint64_t bytes) {
+    std::ofstream(folder / "cam.mp4", std::ios::binary) << whole.substr(0, bytes);
+    state = old;
+    must(restart());
+    return written();
+  };
+  EXPECT_THAT(written_with(whole.size()), ElementsAre(Range{1, 0, 100}, Range{2, 0, 50}));
+  for (const uint64_t bytes : {first_write, first_write + 3, whole.size() - 1})
+    EXPECT_THAT(written_with(bytes), ElementsAre(Range{1, 0, 40}, Range{2, 0, 50})) << bytes;
+  for (const uint64_t bytes : {uint64_t{0}, first_write / 2})
+    EXPECT_THAT(written_with(bytes), ElementsAre(Range{2, 0, 50})) << bytes;
+}
+
+TEST_F(TroubledDisk, AHoleHasTheReasonOfItsOwnLossAndOfNoOlderOne) {
+  const Calendar calendar(shoot.view);
+  const std::array lacks{Lack{"cam", {1, 25, 50}, Standing::expired, kStart + 1s},
+                         Lack{"cam", {1, 500, 525}, Standing::dropped, kStart + 20s}};
+  const auto reason_at = [&](Duration start) {
+    const WallTime from = calendar.time_of_day(kStart + start + 40ms, 0);
+    return reason_for({.camera = "cam", .from = from, .to = from + 1s}, lacks, calendar);
+  };
+  EXPECT_EQ(reason_at(1s), GapReason::expired);
+  EXPECT_EQ(reason_at(10s), GapReason::source_ended);
+  EXPECT_EQ(reason_at(20s), GapReason::agent_overflow);
 }
 
 TEST_F(TroubledDisk, ACameraGoesOnFromAKeyframeOnceItsFileIsAsLargeAsTheDiskAllows) {

@@ -78,7 +78,10 @@ Result<> FolderLock::hold() {
   if (::fstat(folder->get(), &named) != 0) return failure("cannot use {}: {}", folder_.string(), errno_text());
   std::set<dev_t> covered = devices_under(folder_, named.st_dev);
   // Its record.state would be written over, and the files so far would be taken for moved.
-  if (held_ && covered.contains(device_)) return failure("another disk has been mounted over {}", folder_.string());
+  if (held_ && covered.contains(device_))
+    return failure(
+        "another disk has been mounted over {}; the files so far are under it, and show once it is unmounted",
+        folder_.string());
   // One that has just been stopped needs a moment to reach its end.
   for (Duration waited{}; ::flock(folder->get(), LOCK_EX | LOCK_NB) != 0; waited += kRetryInterval) {
     if (waited >= kLongestWait) return failure("another recorder is using {}", folder_.string());

@@ -27,8 +27,9 @@ class Leftovers {
 
   explicit Leftovers(const std::filesystem::path& recording) : folder_(recording / kFolderName) {}
 
-  Result<> load(const std::string& log);            // before any of its frames is kept
-  Result<> keep(std::span<const Leftover> frames);  // they are durable once it returns
+  Result<> load(const std::string& log);                                             // before any of its frames is kept
+  Result<> keep(std::span<const Leftover> frames);                                   // they are durable once it returns
+  const RangeSet& kept(const std::string& log) const { return logs_.at(log).kept; }  // once that is loaded
   std::map<std::string, RangeSet> of_unknown_format() const;
 
  private:

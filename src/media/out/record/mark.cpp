@@ -58,10 +58,20 @@ void add_mark(Buffer& written, Mark mark) {
   wire::append(written, hash_of(written));
 }
 
-Result<Tail> read_tail(const Descriptor& file, uint64_t from) {
+Reel as_it_was(Reel written, const Mark& mark) {
+  std::erase_if(written.spans, [&](const Span& span) {
+    const Span* last = mark.latest.current(span.log);
+    if (last != nullptr && last->entries.run == span.entries.run) return span.entries.first > last->entries.first;
+    return span.first_time > (last != nullptr ? last->last_time : mark.latest.spans.front().first_time);
+  });
+  written.catch_up_with(mark.latest);
+  return written;
+}
+
+Result<Tail> read_tail(const Descriptor& file, uint64_t from, uint64_t until) {
   const off_t end = ::lseek(file.get(), 0, SEEK_END);
   if (end < 0) return failure("{}", errno_text());
-  const auto length = static_cast<uint64_t>(end);
+  const auto length = std::min(static_cast<uint64_t>(end), until);
   std::vector<MarkedWrite> writes;
   Tail tail;
   for (uint64_t at = from; at + kBoxHeader <= length;) {

@@ -18,6 +18,7 @@ struct Mark {
 };
 
 void add_mark(std::vector<std::byte>& written, Mark mark);
+Reel as_it_was(Reel written, const Mark& mark);  // when its reel made that mark, whose `latest` is not empty
 
 // What a file holds from some place on.
 struct Tail {
@@ -29,6 +30,6 @@ struct Tail {
   bool is_one_write_at_most() const { return bodies <= std::min(heads, 1); }
 };
 
-Result<Tail> read_tail(const Descriptor& file, uint64_t from);
+Result<Tail> read_tail(const Descriptor& file, uint64_t from, uint64_t until = UINT64_MAX);
 
 }  // namespace framealign::media

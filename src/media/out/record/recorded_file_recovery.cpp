@@ -6,6 +6,7 @@
 #include "media/out/mp4/plain_file.h"
 #include "media/out/record/mark.h"
 #include "media/out/record/recorded_file.h"
+#include "media/out/record/unlisted_parts.h"
 
 namespace framealign::media {
 namespace {
@@ -20,16 +21,6 @@ Result<> cut_to(const fs::path& path, uint64_t length) {
   return Descriptor::open(path, O_WRONLY).and_then([&](const Descriptor& open) { return open.cut_to(length); });
 }
 
-Reel as_it_was(Reel written, const Mark& mark) {
-  std::erase_if(written.spans, [&](const Span& span) {
-    const Span* last = mark.latest.current(span.log);
-    if (last != nullptr && last->entries.run == span.entries.run) return span.entries.first > last->entries.first;
-    return span.first_time > (last != nullptr ? last->last_time : mark.latest.spans.front().first_time);
-  });
-  written.catch_up_with(mark.latest);
-  return written;
-}
-
 // Goes through a camera's parts from the last, since a mark vouches for its reel's earlier parts.
 class Recovery {
  public:
@@ -37,6 +28,7 @@ class Recovery {
 
   Result<std::set<size_t>> run() {
     list_only_part();
+    if (auto listed = list_damaged_parts(to_, camera_); !listed) return tl::unexpected(listed.error());
     std::map<uint32_t, Known> parts;
     for (const PartContents& each : camera_.parts) parts[each.part] = {each.reel, each.bytes, true};
     for (size_t reel = 0; reel < camera_.reels.size(); ++reel)
