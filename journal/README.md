@@ -161,6 +161,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [The simulator](simulator.md) | The shipped logic in virtual time, with stand-in payloads |
 | [Random streams](a-random-stream-for-each-part.md) | One for each process, link and disk, so that a fix moves no other test's draws |
 | [The plain rule](the-plain-rule.md) | Recordings are checked by one rule with two excuses, and `record` and `finish` run in the simulator |
+| [The real recorder in virtual time](the-real-recorder-in-virtual-time.md) | `record` and a show's gateway run as shipped, on fibers and a simulated disk, while the show file is edited |
 | [Verdicts that judged nothing](verdicts-that-judged-nothing.md) | A scenario sets the margin, no timely frame is a failure, and arrivals are counted with no excuses |
 | [Checks that were loosened](checks-that-were-loosened.md) | Of twenty changed checks, three were wrong before, and seventeen are still weaker |
 | [Faults without root](faults-without-root.md) | A layer above the sockets, steered through shared memory |

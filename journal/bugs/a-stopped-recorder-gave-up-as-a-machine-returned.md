@@ -13,6 +13,7 @@ The recorder makes a checkpoint, which judges afresh, before it gives up. So bot
 
 ## Test
 That test, unchanged. With many copies running at once it failed 19 of 20 before the fix, and none of 26 after.
+`stopped-recorder-waits-for-a-paused-machine.toml` shows it in virtual time.
 
 ## Wrong guesses
 - The host had stolen 71 s of CPU during the failed run, which looked like the cause. But the recorder had left after 4 s, and not after its patience of 15.

@@ -10,6 +10,7 @@
 #include "testbed/explore/draw_racks.h"
 #include "testbed/explore/draw_recordings.h"
 #include "testbed/explore/draw_scale.h"
+#include "testbed/explore/draw_show_file.h"
 #include "testbed/explore/draw_sites.h"
 
 namespace framealign::sim {
@@ -66,6 +67,24 @@ TEST(Draw, AShowOfRecordingsIsValidAndSurvivesBeingPrinted) {
     ASSERT_TRUE(parsed) << parsed.error() << "\n" << to_toml(drawn);
     ASSERT_TRUE(*parsed == drawn) << to_toml(drawn);
   }
+}
+
+TEST(Draw, AShowFileIsValidAndHasEveryKindOfEdit) {
+  std::set<EditKind> kinds;
+  std::set<FolderFate> fates;
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    Scenario drawn = with_recordings(seed);
+    draw_show_file(drawn);
+    const Result<Scenario> parsed = parse_scenario(to_toml(drawn), "drawn");
+    ASSERT_TRUE(parsed) << parsed.error() << "\n" << to_toml(drawn);
+    ASSERT_TRUE(*parsed == drawn) << to_toml(drawn);
+    for (const EditBlock& edit : drawn.edits) {
+      kinds.insert(edit.kind);
+      fates.insert(edit.folder);
+    }
+  }
+  EXPECT_EQ(kinds.size(), kEditKindNames.size());
+  EXPECT_EQ(fates.size(), kFolderFateNames.size());
 }
 
 TEST(Draw, AShowAtScaleIsValidAndReachesItsLimits) {

@@ -10,6 +10,11 @@ add_test(NAME scenario.plain_recorder_never_says_missed
          COMMAND sh -c [[rm -rf "$2" && "$0" sim "$1" --record "$2" && cd "$2" && grep closed output-0.csv && ! grep missed output-0.csv]]
                  $<TARGET_FILE:framealign> ${CMAKE_CURRENT_SOURCE_DIR}/plain-recorder-is-cut-off-during-a-restart.toml plain-recorder-rows)
 set_tests_properties(scenario.plain_recorder_never_says_missed PROPERTIES LABELS scenarios)
+# The checker lets a user repeat a command that has failed.
+add_test(NAME scenario.stopped_recorder_need_not_be_repeated
+         COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/stopped-recorder-waits-for-a-paused-machine.toml --log info)
+set_tests_properties(scenario.stopped_recorder_need_not_be_repeated PROPERTIES LABELS scenarios
+                     FAIL_REGULAR_EXPRESSION "exits: the files")
 add_test(NAME scenario.small-link-of-a-high-priority
          COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/sweeps/small-link-of-a-high-priority.toml --explore 30 --seed 1 --jobs 1 --no-shrink)
 set_tests_properties(scenario.small-link-of-a-high-priority PROPERTIES LABELS explore)
