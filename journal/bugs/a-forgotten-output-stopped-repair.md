@@ -24,6 +24,8 @@ Once new frames overwrite what a hold lacks, their second copies may too. Such a
 
 This is only part of `forgotten_output_stops_repair`, which still fails. One of its rings is nearly full and has overwritten nothing, so it takes no copies, and its oldest frames fit on no other. Copies there would destroy frames that the output can still have whole.
 
+`finish` used to pass over the single copies of an output that was stopped on purpose, so that nobody had to attend to it. It now fails until that output is given up, as `drain` does (`HeldOnUnequalRings.FinishAwaitsSecondCopies…`).
+
 ## Cost
 
 After a node's failure, a recording that is already losing frames loses up to about a minute more.

@@ -145,6 +145,7 @@ TEST_F(Sources, ASourceThatStillRunsOverrulesItsCloneAndAnOperator) {
   Machine& clone = rig.add_machine("another");
   clone.kill_agent();
   clone.spool.contents() = machine.spool.contents();
+  clone.note_file.contents() = machine.note_file.contents();
   machine.computer.cut_off();
   clone.start_agent();
   watch.send(CatalogNews{{record_of(SourceClosure{99, first})}});

@@ -99,6 +99,18 @@ TEST(Roll, KeepsAMachineWhoseCamerasAloneAreOff) {
   EXPECT_EQ(roll.parts[1], (ShowPart{"stage", Runner::agent}));
 }
 
+TEST(Roll, HasTheCamerasThatEachMachinesKeyMustCover) {
+  const testing::TempFolder folder;
+  std::ofstream(folder / "show.toml") << R"(
+    camera = [{name = "cam-{1..2}", machine = "booth", run = "library"}, {name = "wide", machine = "booth", run = "library"}]
+    output = [{name = "switcher", machine = "truck", run = "library", cameras = ["wide"]}])";
+  Plan plan = make_plan(folder / "show.toml").value();
+  plan.tasks.push_back({"iso", "truck", Runner::gateway, "record", {"--", "cam-*"}});
+  const ShowRoll roll = plan.roll();
+  EXPECT_EQ(roll.parts.at(0).cameras, (std::vector<std::string>{"cam-1", "cam-2", "wide"}));
+  EXPECT_EQ(roll.parts.at(1).cameras, (std::vector<std::string>{"cam-1", "cam-2"}));
+}
+
 TEST(Roll, ChangesWithAUrlsPathOrQueryAndSaysLittleOfThem) {
   const auto digest_of = [](const std::string& from, const std::string& encoder = "") {
     return Plan{.tasks = {{.name = "a", .words = {"--from=" + from}, .encoder = encoder}}}.roll().parts.at(0).digest;
