@@ -47,6 +47,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Rings that refuse](rings-that-refuse.md) | They save in order, keep a reserve for what the slowest recorder needs next, and reuse spent segments out of turn |
 | [Proof of an end](proof-of-an-end.md) | A hold passes on only when its author was seen to end. Silence and a name prove nothing. |
 | [Holds for marks](holds-for-marks.md) | One for each key, whose frames are copied only to rings that can grow |
+| [Edits take turns](edits-take-turns.md) | Paxos in the gateway, over records of the catalog, so that no operator's edit replaces another's unseen |
 | [A complete output's hold](a-complete-outputs-hold.md) | It ends with a close, or with the death of a process that kept no cursor, and never by a timer |
 | [A complete output's reasons](a-complete-outputs-reasons.md) | No reason by a neighbour's header, by a slow answer or by one short fetch |
 | [What a complete output waits for](what-a-complete-output-waits-for.md) | Stalled encoders, holes that it leaves behind, and when it must hurry |

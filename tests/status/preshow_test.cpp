@@ -200,12 +200,30 @@ TEST(Preshow, AsksForADeclarationWhereTheGuessIsInDoubt) {
   EXPECT_THAT(show.step().problems, IsEmpty());
 }
 
+TEST(Preshow, CallsAnyUndeclaredGenlockAGuess) {
+  MadeUpShow show;
+  const auto says_so = Contains(::testing::Field(&Finding::summary, HasSubstr("kept together only by a guess")));
+  EXPECT_THAT(check_preshow(show.step(), {}), says_so);
+  for (auto& agent : show.agents) {
+    for (auto& camera : agent.cameras) camera.genlock = Genlock::genlocked;
+  }
+  EXPECT_THAT(check_preshow(show.step(), {}), ::testing::Not(says_so));
+}
+
 TEST(Preshow, NamesCamerasThatMayHideALossAndPasses) {
   MadeUpShow show;
   show.agents[0].cameras[1].may_hide_loss = true;
   EXPECT_THAT(reasons_against(show), IsEmpty());
   EXPECT_THAT(check_preshow(show.step(), {}),
               Contains(::testing::Field(&Finding::summary, HasSubstr("can hide lost packets of stage-1,"))));
+}
+
+TEST(Preshow, NamesCamerasWhosePacketsMayBeAlteredAndPasses) {
+  MadeUpShow show;
+  show.agents[0].cameras[1].may_be_altered = true;
+  EXPECT_THAT(reasons_against(show), IsEmpty());
+  EXPECT_THAT(check_preshow(show.step(), {}),
+              Contains(::testing::Field(&Finding::summary, ::testing::EndsWith("altered packets of stage-1"))));
 }
 
 TEST(Preshow, AContradictedDeclarationFailsAndIsAProblem) {
