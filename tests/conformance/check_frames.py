@@ -312,7 +312,10 @@ def check_recorded(view: View, excuses: Excuses, verdict: Verdict) -> None:
         gaps = view.gaps_naming(frame)
         if frame.camera.paired:  # One frame of each exposure is owed.
             continue
-        if [gap.reason for gap in gaps] == ["expired"]:
+        reasons = [gap.reason for gap in gaps]
+        if reasons == ["expired"]:
             verdict.expect("expired", excuses.past_history(frame, view.reached_at(frame)), view.output.name, frame)
+        elif reasons == ["unavailable"] and excuses.past_history(frame, view.reached_at(frame)):
+            continue  # A node that is away may still have it. check_reasons demands that one was.
         elif frame.saved_at != NEVER and not (view.unsynced(frame) and excuses.clock(frame, frame.sent.at)):
             verdict.expect("recorded", frame in view.released, view.output.name, "did not get", frame, *gaps)

@@ -405,7 +405,8 @@ GapReason CameraMerge::reason_for_being_passed(const Lane& lane, const EntryHead
   if (!subscribed() && rules_.order.reaches_back(header)) return GapReason::unsynced;
   // With all nodes up, the run would have ended before it.
   if (header.bundle_end() > lane.place.unacknowledged_from) return GapReason::source_ended;
-  return choice_.another_run_had(lane, header.instant) ? GapReason::superseded : GapReason::late;
+  if (choice_.another_run_had(lane, header.instant)) return GapReason::superseded;
+  return header.bundle_first() < lane.unreachable_before ? GapReason::unavailable : GapReason::late;
 }
 
 // We have not seen these frames' instants, so the camera's rate tells which of them the subscription covers.

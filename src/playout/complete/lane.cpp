@@ -66,6 +66,8 @@ void Lane::review_wait(const Patience& patience, ClusterTime subscribed_from, Pa
     last_obstacle = *obstacle;
     if (obstacle->standing == Standing::held) return void(cause = Cause::encoder);
 
+    if (is_hurried && obstacle->hindrance != Hindrance::none && obstacle->latest > rules.sealed)
+      unreachable_before = std::max(unreachable_before, std::min(obstacle->end, supply.listed().entries));
     follow_cause(patience, backlog_moved);
     const bool is_over = patience.has_run_out(progressed.value_or(patience.mark()), *obstacle, supply.listed());
     // It went on when that could be nothing, and the rings have turned since.

@@ -67,8 +67,9 @@ struct Lane {
   RunSupply supply;
   Wait wait = Wait::fetching;
   Stretch last_obstacle;
-  uint64_t last_lacking = 0;  // as of the last listing
-  uint64_t held_until = 0;    // likewise: where its last stretch begins
+  uint64_t last_lacking = 0;        // as of the last listing
+  uint64_t held_until = 0;          // likewise: where its last stretch begins
+  uint64_t unreachable_before = 0;  // by index: it hurried past such entries, which their source had saved
   Cause cause = Cause::encoder;
   std::optional<Patience::Mark> progressed;     // or when that cause arose
   std::optional<Patience::Mark> wanting_since;  // it has lacked entries, or been below the floor
