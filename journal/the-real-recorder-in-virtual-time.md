@@ -39,7 +39,7 @@ The checker does not know which folder should have a frame. It owes each camera 
 | `backlog_is_left_to_a_full_disk` | `finish` never ends |
 | `moved_recording_leaves_a_hold_that_nobody_owns` | Frames in no folder |
 
-It did not find `emptied_folder_repeats_beside_a_silent_machine`. Two folders may share a frame, and in the scenario that was tried `finish` named no loss.
+The checker did not find `emptied_folder_repeats_beside_a_silent_machine`, since two folders may share a frame. So the simulator counts those, and that scenario's test reads the count.
 
 ## What the stand-in had hidden
 - Simulated clusters had the id 0, which `record` takes for no answer. No real recorder ever began, until shows with recordings got an id.

@@ -284,8 +284,21 @@ void RecordingCheck::judge_named_losses() {
     report(Breach::unfinished, fmt::format("`finish` says: {}", fmt::join(verdict.losses, " ")));
 }
 
+// No promise limits them, so a scenario's test may.
+void RecordingCheck::count_shared_frames() {
+  std::unordered_set<uint64_t> seen;
+  for (const RecordingPlan& planned : plan_.recordings) {
+    for (const PlainRule::Kept& kept : frames_on(stage_.recording(planned.index))) {
+      if (!seen.insert(kept.hash).second) operators_host_.count("frame_in_two_folders");
+    }
+  }
+}
+
 void RecordingCheck::judge(Verdict& verdict) {
-  if (editor_) judge_named_losses();
+  if (editor_) {
+    judge_named_losses();
+    count_shared_frames();
+  }
   std::optional<std::map<std::string, RangeSet>> on_disks;  // reading them is slow, and seldom needed
   const auto is_on_a_disk = [&](uint32_t camera, Position position) {
     if (!on_disks) on_disks = entries_on_disks();

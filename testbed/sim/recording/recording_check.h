@@ -33,6 +33,7 @@ class RecordingCheck {
   std::optional<std::string> stray_hold() const;
   void ask_for_the_last_time();
   void judge_named_losses();
+  void count_shared_frames();
   void note_safe(TrueTime asked);
   void promote_if_the_manual_says_so();
   void repeat_recordings();

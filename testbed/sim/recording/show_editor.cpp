@@ -92,7 +92,7 @@ void ShowEditor::begin() {
 void ShowEditor::await_safe() {
   if (inquiry_->verdict().safety == Safety::safe) {
     host_.log(Severity::info, "`finish` says safe, so the day ends");
-    host_.count("show_file.day_ended");
+    host_.count("show_day_ended");
     inquiry_->publish_closures();
     file_.end_all(phase_began_);
     for (const RecordingPlan& machine : plan_.recordings) stopped_.push_back(machine.index);
