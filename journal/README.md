@@ -48,6 +48,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Rings that refuse](rings-that-refuse.md) | They save in order, keep a reserve for what the slowest recorder needs next, and reuse spent segments out of turn |
 | [Proof of an end](proof-of-an-end.md) | A hold passes on only when its author was seen to end. Silence and a name prove nothing. |
 | [Holds for marks](holds-for-marks.md) | One for each key, whose frames are copied only to rings that can grow |
+| [Edits take turns](edits-take-turns.md) | Paxos in the gateway, over records of the catalog, so that no operator's edit replaces another's unseen |
 | [A complete output's hold](a-complete-outputs-hold.md) | It ends with a close, or with the death of a process that kept no cursor, and never by a timer |
 | [A complete output's reasons](a-complete-outputs-reasons.md) | No reason by a neighbour's header, by a slow answer or by one short fetch |
 | [What a complete output waits for](what-a-complete-output-waits-for.md) | Stalled encoders, holes that it leaves behind, and when it must hurry |
@@ -93,6 +94,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Failover on lossy paths](lossy-paths.md) | A second connection for live outputs, and cameras leave a queued link early |
 | [Spreading load](spreading-load.md) | Outputs move cameras by chance to quieter holders, and hot cameras get mirrors |
 | [Whose fault a gap is](whose-fault-a-gap-is.md) | Stores say how old each frame was on arrival, and blame needs a fact |
+| [No blame for links](a-live-output-does-not-judge-its-links.md) | `slow_output` is only for a program that was not taking groups. What links cost is `missed`. |
 | [When input may not gather](when-input-may-not-gather.md) | Not at a short delay, nor in the middle of a large frame |
 | [Far outputs and cold links](far-outputs-and-cold-links.md) | Keep a link at speed while a camera awaits its keyframe |
 | [Needless resends are no loss](needless-resends-are-no-loss.md) | Leave out the packets that the receiver got twice |
@@ -161,6 +163,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [The simulator](simulator.md) | The shipped logic in virtual time, with stand-in payloads |
 | [Random streams](a-random-stream-for-each-part.md) | One for each process, link and disk, so that a fix moves no other test's draws |
 | [The plain rule](the-plain-rule.md) | Recordings are checked by one rule with two excuses, and `record` and `finish` run in the simulator |
+| [The real recorder in virtual time](the-real-recorder-in-virtual-time.md) | `record` and a show's gateway run as shipped, on fibers and a simulated disk, while the show file is edited |
 | [Verdicts that judged nothing](verdicts-that-judged-nothing.md) | A scenario sets the margin, no timely frame is a failure, and arrivals are counted with no excuses |
 | [Checks that were loosened](checks-that-were-loosened.md) | Of twenty changed checks, three were wrong before, and seventeen are still weaker |
 | [Faults without root](faults-without-root.md) | A layer above the sockets, steered through shared memory |

@@ -242,13 +242,10 @@ def is_false(reason: str, frame: Frame, gop: list[Frame], view: View, excuses: E
     if reason == "slow_output":
         if acknowledged_in_time(frame, due):
             return False
-        if excuses.paths.disturbed(view.output.name, capture, missed_at + LAPSE_DOUBT):
-            return False
-        if frame.sent.at <= due - AT_A_NODE_BY and (
-                view.output.loss or excuses.paths.shortage(view.output.name, capture, missed_at)):
-            return False
-        # With two nodes out of reach, an output cannot tell their fault from its own link's.
-        return not excuses.output(view, capture, missed_at + LAPSE_DOUBT) and not excuses.outage(capture, missed_at)
+        # A gateway cannot tell a client that does not ask for groups from one whose link holds them back.
+        name, until = view.output.name, missed_at + LAPSE_DOUBT
+        held_back = view.output.plain and (view.output.loss or excuses.paths.disturbed(name, capture, until))
+        return frame.sent.at > due + WINDOW or not (held_back or excuses.output(view, capture, until))
     if reason == "shed":  # Its camera may have been left out since its GOP began.
         since = gop[0].sent.capture
         return not (excuses.paths.too_small(view.output.name, since, missed_at)
@@ -312,7 +309,10 @@ def check_recorded(view: View, excuses: Excuses, verdict: Verdict) -> None:
         gaps = view.gaps_naming(frame)
         if frame.camera.paired:  # One frame of each exposure is owed.
             continue
-        if [gap.reason for gap in gaps] == ["expired"]:
+        reasons = [gap.reason for gap in gaps]
+        if reasons == ["expired"]:
             verdict.expect("expired", excuses.past_history(frame, view.reached_at(frame)), view.output.name, frame)
+        elif reasons == ["unavailable"] and excuses.past_history(frame, view.reached_at(frame)):
+            continue  # A node that is away may still have it. check_reasons demands that one was.
         elif frame.saved_at != NEVER and not (view.unsynced(frame) and excuses.clock(frame, frame.sent.at)):
             verdict.expect("recorded", frame in view.released, view.output.name, "did not get", frame, *gaps)
