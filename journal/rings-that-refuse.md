@@ -8,7 +8,7 @@ With `when_full = "refuse"`, an ordered output frees room only by reading on, an
 
 1. Such a ring reports nothing at risk near a hold's position.
 2. Its last eighth is a reserve. There it takes only frames up to the slowest hold's position, plus the time that half of the remaining room lasts, and at least 3 s.
-3. Outside the reserve it saves what it refused in the order of capture, by the line that a slow disk has. That line stands still in the reserve, and is dropped once no hold is open.
+3. Outside the reserve it saves what it refused in the order of capture, by the line that a slow disk has. That line stands still in the reserve, speeds up while nobody has frames for it, and is dropped once no hold is open.
 4. It reuses a segment out of turn if all its frames are older than any that a hold keeps.
 5. It gives backlogs no segments of their own.
 
@@ -39,6 +39,8 @@ These were reasoned through, and not built.
 ## What failed
 
 Saving in order at first went on after the hold was given up, so new frames waited over 20 s for their acknowledgements, for nobody's sake.
+
+A slow disk's line is dropped after a second with no frame, and so was this one. But a ring is also idle while it is sent frames that it already has. Live frames then pinned most of a ring of 256 MiB, and the output read at a third of real time for good. With a line that speeds up instead, it caught up in 190 s, and a break of 10 minutes takes about 12 s to cross.
 
 ## What it costs
 

@@ -295,6 +295,20 @@ TEST_F(RefusingRings, TheyHaveRoomForTheMachineThatARecorderWaitsFor) {
   EXPECT_EQ(recorder->gapped(GapReason::late) + recorder->gapped(GapReason::expired), 0);
 }
 
+TEST_F(RefusingRings, SavingInOrderCrossesALongBreakPromptly) {
+  recorder->computer.cut_off();
+  ASSERT_TRUE(rig.world.run_until([&] { return rig.world.count_of("store_stopped_saving") >= 3; }, 2min));
+  for (Machine* machine : machines) machine->stop_encoder();
+  rig.world.run_for(10min);
+  Encoder later(*machines[1], "0");
+  later.begin_take();
+  rig.world.run_for(5s);
+  later.end_take();
+  ASSERT_EQ(later.saved, 0);
+  recorder->computer.heal();
+  EXPECT_TRUE(rig.world.run_until([&] { return later.saved == later.taken.size(); }, 1min));
+}
+
 // Its backlog is several times the reserve, and lies behind frames that the recorder needs later.
 TEST_F(RefusingRings, AlsoIfThatMachineIsHeavyAndTheNodesRestart) {
   machines[1]->computer.cut_off();

@@ -52,6 +52,16 @@ void Lane::follow_cause(const Patience& patience, Patience::Mark backlog_moved) 
     progressed = std::max(progressed, std::optional(std::max(backlog_moved, rules.backlog_moved)));
 }
 
+// A hole's times are loose, so the output may also pass the start of what is saved behind it.
+void Lane::note_hurrying_past(const Stretch& hole) {
+  if (!is_hurried || hole.hindrance == Hindrance::none || hole.latest <= rules.sealed) return;
+  for (const Stretch& stretch : supply.listed().stretches) {
+    if (stretch.end <= hole.first) continue;
+    if (stretch.standing == Standing::pending && stretch.hindrance == Hindrance::none) return;
+    unreachable_before = std::max(unreachable_before, std::min(stretch.end, supply.listed().entries));
+  }
+}
+
 // Whatever was acknowledged has two copies, so one silent member hides no such frame beyond those that are known.
 bool Lane::may_lack_nothing(const Patience& patience) const {
   return last_obstacle.hindrance == Hindrance::silence && has_counted_all() && !patience.may_lack_whole_sources();
@@ -66,8 +76,7 @@ void Lane::review_wait(const Patience& patience, ClusterTime subscribed_from, Pa
     last_obstacle = *obstacle;
     if (obstacle->standing == Standing::held) return void(cause = Cause::encoder);
 
-    if (is_hurried && obstacle->hindrance != Hindrance::none && obstacle->latest > rules.sealed)
-      unreachable_before = std::max(unreachable_before, std::min(obstacle->end, supply.listed().entries));
+    note_hurrying_past(*obstacle);
     follow_cause(patience, backlog_moved);
     const bool is_over = patience.has_run_out(progressed.value_or(patience.mark()), *obstacle, supply.listed());
     // It went on when that could be nothing, and the rings have turned since.

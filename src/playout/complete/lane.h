@@ -41,6 +41,7 @@ struct Lane {
   void review_wait(const Patience& patience, ClusterTime subscribed_from, Patience::Mark& backlog_moved);
   void follow_progress(const Patience& patience, Patience::Mark& backlog_moved);
   void follow_cause(const Patience& patience, Patience::Mark backlog_moved);
+  void note_hurrying_past(const Stretch& hole);
   ClusterTime own_reach() const;
   ClusterTime reach() const;
   bool is_giving() const;

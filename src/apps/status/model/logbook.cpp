@@ -25,6 +25,7 @@ ProcessReport outline_of(const ProcessReport& process) {
 // In the order of Logbook::keys.
 std::vector<ProcessReport*> keyed_processes_in(Logbook& logbook) {
   std::vector<ProcessReport*> processes;
+  processes.reserve(logbook.runners.size() + logbook.outputs.size());
   for (ShowReport& runner : logbook.runners) processes.push_back(&runner.process);
   for (OutputReport& output : logbook.outputs) processes.push_back(&output.process);
   return processes;

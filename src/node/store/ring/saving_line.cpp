@@ -20,10 +20,19 @@ bool SavingLine::admit(ClusterTime time, bool fits) {
 }
 
 void SavingLine::advance(Duration elapsed, Duration wait) {
+  move_on(elapsed, wait, kSpeed);
+  if (idle_for_ > kNobodyWaits) until_.reset();
+}
+
+void SavingLine::advance_for_a_hold(Duration elapsed, Duration wait) {
+  move_on(elapsed, wait, kSpeed + (to_seconds(idle_for_) * to_seconds(idle_for_)));
+}
+
+void SavingLine::move_on(Duration elapsed, Duration wait, double speed) {
   if (!until_) return;
   idle_for_ = wait > 0ns ? 0ns : idle_for_ + elapsed;
-  if (wait < kShortQueue) *until_ += std::chrono::duration_cast<Duration>(std::min(elapsed, kShortQueue) * kSpeed);
-  if (*until_ > newest_offered_ + kShortQueue || idle_for_ > kNobodyWaits) until_.reset();
+  if (wait < kShortQueue) *until_ += std::chrono::duration_cast<Duration>(std::min(elapsed, kShortQueue) * speed);
+  if (*until_ > newest_offered_ + kShortQueue) until_.reset();
 }
 
 }  // namespace framealign

@@ -15,10 +15,14 @@ class SavingLine {
   bool admit(ClusterTime time, bool fits);
   // `wait`: of the oldest frame in the disk's queue.
   void advance(Duration elapsed, Duration wait);
+  // For a recorder that needs the order. If nobody has frames for the line, it speeds up, as over a break in the show.
+  void advance_for_a_hold(Duration elapsed, Duration wait);
   void drop() { until_.reset(); }
   std::optional<ClusterTime> until() const { return until_; }  // empty while the disk keeps up
 
  private:
+  void move_on(Duration elapsed, Duration wait, double speed);
+
   std::optional<ClusterTime> until_;
   ClusterTime newest_offered_{};
   Duration idle_for_{};

@@ -35,7 +35,11 @@ bool WriteGate::admit(const Entry& entry, Ring::Origin origin) {
 void WriteGate::review(MachineTime now, Duration elapsed, MachineTime listening_since) {
   const Duration wait = ring_.oldest_wait(now, Ring::Origin::agent);
   const bool was_behind = line_.until().has_value();
-  if (!ring_.is_in_its_reserve()) line_.advance(elapsed, wait);
+  if (problem_ != kFull) {
+    line_.advance(elapsed, wait);
+  } else if (!ring_.is_in_its_reserve()) {
+    line_.advance_for_a_hold(elapsed, wait);
+  }
   if (ring_.is_in_its_reserve() || (line_.until() && problem_ == kFull)) {
     note_problem(std::string(kFull));
   } else if (line_.until() || (wait > kSlowDisk && now - listening_since > kSlowDisk)) {
