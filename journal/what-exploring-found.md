@@ -252,3 +252,14 @@ These ran once at commit 0f2eac9. None of the failures has been traced.
 | None | 14 of 10,000 | False reasons: 9100762, 9101582, 9104862, 9107573, 9108268, 9108677, 9109434. Splits: 9100510, 9103993. Withheld: 9103478, 9105561, 9107496. A saved frame called `expired`: 9100666. Nothing saved after a drain and the loss of every disk: 9102348. |
 | `--edges` | 9 of 2,000 | False reasons or marks: 9200151, 9200978. Splits: 9200315, 9200526, 9205108. Five groups: 9200490. Withheld: 9205796. Saved frames called `late`: 9205450, 9205451. |
 | `--racks --networks --sites` | 5 of 300 | False reasons: 9400007, 9400019, 9400259. A split: 9400018. A freeze: 9400021. |
+
+The live outputs' false reasons among these were traced later.
+
+| Seeds | What they were |
+| --- | --- |
+| 9100762, 9400259 | Guesses about an output's links, [now deleted](a-live-output-does-not-judge-its-links.md) |
+| 9400007 | A cursor forgot which of its unnamed frames had come in time. |
+| 9101582 | The checker's mistake. Wiped seats had no conductor for longer than it allowed, so `unsynced` was true. |
+| 9200151 | The checker wanted `late` for a run whose times the output never saw. |
+| 9107573, 9108268, 9108677 | Withheld frames, with true reasons. In the last, the gap begins as a clock has coasted for over a minute, and ends 2.1 s after the nodes return. |
+| 9104862, 9109434, 9200978, 9400019 | They no longer failed, so their causes are unknown. |

@@ -48,7 +48,9 @@ void RelayStore::describe_itself(Notices& notices, const Advance& credit) const 
 void RelayStore::add(Subscription& reader, const Subscribe& request) {
   const bool is_new = relayed_.try_emplace(reader.camera.id, reader.camera, request, host_.now()).second;
   pull_.add(reader, request);
-  if (!is_new) reach_back_for(reader.camera, request);
+  if (is_new) return;
+  reach_back_for(reader.camera, request);
+  for (const RunId run : relayed_.at(reader.camera.id).displaced_runs()) reader.tell_of_run(run);
 }
 
 void RelayStore::reach_back_for(const StoredCamera& camera, const Subscribe& request) {

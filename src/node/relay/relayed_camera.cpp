@@ -98,6 +98,7 @@ void RelayedCamera::take(const Delivery& delivery, const Bytes& payload, Machine
   held.payload_bytes = static_cast<uint32_t>(payload.size());
   if (header.kind == EntryKind::end) {
     open_runs_.erase(position.run);
+    unended_runs_.erase(position.run);
   } else if (position > camera_.newest || !camera_.run_ends.contains(position.run)) {
     open_runs_[position.run] = position.index + 1;
     if (open_runs_.size() > kMostOpenRuns) open_runs_.erase(open_runs_.begin());
@@ -114,12 +115,25 @@ bool RelayedCamera::take_news_of_backlog(Range held) {
 }
 
 std::optional<ClusterTime> RelayedCamera::note_run(RunId run, ClusterTime present, MachineTime now) {
+  if (run != Gap::kLaterRuns && !camera_.run_ends.contains(run)) unended_runs_.insert(run);
+  if (unended_runs_.size() > kMostOpenRuns) unended_runs_.erase(unended_runs_.begin());
   const bool is_from_before = was_known_from_ && is_starting(now) && run < camera_.newest.run;
   const ClusterTime reached = is_from_before ? *was_known_from_ - 1ns : std::max(present, start_.from_time);
   if (run != Gap::kLaterRuns && (camera_.run_ends.contains(run) || run <= camera_.last_forgotten_run))
     return std::nullopt;
   if (run != Gap::kLaterRuns) camera_.note_run_end(run, reached);
   return reached;
+}
+
+std::vector<RunId> RelayedCamera::displaced_runs() const {
+  std::vector<RunId> runs;
+  if (!hearsay_.presence || !hearsay_.presence->has_standby) return runs;
+  std::set<RunId> unended = unended_runs_;
+  for (const RunId run : open_runs_ | std::views::keys) unended.insert(run);
+  for (const RunId run : unended) {
+    if (tenure_of(run) < tenure_of(hearsay_.presence->newest_run)) runs.push_back(run);
+  }
+  return runs;
 }
 
 void RelayedCamera::note_presence(const Presence& presence, MachineTime listening_since) {

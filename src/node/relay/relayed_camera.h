@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "node/store/index/stored_camera.h"
 
@@ -21,7 +22,8 @@ class RelayedCamera {
   void take(const Delivery& delivery, const Bytes& payload, MachineTime now);
   // A node has told of this run. Unless that is no news, this returns the latest that it can have reached.
   std::optional<ClusterTime> note_run(RunId run, ClusterTime present, MachineTime now);
-  bool take_news_of_backlog(Range held);  // true once for a displaced run that has grown
+  bool take_news_of_backlog(Range held);      // true once for a displaced run that has grown
+  std::vector<RunId> displaced_runs() const;  // by a standby, and not seen to end
   void note_presence(const Presence& presence, MachineTime listening_since);
   void forget_old(ClusterTime present, MachineTime now);
 
@@ -41,6 +43,7 @@ class RelayedCamera {
   Hearsay hearsay_;
   std::map<Position, Kept> kept_;
   std::map<RunId, uint64_t> open_runs_;  // the latest that have not been seen to end, and how far each has come
+  std::set<RunId> unended_runs_;         // the latest that it has only been told of
   Subscribe start_;                      // of the pull, when it last started
   MachineTime started_at_;
   ClusterTime known_from_;                     // it has heard of every run that reaches this time

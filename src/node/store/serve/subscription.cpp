@@ -75,7 +75,14 @@ void Subscription::tell_of_earlier_runs() {
   // A store that has restarted knows only the runs that its ring still has, but their agents have listed them all.
   for (const RunStanding& standing : context_.sources.catalog().runs_of(camera.name)) {
     const ManifestRun& run = standing.listed;
-    if (!run.on_air || run.run == from_.run) continue;
+    if (!run.on_air) continue;
+    // A displaced source that is cut off goes on capturing, and its backlog may come only after the reader has left.
+    if (camera.claim.has_standby() && !standing.is_final() &&
+        tenure_of(run.run) < tenure_of(camera.claim.newest_run())) {
+      tell_of_run(run.run);
+      continue;
+    }
+    if (run.run == from_.run) continue;
     if (std::max(run.earliest, run.latest) < from_time_) {
       if (from_.run != 0 || !standing.is_final()) continue;
       runs_over_.push_back(run.run);

@@ -164,8 +164,13 @@ void Blame::name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group
     if (time >= end_of(hole)) return end;
     return hole.first_in_hand - std::min(hole.first_in_hand, frames_in(end_of(hole) - time, hole.rate));
   };
+  uint64_t unspoken = first_since(spoken_through_, most_frames_in);
+  if (hole.not_yet_due != UINT64_MAX) {  // the rest of its bundle may yet reach a store in time
+    const ClusterTime heard = std::min(spoken_through_, state_.has_lapse_ahead() ? state_.lapse.from : group.instant);
+    unspoken = std::min(unspoken, hole.not_yet_due + least_frames_in(heard - hole.due, hole.rate));
+  }
   const auto name_late_until = [&](uint64_t until) {
-    name_until(std::min(until, first_since(spoken_through_, most_frames_in)), GapReason::late);
+    name_until(std::min(until, unspoken), GapReason::late);
     name_until(until, GapReason::missed);
   };
   if (state_.has_lapse_ahead()) {
@@ -176,8 +181,7 @@ void Blame::name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group
     name_late_until(first_since(hole.due - hole.doubt, most_frames_in));
     name_until(end, GapReason::unsynced);
   }
-  name_late_until(hole.not_yet_due);
-  name_until(end, GapReason::missed);  // they may yet reach a store in time
+  name_late_until(end);
 }
 
 void Blame::name_rest_of_run(const Progress& progress, GapReason reason, Group& group, uint64_t last) const {

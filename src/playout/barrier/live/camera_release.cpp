@@ -417,6 +417,7 @@ void CameraRelease::name_rest_of_run(const Progress& progress, const Hole& hole,
 // The hole is before the subscription, but a displaced source's run can reach beyond it.
 void CameraRelease::pass_unnamed(const Progress& progress, const Hole& hole) {
   if (tenure_of(progress.run) == tenure_of(hole.resume.run)) return;
+  displaced_before_ = first_run_of(tenure_of(hole.resume.run));
   if (!progress.ended) runs_.note_unnamed_rest({progress.run, progress.seq});
   runs_.keep_debts_before(hole.resume.run);
 }
@@ -457,9 +458,10 @@ bool CameraRelease::may_still_be_sending(RunId run, RunId successor) const {
   return has_standby_ && tenure_of(run) < tenure_of(successor) && !runs_.was_released(run);
 }
 
-// Nothing tells which frames of an unseen run overlap its successor's.
+// Nothing tells which frames of an unseen run overlap its successor's, unless that was on air first.
 GapReason CameraRelease::reason_for_run(RunId unseen, RunId reached) const {
-  return may_still_be_sending(unseen, reached) ? GapReason::missed : GapReason::late;
+  if (!may_still_be_sending(unseen, reached)) return GapReason::late;
+  return unseen < displaced_before_ ? GapReason::superseded : GapReason::missed;
 }
 
 // The agent before may have had runs that we never heard of.

@@ -117,6 +117,7 @@ class CameraRelease {
   Position lead_in_from_;  // the last keyframe before the subscription, for an instant picture
   bool agent_is_alive_ = false;
   bool has_standby_ = false;
+  RunId displaced_before_ = 0;       // earlier runs had lost the air before the subscription began
   std::optional<RunId> free_after_;  // the newest run when no agent last had the name
   ClusterTime unheard_from_ = ClusterTime::max();
   bool own_machine_is_unheard_ = false;
