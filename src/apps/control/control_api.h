@@ -18,6 +18,7 @@ struct Directory {
   std::map<std::string, std::string> true_names;  // of those that a page knows by another, since theirs is not text
   std::map<std::string, FrameRate> rates;         // of those that have been heard
   std::set<std::string> sounds;
+  bool has_stored_cameras = true;  // the nodes have listed those that no agent sends
 
   const std::string& true_name(const std::string& shown) const {
     const auto found = true_names.find(shown);
@@ -43,7 +44,8 @@ class Backend {
   virtual ~Backend() = default;
   virtual OrRefusal<ChannelAnswer> ask_router(const ChannelRequest& request) = 0;
   virtual OrRefusal<> read_marks(const std::function<void(const MarkBook&)>& read) = 0;
-  virtual OrRefusal<> change_marks(const ChangeMarks& change) = 0;  // and waits until that is stored
+  // And waits until that is stored. The key's author is 0 for a new record. `change` may be called more than once.
+  virtual OrRefusal<> change_marks(RecordKey key, const ChangeMarks& change) = 0;
   virtual ClipShop& clips() = 0;
 };
 
