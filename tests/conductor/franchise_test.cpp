@@ -55,20 +55,6 @@ TEST_P(BlankDisks, AWipedSeatMakesNoSecondMajorityWithAReplacedOne) {
   EXPECT_TRUE(leader() == &nodes[1] || leader() == &replacement);
 }
 
-// To these two it is just as if all three had lost power at the snapshot, and the third were still down.
-TEST_P(BlankDisks, DISABLED_NorDoesOneThatIsRolledBackToASnapshot) {
-  TestNode& rolled_back = nodes[0];
-  const conductor::Enrolment snapshot = rolled_back->enrolment();
-  TestNode& replacement = replace(nodes[2]);
-  part({&rolled_back, &nodes[2]}, {&nodes[1], &replacement});
-  rolled_back.kill();
-  rolled_back.wipe();
-  rolled_back.enrolment = snapshot;
-  for (TestNode* node : {&rolled_back, &nodes[2]}) node->start(seats);
-  run_for(15s);
-  EXPECT_TRUE(leader() == &nodes[1] || leader() == &replacement);
-}
-
 TEST_P(BlankDisks, AWipedSeatMakesNoSecondMajorityWithARetiredOne) {
   TestNode& heir = join();
   run_for(3s);

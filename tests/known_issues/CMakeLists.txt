@@ -60,7 +60,6 @@ known_issue(recorders_pause_behind_congested_nodes 10 framealign sim ${CMAKE_CUR
 known_issue(replaced_recording_runs_on_while_its_disk_is_full 80)
 known_issue(replay_lacks_a_rough_camera 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=RoughFrames.DISABLED_*)
 known_issue(retired_machine_is_awaited_on_every_later_day 100)
-known_issue(rolled_back_seat_elects_a_second_conductor 3 tests/conductor/conductor_tests --gtest_also_run_disabled_tests --gtest_filter=*/BlankDisks.DISABLED_*)
 known_issue(seat_dies_as_another_leaves 3 tests/conductor/conductor_tests --gtest_also_run_disabled_tests --gtest_filter=*/Retiring.DISABLED_*)
 known_issue(servers_need_a_nodes_key 20)
 known_issue(shrunken_uplink_breaks_a_kept_camera 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/shrunken_uplink_breaks_a_kept_camera.toml)

@@ -98,6 +98,29 @@ TEST_F(Keepsakes, ButNotTheLossOfTwo) {
   EXPECT_TRUE(report_of(0).view.history.follows_a_wipe);
 }
 
+TEST_F(Keepsakes, AnOutputThatResumesInAnotherHistoryGetsOneGap) {
+  on_air(add_machine());
+  OutputOptions options{.mode = OutputMode::complete};
+  const auto gaps_for_unknown_takes = [&] {
+    Viewer& viewer = add_viewer(options);
+    world.run_for(8s);
+    options.cursor = viewer.output->cursor();
+    const auto is_one = [](const Gap& gap) { return gap.run == Gap::kLaterRuns && gap.reason == GapReason::lost; };
+    int64_t gaps = 0;
+    for (const Group& group : viewer.groups) gaps += std::ranges::count_if(group.gaps, is_one);
+    viewer.output.reset();
+    return gaps;
+  };
+  EXPECT_EQ(gaps_for_unknown_takes(), 0);
+  stop_all();
+  for (size_t index = 0; index < seats.size(); ++index) start_node(index);
+  EXPECT_EQ(gaps_for_unknown_takes(), 0);
+  stop_all();
+  start_empty({0, 1, 2});
+  EXPECT_EQ(gaps_for_unknown_takes(), 1);
+  EXPECT_EQ(gaps_for_unknown_takes(), 0);
+}
+
 TEST_F(Keepsakes, AVolumeThatIsRolledBackMustBeAdmittedAgain) {
   const sim::Platter snapshot = seats[0].drive->contents();
   const size_t added = add_node("added");

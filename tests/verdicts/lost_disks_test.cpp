@@ -146,6 +146,25 @@ class RolledBackMachine : public LostDisks, public testing::WithParamInterface<b
 };
 INSTANTIATE_TEST_SUITE_P(OthersRestartToo, RolledBackMachine, testing::Bool());
 
+TEST_P(RolledBackMachine, ItsHalfIsTheTwinOfTwoSeatsThatStartWhileTheThirdIsDown) {
+  const auto observed = [](const Rig& rig) {
+    const NodeReport report = rig.seats[0].node->report();
+    return std::tuple(report.view.members, report.view.conductor, report.view.history, report.votes.counted,
+                      report.votes.unmet, report.ready);
+  };
+  Rig twin;
+  twin.give_keepsakes();
+  for (const Seat& seat : twin.seats) seat.computer->lose_power();
+  twin.start_node(0);
+  twin.start_node(2);
+  twin.world.run_for(10s);
+  take_snapshot_and_replace_a_seat();
+  roll_back(GetParam());
+  world.run_for(10s);
+  EXPECT_EQ(conductors(), 2U);
+  EXPECT_EQ(observed(*this), observed(twin));
+}
+
 TEST_P(RolledBackMachine, ASecondConductorCostsTimeButNoAnswer) {
   Machine& one = add_machine("one");
   Machine& other = add_machine("other");
