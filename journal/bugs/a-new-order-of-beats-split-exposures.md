@@ -15,6 +15,8 @@ A new order has a start, as segments and sharing do. Each beat keeps its former 
 ## Test
 The scenario `beats-change-order-behind-a-slow-encoder`.
 
+A real run of `scripts/conformance handovers` once split 3 exposures behind an encoder that held its first frames for 2 s. That fits this cause, but was not traced. With the fix, such an encoder split nothing through handovers in 300 seeds of `first-cameras-of-a-rate-begin-late`, or in 300 shorter shows, most with two rates.
+
 ## What was weighed
 Never reordering a published beat needs no field. But the first fit comes after 200 ms, before anything shows which party is sure, and [a good order](../grouping-and-beats.md) is what keeps families of rates together.
 

@@ -21,3 +21,7 @@ At first a queue was forgotten as soon as it had gone. libsrt moves seconds late
 
 ## Cost
 Such an `ingest` wakes every millisecond. Its CPU was not measured.
+
+## Under heavy loss
+A wait for a repair passes for a queue on the way here, which hid one on the way back. Where a spell's missed packets, at a round trip each, could have held up every message, half of the round trip's growth is now added to the frames' bound for 40 s. The test is `SrtArrivals.SuchAQueueIsADoubtIfEveryMessageWaitsForARepair`, which is a model of libsrt.
+Taking the watched arrival there would make frames late, and so `unsynced`, on any congested path that SRT's latency hides today. A wider bound leaves them on air, as `assumed`.

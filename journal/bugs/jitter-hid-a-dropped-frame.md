@@ -40,5 +40,5 @@ Only the next anchor tells them apart, and to wait for it makes every such camer
 The watch lost 42 lines, five fields and four constants, one of them a named duration. The statement took about 20 lines in the protocol and the three libraries.
 The test encoders' PTS is their capture time, so they make the statement. With none, and 40 ms of jitter, 18 of 12,000 frames were `assumed`: the last of each take, which no later frame or anchor could clear. An anchor at the close clears them.
 
-The deleted guess also served an encoder that falls behind at each keyframe. With no statement, 940 of its 1,020 frames are now aligned, where all were, and the oldest is 840 ms old, where none was 100 ms. That is the known issue `slow_keyframes_are_taken_for_drops`.
+The deleted guess also served an encoder that falls behind at each keyframe. With no statement, 940 of its 1,020 frames are now aligned, where all were, and the oldest is 840 ms old, where none was 100 ms. [A later fix](drops-hid-at-the-edges-of-a-take.md) aligned them all again.
 Of 60 seeds of each scenario with no statement, the steady one failed none, and the unsteady one failed seed 10 with a false `unsynced`.

@@ -33,11 +33,11 @@ Said after_reconnection(Duration slower_by, bool stamps_restart, Duration round_
                       .end = Piece::End::of_frame}));
     }
   };
-  options.path.note_connection(20ms);
+  options.path.note_connection({20ms});
   play(0s, 0s);
   must(track.end_of_connection());
   must(track.refuse("it does not answer"));
-  options.path.note_connection(20ms + round_trip_grows_by);
+  options.path.note_connection({20ms + round_trip_grows_by});
   play(stamps_restart ? 5s : 13s, 13s + slower_by);
   return {std::string(track.outlet().run()->doubt()), std::string(track.outlet().run()->assumption())};
 }
@@ -57,8 +57,8 @@ TEST(Reconnection, WithFreshStampsAndALongerRoundTripIsOnlyAssumed) {
 
 TEST(PathGrowth, AddsAllThatTheRoundTripHasGrownByUntilItIsShortAgain) {
   PathGrowth path;
-  const auto error_with = [&](Duration round_trip) {
-    path.note_connection(round_trip);
+  const auto error_with = [&](Duration round_trip, Duration arrival_error = {}) {
+    path.note_connection({round_trip, arrival_error});
     Captured time{.error = 1ms};
     path.widen(time);
     return time.error;
@@ -66,6 +66,7 @@ TEST(PathGrowth, AddsAllThatTheRoundTripHasGrownByUntilItIsShortAgain) {
   EXPECT_EQ(error_with(20ms), 1ms);
   EXPECT_EQ(error_with(60ms), 41ms);
   EXPECT_EQ(error_with(50ms), 31ms);
+  EXPECT_EQ(error_with(20ms, 7ms), 8ms);
   EXPECT_EQ(error_with(20ms), 1ms);
 }
 

@@ -647,6 +647,32 @@ TEST(DeclaredDelay, APathThatCreepsMoreQuicklyThanAnyClockDriftsIsOnlyAssumed) {
   }
 }
 
+// The first camera's pictures all wait 3 ms longer than its declared delay allows for. The second exposes 3 ms later.
+TEST(Twins, QuickestPicturesThatStillWaitedAndACameraThatExposesLater) {
+  const auto with = [](double later_phase, double least_wait) {
+    return with_declared_delay(900, [=](int frame) {
+      const double stamp = frame / 30.0;
+      return Sent{stamp + later_phase, stamp, least_wait + wait_for_sound(stamp, std::array{1024 / 48e3}, 1), false, 1};
+    });
+  };
+  const Verdict healthy = with(0.003, 0);
+  expect_twins(with(0, 0.003), healthy);
+  EXPECT_GT(healthy.live_share, 0.8);
+  EXPECT_LT(healthy.worst_unstated_ms, 1);
+}
+
+TEST(Twins, APathThatSlowsByAMillisecondAndACameraWhosePhaseMoves) {
+  const auto with = [](double later_phase, double slower) {
+    return with_declared_delay(1800, [=](int frame) {
+      const double stamp = frame / 30.0;
+      return frame < 600 ? Sent{stamp, stamp} : Sent{stamp + later_phase, stamp, slower};
+    });
+  };
+  expect_twins(with(0, 0.001), with(0.001, 0));
+  EXPECT_GT(with(0.001, 0).live_share, 0.95);
+  EXPECT_LT(with(0, 0.001).worst_live_ms, 1.5);
+}
+
 // These give just what a healthy camera on a steady path does.
 TEST(Twins, APathThatSlowsOnlyAsAClockWouldAndAHealthyCamera) {
   const Verdict healthy = with_declared_delay(3000, around_an_outage(40, 600, 0, 0));

@@ -556,6 +556,26 @@ TEST(SrtArrivals, AQueueOnTheWayBackMovesNoArrivalAfterItHasGone) {
   }
 }
 
+// For 10 s the way back takes 60 ms longer, and libsrt moves its times by half of that until 30 s.
+TEST(SrtArrivals, SuchAQueueIsADoubtIfEveryMessageWaitsForARepair) {
+  constexpr Duration kLatency = 240ms;
+  for (const bool loses : {true, false}) {
+    SrtArrivals arrivals(kLatency, SrtArrivals::Watch::for_good);
+    int64_t missed = 0;
+    for (MachineTime came(1s); came < MachineTime(60s); came += 20ms) {
+      const bool is_queued = came > MachineTime(5s) && came < MachineTime(15s);
+      const bool has_moved = came > MachineTime(12s) && came < MachineTime(30s);
+      arrivals.look(1, came + (is_queued && loses ? 80ms : 0ms));
+      const Duration early = came - arrivals.take(came + kLatency - (has_moved ? 30ms : 0ms)).at_machine();
+      arrivals.note_round_trip(is_queued ? 80ms : 20ms);
+      arrivals.note_missed(missed += is_queued && loses ? 1 : 0);
+      ASSERT_LE(to_ms(early), to_ms(arrivals.doubt())) << to_seconds(came.time_since_epoch());
+      ASSERT_TRUE(loses || arrivals.doubt() == 0ns);
+    }
+    EXPECT_EQ(arrivals.doubt(), 0ns);
+  }
+}
+
 // After 6 s, one way takes 60 ms longer. libsrt takes half of that for the way here, and moves its times in steps.
 TEST(SrtArrivals, AQueueOnTheWayBackMovesNoArrivalAndAShortOneOnTheWayHereIsStillHidden) {
   constexpr Duration kLatency = 120ms;

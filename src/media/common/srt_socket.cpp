@@ -202,6 +202,12 @@ Duration SrtSocket::round_trip() const {
   return from_ms(figures.msRTT);
 }
 
+int64_t SrtSocket::packets_missed() const {
+  SRT_TRACEBSTATS figures{};
+  srt_bstats(handle_, &figures, 0);
+  return figures.pktRcvLossTotal;
+}
+
 bool SrtSocket::connected() const { return srt_getsockstate(handle_) == SRTS_CONNECTED; }
 
 bool SrtSocket::encrypted() const { return get(SRTO_SNDKMSTATE) == SRT_KM_S_SECURED; }

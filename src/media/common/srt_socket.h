@@ -60,6 +60,7 @@ class SrtSocket {
 
   size_t messages_buffered() const;  // due or not, up to the first that is missing
   Duration round_trip() const;
+  int64_t packets_missed() const;  // so far, whether or not they were repaired
   bool connected() const;
   bool encrypted() const;
   bool is_authenticated() const;  // by AES-GCM, so altered packets are dropped

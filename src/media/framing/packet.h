@@ -56,6 +56,12 @@ struct Arrival {
   MachineTime at_machine() const { return time - buffered; }
 };
 
+// What a connection has shown of its path so far.
+struct PathFacts {
+  Duration least_round_trip{};
+  Duration arrival_error{};  // how early its transport's times may be just now
+};
+
 // Bytes of one track, as its transport cut them. They need not start or end with a frame.
 struct Piece {
   enum class End : uint8_t {

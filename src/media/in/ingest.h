@@ -35,8 +35,8 @@ class Ingest final : private PieceSink {
   void note_connected() override { pictures_.note_encoder_alive(); }
   void note_writer(bool is_there) override { pictures_.note_encoder_gone(!is_there); }
   void note_cipher(bool hides_changes) override;
-  void note_round_trip(Duration least) override {
-    if (options_.timing.declared_delay) options_.path.note_connection(least);
+  void note_path(const PathFacts& path) override {
+    if (options_.timing.declared_delay) options_.path.note_connection(path);
   }
   void note_backlog() override;
   void note_silence() override;

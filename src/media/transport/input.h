@@ -29,10 +29,10 @@ class PieceSink {
   virtual void note_connected() {}                     // the encoder is there, though it may send nothing
   virtual void note_writer(bool /*is_there*/) {}       // of a named pipe
   virtual void note_cipher(bool /*hides_changes*/) {}  // of a new connection
-  virtual void note_round_trip(Duration /*least*/) {}  // of this connection so far
-  virtual void note_backlog() {}                       // bytes were waiting in that pipe when it was opened
-  virtual void note_silence() {}                       // it may be gone, or may go on where it stopped
-  virtual void end_of_stream() = 0;                    // whatever comes next is from another connection
+  virtual void note_path(const PathFacts& /*path*/) {}
+  virtual void note_backlog() {}     // bytes were waiting in that pipe when it was opened
+  virtual void note_silence() {}     // it may be gone, or may go on where it stopped
+  virtual void end_of_stream() = 0;  // whatever comes next is from another connection
 };
 
 struct InputOptions {

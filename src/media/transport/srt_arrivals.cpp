@@ -25,24 +25,30 @@ void SrtArrivals::look(size_t messages_buffered, MachineTime now) {
   if (watching_) seen_.resize(messages_buffered, now);
 }
 
+void SrtArrivals::Shift::note(Duration latest, MachineTime now) {
+  if (latest > length / 2) lasts_until = now + kMovesWithin;
+  length = now < lasts_until ? std::max(length, latest) : latest;
+}
+
 // A queue on the way here shortens the messages' wait by all that it adds to the round trip. One on the way back does
-// so only later, as libsrt moves its times, and by half as much.
+// so only later, as libsrt moves its times, and by half as much. A wait for a repair passes for the first.
 void SrtArrivals::end_spell(MachineTime now) {
   const Spell last = std::exchange(spell_, {.until = now + kSpell});
   if (last.until == MachineTime{}) return;
   least_round_trip_ = std::min(least_round_trip_, last.round_trip);
   const Duration shortened = std::max(latency_ - last.waited, 0ns);
-  const Duration still_to_move = std::max((last.round_trip - least_round_trip_) / 2 - shortened, 0ns);
-  const Duration early = std::min(may_be_early_by_, shortened) + still_to_move;
-  if (early > may_be_early_by_ / 2) may_move_until_ = now + kMovesWithin;
-  may_be_early_by_ = now < may_move_until_ ? std::max(may_be_early_by_, early) : early;
+  const Duration half_queue = (last.round_trip - least_round_trip_) / 2;
+  const Duration still_to_move = std::max(half_queue - shortened, 0ns);
+  may_be_early_by_.note(std::min(may_be_early_by_.length, shortened) + still_to_move, now);
+  const bool all_may_have_waited = last.missed * last.round_trip >= kSpell;
+  unseen_queue_.note(all_may_have_waited ? half_queue : 0ns, now);
 }
 
 Arrival SrtArrivals::take(MachineTime due) {
   if (seen_.empty()) return {due, latency_};
   if (due >= spell_.until) end_spell(due);
   spell_.waited = std::max(spell_.waited, due - seen_.front());
-  const Duration buffered = std::max(due - seen_.front(), latency_ - may_be_early_by_);
+  const Duration buffered = std::max(due - seen_.front(), latency_ - may_be_early_by_.length);
   seen_.pop_front();
   votes_for_late_ += buffered > latency_ + kHarmless ? 1 : -1;
   if (!verdict_at_) verdict_at_ = due + kVerdictInterval;

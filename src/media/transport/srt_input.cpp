@@ -82,16 +82,18 @@ class SrtInput final : public Input {
       last_message_ = *message;
       reader_.add(ByteView(buffer).first(message->size), arrivals.take(last_heard_ - message->waited));
     }
-    if (messages > 0) note_round_trip(connection.round_trip(), arrivals);
+    if (messages > 0) note_path(connection, arrivals);
     if (expect_stills_) reader_.note_connected();
     drained_ = messages < kMessagesAtOnce;
     return true;
   }
 
-  void note_round_trip(Duration round_trip, SrtArrivals& arrivals) {
+  void note_path(const SrtSocket& connection, SrtArrivals& arrivals) {
+    const Duration round_trip = connection.round_trip();
     arrivals.note_round_trip(round_trip);
-    if (round_trip != unmeasured_round_trip_ && round_trip < least_round_trip_)
-      sink_.note_round_trip(least_round_trip_ = round_trip);
+    arrivals.note_missed(connection.packets_missed());
+    if (round_trip != unmeasured_round_trip_) least_round_trip_ = std::min(least_round_trip_, round_trip);
+    if (least_round_trip_ != Duration::max()) sink_.note_path({least_round_trip_, arrivals.doubt()});
   }
 
   // What a peer sent before it closed is still given only at its time.

@@ -10,7 +10,7 @@ void note_round_trip_of(int socket, PieceSink& sink) {
   tcp_info info{.tcpi_min_rtt = UINT32_MAX};
   socklen_t size = sizeof info;
   if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_min_rtt != UINT32_MAX)
-    sink.note_round_trip(info.tcpi_min_rtt * 1us);
+    sink.note_path({info.tcpi_min_rtt * 1us});
 }
 
 }  // namespace framealign::media

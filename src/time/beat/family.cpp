@@ -82,7 +82,10 @@ void Family::hear(const PhaseSample& sample, ClusterTime now) {
 void Family::forget_the_silent(ClusterTime now) {
   const auto is_missing = [&](const auto& entry) { return now - entry.second.heard() > kMissed; };
   if (std::ranges::any_of(tracks_, is_missing)) missing_until_ = now + kLongestAbsence;
-  std::erase_if(tracks_, [&](const auto& entry) { return now - entry.second.latest().phase.exposure > kSilence; });
+  // While none is heard they go together, or the beat would pass to whichever camera happened to stop last.
+  const auto is_stale = [&](const auto& entry) { return now - entry.second.latest().phase.exposure > kSilence; };
+  if (!std::ranges::all_of(tracks_, is_missing) || std::ranges::all_of(tracks_, is_stale))
+    std::erase_if(tracks_, is_stale);
   if (const std::optional<int> level = slowest_anchored_level()) {
     anchored_until_ = now + kLongestAbsence;
     anchored_level_ = *level;
