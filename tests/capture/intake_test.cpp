@@ -107,7 +107,7 @@ class IntakeTest : public ::testing::Test {
   std::deque<ScriptedEncoder> encoders;
   ScriptedEncoder* encoder = nullptr;
   std::unique_ptr<Intake> intake;
-  OpenCamera camera{.name = "wide", .wrap_bits = 32, .pts_is_a_clock = true};
+  OpenCamera camera{.name = "wide", .wrap_bits = 32};
   MachineTime origin = host.now() + 10ms;
   Duration buffering = 300ms;
   bool anchored = true;

@@ -219,13 +219,26 @@ TEST_F(WrongStamps, AHiddenDropJustAfterTheStartMisplacesNoFrame) {
   EXPECT_EQ(aligned_from(420), 380U);
 }
 
-// As when one loop captures and encodes, and the camera drops frames while the encoder starts.
-TEST_F(WrongStamps, NorDoThoseThatASlowFirstFrameMakesUpFor) {
-  pause = 3 * camera.rate.period();
+TEST_F(WrongStamps, ASteadyStartWaitsForNoSecondAnchor) {
+  buffering = 70ms;
+  play(30);
+  EXPECT_EQ(aligned_from(0), 30U);
+  for (const EntryHeader& entry : logs.entries) ASSERT_LT(entry.age_us, 100'000U);
+}
+
+// A steady encoder, and a quicker one whose first frame is slow for just as long as its camera then drops frames, hand
+// over the same stamps at the same moments. So the second is assumed not to happen.
+TEST_F(WrongStamps, ASlowFirstFrameAndTheDropsThatMakeUpForItLookLikeASteadyEncoder) {
+  const Duration slow_by = 3 * camera.rate.period();
+  std::vector<MachineTime> steady(30);
+  for (int frame = 0; frame < 30; ++frame) steady[frame] = captured(frame) + buffering + slow_by;
+  pause = slow_by;
   anchors_the_jump = false;
   jump_at = 1;
-  handed_over = [this](int frame) { return captured(frame) + buffering + (frame == 0 ? pause : 0ns); };
+  handed_over = [&](int frame) { return captured(frame) + buffering + (frame == 0 ? slow_by : 0ns); };
+  for (int frame = 0; frame < 30; ++frame) ASSERT_EQ(handed_over(frame), steady[frame]);
   play(800);
+  std::erase_if(logs.entries, [](const EntryHeader& entry) { return entry.seq < 60; });  // until the next anchor
   EXPECT_EQ(aligned_from(420), 380U);
 }
 

@@ -56,9 +56,7 @@ class Source:
         self._anchor_due = 0
         ticks = self._random.randrange(5 * TICKS_PER_SECOND, 25 * TICKS_PER_SECOND)
         self._origin = ticks if camera.wrap_bits == 64 else -ticks
-        genlock = GENLOCKED if camera.genlocked else FREE_RUNNING
-        follows_nothing, pts_is_a_clock = pack("?QQ?", False, 0, 0, False), pack("?", True)
-        declaration = pack("B", genlock if camera.declared else 0) + follows_nothing + pts_is_a_clock
+        declaration = pack("B", GENLOCKED if camera.genlocked else FREE_RUNNING) if camera.declared else b""
         self._send(Type.OPEN_CAMERA, pack_str(camera.name) + pack(
             "IIIIBqq", *camera.rate, FORMAT, TICKS_PER_SECOND, camera.wrap_bits, 0, NO_DECLARED_DELAY) + declaration)
 

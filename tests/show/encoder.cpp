@@ -25,14 +25,14 @@ void Encoder::begin_take(Duration ago) {
   wire::send(*link_, Hello{.purpose = Purpose::encode, .name = camera_});
   start_ = host_.now() - ago;
   frames_ = 0;
-  wire::send(*link_, OpenCamera{.name = camera_, .rate = kRate, .pts_is_a_clock = true});
+  wire::send(*link_, OpenCamera{.name = camera_, .rate = kRate});
   timer_->set(start_ + options_.buffering);
 }
 
 void Encoder::begin_run() {
   start_ += kRate.period() * frames_;
   frames_ = 0;
-  wire::send(*link_, OpenCamera{.name = camera_, .rate = kRate, .pts_is_a_clock = true});
+  wire::send(*link_, OpenCamera{.name = camera_, .rate = kRate});
 }
 
 void Encoder::end_take() {
@@ -52,7 +52,7 @@ void Encoder::fall_silent(bool may_hold) {
 }
 
 void Encoder::go_on_after_silence(uint64_t held) {
-  wire::send(*link_, OpenCamera{.name = camera_, .rate = kRate, .continues = true, .pts_is_a_clock = true});
+  wire::send(*link_, OpenCamera{.name = camera_, .rate = kRate, .continues = true});
   wire::send(*link_, Anchor{.ticks = frames_ * kTicksPerFrame, .time = start_ + kRate.period() * frames_});
   for (; held > 0; --held) hand_over();
   wire::send(*link_, ExpectFrames{camera_});

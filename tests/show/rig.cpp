@@ -57,7 +57,7 @@ Machine::Machine(sim::World& world, const std::string& name, std::string camera,
 void Machine::start_encoder() {
   link_ = host_.connect({"agent.sock"}, *this);
   wire::send(*link_, Hello{.purpose = Purpose::encode, .name = "encoder"});
-  wire::send(*link_, OpenCamera{.name = camera_, .rate = declared_rate, .pts_is_a_clock = true});
+  wire::send(*link_, OpenCamera{.name = camera_, .rate = declared_rate});
 }
 
 void Machine::start_agent() {
@@ -71,7 +71,7 @@ void Machine::start_agent() {
 }
 
 void Machine::add_camera(const std::string& camera) {
-  wire::send(*link_, OpenCamera{.slot = cameras_++, .name = camera, .rate = kRate, .pts_is_a_clock = true});
+  wire::send(*link_, OpenCamera{.slot = cameras_++, .name = camera, .rate = kRate});
 }
 
 void Machine::kill_agent() {

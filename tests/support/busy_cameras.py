@@ -25,8 +25,7 @@ def publish(cluster: Cluster, count: int, mbps: float, size: str) -> None:
     os.environ.update(cluster.environment)
     with framealign.Publisher() as publisher:
         h264 = int.from_bytes(b"H264", "little")
-        cameras = [publisher.open_camera(f"camera-{n}", FPS, format=h264, genlocked=True, pts_is_a_clock=True)
-                   for n in range(count)]
+        cameras = [publisher.open_camera(f"camera-{n}", FPS, format=h264, genlocked=True) for n in range(count)]
         start, tick, buffering = framealign.now_ns(), 90000 // FPS, 12
         for number in itertools.count(GOP):
             exposure = start + (number - GOP) * 10**9 // FPS

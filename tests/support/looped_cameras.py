@@ -17,7 +17,7 @@ DELIMITER = b"\0\0\0\1\x09"
 def main(file: Path, names: list[str]) -> None:
     gop = [DELIMITER + picture for picture in file.read_bytes().split(DELIMITER)[1:]]
     with framealign.Publisher() as publisher:
-        cameras = [publisher.open_camera(name, FPS, format=H264, pts_is_a_clock=True) for name in names]
+        cameras = [publisher.open_camera(name, FPS, format=H264) for name in names]
         first = framealign.now_ns() * FPS // 10**9
         for number in itertools.count():
             exposure = (first + number) * 10**9 // FPS

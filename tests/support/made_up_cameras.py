@@ -14,7 +14,7 @@ def main(count: int, frame_bytes: int) -> bool:
     stopping = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stopping.set())
     with framealign.Publisher() as publisher:
-        cameras = [publisher.open_camera(f"cam-{number}", FPS, pts_is_a_clock=True) for number in range(count)]
+        cameras = [publisher.open_camera(f"cam-{number}", FPS) for number in range(count)]
         start = framealign.now_ns()
         number = 0
         while not stopping.is_set():

@@ -107,7 +107,7 @@ def main(socket: str, house: HouseSignal, plans: list[list[str]]) -> None:
             code = Path(loop).name[:4].upper()
             cameras[name] = publisher.open_camera(
                 name, Fraction(TICKS, SAMPLES) if code == "ADTS" else FPS, ticks_per_second=TICKS,
-                format=int.from_bytes(code.encode(), "little"), genlocked=code != "ADTS", pts_is_a_clock=True)
+                format=int.from_bytes(code.encode(), "little"), genlocked=code != "ADTS")
             streams.append(departures(Path(loop), int(delay_ms) / 1e3, int(now / LOOP_SECONDS), name))
         for leaves, name, packet in heapq.merge(*streams, key=lambda departure: departure[0]):
             if leaves < now:

@@ -19,21 +19,31 @@ bool DropWatch::counts_frames(TimelineTime dts) {
   return reads_a_clock_for_ == 0ns;
 }
 
-void DropWatch::note_frame(TimelineTime pts, TimelineTime dts, MachineTime arrival, std::optional<Duration> delay) {
-  if (delay) delay = std::max(*delay, 0ns);
-  // An encoder that is catching up could hide a drop in what it gains.
-  if (delay && *delay < usual_delay() - period_ / 4)
+void DropWatch::note_frame(TimelineTime pts, TimelineTime dts, MachineTime arrival, std::optional<Duration> measured) {
+  const bool may_hide_drops = counts_frames(dts);
+  if (!measured) return;
+  const Duration delay = std::max(*measured, 0ns);
+  review_usual_delay(pts, delay);
+  if (!may_hide_drops || delay < usual_delay() + period_ * 3 / 4) return note_timely(arrival, delay);
+  note_late(pts, arrival, delay);
+}
+
+// An encoder that is catching up could hide a drop in what it gains. If it began so, no delay but zero is sure.
+void DropWatch::review_usual_delay(TimelineTime pts, Duration delay) {
+  if (!std::exchange(has_begun_, true)) {
+    unconfirmed_ = {pts, delay};
+    least_delay_ = former_least_delay_ = delay;
+  } else if (unconfirmed_ && delay < unconfirmed_->delay - period_ * 3 / 4) {
+    unconfirmed_.reset();
+    least_delay_ = former_least_delay_ = {};
+    quickest_ = Duration::max();
+  } else if (delay < usual_delay() - period_ / 4) {
     least_delay_ = former_least_delay_ = std::min(quickest_, usual_delay());
-  if (!counts_frames(dts) || (delay && *delay < usual_delay() + period_ * 3 / 4)) {
-    late_.reset();
-    if (delay) note_timely(arrival, *delay);
-    return;
   }
-  if (!late_) late_ = {arrival};
-  if (delay) note_late(pts, arrival, *delay);
 }
 
 void DropWatch::note_timely(MachineTime arrival, Duration delay) {
+  late_.reset();
   quickest_ = std::min(quickest_, delay);
   least_delay_ = std::min(least_delay_, delay);
   if (arrival - span_began_ < kSpan) return;
@@ -42,7 +52,7 @@ void DropWatch::note_timely(MachineTime arrival, Duration delay) {
 }
 
 void DropWatch::note_late(TimelineTime pts, MachineTime arrival, Duration delay) {
-  if (!late_) return;
+  if (!late_) late_ = {arrival};
   std::optional<Level>& level = late_->level;
   const bool is_young = level && arrival - level->since < kSpan / 2;
   if (!level || (!is_young && delay < level->first_least_delay - period_ / 4)) level = {arrival, delay, delay};
@@ -55,6 +65,7 @@ void DropWatch::note_late(TimelineTime pts, MachineTime arrival, Duration delay)
 // If there was a drop, this anchor contradicts the one before, which puts the frames between them in doubt.
 void DropWatch::note_anchor(TimelineTime stamp) {
   anchored_through_ = stamp;
+  if (unconfirmed_ && stamp >= unconfirmed_->pts + kSpan) unconfirmed_.reset();
   adopt_proven_level();
 }
 

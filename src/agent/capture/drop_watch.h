@@ -8,14 +8,15 @@ namespace framealign {
 
 // Stamps that count frames hide one that the source dropped, and every frame after it comes a period later than they
 // say. A slow encoder looks the same, until a frame comes quickly again or an anchor tells the two apart.
-// Nothing is known of a new encoder but that its delay is not negative. A longer one counts as usual only once it has
-// held steady, and an anchor has shown that it hides no drop.
+// The first frame's delay counts as usual, unless the next show that the encoder was catching up. Any longer one does
+// only once it has held steady, and an anchor has shown that it hides no drop.
 class DropWatch {
  public:
   DropWatch(Duration period, Duration tick) : period_(period), tick_(tick) {}
 
-  // In decode order. `delay` is from the time of its DTS until its arrival, if the timeline is tied to a clock yet.
-  void note_frame(TimelineTime pts, TimelineTime dts, MachineTime arrival, std::optional<Duration> delay);
+  // In decode order. Its delay is `measured` from the time of its DTS until its arrival, if the timeline is tied to a
+  // clock yet.
+  void note_frame(TimelineTime pts, TimelineTime dts, MachineTime arrival, std::optional<Duration> measured);
   void note_anchor(TimelineTime stamp);
   void note_jump() { late_.reset(); }  // the stamps no longer mean what they did
 
@@ -37,7 +38,13 @@ class DropWatch {
     std::optional<Level> level;
   };
 
+  struct FirstFrame {
+    TimelineTime pts{};
+    Duration delay{};
+  };
+
   bool counts_frames(TimelineTime dts);
+  void review_usual_delay(TimelineTime pts, Duration delay);
   void note_timely(MachineTime arrival, Duration delay);
   void note_late(TimelineTime pts, MachineTime arrival, Duration delay);
   void adopt_proven_level();
@@ -52,6 +59,8 @@ class DropWatch {
   Duration former_least_delay_{};
   MachineTime span_began_{};
   Duration quickest_ = Duration::max();  // that there has ever been
+  bool has_begun_ = false;
+  std::optional<FirstFrame> unconfirmed_;
   std::optional<LateFrames> late_;
 };
 

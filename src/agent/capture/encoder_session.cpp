@@ -279,7 +279,8 @@ CaptureTime EncoderSession::capture_of(const RawFrame& frame) const {
   if (frame.doubted)
     return {.problem = kDoubted, .roughly = latest_capture(stated.moment.time), .hint = stated.moment.time};
   CaptureTime capture = with_encoders_word(stated, frame);
-  if (may_follow_a_drop(frame)) {
+  // The agent's own pause is no sign of a drop, though such frames have waited for any anchor that was behind them.
+  if (may_follow_a_drop(frame) && !context_.pauses.was_paused_between(capture.moment.time, frame.arrival)) {
     const Duration delay = frame.arrival - capture.moment.time + (frame.pts - frame.dts);
     capture.basis = Basis::assumed;
     capture.assumed_away += std::max(delay - timeline_.drops().usual_delay(), 0ns) + period_;

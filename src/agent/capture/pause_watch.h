@@ -26,6 +26,9 @@ class PauseWatch {
   }
 
   MachineTime earliest_sending(MachineTime now) const { return now < caught_up_by_ ? paused_at_ : ran_at_; }
+  bool was_paused_between(MachineTime from, MachineTime until) const {
+    return until - ran_at_ > kShortestPause || (from < woke_at_ && until - paused_at_ > kShortestPause);
+  }
 
  private:
   static constexpr Duration kShortestPause = 1s;
