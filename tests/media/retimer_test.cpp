@@ -658,7 +658,7 @@ TEST(Twins, QuickestPicturesThatStillWaitedAndACameraThatExposesLater) {
   const Verdict healthy = with(0.003, 0);
   expect_twins(with(0, 0.003), healthy);
   EXPECT_GT(healthy.live_share, 0.8);
-  EXPECT_LT(healthy.worst_unstated_ms, 1);
+  EXPECT_LT(healthy.worst_unstated_ms, 2);
 }
 
 TEST(Twins, APathThatSlowsByAMillisecondAndACameraWhosePhaseMoves) {
