@@ -265,3 +265,14 @@ These ran once at commit 0f2eac9. None of the failures has been traced.
 
 In real runs, 21 agents were restarted while their probes were dropped. 114 exposures of declared genlocked cameras left 0.5 or 2.1 ms beside their group, each within its bound, and each agent said so.
 Those that were looked at had been captured before the clock first locked, and were timed backward at a rate that was still unknown, with bounds of 2.7 to 3.9 ms. Waiting for the rate would move that band further back and not remove it, and would delay the camera's return to air.
+
+The live outputs' false reasons among these were traced later.
+
+| Seeds | What they were |
+| --- | --- |
+| 9100762, 9400259 | Guesses about an output's links, [now deleted](a-live-output-does-not-judge-its-links.md) |
+| 9400007 | A cursor forgot which of its unnamed frames had come in time. |
+| 9101582 | The checker's mistake. Wiped seats had no conductor for longer than it allowed, so `unsynced` was true. |
+| 9200151 | The checker wanted `late` for a run whose times the output never saw. |
+| 9107573, 9108268, 9108677 | Withheld frames, with true reasons. In the last, the gap begins as a clock has coasted for over a minute, and ends 2.1 s after the nodes return. |
+| 9104862, 9109434, 9200978, 9400019 | They no longer failed, so their causes are unknown. |

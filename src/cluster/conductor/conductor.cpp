@@ -592,7 +592,7 @@ class NodeConductor final : public Conductor {
     const bool may_have_rival = leads_by_order_ || (!was_in_office && may_be_led_by_order(era_before, next));
     const bool continued = (!may_have_rival && time_.continue_era(next)) || branch_era(next, new_era);
     if (next.history.id == 0) next.history = chronicle_.latest();
-    if (!continued) begin_era(next, leads_by_order_ ? new_era : next_begun_era(highest, host_.wall_now()));
+    if (!continued) begin_era(next, leads_by_order_ ? new_era : next_begun_era(highest, host_.wall_now(), own_lot()));
     last_followed_ = host_.now();
 
     const auto own_line = time_.timebase();
@@ -614,6 +614,14 @@ class NodeConductor final : public Conductor {
     day_ = {};
   }
 
+  Lot own_lot() const {
+    const Seats& seats = election_.seats();
+    const std::optional<size_t> seat = seats.seat_of(options_.name);
+    if (!seat) return {};
+    const bool has_moved = std::ranges::count(replaced_seats(), options_.name, &Member::name) > 0;
+    return Lot::of_seat(*seat, seats.count(), has_moved || seats.named_in(*seat) != Edition{});
+  }
+
   bool branch_era(View& next, uint32_t era) {
     if (!time_.branch_era(next, era)) return false;
     next.handovers = {};
@@ -621,7 +629,7 @@ class NodeConductor final : public Conductor {
   }
 
   void begin_era(View& next, uint32_t era) {
-    const bool is_broken = chronicle_.is_broken(next.members);
+    const bool is_broken = chronicle_.is_broken(status(), enrolment().charter);
     const bool has_a_past = time_.high_water().era != 0;
     time_.begin_era(next, era, is_broken ? reached_by_the_day() : ClusterTime{});
     if (is_broken) next.history = {host_.random() | 1, era, time_.now(true)->estimate, has_a_past};
