@@ -50,6 +50,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [A complete output's hold](a-complete-outputs-hold.md) | It ends with a close, or with the death of a process that kept no cursor, and never by a timer |
 | [A complete output's reasons](a-complete-outputs-reasons.md) | No reason by a neighbour's header, by a slow answer or by one short fetch |
 | [What a complete output waits for](what-a-complete-output-waits-for.md) | Stalled encoders, holes that it leaves behind, and when it must hurry |
+| [What a show's recordings are owed](debts-of-a-show.md) | The gateway amends holds from facts, and a safe `finish` leaves a seal |
 | [`finish`](finish-needs-evidence.md) | A function of manifests and holds, with no memory to expire |
 | [Status that missed a recorder's loss](status-that-missed-a-recorders-loss.md) | Judge a recorder by its pace, and count from zero for a young one |
 | [What counts as a copy](what-counts-as-a-copy.md) | Only what was just seen on a disk of another identity |

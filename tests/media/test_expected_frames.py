@@ -109,7 +109,7 @@ class ExpectedFramesTest(unittest.TestCase):
         wait_until((self.folder / "second/record.state").exists, "the new recording has begun")
         wait_until(lambda: len(processes_under(self.gateway.pid)) == 1, "the old one has ended")
 
-    def test_a_recording_that_waits_for_a_dead_encoder_leaves_the_show_safe(self) -> None:
+    def test_finish_waits_for_an_encoder_that_may_be_dead_until_its_camera_is_off(self) -> None:
         address = f"udp://127.0.0.1:{free_port()}"
         self.begin(f'from = "{address}"')
         encoder = self.encode(60, to=f"'{address}?pkt_size=1316'")
@@ -119,7 +119,12 @@ class ExpectedFramesTest(unittest.TestCase):
         self.write_show("second", f'from = "{address}"')
         self.gateway.send_signal(signal.SIGHUP)
         wait_until(lambda: self.holds() == 3, "the new recording has begun")
+        self.assertIn("the encoder of screen may still hold", self.cluster.run("finish", "--timeout", "3").stdout)
+        self.write_show("second", f'from = "{address}"\noff = true')
+        self.cluster.agent.send_signal(signal.SIGHUP)
+        self.gateway.send_signal(signal.SIGHUP)
         self.assert_safe_with_nothing_late()
+        wait_until(lambda: self.holds() == 2, "the old recording has ended")
 
 
 if __name__ == "__main__":

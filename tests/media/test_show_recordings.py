@@ -155,16 +155,17 @@ class ShowRecordingsTest(unittest.TestCase):
         self.remove_with_its_folder()
         wait_until(lambda: not self.cluster.status()["holds"], "no hold is left")
 
-    def test_a_removed_take_that_is_behind_waits_for_its_folder(self) -> None:
+    def test_a_removed_take_that_is_behind_gets_the_rest_though_its_folder_has_gone(self) -> None:
         self.roll(Camera("cam"))
         self.begin_recording()
         self.gateway.kill()
         time.sleep(2)
         last = self.studio.number_now()
         self.remove_with_its_folder()
-        self.wait_for_problem("bring it back")
-        (self.cluster.folder / "away").rename(self.file.parent)
         self.wait_until_it_has(self.file, last)
+        wait_until(lambda: not self.cluster.status()["holds"], "no hold is left")
+        numbers = {*numbers_in(self.cluster.folder / "away/cam.mp4"), *numbers_in(self.file)}
+        self.assertEqual(set(range(min(numbers), last)) - numbers, set())
 
     def test_a_copy_of_a_folder_leaves_the_originals_hold(self) -> None:
         self.roll(Camera("cam"))

@@ -104,6 +104,13 @@ TEST_F(Finish, WaitsForEncodersThenBacklogsThenRecordersThenCopies) {
   EXPECT_THAT(judge().recordings, ElementsAre("iso"));
 }
 
+TEST_F(Finish, WaitsForWhatAnEncoderMayStillHold) {
+  manifests_[0].expected = {{"cam", kEnd - 1s, kEnd + 1s}, {"cam.audio", kEnd, kEnd + 1s}};
+  EXPECT_THAT(awaited(), ElementsAre(HasSubstr("the encoder of cam may still hold frames")));
+  terms_.without = {"cam"};
+  EXPECT_TRUE(is_safe());
+}
+
 TEST_F(Finish, GoesOnlyByWordsFromAfterItAsked) {
   watermarks_[0].through = evidence_.asked_at - 1ns;
   EXPECT_EQ(judge().safety, Safety::confirming);

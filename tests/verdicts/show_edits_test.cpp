@@ -14,7 +14,7 @@
 namespace framealign::rig {
 namespace {
 
-using show::LastRun;
+using show::RecorderState;
 using show::Task;
 
 struct Folder {
@@ -26,8 +26,9 @@ struct Folder {
 // Stands in for `record`, which needs real files.
 class Recorder {
  public:
-  Recorder(Host& host, const std::vector<Address>& nodes, Task task, Folder& folder)
+  Recorder(Host& host, const std::vector<Address>& nodes, Task task, Folder& folder, bool is_retired)
       : task_(std::move(task)),
+        is_retired_(is_retired),
         folder_(folder),
         reader_(LedgerReader::open(host, {.name = task_.name, .nodes = nodes}, [] {}).value()),
         keeper_(host, hold_id_of(task_), task_.name),
@@ -51,10 +52,14 @@ class Recorder {
     if (!keeper_.knows_earlier_word() || !reader_->now()) return;
     const Hold word = keeper_.earlier_word().value();
     const bool is_new = folder_.terms.empty();
-    const ClusterTime since = is_new ? now() : std::max(word.from, word.written_through);
-    select_cameras(folder_.terms, cameras_of(task_), now(), since, occasion_at(view, since));
-    if (is_new) take_on(folder_.terms, debts_left_by(word, cameras_of(task_)), view);
-    select_cameras(folder_.terms, cameras_of(task_), now(), since, occasion_at(view, since));
+    if (word.is_open() && (is_new || word.state == HoldState::expected))
+      take_on(folder_.terms, debts_left_by(word, cameras_of(task_)), view);
+    if (is_retired_) {
+      folder_.end = std::max(folder_.end, word.to);
+    } else {
+      const ClusterTime since = std::max(word.from, word.written_through);
+      select_cameras(folder_.terms, cameras_of(task_), now(), since, occasion_at(view, since));
+    }
     copier_ =
         std::make_unique<Copier>(host, *reader_, &keeper_, folder_.files, folder_.files, CopierOptions{folder_.terms});
     if (folder_.end != ClusterTime{}) copier_->end_at(folder_.end);
@@ -62,6 +67,7 @@ class Recorder {
   void checkpoint() { EXPECT_TRUE(copier_->checkpoint(copier_->outlook() == Copier::Outlook::whole)); }
 
   Task task_;
+  bool is_retired_;
   Folder& folder_;
   std::unique_ptr<LedgerReader> reader_;
   HoldKeeper keeper_;
@@ -74,7 +80,7 @@ class ShowEdits : public testing::TestWithParam<int>, protected Rig {
   struct Gateway {
     Gateway(Host& host, std::vector<Address> nodes)
         : follower(host, std::move(nodes), Hello{.name = "truck"}, [] {}),
-          holds(host),
+          holds(host, "truck"),
           upkeep(host, 50ms, [this, &host] {
             follower.maintain(host.now());
             holds.maintain(follower.view());
@@ -145,17 +151,19 @@ class ShowEdits : public testing::TestWithParam<int>, protected Rig {
   void read_show_file() {
     if (!gateway_) {
       gateway_ = std::make_unique<Gateway>(truck_.start_process(), nodes());
-      gateway_->holds.succeed(last_read_);
+      gateway_->holds.recall(last_read_);
     }
-    gateway_->holds.follow_moves(std::exchange(last_read_, show_), show_, "truck");
-    gateway_->holds.follow(show_);
+    gateway_->holds.follow(show_, last_read_ = show_);
+    for (const auto& [id, take] : takes_)
+      gateway_->holds.note(id, take.recorder ? RecorderState::recording : RecorderState::stopped);
     world.run_for(2s);
-    ASSERT_FALSE(gateway_->holds.is_handing_over());
+    for (const Task& task : show_) ASSERT_TRUE(gateway_->holds.may_start(hold_id_of(task)));
   }
 
-  void start(Take& take) {
+  void start(Take& take, bool is_retired = false) {
     if (take.folder == nullptr) take.folder = &folders_.emplace_back();
-    take.recorder = std::make_unique<Recorder>(truck_.start_process(), nodes(), take.task, *take.folder);
+    take.recorder = std::make_unique<Recorder>(truck_.start_process(), nodes(), take.task, *take.folder, is_retired);
+    gateway_->holds.note(hold_id_of(take.task), is_retired ? RecorderState::finishing : RecorderState::recording);
   }
 
   void start_recordings(bool may_fail) {
@@ -173,31 +181,22 @@ class ShowEdits : public testing::TestWithParam<int>, protected Rig {
     world.run_for(3s);
   }
 
-  void finish_former_recordings(bool are_whole) {
+  void finish_former_recordings() {
     const auto is_former = [this](const auto& each) {
       return std::ranges::count(show_, each.first, show::hold_id_of) == 0;
     };
     for (auto& [id, take] : takes_ | std::views::filter(is_former)) {
-      LastRun last_run = gateway_->holds.last_run_of(take.task, are_whole);
-      if (last_run == LastRun::owes_more_if_there)
-        last_run = take.folder != nullptr ? LastRun::owes_more : LastRun::may_be_gone;
-      if (take.recorder) continue;
-      if (take.folder != nullptr && last_run == LastRun::owes_more) take.folder->end = {};
-      if (take.folder != nullptr || last_run == LastRun::owes_more) start(take);
-      if (take.folder == nullptr && last_run == LastRun::may_be_gone) release(take.task);
+      if (take.recorder) {
+        take.recorder->end();
+        continue;
+      }
+      const auto arrears = [&] { return gateway_->holds.arrears_of(id); };
+      ASSERT_TRUE(world.run_until([&] { return arrears() == Arrears::none || arrears() == Arrears::some; }, 10s));
+      if (arrears() == Arrears::some) start(take, true);
     }
-    world.run_for(3s);
-    for (auto& [id, take] : takes_ | std::views::filter(is_former)) {
-      if (take.recorder && take.folder->end == ClusterTime{}) take.recorder->end();
-    }
-    world.run_for(6s);
+    world.run_for(9s);
+    for (auto& [id, take] : takes_ | std::views::filter(is_former)) gateway_->holds.note(id, RecorderState::absent);
     std::erase_if(takes_, is_former);
-  }
-
-  void release(const Task& task) {
-    HoldKeeper keeper(truck_.start_process(), hold_id_of(task), task.name);
-    keeper.publish({.state = HoldState::released});
-    EXPECT_TRUE(world.run_until([&] { return keeper.maintain(gateway_->follower.view()), keeper.is_stored(); }, 3s));
   }
 
   size_t frames_in_no_folder(const Machine& machine, const std::string& camera, uint64_t first) {
@@ -235,7 +234,7 @@ TEST_P(ShowEdits, LoseNoFrameAndLeaveNoHold) {
     for (size_t edits = draw(4); edits > 0; --edits) edit();
     read_show_file();
     start_recordings(left > 1);
-    finish_former_recordings(how == 1);
+    finish_former_recordings();
   }
   machine.stop_encoder();
   const FinishInquiry inquiry(truck_.start_process(), nodes(), {});

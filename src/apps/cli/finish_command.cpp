@@ -36,11 +36,13 @@ std::vector<std::string> cameras_of(const show::Member& output) {
 Result<> expect_show(const std::filesystem::path& file, FinishTerms& terms) {
   return show::read_members(file).map([&](const std::vector<show::Member>& members) {
     const bool is_over = show::has_ended(members);
+    std::set<std::string> busy;
     for (const show::Member& member : members) {
       const auto run = member.values.find("run");
       if (member.off && member.runner != Runner::agent) continue;
       if (member.runner == Runner::agent) {
         terms.machines.insert(member.fillings.machine.value_or(""));
+        if (!member.off) busy.insert(member.fillings.machine.value_or(""));
         if (!member.off || is_over) terms.cameras.insert(member.name());
       } else if (run != member.values.end() && std::ranges::count(run->second.words, kRecordCommand.name) > 0) {
         terms.recordings.insert(member.name());
@@ -50,6 +52,7 @@ Result<> expect_show(const std::filesystem::path& file, FinishTerms& terms) {
         terms.recorded[member.name()] = cameras_of(member);
       }
     }
+    std::ranges::set_difference(terms.machines, busy, std::inserter(terms.idle_machines, terms.idle_machines.end()));
   });
 }
 
@@ -74,6 +77,10 @@ void print_verdict(const FinishVerdict& verdict, const Overview& overview) {
     fmt::print("Machines checked: {}.\nRecordings checked: {}.\n", fmt::join(verdict.machines, ", "),
                verdict.recordings.empty() ? "none" : fmt::format("{}", fmt::join(verdict.recordings, ", ")));
   }
+  if (!verdict.unheard_machines.empty() && verdict.safety >= Safety::incomplete) {
+    fmt::print("Not heard just now: {}. If one has started again where no node hears it, it may hold frames.\n",
+               fmt::join(verdict.unheard_machines, ", "));
+  }
   fmt::print("{}\n", conclusion_of(verdict.safety));
   for (const std::string& reason : verdict.awaited) fmt::print("  {}\n", reason);
 }
@@ -86,7 +93,7 @@ bool may_close(const std::filesystem::path& key_file) {
 void close_for_good(RealHost& host, FinishInquiry& inquiry) {
   inquiry.publish_closures();
   host.run_until([&] { return inquiry.closures_are_kept(); }, host.now() + kTimeToKeepClosures);
-  if (!inquiry.closures_are_kept()) fmt::print(stderr, "Not every node has noted what you gave up.\n");
+  if (!inquiry.closures_are_kept()) fmt::print(stderr, "Not every node has noted the verdict, or what you gave up.\n");
 }
 
 void pass_on_what_status_misses(const Overview& overview, FinishInquiry& inquiry) {
@@ -109,7 +116,7 @@ int finish(RealHost& host, const ClusterOptions::Resolved& setup, FinishTerms te
   Overview overview = monitor.look();
   for (const ShowPart& part : overview.roll.parts) {
     if (part.runner != Runner::agent) continue;
-    terms.machines.insert(part.machine);
+    if (terms.machines.insert(part.machine).second && part.digest == 0) terms.idle_machines.insert(part.machine);
     terms.captured[part.machine] = part.cameras;
   }
   for (const auto* outputs : {&overview.outputs, &overview.earlier_outputs}) {
@@ -130,7 +137,7 @@ int finish(RealHost& host, const ClusterOptions::Resolved& setup, FinishTerms te
     }
   } while (is_worth_waiting(inquiry.verdict(), overview, host.now() - began, timeout));
   const FinishVerdict verdict = inquiry.verdict();
-  if (!verdict.due_closures().empty() || verdict.has_due_dismissals() || !inquiry.closures_are_kept()) {
+  if (verdict.seal || !verdict.due_closures().empty() || verdict.has_due_dismissals() || !inquiry.closures_are_kept()) {
     if (is_admin) close_for_good(host, inquiry);
     if (!is_admin)
       fmt::print(stderr, "What you gave up counts only this time. With an admin's key it would be closed for good.\n");
@@ -143,7 +150,7 @@ Result<int> run_finish(const FinishArguments& arguments) {
   auto setup = arguments.cluster.resolve();
   if (!setup) return tl::unexpected(setup.error());
   FinishTerms terms = arguments.terms;
-  if (!terms.without.empty() || terms.accepts_losses) arguments.cluster.prefer_admin_key(*setup);
+  arguments.cluster.prefer_admin_key(*setup);
   const Result<> expected = arguments.show_file.empty() ? Result<>() : expect_show(arguments.show_file, terms);
   return expected.and_then([&] { return RealHost::create(setup->host); })
       .map([&](const std::unique_ptr<RealHost>& host) {
@@ -157,8 +164,9 @@ Run configure_finish(CLI::App& app) {
       ->type_name("SECONDS")
       ->capture_default_str()
       ->check(CLI::Range(0.0, kLongestSeconds).description(""));
-  app.add_option("--without", arguments->terms.without,
-                 "Give up these silent machines, recorders or nodes. An admin's key closes the first two for good")
+  app.add_option(
+         "--without", arguments->terms.without,
+         "Give up these silent machines, recorders, nodes or cameras. An admin's key closes the first two for good")
       ->type_name("NAME");
   app.add_flag("--accept-losses", arguments->terms.accepts_losses,
                "Say safe though a recording lacks frames that are dropped, expired or lost");

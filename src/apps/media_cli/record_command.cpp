@@ -12,8 +12,6 @@ struct Arguments {
   DestinationOptions to;
   double rewind_s = 0;
   HoldId hold = 0;
-  bool may_be_gone = false;
-  bool owes_more = false;
   bool keeps_archive = false;
   std::optional<Address> archive_listen;
   std::string copy_to;
@@ -32,8 +30,6 @@ void declare(CLI::App& app, Arguments& arguments) {
   add_archive_address_option(app, "--archive-listen", arguments.archive_listen);
   add_copy_option(app, arguments.copy_to, "Keep an archive, and copy it there as it grows, with the marks and cuts");
   app.add_option("--hold", arguments.hold)->group("");  // from a gateway
-  app.add_flag("--may-be-gone", arguments.may_be_gone)->group("");
-  app.add_flag("--owes-more", arguments.owes_more)->group("");
 }
 
 std::optional<std::vector<std::string>> take_new_cameras() {
@@ -44,8 +40,6 @@ std::optional<std::vector<std::string>> take_new_cameras() {
 Result<int> run(const Arguments& arguments) {
   media::RecordOptions options{arguments.to.resolve(), from_seconds(arguments.rewind_s), arguments.hold};
   options.is_retired = is_retired;
-  options.may_be_gone = arguments.may_be_gone;
-  options.owes_more = arguments.owes_more;
   options.on_begun = report_begun;
   if (is_supervised()) options.take_new_cameras = take_new_cameras;
   options.keeps_archive = arguments.keeps_archive;

@@ -54,7 +54,7 @@ void Job::tend() {
   if (const auto ending = child_ && !winds_down ? child_->ending() : std::nullopt) {
     child_.reset();
     const bool succeeded = !ending->by_signal && ending->number == 0;
-    has_ended_well_ = succeeded;
+    has_given_up_ = !succeeded && !ending->by_signal;
     if (succeeded && running_.runs_to_its_end && wanted_ && wanted_->runs_to_its_end) want(std::nullopt);
     const bool asks_for_restart = was_reloaded_ && succeeded;
     if (!std::exchange(kill_at_, std::nullopt) && wanted_ && !asks_for_restart)
@@ -82,7 +82,7 @@ void Job::follow_wishes(MachineTime now) {
 
 void Job::start(MachineTime now) {
   running_ = *wanted_;
-  was_reloaded_ = has_ended_well_ = false;
+  was_reloaded_ = has_given_up_ = false;
   last_line_.clear();
   auto child = shell_.start(
       {running_.arguments, running_.folder, running_.output, [this](std::string_view line) { pass_on(line); }});

@@ -34,7 +34,8 @@ class Job {
   void tend();
   Child::Kept keep();                   // if it runs just as it is wanted
   void adopt(const Child::Kept& kept);  // as what is now wanted
-  bool has_ended_well() const { return has_ended_well_; }
+  bool is_running() const { return child_ != nullptr; }
+  bool has_given_up() const { return has_given_up_; }  // its last run exited with an error, and was not killed
   bool is_idle() const { return !wanted_ && !child_; }
   bool has_begun() const { return child_ && child_->has_answered(); }  // by its own word; see apps/cli/reload.h
 
@@ -54,7 +55,7 @@ class Job {
   Program running_;
   std::unique_ptr<Child> child_;
   MachineTime started_{};
-  bool has_ended_well_ = false;
+  bool has_given_up_ = false;
   bool was_reloaded_ = false;
   std::optional<MachineTime> kill_at_;  // it has been asked to stop
   MachineTime next_start_{};

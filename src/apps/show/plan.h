@@ -44,6 +44,7 @@ struct Plan {
   FRAMEALIGN_FIELDS(modified, tasks, wire::kMayEnd, finishing_machines, wire::kMayEnd, standbys)
 
   bool is_standby(const Task& task) const;
+  bool has_retired(const std::string& machine) const;  // its cameras are all off, and the show goes on
   ShowRoll roll() const;
 };
 
@@ -53,14 +54,6 @@ std::string key_of(const Task& task);
 HoldId hold_id_of(const Task& recording);
 std::vector<std::string> cameras_of(const Task& task);  // of a recording
 bool has_its_folder(const Task& recording, const Task& former);
-
-// How a recording that has left the show is finished.
-enum class LastRun : uint8_t {
-  needs_its_folder,
-  may_be_gone,         // its files or its heirs have all that it was owed
-  owes_more,           // than its heirs have taken on, so it goes up to the present, in a new folder if need be
-  owes_more_if_there,  // the same, but it was whole when its gateway stopped, so its folder may have been taken away
-};
 
 // The show's cameras that a recording's patterns match and its key does not cover.
 std::vector<std::string> uncovered_cameras(const Plan& plan, const Task& recording, const Identity& key);

@@ -2,307 +2,355 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
 
-#include "base/core/name_pattern.h"
+#include "apps/show/amendments.h"
+#include "time/clock/time_of_day.h"
 
 namespace framealign::show {
 namespace {
 
-// A node of an earlier release keeps no debts, so its answer may never match.
-constexpr unsigned kMostWords = 4;
+// Also the time that a running recorder gets to speak for itself, and that a new one waits for silent nodes.
+constexpr Duration kLookInterval = 2s;
+constexpr Duration kLongestAmendment = 10s;  // a disk may never confirm one
 
-bool has_sound(const Task& task) { return std::ranges::count(task.words, "--no-audio") == 0; }
+// Holds a recording's debts until the gateway of its machine has read the file.
+HoldId homeless_hold_of(const Task& task) { return show_hold_id("no folder yet", task.name); }
 
-Duration rewind_of(const Task& task) {
-  constexpr std::string_view kOption = "--rewind-s=";
-  const auto word =
-      std::ranges::find_if(task.words, [&](const std::string& each) { return each.starts_with(kOption); });
-  return word != task.words.end() ? from_seconds(std::strtod(word->c_str() + kOption.size(), nullptr)) : 0ns;
+bool is_running(RecorderState state) { return state > RecorderState::stopped; }
+
+bool shares_cameras(const Task& one, const Task& other) {
+  return !share_of(asked_by(one, {}), cameras_of(other)).empty();
 }
 
-std::vector<Task> recordings_only_in(std::vector<Task> tasks, const std::vector<Task>& others) {
-  std::set<HoldId> ids;
-  for (const Task& task : others | std::views::filter(is_recording)) ids.insert(hold_id_of(task));
-  std::erase_if(tasks, [&](const Task& task) { return !is_recording(task) || ids.contains(hold_id_of(task)); });
-  return tasks;
-}
-
-Debts asked_by(const Task& task, ClusterTime since) {
-  Debts debts;
-  for (const std::string& cameras : cameras_of(task)) debts.push_back({cameras, std::max(since, ClusterTime{})});
-  return debts;
-}
-
-bool is_heir(const Task& task, const Task& former) {
-  return task.name == former.name || has_its_folder(task, former) ||
-         !share_of(asked_by(former, {}), cameras_of(task)).empty();
-}
-
-void add(Debts& all, const Debts& more) { std::ranges::copy(not_among(more, all), std::back_inserter(all)); }
-
-// A hold can leave only named cameras out of a pattern.
-std::vector<HeldCamera> cameras_taken_from(const Debts& lacked, const Debts& taken, std::set<std::string> known) {
-  for (const Debt& debt : taken) known.insert(debt.cameras);
-  std::set<std::string> names;
-  for (const std::string& camera : known) {
-    const Debts share = share_of(lacked, {camera});
-    if (!is_pattern(camera) && !share.empty() && not_among(share, taken).empty())
-      names.insert({camera, camera + ".audio"});
+void add(Debts& all, const Debts& more) {
+  for (const Debt& debt : more) {
+    if (!without({debt}, all).empty()) all.push_back(debt);
   }
-  std::vector<HeldCamera> cameras;
-  for (const std::string& name : names) {
-    if (check_name(name)) cameras.push_back({.name = name, .floor = INT64_MAX});
-  }
-  return cameras;
 }
 
 }  // namespace
 
-void ShowHolds::succeed(const std::vector<Task>& recordings) {
-  for (const Task& task : recordings | std::views::filter(is_recording)) {
-    const auto [place, is_new] =
-        recordings_.try_emplace(hold_id_of(task), Recording{.task = task, .is_left_over = true});
-    if (is_new) enter(place->second, Stage::withdrawing);
+void ShowHolds::recall(const std::vector<Task>& show) {
+  for (const Task& task : show | std::views::filter(is_recording)) {
+    show_.push_back(task);
+    if (task.machine == machine_) succeed(task, true);
   }
 }
 
-void ShowHolds::follow_moves(const std::vector<Task>& before, const std::vector<Task>& after,
-                             const std::string& machine) {
+void ShowHolds::succeed(const Task& recording, bool was_failing) {
+  recordings_[hold_id_of(recording)] = {
+      .task = recording, .since = host_.now(), .is_left_over = true, .may_be_sealed = !was_failing};
+}
+
+void ShowHolds::follow(const std::vector<Task>& own, const std::vector<Task>& show) {
+  edited_at_ = next_look_ = host_.now();
+  looking_since_.reset();
+  const std::vector<Task> before = std::exchange(show_, {});
   shows_cameras_.clear();
-  for (const Task& task : after) {
+  std::set<HoldId> wanted;
+  for (const Task& task : show) {
     if (task.runner == Runner::agent) shows_cameras_.insert(task.name);
+    if (!is_recording(task)) continue;
+    show_.push_back(task);
+    wanted.insert(hold_id_of(task));
   }
-  elsewhere_ = after;
-  std::erase_if(elsewhere_, [&](const Task& task) { return !is_recording(task) || task.machine == machine; });
-  const std::vector<Task> come = recordings_only_in(after, before);
-  new_elsewhere_.clear();
-  for (const Task& task : come) {
-    if (task.machine != machine) new_elsewhere_.insert(hold_id_of(task));
-  }
-  for (const Task& gone : recordings_only_in(before, after)) {
-    const auto is_its_heir_here = [&](const Task& task) { return task.machine == machine && is_heir(task, gone); };
-    if (gone.machine == machine) continue;
-    // Its own gateway may never have heard of one that this gateway has registered.
-    if (recordings_.erase(hold_id_of(gone)) == 0 && std::ranges::none_of(come, is_its_heir_here)) continue;
-    succeed({gone});
-    recordings_.at(hold_id_of(gone)).is_elsewhere = true;
-  }
-}
-
-bool ShowHolds::is_handing_over() const {
-  return std::ranges::any_of(recordings_ | std::views::values, [this](const Recording& each) {
-    return each.is_left_over ||
-           (each.stage == Stage::registering && (!each.inherited.empty() || awaits_predecessor(each)));
-  });
-}
-
-LastRun ShowHolds::last_run_of(const Task& former, bool is_whole) const {
-  const auto found = withdrawn_.find(hold_id_of(former));
-  const Heirs heirs = found != withdrawn_.end() ? found->second : Heirs::none;
-  if (heirs == Heirs::have_all || (is_whole && heirs == Heirs::none)) return LastRun::may_be_gone;
-  if (is_whole && heirs == Heirs::have_their_shares) return LastRun::owes_more_if_there;
-  return heirs == Heirs::none ? LastRun::needs_its_folder : LastRun::owes_more;
-}
-
-void ShowHolds::follow(const std::vector<Task>& tasks) {
-  std::map<HoldId, const Task*> wanted;
-  for (const Task& task : tasks | std::views::filter(is_recording)) wanted[hold_id_of(task)] = &task;
   for (auto& [id, recording] : recordings_) {
-    if (!wanted.contains(id) && !recording.is_elsewhere && recording.stage != Stage::withdrawing)
-      enter(recording, Stage::withdrawing);
+    if (!wanted.contains(id) && (recording.is_wanted || recording.is_left_over)) leave(recording);
   }
-  for (const auto& [id, task] : wanted) {
-    const auto [place, is_new] = recordings_.try_emplace(id, Recording{*task});
-    Recording& recording = place->second;
-    if (is_new || recording.stage == Stage::withdrawing || recording.task.words != task->words) {
-      recording.task = *task;
-      recording.is_left_over = false;
-      withdrawn_.erase(id);
-      enter(recording, Stage::registering);
-    }
+  for (const Task& gone : before) {
+    if (gone.machine == machine_ || wanted.contains(hold_id_of(gone))) continue;
+    look_after(homeless_hold_of(gone), gone, Kind::homeless);
+    const auto goes_on_here = [&](const Task& task) { return is_recording(task) && shares_cameras(gone, task); };
+    if (std::ranges::any_of(own, goes_on_here)) look_after(hold_id_of(gone), gone, Kind::elsewhere);
   }
-  call_heirs_elsewhere();
-}
-
-void ShowHolds::call_heirs_elsewhere() {
-  for (const Task& task : elsewhere_) {
-    Recording heir{.task = task, .is_elsewhere = true};
-    const auto known = recordings_.find(hold_id_of(task));
-    if (known != recordings_.end() && known->second.stage == Stage::withdrawing) recordings_.erase(known);
-    if (!awaits_predecessor(heir)) continue;
-    Recording& recording = recordings_.try_emplace(hold_id_of(task), std::move(heir)).first->second;
-    recording.task = task;
-    recording.is_new_elsewhere |= new_elsewhere_.contains(hold_id_of(task));
-    enter(recording, Stage::registering);
+  for (const Task& task : own | std::views::filter(is_recording)) want(task);
+  for (const Task& task : show_) {
+    if (task.machine == machine_) continue;
+    recordings_.erase(hold_id_of(task));
+    look_after(homeless_hold_of(task), task, Kind::homeless);
   }
 }
 
-void ShowHolds::enter(Recording& recording, Stage stage) {
-  // One that has yet to be registered keeps its start.
-  if (!recording.keeper || recording.stage != stage) {
-    const bool is_unheard = recording.keeper && !recording.asked;
-    if (is_unheard && stage == Stage::withdrawing) recording.unregistered_for = host_.now() - recording.asked_at;
-    const bool never_left = is_unheard && stage == Stage::registering && recording.unregistered_for > 0ns;
-    recording.asked_at = never_left ? recording.asked_at - recording.unregistered_for : host_.now();
-    if (stage == Stage::registering) recording.unregistered_for = {};
-    recording.asked.reset();
+void ShowHolds::want(const Task& task) {
+  const auto has_had_its_folder = [&](const auto& each) {
+    return each.second.kind == Kind::own && has_its_folder(task, each.second.task);
+  };
+  const Duration rewind = std::ranges::any_of(recordings_, has_had_its_folder) ? 0ns : rewind_of(task);
+  const HoldId id = hold_id_of(task);
+  Recording& recording = recordings_[id];
+  if (!std::exchange(recording.is_wanted, true)) {
+    std::tie(recording.since, recording.rewind) = std::pair(edited_at_, rewind);
+    recording.is_passed_on = recording.may_be_sealed = false;
+    look_after(hold_of_added_cameras(id), task, Kind::homeless);
   }
-  recording.stage = stage;
-  recording.words = 0;
-  recording.has_handed_over = false;
-  ask_nodes(recording);
+  look_after(homeless_hold_of(task), task, Kind::homeless);
+  recording.task = task;
+  recording.is_refused = false;
+  std::set<std::string> cameras;
+  std::ranges::copy(cameras_of(task), std::inserter(cameras, cameras.end()));
+  for (Wish& wish : recording.wishes) {
+    if (wish.until == MachineTime::max() && cameras.erase(wish.cameras) == 0) wish.until = edited_at_;
+  }
+  for (const std::string& each : cameras) recording.wishes.push_back({each, edited_at_});
 }
 
-void ShowHolds::ask_nodes(Recording& recording) {
-  recording.has_spoken = false;
-  recording.keeper = std::make_unique<HoldKeeper>(host_, hold_id_of(recording.task), recording.task.name);
+void ShowHolds::leave(Recording& recording) const {
+  for (Wish& wish : recording.wishes) wish.until = std::min(wish.until, edited_at_);
+  recording.since = edited_at_;
+  recording.is_wanted = recording.is_left_over = recording.is_passed_on = recording.is_refused = false;
+  recording.arrears = Arrears::untold;
+}
+
+void ShowHolds::look_after(HoldId id, const Task& task, Kind kind) {
+  recordings_[id] = {.task = task, .kind = kind, .since = edited_at_};
+}
+
+void ShowHolds::note(HoldId recording, RecorderState state) {
+  const auto found = recordings_.find(recording);
+  if (found == recordings_.end() || std::exchange(found->second.recorder, state) == state) return;
+  found->second.recorder_changed_at = next_look_ = host_.now();
+  found->second.arrears = Arrears::untold;
+}
+
+bool ShowHolds::may_start(HoldId recording) const {
+  const auto found = recordings_.find(recording);
+  if (amendments_.contains(recording)) return false;
+  if (found == recordings_.end() || found->second.is_passed_on) return true;
+  const auto has_a_share_for_it = [&](const Recording& former) {
+    return !former.is_wanted && former.kind != Kind::homeless && shares_cameras(former.task, found->second.task);
+  };
+  return host_.now() - found->second.since >= kLookInterval &&
+         (found->second.is_left_over || std::ranges::none_of(recordings_ | std::views::values, has_a_share_for_it));
+}
+
+Arrears ShowHolds::arrears_of(HoldId former) const {
+  const auto found = recordings_.find(former);
+  if (amendments_.contains(former)) return Arrears::untold;
+  return found != recordings_.end() ? found->second.arrears : Arrears::none;
 }
 
 void ShowHolds::maintain(const View& view) {
-  for (auto next = added_.begin(); next != added_.end();)
-    next = next->second.maintain(view) ? std::next(next) : added_.erase(next);
-  for (Recording& recording : recordings_ | std::views::values) {
-    if (recording.keeper) recording.keeper->maintain(view);
+  if (!amendments_.empty()) speak(view);
+  const auto is_in_step = [](const Recording& each) { return each.is_wanted && each.wishes.empty(); };
+  if (amendments_.empty() && std::ranges::all_of(recordings_ | std::views::values, is_in_step)) {
+    reader_.reset();
+    looking_since_.reset();
+    return times_.clear();
   }
-  for (auto next = recordings_.begin(); next != recordings_.end();)
-    next = advance(next->second, view) ? std::next(next) : recordings_.erase(next);
+  if (amendments_.empty() && !looking_since_ && host_.now() >= next_look_) begin_look();
+  if (reader_) reader_->maintain(view);
+  if (looking_since_ && reader_->has_read_all()) take_a_step(view);
 }
 
-// Returns whether it is still of interest.
-bool ShowHolds::advance(Recording& recording, const View& view) {
-  const HoldKeeper* keeper = recording.keeper.get();
-  if (keeper == nullptr || !keeper->knows_earlier_word()) return true;
-  if (!recording.asked) recording.asked = time_before(*keeper, view, host_.now(), recording.asked_at);
-  if (!recording.asked) return true;
-  const ClusterTime asked = *recording.asked;
-  const bool is_leaving = recording.stage == Stage::withdrawing;
-  if (!recording.has_spoken && is_leaving) {
-    if (!std::exchange(recording.has_handed_over, true)) hand_over(recording, asked);
-    if (std::ranges::count(heirs_of(recording), Stage::registering, &Recording::stage) > 0) return true;
-    withdraw_hold(recording, asked);
-  } else if (!recording.has_spoken) {
-    if (awaits_predecessor(recording)) return true;
-    register_hold(recording, asked);
-  }
-  if (const std::string refusal = keeper->refusal(); !refusal.empty()) {
-    host_.log(Severity::error, fmt::format("the nodes keep nothing for {}: {}", recording.task.name, refusal));
-  } else if (recording.has_spoken) {
-    if (!keeper->is_stored()) return true;
-    if (!is_leaving) ask_nodes(recording);  // its recorder or another gateway may have spoken first
-    return !is_leaving;
-  }
-  recording.stage = Stage::registered;
-  recording.keeper.reset();
-  recording.inherited.clear();
-  return !is_leaving;
+void ShowHolds::begin_look() {
+  std::set<HoldId> ids;
+  for (const HoldId id : recordings_ | std::views::keys) ids.insert(id);
+  for (const Task& task : show_) ids.insert({hold_id_of(task), homeless_hold_of(task)});
+  if (!reader_) reader_.emplace(host_, machine_);
+  reader_->read({ids.begin(), ids.end()});
+  looking_since_ = host_.now();
+  next_look_ = host_.now() + kLookInterval;
 }
 
-std::vector<ShowHolds::Recording*> ShowHolds::heirs_of(const Recording& former) {
-  std::vector<Recording*> heirs;
-  for (Recording& other : recordings_ | std::views::values) {
-    if (other.stage != Stage::withdrawing && is_heir(other.task, former.task)) heirs.push_back(&other);
+// Debts are begun in one step and ended in a later one, which has read them back.
+void ShowHolds::take_a_step(const View& view) {
+  const MachineTime now = host_.now();
+  const std::optional<ClusterTime> present = reader_->cluster_time_at(now);
+  if (!present || view.era == 0) return begin_look();
+  const auto date = [&](MachineTime then) {
+    if (!times_.contains(then)) times_[then] = rewound(view, *present, now - then);
+  };
+  times_[MachineTime::max()] = ClusterTime::max();
+  date(edited_at_);
+  for (const Recording& recording : recordings_ | std::views::values) {
+    date(recording.since);
+    for (const Wish& wish : recording.wishes) {
+      for (const MachineTime then : {wish.since - recording.rewind, wish.since, wish.until}) date(then);
+    }
   }
-  return heirs;
+  for (auto& [id, recording] : recordings_) {
+    if (recording.is_wanted) begin_debts(id, recording);
+  }
+  send_elsewhere();
+  if (amendments_.empty()) {
+    for (auto next = recordings_.begin(); next != recordings_.end();) {
+      const bool is_over = !next->second.is_wanted && end_debts(next->first, next->second, view);
+      next = is_over ? recordings_.erase(next) : std::next(next);
+    }
+  }
+  looking_since_.reset();
+  amending_since_ = now;
+  if (!amendments_.empty()) next_look_ = now;
 }
 
-bool ShowHolds::awaits_predecessor(const Recording& recording) const {
-  return std::ranges::any_of(recordings_ | std::views::values, [&](const Recording& each) {
-    return each.stage == Stage::withdrawing && !each.has_handed_over && is_heir(recording.task, each.task);
-  });
-}
-
-void ShowHolds::watch_added_cameras(const Task& task) {
-  const HoldId id = hold_id_of(task);
-  added_.erase(id);
-  added_.try_emplace(id, host_, id, task.name, cameras_of(task), has_sound(task));
-}
-
-void ShowHolds::register_hold(Recording& recording, ClusterTime asked) {
-  const Hold word = recording.keeper->earlier_word().value_or(Hold{.state = HoldState::released});
-  const Task& task = recording.task;
-  const bool never_began =
-      word.state == HoldState::complete && word.written_through == ClusterTime{} && !word.debts.empty();
-  recording.debts = word.is_open() ? debts_of(word) : Debts();
-  if (word.state == HoldState::recording) {
-    if (!recording.is_elsewhere) watch_added_cameras(task);
-    return;
-  }
-  if (recording.is_elsewhere && not_among(recording.inherited, recording.debts).empty()) return;
-  const std::vector<std::string> own = cameras_of(task);
-  Debts debts = never_began ? debts_of(word) : recording.debts;
-  for (Debt& debt : debts) {
-    if (std::ranges::count(own, debt.cameras) == 0) debt.until = std::min(debt.until, asked);
-  }
-  if (word.state == HoldState::complete && !never_began) recording.goes_on_at = std::max(recording.goes_on_at, word.to);
-  add(debts, asked_by(task, std::clamp(recording.goes_on_at, asked - rewind_of(task), asked)));
-  add(debts, recording.inherited);
-  if (debts == recording.debts || ++recording.words > kMostWords) return;
-  recording.keeper->publish(hold_for(debts, has_sound(task), HoldState::expected));
-  recording.has_spoken = true;
-}
-
-// One that is running goes on until its heirs here have begun. So does one whose hold does not say where its files
-// stop. Another machine's gateway may read the file much later, so a new heir there is owed the time from now on.
-void ShowHolds::hand_over(Recording& former, ClusterTime asked) {
-  const Hold word = former.keeper->earlier_word().value_or(Hold{.state = HoldState::released});
-  if (!former.is_elsewhere && !added_.contains(hold_id_of(former.task))) watch_added_cameras(former.task);
-  former.debts = between(debts_left_by(word, cameras_of(former.task)), {}, asked);
-  if (word.state != HoldState::recording) {
-    add(former.debts, former.inherited);
-    add(former.debts, between(asked_by(former.task, asked - former.unregistered_for), {}, asked));
-  }
-  const bool has_stopped = former.is_left_over && word.to == Hold::kOpenEnded && word.written_through != ClusterTime{};
-  const bool goes_on = word.state == HoldState::recording && !has_stopped;
-  const Debts left = goes_on ? between(asked_by(former.task, asked), {}, asked + 1ns) : former.debts;
-  // What a silent machine holds from before that stays with the old folder, if that can still take it.
-  const bool keeps_backlog = !former.is_elsewhere && folder_is_there_ && folder_is_there_(former.task);
-  const Debts later = between(left, keeps_backlog ? std::min(word.heard_through, asked - 1ns) : ClusterTime{});
-  const bool is_of_an_earlier_release =
-      former.is_left_over && word.written_through == ClusterTime{} && !word.is_reminder();
-  for (Recording* heir : heirs_of(former)) {
-    if (has_its_folder(heir->task, former.task)) {
-      heir->goes_on_at = asked;
-      // Its last run cannot fetch the downtime into a folder that is now the heir's.
-      if (goes_on && is_of_an_earlier_release) {
-        add(heir->inherited, between(former.debts, former.keeper->lacks_from()));
-        enter(*heir, Stage::registering);
+// Each is of one version. If the recorder or another gateway has spoken since, the next look begins again.
+void ShowHolds::speak(const View& view) {
+  for (auto next = amendments_.begin(); next != amendments_.end();) {
+    auto& [keeper, word, of_version] = next->second;
+    keeper->maintain(view);
+    const bool may_speak = word && keeper->knows_earlier_word();
+    const bool is_outdated = may_speak && keeper->earlier_word().value_or(Hold{}).version > of_version;
+    if (may_speak && !is_outdated) keeper->publish(*std::exchange(word, std::nullopt));
+    const std::string refusal = keeper->refusal();
+    const bool is_over = !refusal.empty() || keeper->is_stored();
+    if (const auto found = recordings_.find(next->first); is_over && found != recordings_.end()) {
+      Recording& recording = found->second;
+      recording.is_refused = !refusal.empty();
+      if (recording.is_refused)
+        host_.log(Severity::error, fmt::format("the nodes keep nothing for {}: {}", recording.task.name, refusal));
+      if (edited_at_ <= amending_since_) {
+        recording.wishes.clear();
+        recording.is_passed_on |= recording.is_wanted;
+        if (recording.kind == Kind::elsewhere) recordings_.erase(found);  // its own gateway may still run it
       }
     }
-    if (goes_on && !heir->is_new_elsewhere) continue;
-    // Nothing else can write what was meant for that folder, or for a recording that never began.
-    const bool takes_all = has_its_folder(heir->task, former.task) ||
-                           (word.state != HoldState::recording && heir->task.name == former.task.name);
-    add(heir->inherited, takes_all ? left : share_of(later, cameras_of(heir->task)));
-    if (!heir->inherited.empty()) enter(*heir, Stage::registering);
+    const bool is_done = is_over || is_outdated || host_.now() - amending_since_ > kLongestAmendment;
+    next = is_done ? amendments_.erase(next) : std::next(next);
   }
 }
 
-// A recording that has begun is run once more, and ends its own hold. Any other is still owed what no heir took on.
-void ShowHolds::withdraw_hold(Recording& former, ClusterTime asked) {
-  Debts taken;
-  Heirs heirs = Heirs::none;
-  bool leave_out_sound = false;
-  for (const Recording* heir : heirs_of(former)) {
-    const Debts share = share_of(former.debts, cameras_of(heir->task));
-    if (heirs != Heirs::lack_some)
-      heirs = not_among(share, heir->debts).empty() ? Heirs::have_their_shares : Heirs::lack_some;
-    leave_out_sound |= has_sound(former.task) && !has_sound(heir->task);
-    add(taken, heir->debts);
+void ShowHolds::amend(HoldId id, const std::string& name, Hold word) {
+  amendments_[id] = {std::make_unique<HoldKeeper>(host_, id, name), std::move(word),
+                     reader_->answer_for(id).hold.version};
+}
+
+Hold ShowHolds::word_of(HoldId id) const {
+  const HoldAnswer& answer = reader_->answer_for(id);
+  Hold word = answer.hold;
+  if (word.written_through == ClusterTime{}) word.written_through = answer.lacks_from;
+  return word;
+}
+
+// A used folder's files cannot be rewound behind their end.
+Debts ShowHolds::wishes_of(const Recording& recording, const Hold& word) const {
+  const ClusterTime used_until = word.to != Hold::kOpenEnded && has_begun(word) ? word.to : ClusterTime{};
+  Debts debts;
+  for (const auto& [cameras, since, until] : recording.wishes) {
+    const ClusterTime earliest = times_.at(word.is_open() ? since : since - recording.rewind);
+    debts.push_back({cameras, std::max(earliest, std::min(used_until, times_.at(since))), times_.at(until)});
   }
-  if (heirs == Heirs::have_their_shares && !leave_out_sound && not_among(former.debts, taken).empty())
-    heirs = Heirs::have_all;
-  if (!former.is_elsewhere) withdrawn_[hold_id_of(former.task)] = heirs;
-  const std::optional<Hold>& word = former.keeper->earlier_word();
-  if (!word || word->state != HoldState::expected) return;
-  Hold last{.from = word->from, .state = HoldState::released};
-  if (const Debts lacked = not_among(former.debts, taken); !lacked.empty()) {
-    last = hold_for(lacked, has_sound(former.task), HoldState::complete);
-    last.to = asked;
-    last.progress = cameras_taken_from(lacked, taken, shows_cameras_);
+  return new_to(word, between(std::move(debts), {}));
+}
+
+Debts ShowHolds::lacked_by(HoldId id, const Recording& former) const {
+  const Hold word = word_of(id);
+  const bool is_whole = word.state == HoldState::complete && reader_->answer_for(id).arrears == Arrears::none;
+  Debts debts = is_whole ? Debts() : debts_left_by(word, cameras_of(former.task));
+  add(debts, wishes_of(former, word));
+  return debts;
+}
+
+// A recorder that runs well fetches its own past. Nothing else can write what was meant for this very folder, or for a
+// recording of this name that never began.
+Debts ShowHolds::offered_to(const Task& task) const {
+  Debts debts;
+  for (const auto& [id, former] : recordings_) {
+    if (former.is_wanted || former.recorder >= RecorderState::recording) continue;
+    const Debts lacked = lacked_by(id, former);
+    const bool takes_all =
+        has_its_folder(task, former.task) || (task.name == former.task.name && !has_begun(word_of(id)));
+    add(debts, takes_all ? lacked : share_of(lacked, cameras_of(task)));
   }
-  former.keeper->publish(std::move(last));
-  former.has_spoken = true;
+  return debts;
+}
+
+void ShowHolds::begin_debts(HoldId id, Recording& recording) {
+  Hold word = word_of(id);
+  Debts more = wishes_of(recording, word);
+  if (!is_running(recording.recorder)) add(more, new_to(word, offered_to(recording.task)));
+  more = new_to(word, ended_but_for(std::move(more), cameras_of(recording.task), times_.at(edited_at_)));
+  const Debts lacked = lacked_by(id, {.task = recording.task});
+  Debts debts = ended_but_for(lacked, cameras_of(recording.task), times_.at(edited_at_));
+  const bool is_given_up = !word.is_open() && recording.wishes.empty();
+  if (recording.is_refused || is_given_up || (more.empty() && (has_begun(word) || debts == lacked))) {
+    recording.wishes.clear();
+    recording.is_passed_on = true;
+    return;
+  }
+  if (is_running(recording.recorder) && has_begun(word) && host_.now() - edited_at_ < kLookInterval) return;
+  if (!word.is_open() && lacked.empty()) word = {};
+  add(debts, more);
+  amend(id, recording.task.name, amended(word, debts, has_sound(recording.task), HoldState::expected));
+}
+
+bool ShowHolds::awaits_its_gateway(const Task& task) const {
+  const HoldId id = hold_id_of(task);
+  return task.machine != machine_ && std::ranges::count(show_, id, hold_id_of) > 0 &&
+         !reader_->answer_for(id).hold.is_open();
+}
+
+// Another machine's gateway may read the file much later.
+void ShowHolds::send_elsewhere() {
+  for (const Task& task : show_) {
+    if (!awaits_its_gateway(task)) continue;
+    Debts share;
+    bool is_news = false;
+    for (const Recording& former : recordings_ | std::views::values) {
+      if (former.is_wanted || former.is_passed_on || !shares_cameras(former.task, task)) continue;
+      is_news = true;
+      if (former.kind != Kind::homeless)
+        add(share, share_of(asked_by(former.task, times_.at(former.since)), cameras_of(task)));
+    }
+    if (!is_news) continue;
+    add(share, ended_but_for(offered_to(task), cameras_of(task), times_.at(edited_at_)));
+    const Hold word = word_of(homeless_hold_of(task));
+    Debts debts = debts_left_by(word, {});
+    if (without(share, debts).empty()) continue;
+    add(debts, share);
+    amend(homeless_hold_of(task), task.name, hold_for(debts, has_sound(task), HoldState::expected));
+  }
+  for (Recording& former : recordings_ | std::views::values) {
+    // A hold that the nodes refuse must not keep the others from being ended.
+    if (!former.is_wanted && (amendments_.empty() || host_.now() - former.since > kLongestAmendment))
+      former.is_passed_on = true;
+  }
+}
+
+Debts ShowHolds::owed_to_others(bool with_sound) const {
+  Debts debts;
+  const auto count = [&](HoldId id) {
+    const Hold& word = reader_->answer_for(id).hold;
+    if (word.is_open() && !word.is_reminder() && (has_sound(word) || !with_sound))
+      std::ranges::copy(debts_of(word), std::back_inserter(debts));
+  };
+  for (const Task& task : show_) {
+    count(hold_id_of(task));
+    if (awaits_its_gateway(task)) count(homeless_hold_of(task));
+  }
+  return debts;
+}
+
+// Returns whether there is nothing more to do for it.
+bool ShowHolds::end_debts(HoldId id, Recording& former, const View& view) {
+  if (former.recorder_changed_at > looking_since_) return false;
+  const HoldAnswer& answer = reader_->answer_for(id);
+  const Hold word = word_of(id);
+  if (former.kind == Kind::homeless && word.is_open() && awaits_its_gateway(former.task)) return false;
+  const bool is_stuck = former.recorder == RecorderState::finishing && word.is_open() && word.to == Hold::kOpenEnded &&
+                        host_.now() - former.recorder_changed_at >= kLookInterval;
+  if (is_running(former.recorder) && !is_stuck) return false;
+  const Debts lacked = lacked_by(id, former);
+  const bool with_sound = word.is_honoured() && !word.is_reminder() ? has_sound(word) : has_sound(former.task);
+  const bool is_sealed = former.may_be_sealed && answer.sealed_at != ClusterTime{};
+  const Debts taken = owed_to_others(with_sound);
+  Debts rest = ended_but_for(without(lacked, taken), {}, times_.at(former.since));
+  if (is_sealed) rest = between(std::move(rest), {}, answer.sealed_at);
+  Hold next =
+      lacked.empty() && word.to != Hold::kOpenEnded ? word : ended(word, rest, with_sound, taken, shows_cameras_);
+  const bool has_its_terms =
+      std::tie(next.to, next.debts, next.progress) == std::tie(word.to, word.debts, word.progress);
+  if (next.is_honoured()) {  // only an open hold has its recorder make a folder again
+    const bool needs_a_run =
+        has_its_terms && answer.arrears == Arrears::some && former.recorder != RecorderState::absent;
+    next.state = needs_a_run ? HoldState::expected : HoldState::complete;
+  }
+  if ((!has_its_terms || next.state != word.state) && !former.is_refused) {
+    if (next.to != word.to && next.is_honoured()) next.end = occasion_at(view, next.to);
+    amend(id, word.version != 0 ? word.name : former.task.name, std::move(next));
+    return false;
+  }
+  former.arrears = answer.arrears;
+  return former.recorder == RecorderState::absent;
 }
 
 }  // namespace framealign::show

@@ -1,80 +1,112 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <set>
 
-#include "apps/show/added_cameras.h"
 #include "apps/show/plan.h"
 #include "base/wire/debts.h"
 #include "cluster/links/hold_keeper.h"
+#include "cluster/links/hold_reader.h"
 
 namespace framealign::show {
 
-// Registers a hold for each recording of a gateway, from the moment at which the show file asked for it. So the nodes
-// keep the show for one that cannot begin, and `finish` knows of it. Its recorder takes the hold over.
+// What a gateway knows of a recording's process.
+enum class RecorderState : uint8_t {
+  absent,     // it has none, and will start none to finish it
+  stopped,    // it has none just now
+  ailing,     // it has yet to begin, or has failed lately
+  recording,  // soundly
+  finishing,  // it has been told that the show has moved on
+};
+
+// Keeps a gateway's holds in step with its show file, while their recorders cannot speak for them. A debt is some
+// cameras, one folder and one span, and an edit only begins and ends debts:
 //
-// Whatever a recording was owed is in some folder, or some open hold owes it. So one that leaves the show is let off
-// only what its heirs' holds have been seen to owe. Its heirs are the recordings that have its name or any of its
-// cameras.
+//  1. A recording is owed its cameras from the moment at which the file asked for them. If its recorder has yet to
+//     start, it is also owed what any former recording's files lack of them.
+//  2. A former recording is owed nothing after it left the show, and nothing that another's hold is seen to owe.
+//
+// So each frame is in some folder, or some hold owes it. The holds are the only record, and each look at them takes one
+// step, so a gateway may die at any moment.
 class ShowHolds {
  public:
-  using FolderTest = std::function<bool(const Task& recording)>;  // whether its folder is in place
+  ShowHolds(Host& host, std::string machine) : host_(host), machine_(std::move(machine)) {}
 
-  explicit ShowHolds(Host& host, FolderTest folder_is_there = {})
-      : host_(host), folder_is_there_(std::move(folder_is_there)) {}
+  // Before the first `follow`: every machine's tasks in the last gateway's file, and each recording that it left.
+  void recall(const std::vector<Task>& show);
+  void succeed(const Task& recording, bool was_failing);
 
-  // Before the first `follow`: the recordings that the last gateway ran. Their new heirs begin where their files stop.
-  void succeed(const std::vector<Task>& recordings);
-  // Before each `follow`, with every machine's tasks. A recording that moves is succeeded by its new gateway.
-  void follow_moves(const std::vector<Task>& before, const std::vector<Task>& after, const std::string& machine);
-  bool is_handing_over() const;  // so no recording may begin or end yet
-  // Of a recording that has left the show. `is_whole`: up to when its gateway stopped.
-  LastRun last_run_of(const Task& former, bool is_whole) const;
-
-  void follow(const std::vector<Task>& tasks);
+  void follow(const std::vector<Task>& own, const std::vector<Task>& show);
+  void note(HoldId recording, RecorderState state);
   void maintain(const View& view);  // call it a few times a second
 
+  bool may_start(HoldId recording) const;  // not before its hold says what it is owed
+  // What a former recording lacks. It is untold from each run of its recorder until the nodes have been asked again.
+  Arrears arrears_of(HoldId former) const;
+
  private:
-  enum class Stage : uint8_t { registering, registered, withdrawing };
-  enum class Heirs : uint8_t { none, lack_some, have_their_shares, have_all };
+  // Some cameras that the file has asked for, until a hold says so.
+  struct Wish {
+    std::string cameras;
+    MachineTime since;
+    MachineTime until = MachineTime::max();
+  };
+  enum class Kind : uint8_t {
+    own,
+    elsewhere,  // another gateway's, which has left the show
+    homeless,   // a hold with no folder, which was kept for `task`
+  };
   struct Recording {
     Task task;
-    MachineTime asked_at{};  // to enter its stage
-    Stage stage = Stage::registering;
-    std::unique_ptr<HoldKeeper> keeper;  // only while it has something to say
-    std::optional<ClusterTime> asked;    // that moment, once the nodes have answered
-    Duration unregistered_for{};         // if it left the show before any node answered
-    unsigned words = 0;
-    bool has_spoken = false;
-    bool is_left_over = false;  // by the last gateway, or by another machine's
-    bool is_elsewhere = false;
-    bool is_new_elsewhere = false;  // by the file that has removed its predecessor here
-    bool has_handed_over = false;
-    ClusterTime goes_on_at = ClusterTime::min();  // in a used folder, whose files no rewind can reach behind
-    Debts inherited;                              // and not yet registered
-    Debts debts;  // by the nodes' word; of one that is withdrawing, only those that its files lack
+    Kind kind = Kind::own;
+    std::vector<Wish> wishes;
+    Duration rewind{};
+    MachineTime since{};  // it came into the show, or left it
+    bool is_wanted = false;
+    bool is_left_over = false;   // by the last gateway
+    bool may_be_sealed = false;  // it was sound when that stopped, and the file was changed after that
+    bool is_passed_on = false;   // its hold has been looked at since it came or left, and others have their shares
+    bool is_refused = false;
+    RecorderState recorder = RecorderState::absent;
+    MachineTime recorder_changed_at{};
+    Arrears arrears = Arrears::untold;
+  };
+  struct Amendment {
+    std::unique_ptr<HoldKeeper> keeper;
+    std::optional<Hold> word;  // until it is spoken
+    uint64_t of_version = 0;
   };
 
-  void enter(Recording& recording, Stage stage);
-  void ask_nodes(Recording& recording);
-  void call_heirs_elsewhere();
-  bool advance(Recording& recording, const View& view);
-  void register_hold(Recording& recording, ClusterTime asked);
-  void watch_added_cameras(const Task& task);
-  void hand_over(Recording& former, ClusterTime asked);
-  void withdraw_hold(Recording& former, ClusterTime asked);
-  std::vector<Recording*> heirs_of(const Recording& former);
-  bool awaits_predecessor(const Recording& recording) const;
+  void want(const Task& task);
+  void leave(Recording& recording) const;
+  void look_after(HoldId id, const Task& task, Kind kind);
+  void begin_look();
+  void take_a_step(const View& view);
+  void speak(const View& view);
+  void amend(HoldId id, const std::string& name, Hold word);
+
+  void begin_debts(HoldId id, Recording& recording);
+  bool awaits_its_gateway(const Task& task) const;
+  void send_elsewhere();
+  bool end_debts(HoldId id, Recording& former, const View& view);
+  Debts wishes_of(const Recording& recording, const Hold& word) const;
+  Debts lacked_by(HoldId id, const Recording& former) const;
+  Debts offered_to(const Task& task) const;
+  Debts owed_to_others(bool with_sound) const;
+  Hold word_of(HoldId id) const;
 
   Host& host_;
-  FolderTest folder_is_there_;
-  std::vector<Task> elsewhere_;  // the other machines' recordings
-  std::set<HoldId> new_elsewhere_;
+  std::string machine_;
+  std::vector<Task> show_;  // every machine's recordings
   std::set<std::string> shows_cameras_;
   std::map<HoldId, Recording> recordings_;
-  std::map<HoldId, AddedCameras> added_;
-  std::map<HoldId, Heirs> withdrawn_;
+  MachineTime edited_at_{};
+  std::map<MachineTime, ClusterTime> times_;  // of edits, each dated once so that debts meet exactly
+  std::optional<HoldReader> reader_;
+  std::optional<MachineTime> looking_since_;
+  MachineTime next_look_{};
+  std::map<HoldId, Amendment> amendments_;
+  MachineTime amending_since_{};
 };
 
 }  // namespace framealign::show

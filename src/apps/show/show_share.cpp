@@ -17,9 +17,9 @@ ShowShare::ShowShare(Shell& shell, Options options, fs::path program, OnShare on
       options_(std::move(options)),
       on_share_(std::move(on_share)),
       report_{.name = options_.machine, .instance = host_.random(), .runner = options_.runner} {
-  supervisor_.emplace(shell, Supervisor::Options{std::move(program), options_.file.parent_path(), options_.agent_socket,
-                                                 options_.words, options_.last_good.string() + ".takes",
-                                                 std::bind_front(&ShowHolds::last_run_of, &holds_)});
+  supervisor_.emplace(shell, holds_,
+                      Supervisor::Options{std::move(program), options_.file.parent_path(), options_.agent_socket,
+                                          options_.words, options_.last_good.string() + ".takes"});
   supervisor_->adopt(options_.kept);
 }
 
@@ -53,7 +53,6 @@ void ShowShare::follow(const Plan& share) {
 }
 
 void ShowShare::tend() {
-  supervisor_->hold_back_recordings(holds_.is_handing_over());
   supervisor_->tend();
   const MachineTime now = host_.now();
   if (follower_) {
@@ -75,6 +74,7 @@ void ShowShare::send_report() {
 
 void ShowShare::load_nothing() {
   take_over_recordings();
+  holds_.follow({}, {});
   follow({});  // an earlier show may have left recordings to finish
   if (shell_.remove(options_.last_good) || !supervisor_->report().empty()) begin_reporting();
 }
@@ -99,16 +99,11 @@ std::optional<Plan> ShowShare::last_good_plan() const {
   return kept ? wire::decode<Plan>(bytes_of(*kept)) : std::nullopt;
 }
 
-bool ShowShare::folder_is_there(const Task& recording) const {
-  return shell_.exists(options_.file.parent_path() / recording.place / "record.state");
-}
-
 // One that never began is only in the last plan.
 void ShowShare::take_over_recordings() {
-  const Plan last = last_good_plan().value_or(Plan{});
-  holds_.succeed(supervisor_->unfinished());
-  holds_.succeed(share_of(last));
-  all_tasks_ = last.tasks;
+  if (options_.runner != Runner::gateway) return;
+  holds_.recall(last_good_plan().value_or(Plan{}).tasks);
+  supervisor_->tell_of_unfinished();
 }
 
 void ShowShare::begin_reporting() {
@@ -151,10 +146,10 @@ void ShowShare::adopt(const Plan& plan) {
             fmt::format("this machine is called {}, and has {} {}{} in {}", options_.machine, tasks.size(),
                         block_name(options_.runner), tasks.size() == 1 ? "" : "s", options_.file.string()));
   if (!has_plan_) take_over_recordings();
-  if (options_.runner == Runner::gateway)
-    holds_.follow_moves(std::exchange(all_tasks_, plan.tasks), plan.tasks, options_.machine);
-  holds_.follow(tasks);
-  follow({.tasks = tasks, .standbys = plan.standbys});
+  if (options_.runner == Runner::gateway) holds_.follow(tasks, plan.tasks);
+  Plan share{.tasks = tasks, .standbys = plan.standbys};
+  if (plan.has_retired(options_.machine)) share.finishing_machines = {options_.machine};
+  follow(share);
   has_plan_ = true;
 }
 

@@ -42,7 +42,6 @@ class ShowShare {
 
  private:
   std::optional<Plan> last_good_plan() const;
-  bool folder_is_there(const Task& recording) const;
   void take_over_recordings();
   std::vector<Task> share_of(const Plan& plan) const;
   void name_uncovered_cameras(const Plan& plan, Task& task) const;
@@ -54,10 +53,9 @@ class ShowShare {
   Host& host_;
   Options options_;
   OnShare on_share_;
+  ShowHolds holds_{host_, options_.machine};
   std::optional<Supervisor> supervisor_;
   std::optional<ViewFollower> follower_;
-  ShowHolds holds_{host_, std::bind_front(&ShowShare::folder_is_there, this)};
-  std::vector<Task> all_tasks_;  // of every machine
   ShowReport report_;
   MachineTime began_ = host_.now();
   MachineTime next_report_{};

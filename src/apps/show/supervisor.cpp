@@ -32,8 +32,9 @@ constexpr auto kPipeKeeperScript = "exec 2>&-; read -r _; exec sleep 30";
 struct SavedTakes {
   std::vector<Task> unfinished;
   std::vector<std::string> standing_in;  // their keys
-  std::vector<std::string> whole;
-  FRAMEALIGN_FIELDS(unfinished, wire::kMayEnd, standing_in, wire::kMayEnd, whole)
+  std::vector<std::string> whole;        // only an earlier release lists any
+  std::vector<std::string> failing;
+  FRAMEALIGN_FIELDS(unfinished, wire::kMayEnd, standing_in, wire::kMayEnd, whole, wire::kMayEnd, failing)
 };
 
 // A pipe stays when its camera is retired: an encoder that opened its path would otherwise fill the disk.
@@ -147,25 +148,25 @@ void Supervisor::load_takes() {
     running.since = host_.now();
     running.is_unfinished = true;
     running.stands_in = std::ranges::count(takes.standing_in, key_of(task)) > 0;
-    running.is_whole = std::ranges::count(takes.whole, key_of(task)) > 0;
+    running.is_failing = std::ranges::count(takes.failing, key_of(task)) > 0;
   }
 }
 
-std::vector<Task> Supervisor::unfinished() {
+void Supervisor::tell_of_unfinished() {
   if (!saved_takes_) load_takes();
-  std::vector<Task> tasks;
   for (const auto& [key, running] : running_) {
-    if (running.is_unfinished) tasks.push_back(running.last_task);
+    if (running.is_unfinished) holds_.succeed(running.last_task, running.is_failing);
   }
-  return tasks;
 }
 
 void Supervisor::save_takes() {
   if (!saved_takes_) return;
-  SavedTakes takes{unfinished()};
+  SavedTakes takes;
   for (const auto& [key, running] : running_) {
-    if (running.is_unfinished && running.stands_in) takes.standing_in.push_back(key);
-    if (running.is_unfinished && running.is_whole) takes.whole.push_back(key);
+    if (!running.is_unfinished) continue;
+    takes.unfinished.push_back(running.last_task);
+    if (running.stands_in) takes.standing_in.push_back(key);
+    if (running.is_failing) takes.failing.push_back(key);
   }
   const std::vector<std::byte> bytes = wire::encode(takes);
   if (!saved_takes_ || std::exchange(*saved_takes_, bytes) == bytes) return;
@@ -204,18 +205,16 @@ void Supervisor::wind_down(Running& running) {
   stand_in_or_finish(running);
 }
 
+// A folder that cannot be written is let off once the nodes know of nothing that only it is owed.
 void Supervisor::stand_in_or_finish(Running& running) const {
   if (running.is_finishing) {
+    if (running.command.has_given_up() && holds_.arrears_of(hold_id_of(running.last_task)) == Arrears::none)
+      running.command.want(std::nullopt);
     running.is_unfinished = !running.command.is_idle();
   } else if (running.stands_in) {
     if (running.command.is_idle()) running.command.want(command_for(running.last_task));
   } else {
     Program program = command_for(running.last_task);
-    const LastRun last_run = options_.last_run_of(running.last_task, running.is_whole);
-    if (last_run == LastRun::owes_more || last_run == LastRun::owes_more_if_there)
-      program.words.emplace(program.words.begin(), "--owes-more");
-    if (last_run == LastRun::may_be_gone || last_run == LastRun::owes_more_if_there)
-      program.words.emplace(program.words.begin(), "--may-be-gone");
     program.words.emplace(program.words.begin(), cli::kRetiredWord);
     program.runs_to_its_end = running.is_finishing = true;
     running.command.want(std::move(program));
@@ -284,14 +283,29 @@ bool Supervisor::awaits_the_nodes(const Running& running) const {
          shell_.exists(options_.folder / running.last_task.place / "record.state");
 }
 
+bool Supervisor::may_start(const Running& running) const {
+  if (!running.records) return true;
+  const HoldId id = hold_id_of(running.last_task);
+  if (running.task) return holds_.may_start(id);
+  const Arrears arrears = holds_.arrears_of(id);
+  return running.stands_in || (running.is_finishing && (arrears == Arrears::none || arrears == Arrears::some));
+}
+
+RecorderState Supervisor::state_of(const Running& running) {
+  const Job& command = running.command;
+  if (!command.is_running()) return running.is_unfinished ? RecorderState::stopped : RecorderState::absent;
+  if (running.is_finishing) return RecorderState::finishing;
+  return command.has_begun() && command.failure().empty() ? RecorderState::recording : RecorderState::ailing;
+}
+
 void Supervisor::tend() {
   for (auto& [key, running] : running_) {
-    if (holds_back_ && !is_stopping_ && running.records && !(running.task && running.is_unfinished)) continue;
     if (running.task && running.command.has_begun()) running.is_unfinished = running.has_begun = true;
     if (!running.task && awaits_the_nodes(running)) running.is_unfinished = true;
     if (!running.task) wind_down(running);
-    running.command.tend();
-    running.is_whole = !running.task && (running.is_whole || running.command.has_ended_well());
+    if (running.command.is_running() || may_start(running)) running.command.tend();
+    if (running.task && running.is_unfinished) running.is_failing = !running.command.failure().empty();
+    if (running.records) holds_.note(hold_id_of(running.last_task), state_of(running));
     running.encoder.tend();
     const bool needs_pipe = (running.task && running.task->reads_pipe) || !running.encoder.is_idle();
     if (!needs_pipe) running.pipe = Descriptor();

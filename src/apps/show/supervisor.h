@@ -3,7 +3,7 @@
 #include <map>
 
 #include "apps/show/job.h"
-#include "apps/show/plan.h"
+#include "apps/show/show_holds.h"
 #include "base/wire/reports.h"
 
 namespace framealign::show {
@@ -34,10 +34,10 @@ class Supervisor {
     Address agent_socket;
     std::vector<std::string> words;  // for every command, unless its task has that option
     std::filesystem::path takes;     // where it lists the recordings that have yet to reach their ends
-    std::function<LastRun(const Task& recording, bool is_whole)> last_run_of;
   };
 
-  Supervisor(Shell& shell, Options options) : shell_(shell), host_(shell.host()), options_(std::move(options)) {}
+  Supervisor(Shell& shell, ShowHolds& holds, Options options)
+      : shell_(shell), host_(shell.host()), holds_(holds), options_(std::move(options)) {}
 
   Result<> check_recordings_go_on(const std::vector<Task>& tasks);  // if it were to follow these
   void follow(const std::vector<Task>& tasks);                      // touches only what has changed
@@ -46,8 +46,7 @@ class Supervisor {
   KeptShow keep();                   // in place of that
   void adopt(const KeptShow& kept);  // before anything else
   void tend();
-  std::vector<Task> unfinished();                                         // recordings, of the last process too
-  void hold_back_recordings(bool hold_back) { holds_back_ = hold_back; }  // that are new or retired
+  void tell_of_unfinished();  // the holds, of the recordings that the last process left
   bool is_idle() const;
   std::vector<TaskReport> report() const;
 
@@ -61,8 +60,8 @@ class Supervisor {
     bool is_unfinished = false;  // a recording that has begun, and has not been seen to reach its end
     bool stands_in = false;      // for its successor, which has yet to begin
     bool is_finishing = false;
-    bool is_whole = false;   // up to when it was stopped
-    bool has_begun = false;  // since it was last given its task
+    bool is_failing = false;  // as of the last time that the show wanted it
+    bool has_begun = false;   // since it was last given its task
     MachineTime since{};
     Descriptor pipe;  // held open, so that neither end notices when the other restarts
     std::unique_ptr<Child> pipe_keeper;
@@ -76,6 +75,8 @@ class Supervisor {
   void keep_pipe(Running& running);
   void wind_down(Running& running);
   void stand_in_or_finish(Running& running) const;
+  bool may_start(const Running& running) const;
+  static RecorderState state_of(const Running& running);
   bool awaits_the_nodes(const Running& running) const;
   void load_takes();
   void save_takes();
@@ -84,12 +85,12 @@ class Supervisor {
 
   Shell& shell_;
   Host& host_;
+  ShowHolds& holds_;
   Options options_;
   std::map<std::string, Running> running_;
   std::optional<std::vector<std::byte>> saved_takes_;  // empty until they are loaded
   std::vector<std::unique_ptr<Child>> last_pipe_keepers_;
   bool is_stopping_ = false;
-  bool holds_back_ = false;
 };
 
 }  // namespace framealign::show

@@ -19,6 +19,12 @@ namespace {
 constexpr Duration kPauseBetweenFrames = 2 * Watermark::kInterval;  // a source that lists none for so long has stopped
 constexpr Duration kDiskFullSoon = 15min;
 
+// A gateway also expects a recorder to finish a recording that has ended.
+bool has_yet_to_begin(const Hold& hold) { return hold.state == HoldState::expected && hold.to == Hold::kOpenEnded; }
+bool goes_on(const Hold& hold) {
+  return hold.is_open() && (hold.state != HoldState::expected || has_yet_to_begin(hold));
+}
+
 std::string text_of(HoldId id) { return fmt::format("{:x}", id); }
 
 class Judge {
@@ -33,6 +39,7 @@ class Judge {
     const ClusterTime show_began = start_of_present_show(catalog_, terms_.machines);
     judge_stopped_machines(show_began);
     judge_cameras(show_began);
+    let_off_retired_machines();
     find_successors();
     judge_holds();
     judge_unlisted();
@@ -74,12 +81,15 @@ class Judge {
       if (run.may_grow) capturing.insert(run.source);
     }
     std::set<std::string> machines;
+    std::set<std::string> heard;
     for (const auto& [id, source] : catalog_.sources()) {
       const std::string& machine = source.manifest.machine;
       machines.insert(machine);
       if (!catalog_.is_open(id)) continue;
       if (!catalog_.is_heard(id, evidence_.now)) unheard_.erase(machine);  // it has a line of its own
       if (catalog_.is_heard(id, evidence_.now)) {
+        heard.insert(machine);
+        judge_encoders(source.manifest);
         judge_heard(source, saving.contains(id), capturing.contains(id));
       } else if (is_given_up(id)) {
         close(id, source.watermark.number);
@@ -92,6 +102,32 @@ class Judge {
       }
     }
     verdict_.machines.assign(machines.begin(), machines.end());
+    std::ranges::set_difference(machines, heard, std::back_inserter(verdict_.unheard_machines));
+  }
+
+  // Behind UDP or RTP, a dead encoder looks like one that holds pictures through a still.
+  void judge_encoders(const Manifest& manifest) {
+    for (const ExpectedFrames& frames : manifest.expected) {
+      const std::string camera = camera_of(frames.camera);
+      if (frames.lapses != ClusterTime{} || terms_.without.contains(camera)) continue;
+      await(
+          "the encoder of {} may still hold frames; turn the camera off or stop its `ingest`, or give those up with "
+          "--without",
+          camera);
+    }
+  }
+
+  void let_off_retired_machines() {
+    for (const std::string& machine : terms_.idle_machines) {
+      const KnownSource* last = last_source_of(catalog_, machine);
+      if (has_left_for_good(catalog_, machine)) {
+        unheard_.erase(machine);
+        for (const ManifestRun& run : last->manifest.runs) unheard_.erase(camera_of(run.camera));
+      } else if (last != nullptr && last->manifest.said_goodbye && unheard_.contains(machine) &&
+                 terms_.without.contains(machine)) {
+        close(last->manifest.source, last->watermark.number);
+      }
+    }
   }
 
   void judge_cameras(ClusterTime show_began) {
@@ -119,8 +155,9 @@ class Judge {
     for (const auto& [id, source] : catalog_.sources()) {
       const auto cameras = terms_.captured.find(source.manifest.machine);
       if (cameras != terms_.captured.end() && !vouches_for(source.manifest.key_cameras, cameras->second)) continue;
-      if (catalog_.is_open(id) || is_given_up(id) || ran_until(source) >= show_began)
-        stopped.erase(source.manifest.machine);
+      const bool has_run =
+          ran_until(source) >= show_began && !is_of_a_finished_show(catalog_, source, evidence_.asked_at);
+      if (catalog_.is_open(id) || is_given_up(id) || has_run) stopped.erase(source.manifest.machine);
     }
     unheard_.merge(stopped);
   }
@@ -181,7 +218,7 @@ class Judge {
     const Hold* latest = nullptr;
     for (const Hold& hold : holds) {
       const bool has_files = hold.state == HoldState::recording && hold.written_through != ClusterTime{};
-      if (!has_files && (hold.state != HoldState::expected || of_added_cameras.contains(hold.id))) continue;
+      if (!has_files && (!has_yet_to_begin(hold) || of_added_cameras.contains(hold.id))) continue;
       if (latest == nullptr || rank_of(hold) > rank_of(*latest)) latest = &hold;
     }
     return latest;
@@ -220,7 +257,7 @@ class Judge {
         judge_damaged(*record, hold.error());
       } else if (hold->state != HoldState::released && hold->state != HoldState::given_up) {
         checked.insert(hold->name);
-        if (hold->is_open() && is_the_shows(*hold)) open.insert(hold->name);
+        if (goes_on(*hold) && is_the_shows(*hold)) open.insert(hold->name);
         judge(*hold);
       }
     }
@@ -277,8 +314,9 @@ class Judge {
   // An agent lists only its latest runs, so only the recorder can tell whether it has the earlier ones.
   bool may_lack_unlisted_runs(const Hold& hold) const {
     const ClusterTime has_until = std::max(hold.from, hold.written_through);
-    if ((hold.state != HoldState::recording && hold.state != HoldState::abandoned) || has_until >= hold.to)
-      return false;
+    const bool is_unfinished =
+        hold.state == HoldState::recording || hold.state == HoldState::abandoned || hold.state == HoldState::expected;
+    if (!is_unfinished || has_until >= hold.to) return false;
     return std::ranges::any_of(catalog_.sources() | std::views::values, [&](const KnownSource& source) {
       return source.manifest.unlisted_until > has_until && source.manifest.began <= hold.to;
     });
@@ -365,7 +403,7 @@ class Judge {
     if (any_node_says(hold, &HoldStanding::lacks_room_for_copies))
       await("recording {} leaves no room for second copies; run it, add a node, or give it up with {}", hold.name,
             option_for(hold));
-    if (hold.state == HoldState::expected) {
+    if (has_yet_to_begin(hold)) {
       await_its_start(hold);
     } else if (lacked) {
       name_what_is_lacked(hold, *lacked, has_stopped);
@@ -403,7 +441,7 @@ class Judge {
             hold.name, what);
     } else if (has_stopped) {
       await("recorder {} {}, and lacks {}; run it again, or give it up with {}", hold.name,
-            hold.is_open() ? "went silent before the end" : "has ended", what, option_for(hold));
+            goes_on(hold) ? "went silent before the end" : "has ended", what, option_for(hold));
     } else {
       await("recorder {} is reading to the end", hold.name);
     }

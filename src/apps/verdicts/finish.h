@@ -31,6 +31,7 @@ struct FinishTerms {
   std::map<std::string, std::vector<std::string>> recorded;  // the names and patterns of each of those outputs
   std::map<std::string, std::vector<std::string>> captured;  // the cameras of each of `machines`, if they are known
   std::set<HoldId> successors;                               // as an earlier verdict of this inquiry found them
+  std::set<std::string> idle_machines;                       // of `machines`, those whose cameras are all off
 };
 
 struct MemberEvidence {
@@ -70,6 +71,8 @@ struct FinishVerdict {
   std::vector<std::string> urgent_losses;      // of those holds; no later verdict can name them
   std::set<std::string> dismissals;            // what is given up, and has no record to close
   std::set<HoldId> successors;                 // of namesakes that are given up; only its id gives up such a one
+  std::vector<std::string> unheard_machines;   // of `machines`; any that has started again unseen may hold frames
+  std::optional<CatalogRecord> seal;           // if it is safe, and its key may store that
 
   // Only a verdict that has heard every node knows who is truly silent, but a full disk cannot wait for the show to
   // end.

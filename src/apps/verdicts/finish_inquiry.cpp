@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/wire/seal.h"
+
 namespace framealign {
 namespace {
 
@@ -24,9 +26,9 @@ void FinishInquiry::Witness::on_up() {
   has_told_its_catalog_ = false;
   asked_at_.reset();
   report_.reset();
-  send(FollowCatalog{
-      .kinds = {RecordKind::manifest, RecordKind::source_closure, RecordKind::hold, RecordKind::hold_closure},
-      .known = owner_.catalog_.versions()});
+  send(FollowCatalog{.kinds = {RecordKind::manifest, RecordKind::source_closure, RecordKind::hold,
+                               RecordKind::hold_closure, RecordKind::seal},
+                     .known = owner_.catalog_.versions()});
   ask();
 }
 
@@ -102,6 +104,7 @@ void FinishInquiry::look() {
   if (std::exchange(member_states_, states) != states || !was_settled)
     evidence_.all_saved_at = now != ClusterTime{} ? now : ClusterTime::max();
   verdict_ = judge_finish(catalog_, evidence_, terms_);
+  if (verdict_.safety == Safety::safe && terms_.may_close) verdict_.seal = seal_at(now);
   if (verdict_.safety == Safety::unknown && !follower_.problem().empty())
     verdict_.awaited.push_back(follower_.problem());
   if (host_.now() - began_ >= kShortestLook)
@@ -144,16 +147,17 @@ void FinishInquiry::watch_sources() {
 }
 
 void FinishInquiry::publish_closures() {
+  std::vector<CatalogRecord> records = verdict_.due_closures();
+  if (verdict_.seal) records.push_back(*verdict_.seal);
   for (const auto& [name, witness] : witnesses_) {
     if (!witness->up()) continue;
     if (verdict_.has_due_dismissals()) {
       ++witness->unanswered_dismissals;
       witness->send(Dismiss{{verdict_.dismissals.begin(), verdict_.dismissals.end()}});
     }
-    if (verdict_.due_closures().empty()) continue;
-    for (const CatalogRecord& closure : verdict_.due_closures())
-      witness->unkept.push_back({closure.key, closure.version});
-    witness->send(CatalogNews{verdict_.due_closures()});
+    if (records.empty()) continue;
+    for (const CatalogRecord& record : records) witness->unkept.push_back({record.key, record.version});
+    witness->send(CatalogNews{records});
   }
 }
 

@@ -19,7 +19,8 @@ class FinishInquiry {
   void note_absent(std::set<std::string> machines);
   void note_silent(std::set<std::string> machines, std::set<std::string> recorders);
 
-  // Has the nodes keep the verdict's closures, so that a later inquiry need not be told. It takes an admin's key.
+  // Has the nodes keep the verdict's closures and seal, so that a later inquiry need not be told. It takes an admin's
+  // key.
   void publish_closures();
   bool closures_are_kept() const;  // by every member that answers
 

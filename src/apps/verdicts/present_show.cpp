@@ -5,9 +5,12 @@
 
 #include "base/core/limits.h"
 #include "base/wire/hold.h"
+#include "base/wire/seal.h"
 
 namespace framealign {
 namespace {
+
+constexpr Duration kTimeToPackUp = 5min;  // in which machines are stopped, and `finish` may be repeated
 
 // The end of the last time when none of them ran, and after which one of them captured.
 ClusterTime end_of_last_break(const Catalog& catalog, const std::set<std::string>& machines) {
@@ -53,6 +56,29 @@ ClusterTime ran_until(const KnownSource& source) {
 ClusterTime start_of_present_show(const Catalog& catalog, const std::set<std::string>& machines) {
   return machines.empty() ? ClusterTime{}
                           : std::max(end_of_last_break(catalog, machines), start_of_recordings(catalog));
+}
+
+bool is_of_a_finished_show(const Catalog& catalog, const KnownSource& stopped, ClusterTime now) {
+  const ClusterTime seal = last_seal(catalog);
+  const auto is_since = [&](const ManifestRun& run) { return run.latest > seal; };
+  return seal != ClusterTime{} && now > seal + kTimeToPackUp && ran_until(stopped) <= seal + kTimeToPackUp &&
+         std::ranges::none_of(stopped.manifest.runs, is_since);
+}
+
+const KnownSource* last_source_of(const Catalog& catalog, const std::string& machine) {
+  const KnownSource* last = nullptr;
+  for (const KnownSource& source : catalog.sources() | std::views::values) {
+    if (source.manifest.machine == machine && (last == nullptr || ran_until(source) > ran_until(*last))) last = &source;
+  }
+  return last;
+}
+
+bool has_left_for_good(const Catalog& catalog, const std::string& machine) {
+  const KnownSource* last = last_source_of(catalog, machine);
+  if (last == nullptr || !last->manifest.said_goodbye) return false;
+  const auto is_an_operators = [&](uint64_t closer) { return !catalog.sources().contains(closer); };
+  return last->manifest.is_retired ||
+         std::ranges::any_of(catalog.claims_to_close(last->manifest.source), is_an_operators);
 }
 
 }  // namespace framealign

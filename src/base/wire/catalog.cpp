@@ -89,6 +89,8 @@ bool adds_nothing_to(const ManifestRun& earlier, const ManifestRun& later) {
 
 }  // namespace
 
+uint64_t machine_id_of(std::string_view name) { return hash_of(bytes_of(name)) | 1; }
+
 Result<bool> Catalog::merge(const CatalogRecord& record) {
   const auto [kind, author] = record.key;
   if (record.version <= version_of(record.key)) return false;
@@ -292,7 +294,7 @@ RunStanding Catalog::standing_of(const std::vector<Listing>& listings) const {
   standing.listed = *speaker->run;
   const Manifest& manifest = (saver != nullptr ? saver : speaker)->source->manifest;
   standing.source = manifest.source;
-  standing.machine = hash_of(bytes_of(manifest.machine)) | 1;
+  standing.machine = machine_id_of(manifest.machine);
   for (const Listing& listing : listings) {
     for (const Range& dropped : listing.run->dropped) standing.to_come.remove(dropped);
     if (&listing != speaker) complete(standing.listed, *listing.run);

@@ -20,6 +20,8 @@ struct KnownSource {
   std::optional<MachineTime> heard_at;  // when it sent that
 };
 
+uint64_t machine_id_of(std::string_view name);  // never 0
+
 // All that is known of one run, from its source and from any successor that found it in the spool.
 struct RunStanding {
   ManifestRun listed;     // a successor's word replaces its predecessor's, unless that had saved it all

@@ -40,13 +40,18 @@ Debts debts_of(const Hold& hold) {
 }
 
 Debts debts_left_by(const Hold& hold, const std::vector<std::string>& cameras) {
-  if (!hold.is_open()) return {};
-  Debts debts = hold.is_reminder() ? share_of(debts_of(hold), cameras) : debts_of(hold);
-  for (const std::string& each : cameras) {
-    const auto goes_on = [&](const Debt& debt) { return debt.until == hold.to && includes(debt.cameras, each); };
-    if (std::ranges::none_of(debts, goes_on)) debts.push_back({each, hold.from, hold.to});
+  if (!hold.is_honoured()) return {};
+  const Debts all =
+      between(hold.is_reminder() ? share_of(debts_of(hold), cameras) : debts_of(hold), hold.written_through);
+  if (hold.behind.empty()) return all;
+  Debts left = between(all, hold.heard_through);
+  for (const Debt& lack : hold.behind) {
+    for (Debt debt : share_of(between(all, lack.since, hold.heard_through), {lack.cameras})) {
+      if (debt.machine == 0) debt.machine = lack.machine;
+      if (lack.machine == 0 || debt.machine == lack.machine) left.push_back(std::move(debt));
+    }
   }
-  return between(std::move(debts), hold.written_through);
+  return left;
 }
 
 Hold hold_for(const Debts& debts, bool with_sound, HoldState state) {
@@ -80,21 +85,31 @@ Debts share_of(const Debts& debts, const std::vector<std::string>& cameras) {
     }
     for (const std::string& each : cameras) {
       if (includes_with_sound(debt.cameras, each) || may_overlap(debt.cameras, each))
-        share.push_back({each, debt.since, debt.until});
+        share.push_back({each, debt.since, debt.until, debt.machine});
     }
   }
   return share;
 }
 
-Debts not_among(Debts debts, Debts others) {
+Debts without(const Debts& debts, Debts others) {
   std::ranges::sort(others, {}, &Debt::since);
-  std::erase_if(debts, [&](const Debt& debt) {
-    ClusterTime reach = debt.since;
+  Debts left;
+  for (Debt rest : debts) {
     for (const Debt& other : others) {
-      if (other.since <= reach && reach < other.until && includes(other.cameras, debt.cameras)) reach = other.until;
+      if (rest.since >= rest.until || other.since >= rest.until) break;
+      if (other.until <= rest.since || (other.machine != 0 && other.machine != rest.machine) ||
+          !includes(other.cameras, rest.cameras))
+        continue;
+      if (rest.since < other.since) left.push_back({rest.cameras, rest.since, other.since, rest.machine});
+      rest.since = other.until;
     }
-    return reach >= debt.until;
-  });
+    if (rest.since < rest.until) left.push_back(std::move(rest));
+  }
+  return left;
+}
+
+Debts not_among(Debts debts, const Debts& others) {
+  std::erase_if(debts, [&](const Debt& debt) { return without({debt}, others).empty(); });
   return debts;
 }
 

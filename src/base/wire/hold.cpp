@@ -86,7 +86,8 @@ Result<> Hold::check() const {
   const auto is_impossible = [](const Debt& debt) {
     return !plausible_time(debt.since) || (debt.until != kOpenEnded && !plausible_time(debt.until));
   };
-  if (std::ranges::any_of(debts, is_impossible)) return failure("hold {} has an impossible time", name);
+  if (std::ranges::any_of(debts, is_impossible) || std::ranges::any_of(behind, is_impossible))
+    return failure("hold {} has an impossible time", name);
   for (const AwaitedSource& source : awaited) {
     if (auto valid = check_name(source.machine); !valid)
       return failure("a machine of hold {}: {}", name, valid.error());

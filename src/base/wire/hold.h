@@ -16,7 +16,7 @@ using HoldId = uint64_t;  // 0 is none
 HoldId show_hold_id(std::string_view machine, std::string_view name);
 
 enum class HoldState : uint8_t {
-  expected = 0,  // a gateway has registered it, and its recorder has yet to speak
+  expected = 0,  // a gateway has registered or changed it, and its recorder has yet to speak
   recording = 1,
   complete = 2,   // it has an end, and its recorder has all that will ever exist up to there
   given_up = 3,   // by an operator; its recorder's next word overrules that
@@ -93,7 +93,8 @@ struct Debt {
   std::string cameras;
   ClusterTime since{};
   ClusterTime until = ClusterTime::max();
-  FRAMEALIGN_FIELDS(cameras, since, until)
+  uint64_t machine = 0;  // unless 0: only of the cameras that this machine has had
+  FRAMEALIGN_FIELDS(cameras, since, until, wire::kMayEnd, machine)
   bool operator==(const Debt&) const = default;
 };
 
@@ -135,11 +136,12 @@ struct Hold {
   uint64_t author = 0;                 // random, so that two who use one version can tell whose word a node has
   std::vector<Debt> debts;      // for whoever goes on in another folder; if empty, all `cameras` are owed since `from`
   HoldId reminds_of = 0;        // unless 0: it is an agent's word of that hold
-  ClusterTime heard_through{};  // unless zero: its files reach this far, but for what silent machines hold
+  ClusterTime heard_through{};  // unless zero: its files reach this far, but for what is `behind`
   AuthorPlace place;
+  std::vector<Debt> behind;
   FRAMEALIGN_FIELDS(id, version, name, cameras, from, to, state, progress, key_name, key_cameras, wire::kMayEnd,
                     ends_with_author, start, end, wire::kMayEnd, written_through, awaited, wire::kMayEnd, author, debts,
-                    reminds_of, wire::kMayEnd, heard_through, wire::kMayEnd, place)
+                    reminds_of, wire::kMayEnd, heard_through, wire::kMayEnd, place, wire::kMayEnd, behind)
   bool operator==(const Hold&) const = default;
 
   bool is_open() const {
@@ -193,7 +195,16 @@ struct AskHold {
   HoldId id = 0;
   bool probes_author = false;  // for `author_is_alive`, which can take a second to find out
   uint64_t ended_session = 0;  // unless 0: a gateway's word that this session's client has hung up
-  FRAMEALIGN_FIELDS(id, wire::kMayEnd, probes_author, wire::kMayEnd, ended_session)
+  bool in_full = false;        // with its progress, `arrears` and `sealed_at`
+  FRAMEALIGN_FIELDS(id, wire::kMayEnd, probes_author, wire::kMayEnd, ended_session, wire::kMayEnd, in_full)
+};
+
+// What a recording lacks and could still get, as far as a node can tell.
+enum class Arrears : uint8_t {
+  untold = 0,
+  none = 1,
+  none_yet = 2,  // a machine or an encoder may still bring frames of its time
+  some = 3,
 };
 
 struct HoldAnswer {
@@ -206,8 +217,10 @@ struct HoldAnswer {
       false;  // its machine has acknowledged a word to it since the question, so it is at most paused
   // If the hold has no `written_through`: what this node can tell of that. Zero if it cannot.
   ClusterTime lacks_from{};
+  Arrears arrears = Arrears::untold;
+  ClusterTime sealed_at{};  // unless zero: `finish` found it whole then, and it has recorded nothing since
   FRAMEALIGN_FIELDS(hold, now, wire::kMayEnd, author_is_connected, author_has_ended, wire::kMayEnd, author_is_alive,
-                    lacks_from)
+                    lacks_from, wire::kMayEnd, arrears, sealed_at)
 };
 
 // HoldReceipt answers it.

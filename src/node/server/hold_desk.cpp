@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/wire/marks.h"
+#include "node/server/arrears.h"
 #include "time/clock/held_runs.h"
 
 namespace framealign {
@@ -302,6 +303,16 @@ HoldAnswer HoldDesk::answer(HoldId id, const Identity& asker, bool is_its_author
     answer.author_has_ended = answer.hold.place.is_vacant;
   }
   return answer;
+}
+
+void HoldDesk::add_what_it_lacks(HoldAnswer& answer) {
+  Hold& hold = answer.hold;
+  answer.arrears = Arrears::none;
+  if (hold.version == 0) return;
+  hold.progress = hold_in(catalog_.catalog(), hold.id).value_or(Hold{}).progress;
+  answer.sealed_at = seal_of(hold, catalog_.catalog());
+  answer.arrears = arrears_of(hold, catalog_.catalog(), misdated_.eras());
+  if (answer.arrears != Arrears::some && !retention_.keeps_nothing_for(hold.id)) answer.arrears = Arrears::some;
 }
 
 std::vector<HoldStanding> HoldDesk::standings() const {

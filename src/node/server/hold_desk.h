@@ -35,6 +35,7 @@ class HoldDesk : private NodeCatalog::Watcher {
 
   Result<> take(Hold hold, const Identity& sender);
   HoldAnswer answer(HoldId id, const Identity& asker, bool is_its_author = false) const;
+  void add_what_it_lacks(HoldAnswer& answer);  // for a question `in_full`
   Duration time_left_for(HoldId id) const { return retention_.time_left_for(id); }
   std::vector<HoldStanding> standings() const;
   NodeCatalog& catalog() const { return catalog_; }

@@ -26,6 +26,7 @@ Result<> HoldPort::on_message(const Message& message) {
 
 Result<> HoldPort::handle(const AskHold& request) {
   asked_ = request.id;
+  is_asked_in_full_ = request.in_full;
   if (request.ended_session != 0) desk_.note_client_hung_up(request.id, request.ended_session, link_.peer());
   if (request.probes_author && !probes_until_ && desk_.answer(request.id, link_.peer()).author_is_connected) {
     probes_until_ = checks_ + kChecksForAProbe;
@@ -95,6 +96,7 @@ void HoldPort::answer() {
   if (!is_alive && !probed.empty() && checks_ < probes_until_) return;
   HoldAnswer answer = desk_.answer(*asked_, link_.peer(), is_author_ && receipt_.id == *asked_);
   answer.author_is_alive = is_alive;
+  if (is_asked_in_full_) desk_.add_what_it_lacks(answer);
   wire::send(link_, answer);
   asked_.reset();
   probes_until_.reset();

@@ -50,6 +50,7 @@ class HoldPort : private NodeCatalog::Watcher, private HoldDesk::Author {
   unsigned silent_checks_ = 0;
   bool is_paused_ = false;
   bool is_a_proxy_ = false;
+  bool is_asked_in_full_ = false;
   std::optional<unsigned> probes_until_;  // that count of checks
   std::optional<uint64_t> delivered_before_probe_;
 };

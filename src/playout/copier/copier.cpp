@@ -107,7 +107,8 @@ bool Copier::is_listed() {
   const auto start_at = [&](const std::string& log, ClusterTime since) {
     is_outdated |= since != start && std::exchange(starts_[log], since) != since;
   };
-  if (scope_.reach_back(reader_.listing())) {
+  const bool has_more_machines = scope_.note_machines(reader_.listing());
+  if (scope_.reach_back(reader_.listing()) || has_more_machines) {
     for (auto& [name, camera] : cameras_) camera.period = scope_.period_of(name);
   }
   for (const RunKey& key : reader_.listing().eras_of_runs | std::views::keys) {
@@ -312,17 +313,6 @@ void Copier::note_outcome(const Sink::Cut& cut) {
   if (!cut.written) return cut.is_mended ? close(camera.second) : fail(camera, cut.written.error());
   if (camera.second.copy->note_written(cut)) camera.second.failure.clear();
   for (const RunKey& run : camera.second.copy->finished_runs(reader_.listing())) reader_.drop(run);
-}
-
-void Copier::note_written_through(ClusterTime through, std::span<const Sink::Cut> cuts) {
-  written_through_ = through;
-  if (through == ClusterTime{} || reader_.listing().through == ClusterTime{}) return;
-  settled_through_ = std::min(through, reader_.listing().through);
-  for (const Sink::Cut& cut : cuts) {
-    for (const Lack& lack : cut.lacks) {
-      if (!is_gone(lack.standing)) settled_through_ = std::min(settled_through_, lack.time);
-    }
-  }
 }
 
 Result<> Copier::write_chunks(bool last) {

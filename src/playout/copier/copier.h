@@ -126,6 +126,7 @@ class Copier {
   bool awaits_encoders_ = false;
   ClusterTime written_through_{};
   ClusterTime settled_through_;
+  Debts behind_;  // what keeps those two apart
   ClusterTime seen_through_;
   MachineTime last_saw_;  // that enough members answered to know of every source
   Ticker ticker_;

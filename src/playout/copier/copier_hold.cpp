@@ -42,6 +42,12 @@ bool has_a_silent_source(const Listing& listing) {
                              [](const ListedSource& each) { return each.matters && !each.closed && !each.heard; });
 }
 
+// Only a successor's manifest dates the end of such a run, and nodes with old disks may have lost that one.
+bool was_cut_short_before(ClusterTime start, const RunKey& key, const Catalog& catalog) {
+  const std::optional<RunStanding> run = catalog.run(key.camera, key.run);
+  return run && run->listed.cut_short && run->listed.latest != ClusterTime{} && run->listed.latest < start;
+}
+
 void bound_size_of(Hold& hold, const Listing& listing) {
   size_t ranges = 0;
   for (const HeldCamera& camera : hold.progress) ranges += camera.kept.size();
@@ -50,6 +56,35 @@ void bound_size_of(Hold& hold, const Listing& listing) {
 }
 
 }  // namespace
+
+// Pictures that an encoder holds through a still are no lack yet, but whoever goes on from here must begin before them.
+void Copier::note_written_through(ClusterTime through, std::span<const Sink::Cut> cuts) {
+  const Listing& listing = reader_.listing();
+  written_through_ = through;
+  behind_.clear();
+  if (through == ClusterTime{} || listing.through == ClusterTime{}) return;
+  settled_through_ = std::min(through, listing.through);
+  std::map<std::pair<std::string, uint64_t>, ClusterTime> since;  // by cameras and machine
+  const auto hold_back = [&](const std::string& cameras, uint64_t machine, ClusterTime time) {
+    if (time >= through) return;
+    ClusterTime& earliest = since.try_emplace({cameras, machine}, time).first->second;
+    earliest = std::min(earliest, time);
+  };
+  for (const ListedSource& source : listing.sources | std::views::values) {
+    if (!source.closed && !source.heard) hold_back("*", machine_id_of(source.machine), source.through);
+  }
+  const auto note_lack = [&](const std::string& log, ClusterTime time) {
+    hold_back(scope_.camera_of(log).value_or(log), 0, time);
+    settled_through_ = std::min(settled_through_, time);
+  };
+  for (const Sink::Cut& cut : cuts) {
+    for (const Lack& lack : cut.lacks) {
+      if (!is_gone(lack.standing)) note_lack(lack.log, lack.time);
+    }
+  }
+  for (const ExpectedFrames& frames : listing.expected) note_lack(frames.camera, frames.from);
+  for (const auto& [key, time] : since) behind_.push_back({key.first, time, through, key.second});
+}
 
 Hold Copier::hold() {
   const LedgerQuery query = scope_.query();
@@ -74,13 +109,17 @@ Hold Copier::hold() {
   const Listing& listing = reader_.listing();
   for (const RunKey& key : listing.passed_over) settle_whole_run(hold.progress, key);
   for (const auto& [key, eras] : listing.eras_of_runs) {
-    if (!listing.runs.contains(key) && listing.eras.has_misdated_frames_for(hold, eras))
+    if (listing.runs.contains(key)) continue;
+    if (listing.eras.has_misdated_frames_for(hold, eras) || was_cut_short_before(hold.from, key, reader_.catalog()))
       settle_whole_run(hold.progress, key);
   }
   for (const auto& [id, source] : listing.sources) {
     if (source.matters && !source.closed && source.through < hold.to) hold.awaited.push_back({id, source.machine});
   }
-  if (has_a_silent_source(listing) && written_through_ > hold.written_through) hold.heard_through = written_through_;
+  if (written_through_ > hold.written_through && !behind_.empty()) {
+    hold.heard_through = written_through_;
+    hold.behind = behind_;
+  }
   for (const Term& term : scope_.terms()) {
     if (term.untraced_from != ClusterTime{}) progress_of(hold.progress, term.cameras).missed_uncounted = true;
   }

@@ -23,16 +23,19 @@ std::string as_pattern(const std::string& name_or_pattern) {
 
 Debts debts_of(const std::vector<Term>& terms) {
   Debts debts;
-  for (const Term& term : terms) debts.push_back({term.cameras, term.since, term.until});
+  for (const Term& term : terms) debts.push_back({term.cameras, term.since, term.until, term.machine});
   return debts;
 }
 
 void take_on(std::vector<Term>& terms, const Debts& debts, const View& view) {
   for (const Debt& debt : not_among(between(debts, ClusterTime(1ns)), debts_of(terms))) {
     auto term = std::ranges::find_if(terms, [&](const Term& each) {
-      return each.cameras == debt.cameras && each.since <= debt.until && debt.since <= each.until;
+      return each.cameras == debt.cameras && each.machine == debt.machine && each.since <= debt.until &&
+             debt.since <= each.until;
     });
-    if (term == terms.end()) term = terms.insert(term, {debt.cameras, ClusterTime::max(), debt.until});
+    if (term == terms.end())
+      term = terms.insert(
+          term, {.cameras = debt.cameras, .since = ClusterTime::max(), .until = debt.until, .machine = debt.machine});
     if (debt.since < term->since)
       std::tie(term->since, term->start) = std::pair(debt.since, occasion_at(view, debt.since));
     term->until = std::max(term->until, debt.until);
@@ -87,7 +90,12 @@ Period Scope::period_of(const std::string& camera) const {
   std::vector<Term> own;
   std::ranges::copy_if(terms_, std::back_inserter(own),
                        [&](const Term& term) { return framealign::selects(term.cameras, camera); });
-  std::ranges::stable_sort(own, {}, &Term::since);
+  for (Term& term : own) {
+    if (term.machine == 0 || machines_of_cameras_.contains({camera, term.machine})) continue;
+    term.since = term.until;
+    term.start = {};
+  }
+  std::ranges::stable_sort(own, {}, [](const Term& term) { return std::pair(term.since, term.machine); });
   for (const Term& term : own) {
     if (term.since < period.since)
       std::tie(period.since, period.start, period.earlier_end) = std::tie(term.since, term.start, term.earlier_end);
@@ -121,6 +129,21 @@ bool Scope::reach_back(const Listing& listing) {
     }
   }
   return has_moved;
+}
+
+bool Scope::note_machines(const Listing& listing) {
+  std::set<uint64_t> named;
+  for (const Term& term : terms_) {
+    if (term.machine != 0) named.insert(term.machine);
+  }
+  if (named.empty()) return false;
+  const size_t known = machines_of_cameras_.size();
+  for (const auto& [key, machine] : listing.machines_of_runs) {
+    if (!named.contains(machine)) continue;
+    if (const std::optional<std::string>& camera = camera_of(key.camera))
+      machines_of_cameras_.emplace(*camera, machine);
+  }
+  return machines_of_cameras_.size() > known;
 }
 
 void Scope::note_untraced_takes(const Listing& listing, ClusterTime seen_through) {

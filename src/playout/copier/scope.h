@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,8 +19,10 @@ struct Term {
   Occasion start;             // what `since` stands for, if that is known
   ClusterTime earlier_end{};  // of a term that was finished before this one
   ClusterTime
-      untraced_from{};  // unless zero: takes from then on may have been overwritten and unlisted before it looked
-  FRAMEALIGN_FIELDS(cameras, since, until, start, wire::kMayEnd, earlier_end, wire::kMayEnd, untraced_from)
+      untraced_from{};   // unless zero: takes from then on may have been overwritten and unlisted before it looked
+  uint64_t machine = 0;  // as in Debt
+  FRAMEALIGN_FIELDS(cameras, since, until, start, wire::kMayEnd, earlier_end, wire::kMayEnd, untraced_from,
+                    wire::kMayEnd, machine)
   bool operator==(const Term&) const = default;
 };
 
@@ -45,6 +48,7 @@ class Scope {
   void end_at(ClusterTime end, Occasion occasion) { std::tie(end_, end_occasion_) = std::tie(end, occasion); }
   // Moves back the start of each camera that has frames of its period under earlier times. True if it moved any.
   bool reach_back(const Listing& listing);
+  bool note_machines(const Listing& listing);  // true if a term of one machine's frames may take in further cameras
   void note_untraced_takes(const Listing& listing, ClusterTime seen_through);
   void restate_starts(const EraMap& eras, uint32_t present) {
     for (Term& term : terms_) term.start = eras.for_others(term.start, present);
@@ -68,6 +72,7 @@ class Scope {
   ClusterTime end_ = ClusterTime::max();
   Occasion end_occasion_;
   std::map<std::string, ClusterTime> earlier_starts_;  // by camera
+  std::set<std::pair<std::string, uint64_t>> machines_of_cameras_;
   std::map<std::string, std::optional<std::string>> cameras_of_logs_;
 };
 

@@ -14,19 +14,10 @@ bool FormerHold::try_to_release() {
   return keeper_.is_stored() || !refusal.empty();
 }
 
-Result<> FormerHold::release() {
-  return wait_until([this] { return try_to_release(); });
-}
-
-Result<bool> FormerHold::is_open() {
+Result<Hold> FormerHold::read() {
   return wait_until([this] { return keeper_.knows_earlier_word(); }).map([this] {
-    const std::optional<Hold>& word = keeper_.earlier_word();
-    return word && word->is_open();
+    return keeper_.earlier_word().value_or(Hold{.state = HoldState::released});
   });
-}
-
-Result<bool> FormerHold::is_named(const std::string& name) {
-  return is_open().map([&](bool /*it_is*/) { return keeper_.earlier_word().value_or(Hold{}).name == name; });
 }
 
 Result<> FormerHold::leave_owing(const Debts& debts, bool with_sound) {

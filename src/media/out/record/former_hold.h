@@ -14,9 +14,7 @@ class FormerHold {
 
   bool try_to_release();  // call it until it is true
   // These wait for the nodes.
-  Result<> release();
-  Result<bool> is_open();
-  Result<bool> is_named(const std::string& name);
+  Result<Hold> read();  // released, if they have none
   Result<> leave_owing(const Debts& debts, bool with_sound);
 
  private:

@@ -67,7 +67,6 @@ class Recorder {
     while (!is_done()) {
       client_.wait([this] { return copier_->is_full(); }, kLookInterval);
       if (auto followed = folder_.hold().and_then([this] { return follow_orders(); }); !followed) return followed;
-      take_on_added_cameras();
       release_former_holds();
       if (host_.now() < due && !copier_->is_full() && !has_all_that_will_come()) continue;
       if (auto saved = checkpoint(false); !saved) return saved;
@@ -81,12 +80,10 @@ class Recorder {
  private:
   bool knows_its_start() const {
     if (!client_.now() || client_.reader().cluster() == 0) return false;
-    const bool is_run_by_hand = state_.is_a_shows && options_.hold == 0;
-    if ((may_be_a_copy() || is_run_by_hand || is_turned_on_again() || !state_.former_holds.empty()) &&
-        !keeper_->knows_earlier_word())
-      return false;
-    if (state_.cluster != 0) return client_.reader().continues(state_.cluster).has_value();
-    return state_.start != ClusterTime{} || options_.hold == 0 || keeper_->knows_earlier_word();
+    const bool needs_its_word =
+        may_be_a_copy() || state_.is_a_shows || options_.hold != 0 || !state_.former_holds.empty();
+    if (needs_its_word && !keeper_->knows_earlier_word()) return false;
+    return state_.cluster == 0 || client_.reader().continues(state_.cluster).has_value();
   }
 
   void speak_for(HoldId hold, bool is_inherited) {
@@ -130,22 +127,43 @@ class Recorder {
     state_.hold = keeper_->id();
     state_.is_a_shows &= !may_be_a_copy() && keeper_->earlier_word().value_or(Hold{}).is_open();
     state_.inode = folder_.inode();
-    const Hold word = show_hold();
-    const bool is_new = state_.start == ClusterTime{};
-    if (auto left = leave_what_it_has_passed(word); !left) return left;
-    if (is_new) begin_afresh(word);
-    if (is_turned_on_again()) begin_after_the_break(word);
-    if (is_new || word.state == HoldState::expected)
-      take_on(state_.terms, debts_left_by(word, selection_.cameras), client_.reader().view());
-    for (const Term& term : state_.terms) state_.start = std::min(state_.start, term.since);
-    if (!options_.is_retired() || (options_.owes_more && !state_.is_retired)) state_.end = {};
+    if (auto agreed = agree_with(show_hold()); !agreed) return agreed;
     state_.is_a_shows = options_.hold != 0 || (state_.is_a_shows && !state_.is_retired);
     state_.is_retired = options_.is_retired();
     state_.reached_end = false;
     state_.turned_on_at = {};
-    follow_selection();
-    if (options_.hold != 0) added_.emplace(host_, hold_of_added_cameras(options_.hold), selection_.output.name);
+    if (!options_.is_retired()) follow_selection();
     return start_copying().and_then([this] { return save(); }).map(options_.on_begun);
+  }
+
+  Result<> agree_with(const Hold& word) {
+    const bool is_new = state_.start == ClusterTime{};
+    const bool is_told = word.is_open() && (is_new || word.state == HoldState::expected);
+    const Debts owed = is_told ? debts_left_by(word, selection_.cameras) : Debts();
+    const bool has_an_end = options_.is_retired() && word.to != Hold::kOpenEnded;
+    if (auto left = leave_what_it_has_passed(word); !left) return left;
+    if (is_new) begin_afresh(word);
+    if (is_new && has_an_end && !owed.empty()) state_.terms.clear();
+    if (is_turned_on_again()) begin_after_the_break(owed);
+    take_on(state_.terms, owed, client_.reader().view());
+    for (const Term& term : state_.terms) state_.start = std::min(state_.start, term.since);
+    if (!options_.is_retired()) state_.end = {};
+    if (has_an_end) end_as_told(word);
+    return {};
+  }
+
+  // Its gateway has ended the hold while it could not run. Other folders have the cameras that are no longer in it.
+  void end_as_told(const Hold& word) {
+    const ClusterTime reached = std::max({state_.start, state_.written_through, state_.end});
+    const bool goes_further = word.is_honoured() && word.to > reached;
+    const Debts owed = goes_further ? debts_of(word) : Debts();
+    for (Term& term : state_.terms) {
+      ClusterTime until = std::max(reached, term.since);
+      for (const Debt& debt : share_of(owed, {term.cameras})) until = std::max(until, debt.until);
+      if (goes_further) term.until = std::min(term.until, until);
+    }
+    if (const ClusterTime end = goes_further ? word.to : reached; std::exchange(state_.end, end) != end)
+      state_.era_of_end = occasion_at(client_.reader().view(), end).era;
   }
 
   Result<> start_copying() {
@@ -204,8 +222,10 @@ class Recorder {
     return state_.is_retired && state_.end != ClusterTime{} && options_.hold != 0 && !options_.is_retired();
   }
 
-  void begin_after_the_break(const Hold& word) {
-    const auto [since, start] = find_start(word.state == HoldState::expected ? word.from : ClusterTime::max());
+  void begin_after_the_break(const Debts& owed) {
+    ClusterTime asked = ClusterTime::max();
+    for (const Debt& debt : owed) asked = std::min(asked, debt.until == ClusterTime::max() ? debt.since : asked);
+    const auto [since, start] = find_start(asked);
     if (since <= state_.end) return;
     for (Term& term : state_.terms) term.until = std::min(term.until, state_.end);
     if (state_.reached_end) {
@@ -225,20 +245,6 @@ class Recorder {
     client_.warn_of_uncovered_sound(selection_.cameras);
     select_cameras(state_.terms, selection_.cameras, client_.now().value_or(since), since,
                    occasion_at(client_.reader().view(), since));
-  }
-
-  // The show may have given it cameras, and taken them out again, while it could not run.
-  void take_on_added_cameras() {
-    if (!added_) return;
-    added_->maintain(client_.reader().view());
-    if (!added_->knows_earlier_word()) return;
-    if (const std::optional<Hold>& word = added_->earlier_word(); word && word->is_honoured()) {
-      take_on(state_.terms, debts_of(*word), client_.reader().view());
-      follow_selection();
-      copier_->set_terms(state_.terms);
-      if (!word->is_open()) taken_on_ = word->id;
-    }
-    added_.reset();
   }
 
   // Until its own hold is stored, they are what keeps the frames that it lacks.
@@ -417,8 +423,6 @@ class Recorder {
     if (done) files_->keep_notes();
     if (copier_->written_through() != ClusterTime{}) state_.written_through = copier_->written_through();
     state_.terms = copier_->terms();
-    if (done && taken_on_ != 0 && copier_->written_through() != ClusterTime{})
-      state_.former_holds.insert(state_.former_holds.begin(), std::exchange(taken_on_, 0));
     state_.seen_through = copier_->seen_through();
     state_.settled_through = copier_->settled_through();
     if (const std::string refusal = keeper_->refusal(); std::exchange(refusal_, refusal) != refusal && !refusal.empty())
@@ -434,8 +438,6 @@ class Recorder {
   Checkpoint& state_;
   RecordFolder& folder_;
   std::unique_ptr<HoldKeeper> keeper_;
-  std::optional<HoldKeeper> added_;  // until it has heard what that holds
-  HoldId taken_on_ = 0;              // that hold, until this one's has listed its cameras
   std::optional<FormerHold> former_hold_;
   std::unique_ptr<RecordFiles> files_;
   std::optional<Copier> copier_;
@@ -446,17 +448,16 @@ class Recorder {
 };
 
 Result<> go_on_from_the_folder(LedgerClient& client, Selection& selection, const RecordOptions& options,
-                               RecordFolder& folder, const std::optional<ClockReading>& retired_at) {
+                               RecordFolder& folder) {
   Result<Checkpoint> state = load_or_begin(selection, options, folder, client.host().wall_now());
   if (!state) return tl::unexpected(state.error());
-  if (retired_at && state->start != ClusterTime{} && state->end == ClusterTime{})
-    std::tie(state->end, state->era_of_end, state->is_retired) =
-        std::tuple(retired_at->estimate, retired_at->era, true);
   if (options.hold != 0 && state->hold != options.hold) {
     std::erase(state->former_holds, options.hold);
     const bool may_be_a_copy = state->hold != 0 && state->inode != 0 && state->inode != folder.inode();
     const std::string& name = selection.output.name;
-    const Result<bool> is_its_own = may_be_a_copy ? FormerHold(client, state->hold, name).is_named(name) : true;
+    const auto is_named_so = [&](const Hold& word) { return word.name == name; };
+    const Result<bool> is_its_own =
+        may_be_a_copy ? FormerHold(client, state->hold, name).read().map(is_named_so) : true;
     if (!is_its_own) return tl::unexpected(is_its_own.error());
     if (state->hold != 0 && *is_its_own) state->former_holds.push_back(state->hold);
     state->hold = options.hold;
@@ -469,42 +470,32 @@ Result<> go_on_from_the_folder(LedgerClient& client, Selection& selection, const
 // Under a gateway, a command that ended would be started again, and would record under the mount point.
 Result<> record_while_mounted(LedgerClient& client, Selection selection, const RecordOptions& options,
                               RecordFolder& folder) {
-  std::optional<ClockReading> retired_at;  // while its folder could not note that
   while (true) {
-    Result<> outcome = go_on_from_the_folder(client, selection, options, folder, std::exchange(retired_at, {}));
+    Result<> outcome = go_on_from_the_folder(client, selection, options, folder);
     if (outcome || !folder.disk_is_unmounted()) return outcome;
     client.host().log(Severity::error, outcome.error() + "; the nodes keep its frames until it is back");
     while (folder.disk_is_unmounted()) {
       if (client.stopping()) return failure("{}; repeat the command to get the rest", outcome.error());
       client.wait([] { return false; }, kCheckpointInterval);
       if (options.take_new_cameras) selection.cameras = options.take_new_cameras().value_or(selection.cameras);
-      if (!retired_at) retired_at = client.reader().now();
-      if (!options.is_retired()) retired_at.reset();
     }
     folder.let_go();
     if (auto held = folder.hold(); !held) return held;
   }
 }
 
-// Ends the hold of a retired recording that has nothing left to write. False if it has, or if its hold still wants
-// more, as it does after its gateway has stopped.
-Result<bool> end_without_writing(const Selection& selection, const RecordOptions& options, const RecordFolder& folder,
-                                 const OpenClient& open_client) {
+// Of a retired recording. A folder that has gone is made again only for frames that no other folder is owed.
+Result<bool> has_nothing_to_write(const Selection& selection, const RecordOptions& options, const RecordFolder& folder,
+                                  const OpenClient& open_client) {
   const Result<std::optional<Checkpoint>> found = folder.peek();
   if (!found) return tl::unexpected(found.error());
   const std::optional<Checkpoint>& state = *found;
-  const bool has_its_folder = state && (state->hold == options.hold || state->hold == 0 || options.hold == 0);
-  if (has_its_folder && !state->reached_end) return false;
-  if (options.hold == 0 || (state && std::ranges::count(state->former_holds, options.hold) > 0)) return true;
+  if (options.hold == 0) return !state || state->reached_end;
+  if (state && state->hold != options.hold && state->hold != 0) return true;  // it has passed to another recording
+  if (state && !(state->reached_end && state->is_retired)) return false;
   return open_client().and_then([&](const std::unique_ptr<LedgerClient>& client) {
-    FormerHold hold(*client, options.hold, selection.output.name);
-    return hold.is_open().and_then([&](bool is_open) -> Result<bool> {
-      if (is_open && !state && options.owes_more && !options.may_be_gone) return false;
-      if (is_open && !state && !options.may_be_gone) {
-        return failure("{} has gone, and may lack frames; bring it back, or give it up with `finish --without`",
-                       options.to.folder.string());
-      }
-      return !is_open || has_its_folder ? !is_open : hold.release().map([] { return true; });
+    return FormerHold(*client, options.hold, selection.output.name).read().map([&](const Hold& word) {
+      return !word.is_open() || (!state && debts_left_by(word, selection.cameras).empty());
     });
   });
 }
@@ -557,11 +548,10 @@ Result<> finish_copy(RecordFolder& folder, const Ending& ending, const Logger& l
 Result<> record(const Selection& selection, const RecordOptions& options, RecordFolder& folder,
                 const OpenClient& open_client) {
   if (auto named = selection.places(); !named) return tl::unexpected(named.error());
-  if (auto mounted = folder.check_mounted(); !mounted && !options.may_be_gone && !folder.peek().value_or(std::nullopt))
-    return mounted;
   const Result<bool> is_over =
-      options.is_retired() ? end_without_writing(selection, options, folder, open_client) : false;
+      options.is_retired() ? has_nothing_to_write(selection, options, folder, open_client) : false;
   if (is_over != false) return is_over.and_then([&](bool /*it_is*/) { return tidy_after_the_end(options, folder); });
+  if (auto mounted = folder.check_mounted(); !mounted && !folder.peek().value_or(std::nullopt)) return mounted;
   if (auto held = folder.hold(); !held) return held;
   if (!options.copy_to.empty()) folder.begin_copy();
   const Ending ending = record_in_folder(selection, options, folder, open_client);

@@ -16,11 +16,6 @@ struct RecordOptions {
   // Whether the show has moved on. The recording then goes up to that moment, however long that takes, and ends.
   std::function<bool()> is_retired = [] { return false; };
   std::function<void()> on_begun = [] {};  // its start is on the disk
-  // It is retired, and lacks nothing that its heirs do not owe. Otherwise a missing folder may be on an unmounted disk.
-  bool may_be_gone = false;
-  // It is retired, and its heirs lack something. So it goes up to the present, in a new folder if its own has gone
-  // and may not be.
-  bool owes_more = false;
   bool keeps_archive = false;              // a recording that has one goes on with it anyway
   std::filesystem::path archive_key_file;  // a node's, with which it serves that
   std::optional<Address> archive_listen;

@@ -1,0 +1,90 @@
+#include "verdicts/held_show.h"
+
+// What `finish` makes of a machine that it does not hear, after an earlier one has said safe.
+namespace framealign::rig {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class LaterDay : public HeldShow {
+ protected:
+  LaterDay() {
+    start_cameras(1);
+    machine_->spool.size_limit = uint64_t{1} << 30;
+    stop_cameras();
+    show_ = {.machines = {machine_->agent_name}, .cameras = {"cam0"}};
+  }
+  void stop_agent() {
+    bool has_stopped = false;
+    machine_->agent->finish([&] { has_stopped = true; });
+    ASSERT_TRUE(world.run_until([&] { return has_stopped; }, 20s));
+    machine_->kill_agent();
+  }
+  void boot_cut_off() {
+    machine_->computer.cut_off();
+    machine_->start_agent();
+    machine_->start_encoder();
+    world.run_for(10s);
+  }
+
+  FinishTerms show_;
+};
+
+TEST_F(LaterDay, FinishAwaitsAShowsOnlyMachineThatBootsCutOff) {
+  stop_agent();
+  ASSERT_EQ(finish(show_).safety, Safety::safe);
+  world.run_for(1min);
+  EXPECT_EQ(finish(show_).safety, Safety::safe) << "it may be repeated";
+  world.run_for(10min);
+  boot_cut_off();
+  EXPECT_THAT(finish(show_).awaited, ElementsAre(HasSubstr("the show file expects " + machine_->agent_name)));
+}
+
+TEST_F(LaterDay, SoItDoesIfThatWasStoppedOnlyOnceItWasSafe) {
+  ASSERT_EQ(finish(show_).safety, Safety::safe);
+  world.run_for(20s);
+  stop_agent();
+  world.run_for(6min);
+  boot_cut_off();
+  EXPECT_NE(finish(show_).safety, Safety::safe);
+}
+
+class LaterDayTwins : public LaterDay, public testing::WithParamInterface<bool> {};
+
+// The nodes hear the same from a machine that stays off, so the verdict says what it has not seen.
+TEST_P(LaterDayTwins, BeforeAnyFinishAMachineThatBootsCutOffLooksStoppedAndIsNamed) {
+  stop_agent();
+  const auto catalog = seats[0].drive->contents().side_files[SideFile::catalog];
+  GetParam() ? boot_cut_off() : world.run_for(10s);
+  EXPECT_TRUE(seats[0].drive->contents().side_files[SideFile::catalog] == catalog);
+  const FinishVerdict verdict = finish(show_);
+  EXPECT_EQ(verdict.safety, Safety::safe);
+  EXPECT_THAT(verdict.unheard_machines, ElementsAre(machine_->agent_name));
+}
+
+INSTANTIATE_TEST_SUITE_P(HasBooted, LaterDayTwins, testing::Bool());
+
+TEST_F(LaterDay, AMachineThatWasRetiredInMidShowIsAwaitedOnlyIfItHasCamerasAgain) {
+  machine_->agent->retire();
+  stop_agent();
+  ASSERT_EQ(finish(show_).safety, Safety::safe);
+  world.run_for(6min);
+  show_.absent = show_.machines;
+  EXPECT_NE(finish(show_, 5s).safety, Safety::safe);
+  show_.idle_machines = show_.machines;
+  EXPECT_EQ(finish(show_).safety, Safety::safe);
+}
+
+TEST_F(LaterDay, AnyOtherWhoseCamerasAreOffIsGivenUpOnlyOnce) {
+  stop_agent();
+  show_.absent = show_.idle_machines = show_.machines;
+  EXPECT_NE(finish(show_, 5s).safety, Safety::safe);
+  show_.without = show_.machines;
+  ASSERT_EQ(finish(show_).safety, Safety::safe);
+  show_.without.clear();
+  EXPECT_EQ(finish(show_).safety, Safety::safe);
+}
+
+}  // namespace
+}  // namespace framealign::rig
