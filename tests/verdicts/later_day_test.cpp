@@ -55,9 +55,13 @@ class LaterDayTwins : public LaterDay, public testing::WithParamInterface<bool> 
 // The nodes hear the same from a machine that stays off, so the verdict says what it has not seen.
 TEST_P(LaterDayTwins, BeforeAnyFinishAMachineThatBootsCutOffLooksStoppedAndIsNamed) {
   stop_agent();
-  const auto catalog = seats[0].drive->contents().side_files[SideFile::catalog];
+  const auto catalog = [this] {
+    return std::string(text_of(seats[0].drive->contents().side_files[SideFile::catalog].view()));
+  };
+  world.run_for(5s);
+  const std::string before = catalog();
   GetParam() ? boot_cut_off() : world.run_for(10s);
-  EXPECT_TRUE(seats[0].drive->contents().side_files[SideFile::catalog] == catalog);
+  EXPECT_TRUE(catalog() == before);
   const FinishVerdict verdict = finish(show_);
   EXPECT_EQ(verdict.safety, Safety::safe);
   EXPECT_THAT(verdict.unheard_machines, ElementsAre(machine_->agent_name));

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "apps/show/amendments.h"
+#include "time/clock/era_map.h"
 #include "time/clock/time_of_day.h"
 
 namespace framealign::show {

@@ -138,10 +138,10 @@ bool Scope::note_machines(const Listing& listing) {
   }
   if (named.empty()) return false;
   const size_t known = machines_of_cameras_.size();
-  for (const auto& [key, machine] : listing.machines_of_runs) {
-    if (!named.contains(machine)) continue;
+  for (const auto& [key, origin] : listing.origins_of_runs) {
+    if (!named.contains(origin.machine)) continue;
     if (const std::optional<std::string>& camera = camera_of(key.camera))
-      machines_of_cameras_.emplace(*camera, machine);
+      machines_of_cameras_.emplace(*camera, origin.machine);
   }
   return machines_of_cameras_.size() > known;
 }
