@@ -9,25 +9,22 @@ Models that read `finish` against its promise, and ran shows of two days.
 1. Every machine booted cut off on a later day, and `finish` said safe by yesterday's goodbyes.
 2. A machine that had been retired was awaited on every later day, even after `--without`.
 3. `finish` said safe while an encoder held pictures through a still.
-4. After the nodes came back with old disks, it waited for ever for a take from before the recording.
 
 ## Cause
 
 1. Nothing recorded that a show had ended.
 2. Nothing recorded that the machine had read its retirement, and `--without` closed only an open source.
 3. It never read `Manifest::expected`.
-4. Only a successor's manifest dates the end of a crashed take. The nodes had lost the one that the recorder went by.
 
 ## Fix
 
 1. [A seal](../debts-of-a-show.md#the-seal). The verdict also names each machine that it did not hear.
 2. `Manifest::is_retired`, and a closure for a stopped machine whose cameras are off.
 3. It waits, and names the camera.
-4. A recorder's hold says that it needs no crashed take from before its start.
 
 ## Test
 
-`LaterDay`, `Finish.WaitsForWhatAnEncoderMayStillHold`, and the scenario `crashed-take-before-a-rollback`.
+`LaterDay` and `Finish.WaitsForWhatAnEncoderMayStillHold`.
 
 ## Cost
 

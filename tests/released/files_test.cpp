@@ -35,7 +35,8 @@ TEST(ReleasedFiles, AGatewayRemembersItsUnfinishedRecordings) {
   must(write_private_file(state / "takes", contents_of("takes"), IfExists::replace));
   const auto host = must(RealHost::create({}));
   show::RealShell shell(*host);
-  show::Supervisor supervisor(shell, {.takes = state / "takes"});
+  show::ShowHolds holds(*host, "truck");
+  show::Supervisor supervisor(shell, holds, {.takes = state / "takes"});
   const std::vector<show::Task> takes = supervisor.unfinished();
   ASSERT_THAT(takes, ElementsAre(named("iso"), named("second")));
   EXPECT_THAT(show::cameras_of(takes[1]), ElementsAre("c*"));

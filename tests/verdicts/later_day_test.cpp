@@ -12,6 +12,7 @@ class LaterDay : public HeldShow {
   LaterDay() {
     start_cameras(1);
     machine_->spool.size_limit = uint64_t{1} << 30;
+    world.run_for(2s);
     stop_cameras();
     show_ = {.machines = {machine_->agent_name}, .cameras = {"cam0"}};
   }

@@ -389,7 +389,7 @@ TEST_F(StoppedDebtor, ItLacksNothingIfTheEditComesBeforeAnyCameraThoughNobodyRan
   world.run_for(10s);
   kill_recorder();
   restart_gateway(monday_, {recording("tuesday", "cam0")});
-  other_->start_encoder();
+  on_air(add_machine("cam2"));
   world.run_for(5s);
   EXPECT_EQ(arrears(), Arrears::none);
   EXPECT_THAT(standings(), ElementsAre(is_of(tuesday_)));
@@ -397,7 +397,7 @@ TEST_F(StoppedDebtor, ItLacksNothingIfTheEditComesBeforeAnyCameraThoughNobodyRan
 
 TEST_F(StoppedDebtor, ItEndsWhereFinishFoundItWhole) {
   end_the_day();
-  other_->start_encoder();
+  on_air(add_machine("cam2"));
   world.run_for(10s);
   restart_gateway(monday_, {recording("tuesday", "cam0")});
   EXPECT_EQ(arrears(), Arrears::none);
@@ -406,7 +406,7 @@ TEST_F(StoppedDebtor, ItEndsWhereFinishFoundItWhole) {
 
 TEST_F(StoppedDebtor, ButNotIfItWasFailingSince) {
   end_the_day();
-  other_->start_encoder();
+  on_air(add_machine("cam2"));
   world.run_for(10s);
   restart_gateway(monday_, {recording("tuesday", "cam0")}, true);
   EXPECT_EQ(arrears(), Arrears::some);
@@ -415,7 +415,7 @@ TEST_F(StoppedDebtor, ButNotIfItWasFailingSince) {
 TEST_F(StoppedDebtor, NorIfItHasRecordedSince) {
   end_the_day();
   start_recorder(hold_id_of(monday_));
-  other_->start_encoder();
+  on_air(add_machine("cam2"));
   world.run_for(10s);
   kill_recorder();
   world.run_for(10s);

@@ -152,19 +152,24 @@ void Supervisor::load_takes() {
   }
 }
 
-void Supervisor::tell_of_unfinished() {
+std::vector<Task> Supervisor::unfinished() {
   if (!saved_takes_) load_takes();
+  std::vector<Task> tasks;
   for (const auto& [key, running] : running_) {
-    if (running.is_unfinished) holds_.succeed(running.last_task, running.is_failing);
+    if (running.is_unfinished) tasks.push_back(running.last_task);
   }
+  return tasks;
+}
+
+void Supervisor::tell_of_unfinished() {
+  for (const Task& task : unfinished()) holds_.succeed(task, running_.at(key_of(task)).is_failing);
 }
 
 void Supervisor::save_takes() {
   if (!saved_takes_) return;
-  SavedTakes takes;
+  SavedTakes takes{unfinished()};
   for (const auto& [key, running] : running_) {
     if (!running.is_unfinished) continue;
-    takes.unfinished.push_back(running.last_task);
     if (running.stands_in) takes.standing_in.push_back(key);
     if (running.is_failing) takes.failing.push_back(key);
   }

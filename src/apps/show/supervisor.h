@@ -46,7 +46,8 @@ class Supervisor {
   KeptShow keep();                   // in place of that
   void adopt(const KeptShow& kept);  // before anything else
   void tend();
-  void tell_of_unfinished();  // the holds, of the recordings that the last process left
+  std::vector<Task> unfinished();  // recordings, of the last process too
+  void tell_of_unfinished();       // to the holds
   bool is_idle() const;
   std::vector<TaskReport> report() const;
 

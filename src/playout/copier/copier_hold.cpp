@@ -42,12 +42,6 @@ bool has_a_silent_source(const Listing& listing) {
                              [](const ListedSource& each) { return each.matters && !each.closed && !each.heard; });
 }
 
-// Only a successor's manifest dates the end of such a run, and nodes with old disks may have lost that one.
-bool was_cut_short_before(ClusterTime start, const RunKey& key, const Catalog& catalog) {
-  const std::optional<RunStanding> run = catalog.run(key.camera, key.run);
-  return run && run->listed.cut_short && run->listed.latest != ClusterTime{} && run->listed.latest < start;
-}
-
 void bound_size_of(Hold& hold, const Listing& listing) {
   size_t ranges = 0;
   for (const HeldCamera& camera : hold.progress) ranges += camera.kept.size();
@@ -109,8 +103,7 @@ Hold Copier::hold() {
   const Listing& listing = reader_.listing();
   for (const RunKey& key : listing.passed_over) settle_whole_run(hold.progress, key);
   for (const auto& [key, eras] : listing.eras_of_runs) {
-    if (listing.runs.contains(key)) continue;
-    if (listing.eras.has_misdated_frames_for(hold, eras) || was_cut_short_before(hold.from, key, reader_.catalog()))
+    if (!listing.runs.contains(key) && listing.eras.has_misdated_frames_for(hold, eras))
       settle_whole_run(hold.progress, key);
   }
   for (const auto& [id, source] : listing.sources) {
