@@ -20,6 +20,7 @@ class LaterDay : public HeldShow {
     bool has_stopped = false;
     machine_->agent->finish([&] { has_stopped = true; });
     ASSERT_TRUE(world.run_until([&] { return has_stopped; }, 20s));
+    world.run_for(1s);
     machine_->kill_agent();
   }
   void boot_cut_off() {
@@ -64,7 +65,7 @@ TEST_P(LaterDayTwins, BeforeAnyFinishAMachineThatBootsCutOffLooksStoppedAndIsNam
   GetParam() ? boot_cut_off() : world.run_for(10s);
   EXPECT_TRUE(catalog() == before);
   const FinishVerdict verdict = finish(show_);
-  EXPECT_EQ(verdict.safety, Safety::safe);
+  EXPECT_EQ(verdict.safety, Safety::safe) << testing::PrintToString(verdict.awaited);
   EXPECT_THAT(verdict.unheard_machines, ElementsAre(machine_->agent_name));
 }
 
