@@ -38,7 +38,7 @@ Seconds until a wiped node is ready, in virtual time:
 
 ## Test
 
-`RepairShare.*`. With real processes and syncs of 120 ms, `scripts/conformance --seed 61007 disks` left no frame on no node, in one run. It still reports frames with one copy, since it ends 13 s after the last wipe, and such a disk takes about 30 MB/s of copies.
+`RepairShare.*`. With real processes and syncs of 120 ms, `scripts/conformance --seed 61007 disks` left no frame on no node, in one run. It still reported frames with one copy in two runs of three, since its audit came 13 s after the last wipe, and such a disk takes about 30 MB/s of copies. The part allows 30 s for repair, so it now waits that long at most for the wiped node to be ready, and fails if it is not.
 
 ## Cost
 

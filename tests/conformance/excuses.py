@@ -28,7 +28,8 @@ RELAY_CHANGE = 150 * MS
 RELAY_CHANGE_ROUND_TRIPS = 6
 FORGETFUL = ("kill", "restart", "power_loss", "destroy")
 HARMLESS = ("bad_input", "copy_disk", "join", "crashed", "wipe", "promote", "revoke", "renew_each", "finish", "upgrade",
-            "old_recording", "narrow", "cap", "shallow", "renew_racks", "roll", "churn", "on_air", "peek", "pack_up")
+            "old_recording", "narrow", "cap", "shallow", "renew_racks", "roll", "churn", "on_air", "peek", "pack_up",
+            "await_refill")
 OF_THE_CLUSTER = ("blackout", "usurp")
 STAYS_READY = ("pause", "cut", "deafen", "mute", "isolate", "throttle")
 Span = tuple[int, int]

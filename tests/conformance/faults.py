@@ -72,6 +72,10 @@ class Faults:
         yield from until(settled_at)
         self._repairing = False
 
+    def await_refill(self, target: str, _event: Event) -> Steps:
+        """So that the audit does not come sooner than repair is allowed to take."""
+        yield from self._await_ready([target])
+
     def renew_each(self, _target: str, event: Event) -> Steps:
         """Each node in turn loses its disk, as soon as the one before says that it is ready."""
         for node in SEATS:

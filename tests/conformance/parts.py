@@ -69,6 +69,7 @@ def disks(seed: int) -> Plan:
     return show("disks", seed, 78, [
         Event("kill", "a", 5, 1, "corrupt"), Event("copy_disk", "b", 20), Event("power_loss", "b", 38, 1, "old"),
         Event("join", "d", 45), Event("drain", "d", 55), Event("kill", "c", 71, 1, "wiped"),
+        Event("await_refill", "c", 72),
     ])
 
 
