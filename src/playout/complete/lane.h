@@ -41,6 +41,7 @@ struct Lane {
   void review_wait(const Patience& patience, ClusterTime subscribed_from, Patience::Mark& backlog_moved);
   void follow_progress(const Patience& patience, Patience::Mark& backlog_moved);
   void follow_cause(const Patience& patience, Patience::Mark backlog_moved);
+  void note_hurrying_past(const Stretch& hole);
   ClusterTime own_reach() const;
   ClusterTime reach() const;
   bool is_giving() const;
@@ -78,6 +79,8 @@ struct Lane {
   bool has_vanished = false;  // the nodes know nothing of its run, whose end it has not seen
   // Its cursor had it open, with no manifest, as earlier releases did. Its machine may have more of it in a spool.
   bool awaits_upgrade = false;
+  // Its run went with the nodes' disks, and its machine has not been heard since, so the run may yet go on.
+  bool awaits_its_machine = false;
   Lifetime lifetime;
 };
 
