@@ -371,7 +371,8 @@ bool CameraAudit::was_plainly_the_programs_fault(const Fact& fact, const Debt& d
   const TrueTime due = due_time(fact);
   const std::optional<Span> halt = output_.faults.halts.first_overlap({due, due});
   if (!halt || halt->until == kNever) return false;
-  if (output_.info.site && halt->longer_than(kMaxLiveAge)) return false;  // its relays have forgotten
+  // A relay has forgotten by then, and has asked the nodes on behalf of other readers' delays.
+  if ((output_.info.site || output_.info.shares_link) && halt->longer_than(kMaxLiveAge)) return false;
   const bool is_noticed = halt->longer_than(kHandOverSlack) || output_.faults.restarts.overlaps({due, due});
   return is_noticed && fact.saved && !ledger_.bundle_may_be_broken(debt.place) &&
          ledger_.bundle_saved_at(debt.place) + margin_for_reasons() <= due &&

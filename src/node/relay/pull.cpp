@@ -126,6 +126,8 @@ void Pull::tick() {
   if (!need_) return;
   const Advance& credit = need_->credit;
   present_ = credit.until - kCreditAhead;
+  if (credit.in_time_below >= laxest_in_time_below_ || now > laxest_sent_at_ + kCreditAhead)
+    std::tie(laxest_in_time_below_, laxest_sent_at_) = std::tie(credit.in_time_below, now);
   const bool reaches_further_back = credit.since + kAdvanceInterval < std::exchange(rules_.sealed, credit.since);
   rules_.oldest_in_time = std::chrono::milliseconds(credit.in_time_below);
   rules_.due_at_age = rules_.oldest_in_time + kUsualMargin;
@@ -193,6 +195,10 @@ RelayLag Pull::lag() const {
     lag_ = {std::max(lag_.wait, lag.wait), std::max(lag_.extra, lag.extra)};
   }
   return lag_;
+}
+
+bool Pull::judges_for(const Subscription& reader) const {
+  return laxest_in_time_below_ <= reader.sender().credit().in_time_below + arrival_age(kUsualMargin);
 }
 
 void Pull::on_delivery(const Delivery& delivery, const Bytes& payload) {

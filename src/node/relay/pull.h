@@ -18,8 +18,8 @@ class Pull : public Supplier, private Feeds::Observer {
     virtual void on_run(StoredCamera& /*camera*/, RunId /*run*/) {}  // that reaches into the pull
     virtual void on_held(StoredCamera& /*camera*/, Range /*range*/) {}
     virtual void on_dropped(StoredCamera& /*camera*/, Range /*range*/) {}
-    virtual void on_shed(StoredCamera& /*camera*/, Range /*range*/) {}    // by a node
-    virtual void on_in_time(StoredCamera& /*camera*/, Range /*seqs*/) {}  // for every reader
+    virtual void on_shed(StoredCamera& /*camera*/, Range /*range*/) {}  // by a node
+    virtual void on_in_time(StoredCamera& /*camera*/, Range /*seqs*/) {}
     virtual void on_presence(StoredCamera& /*camera*/, const CameraFetcher& /*supply*/) {}
     virtual void on_longer_delay(StoredCamera& /*camera*/, ClusterTime /*useful_from*/) {}  // the stores have been told
     virtual void on_ended(StoredCamera& /*camera*/) {}                                      // it has no reader left
@@ -37,6 +37,8 @@ class Pull : public Supplier, private Feeds::Observer {
   const SharedLinks& links() const { return links_; }
   ClusterTime present() const { return present_; }  // roughly, as of the last credit
   RelayLag lag() const;
+  // Whether what the stores now call in time is so for this reader, whose delay may be shorter than they had heard.
+  bool judges_for(const Subscription& reader) const;
 
  private:
   struct Pulled {
@@ -81,6 +83,8 @@ class Pull : public Supplier, private Feeds::Observer {
   ClusterTime present_{};
   mutable RelayLag lag_;
   mutable MachineTime lag_measured_at_;
+  ArrivalAge laxest_in_time_below_ = 0;  // of the credits that stores may still be answering
+  MachineTime laxest_sent_at_;
   MachineTime last_added_;
   MachineTime next_upkeep_;
   MachineTime next_second_;

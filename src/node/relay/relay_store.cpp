@@ -97,7 +97,9 @@ void RelayStore::on_shed(StoredCamera& camera, Range range) {
 
 // A frame bears its age at the node that sent it, and may have reached the other holder sooner.
 void RelayStore::on_in_time(StoredCamera& camera, Range seqs) {
-  for (Subscription* reader : pull_.readers_of(camera)) reader->tell_in_time(seqs);
+  for (Subscription* reader : pull_.readers_of(camera)) {
+    if (pull_.judges_for(*reader)) reader->tell_in_time(seqs);
+  }
 }
 
 void RelayStore::on_presence(StoredCamera& camera, const CameraFetcher& supply) {

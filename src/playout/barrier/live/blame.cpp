@@ -19,6 +19,11 @@ uint64_t least_frames_in(Duration span, FrameRate rate) {
 // The end of a run has the instant of its last frame.
 ClusterTime end_of(const Hole& hole) { return hole.due + (hole.ends_run ? hole.rate.period() : 0ns); }
 
+// The frame of that instant. In a bundle that is not whole, it need not be the first.
+uint64_t seq_at_end_of(const Hole& hole) {
+  return hole.not_yet_due == UINT64_MAX ? hole.first_in_hand : hole.not_yet_due - 1;
+}
+
 }  // namespace
 
 uint64_t most_frames_in(Duration span, FrameRate rate) {
@@ -135,8 +140,8 @@ void Blame::place_absences(const Progress& progress, const Hole* hole) {
     if (hole != nullptr) {
       const uint64_t back = count_back(end_of(*hole) - time, hole->rate);
       if (time >= end_of(*hole)) return {hole->resume.run, UINT64_MAX};
-      if (back <= hole->first_in_hand || hole->resume.run == progress.run)
-        return {hole->resume.run, hole->first_in_hand - std::min(back, hole->first_in_hand)};
+      const uint64_t seq = seq_at_end_of(*hole);
+      if (back <= seq || hole->resume.run == progress.run) return {hole->resume.run, seq - std::min(back, seq)};
     }
     return {progress.run, progress.seq + count_on(time - progress.last_time, progress.rate)};
   };
@@ -162,7 +167,7 @@ void Blame::name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group
   };
   const auto first_since = [&](ClusterTime time, const auto& frames_in) {
     if (time >= end_of(hole)) return end;
-    return hole.first_in_hand - std::min(hole.first_in_hand, frames_in(end_of(hole) - time, hole.rate));
+    return seq_at_end_of(hole) - std::min(seq_at_end_of(hole), frames_in(end_of(hole) - time, hole.rate));
   };
   uint64_t unspoken = first_since(spoken_through_, most_frames_in);
   if (hole.not_yet_due != UINT64_MAX) {  // the rest of its bundle may yet reach a store in time

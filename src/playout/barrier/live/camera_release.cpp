@@ -228,7 +228,9 @@ CameraRelease::Verdict CameraRelease::judge(const LogWalk& walk, const InHand& i
     // A reference that is shown later may yet come, and be given.
     return {Fate::gap, walk.has_lost_a_reference(header) ? GapReason::awaiting_keyframe : GapReason::missed};
   }
-  if (header.instant <= walk.progress().last_time) return {Fate::gap, GapReason::unsynced};  // it would break the order
+  // It would break the order. Beside a standby that needs no wrong clock, since the other source had that exposure too.
+  if (header.instant <= walk.progress().last_time)
+    return {Fate::gap, has_standby_ ? GapReason::missed : GapReason::unsynced};
   if (Position{header.run, header.seq} < state_.wound_back_from) return {Fate::decode_only};  // it was named early
   return {Fate::release};
 }
