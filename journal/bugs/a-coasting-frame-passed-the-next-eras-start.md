@@ -15,5 +15,6 @@ A frame whose era is older than the line at its instant takes the end of its own
 ## Test
 `TimeOfDay.SoDoesOneThatCoastedPastTheNextErasStart`, which failed before. The run with real cameras then gave one file with every picture, and no gap.
 
-## What remains
-A row of `gaps.csv` keeps its time without an era, so a `source_ended` row from just after a restart can still be 10 s early.
+## What remained
+A row of `gaps.csv` kept its time without an era, so a `source_ended` row from just after a restart could be 10 s early. It now has its era.
+`DatesAcrossJumps` was right for 50 moments of an agent's crash, and is 10.6 s off if it leaves the era out.
