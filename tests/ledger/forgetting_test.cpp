@@ -178,5 +178,28 @@ TEST(CursorWithoutFloors, OpensAndItsOneTimeHoldsForEveryMachine) {
   EXPECT_FALSE(ForgottenRuns(places).may_include(3, ClusterTime(61s)));
 }
 
+TEST_F(Forgetting, WhatAnOutputTellsTheNodesLevelsOffOverManyTakes) {
+  const Viewer& recorder = record();
+  const auto bytes_sent_over = [&](int takes) {
+    const uint64_t before = recorder.computer.sent.bytes;
+    for (int take = 0; take < takes; ++take) {
+      stage.begin_take();
+      rig.world.run_for(200ms);
+      stage.end_take();
+      rig.world.run_for(50ms);
+    }
+    return recorder.computer.sent.bytes - before;
+  };
+  bytes_sent_over(130);
+  const uint64_t early = bytes_sent_over(130);
+  bytes_sent_over(130);
+  EXPECT_LT(bytes_sent_over(130), early * 5 / 4);
+  rig.world.run_for(10s);
+  const Fates fates(recorder.groups, stage.taken);
+  EXPECT_EQ(fates.released, stage.taken.size());
+  EXPECT_EQ(fates.repeated + fates.blanket_gaps, 0);
+  EXPECT_EQ(most_lacked(), 0);
+}
+
 }  // namespace
 }  // namespace framealign::rig

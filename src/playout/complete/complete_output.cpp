@@ -25,6 +25,7 @@ constexpr Duration kHeartbeatInterval = 100ms;
 constexpr Duration kRoomBeforeStart = 1ms;  // for groups that only name frames
 constexpr Duration kReadAhead = 2s;
 constexpr Duration kDecidesBeforeDue = 1s;  // so that it can fetch what lies behind a hole in time
+constexpr size_t kRunsWorthAListing = 64;
 constexpr uint64_t kBytesReadAhead = uint64_t{96} << 20;
 constexpr uint64_t kMostBytesOfOneCamera = uint64_t{16} << 20;
 
@@ -361,7 +362,7 @@ class CompleteOutput final : public Output {
     for (CameraMerge* camera : active_) is_outdated |= camera->reach_back(listing, view());
     if (is_outdated) return list_active_cameras();
 
-    has_followed_ = true;
+    if (!std::exchange(has_followed_, true)) runs_at_listing_ = listing.runs.size();
     if (nodes_have_forgotten(std::exchange(followed_in_era_, rules_.present_era))) {
       for (CameraMerge* camera : active_) camera->note_runs_forgotten();
     }
@@ -391,6 +392,8 @@ class CompleteOutput final : public Output {
     if (followed_at_ < next_hold_at_) return;
     next_hold_at_ = followed_at_ + kHoldInterval;
     tell_hold();
+    // A listing keeps each run since its query began, and a new query leaves out those that are forgotten.
+    if (listing.runs.size() > (2 * runs_at_listing_) + kRunsWorthAListing) list_active_cameras();
   }
 
   // Then they have lost their disks since, and an agent that has restarted too recalls only some of its runs.
@@ -534,6 +537,7 @@ class CompleteOutput final : public Output {
   uint64_t cluster_ = 0;
   Origin origin_ = Origin::this_cluster;
   uint64_t next_group_ = 0;
+  size_t runs_at_listing_ = 0;
   mutable std::optional<uint64_t> groups_at_cursor_;  // when one was last taken
   uint32_t era_ = 0;
   uint32_t followed_in_era_ = 0;
