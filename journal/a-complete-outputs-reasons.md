@@ -20,6 +20,8 @@ Two of them hid a loss from `finish`, which counts `late`, `unavailable`, `expir
 - A short fetch is `unconfirmed` until the stores have answered a later round, as a missing entry already was.
 - A hole's start is bounded by entries alone.
 
+A run that vanished from every node got its gap, but `finish` did not hear of it. It now counts as a loss of unknown size.
+
 `unavailable` now means "could not be fetched", which is all that the output knows of a disk that lists a frame and does not give it.
 
 ## What was not chosen

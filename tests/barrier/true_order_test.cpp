@@ -69,6 +69,17 @@ TEST(TrueOrder, ItsOwnMeasurementDoesNotHideABriefEraThatTheListHasDropped) {
   }
 }
 
+TEST(TrueOrder, AnEraThatBeganJustBelowTheFormerOvertakesOnlyFramesThatAreTrulyEarlier) {
+  for (const Duration below : {3ms, 100ms}) {
+    const Skip skip{start_of(2), -below, 2, true};
+    TrueOrder order;
+    order.learn({&skip, 1});
+    order.note_present(2, start_of(2) + 5s);
+    order.note_released(2, start_of(2) - 3s);
+    EXPECT_EQ(order.admits(frame_of(1, 97s + 20ms)), below < 20ms);
+  }
+}
+
 // Era 16 is too brief to stay in the list, so its jump passes to that of era 17, which nobody has measured yet.
 class BriefEra : public testing::Test {
  protected:

@@ -23,6 +23,11 @@ class Shelf final : public LedgerReader {
     last_entries_[{run, entries - 1}] = last;
   }
 
+  void forget(RunId run) {
+    listing_.runs.erase({"camera", run});
+    listing_.vanished.insert({"camera", run});
+  }
+
   void fetch(const std::string& /*camera*/, Range entries, Fetched done) override {
     std::vector<Entry> fetched;
     for (uint64_t index = entries.first; index < entries.end; ++index) {
@@ -51,35 +56,10 @@ class Shelf final : public LedgerReader {
   View view_;
 };
 
-// The output has gone past a take, whose newest entry is saved before its backlog.
-class PassedBacklog : public testing::Test {
+class Merging : public testing::Test {
  protected:
-  PassedBacklog() { camera_.subscribe(kStart); }
+  Merging() { camera_.subscribe(kStart); }
 
-  void give_spares_frames(uint64_t count) {
-    shelf_.add(kSparesRun, {{0, count + 1, Standing::held, kStart, time_of(count)}}, EntryKind::end);
-    take_groups();
-  }
-
-  std::set<GapReason> reasons_if_followed_by(EntryKind newest) {
-    rules_.sealed = kStart + 30s;
-    shelf_.add(kRun,
-               {{0, kBacklog, Standing::pending, kStart, time_of(kBacklog)},
-                {kBacklog, kBacklog + 1, Standing::held, time_of(kBacklog), time_of(kBacklog)}},
-               newest);
-    std::set<GapReason> reasons;
-    for (const Gap& gap : take_groups()) {
-      if (gap.run == kRun && gap.first_seq < kBacklog) reasons.insert(gap.reason);
-    }
-    return reasons;
-  }
-
-  bool finish_hears_of_it() const {
-    const CameraPlaces places = camera_.state().places.value_or(CameraPlaces{});
-    return !places.missed.empty() && places.missed[0].entries.first == 0 && places.missed[0].entries.end >= kBacklog;
-  }
-
- private:
   std::vector<Gap> take_groups() {
     patience_.follow(shelf_.listing(), 3, {});
     camera_.follow(shelf_.listing(), patience_);
@@ -102,6 +82,33 @@ class PassedBacklog : public testing::Test {
   std::function<void(uint32_t)> on_fetched_ = [](uint32_t /*era*/) {};
 };
 
+// The output has gone past a take, whose newest entry is saved before its backlog.
+class PassedBacklog : public Merging {
+ protected:
+  void give_spares_frames(uint64_t count) {
+    shelf_.add(kSparesRun, {{0, count + 1, Standing::held, kStart, time_of(count)}}, EntryKind::end);
+    take_groups();
+  }
+
+  std::set<GapReason> reasons_if_followed_by(EntryKind newest) {
+    rules_.sealed = kStart + 30s;
+    shelf_.add(kRun,
+               {{0, kBacklog, Standing::pending, kStart, time_of(kBacklog)},
+                {kBacklog, kBacklog + 1, Standing::held, time_of(kBacklog), time_of(kBacklog)}},
+               newest);
+    std::set<GapReason> reasons;
+    for (const Gap& gap : take_groups()) {
+      if (gap.run == kRun && gap.first_seq < kBacklog) reasons.insert(gap.reason);
+    }
+    return reasons;
+  }
+
+  bool finish_hears_of_it() const {
+    const CameraPlaces places = camera_.state().places.value_or(CameraPlaces{});
+    return !places.missed.empty() && places.missed[0].entries.first == 0 && places.missed[0].entries.end >= kBacklog;
+  }
+};
+
 TEST_F(PassedBacklog, IsLateThoughOnlyTheEndOfItsRunIsSaved) {
   EXPECT_EQ(reasons_if_followed_by(EntryKind::end), std::set{GapReason::late});
   EXPECT_TRUE(finish_hears_of_it());
@@ -122,6 +129,18 @@ TEST_F(PassedBacklog, IsSupersededIfASpareHadThemAll) {
   give_spares_frames(2 * kBacklog);
   EXPECT_EQ(reasons_if_followed_by(EntryKind::aligned), std::set{GapReason::superseded});
   EXPECT_FALSE(finish_hears_of_it());
+}
+
+TEST_F(Merging, FinishHearsOfARunThatNoNodeKnowsAnyMore) {
+  shelf_.add(kRun, {{0, 10, Standing::held, kStart, time_of(9)}}, EntryKind::aligned);
+  take_groups();
+  shelf_.forget(kRun);
+  take_groups();
+  rules_.sealed = kStart + 5min;
+  Group group{.instant = rules_.sealed + 1ns};
+  camera_.seal(group, patience_);
+  ASSERT_THAT(group.gaps, testing::ElementsAre(testing::Field(&Gap::reason, GapReason::unavailable)));
+  EXPECT_TRUE(camera_.state().places.value_or(CameraPlaces{}).missed_uncounted);
 }
 
 }  // namespace

@@ -201,7 +201,7 @@ void CameraMerge::seal(Group& group, const Patience& patience) {
   if (subscribed() && owed_.is_announced() && group.frames.size() == frames_before && front_.cover() < instant &&
       std::ranges::any_of(runs_.lanes(), is_overdue))
     (patience.may_lack_whole_sources() ? group.blind : group.late).push_back(&camera_);
-  runs_.retire_lanes(patience, group);
+  missed_uncounted_ |= runs_.retire_lanes(patience, group) && !rules_.is_replay;
   if (owed_.windows().front().open()) return;
   owed_.retire(runs_.lanes(), patience.true_bound_on_unknown_runs(), front_.cover(), runs_.misdated());
   if (owes_nothing()) runs_.put_lanes_aside();

@@ -208,12 +208,14 @@ void CameraRuns::follow(const Listing& listing, const Patience& patience) {
   }
 }
 
-void CameraRuns::retire_lanes(const Patience& patience, Group& group) {
+bool CameraRuns::retire_lanes(const Patience& patience, Group& group) {
+  bool has_lost_a_run = false;
   const size_t retired = lanes_.remove_if([&](Lane& lane) {
     // A run that no manifest lists may yet go on, until another follows it.
     const bool was_followed =
         lane.supply.is_used_up() && lane.supply.steps().empty() && lane.place.last_time + kLeastHistory < rules_.sealed;
     if (!lane.is_finished() && !was_followed) return false;
+    has_lost_a_run |= lane.has_lost_its_run();
     lane.name_vanished(group);
     if (lane.place.is_left_behind()) return true;
     RunPlace& place = remembered_[lane.place.run] = lane.place;
@@ -237,6 +239,7 @@ void CameraRuns::retire_lanes(const Patience& patience, Group& group) {
     forgotten_.add(oldest->second.machine, oldest->second.last_time + Lane::kLongestBundle);
     remembered_.erase(oldest);
   }
+  return has_lost_a_run;
 }
 
 void CameraRuns::put_lanes_aside() {

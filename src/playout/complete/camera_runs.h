@@ -24,7 +24,7 @@ class CameraRuns {
   void note_runs_forgotten() { owes_forgotten_gap_ = true; }  // by the nodes, so none may be left to tell of them
   bool owes_a_gap_for_unknown_runs() const { return owes_untraceable_gap_ || owes_forgotten_gap_; }
   void name_unknown_runs(Group& group);
-  void retire_lanes(const Patience& patience, Group& group);
+  bool retire_lanes(const Patience& patience, Group& group);  // says whether it named a run that has vanished
   void put_lanes_aside();
 
   std::list<Lane>& lanes() { return lanes_; }

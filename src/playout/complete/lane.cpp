@@ -162,7 +162,7 @@ void Lane::add_gap(uint64_t first, uint64_t end, GapReason reason, Group& group)
 
 // Nothing tells how many more frames the run had, or whether its machine still has them.
 void Lane::name_vanished(Group& group) {
-  if (!has_vanished || place.has_ended) return;
+  if (!has_lost_its_run()) return;
   const GapReason reason = place.last_time < rules.horizon ? GapReason::expired : GapReason::unavailable;
   add_gap(place.seq, Step::kToEndOfRun, reason, group);
 }

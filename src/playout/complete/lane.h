@@ -59,6 +59,7 @@ struct Lane {
   void offer_pending_references(Group& group);
 
   void add_gap(uint64_t first, uint64_t end, GapReason reason, Group& group);
+  bool has_lost_its_run() const { return has_vanished && !place.has_ended; }
   void name_vanished(Group& group);
 
   const Camera& camera;

@@ -121,11 +121,15 @@ bool TrueOrder::reaches_back(const EntryHeader& frame) const {
   return std::ranges::any_of(skips_, [&](const Skip& skip) { return skip.era <= frame.era && !follows(skip, frame); });
 }
 
-bool TrueOrder::is_overtaken_in(const Skip& skip) const { return most_of(skip) < 0ns && released_era_ >= skip.era; }
+bool TrueOrder::is_overtaken_in(const Skip& skip, const EntryHeader& frame) const {
+  const bool is_still_ahead =
+      skip.measured && released_era_ == skip.era && frame.capture + most_of(skip) + kHalfWindow >= released_;
+  return most_of(skip) < 0ns && released_era_ >= skip.era && !is_still_ahead;
+}
 
 bool TrueOrder::is_overtaken(const EntryHeader& frame) const {
   return std::ranges::any_of(skips_, [&](const Skip& skip) {
-    return frame.era < skip.era && is_overtaken_in(skip) && !is_of_another_history(skip, frame.instant);
+    return frame.era < skip.era && is_overtaken_in(skip, frame) && !is_of_another_history(skip, frame.instant);
   });
 }
 
@@ -168,7 +172,7 @@ ClusterTime TrueOrder::true_place_of(ClusterTime instant) const {
 }
 
 bool TrueOrder::is_before(const Skip& skip, const EntryHeader& frame) const {
-  if (is_overtaken_in(skip)) return false;
+  if (is_overtaken_in(skip, frame)) return false;
   return (is_live() ? !skip.measured : awaits_measurement(skip, present_)) || precedes(skip, frame.capture);
 }
 

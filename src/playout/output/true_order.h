@@ -45,7 +45,7 @@ class TrueOrder {
   bool combine();
   bool is_of_another_history(const Skip& skip, ClusterTime time) const;
   bool is_of_a_forgotten_time(const EntryHeader& frame) const;
-  bool is_overtaken_in(const Skip& skip) const;
+  bool is_overtaken_in(const Skip& skip, const EntryHeader& frame) const;
   bool is_unlisted(uint32_t era) const;
   bool is_before(const Skip& skip, const EntryHeader& frame) const;
   bool is_after(const Skip& skip, const EntryHeader& frame) const;
