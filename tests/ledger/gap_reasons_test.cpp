@@ -62,9 +62,9 @@ class Merging : public testing::Test {
 
   std::vector<Gap> take_groups() {
     patience_.follow(shelf_.listing(), 3, {});
-    camera_.follow(shelf_.listing(), patience_);
     std::vector<Gap> gaps;
     for (;;) {
+      camera_.follow(shelf_.listing(), patience_);
       while (camera_.fetch(shelf_, {1 << 20, ClusterTime::max()}, on_fetched_)) continue;
       const ClusterTime event = camera_.outlook().event;
       if (event == ClusterTime::max()) return gaps;
@@ -129,6 +129,21 @@ TEST_F(PassedBacklog, IsSupersededIfASpareHadThemAll) {
   give_spares_frames(2 * kBacklog);
   EXPECT_EQ(reasons_if_followed_by(EntryKind::aligned), std::set{GapReason::superseded});
   EXPECT_FALSE(finish_hears_of_it());
+}
+
+TEST_F(Merging, AHoleBetweenFramesOfAMachineThatMissedAJumpIsUnsyncedAsTheyAre) {
+  const Skip skip{kStart + 5s, 10s, 2, true};
+  rules_.order.learn({&skip, 1});
+  rules_.sealed = kStart + 30s;
+  shelf_.add(kRun,
+             {{0, 1, Standing::held, kStart, kStart},
+              {1, kBacklog, Standing::pending, kStart, time_of(kBacklog)},
+              {kBacklog, kBacklog + 1, Standing::held, time_of(kBacklog), time_of(kBacklog)}},
+             EntryKind::aligned);
+  const std::vector<Gap> gaps = take_groups();
+  ASSERT_FALSE(gaps.empty());
+  EXPECT_EQ(gaps.back().last_seq, kBacklog);
+  EXPECT_THAT(gaps, testing::Each(testing::Field(&Gap::reason, GapReason::unsynced)));
 }
 
 TEST_F(Merging, FinishHearsOfARunThatNoNodeKnowsAnyMore) {

@@ -408,6 +408,17 @@ GapReason CameraMerge::reason_for_being_passed(const Lane& lane, const EntryHead
   return choice_.another_run_had(lane, header.instant) ? GapReason::superseded : GapReason::late;
 }
 
+// Any reason but `late` keeps these frames from `finish`, so it must hold at both their ends.
+GapReason CameraMerge::reason_for_passed_hole(const Lane& lane) const {
+  const Step& hole = lane.supply.steps().front();
+  const bool is_of_one_era = lane.era != 0 && hole.neighbour && hole.neighbour->era == lane.era;
+  if (is_of_one_era && !rules_.order.precedes_jumps(lane.era, lane.place.last_time, 0)) return GapReason::unsynced;
+  const bool is_outranked =
+      choice_.is_outranked(lane, hole.earliest, hole.earliest + kUsualBundle) &&
+      choice_.is_outranked(lane, std::max(hole.latest - kUsualBundle, hole.earliest), hole.latest);
+  return is_outranked ? GapReason::superseded : GapReason::late;
+}
+
 // We have not seen these frames' instants, so the camera's rate tells which of them the subscription covers.
 void CameraMerge::name_missing(Lane& lane, Group& group) {
   const Step& step = lane.supply.steps().front();
@@ -422,10 +433,7 @@ void CameraMerge::name_missing(Lane& lane, Group& group) {
   // A stretch is called expired by its start, though its end may have gone with a disk.
   if (reason == GapReason::expired && must_end_after(rules_.horizon, step))
     reason = rules_.has_silent_member ? GapReason::unavailable : GapReason::lost;
-  // Any other reason would keep these from `finish`, so another source must have had both their ends.
-  if (reason == GapReason::late && choice_.is_outranked(lane, step.earliest, step.earliest + kUsualBundle) &&
-      choice_.is_outranked(lane, std::max(step.latest - kUsualBundle, step.earliest), step.latest))
-    reason = GapReason::superseded;
+  if (reason == GapReason::late) reason = reason_for_passed_hole(lane);
   note_missed({lane.place.run, std::max(first, lane.place.named_before), step.end_seq}, reason);
   lane.add_gap(first, step.end_seq, reason, group);
   lane.place.is_entered = true;

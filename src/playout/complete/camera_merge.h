@@ -72,6 +72,7 @@ class CameraMerge {
   void take_owed(Lane& lane, Group& group);
   std::optional<GapReason> objection_to(const Lane& lane, const Group& group) const;
   GapReason reason_for_being_passed(const Lane& lane, const EntryHeader& header) const;
+  GapReason reason_for_passed_hole(const Lane& lane) const;
   void name_missing(Lane& lane, Group& group);
   void note_missed(Range frames, GapReason reason);
 
