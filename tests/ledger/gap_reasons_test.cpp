@@ -20,6 +20,7 @@ class Shelf final : public LedgerReader {
   void add(RunId run, std::vector<Stretch> stretches, EntryKind last) {
     const uint64_t entries = stretches.back().end;
     listing_.runs[{"camera", run}] = {.source = run, .stretches = std::move(stretches), .entries = entries};
+    listing_.eras_of_runs[{"camera", run}] = {{.era = 1}};
     last_entries_[{run, entries - 1}] = last;
   }
 
@@ -58,7 +59,7 @@ class Shelf final : public LedgerReader {
 
 class Merging : public testing::Test {
  protected:
-  Merging() { camera_.subscribe(kStart); }
+  explicit Merging(ClusterTime from = kStart) { camera_.subscribe(from); }
 
   std::vector<Gap> take_groups() {
     patience_.follow(shelf_.listing(), 3, {});
@@ -71,12 +72,14 @@ class Merging : public testing::Test {
       Group group{.instant = std::max(event, rules_.sealed + 1ns)};
       camera_.seal(group, patience_);
       rules_.sealed = group.instant;
+      unaligned_ += group.unaligned.size();
       gaps.insert(gaps.end(), group.gaps.begin(), group.gaps.end());
     }
   }
 
   MergeRules rules_{.sealed = kStart - 1ms, .now = kStart + 1min, .unknown_runs_after = kStart + 1min};
   Shelf shelf_;
+  size_t unaligned_ = 0;
   Patience patience_{1min};
   CameraMerge camera_{{.camera = "camera"}, 0, rules_};
   std::function<void(uint32_t)> on_fetched_ = [](uint32_t /*era*/) {};
@@ -131,19 +134,56 @@ TEST_F(PassedBacklog, IsSupersededIfASpareHadThemAll) {
   EXPECT_FALSE(finish_hears_of_it());
 }
 
-TEST_F(Merging, AHoleBetweenFramesOfAMachineThatMissedAJumpIsUnsyncedAsTheyAre) {
-  const Skip skip{kStart + 5s, 10s, 2, true};
-  rules_.order.learn({&skip, 1});
-  rules_.sealed = kStart + 30s;
+// Its times are 10 s early, so they are before the subscription, which began in the new era.
+class MissedJump : public Merging {
+ protected:
+  MissedJump() : Merging(kStart + 8s) {
+    const Skip skip{kStart + 5s, 10s, 2, true};
+    rules_.order.learn({&skip, 1});
+    rules_.present_era = rules_.subscribing_era = 2;
+    rules_.sealed = kStart + 30s;
+  }
+  std::vector<Gap> gaps_while_its_backlog_is(Standing standing) {
+    shelf_.add(kRun,
+               {{0, 1, Standing::held, kStart, kStart},
+                {1, kBacklog, standing, kStart, time_of(kBacklog)},
+                {kBacklog, kBacklog + 1, Standing::held, time_of(kBacklog), time_of(kBacklog)}},
+               EntryKind::aligned);
+    return take_groups();
+  }
+  void expect_all_to_be_unsynced(const std::vector<Gap>& gaps) const {
+    ASSERT_FALSE(gaps.empty());
+    EXPECT_EQ(gaps.back().last_seq, kBacklog);
+    EXPECT_THAT(gaps, testing::Each(testing::Field(&Gap::reason, GapReason::unsynced)));
+  }
+};
+
+TEST_F(MissedJump, ItsBacklogIsUnsyncedAsTheFramesOnBothSidesAre) {
+  expect_all_to_be_unsynced(gaps_while_its_backlog_is(Standing::pending));
+}
+
+TEST_F(MissedJump, SoItIsWhileItsNodesAreAway) {
+  expect_all_to_be_unsynced(gaps_while_its_backlog_is(Standing::unavailable));
+}
+
+TEST_F(MissedJump, AnOutputThatKeepsUnalignedFramesGetsThatBacklog) {
+  rules_.keep_unaligned = true;
+  gaps_while_its_backlog_is(Standing::pending);
+  shelf_.add(kRun, {{0, kBacklog + 1, Standing::held, kStart, time_of(kBacklog)}}, EntryKind::aligned);
+  take_groups();
+  EXPECT_EQ(unaligned_, kBacklog + 1);
+}
+
+TEST_F(MissedJump, SoItDoesIfItHasHadNoFrameOfThatRun) {
+  rules_.keep_unaligned = true;
   shelf_.add(kRun,
-             {{0, 1, Standing::held, kStart, kStart},
-              {1, kBacklog, Standing::pending, kStart, time_of(kBacklog)},
+             {{0, kBacklog, Standing::pending, kStart, time_of(kBacklog)},
               {kBacklog, kBacklog + 1, Standing::held, time_of(kBacklog), time_of(kBacklog)}},
              EntryKind::aligned);
-  const std::vector<Gap> gaps = take_groups();
-  ASSERT_FALSE(gaps.empty());
-  EXPECT_EQ(gaps.back().last_seq, kBacklog);
-  EXPECT_THAT(gaps, testing::Each(testing::Field(&Gap::reason, GapReason::unsynced)));
+  take_groups();
+  shelf_.add(kRun, {{0, kBacklog + 1, Standing::held, kStart, time_of(kBacklog)}}, EntryKind::aligned);
+  take_groups();
+  EXPECT_EQ(unaligned_, kBacklog + 1);
 }
 
 TEST_F(Merging, FinishHearsOfARunThatNoNodeKnowsAnyMore) {

@@ -408,7 +408,7 @@ GapReason CameraMerge::reason_for_being_passed(const Lane& lane, const EntryHead
   return choice_.another_run_had(lane, header.instant) ? GapReason::superseded : GapReason::late;
 }
 
-// Any reason but `late` keeps these frames from `finish`, so it must hold at both their ends.
+// A reason why no group could have had these frames keeps them from `finish`, so it must hold at both their ends.
 GapReason CameraMerge::reason_for_passed_hole(const Lane& lane) const {
   const Step& hole = lane.supply.steps().front();
   const bool is_of_one_era = lane.era != 0 && hole.neighbour && hole.neighbour->era == lane.era;
@@ -416,7 +416,7 @@ GapReason CameraMerge::reason_for_passed_hole(const Lane& lane) const {
   const bool is_outranked =
       choice_.is_outranked(lane, hole.earliest, hole.earliest + kUsualBundle) &&
       choice_.is_outranked(lane, std::max(hole.latest - kUsualBundle, hole.earliest), hole.latest);
-  return is_outranked ? GapReason::superseded : GapReason::late;
+  return is_outranked ? GapReason::superseded : hole.reason;
 }
 
 // We have not seen these frames' instants, so the camera's rate tells which of them the subscription covers.
@@ -433,7 +433,8 @@ void CameraMerge::name_missing(Lane& lane, Group& group) {
   // A stretch is called expired by its start, though its end may have gone with a disk.
   if (reason == GapReason::expired && must_end_after(rules_.horizon, step))
     reason = rules_.has_silent_member ? GapReason::unavailable : GapReason::lost;
-  if (reason == GapReason::late) reason = reason_for_passed_hole(lane);
+  if (!rules_.keep_unaligned && (step.reason == GapReason::late || step.reason == GapReason::unavailable))
+    reason = reason_for_passed_hole(lane);
   note_missed({lane.place.run, std::max(first, lane.place.named_before), step.end_seq}, reason);
   lane.add_gap(first, step.end_seq, reason, group);
   lane.place.is_entered = true;

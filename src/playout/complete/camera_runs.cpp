@@ -199,6 +199,8 @@ void CameraRuns::follow(const Listing& listing, const Patience& patience) {
       lane.supply.note_unlisted(!lane.place.is_entered && listing.passed_over.contains(run));
     }
     if (lane.place.machine == 0) lane.place.machine = machine_of(run, listing);
+    if (const auto eras = listing.eras_of_runs.find(run); eras != listing.eras_of_runs.end() && !eras->second.empty())
+      lane.begins_in_an_earlier_era = eras->second.front().era < rules_.subscribing_era;
     lane.has_vanished = !lane.supply.has_ended() && listing.vanished.contains(run);
     follow_upgrade(lane, patience);
     lane.review_wait(patience, owed_.windows().front().from, backlog_moved_);

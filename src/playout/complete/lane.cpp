@@ -77,9 +77,11 @@ void Lane::review_wait(const Patience& patience, ClusterTime subscribed_from, Pa
     wait = is_over || was_nothing || may_lack_nothing(patience) ? Wait::passed : Wait::awaiting;
     if (obstacle->hindrance == Hindrance::unconfirmed) return;
 
-    // An output that keeps unaligned frames still has a use for those whose time it has gone past.
+    // An output that keeps unaligned frames still has a use for those whose time it has gone past. Only the present
+    // era's times show that any are from before its subscription.
     const ClusterTime useful_from = rules.keep_unaligned ? subscribed_from : rules.sealed;
-    const bool is_of_no_use = obstacle->latest < useful_from - kLongestBundle;
+    const bool may_be_owed = rules.keep_unaligned && (place.is_entered || begins_in_an_earlier_era);
+    const bool is_of_no_use = !may_be_owed && obstacle->latest < useful_from - kLongestBundle;
     const bool is_next = supply.steps().empty();
     const bool is_forfeit = is_hurried && obstacle->latest <= rules.floor;
     if (!is_of_no_use && !(((is_over && is_reached()) || is_forfeit) && is_next && !rules.keep_unaligned)) return;
