@@ -69,7 +69,7 @@ TEST_F(BlameTest, HundredsOfTakesPushOutNoFault) {
   show.step(5);
   show.dead_node.clear();
   const std::vector<CameraReport> cameras = show.agents[0].cameras;
-  for (size_t take = 0; take <= History::kMostIncidents; ++take) {
+  for (size_t take = 0; take <= IncidentLog::kMostIncidents; ++take) {
     show.agents[0].cameras.erase(show.agents[0].cameras.begin());
     show.agents[0].closed = {{"stage-0", 0s, true}};
     show.step();
@@ -78,7 +78,7 @@ TEST_F(BlameTest, HundredsOfTakesPushOutNoFault) {
     show.step(9);
   }
   const std::vector<Incident> incidents = show.step().incidents;
-  ASSERT_EQ(incidents.size(), History::kMostIncidents);
+  ASSERT_EQ(incidents.size(), IncidentLog::kMostIncidents);
   EXPECT_EQ(incidents.back().cause, "node_down");
 }
 
@@ -275,6 +275,7 @@ TEST_F(BlameTest, OnePauseOfAnOutputIsOneEvent) {
 TEST_F(BlameTest, TheEventOfAHoldKeepsItsWorstWords) {
   for (const Duration left : {60s, 0s, 40s}) {
     show.nodes[0].holds = {{1, "iso", HoldState::recording, 120, {}, 2min, left, true}};
+    show.nodes[0].holds[0].squeeze = left == 0s ? Squeeze::overwrites_its_frames : Squeeze::none;
     show.step(2);
   }
   EXPECT_THAT(show.step().incidents, ElementsAre(testing::Field(&Incident::what, HasSubstr("being overwritten"))));

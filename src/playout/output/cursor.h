@@ -64,9 +64,10 @@ struct RunPlace {
   uint64_t machine = 0;         // a hash of the name of the one that listed it, if that is known
   // By index: its dead agent had no receipts for these, if they exist.
   uint64_t unacknowledged_from = UINT64_MAX;
+  uint64_t spool = 0;  // as in ManifestRun
   FRAMEALIGN_FIELDS(run, on_air, owed_from, is_open, bundle, seq, broken_from, decoded, named_before, is_entered,
                     is_vouched_for, has_ended, first_time, last_time, rate, wire::kMayEnd, limit, wire::kMayEnd,
-                    machine, wire::kMayEnd, unacknowledged_from)
+                    machine, wire::kMayEnd, unacknowledged_from, spool)
 
   bool is_left_behind() const { return limit != UINT64_MAX; }
   bool is_finished() const { return named_before == UINT64_MAX; }
@@ -127,6 +128,7 @@ struct Cursor {
   uint32_t present_era = 0;  // and then the newest era that it had seen, or 0
   bool records = false;      // and whether it is a recorder, as a rewound output is once it has caught up
   HoldId hold = 0;           // a complete output's, which comes after its places
+  uint64_t history = 0;      // and then the id of the one that it had followed
 };
 
 std::vector<std::byte> encode_cursor(const Cursor& cursor);

@@ -20,12 +20,13 @@ class WriteGate {
   bool admit(const Entry& entry, Ring::Origin origin);
   // At each commit. The time for which the store itself was paused, before `listening_since`, is not the disk's fault.
   void review(MachineTime now, Duration elapsed, MachineTime listening_since);
+  void note_no_hold_is_open();  // so nobody needs what was refused to be saved in order
   void note_problem(std::string problem);
 
   bool saving() const { return saving_; }
   bool has_room_for_repair() const;
   bool has_room_for_backlog() const;
-  std::optional<ClusterTime> saves_until() const { return line_.until(); }  // set while the disk is behind the show
+  std::optional<ClusterTime> saves_until() const;  // set while the disk is behind the show, or refuses for a hold
   // Unless zero: frames up to here are older than the history, and had better stay in their spools for now.
   ClusterTime saves_after() const { return ring_.old_backlog_must_wait() ? ring_.end_of_old() : ClusterTime{}; }
   const std::string& problem() const { return problem_; }
