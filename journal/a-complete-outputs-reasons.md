@@ -51,5 +51,5 @@ The checker then called the true `expired` a breach, since it did not count cong
 
 - **A frame 10 s off at a jump.** It showed in 1 of 6 real runs. The two cameras' frames of one exposure were members of two groups, one on each side of the jump, and their times of day were right to 0.016 ms and 0.002 ms.
   The script compared cluster times across the jump. A cut-off machine's frames are admitted until 4.15 ms past it, since the skip errs long, and at 60 fps one exposure in four jumps falls there.
-- **An unsteady encoder's `unsynced` frame.** 46 frames in a row came over three quarters of a period later than the quickest, as they do after a drop. The agent waited 750 ms, and called the first `assumed`.
+- **An unsteady encoder's `unsynced` frame.** 46 frames in a row came over three quarters of a period later than the quickest, as they do after a drop. The agent waited 750 ms, and called the first `assumed`. That label was true, and the seed has since passed with a longer wait for the next anchor.
 - **A distant machine's `unsynced` frames after blackouts.** Its bound had really been 68 ms. 600 seeds of that show gave no false reason at the complete output.
