@@ -6,8 +6,9 @@
 namespace framealign {
 namespace {
 
-constexpr RunId kRun = first_run_of(1);
-constexpr RunId kSparesRun = first_run_of(2);
+constexpr RunId kStandbysRun = first_run_of(1);
+constexpr RunId kRun = first_run_of(2);
+constexpr RunId kSparesRun = first_run_of(3);
 constexpr ClusterTime kStart(100s);
 constexpr Duration kPeriod = 20ms;
 constexpr uint64_t kBacklog = 100;
@@ -24,7 +25,8 @@ class Shelf final : public LedgerReader {
     last_entries_[{run, entries - 1}] = last;
   }
 
-  void forget(RunId run) {
+  void overwrite(RunId run) {
+    listing_.horizon = kStart + 1min;
     listing_.runs.erase({"camera", run});
     listing_.vanished.insert({"camera", run});
   }
@@ -88,8 +90,8 @@ class Merging : public testing::Test {
 // The output has gone past a take, whose newest entry is saved before its backlog.
 class PassedBacklog : public Merging {
  protected:
-  void give_spares_frames(uint64_t count) {
-    shelf_.add(kSparesRun, {{0, count + 1, Standing::held, kStart, time_of(count)}}, EntryKind::end);
+  void give_spares_frames(uint64_t count, RunId run = kSparesRun) {
+    shelf_.add(run, {{0, count + 1, Standing::held, kStart, time_of(count)}}, EntryKind::end);
     take_groups();
   }
 
@@ -130,6 +132,12 @@ TEST_F(PassedBacklog, IsLateThoughASpareHadItsFirstFrames) {
 
 TEST_F(PassedBacklog, IsSupersededIfASpareHadThemAll) {
   give_spares_frames(2 * kBacklog);
+  EXPECT_EQ(reasons_if_followed_by(EntryKind::aligned), std::set{GapReason::superseded});
+  EXPECT_FALSE(finish_hears_of_it());
+}
+
+TEST_F(PassedBacklog, SoItIsIfAStandbyOfLowerRankHad) {
+  give_spares_frames(2 * kBacklog, kStandbysRun);
   EXPECT_EQ(reasons_if_followed_by(EntryKind::aligned), std::set{GapReason::superseded});
   EXPECT_FALSE(finish_hears_of_it());
 }
@@ -186,15 +194,41 @@ TEST_F(MissedJump, SoItDoesIfItHasHadNoFrameOfThatRun) {
   EXPECT_EQ(unaligned_, kBacklog + 1);
 }
 
+// A store moves a query's start by the jumps that its view has measured, which may lack this one.
+TEST(AddedAgain, ACameraIsAskedForFromEarlierOnIfItsMachineHasMissedAJump) {
+  const MergeRules rules{.sealed = kStart + 15s, .present_era = 2, .subscribing_era = 2};
+  CameraMerge camera({.camera = "camera", .places = CameraPlaces{.runs = {{.run = kRun, .is_open = false}}}}, 0, rules);
+  camera.subscribe(kStart + 15s);
+  const View view{.era = 2};
+  Listing listing{.ready = true};
+  listing.eras.follow({}, view, {{1, 2, 10s}});
+  listing.eras_of_runs[{"camera", kRun}] = {{.era = 1, .first = {kStart}}};
+  ASSERT_TRUE(camera.reach_back(listing, view));
+  LedgerQuery query;
+  camera.add_to(query);
+  EXPECT_EQ(query.start_of("camera"), kStart + 5s);
+}
+
+TEST(AddedAgain, ItsCursorIsPastWhatWasGivenBeforeForALiveOutputToo) {
+  TrackState track{.camera = "camera",
+                   .windows = {{kStart}},
+                   .places = CameraPlaces{.runs = {{.run = kRun, .bundle = 182, .seq = 182, .named_before = 195}}}};
+  set_progress_from_places(track);
+  EXPECT_EQ(track.progress.seq, 195);
+  EXPECT_FALSE(track.progress.inside_bundle());
+  EXPECT_EQ(track.progress.last_time, kStart);
+}
+
 TEST_F(Merging, FinishHearsOfARunThatNoNodeKnowsAnyMore) {
   shelf_.add(kRun, {{0, 10, Standing::held, kStart, time_of(9)}}, EntryKind::aligned);
   take_groups();
-  shelf_.forget(kRun);
+  shelf_.overwrite(kRun);
+  rules_.horizon = shelf_.listing().horizon;
   take_groups();
   rules_.sealed = kStart + 5min;
   Group group{.instant = rules_.sealed + 1ns};
   camera_.seal(group, patience_);
-  ASSERT_THAT(group.gaps, testing::ElementsAre(testing::Field(&Gap::reason, GapReason::unavailable)));
+  ASSERT_THAT(group.gaps, testing::ElementsAre(testing::Field(&Gap::reason, GapReason::expired)));
   EXPECT_TRUE(camera_.state().places.value_or(CameraPlaces{}).missed_uncounted);
 }
 

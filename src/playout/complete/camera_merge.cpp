@@ -414,10 +414,13 @@ GapReason CameraMerge::reason_for_passed_hole(const Lane& lane) const {
   const Step& hole = lane.supply.steps().front();
   const bool is_of_one_era = lane.era != 0 && hole.neighbour && hole.neighbour->era == lane.era;
   if (is_of_one_era && !rules_.order.precedes_jumps(lane.era, lane.place.last_time, 0)) return GapReason::unsynced;
-  const bool is_outranked =
-      choice_.is_outranked(lane, hole.earliest, hole.earliest + kUsualBundle) &&
-      choice_.is_outranked(lane, std::max(hole.latest - kUsualBundle, hole.earliest), hole.latest);
-  return is_outranked ? GapReason::superseded : hole.reason;
+  const auto is_superseded = [&](ClusterTime first, ClusterTime last) {
+    return choice_.is_outranked(lane, first, last) || choice_.another_run_had(lane, first);
+  };
+  const ClusterTime last_bundle = std::max(hole.latest - kUsualBundle, hole.earliest);
+  return is_superseded(hole.earliest, hole.earliest + kUsualBundle) && is_superseded(last_bundle, hole.latest)
+             ? GapReason::superseded
+             : hole.reason;
 }
 
 // We have not seen these frames' instants, so the camera's rate tells which of them the subscription covers.

@@ -78,7 +78,9 @@ bool CameraRuns::reach_back(const Listing& listing, const View& view) {
        next != listing.eras_of_runs.end() && next->first.camera == camera_.name; ++next) {
     const RunId run = next->first.run;
     const std::vector<RunEra>& eras = next->second;
-    if (eras.empty() || remembered_.contains(run) || misdated_.knows(run)) continue;
+    const auto remembered = remembered_.find(run);
+    const bool is_finished = remembered != remembered_.end() && remembered->second.is_finished();
+    if (eras.empty() || is_finished || misdated_.knows(run)) continue;
     // It may be given frames from before its start, by their older times. No unnamed hole may follow those.
     const ClusterTime first = eras.front().first.instant;
     if (rules_.precedes_unmeasured_jump && !owed_.is_announced() && owed_.windows().size() == 1 &&

@@ -167,14 +167,17 @@ void set_progress_from_places(TrackState& track) {
   track.forgotten_before = implied_forgotten_before(track);
   if (last == nullptr) return;
   const uint64_t aside = last->is_finished() ? 0 : std::max(last->seq, last->named_before);
-  const uint64_t seq = last->is_open ? last->seq : aside;
+  // A later subscription begins a run afresh, so its place may be behind what has been given, and have no time yet.
+  const bool goes_on = last->is_open && (last->seq >= last->named_before || last->is_finished());
+  const uint64_t seq = goes_on ? last->seq : aside;
+  const bool is_dated = last->last_time != ClusterTime{} || track.windows.empty();
   track.progress = {.run = last->run,
-                    .bundle = last->is_open ? last->bundle : seq,
+                    .bundle = goes_on ? last->bundle : seq,
                     .seq = seq,
                     .broken_from = last->run == track.places->decoding ? last->broken_from : 0,
                     .decoded = last->decoded,
                     .ended = last->is_finished(),
-                    .last_time = last->last_time,
+                    .last_time = is_dated ? last->last_time : track.windows.front().from,
                     .rate = last->rate};
 }
 
