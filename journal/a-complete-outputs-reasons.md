@@ -16,6 +16,7 @@ Two of them hid a loss from `finish`, which counts `late`, `unavailable`, `expir
 ## What was chosen
 
 - The first rule is deleted. A hole is `unsynced` only if the entries on both sides are of one era, and the first is already past a jump. A real show with rapid blackouts had 200 such frames.
+  So is one of another era whose times are all before the subscription, since no group could have had it. That made `finish` fail in another such show.
 - The second needs both ends of the hole. A standby's frames that were given in its place count too, as they do for frames in hand (`--standbys` seed 82200077 called those `late`).
 - A node is silent only if no byte has come for 2 s. It answers in turn, so bytes on their way show that the answer will follow.
 - A short fetch is `unconfirmed` until the stores have answered a later round, as a missing entry already was.

@@ -174,6 +174,14 @@ TEST_F(MissedJump, SoItIsWhileItsNodesAreAway) {
   expect_all_to_be_unsynced(gaps_while_its_backlog_is(Standing::unavailable));
 }
 
+TEST_F(MissedJump, SoIsOneAtTheStartOfItsRunWhoseTimesAreAllBeforeTheSubscription) {
+  shelf_.add(kRun,
+             {{0, kBacklog, Standing::unavailable, kStart, time_of(kBacklog)},
+              {kBacklog, kBacklog + 1, Standing::held, time_of(kBacklog), time_of(kBacklog)}},
+             EntryKind::aligned);
+  expect_all_to_be_unsynced(take_groups());
+}
+
 TEST_F(MissedJump, AnOutputThatKeepsUnalignedFramesGetsThatBacklog) {
   rules_.keep_unaligned = true;
   gaps_while_its_backlog_is(Standing::pending);

@@ -414,6 +414,8 @@ GapReason CameraMerge::reason_for_passed_hole(const Lane& lane) const {
   const Step& hole = lane.supply.steps().front();
   const bool is_of_one_era = lane.era != 0 && hole.neighbour && hole.neighbour->era == lane.era;
   if (is_of_one_era && !rules_.order.precedes_jumps(lane.era, lane.place.last_time, 0)) return GapReason::unsynced;
+  if (hole.neighbour && owed_.is_of_another_era(*hole.neighbour) && hole.latest < owed_.windows().front().from)
+    return GapReason::unsynced;
   const auto is_superseded = [&](ClusterTime first, ClusterTime last) {
     return choice_.is_outranked(lane, first, last) || choice_.another_run_had(lane, first);
   };
