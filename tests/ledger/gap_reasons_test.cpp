@@ -159,7 +159,7 @@ class MissedJump : public Merging {
                EntryKind::aligned);
     return take_groups();
   }
-  void expect_all_to_be_unsynced(const std::vector<Gap>& gaps) const {
+  static void expect_all_to_be_unsynced(const std::vector<Gap>& gaps) {
     ASSERT_FALSE(gaps.empty());
     EXPECT_EQ(gaps.back().last_seq, kBacklog);
     EXPECT_THAT(gaps, testing::Each(testing::Field(&Gap::reason, GapReason::unsynced)));

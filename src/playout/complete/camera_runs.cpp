@@ -78,9 +78,7 @@ bool CameraRuns::reach_back(const Listing& listing, const View& view) {
        next != listing.eras_of_runs.end() && next->first.camera == camera_.name; ++next) {
     const RunId run = next->first.run;
     const std::vector<RunEra>& eras = next->second;
-    const auto remembered = remembered_.find(run);
-    const bool is_finished = remembered != remembered_.end() && remembered->second.is_finished();
-    if (eras.empty() || is_finished || misdated_.knows(run)) continue;
+    if (eras.empty() || has_finished(run) || misdated_.knows(run)) continue;
     // It may be given frames from before its start, by their older times. No unnamed hole may follow those.
     const ClusterTime first = eras.front().first.instant;
     if (rules_.precedes_unmeasured_jump && !owed_.is_announced() && owed_.windows().size() == 1 &&
@@ -104,15 +102,21 @@ bool CameraRuns::reach_back(const Listing& listing, const View& view) {
       start = std::max(first, owed_.windows().front().from);
     if (start) misdated_.add(run, *start);
   }
-  // A listing goes by time, so its start moves on with a backlog of an earlier era. Only a place in the query stops
-  // that.
-  const auto would_skip_owed_frames = [&](const Lane& lane) {
-    const auto listed = listing.runs.find({camera_.name, lane.place.run});
-    if (listed == listing.runs.end() || listed->second.first() <= lane.supply.first_needed()) return false;
-    return lane.place.is_entered ||
-           (!lane.supply.steps().empty() && owed_.claim_on(lane, misdated_) == OwedTimes::Claim::owed);
-  };
-  return misdated_.earliest() < asked_from || std::ranges::any_of(lanes_, would_skip_owed_frames);
+  return misdated_.earliest() < asked_from ||
+         std::ranges::any_of(lanes_, [&](const Lane& lane) { return would_skip_owed_frames(lane, listing); });
+}
+
+// A listing goes by time, so its start moves on with a backlog of an earlier era. Only a place in the query stops that.
+bool CameraRuns::would_skip_owed_frames(const Lane& lane, const Listing& listing) const {
+  const auto listed = listing.runs.find({camera_.name, lane.place.run});
+  if (listed == listing.runs.end() || listed->second.first() <= lane.supply.first_needed()) return false;
+  return lane.place.is_entered ||
+         (!lane.supply.steps().empty() && owed_.claim_on(lane, misdated_) == OwedTimes::Claim::owed);
+}
+
+bool CameraRuns::has_finished(RunId run) const {
+  const auto remembered = remembered_.find(run);
+  return remembered != remembered_.end() && remembered->second.is_finished();
 }
 
 bool CameraRuns::is_in_a_lane(RunId run) const {

@@ -37,6 +37,8 @@ class CameraRuns {
  private:
   ClusterTime owed_from() const { return std::max(owed_.windows().front().from, forgotten_before_); }
   bool is_in_a_lane(RunId run) const;
+  bool has_finished(RunId run) const;
+  bool would_skip_owed_frames(const Lane& lane, const Listing& listing) const;
   bool has_lane_for(RunId run, const ListedRun& listed, RunOrigin origin);  // it makes one if the run is owed
   void note_off_air(RunId run);
   void rank_lanes();

@@ -67,6 +67,13 @@ bool Lane::may_lack_nothing(const Patience& patience) const {
   return last_obstacle.hindrance == Hindrance::silence && has_counted_all() && !patience.may_lack_whole_sources();
 }
 
+// An output that keeps unaligned frames still has a use for those whose time it has gone past. Only the present era's
+// times show that any are from before its subscription.
+bool Lane::has_use_for(const Stretch& hole, ClusterTime subscribed_from) const {
+  if (!rules.keep_unaligned) return hole.latest >= rules.sealed - kLongestBundle;
+  return place.is_entered || begins_in_an_earlier_era || hole.latest >= subscribed_from - kLongestBundle;
+}
+
 void Lane::review_wait(const Patience& patience, ClusterTime subscribed_from, Patience::Mark& backlog_moved) {
   follow_progress(patience, backlog_moved);
   for (;;) {
@@ -88,11 +95,7 @@ void Lane::review_wait(const Patience& patience, ClusterTime subscribed_from, Pa
     wait = is_over || was_nothing || may_lack_nothing(patience) ? Wait::passed : Wait::awaiting;
     if (obstacle->hindrance == Hindrance::unconfirmed) return;
 
-    // An output that keeps unaligned frames still has a use for those whose time it has gone past. Only the present
-    // era's times show that any are from before its subscription.
-    const ClusterTime useful_from = rules.keep_unaligned ? subscribed_from : rules.sealed;
-    const bool may_be_owed = rules.keep_unaligned && (place.is_entered || begins_in_an_earlier_era);
-    const bool is_of_no_use = !may_be_owed && obstacle->latest < useful_from - kLongestBundle;
+    const bool is_of_no_use = !has_use_for(*obstacle, subscribed_from);
     const bool is_next = supply.steps().empty();
     const bool is_forfeit = is_hurried && obstacle->latest <= rules.floor;
     if (!is_of_no_use && !(((is_over && is_reached()) || is_forfeit) && is_next && !rules.keep_unaligned)) return;

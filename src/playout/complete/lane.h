@@ -42,6 +42,7 @@ struct Lane {
   void follow_progress(const Patience& patience, Patience::Mark& backlog_moved);
   void follow_cause(const Patience& patience, Patience::Mark backlog_moved);
   void note_hurrying_past(const Stretch& hole);
+  bool has_use_for(const Stretch& hole, ClusterTime subscribed_from) const;
   ClusterTime own_reach() const;
   ClusterTime reach() const;
   bool is_giving() const;
