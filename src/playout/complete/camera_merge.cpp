@@ -201,7 +201,7 @@ void CameraMerge::seal(Group& group, const Patience& patience) {
   if (subscribed() && owed_.is_announced() && group.frames.size() == frames_before && front_.cover() < instant &&
       std::ranges::any_of(runs_.lanes(), is_overdue))
     (patience.may_lack_whole_sources() ? group.blind : group.late).push_back(&camera_);
-  runs_.retire_lanes(patience, group);
+  missed_uncounted_ |= runs_.retire_lanes(patience, group) && !rules_.is_replay;
   if (owed_.windows().front().open()) return;
   owed_.retire(runs_.lanes(), patience.true_bound_on_unknown_runs(), front_.cover(), runs_.misdated());
   if (owes_nothing()) runs_.put_lanes_aside();
@@ -409,6 +409,22 @@ GapReason CameraMerge::reason_for_being_passed(const Lane& lane, const EntryHead
   return header.bundle_first() < lane.unreachable_before ? GapReason::unavailable : GapReason::late;
 }
 
+// A reason why no group could have had these frames keeps them from `finish`, so it must hold at both their ends.
+GapReason CameraMerge::reason_for_passed_hole(const Lane& lane) const {
+  const Step& hole = lane.supply.steps().front();
+  const bool is_of_one_era = lane.era != 0 && hole.neighbour && hole.neighbour->era == lane.era;
+  if (is_of_one_era && !rules_.order.precedes_jumps(lane.era, lane.place.last_time, 0)) return GapReason::unsynced;
+  if (hole.neighbour && owed_.is_of_another_era(*hole.neighbour) && hole.latest < owed_.windows().front().from)
+    return GapReason::unsynced;
+  const auto is_superseded = [&](ClusterTime first, ClusterTime last) {
+    return choice_.is_outranked(lane, first, last) || choice_.another_run_had(lane, first);
+  };
+  const ClusterTime last_bundle = std::max(hole.latest - kUsualBundle, hole.earliest);
+  return is_superseded(hole.earliest, hole.earliest + kUsualBundle) && is_superseded(last_bundle, hole.latest)
+             ? GapReason::superseded
+             : hole.reason;
+}
+
 // We have not seen these frames' instants, so the camera's rate tells which of them the subscription covers.
 void CameraMerge::name_missing(Lane& lane, Group& group) {
   const Step& step = lane.supply.steps().front();
@@ -423,10 +439,8 @@ void CameraMerge::name_missing(Lane& lane, Group& group) {
   // A stretch is called expired by its start, though its end may have gone with a disk.
   if (reason == GapReason::expired && must_end_after(rules_.horizon, step))
     reason = rules_.has_silent_member ? GapReason::unavailable : GapReason::lost;
-  // Any other reason would keep these from `finish`, so another source must have had both their ends.
-  if (reason == GapReason::late && choice_.is_outranked(lane, step.earliest, step.earliest + kUsualBundle) &&
-      choice_.is_outranked(lane, std::max(step.latest - kUsualBundle, step.earliest), step.latest))
-    reason = GapReason::superseded;
+  if (!rules_.keep_unaligned && (step.reason == GapReason::late || step.reason == GapReason::unavailable))
+    reason = reason_for_passed_hole(lane);
   note_missed({lane.place.run, std::max(first, lane.place.named_before), step.end_seq}, reason);
   lane.add_gap(first, step.end_seq, reason, group);
   lane.place.is_entered = true;

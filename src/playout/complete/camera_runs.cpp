@@ -78,7 +78,7 @@ bool CameraRuns::reach_back(const Listing& listing, const View& view) {
        next != listing.eras_of_runs.end() && next->first.camera == camera_.name; ++next) {
     const RunId run = next->first.run;
     const std::vector<RunEra>& eras = next->second;
-    if (eras.empty() || remembered_.contains(run) || misdated_.knows(run)) continue;
+    if (eras.empty() || has_finished(run) || misdated_.knows(run)) continue;
     // It may be given frames from before its start, by their older times. No unnamed hole may follow those.
     const ClusterTime first = eras.front().first.instant;
     if (rules_.precedes_unmeasured_jump && !owed_.is_announced() && owed_.windows().size() == 1 &&
@@ -102,15 +102,21 @@ bool CameraRuns::reach_back(const Listing& listing, const View& view) {
       start = std::max(first, owed_.windows().front().from);
     if (start) misdated_.add(run, *start);
   }
-  // A listing goes by time, so its start moves on with a backlog of an earlier era. Only a place in the query stops
-  // that.
-  const auto would_skip_owed_frames = [&](const Lane& lane) {
-    const auto listed = listing.runs.find({camera_.name, lane.place.run});
-    if (listed == listing.runs.end() || listed->second.first() <= lane.supply.first_needed()) return false;
-    return lane.place.is_entered ||
-           (!lane.supply.steps().empty() && owed_.claim_on(lane, misdated_) == OwedTimes::Claim::owed);
-  };
-  return misdated_.earliest() < asked_from || std::ranges::any_of(lanes_, would_skip_owed_frames);
+  return misdated_.earliest() < asked_from ||
+         std::ranges::any_of(lanes_, [&](const Lane& lane) { return would_skip_owed_frames(lane, listing); });
+}
+
+// A listing goes by time, so its start moves on with a backlog of an earlier era. Only a place in the query stops that.
+bool CameraRuns::would_skip_owed_frames(const Lane& lane, const Listing& listing) const {
+  const auto listed = listing.runs.find({camera_.name, lane.place.run});
+  if (listed == listing.runs.end() || listed->second.first() <= lane.supply.first_needed()) return false;
+  return lane.place.is_entered ||
+         (!lane.supply.steps().empty() && owed_.claim_on(lane, misdated_) == OwedTimes::Claim::owed);
+}
+
+bool CameraRuns::has_finished(RunId run) const {
+  const auto remembered = remembered_.find(run);
+  return remembered != remembered_.end() && remembered->second.is_finished();
 }
 
 bool CameraRuns::is_in_a_lane(RunId run) const {
@@ -220,6 +226,8 @@ void CameraRuns::follow(const Listing& listing, const Patience& patience) {
       const RunOrigin origin = origin_of(run, listing);
       std::tie(lane.place.machine, lane.place.spool) = std::pair(origin.machine, origin.spool);
     }
+    if (const auto eras = listing.eras_of_runs.find(run); eras != listing.eras_of_runs.end() && !eras->second.empty())
+      lane.begins_in_an_earlier_era = eras->second.front().era < rules_.subscribing_era;
     lane.has_vanished = !lane.supply.has_ended() && listing.vanished.contains(run);
     follow_upgrade(lane, patience);
     lane.review_wait(patience, owed_.windows().front().from, backlog_moved_);
@@ -230,12 +238,14 @@ void CameraRuns::follow(const Listing& listing, const Patience& patience) {
   }
 }
 
-void CameraRuns::retire_lanes(const Patience& patience, Group& group) {
+bool CameraRuns::retire_lanes(const Patience& patience, Group& group) {
+  bool has_lost_a_run = false;
   const size_t retired = lanes_.remove_if([&](Lane& lane) {
     // A run that no manifest lists may yet go on, until another follows it.
     const bool was_followed =
         lane.supply.is_used_up() && lane.supply.steps().empty() && lane.place.last_time + kLeastHistory < rules_.sealed;
     if (!lane.is_finished() && (!was_followed || lane.awaits_its_machine)) return false;
+    has_lost_a_run |= lane.has_lost_its_run();
     lane.name_vanished(group);
     if (lane.place.is_left_behind()) return true;
     RunPlace& place = remembered_[lane.place.run] = lane.place;
@@ -259,6 +269,7 @@ void CameraRuns::retire_lanes(const Patience& patience, Group& group) {
     forgotten_.add({oldest->second.machine, oldest->second.spool}, oldest->second.last_time + Lane::kLongestBundle);
     remembered_.erase(oldest);
   }
+  return has_lost_a_run;
 }
 
 void CameraRuns::put_lanes_aside() {
