@@ -244,7 +244,7 @@ With a random stream for each part, all eight planted bugs are still caught, by 
 
 ## Thirteen thousand new seeds
 
-These ran once at commit 0f2eac9. None of the failures has been traced.
+These ran once at commit 0f2eac9.
 
 | Flags | Failed | Seeds |
 | --- | --- | --- |
@@ -252,19 +252,6 @@ These ran once at commit 0f2eac9. None of the failures has been traced.
 | None | 14 of 10,000 | False reasons: 9100762, 9101582, 9104862, 9107573, 9108268, 9108677, 9109434. Splits: 9100510, 9103993. Withheld: 9103478, 9105561, 9107496. A saved frame called `expired`: 9100666. Nothing saved after a drain and the loss of every disk: 9102348. |
 | `--edges` | 9 of 2,000 | False reasons or marks: 9200151, 9200978. Splits: 9200315, 9200526, 9205108. Five groups: 9200490. Withheld: 9205796. Saved frames called `late`: 9205450, 9205451. |
 | `--racks --networks --sites` | 5 of 300 | False reasons: 9400007, 9400019, 9400259. A split: 9400018. A freeze: 9400021. |
-
-### The splits among them
-
-| Seed | What a trace showed |
-| --- | --- |
-| 9205108, 9200315 | [A new order of the beats](bugs/a-new-order-of-beats-split-exposures.md), which is fixed |
-| 9103993 | One undeclared genlocked camera of 60 fps, beside two free ones. The beat follows a free one, which is an assumption. Its exposures met those of 59.94 fps by chance. |
-| 9100510 | Two undeclared genlocked cameras, each alone on a machine, beside two free ones that are falsely declared genlocked. Two exposures split in the take's first 2 s. |
-| `--edges` 1054 | Five groups: a beat that followed falsely declared cameras stepped back by 1.04 ms as it settled. Declared truly, the show passes. Gliding there, as a settled beat does, would keep a true party off its tick for a second longer, so it was left. |
-| 9200526, 9200490, 9400018 and `--blackouts` 55100520 | These passed before either fix, so there was nothing to trace. |
-
-In real runs, 21 agents were restarted while their probes were dropped. 114 exposures of declared genlocked cameras left 0.5 or 2.1 ms beside their group, each within its bound, and each agent said so.
-Those that were looked at had been captured before the clock first locked, and were timed backward at a rate that was still unknown, with bounds of 2.7 to 3.9 ms. Waiting for the rate would move that band further back and not remove it, and would delay the camera's return to air.
 
 The live outputs' false reasons among these were traced later.
 
@@ -276,3 +263,16 @@ The live outputs' false reasons among these were traced later.
 | 9200151 | The checker wanted `late` for a run whose times the output never saw. |
 | 9107573, 9108268, 9108677 | Withheld frames, with true reasons. In the last, the gap begins as a clock has coasted for over a minute, and ends 2.1 s after the nodes return. |
 | 9104862, 9109434, 9200978, 9400019 | They no longer failed, so their causes are unknown. |
+
+### The splits among them
+
+| Seed | What a trace showed |
+| --- | --- |
+| 9205108, 9200315 | [A new order of the beats](bugs/a-new-order-of-beats-split-exposures.md), which is fixed |
+| 9103993 | One undeclared genlocked camera of 60 fps, beside two free ones. The beat follows a free one, which is an assumption. Its exposures met those of 59.94 fps by chance. |
+| 9100510 | Two undeclared genlocked cameras, each alone on a machine, beside two free ones that are falsely declared genlocked. Two exposures split in the take's first 2 s. |
+| `--edges` 1054 | Five groups: a beat that followed falsely declared cameras stepped back by 1.04 ms as it settled. Declared truly, the show passes. Gliding there, as a settled beat does, would keep a true party off its tick for a second longer, so it was left. |
+| 9200526, 9200490, 9400018 and `--blackouts` 55100520 | These passed before either fix, so there was nothing to trace. |
+
+In real runs, 21 agents were restarted while their probes were dropped. 114 exposures of declared genlocked cameras left 0.5 or 2.1 ms beside their group, each within its bound, and the log named those cameras.
+Those that were looked at had been captured before the clock first locked, and were timed backward at a rate that was still unknown, with bounds of 2.7 to 3.9 ms. Waiting for the rate would move that band further back and not remove it, and would delay the camera's return to air.
