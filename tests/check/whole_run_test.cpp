@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "testbed/check/audit.h"
+#include "testbed/check/run_info.h"
 #include "testbed/sim/simulation.h"
 
 // The checker against the real nodes, agents and outputs, in virtual time.
