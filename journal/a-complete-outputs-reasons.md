@@ -54,3 +54,9 @@ The checker then called the true `expired` a breach, since it did not count cong
   The script compared cluster times across the jump. A cut-off machine's frames are admitted until 4.15 ms past it, since the skip errs long, and at 60 fps one exposure in four jumps falls there.
 - **An unsteady encoder's `unsynced` frame.** 46 frames in a row came over three quarters of a period later than the quickest, as they do after a drop. The agent waited 750 ms, and called the first `assumed`. That label was true, and the seed has since passed with a longer wait for the next anchor.
 - **A distant machine's `unsynced` frames after blackouts.** Its bound had really been 68 ms. 600 seeds of that show gave no false reason at the complete output.
+- **Frames that are captured before the nodes start, after everything was stopped.** An output that goes on across the stop calls them `unsynced`, in 2 of 2 real runs. No clock measured that jump, so they cannot be put in order with what it has released.
+
+## Real blackouts
+
+21 real shows of 100 s had 19 to 26 stops of all nodes each, and 10 of them lost disks too. No output went back in true time, and no frame was dated outside its bound.
+They showed [a backlog that was given up](bugs/keep-unaligned-gave-up-a-backlog-of-an-earlier-era.md), [a place that was lost](bugs/a-camera-that-was-added-again-lost-its-place.md), and the two proofs of `unsynced` above.

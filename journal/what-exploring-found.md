@@ -276,3 +276,10 @@ The live outputs' false reasons among these were traced later.
 
 In real runs, 21 agents were restarted while their probes were dropped. 114 exposures of declared genlocked cameras left 0.5 or 2.1 ms beside their group, each within its bound, and the log named those cameras.
 Those that were looked at had been captured before the clock first locked, and were timed backward at a rate that was still unknown, with bounds of 2.7 to 3.9 ms. Waiting for the rate would move that band further back and not remove it, and would delay the camera's return to air.
+
+The complete outputs' three seeds no longer failed either, so each one's faults were run with other seeds.
+
+| Seeds | What they were |
+| --- | --- |
+| 9205450, 9205451 | In both, a take begins while its agent is paused, which has been fixed. None of 60 seeds of each fails. |
+| 9100666 | A backlog of 71 s meets full rings of 11 s, and overwrites frames before the output has come to them. 5 of 20 seeds fail, all with true reasons. That rings outlast a cut is an assumption. |

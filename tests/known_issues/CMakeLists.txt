@@ -20,6 +20,7 @@ known_issue(camera_is_recorded_through_its_break 3 tests/copier/copier_tests --g
 known_issue(camera_opens_as_a_node_starts 1 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/camera_opens_as_a_node_starts.toml)
 known_issue(catching_up_breaks_live_cameras 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/catching_up_breaks_live_cameras.toml)
 known_issue(changing_cameras_beside_a_lossy_node 10 framealign sim tests/scenarios/one-lossy-node-is-no-shortage.toml --explore 200 --seed 1 --no-shrink --stop-at-first --jobs 1)
+known_issue(checker_misjudges_a_backlog_that_turns_the_rings 10 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/checker_misjudges_a_backlog_that_turns_the_rings.toml)
 known_issue(crashed_copy_leaves_a_hold 3 tests/ledger/ledger_tests --gtest_also_run_disabled_tests --gtest_filter=KeptForAnOutput.DISABLED_NoHold*)
 known_issue(distant_machine_is_late_after_a_blackout 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/distant_machine_is_late_after_a_blackout.toml --explore 40 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(end_of_a_take_pauses_a_recorder 3 tests/ledger/ledger_tests --gtest_also_run_disabled_tests --gtest_filter=Merge.DISABLED_TheEndOfATake*)
