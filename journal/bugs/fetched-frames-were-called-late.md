@@ -10,6 +10,8 @@
 
 With real processes and reads of 30 ms, replays still called 815 frames `late`. No node that answered had those when the replay hurried past them, but a fetch or a repair brought them a moment later. A run now remembers how far it was passed for the nodes' sake, and calls such frames `unavailable`. That left 147, which lay just behind a hole whose times were loose, so it counts all that is saved behind the hole too.
 
-**Test.** `rings-overwrite-frames-that-are-in-hand.toml` and `replays-hurry-past-frames-that-then-turn-up.toml` in `tests/scenarios`. The check from outside also took `unavailable` for a breach where the frame had left the history and a node was down.
+One more run called a single frame `source_ended` in mid-take. A hole had ended inside a bundle, and had taken its reference, which is shown last. Such a frame now has that hole's reason.
+
+**Test.** `RunSupply.*`, and `rings-overwrite-frames-that-are-in-hand.toml` and `replays-hurry-past-frames-that-then-turn-up.toml` in `tests/scenarios`. The check from outside also took `unavailable` for a breach where the frame had left the history and a node was down.
 
 **Cost.** None.

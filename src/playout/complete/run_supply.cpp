@@ -277,7 +277,8 @@ void RunSupply::make_steps() {
 bool RunSupply::make_steps_of_bundle(const EntryHeader& any) {
   const uint64_t first = any.bundle_first();
   const uint64_t end = any.bundle_end();
-  GapReason reason = GapReason::source_ended;  // of a run that no manifest lists, and that stops short
+  // A hole may have taken its first entries. Otherwise it is of a run that no manifest lists, and that stops short.
+  GapReason reason = first < next_ ? last_hole_reason_ : GapReason::source_ended;
   for (uint64_t index = next_; index < end; ++index) {
     if (hand_.contains(index)) continue;
     if (index >= listed_.stretches.back().end && listed_.source != 0) continue;
@@ -341,6 +342,7 @@ bool RunSupply::make_step_of_hole() {
     add_missing(Step::kToEndOfRun, may_have_been_saved ? *reason : GapReason::source_ended, earliest, latest, nullptr);
     is_used_up_ = has_seen_end_ = true;
   }
+  last_hole_reason_ = *reason;
   next_ = end;
   return true;
 }

@@ -113,6 +113,7 @@ class RunSupply {
   uint64_t fetched_ = 0;
   uint64_t given_up_before_ = 0;
   GapReason given_up_reason_ = GapReason::late;
+  GapReason last_hole_reason_ = GapReason::unavailable;
   std::deque<Step> steps_;
   ClusterTime reach_{};
   ClusterTime seen_through_{};  // by entries alone, where `reach_` passes all the holes before the next of them
