@@ -28,7 +28,7 @@ A cluster that an earlier release founded has no id until its first wipe. So goi
 **An era's start** tells two eras of one number apart. A store's Welcome lists them, so the agent knows before it sends a frame. Its note passes them to its successor.
 
 **A second conductor** needs a machine that was rolled back with its keepsake. Nothing can prevent that, so a test measured what it costs. If both halves restarted in the same second, both began the same era, and 681 frames left out of order.
-Numbers are now dealt by seat, and by whether that seat has changed hands. So they grow six times as fast, and a probe may tell of eight times as many missed eras.
+Numbers are now dealt by seat, and by whether that seat has changed hands. So they grow six times as fast, and a probe may tell of four times as many missed eras. Eight times let a stray datagram of all ones begin an era.
 Two later holders of one seat still share their numbers, and collide once in 255 times if both lead.
 
 The rolled-back half also called a show safe that ran only on the other half. `finish` now waits for a seat that no node has heard since it started, unless some machine has run there since.

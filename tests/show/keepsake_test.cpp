@@ -78,9 +78,9 @@ TEST_F(Keepsakes, TheHistoryOutlastsBlackoutsAndTheLossOfOneDisk) {
   const History first = report_of(0).view.history;
   EXPECT_NE(first.id, 0U);
   EXPECT_FALSE(first.follows_a_wipe);
-  for (size_t wiped = 0; wiped < seats.size(); ++wiped) {
+  for (const Seat& wiped : seats) {
     stop_all();
-    seats[wiped].drive->contents() = {};
+    wiped.drive->contents() = {};
     for (size_t index = 0; index < seats.size(); ++index) start_node(index);
     ASSERT_TRUE(elects());
     EXPECT_EQ(report_of(0).view.history, first);

@@ -20,7 +20,7 @@ constexpr Duration kHighWaterError = 100ms;  // a clock that is not certified ca
 constexpr Duration kConfirmationGap = 100ms;
 constexpr Duration kConfirmationPatience = 2s;  // a client that gets no answers probes each node about once a second
 constexpr size_t kMaxUnconfirmed = 64;
-constexpr uint32_t kMostErasMissed = uint32_t{1} << 25;
+constexpr uint32_t kMostErasMissed = uint32_t{1} << 24;
 constexpr Duration kFurthestWitness = std::chrono::years(1);
 constexpr uint32_t kLastEra = uint32_t{1} << 31;
 // A wall clock that is wrong by a century still leaves the time room to run.
