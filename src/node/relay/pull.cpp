@@ -197,10 +197,6 @@ RelayLag Pull::lag() const {
   return lag_;
 }
 
-bool Pull::judges_for(const Subscription& reader) const {
-  return laxest_in_time_below_ <= reader.sender().credit().in_time_below + arrival_age(kUsualMargin);
-}
-
 void Pull::on_delivery(const Delivery& delivery, const Bytes& payload) {
   if (StoredCamera* camera = camera_in(delivery.slot)) observer_.on_delivered(*camera, delivery, payload);
 }

@@ -37,8 +37,8 @@ class Pull : public Supplier, private Feeds::Observer {
   const SharedLinks& links() const { return links_; }
   ClusterTime present() const { return present_; }  // roughly, as of the last credit
   RelayLag lag() const;
-  // Whether what the stores now call in time is so for this reader, whose delay may be shorter than they had heard.
-  bool judges_for(const Subscription& reader) const;
+  // What the stores now call in time is younger than this. They may not yet have heard of a shorter delay.
+  ArrivalAge in_time_below() const { return laxest_in_time_below_; }
 
  private:
   struct Pulled {

@@ -97,9 +97,9 @@ void RelayStore::on_shed(StoredCamera& camera, Range range) {
 
 // A frame bears its age at the node that sent it, and may have reached the other holder sooner.
 void RelayStore::on_in_time(StoredCamera& camera, Range seqs) {
-  for (Subscription* reader : pull_.readers_of(camera)) {
-    if (pull_.judges_for(*reader)) reader->tell_in_time(seqs);
-  }
+  // An automatic delay keeps moving, and a frame within this margin still came before it was due.
+  const ArrivalAge below = arrival_age(std::chrono::milliseconds(pull_.in_time_below()) - kUsualMargin);
+  for (Subscription* reader : pull_.readers_of(camera)) reader->tell_in_time(seqs, below);
 }
 
 void RelayStore::on_presence(StoredCamera& camera, const CameraFetcher& supply) {

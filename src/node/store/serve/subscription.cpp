@@ -176,7 +176,11 @@ ClusterTime Subscription::limit(MachineTime now) const {
 void Subscription::catch_up(MachineTime now) {
   const ClusterTime until = limit(now);
   if (until == ClusterTime{}) return;
-  if (!began_) tell_of_earlier_runs();
+  if (!began_) {
+    for (const Range& seqs : young_.ranges()) tell_in_time(seqs, young_below_);
+    young_.clear();
+    tell_of_earlier_runs();
+  }
   walk_until(until, now);
   began_ = true;
 }
@@ -217,7 +221,13 @@ void Subscription::notice(Position position, const Held& held) {
 }
 
 // From a relay. Its reader names frames that the relay lacks once it has a later one.
-void Subscription::tell_in_time(Range seqs) {
+void Subscription::tell_in_time(Range seqs, ArrivalAge below) {
+  if (sender_.credit().until == ClusterTime{}) {
+    young_.add(seqs);
+    young_below_ = std::max(young_below_, below);
+    return;
+  }
+  if (below > sender_.credit().in_time_below) return;
   append_range(sender_.notices().in_time, slot_, seqs);
   if (seqs.size() > kMaxBundleFrames && camera.index.find(seqs.start()) == nullptr)
     sender_.send_notices_before_next_frame();

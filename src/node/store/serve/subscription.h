@@ -53,7 +53,7 @@ class Subscription : private StoredCamera::Watcher, private Overload::Stream {
   int32_t importance() const { return importance_; }
   ClusterTime from_time() const { return from_time_; }
   void tell_of_run(RunId run);
-  void tell_in_time(Range seqs);
+  void tell_in_time(Range seqs, ArrivalAge below);  // if that age is in time for its reader
   void tell_shed(Range range) { append_range(sender_.notices().shed, slot_, range); }
 
   StoredCamera& camera;
@@ -98,6 +98,8 @@ class Subscription : private StoredCamera::Watcher, private Overload::Stream {
   Position broken_from_;
   Position broken_until_;
   bool keyframe_found_ = true;  // at `broken_until_`
+  RangeSet young_;              // seqs that it was told of before its first credit
+  ArrivalAge young_below_ = 0;
   bool is_relayed_;
   int32_t importance_ = 0;
 };
