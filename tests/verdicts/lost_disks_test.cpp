@@ -46,6 +46,7 @@ TEST_F(LostDisks, FinishKnowsThatAMachineMayHaveDiedBeforeThem) {
   EXPECT_THAT(verdict.losses, Contains(HasSubstr("lost their disks")));
   EXPECT_THAT(finish({.machines = {idle.agent_name, dead.agent_name}}).awaited, Contains(HasSubstr(dead.agent_name)));
   EXPECT_EQ(finish({.accepts_losses = true}).safety, Safety::safe);
+  EXPECT_EQ(finish().safety, Safety::safe);
 }
 
 TEST_F(LostDisks, AndSoItDoesByTheKeepsakesIfNoAgentRanThroughTheWipe) {

@@ -10,6 +10,7 @@
 #include "base/core/camera_choice.h"
 #include "base/core/track_name.h"
 #include "base/wire/debts.h"
+#include "base/wire/seal.h"
 #include "base/wire/show_rolls.h"
 #include "cluster/links/placement.h"
 #include "time/clock/timebase.h"
@@ -528,7 +529,9 @@ class Judge {
 
   // A machine that has been silent since the nodes lost their disks is in no catalog. Only a show file knows of it.
   void judge_history() {
-    const auto follows_a_wipe = [](const NodeReport* node) { return node->view.history.follows_a_wipe; };
+    const auto follows_a_wipe = [this](const NodeReport* node) {
+      return node->view.history.follows_a_wipe && last_seal(catalog_) < node->view.history.began;
+    };
     if (!terms_.machines.empty() || std::ranges::none_of(answering(), follows_a_wipe)) return;
     verdict_.losses.emplace_back(
         "The nodes have lost their disks, so a machine that has been silent since may be unknown. With --show, each is "
