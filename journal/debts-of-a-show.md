@@ -48,6 +48,9 @@ The seal also ends a goodbye. The first plan ended only goodbyes from before the
 
 - The exceptions were first a list of machines. A screen's still would then have had the new folder repeat every other camera of its machine.
 - A retired machine was first to be known by other machines' takes going on after its goodbye. Agents that are stopped one by one look the same, so the agent says it in its manifest.
+- The hold under a name alone first let the old folder off. Two gateways that reload together can miss each other's word, and its past then had no folder. It now lets nobody off.
+- A recording that never began first got no last run, as before. Its debts then had no folder, and a second restart forgot it. Seeds 23, 112, 116 and 200 of `sim --explore N --recordings --show-file` showed that.
+- A pattern that an edit ended still counted as covering the names that replaced it (seed 2). That was a silent loss.
 
 ## Cost
 

@@ -166,9 +166,10 @@ TEST_F(Debtors, ARecordingThatMovesToAnotherMachineKeepsItsStart) {
   truck.follow({monday_});
   world.run_for(20s);
   truck.follow({moved});
+  truck.holds.note(hold_id_of(monday_), RecorderState::stopped);
   world.run_for(3s);
   start_gateway("van").follow({moved});
-  world.run_for(3s);
+  world.run_for(5s);
   EXPECT_THAT(standings(), ElementsAre(is_of(moved)));
   EXPECT_NEAR(to_seconds(word_of(moved).from - asked), 0, 0.1);
 }
@@ -198,6 +199,7 @@ TEST_F(Debtors, TwoMachinesThatReloadTogetherLeaveOneHold) {
   const ClusterTime asked = now();
   world.run_for(10s);
   for (const auto& [machine, gateway] : gateways_) gateway->follow({moved});
+  gateways_["truck"]->holds.note(hold_id_of(monday_), RecorderState::stopped);
   world.run_for(8s);
   EXPECT_THAT(standings(), ElementsAre(is_of(moved)));
   EXPECT_NEAR(to_seconds(word_of(moved).from - asked), 0, 0.1);

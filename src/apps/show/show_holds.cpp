@@ -271,6 +271,7 @@ void ShowHolds::begin_debts(HoldId id, Recording& recording) {
   if (is_running(recording.recorder) && has_begun(word) && host_.now() - edited_at_ < kLookInterval) return;
   if (!word.is_open() && lacked.empty()) word = {};
   add(debts, more);
+  add(debts, asked_by(recording.task, times_.at(edited_at_)));  // a pattern that has just ended may have had them
   amend(id, recording.task.name, amended(word, debts, has_sound(recording.task), HoldState::expected));
 }
 
@@ -293,7 +294,7 @@ void ShowHolds::send_elsewhere() {
         add(share, share_of(asked_by(former.task, times_.at(former.since)), cameras_of(task)));
     }
     if (!is_news) continue;
-    add(share, ended_but_for(offered_to(task), cameras_of(task), times_.at(edited_at_)));
+    add(share, ended_but_for(offered_to(task), {}, times_.at(edited_at_)));
     const Hold word = word_of(homeless_hold_of(task));
     Debts debts = debts_left_by(word, {});
     if (without(share, debts).empty()) continue;
@@ -307,16 +308,17 @@ void ShowHolds::send_elsewhere() {
   }
 }
 
-Debts ShowHolds::owed_to_others(bool with_sound) const {
+// A hold with no folder lets nobody off, since the next gateway may begin without having seen it.
+Debts ShowHolds::owed_to_others(const Recording& former, bool with_sound) const {
   Debts debts;
   const auto count = [&](HoldId id) {
     const Hold& word = reader_->answer_for(id).hold;
     if (word.is_open() && !word.is_reminder() && (has_sound(word) || !with_sound))
       std::ranges::copy(debts_of(word), std::back_inserter(debts));
   };
-  for (const Task& task : show_) {
-    count(hold_id_of(task));
-    if (awaits_its_gateway(task)) count(homeless_hold_of(task));
+  for (const Task& task : show_) count(hold_id_of(task));
+  for (const auto& [id, other] : recordings_) {
+    if (former.kind == Kind::homeless && other.kind == Kind::own && !other.is_wanted) count(id);
   }
   return debts;
 }
@@ -333,8 +335,11 @@ bool ShowHolds::end_debts(HoldId id, Recording& former, const View& view) {
   const Debts lacked = lacked_by(id, former);
   const bool with_sound = word.is_honoured() && !word.is_reminder() ? has_sound(word) : has_sound(former.task);
   const bool is_sealed = former.may_be_sealed && answer.sealed_at != ClusterTime{};
-  const Debts taken = owed_to_others(with_sound);
-  Debts rest = ended_but_for(without(lacked, taken), {}, times_.at(former.since));
+  const Debts taken = owed_to_others(former, with_sound);
+  Debts rest = lacked;
+  if (id == homeless_hold_of(former.task) && word.is_open())  // the folders that it came from are still owed the past
+    std::erase_if(rest, [](const Debt& debt) { return debt.until != ClusterTime::max(); });
+  rest = ended_but_for(without(rest, taken), {}, times_.at(former.since));
   if (is_sealed) rest = between(std::move(rest), {}, answer.sealed_at);
   Hold next =
       lacked.empty() && word.to != Hold::kOpenEnded ? word : ended(word, rest, with_sound, taken, shows_cameras_);

@@ -92,7 +92,7 @@ class ShowHolds {
   Debts wishes_of(const Recording& recording, const Hold& word) const;
   Debts lacked_by(HoldId id, const Recording& former) const;
   Debts offered_to(const Task& task) const;
-  Debts owed_to_others(bool with_sound) const;
+  Debts owed_to_others(const Recording& former, bool with_sound) const;
   Hold word_of(HoldId id) const;
 
   Host& host_;

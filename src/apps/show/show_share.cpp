@@ -9,6 +9,10 @@ namespace fs = std::filesystem;
 
 constexpr Duration kReportInterval = 1s;
 
+void name_its_hold(Task& recording) {
+  recording.words.insert(recording.words.begin(), fmt::format("--hold={}", hold_id_of(recording)));
+}
+
 }  // namespace
 
 ShowShare::ShowShare(Shell& shell, Options options, fs::path program, OnShare on_share)
@@ -102,8 +106,11 @@ std::optional<Plan> ShowShare::last_good_plan() const {
 // One that never began is only in the last plan.
 void ShowShare::take_over_recordings() {
   if (options_.runner != Runner::gateway) return;
-  holds_.recall(last_good_plan().value_or(Plan{}).tasks);
-  supervisor_->tell_of_unfinished();
+  const Plan last = last_good_plan().value_or(Plan{});
+  holds_.recall(last.tasks);
+  std::vector<Task> share = share_of(last);
+  for (Task& task : share | std::views::filter(is_recording)) name_its_hold(task);
+  supervisor_->succeed(share);
 }
 
 void ShowShare::begin_reporting() {
@@ -135,7 +142,7 @@ void ShowShare::adopt(const Plan& plan) {
   std::vector<Task> tasks = share_of(plan);
   for (Task& task : tasks | std::views::filter(is_recording)) {
     name_uncovered_cameras(plan, task);
-    task.words.insert(task.words.begin(), fmt::format("--hold={}", hold_id_of(task)));
+    name_its_hold(task);
   }
   report_.roll = plan.roll();
   report_.digest = 0;

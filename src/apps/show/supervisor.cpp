@@ -161,8 +161,11 @@ std::vector<Task> Supervisor::unfinished() {
   return tasks;
 }
 
-void Supervisor::tell_of_unfinished() {
+void Supervisor::succeed(const std::vector<Task>& last_share) {
   for (const Task& task : unfinished()) holds_.succeed(task, running_.at(key_of(task)).is_failing);
+  for (const Task& task : last_share) {
+    if (is_recording(task)) running_.try_emplace(key_of(task), shell_, task).first->second.since = host_.now();
+  }
 }
 
 void Supervisor::save_takes() {
@@ -198,6 +201,7 @@ void Supervisor::wind_down(Running& running) {
   for (const auto& [key, other] : running_) {
     if (!running.is_unfinished || !other.task || !other.records) continue;
     if (folder_of(other) == folder_of(running)) {
+      if (!other.has_begun && !holds_.may_start(hold_id_of(other.last_task))) return;
       if (!other.has_begun) return running.command.want(std::nullopt);
       passes_its_folder = true;
     }
@@ -205,7 +209,7 @@ void Supervisor::wind_down(Running& running) {
   }
   if (!running.is_unfinished || is_stopping_) return running.command.want(std::nullopt);
   // One that was stopped along with its gateway, as on another day, is over.
-  running.stands_in = awaits_successor && !passes_its_folder && !running.is_finishing &&
+  running.stands_in = awaits_successor && !passes_its_folder && !running.never_began && !running.is_finishing &&
                       (running.stands_in || !running.command.is_idle());
   stand_in_or_finish(running);
 }
@@ -281,13 +285,6 @@ Program Supervisor::command_for(const Task& task) const {
 
 fs::path Supervisor::pipe_of(const Task& task) const { return camera_pipe(options_.agent_socket, task.name); }
 
-// It has yet to hear a node, but its folder says when it was asked for, so it is owed that time all the same.
-bool Supervisor::awaits_the_nodes(const Running& running) const {
-  return running.records && !running.is_unfinished && !running.is_finishing && !is_stopping_ &&
-         !running.command.is_idle() && running.command.failure().empty() &&
-         shell_.exists(options_.folder / running.last_task.place / "record.state");
-}
-
 bool Supervisor::may_start(const Running& running) const {
   if (!running.records) return true;
   const HoldId id = hold_id_of(running.last_task);
@@ -305,8 +302,13 @@ RecorderState Supervisor::state_of(const Running& running) {
 
 void Supervisor::tend() {
   for (auto& [key, running] : running_) {
-    if (running.task && running.command.has_begun()) running.is_unfinished = running.has_begun = true;
-    if (!running.task && awaits_the_nodes(running)) running.is_unfinished = true;
+    if (running.task && running.command.has_begun()) {
+      running.is_unfinished = running.has_begun = true;
+      running.never_began = false;
+    }
+    // Even one that never began is owed its time in the show.
+    if (!running.task && running.records && !running.is_unfinished && !running.is_finishing && !is_stopping_)
+      running.is_unfinished = running.never_began = true;
     if (!running.task) wind_down(running);
     if (running.command.is_running() || may_start(running)) running.command.tend();
     if (running.task && running.is_unfinished) running.is_failing = !running.command.failure().empty();

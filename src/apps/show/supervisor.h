@@ -46,8 +46,8 @@ class Supervisor {
   KeptShow keep();                   // in place of that
   void adopt(const KeptShow& kept);  // before anything else
   void tend();
-  std::vector<Task> unfinished();  // recordings, of the last process too
-  void tell_of_unfinished();       // to the holds
+  std::vector<Task> unfinished();                     // recordings, of the last process too
+  void succeed(const std::vector<Task>& last_share);  // before the first `follow`
   bool is_idle() const;
   std::vector<TaskReport> report() const;
 
@@ -58,11 +58,12 @@ class Supervisor {
     bool records;
     std::optional<Task> task;  // empty once it is retired
     Task last_task;
-    bool is_unfinished = false;  // a recording that has begun, and has not been seen to reach its end
+    bool is_unfinished = false;  // a recording that has begun or left, and has not been seen to reach its end
     bool stands_in = false;      // for its successor, which has yet to begin
     bool is_finishing = false;
-    bool is_failing = false;  // as of the last time that the show wanted it
-    bool has_begun = false;   // since it was last given its task
+    bool never_began = false;  // so it cannot stand in
+    bool is_failing = false;   // as of the last time that the show wanted it
+    bool has_begun = false;    // since it was last given its task
     MachineTime since{};
     Descriptor pipe;  // held open, so that neither end notices when the other restarts
     std::unique_ptr<Child> pipe_keeper;
@@ -78,7 +79,6 @@ class Supervisor {
   void stand_in_or_finish(Running& running) const;
   bool may_start(const Running& running) const;
   static RecorderState state_of(const Running& running);
-  bool awaits_the_nodes(const Running& running) const;
   void load_takes();
   void save_takes();
   Program command_for(const Task& task) const;

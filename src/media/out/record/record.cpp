@@ -145,6 +145,9 @@ class Recorder {
     if (is_new) begin_afresh(word);
     if (is_new && has_an_end && !owed.empty()) state_.terms.clear();
     if (is_turned_on_again()) begin_after_the_break(owed);
+    if (has_an_end && state_.is_retired && state_.end != ClusterTime{}) {  // it may have come and gone again
+      for (Term& term : state_.terms) term.until = std::min(term.until, state_.end);
+    }
     take_on(state_.terms, owed, client_.reader().view());
     for (const Term& term : state_.terms) state_.start = std::min(state_.start, term.since);
     if (!options_.is_retired()) state_.end = {};
@@ -491,11 +494,15 @@ Result<bool> has_nothing_to_write(const Selection& selection, const RecordOption
   if (!found) return tl::unexpected(found.error());
   const std::optional<Checkpoint>& state = *found;
   if (options.hold == 0) return !state || state->reached_end;
-  if (state && state->hold != options.hold && state->hold != 0) return true;  // it has passed to another recording
-  if (state && !(state->reached_end && state->is_retired)) return false;
+  const bool is_anothers = state && state->hold != options.hold && state->hold != 0;
+  const bool is_finished = state && state->reached_end && state->is_retired;
+  if (state && !is_anothers && !is_finished) return false;
   return open_client().and_then([&](const std::unique_ptr<LedgerClient>& client) {
-    return FormerHold(*client, options.hold, selection.output.name).read().map([&](const Hold& word) {
-      return !word.is_open() || (!state && debts_left_by(word, selection.cameras).empty());
+    FormerHold hold(*client, options.hold, selection.output.name);
+    return hold.read().and_then([&](const Hold& word) -> Result<bool> {
+      if (!word.is_open() || (!state && debts_left_by(word, selection.cameras).empty())) return true;
+      if (is_anothers && !is_finished) return failure("{} has passed to another recording", options.to.folder.string());
+      return false;
     });
   });
 }
