@@ -15,7 +15,7 @@ The same rule, with more kinds of proof. A hold now says where its author runs.
 | The author hung up | The nodes. They write it as a record of its own, so it outlasts their restart and reaches the others. |
 | Its machine has booted since, or its process is gone | A newcomer on that machine |
 | A gateway's client hung up | That gateway, which tells the nodes. A gateway's own hanging up proves nothing, since it also does that for a client that is paused. |
-| It is the same client, at another gateway | The `instance` in its Hello |
+| It is the same client, at another gateway | The `instance` in its Hello, or on a local socket the kernel's word of its process |
 
 With none, the newcomer takes a hold of its own, and the old one stays until an operator gives it up. A machine's id hashes `/etc/machine-id`, its host name and a card's address. If any of those changes, the proof is missing, which is the safe side.
 
@@ -32,8 +32,8 @@ An agent with no note closes its predecessor only if the list beside the spool n
 
 ## Wrong guesses
 
-We took the protocol page's word that a client's `instance` is one for its process. Our own example sent zeros, and the test client drew a new one for each connection. Both are mended, and the changelog has the step.
+We took the protocol page's word that a client's `instance` is one for its process. Our own example sent zeros, and the test client drew a new one for each connection. Both are mended, and the changelog has the step. Then a client that a model had written from the protocol page left a hold at each of five deaths of its gateway, for the same reason. So on a local socket the gateway now asks the kernel for the process. It comes in the link's address, which saves every wrapper of a link another method.
 
 ## What it costs
 
-An output that resumes on another machine after a power loss leaves a hold, which status reports and `finish --without` closes. So does a gateway's client that restarts after its gateway has died, unless their machine has rebooted. Three tests resumed on another computer after a power loss without meaning to test that, and now end their first output by a crash. No hold state and no duration was added.
+An output that resumes on another machine after a power loss leaves a hold, which status reports and `finish --without` closes. So does a gateway's client on TCP that restarts after its gateway has died, unless their machine has rebooted. Three tests resumed on another computer after a power loss without meaning to test that, and now end their first output by a crash. No hold state and no duration was added.

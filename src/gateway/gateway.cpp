@@ -1,5 +1,7 @@
 #include "gateway/gateway.h"
 
+#include <charconv>
+
 #include "gateway/client_session.h"
 
 namespace framealign {
@@ -7,11 +9,14 @@ namespace {
 
 constexpr size_t kCrowd = 256;  // clients
 
-// A client on this machine cannot outlive its boot.
+// A client on this machine cannot outlive its boot. On a local socket, its address ends with "#" and its process.
 AuthorPlace place_of_client(Host& host, const Link& link, const Hello& hello) {
   AuthorPlace place{.session = host.random() | 1, .client = hello.instance};
-  const Address from = Address::parse(link.peer_address()).value_or(Address{.port = 1});
-  if (from.is_local_socket() || from.host.starts_with("127.") || from.host == "::1")
+  const std::string from = link.peer_address();
+  const bool is_local = from.starts_with("unix:");
+  if (const size_t mark = from.rfind('#'); is_local && mark != std::string::npos)
+    std::from_chars(from.data() + mark + 1, from.data() + from.size(), place.process);
+  if (is_local || from.starts_with("127.") || from.starts_with("[::1]"))
     std::tie(place.machine, place.boot) = std::pair(host.machine_id(), host.boot_id());
   return place;
 }

@@ -41,6 +41,21 @@ class GatewayTest(ShowTest):
         gateway.terminate()
         self.assertEqual(gateway.wait(), 0)
 
+    def test_a_local_recorder_keeps_its_hold_through_its_gateways_death_whatever_its_instance(self) -> None:
+        cluster = self.cluster
+        socket, printout = cluster.folder / "gateway.sock", cluster.folder / "printout"
+        source = EXAMPLE.read_text().replace('"<?q", False', '"<?q", True').replace("+ instance)", "+ os.urandom(8))")
+        with printout.open("w") as file:
+            cluster.start(sys.executable, "-c", source, socket, "cam-0", stdout=file)
+        for _ in range(2):
+            gateway = cluster.start(cluster.program, "gateway", "--listen", f"unix:{socket}")
+            before = printout.read_text().count("group")
+            wait_until(lambda: printout.read_text().count("group") > before + 120, "groups come")
+            wait_until(lambda: any(hold["recorder_connected"] for hold in cluster.status()["holds"]), "it has a hold")
+            self.assertEqual(len(cluster.status()["holds"]), 1)
+            gateway.kill()
+            gateway.wait()
+
     def test_tcp_needs_a_key_that_can_check_others(self) -> None:
         key = str(self.cluster.folder / "keys/output.key")
         refused = self.cluster.run("gateway", "--listen", "127.0.0.1:1", "--key", key)

@@ -90,11 +90,12 @@ bool HoldKeeper::may_succeed(const Hold& earlier) const {
   const bool is_this_machine = place.machine != 0 && place.machine == host_.machine_id();
   if (is_this_machine && place.boot != 0 && host_.boot_id() != 0 && !is_this_boot) return true;
   const bool is_a_namesake = earlier.name == hello_.name;
-  if (place.is_at_a_gateway())
-    return place.session == place_.session || (is_a_namesake && place.client != 0 && place.client == place_.client);
+  if (place.is_at_a_gateway() && place.session == place_.session) return true;
+  if (place.client != 0 && place.client == place_.client) return is_a_namesake;
   if (!is_this_boot || place.process == 0) return false;
-  // A rival in this process is in touch if we are, and has answered its probe.
-  return place.process == host_.process_id() ? is_a_namesake : host_.has_ended(place.process);
+  // A rival in the same process is in touch if this one is, so the two will part.
+  const uint64_t own = place_.is_at_a_gateway() ? place_.process : host_.process_id();
+  return place.process == own ? is_a_namesake : host_.has_ended(place.process);
 }
 
 void HoldKeeper::release_if_vacant() {

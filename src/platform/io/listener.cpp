@@ -9,6 +9,7 @@
 #include "platform/io/handshake.h"
 #include "platform/io/local_user.h"
 #include "platform/io/occasional_warning.h"
+#include "platform/io/process_identity.h"
 #include "platform/io/process_tuning.h"
 
 namespace framealign::io {
@@ -92,7 +93,11 @@ class SocketListener final : public Listener {
       }
       peer.resize(size);
       tune_stream(*socket, at_.is_local_socket());
-      greet(Channel::plain(std::move(*socket), at_.is_local_socket() ? at_.text() : text_of(peer)));
+      // A local peer has no address of its own, so its process tells it from the others.
+      std::string from = at_.is_local_socket()
+                             ? fmt::format("{}#{}", at_.text(), process_id_of_peer(socket->native_handle()))
+                             : text_of(peer);
+      greet(Channel::plain(std::move(*socket), std::move(from)));
       if (alive.expired()) return;
     }
     wait();

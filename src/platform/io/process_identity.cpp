@@ -1,5 +1,6 @@
 #include "platform/io/process_identity.h"
 
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -37,6 +38,11 @@ uint64_t pid_namespace() {
   return ::stat("/proc/self/ns/pid", &facts) == 0 ? static_cast<uint32_t>(facts.st_ino) : 0;
 }
 
+uint64_t id_of(pid_t pid) {
+  const uint64_t space = pid_namespace();
+  return space == 0 || pid <= 0 ? 0 : (space << kPidBits) | static_cast<uint32_t>(pid);
+}
+
 }  // namespace
 
 uint64_t machine_id() {
@@ -47,9 +53,12 @@ uint64_t machine_id() {
   return kId;
 }
 
-uint64_t process_id() {
-  const uint64_t space = pid_namespace();
-  return space == 0 ? 0 : (space << kPidBits) | static_cast<uint32_t>(::getpid());
+uint64_t process_id() { return id_of(::getpid()); }
+
+uint64_t process_id_of_peer(int local_socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  return ::getsockopt(local_socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 ? id_of(peer.pid) : 0;
 }
 
 bool has_ended(uint64_t process) {
