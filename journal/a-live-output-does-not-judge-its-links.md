@@ -26,6 +26,8 @@ An absence is measured on the machine's clock, from when a group is ready until 
 | An output that was paused for long said `missed` | A store sent its newest frames before the notice that the older ones had come in time. So did a relay. | That notice goes first. |
 | The same across a jump of the time | Absences are instants, and were forgotten with their era | The last one is told again in the new era's time. |
 | A client that resumed called timely frames `late` | A cursor holds no store's word, and the relay had forgotten | The cursor's lapse covers what had come in time, or had not been spoken of. |
+| A late frame was `slow_output` behind a relay | The relay had asked the nodes about longer delays, and passed their word to every reader | It goes only to readers for which it is true. Dropping it before a reader's first credit broke two tests, so it waits for that. |
+| A restart was blamed while no node had the time | An absence lasted until the first group, and took the instants of earlier eras | It ends 1.5 s after the start, and is of one era. |
 | Tried: a resumed output takes all its unnamed frames for a lapse | A cut machine's frames became `missed` at each move between gateways: 99 `late` where a test wants over 200 | Taken back. |
 
 ## The checkers

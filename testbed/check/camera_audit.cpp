@@ -360,6 +360,9 @@ bool CameraAudit::program_may_have_been_behind(const Fact& fact) const {
   const TrueTime due = due_time(fact);
   const Spans& halts = output_.faults.halts;
   if (halts.overlaps({due - kTimeToResume, due + kHandOverSlack})) return true;
+  // It resumes from its last group that had any rows, so it has not kept those of a cut before its death.
+  if (output_.faults.stoppages.overlaps({due, due}) && output_.faults.restarts.overlaps({due, output_.received}))
+    return true;
   const auto restart = output_.faults.restarts.last_overlap({TrueTime{}, due});
   return restart && (faults_.cluster().trouble.overlaps({restart->until, restart->until}) ||
                      output_.faults.trouble.overlaps({restart->until + 1ns, restart->until + 1ns}));

@@ -294,6 +294,38 @@ TEST(CameraRelease, WhatCameInTimeOfAReplacedAgentsRunIsNotLate) {
   EXPECT_EQ(live.story, "0 1 2 3 [4-9 late] [10-16 missed] [17-end late] 0 ");
 }
 
+TEST(CameraRelease, ACamerasFirstTakeIsMarkedLateOnceItsAgentHasTheName) {
+  const ReleaseRules rules;
+  CameraRelease track({.camera = "camera"}, 0, rules);
+  track.subscribe(instant_of(0));
+  Group group{.instant = instant_of(0)};
+  EXPECT_FALSE(track.seal(group, 0));
+  track.note_agent(AgentState::alive, 0);
+  group.instant = instant_of(1);
+  EXPECT_TRUE(track.seal(group, 0));
+}
+
+TEST(CameraRelease, ARunThatWasWoundBackForAnInstantPictureIsNotNamedFromItsStartAgain) {
+  constexpr RunId kNext = first_run_of(10);
+  LiveTrack live(0, true);
+  const auto drop_at = [&](uint64_t frame) {
+    live.seal_before(frame);
+    live.track().unsubscribe();
+    live.seal_before(frame + 5);
+    ASSERT_TRUE(live.track().owes_nothing());
+  };
+  live.give(0, 20);
+  drop_at(10);
+  live.track().subscribe(instant_of(105));
+  live.give(50, 80, kNext, 50);
+  drop_at(120);
+  live.track().subscribe(instant_of(200));
+  live.track().runs().note_run(kRun, true);
+  live.seal_before(201);
+  ASSERT_EQ(live.gaps.back().run, kRun);
+  EXPECT_GE(live.gaps.back().first_seq, 10);
+}
+
 TEST(CameraRelease, AnAbsenceTakesNoFrameThatFellDueOutsideIt) {
   LiveTrack live;
   live.give(0, 4);

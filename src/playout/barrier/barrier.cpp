@@ -397,7 +397,8 @@ class Barrier final : public Output, private Feeds::Observer {
     const ClusterTime falling_due = now.cluster.estimate - delay_;
     const bool era_is_new = std::exchange(absence_era_, rules_.era) != rules_.era;
     if (std::exchange(has_just_resumed_, false)) {
-      absence_ = {now.machine - (falling_due - rules_.sealed), now.machine};
+      // If it took longer to start, it was waiting for the cluster.
+      absence_ = {now.machine - (falling_due - rules_.sealed), std::min(now.machine, began_ + kMaxLiveAge)};
     } else if (now.machine > awaited_since_ + kUsualMargin) {
       const MachineTime from = awaited_since_ - kHalfWindow;
       absence_ = {absence_ && from <= absence_->second ? std::min(from, absence_->first) : from, now.machine};

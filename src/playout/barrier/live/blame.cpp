@@ -116,8 +116,11 @@ bool Blame::came_in_time(ClusterTime instant) const {
 
 GapReason Blame::reason_for_missing(const EntryHeader& header) const {
   const auto has_it = [&](const auto& span) { return span.from <= header.instant && header.instant < span.through; };
-  if (came_in_time(Position{header.run, header.seq}))
-    return std::ranges::any_of(absences_, has_it) ? GapReason::slow_output : GapReason::missed;
+  if (came_in_time(Position{header.run, header.seq})) {
+    const bool in_absence =
+        header.era >= rules_.era && std::ranges::any_of(absences_, has_it);  // which is in this era's time
+    return in_absence ? GapReason::slow_output : GapReason::missed;
+  }
   if (std::chrono::microseconds(header.age_us) >= rules_.oldest_in_time) return GapReason::late;
   // A store takes the frames of an earlier era for older than they are.
   if (header.era < rules_.era || has_it(state_.lapse)) return GapReason::missed;
@@ -192,6 +195,9 @@ void Blame::name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group
 void Blame::name_rest_of_run(const Progress& progress, GapReason reason, Group& group, uint64_t last) const {
   if (progress.run == 0 || progress.ended) return;
   uint64_t first = progress.seq;
+  // Wound back for an instant picture, it has no time to count frames from.
+  if (progress.last_time == ClusterTime{} && state_.has_lapse_ahead() && reason == GapReason::late)
+    return name_unseen(group, progress.run, first, last, GapReason::missed);
   const auto name_until = [&](ClusterTime time, GapReason part_reason) {
     const uint64_t end = std::min(progress.seq + least_frames_in(time - progress.last_time, progress.rate), last);
     if (first < end) name_unseen(group, progress.run, std::exchange(first, end), end - 1, part_reason);

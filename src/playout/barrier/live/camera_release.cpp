@@ -174,7 +174,7 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
   const Progress& progress = state_.progress;
   const Duration period = progress.rate.period();
   // An agent asks for the name as a take opens, a round trip before it can name the run.
-  const bool is_opening = agent_is_alive_ && free_after_ == newest_run && hand_.empty();
+  const bool is_opening = agent_is_alive_ && free_after_.value_or(0) == newest_run && hand_.empty();
   const bool behind = progress.last_time + period - std::min(period / 2, kEarliestMark) <= instant &&
                       (is_opening || !knows_next_frame(newest_run));
   // A frame can miss its instant and still arrive before the next group. That group must then bear the mark.
@@ -420,7 +420,7 @@ void CameraRelease::name_rest_of_run(const Progress& progress, const Hole& hole,
 void CameraRelease::pass_unnamed(const Progress& progress, const Hole& hole) {
   if (tenure_of(progress.run) == tenure_of(hole.resume.run)) return;
   displaced_before_ = first_run_of(tenure_of(hole.resume.run));
-  if (!progress.ended) runs_.note_unnamed_rest({progress.run, progress.seq});
+  if (!progress.ended) runs_.note_unnamed_rest(std::max(Position{progress.run, progress.seq}, state_.wound_back_from));
   runs_.keep_debts_before(hole.resume.run);
 }
 
