@@ -10,6 +10,11 @@ add_test(NAME scenario.plain_recorder_never_says_missed
          COMMAND sh -c [[rm -rf "$2" && "$0" sim "$1" --record "$2" && cd "$2" && grep closed output-0.csv && ! grep missed output-0.csv]]
                  $<TARGET_FILE:framealign> ${CMAKE_CURRENT_SOURCE_DIR}/plain-recorder-is-cut-off-during-a-restart.toml plain-recorder-rows)
 set_tests_properties(scenario.plain_recorder_never_says_missed PROPERTIES LABELS scenarios)
+# Two folders may share a few seconds. Here they once shared 2,097 frames, which is all since the machine went silent.
+add_test(NAME scenario.emptied_folder_repeats_little
+         COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/show-empties-a-folder-beside-a-silent-machine.toml)
+set_tests_properties(scenario.emptied_folder_repeats_little PROPERTIES LABELS scenarios
+                     FAIL_REGULAR_EXPRESSION "frame_in_two_folders +([3-9][0-9][0-9]|[0-9][0-9][0-9][0-9])")
 # The checker lets a user repeat a command that has failed.
 add_test(NAME scenario.stopped_recorder_need_not_be_repeated
          COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/stopped-recorder-waits-for-a-paused-machine.toml --log info)
@@ -76,6 +81,7 @@ endfunction()
 explore(plain 300)
 explore(edges 60 --edges)
 explore(recordings 60 --recordings)
+explore(show_file 40 --recordings --show-file)
 explore(racks 20 --racks)
 explore(networks 30 --networks)
 
