@@ -22,6 +22,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Crystals](crystals.md) | Measure each node's own clock, so that handovers do not add up their doubts |
 | [Elections](elections-off-the-frame-path.md) | A lease with no disk, and a conductor that decides nothing about any frame |
 | [Blank disks](a-blank-disk-does-not-vote.md) | They vote once a majority has admitted them, or while every seat is present |
+| [Lost disks](an-empty-disk-is-not-a-new-cluster.md) | A keepsake beside each node's key, a random id for each history, and agents that disown a reused era |
 | [Handovers](eras-and-handovers.md) | Continue the time with an announced allowance, and branch when that grows too large |
 | [Order across eras](true-order-across-eras.md) | Change era by capture time, after a notice, and let clocks measure the skip |
 | [False `unsynced` gaps](bugs/false-unsynced.md) | Refuse an era that jumps back, and count each jump once |
@@ -51,6 +52,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [A complete output's hold](a-complete-outputs-hold.md) | It ends with a close, or with the death of a process that kept no cursor, and never by a timer |
 | [A complete output's reasons](a-complete-outputs-reasons.md) | No reason by a neighbour's header, by a slow answer or by one short fetch |
 | [What a complete output waits for](what-a-complete-output-waits-for.md) | Stalled encoders, holes that it leaves behind, and when it must hurry |
+| [What a show's recordings are owed](debts-of-a-show.md) | The gateway amends holds from facts, and a safe `finish` leaves a seal |
 | [`finish`](finish-needs-evidence.md) | A function of manifests and holds, with no memory to expire |
 | [Status that missed a recorder's loss](status-that-missed-a-recorders-loss.md) | Judge a recorder by its pace, and count from zero for a young one |
 | [What counts as a copy](what-counts-as-a-copy.md) | Only what was just seen on a disk of another identity |
@@ -162,6 +164,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [The simulator](simulator.md) | The shipped logic in virtual time, with stand-in payloads |
 | [Random streams](a-random-stream-for-each-part.md) | One for each process, link and disk, so that a fix moves no other test's draws |
 | [The plain rule](the-plain-rule.md) | Recordings are checked by one rule with two excuses, and `record` and `finish` run in the simulator |
+| [The real recorder in virtual time](the-real-recorder-in-virtual-time.md) | `record` and a show's gateway run as shipped, on fibers and a simulated disk, while the show file is edited |
 | [Verdicts that judged nothing](verdicts-that-judged-nothing.md) | A scenario sets the margin, no timely frame is a failure, and arrivals are counted with no excuses |
 | [Checks that were loosened](checks-that-were-loosened.md) | Of twenty changed checks, three were wrong before, and seventeen are still weaker |
 | [Faults without root](faults-without-root.md) | A layer above the sockets, steered through shared memory |

@@ -15,10 +15,14 @@ Two of them hid a loss from `finish`, which counts `late`, `unavailable`, `expir
 
 ## What was chosen
 
-- The first rule is deleted. The second needs both ends of the hole.
+- The first rule is deleted. A hole is `unsynced` only if the entries on both sides are of one era, and the first is already past a jump. A real show with rapid blackouts had 200 such frames.
+  So is one of another era whose times are all before the subscription, since no group could have had it. That made `finish` fail in another such show.
+- The second needs both ends of the hole. A standby's frames that were given in its place count too, as they do for frames in hand (`--standbys` seed 82200077 called those `late`).
 - A node is silent only if no byte has come for 2 s. It answers in turn, so bytes on their way show that the answer will follow.
 - A short fetch is `unconfirmed` until the stores have answered a later round, as a missing entry already was.
 - A hole's start is bounded by entries alone.
+
+A run that vanished from every node got its gap, but `finish` did not hear of it. It now counts as a loss of unknown size.
 
 `unavailable` now means "could not be fetched", which is all that the output knows of a disk that lists a frame and does not give it.
 
@@ -48,5 +52,11 @@ The checker then called the true `expired` a breach, since it did not count cong
 
 - **A frame 10 s off at a jump.** It showed in 1 of 6 real runs. The two cameras' frames of one exposure were members of two groups, one on each side of the jump, and their times of day were right to 0.016 ms and 0.002 ms.
   The script compared cluster times across the jump. A cut-off machine's frames are admitted until 4.15 ms past it, since the skip errs long, and at 60 fps one exposure in four jumps falls there.
-- **An unsteady encoder's `unsynced` frame.** 46 frames in a row came over three quarters of a period later than the quickest, as they do after a drop. The agent waited 750 ms, and called the first `assumed`.
+- **An unsteady encoder's `unsynced` frame.** 46 frames in a row came over three quarters of a period later than the quickest, as they do after a drop. The agent waited 750 ms, and called the first `assumed`. That label was true, and the seed has since passed with a longer wait for the next anchor.
 - **A distant machine's `unsynced` frames after blackouts.** Its bound had really been 68 ms. 600 seeds of that show gave no false reason at the complete output.
+- **Frames that are captured before the nodes start, after everything was stopped.** An output that goes on across the stop calls them `unsynced`, in 2 of 2 real runs. No clock measured that jump, so they cannot be put in order with what it has released.
+
+## Real blackouts
+
+21 real shows of 100 s had 19 to 26 stops of all nodes each, and 10 of them lost disks too. No output went back in true time, and no frame was dated outside its bound.
+They showed [a backlog that was given up](bugs/keep-unaligned-gave-up-a-backlog-of-an-earlier-era.md), [a place that was lost](bugs/a-camera-that-was-added-again-lost-its-place.md), and the two proofs of `unsynced` above.

@@ -6,8 +6,9 @@
 namespace framealign {
 namespace {
 
-constexpr RunId kRun = first_run_of(1);
-constexpr RunId kSparesRun = first_run_of(2);
+constexpr RunId kStandbysRun = first_run_of(1);
+constexpr RunId kRun = first_run_of(2);
+constexpr RunId kSparesRun = first_run_of(3);
 constexpr ClusterTime kStart(100s);
 constexpr Duration kPeriod = 20ms;
 constexpr uint64_t kBacklog = 100;
@@ -20,7 +21,14 @@ class Shelf final : public LedgerReader {
   void add(RunId run, std::vector<Stretch> stretches, EntryKind last) {
     const uint64_t entries = stretches.back().end;
     listing_.runs[{"camera", run}] = {.source = run, .stretches = std::move(stretches), .entries = entries};
+    listing_.eras_of_runs[{"camera", run}] = {{.era = 1}};
     last_entries_[{run, entries - 1}] = last;
+  }
+
+  void overwrite(RunId run) {
+    listing_.horizon = kStart + 1min;
+    listing_.runs.erase({"camera", run});
+    listing_.vanished.insert({"camera", run});
   }
 
   void fetch(const std::string& /*camera*/, Range entries, Fetched done) override {
@@ -51,13 +59,39 @@ class Shelf final : public LedgerReader {
   View view_;
 };
 
-// The output has gone past a take, whose newest entry is saved before its backlog.
-class PassedBacklog : public testing::Test {
+class Merging : public testing::Test {
  protected:
-  PassedBacklog() { camera_.subscribe(kStart); }
+  explicit Merging(ClusterTime from = kStart) { camera_.subscribe(from); }
 
-  void give_spares_frames(uint64_t count) {
-    shelf_.add(kSparesRun, {{0, count + 1, Standing::held, kStart, time_of(count)}}, EntryKind::end);
+  std::vector<Gap> take_groups() {
+    patience_.follow(shelf_.listing(), 3, {});
+    std::vector<Gap> gaps;
+    for (;;) {
+      camera_.follow(shelf_.listing(), patience_);
+      while (camera_.fetch(shelf_, {1 << 20, ClusterTime::max()}, on_fetched_)) continue;
+      const ClusterTime event = camera_.outlook().event;
+      if (event == ClusterTime::max()) return gaps;
+      Group group{.instant = std::max(event, rules_.sealed + 1ns)};
+      camera_.seal(group, patience_);
+      rules_.sealed = group.instant;
+      unaligned_ += group.unaligned.size();
+      gaps.insert(gaps.end(), group.gaps.begin(), group.gaps.end());
+    }
+  }
+
+  MergeRules rules_{.sealed = kStart - 1ms, .now = kStart + 1min, .unknown_runs_after = kStart + 1min};
+  Shelf shelf_;
+  size_t unaligned_ = 0;
+  Patience patience_{1min};
+  CameraMerge camera_{{.camera = "camera"}, 0, rules_};
+  std::function<void(uint32_t)> on_fetched_ = [](uint32_t /*era*/) {};
+};
+
+// The output has gone past a take, whose newest entry is saved before its backlog.
+class PassedBacklog : public Merging {
+ protected:
+  void give_spares_frames(uint64_t count, RunId run = kSparesRun) {
+    shelf_.add(run, {{0, count + 1, Standing::held, kStart, time_of(count)}}, EntryKind::end);
     take_groups();
   }
 
@@ -78,28 +112,6 @@ class PassedBacklog : public testing::Test {
     const CameraPlaces places = camera_.state().places.value_or(CameraPlaces{});
     return !places.missed.empty() && places.missed[0].entries.first == 0 && places.missed[0].entries.end >= kBacklog;
   }
-
- private:
-  std::vector<Gap> take_groups() {
-    patience_.follow(shelf_.listing(), 3, {});
-    camera_.follow(shelf_.listing(), patience_);
-    std::vector<Gap> gaps;
-    for (;;) {
-      while (camera_.fetch(shelf_, {1 << 20, ClusterTime::max()}, on_fetched_)) continue;
-      const ClusterTime event = camera_.outlook().event;
-      if (event == ClusterTime::max()) return gaps;
-      Group group{.instant = std::max(event, rules_.sealed + 1ns)};
-      camera_.seal(group, patience_);
-      rules_.sealed = group.instant;
-      gaps.insert(gaps.end(), group.gaps.begin(), group.gaps.end());
-    }
-  }
-
-  MergeRules rules_{.sealed = kStart - 1ms, .now = kStart + 1min, .unknown_runs_after = kStart + 1min};
-  Shelf shelf_;
-  Patience patience_{1min};
-  CameraMerge camera_{{.camera = "camera"}, 0, rules_};
-  std::function<void(uint32_t)> on_fetched_ = [](uint32_t /*era*/) {};
 };
 
 TEST_F(PassedBacklog, IsLateThoughOnlyTheEndOfItsRunIsSaved) {
@@ -122,6 +134,110 @@ TEST_F(PassedBacklog, IsSupersededIfASpareHadThemAll) {
   give_spares_frames(2 * kBacklog);
   EXPECT_EQ(reasons_if_followed_by(EntryKind::aligned), std::set{GapReason::superseded});
   EXPECT_FALSE(finish_hears_of_it());
+}
+
+TEST_F(PassedBacklog, SoItIsIfAStandbyOfLowerRankHad) {
+  give_spares_frames(2 * kBacklog, kStandbysRun);
+  EXPECT_EQ(reasons_if_followed_by(EntryKind::aligned), std::set{GapReason::superseded});
+  EXPECT_FALSE(finish_hears_of_it());
+}
+
+// Its times are 10 s early, so they are before the subscription, which began in the new era.
+class MissedJump : public Merging {
+ protected:
+  MissedJump() : Merging(kStart + 8s) {
+    const Skip skip{kStart + 5s, 10s, 2, true};
+    rules_.order.learn({&skip, 1});
+    rules_.present_era = rules_.subscribing_era = 2;
+    rules_.sealed = kStart + 30s;
+  }
+  std::vector<Gap> gaps_while_its_backlog_is(Standing standing) {
+    shelf_.add(kRun,
+               {{0, 1, Standing::held, kStart, kStart},
+                {1, kBacklog, standing, kStart, time_of(kBacklog)},
+                {kBacklog, kBacklog + 1, Standing::held, time_of(kBacklog), time_of(kBacklog)}},
+               EntryKind::aligned);
+    return take_groups();
+  }
+  static void expect_all_to_be_unsynced(const std::vector<Gap>& gaps) {
+    ASSERT_FALSE(gaps.empty());
+    EXPECT_EQ(gaps.back().last_seq, kBacklog);
+    EXPECT_THAT(gaps, testing::Each(testing::Field(&Gap::reason, GapReason::unsynced)));
+  }
+};
+
+TEST_F(MissedJump, ItsBacklogIsUnsyncedAsTheFramesOnBothSidesAre) {
+  expect_all_to_be_unsynced(gaps_while_its_backlog_is(Standing::pending));
+}
+
+TEST_F(MissedJump, SoItIsWhileItsNodesAreAway) {
+  expect_all_to_be_unsynced(gaps_while_its_backlog_is(Standing::unavailable));
+}
+
+TEST_F(MissedJump, SoIsOneAtTheStartOfItsRunWhoseTimesAreAllBeforeTheSubscription) {
+  shelf_.add(kRun,
+             {{0, kBacklog, Standing::unavailable, kStart, time_of(kBacklog)},
+              {kBacklog, kBacklog + 1, Standing::held, time_of(kBacklog), time_of(kBacklog)}},
+             EntryKind::aligned);
+  expect_all_to_be_unsynced(take_groups());
+}
+
+TEST_F(MissedJump, AnOutputThatKeepsUnalignedFramesGetsThatBacklog) {
+  rules_.keep_unaligned = true;
+  gaps_while_its_backlog_is(Standing::pending);
+  shelf_.add(kRun, {{0, kBacklog + 1, Standing::held, kStart, time_of(kBacklog)}}, EntryKind::aligned);
+  take_groups();
+  EXPECT_EQ(unaligned_, kBacklog + 1);
+}
+
+TEST_F(MissedJump, SoItDoesIfItHasHadNoFrameOfThatRun) {
+  rules_.keep_unaligned = true;
+  shelf_.add(kRun,
+             {{0, kBacklog, Standing::pending, kStart, time_of(kBacklog)},
+              {kBacklog, kBacklog + 1, Standing::held, time_of(kBacklog), time_of(kBacklog)}},
+             EntryKind::aligned);
+  take_groups();
+  shelf_.add(kRun, {{0, kBacklog + 1, Standing::held, kStart, time_of(kBacklog)}}, EntryKind::aligned);
+  take_groups();
+  EXPECT_EQ(unaligned_, kBacklog + 1);
+}
+
+// A store moves a query's start by the jumps that its view has measured, which may lack this one.
+TEST(AddedAgain, ACameraIsAskedForFromEarlierOnIfItsMachineHasMissedAJump) {
+  const MergeRules rules{.sealed = kStart + 15s, .present_era = 2, .subscribing_era = 2};
+  CameraMerge camera({.camera = "camera", .places = CameraPlaces{.runs = {{.run = kRun, .is_open = false}}}}, 0, rules);
+  camera.subscribe(kStart + 15s);
+  const View view{.era = 2};
+  Listing listing{.ready = true};
+  listing.eras.follow({}, view, {{1, 2, 10s}});
+  listing.eras_of_runs[{"camera", kRun}] = {{.era = 1, .first = {kStart}}};
+  ASSERT_TRUE(camera.reach_back(listing, view));
+  LedgerQuery query;
+  camera.add_to(query);
+  EXPECT_EQ(query.start_of("camera"), kStart + 5s);
+}
+
+TEST(AddedAgain, ItsCursorIsPastWhatWasGivenBeforeForALiveOutputToo) {
+  TrackState track{.camera = "camera",
+                   .windows = {{kStart}},
+                   .places = CameraPlaces{.runs = {{.run = kRun, .bundle = 182, .seq = 182, .named_before = 195}}}};
+  set_progress_from_places(track);
+  EXPECT_EQ(track.progress.seq, 195);
+  EXPECT_FALSE(track.progress.inside_bundle());
+  EXPECT_EQ(track.progress.last_time, kStart);
+}
+
+TEST_F(Merging, FinishHearsOfARunThatNoNodeKnowsAnyMore) {
+  shelf_.add(kRun, {{0, 10, Standing::held, kStart, time_of(9)}}, EntryKind::aligned);
+  take_groups();
+  shelf_.overwrite(kRun);
+  rules_.horizon = shelf_.listing().horizon;
+  take_groups();
+  rules_.sealed = kStart + 5min;
+  Group group{.instant = rules_.sealed + 1ns};
+  camera_.seal(group, patience_);
+  ASSERT_THAT(group.gaps, testing::ElementsAre(testing::Field(&Gap::reason, GapReason::expired)));
+  EXPECT_TRUE(camera_.state().places.value_or(CameraPlaces{}).missed_uncounted);
 }
 
 }  // namespace

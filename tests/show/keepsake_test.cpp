@@ -78,13 +78,47 @@ TEST_F(Keepsakes, TheHistoryOutlastsBlackoutsAndTheLossOfOneDisk) {
   const History first = report_of(0).view.history;
   EXPECT_NE(first.id, 0U);
   EXPECT_FALSE(first.follows_a_wipe);
-  for (size_t wiped = 0; wiped < seats.size(); ++wiped) {
+  for (const Seat& wiped : seats) {
     stop_all();
-    seats[wiped].drive->contents() = {};
+    wiped.drive->contents() = {};
     for (size_t index = 0; index < seats.size(); ++index) start_node(index);
     ASSERT_TRUE(elects());
     EXPECT_EQ(report_of(0).view.history, first);
   }
+}
+
+TEST_F(Keepsakes, ButNotTheLossOfTwo) {
+  const History first = report_of(0).view.history;
+  stop_all();
+  lose_keepsakes();
+  start_node(0);
+  start_empty({1, 2});
+  ASSERT_TRUE(elects());
+  EXPECT_NE(report_of(0).view.history.id, first.id);
+  EXPECT_TRUE(report_of(0).view.history.follows_a_wipe);
+}
+
+TEST_F(Keepsakes, AnOutputThatResumesInAnotherHistoryGetsOneGap) {
+  on_air(add_machine());
+  OutputOptions options{.mode = OutputMode::complete};
+  const auto gaps_for_unknown_takes = [&] {
+    Viewer& viewer = add_viewer(options);
+    world.run_for(8s);
+    options.cursor = viewer.output->cursor();
+    const auto is_one = [](const Gap& gap) { return gap.run == Gap::kLaterRuns && gap.reason == GapReason::lost; };
+    int64_t gaps = 0;
+    for (const Group& group : viewer.groups) gaps += std::ranges::count_if(group.gaps, is_one);
+    viewer.output.reset();
+    return gaps;
+  };
+  EXPECT_EQ(gaps_for_unknown_takes(), 0);
+  stop_all();
+  for (size_t index = 0; index < seats.size(); ++index) start_node(index);
+  EXPECT_EQ(gaps_for_unknown_takes(), 0);
+  stop_all();
+  start_empty({0, 1, 2});
+  EXPECT_EQ(gaps_for_unknown_takes(), 1);
+  EXPECT_EQ(gaps_for_unknown_takes(), 0);
 }
 
 TEST_F(Keepsakes, AVolumeThatIsRolledBackMustBeAdmittedAgain) {
@@ -99,6 +133,10 @@ TEST_F(Keepsakes, AVolumeThatIsRolledBackMustBeAdmittedAgain) {
   start_node(0);
   EXPECT_TRUE(report_of(0).votes.awaits_admission);
   EXPECT_EQ(report_of(0).view.members.size(), 4U);
+  world.run_for(20ms);
+  stop_all();
+  start_node(0);
+  EXPECT_TRUE(report_of(0).votes.awaits_admission);
 }
 
 TEST_F(Keepsakes, OneThatIsDamagedOrCannotBeWrittenStopsNothing) {

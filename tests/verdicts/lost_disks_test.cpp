@@ -102,7 +102,8 @@ class RolledBackMachine : public LostDisks, public testing::WithParamInterface<b
   static void expect_right_groups(const Viewer& viewer, const Machine& one, const Machine& other) {
     std::map<uint64_t, uint64_t> numbers;
     for (const Machine* machine : {&one, &other}) {
-      for (uint64_t frame = 0; frame < machine->frames_handed(); ++frame) numbers[machine->hash_of_frame(frame)] = frame;
+      for (uint64_t frame = 0; frame < machine->frames_handed(); ++frame)
+        numbers[machine->hash_of_frame(frame)] = frame;
     }
     std::set<Position> given;
     size_t wide = 0;
@@ -135,7 +136,9 @@ class RolledBackMachine : public LostDisks, public testing::WithParamInterface<b
           ++mentions[next->first];
       }
     }
-    const auto is_amiss = [&](Position frame) { return frame > from && (mentions[frame] != 1 || !had.contains(frame)); };
+    const auto is_amiss = [&](Position frame) {
+      return frame > from && (mentions[frame] != 1 || !had.contains(frame));
+    };
     EXPECT_EQ(std::ranges::count_if(machine.saved, is_amiss), 0);
     EXPECT_EQ(machine.saved.size(), machine.taken.size());
   }
@@ -144,6 +147,25 @@ class RolledBackMachine : public LostDisks, public testing::WithParamInterface<b
 };
 INSTANTIATE_TEST_SUITE_P(OthersRestartToo, RolledBackMachine, testing::Bool());
 
+TEST_P(RolledBackMachine, ItsHalfIsTheTwinOfTwoSeatsThatStartWhileTheThirdIsDown) {
+  const auto observed = [](const Rig& rig) {
+    const NodeReport report = rig.seats[0].node->report();
+    return std::tuple(report.view.members, report.view.conductor, report.view.history, report.votes.counted,
+                      report.votes.unmet, report.ready);
+  };
+  Rig twin;
+  twin.give_keepsakes();
+  for (const Seat& seat : twin.seats) seat.computer->lose_power();
+  twin.start_node(0);
+  twin.start_node(2);
+  twin.world.run_for(10s);
+  take_snapshot_and_replace_a_seat();
+  roll_back(GetParam());
+  world.run_for(10s);
+  EXPECT_EQ(conductors(), 2U);
+  EXPECT_EQ(observed(*this), observed(twin));
+}
+
 TEST_P(RolledBackMachine, ASecondConductorCostsTimeButNoAnswer) {
   Machine& one = add_machine("one");
   Machine& other = add_machine("other");
@@ -151,7 +173,8 @@ TEST_P(RolledBackMachine, ASecondConductorCostsTimeButNoAnswer) {
   on_air(one);
   on_air(other);
   const Viewer& live = add_viewer({.cameras = {"one", "other"}});
-  const Viewer& complete = add_viewer({.cameras = {"one", "other"}, .mode = OutputMode::complete, .keep_unaligned = true});
+  const Viewer& complete =
+      add_viewer({.cameras = {"one", "other"}, .mode = OutputMode::complete, .keep_unaligned = true});
   world.run_for(2s);
   const std::array first{one.taken.rbegin()->first, other.taken.rbegin()->first};
   take_snapshot_and_replace_a_seat();
@@ -178,13 +201,14 @@ TEST_P(RolledBackMachine, ASecondConductorCostsTimeButNoAnswer) {
 }
 
 TEST_P(RolledBackMachine, ItsHalfDoesNotCallAShowSafeThatOnlyTheOtherKnowsOf) {
-  Machine& rehearsal = on_air(add_machine("rehearsal"));
-  rehearsal.stop_encoder();
+  Machine& rehearsal = add_machine("rehearsal");
+  rehearsal.spool.size_limit = uint64_t{1} << 30;
+  on_air(rehearsal).stop_encoder();
   bool has_stopped = false;
   rehearsal.agent->finish([&] { has_stopped = true; });
   ASSERT_TRUE(world.run_until([&] { return has_stopped; }, 20s));
-  rehearsal.kill_agent();
   world.run_for(3s);
+  rehearsal.kill_agent();
   take_snapshot_and_replace_a_seat();
   keep_from(on_air(add_machine("show")).computer, {0, 2});
   keep_from(desk_, {1, kReplacement});

@@ -126,6 +126,8 @@ void Pull::tick() {
   if (!need_) return;
   const Advance& credit = need_->credit;
   present_ = credit.until - kCreditAhead;
+  if (credit.in_time_below >= laxest_in_time_below_ || now > laxest_sent_at_ + kCreditAhead)
+    std::tie(laxest_in_time_below_, laxest_sent_at_) = std::tie(credit.in_time_below, now);
   const bool reaches_further_back = credit.since + kAdvanceInterval < std::exchange(rules_.sealed, credit.since);
   rules_.oldest_in_time = std::chrono::milliseconds(credit.in_time_below);
   rules_.due_at_age = rules_.oldest_in_time + kUsualMargin;

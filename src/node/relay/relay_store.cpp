@@ -48,7 +48,9 @@ void RelayStore::describe_itself(Notices& notices, const Advance& credit) const 
 void RelayStore::add(Subscription& reader, const Subscribe& request) {
   const bool is_new = relayed_.try_emplace(reader.camera.id, reader.camera, request, host_.now()).second;
   pull_.add(reader, request);
-  if (!is_new) reach_back_for(reader.camera, request);
+  if (is_new) return;
+  reach_back_for(reader.camera, request);
+  for (const RunId run : relayed_.at(reader.camera.id).displaced_runs()) reader.tell_of_run(run);
 }
 
 void RelayStore::reach_back_for(const StoredCamera& camera, const Subscribe& request) {
@@ -95,7 +97,9 @@ void RelayStore::on_shed(StoredCamera& camera, Range range) {
 
 // A frame bears its age at the node that sent it, and may have reached the other holder sooner.
 void RelayStore::on_in_time(StoredCamera& camera, Range seqs) {
-  for (Subscription* reader : pull_.readers_of(camera)) reader->tell_in_time(seqs);
+  // An automatic delay keeps moving, and a frame within this margin still came before it was due.
+  const ArrivalAge below = arrival_age(std::chrono::milliseconds(pull_.in_time_below()) - kUsualMargin);
+  for (Subscription* reader : pull_.readers_of(camera)) reader->tell_in_time(seqs, below);
 }
 
 void RelayStore::on_presence(StoredCamera& camera, const CameraFetcher& supply) {

@@ -24,7 +24,7 @@ class CameraRuns {
   void note_runs_forgotten() { owes_forgotten_gap_ = true; }  // by the nodes, so none may be left to tell of them
   bool owes_a_gap_for_unknown_runs() const { return owes_untraceable_gap_ || owes_forgotten_gap_; }
   void name_unknown_runs(Group& group);
-  void retire_lanes(const Patience& patience, Group& group);
+  bool retire_lanes(const Patience& patience, Group& group);  // says whether it named a run that has vanished
   void put_lanes_aside();
 
   std::list<Lane>& lanes() { return lanes_; }
@@ -37,11 +37,14 @@ class CameraRuns {
  private:
   ClusterTime owed_from() const { return std::max(owed_.windows().front().from, forgotten_before_); }
   bool is_in_a_lane(RunId run) const;
+  bool has_finished(RunId run) const;
+  bool would_skip_owed_frames(const Lane& lane, const Listing& listing) const;
   bool has_lane_for(RunId run, const ListedRun& listed, RunOrigin origin);  // it makes one if the run is owed
   void note_off_air(RunId run);
   void rank_lanes();
   void go_on_behind_hole(std::list<Lane>::iterator lane, const Patience& patience);
   void follow_unlisted(const Listing& listing);
+  void follow_vanished(Lane& lane, const Listing& listing, const Patience& patience) const;
   void follow_upgrade(Lane& lane, const Patience& patience) const;
 
   const Camera& camera_;

@@ -52,9 +52,26 @@ void Lane::follow_cause(const Patience& patience, Patience::Mark backlog_moved) 
     progressed = std::max(progressed, std::optional(std::max(backlog_moved, rules.backlog_moved)));
 }
 
+// A hole's times are loose, so the output may also pass the start of what is saved behind it.
+void Lane::note_hurrying_past(const Stretch& hole) {
+  if (!is_hurried || hole.hindrance == Hindrance::none || hole.latest <= rules.sealed) return;
+  for (const Stretch& stretch : supply.listed().stretches) {
+    if (stretch.end <= hole.first) continue;
+    if (stretch.standing == Standing::pending && stretch.hindrance == Hindrance::none) return;
+    unreachable_before = std::max(unreachable_before, std::min(stretch.end, supply.listed().entries));
+  }
+}
+
 // Whatever was acknowledged has two copies, so one silent member hides no such frame beyond those that are known.
 bool Lane::may_lack_nothing(const Patience& patience) const {
   return last_obstacle.hindrance == Hindrance::silence && has_counted_all() && !patience.may_lack_whole_sources();
+}
+
+// An output that keeps unaligned frames still has a use for those whose time it has gone past. Only the present era's
+// times show that any are from before its subscription.
+bool Lane::has_use_for(const Stretch& hole, ClusterTime subscribed_from) const {
+  if (!rules.keep_unaligned) return hole.latest >= rules.sealed - kLongestBundle;
+  return place.is_entered || begins_in_an_earlier_era || hole.latest >= subscribed_from - kLongestBundle;
 }
 
 void Lane::review_wait(const Patience& patience, ClusterTime subscribed_from, Patience::Mark& backlog_moved) {
@@ -66,6 +83,7 @@ void Lane::review_wait(const Patience& patience, ClusterTime subscribed_from, Pa
     last_obstacle = *obstacle;
     if (obstacle->standing == Standing::held) return void(cause = Cause::encoder);
 
+    note_hurrying_past(*obstacle);
     follow_cause(patience, backlog_moved);
     const bool is_over = patience.has_run_out(progressed.value_or(patience.mark()), *obstacle, supply.listed());
     // It went on when that could be nothing, and the rings have turned since.
@@ -77,9 +95,7 @@ void Lane::review_wait(const Patience& patience, ClusterTime subscribed_from, Pa
     wait = is_over || was_nothing || may_lack_nothing(patience) ? Wait::passed : Wait::awaiting;
     if (obstacle->hindrance == Hindrance::unconfirmed) return;
 
-    // An output that keeps unaligned frames still has a use for those whose time it has gone past.
-    const ClusterTime useful_from = rules.keep_unaligned ? subscribed_from : rules.sealed;
-    const bool is_of_no_use = obstacle->latest < useful_from - kLongestBundle;
+    const bool is_of_no_use = !has_use_for(*obstacle, subscribed_from);
     const bool is_next = supply.steps().empty();
     const bool is_forfeit = is_hurried && obstacle->latest <= rules.floor;
     if (!is_of_no_use && !(((is_over && is_reached()) || is_forfeit) && is_next && !rules.keep_unaligned)) return;
@@ -92,7 +108,8 @@ ClusterTime Lane::own_reach() const { return rules.keep_unaligned ? supply.reach
 
 // As far as the output is concerned.
 ClusterTime Lane::reach() const {
-  if (supply.is_used_up() && awaits_upgrade) return std::max(supply.reach(), rules.floor);
+  if (supply.is_used_up() && (awaits_upgrade || (awaits_its_machine && wait == Wait::awaiting)))
+    return std::max(supply.reach(), rules.floor);
   if (supply.is_used_up() || place.is_left_behind()) return ClusterTime::max();
   const Stretch* obstacle = supply.obstacle();
   if (obstacle == nullptr || obstacle->standing == Standing::held) return supply.reach();
@@ -162,7 +179,7 @@ void Lane::add_gap(uint64_t first, uint64_t end, GapReason reason, Group& group)
 
 // Nothing tells how many more frames the run had, or whether its machine still has them.
 void Lane::name_vanished(Group& group) {
-  if (!has_vanished || place.has_ended) return;
+  if (!has_lost_its_run()) return;
   const GapReason reason = place.last_time < rules.horizon ? GapReason::expired : GapReason::unavailable;
   add_gap(place.seq, Step::kToEndOfRun, reason, group);
 }

@@ -41,6 +41,8 @@ struct Lane {
   void review_wait(const Patience& patience, ClusterTime subscribed_from, Patience::Mark& backlog_moved);
   void follow_progress(const Patience& patience, Patience::Mark& backlog_moved);
   void follow_cause(const Patience& patience, Patience::Mark backlog_moved);
+  void note_hurrying_past(const Stretch& hole);
+  bool has_use_for(const Stretch& hole, ClusterTime subscribed_from) const;
   ClusterTime own_reach() const;
   ClusterTime reach() const;
   bool is_giving() const;
@@ -59,6 +61,7 @@ struct Lane {
   void offer_pending_references(Group& group);
 
   void add_gap(uint64_t first, uint64_t end, GapReason reason, Group& group);
+  bool has_lost_its_run() const { return has_vanished && !place.has_ended; }
   void name_vanished(Group& group);
 
   const Camera& camera;
@@ -67,16 +70,20 @@ struct Lane {
   RunSupply supply;
   Wait wait = Wait::fetching;
   Stretch last_obstacle;
-  uint64_t last_lacking = 0;  // as of the last listing
-  uint64_t held_until = 0;    // likewise: where its last stretch begins
+  uint64_t last_lacking = 0;        // as of the last listing
+  uint64_t held_until = 0;          // likewise: where its last stretch begins
+  uint64_t unreachable_before = 0;  // by index: it hurried past such entries, which their source had saved
   Cause cause = Cause::encoder;
   std::optional<Patience::Mark> progressed;     // or when that cause arose
   std::optional<Patience::Mark> wanting_since;  // it has lacked entries, or been below the floor
   uint32_t era = 0;                             // of its last step that was taken
-  bool is_hurried = false;    // it is below the floor, and not merely waiting to hear that its entries have expired
-  bool has_vanished = false;  // the nodes know nothing of its run, whose end it has not seen
+  bool is_hurried = false;  // it is below the floor, and not merely waiting to hear that its entries have expired
+  bool begins_in_an_earlier_era = false;  // than the subscription, by its manifest
+  bool has_vanished = false;              // the nodes know nothing of its run, whose end it has not seen
   // Its cursor had it open, with no manifest, as earlier releases did. Its machine may have more of it in a spool.
   bool awaits_upgrade = false;
+  // Its run went with the nodes' disks, and its machine has not been heard since, so the run may yet go on.
+  bool awaits_its_machine = false;
   Lifetime lifetime;
 };
 

@@ -19,6 +19,11 @@ uint64_t least_frames_in(Duration span, FrameRate rate) {
 // The end of a run has the instant of its last frame.
 ClusterTime end_of(const Hole& hole) { return hole.due + (hole.ends_run ? hole.rate.period() : 0ns); }
 
+// The frame of that instant. In a bundle that is not whole, it need not be the first.
+uint64_t seq_at_end_of(const Hole& hole) {
+  return hole.not_yet_due == UINT64_MAX ? hole.first_in_hand : hole.not_yet_due - 1;
+}
+
 }  // namespace
 
 uint64_t most_frames_in(Duration span, FrameRate rate) {
@@ -111,8 +116,11 @@ bool Blame::came_in_time(ClusterTime instant) const {
 
 GapReason Blame::reason_for_missing(const EntryHeader& header) const {
   const auto has_it = [&](const auto& span) { return span.from <= header.instant && header.instant < span.through; };
-  if (came_in_time(Position{header.run, header.seq}))
-    return std::ranges::any_of(absences_, has_it) ? GapReason::slow_output : GapReason::missed;
+  if (came_in_time(Position{header.run, header.seq})) {
+    const bool in_absence =
+        header.era >= rules_.era && std::ranges::any_of(absences_, has_it);  // which is in this era's time
+    return in_absence ? GapReason::slow_output : GapReason::missed;
+  }
   if (std::chrono::microseconds(header.age_us) >= rules_.oldest_in_time) return GapReason::late;
   // A store takes the frames of an earlier era for older than they are.
   if (header.era < rules_.era || has_it(state_.lapse)) return GapReason::missed;
@@ -135,8 +143,8 @@ void Blame::place_absences(const Progress& progress, const Hole* hole) {
     if (hole != nullptr) {
       const uint64_t back = count_back(end_of(*hole) - time, hole->rate);
       if (time >= end_of(*hole)) return {hole->resume.run, UINT64_MAX};
-      if (back <= hole->first_in_hand || hole->resume.run == progress.run)
-        return {hole->resume.run, hole->first_in_hand - std::min(back, hole->first_in_hand)};
+      const uint64_t seq = seq_at_end_of(*hole);
+      if (back <= seq || hole->resume.run == progress.run) return {hole->resume.run, seq - std::min(back, seq)};
     }
     return {progress.run, progress.seq + count_on(time - progress.last_time, progress.rate)};
   };
@@ -162,10 +170,15 @@ void Blame::name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group
   };
   const auto first_since = [&](ClusterTime time, const auto& frames_in) {
     if (time >= end_of(hole)) return end;
-    return hole.first_in_hand - std::min(hole.first_in_hand, frames_in(end_of(hole) - time, hole.rate));
+    return seq_at_end_of(hole) - std::min(seq_at_end_of(hole), frames_in(end_of(hole) - time, hole.rate));
   };
+  uint64_t unspoken = first_since(spoken_through_, most_frames_in);
+  if (hole.not_yet_due != UINT64_MAX) {  // the rest of its bundle may yet reach a store in time
+    const ClusterTime heard = std::min(spoken_through_, state_.has_lapse_ahead() ? state_.lapse.from : group.instant);
+    unspoken = std::min(unspoken, hole.not_yet_due + least_frames_in(heard - hole.due, hole.rate));
+  }
   const auto name_late_until = [&](uint64_t until) {
-    name_until(std::min(until, first_since(spoken_through_, most_frames_in)), GapReason::late);
+    name_until(std::min(until, unspoken), GapReason::late);
     name_until(until, GapReason::missed);
   };
   if (state_.has_lapse_ahead()) {
@@ -176,13 +189,15 @@ void Blame::name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group
     name_late_until(first_since(hole.due - hole.doubt, most_frames_in));
     name_until(end, GapReason::unsynced);
   }
-  name_late_until(hole.not_yet_due);
-  name_until(end, GapReason::missed);  // they may yet reach a store in time
+  name_late_until(end);
 }
 
 void Blame::name_rest_of_run(const Progress& progress, GapReason reason, Group& group, uint64_t last) const {
   if (progress.run == 0 || progress.ended) return;
   uint64_t first = progress.seq;
+  // Wound back for an instant picture, it has no time to count frames from.
+  if (progress.last_time == ClusterTime{} && state_.has_lapse_ahead() && reason == GapReason::late)
+    return name_unseen(group, progress.run, first, last, GapReason::missed);
   const auto name_until = [&](ClusterTime time, GapReason part_reason) {
     const uint64_t end = std::min(progress.seq + least_frames_in(time - progress.last_time, progress.rate), last);
     if (first < end) name_unseen(group, progress.run, std::exchange(first, end), end - 1, part_reason);

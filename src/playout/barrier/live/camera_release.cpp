@@ -174,7 +174,7 @@ bool CameraRelease::seal(Group& group, RunId newest_run, bool blind) {
   const Progress& progress = state_.progress;
   const Duration period = progress.rate.period();
   // An agent asks for the name as a take opens, a round trip before it can name the run.
-  const bool is_opening = agent_is_alive_ && free_after_ == newest_run && hand_.empty();
+  const bool is_opening = agent_is_alive_ && free_after_.value_or(0) == newest_run && hand_.empty();
   const bool behind = progress.last_time + period - std::min(period / 2, kEarliestMark) <= instant &&
                       (is_opening || !knows_next_frame(newest_run));
   // A frame can miss its instant and still arrive before the next group. That group must then bear the mark.
@@ -228,7 +228,9 @@ CameraRelease::Verdict CameraRelease::judge(const LogWalk& walk, const InHand& i
     // A reference that is shown later may yet come, and be given.
     return {Fate::gap, walk.has_lost_a_reference(header) ? GapReason::awaiting_keyframe : GapReason::missed};
   }
-  if (header.instant <= walk.progress().last_time) return {Fate::gap, GapReason::unsynced};  // it would break the order
+  // It would break the order. Beside a standby that needs no wrong clock, since the other source had that exposure too.
+  if (header.instant <= walk.progress().last_time)
+    return {Fate::gap, has_standby_ ? GapReason::missed : GapReason::unsynced};
   if (Position{header.run, header.seq} < state_.wound_back_from) return {Fate::decode_only};  // it was named early
   return {Fate::release};
 }
@@ -417,7 +419,8 @@ void CameraRelease::name_rest_of_run(const Progress& progress, const Hole& hole,
 // The hole is before the subscription, but a displaced source's run can reach beyond it.
 void CameraRelease::pass_unnamed(const Progress& progress, const Hole& hole) {
   if (tenure_of(progress.run) == tenure_of(hole.resume.run)) return;
-  if (!progress.ended) runs_.note_unnamed_rest({progress.run, progress.seq});
+  displaced_before_ = first_run_of(tenure_of(hole.resume.run));
+  if (!progress.ended) runs_.note_unnamed_rest(std::max(Position{progress.run, progress.seq}, state_.wound_back_from));
   runs_.keep_debts_before(hole.resume.run);
 }
 
@@ -457,9 +460,10 @@ bool CameraRelease::may_still_be_sending(RunId run, RunId successor) const {
   return has_standby_ && tenure_of(run) < tenure_of(successor) && !runs_.was_released(run);
 }
 
-// Nothing tells which frames of an unseen run overlap its successor's.
+// Nothing tells which frames of an unseen run overlap its successor's, unless that was on air first.
 GapReason CameraRelease::reason_for_run(RunId unseen, RunId reached) const {
-  return may_still_be_sending(unseen, reached) ? GapReason::missed : GapReason::late;
+  if (!may_still_be_sending(unseen, reached)) return GapReason::late;
+  return unseen < displaced_before_ ? GapReason::superseded : GapReason::missed;
 }
 
 // The agent before may have had runs that we never heard of.
