@@ -66,7 +66,7 @@ bool is_worth_waiting(const FinishVerdict& verdict, const Overview& overview, Du
 std::string_view conclusion_of(Safety safety) {
   if (safety == Safety::safe) return "It is safe to pull the power.";
   if (safety == Safety::incomplete)
-    return "NOT safe: a recording lacks frames for good, and waiting will not help. To go on, give --accept-losses.";
+    return "NOT safe: frames are lost or may be, and waiting will not help. To go on, give --accept-losses.";
   return safety == Safety::unknown ? "It is unknown whether the power may go:" : "NOT safe yet:";
 }
 
