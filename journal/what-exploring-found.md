@@ -271,6 +271,8 @@ The live outputs' false reasons among these were traced later.
 | 9205108, 9200315 | [A new order of the beats](bugs/a-new-order-of-beats-split-exposures.md), which is fixed |
 | 9103993 | One undeclared genlocked camera of 60 fps, beside two free ones. The beat follows a free one, which is an assumption. Its exposures met those of 59.94 fps by chance. |
 | 9100510 | Two undeclared genlocked cameras, each alone on a machine, beside two free ones that are falsely declared genlocked. Two exposures split in the take's first 2 s. |
+| `--edges` 82000270, 85001080 | [A beat followed the last camera to stop](bugs/a-beat-followed-the-last-camera-to-stop.md), which is fixed |
+| `--edges` 85000597 | The only genlocked camera of 60 fps is undeclared, among three free ones, and is away for 36 s. One of those keeps the house's rate by chance, and takes the beat, which says that it is in doubt. |
 | `--edges` 1054 | Five groups: a beat that followed falsely declared cameras stepped back by 1.04 ms as it settled. Declared truly, the show passes. Gliding there, as a settled beat does, would keep a true party off its tick for a second longer, so it was left. |
 | 9200526, 9200490, 9400018 and `--blackouts` 55100520 | These passed before either fix, so there was nothing to trace. |
 
