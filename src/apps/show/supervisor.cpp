@@ -32,8 +32,9 @@ constexpr auto kPipeKeeperScript = "exec 2>&-; read -r _; exec sleep 30";
 struct SavedTakes {
   std::vector<Task> unfinished;
   std::vector<std::string> standing_in;  // their keys
-  std::vector<std::string> whole;
-  FRAMEALIGN_FIELDS(unfinished, wire::kMayEnd, standing_in, wire::kMayEnd, whole)
+  std::vector<std::string> whole;        // only an earlier release lists any
+  std::vector<std::string> failing;
+  FRAMEALIGN_FIELDS(unfinished, wire::kMayEnd, standing_in, wire::kMayEnd, whole, wire::kMayEnd, failing)
 };
 
 // A pipe stays when its camera is retired: an encoder that opened its path would otherwise fill the disk.
@@ -147,7 +148,7 @@ void Supervisor::load_takes() {
     running.since = host_.now();
     running.is_unfinished = true;
     running.stands_in = std::ranges::count(takes.standing_in, key_of(task)) > 0;
-    running.is_whole = std::ranges::count(takes.whole, key_of(task)) > 0;
+    running.is_failing = std::ranges::count(takes.failing, key_of(task)) > 0;
   }
 }
 
@@ -160,12 +161,20 @@ std::vector<Task> Supervisor::unfinished() {
   return tasks;
 }
 
+void Supervisor::succeed(const std::vector<Task>& last_share) {
+  for (const Task& task : unfinished()) holds_.succeed(task, running_.at(key_of(task)).is_failing);
+  for (const Task& task : last_share) {
+    if (is_recording(task)) running_.try_emplace(key_of(task), shell_, task).first->second.since = host_.now();
+  }
+}
+
 void Supervisor::save_takes() {
   if (!saved_takes_) return;
   SavedTakes takes{unfinished()};
   for (const auto& [key, running] : running_) {
-    if (running.is_unfinished && running.stands_in) takes.standing_in.push_back(key);
-    if (running.is_unfinished && running.is_whole) takes.whole.push_back(key);
+    if (!running.is_unfinished) continue;
+    if (running.stands_in) takes.standing_in.push_back(key);
+    if (running.is_failing) takes.failing.push_back(key);
   }
   const std::vector<std::byte> bytes = wire::encode(takes);
   if (!saved_takes_ || std::exchange(*saved_takes_, bytes) == bytes) return;
@@ -192,6 +201,7 @@ void Supervisor::wind_down(Running& running) {
   for (const auto& [key, other] : running_) {
     if (!running.is_unfinished || !other.task || !other.records) continue;
     if (folder_of(other) == folder_of(running)) {
+      if (!other.has_begun && !holds_.may_start(hold_id_of(other.last_task))) return;
       if (!other.has_begun) return running.command.want(std::nullopt);
       passes_its_folder = true;
     }
@@ -199,23 +209,21 @@ void Supervisor::wind_down(Running& running) {
   }
   if (!running.is_unfinished || is_stopping_) return running.command.want(std::nullopt);
   // One that was stopped along with its gateway, as on another day, is over.
-  running.stands_in = awaits_successor && !passes_its_folder && !running.is_finishing &&
+  running.stands_in = awaits_successor && !passes_its_folder && !running.never_began && !running.is_finishing &&
                       (running.stands_in || !running.command.is_idle());
   stand_in_or_finish(running);
 }
 
+// A folder that cannot be written is let off once the nodes know of nothing that only it is owed.
 void Supervisor::stand_in_or_finish(Running& running) const {
   if (running.is_finishing) {
+    if (running.command.has_given_up() && holds_.arrears_of(hold_id_of(running.last_task)) == Arrears::none)
+      running.command.want(std::nullopt);
     running.is_unfinished = !running.command.is_idle();
   } else if (running.stands_in) {
     if (running.command.is_idle()) running.command.want(command_for(running.last_task));
   } else {
     Program program = command_for(running.last_task);
-    const LastRun last_run = options_.last_run_of(running.last_task, running.is_whole);
-    if (last_run == LastRun::owes_more || last_run == LastRun::owes_more_if_there)
-      program.words.emplace(program.words.begin(), "--owes-more");
-    if (last_run == LastRun::may_be_gone || last_run == LastRun::owes_more_if_there)
-      program.words.emplace(program.words.begin(), "--may-be-gone");
     program.words.emplace(program.words.begin(), cli::kRetiredWord);
     program.runs_to_its_end = running.is_finishing = true;
     running.command.want(std::move(program));
@@ -277,21 +285,34 @@ Program Supervisor::command_for(const Task& task) const {
 
 fs::path Supervisor::pipe_of(const Task& task) const { return camera_pipe(options_.agent_socket, task.name); }
 
-// It has yet to hear a node, but its folder says when it was asked for, so it is owed that time all the same.
-bool Supervisor::awaits_the_nodes(const Running& running) const {
-  return running.records && !running.is_unfinished && !running.is_finishing && !is_stopping_ &&
-         !running.command.is_idle() && running.command.failure().empty() &&
-         shell_.exists(options_.folder / running.last_task.place / "record.state");
+bool Supervisor::may_start(const Running& running) const {
+  if (!running.records) return true;
+  const HoldId id = hold_id_of(running.last_task);
+  if (running.task) return holds_.may_start(id);
+  const Arrears arrears = holds_.arrears_of(id);
+  return running.stands_in || (running.is_finishing && (arrears == Arrears::none || arrears == Arrears::some));
+}
+
+RecorderState Supervisor::state_of(const Running& running) {
+  const Job& command = running.command;
+  if (!command.is_running()) return running.is_unfinished ? RecorderState::stopped : RecorderState::absent;
+  if (running.is_finishing) return RecorderState::finishing;
+  return command.has_begun() && command.failure().empty() ? RecorderState::recording : RecorderState::ailing;
 }
 
 void Supervisor::tend() {
   for (auto& [key, running] : running_) {
-    if (holds_back_ && !is_stopping_ && running.records && !(running.task && running.is_unfinished)) continue;
-    if (running.task && running.command.has_begun()) running.is_unfinished = running.has_begun = true;
-    if (!running.task && awaits_the_nodes(running)) running.is_unfinished = true;
+    if (running.task && running.command.has_begun()) {
+      running.is_unfinished = running.has_begun = true;
+      running.never_began = false;
+    }
+    // Even one that never began is owed its time in the show.
+    if (!running.task && running.records && !running.is_unfinished && !running.is_finishing && !is_stopping_)
+      running.is_unfinished = running.never_began = true;
     if (!running.task) wind_down(running);
-    running.command.tend();
-    running.is_whole = !running.task && (running.is_whole || running.command.has_ended_well());
+    if (running.command.is_running() || may_start(running)) running.command.tend();
+    if (running.task && running.is_unfinished) running.is_failing = !running.command.failure().empty();
+    if (running.records) holds_.note(hold_id_of(running.last_task), state_of(running));
     running.encoder.tend();
     const bool needs_pipe = (running.task && running.task->reads_pipe) || !running.encoder.is_idle();
     if (!needs_pipe) running.pipe = Descriptor();

@@ -51,6 +51,35 @@ void bound_size_of(Hold& hold, const Listing& listing) {
 
 }  // namespace
 
+// Pictures that an encoder holds through a still are no lack yet, but whoever goes on from here must begin before them.
+void Copier::note_written_through(ClusterTime through, std::span<const Sink::Cut> cuts) {
+  const Listing& listing = reader_.listing();
+  written_through_ = through;
+  behind_.clear();
+  if (through == ClusterTime{} || listing.through == ClusterTime{}) return;
+  settled_through_ = std::min(through, listing.through);
+  std::map<std::pair<std::string, uint64_t>, ClusterTime> since;  // by cameras and machine
+  const auto hold_back = [&](const std::string& cameras, uint64_t machine, ClusterTime time) {
+    if (time >= through) return;
+    ClusterTime& earliest = since.try_emplace({cameras, machine}, time).first->second;
+    earliest = std::min(earliest, time);
+  };
+  for (const ListedSource& source : listing.sources | std::views::values) {
+    if (!source.closed && !source.heard) hold_back("*", machine_id_of(source.machine), source.through);
+  }
+  const auto note_lack = [&](const std::string& log, ClusterTime time) {
+    hold_back(scope_.camera_of(log).value_or(log), 0, time);
+    settled_through_ = std::min(settled_through_, time);
+  };
+  for (const Sink::Cut& cut : cuts) {
+    for (const Lack& lack : cut.lacks) {
+      if (!is_gone(lack.standing)) note_lack(lack.log, lack.time);
+    }
+  }
+  for (const ExpectedFrames& frames : listing.expected) note_lack(frames.camera, frames.from);
+  for (const auto& [key, time] : since) behind_.push_back({key.first, time, through, key.second});
+}
+
 Hold Copier::hold() {
   const LedgerQuery query = scope_.query();
   Hold hold{.cameras = query.cameras, .from = query.from, .to = is_pausing_ ? Hold::kOpenEnded : query.to};
@@ -80,7 +109,10 @@ Hold Copier::hold() {
   for (const auto& [id, source] : listing.sources) {
     if (source.matters && !source.closed && source.through < hold.to) hold.awaited.push_back({id, source.machine});
   }
-  if (has_a_silent_source(listing) && written_through_ > hold.written_through) hold.heard_through = written_through_;
+  if (written_through_ > hold.written_through && !behind_.empty()) {
+    hold.heard_through = written_through_;
+    hold.behind = behind_;
+  }
   for (const Term& term : scope_.terms()) {
     if (term.untraced_from != ClusterTime{}) progress_of(hold.progress, term.cameras).missed_uncounted = true;
   }

@@ -35,10 +35,6 @@ Arguments parse(const RecordRun::Words& words) {
       options.rewind = from_seconds(number_from<double>(value).value());
     } else if (flag == "--hold") {
       options.hold = number_from<HoldId>(value).value();
-    } else if (flag == "--may-be-gone") {
-      options.may_be_gone = true;
-    } else if (flag == "--owes-more") {
-      options.owes_more = true;
     } else {
       invariant(flag == cli::kRetiredWord);
       is_retired = true;
