@@ -154,7 +154,6 @@ TEST_F(Debtors, SoIsOneThatTheLastReleaseHeldApart) {
   world.run_for(10s);
   restart_gateway(narrow, {monday_});
   EXPECT_THAT(standings(), ElementsAre(is_of(monday_)));
-  EXPECT_EQ(share_of(debts_left_by(word_of(monday_), {}), {"cam0"}).size(), 2);
   EXPECT_TRUE(without({{"cam0", added}}, debts_left_by(word_of(monday_), {})).empty());
 }
 

@@ -109,11 +109,7 @@ void pass_on_what_status_misses(const Overview& overview, FinishInquiry& inquiry
   inquiry.note_absent(machines_that_have_not_run(overview));
 }
 
-int finish(RealHost& host, const ClusterOptions::Resolved& setup, FinishTerms terms, Duration timeout) {
-  const MachineTime began = host.now();
-  const bool is_admin = terms.may_close = may_close(setup.host.key_file);
-  Monitor monitor(host, setup.nodes);
-  Overview overview = monitor.look();
+void expect_what_status_knows(const Overview& overview, FinishTerms& terms) {
   for (const ShowPart& part : overview.roll.parts) {
     if (part.runner != Runner::agent) continue;
     if (terms.machines.insert(part.machine).second && part.digest == 0) terms.idle_machines.insert(part.machine);
@@ -125,6 +121,14 @@ int finish(RealHost& host, const ClusterOptions::Resolved& setup, FinishTerms te
         terms.unheard_outputs.erase(output.report.name);
     }
   }
+}
+
+int finish(RealHost& host, const ClusterOptions::Resolved& setup, FinishTerms terms, Duration timeout) {
+  const MachineTime began = host.now();
+  const bool is_admin = terms.may_close = may_close(setup.host.key_file);
+  Monitor monitor(host, setup.nodes);
+  Overview overview = monitor.look();
+  expect_what_status_knows(overview, terms);
   FinishInquiry inquiry(host, setup.nodes, std::move(terms));
   pass_on_what_status_misses(overview, inquiry);
   std::set<std::string> told;

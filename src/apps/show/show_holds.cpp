@@ -237,6 +237,10 @@ Debts ShowHolds::lacked_by(HoldId id, const Recording& former) const {
   const Hold word = word_of(id);
   const bool is_whole = word.state == HoldState::complete && reader_->answer_for(id).arrears == Arrears::none;
   Debts debts = is_whole ? Debts() : debts_left_by(word, cameras_of(former.task));
+  // Nothing tells when the file gave it a camera that its hold lacks, so that is owed from where its files stop.
+  const bool may_lack_cameras = former.kind != Kind::homeless && (former.is_left_over || !former.is_wanted);
+  if (may_lack_cameras && word.is_open() && word.to == Hold::kOpenEnded && has_begun(word))
+    add(debts, new_to(word, asked_by(former.task, std::max(word.from, word.written_through))));
   add(debts, wishes_of(former, word));
   return debts;
 }
@@ -260,7 +264,9 @@ void ShowHolds::begin_debts(HoldId id, Recording& recording) {
   Debts more = wishes_of(recording, word);
   if (!is_running(recording.recorder)) add(more, new_to(word, offered_to(recording.task)));
   more = new_to(word, ended_but_for(std::move(more), cameras_of(recording.task), times_.at(edited_at_)));
-  const Debts lacked = lacked_by(id, {.task = recording.task});
+  const Debts lacked = lacked_by(
+      id,
+      {.task = recording.task, .is_wanted = true, .is_left_over = recording.is_left_over && !recording.is_passed_on});
   Debts debts = ended_but_for(lacked, cameras_of(recording.task), times_.at(edited_at_));
   const bool is_given_up = !word.is_open() && recording.wishes.empty();
   if (recording.is_refused || is_given_up || (more.empty() && (has_begun(word) || debts == lacked))) {
@@ -285,21 +291,21 @@ bool ShowHolds::awaits_its_gateway(const Task& task) const {
 void ShowHolds::send_elsewhere() {
   for (const Task& task : show_) {
     if (!awaits_its_gateway(task)) continue;
-    Debts share;
+    Debts debts;
     bool is_news = false;
     for (const Recording& former : recordings_ | std::views::values) {
       if (former.is_wanted || former.is_passed_on || !shares_cameras(former.task, task)) continue;
       is_news = true;
       if (former.kind != Kind::homeless)
-        add(share, share_of(asked_by(former.task, times_.at(former.since)), cameras_of(task)));
+        add(debts, share_of(asked_by(former.task, times_.at(former.since)), cameras_of(task)));
     }
     if (!is_news) continue;
-    add(share, ended_but_for(offered_to(task), {}, times_.at(edited_at_)));
+    add(debts, ended_but_for(offered_to(task), {}, times_.at(edited_at_)));
     const Hold word = word_of(homeless_hold_of(task));
-    Debts debts = debts_left_by(word, {});
-    if (without(share, debts).empty()) continue;
-    add(debts, share);
-    amend(homeless_hold_of(task), task.name, hold_for(debts, has_sound(task), HoldState::expected));
+    Debts held = debts_left_by(word, {});
+    if (without(debts, held).empty()) continue;
+    add(held, debts);
+    amend(homeless_hold_of(task), task.name, hold_for(held, has_sound(task), HoldState::expected));
   }
   for (Recording& former : recordings_ | std::views::values) {
     // A hold that the nodes refuse must not keep the others from being ended.
@@ -323,6 +329,20 @@ Debts ShowHolds::owed_to_others(const Recording& former, bool with_sound) const 
   return debts;
 }
 
+Hold ShowHolds::trimmed(HoldId id, const Recording& former) const {
+  Hold word = word_of(id);
+  Debts rest = lacked_by(id, former);
+  if (rest.empty() && word.to != Hold::kOpenEnded) return word;
+  const bool with_sound = word.is_honoured() && !word.is_reminder() ? has_sound(word) : has_sound(former.task);
+  const Debts taken = owed_to_others(former, with_sound);
+  if (id == homeless_hold_of(former.task) && word.is_open())  // the folders that it came from are still owed the past
+    std::erase_if(rest, [](const Debt& debt) { return debt.until != ClusterTime::max(); });
+  rest = ended_but_for(without(rest, taken), {}, times_.at(former.since));
+  if (const ClusterTime seal = reader_->answer_for(id).sealed_at; former.may_be_sealed && seal != ClusterTime{})
+    rest = between(std::move(rest), {}, seal);
+  return ended(word, rest, with_sound, taken, shows_cameras_);
+}
+
 // Returns whether there is nothing more to do for it.
 bool ShowHolds::end_debts(HoldId id, Recording& former, const View& view) {
   if (former.recorder_changed_at > looking_since_) return false;
@@ -332,17 +352,7 @@ bool ShowHolds::end_debts(HoldId id, Recording& former, const View& view) {
   const bool is_stuck = former.recorder == RecorderState::finishing && word.is_open() && word.to == Hold::kOpenEnded &&
                         host_.now() - former.recorder_changed_at >= kLookInterval;
   if (is_running(former.recorder) && !is_stuck) return false;
-  const Debts lacked = lacked_by(id, former);
-  const bool with_sound = word.is_honoured() && !word.is_reminder() ? has_sound(word) : has_sound(former.task);
-  const bool is_sealed = former.may_be_sealed && answer.sealed_at != ClusterTime{};
-  const Debts taken = owed_to_others(former, with_sound);
-  Debts rest = lacked;
-  if (id == homeless_hold_of(former.task) && word.is_open())  // the folders that it came from are still owed the past
-    std::erase_if(rest, [](const Debt& debt) { return debt.until != ClusterTime::max(); });
-  rest = ended_but_for(without(rest, taken), {}, times_.at(former.since));
-  if (is_sealed) rest = between(std::move(rest), {}, answer.sealed_at);
-  Hold next =
-      lacked.empty() && word.to != Hold::kOpenEnded ? word : ended(word, rest, with_sound, taken, shows_cameras_);
+  Hold next = trimmed(id, former);
   const bool has_its_terms =
       std::tie(next.to, next.debts, next.progress) == std::tie(word.to, word.debts, word.progress);
   if (next.is_honoured()) {  // only an open hold has its recorder make a folder again

@@ -93,6 +93,7 @@ class ShowHolds {
   Debts lacked_by(HoldId id, const Recording& former) const;
   Debts offered_to(const Task& task) const;
   Debts owed_to_others(const Recording& former, bool with_sound) const;
+  Hold trimmed(HoldId id, const Recording& former) const;
   Hold word_of(HoldId id) const;
 
   Host& host_;

@@ -41,8 +41,7 @@ Debts debts_of(const Hold& hold) {
 
 Debts debts_left_by(const Hold& hold, const std::vector<std::string>& cameras) {
   if (!hold.is_honoured()) return {};
-  const Debts all =
-      between(hold.is_reminder() ? share_of(debts_of(hold), cameras) : debts_of(hold), hold.written_through);
+  Debts all = between(hold.is_reminder() ? share_of(debts_of(hold), cameras) : debts_of(hold), hold.written_through);
   if (hold.behind.empty()) return all;
   Debts left = between(all, hold.heard_through);
   for (const Debt& lack : hold.behind) {
