@@ -29,7 +29,7 @@ Each edit is relative ("drop this output's second camera"), and is possible what
 The checker does not know which folder should have a frame. It owes each camera from when a gateway has surely taken it on until an edit takes it out, and looks in all folders. So it outlived a redesign of the hand-over that was made at the same time.
 
 ## What it found in the code as it was
-25 of the first 300 drawn shows failed. Five known issues became scenarios of 0.2 s each, and each failed as its row said.
+25 of the first 300 drawn shows failed, and one more met a mistake of the simulator's. Five known issues became scenarios of 0.2 s each, and each failed as its row said.
 
 | Known issue | Symptom |
 | --- | --- |
@@ -41,6 +41,17 @@ The checker does not know which folder should have a frame. It owes each camera 
 
 The checker did not find `emptied_folder_repeats_beside_a_silent_machine`, since two folders may share a frame. So the simulator counts those, and that scenario's test reads the count.
 
+## What it found in the redesign
+| Code | Seeds | Failed | Of those, with frames in no folder |
+| --- | --- | --- | --- |
+| [The redesign](debts-of-a-show.md), as first shared | 1 to 260 | 14 | 2 |
+| After its first fixes | 1,001 to 1,200 | 5 | 1 |
+
+The second count is by each seed's first breach. One of the 14 was a plain `no_audio` beside another recording, after which `finish` never ended. Those that are left are known issues. The emptied folder's scenario went from 2,097 frames in two folders to 106. CI draws the first 40 seeds.
+
+With recordings that are run by hand, 480 new seeds found nothing, with and without blackouts, edges, standbys and racks.
+
 ## What the stand-in had hidden
 - Simulated clusters had the id 0, which `record` takes for no answer. No real recorder ever began, until shows with recordings got an id.
 - The stand-in kept its end when it was repeated, and the command does not.
+- The stand-in talked to the nodes before its recording began. Without that, [a known issue](bugs/finish-awaited-a-take-from-before-a-rollback.md) moved to another scenario, where it was traced.
