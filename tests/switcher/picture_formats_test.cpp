@@ -49,7 +49,7 @@ void expect_made_from_field(const AVFrame& whole, int first_row, const std::func
 }
 
 // Only SEI says that a picture is a field.
-Entry without_sei(Entry frame) {
+Entry without_sei(const Entry& frame) {
   constexpr unsigned kPrefixSei = 39;
   std::vector<std::byte> rest;
   for (const ByteView unit : media::made::units_of(frame.payload.view())) {

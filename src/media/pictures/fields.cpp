@@ -39,7 +39,7 @@ void blend(const uint8_t* above, const uint8_t* below, uint8_t* to, int width) {
 
 }  // namespace
 
-ScanReader::ScanReader(Codec codec, const PictureHead& keyframe) : codec_(codec) {
+ScanReader::ScanReader(Codec codec, const PictureHead& keyframe) {
   for (const ByteView set : keyframe.parameter_sets) {
     if (!is_sequence_set(id_of_parameter_set(codec, set))) continue;
     if (codec == Codec::hevc || read_h264_numbering(set).may_have_fields) parser_.emplace(codec);

@@ -14,7 +14,6 @@ class ScanReader {
   Scan read(ByteView frame);  // in decode order
 
  private:
-  Codec codec_;
   std::optional<PictureParser> parser_;  // if there may be fields
   bool is_said_to_be_interlaced_ = false;
 };

@@ -151,8 +151,9 @@ class CameraFileWriter {
   bool has_heard_all_sound() const;
   bool sound_has_changed() const;
   void write_sound_before(ClusterTime until, ClusterTime give_up_through);
-  bool write_sound(const Pending& sound, Later later, bool may_wait);
-  std::optional<Duration> lateness_of_guess(const Pending& sound, Later later, Duration period) const;
+  bool write_sound(const Pending& sound, const Later& later, bool may_wait);
+  bool fill_before(const Pending& sound, const Later& later, int64_t pts, FrameRate rate, bool may_wait);
+  std::optional<Duration> lateness_of_guess(const Pending& sound, const Later& later, Duration period) const;
   void note_surplus(const Pending& sound, int64_t pts);
   bool sound_runs_long(ClusterTime time) const;
   void fill_with_silence(const Pending& sound, int64_t pts, int64_t duration, Duration wander);

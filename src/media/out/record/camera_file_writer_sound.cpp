@@ -72,7 +72,8 @@ void CameraFileWriter::write_sound_before(ClusterTime until, ClusterTime give_up
 }
 
 // How much too late the frames after it show its time to be. Empty if too few have come to tell.
-std::optional<Duration> CameraFileWriter::lateness_of_guess(const Pending& sound, Later later, Duration period) const {
+std::optional<Duration> CameraFileWriter::lateness_of_guess(const Pending& sound, const Later& later,
+                                                            Duration period) const {
   const ClusterTime time = capture_of(sound.frame.header);
   Duration counted{};
   Duration lateness{};
@@ -85,8 +86,27 @@ std::optional<Duration> CameraFileWriter::lateness_of_guess(const Pending& sound
   return std::nullopt;
 }
 
+// False if it waits to see whether it follows a hole.
+bool CameraFileWriter::fill_before(const Pending& sound, const Later& later, int64_t pts, FrameRate rate,
+                                   bool may_wait) {
+  const int64_t duration = rate.seconds;
+  const AVRational tick = state_.layout.tick_of(sound.track);
+  const State::Track& so_far = state_.tracks[sound.track];
+  const bool has_begun = so_far.clock.greatest_pts != TrackClock::kNever && so_far.counted != TrackClock::kNever;
+  const int64_t lead = pts - (has_begun ? so_far.counted : 0);
+  if (is_guessed(sound.frame.header) && lead >= duration && lead < to_ticks(kGuessesWander, tick)) {
+    // A short hole looks like a late guess, except that it lasts.
+    const std::optional<Duration> lateness = lateness_of_guess(sound, later, rate.period());
+    if (!lateness && has_begun && may_wait) return false;
+    const int64_t late_by = lateness ? to_ticks(*lateness, tick) : lead;
+    if (lead - late_by >= duration) fill_with_silence(sound, pts - late_by, duration, 0ns);
+  }
+  fill_with_silence(sound, pts, duration, is_guessed(sound.frame.header) ? kGuessesWander : 0ns);
+  return true;
+}
+
 // False if it waits for the next part, or to see whether it follows a hole.
-bool CameraFileWriter::write_sound(const Pending& sound, Later later, bool may_wait) {
+bool CameraFileWriter::write_sound(const Pending& sound, const Later& later, bool may_wait) {
   const EntryHeader& header = sound.frame.header;
   era_ = header.era;
   const auto give_up = [&](std::string_view reason) {
@@ -115,20 +135,9 @@ bool CameraFileWriter::write_sound(const Pending& sound, Later later, bool may_w
     layout.tracks.insert(std::ranges::upper_bound(layout.tracks, track, {}, &MovieLayout::Track::number),
                          {track, *format});
   const int64_t pts = to_ticks(is_alone ? std::max(into_file, 0ns) : into_file, layout.tick_of(track));
-  const int64_t duration = format->rate.seconds;
-  const State::Track& so_far = state_.tracks[track];
-  const bool has_begun = so_far.clock.greatest_pts != TrackClock::kNever && so_far.counted != TrackClock::kNever;
-  const int64_t lead = pts - (has_begun ? so_far.counted : 0);
-  if (is_guessed(header) && lead >= duration && lead < to_ticks(kGuessesWander, layout.tick_of(track))) {
-    // A short hole looks like a late guess, except that it lasts.
-    const std::optional<Duration> lateness = lateness_of_guess(sound, later, format->rate.period());
-    if (!lateness && has_begun && may_wait) return false;
-    const int64_t late_by = lateness ? to_ticks(*lateness, layout.tick_of(track)) : lead;
-    if (lead - late_by >= duration) fill_with_silence(sound, pts - late_by, duration, 0ns);
-  }
-  fill_with_silence(sound, pts, duration, is_guessed(header) ? kGuessesWander : 0ns);
+  if (!fill_before(sound, later, pts, format->rate, may_wait)) return false;
   note_surplus(sound, pts);
-  emit_sound(sound, sound.frame.payload, pts, duration);
+  emit_sound(sound, sound.frame.payload, pts, format->rate.seconds);
   note_written(sound.frame, header.capture);
   return true;
 }
