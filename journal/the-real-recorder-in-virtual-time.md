@@ -47,7 +47,7 @@ The checker did not find `emptied_folder_repeats_beside_a_silent_machine`, since
 | [The redesign](debts-of-a-show.md), as first shared | 1 to 260 | 14 | 2 |
 | After its first fixes | 1,001 to 1,200 | 5 | 1 |
 
-The second count is by each seed's first breach. One of the 14 was a plain `no_audio` beside another recording, after which `finish` never ended. Those that are left are known issues. The emptied folder's scenario went from 2,097 frames in two folders to 106. CI draws the first 40 seeds.
+The second count is by each seed's first breach. One of the 14 was a plain `no_audio` beside another recording, after which `finish` never ended. The last loss, a merge into a recording whose gateway was stopped, was fixed too. The waits that are left are known issues. The emptied folder's scenario went from 2,097 frames in two folders to 106. CI draws the first 40 seeds.
 
 With recordings that are run by hand, 480 new seeds found nothing, with and without blackouts, edges, standbys and racks.
 
