@@ -334,6 +334,7 @@ void CameraAudit::check_late_mark(const Fact& fact) {
   if (ledger_.air().changes_in({fact.captured - (fact.handed - due), due}) ||
       ledger_.air().was_yet_to_take_over(fact, due))
     return;
+  if (faults_.cluster().trouble.overlaps({due, due + ledger_.period()})) return;  // the next group says `blind`
   if (ledger_.clock_in_doubt(waiting) || output_.faults.trouble.overlaps({due, due + kHandOverSlack})) return;
   findings_.report(Breach::mismarked, due, "{} left its encoder after it was due, but no group marked the camera late",
                    describe(fact));
@@ -360,9 +361,10 @@ bool CameraAudit::program_may_have_been_behind(const Fact& fact) const {
   const TrueTime due = due_time(fact);
   const Spans& halts = output_.faults.halts;
   if (halts.overlaps({due - kTimeToResume, due + kHandOverSlack})) return true;
-  // It resumes from its last group that had any rows, so it has not kept those of a cut before its death.
-  if (output_.faults.stoppages.overlaps({due, due}) && output_.faults.restarts.overlaps({due, output_.received}))
-    return true;
+  // It resumes from its last group that had any rows, so it has not kept those of an outage before its death.
+  const bool was_in_an_outage =
+      output_.faults.stoppages.overlaps({due, due}) || faults_.cluster().trouble.overlaps({due, due});
+  if (was_in_an_outage && output_.faults.restarts.overlaps({due, output_.received})) return true;
   const auto restart = output_.faults.restarts.last_overlap({TrueTime{}, due});
   return restart && (faults_.cluster().trouble.overlaps({restart->until, restart->until}) ||
                      output_.faults.trouble.overlaps({restart->until + 1ns, restart->until + 1ns}));
@@ -574,6 +576,11 @@ const FrameRanges::Range* CameraAudit::gap_of(const Fact& fact) const {
   const bool unheard_of =
       gaps_.first_overlap(first, last) == nullptr && released_.first_overlap(first, last) == nullptr;
   if (!unheard_of || fact.captured >= lost_runs_named_at_) return nullptr;
+  // No node may know the run of a machine that is away.
+  const Spans& away = faults_.machine(ledger_.info().machine).stoppages;
+  if (output_.live() && away.overlaps({fact.captured, fact.captured}) &&
+      away.overlaps({lost_runs_named_at_, lost_runs_named_at_}))
+    return &unheard_runs_;
   // A run can be named unless its stores are away, or have forgotten it.
   const Span until_named{fact.captured, lost_runs_named_at_};
   const bool may_be_forgotten =
