@@ -203,7 +203,8 @@ void CameraMerge::seal(Group& group, const Patience& patience) {
     (patience.may_lack_whole_sources() ? group.blind : group.late).push_back(&camera_);
   missed_uncounted_ |= runs_.retire_lanes(patience, group) && !rules_.is_replay;
   if (owed_.windows().front().open()) return;
-  owed_.retire(runs_.lanes(), patience.true_bound_on_unknown_runs(), front_.cover(), runs_.misdated());
+  const ClusterTime covered = std::min(front_.cover(), runs_.rivals_listed_through());
+  owed_.retire(runs_.lanes(), patience.true_bound_on_unknown_runs(), covered, runs_.misdated());
   if (owes_nothing()) runs_.put_lanes_aside();
 }
 

@@ -37,6 +37,7 @@ void CameraRuns::resume(const CameraPlaces& places) {
 void CameraRuns::add_to(CameraPlaces& places) const {
   places.forgotten_before = forgotten_before_;
   places.floors = forgotten_.floors();
+  places.highest_forgotten = forgotten_.highest();
   for (const auto& [run, place] : remembered_) places.runs.push_back(place);
   for (const Lane& lane : lanes_) {
     RunPlace& place = places.runs.emplace_back(lane.place);
@@ -98,7 +99,7 @@ bool CameraRuns::reach_back(const Listing& listing, const View& view) {
       start = listing.eras.earlier_start(eras, occasion_at(view, from), from);
     // It has turned up after later runs were forgotten.
     if (!start && first < forgotten_before_ && eras.back().latest >= owed_.windows().front().from &&
-        !forgotten_.may_include(origin_of(next->first, listing), first))
+        !forgotten_.may_include(run, origin_of(next->first, listing), first))
       start = std::max(first, owed_.windows().front().from);
     if (start) misdated_.add(run, *start);
   }
@@ -139,7 +140,7 @@ bool CameraRuns::has_lane_for(RunId run, const ListedRun& listed, RunOrigin orig
     if (!listed.on_air) note_off_air(run);
     return true;
   }
-  const bool is_new = misdated_.take(run) || !forgotten_.may_include(origin, listed.earliest);
+  const bool is_new = misdated_.take(run) || !forgotten_.may_include(run, origin, listed.earliest);
   RunPlace place{.run = run, .on_air = listed.on_air, .owed_from = is_new ? ClusterTime{} : forgotten_before_};
   // Nothing dates the end of what died with its agent. A bound on it can move later, even once the run is forgotten.
   const Stretch& last = listed.stretches.back();
@@ -204,8 +205,21 @@ void CameraRuns::name_unknown_runs(Group& group) {
     group.gaps.push_back({&camera_, Gap::kLaterRuns, 0, Gap::kToEndOfRun, GapReason::lost});
 }
 
+// One source's frames leave no room for another's in a group, but that one's are still owed a gap.
+void CameraRuns::follow_rivals(const Listing& listing) {
+  size_t sources = 0;
+  ClusterTime through = ClusterTime::max();
+  for (const auto& [id, source] : listing.sources) {
+    if (source.closed || !std::ranges::binary_search(source.cameras, camera_.name)) continue;
+    ++sources;
+    through = std::min(through, source.through);
+  }
+  rivals_listed_through_ = sources > 1 ? through : ClusterTime::max();
+}
+
 void CameraRuns::follow(const Listing& listing, const Patience& patience) {
   follow_unlisted(listing);
+  follow_rivals(listing);
   passed_over_.clear();
   for (auto next = listing.passed_over.lower_bound({camera_.name});
        next != listing.passed_over.end() && next->camera == camera_.name; ++next)
@@ -267,6 +281,7 @@ bool CameraRuns::retire_lanes(const Patience& patience, Group& group) {
     if (may_turn_up && remembered_.size() <= kMostRunsRemembered) break;
     forgotten_before_ = std::max(forgotten_before_, std::min(ended, rules_.sealed));
     forgotten_.add({oldest->second.machine, oldest->second.spool}, oldest->second.last_time + Lane::kLongestBundle);
+    forgotten_.note_id(oldest->first);
     remembered_.erase(oldest);
   }
   return has_lost_a_run;

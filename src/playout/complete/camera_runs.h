@@ -32,6 +32,7 @@ class CameraRuns {
   const std::map<RunId, RunPlace>& remembered() const { return remembered_; }
   MisdatedRuns& misdated() { return misdated_; }
   const MisdatedRuns& misdated() const { return misdated_; }
+  ClusterTime rivals_listed_through() const { return rivals_listed_through_; }  // if it has several sources
   Patience::Mark backlog_moved() const { return backlog_moved_; }
 
  private:
@@ -44,6 +45,7 @@ class CameraRuns {
   void rank_lanes();
   void go_on_behind_hole(std::list<Lane>::iterator lane, const Patience& patience);
   void follow_unlisted(const Listing& listing);
+  void follow_rivals(const Listing& listing);
   void follow_vanished(Lane& lane, const Listing& listing, const Patience& patience) const;
   void follow_upgrade(Lane& lane, const Patience& patience) const;
 
@@ -57,6 +59,7 @@ class CameraRuns {
   MisdatedRuns misdated_;
   ForgottenRuns forgotten_;
   ClusterTime listed_through_{};  // it has heard of each run from before this, or has given a gap for them
+  ClusterTime rivals_listed_through_ = ClusterTime::max();
   bool owes_untraceable_gap_ = false;
   bool owes_forgotten_gap_ = false;
   Patience::Mark backlog_moved_{};

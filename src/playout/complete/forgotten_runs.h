@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "playout/ledger/listing.h"
@@ -14,6 +15,7 @@ class ForgottenRuns {
   ForgottenRuns() = default;
   explicit ForgottenRuns(const CameraPlaces& places) : floors_(places.floors) {
     if (floors_.empty() && places.forgotten_before != ClusterTime{}) add({}, places.forgotten_before);
+    if (!floors_.empty()) highest_ = places.highest_forgotten != 0 ? places.highest_forgotten : UINT64_MAX;
   }
 
   void add(RunOrigin origin, ClusterTime ended);
@@ -21,6 +23,13 @@ class ForgottenRuns {
     return may_be_forgotten(floors_, origin.machine, origin.spool, began);
   }
 
+  // An encoder that has stalled can fill a new run with frames from before those floors.
+  void note_id(RunId run) { highest_ = std::max(highest_, run); }
+  bool may_include(RunId run, RunOrigin origin, ClusterTime began) const {
+    return run <= highest_ && may_include(origin, began);
+  }
+
+  RunId highest() const { return highest_; }
   const std::vector<MachineFloor>& floors() const { return floors_; }
 
  private:
@@ -28,6 +37,7 @@ class ForgottenRuns {
   void merge_an_old_floor();
 
   std::vector<MachineFloor> floors_;
+  RunId highest_ = 0;
 };
 
 }  // namespace framealign

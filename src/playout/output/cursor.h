@@ -82,8 +82,9 @@ struct CameraPlaces {
   std::vector<MissedRange> missed;   // the first frames that it has lacked for good, which its hold goes on listing
   std::vector<MachineFloor> floors;  // if there is none, `forgotten_before` holds for any machine
   bool missed_uncounted = false;     // it may lack runs that nobody lists any more
+  RunId highest_forgotten = 0;       // no later run is among those that are left out; 0 if that is not known
   FRAMEALIGN_FIELDS(runs, forgotten_before, decoding, decoder_at, wire::kMayEnd, missed, wire::kMayEnd, floors,
-                    missed_uncounted)
+                    missed_uncounted, wire::kMayEnd, highest_forgotten)
 };
 
 inline constexpr size_t kKeptRuns = 16;  // of a camera, however long ago they were passed
