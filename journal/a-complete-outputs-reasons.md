@@ -51,7 +51,7 @@ The checker then called the true `expired` a breach, since it did not count cong
 ## Reports that were no wrong answers
 
 - **A frame 10 s off at a jump.** It showed in 1 of 6 real runs. The two cameras' frames of one exposure were members of two groups, one on each side of the jump, and their times of day were right to 0.016 ms and 0.002 ms.
-  The script compared cluster times across the jump. A cut-off machine's frames are admitted until 4.15 ms past it, since the skip errs long, and at 60 fps one exposure in four jumps falls there.
+  The script compared cluster times across the jump. A cut-off machine's frames are admitted until 4.15 ms past it, since the skip errs long, and at 60 fps an exposure falls there in one jump of four. That split is a known issue.
 - **An unsteady encoder's `unsynced` frame.** 46 frames in a row came over three quarters of a period later than the quickest, as they do after a drop. The agent waited 750 ms, and called the first `assumed`. That label was true, and the seed has since passed with a longer wait for the next anchor.
 - **A distant machine's `unsynced` frames after blackouts.** Its bound had really been 68 ms. 600 seeds of that show gave no false reason at the complete output.
 - **Frames that are captured before the nodes start, after everything was stopped.** An output that goes on across the stop calls them `unsynced`, in 2 of 2 real runs. No clock measured that jump, so they cannot be put in order with what it has released.
