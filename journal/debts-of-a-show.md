@@ -47,10 +47,11 @@ The seal also ends a goodbye. The first plan ended only goodbyes from before the
 ## Wrong guesses
 
 - The exceptions were first a list of machines. A screen's still would then have had the new folder repeat every other camera of its machine.
-- A retired machine was first to be known by other machines' takes going on after its goodbye. Agents that are stopped one by one look the same, so the agent says it in its manifest.
+- A retired machine was first to be known by other machines' takes going on after its goodbye. Agents that are stopped one by one look the same, so the agent says it in its manifest. That alone was a false "safe" too, as a model's review found: the machine may have been given cameras again, and have booted cut off. So it also takes an operator's word, and counts only while other cameras are on.
 - The hold under a name alone first let the old folder off. Two gateways that reload together can miss each other's word, and its past then had no folder. It now lets nobody off.
 - A recording that never began first got no last run, as before. Its debts then had no folder, and a second restart forgot it. Seeds 23, 112, 116 and 200 of `sim --explore N --recordings --show-file` showed that.
 - A pattern that an edit ended still counted as covering the names that replaced it (seed 2). That was a silent loss.
+- A recording that was merged into another machine's ended at once, though that one's gateway was stopped (seed 1002). It now goes on until the other's hold has its cameras.
 
 ## Cost
 

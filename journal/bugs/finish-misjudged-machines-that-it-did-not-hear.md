@@ -19,7 +19,7 @@ Models that read `finish` against its promise, and ran shows of two days.
 ## Fix
 
 1. [A seal](../debts-of-a-show.md#the-seal). The verdict also names each machine that it did not hear.
-2. `Manifest::is_retired`, and a closure for a stopped machine whose cameras are off.
+2. `--without` closes a stopped machine that has said that it was retired. That counts while its cameras are off and others are on.
 3. It waits, and names the camera.
 
 ## Test

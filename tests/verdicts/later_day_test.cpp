@@ -71,25 +71,22 @@ TEST_P(LaterDayTwins, BeforeAnyFinishAMachineThatBootsCutOffLooksStoppedAndIsNam
 
 INSTANTIATE_TEST_SUITE_P(HasBooted, LaterDayTwins, testing::Bool());
 
-TEST_F(LaterDay, AMachineThatWasRetiredInMidShowIsAwaitedOnlyIfItHasCamerasAgain) {
+TEST_F(LaterDay, ARetiredMachineIsGivenUpOnlyOnceWhileItHasNoCamerasAndOthersHave) {
   machine_->agent->retire();
   stop_agent();
-  ASSERT_EQ(finish(show_).safety, Safety::safe);
-  world.run_for(6min);
-  show_.absent = show_.machines;
-  EXPECT_NE(finish(show_, 5s).safety, Safety::safe);
-  show_.idle_machines = show_.machines;
-  EXPECT_EQ(finish(show_).safety, Safety::safe);
-}
-
-TEST_F(LaterDay, AnyOtherWhoseCamerasAreOffIsGivenUpOnlyOnce) {
-  stop_agent();
-  show_.absent = show_.idle_machines = show_.machines;
-  EXPECT_NE(finish(show_, 5s).safety, Safety::safe);
-  show_.without = show_.machines;
+  Machine& other = on_air(add_machine("cam1"));
+  other.stop_encoder();
+  show_ = {.machines = {machine_->agent_name, other.agent_name}, .absent = {machine_->agent_name}};
+  show_.idle_machines = show_.absent;
+  EXPECT_NE(finish(show_, 10s).safety, Safety::safe) << "it may have been given cameras again, and lost them";
+  show_.without = show_.absent;
   ASSERT_EQ(finish(show_).safety, Safety::safe);
   show_.without.clear();
   EXPECT_EQ(finish(show_).safety, Safety::safe);
+  for (const auto& idle : {std::set<std::string>(), show_.machines}) {
+    show_.idle_machines = idle;
+    EXPECT_NE(finish(show_, 10s).safety, Safety::safe) << idle.size();
+  }
 }
 
 }  // namespace

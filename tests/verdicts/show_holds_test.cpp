@@ -204,6 +204,31 @@ TEST_F(Debtors, TwoMachinesThatReloadTogetherLeaveOneHold) {
   EXPECT_NEAR(to_seconds(word_of(moved).from - asked), 0, 0.1);
 }
 
+TEST_F(Debtors, OneThatIsMergedIntoAnotherMachinesIsOwedItsCamerasUntilThatHasThem) {
+  start_cameras(1);
+  Task other = recording("disk", "wide", "van");
+  other.name = "other";
+  Gateway& truck = start_gateway();
+  Gateway& van = start_gateway("van");
+  for (Gateway* gateway : {&truck, &van}) gateway->follow({monday_, other});
+  world.run_for(5s);
+  other.words.emplace_back("cam*");
+  truck.follow({other});
+  truck.holds.note(hold_id_of(monday_), RecorderState::stopped);
+  world.run_for(20s);
+  EXPECT_TRUE(truck.holds.must_go_on(hold_id_of(monday_)));
+  const ClusterTime taken_on = now();
+  van.follow({other});
+  world.run_for(5s);
+  EXPECT_FALSE(truck.holds.must_go_on(hold_id_of(monday_)));
+  const Debts owed = [&] {
+    Debts both = debts_left_by(word_of(monday_), {});
+    std::ranges::copy(debts_of(word_of(other)), std::back_inserter(both));
+    return both;
+  }();
+  EXPECT_TRUE(without({{"cam*", taken_on - 24s}}, owed).empty());
+}
+
 TEST_F(Debtors, OnlyANewRecordingIsRewound) {
   start_cameras(1);
   world.run_for(40s);

@@ -100,6 +100,8 @@ void ShowHolds::leave(Recording& recording) const {
   recording.since = edited_at_;
   recording.is_wanted = recording.is_left_over = recording.is_passed_on = recording.is_refused = false;
   recording.arrears = Arrears::untold;
+  recording.must_go_on = std::ranges::any_of(
+      show_, [&](const Task& task) { return task.machine != machine_ && shares_cameras(recording.task, task); });
 }
 
 void ShowHolds::look_after(HoldId id, const Task& task, Kind kind) {
@@ -287,6 +289,13 @@ bool ShowHolds::awaits_its_gateway(const Task& task) const {
          !reader_->answer_for(id).hold.is_open();
 }
 
+// A recorder that has begun cannot be told of a start in the past, so no hold with no folder can help it.
+bool ShowHolds::has_yet_to_take_on(const Task& task, const Task& former) const {
+  const Hold& word = reader_->answer_for(hold_id_of(task)).hold;
+  const Debts from_now_on = share_of(asked_by(former, ClusterTime::max() - 1ns), cameras_of(task));
+  return task.machine != machine_ && word.is_open() && !not_among(from_now_on, debts_of(word)).empty();
+}
+
 // Another machine's gateway may read the file much later.
 void ShowHolds::send_elsewhere() {
   for (const Task& task : show_) {
@@ -349,6 +358,10 @@ bool ShowHolds::end_debts(HoldId id, Recording& former, const View& view) {
   const HoldAnswer& answer = reader_->answer_for(id);
   const Hold word = word_of(id);
   if (former.kind == Kind::homeless && word.is_open() && awaits_its_gateway(former.task)) return false;
+  former.must_go_on &=
+      std::ranges::any_of(show_, [&](const Task& task) { return has_yet_to_take_on(task, former.task); });
+  if (former.must_go_on && word.is_open() && word.to == Hold::kOpenEnded) return false;
+  former.must_go_on = false;
   const bool is_stuck = former.recorder == RecorderState::finishing && word.is_open() && word.to == Hold::kOpenEnded &&
                         host_.now() - former.recorder_changed_at >= kLookInterval;
   if (is_running(former.recorder) && !is_stuck) return false;

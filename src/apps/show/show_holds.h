@@ -41,6 +41,8 @@ class ShowHolds {
   void maintain(const View& view);  // call it a few times a second
 
   bool may_start(HoldId recording) const;  // not before its hold says what it is owed
+  // Another machine's recording is to take on some of its cameras, and that one's hold has yet to say so.
+  bool must_go_on(HoldId former) const { return recordings_.contains(former) && recordings_.at(former).must_go_on; }
   // What a former recording lacks. It is untold from each run of its recorder until the nodes have been asked again.
   Arrears arrears_of(HoldId former) const;
 
@@ -67,6 +69,7 @@ class ShowHolds {
     bool may_be_sealed = false;  // it was sound when that stopped, and the file was changed after that
     bool is_passed_on = false;   // its hold has been looked at since it came or left, and others have their shares
     bool is_refused = false;
+    bool must_go_on = false;
     RecorderState recorder = RecorderState::absent;
     MachineTime recorder_changed_at{};
     Arrears arrears = Arrears::untold;
@@ -87,6 +90,7 @@ class ShowHolds {
 
   void begin_debts(HoldId id, Recording& recording);
   bool awaits_its_gateway(const Task& task) const;
+  bool has_yet_to_take_on(const Task& task, const Task& former) const;
   void send_elsewhere();
   bool end_debts(HoldId id, Recording& former, const View& view);
   Debts wishes_of(const Recording& recording, const Hold& word) const;

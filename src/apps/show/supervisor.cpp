@@ -196,7 +196,7 @@ void Supervisor::wind_down(Running& running) {
   const auto folder_of = [this](const Running& each) {
     return shell_.canonical(options_.folder / each.last_task.place / "") / "";
   };
-  bool awaits_successor = false;
+  bool awaits_successor = holds_.must_go_on(hold_id_of(running.last_task));
   bool passes_its_folder = false;  // to another name
   for (const auto& [key, other] : running_) {
     if (!running.is_unfinished || !other.task || !other.records) continue;
@@ -214,10 +214,13 @@ void Supervisor::wind_down(Running& running) {
   stand_in_or_finish(running);
 }
 
-// A folder that cannot be written is let off once the nodes know of nothing that only it is owed.
+// A folder that cannot be written is let off once the nodes know of nothing that only it is owed. They know
+// nothing of its copy.
 void Supervisor::stand_in_or_finish(Running& running) const {
   if (running.is_finishing) {
-    if (running.command.has_given_up() && holds_.arrears_of(hold_id_of(running.last_task)) == Arrears::none)
+    const auto asks_for_a_copy = [](const std::string& word) { return word.starts_with("--copy-to="); };
+    if (running.command.has_given_up() && holds_.arrears_of(hold_id_of(running.last_task)) == Arrears::none &&
+        std::ranges::none_of(running.last_task.words, asks_for_a_copy))
       running.command.want(std::nullopt);
     running.is_unfinished = !running.command.is_idle();
   } else if (running.stands_in) {

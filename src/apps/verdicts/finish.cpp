@@ -117,14 +117,15 @@ class Judge {
     }
   }
 
+  // A file that ends the show turns every camera off, so it does not tell who has had a part in it.
   void let_off_retired_machines() {
+    if (terms_.idle_machines.size() == terms_.machines.size()) return;
     for (const std::string& machine : terms_.idle_machines) {
       const KnownSource* last = last_source_of(catalog_, machine);
       if (has_left_for_good(catalog_, machine)) {
         unheard_.erase(machine);
-        for (const ManifestRun& run : last->manifest.runs) unheard_.erase(camera_of(run.camera));
-      } else if (last != nullptr && last->manifest.said_goodbye && unheard_.contains(machine) &&
-                 terms_.without.contains(machine)) {
+      } else if (last != nullptr && last->manifest.said_goodbye && last->manifest.is_retired &&
+                 unheard_.contains(machine) && terms_.without.contains(machine)) {
         close(last->manifest.source, last->watermark.number);
       }
     }

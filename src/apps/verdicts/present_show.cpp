@@ -77,7 +77,7 @@ bool has_left_for_good(const Catalog& catalog, const std::string& machine) {
   const KnownSource* last = last_source_of(catalog, machine);
   if (last == nullptr || !last->manifest.said_goodbye) return false;
   const auto is_an_operators = [&](uint64_t closer) { return !catalog.sources().contains(closer); };
-  return last->manifest.is_retired ||
+  return last->manifest.is_retired &&
          std::ranges::any_of(catalog.claims_to_close(last->manifest.source), is_an_operators);
 }
 
