@@ -577,10 +577,8 @@ const FrameRanges::Range* CameraAudit::gap_of(const Fact& fact) const {
       gaps_.first_overlap(first, last) == nullptr && released_.first_overlap(first, last) == nullptr;
   if (!unheard_of || fact.captured >= lost_runs_named_at_) return nullptr;
   // No node may know the run of a machine that is away.
-  const Spans& away = faults_.machine(ledger_.info().machine).stoppages;
-  if (output_.live() && away.overlaps({fact.captured, fact.captured}) &&
-      away.overlaps({lost_runs_named_at_, lost_runs_named_at_}))
-    return &unheard_runs_;
+  const auto away = faults_.machine(ledger_.info().machine).stoppages.first_overlap({fact.captured, fact.captured});
+  if (output_.live() && away && away->until >= lost_runs_named_at_) return &unheard_runs_;
   // A run can be named unless its stores are away, or have forgotten it.
   const Span until_named{fact.captured, lost_runs_named_at_};
   const bool may_be_forgotten =
