@@ -312,7 +312,8 @@ def check_recorded(view: View, excuses: Excuses, verdict: Verdict) -> None:
         reasons = [gap.reason for gap in gaps]
         if reasons == ["expired"]:
             verdict.expect("expired", excuses.past_history(frame, view.reached_at(frame)), view.output.name, frame)
-        elif reasons == ["unavailable"] and excuses.past_history(frame, view.reached_at(frame)):
-            continue  # A node that is away may still have it. check_reasons demands that one was.
+        elif reasons == ["unavailable"] and excuses.past_history(frame, reached := view.reached_at(frame)):
+            # Only a node that is away just then may still have it.
+            verdict.expect("recorded", excuses.any_node(reached - 5 * SECOND, reached), view.output.name, frame, *gaps)
         elif frame.saved_at != NEVER and not (view.unsynced(frame) and excuses.clock(frame, frame.sent.at)):
             verdict.expect("recorded", frame in view.released, view.output.name, "did not get", frame, *gaps)

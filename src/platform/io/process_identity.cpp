@@ -20,7 +20,7 @@ constexpr int kPidBits = 32;
 
 std::string text_in(const std::filesystem::path& file) { return read_file(file).value_or(""); }
 
-// Machines that were cloned from one image can share all else.
+// Machines that were cloned from one image can share all else, so one that sees no card, as in a container, has no id.
 std::string least_card_address() {
   std::set<std::string> addresses;
   std::error_code error;
@@ -47,8 +47,9 @@ uint64_t id_of(pid_t pid) {
 
 uint64_t machine_id() {
   static const uint64_t kId = [] {
-    const std::string marks = text_in("/etc/machine-id") + least_card_address();
-    return marks.empty() ? 0 : hash_of(bytes_of(marks + text_in("/proc/sys/kernel/hostname"))) | 1;
+    const std::string card = least_card_address();
+    const std::string names = text_in("/etc/machine-id") + text_in("/proc/sys/kernel/hostname");
+    return card.empty() ? 0 : hash_of(bytes_of(card + names)) | 1;
   }();
   return kId;
 }

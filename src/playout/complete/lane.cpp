@@ -54,7 +54,10 @@ void Lane::follow_cause(const Patience& patience, Patience::Mark backlog_moved) 
 
 // A hole's times are loose, so the output may also pass the start of what is saved behind it.
 void Lane::note_hurrying_past(const Stretch& hole) {
-  if (!is_hurried || hole.hindrance == Hindrance::none || hole.latest <= rules.sealed) return;
+  // A backlog is unconfirmed too as its machine returns, so only a silent node puts that down to the nodes.
+  const bool is_at_the_nodes =
+      hole.standing == Standing::unavailable || (hole.hindrance != Hindrance::none && rules.has_silent_member);
+  if (!is_hurried || !is_at_the_nodes || hole.latest <= rules.sealed) return;
   for (const Stretch& stretch : supply.listed().stretches) {
     if (stretch.end <= hole.first) continue;
     if (stretch.standing == Standing::pending && stretch.hindrance == Hindrance::none) return;
