@@ -143,8 +143,8 @@ between a recording and a later clip of it. It is now a list of segments, like a
 | Those that follow the conductor | Whatever the doubts of the last 81 s of handovers together exceed that by; for the last 6 s, whatever they exceed 0.3 ms by |
 
 A new **era** begins, with a jump, when no seat has both the time and two seconds' measurement of its rate.
-It starts at the conductor's wall clock, or 10 s above every time that disks, agents and cursors report, whichever is
-later. If an agent or a disk that was out of reach later shows a higher era, or a time more than 5 s ahead, the conductor begins
+It starts at the conductor's wall clock, or 10 s above every time that disks, agents and cursors report and above
+[the old time as the wall clocks carry it on](bugs/a-second-blackout-began-below-an-output.md), whichever is later. If an agent or a disk that was out of reach later shows a higher era, or a time more than 5 s ahead, the conductor begins
 another era above that. A probe's word counts only when a second one agrees, and not at all past a year ahead.
 
 An era can also **branch**: it continues the old line and beats, so nothing jumps and no frame is lost. A machine that is cut off

@@ -632,7 +632,7 @@ class NodeConductor final : public Conductor {
   void begin_era(View& next, uint32_t era) {
     const bool is_broken = chronicle_.is_broken(status(), enrolment().charter);
     const bool has_a_past = time_.high_water().era != 0;
-    time_.begin_era(next, era, is_broken ? reached_by_the_day() : ClusterTime{});
+    time_.begin_era(next, era, reached_by_the_day());
     if (is_broken) next.history = {host_.random() | 1, era, time_.now(true)->estimate, has_a_past};
     if (is_broken && has_a_past) {
       host_.count("conductor_history_was_lost");
@@ -642,7 +642,7 @@ class NodeConductor final : public Conductor {
     next.handovers = {};
   }
 
-  // No ring tells how far the last era came, and a machine that is cut off may still be going on with it.
+  // No disk tells how far the last era has come, and a machine or an output that is cut off may be going on with it.
   ClusterTime reached_by_the_day() const {
     if (known_day_.segments.empty()) return {};
     const DaySegment& last = known_day_.segments.back();
