@@ -71,10 +71,11 @@ bool is_due_for_routine(const Beat& beat, ClusterTime now) {
   return now + kFullNotice - beat.segments.back().start >= kRoutineInterval;
 }
 
-// A change falls between ticks, those of 240 fps too, so that no exposure sees both sides of it.
+// A change falls between ticks, those of 240 fps too, so that no exposure sees both sides of it. It stays in the
+// period that holds `near`, or an exposure could lie between the changes of two families that are meant to go together.
 ClusterTime between_ticks(const Beat& beat, ClusterTime near) {
   const BeatSegment segment = stretch_at(&beat, beat.family, near).segment;
-  return time_at(segment, nearest_step(segment, near, 0) + 3 * steps_at(3));
+  return time_at(segment, round_down(step_at(segment, near), 0) + 3 * steps_at(3));
 }
 
 // Replaces whatever was planned from about `from` on with `line`.
