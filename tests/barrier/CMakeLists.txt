@@ -1,1 +1,1 @@
-framealign_tests(barrier fa_barrier)
+framealign_tests(barrier fa_barrier fa_world)

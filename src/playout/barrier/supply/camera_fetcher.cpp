@@ -364,11 +364,42 @@ bool CameraFetcher::another_is_far_quicker(const Holder& holder, MachineTime now
   });
 }
 
-std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, MachineTime needed_by, size_t limit) {
+MachineTime CameraFetcher::fetch_by(Position position, const NeededBy& needed_by_for) const {
+  return needed_by_for(track_.hand().time_before(position)) - kRoundTripsToFetch * source_->distance();
+}
+
+size_t CameraFetcher::entries_overdue(Duration since_chance_ended) const {
+  return static_cast<size_t>((since_chance_ended + kUsualGrace) / track_.state().progress.rate.period()) + 1;
+}
+
+// A hole behind the source's place is no reason to fetch what it has yet to send, which would then all come twice. But
+// the hole may never be filled, so those entries have a deadline of their own. Returns it, if it is still to come.
+std::optional<MachineTime> CameraFetcher::leave_to_source(RangeSet& wanted, const NeededBy& needed_by_for,
+                                                          MachineTime now) {
+  const Holder& source = *holder_at(source_);
+  RangeSet owed = wanted;
+  owed.remove_before(source.reached);
+  if (owed.empty()) return std::nullopt;
+  const Position first = owed.ranges().front().start();
+  if (std::exchange(first_owed_, first) != first) owed_since_ = last_notice_;
+  const bool is_dated = track_.hand().count_before(first) > 0;
+  const MachineTime needed_by = is_dated ? fetch_by(first, needed_by_for) : owed_since_ + sources_grace();
+  const MachineTime end =
+      want_.shed && now < needed_by ? needed_by : chance_ends(source, owed_since_, sources_grace(), needed_by, now);
+  if (now < end) {
+    wanted.remove(owed);
+    return end;
+  }
+  if (frames_are_on_their_way(*source_, now))
+    wanted = part_before(wanted, {first.run, first.index + entries_overdue(now - end)});
+  return std::nullopt;
+}
+
+std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, const NeededBy& needed_by_for, size_t limit) {
   const auto first = first_on_offer();
   if (!first) return std::nullopt;
   if (std::exchange(first_missing_, *first) != *first) missing_since_ = last_notice_;
-  needed_by -= kRoundTripsToFetch * source_->distance();
+  const MachineTime needed_by = fetch_by(*first, needed_by_for);
   if (want_.shed && now < needed_by) return std::nullopt;
   // The source does not owe what it only noticed, or what lies behind its own place in the log.
   const Holder& source = *holder_at(source_);
@@ -376,17 +407,15 @@ std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, Machine
   if (source_failed && source.subscribed) {
     const MachineTime end = chance_ends(source, missing_since_, sources_grace(), needed_by, now);
     if (now < end) return std::min(end, now + kUsualGrace);
-    if (frames_are_on_their_way(*source_, now)) {
-      const auto overdue = static_cast<size_t>((now - end + kUsualGrace) / track_.state().progress.rate.period());
-      limit = std::min(limit, track_.read_ahead_before(*first) + overdue + 1);
-    }
+    if (frames_are_on_their_way(*source_, now))
+      limit = std::min(limit, track_.read_ahead_before(*first) + entries_overdue(now - end));
   }
 
   RangeSet wanted = on_offer_from(*first, limit);
-  // A hole behind the source's place is no reason to fetch what it has yet to send, which would then all come twice.
+  MachineTime again = now + kFetchTimeout;
   const bool has_a_queue = source_->figures().queue > 0ns && !source_->silent(now);
   if (!source_failed && (has_a_queue || (source.subscribed && source_->flowing(now))))
-    wanted = part_before(wanted, source.reached);
+    again = std::min(again, leave_to_source(wanted, needed_by_for, now).value_or(again));
   for (const Holder& holder : holders_) {
     if (!holder.asked.empty() && now < chance_ends(holder, holder.waiting_since, kFetchTimeout, needed_by, now)) {
       wanted.remove(holder.asked);
@@ -397,7 +426,7 @@ std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, Machine
     host_.count("fetched_from_other_holder");
     if (std::exchange(source_failed, false)) replace_source(*holder, now);
   }
-  return now + kFetchTimeout;
+  return again;
 }
 
 RangeSet CameraFetcher::on_offer_from(Position first, size_t limit) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <ranges>
 #include <vector>
@@ -29,6 +30,9 @@ class CameraFetcher {
     MachineTime waiting_since;  // for something that we asked it for
   };
 
+  // When the source's chance is over, for a frame of this instant.
+  using NeededBy = std::function<MachineTime(ClusterTime)>;
+
   CameraFetcher(Host& host, CameraRelease& track, bool everyone_sends, bool from_keyframe)
       : host_(host), track_(track), everyone_sends_(everyone_sends), from_keyframe_(from_keyframe) {}
 
@@ -47,9 +51,8 @@ class CameraFetcher {
   void on_gone(const ReaderLink& store, Range range);
   void on_presence(const ReaderLink& store, const Presence& presence);
 
-  // Fetches what is overdue, up to `limit` entries ahead. `needed_by`: when the source's chance is over.
-  // Returns when to look again, if anything is missing.
-  std::optional<MachineTime> fetch_missing(MachineTime now, MachineTime needed_by, size_t limit);
+  // Fetches what is overdue, up to `limit` entries ahead. Returns when to look again, if anything is missing.
+  std::optional<MachineTime> fetch_missing(MachineTime now, const NeededBy& needed_by_for, size_t limit);
   // Whether it could become the source now without a frame coming later for that.
   bool could_take_over(const Holder& holder, MachineTime now) const;
   void choose_source(ReaderLink* store);
@@ -105,6 +108,9 @@ class CameraFetcher {
   Duration sources_grace() const;
   MachineTime chance_ends(const Holder& holder, MachineTime since, Duration grace, MachineTime needed_by,
                           MachineTime now) const;
+  MachineTime fetch_by(Position position, const NeededBy& needed_by_for) const;
+  size_t entries_overdue(Duration since_chance_ended) const;
+  std::optional<MachineTime> leave_to_source(RangeSet& wanted, const NeededBy& needed_by_for, MachineTime now);
   RangeSet on_offer_from(Position first, size_t limit) const;
   std::vector<Holder*> best_first(MachineTime now);
   bool ask(Holder& holder, RangeSet& wanted, MachineTime now);  // false if it has none of them
@@ -127,6 +133,8 @@ class CameraFetcher {
   bool has_offers_ = false;
   Position first_missing_;
   MachineTime missing_since_;
+  Position first_owed_;  // by the source, while an earlier entry is missing
+  MachineTime owed_since_;
   MachineTime last_notice_;
   const ReaderLink* shunned_ = nullptr;  // the last source that failed
   MachineTime shunned_until_;

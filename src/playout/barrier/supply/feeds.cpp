@@ -172,10 +172,7 @@ std::optional<MachineTime> Feeds::fetch_missing(MachineTime now,
                                                 const std::function<MachineTime(ClusterTime)>& needed_by) {
   std::optional<MachineTime> soonest;
   for (Feed* feed : active_) {
-    const auto missing = feed->supply.first_on_offer();
-    if (!missing) continue;
-    const auto again =
-        feed->supply.fetch_missing(now, needed_by(feed->track.hand().time_before(*missing)), kFetchLimit);
+    const auto again = feed->supply.fetch_missing(now, needed_by, kFetchLimit);
     if (again && *again < soonest.value_or(now + kAdvanceInterval)) soonest = again;
   }
   return soonest;

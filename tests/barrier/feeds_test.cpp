@@ -1,0 +1,129 @@
+#include "playout/barrier/supply/feeds.h"
+
+#include <gtest/gtest.h>
+
+#include "base/core/forwarding_host.h"
+#include "testbed/world/world.h"
+
+namespace framealign {
+namespace {
+
+constexpr RunId kRun = first_run_of(1);
+constexpr FrameRate kRate{50, 1};
+constexpr Duration kTimeToFetch = 1s;  // after a frame's instant
+constexpr Duration kStep = 10ms;
+
+// It says only what the test has it say, and notes what it is asked for.
+struct ScriptedStore {
+  template <class T>
+  void say(const T& said) const {
+    const std::vector<std::byte> body = wire::encode(said);
+    Message message{static_cast<uint8_t>(T::kType), body, {}};
+    reader->on_message(message);
+  }
+  void hold(uint64_t first, uint64_t end) const { say(Notices{.held = {{0, {kRun, first, end}}}, .link = figures}); }
+  bool was_asked_for(uint64_t index) const { return asked.contains(Range::of({kRun, index})); }
+
+  Link::Handler* reader = nullptr;
+  SenderFigures figures;
+  RangeSet asked;
+};
+
+struct LinkToStore final : Link {
+  explicit LinkToStore(ScriptedStore& store) : store(store) {}
+  void send(uint8_t type, ByteView body, Bytes /*payload*/) override {
+    if (type != static_cast<uint8_t>(Fetch::kType)) return;
+    const Message message{type, body, {}};
+    EXPECT_TRUE(wire::dispatch<Fetch>(message, [this](const Fetch& fetch) -> Result<> {
+      store.asked.add(fetch.entries.range);
+      return {};
+    }));
+  }
+  size_t queued_bytes() const override { return 0; }
+  const Identity& peer() const override { return identity; }
+  std::string peer_address() const override { return "store"; }
+
+  ScriptedStore& store;
+  Identity identity;
+};
+
+struct HostOfReader final : ForwardingHost {
+  using ForwardingHost::ForwardingHost;
+  std::unique_ptr<Link> connect(const Address& to, Link::Handler& handler) override {
+    stores[to.host].reader = &handler;
+    return std::make_unique<LinkToStore>(stores[to.host]);
+  }
+
+  std::map<std::string, ScriptedStore> stores;
+};
+
+// The source has a queue, and has only noticed entry 0, which no other store has. It never sends that.
+class HoleBehindTheSource : public testing::Test, private Feeds::Observer {
+ protected:
+  HoleBehindTheSource() {
+    world_.run_for(1s);
+    began_ = host_.now();
+    feed_.track.follow_from({kRun, 0}, instant_of(0));
+    feeds_.activate(feed_);
+    const std::string& first = feed_.supply.source()->address().host;
+    for (auto& [name, store] : host_.stores) {
+      store.say(Welcome{.name = Welcome::kRelay, .version = Hello{}.agreed_version()});
+      (name == first ? source_ : other_) = &store;
+    }
+    source_->figures.queue = 900ms;
+    source_->hold(0, 1);
+  }
+
+  static ClusterTime instant_of(uint64_t index) { return ClusterTime(100s) + kRate.period() * index; }
+
+  void source_sends(uint64_t index) {
+    EntryHeader header{kRun, index, index, instant_of(index), instant_of(index)};
+    header.rate = kRate;
+    feed_.supply.on_delivered(*feed_.supply.source(), header.position());
+    feed_.track.accept({header}, std::nullopt);
+  }
+
+  void run_for(Duration span) {
+    const auto needed_by = [this](ClusterTime instant) { return began_ + (instant - instant_of(0)) + kTimeToFetch; };
+    for (Duration passed{}; passed < span; passed += kStep) {
+      world_.run_for(kStep);
+      other_->say(Notices{});  // so its link is known to have room
+      feeds_.fetch_missing(host_.now(), needed_by);
+    }
+  }
+
+  void on_entry(const Entry& /*entry*/) override {}
+  void on_notices(const Notices& /*notices*/) override {}
+  void on_store_up(ReaderLink& /*store*/) override {}
+
+  sim::World world_;
+  HostOfReader host_{world_.add_computer("output").start_process()};
+  View view_;
+  ReleaseRules rules_;
+  Feeds feeds_{host_, {}, view_, rules_, {.relays = {{"a", 1}, {"b", 1}}}, *this};
+  Feed& feed_ = feeds_.add({.camera = "camera"});
+  MachineTime began_;
+  ScriptedStore* source_ = nullptr;
+  ScriptedStore* other_ = nullptr;
+};
+
+TEST_F(HoleBehindTheSource, ALaterFrameIsLeftToTheSourceOnlyUntilItIsNeeded) {
+  source_sends(1);
+  other_->hold(1, 3);
+  run_for(kTimeToFetch / 2);
+  EXPECT_TRUE(source_->was_asked_for(0));
+  EXPECT_FALSE(other_->was_asked_for(2));
+  run_for(kTimeToFetch / 2 + kRate.period());
+  EXPECT_TRUE(other_->was_asked_for(2));
+}
+
+TEST_F(HoleBehindTheSource, ItDoesNotHoldBackACamerasFirstFrames) {
+  other_->hold(1, 3);
+  run_for(2 * kStep);
+  EXPECT_FALSE(other_->was_asked_for(1));
+  run_for(kTimeToFetch / 4);
+  EXPECT_TRUE(other_->was_asked_for(1));
+}
+
+}  // namespace
+}  // namespace framealign
