@@ -25,4 +25,4 @@ With no rule for the last few frames, a burst after a long stall was `assumed` b
 Such frames cannot be aligned *sooner*. `SlowKeyframeTwins` gives the same stamps at the same moments for a slow keyframe and for a drop. An encoder that becomes a period quicker just as its camera drops a frame is the twin of a healthy one, and is now an assumption.
 
 ## Cost
-One named duration and one constant fewer. Without `pts_is_a_clock` or an anchor for each frame, an output with a short delay misses the first second of a take whose first frame was slow by most of a period. A last frame that came late is `assumed`.
+One named duration and one constant fewer. Without `pts_is_a_clock` or an anchor for each frame, an output with a short delay misses the first second of a take whose first frame was slow by most of a period. A last frame that came late is `assumed`. [A later fix](a-hiccup-cost-a-takes-edges.md) spared those that are late by under 50 ms.

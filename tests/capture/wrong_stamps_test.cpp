@@ -39,6 +39,10 @@ class WrongStamps : public ::testing::Test {
       frame_by_hash[hash_of(payload.view())] = frame;
       encoder.send(EncodedFrame{0, 0, stamp(frame), stamp(frame), frame % 10 == 0, hash_of(payload.view())}, payload);
     }
+    if (closes) {
+      encoder.send(CloseCamera{0});
+      host.run_until(host.now() + 100ms);
+    }
     intake.reset();  // it names any held frames to the encoder
   }
 
@@ -76,6 +80,7 @@ class WrongStamps : public ::testing::Test {
   Duration anchor_lateness{};  // of one in five
   int jump_at = 320;
   bool anchors_the_jump = true;
+  bool closes = false;  // with no last anchor
   Restart restart = Restart::never;
   std::map<uint64_t, int> frame_by_hash;
 };
@@ -273,11 +278,70 @@ TEST_F(WrongStamps, AHiddenDropJustBeforeTheEndMisplacesNoFrame) {
   EXPECT_GE(aligned_from(0), 320U);
 }
 
+TEST_F(WrongStamps, NorDoesOneJustBeforeAClose) {
+  pause = camera.rate.period();
+  anchors_the_jump = false;
+  closes = true;
+  play(jump_at + 2);
+  EXPECT_EQ(aligned_from(0), 320U);
+}
+
+TEST_F(WrongStamps, NorDoesOneInAStallThatACloseEnds) {
+  pause = camera.rate.period();
+  anchors_the_jump = false;
+  closes = true;
+  handed_over = [this](int frame) { return captured(frame < 315 ? frame : jump_at + 1) + buffering; };
+  play(jump_at + 2);
+  EXPECT_EQ(aligned_from(0), 315U);
+}
+
 TEST_F(WrongStamps, NorDoesOneUnderADeclaredDelay) {
   pause = camera.rate.period();
   camera.declared_delay = buffering;
   play(6000);
   EXPECT_EQ(logs.entries.size(), 6001U);
+}
+
+class Hiccup : public WrongStamps, public ::testing::WithParamInterface<int> {
+ protected:
+  // The frames behind the slow one wait for it.
+  void play_with_one_slow_frame(int slow, int frames) {
+    anchors_the_jump = false;
+    closes = true;
+    handed_over = [=, this](int frame) {
+      return std::max(captured(frame), captured(std::min(frame, slow)) + (frame >= slow ? GetParam() : 0) * 1ms) +
+             buffering;
+    };
+    play(frames);
+    EXPECT_EQ(aligned_from(0), static_cast<size_t>(frames));
+    for (const EntryHeader& entry : std::span(logs.entries).first(frames)) ASSERT_LT(entry.age_us, 100'000U);
+  }
+};
+
+TEST_P(Hiccup, AtATakesFirstFrameHoldsNoneBack) { play_with_one_slow_frame(0, 100); }
+TEST_P(Hiccup, AtItsLastFrameCostsNone) { play_with_one_slow_frame(100, 101); }
+TEST_P(Hiccup, JustBeforeItsLastFrameCostsNone) { play_with_one_slow_frame(100, 102); }
+INSTANTIATE_TEST_SUITE_P(OfMilliseconds, Hiccup, ::testing::Values(13, 17, 45));
+
+TEST_F(WrongStamps, AHiddenDropJustAfterAFirstFramesHiccupMisplacesNoFrame) {
+  pause = camera.rate.period();
+  anchors_the_jump = false;
+  jump_at = 2;
+  handed_over = [this](int frame) { return std::max(captured(frame), captured(1)) + buffering; };
+  play(800);
+  EXPECT_EQ(aligned_from(420), 380U);
+}
+
+// A last frame that is a period slow, and one that follows a drop, come with the same stamp at the same moment.
+TEST_F(WrongStamps, ADropBeforeTheVeryLastFrameLooksLikeAHiccup) {
+  const MachineTime after_a_hiccup = captured(jump_at) + buffering + camera.rate.period();
+  pause = camera.rate.period();
+  anchors_the_jump = false;
+  closes = true;
+  ASSERT_EQ(handed_over(jump_at), after_a_hiccup);
+  play(jump_at + 1);
+  std::erase_if(logs.entries, [](const EntryHeader& entry) { return entry.seq == 320; });  // assumed not to happen
+  EXPECT_EQ(aligned_from(0), 320U);
 }
 
 TEST_F(WrongStamps, ABurstAfterALongStallIsClearedByItsLastFrames) {

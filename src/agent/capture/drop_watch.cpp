@@ -7,6 +7,7 @@ namespace framealign {
 namespace {
 
 constexpr Duration kSpan = 500ms;
+constexpr Duration kLongestHiccup = 50ms;
 constexpr Duration kUnevenStampsAreTrustedFor = 1s;
 constexpr int kRateSlack = 500;  // one part in this many, which covers 59.94 frames counted as 60
 
@@ -23,17 +24,24 @@ void DropWatch::note_frame(TimelineTime pts, TimelineTime dts, MachineTime arriv
   const bool may_hide_drops = counts_frames(dts);
   if (!measured) return;
   const Duration delay = std::max(*measured, 0ns);
-  review_usual_delay(pts, delay);
-  if (!may_hide_drops || delay < usual_delay() + period_ * 3 / 4) return note_timely(arrival, delay);
+  // While frames gain on a slow first one, only the next can show whether that was a mere hiccup.
+  const bool is_catching_up =
+      unconfirmed_ && delay < unconfirmed_->delay - period_ * 3 / 4 && delay < usual_delay() - period_ / 4;
+  review_usual_delay(pts, arrival, delay);
+  if (is_catching_up) least_delay_ = std::min(least_delay_, delay);
+  const bool is_timely = !is_catching_up && delay < usual_delay() + period_ * 3 / 4;
+  if (!may_hide_drops || is_timely) return note_timely(arrival, delay);
   note_late(pts, arrival, delay);
 }
 
 // An encoder that is catching up could hide a drop in what it gains. If it began so, no delay but zero is sure.
-void DropWatch::review_usual_delay(TimelineTime pts, Duration delay) {
+void DropWatch::review_usual_delay(TimelineTime pts, MachineTime arrival, Duration delay) {
+  if (unconfirmed_ && arrival - unconfirmed_->arrival < kLongestHiccup && unconfirmed_->delay - delay < kLongestHiccup)
+    unconfirmed_->settled_delay = std::min(unconfirmed_->settled_delay, delay);
   if (!std::exchange(has_begun_, true)) {
-    unconfirmed_ = {pts, delay};
+    unconfirmed_ = {pts, arrival, delay, delay};
     least_delay_ = former_least_delay_ = delay;
-  } else if (unconfirmed_ && delay < unconfirmed_->delay - period_ * 3 / 4) {
+  } else if (unconfirmed_ && delay < unconfirmed_->settled_delay - period_ * 3 / 4) {
     unconfirmed_.reset();
     least_delay_ = former_least_delay_ = {};
     quickest_ = Duration::max();
@@ -53,6 +61,7 @@ void DropWatch::note_timely(MachineTime arrival, Duration delay) {
 
 void DropWatch::note_late(TimelineTime pts, MachineTime arrival, Duration delay) {
   if (!late_) late_ = {arrival};
+  late_->is_hiccup &= arrival - late_->since < period_ * 3 / 4 && delay - usual_delay() < kLongestHiccup;
   std::optional<Level>& level = late_->level;
   const bool is_young = level && arrival - level->since < kSpan / 2;
   if (!level || (!is_young && delay < level->first_least_delay - period_ / 4)) level = {arrival, delay, delay};

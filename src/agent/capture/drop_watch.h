@@ -10,6 +10,7 @@ namespace framealign {
 // say. A slow encoder looks the same, until a frame comes quickly again or an anchor tells the two apart.
 // The first frame's delay counts as usual, unless the next show that the encoder was catching up. Any longer one does
 // only once it has held steady, and an anchor has shown that it hides no drop.
+// A hiccup, as a large frame or a busy core makes, is no sign of a drop at either end of a take.
 class DropWatch {
  public:
   DropWatch(Duration period, Duration tick) : period_(period), tick_(tick) {}
@@ -23,6 +24,7 @@ class DropWatch {
   bool may_follow_a_drop(TimelineTime pts, MachineTime arrival) const {
     return late_ && arrival >= late_->since && pts > anchored_through_;
   }
+  bool ends_in_a_hiccup() const { return late_ && late_->is_hiccup; }
   Duration usual_delay() const { return std::min(least_delay_, former_least_delay_); }
 
  private:
@@ -36,15 +38,18 @@ class DropWatch {
   struct LateFrames {
     MachineTime since{};
     std::optional<Level> level;
+    bool is_hiccup = true;  // they came together, and none was very late
   };
 
   struct FirstFrame {
     TimelineTime pts{};
+    MachineTime arrival{};
     Duration delay{};
+    Duration settled_delay{};  // once any hiccup was over
   };
 
   bool counts_frames(TimelineTime dts);
-  void review_usual_delay(TimelineTime pts, Duration delay);
+  void review_usual_delay(TimelineTime pts, MachineTime arrival, Duration delay);
   void note_timely(MachineTime arrival, Duration delay);
   void note_late(TimelineTime pts, MachineTime arrival, Duration delay);
   void adopt_proven_level();

@@ -211,8 +211,9 @@ bool EncoderSession::needs_new_run(bool has_name) const {
   return (can_go_on_air || run_must_end_) && drafted_ == 0 && !ready_.empty() && ready_.front().key;
 }
 
-// An encoder that states a basis has judged the frame's time for itself.
+// An encoder that states a basis has judged the frame's time for itself. After a close, nothing can clear a hiccup.
 bool EncoderSession::may_follow_a_drop(const RawFrame& frame) const {
+  if (!open_ && timeline_.drops().ends_in_a_hiccup()) return false;
   return !camera_.pts_is_a_clock && frame.basis == Basis::none && !frame.doubted &&
          timeline_.drops().may_follow_a_drop(frame.pts, frame.arrival);
 }

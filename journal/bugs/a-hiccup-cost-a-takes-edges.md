@@ -1,0 +1,27 @@
+# A hiccup cost a take its first or last frames
+
+## Found by
+`scripts/conformance --seed 90417 limits`, after [the watch for drops was made stricter](drops-hid-at-the-edges-of-a-take.md).
+
+## How it showed
+An encoder that anchors once a second and does not state `pts_is_a_clock` had its last frame `unsynced` at every output. Its first frames were `late` at an output with a delay of 500 ms.
+
+## Cause
+Real jitter, which the encoder's own record shows. The camera has 50 Mbit/s at 60 fps, and both frames were its large keyframes. The order of B-frames played no part, since delays are measured from the DTS.
+
+- The first frame left 17 ms behind, and the second on time. A gain of three quarters of a period passed for catching up, so every frame waited for an anchor.
+- The last frame left 12 ms behind, and the close came with it. Anywhere else the next frame clears such a one. Here nothing could.
+
+## Fix
+A hiccup is under 50 ms, and is over at once. What the frames of a take's first 50 ms gain, up to 50 ms, is no catching up. Frames that are still gaining wait for the next, which shows whether it was more: believing them at once misplaced one in `AHiddenDropJustAfterTheStartMisplacesNoFrame`.
+At a close, late frames are believed if they came together and none was 50 ms late.
+Two late frames at the usual pace are still evidence of a drop. So is a longer stall, in which a camera's buffers may well overflow.
+
+## Test
+The `Hiccup` tests in `tests/capture/wrong_stamps_test.cpp`, of which seven failed before. `NorDoesOneJustBeforeAClose` and `NorDoesOneInAStallThatACloseEnds` guard the limits.
+
+## What cannot be had
+A drop just before the very last frame is the twin of a hiccup (`ADropBeforeTheVeryLastFrameLooksLikeAHiccup`), and so is one within a hiccup at the start. Either both are believed or neither. The last release believed both, and its programs must keep working, so they are part of the assumption.
+
+## Cost
+One named duration, which is a judgement: three times the longest hiccup in that record. A drop that hides in such a hiccup misplaces the take's last frames, or its first until the next anchor. A slower start or end is still doubted.
