@@ -23,7 +23,10 @@ struct Sender {
         flow(scheduler, [this] { return facts(); }, [this] { send(); }) {}
 
   LinkFacts facts() const {
-    return switch_queue != nullptr ? LinkFacts{.in_flight_bytes = unsent} : LinkFacts{.unsent_bytes = unsent};
+    if (switch_queue != nullptr) return {.in_flight_bytes = unsent};
+    if (train_rate == 0) return {.unsent_bytes = unsent};
+    const bool has_trains = flow.meter().delivered() > 2 * kFrameBytes;
+    return {.unsent_bytes = unsent, .carrier = LinkFacts::Carrier::lane, .train_rate = has_trains ? train_rate : 0};
   }
 
   void send() {
@@ -38,6 +41,7 @@ struct Sender {
   Precedence precedence;
   double rate;
   double link_rate = kAllItCan;
+  double train_rate = 0;                        // if it is a lane
   std::deque<Sender*>* switch_queue = nullptr;  // if its frames wait for the wire after they have left the socket
   double owed = 0;
   size_t unsent = 0;
@@ -204,6 +208,28 @@ TEST_F(SendSchedulerTest, ANarrowLinkHoldsLittleAndCostsARecorderNothing) {
   EXPECT_NEAR(narrow.delivered, 0.1, 0.005);
   EXPECT_LT(narrow.flow.meter().queue_time(), 100ms);
   EXPECT_LT(recorder.owed, recorder.rate * 0.2);
+}
+
+TEST_F(SendSchedulerTest, ANarrowLinkPassesForTheWireOnlyUntilAnotherLaneShowsRoom) {
+  Sender& narrow = add(precedence_of_live(1), 0.2 * kWire);
+  narrow.train_rate = narrow.link_rate = 0.1 * kWire;
+  run_for(2s);
+  ASSERT_LT(scheduler_.allowance(), narrow.link_rate);
+  Sender& lesser = add(precedence_of_live(0), 0.3 * kWire);
+  lesser.train_rate = kWire;
+  run_for(500ms);
+  EXPECT_LT(lesser.owed, lesser.rate * 0.1);
+  EXPECT_FALSE(scheduler_.wire_is_full(host_.now()));
+}
+
+TEST_F(SendSchedulerTest, AFullWireStaysFullThoughTheLaneThatGivesWayHasNoQueue) {
+  Sender& preview = add(precedence_of_live(-1), 0.7 * kWire);
+  Sender& switcher = add(precedence_of_live(1), 0.7 * kWire);
+  preview.train_rate = kWire;
+  switcher.train_rate = kWire / 2;
+  settle_and_run();
+  EXPECT_LT(switcher.owed, switcher.rate * 0.1);
+  EXPECT_TRUE(preview.flow.contested(host_.now()));
 }
 
 TEST_F(SendSchedulerTest, PaddingLeavesLittleAheadOfAnUrgentFrame) {

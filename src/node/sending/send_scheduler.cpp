@@ -57,6 +57,17 @@ double room_shown_by(const LinkMeter& meter) {
   return is_clear ? path.train_rate : 0;
 }
 
+bool awaits_first_trains(const LinkMeter& meter) {
+  return meter.facts().carrier == LinkFacts::Carrier::lane && meter.facts().train_rate == 0 &&
+         as_near_link(meter) == WireEstimate::NearLinks::clear;
+}
+
+// What the narrowest place on its path carries, if this is a near lane that has a queue.
+std::optional<double> bottleneck_of(const LinkMeter& meter) {
+  if (as_near_link(meter) != WireEstimate::NearLinks::queued || meter.facts().train_rate == 0) return std::nullopt;
+  return meter.facts().train_rate;
+}
+
 void add_link(WireEstimate::Share& share, const LinkMeter& meter, bool outranked, double widest_clear) {
   share.all += meter.rate();
   // A full wire would hold up any other link that is about as wide.
@@ -161,7 +172,9 @@ bool SendScheduler::Flow::may_send(Precedence precedence, MachineTime now) {
     scheduler_.wait(*this, precedence, now);
     return false;
   }
-  if (!scheduler_.wire_takes(precedence, now)) {
+  // Frames that leave one by one make no trains, so a lane that was held from its start could never show room.
+  const bool goes_untried = is_live(precedence) && precedence == precedence_ && awaits_first_trains(meter_);
+  if (!goes_untried && !scheduler_.wire_takes(precedence, now)) {
     if (precedence_ < scheduler_.never_limited_) yielded_at_ = now;
     scheduler_.wait(*this, precedence, now);
     return false;
@@ -298,12 +311,14 @@ void SendScheduler::review() {
   WireEstimate::Traffic traffic{.latest_rate = measure_together(now), .limited = std::exchange(limited_, false)};
   std::vector<Duration> waits;
   double room = 0;
+  std::optional<double> widest_bottleneck;
   const double widest_clear = widest_clear_link(now);
   const Precedence highest = std::exchange(never_limited_, Precedence::least_live);
   for (const Flow* flow : flows_) {
     if (now > flow->meter_.measured_at() + kMeasuredLately) continue;
     add_link(traffic.links, flow->meter_, flow->precedence_ < highest, widest_clear);
     room = std::max(room, room_shown_by(flow->meter_));
+    widest_bottleneck = std::max(widest_bottleneck, bottleneck_of(flow->meter_));
     traffic.near = std::max(traffic.near, as_near_link(flow->meter_));
     if (flow->meter_.rate() > 0 && !flow->meter_.held_by_pace() && !is_warming_up(flow->meter_))
       waits.push_back(flow->meter_.whole_wait());
@@ -311,7 +326,11 @@ void SendScheduler::review() {
     add_link(traffic.live, flow->meter_, flow->precedence_ < highest, widest_clear);
     never_limited_ = std::max(never_limited_, flow->precedence_);
   }
-  if (room > kAmpleRoom * traffic.links.all) traffic.near = WireEstimate::NearLinks::clear;
+  if (room > kAmpleRoom * traffic.links.all) {
+    traffic.near = WireEstimate::NearLinks::clear;
+    // Room alone may be a shaper's burst, which the allowance has left unused.
+    traffic.queue_is_elsewhere = widest_bottleneck && room > kAmpleRoom * *widest_bottleneck;
+  }
   traffic.common_wait = common_wait_ = median(waits);
   live_is_behind_ = traffic.live_is_behind();
   contested_up_to_ = find_contested(traffic.links.all);

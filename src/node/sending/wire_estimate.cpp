@@ -48,8 +48,9 @@ bool WireEstimate::is_queued(const Traffic& traffic, MachineTime now) {
          traffic.links.queued > kQueuedShareOfAll * traffic.links.all || now > *clear_at_ + kStandingQueue;
 }
 
-// What it measured may have been the path of a reader that has left, or of far readers alone.
+// What it measured may have been the path of a reader that has left, of far readers, or of one that was alone.
 bool WireEstimate::is_outdated(const Traffic& traffic, MachineTime now) const {
+  if (traffic.queue_is_elsewhere && (full_lately(now) || std::isfinite(rate_))) return true;
   if (lowered_for_far_links_ && traffic.near != NearLinks::none) return true;
   return std::isfinite(rate_) && now > std::max(queued_at_, limited_at_) + kCarefulTime;
 }

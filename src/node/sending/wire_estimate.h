@@ -30,6 +30,7 @@ class WireEstimate {
     Duration common_wait{};  // for an acknowledgement, beyond a round trip
     bool limited = false;    // something has waited for this estimate since the last review
     NearLinks near = NearLinks::none;
+    bool queue_is_elsewhere = false;  // one lane crosses the wire freely, and much faster than those that queue
 
     // Links that have lost packets in the wire's queue leave some of the allowance unused, and need it back.
     bool live_is_behind() const;
