@@ -29,7 +29,7 @@ None of these was kept either.
 | `lan_turns_far_and_lossy` | One link is never renewed. The others take 45 ms for a distance of 100, so the output seems crowded and seldom pads. | The two for the tiny link | 47 and 47 of 48 |
 | `small_uplink_with_a_deep_queue` | The agent counts bytes as carried once they leave its sockets, and so measured 55 Mbps on a link of 24. | Count them once they are acknowledged | 28 to 49% of timely frames are released, and then 64 to 73%. Every seed fails. |
 | | | Also hold the backlog while the path has a queue of 100 ms | 76 to 84%. Another's queue could then stop the backlog for good. |
-| `narrow_link_holds_back_a_lesser_output` | A node whose only traffic is the narrow link takes that for its wire. The lesser output then gets nothing, so nothing shows the room. | None | |
+| `narrow_link_holds_back_a_lesser_output` | A node whose only traffic is the narrow link takes that for its wire. The lesser output then gets nothing, so nothing shows the room. | None | [Fixed later](bugs/an-allowance-outlived-its-refutation.md) |
 | `heavy_output_on_a_path_that_turns_bad` | TCP carries 15 to 50 Mbps of 200, on new connections too. | None | |
 | `outage_on_a_tight_uplink` | What the busiest link sent into the outage takes 1.4 s to arrive, while newer frames share the uplink with it. | None | |
 

@@ -39,7 +39,7 @@ known_issue(join_on_a_tight_link 10 framealign sim tests/scenarios/output-joins-
 known_issue(lan_loss_on_an_older_kernel 60)
 known_issue(long_cut_that_no_node_ran_through 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=LongCut.DISABLED_*)
 known_issue(lossy_rack_sheds_a_camera 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/lossy_rack_sheds_a_camera.toml)
-known_issue(narrow_link_holds_back_a_lesser_output 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/narrow_link_holds_back_a_lesser_output.toml --explore 100 --seed 1 --no-shrink --stop-at-first --jobs 1)
+known_issue(narrow_link_breaks_a_camera_that_fits 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/narrow_link_breaks_a_camera_that_fits.toml --explore 100 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(no_instant_picture_deep_in_a_gop 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=CompleteOutput.DISABLED_*)
 known_issue(nodes_that_fail_together_have_no_events 3 tests/status/status_tests --gtest_also_run_disabled_tests --gtest_filter=BlameTest.DISABLED_Nodes*)
 known_issue(output_ahead_of_a_forgetful_cluster 3 framealign sim --explore 1 --seed 5001272 --blackouts --no-shrink --jobs 1)
