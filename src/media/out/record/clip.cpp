@@ -46,6 +46,7 @@ class ClipFiles : public Sink {
 
   void take(const std::string& camera, size_t reel, const Handed& handed) override {
     Gathered& gathered = cameras_.at(camera);
+    note_if_past_the_end(handed);
     gathered.reels.take(reel, handed);
     if (gathered.aired) gathered.aired->splice.take(reel, handed);
   }
@@ -61,6 +62,7 @@ class ClipFiles : public Sink {
       }
       if (camera.aired) cut_aired(camera, cut, last);
       camera.lacks = cut.lacks;
+      std::erase_if(camera.lacks, [this](const Lack& lack) { return is_past_the_end(lack); });
       cut.written = camera.reels.written();
     }
     if (bytes_ < kMaxHeldBytes) return {};
@@ -145,6 +147,19 @@ class ClipFiles : public Sink {
   };
   static constexpr size_t kSpliced = SIZE_MAX;  // in place of a reel
 
+  void note_if_past_the_end(const Handed& handed) {
+    const EntryHeader& frame = handed.entry.header;
+    if (!bounds_.in_era(calendar_, frame.era).is_past_end(frame)) return;
+    uint64_t& first = first_past_the_end_.try_emplace({handed.log, frame.run}, frame.index).first->second;
+    first = std::min(first, frame.index);
+  }
+
+  // The copier reads as far as the clip reaches in any era, which for a run of an earlier one may be much too far.
+  bool is_past_the_end(const Lack& lack) const {
+    const auto past = first_past_the_end_.find({lack.log, lack.entries.run});
+    return past != first_past_the_end_.end() && past->second < lack.entries.first;
+  }
+
   bool has_two_sources(const std::string& camera) const {
     std::set<uint64_t> sources;
     for (const auto& [key, run] : client_.listing().runs) {
@@ -216,6 +231,7 @@ class ClipFiles : public Sink {
   const PictureRates& rates_;
   GapIndex gaps_;
   std::map<std::string, Gathered> cameras_;
+  std::map<RunKey, uint64_t> first_past_the_end_;  // indexes
   std::string half_frame_rows_;
   std::set<Duration> periods_;  // of all pictures
   size_t bytes_ = 0;
