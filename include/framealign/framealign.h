@@ -177,7 +177,8 @@ fa_result fa_open_camera_with(fa_publisher* publisher, const fa_camera_options* 
                               bool pts_is_a_clock, uint32_t* camera);
 /* `time_ns` is fa_now() at the exposure whose PTS is `ticks`, taken before the encoder. One a second is enough. */
 fa_result fa_anchor(fa_publisher* publisher, uint32_t camera, uint64_t ticks, int64_t time_ns);
-/* In decode order. The data is copied. FA_NO if it was left out, for want of an agent or an earlier keyframe. */
+/* In decode order. The data is copied. FA_NO if it was left out, for want of an agent or an earlier keyframe. FA_NO too
+ * from an agent's crash until the next keyframe, when frames are only saved. */
 fa_result fa_send(fa_publisher* publisher, uint32_t camera, const void* data, size_t size, uint64_t pts, uint64_t dts,
                   bool key);
 /* After the encoder restarted, or its timestamps jumped: before the first new anchor, or else before the first new

@@ -27,8 +27,35 @@ The cause was not traced. With all cores taken away at random for up to 1.2 s, i
 
 The pictures in question cannot be decoded, and `send` says that they were not taken. So the old bug was the lesser, and both the change and the rig's were undone.
 A second attempt needed [spooled runs that are not joined to others](a-spooled-run-forgot-its-loss.md), and new runs that are listed before they are sent. Both now hold.
-It has not been made. The library could reopen its slot as a run after a loss, which leaves the rig alone, but the agent must then keep the timeline, or the first live GOP starts with cold anchors. `ingest` has no rate or format yet for such pictures. And an open GOP's B-frames come after their keyframe, so they need a third run, or that keyframe must be held back.
+
+## Fix
+
+The first attempt treated two cases alike. At a camera's very first start nothing can ever decode these pictures, so they are still left out. After an agent's restart, the library knows what became of the GOP so far:
+
+| The GOP | The rest of it |
+| --- | --- |
+| Was all confirmed, and the publisher is `ingest` or the restart was planned | Goes on live, as before |
+| Was all taken, so the nodes or the spool may have it | Is saved off air, and names the last frame that was taken. Readers join it only if they have that frame |
+| Lost a frame, as a moving camera's does in any crash | Is saved off air, after a loss. A recording has it in `unwritten` |
+
+The library opens that run only when such a picture comes, and opens a fresh one at the keyframe. So the live run begins as it did, and no rig changed.
+Letting the agent go on air inside one take was rejected: it does so only at a keyframe that is not yet a draft, which after a restart could cost live outputs a GOP.
+
+The second row needed no new field. An OpenCamera that has `follows` without `continues` meant nothing before, and an older agent drops such pictures as it did, which `finish` notices.
+
+`send` still returns false for these pictures, since an encoder may take that as its cue for a keyframe.
 
 ## Test
 
-`pictures_before_a_first_keyframe_are_not_saved`, which is expected to fail.
+`RestOfAGop` in virtual time, and `ContinuingPublisherTest.TheRestOfAGop...` for the library. `pictures_before_a_first_keyframe_are_not_saved` still shows the first start.
+
+## Cost
+
+Such a restart has up to two more runs, and the live one begins with only the last anchor.
+
+## What remains
+
+An open GOP's B-frames from just before that keyframe are still left out, though in the second row they could be decoded. They come after their keyframe, and a live output would join them to the last run that it saw end.
+They need a run of their own with a copy of the keyframe, or a live output that reads `follows`.
+
+A moving camera's GOP would stay whole only if the library kept the frames that are unconfirmed, and those for which there is no agent.

@@ -55,22 +55,22 @@ void Publisher::forget_closed_sources() {
   std::erase_if(sources_, [this](const auto& entry) {
     const Source& source = entry.second;
     if (!source.closed || source.is_held || source.unanswered_tag != 0) return false;
-    if (source.gop_is_whole && whole_gops_.size() < kMaxCamerasPerAgent)
-      whole_gops_[source.setup.name] = source.last_taken;
+    if (source.gop != Gop::unbegun && gop_ends_.size() < kMaxCamerasPerAgent)
+      gop_ends_[source.setup.name] = {source.gop, source.last_taken};
     return true;
   });
 }
 
 void Publisher::take_over_gop(Source& source) {
-  if (const auto ended = whole_gops_.extract(source.setup.name)) {
-    source.gop_is_whole = true;
-    source.last_taken = ended.mapped();
+  if (const auto ended = gop_ends_.extract(source.setup.name)) {
+    source.gop = ended.mapped().gop;
+    source.last_taken = ended.mapped().last_taken;
   }
   for (auto& [slot, earlier] : sources_) {
     if (earlier.closed && earlier.setup.name == source.setup.name)
-      source.gop_is_whole |= std::exchange(earlier.gop_is_whole, false);
+      source.gop = std::max(source.gop, std::exchange(earlier.gop, Gop::unbegun));
   }
-  source.gop_is_whole &= source.setup.continues && source.setup.follows != OpenCamera::kAfterLoss;
+  if (!source.setup.continues || source.setup.follows == OpenCamera::kAfterLoss) source.gop = Gop::unbegun;
 }
 
 template <class Call>
@@ -105,7 +105,7 @@ Result<> Publisher::restart_timeline(Slot slot) {
   return find(slot).map([&](Source* source) {
     now_or_after_restart(*source, [this, source] {
       source->last_anchor.reset();
-      source->gop_is_whole = false;
+      source->gop = Gop::unbegun;
       announce(*source);
     });
     push();
@@ -178,20 +178,30 @@ Result<bool> Publisher::send(Slot slot, FrameTiming timing, Bytes payload) {
 }
 
 bool Publisher::deliver(Source& source, uint64_t tag, FrameTiming timing, Bytes payload, MachineTime kept_since) {
-  const bool usable = link_ && (timing.key || !source.awaits_keyframe);
-  frames_lost_ |= !usable && (!link_ || source.cut_off);
-  source.gop_is_whole = usable && (timing.key || source.gop_is_whole);
-  if (!usable) return false;
+  if (!link_) {
+    frames_lost_ = true;
+    source.gop = std::min(source.gop, Gop::broken);
+    return false;
+  }
+  if (timing.key) {
+    if (source.is_aside) {
+      wire::send(*link_, CloseCamera{source.setup.slot});
+      announce(source);
+    }
+    source.gop = Gop::whole;
+  } else if (source.awaits_keyframe) {
+    if (source.gop == Gop::unbegun) return false;
+    set_aside(source);
+  }
   const bool will_be_taken = source.note_sent(tag, timing);
   const EncodedFrame frame{source.setup.slot,       tag,          timing.pts,   timing.dts, timing.key,
                            hash_of(payload.view()), timing.basis, timing.error, kept_since};
   wire::send(*link_, frame, std::move(payload));
-  return will_be_taken;
+  return will_be_taken && !source.is_aside;
 }
 
 // In an open GOP, the frames shown just before a run's first keyframe cannot be decoded, and the agent leaves them out.
 bool Publisher::Source::note_sent(uint64_t tag, FrameTiming timing) {
-  cut_off = false;
   if (first_key && !awaits_keyframe && !timing.key && precedes(timing.pts, *first_key, setup.wrap_bits)) return false;
   first_key = std::exchange(awaits_keyframe, false) ? std::optional(timing.pts) : std::nullopt;
   unanswered_tag = tag;
@@ -250,11 +260,29 @@ void Publisher::connect() {
 
 void Publisher::announce(Source& source) {
   OpenCamera& setup = source.setup;
-  if (setup.follows != OpenCamera::kAfterLoss || source.gop_is_whole) {
-    setup.continues = source.gop_is_whole;
+  if (setup.follows != OpenCamera::kAfterLoss || source.gop == Gop::whole) {
+    setup.continues = source.gop == Gop::whole;
     setup.follows = setup.continues ? source.last_taken : Position{};
   }
   source.awaits_keyframe = !setup.continues;
+  source.is_aside = false;
+  open_run(source, setup);
+}
+
+// The rest of a GOP goes to a run that no live output sees. Readers join it to the frame that it names if they have it.
+void Publisher::set_aside(Source& source) {
+  const bool may_be_decoded = source.gop == Gop::taken && source.last_taken.run != 0;
+  OpenCamera setup = source.setup;
+  setup.continues = !may_be_decoded;
+  setup.follows = may_be_decoded ? source.last_taken : OpenCamera::kAfterLoss;
+  source.awaits_keyframe = false;
+  source.is_aside = true;
+  source.first_key.reset();
+  wire::send(*link_, CloseCamera{setup.slot});
+  open_run(source, setup);
+}
+
+void Publisher::open_run(Source& source, const OpenCamera& setup) {
   source.state = CameraState{.slot = source.setup.slot};
   if (!link_) return;
   wire::send(*link_, setup);
@@ -291,15 +319,17 @@ void Publisher::on_message(Message& message) {
 void Publisher::on_closed(const std::string& reason) {
   const std::set<std::string> may_have_lost_frames = unconfirmed_cameras();
   frames_lost_ |= !may_have_lost_frames.empty();
-  for (const std::string& camera : may_have_lost_frames) whole_gops_.erase(camera);
+  for (auto& [camera, end] : gop_ends_) {
+    if (may_have_lost_frames.contains(camera)) end.gop = std::min(end.gop, Gop::taken);
+  }
   problem_ = fmt::format("no agent at {}: {}", options_.agent.text(), reason);
   in_flight_.clear();
   agent_tells_house_time_ = false;
   for (auto& [slot, source] : sources_) {
-    source.unanswered_tag = source.untaken = 0;
-    source.gop_is_whole &=
+    const bool stays_live =
         !may_have_lost_frames.contains(source.setup.name) && (options_.continues_after_restarts || source.is_held);
-    source.cut_off |= !source.awaits_keyframe;
+    if (!stays_live) source.gop = std::min(source.gop, source.unanswered_tag == 0 ? Gop::taken : Gop::broken);
+    source.unanswered_tag = source.untaken = 0;
   }
   link_.reset();
   retry_->set(next_connection_at_);
@@ -323,8 +353,9 @@ void Publisher::on(const CameraState& state) {
   if (found == sources_.end()) return;
   // The agent keeps nothing of a camera while it refuses it for its key.
   const auto is_refused = [](const CameraState& either) { return either.condition == CameraCondition::refused; };
-  if (is_refused(state) || is_refused(found->second.state)) found->second.gop_is_whole = false;
-  found->second.state = state;
+  Source& source = found->second;
+  if (is_refused(state) || is_refused(source.state)) source.gop = std::min(source.gop, Gop::broken);
+  source.state = state;
 }
 
 void Publisher::on(const FrameTaken& taken) {

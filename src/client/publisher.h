@@ -18,7 +18,7 @@ struct PublisherOptions {
   std::string name = "encoder";
   // An agent that leaves this much unread is given up, and every camera starts a new run.
   size_t max_queued_bytes = size_t{256} << 20;
-  // A camera that has lost no frame when its agent restarts, as in a still, then goes on without a keyframe.
+  // A camera that has lost no frame when its agent restarts, as in a still, then stays live without a keyframe.
   bool continues_after_restarts = false;
 };
 
@@ -36,8 +36,8 @@ struct PublisherCounts {
   uint64_t saved = 0;    // on two nodes' disks
 };
 
-// An encoder's end of the agent's socket. It reconnects by itself, and each camera then resumes at its next keyframe.
-// Through an agent's planned restart it keeps the frames.
+// An encoder's end of the agent's socket. It reconnects by itself, and each camera is then live from its next keyframe.
+// Its frames before that are only saved. Through an agent's planned restart it keeps the frames.
 // It has no thread: it works only inside its own calls, which must not be made from a callback of its host.
 class Publisher final : private Link::Handler {
  public:
@@ -59,7 +59,7 @@ class Publisher final : private Link::Handler {
   // While there is a reason, frames are saved as unsynced: the encoder knows that their stamps are wrong.
   Result<> doubt(Slot slot, std::string_view reason);
   void expect(const ExpectFrames& frames);  // the agent, and any later one, hears of each change
-  // In decode order. False if it was left out: there is no agent, or the camera awaits a keyframe. It waits only a
+  // In decode order. False if it cannot be live: there is no agent, or the camera awaits a keyframe. It waits only a
   // moment for a busy agent.
   Result<bool> send(Slot slot, FrameTiming timing, Bytes payload);
   // Closes every camera, and waits. True if all that send() accepted is saved, and no frame was left out for want of an
@@ -78,20 +78,33 @@ class Publisher final : private Link::Handler {
   RealHost& host() { return *host_; }
 
  private:
+  // What became of a camera's frames since its last keyframe, from worst to best.
+  enum class Gop : uint8_t {
+    unbegun,  // there was no keyframe, so nothing could ever decode the next frame
+    broken,   // a frame is lost
+    taken,    // an earlier agent took them all, but live outputs must not count on that
+    whole,
+  };
+
+  struct GopEnd {
+    Gop gop = Gop::unbegun;
+    Position last_taken;
+  };
+
   struct Source {
     OpenCamera setup;
     CameraState state;
     std::optional<Anchor> last_anchor;
     std::string doubt;
     bool awaits_keyframe = true;
-    bool cut_off = false;         // it lost its agent in the middle of a GOP
+    bool is_aside = false;        // its open run is only saved, and ends at the next keyframe
     uint64_t unanswered_tag = 0;  // the last frame sent, until the agent takes it
     uint64_t untaken = 0;  // up to that one. The agent takes frames in order, and says nothing of those that it drops.
     std::optional<uint64_t> first_key;  // its PTS, until a frame that is shown later has been sent
     uint64_t greatest_pts = 0;          // since its keyframe
     bool closed = false;
-    bool is_held = false;       // its calls wait for the next agent
-    bool gop_is_whole = false;  // no frame since the last keyframe is known to be lost
+    bool is_held = false;  // its calls wait for the next agent
+    Gop gop = Gop::unbegun;
     Position last_taken;
 
     bool note_sent(uint64_t tag, FrameTiming timing);  // whether the agent will take it
@@ -115,6 +128,8 @@ class Publisher final : private Link::Handler {
   void take_over_gop(Source& source);
   void connect();
   void announce(Source& source);
+  void set_aside(Source& source);
+  void open_run(Source& source, const OpenCamera& setup);
   bool deliver(Source& source, uint64_t tag, FrameTiming timing, Bytes payload, MachineTime kept_since = {});
   template <class Call>
   void now_or_after_restart(Source& source, Call call);
@@ -141,7 +156,7 @@ class Publisher final : private Link::Handler {
   uint64_t connections_ = 0;
   MachineTime next_connection_at_;
   std::map<Slot, Source> sources_;
-  std::map<std::string, Position> whole_gops_;    // where those of forgotten sources ended
+  std::map<std::string, GopEnd> gop_ends_;        // of forgotten sources
   std::optional<Restart> restart_;                // of the agent
   std::map<std::string, ExpectFrames> expected_;  // by camera
   Slot next_slot_ = 0;

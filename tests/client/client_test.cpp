@@ -66,7 +66,7 @@ TEST(Publisher, AClosedCamerasUnansweredFramesAreNotCalledSaved) {
   EXPECT_FALSE(publisher->finish(0s));
 }
 
-TEST(Publisher, FramesLeftOutAfterTheAgentCameBackCountAsLost) {
+TEST(Publisher, FramesThatTheNextAgentHasNotTakenAreNotCalledSaved) {
   const auto host = RealHost::create().value();
   Server agent(*host, {scratch_path("agent")});
   const auto publisher = Publisher::open({.agent = agent.address}).value();

@@ -130,6 +130,28 @@ class ContinuingPublisherTest : public PublisherTest {
     }));
     return opened.value_or(OpenCamera{}).follows;
   }
+
+  // How the run of each frame was opened at the newest agent, once that has so many: `continues`, and `follows`.
+  using Opening = std::pair<bool, Position>;
+  std::vector<Opening> openings_of(size_t frames) {
+    std::vector<Opening> openings;
+    run_until({host.get(), &publisher->host()}, [&] {
+      openings.clear();
+      OpenCamera opened;
+      for (const auto& message : agent.peers.back().received) {
+        if (message.type == static_cast<uint8_t>(OpenCamera::kType))
+          opened = wire::decode<OpenCamera>(bytes_of(message.body)).value_or(OpenCamera{});
+        if (!message.payload.empty()) openings.emplace_back(opened.continues, opened.follows);
+      }
+      return openings.size() >= frames;
+    });
+    return openings;
+  }
+  void send_one_that_is_only_taken() {
+    ASSERT_TRUE(send(1, false));
+    answer(FrameTaken{.slot = camera, .tag = 2, .run = 7, .index = 42});
+    ASSERT_TRUE(run_until({host.get(), &publisher->host()}, [&] { return publisher->counts().taken == 2; }));
+  }
 };
 
 TEST_F(ContinuingPublisherTest, ALongGopIsKeptThroughAPlannedRestart) {
@@ -177,6 +199,35 @@ TEST_F(ContinuingPublisherTest, OneWithAFrameThatWasNotConfirmedDoesNot) {
   restart_agent();
   EXPECT_EQ(follows(), Position{});
   EXPECT_FALSE(send(2, false));
+}
+
+TEST_F(ContinuingPublisherTest, TheRestOfAGopThatWasAllTakenIsSavedAndNamesItsLastFrame) {
+  send_one_that_is_only_taken();
+  restart_agent();
+  EXPECT_FALSE(send(2, false));
+  EXPECT_FALSE(send(3, false));
+  EXPECT_TRUE(send(4, true));
+  EXPECT_TRUE(send(5, false));
+  const Opening aside{false, {7, 42}};
+  EXPECT_EQ(openings_of(4), (std::vector<Opening>{aside, aside, {}, {}}));
+}
+
+TEST_F(ContinuingPublisherTest, SoItIsIfItsCameraWasClosedMeanwhile) {
+  send_one_that_is_only_taken();
+  must(publisher->close_camera(camera));
+  must(publisher->add_camera({.name = "other"}));
+  restart_agent();
+  camera = publisher->add_camera({.name = "cam", .continues = true}).value();
+  EXPECT_FALSE(send(2, false));
+  EXPECT_EQ(openings_of(1), (std::vector<Opening>{{false, {7, 42}}}));
+}
+
+TEST_F(ContinuingPublisherTest, TheRestOfAGopThatLostAFrameIsSavedAndFollowsALoss) {
+  ASSERT_TRUE(send(1, false));
+  restart_agent();
+  EXPECT_FALSE(send(2, false));
+  EXPECT_TRUE(send(3, true));
+  EXPECT_EQ(openings_of(2), (std::vector<Opening>{{true, OpenCamera::kAfterLoss}, {}}));
 }
 
 TEST_F(PublisherTest, OneThatWasIdleWhileItsAgentRestartedLosesNothing) {

@@ -69,6 +69,15 @@ void Encoder::go_on_after_a_loss() {
   wire::send(*link_, Anchor{.ticks = frames_ * kTicksPerFrame, .time = start_ + kRate.period() * frames_});
 }
 
+void Encoder::go_on_at_a_new_agent() {
+  link_ = host_.connect({"agent.sock"}, *this);
+  wire::send(*link_, Hello{.purpose = Purpose::encode, .name = camera_});
+  wire::send(*link_, OpenCamera{.name = camera_, .rate = kRate, .follows = taken.back(), .pts_is_a_clock = true});
+  start_ += (host_.now() - start_) / kRate.period() * kRate.period() - kRate.period() * frames_;
+  wire::send(*link_, Anchor{.ticks = frames_ * kTicksPerFrame, .time = start_ + kRate.period() * frames_});
+  timer_->set(start_ + kRate.period() * frames_ + options_.buffering);
+}
+
 // One bundle at a time, with its last frame first.
 void Encoder::hand_over() {
   const bool key = frames_ % options_.gop == 0;

@@ -42,6 +42,8 @@ class Encoder : private Link::Handler {
   void go_on_after_silence(uint64_t held);  // in a new run, with so many frames from before it
 
   void go_on_after_a_loss();  // in a new run, which cannot be decoded
+  // After hang(), with the next frame, on a new connection. It does not know whether its last frame was saved.
+  void go_on_at_a_new_agent();
 
   std::vector<Position> taken;  // by seq
   size_t saved = 0;

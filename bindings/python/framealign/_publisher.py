@@ -56,7 +56,7 @@ class Camera:
         self._call(library.fa_anchor, ticks, time_ns)
 
     def send(self, data: bytes | bytearray | memoryview, pts: int, dts: int | None = None, *, key: bool) -> bool:
-        """In decode order. False if it was left out, for want of an agent or a first keyframe."""
+        """In decode order. False if it cannot be live, for want of an agent or a keyframe."""
         payload = bytes(memoryview(data))
         return bool(self._call(library.fa_send, payload, len(payload), pts, pts if dts is None else dts, key))
 

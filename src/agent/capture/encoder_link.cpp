@@ -179,6 +179,7 @@ bool EncoderLink::attach(Slot& slot) {
   const auto last_run = last_runs_.extract(slot.camera.name);
   if (take && last_run && slot.camera.continues) (*take)->go_on_only_from(last_run.mapped());
   slot.camera.continues = false;  // a later try would have missed frames
+  slot.camera.follows = {};
   if (take) {
     slot.take = *take;
     slot.take->set_doubt(slot.doubt);

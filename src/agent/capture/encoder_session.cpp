@@ -38,6 +38,9 @@ MachineTime end_of_wait(const RawFrame& frame, const CaptureTime& capture) {
   return (came_in_time ? capture.moment.time : frame.arrival) + kLongestWait;
 }
 
+// One that names a frame to follow, but does not say that it continues, cannot tell whether that frame was saved.
+bool may_begin_inside_gop(const OpenCamera& camera) { return camera.continues || camera.follows.run != 0; }
+
 size_t weight_of(const RawFrame& frame) { return sizeof frame + frame.payload.size(); }
 
 }  // namespace
@@ -48,10 +51,10 @@ EncoderSession::EncoderSession(IntakeContext& context, const OpenCamera& camera,
       link_(&link),
       period_(camera.rate.period()),
       timeline_(camera, context.pauses.earliest_sending(context.host.now())),
-      bundler_(period_, camera.continues ? Bundler::First::may_have_leaders : Bundler::First::alone),
-      goes_on_(camera.continues),
+      bundler_(period_, may_begin_inside_gop(camera) ? Bundler::First::may_have_leaders : Bundler::First::alone),
+      goes_on_(may_begin_inside_gop(camera)),
       opened_(context.host.now()),
-      awaiting_key_(!camera.continues),
+      awaiting_key_(!may_begin_inside_gop(camera)),
       report_{.name = camera.name,
               .rate = camera.rate,
               .genlock = camera.genlock,
@@ -178,8 +181,8 @@ bool EncoderSession::begin_run(CameraLog& log, const LastFrame& last, bool has_n
   RunPlan plan{.reserved = reserved_};
   const bool is_first = run_ == 0;
   const bool starts_at_key = ready_.empty() ? awaiting_key_ : ready_.front().key;
-  if (goes_on_ && is_first && camera_.follows == OpenCamera::kAfterLoss) {
-    plan.follows = OpenCamera::kAfterLoss;
+  if (goes_on_ && is_first && (!camera_.continues || camera_.follows == OpenCamera::kAfterLoss)) {
+    plan.follows = camera_.follows;
     plan.may_be_on_air = false;
   } else if (goes_on_ && is_first) {
     const bool is_known = !goes_on_from_ || *goes_on_from_ == last.position.run;
