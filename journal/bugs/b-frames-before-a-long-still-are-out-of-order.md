@@ -30,4 +30,4 @@ The ten are those that never left the encoder. So the attempt cures the order, w
 `FileTimes.BFramesFromBeforeAStillKeepTheirPlaces`. No picture is kept back, so a recording that stops in the still has what it had.
 
 ## Cost
-One flag, which is not stored. The agent cannot give these pictures instants before the P-frame's, so an ordered output still names them `unsynced`, and waits for the next keyframe. They are seconds too late for a live one anyway.
+One flag, which is not stored. The agent cannot give these pictures instants before the P-frame's, so they join no group. They are seconds too late for a live output anyway, and a complete one [gives them to its decoder](b-frames-before-a-long-still-broke-their-gop.md).

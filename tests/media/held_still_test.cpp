@@ -13,14 +13,14 @@ using namespace framealign::testing;
 constexpr int64_t kHeld = 10;  // pictures
 
 struct Screen {
-  Screen(int64_t its_moving, Duration its_still) : moving(its_moving), still(its_still) {
+  Screen(int64_t its_moving, Duration its_still, Duration jitter = {}) : moving(its_moving), still(its_still) {
     options.camera = "screen";
     StampReader stamps(publisher->host(), false);
     PictureTrack track(*publisher, options, stamps, [](const std::string& /*remark*/) {});
     for (int64_t turn = 0; const made::Frame& frame : tape) {
       if (turn + kHeld == moving && still > kLongSilence) must(track.tend(publisher->now() + still));
       const Duration in_stream = frame.pts * Duration(1s) / kVideoTicksPerSecond;
-      const MachineTime captured = capture_of((in_stream + 1ms) / kRate.period());
+      const MachineTime captured = capture_of((in_stream + 1ms) / kRate.period()) + jitter * (turn % 7);
       const MachineTime decoded = capture_of(turn - 2);
       captures.push_back(captured);
       must(track.add({.format = static_cast<uint32_t>(Codec::h264),
@@ -129,6 +129,24 @@ TEST(HeldStill, ARunThatGoesOnAtARecoveryPointBeginsWithNoKeyframe) {
     EXPECT_EQ(sent[before].key, !refreshes);
     EXPECT_TRUE(sent[before + 15].key);
     EXPECT_TRUE(screen.sent<OpenCamera>().back().continues);
+  }
+}
+
+// One that is unsynced would keep the rest of its GOP from a complete output.
+TEST(HeldStill, APictureThatALongStillPartsFromItsBFramesIsNotDoubted) {
+  for (int64_t moving = 70; moving < 74; ++moving) {
+    const Screen screen(moving, 11s, 53us);
+    const std::vector<EncodedFrame> sent = screen.sent();
+    std::string doubt;
+    for (size_t turn = 0; const auto& message : screen.agent.peers.front().received) {
+      if (message.type == static_cast<uint8_t>(Doubt::kType))
+        doubt = wire::decode<Doubt>(bytes_of(message.body)).value_or(Doubt{}).reason;
+      if (message.type != static_cast<uint8_t>(EncodedFrame::kType)) continue;
+      const EncodedFrame& frame = sent.at(turn++);
+      if (frame.slot != sent.front().slot) break;
+      ASSERT_EQ(doubt, "") << moving << ", " << turn;
+      ASSERT_TRUE(frame.basis == Basis::assumed || frame.error < 1ms) << moving << ", " << turn;
+    }
   }
 }
 

@@ -53,7 +53,8 @@ void Encoder::fall_silent(bool may_hold) {
 
 void Encoder::go_on_after_silence(uint64_t held) {
   wire::send(*link_, OpenCamera{.name = camera_, .rate = kRate, .continues = true});
-  wire::send(*link_, Anchor{.ticks = frames_ * kTicksPerFrame, .time = start_ + kRate.period() * frames_});
+  const uint64_t lead = options_.b_frames > 0 ? 1 : 0;
+  wire::send(*link_, Anchor{.ticks = (frames_ + lead) * kTicksPerFrame, .time = start_ + kRate.period() * frames_});
   for (; held > 0; --held) hand_over();
   wire::send(*link_, ExpectFrames{camera_});
   end_still();
@@ -80,22 +81,29 @@ void Encoder::go_on_at_a_new_agent() {
 
 // One bundle at a time, with its last frame first.
 void Encoder::hand_over() {
-  const bool key = frames_ % options_.gop == 0;
-  const uint64_t size = key ? 1 : options_.b_frames + 1;
-  const uint64_t lead = options_.b_frames > 0 ? 1 : 0;
-  for (uint64_t place = 0; place < size; ++place) {
-    const uint64_t index = frames_ + place;
-    const uint64_t seq = frames_ + (place + size - 1) % size;
-    if (options_.has_anchors && index % kFramesPerAnchor == 0)
-      wire::send(*link_, Anchor{.ticks = (index + lead) * kTicksPerFrame, .time = start_ + kRate.period() * index});
-    const Bytes payload = Bytes::stand_in(bytes_of(fmt::format("{} {}", camera_, seq)), options_.frame_bytes);
-    wire::send(*link_,
-               EncodedFrame{0, seq, (seq + lead) * kTicksPerFrame, index * kTicksPerFrame, key, hash_of(payload.view()),
-                            options_.basis, options_.error},
-               payload);
-  }
+  const uint64_t size = frames_ % options_.gop == 0 ? 1 : options_.b_frames + 1;
+  for (uint64_t place = std::exchange(sent_of_bundle_, 0); place < size; ++place) send_frame(place, size);
   frames_ += size;
   timer_->set(start_ + kRate.period() * frames_ + options_.buffering);
+}
+
+void Encoder::hand_over_only_the_reference() {
+  if (frames_ % options_.gop == 0) hand_over_one();
+  send_frame(sent_of_bundle_++, options_.b_frames + 1);
+}
+
+void Encoder::send_frame(uint64_t place, uint64_t bundle_size) {
+  const bool key = frames_ % options_.gop == 0;
+  const uint64_t lead = options_.b_frames > 0 ? 1 : 0;
+  const uint64_t index = frames_ + place;
+  const uint64_t seq = frames_ + (place + bundle_size - 1) % bundle_size;
+  if (options_.has_anchors && index % kFramesPerAnchor == 0)
+    wire::send(*link_, Anchor{.ticks = (index + lead) * kTicksPerFrame, .time = start_ + kRate.period() * index});
+  const Bytes payload = Bytes::stand_in(bytes_of(fmt::format("{} {}", camera_, seq)), options_.frame_bytes);
+  wire::send(*link_,
+             EncodedFrame{0, seq, (seq + lead) * kTicksPerFrame, index * kTicksPerFrame, key, hash_of(payload.view()),
+                          options_.basis, options_.error},
+             payload);
 }
 
 void Encoder::on_message(Message& message) {

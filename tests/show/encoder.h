@@ -38,7 +38,8 @@ class Encoder : private Link::Handler {
   void recover() { timer_->set(host_.now()); }  // with every frame since
   void end_still();                             // after hang(), in the same run, with no frame since
 
-  void fall_silent(bool may_hold);  // as `ingest` does in a still: it ends the run, and says what may still come
+  void hand_over_only_the_reference();  // of the next bundle, while it hangs
+  void fall_silent(bool may_hold);      // as `ingest` does in a still: it ends the run, and says what may still come
   void go_on_after_silence(uint64_t held);  // in a new run, with so many frames from before it
 
   void go_on_after_a_loss();  // in a new run, which cannot be decoded
@@ -52,6 +53,7 @@ class Encoder : private Link::Handler {
   void on_message(Message& message) override;
   void on_closed(const std::string& /*reason*/) override {}
   void hand_over();
+  void send_frame(uint64_t place, uint64_t bundle_size);
 
   Host& host_;
   std::string camera_;
@@ -60,6 +62,7 @@ class Encoder : private Link::Handler {
   std::unique_ptr<Timer> timer_;
   MachineTime start_;
   uint64_t frames_ = 0;
+  uint64_t sent_of_bundle_ = 0;
 };
 
 // What became of some frames at an output.

@@ -136,7 +136,10 @@ class IntakeImpl final : public Intake {
     for (const auto& encoder : encoders_) encoder->tick(now);
     for (auto& [name, feed] : feeds_) feed.tick(now);
     if (listener_) tell_expected_frames();
-    std::erase_if(feeds_, [&](const auto& entry) { return entry.second.idle_for(now) > kRememberIdleFeeds; });
+    // B-frames that an encoder still holds must not be given instants before those of the pictures that they follow.
+    std::erase_if(feeds_, [&](const auto& entry) {
+      return entry.second.idle_for(now) > kRememberIdleFeeds && !expected_.contains(entry.first);
+    });
     std::erase_if(partings_, [&](const auto& entry) { return now - entry.second.at > kRememberAgents; });
   }
 

@@ -140,6 +140,7 @@ void Retimer::flush() {
   bundle_settled(false);
   if (bundles_.empty() || !find_rate(true)) return;
   judge_turns();
+  if (smoother_ && depth_ > 0) smoother_->assume_holes_are_b_frames(smoothed_);
   if (smoother_) smoother_->flush(smoothed_);
   pass_smoothed();
   fit_.flush(fitted_);

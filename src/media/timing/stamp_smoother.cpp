@@ -33,6 +33,8 @@ constexpr std::string_view kStampedLate =
     "frames were stamped late, in a burst; the encoder is starting, stopping or overloaded";
 constexpr std::string_view kAfterStill =
     "too few pictures have come since a still to show that they are stamped promptly";
+constexpr std::string_view kBFramesAreHeld =
+    "the pictures before this one may be B-frames that the encoder still holds";
 constexpr Duration kMostAlignedError = 3ms;  // the rest of a group's window is for the machine's clock
 
 // The encoder may as well have hung for the length of the still, with this frame waiting for it.
@@ -88,6 +90,19 @@ void StampSmoother::pause(Duration so_far, std::deque<Captured>& out) {
   earliest_ = last_ = measured_from_ = out.back().time;
   measured_frames_ = 0;
   held_.clear();
+}
+
+// A flush can part pictures from the B-frames before them, so their stamps look late by whole periods.
+void StampSmoother::assume_holes_are_b_frames(std::deque<Captured>& out) {
+  if (!last_) return;
+  MachineTime earliest = *last_;
+  for (; !held_.empty(); held_.pop_front()) {
+    const Duration step = held_.front() - *last_;
+    if (step < period_ / 2 || !is_whole_periods(step, period_)) return;
+    last_ = std::min(held_.front(), *last_ + longest_period_ * nearest_periods(step, period_));
+    earliest += period_;
+    out.push_back({.time = *last_, .error = std::max(*last_ - earliest, 0ns), .assumption = kBFramesAreHeld});
+  }
 }
 
 // With no time to see whether late stamps catch up, they cannot be believed.

@@ -38,6 +38,7 @@ class StampSmoother {
   void add(Captured frame, std::deque<Captured>& out);
   void pause(Duration so_far, std::deque<Captured>& out);  // no frame has come for so long
   void flush(std::deque<Captured>& out);
+  void assume_holes_are_b_frames(std::deque<Captured>& out);  // before a flush, if the stream reorders
   Duration period() const { return period_; }
 
  private:

@@ -343,6 +343,12 @@ void CameraMerge::take_owed(Lane& lane, Group& group) {
   const Frame frame{&camera_, header, step.entry->payload};
   lag_ = std::chrono::microseconds(header.age_us) + header.bundle_size * header.rate.period();
   lane.place.is_entered = true;
+  if (subscribed() && owed_.is_announced() && choice_.is_straggler_to_decode(lane)) {
+    lane.place.named_before = header.seq + 1;
+    give_beside_group(lane, frame, group);
+    if (rules_.decode_order) lane.feed_decoder(group.to_decode);
+    return choice_.step_over(lane, true);
+  }
   if (const std::optional<GapReason> objection = objection_to(lane, group)) {
     if (!rules_.decode_order && header.index < lane.references_end()) lane.offer_pending_references(group);
     lane.add_gap(header.seq, header.seq + 1, *objection, group);
@@ -361,11 +367,7 @@ void CameraMerge::take_owed(Lane& lane, Group& group) {
       other.offer_pending_references(group);
   }
   if (header.basis == Basis::assumed) {
-    // It is due like any other frame, but is no member.
-    group.gaps.push_back({&camera_, header.run, header.seq, header.seq, GapReason::unsynced, true});
-    if (rules_.keep_unaligned) group.unaligned.push_back(frame);
-    // Members may refer to it.
-    if (!rules_.decode_order && header.index >= lane.place.decoded) group.to_decode.push_back(frame);
+    give_beside_group(lane, frame, group);  // it is due like any other frame
   } else {
     group.era = header.era;
     group.frames.push_back(frame);
@@ -373,6 +375,14 @@ void CameraMerge::take_owed(Lane& lane, Group& group) {
   choice_.note_given(lane);
   if (rules_.decode_order) lane.feed_decoder(group.to_decode);
   choice_.step_over(lane, true);
+}
+
+// It is no member, but members may refer to it.
+void CameraMerge::give_beside_group(const Lane& lane, const Frame& frame, Group& group) const {
+  const EntryHeader& header = frame.header;
+  group.gaps.push_back({&camera_, header.run, header.seq, header.seq, GapReason::unsynced, true});
+  if (rules_.keep_unaligned) group.unaligned.push_back(frame);
+  if (!rules_.decode_order && header.index >= lane.place.decoded) group.to_decode.push_back(frame);
 }
 
 std::optional<GapReason> CameraMerge::objection_to(const Lane& lane, const Group& group) const {

@@ -70,6 +70,7 @@ class CameraMerge {
   void take_unowed(Lane& lane);
   void trim_lead_in();
   void take_owed(Lane& lane, Group& group);
+  void give_beside_group(const Lane& lane, const Frame& frame, Group& group) const;
   std::optional<GapReason> objection_to(const Lane& lane, const Group& group) const;
   GapReason reason_for_being_passed(const Lane& lane, const EntryHeader& header) const;
   GapReason reason_for_passed_hole(const Lane& lane) const;

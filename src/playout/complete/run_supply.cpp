@@ -32,6 +32,11 @@ uint64_t entries_within(Duration span, const Stretch& held) {
 
 }  // namespace
 
+bool is_straggler(const EntryHeader& frame) {
+  return frame.kind == EntryKind::unsynced && !frame.is_placed() && frame.basis != Basis::none && !frame.key &&
+         frame.index < kMaxBundleFrames && frame.capture + std::chrono::microseconds(frame.bound_us) < frame.instant;
+}
+
 void RunSupply::follow(const ListedRun& listed) {
   listed_ = listed;
   doubt_unproven_losses();
@@ -306,6 +311,7 @@ bool RunSupply::make_steps_of_bundle(const EntryHeader& any) {
     const EntryHeader& header = entry->header;
     // A guessed instant does not rule out a later frame at that very instant.
     time = header.instant - (header.is_placed() ? 0ns : kRoomForSweeps);
+    if (is_straggler(header)) time = header.instant + 1ns;  // after the picture that it refers to
     steps_.push_back({seq, seq + 1, time, bundle, entry});
     reach_ = std::max(reach_, time);
     has_seen_end_ |= header.kind == EntryKind::end;

@@ -20,6 +20,10 @@ struct Bundle {
   const std::optional<Entry>& at(uint64_t index) const { return entries[index - first]; }
 };
 
+// A long still can end a run between a picture and its B-frames. Those open the next run, and their times are known,
+// but instants never go back, so they have that picture's.
+bool is_straggler(const EntryHeader& frame);
+
 // What comes next in a run, in capture order: one entry, or some frames that will not be had.
 struct Step {
   static constexpr uint64_t kToEndOfRun = Stretch::kToEndOfRun;

@@ -134,6 +134,15 @@ bool SourceChoice::has_references(const Lane& lane, bool of_any_kind) const {
   return true;
 }
 
+// Only at the start of a run that goes on from all that the decoder has been given.
+bool SourceChoice::is_straggler_to_decode(const Lane& lane) const {
+  const Step& step = lane.supply.steps().front();
+  const auto straggles = [](const std::optional<Entry>& entry) { return entry && is_straggler(entry->header); };
+  return is_playing(lane) && lane.place.first_time == ClusterTime{} &&
+         std::ranges::all_of(step.bundle->entries, straggles) && admits_era(lane, step.entry->header) &&
+         !is_superseded(lane);
+}
+
 // Where two runs overlap, the one on air is grouped, and of two on air the later. A bundle goes or stays whole.
 bool SourceChoice::is_superseded(const Lane& lane) const {
   const Step& step = lane.supply.steps().front();

@@ -30,6 +30,7 @@ class SourceChoice {
   bool is_inside_bundle() const;
   bool admits_era(const Lane& lane, const EntryHeader& header) const;
   bool has_references(const Lane& lane, bool of_any_kind) const;
+  bool is_straggler_to_decode(const Lane& lane) const;
   bool is_superseded(const Lane& lane) const;
   bool is_outranked(const Lane& lane, ClusterTime first, ClusterTime last) const;
   bool is_of_an_overtaken_era(const Lane& lane, const EntryHeader& header) const;
