@@ -303,15 +303,26 @@ class Clipper {
   // Everyone answers, so a frame is unavailable only until the store that failed to read it has stopped listing it.
   bool has_met_damage() const {
     const Listing& listing = client_.listing();
-    return listing.silent_members.empty() && std::ranges::any_of(listing.runs, [](const auto& run) {
-             return std::ranges::count(run.second.stretches, Standing::unavailable, &Stretch::standing) > 0;
+    const auto has_unavailable_frames = [](const auto& run) {
+      return std::ranges::count(run.second.stretches, Standing::unavailable, &Stretch::standing) > 0;
+    };
+    return listing.silent_members.empty() &&
+           (std::ranges::any_of(listing.runs, has_unavailable_frames) || lacks_what_is_being_confirmed());
+  }
+
+  // A refusal is only `pending` until the stores have been asked again, and patience can run out just then.
+  bool lacks_what_is_being_confirmed() const {
+    return copier_.outlook() != Copier::Outlook::whole &&
+           std::ranges::any_of(client_.listing().runs, [](const auto& run) {
+             return std::ranges::count(run.second.stretches, Hindrance::unconfirmed, &Stretch::hindrance) > 0;
            });
   }
 
   // A refusal is soon forgotten, so those frames may be being asked for again.
   bool still_lacks_what_an_archive_has() const {
     return (selection_.archive || client_.listing().archived_from != ClusterTime::max()) &&
-           (files_.lacks_what_is_unavailable() || copier_.outlook() == Copier::Outlook::copying);
+           (files_.lacks_what_is_unavailable() || lacks_what_is_being_confirmed() ||
+            copier_.outlook() == Copier::Outlook::copying);
   }
 
   Result<> finish_short(std::string_view why) {
