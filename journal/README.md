@@ -169,13 +169,14 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Checks that were loosened](checks-that-were-loosened.md) | Of twenty changed checks, three were wrong before, and seventeen are still weaker |
 | [Faults without root](faults-without-root.md) | A layer above the sockets, steered through shared memory |
 | [Links that tell the truth](links-that-tell-the-truth.md) | Real packets in drills, and a model of Linux's TCP in the simulator |
-| [CI's time](ci-time.md) | One cache for every folder, a core for each test in virtual time, and cores of its own for each in real time |
+| [CI's time](ci-time.md) | One cache for every folder, a core for each test in virtual time, cores of its own for each in real time, and Clang for the sanitizers |
 | [Drills across machines](a-reference-clock-for-separate-machines.md) | Shares with no leader, which measure a reference clock apart from the product |
 
 ## Records, and designs that are gone
 
 | Entry | What it holds |
 | --- | --- |
+| [What the cures cost](what-the-cures-cost.md) | The lines, states and durations that ending losses and wrong answers took, and what new seeds found then |
 | [What exploring found](what-exploring-found.md) | The bugs, and the seeds that still fail |
 | [Frames that no gap named](frames-that-no-gap-named.md) | A run's start never passes an owed frame, and a run that vanishes is named |
 | [B-frames without their reference](b-frames-without-their-reference.md) | A bundle that has begun is finished first, and patience runs while any member serves |

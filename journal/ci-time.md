@@ -86,7 +86,20 @@ Of all 225, one failed, at a load of over 50.
 | `-O2` under sanitizers | Two simulations took 12.2 and 2.4 s, against 10.9 and 1.6 at `-O1`. We had guessed that inlining would remove checks. |
 | Sanitized tests at idle priority beside the real-time ones | Not tried. It is the only way that we see to 20 minutes, but busy cores have failed the tests of `ingest` before. |
 
-**What stands in the way.** Under sanitizers the tests in virtual time are about 20,000 CPU-seconds, or 11 minutes of all cores, and half of that is scenarios and explorations.
+**What stood in the way.** Under GCC's sanitizers the tests in virtual time are about 20,000 CPU-seconds, or 11 minutes of all cores, and half of that is scenarios and explorations.
 The simulator is 14 times slower there, and its profile is flat: 83% is instrumented code, with no function over 1.2%, and 10% is the sanitizers' runtime. Real time needs another 11 minutes of a quiet machine.
 
 Each step now leaves its tests' times in `virtual-time.xml` and `real-time.xml`, in its build's folder.
+
+## Clang for the sanitizers
+
+A flat profile of instrumented code pointed at the instrumentation itself, so we built the same tree with Clang 22. These are single runs on a busy machine, in CPU-seconds.
+
+| Simulation | Plain GCC | GCC's sanitizers, `-O1` | Clang's, `-O2` |
+| --- | --- | --- | --- |
+| Six drawn shows | 5.4 | 64 | 39 |
+| Three with `--edges` | 5.8 | 78 | 48 |
+| `bad-outputs.toml` | 22 | 120 | 104 |
+
+**Chosen.** The program is also 100 MB in place of 472. We had feared that Clang's order of evaluating arguments would draw other shows from the same seeds, but the drawn shows reached the same rare paths and had the same worst figures.
+A precompiled header was tried again, and saved under a tenth on most files.

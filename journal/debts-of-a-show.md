@@ -58,4 +58,9 @@ The seal also ends a goodbye. The first plan ended only goodbyes from before the
 - A recorder of a show now waits for enough nodes to tell it its hold, also when it only restarts.
 - A removed recording whose folder has gone makes it again, where it used to wait for it.
 - `finish` waits for an encoder that has died behind UDP or RTP, until its camera is off.
-- The code is about as long as before: the guesses went, and `HoldReader` and the nodes' answer came. No hold state was added.
+- The code grew from 496 lines to 843: the guesses went, but `HoldReader` and the nodes' answer came. No hold state was added.
+
+## What is left
+
+Of 500 further shows with edits, 3 left frames in no folder and 8 did not let `finish` pass or kept a hold. The old design failed 25 of 300.
+One of the three had a false "safe". The holds are meant to be the only record, but a `Wish` lives only in the gateway's memory until some node has stored it. A gateway that restarts while it is cut off forgets when the edit was.
