@@ -25,7 +25,7 @@ The durations are lines that declare a constant `Duration`, so one that moved or
 - We expected the cures to delete code. Only the live outputs' reasons and the stand-in recorder did. Facts need fields, messages and tests of who may say them.
 - We expected the list to empty. Few of its rows are old ones as they stood. The others are remainders of old rows, or were found by new seeds and by a model's review.
 - The first cure of hidden drops doubted every take's first second, and 23 tests passed only with a changed workload. That would have broken ordinary encoders, so we went back, and kept a narrow row.
-- The review refused six assumptions, mostly for want of a safe default or of twins. They are rows.
+- The review refused to let six cases leave the list, mostly for want of a safe default or of twins.
 
 ## New seeds
 
