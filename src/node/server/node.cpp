@@ -283,6 +283,7 @@ class ClusterNode final : public Node {
     return now && now->era <= view_.era ? surely_rewound(view_, now->earliest(), delay) : ClusterTime{};
   }
 
+  // That of the oldest frame in its bundle.
   std::optional<Duration> age_of(const EntryHeader& header) {
     // Reading the conductor's clock for each frame is costly.
     const MachineTime now = host_.now();
@@ -290,7 +291,8 @@ class ClusterNode final : public Node {
       latest_ = conductor_->now();
       latest_read_at_ = now;
     }
-    if (!latest_) return std::chrono::microseconds(header.age_us);
+    if (!latest_)
+      return header.age_us * 1us + static_cast<int64_t>(header.seq - header.bundle_first()) * header.rate.period();
     if (header.era > latest_->era || header.instant > latest_->estimate + kFutureAllowance) return std::nullopt;
     return latest_->estimate - header.bundle_time;
   }
