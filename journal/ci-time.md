@@ -103,3 +103,6 @@ A flat profile of instrumented code pointed at the instrumentation itself, so we
 
 **Chosen.** The program is also 100 MB in place of 472. We had feared that Clang's order of evaluating arguments would draw other shows from the same seeds, but the drawn shows reached the same rare paths and had the same worst figures.
 A precompiled header was tried again, and saved under a tenth on most files.
+
+In the first whole run with Clang, the sanitized upgrade test failed: one live output skipped 5 frames, while the host took 424 s of CPU in 111 s. That fits a stall of the output's own process for about 200 ms, but its gaps were not kept, so it is not proven.
+The test's checks are unchanged, and it now prints the gaps.

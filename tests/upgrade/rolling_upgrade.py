@@ -46,12 +46,15 @@ class Watch:
     def count_unbroken_frames(self) -> int:
         """It goes by capture times, so it also misses a frame that no agent ever took."""
         captures = defaultdict(list)
+        gaps = []
         for group in self.groups():
+            gaps += [(group["time"], gap["camera"], gap["reason"]) for gap in group["gaps"]]
             for frame in group["frames"]:
                 captures[frame["camera"]].append(frame["capture_ns"])
         for camera, times in captures.items():
             steps = [round((later - earlier) / PERIOD_NS) for earlier, later in pairwise(times)]
-            assert set(steps) == {1}, f"{self.log.stem} skips in {camera}: {[step - 1 for step in steps if step != 1]}"
+            skips = [step - 1 for step in steps if step != 1]
+            assert set(steps) == {1}, f"{self.log.stem} skips in {camera}: {skips}; its gaps: {gaps}"
         return sum(map(len, captures.values()))
 
 
