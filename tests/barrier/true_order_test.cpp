@@ -44,6 +44,18 @@ TEST(TrueOrder, AJumpThatItMeasuredDoesNotCountAgainInALaterOne) {
   EXPECT_FALSE(order.admits(later));
 }
 
+TEST(TrueOrder, AnEraWhoseJumpWasMeasuredOnlyWithTheNextDoesNotReachBack) {
+  const std::vector<Skip> published{{start_of(2), 10s, 2, false, 10s}, {start_of(2) + 15s, 20s, 3, true}};
+  TrueOrder order;
+  order.learn(published);
+  order.note_present(3, start_of(2) + 20s);
+  order.note_released(1, start_of(2) - 9s);
+  EXPECT_FALSE(order.admits(frame_of(2, -5s)));  // it is from 6 s before what has been released
+  EntryHeader later = frame_of(2, 17s);
+  later.era = 3;
+  EXPECT_TRUE(order.admits(later));
+}
+
 TEST(TrueOrder, ItsOwnMeasurementDoesNotHideABriefEraThatTheListHasDropped) {
   const auto skip_into = [](uint32_t era, bool measured) {
     const Duration lifetime = era == kMaxSkips ? 2s : 4s;

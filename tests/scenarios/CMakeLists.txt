@@ -15,6 +15,11 @@ add_test(NAME scenario.emptied_folder_repeats_little
          COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/show-empties-a-folder-beside-a-silent-machine.toml)
 set_tests_properties(scenario.emptied_folder_repeats_little PROPERTIES LABELS scenarios
                      FAIL_REGULAR_EXPRESSION "frame_in_two_folders +([3-9][0-9][0-9]|[0-9][0-9][0-9][0-9])")
+# The checker does not know when a frame reached a node.
+add_test(NAME scenario.frames-wait-for-nodes-that-have-no-time
+         COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/sweeps/frames-wait-for-nodes-that-have-no-time.toml)
+set_tests_properties(scenario.frames-wait-for-nodes-that-have-no-time PROPERTIES LABELS scenarios
+                     FAIL_REGULAR_EXPRESSION "slow_output")
 # The checker lets a user repeat a command that has failed.
 add_test(NAME scenario.stopped_recorder_need_not_be_repeated
          COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/stopped-recorder-waits-for-a-paused-machine.toml --log info)

@@ -18,6 +18,12 @@ void set_urgency(std::span<StoreLink* const> stores, const Outbox::Waiting* live
   }
 }
 
+ArrivalAge age_on_leaving(const Outbox::Waiting& waiting, MachineTime now) {
+  const EntryHeader& header = waiting.entry.header;
+  const int64_t reordering = static_cast<int64_t>(header.seq) - static_cast<int64_t>(header.index);
+  return arrival_age(header.age_us * 1us + (now - waiting.arrived) + reordering * header.rate.period());
+}
+
 }  // namespace
 
 using namespace uplink;
@@ -144,13 +150,14 @@ Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Erran
 
   eras_.disown_if_reused(waiting.entry.header);
   if (urgent) set_urgency(targets, &waiting);
+  const ArrivalAge age = live ? age_on_leaving(waiting, now) : kNoAge;
   if (relay) {
-    targets[0]->relay(outbox.slot(), waiting.entry, live, *targets[1], now);
+    targets[0]->relay(outbox.slot(), waiting.entry, live, *targets[1], now, age);
     waiting.copies.note_sent(*targets[0], live);
     waiting.copies.note_sent(*targets[1], live, targets[0]);
   }
   for (StoreLink* store : direct) {
-    store->put(outbox.slot(), waiting.entry, live, now);
+    store->put(outbox.slot(), waiting.entry, live, now, age);
     waiting.copies.note_sent(*store, live);
   }
   set_urgency(targets, nullptr);

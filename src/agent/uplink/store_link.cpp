@@ -57,15 +57,15 @@ bool StoreLink::is_dark(MachineTime now, Duration least_silence) const {
   return path_.kernel_silence - least_silence > longest && unanswered_for(now) > path_.round_trip + longest;
 }
 
-void StoreLink::put(uint32_t slot, const Entry& entry, bool live, MachineTime now) {
+void StoreLink::put(uint32_t slot, const Entry& entry, bool live, MachineTime now, ArrivalAge age) {
   note_standing_queue(now);
-  WriterLink::put(slot, entry, live, now);
+  WriterLink::put(slot, entry, live, now, age);
   note_queued(entry.payload.size());
 }
 
-void StoreLink::relay(uint32_t slot, const Entry& entry, bool live, StoreLink& other, MachineTime now) {
+void StoreLink::relay(uint32_t slot, const Entry& entry, bool live, StoreLink& other, MachineTime now, ArrivalAge age) {
   note_standing_queue(now);
-  send_frame(Relay{{slot, live, entry.header}, other.member()}, entry.payload, now);
+  send_frame(Relay{{slot, live, entry.header, age}, other.member()}, entry.payload, now);
   note_queued(entry.payload.size());
   other.send(Expect{slot, entry.header.position()});
 }

@@ -72,9 +72,10 @@ class StoreLink : public WriterLink {
   Duration needs_frames_early_by() const { return early_by_; }  // than the oldest that a live frame may be
   ClusterTime at_risk() const { return at_risk_; }
 
-  void put(uint32_t slot, const Entry& entry, bool live, MachineTime now);
+  // `age`: of a live entry as it leaves, for a node that has no time yet.
+  void put(uint32_t slot, const Entry& entry, bool live, MachineTime now, ArrivalAge age);
   // The entry crosses our uplink once. This store passes it to the other, which confirms it to us itself.
-  void relay(uint32_t slot, const Entry& entry, bool live, StoreLink& other, MachineTime now);
+  void relay(uint32_t slot, const Entry& entry, bool live, StoreLink& other, MachineTime now, ArrivalAge age);
   // Gives up a name for good. Each new connection repeats that, until the store has confirmed it.
   void release(const Release& release);
   size_t undelivered(MachineTime now);

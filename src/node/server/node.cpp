@@ -272,7 +272,7 @@ class ClusterNode final : public Node {
         return std::make_unique<ControlSession>(*this, *conductor_, repair_, board_, holds_, link, hello);
       }
       return std::make_unique<WriterSession>(host_, store_, relays_, catalog_, link, hello,
-                                             [this](const EntryHeader& header) { return age_of(header); });
+                                             [this](const Put& put) { return age_of(put); });
     });
   }
 
@@ -283,14 +283,17 @@ class ClusterNode final : public Node {
     return now && now->era <= view_.era ? surely_rewound(view_, now->earliest(), delay) : ClusterTime{};
   }
 
-  std::optional<Duration> age_of(const EntryHeader& header) {
+  std::optional<Duration> age_of(const Put& put) {
+    const EntryHeader& header = put.header;
     // Reading the conductor's clock for each frame is costly.
     const MachineTime now = host_.now();
     if (now - latest_read_at_ > kReadingLasts || !latest_ || header.era > latest_->era) {
       latest_ = conductor_->now();
       latest_read_at_ = now;
     }
-    if (!latest_) return std::chrono::microseconds(header.age_us);
+    if (!latest_ && put.age != kNoAge) return age_of_bundle(header, put.age);
+    if (!latest_)  // an agent of an earlier release states no age
+      return header.age_us * 1us + static_cast<int64_t>(header.seq - header.bundle_first()) * header.rate.period();
     if (header.era > latest_->era || header.instant > latest_->estimate + kFutureAllowance) return std::nullopt;
     return latest_->estimate - header.bundle_time;
   }

@@ -21,6 +21,9 @@ constexpr bool precedes(const Skip& skip, ClusterTime time) {
   return time + most_of(skip) < takes_over_at(skip) + kHalfWindow;
 }
 
+// As `without_overlaps` leaves it.
+constexpr bool is_counted_in_a_later_one(const Skip& skip) { return skip.measured && skip.length == 0ns; }
+
 // The frames of one exposure change era together, by their instant in the later era.
 constexpr bool follows(const Skip& skip, const EntryHeader& frame) {
   const Duration overlap = std::max(-most_of(skip), 0ns);  // it began below a time that nobody had heard of
@@ -189,6 +192,9 @@ bool TrueOrder::is_after(const Skip& skip, const EntryHeader& frame) const {
     return released_era_ >= skip.era || frame.instant > released_ + kLongestBundle;
   // Until a recorder has released something, nothing shows that the frame is from after its start.
   if (skip.measured && (is_live() || released_era_ == 0)) return false;
+  // Nothing says how far back it reaches, unless its era includes the jump that was measured together with this one.
+  const auto is_between = [&](const Skip& later) { return later.era > skip.era && later.era <= frame.era; };
+  if (is_counted_in_a_later_one(skip) && std::ranges::none_of(skips_, is_between)) return false;
   // The new era may reach back, as an agent that has lost the old time does, but not past what has been released.
   if (released_era_ == 0) return true;
   ClusterTime earliest = frame.instant;

@@ -13,13 +13,14 @@ constexpr size_t kMostEarlyEntries = 256;
 
 void Relays::RelayLink::on_up() {
   PassingLink::on_up();
-  for (const Early& early : std::exchange(early_, {})) pass_on(*early.camera, early.entry, early.live);
+  for (const Early& early : std::exchange(early_, {})) pass_on(*early.camera, early.entry, early.live, early.age);
 }
 
-void Relays::RelayLink::pass_on(StoredCamera& camera, const Entry& entry, bool live) {
-  if (connection() == 0 && early_.size() < kMostEarlyEntries) early_.push_back({PinnedCamera(camera), entry, live});
+void Relays::RelayLink::pass_on(StoredCamera& camera, const Entry& entry, bool live, ArrivalAge age) {
+  if (connection() == 0 && early_.size() < kMostEarlyEntries)
+    early_.push_back({PinnedCamera(camera), entry, live, age});
   if (!ready_for(camera)) return;
-  send_frame(Relay{{camera.id, live, entry.header}}, entry.payload, host().now());
+  send_frame(Relay{{camera.id, live, entry.header, age}}, entry.payload, host().now());
   host().count("frame_relayed");
 }
 
@@ -46,9 +47,9 @@ void Relays::maintain(MachineTime now) {
   is_cut_off_ = has_doubt && std::ranges::all_of(links_, is_silent);
 }
 
-void Relays::pass_on(StoredCamera& camera, const Entry& entry, bool live, const std::string& member) {
+void Relays::pass_on(StoredCamera& camera, const Entry& entry, bool live, ArrivalAge age, const std::string& member) {
   const auto found = std::ranges::find(view_.members, member, &Member::name);
-  if (found != view_.members.end() && member != hello_.name) links_.to(*found).pass_on(camera, entry, live);
+  if (found != view_.members.end() && member != hello_.name) links_.to(*found).pass_on(camera, entry, live, age);
 }
 
 }  // namespace framealign

@@ -16,20 +16,21 @@ class Relays {
   // `view` is kept current by the caller.
   Relays(Host& host, const View& view, std::string name);
 
-  void pass_on(StoredCamera& camera, const Entry& entry, bool live, const std::string& member);
+  void pass_on(StoredCamera& camera, const Entry& entry, bool live, ArrivalAge age, const std::string& member);
   bool is_cut_off() const { return is_cut_off_; }  // it has had frames to pass on, and no other store answers
 
  private:
   class RelayLink : public PassingLink {
    public:
     using PassingLink::PassingLink;
-    void pass_on(StoredCamera& camera, const Entry& entry, bool live);
+    void pass_on(StoredCamera& camera, const Entry& entry, bool live, ArrivalAge age);
 
    private:
     struct Early {
       PinnedCamera camera;
       Entry entry;
       bool live = false;
+      ArrivalAge age = kNoAge;
     };
 
     void on_up() override;

@@ -162,14 +162,14 @@ Result<> WriterSession::take(const Put& put, Bytes& payload, const Relay* relay)
   if (!entry.header.well_formed()) return failure("a frame's header is malformed");
   if (payload_hash_ ? payload_hash_ != entry.header.hash : !entry.intact())
     return failure("a frame's payload does not match its checksum");
-  if (const std::optional<Duration> age = age_of_(entry.header); !age) {
+  if (const std::optional<Duration> age = age_of_(put); !age) {
     host_.count("frame_from_the_future");
     receipt_.problem = "a frame is stamped in the future";
     on_outcome(put.slot, entry.header.position(), false);
   } else if (from_agent_ || relay != nullptr) {
     if (StoredCamera& camera = *(*slot)->camera; camera.claim.has_standby() && put.header.position() > camera.newest)
       camera.claim.note_frame(put.header, host_.now());
-    if (from_agent_ && relay != nullptr) relays_.pass_on(*(*slot)->camera, entry, put.live, relay->to);
+    if (from_agent_ && relay != nullptr) relays_.pass_on(*(*slot)->camera, entry, put.live, put.age, relay->to);
     store_.put(*(*slot)->camera, std::move(entry), put.live, claimant_.writer, put.slot,
                put.live ? *age : std::max(*age, kMaxLiveAge));
   } else if (!put.live) {  // a node of protocol 2 sends live ones to its mirrors, and their readers go to the holders

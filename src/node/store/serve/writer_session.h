@@ -17,7 +17,7 @@ class WriterSession : public Session, private Store::Writer {
  public:
   // How old an entry's bundle is now. Empty if its time cannot be real, so that a wild stamp cannot drag the horizon or
   // the next era along.
-  using AgeOf = std::function<std::optional<Duration>(const EntryHeader&)>;
+  using AgeOf = std::function<std::optional<Duration>(const Put&)>;
 
   WriterSession(Host& host, Store& store, Relays& relays, NodeCatalog& catalog, Link& link, const Hello& hello,
                 AgeOf age_of);
