@@ -25,6 +25,6 @@ Three other drawn splits were traced by printing each stamp's bound, room and be
 
 | Seed | Cause |
 | --- | --- |
-| `--paths --standbys` 87000240 | A 240 fps tick moved 1.6 ms to join a 50 fps tick of another exposure, which the paths' doubts put within reach. Its room of 2 ms rested on a usual bound of 1.6 ms. One machine's bound then grew to 2.6 ms, and its frames no longer fitted the tick. The first guess, a late notice of a change, was wrong: all agents had one view. |
-| `--blackouts` 82000603 | The family's beat settled on an undeclared, free-running pair that kept step. A declared camera 126 ms away had not won it when the takes began, so it left on a half tick, which is not shared with 60 fps. |
+| `--paths --standbys` 87000240 | A 240 fps tick moved 1.6 ms to join a 50 fps tick of another exposure, which the paths' doubts put within reach. Its room of 2 ms rested on a usual bound of 1.6 ms. One machine's bound then grew to 2.6 ms, and its frames no longer fitted the tick. The first guess, a late notice of a change, was wrong: all agents had one view. On paper it would have held if both ticks had moved toward each other. But agents work out joined ticks themselves, so two releases would disagree during an upgrade. |
+| `--blackouts` 82000603 | The family's beat settled on an undeclared, free-running pair that kept step. A declared camera 126 ms away had not won it when the takes began, so it left on a half tick, which is not shared with 60 fps. [Since fixed](a-chance-match-outvoted-a-distant-declaration.md). |
 | `--edges` 83000295 | Two free-running cameras of 240 fps were declared genlocked, kept step by chance and took the beat. As it glided to them, it passed the point where two undeclared cameras choose different quarters. [An assumption](../../docs/assumptions.md#genlock) names this. |

@@ -130,11 +130,13 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
     if (time < review_at_) review_timer_->set(review_at_ = time);
   }
 
-  // A fetch that came back short is reported only once the listing says why.
+  // A fetch that came back short is reported only once the listing says why, and none before the view can date it.
   void review() {
     review_at_ = MachineTime::max();
     const bool changed = (std::exchange(is_stale_, false) || lister_.has_new_refusals()) && lister_.review(view());
-    for (Fetcher::Finished& finished : fetcher_.take_finished()) finished.done(std::move(finished.entries));
+    if (!lister_.has_missed_a_view(view())) {
+      for (Fetcher::Finished& finished : fetcher_.take_finished()) finished.done(std::move(finished.entries));
+    }
     if (std::exchange(has_news_, false) || changed) on_change_();
   }
 

@@ -21,6 +21,10 @@ constexpr Duration kRefusalLasts = 1s;
 // A source that has just started may have frames this old from its encoder before any node knows of it.
 constexpr Duration kUnknownSourceAllowance = 3s;
 
+bool is_of_a_newer_view(const Membership& theirs, const View& view) {
+  return std::tie(theirs.era, theirs.epoch, theirs.version) > std::tie(view.era, view.epoch, view.version);
+}
+
 bool is_well_formed(const RunHolding& run) {
   uint64_t end = 0;
   return check_log_name(run.log) && std::ranges::all_of(run.saved, [&](const SavedSpan& span) {
@@ -129,6 +133,7 @@ void Lister::ask_afresh(LedgerLink& store) {
   Dialogue& dialogue = dialogues_[&store];
   dialogue = {.listed_in = round_.number,
               .open = round_,
+              .first_membership = std::move(dialogue.first_membership),
               .has_sent_catalog = dialogue.has_sent_catalog,
               .missed_its_chance = dialogue.missed_its_chance};
   dialogue.open->began = host_.now();
@@ -190,6 +195,7 @@ Result<> Lister::handle(LedgerLink& store, Inventory& inventory) {
   std::erase_if(forbidden,
                 [this](const auto& name) { return !cameras_.names().contains(name) && !companions_.includes(name); });
   inventory.forbidden.assign(forbidden.begin(), forbidden.end());
+  if (!dialogue.first_membership) dialogue.first_membership = inventory.membership;
   dialogue.summary = std::move(inventory);
   dialogue.answered_at = host_.now();
   dialogue.answered = *std::exchange(dialogue.open, std::nullopt);
@@ -225,6 +231,15 @@ const RunEvidence* Lister::evidence_of(const RunKey& run) const {
 bool Lister::is_a_last_resort(const LedgerLink& store) const {
   const auto found = dialogues_.find(&store);
   return (found != dialogues_.end() && found->second.summary.draining) || archives_.notice_of(store) != nullptr;
+}
+
+bool Lister::has_missed_a_view(const View& view) const {
+  return view.era != 0 && std::ranges::any_of(view.members, [&](const Member& member) {
+           const auto found = dialogues_.find(stores_.find(member.name));
+           if (found == dialogues_.end()) return false;
+           const std::optional<Membership>& theirs = found->second.first_membership;
+           return theirs && is_of_a_newer_view(*theirs, view);
+         });
 }
 
 bool Lister::has_answered(const Dialogue& dialogue) {
@@ -308,8 +323,7 @@ bool Lister::lacks_a_member(const View& view) const {
   };
   return std::ranges::any_of(dialogues_ | std::views::values, [&](const Dialogue& dialogue) {
     const Membership& theirs = dialogue.summary.membership;
-    return std::tie(theirs.era, theirs.epoch, theirs.version) > std::tie(view.era, view.epoch, view.version) &&
-           std::ranges::any_of(theirs.members, is_unknown);
+    return is_of_a_newer_view(theirs, view) && std::ranges::any_of(theirs.members, is_unknown);
   });
 }
 

@@ -38,6 +38,8 @@ class Lister {
   const Listing& listing() const { return listing_; }
   const RunEvidence* evidence_of(const RunKey& run) const;
   bool is_a_last_resort(const LedgerLink& store) const;  // it is draining, or an archive
+  // A member had a newer one when its present link first answered, so the time of day may have changed meanwhile.
+  bool has_missed_a_view(const View& view) const;
   const Catalog& catalog() const { return catalog_; }
   void note_own(const CatalogRecord& record) { std::ignore = catalog_.merge(record); }
 
@@ -54,6 +56,7 @@ class Lister {
     Round answered;
     MachineTime answered_at;
     Inventory summary;
+    std::optional<Membership> first_membership;
     bool has_sent_catalog = false;
     bool missed_its_chance = false;  // an earlier query was listed without it, and it has not spoken since
   };

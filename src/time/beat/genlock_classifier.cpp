@@ -63,6 +63,23 @@ double share_in_step(const Camera& camera, std::span<const Camera> family) {
   return in_step / same_rate;
 }
 
+// A long path blurs a camera's phase, so it can show less of the house signal than near ones do by chance. If it is its
+// family's only declared one, that word counts against those that are out of step with it, and the more so the more
+// of them had that chance.
+void favour_lone_declaration(std::span<Camera> family, double best_odds) {
+  if (std::ranges::count_if(family, is_declared_genlocked) != 1) return;
+  Camera& declared = *std::ranges::find_if(family, is_declared_genlocked);
+  const double odds = declared.house_odds * static_cast<double>(family.size() - 1);
+  if (path_doubt_of(declared.usual_bound) < kMeetingReach || declared.house_odds < kTellingOdds || odds <= best_odds)
+    return;
+  declared.house_odds = odds;
+  declared.credence = std::max(declared.credence, 1.0);
+  for (Camera& rival : family) {
+    if (!may_be_in_step(declared, rival))
+      rival.credence = std::min(rival.credence, std::pow(rival.house_odds / odds, 2));
+  }
+}
+
 }  // namespace
 
 void weigh_by_house(std::vector<Camera>& cameras, std::span<const Camera> strangers) {
@@ -86,6 +103,7 @@ void weigh_by_house(std::vector<Camera>& cameras, std::span<const Camera> strang
   if (vouched.size() <= 2 && !std::ranges::any_of(vouched, &Camera::meets_house))
     loners.insert(loners.end(), vouched.begin(), vouched.end());
   for (Camera* camera : loners) camera->credence = std::pow(camera->house_odds / best, 2);
+  if (vouched.size() <= 2) favour_lone_declaration(cameras, best);
 }
 
 bool GenlockClassifier::may_follow_house(const Camera& camera) const {
