@@ -91,6 +91,7 @@ CameraAudit& OutputJudge::track_of(uint32_t camera) {
 
 void OutputJudge::judge_requests(const OutputBatch& batch) {
   const Duration rewind = std::exchange(hears_requests_, true) ? 0s : state_.info.rewind;
+  if (!first_asked_) first_asked_ = batch.received;
   for (const OutputRow& row : batch.rows) {
     CameraAudit& track = track_of(row.camera);
     if (row.kind == RowKind::asked_to_add) {
@@ -257,14 +258,30 @@ void OutputJudge::check_timebase(const OutputBatch& group, TrueTime captured) {
 
 // A recorder has no due times, so its resuming after a node's fault is measured between its groups.
 void OutputJudge::check_recorder_pause(const OutputBatch& group) {
-  const Span pause{last_frames_received_, group.received};
-  if (!landmark_ || pause.until - pause.from <= std::min(kMaxFreeze, findings_.figures().recorder_pause)) return;
-  if (!findings_.faults.cluster().one_node.overlaps(pause) || troubled(pause) ||
-      findings_.faults.cluster().cannot_save.overlaps(pause)) {
+  if (!landmark_) {
+    if (first_asked_ && state_.info.rewind > 0s && !troubled({*first_asked_, group.received}))
+      findings_.figures().replay_starts.push_back(wait_of({*first_asked_, group.received}));
     return;
   }
-  const Span waited{landmark_->captured, pause.until};
-  const bool waited_for_a_camera = std::ranges::any_of(tracks_, [&](const auto& entry) {
+  const Span pause{last_frames_received_, group.received};
+  const Duration length = pause.until - pause.from;
+  const bool is_its_longest = !longest_pause_ || length > longest_pause_->length;
+  const bool counts_for_failover = length > std::min(kMaxFreeze, findings_.figures().recorder_pause) &&
+                                   findings_.faults.cluster().one_node.overlaps(pause);
+  if ((!is_its_longest && !counts_for_failover) || is_excused(pause)) return;
+  if (is_its_longest) longest_pause_ = wait_of(pause);
+  if (!counts_for_failover) return;
+  raise_to(findings_.figures().recorder_pause, length);
+  if (!pause.longer_than(kMaxFreeze)) return;
+  findings_.report(Breach::frozen, pause.from,
+                   "output {}: the recorder got no frame for {:.2f} s around a node's fault", state_.index,
+                   to_seconds(length));
+}
+
+bool OutputJudge::is_excused(Span pause) const {
+  if (troubled(pause) || findings_.faults.cluster().cannot_save.overlaps(pause)) return true;
+  const Span waited{landmark_.value().captured, pause.until};
+  return std::ranges::any_of(tracks_, [&](const auto& entry) {
     const Ledger& ledger = ledgers_[entry.first];
     const MachineFaults& machine = findings_.faults.machine(ledger.info().machine);
     const CameraFaults& encoder = findings_.faults.camera(entry.first);
@@ -274,12 +291,10 @@ void OutputJudge::check_recorder_pause(const OutputBatch& group) {
            machine.link.hold_up(waited) > kMaxFreeze / 2 || encoder.stalls.overlaps(waited) ||
            encoder.silences.overlaps(waited) || ledger.period() * (ledger.info().b_frames + 1) > kMaxFreeze / 2;
   });
-  if (waited_for_a_camera) return;
-  raise_to(findings_.figures().recorder_pause, pause.until - pause.from);
-  if (!pause.longer_than(kMaxFreeze)) return;
-  findings_.report(Breach::frozen, pause.from,
-                   "output {}: the recorder got no frame for {:.2f} s around a node's fault", state_.index,
-                   to_seconds(pause.until - pause.from));
+}
+
+OutputWait OutputJudge::wait_of(Span span) const {
+  return {span.until - span.from, span.from - findings_.run.start, state_.index};
 }
 
 void OutputJudge::judge_row(const OutputRow& row, Span instant) {
@@ -397,6 +412,8 @@ TrueTime OutputJudge::settle(TrueTime overdue, TrueTime lately, std::vector<uint
 
 void OutputJudge::finish() {
   judge_queued(kNever, kNever);
+  if (Figures& figures = findings_.figures(); longest_pause_)
+    (state_.info.rewind > 0s ? figures.replay_pauses : figures.complete_pauses).push_back(*longest_pause_);
   // Closing ends every subscription wherever the output had got to, which must not excuse what it never reached.
   // A recorder may rightly still be waiting for a machine, a link or a cluster whose fault never ends.
   state_.closed_waiting = !state_.live() && std::ranges::any_of(last_dropped_, [&](uint32_t camera) {

@@ -40,6 +40,8 @@ class OutputJudge {
   void check_delay(const OutputBatch& group);
   void check_timebase(const OutputBatch& group, TrueTime captured);
   void check_recorder_pause(const OutputBatch& group);
+  bool is_excused(Span pause) const;
+  OutputWait wait_of(Span span) const;
   void judge_row(const OutputRow& row, Span instant);
   void check_add_was_prompt(uint32_t camera, TrueTime from);
   Span true_time_of(const OutputBatch& group) const;
@@ -63,6 +65,8 @@ class OutputJudge {
   std::optional<Landmark> landmark_;
   Duration checked_delay_{};  // an automatic one, at the landmark
   TrueTime last_frames_received_{};
+  std::optional<TrueTime> first_asked_;
+  std::optional<OutputWait> longest_pause_;
   TrueTime passed_ = TrueTime::min();  // no frame captured before this can still be released
   std::vector<uint32_t> last_dropped_;
   bool hears_requests_ = false;

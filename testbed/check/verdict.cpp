@@ -108,6 +108,30 @@ std::string judged_lines(const Verdict& verdict) {
                             others.size() > kMostNamed ? " and others" : "");
 }
 
+struct WaitSummary {
+  Duration median{};
+  OutputWait worst;
+};
+
+WaitSummary summary_of(std::vector<OutputWait> waits) {
+  if (waits.empty()) return {};
+  std::ranges::stable_sort(waits, {}, &OutputWait::length);
+  return {waits[waits.size() / 2].length, waits.back()};
+}
+
+std::string wait_line(std::string_view what, const std::vector<OutputWait>& waits) {
+  if (waits.empty()) return {};
+  const auto [median, worst] = summary_of(waits);
+  return fmt::format("  {}: typically {:.0f} ms, and at worst {:.0f} (output {}, from {:.3f} s)\n", what, to_ms(median),
+                     to_ms(worst.length), worst.output, to_seconds(worst.at));
+}
+
+std::string wait_lines(const Figures& figures) {
+  return wait_line("longest pause of a complete output", figures.complete_pauses) +
+         wait_line("longest pause of a replay", figures.replay_pauses) +
+         wait_line("first picture of a replay", figures.replay_starts);
+}
+
 std::string arrival_lines(const Figures& figures) {
   std::vector<std::string> gaps;
   gaps.reserve(figures.gap_frames.size());
@@ -137,6 +161,11 @@ std::map<std::string, RoleUse> use_by_role(const Verdict& verdict) {
 
 Json json_of(const Share& share) { return {{"share", share.fraction()}, {"part", share.part}, {"whole", share.whole}}; }
 
+Json json_of(const std::vector<OutputWait>& waits) {
+  const auto [median, worst] = summary_of(waits);
+  return {{"outputs", waits.size()}, {"typical_ms", to_ms(median)}, {"worst_ms", to_ms(worst.length)}};
+}
+
 Json json_of(const Figures& figures) {
   return {{"groups", figures.groups},
           {"frames_released", figures.frames_released},
@@ -148,6 +177,9 @@ Json json_of(const Figures& figures) {
           {"worst_lateness_ms", to_ms(figures.worst_lateness)},
           {"ack_p99_ms", to_ms(figures.ack_p99)},
           {"recorder_pause_ms", to_ms(figures.recorder_pause)},
+          {"complete_pause", json_of(figures.complete_pauses)},
+          {"replay_pause", json_of(figures.replay_pauses)},
+          {"replay_start", json_of(figures.replay_starts)},
           {"saved", json_of(figures.saved)},
           {"delivered", json_of(figures.delivered)},
           {"timely", json_of(figures.timely)},
@@ -173,7 +205,7 @@ std::string Verdict::text() const {
     text += broken.empty() ? fmt::format("  {:7} {:9} {}\n", line.untested ? "UNKNOWN" : "ok", line.name, line.figures)
                            : fmt::format("  BROKEN  {:9} {} ({})\n", line.name, line.figures, broken);
   }
-  text += judged_lines(*this) + arrival_lines(figures);
+  text += judged_lines(*this) + arrival_lines(figures) + wait_lines(figures);
   for (const auto& [role, use] : use_by_role(*this)) {
     text += fmt::format("  {} {}s: {:.2f} cores in all; at most {:.2f} cores and {:.0f} MB each\n", use.processes, role,
                         use.cores, use.busiest_cores, use.peak_rss_mb);

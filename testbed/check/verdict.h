@@ -70,6 +70,13 @@ struct PictureHole {
   uint32_t camera = 0;
 };
 
+// How long one complete output waited for frames.
+struct OutputWait {
+  Duration length{};
+  Duration at{};  // from the start of capture
+  uint32_t output = 0;
+};
+
 struct Figures {
   uint64_t groups = 0;
   uint64_t frames_released = 0;
@@ -84,6 +91,10 @@ struct Figures {
   Share saved;                // of the frames that agents took
   Share timely;               // released, of the timely frames
   Share together;             // genlocked exposures that left in one group
+  // One for each complete output: its longest wait between frames that nothing excuses, and a replay's for its first.
+  std::vector<OutputWait> complete_pauses;
+  std::vector<OutputWait> replay_pauses;
+  std::vector<OutputWait> replay_starts;
   // The rest accept no excuse.
   Share delivered;  // of the frames that outputs subscribed to
   Share on_air;     // the same at live outputs, from each subscription's first keyframe
