@@ -91,7 +91,6 @@ CameraAudit& OutputJudge::track_of(uint32_t camera) {
 
 void OutputJudge::judge_requests(const OutputBatch& batch) {
   const Duration rewind = std::exchange(hears_requests_, true) ? 0s : state_.info.rewind;
-  if (!first_asked_) first_asked_ = batch.received;
   for (const OutputRow& row : batch.rows) {
     CameraAudit& track = track_of(row.camera);
     if (row.kind == RowKind::asked_to_add) {
@@ -259,8 +258,9 @@ void OutputJudge::check_timebase(const OutputBatch& group, TrueTime captured) {
 // A recorder has no due times, so its resuming after a node's fault is measured between its groups.
 void OutputJudge::check_recorder_pause(const OutputBatch& group) {
   if (!landmark_) {
-    if (first_asked_ && state_.info.rewind > 0s && !troubled({*first_asked_, group.received}))
-      findings_.figures().replay_starts.push_back(wait_of({*first_asked_, group.received}));
+    const Span start{findings_.run.start + state_.info.start, group.received};
+    if (state_.info.rewind > 0s && state_.info.start > 0s && !troubled(start))
+      findings_.figures().replay_starts.push_back(wait_of(start));
     return;
   }
   const Span pause{last_frames_received_, group.received};

@@ -65,7 +65,6 @@ class OutputJudge {
   std::optional<Landmark> landmark_;
   Duration checked_delay_{};  // an automatic one, at the landmark
   TrueTime last_frames_received_{};
-  std::optional<TrueTime> first_asked_;
   std::optional<OutputWait> longest_pause_;
   TrueTime passed_ = TrueTime::min();  // no frame captured before this can still be released
   std::vector<uint32_t> last_dropped_;
