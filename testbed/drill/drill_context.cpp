@@ -62,6 +62,7 @@ bool DrillContext::perform(Director& director) {
     if (!console_.wants_progress()) continue;
     console_.show_progress(director.audit() != nullptr ? director.audit()->progress() : stage_->lock_progress());
   }
+  for (const std::string& line : stage_->load().lines()) console_.say(line);
   stage_.reset();
   return !interrupted_;
 }

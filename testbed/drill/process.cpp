@@ -10,6 +10,7 @@
 #include <csignal>
 #include <ctime>
 #include <fstream>
+#include <limits>
 #include <system_error>
 
 namespace framealign::drill {
@@ -17,6 +18,7 @@ namespace {
 
 constexpr int kCannotRun = 127;
 constexpr uint64_t kKiB = 1024;
+constexpr int kFieldsFromNameToKernelTime = 12;
 
 Duration duration_of(const timeval& time) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec);
@@ -90,6 +92,21 @@ uint64_t Process::peak_rss_bytes() const {
     if (word == "VmHWM:" && status >> kib) break;
   }
   return std::max(known_peak_rss_bytes_, kib * kKiB);
+}
+
+std::optional<Effort> Process::effort() const {
+  if (ending_) return std::nullopt;
+  int64_t loop_ns = 0;
+  int64_t wait_ns = 0;
+  std::ifstream(fmt::format("/proc/{}/schedstat", id_)) >> loop_ns >> wait_ns;
+  std::ifstream stat(fmt::format("/proc/{}/stat", id_));
+  stat.ignore(std::numeric_limits<std::streamsize>::max(), ')');
+  std::string skipped;
+  for (int field = 0; field < kFieldsFromNameToKernelTime; ++field) stat >> skipped;
+  int64_t kernel_ticks = 0;
+  if (!(stat >> kernel_ticks)) return std::nullopt;
+  return Effort{id_, cpu_time(), Duration(1s) * kernel_ticks / sysconf(_SC_CLK_TCK), Duration(loop_ns),
+                Duration(wait_ns)};
 }
 
 void Process::signal(int number) const {

@@ -13,6 +13,15 @@
 
 namespace framealign::drill {
 
+// Since a process started.
+struct Effort {
+  pid_t process = 0;
+  Duration all{};
+  Duration kernel{};     // the part of that
+  Duration loop{};       // its first thread's part
+  Duration loop_wait{};  // for a core, while that thread was ready to run
+};
+
 // A child that never outlives the thread that started it, even if that is killed outright.
 class Process {
  public:
@@ -34,6 +43,7 @@ class Process {
 
   Duration cpu_time() const;  // of all its threads, kernel time included
   uint64_t peak_rss_bytes() const;
+  std::optional<Effort> effort() const;  // nothing once it has ended
 
  private:
   void signal(int number) const;

@@ -201,6 +201,15 @@ void RealStage::capture(TrueTime start, TrueTime end) {
   }
   start_timer_ = measure_at(start, use_at_start_);
   end_timer_ = measure_at(end, use_at_end_);
+  sample_load(start, end);
+}
+
+void RealStage::sample_load(TrueTime start, TrueTime end) {
+  load_timer_ = host_.make_timer([this, end] {
+    load_.add_sample(now(), supervisor_->efforts());
+    if (now() + LoadReport::kInterval <= end) load_timer_->set(host_.now() + LoadReport::kInterval);
+  });
+  load_timer_->set(host_.now() + (start - now()));
 }
 
 std::unique_ptr<Timer> RealStage::measure_at(TrueTime time, std::optional<std::map<PartId, Supervisor::Use>>& use) {

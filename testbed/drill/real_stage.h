@@ -8,6 +8,7 @@
 #include "testbed/director/director.h"
 #include "testbed/drill/board.h"
 #include "testbed/drill/cores.h"
+#include "testbed/drill/load_report.h"
 #include "testbed/drill/packet_switch.h"
 #include "testbed/drill/supervisor.h"
 
@@ -37,6 +38,7 @@ class RealStage : public Stage, private Supervisor::Observer {
 
   void report_to(Director& director) { director_ = &director; }
   std::string lock_progress() const;  // one short line
+  const LoadReport& load() const { return load_; }
 
   TrueTime now() const override { return board_.true_now(); }
   void start(Party party) override;
@@ -73,6 +75,7 @@ class RealStage : public Stage, private Supervisor::Observer {
   void put_at_site(Party party, uint32_t site);
   void rewire(Party party, const std::function<void(Wiring&)>& change);  // on each network
   std::unique_ptr<Timer> measure_at(TrueTime time, std::optional<std::map<PartId, Supervisor::Use>>& use);
+  void sample_load(TrueTime start, TrueTime end);
 
   RealHost& host_;
   const Plan& plan_;
@@ -92,6 +95,8 @@ class RealStage : public Stage, private Supervisor::Observer {
   std::optional<std::map<PartId, Supervisor::Use>> use_at_end_;
   std::unique_ptr<Timer> start_timer_;
   std::unique_ptr<Timer> end_timer_;
+  LoadReport load_;
+  std::unique_ptr<Timer> load_timer_;
   std::unique_ptr<Supervisor> supervisor_;
 };
 

@@ -121,6 +121,15 @@ std::map<PartId, Supervisor::Use> Supervisor::use() const {
   return uses;
 }
 
+std::map<PartId, Effort> Supervisor::efforts() const {
+  std::map<PartId, Effort> efforts;
+  for (const auto& [part, slot] : slots_) {
+    if (!slot.process || slot.killed || slot.frozen) continue;
+    if (const std::optional<Effort> effort = slot.process->effort()) efforts[part] = *effort;
+  }
+  return efforts;
+}
+
 void Supervisor::tend() {
   for (auto& [part, slot] : slots_) {
     if (slot.process && slot.link == nullptr && slot.process->ending()) bury(part, slot);

@@ -55,7 +55,8 @@ class Supervisor {
     Duration cpu_time{};
     uint64_t peak_rss_bytes = 0;
   };
-  std::map<PartId, Use> use() const;  // so far, over all of each part's processes
+  std::map<PartId, Use> use() const;         // so far, over all of each part's processes
+  std::map<PartId, Effort> efforts() const;  // of those that run
 
  private:
   class Channel;

@@ -9,10 +9,13 @@ namespace {
 // Draws without replacement from the cameras that are not in `excluded`.
 std::vector<uint32_t> draw_cameras(const Plan& plan, Pick pick, size_t count, const std::vector<uint32_t>& excluded,
                                    Random& random) {
-  std::vector<double> weight_below(plan.by_popularity.size());
+  std::vector<uint32_t> ranking = plan.by_popularity;
+  if (pick == Pick::heaviest)
+    std::ranges::stable_sort(ranking, std::greater(), [&](uint32_t camera) { return plan.cameras[camera].mbps; });
+  std::vector<double> weight_below(ranking.size());
   double total = 0;
   for (size_t rank = 0; rank < weight_below.size(); ++rank) {
-    total += pick == Pick::zipf ? 1 / static_cast<double>(rank + 1) : 1;
+    total += pick == Pick::zipf || pick == Pick::heaviest ? 1 / static_cast<double>(rank + 1) : 1;
     weight_below[rank] = total;
   }
   std::vector<bool> used(weight_below.size());
@@ -21,7 +24,7 @@ std::vector<uint32_t> draw_cameras(const Plan& plan, Pick pick, size_t count, co
   std::vector<uint32_t> drawn;
   while (drawn.size() < count) {
     const auto found = std::ranges::lower_bound(weight_below, random.fraction() * total);
-    const uint32_t camera = plan.by_popularity[static_cast<size_t>(found - weight_below.begin())];
+    const uint32_t camera = ranking[static_cast<size_t>(found - weight_below.begin())];
     if (!used[camera]) drawn.push_back(camera);
     used[camera] = true;
   }

@@ -19,8 +19,8 @@ enum class Phase : uint8_t { genlock, free };
 inline constexpr auto kPhaseNames = std::to_array<std::string_view>({"genlock", "free"});
 inline constexpr auto kDeclaredNames = std::to_array<std::string_view>({"nothing", "genlock", "free"});
 
-enum class Pick : uint8_t { zipf, uniform, split };
-inline constexpr auto kPickNames = std::to_array<std::string_view>({"zipf", "uniform", "split"});
+enum class Pick : uint8_t { zipf, uniform, split, heaviest };
+inline constexpr auto kPickNames = std::to_array<std::string_view>({"zipf", "uniform", "split", "heaviest"});
 inline constexpr auto kOutputModeNames = std::to_array<std::string_view>({"live", "complete"});
 
 // What a party's cable does to packets throughout, in each direction.

@@ -50,6 +50,14 @@ TEST(Plan, ZipfFavoursAFewCameras) {
   EXPECT_LT(most_picked("pick = 'uniform'"), 25);
 }
 
+TEST(Plan, TheHeaviestCamerasCanBeTheMostWatched) {
+  const Plan plan = plan_of(
+      "[[machines]]\ncount = 60\n[[machines]]\ncameras = 1\nmbps = 250\n"
+      "[[outputs]]\ncount = 100\ncameras = 16\npick = 'heaviest'");
+  const auto watches_it = [](const OutputPlan& output) { return output.cameras.back() == 240; };
+  EXPECT_GT(std::ranges::count_if(plan.outputs, watches_it), 80);
+}
+
 TEST(Plan, ARepickSwapsAQuarter) {
   const Plan plan = plan_of("[[machines]]\ncount = 10\n[[outputs]]\ncameras = 16\n[[outputs]]");
   std::set<uint32_t> both(plan.outputs[0].cameras.begin(), plan.outputs[0].cameras.end());
