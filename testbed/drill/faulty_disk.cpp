@@ -24,7 +24,12 @@ FaultyDisk::FaultyDisk(Host& host, Disk& disk, DiskState& state)
 void FaultyDisk::write(uint64_t offset, std::vector<Bytes> pieces, std::function<void(Result<>)> done) {
   uint64_t size = 0;
   for (const Bytes& piece : pieces) size += piece.size();
-  Queued queued{offset, size, std::move(pieces), std::move(done), static_cast<double>(size) * 8};
+  compose_and_write(offset, size, [pieces = std::move(pieces)] { return pieces; }, std::move(done));
+}
+
+void FaultyDisk::compose_and_write(uint64_t offset, uint64_t size, Compose compose,
+                                   std::function<void(Result<>)> done) {
+  Queued queued{offset, size, std::move(compose), std::move(done), static_cast<double>(size) * 8};
   if (queue_.empty()) {
     if (!state_.full && state_.bits_per_second == 0 && begin(queued)) return;
     paid_until_ = host_.now();
@@ -73,10 +78,11 @@ bool FaultyDisk::begin(Queued& queued) {
   if (slot == state_.unsynced.end()) return false;
   slot->offset = queued.offset;
   slot->size = queued.size;
-  disk_.write(queued.offset, std::move(queued.pieces), [slot, done = std::move(queued.done)](Result<> result) {
-    slot->size = 0;
-    done(std::move(result));
-  });
+  disk_.compose_and_write(queued.offset, queued.size, std::move(queued.compose),
+                          [slot, done = std::move(queued.done)](Result<> result) {
+                            slot->size = 0;
+                            done(std::move(result));
+                          });
   return true;
 }
 

@@ -36,6 +36,7 @@ class FaultyDisk : public Disk {
   void grow_by(uint64_t bytes) override { disk_.grow_by(bytes); }
   std::string growth_problem() const override { return disk_.growth_problem(); }
   void write(uint64_t offset, std::vector<Bytes> pieces, std::function<void(Result<>)> done) override;
+  void compose_and_write(uint64_t offset, uint64_t size, Compose compose, std::function<void(Result<>)> done) override;
   void read(std::vector<Extent> extents, std::function<void(std::vector<Bytes>)> done) override;
   Result<Bytes> side_file(SideFile which) const override { return disk_.side_file(which); }
   void read_side_file_again(SideFile which) override { disk_.read_side_file_again(which); }
@@ -47,7 +48,7 @@ class FaultyDisk : public Disk {
   struct Queued {
     uint64_t offset = 0;
     uint64_t size = 0;
-    std::vector<Bytes> pieces;
+    Compose compose;
     std::function<void(Result<>)> done;
     double bits_left = 0;
   };

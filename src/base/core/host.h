@@ -27,6 +27,7 @@ struct Message {
   ByteView body;  // valid only during the callback
   Bytes payload;
   std::optional<uint64_t> payload_hash;  // if the driver worked it out while it read
+  bool another_follows = false;          // at once and of the same type, so its handler may gather them
 };
 inline constexpr size_t kEnvelopeBytes = 8;
 
@@ -149,6 +150,13 @@ class Disk {
   virtual std::string growth_problem() const { return {}; }  // why the last such attempt failed, if it did
   // Writes the pieces end to end from a block boundary, pads the last block, and reports once they are durable.
   virtual void write(uint64_t offset, std::vector<Bytes> pieces, std::function<void(Result<>)> done) = 0;
+  // The same, for `size` bytes of pieces that take work to make. `compose` runs once at most, on any thread.
+  using Compose = std::function<std::vector<Bytes>()>;
+  // NOLINTNEXTLINE(performance-unnecessary-value-param)
+  virtual void compose_and_write(uint64_t offset, uint64_t /*size*/, Compose compose,
+                                 std::function<void(Result<>)> done) {
+    write(offset, compose(), std::move(done));
+  }
   // Any alignment. Gives one Bytes for each extent, empty where the read failed. Reads do not wait for writes.
   virtual void read(std::vector<Extent> extents, std::function<void(std::vector<Bytes>)> done) = 0;
 

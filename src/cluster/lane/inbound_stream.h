@@ -24,6 +24,7 @@ class InboundStream {
   Result<> take(Piece piece, ByteView bytes);  // zeros make up the rest of the piece
   void begin_again();                          // at offset 0. Whole messages stay.
   std::optional<Whole> pop();
+  bool next_is_of(uint8_t type) const { return !whole_.empty() && whole_.front().type == type; }
   void limit_messages(size_t bytes) { message_limit_ = bytes; }
 
   int64_t in_order() const { return in_order_; }

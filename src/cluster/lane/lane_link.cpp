@@ -231,6 +231,7 @@ void LaneLink::take_from_lane() {
     std::optional<lane::InboundStream::Whole> whole = lane_->receiver.stream().pop();
     if (!whole) return;
     Message message{whole->type, whole->body, std::move(whole->payload)};
+    message.another_follows = lane_->receiver.stream().next_is_of(message.type);
     take(lane_->next_number, message);
   }
 }

@@ -54,6 +54,10 @@ Result<> transfer_all(Call call, int file, std::span<std::byte> buffer, uint64_t
   return {};
 }
 
+uint64_t size_of(const std::vector<Bytes>& pieces) {
+  return std::transform_reduce(pieces.begin(), pieces.end(), uint64_t{0}, std::plus(), std::mem_fn(&Bytes::size));
+}
+
 Result<> write_durably(int file, uint64_t offset, const std::vector<Bytes>& pieces) {
   const std::span<std::byte> buffer = staging<kWriteBytes>();
   size_t filled = 0;
@@ -242,10 +246,16 @@ class FileDisk final : public Disk {
   std::string growth_problem() const override { return growth_problem_; }
 
   void write(uint64_t offset, std::vector<Bytes> pieces, std::function<void(Result<>)> done) override {
-    const uint64_t end = std::accumulate(pieces.begin(), pieces.end(), offset,
-                                         [](uint64_t sum, const Bytes& piece) { return sum + piece.size(); });
-    invariant(offset % kBlockBytes == 0 && end <= size_);
-    run(writer_, std::move(done), [this, offset, size = size_, pieces = std::move(pieces)] {
+    const uint64_t bytes = size_of(pieces);
+    compose_and_write(offset, bytes, [pieces = std::move(pieces)] { return pieces; }, std::move(done));
+  }
+
+  void compose_and_write(uint64_t offset, uint64_t bytes, Compose compose,
+                         std::function<void(Result<>)> done) override {
+    invariant(offset % kBlockBytes == 0 && offset + bytes <= size_);
+    run(writer_, std::move(done), [this, offset, bytes, size = size_, compose = std::move(compose)] {
+      const std::vector<Bytes> pieces = compose();
+      invariant(size_of(pieces) == bytes);
       return still_whole(size)
           .and_then([&] { return write_durably(file_.get(), offset, pieces); })
           .map_error([&](const std::string& error) { return fmt::format("cannot write to {}: {}", path_, error); });

@@ -32,6 +32,7 @@ class MessageReader {
     for (Complete& complete : complete_) {
       Message message{complete.type, ByteView(bodies_).subspan(body_start, complete.body_size),
                       std::move(complete.payload), complete.payload_hash};
+      message.another_follows = &complete != &complete_.back() && std::next(&complete)->type == complete.type;
       body_start += complete.body_size;
       handle(message);
     }
