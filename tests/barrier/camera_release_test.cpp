@@ -507,6 +507,7 @@ TEST(CameraRelease, OnlyThePartOfAHoleThatTheAgentDroppedIsAnOverflow) {
 
 TEST(CameraRelease, AGuessedFrameIsNamedIfItMayBeInsideTheSubscription) {
   LiveTrack live(10);
+  live.give(0, 10);
   EntryHeader guessed = header_at(10);
   guessed.kind = EntryKind::unsynced;
   guessed.capture = guessed.instant;
@@ -515,6 +516,20 @@ TEST(CameraRelease, AGuessedFrameIsNamedIfItMayBeInsideTheSubscription) {
   live.give(guessed);
   live.seal_before(11);
   EXPECT_EQ(live.story, "[10-10 unsynced] ");
+}
+
+TEST(CameraRelease, AHoleBeforeAGuessedFrameMayReachIntoTheSubscription) {
+  LiveTrack live(7);
+  EntryHeader guessed = header_at(10);
+  guessed.kind = EntryKind::unsynced;
+  guessed.bound_us = 50'000;
+  guessed.bundle_time = guessed.instant = instant_of(5);
+  live.give(guessed);
+  live.seal_before(11);
+  ASSERT_FALSE(live.gaps.empty());
+  EXPECT_LE(live.gaps.front().first_seq, 7U);
+  EXPECT_EQ(live.gaps.back().last_seq, 10U);
+  for (const Gap& gap : live.gaps) EXPECT_EQ(gap.reason, GapReason::unsynced) << live.story;
 }
 
 // Its machine may only be cut off, with the rest in its spool.

@@ -86,16 +86,17 @@ const EntryHeader* LogWalk::successor_of(const EntryHeader& head) const {
 }
 
 Hole LogWalk::hole_at(const EntryHeader& head, Position resume, ClusterTime due, ClusterTime reach) const {
+  const Duration doubt = latest_time_of(head) - head.instant;
   return {.resume = resume,
           .due = due,
-          .reach = reach + (is_of_orphans(head) ? kEncoderAllowance : 0ns),
+          .reach = reach + (is_of_orphans(head) ? kEncoderAllowance : doubt),
           .rate = head.rate,
           .first_in_hand = head.bundle_first(),
           .era = head.era,
           .ends_run = head.kind == EntryKind::end,
           .of_orphans = is_of_orphans(head),
           .vouched_for = rules_.vouch_for(head),
-          .doubt = latest_time_of(head) - head.instant,
+          .doubt = doubt,
           .followed = hand_.back().entry.header.position() >= resume};
 }
 
