@@ -6,3 +6,61 @@ Does all of finals day's shape hold through a rack's loss, with its 800 streams,
 
 One machine of 32 cores cannot answer that. A quarter of the show takes 11 cores there and goes by TCP, and the lane has only ever run on loopback or through our own packet switch.
 The smallest cluster that can has a machine for each node, 24 for the clients, so that each takes in under 4 Gbps, and one for the reference clock.
+
+## The machines
+
+37 cloud guests on AMD EPYC, with 8 cores each, about 3 ms apart. Their traffic goes through a tunnel in each guest, which took 0.75 cores on a node. The hosts stole a further 1.7 to 2.2 cores of each guest's 8, and up to 5.
+Bulk TCP from a node to one machine of clients carried 0.8 to 2.6 Gbps, with a median of 1.3, and UDP the same. A survivor of the whole show sends about 11 Gbps. So we kept every stream, output and frame, and **cut the bit rate to 5% of the target**.
+The distant sites' delays and the rack's loss were the drill's own imitations. All runs were encrypted.
+
+## Where the time went, at 3657f9a7
+
+One run each. The first has every site near and no fault. The second is the whole scenario, with sites 70 and 140 ms away and a rack lost at 7 s.
+
+| | Near, with no fault | The whole shape | The limit |
+| --- | --- | --- | --- |
+| Timely frames released | 99.0% | 40.6% | 100% |
+| Picture freeze | 2.8 s | 20 s | A timer's lateness, about 1 ms |
+| A node's CPU | 0.97 cores | 1.04 cores | 0.3 cores |
+| Its loop, in its busiest second | 76 to 98% busy | 77 to 97% busy | |
+| Its packets each second, in and out | 34,000 and 38,000 | 56,000 and 59,000 | 9,000 and 9,000 |
+| Its traffic in Gbps, in and out | 0.24 and 0.65 | 0.26 and 0.40 | 0.17 and 0.4 |
+
+The limit for packets is one each way on each of a node's 344 links every 40 ms, which delays of 250 ms and more allow. The limit for CPU charges 16 µs for each of those packets, as a small send costs on such a guest, with 1 µs for each frame and 0.5 cores for each GB/s.
+
+| Phase, in ms, near and with no fault | Half | 90% | 99% | The last | The limit |
+| --- | --- | --- | --- | --- | --- |
+| From the encoder until saved, from 2 to 7 s | 46 | 88 | 228 | 619 | 15: a round trip, half a commit and a sync |
+| From due until a switcher's program has it | 0.3 | 2.1 | 10 | 94 | 0.1 |
+| Each switcher's worst frame | 15 | 52 | | 94 | |
+| From capture until a recorder has it | 10,200 | 16,900 | 20,100 | 21,400 | About 100 |
+
+| A node's machine, of 8 cores | Computing | In the kernel | Waiting for its disk | Stolen by the host | Idle |
+| --- | --- | --- | --- | --- | --- |
+| Near, with no fault | 0.74 | 1.89 | 0.06 | 1.65 | 3.7 |
+
+Those include the tunnel. The disk was busy for 12% of the time.
+
+**Why the last were last.** No machine was slower than the others in a way that mattered: every node's one loop was nearly full, with seven cores beside it unused. It was full of packets and not of bytes.
+Each frame or notice left in a packet of its own, each packet brought a report, and the lane did its socket calls on the loop. For 6,000 sends, the loop also made 7,500 calls to `epoll_ctl`, 4,900 reads and 3,200 to `getsockopt`.
+A full node rightly puts off recorders, so they got half of real time. With distant sites it also answered the clocks' probes late, and 455,612 frames went `unsynced`.
+The switchers' late frames fit the hosts' stolen time: clients' loops waited for a core for up to 44% of a second.
+
+**What we had guessed wrong.** We expected the tunnel's bandwidth to be the limit. A quarter of finals day on one machine has 86 links to a node, and sends by TCP from other threads, so it showed none of this.
+
+It also found [frames that no gap named](bugs/a-hole-ended-at-a-guessed-instant.md).
+
+## The same day on one machine
+
+32 cores that ran nothing else, by TCP, with three nodes of four cores and one of them lost. One run each, at cd358aed.
+
+| Show | Timely frames released | Freeze | A survivor's cores |
+| --- | --- | --- | --- |
+| A quarter of finals day | 100% | 6.8 ms | 1.9 |
+| 720 cameras | 97.7% | 2.4 s | 2.25 |
+| 1,440 cameras | 95.0% | 4.3 s | 2.3 |
+| 3,000 tracks of sound | 20.7% | 10.3 s | 1.4 |
+| 81 Gbps out | 95.8% | 2.7 s | 2.7 |
+| Kestrel, one frame after its encoders | 99.8% | 1.0 s | 0.8 |
+
+No node used its four cores. Each shed cameras when its loop was full, or when it had only fallen behind for a moment.
