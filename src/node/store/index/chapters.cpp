@@ -1,7 +1,6 @@
 #include "node/store/index/chapters.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/core/limits.h"
 
@@ -23,27 +22,30 @@ std::vector<Range> part_by_age(StoredCamera& camera, Range entries) {
   std::vector<Range> parts;
   ArrivalAge least = 0;
   ArrivalAge most = 0;
-  uint64_t index = entries.first;
-  for (const Held& held : camera.index.stretch_from(entries.start()).entries | std::views::take(entries.size())) {
+  camera.index.for_each(entries, [&](Position position, const Held& held) {
     const ArrivalAge age = std::min(held.age, arrival_age(kMaxLiveAge));
     least = std::min(least, age);
     most = std::max(most, age);
     if (parts.empty() || (most - least > kAgeSpread && parts.size() < kMostPartsByAge)) {
-      parts.push_back({entries.run, index, index});
+      parts.push_back(Range::of(position));
       least = most = age;
     }
-    parts.back().end = ++index;
-  }
+    parts.back().end = position.index + 1;
+  });
   return parts;
 }
 
 Passage describe(StoredCamera& camera, Range entries) {
-  const auto held = camera.index.stretch_from(entries.start()).entries | std::views::take(entries.size());
+  Passage passage{.entries = entries, .oldest = ClusterTime::max(), .newest = ClusterTime::min(), .worst_age = 0};
   uint64_t bytes = 0;
-  for (const Held& each : held) bytes += each.payload_bytes;
-  const auto [oldest, newest] = std::ranges::minmax(held | std::views::transform(&Held::time));
-  return {entries, oldest, newest, static_cast<uint32_t>(bytes / entries.size()),
-          std::ranges::max(held, {}, &Held::age).age};
+  camera.index.for_each(entries, [&](Position /*position*/, const Held& held) {
+    bytes += held.payload_bytes;
+    passage.oldest = std::min(passage.oldest, held.time);
+    passage.newest = std::max(passage.newest, held.time);
+    passage.worst_age = std::max(passage.worst_age, held.age);
+  });
+  passage.mean_payload_bytes = static_cast<uint32_t>(bytes / entries.size());
+  return passage;
 }
 
 }  // namespace

@@ -6,6 +6,7 @@ namespace framealign {
 namespace {
 
 constexpr Duration kPassingHold = 100ms;
+constexpr size_t kLookAhead = 16;  // entries, whose cache misses then overlap
 
 }  // namespace
 
@@ -29,7 +30,7 @@ void FrameMemory::hold(StoredCamera& camera, Entry entry, bool live, Duration ag
   if (held->in_memory != nullptr) return;
 
   bytes_ += sizeof(InMemory) + entry.payload.size();
-  held->in_memory = &(live ? live_ : passing_).emplace_back(InMemory{std::move(entry), &camera, now}).entry;
+  held->in_memory = &(live ? live_ : passing_).emplace_back(InMemory{std::move(entry), &camera, held, now}).entry;
   if (is_new) camera.announce(position, held->time);
   while (bytes_ > limit_) evict_oldest(passing_.empty() ? live_ : passing_);
 }
@@ -39,22 +40,24 @@ void FrameMemory::evict_old(MachineTime now) {
   evict_before(now - kPassingHold, passing_);
 }
 
-void FrameMemory::evict_before(MachineTime time, std::deque<InMemory>& queue) {
-  size_t count = 0;
-  for (auto next = queue.begin(); next != queue.end() && next->arrived < time; ++next, ++count) {
-    __builtin_prefetch(next->camera->index.find(next->entry.header.position()));
+void FrameMemory::evict_before(MachineTime time, SteadyQueue<InMemory>& queue) {
+  while (!queue.empty() && queue.front().arrived < time) {
+    if (queue.size() > 2 * kLookAhead) {
+      __builtin_prefetch(&queue[2 * kLookAhead].entry.payload);
+      __builtin_prefetch(&queue[2 * kLookAhead].arrived);
+      __builtin_prefetch(queue[kLookAhead].held);
+    }
+    evict_oldest(queue);
   }
-  while (count-- > 0) evict_oldest(queue);
 }
 
-void FrameMemory::evict_oldest(std::deque<InMemory>& queue) {
-  const InMemory& oldest = queue.front();
-  const Position position = oldest.entry.header.position();
-  Held* held = oldest.camera->index.find(position);
-  invariant(held != nullptr && held->in_memory == &oldest.entry);
+void FrameMemory::evict_oldest(SteadyQueue<InMemory>& queue) {
+  auto& [entry, camera, held, arrived] = queue.front();
+  invariant(held->in_memory == &entry);
   held->in_memory = nullptr;
-  if (!held->saved()) oldest.camera->index.erase(position);
-  bytes_ -= sizeof(InMemory) + oldest.entry.payload.size();
+  if (!held->saved()) camera->index.erase(entry.header.position());
+  bytes_ -= sizeof(InMemory) + entry.payload.size();
+  entry.payload = {};
   queue.pop_front();
 }
 

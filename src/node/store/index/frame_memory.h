@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "node/store/index/steady_queue.h"
 #include "node/store/index/stored_camera.h"
 
 namespace framealign {
@@ -23,15 +22,16 @@ class FrameMemory {
   struct InMemory {
     Entry entry;
     StoredCamera* camera = nullptr;
+    Held* held = nullptr;
     MachineTime arrived;
   };
 
-  void evict_before(MachineTime time, std::deque<InMemory>& queue);
-  void evict_oldest(std::deque<InMemory>& queue);
+  void evict_before(MachineTime time, SteadyQueue<InMemory>& queue);
+  void evict_oldest(SteadyQueue<InMemory>& queue);
 
   size_t limit_;
-  std::deque<InMemory> live_;
-  std::deque<InMemory> passing_;  // backlog and repair, kept only briefly
+  SteadyQueue<InMemory> live_;
+  SteadyQueue<InMemory> passing_;  // backlog and repair, kept only briefly
   size_t bytes_ = 0;
   uint64_t received_bytes_ = 0;
 };

@@ -1,112 +1,107 @@
 #include "node/store/index/log_index.h"
 
 #include <algorithm>
-#include <ranges>
-#include <utility>
 
 #include "base/core/limits.h"
 
 namespace framealign {
 namespace {
 
-template <class Container>
-auto at(Container& container, uint64_t index) {
-  return container.begin() + static_cast<ptrdiff_t>(index);
+// A binary search, for a test that holds up to some index and no further.
+uint64_t end_of_those(uint64_t first, uint64_t end, const auto& holds) {
+  while (first < end) {
+    const uint64_t middle = first + ((end - first) / 2);
+    if (holds(middle)) {
+      first = middle + 1;
+    } else {
+      end = middle;
+    }
+  }
+  return first;
 }
 
 }  // namespace
 
-size_t LogIndex::span_reaching(Position position) const {
-  if (spans_.empty() || spans_.back().limit() <= position) return spans_.size();
-  if (spans_.back().start <= position) return spans_.size() - 1;
-  return static_cast<size_t>(std::ranges::upper_bound(spans_, position, {}, &Span::limit) - spans_.begin());
+size_t LogIndex::first_page_from(Position start) const {
+  if (pages_.empty() || pages_.back().start < start) return pages_.size();
+  // Nearly always, no page is missing between it and the last.
+  const uint64_t behind = (pages_.back().start.index - start.index) / kPageEntries;
+  if (behind < pages_.size() && pages_[pages_.size() - 1 - behind].start == start) return pages_.size() - 1 - behind;
+  return static_cast<size_t>(std::ranges::lower_bound(pages_, start, {}, &Page::start) - pages_.begin());
+}
+
+Held& LogIndex::place_of(Position position) const {
+  const Position start = page_of(position);
+  const Page& page = pages_.back().start == start ? pages_.back() : pages_[first_page_from(start)];
+  return (*page.entries)[position.index % kPageEntries];
+}
+
+LogIndex::SpanPlace LogIndex::span_reaching(Position position) const {
+  const std::vector<Range>& spans = spans_.ranges();
+  if (spans.empty() || spans.back().limit() <= position) return spans.end();
+  if (spans.back().start() <= position) return std::prev(spans.end());
+  return std::ranges::upper_bound(spans, position, {}, &Range::limit);
 }
 
 Held* LogIndex::find(Position position) {
-  const size_t number = span_reaching(position);
-  if (number == spans_.size() || position < spans_[number].start) return nullptr;
-  return &spans_[number].entries[position.index - spans_[number].start.index];
+  const auto span = span_reaching(position);
+  return span != spans_.ranges().end() && span->start() <= position ? &place_of(position) : nullptr;
 }
 
 Held& LogIndex::insert(Position position, const Held& held) {
-  const size_t next = span_reaching(position);
-  const bool follows = next > 0 && spans_[next - 1].limit() == position;
-  const bool precedes = next < spans_.size() && spans_[next].start == Position{position.run, position.index + 1};
-  if (follows) {
-    Held& inserted = spans_[next - 1].entries.emplace_back(held);
-    if (!precedes) return inserted;
-    join_with_previous(next);
-    return *find(position);
+  if (const Position start = page_of(position); pages_.empty() || pages_.back().start != start) {
+    const auto next = pages_.begin() + static_cast<ptrdiff_t>(first_page_from(start));
+    if (next == pages_.end() || next->start != start)
+      pages_.insert(next, {start, std::make_unique<std::array<Held, kPageEntries>>()});
   }
-  if (precedes) {
-    spans_[next].start = position;
-    return spans_[next].entries.emplace_front(held);
-  }
-  return spans_.insert(at(spans_, next), Span{position, {held}})->entries.front();
+  spans_.add(Range::of(position));
+  return place_of(position) = held;
 }
 
-// Only the first and the last can touch another span.
 void LogIndex::insert_all(Position first, std::span<const Held> entries) {
-  insert(first, entries.front());
-  if (entries.size() == 1) return;
-  std::deque<Held>& held = spans_[span_reaching(first)].entries;
-  held.insert(held.end(), entries.begin() + 1, entries.end() - 1);
-  insert({first.run, first.index + entries.size() - 1}, entries.back());
+  for (const Held& held : entries) insert({first.run, first.index++}, held);
 }
 
 void LogIndex::note_arrival(const EntryHeader& header, Duration age) {
-  const Position first{header.run, header.bundle_first()};
-  Span& span = spans_[span_reaching(header.position())];
-  if (first < span.start || span.limit().index < header.bundle_end()) return;
-  const auto bundle = std::views::counted(at(span.entries, first.index - span.start.index), header.bundle_size);
-  for (Held& held : bundle) held.age = arrival_age(std::exchange(age, age - header.rate.period()));
+  const Range& span = *span_reaching(header.position());
+  if (header.bundle_first() < span.first || span.end < header.bundle_end()) return;
+  for (uint64_t index = header.bundle_first(); index < header.bundle_end(); ++index) {
+    if (index > header.bundle_first()) age -= header.rate.period();
+    place_of({header.run, index}).age = arrival_age(age);
+  }
 }
 
-// Repair fills holes in any order, and each span costs as much as twenty entries. The shorter one moves.
-void LogIndex::join_with_previous(size_t number) {
-  std::deque<Held>& first = spans_[number - 1].entries;
-  std::deque<Held>& second = spans_[number].entries;
-  if (first.size() < second.size()) {
-    second.insert(second.begin(), first.begin(), first.end());
-    first.swap(second);
-  } else {
-    first.insert(first.end(), second.begin(), second.end());
-  }
-  spans_.erase(at(spans_, number));
+void LogIndex::erase(Range entries) {
+  spans_.remove(entries);
+  const auto is_in_use = [this](const Page& page) {
+    const std::optional<Range> next = spans_.first_from(page.start);
+    return next && page_of(next->start()) == page.start;
+  };
+  auto page = pages_.begin() + static_cast<ptrdiff_t>(first_page_from(page_of(entries.start())));
+  while (page != pages_.end() && page->start < entries.limit())
+    page = is_in_use(*page) ? std::next(page) : pages_.erase(page);
 }
 
-void LogIndex::erase(Position position) {
-  const size_t number = span_reaching(position);
-  Span& span = spans_[number];
-  const uint64_t before = position.index - span.start.index;
-  const uint64_t after = span.entries.size() - before - 1;
-  const Position next{position.run, position.index + 1};
-  const auto erased = at(span.entries, before);
-  // The shorter side moves to a span of its own.
-  if (before == 0 && after == 0) {
-    spans_.erase(at(spans_, number));
-  } else if (before == 0) {
-    span.entries.pop_front();
-    span.start = next;
-  } else if (after == 0) {
-    span.entries.pop_back();
-  } else if (before < after) {
-    Span head{std::exchange(span.start, next), {span.entries.begin(), erased}};
-    span.entries.erase(span.entries.begin(), erased + 1);
-    spans_.insert(at(spans_, number), std::move(head));
-  } else {
-    Span tail{next, {erased + 1, span.entries.end()}};
-    span.entries.erase(erased, span.entries.end());
-    spans_.insert(at(spans_, number + 1), std::move(tail));
-  }
+std::span<Held> LogIndex::entries_from(Position& position) const {
+  const auto span = span_reaching(position);
+  if (span == spans_.ranges().end()) return {};
+  position = std::max(position, span->start());
+  return {&place_of(position), std::min(span->end - position.index, kPageEntries - (position.index % kPageEntries))};
 }
 
 LogIndex::Stretch LogIndex::stretch_from(Position position) const {
-  const size_t number = span_reaching(position);
-  if (number == spans_.size()) return {};
-  const Span& span = spans_[number];
-  position = std::max(position, span.start);
-  return {position, {at(span.entries, position.index - span.start.index), span.entries.end()}};
+  const std::span<Held> entries = entries_from(position);
+  return entries.empty() ? Stretch{} : Stretch{position, entries};
+}
+
+void LogIndex::prefetch_end() const {
+  if (empty()) return;
+  __builtin_prefetch(&spans_.ranges().back());
+  __builtin_prefetch(&pages_.back());
+}
+
+void LogIndex::prefetch_near_end(Position position) const {
+  if (!empty() && pages_.back().start == page_of(position)) __builtin_prefetch(&place_of(position));
 }
 
 std::optional<LogIndex::Item> LogIndex::first_from(Position position) const {
@@ -117,19 +112,11 @@ std::optional<LogIndex::Item> LogIndex::first_from(Position position) const {
 Position LogIndex::end_of_cold_stretch(Position from, ClusterTime time) const {
   // Entries in memory are nearly always the newest, so a binary search finds the edge. If it jumps over some, they
   // are noticed like the others, and can be fetched all the same.
-  const Span& span = spans_[span_reaching(from)];
-  uint64_t low = from.index - span.start.index + 1;
-  uint64_t high = span.entries.size();
-  while (low < high) {
-    const uint64_t middle = (low + high) / 2;
-    const Held& held = span.entries[middle];
-    if (held.in_memory == nullptr && held.time < time) {
-      low = middle + 1;
-    } else {
-      high = middle;
-    }
-  }
-  return {from.run, span.start.index + low};
+  const auto is_cold = [&](uint64_t index) {
+    const Held& held = place_of({from.run, index});
+    return held.in_memory == nullptr && held.time < time;
+  };
+  return {from.run, end_of_those(from.index + 1, span_reaching(from)->end, is_cold)};
 }
 
 std::vector<Position> LogIndex::bundles_around(Position position) const {
@@ -151,36 +138,43 @@ std::vector<Position> LogIndex::bundles_around(Position position) const {
   return places;
 }
 
+// From the oldest, since a new agent's guessed times can be earlier than the old one's last frames.
+LogIndex::SpanPlace LogIndex::first_span_reaching(ClusterTime time) const {
+  return std::ranges::find_if(spans_.ranges(), [&](const Range& span) { return last_of(span).time >= time; });
+}
+
+uint64_t LogIndex::first_reaching(const Range& span, ClusterTime time) const {
+  return end_of_those(span.first, span.end, [&](uint64_t index) { return place_of({span.run, index}).time < time; });
+}
+
 std::optional<Position> LogIndex::first_reaching(ClusterTime time) const {
-  const auto span = std::ranges::find_if(spans_, [&](const Span& each) { return each.entries.back().time >= time; });
-  if (span == spans_.end()) return std::nullopt;
-  const auto before = std::ranges::lower_bound(span->entries, time, {}, &Held::time) - span->entries.begin();
-  return Position{span->start.run, span->start.index + static_cast<uint64_t>(before)};
+  const auto span = first_span_reaching(time);
+  if (span == spans_.ranges().end()) return std::nullopt;
+  return Position{span->run, first_reaching(*span, time)};
 }
 
 Position LogIndex::last_before(ClusterTime time, bool keyframe) const {
-  // From the oldest, since a new agent's guessed times can be earlier than the old one's last frames.
-  auto span = std::ranges::find_if(spans_, [&](const Span& each) { return each.entries.back().time >= time; });
-  if (span == spans_.end() || span->entries.front().time >= time) {
-    if (span == spans_.begin()) return {};
+  const std::vector<Range>& spans = spans_.ranges();
+  auto span = first_span_reaching(time);
+  if (span == spans.end() || place_of(span->start()).time >= time) {
+    if (span == spans.begin()) return {};
     --span;
   }
-  const auto& entries = span->entries;
-  const ClusterTime last_time = std::prev(std::ranges::lower_bound(entries, time, {}, &Held::time))->time;
-  auto index = static_cast<size_t>(std::ranges::lower_bound(entries, last_time, {}, &Held::time) - entries.begin());
+  const auto at = [&](uint64_t index) -> const Held& { return place_of({span->run, index}); };
+  const ClusterTime last_time = at(std::max(first_reaching(*span, time), span->first + 1) - 1).time;
+  const Position bundle{span->run, std::min(first_reaching(*span, last_time), span->end - 1)};
   // In an open GOP, the rest of a keyframe's bundle is shown before it, and needs the GOP before.
-  const bool has_leading_frames = index + 1 < entries.size() && entries[index + 1].time == last_time;
-  const Position bundle{span->start.run, span->start.index + index};
-  size_t end = has_leading_frames ? index : index + 1;
+  const bool has_leading_frames = bundle.index + 1 < span->end && at(bundle.index + 1).time == last_time;
+  uint64_t end = has_leading_frames ? bundle.index : bundle.index + 1;
   for (size_t searched = 0; keyframe && searched <= kMaxKeyframeSearch; ++searched) {
-    if (end == 0) {
+    if (end == span->first) {
       // After a long still, a run with no keyframe at its start goes on from the last.
-      const bool continues = span->start.index == 0 && !span->entries.front().key;
-      if (!continues && span->start.run == bundle.run) break;
-      if (!continues || span == spans_.begin()) return span->start;
-      end = (--span)->entries.size();
+      const bool continues = span->first == 0 && !at(0).key;
+      if (!continues && span->run == bundle.run) break;
+      if (!continues || span == spans.begin()) return span->start();
+      end = (--span)->end;
     }
-    if (span->entries[--end].key) return {span->start.run, span->start.index + end};
+    if (at(--end).key) return {span->run, end};
   }
   return bundle;
 }

@@ -69,36 +69,44 @@ void StoredCamera::add_copies(Position first, std::span<const Held> entries) {
   }
 }
 
+void StoredCamera::turn_from_copies_in(uint64_t segment, Range entries) {
+  RangeSet unsaved;
+  RangeSet gone;
+  index.for_each(entries, [&](Position position, Held& held) {
+    if (held.offset / kSegmentBytes != segment) return;
+    if (const auto spare = spare_copies.extract(position)) {
+      held.offset = spare.mapped();
+      held.recovered = true;
+      return;
+    }
+    held.offset = Held::kUnsaved;
+    unsaved.add(Range::of(position));
+    if (held.in_memory == nullptr) gone.add(Range::of(position));
+  });
+  saved.remove(unsaved.without(shelf.entries()));
+  for (const Range& range : gone.ranges()) index.erase(range);
+}
+
 void StoredCamera::forget_copy(Position position, Held& held) {
-  if (const auto spare = spare_copies.extract(position)) {
-    held.offset = spare.mapped();
-    held.recovered = true;
-    return;
-  }
-  if (!shelf.entries().contains(Range::of(position))) saved.remove(Range::of(position));
-  held.offset = Held::kUnsaved;
-  if (held.in_memory == nullptr) index.erase(position);
+  turn_from_copies_in(held.offset / kSegmentBytes, Range::of(position));
 }
 
 void StoredCamera::forget_copies_in(uint64_t segment, Range entries) {
   auto spare = spare_copies.lower_bound(entries.start());
   while (spare != spare_copies.end() && spare->first < entries.limit())
     spare = spare->second / kSegmentBytes == segment ? spare_copies.erase(spare) : std::next(spare);
-  for (Position position = entries.start(); position < entries.limit(); ++position.index) {
-    Held* held = index.find(position);
-    if (held != nullptr && held->offset / kSegmentBytes == segment) forget_copy(position, *held);
-  }
+  turn_from_copies_in(segment, entries);
 }
 
 void StoredCamera::add_saved_in(uint64_t segment, Range entries, RangeSet& found) {
   const auto is_there = [&](uint64_t offset) { return offset / kSegmentBytes == segment; };
-  for (Position position = entries.start(); position < entries.limit(); ++position.index) {
-    const Held* held = index.find(position);
-    if (held == nullptr) continue;
+  const auto has_a_spare_there = [&](Position position) {
     const auto [first, end] = spare_copies.equal_range(position);
-    if (is_there(held->offset) || std::any_of(first, end, [&](const auto& spare) { return is_there(spare.second); }))
-      found.add(Range::of(position));
-  }
+    return std::any_of(first, end, [&](const auto& spare) { return is_there(spare.second); });
+  };
+  index.for_each(entries, [&](Position position, const Held& held) {
+    if (is_there(held.offset) || has_a_spare_there(position)) found.add(Range::of(position));
+  });
 }
 
 // The disk may no longer have all that the shelf said.

@@ -73,6 +73,7 @@ struct StoredCamera {
   void announce(Position position, ClusterTime time);              // of an entry that is new in the index
   void add_copies(Position first, std::span<const Held> entries);  // that were found on the disk
   void forget_copy(Position position, Held& held);
+  void turn_from_copies_in(uint64_t segment, Range entries);  // to their spares, if they have any
   void forget_copies_in(uint64_t segment, Range entries);
   void add_saved_in(uint64_t segment, Range entries, RangeSet& found);
   void take_off_shelf(uint64_t segment);  // once that chapter is in the index
