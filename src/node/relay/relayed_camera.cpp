@@ -103,7 +103,7 @@ void RelayedCamera::take(const Delivery& delivery, const Bytes& payload, Machine
     open_runs_[position.run] = position.index + 1;
     if (open_runs_.size() > kMostOpenRuns) open_runs_.erase(open_runs_.begin());
   }
-  camera_.announce(position, held.time);
+  camera_.announce(position, held, now);
 }
 
 bool RelayedCamera::take_news_of_backlog(Range held) {

@@ -272,7 +272,7 @@ class ClusterNode final : public Node {
         return std::make_unique<ControlSession>(*this, *conductor_, repair_, board_, holds_, link, hello);
       }
       return std::make_unique<WriterSession>(host_, store_, relays_, catalog_, link, hello,
-                                             [this](const Put& put) { return age_of(put); });
+                                             std::bind_front(&ClusterNode::age_of, this));
     });
   }
 
@@ -283,10 +283,9 @@ class ClusterNode final : public Node {
     return now && now->era <= view_.era ? surely_rewound(view_, now->earliest(), delay) : ClusterTime{};
   }
 
-  std::optional<Duration> age_of(const Put& put) {
+  std::optional<Duration> age_of(const Put& put, MachineTime now) {
     const EntryHeader& header = put.header;
     // Reading the conductor's clock for each frame is costly.
-    const MachineTime now = host_.now();
     if (now - latest_read_at_ > kReadingLasts || !latest_ || header.era > latest_->era) {
       latest_ = conductor_->now();
       latest_read_at_ = now;

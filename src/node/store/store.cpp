@@ -60,18 +60,23 @@ void Store::tell_forgotten(const StoredCamera& camera, const RangeSet& entries) 
   }
 }
 
-void Store::put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot, Duration age) {
-  save(camera, entry, Ring::Origin::agent, writer, slot);
-  hold(camera, std::move(entry), live, age);
+void Store::put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot, Duration age,
+                std::optional<MachineTime> now) {
+  if (!now) now = host_.now();
+  save(camera, entry, Ring::Origin::agent, writer, slot, *now);
+  memory_.hold(camera, std::move(entry), live, age, *now);
 }
 
-void Store::put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot, ArrivalAge age) {
-  save(camera, entry, Ring::Origin::repair, writer, slot);
+void Store::put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot, ArrivalAge age,
+                     std::optional<MachineTime> now) {
+  if (!now) now = host_.now();
+  save(camera, entry, Ring::Origin::repair, writer, slot, *now);
   const Duration bundles_age = age_of_bundle(entry.header, age);
-  hold(camera, std::move(entry), false, bundles_age);
+  memory_.hold(camera, std::move(entry), false, bundles_age, *now);
 }
 
-void Store::save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot) {
+void Store::save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot,
+                 MachineTime now) {
   const Position position = entry.header.position();
   const Held* held = camera.index.find(position);
   const bool is_new = held == nullptr;
@@ -82,15 +87,16 @@ void Store::save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, 
     duplicate_bytes_ += sizeof(Duplicate) + entry.payload.size();
     duplicates_.push_back({&camera, entry, writer, slot});
   } else {
-    write(camera, entry, origin, writer, slot);
+    write(camera, entry, origin, writer, slot, now);
   }
   if (!is_new) host_.count("store_duplicate");
 }
 
-void Store::write(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot) {
+void Store::write(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot,
+                  MachineTime now) {
   if (ring_is_lost() || !gate_.admit(entry, origin)) return tell_writer(writer, slot, entry.header.position(), false);
   ++camera.pins;  // until the ring has written or declined it
-  ring_.append({&camera.name, camera.id, entry, writer, slot, host_.now()}, origin);
+  ring_.append({&camera.name, camera.id, entry, writer, slot, now}, origin);
 }
 
 // Agents send their whole backlog again after each start. Writing it again each time would push the history out.
@@ -109,7 +115,7 @@ void Store::confirm_duplicates() {
            if (found[i] && camera->saved.contains(Range::of(position)) && !ring_is_lost()) {
              tell_writer(writer, slot, position, true);
            } else {
-             write(*camera, entry, Ring::Origin::agent, writer, slot);
+             write(*camera, entry, Ring::Origin::agent, writer, slot, host_.now());
            }
          }
          for (const auto& [id, writer] : writers_) writer->on_commit();
@@ -198,10 +204,20 @@ Result<> Store::require_history() const {
   return ring_.recovered() ? Result<>() : failure("the node is still reading its disk");
 }
 
+// Each step finds what the one before it has loaded.
+void Store::prefetch_for_commit(std::span<const Ring::Write> coming) {
+  constexpr size_t kStep = 4;
+  if (coming.size() <= 3 * kStep) return;
+  cameras()[coming[3 * kStep].camera_id].prefetch_itself();
+  cameras()[coming[2 * kStep].camera_id].prefetch_ends();
+  cameras()[coming[kStep].camera_id].index.prefetch_near_end(coming[kStep].entry.header.position());
+}
+
 void Store::on_committed(std::span<const Ring::Write> writes, const Result<>& result) {
   if (!result) gate_.note_problem(fmt::format("the disk refuses writes: {}", result.error()));
-  for (const Ring::Write& write : writes) cameras()[write.camera_id].prefetch_ends();
-  for (const Ring::Write& write : writes) {
+  for (size_t place = 0; place < writes.size(); ++place) {
+    prefetch_for_commit(writes.subspan(place));
+    const Ring::Write& write = writes[place];
     const Position position = write.entry.header.position();
     tell_writer(write.writer, write.slot, position, result.has_value());
     StoredCamera& camera = cameras()[write.camera_id];
@@ -217,7 +233,7 @@ void Store::on_committed(std::span<const Ring::Write> writes, const Result<>& re
     held->recovered = false;
     reader_.forget_failures(camera, Range::of(position));
     held->payload_bytes = static_cast<uint32_t>(write.entry.payload.size());
-    if (was_evicted) camera.announce(position, held->time);
+    if (was_evicted) camera.announce(position, *held, host_.now());
   }
   for (const auto& [id, writer] : writers_) writer->on_commit();
 }

@@ -40,10 +40,12 @@ class Store : public LiveStore, private Ring::Observer {
   void remove_writer(uint64_t id) { writers_.erase(id); }
   void note_sender(const StoredCamera& camera, uint64_t writer, uint32_t slot);
   void forget_sender(const StoredCamera& camera, uint64_t writer, uint32_t slot);
-  // `age`: of the entry's bundle, now.
-  void put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot, Duration age = {});
+  // `age`: of the entry's bundle, now. Whoever brings many entries reads the clock once, and gives `now`.
+  void put(StoredCamera& camera, Entry entry, bool live, uint64_t writer, uint32_t slot, Duration age = {},
+           std::optional<MachineTime> now = {});
   // From a repairing store, with the age at which that one got it.
-  void put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot, ArrivalAge age = kNoAge);
+  void put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot, ArrivalAge age = kNoAge,
+                std::optional<MachineTime> now = {});
   // In memory only.
   void hold(StoredCamera& camera, Entry entry, bool live, Duration age) {
     memory_.hold(camera, std::move(entry), live, age, host_.now());
@@ -110,9 +112,12 @@ class Store : public LiveStore, private Ring::Observer {
   void on_overwriting_lacked(const Ring::Segment& segment) override { retention_.note_overwriting(segment); }
 
   void note_found(StoredCamera& camera, Range entries, ClusterTime newest);
-  void save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot);
-  void write(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot);
+  void save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot,
+            MachineTime now);
+  void write(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot,
+             MachineTime now);
   void confirm_duplicates();
+  void prefetch_for_commit(std::span<const Ring::Write> coming);
   void tick();
   void review_cameras(MachineTime now);
   void tell_forgotten(const StoredCamera& camera, const RangeSet& entries);

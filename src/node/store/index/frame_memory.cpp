@@ -31,7 +31,7 @@ void FrameMemory::hold(StoredCamera& camera, Entry entry, bool live, Duration ag
 
   bytes_ += sizeof(InMemory) + entry.payload.size();
   held->in_memory = &(live ? live_ : passing_).emplace_back(InMemory{std::move(entry), &camera, held, now}).entry;
-  if (is_new) camera.announce(position, held->time);
+  if (is_new) camera.announce(position, *held, now);
   while (bytes_ > limit_) evict_oldest(passing_.empty() ? live_ : passing_);
 }
 

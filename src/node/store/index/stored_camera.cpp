@@ -9,6 +9,14 @@ namespace framealign {
 namespace {
 
 constexpr Position kEndOfLog{UINT64_MAX, 0};
+constexpr size_t kWatchersUsedBytes = 160;  // from its start, for each entry
+
+void prefetch(const void* start, size_t bytes) {
+  constexpr size_t kLineBytes = 64;
+  const auto* const first = static_cast<const char*>(start);
+  for (size_t offset = 0; offset < bytes; offset += kLineBytes) __builtin_prefetch(first + offset);
+  __builtin_prefetch(first + bytes - 1);
+}
 
 Held estimate(const Shelf::Piece& piece) {
   return {piece.newest, ((piece.segment + 1) * kSegmentBytes) - 1, nullptr, piece.mean_payload_bytes};
@@ -29,9 +37,11 @@ void StoredCamera::note_run_end(RunId run, ClusterTime time) {
 
 void StoredCamera::note_entry(Position position, ClusterTime time) {
   note_run_end(position.run, time);
-  const RunId newest_run = claim.newest_run();
-  claim.note_run(position.run);
-  if (claim.newest_run() != newest_run) tell_presence();
+  if (position.run != newest.run) {
+    const RunId newest_run = claim.newest_run();
+    claim.note_run(position.run);
+    if (claim.newest_run() != newest_run) tell_presence();
+  }
   newest = std::max(newest, position);
 }
 
@@ -41,12 +51,11 @@ void StoredCamera::note_era(const EntryHeader& header) {
   if (era_ends.size() > kMaxSkips) era_ends.erase(era_ends.begin());
 }
 
-void StoredCamera::announce(Position position, ClusterTime time) {
+void StoredCamera::announce(Position position, const Held& held, MachineTime now) {
   const bool is_newest = position > newest;
-  note_entry(position, time);
+  note_entry(position, held.time);
   if (is_newest && watchers_at_end == 0) return;
-  for (const Watcher* watcher : watchers) __builtin_prefetch(watcher);
-  for (Watcher* watcher : watchers) watcher->on_entry(position, time);
+  for (Watcher* watcher : watchers) watcher->on_entry(position, held, now);
 }
 
 // An entry may have come again, or be on the disk twice.
@@ -184,12 +193,23 @@ ClusterTime StoredCamera::own_time_of(ClusterTime time, const std::vector<Skip>&
   return time;
 }
 
+void StoredCamera::prefetch_itself() const {
+  prefetch(this, static_cast<size_t>(reinterpret_cast<const char*>(&demand + 1) - reinterpret_cast<const char*>(this)));
+  claim.prefetch_standby();
+}
+
 void StoredCamera::prefetch_ends() const {
   index.prefetch_end();
   if (!saved.empty()) __builtin_prefetch(&saved.ranges().back());
   if (!run_ends.empty()) __builtin_prefetch(&*run_ends.begin());
-  for (const void* field : std::initializer_list<const void*>{&name, &claim, &demand, &newest})
-    __builtin_prefetch(field);
+  if (!era_ends.empty()) __builtin_prefetch(&*era_ends.begin());
+  if (watchers_at_end > 0) __builtin_prefetch(watchers.data());
+}
+
+void StoredCamera::prefetch_for_arrival(Position position) const {
+  index.prefetch_near_end(position);
+  if (watchers_at_end == 0) return;
+  for (const Watcher* watcher : watchers) prefetch(watcher, kWatchersUsedBytes);
 }
 
 bool StoredCamera::awaited() const {

@@ -38,40 +38,42 @@ struct StoredCamera {
 
   struct Watcher {
     virtual ~Watcher() = default;
-    virtual void on_entry(Position position, ClusterTime time) = 0;
+    virtual void on_entry(Position position, const Held& held, MachineTime now) = 0;
     virtual void on_dropped(Range range) = 0;
     virtual void on_presence() = 0;
     virtual bool in_a_hurry() const = 0;  // for the next entry
   };
 
+  // Each new entry touches these, up to `demand`.
   std::string name;
   uint32_t id = 0;
+  uint32_t pins = 0;
   LogIndex index;
+  RangeSet saved;   // in the index, or on the shelf
+  Position newest;  // of all that it ever held
+  std::vector<Watcher*> watchers;
+  uint32_t watchers_at_end = 0;           // the others have stopped before an entry, so a newer one is no news to them
+  const Hearsay* hearsay = nullptr;       // only at a relay
+  std::map<RunId, ClusterTime> run_ends;  // the last time of each of the latest runs, even once they are overwritten
+  std::map<uint32_t, ClusterTime> era_ends;  // the last time of each of the latest eras, among entries that came
   Shelf shelf;
-  RangeSet saved;  // in the index, or on the shelf
+  Demand demand;
+
+  NameClaim claim;
   // The offsets of entries that a start found more than once. Either may be the damaged one.
   std::multimap<Position, uint64_t> spare_copies;
   RangeSet dropped;
-  std::map<RunId, ClusterTime> run_ends;  // the last time of each of the latest runs, even once they are overwritten
-  RunId last_forgotten_run = 0;           // of those before them
+  RunId last_forgotten_run = 0;  // of those before `run_ends`
   ClusterTime forgotten_runs_end{};
-  std::map<uint32_t, ClusterTime> era_ends;  // the last time of each of the latest eras, among entries that came
-  NameClaim claim;
-  Demand demand;
-  const Hearsay* hearsay = nullptr;  // only at a relay
-  std::vector<Watcher*> watchers;
-  uint32_t watchers_at_end = 0;  // the others have stopped before an entry, so a newer one is no news to them
-  Position overwritten_before;   // the end of all that the ring has overwritten
-  Position newest;               // of all that it ever held
-  bool written = false;          // otherwise only readers have named it
-  uint32_t pins = 0;
+  Position overwritten_before;  // the end of all that the ring has overwritten
+  bool written = false;         // otherwise only readers have named it
 
   bool holds_nothing() const { return saved.empty() && index.empty() && shelf.empty(); }
   void note_entry(Position position, ClusterTime time);  // without telling watchers of it
   void note_run_end(RunId run, ClusterTime time);
   void note_era(const EntryHeader& header);
-  void announce(Position position, ClusterTime time);              // of an entry that is new in the index
-  void add_copies(Position first, std::span<const Held> entries);  // that were found on the disk
+  void announce(Position position, const Held& held, MachineTime now);  // of an entry that is new in the index
+  void add_copies(Position first, std::span<const Held> entries);       // that were found on the disk
   void forget_copy(Position position, Held& held);
   void turn_from_copies_in(uint64_t segment, Range entries);  // to their spares, if they have any
   void forget_copies_in(uint64_t segment, Range entries);
@@ -89,8 +91,10 @@ struct StoredCamera {
   // What its frames call that moment. It is earlier if their machine had yet to hear of a jump.
   ClusterTime own_time_of(ClusterTime time, const std::vector<Skip>& skips) const;
   bool awaited() const;
-  // Starts loading what a new entry touches, so that the cache misses of many cameras overlap.
+  // In this order, they start loading what a new entry touches, so that the cache misses of many cameras overlap.
+  void prefetch_itself() const;
   void prefetch_ends() const;
+  void prefetch_for_arrival(Position position) const;
   void tell_presence() const {
     for (Watcher* watcher : watchers) watcher->on_presence();
   }

@@ -50,9 +50,8 @@ ClusterTime LiveSender::too_late_before(MachineTime now) {
          overrun_.lead(now - queue_.items().front().since, now);
 }
 
-bool LiveSender::batches(ClusterTime time) {
+bool LiveSender::batches(ClusterTime time, MachineTime now) {
   if (time >= batched_from_ && time - falling_due(catch_up_at_) > kUrgent) return true;
-  const MachineTime now = host_.now();
   const Duration to_spare = time - falling_due(now);
   if (to_spare <= kUrgent) return false;
   batched_from_ = std::min(batched_from_, time);

@@ -49,7 +49,7 @@ class LiveSender {
   Duration round_trip() const { return flow_.meter().facts().round_trip; }
 
   // Whether an entry has time to wait for others. If so, it goes in the next round.
-  bool batches(ClusterTime time);
+  bool batches(ClusterTime time, MachineTime now);
   // Between these, every subscription catches up.
   void begin_round(MachineTime now);
   void end_round(MachineTime now);

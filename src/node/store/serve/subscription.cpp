@@ -316,14 +316,15 @@ bool Subscription::is_of_an_earlier_take(Position position) const {
          camera.era_ends.upper_bound(entry->header.era) == camera.era_ends.end() && entry->header.instant < from_time_;
 }
 
-void Subscription::on_entry(Position position, ClusterTime time) {
+void Subscription::on_entry(Position position, const Held& held, MachineTime now) {
+  const ClusterTime time = held.time;
   if (position >= next_) {
     if (!at_end_ && position == camera.newest) return;  // it has stopped before an earlier one
     if (last_time_ > sender_.credit().until && time != last_time_) return;
-    if (is_young(*camera.index.find(position), sender_.credit()) && sender_.batches(time)) return set_at_end(false);
-    catch_up(context_.host.now());
+    if (is_young(held, sender_.credit()) && sender_.batches(time, now)) return set_at_end(false);
+    catch_up(now);
   } else if (time >= from_time_ || (position >= from_ && !is_of_an_earlier_take(position))) {
-    notice(position, *camera.index.find(position));
+    notice(position, held);
     // An older run can turn up after the reader has subscribed, from the disk or by repair.
     if (position.run < next_.run && time >= from_time_ && position.run != told_run_) tell_of_run(position.run);
   }

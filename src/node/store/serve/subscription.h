@@ -59,7 +59,7 @@ class Subscription : private StoredCamera::Watcher, private Overload::Stream {
   StoredCamera& camera;
 
  private:
-  void on_entry(Position position, ClusterTime time) override;
+  void on_entry(Position position, const Held& held, MachineTime now) override;
   void on_dropped(Range range) override;
   bool in_a_hurry() const override;
   void on_presence() override;
@@ -90,15 +90,15 @@ class Subscription : private StoredCamera::Watcher, private Overload::Stream {
   bool is_left_out_ = false;  // for want of CPU
   Position next_;
   ClusterTime last_time_{};  // of the entry before `next_`
+  Position broken_from_;
+  Position broken_until_;
+  bool keyframe_found_ = true;  // at `broken_until_`
+  bool shed_ = false;           // this is the last that each frame touches
   std::optional<Presence> told_;
   RunId told_run_ = 0;
   std::vector<RunId> runs_over_;  // their agents had saved all of them before the subscription began
   uint64_t stream_ = context_.store.overload().add(*this);
-  bool shed_ = false;
-  Position broken_from_;
-  Position broken_until_;
-  bool keyframe_found_ = true;  // at `broken_until_`
-  RangeSet young_;              // seqs that it was told of before its first credit
+  RangeSet young_;  // seqs that it was told of before its first credit
   ArrivalAge young_below_ = 0;
   bool is_relayed_;
   int32_t importance_ = 0;

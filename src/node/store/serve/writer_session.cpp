@@ -1,6 +1,7 @@
 #include "node/store/serve/writer_session.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/core/limits.h"
 
@@ -16,6 +17,7 @@ constexpr size_t kMaxDroppedRanges = 1024;
 constexpr Duration kExpectFor = 3s;  // by then the agent has sent it directly
 constexpr RunId kRunLimit = uint64_t{1} << 63;
 constexpr size_t kMostExpected = 16384;
+constexpr size_t kFramesAtOnce = 24;                        // all that they touch fits in the nearest cache
 constexpr size_t kMaxAgentSlots = 4 * kMaxCamerasPerAgent;  // those that run and those in its spool, on and off air
 
 bool may_publish(const Link& link, const std::string& log) {
@@ -48,13 +50,20 @@ Result<> WriterSession::on_message(Message& message) {
   if (silent_) set_silent(false);
   if (CatalogPort::handles(message)) return catalog_.on_message(message);
   payload_hash_ = message.payload_hash;
-  return wire::dispatch<Put, Relay, Expect, Heartbeat, Claim, Release, Dropped, Survey, Padding>(
+  if (message.type != static_cast<uint8_t>(Put::kType)) take_arrived();
+  Result<> result = wire::dispatch<Put, Relay, Expect, Heartbeat, Claim, Release, Dropped, Survey, Padding>(
       message, [&](const auto& body) { return handle(body, message.payload); });
+  if (!result || !message.another_follows || arrived_.size() == kFramesAtOnce) take_arrived();
+  return result;
 }
 
 Result<WriterSession::Slot*> WriterSession::find_slot(uint32_t number) {
+  if (slot_hints_.size() <= 2 * slots_.size()) slot_hints_.resize(std::bit_ceil((2 * slots_.size()) + 1));
+  uint32_t& hint = slot_hints_[number & (slot_hints_.size() - 1)];
+  if (hint < slots_.size() && slots_[hint].number == number) return &slots_[hint];
   const auto found = std::ranges::lower_bound(slots_, number, {}, &Slot::number);
   if (found == slots_.end() || found->number != number) return failure("slot {} has no camera", number);
+  hint = static_cast<uint32_t>(found - slots_.begin());
   return &*found;
 }
 
@@ -141,41 +150,62 @@ Result<> WriterSession::handle(const Release& release, Bytes& /*payload*/) {
   return {};
 }
 
-Result<> WriterSession::handle(const Put& put, Bytes& payload) { return take(put, payload, nullptr); }
+Result<> WriterSession::handle(const Put& put, Bytes& payload) {
+  return check(put, payload).map([&](StoredCamera* camera) {
+    if (camera == nullptr) return;
+    camera->prefetch_itself();
+    arrived_.emplace_back(put, std::move(payload), camera);
+  });
+}
 
-Result<> WriterSession::handle(const Relay& relay, Bytes& payload) { return take(relay.put, payload, &relay); }
+Result<> WriterSession::handle(const Relay& relay, Bytes& payload) {
+  return check(relay.put, payload).map([&](StoredCamera* camera) {
+    if (Arrived arrived{relay.put, std::move(payload), camera}; camera != nullptr) take(arrived, &relay, host_.now());
+  });
+}
 
-Result<> WriterSession::take(const Put& put, Bytes& payload, const Relay* relay) {
+Result<StoredCamera*> WriterSession::check(const Put& put, const Bytes& payload) {
   if (refused_slots_.contains(put.slot)) {
     on_outcome(put.slot, put.header.position(), false);
-    return {};
+    return nullptr;
   }
   const auto slot = find_slot(put.slot);
   if (!slot) return failure("{}", slot.error());
   (*slot)->flowing_until = last_heard_ + kLongestStall;
-  if (bytes_since_tick_ == 0 && from_agent_) {
-    for (const Slot& each : slots_) each.camera->prefetch_ends();
-  }
   bytes_since_tick_ += sizeof put + payload.size();
   if (!put.live || bytes_since_tick_ > kMostBytesLeftWaiting) hurry_until_ = last_heard_ + kHurryTime;
-  Entry entry{put.header, std::move(payload)};
-  if (!entry.header.well_formed()) return failure("a frame's header is malformed");
-  if (payload_hash_ ? payload_hash_ != entry.header.hash : !entry.intact())
+  if (!put.header.well_formed()) return failure("a frame's header is malformed");
+  if ((payload_hash_ ? *payload_hash_ : hash_of(payload.view())) != put.header.hash)
     return failure("a frame's payload does not match its checksum");
-  if (const std::optional<Duration> age = age_of_(put); !age) {
+  return &*(*slot)->camera;
+}
+
+// Each frame is of another camera, whose state is in no near cache. Taken one by one, they would wait for each miss.
+void WriterSession::take_arrived() {
+  if (arrived_.empty()) return;
+  for (const Arrived& each : arrived_) each.camera->prefetch_ends();
+  for (const Arrived& each : arrived_) each.camera->prefetch_for_arrival(each.put.header.position());
+  const MachineTime now = host_.now();
+  for (Arrived& each : arrived_) take(each, nullptr, now);
+  arrived_.clear();
+}
+
+void WriterSession::take(Arrived& arrived, const Relay* relay, MachineTime now) {
+  const Put& put = arrived.put;
+  StoredCamera& camera = *arrived.camera;
+  Entry entry{put.header, std::move(arrived.payload)};
+  if (const std::optional<Duration> age = age_of_(put, now); !age) {
     host_.count("frame_from_the_future");
     receipt_.problem = "a frame is stamped in the future";
     on_outcome(put.slot, entry.header.position(), false);
   } else if (from_agent_ || relay != nullptr) {
-    if (StoredCamera& camera = *(*slot)->camera; camera.claim.has_standby() && put.header.position() > camera.newest)
-      camera.claim.note_frame(put.header, host_.now());
-    if (from_agent_ && relay != nullptr) relays_.pass_on(*(*slot)->camera, entry, put.live, put.age, relay->to);
-    store_.put(*(*slot)->camera, std::move(entry), put.live, claimant_.writer, put.slot,
-               put.live ? *age : std::max(*age, kMaxLiveAge));
+    if (camera.claim.has_standby() && put.header.position() > camera.newest) camera.claim.note_frame(put.header, now);
+    if (from_agent_ && relay != nullptr) relays_.pass_on(camera, entry, put.live, put.age, relay->to);
+    store_.put(camera, std::move(entry), put.live, claimant_.writer, put.slot,
+               put.live ? *age : std::max(*age, kMaxLiveAge), now);
   } else if (!put.live) {  // a node of protocol 2 sends live ones to its mirrors, and their readers go to the holders
-    store_.put_copy(*(*slot)->camera, std::move(entry), claimant_.writer, put.slot, put.age);
+    store_.put_copy(camera, std::move(entry), claimant_.writer, put.slot, put.age, now);
   }
-  return {};
 }
 
 Result<> WriterSession::handle(const Expect& expect, Bytes& /*payload*/) {
@@ -246,6 +276,7 @@ void WriterSession::on_commit() {
 }
 
 void WriterSession::on_tick(MachineTime now) {
+  take_arrived();
   if (std::exchange(received_at_last_tick_, receipt_.received) != receipt_.received) last_heard_ = now;
   if (!silent_ && std::min(now - last_heard_, store_.listening_for()) > kAgentSilence) set_silent(true);
   if (const bool quiet = now - last_heard_ > kAgentSilence / 2; std::exchange(quiet_, quiet) != quiet) {

@@ -17,7 +17,7 @@ class WriterSession : public Session, private Store::Writer {
  public:
   // How old an entry's bundle is now. Empty if its time cannot be real, so that a wild stamp cannot drag the horizon or
   // the next era along.
-  using AgeOf = std::function<std::optional<Duration>(const Put&)>;
+  using AgeOf = std::function<std::optional<Duration>(const Put&, MachineTime now)>;
 
   WriterSession(Host& host, Store& store, Relays& relays, NodeCatalog& catalog, Link& link, const Hello& hello,
                 AgeOf age_of);
@@ -36,6 +36,11 @@ class WriterSession : public Session, private Store::Writer {
     RunId granted_run = 0;  // in which its agent believes that it has the name
     bool stands_by = false;
     std::optional<AirNews> told;
+  };
+  struct Arrived {
+    Put put;
+    Bytes payload;
+    StoredCamera* camera = nullptr;  // its slot pins it
   };
   struct Expected {
     Expect entry;
@@ -57,7 +62,9 @@ class WriterSession : public Session, private Store::Writer {
   Result<> handle(const Heartbeat& heartbeat, Bytes& payload);
   static Result<> handle(const Padding& /*padding*/, Bytes& /*payload*/) { return {}; }  // of protocol 2
 
-  Result<> take(const Put& put, Bytes& payload, const Relay* relay);
+  Result<StoredCamera*> check(const Put& put, const Bytes& payload);  // null if it was refused
+  void take_arrived();
+  void take(Arrived& arrived, const Relay* relay, MachineTime now);
   void refuse(const Claim& claim, std::string reason);
   void answer(Slot& slot, const Claim& claim);
   void tell_who_has_the_name(Slot& slot, MachineTime now);
@@ -78,7 +85,9 @@ class WriterSession : public Session, private Store::Writer {
   AgeOf age_of_;
   NameClaim::Claimant claimant_;
   std::vector<Slot> slots_;           // by number
+  std::vector<uint32_t> slot_hints_;  // by a number's low bits: where that slot was last found
   std::set<uint32_t> refused_slots_;  // for want of room; their agent may send before it has heard so
+  std::vector<Arrived> arrived_;      // while more frames follow at once
   std::deque<Expected> expected_;
   std::optional<uint64_t> payload_hash_;  // of the message in hand
   Receipt receipt_;
