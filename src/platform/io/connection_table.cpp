@@ -61,6 +61,7 @@ ConnectionTable::ConnectionTable(Loop& loop, Authorizer* authorizer, const HostO
       authorizer_(authorizer),
       punctual_(options.punctual),
       has_threads_(options.worker_threads > 0),
+      shares_input_(options.huge_heap_bytes > 0),
       workers_(options.worker_threads),
       lanes_(loop, workers_, options),
       cores_counted_at_(loop.turn_began()) {}

@@ -1,6 +1,7 @@
 #include "platform/io/payload_pool.h"
 
 #include <array>
+#include <atomic>
 #include <bit>
 #include <list>
 #include <mutex>
@@ -162,10 +163,30 @@ struct PoolAllocator {
   void deallocate(T* chunk, size_t count) { give_back(chunk, count * sizeof(T)); }
 };
 
+std::atomic<bool> small_ones_share_blocks = false;
+
+std::shared_ptr<std::byte[]> allocate_alone(size_t size) {
+  return std::allocate_shared_for_overwrite<std::byte[]>(PoolAllocator<std::byte>(), size);
+}
+
+std::shared_ptr<std::byte[]> cut_from_a_block(size_t size) {
+  constexpr size_t kBlockBytes = (size_t{16} << 10) - 64;  // with its reference count, one of the pool's sizes
+  thread_local std::shared_ptr<std::byte[]> block;
+  thread_local size_t used = 0;
+  if (!block || used + size > kBlockBytes) {
+    block = allocate_alone(kBlockBytes);
+    used = 0;
+  }
+  return {block, block.get() + std::exchange(used, used + size)};
+}
+
 }  // namespace
 
 std::shared_ptr<std::byte[]> allocate_payload(size_t size) {
-  return std::allocate_shared_for_overwrite<std::byte[]>(PoolAllocator<std::byte>(), size);
+  const bool shares = size < kSmallestPooled && small_ones_share_blocks.load(std::memory_order_relaxed);
+  return shares ? cut_from_a_block(size) : allocate_alone(size);
 }
+
+void let_small_payloads_share_blocks() { small_ones_share_blocks = true; }
 
 }  // namespace framealign::io

@@ -11,4 +11,8 @@ inline constexpr size_t kPoolBlockBytes = size_t{512} << 10;  // smaller payload
 // more on finding and merging such chunks than the driver spends on the rest of a message.
 std::shared_ptr<std::byte[]> allocate_payload(size_t size);
 
+// From now on the smallest payloads are cut from blocks, and one that is kept pins its block. It is for a process that
+// lets go of them in about the order in which they came, and so not for libraries.
+void let_small_payloads_share_blocks();
+
 }  // namespace framealign::io

@@ -12,6 +12,7 @@
 #include "platform/io/interfaces.h"
 #include "platform/io/kernel_lacks.h"
 #include "platform/io/listener.h"
+#include "platform/io/payload_pool.h"
 #include "platform/io/process_identity.h"
 #include "platform/io/process_tuning.h"
 #include "platform/io/udp_socket.h"
@@ -206,7 +207,10 @@ Result<std::unique_ptr<RealHost>> RealHost::create(HostOptions options) {
     return failure("the key \"{}\" is revoked; make a new one with `framealign key issue`",
                    options.key->grant.identity.key_name);
   }
-  if (options.huge_heap_bytes > 0) io::grow_heap_on_huge_pages(options.huge_heap_bytes);
+  if (options.huge_heap_bytes > 0) {
+    io::grow_heap_on_huge_pages(options.huge_heap_bytes);
+    io::let_small_payloads_share_blocks();
+  }
   return std::make_unique<io::Driver>(options, *revoked);
 }
 
