@@ -44,7 +44,7 @@ class RingWriter {
         .run = 1, .index = number, .seq = number, .bundle_time = time, .instant = time, .hash = hash_of(payload)});
     written.push_back(header.position());
     index.records.push_back({kCamera, header.position(), header.bundle_time, static_cast<uint32_t>(payload.size())});
-    append_record_header(records, kCamera, header);
+    append_record_header(records, record_seed(kCamera), header);
     records.insert(records.end(), payload.begin(), payload.end());
   }
 

@@ -300,6 +300,7 @@ void Ring::append(Write write, Origin origin) {
 size_t Ring::count_that_fit(const WriteQueue& lane, uint64_t room) {
   static const size_t kEmptyIndexBytes = wire::encoded_size(BatchIndex{.skips = {std::vector<Skip>(kMaxSkips)}});
   uint64_t total = kEmptyIndexBytes;
+  if (total + lane.waiting_bytes <= std::min(room, lane.max_batch_bytes)) return lane.queue.size();
   size_t count = 0;
   for (; count < lane.queue.size(); ++count) {
     total += cost_of(lane.queue[count].entry);
@@ -344,60 +345,48 @@ bool Ring::write_batch(WriteQueue& lane) {
   Segment& segment = segments_[number];
   const auto commit =
       commits_.insert(commits_.end(), {&lane, number, segment.used, segment.last_checksum, host_.now()});
-  const auto taken = lane.queue.begin() + static_cast<ptrdiff_t>(count);
-  commit->writes.assign(std::make_move_iterator(lane.queue.begin()), std::make_move_iterator(taken));
-  lane.queue.erase(lane.queue.begin(), taken);
-  for (const Write& write : commit->writes) lane.waiting_bytes -= cost_of(write.entry);
-  commit->first_queued_at = commit->writes.front().queued_at;
-  // Whoever reads one camera would otherwise read its machine's others too.
-  std::ranges::stable_sort(commit->writes, {}, &Write::camera_id);
+  commit->first_queued_at = lane.queue.front().queued_at;
+  commit->writes = std::make_shared<std::vector<Write>>(take_by_camera(std::span(lane.queue).first(count)));
+  lane.queue.erase(lane.queue.begin(), lane.queue.begin() + static_cast<ptrdiff_t>(count));
+  for (const Write& write : *commit->writes) commit->queued_bytes += cost_of(write.entry);
+  lane.waiting_bytes -= commit->queued_bytes;
 
   BatchIndex index{.header{.sequence = segment.sequence, .salt = host_.random(), .horizon = horizon_},
                    .label = label_,
                    .skips = {skips_},
                    .digests = std::move(digests)};
-  std::vector<Bytes> pieces = lay_out(*commit, index);
+  Disk::Compose compose = lay_out(*commit, index);
   if (segment.used == 0) segment.first_rank = index.header.newest;
   raise_rank(number, index.header.newest);
-  commit->bytes = index.header.total_bytes;
   segment.used += index.header.total_bytes;
   segment.last_checksum = index.header.checksum;
-  disk_.write((number * kSegmentBytes) + commit->used_before, std::move(pieces),
-              lifetime_.guard([this, commit](const Result<>& result) { finish_commit(commit, result); }));
+  disk_.compose_and_write((number * kSegmentBytes) + commit->used_before, commit->size, std::move(compose),
+                          lifetime_.guard([this, commit](const Result<>& result) { finish_commit(commit, result); }));
   return true;
 }
 
-std::vector<Bytes> Ring::lay_out(Commit& commit, BatchIndex& index) {
-  const auto headers = std::make_shared<std::vector<std::byte>>();
-  headers->reserve(commit.writes.size() * kRecordHeaderBytes);
-  index.records.reserve(commit.writes.size());
+// The next batch needs this one's checksum, so its index is made here. The disk's thread makes the rest.
+Disk::Compose Ring::lay_out(Commit& commit, BatchIndex& index) {
+  index.records = std::move(spare_records_);
+  summarize(*commit.writes, index.records);
   ClusterTime newest{};
-  for (const Write& write : commit.writes) {
-    const EntryHeader& header = write.entry.header;
-    index.records.push_back({*write.camera, header.position(), header.bundle_time,
-                             static_cast<uint32_t>(write.entry.payload.size()), header.key});
-    append_record_header(*headers, *write.camera, header);
-    era_ = std::max(era_, header.era);
-    newest = std::max(newest, header.instant);
+  for (const Write& write : *commit.writes) {
+    era_ = std::max(era_, write.entry.header.era);
+    newest = std::max(newest, write.entry.header.instant);
   }
   newest_ = std::max(newest_, newest);
   index.header.era = era_;
   // An agent's backlog counts as new, since no recorder has had it yet.
   index.header.newest = commit.lane == &from_repair_ ? newest : newest_;
+  const Bytes encoded = Bytes::adopt(encode_batch_index(index, commit.checksum_before));
+  spare_records_ = std::move(index.records);
 
-  std::vector<Bytes> pieces;
-  pieces.reserve(1 + 2 * commit.writes.size());
-  pieces.push_back(Bytes::adopt(encode_batch_index(index, commit.checksum_before)));
-  uint64_t offset = (commit.segment * kSegmentBytes) + commit.used_before + index.header.index_bytes;
-  ByteView rest(*headers);
-  for (Write& write : commit.writes) {
-    write.offset = offset;
-    offset += kRecordHeaderBytes + write.entry.payload.size();
-    pieces.emplace_back(headers, rest.first(kRecordHeaderBytes));
-    rest = rest.subspan(kRecordHeaderBytes);
-    if (!write.entry.payload.empty()) pieces.push_back(write.entry.payload);
+  commit.size = encoded.size();
+  for (Write& write : *commit.writes) {
+    write.offset = (commit.segment * kSegmentBytes) + commit.used_before + commit.size;
+    commit.size += kRecordHeaderBytes + write.entry.payload.size();
   }
-  return pieces;
+  return [encoded, writes = commit.writes] { return compose_batch(encoded, *writes); };
 }
 
 void Ring::finish_commit(std::list<Commit>::iterator place, const Result<>& written) {
@@ -408,13 +397,11 @@ void Ring::finish_commit(std::list<Commit>::iterator place, const Result<>& writ
   Segment& segment = segments_[commit.segment];
   commit_time_ = host_.now() - commit.started;
   failing_ = !result;
-  for (const Write& write : commit.writes) {
-    lane.queued_bytes -= cost_of(write.entry);
-    if (!result) continue;
-    note_entry(segment, write.camera_id, write.entry.header.position(), write.entry.header.bundle_time);
-  }
+  lane.queued_bytes -= commit.queued_bytes;
   if (result) {
-    written_ += commit.bytes;
+    for (const Write& write : *commit.writes)
+      note_entry(segment, write.camera_id, write.entry.header.position(), write.entry.header.bundle_time);
+    written_ += whole_blocks(commit.size);
   } else if (commit.earlier) {
     segment.used = commit.used_before;
     segment.last_checksum = commit.checksum_before;
@@ -422,7 +409,7 @@ void Ring::finish_commit(std::list<Commit>::iterator place, const Result<>& writ
       if (other.segment == commit.segment) other.earlier = result;
     }
   }
-  observer_.on_committed(commit.writes, result);
+  observer_.on_committed(*commit.writes, result);
   // What did not fit in this batch has waited long enough.
   lane.due = !lane.queue.empty() && lane.queue.front().queued_at < commit.started;
   write_next();

@@ -12,6 +12,7 @@
 #include "base/core/lifetime.h"
 #include "base/wire/range_set.h"
 #include "node/store/index/log_index.h"
+#include "node/store/ring/batch_writes.h"
 #include "node/store/ring/ring_owner.h"
 #include "node/store/ring/ring_scan.h"
 #include "time/clock/era_change.h"
@@ -26,15 +27,7 @@ class Ring : private RingScan::Observer {
   // Repair brings old frames. They get segments of their own, so that they do not outlast newer ones.
   enum class Origin : uint8_t { agent, repair };
 
-  struct Write {
-    const std::string* camera = nullptr;  // outlives the ring
-    uint32_t camera_id = 0;
-    Entry entry;
-    uint64_t writer = 0;  // this and `slot`: whom to tell
-    uint32_t slot = 0;
-    MachineTime queued_at;
-    uint64_t offset = 0;  // set by the ring
-  };
+  using Write = RingWrite;
 
   struct Stretch {
     uint32_t camera_id = 0;
@@ -151,9 +144,10 @@ class Ring : private RingScan::Observer {
     uint64_t checksum_before = 0;
     MachineTime started;
     MachineTime first_queued_at;
-    std::vector<Write> writes;
-    uint64_t bytes = 0;
-    Result<> earlier;  // a batch cannot be found behind one that failed
+    std::shared_ptr<std::vector<Write>> writes;  // the disk's thread reads them too
+    uint64_t queued_bytes = 0;
+    uint64_t size = 0;  // before its last block is padded
+    Result<> earlier;   // a batch cannot be found behind one that failed
   };
 
   WriteQueue& lane_of(Origin origin) { return origin == Origin::agent ? from_agents_ : from_repair_; }
@@ -195,7 +189,7 @@ class Ring : private RingScan::Observer {
   void keep_what_is_lacked();
   void assess_risk();
   static size_t count_that_fit(const WriteQueue& lane, uint64_t room);
-  std::vector<Bytes> lay_out(Commit& commit, BatchIndex& index);
+  Disk::Compose lay_out(Commit& commit, BatchIndex& index);
   void finish_commit(std::list<Commit>::iterator place, const Result<>& written);
 
   Host& host_;
@@ -209,7 +203,8 @@ class Ring : private RingScan::Observer {
   std::vector<Segment> segments_;
   std::deque<uint64_t> order_;  // the used segments that have been read, in the order of their reuse
   std::deque<uint64_t> unused_;
-  std::vector<uint32_t> last_stretch_;  // by camera id: where its segment probably has it
+  std::vector<uint32_t> last_stretch_;        // by camera id: where its segment probably has it
+  std::vector<RecordSummary> spare_records_;  // of the last batch
   WriteQueue from_agents_;
   WriteQueue from_repair_;
   WriteQueue old_backlog_;

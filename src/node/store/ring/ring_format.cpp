@@ -13,10 +13,6 @@ uint64_t total_bytes_of(const BatchIndex& index) {
   return whole_blocks(total);
 }
 
-uint64_t record_checksum(ByteView header, std::string_view log) {
-  return hash_of(header, hash_of(bytes_of(camera_of_log(log))));
-}
-
 // Programs that read a ring know a frame by its camera, and need not know of logs.
 void name_cameras(BatchIndex& index) {
   for (uint32_t place = 0; place < index.records.size(); ++place) {
@@ -69,10 +65,12 @@ Result<std::optional<BatchIndex>> decode_batch_index(ByteView bytes, uint64_t pr
   return index;
 }
 
-void append_record_header(std::vector<std::byte>& out, std::string_view camera, const EntryHeader& header) {
+uint64_t record_seed(std::string_view log) { return hash_of(bytes_of(camera_of_log(log))); }
+
+void append_record_header(std::vector<std::byte>& out, uint64_t seed, const EntryHeader& header) {
   const size_t start = out.size();
   wire::append(out, header);
-  wire::append(out, record_checksum(ByteView(out).subspan(start), camera));
+  wire::append(out, hash_of(ByteView(out).subspan(start), seed));
 }
 
 std::optional<Entry> decode_record(ByteView header_bytes, Bytes payload, std::string_view camera, Position position) {
@@ -80,7 +78,7 @@ std::optional<Entry> decode_record(ByteView header_bytes, Bytes payload, std::st
   uint64_t checksum = 0;
   ByteView rest = header_bytes;
   if (!wire::take(rest, entry.header) || !wire::take(rest, checksum) ||
-      checksum != record_checksum(header_bytes.first(kRecordHeaderBytes - kChecksumBytes), camera) ||
+      checksum != hash_of(header_bytes.first(kRecordHeaderBytes - kChecksumBytes), record_seed(camera)) ||
       entry.header.position() != position || !entry.header.well_formed() || !entry.intact()) {
     return std::nullopt;
   }

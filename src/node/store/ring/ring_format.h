@@ -107,7 +107,8 @@ std::optional<BatchHeader> decode_batch_header(ByteView bytes, uint64_t room);
 // Empty if it is torn, stale or corrupt. An error if it is sound, but from a release that this one cannot read.
 Result<std::optional<BatchIndex>> decode_batch_index(ByteView bytes, uint64_t previous_checksum);
 
-void append_record_header(std::vector<std::byte>& out, std::string_view camera, const EntryHeader& header);
+uint64_t record_seed(std::string_view log);  // of the checksums of its records
+void append_record_header(std::vector<std::byte>& out, uint64_t seed, const EntryHeader& header);
 // Empty unless these are the intact record of that camera and position.
 std::optional<Entry> decode_record(ByteView header_bytes, Bytes payload, std::string_view camera, Position position);
 
