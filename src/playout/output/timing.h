@@ -24,6 +24,18 @@ static_assert(kFetchBeforeDue < kPromisedMargin);
 inline constexpr Duration kUsualMargin = 25ms;
 // A very short delay leaves no frame that much time.
 constexpr Duration oldest_in_time(Duration delay) { return delay - std::min(kUsualMargin, delay / 3); }
+constexpr Duration delay_with(Duration oldest_in_time) {
+  return oldest_in_time + std::min(kUsualMargin, oldest_in_time / 2);
+}
+// Up to this delay, there is too little time to notice that a frame is missing and to fetch it.
+inline constexpr Duration kShortDelay = 40ms;
+
+// After a longer stall, the frames that a decoder must catch up on would delay others, and a keyframe is near.
+inline constexpr Duration kUsualLateReach = 200ms;
+// The other half of what the age limit leaves is for handing the frame over.
+constexpr Duration late_reach_at(Duration delay, Duration wanted) {
+  return std::min(wanted, (kMaxLiveAge - delay) / 2);
+}
 
 // A complete output stays this far behind the present. By then a jump of the time has been measured.
 inline constexpr Duration kRecorderTrail = 450ms;

@@ -9,7 +9,7 @@
 namespace framealign {
 namespace {
 
-constexpr Duration kLeastGrace = 8ms;  // two stores never hear of a frame at quite the same moment
+constexpr int kGracesToSpare = 4;
 constexpr Duration kUsualGrace = 100ms;
 // Stores that stall and recover, as overloaded ones do, get longer, until about one entry in twenty comes twice.
 constexpr Duration kWastePerDuplicate = 10ms;
@@ -215,7 +215,9 @@ bool CameraFetcher::on_delivered(const ReaderLink& store, Position position) {
   if (Holder* holder = holder_at(&store)) {
     holder->reached = std::max(holder->reached, range.limit());
     holder->delivered_at = store.last_message();
-    if (!holder->asked.empty() && holder->asked.contains(range)) {
+    if (holder->asked.empty()) {
+      holder->store->trailing.note(position == first_missing_ ? store.last_message() - missing_since_ : 0ns);
+    } else if (holder->asked.contains(range)) {
       holder->asked.remove(range);
       // A disk that makes progress gets more time. A queue's length is counted already, and a repeat is no progress.
       const MachineTime now = host_.now();
@@ -327,6 +329,13 @@ std::optional<Position> CameraFetcher::first_on_offer() {
 
 Duration CameraFetcher::sources_grace() const { return kUsualGrace + std::max(waste_ - kFreeWaste, 0ns); }
 
+// However late it is. A frame with little to spare gets only as long as its link's frames have needed.
+Duration CameraFetcher::least_grace(const Holder& holder, MachineTime since, MachineTime needed_by) const {
+  const Duration to_spare = needed_by + kFetchBeforeDue + track_.state().progress.rate.period() - since;
+  if (deliveries_ == 0 || !holder.asked.empty() || to_spare <= 0ns) return Trailing::kMost;
+  return std::clamp(to_spare / kGracesToSpare, holder.store->trailing.usual(), Trailing::kMost);
+}
+
 // The one rule for whatever a store owes: it gets its grace and its link's delay, but not past `needed_by`. A full link
 // is passed over only for one with room, or second copies would keep all queues full.
 MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, Duration grace, MachineTime needed_by,
@@ -341,14 +350,14 @@ MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, 
   if (store.far() && holder.asked.empty())
     if_heard = store.figures().lossy() ? until_it_says : std::min(usual, until_it_says);
   const Duration delay = silent ? 0ns : if_heard;
-  const MachineTime end = std::clamp(needed_by, since + kLeastGrace, since + grace + delay);
+  const MachineTime end = std::clamp(needed_by, since + least_grace(holder, since, needed_by), since + grace + delay);
   const bool lacks_it = store.caught_up_to() > since;
   // A new subscription's backlog seems overdue, but its start can still be put off.
   const bool joining = track_.unannounced_start().has_value();
   const bool yielding = store.output_is_short || store.outputs_link_is_full || joining;
   const auto may_be_sending_it = [&] { return !lacks_it && !store.is_idle(now) && !store.was_clear_after(since); };
   if (store.output_is_tight && !yielding && may_be_sending_it() && !another_is_far_quicker(holder, now))
-    return std::max(end, now + kLeastGrace);
+    return std::max(end, now + Trailing::kMost);
   const bool worth_a_copy = silent || (yielding ? lacks_it || another_is_far_quicker(holder, now)
                                                 : store.has_room(now) || another_has_room(holder, now));
   return worth_a_copy ? end : std::max(end, now + kFetchTimeout);

@@ -106,6 +106,7 @@ class CameraFetcher {
   bool another_is_far_quicker(const Holder& holder, MachineTime now) const;
   bool is_far_stand_in(const Holder& holder) const;
   Duration sources_grace() const;
+  Duration least_grace(const Holder& holder, MachineTime since, MachineTime needed_by) const;
   MachineTime chance_ends(const Holder& holder, MachineTime since, Duration grace, MachineTime needed_by,
                           MachineTime now) const;
   MachineTime fetch_by(Position position, const NeededBy& needed_by_for) const;

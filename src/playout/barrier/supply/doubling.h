@@ -4,8 +4,8 @@
 
 namespace framealign {
 
-// Has both holders send every frame, on a path where turning to the other one after a failure would take too long.
-// It is the first thing to go if the links are too small.
+// Has both holders send every frame, where turning to the other one after a failure would take too long: at a short
+// delay, or on a far and lossy path. It is the first thing to go if the links or the nodes are too small.
 class Doubling {
  public:
   void review(Host& host, Feeds& feeds, Duration delay, Duration long_queue, bool is_tight, MachineTime now);
@@ -16,7 +16,7 @@ class Doubling {
   double share_ = 0;  // of the cameras
   double paths_loss_ = 0;
   MachineTime last_on_ = MachineTime::min();
-  MachineTime needed_until_ = MachineTime::min();
+  MachineTime lossy_until_ = MachineTime::min();
   MachineTime may_begin_at_ = MachineTime::min();
 };
 

@@ -110,6 +110,10 @@ bool ReaderLink::flowing(MachineTime now) const {
   return now < last_payload_ + kLongestTrickle + 3 * distance() && lag_.answered_as_of() >= last_cut_ && !silent(now);
 }
 
+bool ReaderLink::has_long_lacked_cpu(MachineTime now) const {
+  return is_short_of_cpu(now) && short_of_cpu_at_ > short_of_cpu_since_ + kTimeToMeasure;
+}
+
 bool ReaderLink::has_room(MachineTime now) const {
   return figures_.queue < kPassingQueue && now - last_room_ < kTimeToMeasure + lag(now);
 }
@@ -165,7 +169,8 @@ Result<> ReaderLink::handle(Message& message) {
       horizon_ = body.horizon;
       draining_ = body.draining;
       load_ = body.load;
-      if (!body.shed.empty()) short_of_cpu_at_ = last_message_;
+      if (!body.shed.empty() && last_message_ > std::exchange(short_of_cpu_at_, last_message_) + kLongestTrickle)
+        short_of_cpu_since_ = last_message_;
       take_figures(body.link);
     }
     if constexpr (requires { body.stamp; }) extra_transit_ = transit_.extra_time_of(body.stamp, last_message_);

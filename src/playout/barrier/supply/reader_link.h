@@ -5,6 +5,7 @@
 #include "base/wire/store_messages.h"
 #include "cluster/links/node_link.h"
 #include "playout/barrier/supply/link_watch.h"
+#include "playout/barrier/supply/trailing.h"
 #include "playout/barrier/supply/transit.h"
 #include "playout/output/timing.h"
 
@@ -54,6 +55,7 @@ class ReaderLink : public NodeLink {
   bool silent(MachineTime now) const;
   // Its store then decides what to leave out, and its queue says nothing of the link.
   bool is_short_of_cpu(MachineTime now) const { return now < short_of_cpu_at_ + 1s; }
+  bool has_long_lacked_cpu(MachineTime now) const;  // and was not just held up once
   // As the store last said. Unlike lag, its queue shows only that too little is carried.
   const SenderFigures& figures() const { return figures_; }
   size_t take_received() { return std::exchange(received_bytes_, 0); }  // payloads and padding, since the last call
@@ -79,6 +81,7 @@ class ReaderLink : public NodeLink {
   uint64_t load() const { return load_; }
 
   LinkWatch watch;
+  Trailing trailing;
   size_t subscriptions = 0;
 
   bool output_is_short = false;       // so a second copy, by whichever link, takes room from other frames
@@ -105,6 +108,7 @@ class ReaderLink : public NodeLink {
   Lag lag_;
   Transit transit_;
   Duration extra_transit_{};
+  MachineTime short_of_cpu_since_;
   MachineTime short_of_cpu_at_ = MachineTime::min();
   MachineTime last_message_;
   MachineTime last_progress_;  // an answer, or a frame that answers may be queued behind
