@@ -104,6 +104,9 @@ typedef struct {
   fa_names dropped;    /* the first group without these */
   fa_frames to_decode; /* what to feed the decoders now, in order */
   fa_frames unaligned; /* frames that `gaps` names and that exist */
+  /* After fa_take_late_references(): earlier frames that are in no group and no gap. Decode them, but do not show them.
+   */
+  fa_frames late_references;
 } fa_group;
 
 fa_subscriber* fa_subscribe(const fa_subscriber_options* options);
@@ -116,6 +119,9 @@ fa_result fa_last(fa_subscriber* subscriber, const fa_group** group);
 void fa_interrupt(fa_subscriber* subscriber);
 fa_result fa_add_camera(fa_subscriber* subscriber, const char* camera);
 fa_result fa_drop_camera(fa_subscriber* subscriber, const char* camera);
+/* A live frame that just misses its group then still comes in `to_decode`, and is listed in `late_references` in place
+ * of a gap. So a miss costs one picture, and not the rest of a GOP. It needs `decode_order` or `instant_picture`. */
+fa_result fa_take_late_references(fa_subscriber* subscriber);
 /* Where a node's link is too small for all live outputs, those with a higher priority go first: -128 to 127, 0 at
  * first. */
 fa_result fa_set_priority(fa_subscriber* subscriber, int priority);

@@ -62,6 +62,7 @@ class Subscriber {
   void interrupt() { fa_interrupt(handle_.get()); }
   void add_camera(const std::string& name) { detail::checked(fa_add_camera(handle_.get(), name.c_str())); }
   void drop_camera(const std::string& name) { detail::checked(fa_drop_camera(handle_.get(), name.c_str())); }
+  void take_late_references() { detail::checked(fa_take_late_references(handle_.get())); }
   void set_priority(int priority) { detail::checked(fa_set_priority(handle_.get(), priority)); }
   void set_patience(std::chrono::nanoseconds time) { detail::checked(fa_set_patience(handle_.get(), time.count())); }
   void set_importance(const std::string& name, int importance) {

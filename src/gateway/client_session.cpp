@@ -242,7 +242,8 @@ Result<> ClientSession::handle(const Watch& request) {
   options_.start = request.start == ClusterTime{} ? std::nullopt : std::optional(request.start);
   options_.patience = request.patience == Watch::kUsualPatience ? kDefaultPatience : request.patience;
   knows_all_reasons_ = request.knows_all_reasons;
-  options_.decode_order = request.decode_order;
+  options_.decode_order = request.decode_order || request.late_references;
+  options_.late_reach = request.late_references ? kUsualLateReach : 0ns;
   options_.instant_picture = request.instant_picture;
   options_.keep_unaligned = request.keep_unaligned;
   options_.priority = link_.peer().allowed_priority(0);
@@ -357,6 +358,11 @@ void ClientSession::send(const Group& group, const ClockReading& now) {
         std::pair(&group.frames, FrameUse::member)}) {
     for (const Frame& frame : *frames) unsent_.push_back({{frame.camera->name, use, {frame.header}}, frame.payload});
   }
+  ClusterTime oldest = group.instant;
+  for (const LateReference& frame : group.late_references) {
+    unsent_.push_back({{frame.camera->name, FrameUse::late_reference, {frame.header}}, frame.payload});
+    oldest = std::min(oldest, frame.header.instant);
+  }
   sent_a_frame_ = sent_a_frame_ || !group.frames.empty();
   const MachineTime sent_at = host_.now();
   GroupSeal seal{.attempt = attempt_.value_or(0),
@@ -365,7 +371,7 @@ void ClientSession::send(const Group& group, const ClockReading& now) {
                  .due = group.due,
                  .era = group.era,
                  .waited = sent_at - ready_times_.front(),
-                 .shelf_life = unsent_.empty() ? kForever : group.instant - too_old_at(now),
+                 .shelf_life = unsent_.empty() ? kForever : oldest - too_old_at(now),
                  .sent = now.estimate,
                  .gaps = std::exchange(given_up_, {}),
                  .late = names_of(group.late),

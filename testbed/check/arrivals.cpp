@@ -15,6 +15,11 @@ void Arrivals::on_frame(uint64_t place) {
   for (next_ = std::max(next_, ledger_.begin()); next_ <= place; ++next_) pass(ledger_.at(next_), next_ == place);
 }
 
+void Arrivals::on_reference(FrameName name) {
+  references_.add({name, name});
+  ++figures_.late_references;
+}
+
 void Arrivals::on_gap(const FrameRanges::Range& gap) {
   early_gaps_.add(gap);
   std::deque<FrameRanges::Range> rest;
@@ -37,7 +42,9 @@ void Arrivals::settle(TrueTime until) {
   for (; !wanted_.empty() && next_ < ledger_.end() && ledger_.at(next_).captured < until; ++next_) {
     pass(ledger_.at(next_), false);
   }
-  if (next_ < ledger_.end() && ledger_.at(next_).taken()) early_gaps_.forget_before(ledger_.at(next_).name);
+  if (next_ >= ledger_.end() || !ledger_.at(next_).taken()) return;
+  early_gaps_.forget_before(ledger_.at(next_).name);
+  references_.forget_before(ledger_.at(next_).name);
 }
 
 void Arrivals::pass(const Fact& fact, bool arrived) {
@@ -50,7 +57,7 @@ void Arrivals::pass(const Fact& fact, bool arrived) {
   const bool lacking = !arrived && wanted && fact.gop_start >= span->from && fact.needs_until <= span->until;
   if (arrived || wanted) tally(figures_.delivered, arrived);
   if (arrived || lacking) tally(live_ ? figures_.on_air : figures_.recorded, arrived);
-  if (wanted && !arrived) note_missed(fact);
+  if (wanted && !arrived && references_.find(fact.name) == nullptr) note_missed(fact);
   if (!lacking) return first_missed_at_.reset();
   if (!first_missed_at_) first_missed_at_ = fact.captured;
   const Duration length = fact.captured + ledger_.period() - *first_missed_at_;

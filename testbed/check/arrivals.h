@@ -20,6 +20,7 @@ class Arrivals {
   void want_until(TrueTime until);
 
   void on_frame(uint64_t place);
+  void on_reference(FrameName name);  // which does not count as arrived
   void on_gap(const FrameRanges::Range& gap);
   void settle(TrueTime until);  // no frame captured before this can still arrive
   uint64_t first_needed() const { return wanted_.empty() ? UINT64_MAX : next_; }
@@ -37,6 +38,7 @@ class Arrivals {
   std::vector<Span> wanted_;
   uint64_t next_ = 0;                        // the first place not yet counted
   FrameRanges early_gaps_;                   // of frames not yet counted
+  FrameRanges references_;                   // likewise
   std::deque<FrameRanges::Range> unnamed_;   // missed, and in no gap so far; each within one run
   std::optional<TrueTime> first_missed_at_;  // of the frames missed in a row
 };

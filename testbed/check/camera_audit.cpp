@@ -55,12 +55,13 @@ void CameraAudit::resubscribe() {
   arrivals_.want_until(kNever);
 }
 
-void CameraAudit::on_frame(uint64_t place) {
+// Says whether it may have its place.
+bool CameraAudit::admit(uint64_t place, Fate fate) {
   const Fact& fact = ledger_.at(place);
   const TrueTime received = output_.received;
   if (released_.find(fact.name) != nullptr) {
     findings_.report(Breach::repeated, received, "{} was released twice", describe(fact));
-    return;
+    return false;
   }
   released_.add({fact.name, fact.name});
   last_run_ = std::max(last_run_, fact.name.run);
@@ -69,18 +70,35 @@ void CameraAudit::on_frame(uint64_t place) {
   }
   if (!subscribed()) {
     findings_.report(Breach::unheeded, received, "{} was released with no subscription", describe(fact));
-    return;
+    return false;
   }
-  if (place < next_ || std::exchange(last_frame_group_, output_.group) == output_.group) {
+  if (place < next_ || (fate == Fate::member && std::exchange(last_frame_group_, output_.group) == output_.group)) {
     findings_.report(Breach::disordered, received, "{} was released out of capture order", describe(fact));
-    return;
+    return false;
   }
+  return true;
+}
+
+void CameraAudit::pass_through(uint64_t place, Fate fate) {
+  for (next_ = std::max(next_, ledger_.begin()); next_ <= place; ++next_)
+    pass(ledger_.at(next_), next_ == place ? fate : Fate::absent);
+}
+
+void CameraAudit::on_reference(uint64_t place) {
+  if (!admit(place, Fate::reference)) return;
+  arrivals_.on_reference(ledger_.at(place).name);
+  pass_through(place, Fate::reference);
+}
+
+void CameraAudit::on_frame(uint64_t place) {
+  if (!admit(place, Fate::member)) return;
+  const Fact& fact = ledger_.at(place);
   if (!output_.live() && ledger_.air().partner()) check_exposure_is_new(fact);
   // Where a first group came long after its instant, only its frames show when the subscription began.
   if (!output_.live()) subscriptions_.back().from = std::min(subscriptions_.back().from, fact.captured);
   arrivals_.want_from(fact.captured);
   arrivals_.on_frame(place);
-  for (next_ = std::max(next_, ledger_.begin()); next_ <= place; ++next_) pass(ledger_.at(next_), next_ == place);
+  pass_through(place, Fate::member);
 }
 
 bool CameraAudit::had_from_partner(Span captured) const {
@@ -140,7 +158,7 @@ void CameraAudit::settle(TrueTime passed, TrueTime overdue) {
   arrivals_.settle(until);
   next_ = std::max(next_, ledger_.begin());
   for (; !subscriptions_.empty() && next_ < ledger_.end() && ledger_.at(next_).captured < until; ++next_) {
-    pass(ledger_.at(next_), false);
+    pass(ledger_.at(next_), Fate::absent);
   }
   while (!debts_.empty() && close_debt(debts_.front(), ledger_.at(debts_.front().place).captured < overdue)) {
     debts_.pop_front();
@@ -178,12 +196,15 @@ const Span* CameraAudit::subscription_of(const Fact& fact) const {
   return nullptr;
 }
 
-void CameraAudit::pass(const Fact& fact, bool released) {
+// A late reference serves a decoder and needs no gap. In all else it counts as a frame that did not come.
+void CameraAudit::pass(const Fact& fact, Fate fate) {
   if (!fact.taken()) return;
-  const bool after_hole = follow_gop(fact, released);
+  const bool released = fate == Fate::member;
+  const bool after_hole = follow_gop(fact, fate != Fate::absent);
   if (output_.live() && (!fact.on_air || ledger_.air().is_displaced(fact))) frozen_since_.reset();
   if (output_.live() && !fact.on_air) {
-    if (released) findings_.report(Breach::unheeded, output_.received, "{} was released off air", describe(fact));
+    if (fate != Fate::absent)
+      findings_.report(Breach::unheeded, output_.received, "{} was released off air", describe(fact));
     return;
   }
   const bool was_frozen = frozen_since_.has_value();
@@ -316,7 +337,17 @@ bool CameraAudit::left_in_time(const Fact& fact) const {
   const Duration hold_up = (awaits_beat ? kWaitForFirstBeat - into_run : 0ns) + machine.link.hold_up(at_source) +
                            output_.faults.link.hold_up(at_source) + *short_by + *short_at_source +
                            cluster.hold_up(at_source);
-  return fact.worst_lag + findings_.run.timely + transit + hold_up + findings_.reference_error <= delay;
+  const Duration longest_lag = delay - findings_.run.timely - transit - hold_up - findings_.reference_error;
+  const bool way_is_clear = transit + hold_up == 0ns;
+  return fact.worst_lag <= longest_lag || (way_is_clear && needs_only_late_references(fact, longest_lag));
+}
+
+// It left in time itself, and those that it needs were no later than the output takes them.
+bool CameraAudit::needs_only_late_references(const Fact& fact, Duration longest_lag) const {
+  if (!output_.info.late_references || findings_.run.capped_nodes || output_.info.link_mbps > 0) return false;
+  // A reference is handed over in the first group after it has come.
+  const Duration reach = late_reach_at(output_.delay_for(fact.captured), kUsualLateReach) - 2 * ledger_.period();
+  return fact.handed - fact.captured <= longest_lag && fact.worst_lag <= longest_lag + reach;
 }
 
 void CameraAudit::check_late_mark(const Fact& fact) {
@@ -597,6 +628,7 @@ std::string CameraAudit::describe(const Fact& fact) const {
 
 std::string CameraAudit::describe_gap(const Fact& fact) const {
   const FrameRanges::Range* gap = gap_of(fact);
+  if (gap == nullptr && released_.find(fact.name) != nullptr) return "no group, and came only for decoding";
   return gap != nullptr ? fmt::format("a gap ({})", name_of(gap->reason)) : "no gap";
 }
 

@@ -51,6 +51,7 @@ class CameraAudit {
   bool subscribed() const { return !subscriptions_.empty() && subscriptions_.back().until == kNever; }
 
   void on_frame(uint64_t place);
+  void on_reference(uint64_t place);
   void on_gap(const OutputRow& row);
   void on_late(Span instant);
 
@@ -64,6 +65,8 @@ class CameraAudit {
   bool may_drop = false;
 
  private:
+  enum class Fate : uint8_t { absent, reference, member };
+
   // A frame that was not released, and so needs a gap if it is saved.
   struct Debt {
     uint64_t place = 0;
@@ -76,13 +79,16 @@ class CameraAudit {
 
   const Span* subscription_of(const Fact& fact) const;
   TrueTime due_time(const Fact& fact) const { return fact.captured + output_.delay_for(fact.captured); }
-  void pass(const Fact& fact, bool released);
+  bool admit(uint64_t place, Fate fate);
+  void pass_through(uint64_t place, Fate fate);
+  void pass(const Fact& fact, Fate fate);
   bool follow_gop(const Fact& fact, bool released);
   void judge_live(const Fact& fact, bool releasable, bool released);
   Span time_at_source(const Fact& fact) const;
   bool left_in_time(const Fact& fact) const;
   Duration margin_for_reasons() const;
   bool is_timely(const Fact& fact) const;
+  bool needs_only_late_references(const Fact& fact, Duration longest_lag) const;
   void check_late_mark(const Fact& fact);
   void check_reason(const Fact& fact, const Debt& debt, GapReason reason);
   bool program_may_have_been_behind(const Fact& fact) const;
@@ -111,9 +117,9 @@ class CameraAudit {
   Arrivals arrivals_;
 
   std::vector<Span> subscriptions_;
-  uint64_t next_ = 0;   // the first place not yet judged
-  RunId last_run_ = 0;  // released or named
-  FrameRanges released_;
+  uint64_t next_ = 0;     // the first place not yet judged
+  RunId last_run_ = 0;    // released or named
+  FrameRanges released_;  // as members or as late references
   FrameRanges gaps_;
   TrueTime lost_runs_named_at_ = TrueTime::min();  // by a gap for those that the output never heard of
   FrameRanges::Range unheard_runs_;                // that gap

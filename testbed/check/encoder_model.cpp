@@ -58,7 +58,9 @@ void EncoderModel::take_bundle(std::vector<ModelFrame>& frames) {
 void EncoderModel::plan_bundle() {
   const int64_t room = std::min(next_key_, end_) - next_;
   bundle_size_ = std::clamp<int64_t>(room, 1, camera_.b_frames + 1);
-  const Duration jitter = from_seconds(random_.fraction() * to_seconds(camera_.buffer_jitter));
+  Duration jitter = from_seconds(random_.fraction() * to_seconds(camera_.buffer_jitter));
+  if (camera_.hiccup_share > 0 && random_.fraction() < camera_.hiccup_share)
+    jitter += from_seconds(random_.fraction() * to_seconds(camera_.hiccup));
   bundle_due_ = std::max(bundle_due_, exposure(next_ + bundle_size_ - 1) + camera_.buffer + jitter);
 }
 

@@ -58,7 +58,7 @@ void OutputJudge::repeat_for_standbys(OutputBatch& batch) {
   for (size_t place = 0, rows = batch.rows.size(); place < rows; ++place) {
     OutputRow row = batch.rows[place];
     const std::optional<uint32_t> partner = ledgers_[row.camera].air().partner();
-    if (!partner || row.kind == RowKind::frame || ledgers_[row.camera].has_run(row.run)) continue;
+    if (!partner || row.has_payload() || ledgers_[row.camera].has_run(row.run)) continue;
     row.camera = *partner;
     batch.rows.insert(batch.rows.begin() + static_cast<ptrdiff_t>(++place), row);
     places_.emplace(places_.begin() + static_cast<ptrdiff_t>(place));
@@ -71,7 +71,7 @@ bool OutputJudge::knows_frames(const OutputBatch& batch) {
   places_.clear();
   for (const OutputRow& row : batch.rows) {
     std::optional<uint64_t>& place = places_.emplace_back();
-    if (row.kind != RowKind::frame) continue;
+    if (!row.has_payload()) continue;
     place = ledgers_[row.camera].place_of({row.run, row.seq});
     known = known && place && *place < ledgers_[row.camera].end();
   }
@@ -129,7 +129,10 @@ void OutputJudge::judge_group(const OutputBatch& group) {
   const Span instant = true_time_of(group);
   last_dropped_.clear();
   for (size_t row = 0; row < group.rows.size(); ++row) {
-    if (places_[row]) track_of(group.rows[row].camera).on_frame(*places_[row]);
+    if (places_[row]) {
+      CameraAudit& track = track_of(group.rows[row].camera);
+      group.rows[row].kind == RowKind::frame ? track.on_frame(*places_[row]) : track.on_reference(*places_[row]);
+    }
     judge_row(group.rows[row], instant);
   }
   if (state_.live()) passed_ = group.received - kMaxLiveAge - kHandOverSlack;
@@ -174,12 +177,12 @@ std::optional<Span> OutputJudge::check_frames(const OutputBatch& group) {
   Span captured{kNever, TrueTime::min()};
   for (size_t number = 0; number < group.rows.size(); ++number) {
     const OutputRow& row = group.rows[number];
-    if (row.kind != RowKind::frame) continue;
+    if (!row.has_payload()) continue;
     const auto complain = [&](Breach breach, std::string_view what) {
       findings_.report(breach, group.received, "output {} group {}: camera {} run {} seq {} {}", state_.index,
                        group.group, row.camera, row.run, row.seq, what);
     };
-    ++findings_.figures().frames_released;
+    if (row.kind == RowKind::frame) ++findings_.figures().frames_released;
     Ledger& ledger = ledgers_[row.camera];
     std::optional<uint64_t>& place = places_[number];
     if (!place || *place < ledger.begin()) {
@@ -190,6 +193,10 @@ std::optional<Span> OutputJudge::check_frames(const OutputBatch& group) {
     }
     Fact& fact = ledger.at(*place);
     if (fact.hash != row.hash) complain(Breach::altered, "has other bytes than were captured");
+    if (row.kind == RowKind::reference) {
+      check_reference(group, row, fact);
+      continue;
+    }
     if (fact.instant == ClusterTime{}) fact.instant = group.instant;
     if (fact.instant != group.instant) complain(Breach::shifted, "had another instant when it was first released");
     grouping_.on_frame(group, ledger, fact, row.bound);
@@ -207,6 +214,23 @@ std::optional<Span> OutputJudge::check_frames(const OutputBatch& group) {
                      latest->seq);
   }
   return captured;
+}
+
+void OutputJudge::check_reference(const OutputBatch& group, const OutputRow& row, const Fact& fact) {
+  const auto complain = [&](Breach breach, std::string_view what) {
+    findings_.report(breach, group.received, "output {} group {}: camera {} run {} seq {} came as a late reference, {}",
+                     state_.index, group.group, row.camera, row.run, row.seq, what);
+  };
+  if (!state_.info.late_references || !state_.live()) complain(Breach::unheeded, "which the output did not ask for");
+  const Span instant = true_time_of(group);
+  if (fact.instant != ClusterTime{} ? fact.instant > group.instant : fact.captured > instant.until + kHalfWindow)
+    complain(Breach::mismarked, "but its own group was still to come");
+  const Duration age = group.received - fact.captured;
+  if (age > kMaxLiveAge &&
+      state_.faults.pause_starts.overlaps({instant.from + state_.delay - kMaxEarly, group.received}))
+    return;
+  raise_to(findings_.figures().worst_age, age);
+  if (age > kMaxLiveAge + findings_.reference_error) complain(Breach::overdue, "over 1.5 s after its capture");
 }
 
 void OutputJudge::check_delay(const OutputBatch& group) {
@@ -298,7 +322,7 @@ OutputWait OutputJudge::wait_of(Span span) const {
 }
 
 void OutputJudge::judge_row(const OutputRow& row, Span instant) {
-  if (row.kind == RowKind::frame) return;
+  if (row.has_payload()) return;
   CameraAudit& track = track_of(row.camera);
   if (row.kind == RowKind::gap) {
     track.on_gap(row);

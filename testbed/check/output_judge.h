@@ -37,6 +37,7 @@ class OutputJudge {
   void check_true_order(const OutputBatch& group, Span captured);
   std::optional<Span> check_frames(const OutputBatch& group);
   void check_hand_over(const OutputBatch& group, Span captured);
+  void check_reference(const OutputBatch& group, const OutputRow& row, const Fact& fact);
   void check_delay(const OutputBatch& group);
   void check_timebase(const OutputBatch& group, TrueTime captured);
   void check_recorder_pause(const OutputBatch& group);

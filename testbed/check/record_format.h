@@ -12,7 +12,8 @@ namespace framealign::record {
 inline constexpr std::string_view kCapturedHeader = "camera,run,seq,true_ns,key,bytes,hash,handed_ns,acked_ns";
 inline constexpr std::string_view kOutputHeader =
     "kind,group,instant_ns,due_ns,received_ns,camera,run,seq,last_seq,hash,reason";
-inline constexpr auto kRowKindNames = std::to_array<std::string_view>({"frame", "gap", "late", "add", "drop"});
+inline constexpr auto kRowKindNames =
+    std::to_array<std::string_view>({"frame", "gap", "late", "add", "drop", "reference"});
 inline constexpr std::string_view kRunFile = "run.json";
 
 inline std::filesystem::path captured_file(const std::filesystem::path& folder, size_t machine) {

@@ -89,6 +89,8 @@ void RecordWriter::add(const OutputBatch& batch) {
   for (const OutputRow& row : batch.rows) {
     if (row.kind == RowKind::frame) {
       fmt::format_to(out, FMT_COMPILE("frame,{},{},{},{},-1,{},\n"), group, row.camera, row.run, row.seq, row.hash);
+    } else if (row.kind == RowKind::reference) {
+      fmt::format_to(out, "reference,{},{},{},{},-1,{},\n", group, row.camera, row.run, row.seq, row.hash);
     } else if (row.kind == RowKind::gap) {
       fmt::format_to(out, "gap,{},{},{},{},{},-1,{}\n", group, row.camera, row.run, row.seq,
                      static_cast<int64_t>(row.last_seq), name_of(row.reason));

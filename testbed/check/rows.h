@@ -45,7 +45,7 @@ struct CaptureBatch {
 };
 
 // The last two are the application's own requests. They are checked, but are no part of the record.
-enum class RowKind : uint8_t { frame, gap, late, add, drop, asked_to_add, asked_to_drop };
+enum class RowKind : uint8_t { frame, gap, late, add, drop, reference, asked_to_add, asked_to_drop };
 
 struct OutputRow {
   static constexpr uint64_t kToEndOfRun = UINT64_MAX;
@@ -59,6 +59,8 @@ struct OutputRow {
   uint64_t hash = 0;
   Duration bound{};  // as the frame states it; no part of the record
   FRAMEALIGN_FIELDS(kind, reason, camera, run, seq, last_seq, hash, bound)
+
+  bool has_payload() const { return kind == RowKind::frame || kind == RowKind::reference; }
 };
 
 // One whole group, or some requests. If a kill cuts a batch short, drop it and all that follow: the viewer then

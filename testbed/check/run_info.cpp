@@ -91,6 +91,7 @@ OutputInfo describe_output(const Plan& plan, const OutputPlan& output) {
   info.priority = output.priority;
   info.site = output.site;
   info.both_holders = output.both_holders;
+  info.late_references = output.late_references;
   info.shares_link = output.other_clients > 0;
   info.transit = std::max(transit - kUsualTransit, 0ns);
   return info;

@@ -48,6 +48,7 @@ struct OutputInfo {
   bool shares_link = false;  // with other clients of its gateway, which rank and shed for themselves
   int8_t priority = 0;
   std::optional<uint32_t> site;
+  bool late_references = false;
 };
 
 struct EventInfo {

@@ -92,6 +92,7 @@ Json json_of(const OutputInfo& output, size_t index) {
           {"slow_link", output.slow_link},
           {"link_mbps", output.link_mbps},
           {"both_holders", output.both_holders},
+          {"late_references", output.late_references},
           {"shares_link", output.shares_link},
           {"priority", output.priority},
           {"site", output.site ? Json(*output.site) : Json(kUnused)}};
@@ -112,7 +113,8 @@ OutputInfo output_in(const Json& json) {
           .both_holders = json.value("both_holders", false),
           .shares_link = json.value("shares_link", false),
           .priority = json.value("priority", int8_t{0}),
-          .site = site < 0 ? std::nullopt : std::optional(static_cast<uint32_t>(site))};
+          .site = site < 0 ? std::nullopt : std::optional(static_cast<uint32_t>(site)),
+          .late_references = json.value("late_references", false)};
 }
 
 Json json_of(const EventInfo& info, size_t /*index*/) {

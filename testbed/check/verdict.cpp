@@ -140,6 +140,8 @@ std::string arrival_lines(const Figures& figures) {
   std::string text = fmt::format("  with no excuses: {}; on air: {}; frames in gaps: {}\n",
                                  share_of(figures.delivered, "subscribed frames", "arrived"), percent(figures.on_air),
                                  fmt::join(gaps, ", "));
+  if (figures.late_references > 0)
+    text += fmt::format("  {} frames came late, and only for decoding\n", figures.late_references);
   const PictureHole& hole = figures.longest_hole;
   if (hole.length == 0s) return text;
   return text + fmt::format("  longest hole: output {} lacked camera {} for {:.3f} s, from {:.3f} s\n", hole.output,
@@ -189,6 +191,7 @@ Json json_of(const Figures& figures) {
           {"on_air", json_of(figures.on_air)},
           {"judged", json_of(Share{figures.timely.whole, figures.on_air.whole})},
           {"longest_hole_ms", to_ms(figures.longest_hole.length)},
+          {"late_references", figures.late_references},
           {"gap_frames", figures.gap_frames}};
 }
 

@@ -103,6 +103,7 @@ struct Figures {
   size_t recordings = 0;
   PictureHole longest_hole;
   std::map<std::string, uint64_t> gap_frames;  // by reason
+  uint64_t late_references = 0;
 };
 
 struct Verdict {

@@ -122,11 +122,11 @@ class RecordedViewer final : public RecordedClient {
     if (name == record::kRowKindNames.end()) file().reject(kind);
     OutputRow row{.kind = static_cast<RowKind>(name - record::kRowKindNames.begin()),
                   .camera = camera_in(file(), camera, run_)};
-    if (row.kind == RowKind::frame || row.kind == RowKind::gap) {
+    if (row.has_payload() || row.kind == RowKind::gap) {
       row.run = file().number<RunId>(run);
       row.seq = file().number<uint64_t>(seq);
     }
-    if (row.kind == RowKind::frame) row.hash = file().number<uint64_t>(hash);
+    if (row.has_payload()) row.hash = file().number<uint64_t>(hash);
     if (row.kind == RowKind::gap) {
       row.last_seq = static_cast<uint64_t>(file().number<int64_t>(last_seq));
       row.reason = read_reason();

@@ -134,13 +134,8 @@ class OutputViewer final : public Viewer {
     for (const Gap& gap : group.gaps) {
       rows.push_back({RowKind::gap, gap.reason, index_of(*gap.camera), gap.run, gap.first_seq, gap.last_seq});
     }
-    for (const Frame& frame : group.frames) {
-      rows.push_back({.camera = index_of(*frame.camera),
-                      .run = frame.header.run,
-                      .seq = frame.header.seq,
-                      .hash = planned_.rehash ? hash_of(frame.payload.view()) : frame.header.hash,
-                      .bound = std::chrono::microseconds(frame.header.bound_us)});
-    }
+    for (const Frame& frame : group.late_references) rows.push_back(row_of(RowKind::reference, frame));
+    for (const Frame& frame : group.frames) rows.push_back(row_of(RowKind::frame, frame));
     for (const Camera* camera : group.late) rows.push_back({.kind = RowKind::late, .camera = index_of(*camera)});
     for (const Camera* camera : group.dropped) rows.push_back({.kind = RowKind::drop, .camera = index_of(*camera)});
     if (rows.empty()) return;
@@ -148,6 +143,15 @@ class OutputViewer final : public Viewer {
       batch.time_of_day = time_of_day(output_->view(), group.instant, group.era).value_or(WallTime{});
     if (planned_.restarts) batch.cursor = output_->cursor();
     sink_.take(std::move(batch));
+  }
+
+  OutputRow row_of(RowKind kind, const Frame& frame) {
+    return {.kind = kind,
+            .camera = index_of(*frame.camera),
+            .run = frame.header.run,
+            .seq = frame.header.seq,
+            .hash = planned_.rehash ? hash_of(frame.payload.view()) : frame.header.hash,
+            .bound = std::chrono::microseconds(frame.header.bound_us)};
   }
 
   uint32_t index_of(const Camera& camera) {

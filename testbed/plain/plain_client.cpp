@@ -137,7 +137,8 @@ class PlainClient final : public Output, private Link::Handler {
     const Duration rewind = live() ? 0ns : options_.rewind + (host_.now() - began_);
     send(Watch{++attempt_, options_.cameras, !live(), options_.delay, options_.auto_delay, rewind,
                options_.start.value_or(ClusterTime{}), options_.patience, options_.decode_order,
-               options_.instant_picture, options_.keep_unaligned, std::string(text_of(options_.cursor)), true});
+               options_.instant_picture, options_.keep_unaligned, std::string(text_of(options_.cursor)), true,
+               options_.late_reach > 0ns});
     ChangeCameras change;
     for (const auto& [name, wanted] : changes_) (wanted ? change.add : change.drop).push_back(name);
     send(change);
@@ -192,6 +193,10 @@ class PlainClient final : public Output, private Link::Handler {
 
   Result<> take(const GroupFrame& frame, Bytes& payload) {
     if (!Entry{frame.header, payload}.intact()) return failure("it sent a damaged frame");
+    if (frame.use == FrameUse::late_reference) {
+      building_.late_references.push_back({{camera(frame.camera), frame.header, payload}});
+      return {};
+    }
     std::vector<Frame>& aside = frame.use == FrameUse::to_decode ? building_.to_decode : building_.unaligned;
     (frame.use == FrameUse::member ? building_.frames : aside).push_back({camera(frame.camera), frame.header, payload});
     return {};

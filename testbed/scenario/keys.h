@@ -76,6 +76,8 @@ void list(Keys& keys, MachineBlock& block) {
   keys.read("encoder_drift_ppm", block.encoder_drift_ppm, -kMaxPpm, kMaxPpm);
   keys.read("buffer_ms", block.buffer_ms, 0, kMaxDelayMs);
   keys.read("buffer_jitter_ms", block.buffer_jitter_ms, 0, kMaxDelayMs);
+  keys.read("hiccup_share", block.hiccup_share, 0, 1);
+  keys.read("hiccup_ms", block.hiccup_ms, 0, kMaxDelayMs);
   keys.read("rtt_ms", block.rtt_ms, 0, kMaxDelayMs);
   keys.read("asymmetry_ms", block.asymmetry_ms, -kMaxDelayMs, kMaxDelayMs);
   keys.read("declared_asymmetry_ms", block.declared_asymmetry_ms, 0, kMaxDelayMs);
@@ -97,6 +99,7 @@ void list(Keys& keys, OutputBlock& block) {
   keys.read("repick_every_s", block.repick_every_s, kLeastInterval, kMaxSeconds);
   keys.read("priority", block.priority, INT8_MIN, INT8_MAX);
   keys.read("both_holders", block.both_holders);
+  keys.read("late_references", block.late_references);
   keys.read("site", block.site);
   keys.read("through_gateway", block.through_gateway);
   keys.read("other_clients", block.other_clients, 0, kMaxOutputs);

@@ -58,6 +58,8 @@ OutputOptions output_options(const Plan& plan, uint32_t output, std::span<const 
                         .delay = planned.delay,
                         .auto_delay = planned.auto_delay,
                         .rewind = planned.rewind,
+                        .decode_order = planned.late_references,
+                        .late_reach = planned.late_references ? kUsualLateReach : 0ns,
                         .both_holders = planned.both_holders,
                         .priority = planned.priority};
   for (const uint32_t camera : planned.cameras) options.cameras.push_back(plan.cameras[camera].name);

@@ -55,7 +55,9 @@ CameraPlan draw_camera(const Plan& plan, const MachineBlock& block, const House&
                     .exposure_ppm = house.ppm,
                     .encoder_drift_ppm = random.within(block.encoder_drift_ppm),
                     .buffer = from_ms(random.within(block.buffer_ms)),
-                    .buffer_jitter = from_ms(random.within(block.buffer_jitter_ms))};
+                    .buffer_jitter = from_ms(random.within(block.buffer_jitter_ms)),
+                    .hiccup_share = block.hiccup_share,
+                    .hiccup = from_ms(block.hiccup_ms)};
   if (block.stamp_on_arrival) camera.stamp_delay = camera.buffer;
   if (block.keyframes_together) camera.first_gop_frames = block.gop_frames;
   // The first timeline opens a few seconds before capture starts.
@@ -139,6 +141,7 @@ OutputPlan draw_output(const Plan& plan, const OutputBlock& block, uint32_t plac
                     .rewind = from_seconds(block.rewind_s),
                     .priority = static_cast<int8_t>(block.priority),
                     .both_holders = block.both_holders,
+                    .late_references = block.late_references,
                     .through_gateway = block.through_gateway,
                     .other_clients = block.other_clients,
                     .rehash = block.rehash,

@@ -45,6 +45,8 @@ struct CameraPlan {
   std::optional<Duration> wrap_after;  // from the start of each timeline; empty: it starts anywhere
   Duration buffer{};
   Duration buffer_jitter{};
+  double hiccup_share = 0;             // of its bundles
+  Duration hiccup{};                   // are up to this much later still
   Duration stamp_delay{};              // a planted mistake: anchors give this much later than capture
   std::optional<uint32_t> standby_of;  // the camera whose name and exposures it shares
 };
@@ -78,6 +80,7 @@ struct OutputPlan {
   std::optional<Duration> repick_every;
   int8_t priority = 0;
   bool both_holders = false;
+  bool late_references = false;
   bool through_gateway = false;
   uint32_t other_clients = 0;
   bool rehash = true;

@@ -81,6 +81,8 @@ struct MachineBlock {
   bool stamp_on_arrival = false;
   bool standby = false;
   bool sound = false;
+  double hiccup_share = 0;
+  double hiccup_ms = 0;
   bool operator==(const MachineBlock&) const = default;
 };
 
@@ -106,6 +108,7 @@ struct OutputBlock {
   NumberRange rtt_ms{0.2, 0.2};
   std::optional<double> link_mbps;
   CableKeys cable;
+  bool late_references = false;
   bool operator==(const OutputBlock&) const = default;
 };
 

@@ -86,7 +86,7 @@ bool RecoveryCheck::can_be_seen(const CameraPlan& camera, const OutputPlan& outp
   const Duration period = camera.rate.period();
   if (!machine.can_lock || period * camera.gop_frames > kLastStretch) return false;
   const Duration arrival =
-      camera.buffer + camera.buffer_jitter + period * 2 * (camera.b_frames + 1) + machine.uplink_delay;
+      camera.buffer + camera.buffer_jitter + camera.hiccup + period * 2 * (camera.b_frames + 1) + machine.uplink_delay;
   // An `auto` delay moves too slowly to be sure of any one camera.
   return output.mode == OutputMode::complete || (!output.auto_delay && arrival + kDeliverySlack < output.delay);
 }

@@ -49,6 +49,7 @@ class LiveTrack {
   void seal_before(uint64_t frame) {
     for (; next_frame_ < frame; ++next_frame_) {
       Group group{.instant = instant_of(next_frame_)};
+      if (late_reach > 0ns) rules_.late_references_after = rules_.sealed - late_reach;
       const bool promised = track_->outlook().release == group.instant;
       if (track_->seal(group, kRun)) late.push_back(next_frame_);
       rules_.sealed = group.instant;
@@ -87,7 +88,8 @@ class LiveTrack {
 
   CameraRelease& track() { return *track_; }
 
-  std::string story;  // released frames by seq, and gaps as [first-last reason]
+  Duration late_reach{};
+  std::string story;  // released frames by seq, gaps as [first-last reason], and late references as (seq)
   std::vector<uint64_t> released;
   std::vector<Gap> gaps;
   std::vector<uint64_t> decoded;
@@ -106,6 +108,7 @@ class LiveTrack {
           fmt::format("[{}-{} {}] ", gap.first_seq,
                       gap.last_seq == Gap::kToEndOfRun ? "end" : std::to_string(gap.last_seq), name_of(gap.reason));
     }
+    for (const Frame& frame : group.late_references) story += fmt::format("({}) ", frame.header.seq);
     for (const Frame& frame : group.frames) {
       released.push_back(frame.header.seq);
       story += fmt::format("{} ", frame.header.seq);
@@ -125,6 +128,68 @@ TEST(CameraRelease, ReleasesInCaptureOrderAndOffersReferencesFirst) {
   EXPECT_EQ(live.story, "0 1 ");
   EXPECT_EQ(live.decoded, (std::vector<uint64_t>{0, 1, 2}));
   EXPECT_TRUE(live.late.empty());
+}
+
+TEST(LateReference, LetsThePictureGoOnWithinItsBundle) {
+  LiveTrack live;
+  live.late_reach = 50ms;
+  live.give(0, 1);
+  live.seal_before(3);
+  live.give(1, 7);
+  live.seal_before(6);
+  EXPECT_EQ(live.story, "0 (1) (2) 3 4 5 ");
+  EXPECT_EQ(live.decoded, (std::vector<uint64_t>{0, 1, 2, 3, 4, 5, 6}));
+  EXPECT_EQ(live.late, (std::vector<uint64_t>{1, 2}));
+}
+
+TEST(LateReference, IsAwaitedThoughLaterFramesHaveFallenDue) {
+  LiveTrack live;
+  live.late_reach = 50ms;
+  live.give(0, 1);
+  live.give(4, 10);
+  live.seal_before(5);
+  live.give(1, 4);
+  live.restart_from_cursor();
+  live.give(1, 10);
+  live.seal_before(7);
+  EXPECT_EQ(live.story, "0 (1) (2) (3) (4) 5 6 ");
+}
+
+TEST(LateReference, BeyondItsReachGetsAGapAndNeverComes) {
+  LiveTrack live;
+  live.late_reach = 50ms;
+  live.give(0, 1);
+  live.give(4, 11);
+  live.seal_before(8);
+  live.give(1, 4);
+  live.seal_before(11);
+  EXPECT_EQ(live.story, "0 [1-3 late] [4-7 awaiting_keyframe] [8-8 awaiting_keyframe] [9-9 awaiting_keyframe] 10 ");
+  EXPECT_EQ(live.decoded, (std::vector<uint64_t>{0, 10}));
+}
+
+TEST(LateReference, IsNotAwaitedPastAKeyframe) {
+  LiveTrack live;
+  live.late_reach = 50ms;
+  live.give(0, 7);
+  live.give(10, 11);
+  live.seal_before(11);
+  EXPECT_EQ(live.story, "0 1 2 3 4 5 6 [7-9 late] 10 ");
+}
+
+TEST(LateReference, IsOfNoUseWhereEveryFrameIsAKeyframe) {
+  LiveTrack live;
+  live.late_reach = 50ms;
+  const auto give_key = [&](uint64_t seq) {
+    EntryHeader header = header_at(0, kRun, seq);
+    header.index = header.seq = seq;
+    live.give(header);
+  };
+  for (uint64_t seq = 0; seq < 10; ++seq) give_key(seq);
+  live.seal_before(11);
+  give_key(10);
+  give_key(11);
+  live.seal_before(12);
+  EXPECT_EQ(live.story, "0 1 2 3 4 5 6 7 8 9 [10-10 late] 11 ");
 }
 
 TEST(CameraRelease, ATakeoverGivesEachExposureOnceThoughTheSourcesInstantsDiffer) {

@@ -26,6 +26,7 @@ class Looped:
     name: str
     delay_ms: int  # in its encoder, besides the wait of B-frames
     kind: str = "h264"
+    hiccup_ms: int = 0  # more, for one picture in a hundred
 
 
 class Stage:
@@ -35,7 +36,8 @@ class Stage:
 
     def roll(self, cameras: Sequence[Looped], machine: Machine | None = None) -> subprocess.Popen[bytes]:
         machine = machine or self.studio.machine
-        plans = [f"{each.name}:{make_loop(self.cluster.folder, each.kind)}:{each.delay_ms}" for each in cameras]
+        plans = [f"{each.name}:{make_loop(self.cluster.folder, each.kind)}:{each.delay_ms}:{each.hiccup_ms}"
+                 for each in cameras]
         command = [*LIBRARY_PYTHON, "-B", Path(__file__).with_name("numbered_loops.py"), machine.socket,
                    self.house.start_ns, self.house.ppm, *plans]
         return self.studio.shell("exec " + shlex.join(map(str, command)),

@@ -1,6 +1,6 @@
 """Genlocked cameras that play encoded loops of numbered pictures, so that a busy machine cannot spoil their stamps.
 
-Usage: numbered_loops.py SOCKET START_NS PPM NAME:LOOP:DELAY_MS...
+Usage: numbered_loops.py SOCKET START_NS PPM NAME:LOOP:DELAY_MS:HICCUP_MS...
 """
 import heapq
 import pickle
@@ -22,11 +22,13 @@ LOOP_FRAMES = LOOP_SECONDS * FPS
 MARK = 0x8000  # added to each number, which nothing else in a mix has
 TAG_STEP = 0x200  # a kind such as "h264@2" adds twice this too
 GOP = 30
+HICCUP_EVERY = 100  # pictures
 BEEP_AT = 30  # the picture in each second at which a beep begins
 TICKS = 48000
 SAMPLES = 1024
 TUNING = f"keyint={GOP}:min-keyint={GOP}:scenecut=0:b-adapt=0"
 ENCODERS = {"h264": f"libx264 -preset veryfast -x264-params {TUNING}:bframes=0",
+            "h264-long": f"libx264 -preset veryfast -x264-params {TUNING.replace(str(GOP), str(FPS))}:bframes=0",
             "h264-b": f"libx264 -preset veryfast -x264-params {TUNING}:bframes=3",
             "h264-tff": f"libx264 -preset veryfast -x264-params {TUNING}:bframes=0:tff=1",
             "hevc-b": f"libx265 -preset ultrafast -x265-params {TUNING}:bframes=3:open-gop=0:pools=none:log-level=none"}
@@ -59,10 +61,11 @@ def encode_pictures(kind: str, file: Path) -> Iterator[Packet]:
     raw = b"".join(draw_number(first + number, WIDTH, HEIGHT).tobytes() + chroma for number in range(LOOP_FRAMES))
     command = f"-v error -f rawvideo -s {WIDTH}x{HEIGHT} -r {FPS} -i - -map 0 -c:v {ENCODERS[kind]} -f tee"
     rows = subprocess.check_output([*FFMPEG, *command.split(), f"[f=framecrc]pipe:|[f=data]{file}"], input=raw)
+    gop = FPS if kind.endswith("long") else GOP
     with file.open("rb") as stream:
         for row in (row for row in rows.splitlines() if not row.startswith(b"#")):
             _, dts, pts, _, size = map(int, row.split(b",")[:5])
-            yield Packet(pts * TICKS // FPS, dts * TICKS // FPS, pts % GOP == 0, stream.read(size))
+            yield Packet(pts * TICKS // FPS, dts * TICKS // FPS, pts % gop == 0, stream.read(size))
 
 
 def encode_beeps() -> Iterator[Packet]:
@@ -83,14 +86,16 @@ def make_loop(folder: Path, kind: str) -> Path:
     return file
 
 
-def departures(loop: Path, delay: float, first_lap: int, name: str) -> Iterator[tuple[float, str, Packet]]:
+def departures(loop: Path, delay: float, first_lap: int, name: str,
+               hiccup: float = 0) -> Iterator[tuple[float, str, Packet]]:
     """When each frame leaves its encoder, in the house signal's seconds."""
     packets = pickle.loads(loop.read_bytes())
-    newest = 0
+    leaves = 0.0
     for start in count(first_lap * LOOP_SECONDS * TICKS, LOOP_SECONDS * TICKS):
         for pts, dts, key, data in packets:
-            newest = max(newest, start + pts)
-            yield newest / TICKS + delay, name, Packet(start + pts, start + dts, key, data)
+            stumbles = (start + pts) * FPS // TICKS % HICCUP_EVERY == 0
+            leaves = max(leaves, (start + pts) / TICKS + delay + hiccup * stumbles)
+            yield leaves, name, Packet(start + pts, start + dts, key, data)
 
 
 def raw_minus_monotonic() -> int:
@@ -103,12 +108,14 @@ def main(socket: str, house: HouseSignal, plans: list[list[str]]) -> None:
     with framealign.Publisher(socket=socket) as publisher:
         cameras, streams = {}, []
         now = house.seconds_at(time.monotonic_ns())
-        for name, loop, delay_ms in plans:
+        for name, loop, delay_ms, hiccup_ms in plans:
             code = Path(loop).name[:4].upper()
             cameras[name] = publisher.open_camera(
                 name, Fraction(TICKS, SAMPLES) if code == "ADTS" else FPS, ticks_per_second=TICKS,
-                format=int.from_bytes(code.encode(), "little"), genlocked=code != "ADTS")
-            streams.append(departures(Path(loop), int(delay_ms) / 1e3, int(now / LOOP_SECONDS), name))
+                format=int.from_bytes(code.encode(), "little"), genlocked=code != "ADTS",
+                pts_is_a_clock=int(hiccup_ms) > 0)
+            streams.append(departures(Path(loop), int(delay_ms) / 1e3, int(now / LOOP_SECONDS), name,
+                                      int(hiccup_ms) / 1e3))
         for leaves, name, packet in heapq.merge(*streams, key=lambda departure: departure[0]):
             if leaves < now:
                 continue

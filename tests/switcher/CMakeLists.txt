@@ -13,4 +13,4 @@ endif()
 framealign_python_tests(switcher)
 # OBS draws with the CPU here.
 framealign_own_cores(6 "^switcher.test_switchers" LONG)
-framealign_own_cores(4 "^switcher.test_(cuts|rough)" LONG)
+framealign_own_cores(4 "^switcher.test_(cuts|rough|late_references)" LONG)

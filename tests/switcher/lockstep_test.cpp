@@ -29,6 +29,7 @@ struct MadeUpCamera {
   bool is_late = false;
   bool is_blind = false;
   std::string error;
+  int64_t misses_every = 0;  // so many exposures, one comes only with the next, as a late reference
 
   Lane* lane = nullptr;
   std::optional<Job> job;
@@ -95,9 +96,15 @@ class Gallery : public testing::Test {
   std::shared_ptr<int> held_by_each_picture = std::make_shared<int>();
 
  private:
+  static bool misses(const MadeUpCamera& camera, int64_t exposure) {
+    return camera.misses_every > 0 && exposure > 0 && exposure % camera.misses_every == 0;
+  }
+
   // With B-frames, the first of a bundle of four comes after its references.
   static std::vector<int64_t> to_decode(const MadeUpCamera& camera, int64_t exposure) {
     if (!camera.sends || exposure % camera.every != 0) return {};
+    if (misses(camera, exposure)) return {};
+    if (misses(camera, exposure - 1)) return {exposure - 1, exposure};
     if (!camera.has_b_frames || exposure % 4 == 3 || exposure == 0) return {exposure};
     return exposure % 4 == 1 ? std::vector{exposure + 3, exposure + 1, exposure} : std::vector<int64_t>{};
   }
@@ -113,6 +120,7 @@ class Gallery : public testing::Test {
                                     .format = static_cast<uint32_t>(media::Codec::h264),
                                     .key = number % kGop == 0}});
       }
+      if (misses(camera, exposure - 1)) group.late_references.push_back({group.to_decode.end()[-2]});
       if (camera.sends) continue;
       if (camera.gap) group.gaps.push_back({.camera = &camera.camera, .reason = *camera.gap});
       if (camera.is_late) group.late.push_back(&camera.camera);
@@ -157,6 +165,20 @@ TEST_F(Gallery, DecodersOfAnySpeedShowTheSameExposureFromTheFirstSecond) {
   settle();
   run(30s);
   EXPECT_TRUE(is_smooth(quick));
+}
+
+TEST_F(Gallery, ALateReferenceIsNeverShownAndHoldsBackNoOtherCamera) {
+  const MadeUpCamera& steady = add({});
+  const MadeUpCamera& frail = add({.decoding = 6ms, .misses_every = 100});
+  settle();
+  run(30s);
+  EXPECT_TRUE(is_smooth(steady));
+  EXPECT_LT(longest_wait(steady), 6ms + kPeriod + 4ms);
+  for (size_t tick = 1; tick < ticks.size(); ++tick) {
+    EXPECT_NE(frail.shown[tick] % 100, 0);
+    EXPECT_TRUE(frail.shown[tick] == steady.shown[tick] || frail.shown[tick] == frail.shown[tick - 1]) << tick;
+    EXPECT_LE(steady.shown[tick] - frail.shown[tick], 2);
+  }
 }
 
 TEST_F(Gallery, FastCamerasLoseOneWholeGroupForEachPeriodOfDrift) {

@@ -53,7 +53,7 @@ class Names(Structure):
 class Group(Structure):
     _fields_ = [("number", c_uint64), ("instant_ns", c_int64), ("time_of_day_ns", c_int64), ("frames", Frames),
                 ("gaps", Gaps), ("late", Names), ("blind", Names), ("added", Names), ("dropped", Names),
-                ("to_decode", Frames), ("unaligned", Frames)]
+                ("to_decode", Frames), ("unaligned", Frames), ("late_references", Frames)]
 
 
 class PublisherOptions(Structure):
@@ -74,6 +74,7 @@ SIGNATURES: dict[str, list[Any]] = {
     "fa_last": [c_int, c_void_p, POINTER(POINTER(Group))],
     "fa_add_camera": [c_int, c_void_p, c_char_p],
     "fa_drop_camera": [c_int, c_void_p, c_char_p],
+    "fa_take_late_references": [c_int, c_void_p],
     "fa_set_priority": [c_int, c_void_p, c_int],
     "fa_set_patience": [c_int, c_void_p, c_int64],
     "fa_set_importance": [c_int, c_void_p, c_char_p, c_int],

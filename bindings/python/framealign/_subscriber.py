@@ -51,6 +51,7 @@ class Group(NamedTuple):
     dropped: list[str]
     to_decode: list[Frame]
     unaligned: list[Frame]
+    late_references: list[Frame]
 
 
 def frames_of(frames: _c.Frames) -> list[Frame]:
@@ -71,7 +72,7 @@ def names_of(names: _c.Names) -> list[str]:
 def group_of(group: _c.Group) -> Group:
     return Group(group.number, group.instant_ns, group.time_of_day_ns, frames_of(group.frames), gaps_of(group.gaps),
                  names_of(group.late), names_of(group.blind), names_of(group.added), names_of(group.dropped),
-                 frames_of(group.to_decode), frames_of(group.unaligned))
+                 frames_of(group.to_decode), frames_of(group.unaligned), frames_of(group.late_references))
 
 
 def joined(unseen: Group | None, last: Group) -> Group:
@@ -79,7 +80,8 @@ def joined(unseen: Group | None, last: Group) -> Group:
     if not unseen:
         return last
     return unseen._replace(**{field: getattr(unseen, field) + getattr(last, field)
-                              for field in ("frames", "gaps", "dropped", "to_decode", "unaligned")})
+                              for field in ("frames", "gaps", "dropped", "to_decode", "unaligned",
+                                            "late_references")})
 
 
 class Leaving(threading.local):
@@ -97,13 +99,13 @@ class Subscriber(_c.Owner):
                  nodes: str | None = None, key_file: _c.Text | None = None,
                  delay: float | Literal["auto"] | None = None, rewind: float = 0, cursor: bytes = b"",
                  complete: bool = False, decode_order: bool = False, instant_picture: bool = False,
-                 keep_unaligned: bool = False, priority: int = 0) -> None:
+                 keep_unaligned: bool = False, priority: int = 0, late_references: bool = False) -> None:
         names = [encode(camera) for camera in ([cameras] if isinstance(cameras, str) else cameras)]
         delay_ns = 0 if delay is None else _c.FA_AUTO_DELAY if delay == "auto" else max(to_ns(delay), 1)
         options = _c.SubscriberOptions(
             (c_char_p * len(names))(*names), len(names), encode(name), encode(settings), encode(nodes),
-            encode(key_file), delay_ns, to_ns(rewind), cursor, len(cursor), complete, decode_order, instant_picture,
-            keep_unaligned)
+            encode(key_file), delay_ns, to_ns(rewind), cursor, len(cursor), complete,
+            decode_order or late_references, instant_picture, keep_unaligned)
         super().__init__(library.fa_subscribe(options), library.fa_subscriber_free)
         # A signal's handler can run, and raise, between the library's giving a group and the program's getting it.
         self._taking = False
@@ -113,6 +115,8 @@ class Subscriber(_c.Owner):
         self._leaving = Leaving()
         self._cursor_before = b""
         self.set_priority(priority)
+        if late_references:
+            self._call(library.fa_take_late_references)
 
     def __exit__(self, *exception: object) -> None:
         self._end(exception[1])

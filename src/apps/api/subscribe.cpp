@@ -57,7 +57,8 @@ class PlainGroup {
               .added = plain_list<fa_names>(group.added, added_),
               .dropped = plain_list<fa_names>(group.dropped, dropped_),
               .to_decode = plain_list<fa_frames>(group.to_decode, to_decode_),
-              .unaligned = plain_list<fa_frames>(group.unaligned, unaligned_)};
+              .unaligned = plain_list<fa_frames>(group.unaligned, unaligned_),
+              .late_references = plain_list<fa_frames>(group.late_references, late_references_)};
     for (size_t each = 0; each < unaligned_.size(); ++each) {
       fa_frame& frame = unaligned_[each];
       const Duration lead = lead_over(group.unaligned[each].header, group, calendar);
@@ -68,7 +69,7 @@ class PlainGroup {
 
  private:
   fa_group group_{};
-  std::vector<fa_frame> frames_, to_decode_, unaligned_;
+  std::vector<fa_frame> frames_, to_decode_, unaligned_, late_references_;
   std::vector<fa_gap> gaps_;
   std::vector<const char*> late_, blind_, added_, dropped_;
 };
@@ -115,6 +116,7 @@ Result<std::unique_ptr<Subscriber>> open(const fa_subscriber_options& given, con
 
 struct fa_subscriber {
   std::unique_ptr<Subscriber> inner;
+  bool decodes = false;
   PlainGroup group;
   const Group* given = nullptr;
   // A signal's handler in Python may ask for the last group while the program is still copying the one before.
@@ -141,7 +143,9 @@ fa_subscriber* fa_subscribe(const fa_subscriber_options* options) {
   return guarded<fa_subscriber*>(nullptr, [&] {
     return find_settings(text_of(given.settings))
         .and_then([&](const Settings& settings) { return open(given, settings); })
-        .map([](std::unique_ptr<Subscriber>&& inner) { return new fa_subscriber{std::move(inner)}; });
+        .map([&](std::unique_ptr<Subscriber>&& inner) {
+          return new fa_subscriber{std::move(inner), given.decode_order || given.instant_picture};
+        });
   });
 }
 
@@ -167,6 +171,14 @@ fa_result fa_add_camera(fa_subscriber* subscriber, const char* camera) {
 fa_result fa_drop_camera(fa_subscriber* subscriber, const char* camera) {
   return guarded(FA_ERROR, [&] {
     subscriber->inner->output().drop_camera(text_of(camera));
+    return FA_YES;
+  });
+}
+
+fa_result fa_take_late_references(fa_subscriber* subscriber) {
+  return guarded(FA_ERROR, [&]() -> Result<fa_result> {
+    if (!subscriber->decodes) return failure("late references are for decoding, so subscribe with `decode_order`");
+    subscriber->inner->output().set_late_reach(kUsualLateReach);
     return FA_YES;
   });
 }

@@ -26,6 +26,7 @@ LivePuller::LivePuller(RealHost& host, Shelf& shelf)
 Result<std::unique_ptr<LivePuller>> LivePuller::start(RealHost& host, OutputOptions options, Shelf& shelf) {
   std::unique_ptr<LivePuller> self(new LivePuller(host, shelf));
   options.instant_picture = true;
+  options.late_reach = kLateReach;
   return start_output(host, options, [puller = self.get()] { puller->pull(); })
       .map([&](std::unique_ptr<Output>&& output) {
         self->output_ = std::move(output);

@@ -73,7 +73,12 @@ void Reel::take(const Group& group, const View& view) {
     reordering_ = std::max<Duration>(reordering_, frame.header.decode_lead_us * 1us);
   }
   const bool leads_on = rest != frames.begin() && rest != frames.end() && rest->header.run == frames.front().header.run;
-  const Duration usual_wait = period_ * 5 / 2 + (last_shown_ < start_ ? reordering_ : 0ns);
+  for (const LateReference& late : group.late_references | std::views::filter(is_ours))
+    last_shown_ = std::max(last_shown_, late.header.instant);
+  // A page flushes its decoder at an absence, and would then have no use for a late reference.
+  const bool may_come_late = std::ranges::count(group.late, camera_, &Camera::name) > 0;
+  const Duration usual_wait =
+      period_ * 5 / 2 + (last_shown_ < start_ ? reordering_ : 0ns) + (may_come_late ? kLateReach : 0ns);
   if (!leads_on && group.instant > last_shown_ + usual_wait) note_absence(group, view);
   for (const Frame& frame : std::ranges::subrange(rest, frames.end())) {
     add(frame, view);

@@ -9,6 +9,8 @@ namespace framealign::multiview {
 // A page shows live pictures at most this far behind the newest. So a new tile starts at the keyframe before, and one
 // that has not got to that keyframe skips to it.
 inline constexpr Duration kPageLag = 500ms;
+// A frame that misses its group by this much is still in time for a page, which shows each picture at its own instant.
+inline constexpr Duration kLateReach = 50ms;
 // How much a reel keeps behind its newest frame, and then back to a keyframe.
 inline constexpr Duration kLiveKept = 1s;
 inline constexpr Duration kReplayKept = 4s;

@@ -26,8 +26,10 @@ struct Watch {
   bool keep_unaligned = false;
   std::string cursor;
   bool knows_all_reasons = false;  // otherwise no gap's reason is above `shed`
+  bool late_references = false;
   FRAMEALIGN_FIELDS(attempt, cameras, complete, delay, auto_delay, rewind, start, patience, decode_order,
-                    instant_picture, keep_unaligned, cursor, wire::kMayEnd, knows_all_reasons)
+                    instant_picture, keep_unaligned, cursor, wire::kMayEnd, knows_all_reasons, wire::kMayEnd,
+                    late_references)
 };
 
 struct ChangeCameras {
@@ -65,7 +67,7 @@ struct Trouble {
   FRAMEALIGN_FIELDS(text)
 };
 
-enum class FrameUse : uint8_t { member = 0, to_decode = 1, unaligned = 2 };
+enum class FrameUse : uint8_t { member = 0, to_decode = 1, unaligned = 2, late_reference = 3 };
 
 // With the frame as its payload. It belongs to the next seal.
 struct GroupFrame {

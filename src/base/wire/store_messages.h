@@ -228,7 +228,9 @@ struct Advance {
   uint64_t pace = 0;     // bytes a second: this link's part of a path that is too small, or 0 for no limit
   // The same, for all that the node sends to recorders and replays on the reader's machine.
   uint64_t recorders_pace = 0;
-  FRAMEALIGN_FIELDS(number, since, until, in_time_below, priority, padding, pace, wire::kMayEnd, recorders_pace)
+  uint16_t late_reach_ms = 0;  // its decoders still need frames that are this far past due, if none waits for them
+  FRAMEALIGN_FIELDS(number, since, until, in_time_below, priority, padding, pace, wire::kMayEnd, recorders_pace,
+                    late_reach_ms)
 
   // Each process on a frame's way lets input gather for some milliseconds, which so short a delay cannot afford.
   bool in_haste() const { return in_time_below <= arrival_age(100ms); }

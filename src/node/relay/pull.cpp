@@ -88,6 +88,7 @@ std::optional<Pull::Need> Pull::gather_need(MachineTime now) const {
       need.credit.until = std::max(need.credit.until, credit.until + age);
       need.credit.in_time_below = std::min(need.credit.in_time_below, credit.in_time_below);
       need.credit.priority = std::max(need.credit.priority, credit.priority);
+      need.credit.late_reach_ms = std::max(need.credit.late_reach_ms, credit.late_reach_ms);
       need.first_due = std::max(need.first_due, falling_due);
     }
   }
@@ -133,7 +134,7 @@ void Pull::tick() {
   rules_.due_at_age = rules_.oldest_in_time + kUsualMargin;
   for (Feed* feed : feeds_.active()) feed->track.pass_on(feed->supply.first_on_offer());
   rank_cameras();
-  shedding_.review(host_, feeds_, rules_.due_at_age, now);
+  shedding_.review(host_, feeds_, delay_with(rules_.oldest_in_time), now);
   fetch_missing();
   feeds_.advance(credit_for(*need_), now);
   if (reaches_further_back) ask_again_for_late_frames(now);

@@ -91,6 +91,9 @@ class Barrier final : public Output, private Feeds::Observer {
       return nullptr;
     }
     rules_.present_era = rules_.subscribing_era = now->cluster.era;
+    rules_.late_references_after = late_reach() > 0ns
+                                       ? std::max(rules_.sealed - late_reach(), too_old_at(now->cluster) + kUsualMargin)
+                                       : ClusterTime::max();
     const Schedule::Next next = schedule_.next(*now);
     if (next.retry) ready_.set_no_later_than(*next.retry);
     if (!next.seal) {
@@ -183,6 +186,7 @@ class Barrier final : public Output, private Feeds::Observer {
     if (std::exchange(options_.priority, priority) != priority) shedding_.note_new_priority();
   }
   void set_join_time(Duration time) override { options_.join_time = time; }
+  void set_late_reach(Duration reach) override { options_.late_reach = reach; }
 
   std::vector<EntryHeader> frames_in_hand(const std::string& camera) override {
     const Feed* feed = feeds_.find(camera);
@@ -211,6 +215,8 @@ class Barrier final : public Output, private Feeds::Observer {
 
  private:
   enum class Origin : uint8_t { this_cluster, unknown, another_cluster };  // of the cursor
+
+  Duration late_reach() const { return rules_.decode_order ? late_reach_at(delay_, options_.late_reach) : 0ns; }
 
   // Another cluster's cursor would pass over this one's frames, and its times would push this one into a new era.
   void check_origin() {
@@ -358,7 +364,8 @@ class Barrier final : public Output, private Feeds::Observer {
     return {.since = since,
             .until = until,
             .in_time_below = arrival_age(rules_.oldest_in_time),
-            .priority = options_.priority};
+            .priority = options_.priority,
+            .late_reach_ms = static_cast<uint16_t>(shedding_.watchful() ? 0 : late_reach() / 1ms)};
   }
 
   void fetch_missing(const Now& now) {

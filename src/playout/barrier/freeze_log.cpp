@@ -20,6 +20,8 @@ void FreezeLog::take(const Group& group) {
       note_missed(gap, group.kept_of(gap).size());
     }
   }
+  for (const LateReference& frame : group.late_references)
+    note_missed({frame.camera, frame.header.run, frame.header.seq, frame.header.seq, frame.reason}, 0);
   for (const Frame& frame : group.unaligned)
     note_picture(*frame.camera, {frame.header.instant, frame.header.era}, kNoRate);
   for (const Frame& frame : group.frames) note_picture(*frame.camera, latest_, frame.header.rate);

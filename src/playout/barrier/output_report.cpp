@@ -31,14 +31,20 @@ std::vector<WatchedCamera> watched_by(const Feeds& feeds) {
 
 void GapTally::count(const Group& group, OutputMode mode) {
   freezes_.take(group);
+  const auto total_of = [this](const Camera& camera, GapReason reason) -> GapTotal& {
+    GapTotal& total = totals_[{camera.number, reason}];
+    if (total.camera.empty()) total = {camera.name, reason};
+    return total;
+  };
+  // To an operator, each is a picture that was not shown.
+  for (const LateReference& frame : group.late_references) ++total_of(*frame.camera, frame.reason).frames;
   for (const Gap& gap : group.gaps) {
     invariant(gap.first_seq <= gap.last_seq);
     // A live output ends every idle camera with such a gap, which shows no loss.
     const bool is_a_precaution =
         mode == OutputMode::live && gap.run == Gap::kLaterRuns && gap.reason == GapReason::late;
     if (gap.is_assumed || is_a_precaution) continue;
-    GapTotal& total = totals_[{gap.camera->number, gap.reason}];
-    if (total.camera.empty()) total = {gap.camera->name, gap.reason};
+    GapTotal& total = total_of(*gap.camera, gap.reason);
     const size_t kept = group.kept_of(gap).size();
     const bool open_ended = gap.last_seq == Gap::kToEndOfRun;
     total.frames += open_ended ? kept : gap.last_seq - gap.first_seq + 1;

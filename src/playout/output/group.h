@@ -22,6 +22,11 @@ struct Frame {
   Bytes payload;
 };
 
+// It missed its group, and is given only so that the frames after it can be decoded.
+struct LateReference : Frame {
+  GapReason reason = GapReason::late;  // that its gap would have had
+};
+
 // These frames will not be released at this output.
 struct Gap {
   static constexpr uint64_t kToEndOfRun = UINT64_MAX;
@@ -56,6 +61,9 @@ struct Group {
   std::vector<Frame> to_decode;
   // With OutputOptions::keep_unaligned: the frames that `gaps` names and that exist, in each camera's capture order.
   std::vector<Frame> unaligned;
+  // With OutputOptions::late_reach: frames from before this instant that are in no group and no gap, in each camera's
+  // capture order. `to_decode` has them, now or already. Their pictures are not aligned with this group's.
+  std::vector<LateReference> late_references;
 
   // Empties it, and keeps its memory.
   void begin(uint64_t its_number, ClusterTime its_instant, ClusterTime its_due, uint32_t its_era) {
@@ -63,6 +71,7 @@ struct Group {
     for (auto* each : {&frames, &to_decode, &unaligned}) each->clear();
     for (auto* cameras : {&late, &blind, &added, &dropped}) cameras->clear();
     gaps.clear();
+    late_references.clear();
   }
 
   // The seqs of a gap's frames that are in `unaligned`, in order.

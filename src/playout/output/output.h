@@ -40,9 +40,13 @@ struct OutputOptions {
   bool instant_picture = false;  // implies decode_order
   bool keep_unaligned = false;   // a live output keeps only those of doubtful time that come when due
   bool decode_rough = false;     // live: `to_decode` has those too, with their references, unless their time is a guess
+  // Live, with `decode_order`: a frame that misses its group by up to this much is a late reference, and no gap. So a
+  // miss costs one picture, not the rest of a GOP. It is off because programs that do not know of late references
+  // would lose count of frames. Turn it on if the program decodes. See journal/late-references.md.
+  Duration late_reach{};
   // Both holders always send every frame, so a failure takes no round trip to hide. It is off because nodes then send
-  // 70% more for the same freeze, and Doubling does so by itself where a path needs it. Turn it on if links have
-  // that room and the delay leaves no time for a fetch. See journal/hiding-a-dead-node.md.
+  // 70% more for the same freeze, and Doubling does so by itself where a path or a short delay needs it. Turn it on
+  // if links have that room, but cannot show it. See journal/hiding-a-dead-node.md.
   bool both_holders = false;
   int8_t priority = 0;                    // live: where a node's link is too small for all outputs, the higher go first
   std::map<std::string, int> importance;  // of its first cameras, as for Output::set_importance()
@@ -91,6 +95,7 @@ class Output {
   virtual void set_priority(int8_t /*priority*/) {}
   virtual void set_patience(Duration /*patience*/) {}
   virtual void set_join_time(Duration /*time*/) {}  // for cameras that have yet to start
+  virtual void set_late_reach(Duration /*reach*/) {}
   // Live: a camera's frames that are in hand, in decode order. Most are not due yet, and any may still become a gap.
   virtual std::vector<EntryHeader> frames_in_hand(const std::string& /*camera*/) { return {}; }
   // One saved frame of a subscribed camera, by number, whatever its kind.

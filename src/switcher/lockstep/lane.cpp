@@ -25,6 +25,16 @@ void Lane::accept(Job job) {
   if (first_keyframe_ && header.instant >= *first_keyframe_) waiting_.push_back(std::move(job));
 }
 
+void Lane::never_show(ClusterTime instant) {
+  const auto is_it = [&](const Job& job) { return job.entry.header.instant == instant; };
+  if (is_sound_) std::erase_if(waiting_, is_it);
+  for (Job& job : waiting_) job.is_shown &= !is_it(job);
+  if (in_decoder_) in_decoder_->is_shown &= !is_it(*in_decoder_);
+  decoded_.erase(instant);
+  // The other cameras do not wait while it makes up for that.
+  if (pace_ == Pace::in_step && has_job()) pace_ = Pace::catching_up;
+}
+
 void Lane::restart() { *this = {}; }
 
 Job Lane::take_job() {
@@ -40,7 +50,7 @@ std::optional<Duration> Lane::finish_job(Result<Picture> picture, SwitcherTime n
   const bool was_awaited = pace_ == Pace::in_step && !is_sound_;
   if (pace_ == Pace::catching_up && waiting_.empty()) pace_ = Pace::in_step;
   error_ = picture ? "" : picture.error();
-  if (picture && *picture) decoded_[job->entry.header.instant] = std::move(*picture);
+  if (picture && *picture && job->is_shown) decoded_[job->entry.header.instant] = std::move(*picture);
   return was_awaited ? std::optional(now - job->due) : std::nullopt;
 }
 

@@ -20,13 +20,15 @@ struct Job {
   Entry entry;
   SwitcherTime due{};  // of its own group, which for a B-frame's reference is still to come
   SwitcherTime handed_over{};
+  bool is_shown = true;
 };
 
 // One track's frames, from the output through its decoder to the switcher.
 class Lane {
  public:
-  void accept(Job job);  // in decode order
-  void restart();        // the frames to come have nothing to do with those so far
+  void accept(Job job);                  // in decode order
+  void never_show(ClusterTime instant);  // that frame, which it has accepted, is only a reference
+  void restart();                        // the frames to come have nothing to do with those so far
 
   // A decoder takes one job at a time, and finishes each. Sound, and a frame that shows nothing, give a null picture.
   bool has_job() const { return !waiting_.empty(); }

@@ -37,6 +37,12 @@ void Lockstep::accept(const Group& group, SwitcherTime due, SwitcherTime now) {
     camera->rough.note(frame.header);
     camera->lane.accept({{frame.header, frame.payload}, due + (frame.header.instant - group.instant), now});
   }
+  for (const LateReference& frame : group.late_references) {
+    Watched* camera = find(frame.camera);
+    if (camera == nullptr) continue;
+    camera->lane.never_show(frame.header.instant);
+    camera->absence.note_gap(frame.reason, now);
+  }
   for (const Gap& gap : group.gaps) {
     if (Watched* camera = find(gap.camera); camera != nullptr && !gap.is_assumed)
       camera->absence.note_gap(gap.reason, now);

@@ -22,6 +22,7 @@ Result<std::unique_ptr<Subscription>> Subscription::open(const Connection& conne
                               .decode_order = true,
                               .instant_picture = true,
                               .decode_rough = connection.takes_rough,
+                              .late_reach = kUsualLateReach,
                               .relays = settings->site.relays};
   auto subscriber = Subscriber::open(options, host);
   if (!subscriber) return tl::unexpected(subscriber.error());

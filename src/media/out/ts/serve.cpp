@@ -25,6 +25,7 @@ Result<OutputOptions> live_stream_options(const Selection& selection, const Endp
   options.delay = delay - own_latency;
   options.stream_latency = own_latency;
   options.decode_order = options.instant_picture = true;
+  options.late_reach = kDecoderLead;  // a stream cannot mark such a frame, but so soon it still plays at its own time
   return options;
 }
 

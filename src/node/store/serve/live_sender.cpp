@@ -43,9 +43,9 @@ void LiveSender::take_credit(const Advance& request) {
   if (request.in_haste()) link_.read_promptly();
 }
 
-// On a link with a queue, a frame must also have time to get through it.
+// On a link with a queue, a frame must also have time to get through it, and a late one would hold up timely ones.
 ClusterTime LiveSender::too_late_before(MachineTime now) {
-  if (queue_.empty()) return credit_.since;
+  if (queue_.empty()) return std::min(credit_.since, falling_due(now) - credit_.late_reach_ms * 1ms);
   return falling_due(now) + std::min(flow_.meter().queue_time(), kLongestQueue) +
          overrun_.lead(now - queue_.items().front().since, now);
 }

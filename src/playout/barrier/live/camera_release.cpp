@@ -1,6 +1,7 @@
 #include "playout/barrier/live/camera_release.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/core/limits.h"
@@ -12,6 +13,8 @@ namespace {
 
 // Groups can be one and a half periods apart, so the last one before a missing frame may have to bear its mark.
 constexpr Duration kEarliestMark = 25ms;
+// After so many in a row, it is sound or an intra-only codec, and no frame needs another.
+constexpr uint64_t kOnlyKeyframes = 8;
 
 Duration longest_step(const Progress& progress) { return progress.rate.period() * 3 / 2; }
 
@@ -88,9 +91,14 @@ void CameraRelease::accept(Entry entry, std::optional<LeftOut> left_out) {
   if (entry.header.key && !left_out) note_keyframe(entry.header);
   const Position position = entry.header.position();
   if (position < state_.progress.next()) return runs_.note_run(position.run);
-  if (hand_.ends_before(position)) blame_.follow_encoder(entry.header);
+  if (hand_.ends_before(position)) {
+    blame_.follow_encoder(entry.header);
+    keyframes_in_a_row_ = entry.header.key ? keyframes_in_a_row_ + 1 : 0;
+  }
+  const bool may_be_referred_to = keyframes_in_a_row_ < kOnlyKeyframes;
   const bool came_late = left_out == LeftOut::too_late || entry.header.instant <= rules_.sealed;
-  const Hand::Added added = hand_.add({std::move(entry), !left_out, came_late, left_out == LeftOut::shed});
+  const Hand::Added added =
+      hand_.add({std::move(entry), !left_out, came_late, left_out == LeftOut::shed, may_be_referred_to});
   if (added == Hand::Added::within || (added == Hand::Added::at_the_end && outlook_ && !outlook_->release))
     outlook_.reset();
 }
@@ -219,9 +227,10 @@ CameraRelease::Verdict CameraRelease::judge(const LogWalk& walk, const InHand& i
     return {Fate::gap, GapReason::unsynced};
   if (item.shed) return {Fate::gap, blame_.reason_for_shed(header, item.came_late)};
   if (!window->open() && !walk.admits_era(header)) return {Fate::gap, GapReason::unsynced};
+  if (window->open() && is_late_reference(walk, item)) return {Fate::late_reference, blame_.reason_for_missing(header)};
   if (item.came_late || !window->open()) return {Fate::gap, blame_.reason_for_missing(header)};
   if (!walk.admits_era(header)) return {Fate::gap, GapReason::unsynced};
-  if (header.instant <= rules_.sealed) return {Fate::gap, blame_.reason_for_missing(header)};
+  if (header.instant <= rules_.sealed) return {Fate::gap, reason_for_passed(walk, item)};
   if (!item.has_payload || !walk.references_are_given(header)) {
     // A frame can come after it is due and still before the next group.
     if (rules_.sent_late(header)) return {Fate::gap, GapReason::late};
@@ -233,6 +242,38 @@ CameraRelease::Verdict CameraRelease::judge(const LogWalk& walk, const InHand& i
     return {Fate::gap, has_standby_ ? GapReason::missed : GapReason::unsynced};
   if (Position{header.run, header.seq} < state_.wound_back_from) return {Fate::decode_only};  // it was named early
   return {Fate::release};
+}
+
+bool CameraRelease::takes_late_references_from(ClusterTime instant) const {
+  return instant > rules_.late_references_after && windows_.phase() == Windows::Phase::on_air;
+}
+
+bool CameraRelease::is_late_reference(const LogWalk& walk, const InHand& item) const {
+  const EntryHeader& header = item.entry.header;
+  if (header.instant > rules_.sealed || !takes_late_references_from(header.instant)) return false;
+  // Only this era's instants tell a frame's age.
+  const bool is_of_this_era = (rules_.era == 0 || header.era == rules_.era) && walk.admits_era(header);
+  const bool is_new =
+      header.instant > walk.progress().last_time && Position{header.run, header.seq} >= state_.wound_back_from;
+  return item.has_payload && item.may_be_referred_to && is_of_this_era && is_new && walk.references_are_given(header);
+}
+
+// To pass the hole would give no picture now, and none before the next keyframe.
+bool CameraRelease::awaits_late_reference(const LogWalk& walk, const Hole& hole, ClusterTime time) const {
+  const Progress& progress = walk.progress();
+  if (!takes_late_references_from(progress.last_time + progress.rate.period())) return false;
+  if (hole.resume.run != progress.run || progress.broken_from != Progress::kIntact) return false;
+  return std::ranges::none_of(hand_ | std::views::drop(walk.at()), [&](const InHand& item) {
+    const EntryHeader& header = item.entry.header;
+    return header.bundle_time <= time && (header.key || header.kind == EntryKind::end || header.run != progress.run);
+  });
+}
+
+// It came in time, but may have waited behind a hole that was never filled.
+GapReason CameraRelease::reason_for_passed(const LogWalk& walk, const InHand& item) const {
+  const GapReason reason = blame_.reason_for_missing(item.entry.header);
+  const bool may_have_waited = rules_.late_references_after != ClusterTime::max() && reason != GapReason::slow_output;
+  return may_have_waited && walk.has_lost_a_reference(item.entry.header) ? GapReason::awaiting_keyframe : reason;
 }
 
 CameraRelease::Verdict CameraRelease::judge_outside_windows(const LogWalk& walk, const InHand& item) const {
@@ -284,7 +325,8 @@ void CameraRelease::account_through(ClusterTime time, Group& group) {
       if (item->entry.header.instant > time) break;
       note_last_entry(item->entry.header);
       carry_out(walk, *item, verdict_in(group, *item, judge(walk, *item)), group);
-    } else if (hole && hole->due <= time && may_pass(walk.progress(), *hole)) {
+    } else if (hole && hole->due <= time && may_pass(walk.progress(), *hole) &&
+               !awaits_late_reference(walk, *hole, time)) {
       name_hole(walk.progress(), *hole, group);
       note_any_new_agent(walk.progress(), *hole, group);
       walk.pass(*hole, runs_.any_between(walk.progress().run, hole->resume.run));
@@ -319,7 +361,10 @@ void CameraRelease::carry_out(LogWalk& walk, const InHand& item, Verdict verdict
     if (verdict.reason == GapReason::late) latest_missed_ = header.instant;
     return;
   }
-  if (verdict.fate == Fate::release && header.kind == EntryKind::unsynced) {
+  if (verdict.fate == Fate::late_reference) {
+    account_.give_late(group, item.entry, verdict.reason);
+    if (verdict.reason == GapReason::late) latest_missed_ = header.instant;
+  } else if (verdict.fate == Fate::release && header.kind == EntryKind::unsynced) {
     account_.give_beside_group(group, header);
     if (rules_.keep_doubtful) group.unaligned.push_back({&camera_, header, item.entry.payload});
     // Later members of its GOP need it.

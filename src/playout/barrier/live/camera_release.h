@@ -66,17 +66,21 @@ class CameraRelease {
   size_t read_ahead_before(Position position) const;  // entries in hand that groups can take without further ones
 
  private:
-  enum class Fate : uint8_t { ignore, decode_only, gap, release };
+  enum class Fate : uint8_t { ignore, decode_only, gap, late_reference, release };
   struct Verdict {
     Fate fate = Fate::ignore;
     GapReason reason = GapReason::late;
   };
 
-  static bool reaches_decoder(Fate fate) { return fate == Fate::release || fate == Fate::decode_only; }
+  static bool reaches_decoder(Fate fate) { return fate != Fate::ignore && fate != Fate::gap; }
   LogWalk new_walk() const { return {hand_, rules_, state_.progress}; }
   void note_keyframe(const EntryHeader& header);
   bool may_pass(const Progress& progress, const Hole& hole) const;
   Verdict judge(const LogWalk& walk, const InHand& item) const;
+  bool takes_late_references_from(ClusterTime instant) const;
+  bool is_late_reference(const LogWalk& walk, const InHand& item) const;
+  bool awaits_late_reference(const LogWalk& walk, const Hole& hole, ClusterTime time) const;
+  GapReason reason_for_passed(const LogWalk& walk, const InHand& item) const;
   Verdict judge_outside_windows(const LogWalk& walk, const InHand& item) const;
   Verdict verdict_in(const Group& group, const InHand& item, Verdict verdict) const;
   bool is_useful_lead_in(const EntryHeader& header) const;
@@ -115,6 +119,7 @@ class CameraRelease {
   FrameAccount account_{camera_, state_};
   Blame blame_{state_, rules_, account_};
   Position lead_in_from_;  // the last keyframe before the subscription, for an instant picture
+  uint64_t keyframes_in_a_row_ = 0;
   bool agent_is_alive_ = false;
   bool has_standby_ = false;
   RunId displaced_before_ = 0;       // earlier runs had lost the air before the subscription began

@@ -22,6 +22,11 @@ void FrameAccount::give_beside_group(Group& group, const EntryHeader& frame) {
   group.gaps.push_back({&camera_, frame.run, frame.seq, frame.seq, GapReason::unsynced, true});
 }
 
+void FrameAccount::give_late(Group& group, const Entry& frame, GapReason reason) {
+  count(frame.header.run, frame.header.seq, frame.header.seq);
+  group.late_references.push_back({{&camera_, frame.header, frame.payload}, reason});
+}
+
 void FrameAccount::add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason) {
   if (run == state_.wound_back_from.run) first = std::max(first, state_.wound_back_from.index);
   if (first > last) return;

@@ -13,6 +13,7 @@ class FrameAccount {
 
   void release(Group& group, const Entry& frame);
   void give_beside_group(Group& group, const EntryHeader& frame);  // its time is only assumed, so it is no member
+  void give_late(Group& group, const Entry& frame, GapReason reason);
   void add_gap(Group& group, RunId run, uint64_t first, uint64_t last, GapReason reason);
   // A run that turned up after a later one is out of order by nature. `name` adds its gaps.
   template <class Name>

@@ -12,6 +12,7 @@ struct InHand {
   bool has_payload = true;
   bool came_late = false;
   bool shed = false;
+  bool may_be_referred_to = true;
 };
 
 // The entries of one camera that an output has yet to account for, by position, from its current bundle on.

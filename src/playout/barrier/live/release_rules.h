@@ -22,7 +22,8 @@ struct ReleaseRules {
   uint32_t present_era = 0;      // of a group's `due`
   bool decode_order = false;
   bool instant_picture = false;
-  bool keep_doubtful = false;  // unaligned frames that have a true bound, and are in time
+  bool keep_doubtful = false;                              // unaligned frames that have a true bound, and are in time
+  ClusterTime late_references_after = ClusterTime::max();  // frames that missed their groups still go to the decoders
 
   bool sent_late(const EntryHeader& frame) const { return std::chrono::microseconds(frame.age_us) > due_at_age; }
   bool vouch_for(const EntryHeader& frame) const { return frame.is_placed() && admit_era_of(frame); }
