@@ -12,6 +12,22 @@ constexpr size_t kPrefixBytes = sizeof(LateByMicroseconds);
 constexpr size_t kHeaderBytes = 8;  // an impaired stream is charged for none
 constexpr Duration kReleaseTogether = 200us;
 
+void pass_up(PacketPort::Reader& reader, ByteView bytes, size_t size, MachineTime arrived) {
+  LateByMicroseconds late_by = 0;
+  invariant(bytes.size() >= kPrefixBytes);
+  std::memcpy(&late_by, bytes.data(), kPrefixBytes);
+  reader.on_packet(bytes.subspan(kPrefixBytes), size - kPrefixBytes, arrived - late_by * 1us);
+}
+
+class LentReader final : public PacketPort::Reader {
+ public:
+  explicit LentReader(std::shared_ptr<Reader> inner) : inner_(std::move(inner)) {}
+  void on_packet(ByteView bytes, size_t size, MachineTime arrived) override { pass_up(*inner_, bytes, size, arrived); }
+
+ private:
+  std::shared_ptr<Reader> inner_;
+};
+
 class ImpairedPort final : public PacketPort, PacketPort::Handler {
  public:
   ImpairedPort(Vantage& vantage, StationId peer, PacketPort::Handler& handler)
@@ -23,7 +39,8 @@ class ImpairedPort final : public PacketPort, PacketPort::Handler {
   }
 
   size_t largest_packet() const override { return port_->largest_packet() - kPrefixBytes; }
-  std::shared_ptr<std::byte[]> allocate(size_t bytes) override { return port_->allocate(bytes); }
+  Allocator allocator() const override { return port_->allocator(); }
+  void share(const Bytes& payload) override { port_->share(payload); }
 
   void send(std::span<const ByteView> pieces, size_t size) override {
     if (held_.empty() && vantage_.path_is_clear(peer_, clear_at_version_)) return pass_on(pieces, size, 0ns);
@@ -59,11 +76,10 @@ class ImpairedPort final : public PacketPort, PacketPort::Handler {
     port_->send(pieces_, size + kPrefixBytes);
   }
 
-  void on_packet(ByteView bytes, size_t size, MachineTime arrived) override {
-    LateByMicroseconds late_by = 0;
-    invariant(bytes.size() >= kPrefixBytes);
-    std::memcpy(&late_by, bytes.data(), kPrefixBytes);
-    handler_.on_packet(bytes.subspan(kPrefixBytes), size - kPrefixBytes, arrived - late_by * 1us);
+  void on_packet(ByteView bytes, size_t size, MachineTime arrived) override { pass_up(handler_, bytes, size, arrived); }
+  std::shared_ptr<PacketPort::Reader> lend_reader() override {
+    std::shared_ptr<PacketPort::Reader> inner = handler_.lend_reader();
+    return inner ? std::make_shared<LentReader>(std::move(inner)) : nullptr;
   }
   void on_packets_read() override { handler_.on_packets_read(); }
 

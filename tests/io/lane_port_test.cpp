@@ -19,6 +19,9 @@ Packet sealed(PacketSeal& seal, std::string_view text = "a frame's part") {
   return packet;
 }
 
+// With no rider.
+Packet datagram(PacketSeal& seal) { return sealed(seal, std::string_view("part\0", 5)); }
+
 bool opens(PacketSeal& seal, Packet packet) { return seal.open(packet).has_value(); }
 
 TEST(PacketSeal, RefusesEveryAlterationAndStillTakesTheOriginal) {
@@ -51,6 +54,49 @@ TEST(PacketSeal, TakesEachPacketOnceInAnyOrderAcrossKeys) {
     for (const Packet& packet : packets) ASSERT_FALSE(opens(receiving, packet));
   }
   EXPECT_FALSE(opens(receiving, withheld));
+}
+
+std::vector<std::string> carried_by(const io::Train& train) {
+  PacketSeal sending({}, kLane);
+  PacketSeal receiving({}, kLane);
+  Packet all(train.size());
+  train.seal_into(all, sending);
+  std::vector<std::string> packets;
+  for (size_t at = 0; at < all.size(); at += train.datagram_bytes()) {
+    const auto one = std::span(all).subspan(at, std::min(train.datagram_bytes(), all.size() - at));
+    io::Train::unpack(receiving.open(one).value().content,
+                      [&](ByteView packet) { packets.emplace_back(text_of(packet)); });
+  }
+  return packets;
+}
+
+TEST(Train, CarriesPacketsOfAnySizesAndKeepsThePayloadsThatItHasNotCopied) {
+  constexpr std::array<size_t, 9> kSizes{1, 40, 255, 256, 700, 1200, 1444, 1445, 1445};
+  std::mt19937 random(1);
+  io::Train train;
+  for (int round = 0; round < 2000; ++round, train.clear()) {
+    std::vector<std::string> sent;
+    const size_t full_ones = round % 3 == 0 ? random() % 50 : 0;
+    for (size_t largest = io::Train::kSafeDatagramBytes;;) {
+      const size_t size = sent.size() < full_ones ? 1445 : kSizes[random() % kSizes.size()];
+      const std::string head(random() % std::min<size_t>(size, 13), 'h');
+      const size_t zeros = random() % 4 == 0 ? (size - head.size()) / 2 : 0;
+      const Bytes payload = noise(size - head.size() - zeros, random());
+      if (!train.add({{bytes_of(head), payload.view()}}, size, random() % 8 == 0 ? Bytes() : payload)) break;
+      sent.push_back(head + std::string(text_of(payload.view())) + std::string(zeros, '\0'));
+      largest = std::max(largest, size + io::Train::kAddedBytes);
+      ASSERT_LE(train.datagram_bytes(), largest);
+    }
+    ASSERT_LE(train.size(), io::Train::kMostBytes);
+    ASSERT_EQ(carried_by(train), sent);
+  }
+}
+
+TEST(Train, TakesAReportAlongBehindAShortLastPacket) {
+  io::Train train;
+  const std::vector<std::string> sent{std::string(1445, 'a'), std::string(700, 'b'), std::string(40, 'r')};
+  for (const std::string& packet : sent) ASSERT_TRUE(train.add({{bytes_of(packet)}}, packet.size(), {}));
+  EXPECT_EQ(carried_by(train), sent);
 }
 
 struct LaneEnd final : PacketPort::Handler {
@@ -103,7 +149,7 @@ TEST_F(LanePorts, CarryTrainsInOrderUnderTheLinksKeysBesideProbes) {
   link({.key = must(issuer.issue({"node", Role::node})), .worker_threads = 2},
        {.key = must(issuer.issue({"output", Role::output}))});
   PacketSeal keyless({}, kLane);
-  send_from(new_socket(SOCK_DGRAM), sealed(keyless));
+  send_from(new_socket(SOCK_DGRAM), datagram(keyless));
   LaneEnd dialer(*peer);
   EXPECT_EQ(LaneEnd(*peer).port, nullptr);
   dialer.send({"hello"});
@@ -139,18 +185,18 @@ TEST_F(LanePorts, FollowANatToItsNewPortButNoReplayAndNoOtherAddress) {
     Packet room(100);
     return socket.readable_within(kPatience) && socket.read(room);
   };
-  send_from(first, sealed(seal));
+  send_from(first, datagram(seal));
   ASSERT_TRUE(run([&] { return acceptor->packets.size() == 1; }));
   EXPECT_TRUE(answers_at(first));
 
-  const Packet overtaken = sealed(seal);
-  const Packet moved = sealed(seal);
+  const Packet overtaken = datagram(seal);
+  const Packet moved = datagram(seal);
   send_from(second, moved);
   send_from(first, moved);
   ASSERT_TRUE(run([&] { return acceptor->packets.size() == 2; }));
-  send_from(second, sealed(seal));
+  send_from(second, datagram(seal));
   ASSERT_TRUE(run([&] { return acceptor->packets.size() == 3; }));
-  send_from(elsewhere, sealed(seal));
+  send_from(elsewhere, datagram(seal));
   send_from(first, moved);
   send_from(first, overtaken);
   ASSERT_TRUE(run([&] { return acceptor->packets.size() >= 4; }));

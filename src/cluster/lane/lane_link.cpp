@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/lane/receiver.h"
+#include "cluster/lane/intake.h"
 #include "cluster/lane/sender.h"
 #include "cluster/lane/udp_limit_watch.h"
 
@@ -26,25 +26,33 @@ struct LaneLink::Lane {
        MachineTime now)
       : port(std::move(opened)),
         sender(*port, budget, round_trip, now),
-        receiver(*port, std::move(budget)),
+        intake(std::make_shared<lane::Intake>(*port, std::move(budget))),
         changed_at(now),
         heard_at(now) {}
 
+  lane::InboundStream& stream() const {
+    invariant(!intake_is_lent);
+    return intake->receiver().stream();
+  }
+
   std::unique_ptr<PacketPort> port;
   lane::Sender sender;
-  lane::Receiver receiver;
+  std::shared_ptr<lane::Intake> intake;
+  bool intake_is_lent = false;
+  size_t message_limit = SIZE_MAX;
   lane::UdpLimitWatch limit_watch;
   std::unique_ptr<Timer> timer;
   MachineTime wake_at = MachineTime::max();
   MachineTime changed_at;  // its way
-  MachineTime heard_at;
+  MachineTime heard_at;    // this and the next two: as of the last batch
+  std::optional<MachineTime> last_data;
+  size_t waiting_bytes = 0;
   MachineTime checked_at = changed_at;
   bool check_is_open = false;
   std::optional<MachineTime> check_answered_at;  // with no report since
   MachineTime next_probe = changed_at;           // this and the next: while it carries nothing
   int probes_answered = 0;
   uint64_t next_number = 0;  // of the next message that comes by it
-  Result<> health;
 };
 
 LaneLink::LaneLink(Host& host, Handler& handler, std::shared_ptr<lane::WireBudget> budget)
@@ -106,7 +114,7 @@ void LaneLink::work() {
   if (way_ == Way::lane) next = watch_lane(now);
   if (way_ != Way::lane) next = look_for_lane(now);
   if (way_ == Way::lane) next = std::min(next, lane_->sender.send(now));
-  lane_->receiver.report_if_asked(now);
+  if (!lane_->intake_is_lent) lane_->intake->receiver().report_if_asked(now);
   lane_->port->flush();
   if (way_ == Way::lane) compare_with_tcp(now);
   if (std::exchange(lane_->wake_at, next) == next) return;
@@ -186,7 +194,7 @@ void LaneLink::move_to_tcp() {
   const auto is_counted = [](const auto& message) { return !is(message.type, Resume::kType); };
   wire::send(*connection_, Resume{sent_ - static_cast<uint64_t>(std::ranges::count_if(stream.kept(), is_counted))});
   for (const auto& message : stream.kept()) {
-    if (is_counted(message)) connection_->send(message.type, message.body(), message.payload);
+    if (is_counted(message)) connection_->send(message.type, stream.body_of(message), message.payload);
   }
 }
 
@@ -227,39 +235,55 @@ void LaneLink::take(uint64_t& next_number, Message& message) {
 }
 
 void LaneLink::take_from_lane() {
-  for (const auto alive = lifetime_.token(); !alive.expired() && !closed_ && lane_->next_number <= received_;) {
-    std::optional<lane::InboundStream::Whole> whole = lane_->receiver.stream().pop();
-    if (!whole) return;
-    Message message{whole->type, whole->body, std::move(whole->payload)};
-    message.another_follows = lane_->receiver.stream().next_is_of(message.type);
-    take(lane_->next_number, message);
+  if (lane_->intake_is_lent) return;
+  const std::shared_ptr<lane::Intake> bodies = lane_->intake;  // the handler may destroy this link
+  for (const auto alive = lifetime_.token(); !alive.expired() && !closed_;) {
+    lane_->waiting_bytes = lane_->stream().waiting_bytes();
+    std::optional<Message> message = lane_->next_number <= received_ ? lane_->stream().pop() : std::nullopt;
+    if (!message) return;
+    take(lane_->next_number, *message);
   }
 }
 
 void LaneLink::on_packet(ByteView bytes, size_t size, MachineTime arrived) {
+  if (!closed_) lane_->intake->on_packet(bytes, size, arrived);
+}
+
+// Messages that wait for their turn stay here, since the peer knows that they came, and goes on after them by TCP.
+// The first message sets the limit on the rest, and an output's lanes keep one count of what arrives.
+std::shared_ptr<PacketPort::Reader> LaneLink::lend_reader() {
+  if (closed_ || received_ == 0 || budget_->feeds_one_output || lane_->stream().has_whole()) return nullptr;
+  lane_->stream().hash_payloads(true);
+  lane_->intake_is_lent = true;
+  return lane_->intake;
+}
+
+void LaneLink::collect_batch() {
   Lane& lane = *lane_;
-  if (closed_ || !lane.health || bytes.empty()) return;
-  lane.heard_at = arrived;
+  lane.intake_is_lent = false;
+  lane.stream().hash_payloads(false);
+  lane.stream().limit_messages(lane.message_limit);
+  if (!lane.intake->heard_at()) return;
+  lane.heard_at = *lane.intake->heard_at();
+  lane.last_data = lane.intake->receiver().last_data();
   if (way_ == Way::both) way_ = Way::lane;
-  if (bytes.front() == static_cast<std::byte>(lane::PacketKind::report)) {
-    lane.health = lane.sender.take_report(bytes, arrived);
-  } else {
-    lane.health = lane.receiver.take(bytes, size, arrived);
-  }
+  lane.intake->collect_reports(std::bind_front(&lane::Sender::take_report, &lane.sender));
 }
 
 void LaneLink::on_packets_read() {
+  collect_batch();
   const auto alive = lifetime_.token();
   take_from_lane();
   if (alive.expired()) return;
-  lane_->health ? work() : on_closed(std::string(lane_->health.error()));
+  const Result<>& health = lane_->intake->health();
+  health ? work() : on_closed(std::string(health.error()));
 }
 
 void LaneLink::on_closed(const std::string& reason) {
   if (!std::exchange(closed_, true)) handler_.on_closed(reason);
 }
 
-size_t LaneLink::waiting_bytes() const { return lane_ ? lane_->receiver.stream().waiting_bytes() : 0; }
+size_t LaneLink::waiting_bytes() const { return lane_ ? lane_->waiting_bytes : 0; }
 
 size_t LaneLink::queued_bytes() const {
   return connection_->queued_bytes() + (way_ == Way::lane ? lane_->sender.unsent_bytes() : 0);
@@ -278,7 +302,7 @@ LinkFacts LaneLink::facts() const {
     facts.packets_sent += by_lane.packets_sent;
     facts.packets_resent += by_lane.packets_resent;
   }
-  if (const auto last_data = lane_->receiver.last_data()) facts.silence = std::min(facts.silence, now - *last_data);
+  if (lane_->last_data) facts.silence = std::min(facts.silence, now - *lane_->last_data);
   facts.kernel_silence = std::min(facts.kernel_silence, now - lane_->heard_at);
   return facts;
 }
@@ -290,7 +314,9 @@ void LaneLink::read_promptly() {
 
 void LaneLink::limit_messages(size_t bytes) {
   connection_->limit_messages(bytes);
-  if (lane_) lane_->receiver.stream().limit_messages(bytes);
+  if (!lane_) return;
+  lane_->message_limit = bytes;
+  if (!lane_->intake_is_lent) lane_->stream().limit_messages(bytes);
 }
 
 void LaneLink::limit_rate(std::optional<double> bytes_per_second) {

@@ -24,7 +24,7 @@ class LaneLink final : public Link, private Link::Handler, private PacketPort::H
   size_t waiting_bytes() const;  // that have come out of turn
 
   void send(uint8_t type, ByteView body, Bytes payload) override;
-  void set_urgency(std::optional<Urgency> urgency) override { urgency_ = urgency; }
+  void set_urgency(std::optional<Urgency> urgency) override { connection_->set_urgency(urgency_ = urgency); }
   size_t queued_bytes() const override;
   LinkFacts facts() const override;
   const Identity& peer() const override { return connection_->peer(); }
@@ -46,10 +46,12 @@ class LaneLink final : public Link, private Link::Handler, private PacketPort::H
   void on_closed(const std::string& reason) override;
   void on_packet(ByteView bytes, size_t size, MachineTime arrived) override;
   void on_packets_read() override;
+  std::shared_ptr<PacketPort::Reader> lend_reader() override;
 
   void begin_lane(uint64_t id);
   void take_check(const LaneCheck& check);
   void take(uint64_t& next_number, Message& message);
+  void collect_batch();
   void take_from_lane();
   void work();
   void compare_with_tcp(MachineTime now);

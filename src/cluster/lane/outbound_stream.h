@@ -25,13 +25,13 @@ class OutboundStream {
   struct Kept {
     int64_t offset = 0;
     uint8_t type = 0;
-    std::vector<std::byte> head;  // its envelope and body
+    uint32_t head_bytes = 0;  // of its envelope and body
+    size_t head_at = 0;       // among all heads so far
     Bytes payload;
     MachineTime since;
     std::optional<MachineTime> due;
 
-    int64_t end() const { return offset + std::ssize(head) + std::ssize(payload); }
-    ByteView body() const { return ByteView(head).subspan(Envelope::kBytes); }
+    int64_t end() const { return offset + head_bytes + std::ssize(payload); }
   };
 
   void push(uint8_t type, ByteView body, Bytes payload, MachineTime since, std::optional<MachineTime> due);
@@ -47,11 +47,18 @@ class OutboundStream {
   int64_t confirmed() const { return confirmed_; }
   int64_t end() const { return end_; }
   const std::deque<Kept>& kept() const { return kept_; }
+  ByteView body_of(const Kept& message) const { return head_of(message).subspan(Envelope::kBytes); }
 
  private:
   size_t index_at(int64_t offset) const;
+  ByteView head_of(const Kept& message) const {
+    return {&heads_[message.head_at - heads_dropped_], message.head_bytes};
+  }
+  void drop_confirmed_heads();
 
   std::deque<Kept> kept_;
+  std::vector<std::byte> heads_;  // end to end, which spares each message an allocation
+  size_t heads_dropped_ = 0;      // bytes, from its front
   int64_t confirmed_ = 0;
   int64_t end_ = 0;
   int64_t last_due_end_ = 0;  // of the last message that has a deadline

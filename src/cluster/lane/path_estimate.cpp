@@ -43,14 +43,15 @@ PathEstimate::PathEstimate(Duration round_trip, MachineTime now)
       sample_{now},
       round_trips_(round_trip, now) {}
 
-void PathEstimate::note_fate(const Packet& packet, bool arrived) {
+void PathEstimate::note_fate(const Packet& packet, bool arrived, size_t count) {
   if (packet.sent <= slowed_at_) return;
   sample_.pace = packet.pace;
   if (arrived) {
-    ++sample_.arrived;
+    sample_.arrived += count;
     if (run_.count > 0) end_run();
   } else {
-    if (run_.count++ == 0) run_.first_sent = packet.sent;
+    if (run_.count == 0) run_.first_sent = packet.sent;
+    run_.count += count;
     run_.last_sent = packet.sent;
   }
 }

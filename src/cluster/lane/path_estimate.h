@@ -23,7 +23,7 @@ class PathEstimate {
   void note_round_trip(Duration sample, Duration ours, Duration beside, MachineTime now) {
     round_trips_.note(sample, ours, beside, now);
   }
-  void note_fate(const Packet& packet, bool arrived);  // in the order in which they were sent
+  void note_fate(const Packet& packet, bool arrived, size_t count = 1);  // in the order in which they were sent
   void note_trains(size_t bytes, Duration arriving);
   void review(double pressure, MachineTime now);  // after each report
 

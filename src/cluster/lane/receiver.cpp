@@ -46,7 +46,7 @@ Result<> Receiver::take(ByteView bytes, size_t size, MachineTime arrived) {
 void Receiver::note_newest(int64_t number, const PacketHead& head, size_t size, MachineTime arrived) {
   if (number > end_) {
     // Each hole is in several reports, however much is read at once.
-    if (unreported_holes_ == kMostHoles / 4) send_report(last_arrival_);
+    if (unreported_holes_ == kMostHoles / 4) early_reports_.push_back(make_report(last_arrival_));
     missing_.push_back({end_, number, arrived});
     ++unreported_holes_;
     asked_ = true;
@@ -103,10 +103,11 @@ Result<> Receiver::take_block(ByteView bytes) {
 }
 
 void Receiver::report_if_asked(MachineTime now) {
-  if (asked_) send_report(now);
+  for (const Report& report : std::exchange(early_reports_, {})) send(report);
+  if (asked_) send(make_report(now));
 }
 
-void Receiver::send_report(MachineTime now) {
+const Report& Receiver::make_report(MachineTime now) {
   asked_ = false;
   unreported_since_.reset();
   unreported_holes_ = 0;
@@ -123,10 +124,14 @@ void Receiver::send_report(MachineTime now) {
   report_.holes.clear();
   for (const Missing& hole : missing_)
     report_.holes.push_back({static_cast<uint32_t>(hole.first), static_cast<uint32_t>(hole.end - hole.first)});
+  return report_;
+}
+
+void Receiver::send(const Report& report) {
   std::array<std::byte, kSafePacketBytes> packet;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  const size_t size = wire::encoded_size(report_);
+  const size_t size = wire::encoded_size(report);
   invariant(size <= packet.size());
-  wire::encode_into(report_, packet.data());
+  wire::encode_into(report, packet.data());
   port_.send(std::array{ByteView(packet.data(), size)}, size);
 }
 

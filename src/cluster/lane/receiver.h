@@ -15,7 +15,7 @@ class Receiver {
   explicit Receiver(PacketPort& port, std::shared_ptr<WireBudget> budget = nullptr)
       : port_(port), budget_(std::move(budget)), stream_(port) {}
 
-  // Any packet but a report, as PacketPort gives it. After an error it must get no more.
+  // Any packet but a report, as PacketPort gives it. After an error it must get no more. It does not use the port.
   Result<> take(ByteView bytes, size_t size, MachineTime arrived);
   void report_if_asked(MachineTime now);
 
@@ -40,7 +40,8 @@ class Receiver {
   void note_overtaken(int64_t number, MachineTime arrived);
   Result<> take_shard(ByteView bytes);
   Result<> take_block(ByteView bytes);
-  void send_report(MachineTime now);
+  const Report& make_report(MachineTime now);
+  void send(const Report& report);
 
   PacketPort& port_;
   std::shared_ptr<WireBudget> budget_;
@@ -59,6 +60,7 @@ class Receiver {
   Duration overtaken_by_{};
   MachineTime overtaken_at_;
   Report report_;
+  std::vector<Report> early_reports_;  // made in the middle of a batch
 };
 
 }  // namespace framealign::lane

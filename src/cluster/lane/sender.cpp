@@ -57,7 +57,6 @@ OutboundStream Sender::give_up_stream() {
   earlier_bytes_ = facts().delivered_bytes;
   next_offset_ = 0;
   losses_in_a_row_ = 0;
-  flying_bytes_ = flying_stream_bytes_ = 0;
   flight_.clear();
   lost_.clear();
   block_.reset();
@@ -102,7 +101,7 @@ double Sender::sending_rate() const { return path_.train_rate() / (1 - path_.usu
 // How many bytes may be on their way.
 size_t Sender::window(MachineTime now) {
   const Duration silence = now < peer_reads_in_turns_until_ ? kSilence : kSilence / 2;
-  if (now > unanswered_since_.value_or(now) + path_.round_trip() + silence || flight_.size() >= kMostFlying) {
+  if (now > unanswered_since_.value_or(now) + path_.round_trip() + silence || flight_.packets() >= kMostFlying) {
     share_.give_up();
     return 0;
   }
@@ -116,9 +115,9 @@ size_t Sender::window(MachineTime now) {
   // The trains of busy lanes show only their shares, and the window is shared out again below.
   const bool has_room = path_.round_trip() < path_.least_round_trip() + allowed;
   const double rate = std::max(sending_rate(), has_room ? share_.delivery_rate() : 0);
-  const auto flying = static_cast<double>(flying_bytes_);
+  const auto flying = static_cast<double>(flight_.bytes());
   const Duration own = from_seconds(flying / rate);
-  const Duration trip = std::max(report_delay_, flight_.empty() ? 0ns : now - flight_.front().packet.sent);
+  const Duration trip = std::max(report_delay_, flight_.empty() ? 0ns : now - flight_.first_sent());
   // Other senders give way too, so each cuts only its own part of a queue that is too long.
   const double kept = std::min(to_seconds(empty_path + allowed) / to_seconds(trip + 1us), 1.0);
   const Duration by_other_senders = from_seconds(kept * to_seconds(std::min(beside_, trip - own)));
@@ -150,9 +149,9 @@ bool Sender::is_held(MachineTime now) {
   if (limit_) {
     const Duration ahead = std::max(within_limit_at_ - now, 0ns);
     const Duration left = in_train_ || ahead == 0ns ? std::max(kLimitedTrain - ahead, 0ns) : 0ns;
-    window_ = std::min(window_, flying_bytes_ + static_cast<size_t>(*limit_ * to_seconds(left)));
+    window_ = std::min(window_, flight_.bytes() + static_cast<size_t>(*limit_ * to_seconds(left)));
   }
-  return flying_bytes_ >= window_;
+  return flight_.bytes() >= window_;
 }
 
 MachineTime Sender::send(MachineTime now) {
@@ -177,7 +176,7 @@ void Sender::send_train(MachineTime now) {
   const Duration catching_up = train_time / 4 + from_seconds(to_seconds(kMostCatchingUp) * pressure(now));
   free_at_ = std::max(free_at_, std::exchange(in_train_, true) ? now - catching_up : now);
   probes_in_a_row_ = 0;
-  for (const MachineTime ends = now + train_time; free_at_ < ends && flying_bytes_ < window_ && has_more();) {
+  for (const MachineTime ends = now + train_time; free_at_ < ends && flight_.bytes() < window_ && has_more();) {
     if (!block_ && is_last_round(now)) make_block();
     block_ ? send_shard(now) : send_piece(now);
   }
@@ -215,8 +214,8 @@ void Sender::launch(PacketKind kind, const auto& second_head, Flying flying) {
   if (!is_probe) free_at_ += from_seconds(flying.size / path_.pace());
   if (limit_) within_limit_at_ = std::max(within_limit_at_, now - kHeldPoll) + from_seconds(flying.size / *limit_);
   head_.kind = kind;
-  head_.number = static_cast<uint32_t>(next_number_++);
-  head_.asks = is_probe || !has_more() || flying_bytes_ + flying.size >= window_;
+  head_.number = static_cast<uint32_t>(flight_.end());
+  head_.asks = is_probe || !has_more() || flight_.bytes() + flying.size >= window_;
   if (!unanswered_since_) unanswered_since_ = now;
   std::array<std::byte, kHeadBytes> heads{};
   wire::encode_into(head_, heads.data());
@@ -224,27 +223,24 @@ void Sender::launch(PacketKind kind, const auto& second_head, Flying flying) {
   views_.front() = ByteView(heads).first(std::min<size_t>(kHeadBytes, flying.size));
   port_.send(views_, flying.size);
   packets_sent_ += is_probe ? 0 : 1;
-  flying_bytes_ += flying.size;
   share_.note_sent(flying.size, now);
-  flying_stream_bytes_ += flying.piece.size;
-  flying.beside_bytes = report_.beside_bytes;
-  flying.reported_at = reported_at_;
-  flying.ours = share_.taken_by_all_others() + from_seconds(static_cast<double>(flying_bytes_) / sending_rate());
-  flying.reckoning = share_.reckoning(now);
-  flight_.push_back(std::move(flying));
+  const Duration own = from_seconds(static_cast<double>(flight_.bytes() + flying.size) / sending_rate());
+  flying.departure = {report_.beside_bytes, reported_at_, share_.taken_by_all_others() + own, share_.reckoning(now)};
+  flight_.add(std::move(flying));
 }
 
 void Sender::send_piece(MachineTime now) {
   Piece piece = next_piece(packet_bytes() - kHeadBytes);
   views_.resize(1);
   piece.size = stream_.gather(piece, views_);
+  port_.share(stream_.at(piece.end() - 1).payload);
   note_taken(piece);
   launch(PacketKind::piece, PieceHead{static_cast<uint32_t>(piece.offset)},
          {{now, path_.pace()}, static_cast<uint32_t>(kHeadBytes + piece.size), piece});
 }
 
 void Sender::send_probe(MachineTime now, size_t size) {
-  if (flight_.size() >= kMostFlying && stream_.end() == 0) give_up_stream();  // of a lane that stays blocked
+  if (flight_.packets() >= kMostFlying && stream_.end() == 0) give_up_stream();  // of a lane that stays blocked
   ++probes_in_a_row_;
   ++head_.train;
   views_.resize(1);
@@ -298,16 +294,15 @@ void Sender::send_shard(MachineTime now) {
 Result<> Sender::take_report(ByteView bytes, MachineTime arrived) {
   std::optional<Report> report = wire::decode<Report>(bytes);
   if (!report) return failure("a report is malformed");
-  const int64_t end = unwrap(report->end, next_number_);
+  const int64_t end = unwrap(report->end, flight_.end());
   const int64_t in_order = report->stream == head_.stream ? unwrap(report->in_order, next_offset_) : 0;
-  if (end > next_number_ || in_order > next_offset_) return failure("a report tells of what was never sent");
+  if (end > flight_.end() || in_order > next_offset_) return failure("a report tells of what was never sent");
   if (in_order > stream_.confirmed()) losses_in_a_row_ = 0;
   stream_.confirm(in_order);
   if (end < reported_end_) return {};  // a later one has overtaken it
-  const int64_t first = next_number_ - std::ssize(flight_);
-  if (std::exchange(reported_end_, end) < end && end > first) {
-    const Flying& last = flight_[static_cast<size_t>(end - 1 - first)];
-    report_delay_ = std::max(arrived - last.packet.sent, 0ns);
+  if (std::exchange(reported_end_, end) < end && end > flight_.first()) {
+    const auto [sent, last] = flight_.departure_of(end - 1);
+    report_delay_ = std::max(arrived - sent, 0ns);
     const Duration held = std::chrono::microseconds(report->held_us);
     if (held > kCalmQueue) peer_reads_in_turns_until_ = arrived + kSpareTimeMemory;
     const Duration trip = std::max<Duration>(report_delay_ - held, 10us);
@@ -321,7 +316,7 @@ Result<> Sender::take_report(ByteView bytes, MachineTime arrived) {
     }
     path_.note_round_trip(trip, last.ours, beside_, arrived);
   }
-  unanswered_since_ = end == next_number_ ? std::nullopt : std::optional(arrived);
+  unanswered_since_ = end == flight_.end() ? std::nullopt : std::optional(arrived);
   path_.note_trains(report->train_bytes - report_.train_bytes,
                     std::chrono::microseconds(report->train_us - report_.train_us));
   report_ = std::move(*report);
@@ -336,15 +331,16 @@ MachineTime Sender::settle(MachineTime now) {
   const int64_t known_from = unwrap(report_.known_from, reported_end_);
   const Duration overtaking = std::chrono::microseconds(report_.overtaken_us) * 5 / 4;
   auto hole = report_.holes.begin();
-  for (int64_t number = next_number_ - std::ssize(flight_); number < reported_end_; ++number, flight_.pop_front()) {
-    const Flying& flying = flight_.front();
+  for (int64_t number = flight_.first(); number < reported_end_; number = flight_.first()) {
     while (hole != report_.holes.end() && unwrap(hole->first, number) + hole->count <= number) ++hole;
-    const bool missing = hole != report_.holes.end() && unwrap(hole->first, number) <= number;
-    const MachineTime given_up = flying.packet.sent + report_delay_ + overtaking;
+    const int64_t next_hole = hole == report_.holes.end() ? reported_end_ : unwrap(hole->first, number);
+    const bool missing = next_hole <= number;
+    const MachineTime given_up = flight_.first_sent() + report_delay_ + overtaking;
     if (missing && overtaking > 0ns && now < given_up) return given_up;
-    flying_bytes_ -= flying.size;
-    flying_stream_bytes_ -= flying.piece.size;
-    if (missing || number < known_from) note_lost(flying);
+    const bool is_lost = missing || number < known_from;
+    const Flying flying =
+        flight_.take_first(is_lost ? 1 : static_cast<size_t>(std::min(next_hole, reported_end_) - number));
+    if (is_lost) note_lost(flying);
     if (number >= known_from) learn_from(flying, missing, now);
   }
   // The peer can forget a block whose shards come far apart.
@@ -354,10 +350,10 @@ MachineTime Sender::settle(MachineTime now) {
 }
 
 void Sender::learn_from(const Flying& flying, bool missing, MachineTime now) {
-  if (!missing) share_.note_delivered(flying.size, now);
+  if (!missing) share_.note_delivered(flying.count * flying.size, now);
   size_.note_fate(flying.size, !missing);
   const bool is_probe = flying.piece.size == 0 && !flying.block;
-  if (!is_probe || flying.size <= kSafePacketBytes) path_.note_fate(flying.packet, !missing);
+  if (!is_probe || flying.size <= kSafePacketBytes) path_.note_fate(flying.packet, !missing, flying.count);
   packets_lost_ += missing && !is_probe ? 1 : 0;
   // An output judges its link by what arrives, so loss must not take from its limit too.
   if (missing && limit_) within_limit_at_ -= from_seconds(flying.size / *limit_);
@@ -385,7 +381,7 @@ void Sender::send_again(Piece piece) {
 
 LinkFacts Sender::facts() const {
   const auto unconfirmed = static_cast<size_t>(next_offset_ - stream_.confirmed());
-  size_t owed = flying_stream_bytes_;
+  size_t owed = flight_.stream_bytes();
   for (const Piece& piece : lost_) owed += piece.size;
   owed = std::min(owed, unconfirmed);
   return {.unsent_bytes = unsent_bytes(),

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/core/packet_port.h"
+#include "cluster/lane/flight.h"
 #include "cluster/lane/outbound_stream.h"
 #include "cluster/lane/packet_size.h"
 #include "cluster/lane/path_estimate.h"
@@ -35,25 +36,6 @@ class Sender {
   LinkFacts facts() const;
 
  private:
-  // Pieces that travel together, with parity.
-  struct Block {
-    std::vector<Piece> pieces;
-    ShardHead next;
-    size_t shards = 0;
-    size_t spares_left = 0;
-    std::vector<std::byte> bytes;
-  };
-  struct Flying {
-    PathEstimate::Packet packet;
-    uint32_t size = 0;
-    Piece piece;
-    std::shared_ptr<Block> block;
-    uint32_t beside_bytes = 0;  // as last reported then
-    MachineTime reported_at{};
-    Duration ours{};  // the time that it and those before it take on the wire
-    WireShare::Reckoning reckoning{};
-  };
-
   bool has_more();
   double sending_rate() const;
   size_t window(MachineTime now);
@@ -85,11 +67,8 @@ class Sender {
   int64_t next_offset_ = 0;
   std::deque<Piece> lost_;        // by offset
   std::shared_ptr<Block> block_;  // whose shards are leaving
-  std::deque<Flying> flight_;     // ends with the packet before `next_number_`
+  Flight flight_;
   size_t window_ = 0;
-  size_t flying_bytes_ = 0;
-  size_t flying_stream_bytes_ = 0;
-  int64_t next_number_ = 0;
   PacketHead head_;
   std::vector<ByteView> views_;
   MachineTime free_at_ = MachineTime::min();  // by the pace

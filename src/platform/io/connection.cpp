@@ -19,7 +19,6 @@ constexpr size_t kScratchBytes = size_t{128} << 10;
 constexpr size_t kHalfALocalSocket = size_t{104} << 10;
 constexpr size_t kLargeMessageBytes = size_t{192} << 10;
 constexpr size_t kLightWriteBytes = size_t{16} << 10;
-constexpr size_t kWeightOfACall = size_t{24} << 10;  // with the packet that it sends, and waking the peer
 constexpr Duration kLinger = 1s;
 constexpr Duration kPinTime = 400ms;
 

@@ -8,11 +8,7 @@
 namespace framealign::io {
 namespace {
 
-// Weights are in plain bytes, and a megabyte takes about half a millisecond. Waking a thread for little costs more than
-// it saves.
-constexpr size_t kWorthAThread = size_t{768} << 10;  // of one link or several
-constexpr size_t kHeavyTurn = size_t{4} << 20;       // which holds up even a loop that has time to spare
-constexpr Duration kLongestHelp = 2ms;               // from the start of a turn
+constexpr Duration kLongestHelp = 2ms;  // from the start of a turn
 constexpr Duration kCoreCountInterval = 100ms;
 
 // Links share what can be written in this time. So when the CPU is what runs short, each link is still served often,
@@ -152,8 +148,7 @@ size_t ConnectionTable::helpers_for_reading() const {
   if (workers_.size() == 0) return 0;
   size_t weight = 0;
   for (const Shared& connection : in_step_) weight += connection->read_weight();
-  const size_t for_each = loop_.overworked() ? kWorthAThread : kHeavyTurn;
-  return std::min({weight / for_each, size_t{workers_.size()}, in_step_.size() - 1});
+  return workers_.helpers_for(in_step_.size(), weight, loop_.overworked());
 }
 
 void ConnectionTable::read_into(Inbox& inbox, Connection& connection) const {

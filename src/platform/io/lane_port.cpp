@@ -10,10 +10,6 @@ namespace {
 
 constexpr int kSocketBytes = 8 << 20;
 constexpr size_t kEthernetPacket = 1472;
-constexpr size_t kTrainsPerCall = 16;
-constexpr size_t kSlotBytes = size_t{64} << 10;
-constexpr size_t kReadBytesPerTurn = size_t{512} << 10;
-constexpr int kCallsPerTurn = 32;
 
 asio::ip::address unmapped(const asio::ip::address& address) {
   if (!address.is_v6() || !address.to_v6().is_v4_mapped()) return address;
@@ -42,26 +38,6 @@ size_t tune(int socket) {
   return static_cast<size_t>(granted) / 2;
 }
 
-class Slots {
- public:
-  std::span<mmsghdr> receive(int socket) {
-    for (size_t index = 0; index < kTrainsPerCall; ++index) {
-      buffers_[index] = {&bytes_[index * kSlotBytes], kSlotBytes};
-      messages_[index].msg_hdr = {nullptr, 0, &buffers_[index], 1, &controls_[index], sizeof(Control)};
-    }
-    const int count = recvmmsg(socket, messages_.data(), kTrainsPerCall, MSG_DONTWAIT, nullptr);
-    return std::span(messages_).first(static_cast<size_t>(std::max(count, 0)));
-  }
-
- private:
-  using Control = std::array<std::byte, StampReader::kControlBytes + CMSG_SPACE(sizeof(int))>;
-
-  std::unique_ptr<std::byte[]> bytes_ = std::make_unique_for_overwrite<std::byte[]>(kTrainsPerCall * kSlotBytes);
-  alignas(cmsghdr) std::array<Control, kTrainsPerCall> controls_{};
-  std::array<iovec, kTrainsPerCall> buffers_{};
-  std::array<mmsghdr, kTrainsPerCall> messages_{};
-};
-
 }  // namespace
 
 LanePort::LanePort(LaneTable& table, const LaneOrigin& origin, uint64_t id, Handler& handler)
@@ -72,8 +48,8 @@ LanePort::LanePort(LaneTable& table, const LaneOrigin& origin, uint64_t id, Hand
       here_(end_of(origin.stream, getsockname)),
       there_(end_of(origin.stream, getpeername)),
       dialed_(origin.dialed),
-      seal_(origin.secrets.receiving, id),
       sender_(std::make_shared<TrainSender>(origin.secrets.sending, id)),
+      reader_(std::make_shared<TrainReader>(sender_, origin.secrets.receiving, id)),
       watch_(table.loop().context()) {
   if (!dialed_) return;
   here_.port(0);
@@ -106,67 +82,62 @@ void LanePort::connect_to(uint16_t port) {
 
 size_t LanePort::largest_packet() const {
   const size_t most = table_.opens_within_machine() ? kEthernetPacket : LaneTable::kLargestPacket;
-  return std::min(sender_->largest_packet(), most) - PacketSeal::kAddedBytes;
+  return std::min(sender_->largest_packet(), most) - Train::kAddedBytes;
 }
 
 void LanePort::send(std::span<const ByteView> pieces, size_t size) {
   if (sender_->socket() < 0) return;
-  if (!train_.has_room_for(size)) flush();
-  train_.add(pieces, size);
+  while (!train_.add(pieces, size, shared_)) table_.send(sender_, train_);
+}
+
+void LanePort::share(const Bytes& payload) {
+  if (payload.view().data() != shared_.view().data()) shared_ = payload;
 }
 
 void LanePort::flush() {
-  if (!train_.empty()) table_.send(sender_, std::exchange(train_, {}));
+  if (!train_.empty()) table_.send(sender_, train_);
+  shared_ = {};
 }
 
-std::shared_ptr<std::byte[]> LanePort::allocate(size_t bytes) { return allocate_payload(bytes); }
+PacketPort::Allocator LanePort::allocator() const { return allocate_payload; }
 
 // The link has proved the peer's address. A NAT may give its packets any port, and later another.
-bool LanePort::take_stray(ByteView packet, const Endpoint& from, MachineTime arrived) {
-  if (dialed_ || unmapped(from.address()) != there_.address()) return false;
-  std::vector<std::byte> copy(packet.begin(), packet.end());
-  const auto opened = seal_.open(copy);
+bool LanePort::take_stray(ByteView datagram, const Endpoint& from, MachineTime arrived) {
+  if (dialed_ || is_lent_ || unmapped(from.address()) != there_.address()) return false;
+  std::vector<std::byte> copy(datagram.begin(), datagram.end());
+  const auto opened = reader_->seal().open(copy);
   if (!opened) return false;
   if (opened->is_newest) connect_to(from.port());
-  handler_.on_packet(opened->content, opened->content.size(), arrived);
+  Train::unpack(opened->content, [&](ByteView packet) { handler_.on_packet(packet, packet.size(), arrived); });
   handler_.on_packets_read();
   return true;
 }
 
-LanePort::Haul LanePort::receive_batch() {
-  thread_local Slots slots;
-  const std::span<mmsghdr> trains = slots.receive(sender_->socket());
-  Haul haul{.emptied = trains.size() < kTrainsPerCall};
-  for (auto& [message, size] : trains) {
-    const MachineTime arrived = table_.loop().machine_time(stamps_.raw_time_of(message));
-    const size_t cut = attachment_of<unsigned>(message, SOL_UDP, UDP_GRO).value_or(size);
-    for (std::span rest(static_cast<std::byte*>(message.msg_iov->iov_base), size); !rest.empty();) {
-      const std::span<std::byte> packet = rest.first(std::min(cut, rest.size()));
-      rest = rest.subspan(packet.size());
-      if (const auto opened = seal_.open(packet)) {
-        handler_.on_packet(opened->content, opened->content.size(), arrived);
-      } else {
-        table_.loop().count("lane_packet_refused");
-      }
-    }
-    haul.bytes += size;
-  }
-  return haul;
+MachineTime LanePort::clock_origin() const {
+  const Duration raw = raw_now();
+  return table_.loop().machine_time(raw) - raw;
 }
 
 void LanePort::read() {
-  const Duration offset_before = StampReader::offset();
-  Haul all;
-  for (int calls = 0; calls < kCallsPerTurn && !all.emptied && all.bytes < kReadBytesPerTurn; ++calls) {
-    const Haul batch = receive_batch();
-    all = {all.bytes + batch.bytes, batch.emptied};
-  }
-  if (all.emptied) stamps_.note_socket_empty(offset_before);
-  await_input(all);
-  if (all.bytes > 0) handler_.on_packets_read();
+  reader_->read(handler_, clock_origin());
+  finish_reading();
 }
 
-void LanePort::await_input(const Haul& last) {
+std::function<void()> LanePort::lend_reading() {
+  std::shared_ptr<Reader> lent = handler_.lend_reader();
+  if (!lent) return nullptr;
+  is_lent_ = true;
+  return [reader = reader_, lent = std::move(lent), origin = clock_origin()] { reader->read(*lent, origin); };
+}
+
+void LanePort::finish_reading() {
+  const TrainReader::Haul& haul = reader_->last_haul();
+  for (size_t count = 0; count < haul.refused; ++count) table_.loop().count("lane_packet_refused");
+  await_input(haul);
+  if (std::exchange(is_lent_, false) || haul.bytes > 0) handler_.on_packets_read();
+}
+
+void LanePort::await_input(const TrainReader::Haul& last) {
   if (!last.emptied) return table_.read_at(MachineTime::min(), id_);
   // A full socket loses packets, where a stream's would only hold up its sender.
   const bool may_gather = 4 * last.bytes < socket_bytes_;

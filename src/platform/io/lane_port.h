@@ -3,7 +3,7 @@
 #include <asio/posix/stream_descriptor.hpp>
 
 #include "platform/io/lane_table.h"
-#include "platform/io/stamp_reader.h"
+#include "platform/io/train_reader.h"
 
 namespace framealign::io {
 
@@ -20,22 +20,23 @@ class LanePort final : public PacketPort {
 
   size_t largest_packet() const override;
   void send(std::span<const ByteView> pieces, size_t size) override;
+  void share(const Bytes& payload) override;
   void flush() override;
-  std::shared_ptr<std::byte[]> allocate(size_t bytes) override;
+  Allocator allocator() const override;
 
-  // The handler may destroy this in either.
+  // The handler may destroy this in any of the three.
+  bool take_stray(ByteView datagram, const Endpoint& from, MachineTime arrived);
   void read();
-  bool take_stray(ByteView packet, const Endpoint& from, MachineTime arrived);
+  void finish_reading();
+  // Gives the first half of read(), for any thread to run before finish_reading(). Null if only the loop can read now.
+  std::function<void()> lend_reading();
+  bool is_lent() const { return is_lent_; }
+  size_t last_read_bytes() const { return reader_->last_haul().bytes; }  // unless it is lent
 
  private:
-  struct Haul {
-    size_t bytes = 0;
-    bool emptied = false;
-  };
-
   void connect_to(uint16_t port);
-  Haul receive_batch();
-  void await_input(const Haul& last);
+  MachineTime clock_origin() const;
+  void await_input(const TrainReader::Haul& last);
 
   LaneTable& table_;
   LaneTable::Id id_;
@@ -44,11 +45,12 @@ class LanePort final : public PacketPort {
   Endpoint here_;
   Endpoint there_;
   bool dialed_;
-  PacketSeal seal_;
   std::shared_ptr<TrainSender> sender_;  // it owns the socket
+  std::shared_ptr<TrainReader> reader_;
+  bool is_lent_ = false;
   Train train_;
+  Bytes shared_;
   size_t socket_bytes_ = 0;  // that can wait to be read
-  StampReader stamps_;
   asio::posix::stream_descriptor watch_;
   Lifetime lifetime_;
 };

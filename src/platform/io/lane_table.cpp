@@ -5,7 +5,8 @@
 namespace framealign::io {
 namespace {
 
-constexpr size_t kWorthAThread = size_t{256} << 10;
+constexpr size_t kWorthAHandOff = size_t{256} << 10;
+constexpr size_t kWeightOfAByte = 2;
 constexpr size_t kLightTrain = 4096;  // mostly reports, which should not wait
 
 }  // namespace
@@ -17,33 +18,80 @@ std::unique_ptr<PacketPort> LaneTable::open(const LaneOrigin& origin, uint64_t i
   return port;
 }
 
+LanePort* LaneTable::find(Id lane) const {
+  const auto port = ports_.find(lane);
+  return port == ports_.end() ? nullptr : port->second;
+}
+
 bool LaneTable::take_stray(ByteView packet, const asio::ip::udp::endpoint& from, MachineTime arrived) {
   const std::optional<Id> lane = PacketSeal::lane_of(packet);
-  const auto port = lane ? ports_.find(*lane) : ports_.end();
-  return port != ports_.end() && port->second->take_stray(packet, from, arrived);
+  LanePort* const port = lane ? find(*lane) : nullptr;
+  return port != nullptr && port->take_stray(packet, from, arrived);
 }
 
 void LaneTable::read_all() {
-  std::vector<Id> due;
+  due_.clear();
   while (next_work() <= loop_.turn_began())
-    std::ranges::copy(to_read_.extract(to_read_.begin()).mapped(), std::back_inserter(due));
-  for (const Id lane : due) {
-    const auto port = ports_.find(lane);
-    if (port == ports_.end()) continue;
-    if (punctual_ && lane != due.front() && loop_.timer_fell_due()) {
+    std::ranges::copy(to_read_.extract(to_read_.begin()).mapped(), std::back_inserter(due_));
+  if (due_.empty()) return;
+  const size_t helpers = helpers_for_reading();
+  helpers > 0 ? read_with(helpers) : read_here();
+}
+
+size_t LaneTable::helpers_for_reading() const {
+  if (workers_.size() == 0) return 0;
+  size_t weight = 0;
+  for (const Id lane : due_) {
+    if (const LanePort* port = find(lane); port != nullptr && !port->is_lent())
+      weight += kWeightOfACall + kWeightOfAByte * port->last_read_bytes();
+  }
+  return workers_.helpers_for(due_.size(), weight, loop_.overworked());
+}
+
+void LaneTable::read_here() {
+  for (const Id lane : due_) {
+    LanePort* const port = find(lane);
+    if (port == nullptr || port->is_lent()) continue;
+    if (punctual_ && lane != due_.front() && loop_.timer_fell_due()) {
       read_at(MachineTime::min(), lane);
     } else {
-      port->second->read();
+      port->read();
     }
   }
 }
 
-void LaneTable::send(const std::shared_ptr<TrainSender>& sender, Train train) {
-  if (!sender->has_queue() && (workers_.size() == 0 || train.size() < kLightTrain || !loop_.overworked()))
-    return sender->send(train);
+// Helpers read, open and put together the frames of some lanes, while the loop handles those of others.
+void LaneTable::read_with(size_t helpers) {
+  struct Loan {
+    Id lane;
+    std::function<void()> read;
+  };
+  const auto loans = std::make_shared<std::vector<Loan>>();
+  std::erase_if(due_, [&](Id lane) {
+    LanePort* const port = find(lane);
+    std::function<void()> read = port == nullptr || port->is_lent() ? nullptr : port->lend_reading();
+    if (!read) return false;
+    loans->push_back({lane, std::move(read)});
+    return true;
+  });
+  const auto read = [loans](size_t index) { std::exchange((*loans)[index].read, nullptr)(); };
+  const auto finish = [this, loans](size_t index) {
+    if (LanePort* port = find((*loans)[index].lane); port != nullptr && port->is_lent()) port->finish_reading();
+  };
+  const auto finish_late = [this, finish](size_t index) { loop_.post([=] { finish(index); }); };
+  workers_.share(loans->size(), helpers, {read, finish, finish_late});
+  read_here();
+}
+
+void LaneTable::send(const std::shared_ptr<TrainSender>& sender, Train& train) {
+  if (!sender->has_queue() && (workers_.size() == 0 || train.size() < kLightTrain || !loop_.overworked())) {
+    sender->send(train);
+    return train.clear();
+  }
   bytes_to_write_ += train.size();
-  if (sender->enqueue(std::move(train))) to_write_.push_back(sender);
-  if (bytes_to_write_ >= kWorthAThread) write_all();
+  if (sender->enqueue(train)) to_write_.push_back(sender);
+  train.clear();
+  if (bytes_to_write_ >= kWorthAHandOff) write_all();
 }
 
 void LaneTable::write_all() {

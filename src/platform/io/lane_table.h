@@ -43,16 +43,22 @@ class LaneTable {
   // For ports.
   Loop& loop() { return loop_; }
   void read_at(MachineTime time, Id lane) { to_read_[time].push_back(lane); }
-  void send(const std::shared_ptr<TrainSender>& sender, Train train);
+  void send(const std::shared_ptr<TrainSender>& sender, Train& train);  // which it leaves empty
   void forget(Id lane) { ports_.erase(lane); }
 
  private:
+  LanePort* find(Id lane) const;
+  size_t helpers_for_reading() const;
+  void read_here();
+  void read_with(size_t helpers);
+
   Loop& loop_;
   WorkerPool& workers_;
   bool punctual_;
   bool within_machine_;
   std::unordered_map<Id, LanePort*> ports_;
   std::map<MachineTime, std::vector<Id>> to_read_;
+  std::vector<Id> due_;
   std::vector<std::shared_ptr<TrainSender>> to_write_;  // they have queues that no thread has yet
   size_t bytes_to_write_ = 0;
 };

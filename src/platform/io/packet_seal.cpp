@@ -44,8 +44,10 @@ bool PacketSeal::may_be_new(uint64_t number) const {
 
 std::optional<PacketSeal::Opened> PacketSeal::open(std::span<std::byte> packet) {
   if (lane_of(packet) != static_cast<LaneId>(id_)) return std::nullopt;
+  // In one load. One that had to be pieced together would wait for the last packet's bytes to reach memory.
   uint64_t number = 0;
-  std::memcpy(&number, &packet[sizeof(LaneId)], kNumberBytes);
+  std::memcpy(&number, &packet[kHeaderBytes - sizeof number], sizeof number);
+  number >>= 8 * (sizeof number - kNumberBytes);
   if (!may_be_new(number)) return std::nullopt;
   begin(packet.first(kHeaderBytes), number);
   const std::span<std::byte> content = content_of(packet);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/core/prefetch.h"
+
 namespace framealign::io {
 namespace {
 
@@ -13,7 +15,6 @@ constexpr size_t kWorthNoCopy = 512;
 // A node's frames have left the cache, and the cipher alone loads them too slowly. So it goes in steps, while the next
 // step is on its way.
 constexpr size_t kStepBytes = 3072;
-constexpr size_t kCacheLine = 64;
 static_assert(kStepBytes % RecordCipher::kBlockBytes == 0);
 
 // One buffer, warm in the cache, serves every link of a thread.
@@ -50,10 +51,7 @@ class SealedTransport::Slots {
   }
 
   void prefetch_until(size_t end) {
-    while (passed_ < end && left_ > 0) {
-      const ByteView bytes = take(end - passed_);
-      for (size_t at = 0; at < bytes.size(); at += kCacheLine) __builtin_prefetch(&bytes[at]);
-    }
+    while (passed_ < end && left_ > 0) prefetch(take(end - passed_));
   }
 
   // Returns what did not fit.

@@ -6,45 +6,14 @@
 #include <algorithm>
 #include <cstring>
 
-#include "platform/io/payload_pool.h"
-
 namespace framealign::io {
 namespace {
 
-constexpr size_t kMostTrainBytes = 65000;
-constexpr size_t kMostTrainPackets = 64;
 constexpr size_t kMostQueuedBytes = size_t{8} << 20;
 constexpr size_t kIpv4Headers = 28;
 constexpr size_t kIpv6Headers = 48;
 
 }  // namespace
-
-std::span<std::byte> Train::packet_at(size_t offset) const {
-  return bytes().subspan(offset, std::min(packet_bytes_, size_ - offset));
-}
-
-bool Train::has_room_for(size_t content_bytes) const {
-  const size_t packet = content_bytes + PacketSeal::kAddedBytes;
-  return empty() || (packet <= packet_bytes_ && size_ % packet_bytes_ == 0 &&
-                     size_ + packet <= std::min(kMostTrainBytes, kMostTrainPackets * packet_bytes_));
-}
-
-void Train::add(std::span<const ByteView> pieces, size_t content_bytes) {
-  const size_t packet = content_bytes + PacketSeal::kAddedBytes;
-  invariant(size_ + packet <= kMostTrainBytes);
-  if (empty()) {
-    buffer_ = allocate_payload(kMostTrainBytes);
-    packet_bytes_ = packet;
-  }
-  std::span<std::byte> room(buffer_.get() + size_ + PacketSeal::kHeaderBytes, content_bytes);
-  for (const ByteView piece : pieces) {
-    invariant(piece.size() <= room.size());
-    std::copy_n(piece.data(), piece.size(), room.data());
-    room = room.subspan(piece.size());
-  }
-  std::memset(room.data(), 0, room.size());
-  size_ += packet;
-}
 
 void TrainSender::adopt(Descriptor connected, bool is_ipv4) {
   socket_ = std::move(connected);
@@ -75,20 +44,24 @@ bool TrainSender::transmit(ByteView bytes, size_t packet_bytes) const {
 }
 
 void TrainSender::send(const Train& train) {
-  for (size_t at = 0; at < train.size(); at += train.packet_bytes()) seal_.seal(train.packet_at(at));
+  thread_local std::vector<std::byte> workspace(Train::kMostBytes);  // warm in the cache
+  const std::span<std::byte> all = std::span(workspace).first(train.size());
+  const size_t each = train.datagram_bytes();
+  train.seal_into(all, seal_);
   if (kernel_cuts_trains_) {
-    if (transmit(train.bytes(), train.packet_bytes()) || (errno != EIO && errno != EINVAL && errno != EMSGSIZE)) return;
+    if (transmit(all, each) || (errno != EIO && errno != EINVAL && errno != EMSGSIZE)) return;
     kernel_cuts_trains_ = errno != EIO;  // as through IPsec, or a card that makes no checksums
   }
-  for (size_t at = 0; at < train.size(); at += train.packet_bytes()) {
-    if (!transmit(train.packet_at(at), train.packet_bytes()) && errno == EMSGSIZE) measure_route();
+  for (size_t at = 0; at < all.size(); at += each) {
+    if (!transmit(all.subspan(at, std::min(each, all.size() - at)), each) && errno == EMSGSIZE) measure_route();
   }
 }
 
-bool TrainSender::enqueue(Train train) {
+bool TrainSender::enqueue(const Train& train) {
+  Train copy = train;
   const std::scoped_lock lock(mutex_);
   if (queued_bytes_ > kMostQueuedBytes) return false;
-  return queued_bytes_.fetch_add(queue_.emplace_back(std::move(train)).size()) == 0;
+  return queued_bytes_.fetch_add(queue_.emplace_back(std::move(copy)).size()) == 0;
 }
 
 void TrainSender::send_queue() {

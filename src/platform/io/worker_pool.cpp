@@ -58,6 +58,10 @@ void WorkerPool::leave_a_core_for_the_caller() {
   if (most_threads_ > 0) size_ = std::min(most_threads_, usable_cores() - 1);
 }
 
+size_t WorkerPool::helpers_for(size_t jobs, size_t weight, bool caller_is_overworked) const {
+  return std::min({weight / (caller_is_overworked ? kWorthAThread : kHeavyTurn), size_t{size_}, jobs - 1});
+}
+
 void WorkerPool::start_all() {
   const std::scoped_lock lock(mutex_);
   while (threads_.size() < size_) threads_.emplace_back([this] { work(); });

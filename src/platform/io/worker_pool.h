@@ -9,6 +9,12 @@
 
 namespace framealign::io {
 
+// Weights are in plain bytes, and a megabyte takes about half a millisecond. Waking a thread for little costs more than
+// it saves.
+inline constexpr size_t kWeightOfACall = size_t{24} << 10;  // with the packet that it sends, and waking the peer
+inline constexpr size_t kWorthAThread = size_t{768} << 10;  // of one link or several
+inline constexpr size_t kHeavyTurn = size_t{4} << 20;       // which holds up even a loop that has time to spare
+
 // Threads that take sending and reading off a busy loop. They start as they are needed.
 class WorkerPool {
  public:
@@ -20,6 +26,8 @@ class WorkerPool {
   unsigned size() const { return size_; }  // how many may work at once
   // The cores that a process may use can change while it runs. With more threads than those, the loop would starve.
   void leave_a_core_for_the_caller();
+
+  size_t helpers_for(size_t jobs, size_t weight, bool caller_is_overworked) const;
 
   // Each is given an index. Only `prepare` and `finish_late` run on other threads.
   struct Steps {
