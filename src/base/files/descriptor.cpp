@@ -110,13 +110,18 @@ Result<std::string> read_file(const std::filesystem::path& file) {
   if (!S_ISREG(status.st_mode) || status.st_size > kMaxSmallFileBytes) {
     return failure("{} is not a small, regular file", file.native());
   }
-  std::string text(static_cast<size_t>(status.st_size), '\0');
-  for (auto rest = std::as_writable_bytes(std::span(text)); !rest.empty();) {
-    const Result<size_t> size = in.read(rest);
-    if (size.value_or(0) == 0) return failure("cannot read {}: {}", file.native(), size ? "it shrank" : errno_text());
-    rest = rest.subspan(*size);
+  // The files of /proc and /sys do not have the sizes that they state.
+  constexpr size_t kSlack = 4096;
+  std::string text;
+  while (std::ssize(text) <= kMaxSmallFileBytes) {
+    const size_t done = text.size();
+    text.resize(std::max(static_cast<size_t>(status.st_size), done) + kSlack);
+    const Result<size_t> size = in.read(std::as_writable_bytes(std::span(text)).subspan(done));
+    if (!size) return failure("cannot read {}: {}", file.native(), errno_text());
+    text.resize(done + *size);
+    if (*size == 0) return text;
   }
-  return text;
+  return failure("{} is not a small, regular file", file.native());
 }
 
 }  // namespace framealign
