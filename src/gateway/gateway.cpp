@@ -17,7 +17,7 @@ AuthorPlace place_of_client(Host& host, const Link& link, const Hello& hello) {
   if (const size_t mark = from.rfind('#'); is_local && mark != std::string::npos)
     std::from_chars(from.data() + mark + 1, from.data() + from.size(), place.process);
   if (is_local || from.starts_with("127.") || from.starts_with("[::1]"))
-    std::tie(place.machine, place.boot) = std::pair(host.machine_id(), host.boot_id());
+    std::tie(place.machine, place.boot) = std::pair(id_of_this_machine_alone(host), host.boot_id());
   return place;
 }
 

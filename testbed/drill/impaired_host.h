@@ -16,6 +16,7 @@ class ImpairedHost : public Host {
   WallTime wall_now() const override { return vantage_.host.wall_now(); }
   uint64_t boot_id() const override { return vantage_.host.boot_id(); }
   uint64_t machine_id() const override { return vantage_.host.machine_id(); }
+  bool may_have_twins() const override { return vantage_.host.may_have_twins(); }
   uint64_t process_id() const override { return vantage_.host.process_id(); }
   bool has_ended(uint64_t process) const override { return vantage_.host.has_ended(process); }
   uint64_t random() override { return vantage_.host.random(); }

@@ -166,7 +166,9 @@ Drive& Computer::add_drive(uint64_t size) {
 
 uint64_t Process::boot_id() const { return hash_of(bytes_of(computer_.name()), computer_.power_losses_); }
 
-uint64_t Process::machine_id() const { return hash_of(bytes_of(computer_.name())) | 1; }
+uint64_t Process::machine_id() const { return hash_of(bytes_of(computer_.image_.value_or(computer_.name()))) | 1; }
+
+bool Process::may_have_twins() const { return computer_.image_.has_value(); }
 
 uint64_t Process::process_id() const {
   const auto& all = computer_.processes_;

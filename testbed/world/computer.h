@@ -36,6 +36,7 @@ class Process final : public Host {
   Duration time_suspended() const override { return suspended; }
   uint64_t boot_id() const override;
   uint64_t machine_id() const override;
+  bool may_have_twins() const override;
   uint64_t process_id() const override;
   bool has_ended(uint64_t process) const override;
   uint64_t random() override { return random_.next(); }
@@ -108,6 +109,7 @@ class Computer {
 
   Process& start_process(std::string name = {}, Identity identity = {});
   Drive& add_drive(uint64_t size);
+  void make_virtual(std::string image) { image_ = std::move(image); }  // the clones of an image have one machine id
   Address address(uint16_t port = kDefaultPort) const { return {name_, port}; }
 
   // Its cable to a second network is a computer too, with an address, two directions, cuts and ports of its own.
@@ -175,6 +177,7 @@ class Computer {
 
   World& world_;
   std::string name_;
+  std::optional<std::string> image_;
   const Random streams_;
   std::map<std::string, uint64_t> processes_started_;  // by name
   std::unordered_map<const Computer*, Random> datagram_streams_;

@@ -224,7 +224,7 @@ TEST_F(Desk, ItSaysWhetherAnAuthorIsConnectedOrWasSeenToEnd) {
   EXPECT_TRUE(desk_.answer(1, truck_).author_is_connected);
   desk_.note_author_went(1, nullptr);
   EXPECT_FALSE(desk_.answer(1, truck_).author_has_ended);
-  desk_.note_author_died(1, version_);
+  desk_.note_author_died(1, version_, true);
   EXPECT_TRUE(desk_.answer(1, truck_).author_has_ended);
   ASSERT_TRUE(put_hold(truck_, 1));
   EXPECT_FALSE(desk_.answer(1, truck_).author_has_ended);

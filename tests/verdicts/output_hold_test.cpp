@@ -285,7 +285,8 @@ TEST_F(HeldOutput, TwoFromCopiesOfOneCursorAreEachAwaited) {
 // A recorder falls silent, and another goes on from its cursor for longer than the history.
 class SucceededOutput : public HeldOutput {
  public:
-  explicit SucceededOutput(bool first_is_dead) {
+  explicit SucceededOutput(bool first_is_dead, bool is_virtual = false) {
+    if (is_virtual) truck_.make_virtual("image");
     start_recorder();
     const std::vector<std::byte> cursor = keep_cursor();
     world.run_for(1s);
@@ -294,7 +295,12 @@ class SucceededOutput : public HeldOutput {
       truck_.lose_power();
       output_.reset();
     }
-    successor_ = &add_viewer({.name = "iso", .mode = OutputMode::complete, .cursor = cursor});
+    OutputOptions options{.name = "iso", .mode = OutputMode::complete, .cursor = cursor};
+    if (is_virtual) {
+      resume_on_its_image(first_is_dead, std::move(options));
+    } else {
+      successor_ = &add_viewer(options);
+    }
     world.run_for(kLongAbsence);
   }
 
@@ -302,6 +308,15 @@ class SucceededOutput : public HeldOutput {
     std::vector<std::byte> seen;
     for (const Seat& seat : seats) {
       for (const HoldStanding& hold : seat.node->report().holds) wire::append(seen, hold);
+    }
+    return seen;
+  }
+  // How far each has got depends on its machine's random numbers.
+  std::vector<std::tuple<HoldId, HoldState, bool>> authors_at_the_nodes() const {
+    std::vector<std::tuple<HoldId, HoldState, bool>> seen;
+    for (const Seat& seat : seats) {
+      for (const HoldStanding& hold : seat.node->report().holds)
+        seen.emplace_back(hold.id, hold.state, hold.author_is_heard);
     }
     return seen;
   }
@@ -323,7 +338,23 @@ class SucceededOutput : public HeldOutput {
  private:
   void TestBody() override {}
 
+  void resume_on_its_image(bool is_a_reboot, OutputOptions options) {
+    sim::Computer& clone = world.add_computer("clone");
+    clone.make_virtual("image");
+    world.run_for(5s);
+    if (is_a_reboot) {
+      truck_.restore_power();
+      truck_.heal();
+    }
+    options.nodes = nodes();
+    const auto take = [this] {
+      while (on_the_image_->next() != nullptr) continue;
+    };
+    on_the_image_ = start_output((is_a_reboot ? truck_ : clone).start_process(), options, take).value();
+  }
+
   const Viewer* successor_ = nullptr;
+  std::unique_ptr<Output> on_the_image_;
 };
 
 TEST(Twins, ARecorderThatIsCutOffWhileItsCursorIsResumedLooksDead) {
@@ -334,6 +365,29 @@ TEST(Twins, ARecorderThatIsCutOffWhileItsCursorIsResumedLooksDead) {
   EXPECT_EQ(dead.successors_frames(), cut_off.successors_frames());
   cut_off.expect_the_first_to_be_awaited_and_to_lose_nothing();
   dead.expect_the_first_to_be_given_up_alone();
+}
+
+TEST(Twins, ACloneOfAVirtualMachineThatIsCutOffLooksLikeItsReboot) {
+  SucceededOutput rebooted(true, true);
+  SucceededOutput cloned(false, true);
+  EXPECT_THAT(rebooted.authors_at_the_nodes(), testing::Not(IsEmpty()));
+  EXPECT_EQ(rebooted.authors_at_the_nodes(), cloned.authors_at_the_nodes());
+  cloned.expect_the_first_to_be_awaited_and_to_lose_nothing();
+  rebooted.expect_the_first_to_be_given_up_alone();
+}
+
+// To the nodes, a machine that has taken its address resets its links in just this way.
+TEST_F(HeldOutput, AHangUpAfterASilenceDoesNotPassItsHoldOn) {
+  start_recorder();
+  const std::vector<std::byte> cursor = keep_cursor();
+  world.run_for(1s);
+  process_->pause();
+  world.run_for(4s);
+  kill_recorder();
+  world.run_for(10s);
+  add_viewer({.name = "iso", .mode = OutputMode::complete, .cursor = cursor});
+  world.run_for(5s);
+  EXPECT_EQ(open_holds(), 2);
 }
 
 TEST_F(HeldOutput, AGatewaysPausedClientKeepsItsHoldThoughANamesakeStartsFromItsCursor) {

@@ -24,10 +24,6 @@ bool tells_of_a_lack(const HeldCamera& camera) {
 
 bool has_sound(const Task& recording) { return std::ranges::count(recording.words, "--no-audio") == 0; }
 
-bool has_sound(const Hold& hold) {
-  return std::ranges::any_of(hold.cameras, [](const std::string& each) { return each.ends_with(kAnySound); });
-}
-
 bool has_begun(const Hold& hold) { return hold.state == HoldState::recording || hold.written_through != ClusterTime{}; }
 
 Duration rewind_of(const Task& recording) {
@@ -77,6 +73,9 @@ Hold amended(const Hold& hold, const Debts& debts, bool with_sound, HoldState st
 
 Hold ended(const Hold& hold, const Debts& rest, bool with_sound, const Debts& taken, std::set<std::string> known) {
   Hold next = amended(hold, rest, with_sound, HoldState::complete);
+  for (HeldCamera& camera : next.progress) {
+    if (share_of(rest, {camera.name}).empty()) camera.in_chunks.clear();  // they follow a hole that others now owe
+  }
   if (rest.empty()) {
     next.from = hold.from;
     next.to = std::max(hold.from, hold.written_through);

@@ -9,7 +9,6 @@
 namespace framealign::show {
 
 bool has_sound(const Task& recording);
-bool has_sound(const Hold& hold);
 bool has_begun(const Hold& hold);  // its recorder has spoken
 Duration rewind_of(const Task& recording);
 Debts asked_by(const Task& recording, ClusterTime since);

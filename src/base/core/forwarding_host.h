@@ -20,6 +20,7 @@ class ForwardingHost : public Host {
   Duration time_suspended() const override { return host_.time_suspended(); }
   uint64_t boot_id() const override { return host_.boot_id(); }
   uint64_t machine_id() const override { return host_.machine_id(); }
+  bool may_have_twins() const override { return host_.may_have_twins(); }
   uint64_t process_id() const override { return host_.process_id(); }
   bool has_ended(uint64_t process) const override { return host_.has_ended(process); }
   uint64_t random() override { return host_.random(); }

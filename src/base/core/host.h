@@ -198,8 +198,9 @@ class Host {
   virtual Duration time_suspended() const { return {}; }
   // Processes that have the same one have the same `now`. 0 if it is not known.
   virtual uint64_t boot_id() const { return 0; }
-  virtual uint64_t machine_id() const { return 0; }  // lasts through reboots; 0 if it is not known
-  virtual uint64_t process_id() const { return 0; }  // among those of this boot; 0 if it is not known
+  virtual uint64_t machine_id() const { return 0; }     // lasts through reboots; 0 if it is not known
+  virtual bool may_have_twins() const { return true; }  // with the same id, as the clones of a virtual machine do
+  virtual uint64_t process_id() const { return 0; }     // among those of this boot; 0 if it is not known
   // For such an id. False also where it cannot tell, as for a process of another container.
   virtual bool has_ended(uint64_t /*process*/) const { return false; }
   virtual uint64_t random() = 0;

@@ -28,6 +28,10 @@ bool may_overlap(const std::string& one, const std::string& other) {
 
 }  // namespace
 
+bool has_sound(const Hold& hold) {
+  return std::ranges::any_of(hold.cameras, [](const std::string& each) { return each.ends_with(kAnySound); });
+}
+
 Debts debts_of(const Hold& hold) {
   if (!hold.debts.empty()) return between(hold.debts, hold.from, hold.to);
   const std::set<std::string_view> all(hold.cameras.begin(), hold.cameras.end());

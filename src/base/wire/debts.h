@@ -14,6 +14,7 @@ inline HoldId hold_of_added_cameras(HoldId recording) {
   return show_hold_id("added cameras", std::to_string(recording));
 }
 
+bool has_sound(const Hold& hold);
 Debts debts_of(const Hold& hold);  // whether or not its files have them yet
 // Those that its files lack. An agent's reminder may list every camera, so that goes by the recording's `cameras`.
 Debts debts_left_by(const Hold& hold, const std::vector<std::string>& cameras);

@@ -87,7 +87,7 @@ bool HoldKeeper::may_succeed(const Hold& earlier) const {
   if (earlier.version <= ended_at_version_) return true;
   const AuthorPlace& place = earlier.place;
   const bool is_this_boot = place.boot != 0 && place.boot == host_.boot_id();
-  const bool is_this_machine = place.machine != 0 && place.machine == host_.machine_id();
+  const bool is_this_machine = place.machine != 0 && place.machine == id_of_this_machine_alone(host_);
   if (is_this_machine && place.boot != 0 && host_.boot_id() != 0 && !is_this_boot) return true;
   const bool is_a_namesake = earlier.name == hello_.name;
   if (place.is_at_a_gateway() && place.session == place_.session) return true;
@@ -105,7 +105,7 @@ void HoldKeeper::release_if_vacant() {
 
 void HoldKeeper::part_from_others(bool is_inherited) {
   std::tie(yields_, is_claiming_) = std::pair(true, is_inherited);
-  place_ = {host_.machine_id(), host_.boot_id(), host_.process_id()};
+  place_ = {id_of_this_machine_alone(host_), host_.boot_id(), host_.process_id()};
 }
 
 // The id follows from the old one, so a successor that has only that finds this hold again.
@@ -165,8 +165,9 @@ uint64_t HoldKeeper::next_version(HoldState state) {
 // A former process or an operator has used that version.
 void HoldKeeper::go_above(uint64_t version) {
   highest_version_ = std::max(highest_version_, version);
-  if (latest_ && latest_->version <= version && latest_->state != HoldState::expected)
-    latest_->version = next_version(latest_->state);
+  if (!latest_ || latest_->version > version) return;
+  is_overruled_ = gives_way_ || latest_->state == HoldState::expected;
+  if (!is_overruled_) latest_->version = next_version(latest_->state);
 }
 
 bool HoldKeeper::knows_earlier_word() const {

@@ -9,6 +9,9 @@
 
 namespace framealign {
 
+// For an AuthorPlace. A clone that starts would otherwise pass for the original after a reboot.
+inline uint64_t id_of_this_machine_alone(const Host& host) { return host.may_have_twins() ? 0 : host.machine_id(); }
+
 // The author's side of one hold. It tells every member the latest, again after each failure, and numbers the versions.
 // Destroying it leaves the hold as it is: only a last `publish` of another state ends one.
 class HoldKeeper {
@@ -45,6 +48,9 @@ class HoldKeeper {
   // For a hold whose id may have been copied. It falls silent whenever another author overrules it, until `reclaim` or
   // `answer_rival`. It takes up an inherited hold only with proof that its author has ended, or is this one.
   void part_from_others(bool is_inherited);
+  // For a word that was made from the earlier one, and so must not replace a later one. It then counts as stored.
+  void give_way() { gives_way_ = true; }
+  bool is_overruled() const { return is_overruled_; }
   void speak_for_client(const AuthorPlace& place) { place_ = place; }  // after that, in a gateway
   void release_if_vacant();  // for one that has only the cursor, so that a copy cannot end the original's hold
   bool has_no_more_to_say() const { return is_stored() || is_deposed_ || !refusal().empty(); }
@@ -100,6 +106,8 @@ class HoldKeeper {
   uint16_t protocol_ = kOldestVersion;
   std::string own_refusal_;
   bool yields_ = false;
+  bool gives_way_ = false;
+  bool is_overruled_ = false;
   bool is_claiming_ = false;   // it has yet to learn whose hold it is
   bool was_in_force_ = false;  // some node has had our word as its latest
   bool is_deposed_ = false;

@@ -5,6 +5,7 @@
 
 #include "base/wire/marks.h"
 #include "node/server/arrears.h"
+#include "node/server/folderless_holds.h"
 #include "time/clock/held_runs.h"
 
 namespace framealign {
@@ -56,6 +57,8 @@ void HoldDesk::on_record(RecordKey key, NodeCatalog::From /*from*/) {
   has_newly_ended_ |= !hold->is_open();
   reminders_.erase({hold->reminds_of, hold->id});
   if (hold->reminds_of != 0 && hold->is_open()) reminders_.emplace(hold->reminds_of, hold->id);
+  folderless_.erase(hold->id);
+  if (is_folderless(*hold)) folderless_.insert(hold->id);
   misdated_.note_hold(*hold);
   std::vector<HeldCamera> progress = std::exchange(hold->progress, {});
   known_[key.author] = {*hold, catalog_.catalog().records().at({RecordKind::hold, key.author}).body.size()};
@@ -66,6 +69,7 @@ void HoldDesk::on_record(RecordKey key, NodeCatalog::From /*from*/) {
 
 void HoldDesk::flush() {
   release_reminders();
+  release_folderless();
   marked_.flush();
   misdated_.flush();
   if (!std::exchange(has_newly_ended_, false)) return;
@@ -151,17 +155,32 @@ void HoldDesk::release_settled() {
     bytes -= known.bytes;
     known.is_unsettled = !is_settled(hold.id);
     if (known.is_unsettled) continue;
-    std::ignore = catalog_.take(record_of(Hold{.id = hold.id,
-                                               .version = (hold.version + 1) | 1,
-                                               .name = hold.name,
-                                               .from = hold.from,
-                                               .to = hold.to,
-                                               .state = HoldState::released,
-                                               .key_name = hold.key_name,
-                                               .key_cameras = hold.key_cameras,
-                                               .end = {.time = clock_()},
-                                               .written_through = hold.written_through}));
+    release(hold);
   }
+}
+
+void HoldDesk::release(const Hold& hold) {
+  std::ignore = catalog_.take(record_of(Hold{.id = hold.id,
+                                             .version = (hold.version + 1) | 1,
+                                             .name = hold.name,
+                                             .from = hold.from,
+                                             .to = hold.to,
+                                             .state = HoldState::released,
+                                             .key_name = hold.key_name,
+                                             .key_cameras = hold.key_cameras,
+                                             .end = {.time = clock_()},
+                                             .written_through = hold.written_through}));
+}
+
+// They take turns, since each is compared with every other hold.
+void HoldDesk::release_folderless() {
+  if (folderless_.empty()) return;
+  const auto next = folderless_.upper_bound(last_folderless_);
+  last_folderless_ = next != folderless_.end() ? *next : *folderless_.begin();
+  std::vector<const Hold*> others;
+  for (const Known& known : known_ | std::views::values) others.push_back(&known.terms);
+  const Hold& hold = known_.at(last_folderless_).terms;
+  if (is_written_elsewhere(hold, others)) release(hold);
 }
 
 void HoldDesk::forget_released() {
@@ -266,7 +285,7 @@ void HoldDesk::note_author_went(HoldId id, Author* author) {
       std::ranges::find(authors_.lower_bound(id), authors_.end(), author, [](auto& each) { return each.second; }));
 }
 
-void HoldDesk::note_author_died(HoldId id, uint64_t version) {
+void HoldDesk::note_author_died(HoldId id, uint64_t version, bool is_certain) {
   const auto known = known_.find(id);
   if (known == known_.end() || known->second.terms.version != version) return;
   Result<Hold> hold = hold_in(catalog_.catalog(), id);
@@ -275,7 +294,7 @@ void HoldDesk::note_author_died(HoldId id, uint64_t version) {
     ++hold->version;
     hold->state = HoldState::abandoned;
     std::ignore = catalog_.take(record_of(*hold));
-  } else if (hold->state == HoldState::recording && !hold->place.is_at_a_gateway()) {
+  } else if (is_certain && hold->state == HoldState::recording && !hold->place.is_at_a_gateway()) {
     std::ignore = catalog_.take(vacancy_of(*hold));
   }
 }

@@ -44,7 +44,7 @@ class HoldDesk : private NodeCatalog::Watcher {
   std::vector<Author*> authors_of(HoldId id) const;  // that are connected
   void note_author_came(HoldId id, Author* author) { authors_.emplace(id, author); }
   void note_author_went(HoldId id, Author* author);
-  void note_author_died(HoldId id, uint64_t version);  // after it had spoken that one
+  void note_author_died(HoldId id, uint64_t version, bool is_certain);  // after it had spoken that one
   void note_client_hung_up(HoldId id, uint64_t session, const Identity& gateway);
 
  private:
@@ -64,6 +64,8 @@ class HoldDesk : private NodeCatalog::Watcher {
   void release_reminders();
   void set_aside_if_ended(const Hold& next);
   void release_settled();
+  void release_folderless();
+  void release(const Hold& hold);
   void forget_released();
 
   NodeCatalog& catalog_;
@@ -73,6 +75,8 @@ class HoldDesk : private NodeCatalog::Watcher {
   MarkedHolds marked_{catalog_, retention_, misdated_};
   std::map<HoldId, Known> known_;
   std::set<std::pair<HoldId, HoldId>> reminders_;  // a hold, and an open one that `reminds_of` it
+  std::set<HoldId> folderless_;
+  HoldId last_folderless_ = 0;  // that was judged
   std::multimap<HoldId, Author*> authors_;
   std::map<SourceId, ClusterTime> needed_until_;  // when each is worth judging again
   bool has_newly_ended_ = false;

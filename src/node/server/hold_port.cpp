@@ -4,6 +4,7 @@ namespace framealign {
 namespace {
 constexpr unsigned kChecksForANewEstimate = 4;
 constexpr unsigned kChecksForAProbe = 3;
+constexpr unsigned kChecksInTouch = 8;         // no machine boots so soon
 constexpr unsigned kChecksBetweenProbes = 20;  // of an author that is silent
 constexpr unsigned kChecksUntilUnheard = 60;
 }  // namespace
@@ -53,9 +54,11 @@ Result<> HoldPort::handle(const Goodbye& /*goodbye*/) {
   return {};
 }
 
-// Silence is no such fact, since a machine that is cut off or paused will be back.
+// Silence is no such fact, since a machine that is cut off or paused will be back. After a silence, the link may have
+// been reset by a clone that has taken that machine's address.
 void HoldPort::on_hung_up() {
-  if (is_author_ && !will_return_) desk_.note_author_died(receipt_.id, version_spoken_);
+  const bool was_in_touch = silent_checks_ <= kChecksInTouch || is_paused_;
+  if (is_author_ && !will_return_) desk_.note_author_died(receipt_.id, version_spoken_, was_in_touch);
 }
 
 void HoldPort::send_receipt() {

@@ -7,7 +7,7 @@
 #include <cerrno>
 #include <csignal>
 #include <filesystem>
-#include <set>
+#include <map>
 #include <string>
 
 #include "base/core/bytes.h"
@@ -20,16 +20,28 @@ constexpr int kPidBits = 32;
 
 std::string text_in(const std::filesystem::path& file) { return read_file(file).value_or(""); }
 
+struct Card {
+  std::string address;
+  std::filesystem::path folder;
+};
+
 // Machines that were cloned from one image can share all else, so one that sees no card, as in a container, has no id.
-std::string least_card_address() {
-  std::set<std::string> addresses;
+Card card_with_least_address(const std::filesystem::path& root) {
+  std::map<std::string, std::filesystem::path> cards;
   std::error_code error;
-  for (std::filesystem::directory_iterator card("/sys/class/net", error), end; !error && card != end;
+  for (std::filesystem::directory_iterator card(root / "sys/class/net", error), end; !error && card != end;
        card.increment(error)) {
     std::error_code ignored;
-    if (std::filesystem::exists(card->path() / "device", ignored)) addresses.insert(text_in(card->path() / "address"));
+    if (std::filesystem::exists(card->path() / "device", ignored)) cards[text_in(card->path() / "address")] = *card;
   }
-  return addresses.empty() ? "" : *addresses.begin();
+  return cards.empty() ? Card{} : Card{cards.begin()->first, cards.begin()->second};
+}
+
+// Its maker gave it that address, and no software has changed it.
+bool has_a_burnt_in_address(const Card& card) {
+  constexpr std::string_view kOfAMaker = "048c";  // the second digit, without the bits for local and group addresses
+  return card.address.size() > 1 && kOfAMaker.find(card.address[1]) != std::string_view::npos &&
+         text_in(card.folder / "addr_assign_type").starts_with('0');
 }
 
 // A pid means something only within it.
@@ -47,11 +59,19 @@ uint64_t id_of(pid_t pid) {
 
 uint64_t machine_id() {
   static const uint64_t kId = [] {
-    const std::string card = least_card_address();
+    const std::string card = card_with_least_address("/").address;
     const std::string names = text_in("/etc/machine-id") + text_in("/proc/sys/kernel/hostname");
     return card.empty() ? 0 : hash_of(bytes_of(card + names)) | 1;
   }();
   return kId;
+}
+
+// A hypervisor makes up its guests' cards. Only x86 lists it among the processor's flags, so others never know.
+bool may_have_twins(const std::filesystem::path& root) {
+  const std::string processors = text_in(root / "proc/cpuinfo");
+  const bool is_bare_metal =
+      processors.find("\nflags") != std::string::npos && processors.find(" hypervisor") == std::string::npos;
+  return !is_bare_metal || !has_a_burnt_in_address(card_with_least_address(root));
 }
 
 uint64_t process_id() { return id_of(::getpid()); }

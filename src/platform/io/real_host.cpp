@@ -61,6 +61,10 @@ class Driver final : public RealHost {
     return kId;
   }
   uint64_t machine_id() const override { return io::machine_id(); }
+  bool may_have_twins() const override {
+    static const bool kMayHave = io::may_have_twins("/");
+    return kMayHave;
+  }
   uint64_t process_id() const override { return io::process_id(); }
   bool has_ended(uint64_t process) const override { return io::has_ended(process); }
   uint64_t random() override { return random_(); }
