@@ -50,7 +50,6 @@ known_issue(queue_through_handovers_unsyncs 3 framealign sim ${CMAKE_CURRENT_SOU
 known_issue(record_begins_under_a_mount_point 80)
 known_issue(recorder_crowds_out_a_live_output 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/recorder_crowds_out_a_live_output.toml --explore 10 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(recorder_grows_with_its_takes 3 tests/copier/copier_tests --gtest_also_run_disabled_tests --gtest_filter=Copying.DISABLED_WhatItKeeps*)
-known_issue(restarted_gateway_forgets_when_a_camera_was_split_off 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/restarted_gateway_forgets_when_a_camera_was_split_off.toml)
 known_issue(replaced_recording_keeps_its_hold_after_two_deaths 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/replaced_recording_keeps_its_hold_after_two_deaths.toml)
 known_issue(recorder_yields_to_a_foreign_queue 5 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/recorder_yields_to_a_foreign_queue.toml --explore 20 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(recorders_pause_behind_congested_nodes 10 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/recorders_pause_behind_congested_nodes.toml)

@@ -71,22 +71,17 @@ TEST_P(LaterDayTwins, BeforeAnyFinishAMachineThatBootsCutOffLooksStoppedAndIsNam
 
 INSTANTIATE_TEST_SUITE_P(HasBooted, LaterDayTwins, testing::Bool());
 
-TEST_F(LaterDay, ARetiredMachineIsGivenUpOnlyOnceWhileItHasNoCamerasAndOthersHave) {
-  machine_->agent->retire();
+TEST_F(LaterDay, ARetiredMachineThatWasGivenUpMayHaveBeenTurnedOnAgain) {
   stop_agent();
   Machine& other = on_air(add_machine("cam1"));
   other.stop_encoder();
   show_ = {.machines = {machine_->agent_name, other.agent_name}, .absent = {machine_->agent_name}};
-  show_.idle_machines = show_.absent;
-  EXPECT_NE(finish(show_, 10s).safety, Safety::safe) << "it may have been given cameras again, and lost them";
+  EXPECT_NE(finish(show_, 10s).safety, Safety::safe);
   show_.without = show_.absent;
   ASSERT_EQ(finish(show_).safety, Safety::safe);
   show_.without.clear();
-  EXPECT_EQ(finish(show_).safety, Safety::safe);
-  for (const auto& idle : {std::set<std::string>(), show_.machines}) {
-    show_.idle_machines = idle;
-    EXPECT_NE(finish(show_, 10s).safety, Safety::safe) << idle.size();
-  }
+  boot_cut_off();
+  EXPECT_THAT(finish(show_, 10s).awaited, ElementsAre(HasSubstr("the show file expects " + machine_->agent_name)));
 }
 
 }  // namespace

@@ -217,5 +217,17 @@ TEST_P(RolledBackMachine, ItsHalfDoesNotCallAShowSafeThatOnlyTheOtherKnowsOf) {
   EXPECT_THAT(finish().awaited, Contains(HasSubstr("have not heard")));
 }
 
+TEST_P(RolledBackMachine, NorDoesItBesideAnIdleMachine) {
+  Machine& idle = on_air(add_machine("idle"));
+  idle.stop_encoder();
+  world.run_for(8s);
+  take_snapshot_and_replace_a_seat();
+  keep_from(on_air(add_machine("show")).computer, {0, 2});
+  for (sim::Computer* computer : {&desk_, &idle.computer}) keep_from(*computer, {1, kReplacement});
+  roll_back(GetParam());
+  ASSERT_TRUE(world.run_until([&] { return conductors() == 2; }, 15s));
+  EXPECT_THAT(finish({}, 30s).awaited, testing::ElementsAre(HasSubstr("have not heard")));
+}
+
 }  // namespace
 }  // namespace framealign::rig

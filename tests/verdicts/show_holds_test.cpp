@@ -173,7 +173,7 @@ TEST_F(Debtors, ARecordingThatMovesToAnotherMachineKeepsItsStart) {
   EXPECT_NEAR(to_seconds(word_of(moved).from - asked), 0, 0.1);
 }
 
-TEST_F(Debtors, ARunningOneIsHeldFromTheOldMachinesReloadWhateverFolderTheNewOneIsGiven) {
+TEST_F(Debtors, ARunningOneIsHeldFromWhereItsFilesStopWhateverFolderTheNewOneIsGiven) {
   start_cameras(1);
   Gateway& truck = start_gateway();
   truck.follow({monday_});
@@ -181,13 +181,13 @@ TEST_F(Debtors, ARunningOneIsHeldFromTheOldMachinesReloadWhateverFolderTheNewOne
   record_afresh(monday_);
   truck.holds.note(hold_id_of(monday_), RecorderState::recording);
   world.run_for(5s);
-  const ClusterTime moved = now();
+  const ClusterTime written = word_of(monday_).written_through;
   truck.follow({recording("secnod", "cam*", "van")});
   world.run_for(12s);
   const Task mended = recording("second", "cam*", "van");
   start_gateway("van").follow({mended});
   world.run_for(3s);
-  EXPECT_NEAR(to_seconds(word_of(mended).from - moved), 0, 0.1);
+  EXPECT_NEAR(to_seconds(word_of(mended).from - written), 0, 0.1);
   EXPECT_THAT(standings(), testing::UnorderedElementsAre(is_of(monday_), is_of(mended)));
 }
 
@@ -463,10 +463,13 @@ TEST_F(StoppedDebtor, ItsHoldIsEndedThoughItsRecorderHangs) {
   kill_recorder();
   world.run_for(5s);
   const ClusterTime edited = now();
-  gateway.follow({tuesday_});
+  const ClusterTime written = word_of(monday_).written_through;
+  const Task narrow = recording("tuesday", "cam0");
+  gateway.follow({narrow});
   world.run_for(2s);
   gateway.holds.note(hold_id_of(monday_), RecorderState::finishing);
   world.run_for(6s);
+  EXPECT_EQ(word_of(narrow).from, written);
   EXPECT_NEAR(to_seconds(word_of(monday_).to - edited), 0, 0.1);
 }
 

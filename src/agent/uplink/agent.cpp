@@ -47,7 +47,6 @@ class CaptureAgent final : public Agent {
         .map([this](std::unique_ptr<Intake> intake) { intake_ = std::move(intake); });
   }
 
-  void retire() override { uplink_.announcer().retire(); }
   void expect_cameras(std::vector<std::string> names) override { uplink_.announcer().expect_cameras(std::move(names)); }
   void leave_pipes_open(const std::vector<std::string>& cameras) override { uplink_.leave_pipes_open(cameras); }
 

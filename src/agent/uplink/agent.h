@@ -35,7 +35,6 @@ class Agent {
 
   // Those that its show file gives it. Until it meets another, recordings of other cameras need not wait for it.
   virtual void expect_cameras(std::vector<std::string> names) = 0;
-  virtual void retire() = 0;  // the show goes on without this machine, until it expects cameras again
   virtual void stand_by_for(const std::vector<std::string>& cameras) = 0;  // replaces AgentOptions::standby_for
   // It is about to stop, and these cameras' pipes keep what their encoders write for the next agent.
   virtual void leave_pipes_open(const std::vector<std::string>& cameras) = 0;

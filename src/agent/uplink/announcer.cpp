@@ -22,7 +22,6 @@ void Announcer::note_key(std::vector<std::string> cameras) {
 }
 
 void Announcer::expect_cameras(std::vector<std::string> names) {
-  if (!names.empty()) has_news_ |= std::exchange(manifest_.is_retired, false);
   expected_cameras_ = {std::make_move_iterator(names.begin()), std::make_move_iterator(names.end())};
   note_what_may_begin();
 }

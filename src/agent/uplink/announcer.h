@@ -37,7 +37,6 @@ class Announcer {
 
   void note_key(std::vector<std::string> cameras);
   void expect_cameras(std::vector<std::string> names);
-  void retire() { has_news_ |= !std::exchange(manifest_.is_retired, true); }
   void note_time(const ClockReading& reading, MachineTime now) { jumps_.note(reading, now); }
   void maintain(const Outlook& outlook, MachineTime now);  // each tick
   void say_goodbye(const Outlook& outlook, MachineTime now);

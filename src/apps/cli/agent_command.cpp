@@ -31,7 +31,6 @@ void follow_show(Agent& agent, const show::Plan& share, std::vector<std::string>
     if (share.is_standby(task)) standby_for.push_back(task.name);
   }
   agent.expect_cameras(std::move(cameras));
-  if (!share.finishing_machines.empty()) agent.retire();
   agent.stand_by_for(standby_for);
 }
 

@@ -36,13 +36,11 @@ std::vector<std::string> cameras_of(const show::Member& output) {
 Result<> expect_show(const std::filesystem::path& file, FinishTerms& terms) {
   return show::read_members(file).map([&](const std::vector<show::Member>& members) {
     const bool is_over = show::has_ended(members);
-    std::set<std::string> busy;
     for (const show::Member& member : members) {
       const auto run = member.values.find("run");
       if (member.off && member.runner != Runner::agent) continue;
       if (member.runner == Runner::agent) {
         terms.machines.insert(member.fillings.machine.value_or(""));
-        if (!member.off) busy.insert(member.fillings.machine.value_or(""));
         if (!member.off || is_over) terms.cameras.insert(member.name());
       } else if (run != member.values.end() && std::ranges::count(run->second.words, kRecordCommand.name) > 0) {
         terms.recordings.insert(member.name());
@@ -52,7 +50,6 @@ Result<> expect_show(const std::filesystem::path& file, FinishTerms& terms) {
         terms.recorded[member.name()] = cameras_of(member);
       }
     }
-    std::ranges::set_difference(terms.machines, busy, std::inserter(terms.idle_machines, terms.idle_machines.end()));
   });
 }
 
@@ -112,7 +109,7 @@ void pass_on_what_status_misses(const Overview& overview, FinishInquiry& inquiry
 void expect_what_status_knows(const Overview& overview, FinishTerms& terms) {
   for (const ShowPart& part : overview.roll.parts) {
     if (part.runner != Runner::agent) continue;
-    if (terms.machines.insert(part.machine).second && part.digest == 0) terms.idle_machines.insert(part.machine);
+    terms.machines.insert(part.machine);
     terms.captured[part.machine] = part.cameras;
   }
   for (const auto* outputs : {&overview.outputs, &overview.earlier_outputs}) {

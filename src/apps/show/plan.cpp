@@ -54,12 +54,6 @@ bool Plan::is_standby(const Task& task) const {
   return task.runner == Runner::agent && std::ranges::count(standbys, Standby{task.name, task.machine}) > 0;
 }
 
-bool Plan::has_retired(const std::string& machine) const {
-  const auto is_its_camera = [&](const Task& task) { return task.runner == Runner::agent && task.machine == machine; };
-  return std::ranges::count(finishing_machines, machine) > 0 && std::ranges::none_of(tasks, is_its_camera) &&
-         std::ranges::count(tasks, Runner::agent, &Task::runner) > 0;
-}
-
 ShowRoll Plan::roll() const {
   std::map<std::pair<std::string, Runner>, uint32_t> digests;
   for (const Task& task : tasks) {

@@ -44,7 +44,6 @@ struct Plan {
   FRAMEALIGN_FIELDS(modified, tasks, wire::kMayEnd, finishing_machines, wire::kMayEnd, standbys)
 
   bool is_standby(const Task& task) const;
-  bool has_retired(const std::string& machine) const;  // its cameras are all off, and the show goes on
   ShowRoll roll() const;
 };
 

@@ -43,6 +43,26 @@ void ShowHolds::succeed(const Task& recording, bool was_failing) {
       .task = recording, .since = host_.now(), .is_left_over = true, .may_be_sealed = !was_failing};
 }
 
+void ShowHolds::restore(RecordingsWishes saved) {
+  const HoldId id = hold_id_of(saved.recording);
+  if (!recordings_.contains(id)) succeed(saved.recording, true);
+  recordings_[id].task = std::move(saved.recording);
+  recordings_[id].wishes = std::move(saved.wishes);
+}
+
+std::vector<RecordingsWishes> ShowHolds::wishes() const {
+  std::vector<RecordingsWishes> all;
+  for (const Recording& recording : recordings_ | std::views::values) {
+    if (!recording.wishes.empty()) all.push_back({recording.task, recording.wishes});
+  }
+  return all;
+}
+
+bool ShowHolds::has_told_the_nodes() const {
+  return std::ranges::none_of(recordings_ | std::views::values,
+                              [](const Recording& each) { return each.is_wanted && !each.wishes.empty(); });
+}
+
 void ShowHolds::follow(const std::vector<Task>& own, const std::vector<Task>& show) {
   edited_at_ = next_look_ = host_.now();
   looking_since_.reset();
@@ -92,7 +112,7 @@ void ShowHolds::want(const Task& task) {
   for (Wish& wish : recording.wishes) {
     if (wish.until == MachineTime::max() && cameras.erase(wish.cameras) == 0) wish.until = edited_at_;
   }
-  for (const std::string& each : cameras) recording.wishes.push_back({each, edited_at_});
+  for (const std::string& each : cameras) recording.wishes.push_back({each, edited_at_, recording.rewind});
 }
 
 void ShowHolds::leave(Recording& recording) const {
@@ -119,11 +139,15 @@ bool ShowHolds::may_start(HoldId recording) const {
   const auto found = recordings_.find(recording);
   if (amendments_.contains(recording)) return false;
   if (found == recordings_.end() || found->second.is_passed_on) return true;
+  const Recording& own = found->second;
+  // A recorder that reached the nodes first would begin when it was started. If the wish cannot last, its folder helps.
+  const auto is_the_last_gateways = [&](const Wish& wish) { return wish.since < own.since; };
+  if (do_wishes_last_ && (!own.is_left_over || std::ranges::any_of(own.wishes, is_the_last_gateways))) return false;
   const auto has_a_share_for_it = [&](const Recording& former) {
-    return !former.is_wanted && former.kind != Kind::homeless && shares_cameras(former.task, found->second.task);
+    return !former.is_wanted && former.kind != Kind::homeless && shares_cameras(former.task, own.task);
   };
-  return host_.now() - found->second.since >= kLookInterval &&
-         (found->second.is_left_over || std::ranges::none_of(recordings_ | std::views::values, has_a_share_for_it));
+  return host_.now() - own.since >= kLookInterval &&
+         (own.is_left_over || std::ranges::none_of(recordings_ | std::views::values, has_a_share_for_it));
 }
 
 Arrears ShowHolds::arrears_of(HoldId former) const {
@@ -168,7 +192,7 @@ void ShowHolds::take_a_step(const View& view) {
   for (const Recording& recording : recordings_ | std::views::values) {
     date(recording.since);
     for (const Wish& wish : recording.wishes) {
-      for (const MachineTime then : {wish.since - recording.rewind, wish.since, wish.until}) date(then);
+      for (const MachineTime then : {wish.since - wish.rewind, wish.since, wish.until}) date(then);
     }
   }
   for (auto& [id, recording] : recordings_) {
@@ -202,7 +226,7 @@ void ShowHolds::speak(const View& view) {
       if (recording.is_refused)
         host_.log(Severity::error, fmt::format("the nodes keep nothing for {}: {}", recording.task.name, refusal));
       if (edited_at_ <= amending_since_) {
-        recording.wishes.clear();
+        if (recording.is_wanted || !keeper->is_overruled()) recording.wishes.clear();
         recording.is_passed_on |= recording.is_wanted;
         if (recording.kind == Kind::elsewhere) recordings_.erase(found);  // its own gateway may still run it
       }
@@ -215,6 +239,7 @@ void ShowHolds::speak(const View& view) {
 void ShowHolds::amend(HoldId id, const std::string& name, Hold word) {
   amendments_[id] = {std::make_unique<HoldKeeper>(host_, id, name), std::move(word),
                      reader_->answer_for(id).hold.version};
+  amendments_[id].keeper->give_way();
 }
 
 Hold ShowHolds::word_of(HoldId id) const {
@@ -228,8 +253,8 @@ Hold ShowHolds::word_of(HoldId id) const {
 Debts ShowHolds::wishes_of(const Recording& recording, const Hold& word) const {
   const ClusterTime used_until = word.to != Hold::kOpenEnded && has_begun(word) ? word.to : ClusterTime{};
   Debts debts;
-  for (const auto& [cameras, since, until] : recording.wishes) {
-    const ClusterTime earliest = times_.at(word.is_open() ? since : since - recording.rewind);
+  for (const auto& [cameras, since, rewind, until] : recording.wishes) {
+    const ClusterTime earliest = times_.at(word.is_open() ? since : since - rewind);
     debts.push_back({cameras, std::max(earliest, std::min(used_until, times_.at(since))), times_.at(until)});
   }
   return new_to(word, between(std::move(debts), {}));
@@ -247,18 +272,26 @@ Debts ShowHolds::lacked_by(HoldId id, const Recording& former) const {
   return debts;
 }
 
-// A recorder that runs well fetches its own past. Nothing else can write what was meant for this very folder, or for a
-// recording of this name that never began.
+// Even a recorder that seems well may never write its last seconds. Nothing else can write what was meant for this very
+// folder, or for a recording of this name that never began.
 Debts ShowHolds::offered_to(const Task& task) const {
-  Debts debts;
+  Debts of_its_folder;
+  Debts of_others;
+  std::optional<Hold> folders_word;
   for (const auto& [id, former] : recordings_) {
-    if (former.is_wanted || former.recorder >= RecorderState::recording) continue;
+    if (former.is_wanted) continue;
     const Debts lacked = lacked_by(id, former);
-    const bool takes_all =
-        has_its_folder(task, former.task) || (task.name == former.task.name && !has_begun(word_of(id)));
-    add(debts, takes_all ? lacked : share_of(lacked, cameras_of(task)));
+    if (has_its_folder(task, former.task) && former.kind != Kind::homeless) {
+      if (has_begun(word_of(id))) folders_word = word_of(id);
+      if (former.recorder < RecorderState::recording) add(of_its_folder, lacked);
+    } else {
+      const bool takes_all =
+          has_its_folder(task, former.task) || (task.name == former.task.name && !has_begun(word_of(id)));
+      add(of_others, takes_all ? lacked : share_of(lacked, cameras_of(task)));
+    }
   }
-  return debts;
+  add(of_its_folder, folders_word ? new_to(*folders_word, of_others) : of_others);
+  return of_its_folder;
 }
 
 void ShowHolds::begin_debts(HoldId id, Recording& recording) {
@@ -369,9 +402,10 @@ bool ShowHolds::end_debts(HoldId id, Recording& former, const View& view) {
   const bool has_its_terms =
       std::tie(next.to, next.debts, next.progress) == std::tie(word.to, word.debts, word.progress);
   if (next.is_honoured()) {  // only an open hold has its recorder make a folder again
-    const bool needs_a_run =
-        has_its_terms && answer.arrears == Arrears::some && former.recorder != RecorderState::absent;
-    next.state = needs_a_run ? HoldState::expected : HoldState::complete;
+    const bool will_be_run = former.kind == Kind::elsewhere ? word.state == HoldState::expected &&
+                                                                  word.to != Hold::kOpenEnded && !next.debts.empty()
+                                                            : has_its_terms && former.recorder != RecorderState::absent;
+    next.state = will_be_run && answer.arrears == Arrears::some ? HoldState::expected : HoldState::complete;
   }
   if ((!has_its_terms || next.state != word.state) && !former.is_refused) {
     if (next.to != word.to && next.is_honoured()) next.end = occasion_at(view, next.to);

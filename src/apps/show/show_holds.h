@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "apps/show/plan.h"
+#include "apps/show/wishes.h"
 #include "base/wire/debts.h"
 #include "cluster/links/hold_keeper.h"
 #include "cluster/links/hold_reader.h"
@@ -26,8 +26,8 @@ enum class RecorderState : uint8_t {
 //     start, it is also owed what any former recording's files lack of them.
 //  2. A former recording is owed nothing after it left the show, and nothing that another's hold is seen to owe.
 //
-// So each frame is in some folder, or some hold owes it. The holds are the only record, and each look at them takes one
-// step, so a gateway may die at any moment.
+// So each frame is in some folder, or some hold owes it. The holds and the wishes that await them are the only
+// record, and each look at them takes one step, so a gateway may die at any moment.
 class ShowHolds {
  public:
   ShowHolds(Host& host, std::string machine) : host_(host), machine_(std::move(machine)) {}
@@ -35,10 +35,15 @@ class ShowHolds {
   // Before the first `follow`: every machine's tasks in the last gateway's file, and each recording that it left.
   void recall(const std::vector<Task>& show);
   void succeed(const Task& recording, bool was_failing);
+  void restore(RecordingsWishes saved);  // after those
 
   void follow(const std::vector<Task>& own, const std::vector<Task>& show);
   void note(HoldId recording, RecorderState state);
   void maintain(const View& view);  // call it a few times a second
+
+  std::vector<RecordingsWishes> wishes() const;  // for the next gateway
+  void note_wishes_last(bool they_do) { do_wishes_last_ = they_do; }
+  bool has_told_the_nodes() const;  // of all that the file asks for
 
   bool may_start(HoldId recording) const;  // not before its hold says what it is owed
   // Another machine's recording is to take on some of its cameras, and that one's hold has yet to say so.
@@ -47,12 +52,6 @@ class ShowHolds {
   Arrears arrears_of(HoldId former) const;
 
  private:
-  // Some cameras that the file has asked for, until a hold says so.
-  struct Wish {
-    std::string cameras;
-    MachineTime since;
-    MachineTime until = MachineTime::max();
-  };
   enum class Kind : uint8_t {
     own,
     elsewhere,  // another gateway's, which has left the show
@@ -106,6 +105,7 @@ class ShowHolds {
   std::set<std::string> shows_cameras_;
   std::map<HoldId, Recording> recordings_;
   MachineTime edited_at_{};
+  bool do_wishes_last_ = false;
   std::map<MachineTime, ClusterTime> times_;  // of edits, each dated once so that debts meet exactly
   std::optional<HoldReader> reader_;
   std::optional<MachineTime> looking_since_;

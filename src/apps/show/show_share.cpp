@@ -35,6 +35,7 @@ KeptShow ShowShare::keep() {
 
 void ShowShare::stop() {
   stopped_at_ = host_.now();
+  waiting_share_.reset();
   cut_short_ = supervisor_->stop();
 }
 
@@ -56,7 +57,16 @@ void ShowShare::follow(const Plan& share) {
   supervisor_->follow(share.tasks);
 }
 
+// A recorder must not drop a camera before something lasting says who is owed it from then on.
+bool ShowShare::keep_wishes() {
+  if (!has_taken_over_) return true;
+  const bool are_saved = wish_file_.save(holds_.wishes());
+  holds_.note_wishes_last(are_saved);
+  return are_saved || holds_.has_told_the_nodes();
+}
+
 void ShowShare::tend() {
+  if (keep_wishes() && waiting_share_) follow(*std::exchange(waiting_share_, std::nullopt));
   supervisor_->tend();
   const MachineTime now = host_.now();
   if (follower_) {
@@ -110,7 +120,11 @@ void ShowShare::take_over_recordings() {
   holds_.recall(last.tasks);
   std::vector<Task> share = share_of(last);
   for (Task& task : share | std::views::filter(is_recording)) name_its_hold(task);
+  std::vector<RecordingsWishes> wished = wish_file_.load();
+  std::ranges::transform(wished, std::back_inserter(share), &RecordingsWishes::recording);
   supervisor_->succeed(share);
+  for (RecordingsWishes& each : wished) holds_.restore(std::move(each));
+  has_taken_over_ = true;
 }
 
 void ShowShare::begin_reporting() {
@@ -154,9 +168,8 @@ void ShowShare::adopt(const Plan& plan) {
                         block_name(options_.runner), tasks.size() == 1 ? "" : "s", options_.file.string()));
   if (!has_plan_) take_over_recordings();
   if (options_.runner == Runner::gateway) holds_.follow(tasks, plan.tasks);
-  Plan share{.tasks = tasks, .standbys = plan.standbys};
-  if (plan.has_retired(options_.machine)) share.finishing_machines = {options_.machine};
-  follow(share);
+  waiting_share_ = {.tasks = tasks, .standbys = plan.standbys};
+  if (keep_wishes() || !has_plan_) follow(*std::exchange(waiting_share_, std::nullopt));
   has_plan_ = true;
 }
 

@@ -47,6 +47,7 @@ class ShowShare {
   void name_uncovered_cameras(const Plan& plan, Task& task) const;
   void adopt(const Plan& plan);
   void follow(const Plan& share);
+  bool keep_wishes();
   void send_report();
 
   Shell& shell_;
@@ -54,12 +55,15 @@ class ShowShare {
   Options options_;
   OnShare on_share_;
   ShowHolds holds_{host_, options_.machine};
+  WishFile wish_file_{shell_, options_.last_good.string() + ".wishes"};
+  std::optional<Plan> waiting_share_;  // until its wishes would outlast this process
   std::optional<Supervisor> supervisor_;
   std::optional<ViewFollower> follower_;
   ShowReport report_;
   MachineTime began_ = host_.now();
   MachineTime next_report_{};
   bool has_plan_ = false;
+  bool has_taken_over_ = false;  // the last gateway's recordings
   MachineTime stopped_at_{};
   std::vector<TaskReport> cut_short_;
 };

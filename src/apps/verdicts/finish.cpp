@@ -13,7 +13,6 @@
 #include "base/wire/seal.h"
 #include "base/wire/show_rolls.h"
 #include "cluster/links/placement.h"
-#include "time/clock/timebase.h"
 
 namespace framealign {
 namespace {
@@ -41,7 +40,6 @@ class Judge {
     const ClusterTime show_began = start_of_present_show(catalog_, terms_.machines);
     judge_stopped_machines(show_began);
     judge_cameras(show_began);
-    let_off_retired_machines();
     find_successors();
     judge_holds();
     judge_unlisted();
@@ -118,20 +116,6 @@ class Judge {
           "the encoder of {} may still hold frames; turn the camera off or stop its `ingest`, or give those up with "
           "--without",
           camera);
-    }
-  }
-
-  // A file that ends the show turns every camera off, so it does not tell who has had a part in it.
-  void let_off_retired_machines() {
-    if (terms_.idle_machines.size() == terms_.machines.size()) return;
-    for (const std::string& machine : terms_.idle_machines) {
-      const KnownSource* last = last_source_of(catalog_, machine);
-      if (has_left_for_good(catalog_, machine)) {
-        unheard_.erase(machine);
-      } else if (last != nullptr && last->manifest.said_goodbye && last->manifest.is_retired &&
-                 unheard_.contains(machine) && terms_.without.contains(machine)) {
-        close(last->manifest.source, last->watermark.number);
-      }
     }
   }
 
@@ -540,20 +524,26 @@ class Judge {
     has_unaccepted_losses_ |= !terms_.accepts_losses;
   }
 
-  // Nodes that were rolled back make a majority of their own, and the show may be running on the seats out of sight.
+  // A seat that was rolled back can make a majority with one that has been replaced, while the show runs on the seats
+  // out of sight. It would have learnt of that from any of them that it had heard since it started.
   void judge_unmet_seats() {
     const std::vector<const NodeReport*> reports = answering();
-    const auto has_run_here = [&](const KnownSource& source) {
-      return catalog_.is_open(source.manifest.source) || ran_until(source) >= time_of_epoch(reports[0]->view.epoch);
-    };
-    if (std::ranges::any_of(catalog_.sources() | std::views::values, has_run_here)) return;
     for (const MemberEvidence& member : evidence_.members) {
-      const auto has_not_met_it = [&](const NodeReport* node) {
-        return std::ranges::count(node->votes.unmet, member.name) > 0;
-      };
-      if (!member.report && !terms_.without.contains(member.name) && std::ranges::all_of(reports, has_not_met_it))
-        await("the nodes have not heard {} or any machine since they started; start it, or give it up with --without",
-              member.name);
+      if (member.report || terms_.without.contains(member.name)) continue;
+      uint32_t strangers = 0;
+      uint32_t seats = 0;
+      uint32_t acquaintances = 0;
+      for (const NodeReport* node : reports) {
+        const auto own = std::ranges::find(evidence_.layout, node->name, &Member::name);
+        if (own == evidence_.layout.end() || !own->has_seat) continue;
+        seats = std::max(seats, node->votes.seats);
+        ++(std::ranges::count(node->votes.unmet, member.name) > 0 ? strangers : acquaintances);
+      }
+      if (strangers > 0 && 2 * acquaintances <= seats)
+        await(
+            "some nodes have not heard {} since they started, so the show may have gone on there; start it, or give it "
+            "up with --without",
+            member.name);
     }
   }
 

@@ -31,7 +31,6 @@ struct FinishTerms {
   std::map<std::string, std::vector<std::string>> recorded;  // the names and patterns of each of those outputs
   std::map<std::string, std::vector<std::string>> captured;  // the cameras of each of `machines`, if they are known
   std::set<HoldId> successors;                               // as an earlier verdict of this inquiry found them
-  std::set<std::string> idle_machines;                       // of `machines`, those whose cameras are all off
 };
 
 struct MemberEvidence {

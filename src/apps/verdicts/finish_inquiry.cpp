@@ -60,7 +60,6 @@ std::optional<NodeReport> FinishInquiry::Witness::fresh_report() const {
   if (!up() || !has_told_its_catalog_ || !report_ || host().now() - reported_at_ > kAnswerLasts) return std::nullopt;
   NodeReport report{report_->name, report_->ready, report_->draining, report_->now};
   if (report.now != ClusterTime{}) report.now += host().now() - reported_at_;  // no earlier than the present
-  report.view.epoch = report_->view.epoch;
   report.view.history = report_->view.history;
   report.votes = report_->votes;
   report.store = report_->store;

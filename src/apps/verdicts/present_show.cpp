@@ -65,20 +65,4 @@ bool is_of_a_finished_show(const Catalog& catalog, const KnownSource& stopped, C
          std::ranges::none_of(stopped.manifest.runs, is_since);
 }
 
-const KnownSource* last_source_of(const Catalog& catalog, const std::string& machine) {
-  const KnownSource* last = nullptr;
-  for (const KnownSource& source : catalog.sources() | std::views::values) {
-    if (source.manifest.machine == machine && (last == nullptr || ran_until(source) > ran_until(*last))) last = &source;
-  }
-  return last;
-}
-
-bool has_left_for_good(const Catalog& catalog, const std::string& machine) {
-  const KnownSource* last = last_source_of(catalog, machine);
-  if (last == nullptr || !last->manifest.said_goodbye) return false;
-  const auto is_an_operators = [&](uint64_t closer) { return !catalog.sources().contains(closer); };
-  return last->manifest.is_retired &&
-         std::ranges::any_of(catalog.claims_to_close(last->manifest.source), is_an_operators);
-}
-
 }  // namespace framealign

@@ -144,10 +144,9 @@ struct Manifest {
   bool spool_unusable = false;  // it cannot read a spool that may hold frames
   uint64_t spool_secret = 0;    // by which a successor with another key proves itself; nodes tell it only to nodes
   std::vector<ExpectedFrames> expected;
-  bool is_retired = false;  // its show file has turned all of its cameras off, while other machines' went on
   FRAMEALIGN_FIELDS(source, version, machine, predecessors, generation, predecessors_listed, said_goodbye, outlived,
                     began, unlisted_until, runs, jumps, may_begin, wire::kMayEnd, key_cameras, last_words,
-                    spool_unusable, wire::kMayEnd, spool_secret, wire::kMayEnd, expected, wire::kMayEnd, is_retired)
+                    spool_unusable, wire::kMayEnd, spool_secret, wire::kMayEnd, expected)
   bool operator==(const Manifest&) const = default;
 
   bool well_formed() const;

@@ -23,6 +23,7 @@ Result<Hold> FormerHold::read() {
 Result<> FormerHold::leave_owing(const Debts& debts, bool with_sound) {
   Hold hold = hold_for(debts, with_sound, HoldState::complete);
   hold.to = std::ranges::max(debts, {}, &Debt::until).until;
+  keeper_.give_way();  // the nodes release it at once if other folders have those frames
   keeper_.publish(std::move(hold));
   return wait_until([this] { return keeper_.is_stored() || !keeper_.refusal().empty(); });
 }

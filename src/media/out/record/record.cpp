@@ -501,8 +501,13 @@ Result<bool> has_nothing_to_write(const Selection& selection, const RecordOption
     FormerHold hold(*client, options.hold, selection.output.name);
     return hold.read().and_then([&](const Hold& word) -> Result<bool> {
       if (!word.is_open() || (!state && debts_left_by(word, selection.cameras).empty())) return true;
-      if (is_anothers && !is_finished) return failure("{} has passed to another recording", options.to.folder.string());
-      return false;
+      if (!is_anothers || is_finished) return false;
+      return FormerHold(*client, state->hold, selection.output.name)
+          .read()
+          .and_then([&](const Hold& its) -> Result<bool> {
+            if (its.is_open()) return failure("{} has passed to another recording", options.to.folder.string());
+            return false;
+          });
     });
   });
 }
