@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/core/forwarding_host.h"
 #include "testbed/world/world.h"
 
 namespace framealign {
@@ -47,6 +48,15 @@ struct Sender {
   size_t unsent = 0;
   double delivered = 0;  // in the last run, as a share of the wire
   SendScheduler::Flow flow;
+};
+
+// A simulated one sends for nothing.
+class CostlyHost final : public ForwardingHost {
+ public:
+  using ForwardingHost::ForwardingHost;
+  Strain strain() const override { return {.seconds_per_byte = 1e-9 / cores}; }
+
+  int cores = 1;
 };
 
 class SendSchedulerTest : public testing::Test {
@@ -99,7 +109,7 @@ class SendSchedulerTest : public testing::Test {
   }
 
   sim::World world_;
-  Host& host_ = world_.add_computer("node").start_process();
+  CostlyHost host_{world_.add_computer("node").start_process()};
   SendScheduler scheduler_{host_};
   std::deque<Sender> senders_;
   double wire_ = kWire;
@@ -140,6 +150,17 @@ TEST_F(SendSchedulerTest, RecordersCatchUpGentlyOnlyWhileAReaderIsInHaste) {
   run_for(1s);
   run_for(1s);
   EXPECT_GT(one.delivered + other.delivered, 6);
+}
+
+TEST_F(SendSchedulerTest, BesideAReaderInHasteRecordersGetMoreOfANodeWithMoreCores) {
+  wire_ = kAllItCan;
+  host_.cores = 2;
+  Sender& live = add(precedence_of_live(0), kWire / 10);
+  const Sender& one = add(Precedence::recorder, kAllItCan);
+  const Sender& other = add(Precedence::recorder, kAllItCan);
+  live.flow.note_haste(true, host_.now());
+  run_for(1s);
+  EXPECT_NEAR(one.delivered + other.delivered, 6.3, 0.4);
 }
 
 TEST_F(SendSchedulerTest, OneLiveLinkGetsAllThatItNeedsBesideManyReplays) {

@@ -26,9 +26,9 @@ constexpr Duration kWireBurst = 15ms;  // outlasts a busy turn of the loop
 constexpr Duration kMostDebt = 100ms;
 constexpr int kWireOverTrickle = 30;  // recorders always get a trickle, since they too must go on after a failure
 
-// A recorder that catches up could keep the loop busy for longer than a reader in haste can wait. The limit eases
+// A recorder that catches up could keep the cores busy for longer than a reader in haste can wait. The limit eases
 // while it binds, so that recorders of any size keep up.
-constexpr double kRateBesideHaste = 300e6;  // bytes a second
+constexpr double kCpuShareBesideHaste = 0.3;
 constexpr Duration kEasingTime = 10s;
 
 constexpr Duration kQueued = 30ms;
@@ -189,8 +189,9 @@ void SendScheduler::Flow::note_sent(size_t bytes, MachineTime now) {
   const Duration on_the_wire = from_seconds(static_cast<double>(bytes) / scheduler_.wire_.rate());
   occupy(scheduler_.wire_free_at_, on_the_wire, now);
   if (!is_live(precedence_) && scheduler_.has_reader_in_haste(now)) {
+    const double seconds = static_cast<double>(bytes) * scheduler_.host_.strain().seconds_per_byte;
     scheduler_.loop_free_at_ = std::max(scheduler_.loop_free_at_, now - kPollInterval) +
-                               from_seconds(static_cast<double>(bytes) / (kRateBesideHaste * scheduler_.easing_));
+                               from_seconds(seconds / (kCpuShareBesideHaste * scheduler_.easing_));
   }
   if (may_trickle(precedence_)) occupy(scheduler_.trickle_free_at_, kWireOverTrickle * on_the_wire, now);
   if (!is_live(precedence_)) machine_->note_sent(bytes, now);
