@@ -291,9 +291,11 @@ struct StoreReport {
   uint32_t cores = 0;
   Relief relief = Relief::none;
   uint32_t streams_left_out = 0;
+  Duration repair_time_left{};  // until those frames have their copies, at its present pace; zero if it has none
   FRAMEALIGN_FIELDS(recovering, saving, ring_bytes, used_bytes, memory_bytes, received_bytes, sent_bytes, written_bytes,
                     commit_time, oldest, horizon, single_copy_frames, cameras, all_copied_at, catching_up_with,
-                    ring_loss, wire::kMayEnd, loop_time, cpu_time, cores, relief, streams_left_out)
+                    ring_loss, wire::kMayEnd, loop_time, cpu_time, cores, relief, streams_left_out, wire::kMayEnd,
+                    repair_time_left)
 };
 
 // What a node's machine can carry, in bytes a second. Zero is unknown.
