@@ -13,6 +13,8 @@ namespace {
 constexpr uint64_t kNone = RunPlaces::kNone;
 constexpr size_t kBytesPerPart = size_t{256} << 10;
 constexpr uint64_t kEntriesSampledForSize = 16;
+constexpr uint64_t kEntriesBetweenSamples = 250;
+constexpr size_t kAnswersToLookAtAll = 50;       // the logs that the query does not take in
 constexpr Duration kLongestUsualBundle = 500ms;  // the index has only a bundle's first time
 
 struct Bounds {
@@ -29,7 +31,7 @@ Bounds bounds_of(StoredCamera& camera, Position position) {
   return {piece->oldest, piece->newest, piece->mean_payload_bytes};
 }
 
-uint32_t usual_bytes(StoredCamera& camera, const Range& range) {
+uint32_t sampled_bytes(StoredCamera& camera, const Range& range) {
   const uint64_t count = std::min(range.size(), kEntriesSampledForSize);
   uint64_t total = 0;
   for (uint64_t index = range.end - count; index < range.end; ++index)
@@ -50,6 +52,12 @@ std::optional<uint64_t> saved_before(const RunHolding& run, uint64_t limit) {
 
 bool has_unbroken(const RunHolding& run, uint64_t first, uint64_t last) {
   return std::ranges::any_of(run.saved, [&](const SavedSpan& span) { return span.first <= first && last < span.end; });
+}
+
+// No entry that turns up can move them.
+bool is_final(const RunPlaces& start, const RunHolding& run) {
+  return start.first_within == 0 || (start.first_within != kNone && start.keyframe_before != kNone &&
+                                     has_unbroken(run, start.keyframe_before, start.first_within));
 }
 
 // Given the first entry that this store has of a bundle. After a hole, it may have begun at another store.
@@ -76,6 +84,27 @@ void RunInventory::introduce(StoredCamera& camera, Told& told, Inventory& summar
   told.from = starts_.try_emplace(name, query_.from).first->second;
 }
 
+void RunInventory::introduce_new_logs(Inventory& summary) {
+  for (; told_.size() < store_.cameras().size(); told_.emplace_back())
+    untold_.push_back(static_cast<uint32_t>(told_.size()));
+  std::erase_if(untold_, [&](uint32_t id) {
+    StoredCamera& camera = store_.cameras()[id];
+    if (camera.saved.empty()) return false;
+    introduce(camera, told_[id], summary);
+    if (told_[id].selected) selected_.push_back(id);
+    return true;
+  });
+}
+
+// So that the store can give its place to another log.
+bool RunInventory::forget_if_empty(uint32_t id) {
+  Told& told = told_[id];
+  if (!told.log || !(*told.log)->saved.empty()) return false;
+  told = {};
+  untold_.push_back(id);
+  return true;
+}
+
 std::vector<Inventory> RunInventory::answer(uint64_t number, ClusterTime released_through) {
   released_through_ = released_through;
   Inventory summary{.number = number, .draining = store_.draining()};
@@ -84,12 +113,16 @@ std::vector<Inventory> RunInventory::answer(uint64_t number, ClusterTime release
                          [&](const std::string& name) { return !peer_.may(Action::watch_the_past, name); });
   }
   std::vector<RunHolding> runs;
-  told_.resize(store_.cameras().size());
-  for (StoredCamera& camera : store_.cameras()) {
-    Told& told = told_[camera.id];
-    if (!told.log && !camera.saved.empty()) introduce(camera, told, summary);
-    if (told.selected && !add_changes(camera, told, runs)) summary.coverage = Coverage::loading;
-    if (told.log && camera.saved.empty()) told = {};
+  introduce_new_logs(summary);
+  runs.reserve(selected_.size());
+  std::erase_if(selected_, [&](uint32_t id) {
+    Told& told = told_[id];
+    if (!add_changes(**told.log, told, runs)) summary.coverage = Coverage::loading;
+    return forget_if_empty(id);
+  });
+  for (size_t count = (told_.size() / kAnswersToLookAtAll) + 1; count > 0 && !told_.empty(); --count) {
+    last_looked_at_ = (last_looked_at_ + 1) % static_cast<uint32_t>(told_.size());
+    if (!told_[last_looked_at_].selected) forget_if_empty(last_looked_at_);
   }
   if (!store_.ring().recovered()) summary.coverage = Coverage::loading;
   if (summary.coverage == Coverage::whole && (!store_.has_all_it_had() || store_.ring_is_lost()))
@@ -135,7 +168,8 @@ bool RunInventory::add_changes(StoredCamera& camera, Told& told, std::vector<Run
     told.starts.erase(rest[0].run);
   }
   bool is_placed = true;
-  std::vector<Range> now_told;
+  std::vector<Range>& now_told = spare_ranges_;
+  now_told.clear();
   for (std::span<const Range> rest = saved; !rest.empty();) {
     std::span<const Range> of_run = ranges_of(rest, rest[0].run);
     rest = rest.subspan(of_run.size());
@@ -150,12 +184,20 @@ bool RunInventory::add_changes(StoredCamera& camera, Told& told, std::vector<Run
     }
     now_told.insert(now_told.end(), of_run.begin(), of_run.end());
   }
-  told.saved = std::move(now_told);
+  told.saved.swap(now_told);
   return is_placed;
 }
 
+uint32_t RunInventory::usual_bytes(StoredCamera& camera, Told& told, const Range& last) {
+  const Range& sample = told.sample;
+  if (sample.run != last.run || sample.size() < kEntriesSampledForSize ||
+      last.end - sample.end > kEntriesBetweenSamples)
+    std::tie(told.sample, told.usual_bytes) = std::pair(last, sampled_bytes(camera, last));
+  return told.usual_bytes;
+}
+
 std::optional<RunHolding> RunInventory::describe(StoredCamera& camera, Told& told, std::span<const Range> saved) {
-  RunHolding run{.log = camera.name, .run = saved[0].run, .usual_entry_bytes = usual_bytes(camera, saved.back())};
+  RunHolding run{.log = camera.name, .run = saved[0].run, .usual_entry_bytes = usual_bytes(camera, told, saved.back())};
   for (Range range : saved) {
     if (range.limit() > told.withheld_from) {
       range.end = std::max(range.start(), told.withheld_from).index;
@@ -176,9 +218,7 @@ std::optional<RunHolding> RunInventory::describe(StoredCamera& camera, Told& tol
   if (!start || !beyond) return std::nullopt;
   run.places = *start;
   run.places.first_beyond = *beyond;
-  if (start->first_within != kNone && has_unbroken(run, start->keyframe_before, start->first_within) &&
-      start->keyframe_before != kNone)
-    told.starts.emplace(run.run, *start);
+  if (known == told.starts.end() && is_final(*start, run)) told.starts.emplace(run.run, *start);
   return run;
 }
 

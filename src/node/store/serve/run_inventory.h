@@ -25,10 +25,15 @@ class RunInventory {
     bool selected = false;            // the key may watch it, and the query takes it in
     ClusterTime from{};
     std::vector<Range> saved;
+    Range sample;  // whose last entries have that mean size
+    uint32_t usual_bytes = 0;
     Position withheld_from;             // it never goes back
     std::map<RunId, RunPlaces> starts;  // that no further entry can move, so that their chapters may be shelved again
   };
 
+  void introduce_new_logs(Inventory& summary);
+  bool forget_if_empty(uint32_t id);  // says whether it did
+  static uint32_t usual_bytes(StoredCamera& camera, Told& told, const Range& last);
   void introduce(StoredCamera& camera, Told& told, Inventory& summary);
   Position first_too_young(const StoredCamera& camera);
   bool add_changes(StoredCamera& camera, Told& told, std::vector<RunHolding>& runs);  // false while it has to load
@@ -45,6 +50,11 @@ class RunInventory {
   CameraChoice choice_;
   std::map<std::string, ClusterTime> starts_;
   std::vector<Told> told_;  // by camera id
+  // An answer looks only at these two, so it costs nothing for the logs that the query leaves out.
+  std::vector<uint32_t> selected_;
+  std::vector<uint32_t> untold_;
+  uint32_t last_looked_at_ = 0;  // of the others
+  std::vector<Range> spare_ranges_;
   std::set<uint64_t> loading_;
   Lifetime lifetime_;
 };
