@@ -148,9 +148,9 @@ void Publisher::ask(const AskHouseTime& question) {
 
 void Publisher::expect(const ExpectFrames& frames) {
   const auto told = expected_.find(frames.camera);
-  if (told == expected_.end() ? !frames.any() : told->second == frames) return;
+  if (told == expected_.end() ? frames.is_empty() : told->second == frames) return;
   expected_.erase(frames.camera);
-  if (frames.any()) expected_[frames.camera] = frames;
+  if (!frames.is_empty()) expected_[frames.camera] = frames;
   if (link_) wire::send(*link_, frames);
   push();
 }

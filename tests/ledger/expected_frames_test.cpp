@@ -82,6 +82,23 @@ TEST_F(Expecting, SoTheyDoIfTheNodesRestartMeanwhile) {
   expect_every_frame(output);
 }
 
+TEST_F(Expecting, AStillWhoseRunStaysOpenIsPassedOnceItsEncoderSaysThatItHoldsNothing) {
+  stage.begin_take();
+  rig.world.run_for(3s);
+  stage.hang();
+  rig.world.run_for(12s);
+  EXPECT_GT(lag_of(output), 11s);
+  stage.say_it_is_still();
+  rig.world.run_for(2s);
+  for (int look = 0; look < 20; ++look, rig.world.run_for(130ms)) EXPECT_LT(lag_of(output), 4700ms);
+  stage.end_still();
+  rig.world.run_for(3s);
+  EXPECT_LT(lag_of(output), 1s);
+  stage.end_take();
+  rig.world.run_for(10s);
+  expect_every_frame(output);
+}
+
 TEST_F(Expecting, NoOtherCameraAndNoLaterOutputWaits) {
   const Viewer& of_an_idle_camera = watch("idle");
   shoot_until_a_still();

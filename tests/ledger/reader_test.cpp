@@ -112,6 +112,41 @@ TEST_F(Reader, EitherHolderMayBeCutOffWithoutStallingAFetch) {
   }
 }
 
+TEST_F(Reader, AFetchLeavesAHolderThatHasMissedOnePoll) {
+  rig.world.run_for(5s);
+  reading.list({{"camera"}});
+  for (const size_t rank : {0, 1}) {
+    holder(rank).cut_off();
+    const auto began = rig.world.now();
+    size_t got = 0;
+    for (const uint64_t first : {0, 10})
+      reading.reader->fetch("camera", {run(), first, first + 10}, [&](const auto& part) { got += part.size(); });
+    ASSERT_TRUE(rig.world.run_until([&] { return got == 20; }, 10s));
+    EXPECT_LT(rig.world.now() - began, 220ms);
+    holder(rank).heal();
+    rig.world.run_for(15s);
+  }
+}
+
+TEST_F(Reader, AnUrgentQueryGoesOnWithoutOneMemberAndRulesNothingOut) {
+  rig.world.run_for(5s);
+  holder(0).cut_off_from(reading.computer);
+  const auto began = rig.world.now();
+  EXPECT_TRUE(reading.list({.cameras = {"camera"}, .is_urgent = true}).is_provisional);
+  EXPECT_LT(rig.world.now() - began, 50ms);
+  expect_exact(reading.fetch("camera", {run(), 0, 100}), {run(), 0, 100});
+  rig.world.run_for(600ms);
+  EXPECT_FALSE(reading.listing().is_provisional);
+  EXPECT_THAT(reading.ever_said, ElementsAre(Standing::held, Standing::pending));
+}
+
+TEST_F(Reader, AnUrgentQueryWaitsForTwoMembersThatMayHideASource) {
+  for (const size_t rank : {0, 1}) holder(rank).cut_off_from(reading.computer);
+  const auto began = rig.world.now();
+  EXPECT_FALSE(reading.list({.cameras = {"camera"}, .is_urgent = true}).is_provisional);
+  EXPECT_GE(rig.world.now() - began, 500ms);
+}
+
 TEST_F(Reader, FramesOfAbsentHoldersAreUnavailableAndNeverLost) {
   rig.world.run_for(5s);
   reading.list({{"camera"}});

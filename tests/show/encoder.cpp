@@ -51,6 +51,8 @@ void Encoder::fall_silent(bool may_hold) {
   wire::send(*link_, CloseCamera{});
 }
 
+void Encoder::say_it_is_still() { wire::send(*link_, ExpectFrames{.camera = camera_, .is_still = true}); }
+
 void Encoder::go_on_after_silence(uint64_t held) {
   wire::send(*link_, OpenCamera{.name = camera_, .rate = kRate, .continues = true});
   const uint64_t lead = options_.b_frames > 0 ? 1 : 0;

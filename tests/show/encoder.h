@@ -40,6 +40,7 @@ class Encoder : private Link::Handler {
 
   void hand_over_only_the_reference();  // of the next bundle, while it hangs
   void fall_silent(bool may_hold);      // as `ingest` does in a still: it ends the run, and says what may still come
+  void say_it_is_still();               // with its camera open
   void go_on_after_silence(uint64_t held);  // in a new run, with so many frames from before it
 
   void go_on_after_a_loss();  // in a new run, which cannot be decoded

@@ -152,10 +152,10 @@ Result<> EncoderLink::handle(const ExpectFrames& frames, Bytes& /*payload*/) {
   if (auto named = check_name(frames.camera); !named) return named;
   if (!link_->peer().may(Action::publish, frames.camera)) return failure("this key may not publish {}", frames.camera);
   expected_.erase(frames.camera);
-  if (!frames.any()) return {};
+  if (frames.is_empty()) return {};
   if (expected_.size() >= kMaxCamerasPerAgent) return failure("an encoder has at most {} cameras", kMaxCamerasPerAgent);
   const MachineTime to = std::clamp(frames.to, MachineTime{}, host_.now());
-  expected_[frames.camera] = {frames.camera, std::clamp(frames.from, MachineTime{}, to), to};
+  expected_[frames.camera] = {frames.camera, std::clamp(frames.from, MachineTime{}, to), to, !frames.any()};
   return {};
 }
 

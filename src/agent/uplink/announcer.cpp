@@ -158,6 +158,7 @@ void Announcer::tell(const std::vector<StoreLink*>& stores, const Outlook& outlo
                                    .through = lists_all_ ? outlook.through : ClusterTime{},
                                    .progress = book_.progress(),
                                    .sent = outlook.present}}};
+  for (RunProgress& run : news.watermarks.front().progress) run.is_still = outlook.stills.contains(run.camera);
   for (StoreLink* store : stores) {
     const Told before = std::exchange(told_[store], {store->connection(), manifest_.version});
     const bool has_manifest = before.connection == store->connection() && before.version == manifest_.version;

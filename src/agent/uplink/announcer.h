@@ -25,6 +25,7 @@ class Announcer {
     ClusterTime through{};
     ClusterTime present{};  // at the latest; zero if unknown
     std::vector<ExpectedFrames> expected;
+    std::set<std::string> stills;
   };
 
   Announcer(SourceId source, std::string machine, const RunBook& book, const View& view,

@@ -12,7 +12,14 @@ void Expectations::follow(const FramesExpected& all) {
     const auto told = all.find(each.first);
     return !each.second.lapses && (told == all.end() || told->second != each.second.told);
   });
-  for (const auto& [camera, frames] : all) by_camera_.try_emplace(camera, Expectation{frames});
+  stills_.clear();
+  for (const auto& [camera, frames] : all) {
+    if (frames.is_still) {
+      stills_.insert(camera);
+    } else {
+      by_camera_.try_emplace(camera, Expectation{frames});
+    }
+  }
 }
 
 void Expectations::leave_pipes_open(const std::vector<std::string>& cameras, MachineTime now) {

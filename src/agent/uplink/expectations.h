@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,7 +22,8 @@ class Expectations {
   // Each is dated once, so that the manifest does not change with the clock.
   void date(const std::function<ClusterTime(MachineTime)>& time_of);
   std::vector<ExpectedFrames> list() const;
-  ClusterTime earliest_of(const std::string& camera) const;  // the greatest time if none is expected
+  ClusterTime earliest_of(const std::string& camera) const;        // the greatest time if none is expected
+  const std::set<std::string>& stills() const { return stills_; }  // cameras whose encoders hold nothing
 
  private:
   struct Expectation {
@@ -31,6 +33,7 @@ class Expectations {
   };
 
   std::map<std::string, Expectation> by_camera_;
+  std::set<std::string> stills_;
 };
 
 }  // namespace framealign

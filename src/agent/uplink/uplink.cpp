@@ -217,7 +217,8 @@ Announcer::Outlook Uplink::outlook(MachineTime now) const {
           .began = recovery_.began_by(now),
           .through = std::min(through(now), book_.open_runs_through(pauses_.earliest_sending(now))),
           .present = reading && reading->certified ? reading->latest() : ClusterTime{},
-          .expected = expectations_.list()};
+          .expected = expectations_.list(),
+          .stills = expectations_.stills()};
 }
 
 void Uplink::announce(MachineTime now) {

@@ -25,6 +25,7 @@ RunProgress progress_of(const KnownSource& source, const ManifestRun& run) {
   for (const RunProgress& progress : source.watermark.progress) {
     if (progress.run != run.run || progress.camera != run.camera) continue;
     all.entries = std::max(all.entries, progress.entries);
+    all.is_still = progress.is_still;
     all.unsaved.insert(all.unsaved.end(), progress.unsaved.begin(), progress.unsaved.end());
   }
   return all;
@@ -286,6 +287,7 @@ RunStanding Catalog::standing_of(const std::vector<Listing>& listings) const {
     if (speaker == nullptr || listing.knows_more_than(*speaker)) speaker = &listing;
     if (run.saved || !is_open(listing.source->manifest.source)) continue;
     if (saver == nullptr || listing.knows_more_than(*saver)) saver = &listing;
+    if (run.open()) standing.is_still = progress.is_still && (standing.is_still || !standing.may_grow);
     standing.may_grow |= run.open();
     standing.to_come.add({run.run, progress.entries, entries});
     for (const Range& unsaved : progress.unsaved) standing.to_come.add(unsaved);

@@ -31,7 +31,8 @@ struct RunStanding {
   RangeSet to_come;       // of those that it counts, the ones that an open source may have yet to save
   // Usually one. A successor may save the rest of a run off air.
   std::vector<std::string> logs;
-  uint64_t machine = 0;  // a hash of the name of the source's; never 0
+  uint64_t machine = 0;   // a hash of the name of the source's; never 0
+  bool is_still = false;  // as in RunProgress
 
   // Whether no more of it will reach a store. If it was cut short, stores may hold more than `entries`.
   bool is_final() const { return !may_grow && to_come.empty(); }

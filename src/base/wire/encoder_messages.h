@@ -125,10 +125,12 @@ struct ExpectFrames {
   std::string camera;
   MachineTime from{};
   MachineTime to{};
-  FRAMEALIGN_FIELDS(camera, from, to)
+  bool is_still = false;  // in place of times: it holds none, so nobody need wait for it though its run stays open
+  FRAMEALIGN_FIELDS(camera, from, to, wire::kMayEnd, is_still)
   bool operator==(const ExpectFrames&) const = default;
 
   bool any() const { return to != MachineTime{}; }
+  bool is_empty() const { return !any() && !is_still; }
 };
 
 enum class CameraCondition : uint8_t {

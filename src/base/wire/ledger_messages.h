@@ -119,8 +119,9 @@ struct FetchEntries {
   uint64_t ticket = 0;  // unique on a link; the lowest is served first
   std::string log;
   Range entries;
-  bool replay = false;  // it gives way to recorders
-  FRAMEALIGN_FIELDS(ticket, log, entries, replay)
+  bool replay = false;   // it gives way to recorders
+  bool in_step = false;  // with the link's other such fetches: the oldest entry goes first, whatever its ticket
+  FRAMEALIGN_FIELDS(ticket, log, entries, replay, wire::kMayEnd, in_step)
 };
 
 // Some of its entries may still be on their way.

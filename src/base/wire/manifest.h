@@ -160,7 +160,8 @@ struct RunProgress {
   RunId run = 0;
   uint64_t entries = 0;        // so far
   std::vector<Range> unsaved;  // of those. The last range may also cover saved ones, to bound their number.
-  FRAMEALIGN_FIELDS(camera, run, entries, unsaved)
+  bool is_still = false;       // its encoder says that it holds no frame, so the watermark is as sure as for no run
+  FRAMEALIGN_FIELDS(camera, run, entries, unsaved, wire::kMayEnd, is_still)
   bool operator==(const RunProgress&) const = default;
 };
 

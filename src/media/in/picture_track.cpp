@@ -87,9 +87,16 @@ void PictureTrack::ask_house_time(MachineTime now) {
   publisher_.ask(run != nullptr ? AskHouseTime{run->camera().rate, now - run->delay()} : AskHouseTime{{0, 1}, now});
 }
 
+// Sound or a connection may keep a still's run open. That is no reason to wait for it any longer than for another.
+void PictureTrack::tell_what_may_come(MachineTime now) {
+  const bool holds_pictures = depth_ > 0 || !outlet_.was_prompt();
+  if (!holds_pictures && has_started() && now - last_piece_ > kLongSilence + kPausedAfter) return outlet_.note_still();
+  outlet_.note_holding(may_go_on() && holds_pictures ? last_piece_ : MachineTime{}, now);
+}
+
 Result<> PictureTrack::tend(MachineTime now) {
   if (options_.timing.time_from) ask_house_time(now);
-  outlet_.note_holding(may_go_on() && (depth_ > 0 || !outlet_.was_prompt()) ? last_piece_ : MachineTime{}, now);
+  tell_what_may_come(now);
   if (!framer_ || now - last_piece_ < kPausedAfter) return {};
   if (now - last_heard_ > kLongSilence) return note_silence();
   framer_->pause(framed_);

@@ -35,6 +35,7 @@ class PictureTrack {
 
  private:
   void ask_house_time(MachineTime now);
+  void tell_what_may_come(MachineTime now);
   bool may_go_on() const { return retimer_ && !before_reconnection_ && !encoder_is_gone_; }
   Result<> take_framed();
   Result<> finish_framing();

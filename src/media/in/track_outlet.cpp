@@ -96,6 +96,8 @@ void TrackOutlet::note_holding(MachineTime until, MachineTime now) {
                              : ExpectFrames{camera_.name});
 }
 
+void TrackOutlet::note_still() { publisher_.expect({.camera = camera_.name, .is_still = true}); }
+
 void TrackOutlet::tend(MachineTime now) {
   if (now - last_used_ > kLongSilence && (refused() || !is_picture_ || (run_ && run_->is_undecodable()))) end_run();
   const auto [severity, text] = describe(now);

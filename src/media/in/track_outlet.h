@@ -22,6 +22,7 @@ class TrackOutlet {
   void note_cipher(bool hides_changes) { camera_.may_be_altered = hides_changes; }    // so is this
   // The encoder may hold frames that it had by `until`. Zero: it holds none.
   void note_holding(MachineTime until, MachineTime now);
+  void note_still();  // in place of that: its encoder holds nothing, though its run stays open
   bool was_prompt() const { return was_prompt_; }  // the last frame came before the next can have been captured
   void end_run();
   Result<> refuse(const std::string& cause);  // ends any run

@@ -113,12 +113,13 @@ bool CameraMerge::fetch(LedgerReader& reader, const RunSupply::Limits& limits,
     std::optional<Range> range = lane.supply.next_fetch(limits);
     if (!range) range = lane.supply.next_fetch_behind_hole();
     if (range) {
-      auto take = [&lane, &on_fetched, asked = *range](std::vector<Entry> entries) {
+      auto take = [&lane, &on_fetched, asked = *range](std::vector<Entry> entries, bool is_last) {
         const uint32_t era = lane.place.on_air && !entries.empty() ? entries.back().header.era : 0;
-        lane.supply.note_fetched(asked, std::move(entries));
+        is_last ? lane.supply.note_fetched(asked, std::move(entries))
+                : lane.supply.note_fetched_some(std::move(entries));
         on_fetched(era);
       };
-      reader.fetch(camera_.name, *range, lane.lifetime.guard(std::move(take)));
+      reader.fetch_in_step(camera_.name, *range, lane.lifetime.guard(std::move(take)));
       has_asked = true;
     }
   }

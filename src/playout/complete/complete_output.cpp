@@ -24,6 +24,7 @@ constexpr Duration kAgeOfTimeLeft = 4s;  // by when a node's estimate reaches us
 constexpr Duration kHeartbeatInterval = 100ms;
 constexpr Duration kRoomBeforeStart = 1ms;  // for groups that only name frames
 constexpr Duration kReadAhead = 2s;
+constexpr Duration kLongestStart = 1s;      // a replay that has shown nothing by then takes its turn with the rest
 constexpr Duration kDecidesBeforeDue = 1s;  // so that it can fetch what lies behind a hole in time
 constexpr size_t kRunsWorthAListing = 64;
 constexpr uint64_t kBytesReadAhead = uint64_t{96} << 20;
@@ -320,7 +321,7 @@ class CompleteOutput final : public Output {
 
   void list_active_cameras() {
     active_.clear();
-    LedgerQuery query{.from_keyframe = rules_.instant_picture};
+    LedgerQuery query{.from_keyframe = rules_.instant_picture, .is_urgent = true};
     for (CameraMerge& camera : cameras_) {
       if (!camera.owes_nothing()) active_.push_back(&camera);
       camera.add_to(query);
@@ -422,14 +423,13 @@ class CompleteOutput final : public Output {
   void fetch_more() {
     if (!has_followed_) return;
     fetched_at_ = host_.now();
+    reader_->set_starting(frames_released_ == 0 && fetched_at_ - opened_at_ < kLongestStart);
     const uint64_t share = std::min(kBytesReadAhead / std::max<uint64_t>(active_.size(), 1), kMostBytesOfOneCamera);
     const ClusterTime reached = std::clamp(watermark_, rules_.sealed, std::max(rules_.sealed, rules_.now));
-    // A group waits for a whole fetch of each camera, and after a node's failure a recorder may get only a trickle.
-    const Duration longest_fetch = !is_replay() && is_within(kLeastHistory) ? kTickInterval : Duration::max();
-    // They take turns, since a group needs all of them and the stores serve fetches in order.
+    // They take turns, since a group needs all of them, and archives and earlier releases serve fetches in order.
     for (std::vector<CameraMerge*> hungry = active_; !hungry.empty();)
       std::erase_if(hungry, [&](CameraMerge* camera) {
-        return !camera->fetch(*reader_, {share, reached + kReadAhead, longest_fetch}, on_fetched_);
+        return !camera->fetch(*reader_, {share, reached + kReadAhead}, on_fetched_);
       });
   }
 

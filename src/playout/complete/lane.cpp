@@ -107,7 +107,12 @@ void Lane::review_wait(const Patience& patience, ClusterTime subscribed_from, Pa
 }
 
 // One that keeps unaligned frames loses nothing by passing an encoder that has stalled.
-ClusterTime Lane::own_reach() const { return rules.keep_unaligned ? supply.reach() : supply.sure_reach(); }
+ClusterTime Lane::own_reach() const {
+  if (rules.keep_unaligned) return supply.reach();
+  if (!supply.listed().is_still) return supply.sure_reach();
+  // As for an idle camera, since a watermark moves on only once a second.
+  return std::max(supply.sure_reach(), std::min(supply.reach(), rules.now - kEncoderAllowance));
+}
 
 // As far as the output is concerned.
 ClusterTime Lane::reach() const {

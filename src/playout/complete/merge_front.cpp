@@ -9,7 +9,7 @@ namespace framealign {
 
 void MergeFront::follow_encoder(const Patience& patience) {
   if (!runs_.lanes().empty() && runs_.lanes().front().supply.awaits_encoder()) {
-    handover_ = Handover{runs_.lanes().front().place.run, runs_.lanes().front().supply.sure_reach(), patience.mark()};
+    handover_ = Handover{runs_.lanes().front().place.run, runs_.lanes().front().own_reach(), patience.mark()};
   } else if (handover_ && (patience.mark() - handover_->last_open >= kEncoderAllowance ||
                            (!runs_.lanes().empty() && runs_.lanes().front().place.run > handover_->run))) {
     handover_.reset();

@@ -24,12 +24,6 @@ GapReason reason_of(Standing standing) {
   return standing == Standing::expired ? GapReason::expired : GapReason::lost;
 }
 
-uint64_t entries_within(Duration span, const Stretch& held) {
-  if (held.latest - held.earliest <= span) return kMostAtOnce;
-  const double share = to_seconds(span) / to_seconds(held.latest - held.earliest);
-  return 1 + static_cast<uint64_t>(share * static_cast<double>(held.end - held.first));
-}
-
 }  // namespace
 
 bool is_straggler(const EntryHeader& frame) {
@@ -166,7 +160,7 @@ std::optional<Range> RunSupply::next_fetch(const Limits& limits) {
     for (; first < stretch.end && is_had(first); ++first) ++taken;
     if (taken + std::min(window / 4, at_once) > most) break;
     uint64_t end = first;
-    const uint64_t count = std::min({most - taken, most / 2, at_once, entries_within(limits.longest_fetch, stretch)});
+    const uint64_t count = std::min({most - taken, most / 2, at_once});
     while (end < stretch.end && end - first < count && !is_had(end)) ++end;
     if (first == end) continue;
     fetching_.add({run_, first, end});
@@ -177,6 +171,10 @@ std::optional<Range> RunSupply::next_fetch(const Limits& limits) {
 
 void RunSupply::note_fetched(Range asked, std::vector<Entry> entries) {
   fetching_.remove(asked);
+  note_fetched_some(std::move(entries));
+}
+
+void RunSupply::note_fetched_some(std::vector<Entry> entries) {
   fetched_ += entries.size();
   for (Entry& entry : entries) {
     has_had_a_manifest_ |= entry.header.basis != Basis::none;

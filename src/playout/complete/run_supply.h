@@ -47,8 +47,7 @@ class RunSupply {
  public:
   struct Limits {
     uint64_t bytes = 0;
-    ClusterTime until{};                       // no fetch begins at a later stretch
-    Duration longest_fetch = Duration::max();  // from its first frame to its last
+    ClusterTime until{};  // no fetch begins at a later stretch
   };
 
   // `may_split`: other supplies may have other parts of the run.
@@ -69,6 +68,7 @@ class RunSupply {
 
   std::optional<Range> next_fetch(const Limits& limits);  // call it until it gives none
   void note_fetched(Range asked, std::vector<Entry> entries);
+  void note_fetched_some(std::vector<Entry> entries);  // of a fetch that goes on
 
   // The stretch that has the first entry which is neither in hand nor gone. Null once the run is used up.
   const Stretch* obstacle() const;

@@ -25,8 +25,8 @@ uint64_t ticket_for(uint64_t job, uint64_t request) {
 
 bool Fetcher::Load::is_at_work(MachineTime now) const { return now - delivered_at < 2 * kLeastWait; }
 
-void Fetcher::fetch(const std::string& camera, Range entries, LedgerReader::Fetched done) {
-  Job& job = jobs_[++last_job_] = {{camera, entries.run}, std::move(done)};
+void Fetcher::fetch(const std::string& camera, Range entries, bool in_step, LedgerReader::FetchedSome take) {
+  Job& job = jobs_[++last_job_] = {{camera, entries.run}, in_step, std::move(take)};
   job.lacking.add(entries);
   if (!waiting_.empty() || requests_.size() >= kMostRequests) return void(waiting_.emplace_back(last_job_, entries));
   ask(last_job_, entries, 0);
@@ -69,7 +69,7 @@ void Fetcher::ask(uint64_t job_id, Range entries, uint32_t moves) {
     if (load.tickets.empty()) load.oldest_since = now;
     load.tickets.insert(ticket);
     load.bytes += bytes;
-    store.send(FetchEntries{ticket, offer->copy->holding.log, offer->entries, replay_});
+    store.send(FetchEntries{ticket, offer->copy->holding.log, offer->entries, replay_ && !is_starting_, job.in_step});
     entries.first = offer->entries.end;
   }
 }
@@ -100,9 +100,19 @@ void Fetcher::finish_if_done(uint64_t job_id) {
   const auto found = jobs_.find(job_id);
   Job& job = found->second;
   if (job.open_requests > 0) return;
-  std::ranges::sort(job.entries, {}, [](const Entry& entry) { return entry.header.index; });
-  finished_.push_back({std::move(job.done), std::move(job.entries)});
+  finished_.push_back({std::move(job.take), std::move(job.entries)});
   jobs_.erase(found);
+}
+
+std::vector<Fetcher::Delivery> Fetcher::take_deliveries() {
+  std::vector<Delivery> deliveries = std::exchange(finished_, {});
+  for (const uint64_t id : std::exchange(with_news_, {})) {
+    if (const auto job = jobs_.find(id); job != jobs_.end())
+      deliveries.push_back({job->second.take, std::exchange(job->second.entries, {}), false});
+  }
+  for (Delivery& each : deliveries)
+    std::ranges::sort(each.entries, {}, [](const Entry& entry) { return entry.header.index; });
+  return deliveries;
 }
 
 void Fetcher::refuse_rest(const Request& request, bool is_too_young) {
@@ -132,6 +142,7 @@ Result<> Fetcher::handle(const LedgerLink& store, const FetchedEntry& fetched, B
   Job& job = jobs_.at(request.job);
   if (!job.lacking.contains(Range::of(position))) return {};
   job.lacking.remove(Range::of(position));
+  if (job.in_step && job.entries.empty()) with_news_.push_back(request.job);
   job.entries.push_back(std::move(entry));
   return {};
 }
@@ -175,8 +186,9 @@ bool Fetcher::is_overtaken(const Request& request, MachineTime now) {
 
 bool Fetcher::is_stuck(const Request& request, MachineTime now) {
   const Load& load = loads_[request.store];
-  const Request& oldest = requests_.at(*load.tickets.begin());
-  return now - std::max({load.oldest_since, oldest.progressed_at, request.progressed_at}) > kStuckAfter;
+  const MachineTime others_progressed_at =
+      jobs_.at(request.job).in_step ? load.delivered_at : requests_.at(*load.tickets.begin()).progressed_at;
+  return now - std::max({load.oldest_since, others_progressed_at, request.progressed_at}) > kStuckAfter;
 }
 
 void Fetcher::maintain(MachineTime now) {

@@ -12,27 +12,30 @@ namespace framealign {
 // Gets entries from whichever stores list them. Each is asked of one store, and of another if that one falls behind.
 class Fetcher {
  public:
-  struct Finished {
-    LedgerReader::Fetched done;
+  struct Delivery {
+    LedgerReader::FetchedSome take;
     std::vector<Entry> entries;
+    bool is_last = true;
   };
 
   Fetcher(Host& host, Lister& lister, bool replay) : host_(host), lister_(lister), replay_(replay) {}
 
-  void fetch(const std::string& camera, Range entries, LedgerReader::Fetched done);
+  void fetch(const std::string& camera, Range entries, bool in_step, LedgerReader::FetchedSome take);
   void set_replay(bool replay) { replay_ = replay; }
+  void set_starting(bool is_starting) { is_starting_ = is_starting; }
   void maintain(MachineTime now);  // call it a few times a second
   void on_down(const LedgerLink& store);
   Result<> handle(const LedgerLink& store, const FetchedEntry& fetched, Bytes payload);
   void handle(const LedgerLink& store, const FetchEnded& ended);
 
   bool has_finished() const { return !finished_.empty(); }
-  std::vector<Finished> take_finished() { return std::exchange(finished_, {}); }
+  std::vector<Delivery> take_deliveries();  // the jobs that have finished, and what has come of those in step
 
  private:
   struct Job {
     RunKey run;
-    LedgerReader::Fetched done;
+    bool in_step = false;
+    LedgerReader::FetchedSome take;
     RangeSet lacking;
     std::vector<Entry> entries;
     size_t open_requests = 0;
@@ -74,13 +77,15 @@ class Fetcher {
   Host& host_;
   Lister& lister_;
   bool replay_;
+  bool is_starting_ = false;
   std::map<uint64_t, Job> jobs_;
   std::deque<std::pair<uint64_t, Range>> waiting_;  // jobs for which there is no room yet
   Requests requests_;
   std::map<const LedgerLink*, Load> loads_;  // only looked up
   uint64_t last_job_ = 0;
   uint64_t requests_made_ = 0;
-  std::vector<Finished> finished_;
+  std::vector<Delivery> finished_;
+  std::vector<uint64_t> with_news_;  // jobs in step
 };
 
 }  // namespace framealign

@@ -24,13 +24,15 @@ class LedgerLink final : public NodeLink {
   LedgerLink(Host& host, const Address& address, const Hello& hello, Observer& observer)
       : NodeLink(host, address, hello), observer_(observer) {}
 
-  // Not a packet has come, though it is polled ten times a second. The link takes 3 s to time out.
+  void note_answer_owed(MachineTime now) { owed_since_ = owed_since_.value_or(now); }
+
+  // It owes an answer, which a store gives at once, and not a packet has come. The link takes 3 s to time out.
   bool is_silent(MachineTime now) const {
-    constexpr Duration kLongestSilence = 400ms;
     constexpr int kRoundTripsToRepair = 4;
-    if (now - last_heard() <= kLongestSilence) return false;
+    const Duration allowed = std::max(2 * slow_answer_, kLeastSilence);
+    if (!owed_since_ || now - *owed_since_ <= allowed) return false;
     const LinkFacts path = facts();
-    return path.silence > kLongestSilence + kRoundTripsToRepair * path.round_trip;
+    return path.silence > allowed + kRoundTripsToRepair * path.round_trip;
   }
 
   bool has_sent_nothing_for(Duration span, MachineTime now) const {
@@ -46,9 +48,25 @@ class LedgerLink final : public NodeLink {
   }
 
  private:
-  void on_up() override { observer_.on_up(*this); }
+  static constexpr Duration kLeastSilence = 75ms;  // so one poll that is missed shows at the next
+  static constexpr Duration kSlowestAnswer = 200ms;
+  static constexpr int kAnswersRemembered = 50;
+
+  // Moving fetches away from a store that is merely busy would only add to every store's load.
+  void note_heard() {
+    if (!owed_since_) return;
+    const Duration wait = std::min(host().now() - *owed_since_, kSlowestAnswer);
+    slow_answer_ = std::max(wait, slow_answer_ - slow_answer_ / kAnswersRemembered);
+    owed_since_.reset();
+  }
+
+  void on_up() override {
+    owed_since_.reset();
+    observer_.on_up(*this);
+  }
   void on_down() override { observer_.on_down(*this); }
   Result<> handle(Message& message) override {
+    note_heard();
     bytes_ += message.payload.size();
     return wire::dispatch<FetchedEntry, FetchEnded, Inventory, CatalogNews, CatalogKept, View>(
         message, [&]<class T>(T& body) {
@@ -63,7 +81,9 @@ class LedgerLink final : public NodeLink {
   }
 
   Observer& observer_;
-  uint64_t bytes_ = 0;  // of frames, since the last report
+  std::optional<MachineTime> owed_since_;  // with nothing heard since
+  Duration slow_answer_{};                 // the longest such wait, lately
+  uint64_t bytes_ = 0;                     // of frames, since the last report
   MachineTime reported_at_ = host().now();
 };
 

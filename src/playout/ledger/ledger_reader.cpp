@@ -9,7 +9,8 @@ namespace framealign {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
-constexpr Duration kGatherAnswers = 2ms;  // the members' answers to one round come together
+constexpr Duration kGatherAnswers = 2ms;   // the members' answers to one round come together
+constexpr Duration kGatherEntries = 20ms;  // of fetches that have yet to end
 
 class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
  public:
@@ -40,8 +41,11 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
   void drop(const RunKey& run) override { lister_.drop(run); }
 
   void fetch(const std::string& camera, Range entries, Fetched done) override {
-    fetcher_.fetch(camera, entries, std::move(done));
-    if (fetcher_.has_finished()) review_by(host_.now() + kGatherAnswers);
+    start_fetch(camera, entries, false,
+                [done = std::move(done)](std::vector<Entry> all, bool /*is_last*/) { done(std::move(all)); });
+  }
+  void fetch_in_step(const std::string& camera, Range entries, FetchedSome take) override {
+    start_fetch(camera, entries, true, std::move(take));
   }
 
   const Catalog& catalog() const override { return lister_.catalog(); }
@@ -57,6 +61,7 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
     lister_.set_replay(replay);
     fetcher_.set_replay(replay);
   }
+  void set_starting(bool is_starting) override { fetcher_.set_starting(is_starting); }
   void report(const OutputReport& report) override { follower_.report(report); }
 
   void add_paths_to(OutputReport& report) override {
@@ -87,6 +92,11 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
  private:
   std::unique_ptr<LedgerLink> link_to(const Address& address) {
     return std::make_unique<LedgerLink>(host_, address, hello_, static_cast<Observer&>(*this));
+  }
+
+  void start_fetch(const std::string& camera, Range entries, bool in_step, FetchedSome take) {
+    fetcher_.fetch(camera, entries, in_step, std::move(take));
+    if (fetcher_.has_finished()) review_by(host_.now() + kGatherAnswers);
   }
 
   void follow_archives() {
@@ -135,7 +145,11 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
     review_at_ = MachineTime::max();
     const bool changed = (std::exchange(is_stale_, false) || lister_.has_new_refusals()) && lister_.review(view());
     if (!lister_.has_missed_a_view(view())) {
-      for (Fetcher::Finished& finished : fetcher_.take_finished()) finished.done(std::move(finished.entries));
+      for (Fetcher::Delivery& each : fetcher_.take_deliveries()) each.take(std::move(each.entries), each.is_last);
+    }
+    if (const std::optional<MachineTime> ready_by = lister_.ready_by()) {
+      is_stale_ = true;
+      review_by(*ready_by);
     }
     if (std::exchange(has_news_, false) || changed) on_change_();
   }
@@ -171,6 +185,7 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
   }
 
   Result<> handle(LedgerLink& store, const FetchedEntry& fetched, Bytes payload) override {
+    if (review_at_ == MachineTime::max()) review_by(host_.now() + kGatherEntries);
     return fetcher_.handle(store, fetched, std::move(payload));
   }
 
@@ -208,6 +223,10 @@ class ClusterReader final : public LedgerReader, private LedgerLink::Observer {
 };
 
 }  // namespace
+
+void LedgerReader::fetch_in_step(const std::string& camera, Range entries, FetchedSome take) {
+  fetch(camera, entries, [take = std::move(take)](std::vector<Entry> all) { take(std::move(all), true); });
+}
 
 const Catalog& LedgerReader::catalog() const {
   static const Catalog kEmpty;

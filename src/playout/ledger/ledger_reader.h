@@ -27,6 +27,7 @@ struct LedgerOptions {
 class LedgerReader {
  public:
   using Fetched = std::function<void(std::vector<Entry>)>;
+  using FetchedSome = std::function<void(std::vector<Entry>, bool is_last)>;
 
   // `on_change` follows each change of the listing, the view or the problem.
   static Result<std::unique_ptr<LedgerReader>> open(Host& host, LedgerOptions options, std::function<void()> on_change);
@@ -42,12 +43,17 @@ class LedgerReader {
   // and the listing then no longer calls them held. Earlier fetches go first. The entries gather in memory, so ask
   // for a few megabytes in each, and keep some tens of megabytes open to fill a fast link.
   virtual void fetch(const std::string& camera, Range entries, Fetched done) = 0;
+  // The same for one who needs all cameras at once. The oldest entries of all such fetches come first, and are handed
+  // over as they do, so a slow link makes the reader slow, and never stops it.
+  virtual void fetch_in_step(const std::string& camera, Range entries, FetchedSome take);
 
   virtual const Catalog& catalog() const;
   // It takes a node's key. Each member is told now, and again whenever its link opens.
   virtual void publish(const CatalogRecord& /*record*/) {}
 
   virtual void set_replay(bool replay) = 0;
+  // A replay that has yet to show anything fetches as a recorder does, and so passes those that are far ahead.
+  virtual void set_starting(bool /*is_starting*/) {}
   virtual void report(const OutputReport& report) = 0;    // to status
   virtual void add_paths_to(OutputReport& /*report*/) {}  // how its links have fared since the last call
 

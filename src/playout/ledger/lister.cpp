@@ -15,6 +15,7 @@ namespace {
 
 // These only choose between "pending" and "unavailable", or when a first listing is shown. None gives anything up.
 constexpr Duration kChanceToAnswer = 500ms;  // after the first member has
+constexpr Duration kLeastChance = 30ms;  // for those who are in a hurry, if the members that have answered hide nothing
 constexpr Duration kAnswerOverdue = 2s;
 constexpr Duration kWatermarkOverdue = 3500ms;
 constexpr Duration kRefusalLasts = 1s;
@@ -87,7 +88,7 @@ auto summary_of(Listing& listing) {
   return std::tie(listing.sources, listing.silent_members, listing.may_lack_sources, listing.forbidden, listing.through,
                   listing.heard_through, listing.unknown_through, listing.horizon, listing.at_risk, listing.oldest,
                   listing.unlisted, listing.archived_from, listing.silent_archives, listing.least_delay,
-                  listing.expected);
+                  listing.expected, listing.is_provisional);
 }
 
 }  // namespace
@@ -117,6 +118,9 @@ void Lister::list(LedgerQuery query) {
   listing_ = {.eras = std::move(listing_.eras)};
   for (const auto& [key, index] : query_->places) listing_.vanished.insert(key);
   round_ = {round_.number + 1, host_.now(), round_.cluster_time};
+  listed_at_ = round_.began;
+  ready_by_.reset();
+  provisional_until_ = MachineTime::min();
   for (LedgerLink* store : links_that_are_up()) ask_afresh(*store);
 }
 
@@ -140,6 +144,7 @@ void Lister::ask_afresh(LedgerLink& store) {
   ListRuns request{round_.number, query_->cameras, query_->from, query_->to};
   request.cameras.insert(request.cameras.end(), query_->companions.begin(), query_->companions.end());
   for (const auto& [camera, from] : query_->starts) request.starts.push_back({camera, from});
+  store.note_answer_owed(dialogue.open->began);
   store.send(request);
 }
 
@@ -168,7 +173,9 @@ void Lister::on_down(const LedgerLink& store) {
 void Lister::poll(std::optional<ClusterTime> cluster_now) {
   round_ = {round_.number + 1, host_.now(), cluster_now.value_or(round_.cluster_time)};
   for (LedgerLink* store : links_that_are_up()) {
-    if (!query_ || dialogues_[store].open) continue;
+    if (!query_) continue;
+    store->note_answer_owed(round_.began);
+    if (dialogues_[store].open) continue;
     dialogues_[store].open = round_;
     store->send(PollRuns{round_.number});
   }
@@ -248,20 +255,32 @@ bool Lister::has_answered(const Dialogue& dialogue) {
 
 bool Lister::has_heard_enough(const View& view, MachineTime now) {
   bool awaits_some = false;
+  std::set<std::string_view> in_full;
   for (const Member& member : view.members) {
     const LedgerLink* store = stores_.find(member.name);
     const auto dialogue = dialogues_.find(store);
     if (dialogue != dialogues_.end() && has_answered(dialogue->second)) {
       first_answer_at_ = first_answer_at_.value_or(now);
       awaits_some |= dialogue->second.summary.coverage == Coverage::loading;
+      if (dialogue->second.summary.coverage == Coverage::whole) in_full.insert(member.name);
     } else if (dialogue == dialogues_.end() || !dialogue->second.missed_its_chance) {
       awaits_some |=
           store == nullptr || store->up() || (member.state != MemberState::absent && store->problem().empty());
     }
   }
+  const std::optional<MachineTime> was_ready_by = std::exchange(ready_by_, std::nullopt);
   const auto is_awaited = [this](const auto& archive) { return is_about_to_answer(archive.second); };
   if (std::ranges::any_of(archives_, is_awaited) && reaches_past_the_rings()) return false;
-  return first_answer_at_ && (!awaits_some || now - *first_answer_at_ >= kChanceToAnswer);
+  if (!first_answer_at_) return false;
+  if (!awaits_some || now - *first_answer_at_ >= kChanceToAnswer) return true;
+  const auto is_unheard = [&](const Member& member) { return !in_full.contains(member.name); };
+  if (!query_.value().is_urgent || view.era == 0 || may_hide_records(view.members, is_unheard)) return false;
+  // The rest get as long again as these have taken.
+  ready_by_ = was_ready_by.value_or(now + std::max(now - listed_at_, kLeastChance));
+  if (now < *ready_by_) return false;
+  ready_by_.reset();
+  provisional_until_ = *first_answer_at_ + kChanceToAnswer;
+  return true;
 }
 
 // A saved frame had two holders. A cluster's only seat forgets the other when it loses its disk.
@@ -313,6 +332,8 @@ Circumstances Lister::survey_members(const View& view, MachineTime now, Listing&
       view.members, [&](const Member& member) { return std::ranges::count(summary.silent_members, member.name) > 0; });
   asked_at_ = view.era == 0 ? ClusterTime{} : all_sources_known_at(view, asked_at);
   if (lacks_a_member(view)) found.answered_round = 0;  // so nothing is ruled out until the newer view has come
+  summary.is_provisional = now < provisional_until_ && !summary.silent_members.empty();
+  if (summary.is_provisional) found.answered_round = 0;
   recall_silent_members(found, summary);
   return found;
 }
@@ -472,6 +493,8 @@ bool Lister::review(const View& view) {
   bool changed = !std::exchange(listing_.ready, true);
   if (changed) {
     for (auto& [key, evidence] : runs_) evidence.note_query_began();
+  }
+  if (now >= provisional_until_ && (changed || listing_.is_provisional)) {
     for (auto& [store, dialogue] : dialogues_) dialogue.missed_its_chance = dialogue.answered.number == 0;
   }
   if (!std::exchange(has_new_refusals_, false) && refusals_end_ && now >= *refusals_end_) {

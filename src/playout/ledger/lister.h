@@ -33,8 +33,9 @@ class Lister {
     if (const auto found = runs_.find(run); found != runs_.end()) found->second.note_too_young(store, refused);
   }
 
-  bool has_new_refusals() const { return has_new_refusals_; }  // since the last review
-  bool review(const View& view);                               // returns whether the listing has changed
+  bool has_new_refusals() const { return has_new_refusals_; }        // since the last review
+  bool review(const View& view);                                     // returns whether the listing has changed
+  std::optional<MachineTime> ready_by() const { return ready_by_; }  // a review then finds it so, with no more answers
   const Listing& listing() const { return listing_; }
   const RunEvidence* evidence_of(const RunKey& run) const;
   bool is_a_last_resort(const LedgerLink& store) const;  // it is draining, or an archive
@@ -97,7 +98,10 @@ class Lister {
   CameraChoice companions_;
   Round round_;
   std::map<const LedgerLink*, Dialogue> dialogues_;  // only looked up, since its order differs from run to run
+  MachineTime listed_at_;
   std::optional<MachineTime> first_answer_at_;
+  std::optional<MachineTime> ready_by_;
+  MachineTime provisional_until_ = MachineTime::min();
   ClusterTime asked_at_{};  // the answers take in all that was saved by then
   Catalog catalog_;
   std::set<SourceId> only_archived_;  // no node has told of these

@@ -31,6 +31,7 @@ struct LedgerQuery {
   // them does not matter on their account, and they are never called forbidden.
   std::vector<std::string> companions;
   std::map<std::string, ClusterTime> starts;  // for these cameras, in place of `from`
+  bool is_urgent = false;                     // so a provisional listing will do
 
   ClusterTime start_of(const std::string& camera) const {
     const auto own = starts.find(camera);
@@ -88,6 +89,7 @@ struct ListedRun {
   // Held entries from this index on may be from after the query's start, whatever their times say.
   uint64_t first_within = Stretch::kToEndOfRun;
   bool awaits_its_manifest = false;  // it is held off air, so it is not from a release that had none
+  bool is_still = false;             // its encoder holds no frame, so its last stretch surely begins no earlier
   bool operator==(const ListedRun&) const = default;
 
   uint64_t first() const { return stretches.front().first; }
@@ -131,6 +133,8 @@ struct RunOrigin {
 struct Listing {
   // Each member has answered this query, or has had its chance. Until then the rest is empty.
   bool ready = false;
+  // It is ready early, without members that can hide no source. Nothing is ruled out until they have had their chance.
+  bool is_provisional = false;
   std::map<RunKey, ListedRun> runs;
   // By their manifests' loose times these could be in the query, but the nodes show that no entry of theirs is.
   std::set<RunKey> passed_over;

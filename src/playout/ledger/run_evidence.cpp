@@ -371,6 +371,7 @@ std::optional<ListedRun> RunEvidence::review(const RunKey& key, const std::optio
   if (word) {
     const ManifestRun& manifest = word->standing.listed;
     result.earliest = manifest.earliest;
+    result.is_still = word->standing.is_still && may_grow;
     std::tie(result.source, result.on_air, result.follows) =
         std::tie(word->standing.source, manifest.on_air, manifest.follows);
   }

@@ -44,7 +44,7 @@ bool may_yet_call_some_gone(const Listing& listing, ClusterTime now) {
 }  // namespace
 
 void TapeLoader::load(Tapes tapes, ClusterTime from, ClusterTime to) {
-  LedgerQuery query{.from = from, .to = to + 1ns};
+  LedgerQuery query{.from = from, .to = to + 1ns, .is_urgent = true};
   for (const auto& tape : tapes)
     (camera_of(tape->track()) == tape->track() ? query.cameras : query.companions)
         .push_back(pattern_for(tape->track()));
@@ -56,9 +56,11 @@ void TapeLoader::load(Tapes tapes, ClusterTime from, ClusterTime to) {
 void TapeLoader::follow() {
   const std::optional<ClockReading> now = reader_.now();
   if (!job_ || job_->has_asked || !reader_.listing().ready || !now) return;
+  const Listing& listing = reader_.listing();
+  const bool may_name_holes = may_yet_call_some_gone(listing, now->estimate);
+  if (listing.is_provisional && (may_name_holes || job_->from <= listing.horizon)) return;
   job_->listed_at = std::min(job_->listed_at, now->estimate);
-  if (now->estimate < job_->listed_at + kTimeToConfirm && may_yet_call_some_gone(reader_.listing(), now->estimate))
-    return;
+  if (now->estimate < job_->listed_at + kTimeToConfirm && may_name_holes) return;
   job_->has_asked = true;
   for (const auto& tape : Tapes(job_->tapes)) {
     const auto plan = std::make_shared<Plan>(plan_for(tape, now->estimate));
