@@ -70,8 +70,7 @@ void favour_lone_declaration(std::span<Camera> family, double best_odds) {
   if (std::ranges::count_if(family, is_declared_genlocked) != 1) return;
   Camera& declared = *std::ranges::find_if(family, is_declared_genlocked);
   const double odds = declared.house_odds * static_cast<double>(family.size() - 1);
-  if (path_doubt_of(declared.usual_bound) < kMeetingReach || declared.house_odds < kTellingOdds || odds <= best_odds)
-    return;
+  if (path_doubt_of(declared.usual_bound) < kMeetingReach || declared.house_odds <= 1 || odds <= best_odds) return;
   declared.house_odds = odds;
   declared.credence = std::max(declared.credence, 1.0);
   for (Camera& rival : family) {

@@ -28,6 +28,7 @@ constexpr Duration kDoubtLeftBehind = 1ms;
 constexpr Duration kTightestRoom = 100us;  // none at all would mark a beat that may be chance
 constexpr double kSureDeviations = 3;
 constexpr Duration kKeptBehind = kLongestBridge + 1min;  // for the frames of a cut, which are stamped again
+constexpr int kQuarterLevel = 2;
 constexpr size_t kMaxSegments = 64;
 
 // How much later than the fitted exposures a segment's ticks are, around `time`.
@@ -103,8 +104,9 @@ Line line_at(const Fit& fit, ClusterTime time, Duration error, double drift) {
 // groups into one period, and part two families whose segments change a few milliseconds apart.
 ClusterTime glide(Beat& beat, const Fit& fit, ClusterTime from, Duration error, double drift) {
   const BeatSegment old = stretch_at(&beat, beat.family, from).segment;
-  // Whole ticks of the fastest camera are jumped, which moves none of its instants.
-  const Duration tick = spacing_at(fit.family, std::max(fit.fastest, 0));
+  // Whole quarters of a period are jumped, or ticks of a faster camera, which leaves the usual instants where they
+  // were. Gliding that far would take the party past the points where its cameras choose different quarters.
+  const Duration tick = spacing_at(fit.family, std::max(fit.fastest, kQuarterLevel));
   const Duration present = from_seconds(std::remainder(to_seconds(error_of(old, fit, from)), to_seconds(tick)));
   if (!old.settled || std::chrono::abs(error - present) <= kRoutineError) return from;
   write(beat, fit, line_at(fit, from, present, drift + to_seconds(error - present) / to_seconds(kGlideTime)), from);
@@ -172,7 +174,8 @@ bool has_strayed(const Beat& beat, const Fit& fit, const Leader* leader, Cluster
   if (leader == nullptr) {
     const Duration error = std::chrono::abs(error_of(beat, fit, now));
     // Chance pairs take turns as the best guess, and each hop can double or skip a recording's timecode.
-    const bool may_hop = fit.members > 2 || fit.majority || fit.on_house || fit.basis == Genlock::genlocked;
+    const bool may_hop =
+        fit.members > 2 || fit.credible || fit.majority || fit.on_house || fit.basis == Genlock::genlocked;
     return age > kShortNotice && error > kLeastTolerance && (may_hop || error < kMostTolerance);
   }
   const ClusterTime soon = now + 2 * kFirstNotice;
