@@ -23,6 +23,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Elections](elections-off-the-frame-path.md) | A lease with no disk, and a conductor that decides nothing about any frame |
 | [Blank disks](a-blank-disk-does-not-vote.md) | They vote once a majority has admitted them, or while every seat is present |
 | [Lost disks](an-empty-disk-is-not-a-new-cluster.md) | A keepsake beside each node's key, a random id for each history, and agents that disown a reused era |
+| [Who may found a cluster](who-may-found-a-cluster.md) | Seats with no memory may only within a day of `init`, which their keys date |
 | [Handovers](eras-and-handovers.md) | Continue the time with an announced allowance, and branch when that grows too large |
 | [Order across eras](true-order-across-eras.md) | Change era by capture time, after a notice, and let clocks measure the skip |
 | [False `unsynced` gaps](bugs/false-unsynced.md) | Refuse an era that jumps back, and count each jump once |
@@ -64,6 +65,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Beside nodes of protocol 2](clients-beside-nodes-of-protocol-2.md) | A standby is only a spare, and hot cameras come from their holders |
 | [Site relays](site-relays.md) | A store's live side, fed as an output is. One of a pair pulls, and the other copies it. |
 | [Racks](racks.md) | Domains take turns in the ranking, and two copies are as far apart as the working nodes allow |
+| [Two buildings](two-buildings.md) | An arbiter that the ranking leaves out, and clocks that take a declared line out of each round trip |
 | [Seats that pass on](seats-that-pass-on.md) | A silent seat is made vacant and then filled, and a working one names its own heir |
 
 ## Delivering

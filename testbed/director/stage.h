@@ -19,6 +19,19 @@ struct Party {
   auto operator<=>(const Party&) const = default;
 };
 
+// None unless the show has buildings. Outputs at a site stand in neither.
+inline std::vector<Party> parties_in_buildings(const Plan& plan) {
+  std::vector<Party> parties;
+  if (!plan.scenario.cluster.buildings_rtt_ms) return parties;
+  for (const NodePlan& node : plan.nodes) parties.push_back({TargetKind::node, node.index});
+  for (const MachinePlan& machine : plan.machines) parties.push_back({TargetKind::machine, machine.index});
+  for (const RecordingPlan& recording : plan.recordings) parties.push_back({TargetKind::recording, recording.index});
+  for (const OutputPlan& output : plan.outputs) {
+    if (!output.site) parties.push_back({TargetKind::output, output.index});
+  }
+  return parties;
+}
+
 // The sum of the events that are in force on one party. The default is no fault.
 struct Conditions {
   struct Cut {

@@ -26,8 +26,9 @@ bool has_rough_paths(const Plan& plan) {
     return party.link_mbps || impairs(party.cable) || has_added_delay(party);
   };
   const ClusterBlock& cluster = plan.scenario.cluster;
-  return cluster.link_mbps || impairs(cluster.cable) || std::ranges::any_of(plan.machines, conditioned) ||
-         std::ranges::any_of(plan.outputs, conditioned) || count_events(plan, {congest, throttle}) > 0;
+  return cluster.link_mbps || cluster.buildings_rtt_ms || impairs(cluster.cable) ||
+         std::ranges::any_of(plan.machines, conditioned) || std::ranges::any_of(plan.outputs, conditioned) ||
+         count_events(plan, {congest, throttle}) > 0;
 }
 
 }  // namespace

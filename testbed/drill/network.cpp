@@ -61,7 +61,8 @@ bool Path::clear() const {
     return least_delay(lane) + lane.congestion.queue == 0ns &&
            lane.congestion.loss + lane.congestion.burst_loss + lane.congestion.reordered == 0;
   };
-  return open() && open_back() && bits_per_second() == 0 && idle(sender_.out) && idle(receiver_.in);
+  return open() && open_back() && bits_per_second() == 0 && idle(sender_.out) && idle(receiver_.in) &&
+         sender_.place.delay_to(receiver_.place) == 0ns;
 }
 
 double Path::bits_per_second() const {
@@ -70,7 +71,8 @@ double Path::bits_per_second() const {
 }
 
 Duration Path::round_trip() const {
-  return least_delay(sender_.out) + least_delay(receiver_.in) + least_delay(receiver_.out) + least_delay(sender_.in);
+  return least_delay(sender_.out) + least_delay(receiver_.in) + least_delay(receiver_.out) + least_delay(sender_.in) +
+         sender_.place.delay_to(receiver_.place) + receiver_.place.delay_to(sender_.place);
 }
 
 Duration Path::backlog(Duration now) const {
@@ -92,7 +94,7 @@ Duration Path::transmit(Duration now, size_t bytes) const {
 
 Duration Path::draw_delay(std::mt19937_64& random, bool probe) const {
   return sender_.out.delay + draw_wait(random, sender_.out.congestion, probe) + receiver_.in.delay +
-         draw_wait(random, receiver_.in.congestion, probe);
+         draw_wait(random, receiver_.in.congestion, probe) + sender_.place.delay_to(receiver_.place);
 }
 
 Duration Path::draw_detour(std::mt19937_64& random) const {

@@ -32,6 +32,7 @@ struct ImpairedPath {
 struct Wiring {
   uint8_t kind = 0;  // one bit
   Network network = 0;
+  Place place;
   ImpairedPath out;
   ImpairedPath in;
   double bits_per_second = 0;           // each way; 0 for no cap

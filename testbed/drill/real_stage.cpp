@@ -84,6 +84,8 @@ RealStage::RealStage(RealHost& host, const Plan& plan, const Workspace& workspac
            [&](Wiring& wiring) { wiring.out.delay = wiring.in.delay = output.round_trip / 2; });
   }
   for (const RelayPlan& relay : plan.relays) put_at_site({TargetKind::relay, relay.index}, relay.site());
+  for (const Party party : parties_in_buildings(plan))
+    rewire(party, [&](Wiring& wiring) { wiring.place = place_of(plan, party.kind, party.index); });
 }
 
 void RealStage::put_at_site(Party party, uint32_t site) {

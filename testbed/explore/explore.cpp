@@ -5,6 +5,7 @@
 
 #include "testbed/explore/draw.h"
 #include "testbed/explore/draw_blackouts.h"
+#include "testbed/explore/draw_buildings.h"
 #include "testbed/explore/draw_edges.h"
 #include "testbed/explore/draw_networks.h"
 #include "testbed/explore/draw_racks.h"
@@ -72,6 +73,7 @@ Scenario nth_scenario(const ExploreOptions& options, uint64_t n) {
   if (options.recordings) draw_recordings(scenario);
   if (options.show_file) draw_show_file(scenario);
   if (options.racks) draw_racks(scenario);
+  if (options.buildings) draw_buildings(scenario);
   if (options.networks) draw_networks(scenario);
   if (options.standbys) draw_standbys(scenario);
   if (options.sites) draw_sites(scenario);

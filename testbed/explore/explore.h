@@ -19,6 +19,7 @@ struct ExploreOptions {
   bool recordings = false;
   bool show_file = false;
   bool racks = false;
+  bool buildings = false;
   bool networks = false;
   bool standbys = false;
   bool sites = false;

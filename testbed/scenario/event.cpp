@@ -9,19 +9,22 @@ namespace {
 
 constexpr auto kSelectionNames = std::to_array<std::string_view>({"", "any", "all", "timebase", "busiest"});
 constexpr std::string_view kRack = "rack";
+constexpr std::string_view kBuilding = "building";
 constexpr std::string_view kNetwork = "network";
 
 }  // namespace
 
 Result<Target> Target::parse(std::string_view text) {
   const auto [kind, which] = split_at(text, ':');
+  const bool by_rack = kind == kRack || kind == kBuilding;
   const auto* kind_name =
-      std::ranges::find(kTargetKindNames, kind == kRack || kind == kNetwork ? name_of(TargetKind::node) : kind);
+      std::ranges::find(kTargetKindNames, by_rack || kind == kNetwork ? name_of(TargetKind::node) : kind);
   if (kind_name == kTargetKindNames.end() || which.empty()) {
     return failure(R"(must be like "node:2", "rack:0", "machine:0-9", "camera:any" or "output:all")");
   }
   Target target{.kind = static_cast<TargetKind>(kind_name - kTargetKindNames.begin()),
-                .by_rack = kind == kRack,
+                .by_rack = by_rack,
+                .with_clients = kind == kBuilding,
                 .by_network = kind == kNetwork};
   if (const auto* word = std::ranges::find(kSelectionNames, which); word != kSelectionNames.end()) {
     target.selection = static_cast<Selection>(word - kSelectionNames.begin());
@@ -43,6 +46,7 @@ Result<Target> Target::parse(std::string_view text) {
 
 std::string_view Target::noun() const {
   if (by_network) return kNetwork;
+  if (with_clients) return kBuilding;
   return by_rack ? kRack : name_of(kind);
 }
 

@@ -55,8 +55,9 @@ struct Target {
   Selection selection = Selection::numbers;
   uint32_t first = 0;
   uint32_t last = 0;
-  bool by_rack = false;     // "rack:1" selects a rack, and stands for all its nodes
-  bool by_network = false;  // "network:1" selects a network, and stands for every node's cable to it
+  bool by_rack = false;       // "rack:1" selects a rack, and stands for all its nodes
+  bool with_clients = false;  // "building:1" is such a rack, with the machines and outputs that stand there
+  bool by_network = false;    // "network:1" selects a network, and stands for every node's cable to it
 
   static Result<Target> parse(std::string_view text);
   std::string_view noun() const;

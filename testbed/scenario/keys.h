@@ -40,6 +40,9 @@ template <class Keys>
 void list(Keys& keys, ClusterBlock& block) {
   keys.read("nodes", block.nodes, 1, kMaxNodes);
   keys.read("racks", block.racks, 1, kMaxNodes);
+  keys.read("buildings_rtt_ms", block.buildings_rtt_ms, 0, kMaxDelayMs);
+  keys.read("buildings_asymmetry_ms", block.buildings_asymmetry_ms, -kMaxDelayMs, kMaxDelayMs);
+  keys.read("declared_asymmetry_ms", block.declared_asymmetry_ms, 0, kMaxDelayMs);
   keys.read("node_cores", block.node_cores, 1, 1024);
   keys.read("networks", block.networks, 1, 2);
   keys.read("drift_ppm", block.drift_ppm, -kMaxPpm, kMaxPpm);

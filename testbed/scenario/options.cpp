@@ -11,6 +11,11 @@ Address second_address(const Plan& plan, size_t node, std::span<const Address> n
   return nodes.size() > plan.nodes.size() ? nodes[plan.nodes.size() + node] : Address{};
 }
 
+std::optional<BuildingLine> declared_line(const ClusterBlock& cluster) {
+  if (!cluster.buildings_rtt_ms || !cluster.declared_asymmetry_ms) return std::nullopt;
+  return BuildingLine{from_ms(*cluster.buildings_rtt_ms), from_ms(*cluster.declared_asymmetry_ms)};
+}
+
 }  // namespace
 
 // A client is told of a few nodes, as an engineer would list them, and learns the rest. Nodes that join later are
@@ -34,6 +39,8 @@ NodeOptions node_options(const Plan& plan, uint32_t node, std::span<const Addres
                              .rack = plan.nodes[seat].rack,
                              .second_address = second_address(plan, seat, nodes)});
   }
+  options.is_arbiter = plan.nodes[node].is_arbiter;
+  options.building_line = declared_line(plan.scenario.cluster);
   options.second_address = second_address(plan, node, nodes);
   if (!options.second_address.host.empty()) options.second_listen = options.second_address;
   return options;
@@ -43,6 +50,7 @@ AgentOptions agent_options(const Plan& plan, uint32_t machine, std::span<const A
                            const Address& encoders) {
   AgentOptions options{.name = plan.machines[machine].name, .nodes = known_nodes(plan, nodes), .encoders = encoders};
   options.clock.declared_asymmetry = plan.machines[machine].declared_asymmetry;
+  options.clock.building_line = declared_line(plan.scenario.cluster);
   for (const CameraPlan& camera : plan.cameras_of(plan.machines[machine])) {
     if (camera.standby_of) options.standby_for.push_back(camera.name);
   }

@@ -204,6 +204,7 @@ void draw_nodes(Plan& plan) {
                           .name = fmt::format("node-{}", index),
                           .clock = draw_clock(random, cluster.drift_ppm, MachineBlock().wander_ppm),
                           .rack = cluster.racks ? fmt::format("rack-{}", index % *cluster.racks) : "",
+                          .is_arbiter = cluster.buildings_rtt_ms && index % kPlaces == kBuildings,
                           .link_mbps = cluster.link_mbps});
   }
   planning::size_rings(plan);
@@ -224,6 +225,19 @@ Plan make_plan(const Scenario& scenario) {
   }
   draw_nodes(plan);
   return plan;
+}
+
+Place place_of(const Plan& plan, TargetKind kind, uint32_t index) {
+  const ClusterBlock& cluster = plan.scenario.cluster;
+  if (!cluster.buildings_rtt_ms) return {};
+  const Duration round_trip = from_ms(*cluster.buildings_rtt_ms);
+  const Duration asymmetry = std::clamp(from_ms(cluster.buildings_asymmetry_ms), -round_trip, round_trip);
+  Place place{.index = kind == TargetKind::node ? index % kPlaces : building_of_client(index)};
+  for (uint32_t other = 0; other < kPlaces; ++other) {
+    if (other != place.index)
+      place.delays.at(other) = (round_trip + (place.index < other ? asymmetry : -asymmetry)) / 2;
+  }
+  return place;
 }
 
 uint32_t seats_for(uint32_t nodes) {

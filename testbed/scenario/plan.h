@@ -9,6 +9,7 @@
 #include "node/relay/site_relay.h"
 #include "node/server/node.h"
 #include "testbed/scenario/clock_model.h"
+#include "testbed/scenario/place.h"
 #include "testbed/scenario/scenario.h"
 
 // A scenario with every draw made. It depends on the scenario alone, so each process can work it out for itself.
@@ -19,6 +20,7 @@ struct NodePlan {
   std::string name;
   ClockPlan clock;
   std::string rack;  // empty if the scenario has none
+  bool is_arbiter = false;
   uint64_t first_ring_bytes = 0;
   uint64_t ring_bytes = 0;  // what it may grow to
   std::optional<double> link_mbps;
@@ -155,6 +157,7 @@ Plan make_plan(const Scenario& scenario);
 inline Network network_of(const Plan& plan, const RelayPlan& relay) {
   return static_cast<Network>(relay.index % plan.scenario.cluster.networks);
 }
+Place place_of(const Plan& plan, TargetKind kind, uint32_t index);
 uint32_t seats_for(uint32_t nodes);  // how many of the first nodes vote
 
 // An output's cameras after its repick number `step` (from 1), given those before it. Both lists are in order.

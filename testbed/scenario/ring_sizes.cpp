@@ -24,16 +24,17 @@ double heaviest_load(const Plan& plan) {
   const size_t nodes = plan.first_nodes;
   View view;
   for (size_t node = 0; node < nodes; ++node)
-    view.members.push_back({.name = plan.nodes[node].name, .rack = plan.nodes[node].rack});
+    view.members.push_back(
+        {.name = plan.nodes[node].name, .rack = plan.nodes[node].rack, .is_arbiter = plan.nodes[node].is_arbiter});
   std::vector<double> usual(nodes);
   std::vector<std::vector<double>> taken_over(nodes, usual);
   for (const CameraPlan& camera : plan.cameras) {
     const auto ranking = rank_members(view, camera.name);
     const auto node_at = [&](size_t rank) { return static_cast<size_t>(ranking[rank] - view.members.data()); };
-    for (size_t rank = 0; rank < std::min(kCopies, nodes); ++rank) {
+    for (size_t rank = 0; rank < std::min(kCopies, ranking.size()); ++rank) {
       usual[node_at(rank)] += stored_bytes_per_second(camera);
       const uint32_t domain = domain_of(static_cast<uint32_t>(node_at(rank)), plan.scenario.cluster.racks);
-      for (size_t heir = kCopies; heir < std::min(candidates_needed(view), nodes); ++heir)
+      for (size_t heir = kCopies; heir < std::min(candidates_needed(view), ranking.size()); ++heir)
         taken_over[node_at(heir)][domain] += stored_bytes_per_second(camera);
     }
   }

@@ -6,6 +6,7 @@
 
 #include "base/core/identity.h"
 #include "testbed/scenario/keys.h"
+#include "testbed/scenario/place.h"
 #include "testbed/scenario/text_number.h"
 
 namespace framealign {
@@ -169,6 +170,12 @@ void check_event_fits(TableReader& table, const Event& event, const Scenario& sc
   }
   if (event.target.by_rack && !scenario.cluster.racks) return table.reject("target", "[cluster] has no `racks`");
   if (event.target.by_rack) available = *scenario.cluster.racks;
+  if (event.target.with_clients) {
+    if (!scenario.cluster.buildings_rtt_ms) return table.reject("target", "[cluster] has no `buildings_rtt_ms`");
+    if (event.kind != EventKind::power_loss || event.target.selection != Selection::numbers)
+      return table.reject("target", "a building is chosen by its number, and only for a power_loss");
+    available = kBuildings;
+  }
   if ((event.target.by_network || event.kind == EventKind::unplug) && scenario.cluster.networks < 2)
     return table.reject("target", "[cluster] needs `networks = 2` for this");
   if (event.target.by_network) available = scenario.cluster.networks;
@@ -189,6 +196,8 @@ void read_scenario(TableReader& top, Scenario& scenario) {
   top.table("cluster", [&](TableReader& table) {
     scenario_keys::list(table, scenario.cluster);
     if (scenario.cluster.racks > scenario.cluster.nodes) table.reject("racks", "there are more racks than nodes");
+    if (scenario.cluster.buildings_rtt_ms && scenario.cluster.racks != kPlaces)
+      table.reject("buildings_rtt_ms", "needs `racks = 3`: two buildings, and a place for the arbiters");
   });
   top.tables("machines", [&](TableReader& table) { read_machines(table, scenario); });
   if (scenario.count_of(TargetKind::camera) == 0) top.reject("machines", "a show needs a [[machines]] block");

@@ -50,6 +50,9 @@ struct ClusterBlock {
   bool inspect = false;
   std::optional<double> disk_gb;
   std::optional<uint32_t> racks;
+  std::optional<double> buildings_rtt_ms;
+  double buildings_asymmetry_ms = 0;
+  std::optional<double> declared_asymmetry_ms;
   std::optional<uint32_t> node_cores;
   uint32_t networks = 1;
   bool keeps_keepsakes = false;  // otherwise a node loses its keepsake with its disk, so it has none

@@ -83,6 +83,19 @@ void unplug_every_node(PlannedEvent firing, uint32_t network, uint32_t nodes, st
     events.emplace_back(firing).event.target = {.first = node, .last = node};
 }
 
+void strike_clients(const PlannedEvent& firing, const Scenario& scenario, std::vector<PlannedEvent>& events) {
+  const Target& buildings = firing.event.target;
+  for (const TargetKind kind : {TargetKind::machine, TargetKind::output, TargetKind::recording}) {
+    for (uint32_t index = 0; index < scenario.count_of(kind); ++index) {
+      if (building_of_client(index) < buildings.first || building_of_client(index) > buildings.last) continue;
+      Event& event = events.emplace_back(firing).event;
+      event.target = {kind, Selection::numbers, index, index};
+      event.disk = DiskFate::kept;
+      if (!can_target(event.kind, kind)) event.kind = EventKind::kill;
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<PlannedEvent> planning::expand_events(const Scenario& scenario) {
@@ -104,6 +117,7 @@ std::vector<PlannedEvent> planning::expand_events(const Scenario& scenario) {
     for (const uint32_t number : resolver.resolve(firing.event)) {
       events.emplace_back(firing).event.target = {target.kind, Selection::numbers, number, number};
     }
+    if (target.with_clients) strike_clients(firing, scenario, events);
   }
   return events;
 }

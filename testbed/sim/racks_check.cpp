@@ -61,8 +61,8 @@ bool RacksCheck::has_yet_to_join(const NodePlan& node, TrueTime time) const {
 
 bool RacksCheck::was_alone(uint32_t rack, TrueTime time) const {
   return std::ranges::all_of(plan_.nodes, [&](const NodePlan& node) {
-    return domain_of(node.index, plan_.scenario.cluster.racks) == rack || faults_[node.index].overlaps({time, time}) ||
-           has_yet_to_join(node, time);
+    return domain_of(node.index, plan_.scenario.cluster.racks) == rack || node.is_arbiter ||
+           faults_[node.index].overlaps({time, time}) || has_yet_to_join(node, time);
   });
 }
 

@@ -84,6 +84,8 @@ SimStage::SimStage(World& world, const Plan& plan, RowSink& rows, Hooks hooks)
     site.computer->up.delay = site.computer->down.delay = std::max(recording.round_trip / 2 - node_delay, 0ns);
   }
   build_sites(node_delay);
+  for (const Party party : parties_in_buildings(plan))
+    site(party).computer->place = place_of(plan, party.kind, party.index);
   if (world.has_two_networks) add_second_network();
   if (!plan.scenario.cluster.cloud) return;
   move_to_cloud(TargetKind::node, nodes_.size());

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/core/host.h"
+#include "testbed/scenario/place.h"
 #include "testbed/world/crystal.h"
 #include "testbed/world/drive.h"
 #include "testbed/world/link_direction.h"
@@ -146,12 +147,18 @@ class Computer {
   void put_behind(Computer& line) { line_ = &line; }
   LinkDirection& up_to(const Computer& peer) const { return edge_toward(peer).up; }
   LinkDirection& down_from(const Computer& peer) const { return edge_toward(peer).down; }
+  Duration distance_to(const Computer& peer) const { return whole_->place.delay_to(peer.whole_->place); }
+  Duration draw_delay_to(const Computer& peer, Random& random) const {
+    const Duration out = up_to(peer).draw_delay(random, false);
+    return out + distance_to(peer) + peer.down_from(*this).draw_delay(random, false);
+  }
 
   const std::string& name() const { return name_; }
   World& world() const { return world_; }
   bool powered() const { return whole_->powered_; }
 
   Crystal clock;
+  Place place;
   Duration read_gap{};  // how long its program sleeps between reads. Here that delays only acknowledgements
   std::shared_ptr<const void> prompt_readers = std::make_shared<char>();  // it does not while a link shares this
   LinkDirection up;

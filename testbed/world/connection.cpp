@@ -132,6 +132,7 @@ void Connection::send_handshake() {
   Duration round_trip{};
   handshake_wait_ = {};
   if (&here != &there) {
+    round_trip += here.distance_to(there) + there.distance_to(here);
     for (LinkDirection* lane :
          {&here.up_to(there), &there.down_from(here), &there.up_to(here), &here.down_from(there)}) {
       round_trip += lane->draw_delay(random_, false);

@@ -63,7 +63,7 @@ void DatagramPort::launch(Process& sender, uint16_t from_port, Computer& to, uin
     if (from.up_to(to).loses_packet(scheduler.now(), random) ||
         to.down_from(from).loses_packet(scheduler.now(), random))
       return;
-    arrives += from.up_to(to).draw_delay(random, true);
+    arrives += from.up_to(to).draw_delay(random, true) + from.distance_to(to);
     arrives += to.down_from(from).draw_delay(random, true);
   }
   Packet& packet = from.world().new_packet();

@@ -72,8 +72,7 @@ void PacketFlow::launch(std::span<const ByteView> pieces, size_t size) {
   if (!sender_.alive()) return;
   from_.sent.bytes += size;
   if (is_lost(size)) return;
-  if (!train_delay_)
-    train_delay_ = from_.up_to(to_).draw_delay(random_, false) + to_.down_from(from_).draw_delay(random_, false);
+  if (!train_delay_) train_delay_ = from_.draw_delay_to(to_, random_);
   const TrueTime now = from_.world().now();
   Flying packet{{},
                 size,

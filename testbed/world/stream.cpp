@@ -151,7 +151,8 @@ void Stream::transmit() {
 uint64_t Stream::window() const {
   const double mbps = from_.up_to(to_).capped() ? std::min(from_.up_to(to_).mbps, kFastestFarMbps) : kFastestFarMbps;
   return kWindowBytes +
-         static_cast<uint64_t>(to_seconds(from_.up_to(to_).delay + to_.down_from(from_).delay) * mbps * 1e6 / 8);
+         static_cast<uint64_t>(
+             to_seconds(from_.up_to(to_).delay + from_.distance_to(to_) + to_.down_from(from_).delay) * mbps * 1e6 / 8);
 }
 
 uint64_t Stream::sendable_end() const {
@@ -170,7 +171,7 @@ void Stream::transmit_cleanly() {
   if (end == transmitted_) return;
   Duration delay = kLocalDelay;
   if (!local_) {
-    delay = from_.up_to(to_).draw_delay(random_, false) + to_.down_from(from_).draw_delay(random_, false);
+    delay = from_.draw_delay_to(to_, random_);
     from_.sent.bytes += end - transmitted_;
     packets_sent_ += (end - transmitted_ + kPacketBytes - 1) / kPacketBytes;
   }

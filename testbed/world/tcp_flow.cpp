@@ -172,7 +172,7 @@ void TcpFlow::cross_path(Burst& burst) {
   const TrueTime departs = from_.up_to(to_).pass(now, size);
   // The kernel keeps two bursts in its own card's queue.
   if (!from_.up_to(to_).queue_limit) next_send_ = std::max(next_send_, std::exchange(last_departure_, departs));
-  const Duration delay = from_.up_to(to_).draw_delay(random_, false) + to_.down_from(from_).draw_delay(random_, false);
+  const Duration delay = from_.draw_delay_to(to_, random_);
   burst.passage = {departs, to_.down_from(from_).pass(now, size), delay};
   burst.arrives = last_arrival_ = std::max(last_arrival_, burst.passage.end());
 }
@@ -257,7 +257,7 @@ void TcpFlow::acknowledge() {
     if (--left == 0) return;
   }
   const Passage passage{to_.up_to(from_).pass(now, 0), from_.down_from(to_).pass(now, 0),
-                        to_.up_to(from_).draw_delay(random_, false) + from_.down_from(to_).draw_delay(random_, false)};
+                        to_.draw_delay_to(from_, random_)};
   acks_.push_back({last_arrived_, in_order_end_, past_holes_.bytes(), duplicates_, passage});
   if (!take_ack_.scheduled()) take_ack_.schedule(acks_.front().passage.end());
 }

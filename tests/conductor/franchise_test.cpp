@@ -45,6 +45,18 @@ TEST_P(BlankDisks, FoundAClusterOnTheNewestProtocolButLeaveAnOlderClustersAsItIs
   for (TestNode& node : nodes) EXPECT_EQ(node->enrolment().charter.protocol, kOldestVersion);
 }
 
+TEST_P(BlankDisks, EachReplacementOfASeatHasTheNextTurnButANewDiskDoesNot) {
+  const auto turns = [&] {
+    std::vector<uint32_t> each;
+    for (const conductor::Holding& holding : nodes[0]->enrolment().charter.holdings) each.push_back(holding.turn);
+    return each;
+  };
+  replace(replace(nodes[2]));
+  restart_wiped(nodes[1]);
+  run_for(5s);
+  EXPECT_EQ(turns(), (std::vector<uint32_t>{0, 0, 2}));
+}
+
 TEST_P(BlankDisks, AWipedSeatMakesNoSecondMajorityWithAReplacedOne) {
   TestNode& replacement = replace(nodes[2]);
   part({&nodes[0], &nodes[2]}, {&nodes[1], &replacement});

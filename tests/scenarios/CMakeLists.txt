@@ -88,6 +88,7 @@ explore(edges 60 --edges)
 explore(recordings 60 --recordings)
 explore(show_file 40 --recordings --show-file)
 explore(racks 20 --racks)
+explore(buildings 10 --buildings)
 explore(networks 30 --networks)
 
 # scripts/planted-bugs needs a build of its own. This only checks that its patches still fit the sources.

@@ -162,6 +162,19 @@ TEST_F(Keepsakes, ButWithNoMemoryAtAllTheyWaitForAnOrder) {
   EXPECT_FALSE(elects());
   promote(*this, 1);
   EXPECT_TRUE(world.run_until([&] { return report_of(0).ready && report_of(2).ready; }, 30s));
+  EXPECT_TRUE(report_of(0).view.history.follows_a_wipe) << "or `finish` would pass over the machines of before";
+}
+
+TEST_F(Keepsakes, ANodeSaysIfItHasNoneOrCannotWriteIt) {
+  stop_all();
+  lose_keepsakes();
+  seats[0].keepsake = nullptr;
+  seats[1].keepsake->full = true;
+  for (size_t index = 0; index < seats.size(); ++index) start_node(index);
+  ASSERT_TRUE(elects());
+  EXPECT_TRUE(report_of(0).lacks_keepsake);
+  EXPECT_TRUE(report_of(1).lacks_keepsake);
+  EXPECT_FALSE(report_of(2).lacks_keepsake);
 }
 
 // Twins. Machines that were replaced whole start with the bytes of a new cluster's, and nothing that runs tells them

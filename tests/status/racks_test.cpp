@@ -41,6 +41,12 @@ TEST(Racks, ThreePassWithNoWarning) {
   EXPECT_THAT(check_racks(show_in("xyzxyz").step(2)).warnings, IsEmpty());
 }
 
+TEST(Keepsakes, CheckWarnsOfANodeThatHasNone) {
+  MadeUpShow show = show_in("xyz");
+  show.nodes[1].lacks_keepsake = true;
+  EXPECT_THAT(check_preshow(show.step(2), {}).front().warnings, ElementsAre(HasSubstr("node node2 has no keepsake")));
+}
+
 TEST(Racks, ASingleHostWarnsAndPasses) {
   const Overview overview = MadeUpShow().step(2);
   EXPECT_THAT(check_racks(overview).reasons, IsEmpty());
@@ -51,6 +57,33 @@ TEST(Racks, ASingleHostWarnsAndPasses) {
 TEST(Racks, OneWithAMajorityOfTheSeatsFails) {
   EXPECT_THAT(reasons_against(show_in("xxyxyy")), ElementsAre(HasSubstr("rack x has a majority of the seats")));
   EXPECT_THAT(reasons_against(show_in("xxx")), ElementsAre(HasSubstr("rack x has a majority of the seats")));
+}
+
+// The nodes of rack z are arbiters.
+MadeUpShow show_with_arbiters(std::string_view racks, size_t machines = 2) {
+  MadeUpShow show = show_in(racks, machines);
+  for (NodeReport& node : show.nodes) {
+    for (Member& member : node.view.members) member.is_arbiter = member.rack == "z";
+  }
+  return show;
+}
+
+TEST(Buildings, TwoPassWithAnArbiter) { EXPECT_THAT(reasons_against(show_with_arbiters("xyzxy")), IsEmpty()); }
+
+TEST(Buildings, EachNeedsTwoNodesThatStoreFrames) {
+  EXPECT_THAT(reasons_against(show_with_arbiters("xyzx")),
+              ElementsAre(HasSubstr("without rack x, nothing could be saved twice")));
+}
+
+TEST(Buildings, SomeSeatThatIsLeftMustBeAbleToConduct) {
+  MadeUpShow show = show_with_arbiters("xzzxyy");
+  EXPECT_THAT(reasons_against(show), Contains(HasSubstr("without rack x, only arbiters would have seats")));
+}
+
+TEST(Buildings, EachMustCarryTheWholeShowTwice) {
+  MadeUpShow show = show_with_arbiters("xyzxy", 60);
+  for (NodeReport& node : show.nodes) node.capacity.disk = node.name == "node3" ? 1 : 290'000'000;
+  EXPECT_THAT(reasons_against(show), testing::AllOf(testing::SizeIs(4), testing::Each(HasSubstr("needs 240 MB/s"))));
 }
 
 TEST(Racks, OneWithEverySeatOfTheSettingsFails) {

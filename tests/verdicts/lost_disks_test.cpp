@@ -3,6 +3,7 @@
 
 #include "apps/verdicts/finish_inquiry.h"
 #include "show/rig.h"
+#include "time/clock/era_change.h"
 
 namespace framealign::rig {
 namespace {
@@ -91,6 +92,18 @@ class RolledBackMachine : public LostDisks, public testing::WithParamInterface<b
     start_node(1);
     start_node(kReplacement, seats[2].computer->name());
   }
+  size_t start_another_third_seat(const std::string& host) {
+    sim::Computer& computer = world.add_computer(host);
+    seats.push_back({&computer, &computer.add_drive(kMinRingBytes)});
+    start_node(seats.size() - 1, seats[2].computer->name());
+    return seats.size() - 1;
+  }
+  bool becomes_ready(size_t node) {
+    const bool is_ready = world.run_until([&] { return seats[node].node->report().ready; }, 30s);
+    world.run_for(3s);
+    return is_ready;
+  }
+  uint32_t era_at(size_t node) const { return seats[node].node->report().view.era; }
   void keep_from(sim::Computer& computer, std::array<size_t, 2> half) {
     for (const size_t node : half) computer.cut_off_from(*seats[node].computer);
   }
@@ -198,6 +211,29 @@ TEST_P(RolledBackMachine, ASecondConductorCostsTimeButNoAnswer) {
   expect_no_loss(complete, one, first[0]);
   expect_no_loss(complete, other, first[1]);
   EXPECT_EQ(finish({}, 40s).safety, Safety::safe);
+}
+
+// The seat that was replaced still has the time, and teaches it to the one that was rolled back.
+TEST_P(RolledBackMachine, ItsHalfDoesNotGoOnWithTheOthersEra) {
+  const uint32_t before = era_at(1);
+  snapshot_ = {seats[0].drive->contents(), seats[0].keepsake->contents()};
+  seats[2].computer->cut_off();
+  world.run_for(3s);
+  ASSERT_TRUE(becomes_ready(start_another_third_seat("replacement")));
+  seats[2].computer->heal();
+  keep_from(*seats[0].computer, {1, kReplacement});
+  keep_from(*seats[2].computer, {1, kReplacement});
+  seats[0].computer->lose_power();
+  std::tie(seats[0].drive->contents(), seats[0].keepsake->contents()) = snapshot_;
+  start_node(0);
+  if (GetParam()) {
+    seats[1].computer->lose_power();
+    start_node(1);
+  }
+  world.run_for(15s);
+  ASSERT_EQ(conductors(), 2U);
+  EXPECT_NE(era_at(0), before);
+  EXPECT_NE(instant_in_era({}, era_at(0)), instant_in_era({}, era_at(1)));
 }
 
 TEST_P(RolledBackMachine, ItsHalfDoesNotCallAShowSafeThatOnlyTheOtherKnowsOf) {

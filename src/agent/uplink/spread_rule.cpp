@@ -21,7 +21,7 @@ Separation SpreadRule::widest_in_reach() const {
 void SpreadRule::note_connection() { needed_ = std::max(needed_, widest_in_reach()); }
 
 bool SpreadRule::review(MachineTime now) {
-  listed_ = widest_among(view_.members, [](const Member& member) { return member.state == MemberState::up; });
+  listed_ = widest_among(view_.members, &Member::takes_frames);
   const Separation in_reach = widest_in_reach();
   const bool is_short = in_reach != Separation::none && in_reach < listed_;
   // What the links showed before a pause says nothing of the time since.

@@ -252,7 +252,9 @@ void Uplink::on_view() {
   review_spread(host_.now());
   route_all();
   // Any store may know whose frames its spool holds, and its next camera may belong at any of them.
-  for (const Member& member : view_.members) stores_.to(member);
+  for (const Member& member : view_.members) {
+    if (!member.is_arbiter) stores_.to(member);
+  }
 }
 
 void Uplink::say_goodbye() {

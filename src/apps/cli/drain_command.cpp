@@ -74,7 +74,7 @@ Result<> check_can_leave(const Overview& overview, const std::string& name) {
   if (const auto absent = absent_witness(overview, name))
     return failure("node {} is down, and may hold the only copies of some frames; start it first", *absent);
   const auto others = std::ranges::count_if(
-      overview.nodes, [&](const NodeStatus& node) { return node.name != name && node.state == NodeState::up; });
+      overview.nodes, [&](const NodeStatus& node) { return node.name != name && node.takes_frames(); });
   if (others >= 2) return {};
   return failure("two other nodes must be up to take over its copies; to stop it for a while, send it SIGTERM");
 }

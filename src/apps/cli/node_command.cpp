@@ -8,6 +8,7 @@
 #include "apps/status/status_server.h"
 #include "platform/access/crypto.h"
 #include "platform/access/files.h"
+#include "platform/access/key_folder.h"
 #include "platform/io/heap_warmer.h"
 
 namespace framealign::cli {
@@ -25,12 +26,15 @@ struct NodeArguments {
   std::string status;
   double ring_gb = 0;
   bool adopt_ring = false;
+  bool new_cluster = false;
+  bool arbiter = false;
 
   Result<NodeSetup> apply_to(Settings settings) const {
     NodeSettings& node = settings.node;
     if (!name.empty()) node.name = name;
     if (!rack.empty()) node.rack = rack;
     if (!data.empty()) node.data = data;
+    node.is_arbiter |= arbiter;
     if (ring_gb > 0) node.ring_gb = ring_gb;
     const auto set = [](std::optional<Address>& address, const std::string& text) -> Result<> {
       if (text.empty()) return {};
@@ -82,6 +86,13 @@ std::unique_ptr<Disk> open_keepsake(RealHost& host, const KeySettings& keys, con
                                           "keys.keepsakes",
                                           disk.error()));
   return nullptr;
+}
+
+// Without keys, nothing dates a cluster.
+bool may_found(const NodeArguments& arguments, const NodeSettings& settings, const std::filesystem::path& key_file) {
+  if (arguments.new_cluster) return true;
+  return settings.may_found.value_or(key_file.empty() ||
+                                     is_of_a_new_cluster(key_file, std::chrono::system_clock::now()));
 }
 
 // The settings come first.
@@ -157,6 +168,7 @@ Result<int> run_node(const NodeArguments& arguments) {
   if (!ring) return tl::unexpected(ring.error());
   const auto keepsake = open_keepsake(**host, setup->settings.keys, setup->host.key_file, plan->options.name);
   plan->options.keepsake = keepsake.get();
+  plan->options.may_found = may_found(arguments, setup->settings.node, setup->host.key_file);
   plan->options.capacity = capacity_of(setup->settings.node, *plan);
   return serve(**host, arguments, setup->host, **ring, *plan);
 }
@@ -183,6 +195,9 @@ Run configure_node(CLI::App& app) {
       ->check(CLI::Range(kMinRingGb, kMaxRingGb).description(""));
   app.add_flag("--adopt-ring", arguments->adopt_ring,
                "Keep a ring that was written with other keys, after a new `init`");
+  app.add_flag("--new-cluster", arguments->new_cluster,
+               "For a first start that comes over a day after `init`. Never leave it in a service");
+  app.add_flag("--arbiter", arguments->arbiter, "Vote, but store no frames, as at a third place beside two buildings");
   app.add_option("--status", arguments->status, "Where to serve the status page. Default: 1000 ports above --listen")
       ->type_name("HOST:PORT|off");
   arguments->cluster.add_to(app, Role::node);

@@ -24,6 +24,7 @@ struct SimArguments {
   bool recordings = false;
   bool show_file = false;
   bool racks = false;
+  bool buildings = false;
   bool networks = false;
   bool standbys = false;
   bool sites = false;
@@ -66,6 +67,7 @@ Result<int> run_sim(const SimArguments& arguments) {
                        .recordings = arguments.recordings,
                        .show_file = arguments.show_file,
                        .racks = arguments.racks,
+                       .buildings = arguments.buildings,
                        .networks = arguments.networks,
                        .standbys = arguments.standbys,
                        .sites = arguments.sites,
@@ -109,6 +111,9 @@ Run configure(CLI::App& app) {
   app.add_flag("--show-file", arguments->show_file, "Have gateways run those from a show file, and draw its edits")
       ->needs("--recordings");
   app.add_flag("--racks", arguments->racks, "Draw nodes in racks, and faults that hit a whole rack")->needs(explore);
+  app.add_flag("--buildings", arguments->buildings, "Draw two buildings and an arbiter, and lose a building for good")
+      ->needs(explore)
+      ->excludes("--racks");
   app.add_flag("--networks", arguments->networks, "Draw two networks, of which one dies, flaps or loses a direction")
       ->needs(explore);
   app.add_flag("--standbys", arguments->standbys, "Draw cameras with a second source, and stop either")->needs(explore);

@@ -54,6 +54,7 @@ Result<std::optional<Address>> status_address(const NodeSettings& node, const Ad
 
 DiskSize ring_size(const Settings& settings, const NodeOptions& node) {
   const auto bytes_of_gb = [](double gb) { return static_cast<uint64_t>(gb * 1e9) >> kMegabyteBits << kMegabyteBits; };
+  if (node.is_arbiter) return {kMinRingBytes};
   const std::optional<double> first_gb = settings.node.ring_gb;
   const std::optional<double> most_gb = settings.node.most_ring_gb;
   if (first_gb && !most_gb) return {bytes_of_gb(*first_gb)};
@@ -86,6 +87,11 @@ const fs::path& key_file(const KeySettings& keys, Role role) {
     default:
       return keys.admin;
   }
+}
+
+std::optional<BuildingLine> building_line_of(const ClockSettings& clock) {
+  if (!clock.buildings_round_trip_ms || !clock.buildings_asymmetry_ms) return std::nullopt;
+  return BuildingLine{from_ms(*clock.buildings_round_trip_ms), from_ms(*clock.buildings_asymmetry_ms)};
 }
 
 std::optional<ReferenceOptions> reference_of(const ClockSettings& clock) {
@@ -139,9 +145,10 @@ Result<NodeSetup> plan_node(const Settings& settings) {
   if (auto used = second ? use_second_address(options, *second) : Result<>(); !used)
     return tl::unexpected(used.error());
   options.when_full = node.refuses_when_full ? WhenFull::refuse : WhenFull::overwrite;
-  options.may_found = node.may_found;
+  options.is_arbiter = node.is_arbiter;
   options.memory_bytes = node.memory_mb ? *node.memory_mb << kMegabyteBits : usable_memory_bytes() / 2;
   options.reference = reference_of(settings.clock);
+  options.building_line = building_line_of(settings.clock);
   options.probe_dscp = settings.clock.probe_dscp;
   if (const auto declared = settings.clock.declared_asymmetry_ms) options.declared_asymmetry = from_ms(*declared);
   if (const auto idle = settings.clock.declared_round_trip_ms) options.declared_round_trip = from_ms(*idle);
@@ -163,6 +170,7 @@ AgentOptions agent_options(const Settings& settings) {
   if (const auto declared = settings.clock.declared_asymmetry_ms) options.clock.declared_asymmetry = from_ms(*declared);
   if (const auto idle = settings.clock.declared_round_trip_ms) options.clock.declared_round_trip = from_ms(*idle);
   options.clock.reference = reference_of(settings.clock);
+  options.clock.building_line = building_line_of(settings.clock);
   options.ntp = settings.agent.ntp;
   options.clock.probes = {.bind = {settings.clock.probe_from, 0}, .dscp = settings.clock.probe_dscp};
   return options;

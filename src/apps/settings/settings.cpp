@@ -99,6 +99,7 @@ class SettingsReader {
     table.read("status", status);
     if (auto set = set_status_address(node, status); !set) table.reject("status", set.error());
     table.read("may_found", node.may_found);
+    table.read("arbiter", node.is_arbiter);
     table.read("link_mbps", node.link_mbps, 0, kMaxRate);
     table.read("disk_mb_per_s", node.disk_mb_per_s, 0, kMaxRate);
   }
@@ -137,6 +138,13 @@ class SettingsReader {
     table.read("probe_from", clock.probe_from);
     table.read_parsed("reference", clock.reference, parse_optional_address);
     table.read("reference_error_ms", clock.reference_error_ms, 0.0, 1000.0);
+    table.read("buildings_round_trip_ms", clock.buildings_round_trip_ms, 0.0, 100.0);
+    table.read("buildings_asymmetry_ms", clock.buildings_asymmetry_ms, 0.0, 100.0);
+    if (clock.buildings_round_trip_ms.has_value() != clock.buildings_asymmetry_ms.has_value())
+      table.reject(clock.buildings_round_trip_ms ? "buildings_round_trip_ms" : "buildings_asymmetry_ms",
+                   "a line between buildings needs both its round trip and its asymmetry");
+    if (clock.buildings_round_trip_ms && (clock.reference || clock.reference_error_ms))
+      table.reject("buildings_round_trip_ms", "is of no use beside an outside reference; delete one of them");
     if (clock.declared_asymmetry_ms && (clock.reference || clock.reference_error_ms))
       table.reject("declared_asymmetry_ms", "an outside reference measures that, so leave out one or the other");
   }

@@ -46,7 +46,8 @@ struct NodeSettings {
   std::optional<Address> status;
   double link_mbps = 0;
   double disk_mb_per_s = 0;
-  bool may_found = true;
+  std::optional<bool> may_found;
+  bool is_arbiter = false;
   bool operator==(const NodeSettings&) const = default;
 };
 
@@ -75,6 +76,8 @@ struct SiteSettings {
 struct ClockSettings {
   std::optional<double> declared_asymmetry_ms;
   std::optional<double> declared_round_trip_ms;
+  std::optional<double> buildings_round_trip_ms;
+  std::optional<double> buildings_asymmetry_ms;
   uint8_t probe_dscp = kProbeDscp;
   std::string probe_from;
   std::optional<Address> reference;

@@ -273,6 +273,7 @@ void Tracker::add_nodes(const std::vector<NodeAnswer>& answers, MachineTime now,
                           .rack = member.rack,
                           .cut_off = member.state == MemberState::absent,
                           .error = answer != answers.end() ? answer->error : "no answer"};
+    nodes[member.name].is_arbiter = member.is_arbiter;
     if (member.has_two_networks()) nodes[member.name].second_address = member.second_address;
   }
   for (const NodeAnswer& answer : answers) {
@@ -291,6 +292,7 @@ void Tracker::add_nodes(const std::vector<NodeAnswer>& answers, MachineTime now,
     node.networks = report.networks;
     node.clock = report.clock;
     node.votes = report.votes;
+    node.lacks_keepsake = report.lacks_keepsake;
     node.unreached = report.unreached;
     node.catalog_problem = report.catalog_problem;
     node.store = report.store;

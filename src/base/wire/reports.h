@@ -379,12 +379,13 @@ struct NodeReport {
   uint16_t protocol = kOldestVersion;  // in use, by its disk
   NetworkReport networks;
   std::vector<RelayReport> relays;
+  bool lacks_keepsake = false;  // it has none, or cannot write it
   // Status has no use for the view's last four lists.
   FRAMEALIGN_FIELDS(name, ready, draining, now, view.era, view.epoch, view.version, view.conductor, view.members,
                     view.beats, view.allowance, view.day, clock, store, agents, outputs, seats, capacity, ring_limit,
                     time_of_day, kernel_lacks, page, dismissals, logbook, shows, roll, votes, namesakes, unreached,
                     holds, wire::kMayEnd, rolls, refused, catalog_problem, wire::kMayEnd, build, protocol, networks,
-                    relays, view.history)
+                    relays, view.history, lacks_keepsake)
 };
 
 enum class CommandKind : uint8_t { drain = 0, promote = 1, commit_upgrade = 2 };

@@ -27,10 +27,13 @@ struct Member {
   MemberState state = MemberState::up;
   std::string rack;  // empty if none is declared
   bool has_seat = false;
-  Address second_address;  // with no host if it has none
-  FRAMEALIGN_FIELDS(name, address, state, wire::kPeersOnly, rack, has_seat, wire::kMayEnd, second_address)
+  Address second_address;   // with no host if it has none
+  bool is_arbiter = false;  // it votes and keeps the catalog, but stores no frames and never conducts
+  FRAMEALIGN_FIELDS(name, address, state, wire::kPeersOnly, rack, has_seat, wire::kMayEnd, second_address,
+                    wire::kMayEnd, is_arbiter)
   bool operator==(const Member&) const = default;
 
+  bool takes_frames() const { return state == MemberState::up && !is_arbiter; }
   bool has_two_networks() const { return !second_address.host.empty(); }
   const Address& address_on(Network network) const {
     return network > 0 && has_two_networks() ? second_address : address;

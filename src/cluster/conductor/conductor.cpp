@@ -46,6 +46,8 @@ constexpr Duration kMisfitPatience = 3s;  // a replacement is listed once the ol
 Result<> check(const ConductorOptions& options) {
   const size_t seats = options.seats.size();
   if (seats != 1 && seats != 3 && seats != 5) return failure("a cluster needs 1, 3 or 5 seats, not {}", seats);
+  if (options.is_arbiter && seats == 1 && options.seats.front().name == options.name)
+    return failure("the only seat cannot be an arbiter, since an arbiter never conducts");
   std::set<std::string_view> names;
   for (const Member& seat : options.seats) {
     if (auto valid = check_name(seat.name); !valid) return failure("a seat's name is wrong: {}", valid.error());
@@ -67,9 +69,10 @@ std::vector<Member> members_at_start(const ConductorOptions& options) {
     const auto seat = std::ranges::find(members, member.name, &Member::name);
     if (seat == members.end()) {
       members.push_back(member);
-    } else if (seat->rack.empty()) {
-      seat->rack = member.rack;
+      continue;
     }
+    if (seat->rack.empty()) seat->rack = member.rack;
+    seat->is_arbiter = member.is_arbiter;
   }
   return members;
 }
@@ -150,6 +153,7 @@ class NodeConductor final : public Conductor {
 
   Result<> promote() override {
     if (leading()) return {};
+    if (options_.is_arbiter) return failure("an arbiter cannot conduct; promote a node that stores frames");
     if (const Peer* leader = election_.live_leader()) return failure("node {} is conducting", leader->status.name);
     if (!disk_read_ || !election_.waited_out_a_lease()) return failure("this node is still starting; try again");
     if (election_.hears_majority(status())) return failure("a majority of the seats is up, and will elect a conductor");
@@ -203,7 +207,7 @@ class NodeConductor final : public Conductor {
   bool could_take_over() const override {
     if (view_.era == 0 || member_index() == view_.members.size() || !now()) return false;
     const bool can_vote = enrolment().is_admitted && election_.counts_vote_of(status());
-    return misfit().empty() && (!election_.is_seat() || (can_vote && time_.grade() > 0));
+    return misfit().empty() && (!election_.is_seat() || (can_vote && (options_.is_arbiter || time_.grade() > 0)));
   }
   bool leading() const override { return in_office() && election_.won(); }
   std::optional<ClockReading> now() const override { return time_.now(leading()); }
@@ -247,9 +251,14 @@ class NodeConductor final : public Conductor {
   }
 
   bool is_forbidden_to_found() const {
-    const auto remembers = [](const Peer& peer) { return peer.status.charter != 0 || peer.status.is_admitted; };
-    return !options_.may_found && enrolment().charter.version == 0 && !enrolment().is_admitted &&
-           std::ranges::none_of(peers_.live(), remembers);
+    // The ring of an earlier release has frames, though no charter.
+    const auto remembers = [](const Status& node) {
+      return node.charter != 0 || node.is_admitted || !node.has_lost_its_history;
+    };
+    Status own;
+    election_.franchise().describe(own);
+    chronicle_.describe(own);
+    return !options_.may_found && !remembers(own) && std::ranges::none_of(peers_.live(), remembers, &Peer::status);
   }
 
   void warn_of_misfit() {
@@ -258,7 +267,9 @@ class NodeConductor final : public Conductor {
       problem =
           "this node's disk is new or restored, so it votes only once every node is up, or a conductor has admitted it";
     if (is_forbidden_to_found())
-      problem = "no node remembers a cluster, and may_found is false; bring back a disk, or promote a node";
+      problem =
+          "no node remembers this cluster, so they may all have been replaced; bring back a disk, or promote a node. "
+          "If it has never run, start the seats with --new-cluster";
     if (problem.empty()) {
       next_warning_ = host_.now() + kMisfitPatience;
     } else if (host_.now() >= next_warning_) {
@@ -298,18 +309,21 @@ class NodeConductor final : public Conductor {
         .wall = wall_now(),
         .retires = retires_};
     own.second_address = options_.second_address;
+    own.is_arbiter = options_.is_arbiter;
+    own.has_known_no_conductor = !has_known_a_conductor_;
     own.has_reference = reference_now().has_value();
     election_.franchise().describe(own);
     chronicle_.describe(own);
     const bool resting = host_.now() < rest_until_;
     // The seats wait for a peer that knows the time, so it must be able to conduct or else to teach them.
     const bool can_teach = member_index() < view_.members.size() && time_.can_be_followed();  // clocks probe members
-    const bool is_of_use = (election_.is_seat() && intent_ != Intent::leave) || can_teach;
+    const bool is_of_use = (election_.is_seat() && intent_ != Intent::leave && !options_.is_arbiter) || can_teach;
     own.time_grade = resting || !is_of_use ? 0 : time_.grade();
     if (!own.has_time() && (time_.awaits_confirmation() || time_.is_learning_a_promoted_time())) own.may_vote = false;
     if (is_ignored() || (!has_voted_ && knows_less_than_its_peers())) own.may_vote = false;
     if (!election_.franchise().counts(own) || is_forbidden_to_found()) own.may_vote = false;
-    if (own.may_vote && !resting && election_.could_win(own) && better_informed_peer() == nullptr) {
+    const bool may_stand = own.may_vote && !resting && !options_.is_arbiter;
+    if (may_stand && election_.could_win(own) && better_informed_peer() == nullptr) {
       own.fitness = would_rather_follow() ? Fitness::departing : Fitness::fit;
       if (!own.has_time()) own.fitness = Fitness::timeless;
     }
@@ -345,7 +359,7 @@ class NodeConductor final : public Conductor {
       if (election_.seats().seat_of(theirs.name)) met_.insert(theirs.name);
     }
     if (heard->believed && heard->beacon.type == BeaconType::answer) {
-      note_round_trip(datagram.received - heard->beacon.echo.time);
+      note_round_trip(datagram.received - heard->beacon.echo.time, theirs);
     }
     // One that is locked follows, even if it is too unsure of the rate to take over. It would begin a new era.
     const bool is_locked = theirs.has_time() || theirs.knows_day_error;
@@ -359,7 +373,9 @@ class NodeConductor final : public Conductor {
     if (election_.office() == Office::standing && election_.won()) tick_soon();
   }
 
-  void note_round_trip(Duration round_trip) {
+  void note_round_trip(Duration round_trip, const Status& peer) {
+    const Duration on_the_line = options_.building_line ? 2 * options_.building_line->least_each_way() : 0ns;
+    if (peer.rack != options_.rack && round_trip >= on_the_line) round_trip -= on_the_line;
     least_round_trip_ = std::min(least_round_trip_, round_trip);
     if (round_trip >= kLongestUsefulRoundTrip) return;
     const MachineTime now = host_.now();
@@ -386,6 +402,7 @@ class NodeConductor final : public Conductor {
     resign_if_lapsed();
     invariant(in_office() == time_.defines_the_time());
     time_.note_present(election_.live_leader() != nullptr);
+    has_known_a_conductor_ |= view_is_current();
     probe_server_.note_line(time_.is_in_touch() ? time_.timebase() : std::nullopt);
     measure_day_error();
     peers_.forget_the_long_silent();
@@ -487,9 +504,11 @@ class NodeConductor final : public Conductor {
 
   // The oldest frames that any node in touch may hold. One that is away brings back the day for its own.
   ClusterTime common_horizon() const {
-    ClusterTime horizon = horizon_;
-    for (const Peer& peer : peers_.live()) horizon = std::min(horizon, peer.status.horizon);
-    return horizon;
+    std::optional<ClusterTime> horizon = options_.is_arbiter ? std::nullopt : std::optional(horizon_);
+    for (const Peer& peer : peers_.live()) {
+      if (!peer.status.is_arbiter) horizon = std::min(horizon.value_or(ClusterTime::max()), peer.status.horizon);
+    }
+    return horizon.value_or(ClusterTime{});
   }
 
   DayMap with_known_day(const DayMap& day) const { return trimmed(merged(day, known_day_), common_horizon()); }
@@ -588,12 +607,16 @@ class NodeConductor final : public Conductor {
     election_.take_office();
     leads_by_order_ = election_.promoted();
     const auto [highest, last_used] = time_.high_water();
-    const uint32_t new_era = leads_by_order_ ? next_promoted_era(highest, member_index()) : next_elected_era(highest);
-    const bool may_have_rival = leads_by_order_ || (!was_in_office && may_be_led_by_order(era_before, next));
+    const bool is_contested = !was_in_office && election_.may_be_a_second_majority(status());
+    uint32_t new_era = is_contested ? next_contested_era(highest, own_lot()) : next_elected_era(highest);
+    if (leads_by_order_) new_era = next_promoted_era(highest, member_index());
+    const bool may_have_rival =
+        leads_by_order_ || is_contested || (!was_in_office && may_be_led_by_order(era_before, next));
     const bool continued = (!may_have_rival && time_.continue_era(next)) || branch_era(next, new_era);
     if (next.history.id == 0) next.history = chronicle_.latest();
     if (!continued) begin_era(next, leads_by_order_ ? new_era : next_begun_era(highest, host_.wall_now(), own_lot()));
     last_followed_ = host_.now();
+    has_known_a_conductor_ = true;
 
     const auto own_line = time_.timebase();
     invariant(own_line && own_line->bound == 0ns);
@@ -618,9 +641,7 @@ class NodeConductor final : public Conductor {
     const Seats& seats = election_.seats();
     const std::optional<size_t> seat = seats.seat_of(options_.name);
     if (!seat) return {};
-    const bool has_moved = std::ranges::count(replaced_seats(), options_.name, &Member::name) > 0;
-    const bool has_changed_hands = has_moved || seats.named_in(*seat) != Edition{};
-    return Lot::of_seat(*seat, seats.count(), has_changed_hands ? std::optional(options_.advertise) : std::nullopt);
+    return Lot::of(*seat, seats.count(), election_.franchise().holding_of(*seat, {options_.name, options_.advertise}));
   }
 
   bool branch_era(View& next, uint32_t era) {
@@ -631,7 +652,7 @@ class NodeConductor final : public Conductor {
 
   void begin_era(View& next, uint32_t era) {
     const bool is_broken = chronicle_.is_broken(status(), enrolment().charter);
-    const bool has_a_past = time_.high_water().era != 0;
+    const bool has_a_past = time_.high_water().era != 0 || (leads_by_order_ && !options_.may_found);
     time_.begin_era(next, era, reached_by_the_day());
     if (is_broken) next.history = {host_.random() | 1, era, time_.now(true)->estimate, has_a_past};
     if (is_broken && has_a_past) {
@@ -730,6 +751,7 @@ class NodeConductor final : public Conductor {
   MachineTime next_warning_ = host_.now() + kMisfitPatience;
   bool disk_read_ = false;
   bool has_voted_ = false;
+  bool has_known_a_conductor_ = false;
   MachineTime started_ = host_.now();
   uint64_t ticks_ = 0;
   MachineTime last_tick_ = host_.now();
@@ -751,7 +773,8 @@ Result<std::unique_ptr<Conductor>> Conductor::start(Host& host, const ConductorO
                                           .declared_round_trip = options.declared_round_trip,
                                           .probes = {.dscp = options.probe_dscp},
                                           .own_node = options.name,
-                                          .reference = options.reference});
+                                          .reference = options.reference,
+                                          .building_line = options.building_line});
   if (!clock) return tl::unexpected(clock.error());
   auto started = std::make_unique<conductor::NodeConductor>(host, options, std::move(*clock), std::move(on_view));
   if (auto opened = started->open(); !opened) return tl::unexpected(opened.error());

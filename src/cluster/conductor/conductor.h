@@ -34,6 +34,8 @@ struct ConductorOptions {
   History history;                       // from this node's disk
   bool has_lost_its_history = false;     // that disk is blank or rolled back, so `day` is at most a keepsake's
   bool may_found = true;
+  bool is_arbiter = false;
+  std::optional<BuildingLine> building_line;
 };
 
 // Every node's part in the lease, the timebase, the member list and the beats. It also answers clock probes.

@@ -84,6 +84,14 @@ bool Election::could_win(const Status& own) const {
   return franchise_.may_back(own.charter) && static_cast<size_t>(backers) > seats_.count() / 2;
 }
 
+bool Election::may_be_a_second_majority(const Status& own) const {
+  const std::vector<std::string> names = voters(own);
+  const auto up_to_date = std::ranges::count_if(names, [&](const std::string& name) {
+    return !(name == own_name_ ? own : peers_.find(name)->status).has_known_no_conductor;
+  });
+  return names.size() < seats_.count() && static_cast<size_t>(up_to_date) <= seats_.count() / 2;
+}
+
 const Peer* Election::live_leader() const {
   for (const Peer& peer : peers_.live()) {
     if (peer.status.office == Office::leading) return &peer;

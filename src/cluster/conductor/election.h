@@ -31,6 +31,8 @@ class Election {
   std::vector<std::string> voters(const Status& own) const;  // the seats whose votes it could count now
   bool hears_majority(const Status& own) const { return voters(own).size() > seats_.count() / 2; }
   bool could_win(const Status& own) const;  // a majority would also accept its charter
+  // A seat that has just started may have been rolled back, and may then vote beside one that has been replaced.
+  bool may_be_a_second_majority(const Status& own) const;
   const Peer* live_leader() const;
   bool counts_vote_of(const Status& status) const { return voting_seat_of(status).has_value(); }
   // Whether some seat that stays could continue the time.

@@ -8,7 +8,12 @@ namespace {
 constexpr uint32_t kMembersApart = 128;
 constexpr uint32_t kSecondsApart = 255;
 constexpr uint32_t kFirstEras = kFirstFreshEra / kFirstEraStride - 1;
-static_assert(kFirstFreshEra % kEraStride != 0);
+constexpr uint32_t kLots = 32;
+static_assert(kInstantGrain.count() % (int64_t{kLots} * kEraStride) == 0);
+
+constexpr bool is_contested_era(uint32_t era) { return era % kEraStride == kEraStride - 1; }
+constexpr bool is_in_lot(uint32_t era, Lot lot) { return era / kEraStride % kLots == lot.own; }
+static_assert(kFirstFreshEra % kEraStride != 0 && !is_contested_era(kFirstFreshEra));
 
 }  // namespace
 
@@ -16,26 +21,31 @@ bool is_promoted_era(uint32_t era) { return era % kEraStride == 0; }
 
 uint32_t next_elected_era(uint32_t highest_known) {
   uint32_t era = highest_known + 1;
-  while (is_begun_afresh(era) || is_first_era(era) || is_promoted_era(era)) ++era;
+  while (is_begun_afresh(era) || is_first_era(era) || is_promoted_era(era) || is_contested_era(era)) ++era;
   return era;
 }
 
-Lot Lot::of_seat(size_t seat, size_t seats, const std::optional<Address>& later_holder) {
+Lot Lot::of(size_t seat, size_t seats, Holding holding) {
   invariant(seat < seats);
-  const auto lots = static_cast<uint32_t>(2 * seats);
-  if (!later_holder) return {static_cast<uint32_t>(seat), lots};
-  return {static_cast<uint32_t>(seats + seat), lots,
-          static_cast<uint32_t>(hash_of(wire::encode(*later_holder)) % kSecondsApart)};
+  const size_t turns = kLots / seats;
+  return {static_cast<uint32_t>(holding.turn % turns * seats + seat),
+          holding.turn == 0 ? 0 : static_cast<uint32_t>(holding.holder % kSecondsApart)};
+}
+
+uint32_t next_contested_era(uint32_t highest_known, Lot lot) {
+  uint32_t era = highest_known + 1;
+  while (!is_contested_era(era) || !is_in_lot(era, lot)) ++era;
+  return era;
 }
 
 uint32_t next_begun_era(uint32_t highest_known, WallTime now, Lot lot) {
   const auto second = static_cast<uint32_t>(now.time_since_epoch() / 1s);
   if (highest_known == 0) return 1 + (1 + second % kFirstEras) * kFirstEraStride;
   uint32_t era = std::max(highest_known + 1, kFirstFreshEra);
-  while (!is_begun_afresh(era) || era / kEraStride % lot.of != lot.own) ++era;
-  era += (second + lot.shift) % kSecondsApart * lot.of * kEraStride;
+  while (!is_begun_afresh(era) || !is_in_lot(era, lot)) ++era;
+  era += (second + lot.shift) % kSecondsApart * kLots * kEraStride;
   const bool looks_the_same = instant_in_era({}, era) == instant_in_era({}, highest_known);
-  return looks_the_same ? era + lot.of * kEraStride : era;
+  return looks_the_same ? era + kLots * kEraStride : era;
 }
 
 uint32_t next_promoted_era(uint32_t highest_known, size_t member) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/wire/view.h"
+#include "cluster/conductor/messages.h"
 
 // Two lines of one era would drift apart, and a group of frames from both could be too wide. The lease keeps that from
 // happening, but a promoted node has none. So it leads an era that is its own until a majority backs it.
@@ -8,16 +8,18 @@ namespace framealign::conductor {
 
 bool is_promoted_era(uint32_t era);
 uint32_t next_elected_era(uint32_t highest_known);
-// Seats that were rolled back can make a second majority. Its conductor has another seat than the true one, or is the
-// seat's first holder while the true one is not, so each of those has numbers of its own.
+
+// Seats that were rolled back can make a second majority. Its conductor has another seat than the true one, or an
+// earlier turn in the same seat. So each of those has numbers of its own, which differ in an instant's last bits too.
 struct Lot {
   uint32_t own = 0;
-  uint32_t of = 1;
-  uint32_t shift = 0;  // later holders of one seat share a lot, so at least they do not draw alike in one second
+  uint32_t shift = 0;  // a seat's lots come round again in the end, and their holders must not draw alike in one second
 
-  static Lot of_seat(size_t seat, size_t seats, const std::optional<Address>& later_holder);
+  static Lot of(size_t seat, size_t seats, Holding holding);
 };
 
+// For a branch of the present line, if a second majority may be going on with that line.
+uint32_t next_contested_era(uint32_t highest_known, Lot lot);
 // For a time that starts afresh. An era that every node has forgotten may have begun from the same `highest_known`, and
 // its frames may yet turn up, so the number also counts the seconds of the day.
 uint32_t next_begun_era(uint32_t highest_known, WallTime now, Lot lot);

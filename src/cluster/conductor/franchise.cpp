@@ -56,6 +56,13 @@ bool Franchise::every_seat_is_present() const {
   });
 }
 
+Holding Franchise::holding_of(size_t seat, const Member& holder) const {
+  const uint64_t identity = hash_of(wire::encode(holder.address), hash_of(bytes_of(holder.name)));
+  if (seat >= charter().holdings.size()) return {identity, seats_.named_in(seat) != Edition{} ? 1U : 0U};
+  const Holding& last = charter().holdings[seat];
+  return {identity, last.holder == identity || last.holder == 0 ? last.turn : last.turn + 1};
+}
+
 bool Franchise::counts(const Status& voter) const {
   if (!voter.is_admitted) return every_seat_is_present();
   return voter.charter > charter().version || disk_of(charter(), voter.name).value_or(voter.disk) == voter.disk;
@@ -117,9 +124,14 @@ bool Franchise::revise(std::span<const Member> members, const SeatPlan& plan, Cl
     if (member.name == own_name_) disk = own_.disk;
     if (disk) next.disks.push_back({member.name, *disk});
   }
+  next.holdings = charter().holdings;
+  next.holdings.resize(seats_.count());
+  for (const Member& member : members) {
+    if (const auto seat = seats_.seat_of(member.name)) next.holdings[*seat] = holding_of(*seat, member);
+  }
   const bool lacks_witnesses = !has_admitted_majority() && (leads_by_order || every_seat_is_present());
   const bool is_news = next.disks != charter().disks || next.seats != charter().seats || plan != charter().plan ||
-                       protocol != charter().protocol;
+                       protocol != charter().protocol || next.holdings != charter().holdings;
   if (highest == charter().version && !is_news && (charter().is_founding || !lacks_witnesses)) return false;
   next.is_founding = lacks_witnesses;
   // By the time, so that two conductors who do not know of each other never give two charters one version.

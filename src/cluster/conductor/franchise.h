@@ -23,6 +23,9 @@ class Franchise {
   bool has_kept_charter() const { return kept_ >= charter().version; }
   bool majority_has_kept_charter() const;
 
+  // What the charter has for that seat's holder, or will have once it is revised.
+  Holding holding_of(size_t seat, const Member& holder) const;
+
   bool counts(const Status& voter) const;
   // A candidate with an older charter might count a disk that has been replaced.
   bool may_back(uint64_t candidates_charter) const;

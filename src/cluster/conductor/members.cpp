@@ -34,7 +34,8 @@ std::vector<Member> revise_members(const std::vector<Member>& members, const Sta
                               .address = status.address,
                               .state = state,
                               .rack = status.rack,
-                              .second_address = status.second_address};
+                              .second_address = status.second_address,
+                              .is_arbiter = status.is_arbiter};
     }
   };
   take_word(own, true);

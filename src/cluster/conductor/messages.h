@@ -90,6 +90,14 @@ struct AdmittedDisk {
   bool operator==(const AdmittedDisk&) const = default;
 };
 
+// A seat's latest holder. Holders of one seat have different turns, and so begin eras with different numbers.
+struct Holding {
+  uint64_t holder = 0;  // a hash of its name and address
+  uint32_t turn = 0;    // how often the seat has changed hands
+  FRAMEALIGN_FIELDS(holder, turn)
+  bool operator==(const Holding&) const = default;
+};
+
 // Who the cluster is. Only a conductor writes it, every node keeps it on disk, and the highest version wins.
 struct Charter {
   static constexpr auto kType = static_cast<MessageType>(176);
@@ -99,7 +107,8 @@ struct Charter {
   std::vector<std::string> seats;      // who holds them
   bool is_founding = false;            // no majority of admitted seats was there to witness it, so it needs none
   SeatPlan plan;
-  FRAMEALIGN_FIELDS(version, protocol, disks, seats, is_founding, wire::kMayEnd, plan)
+  std::vector<Holding> holdings;  // of each seat; none from a conductor of an earlier release
+  FRAMEALIGN_FIELDS(version, protocol, disks, seats, is_founding, wire::kMayEnd, plan, wire::kMayEnd, holdings)
 };
 
 // A node's own place in the cluster, for its disk.
@@ -152,12 +161,14 @@ struct Status {
   bool has_reference = false;  // `wall` and `day_error` are by an outside reference instead
   History history;
   bool has_lost_its_history = false;  // its disk is blank or rolled back, and it has had no conductor's view since
+  bool is_arbiter = false;
+  bool has_known_no_conductor = false;  // since its process started
   FRAMEALIGN_FIELDS(name, address, seats_hash, edition, high_water, office, fitness, intent, disk_read, may_vote,
                     time_grade, heirs, skip, has_clear_link, jumped_era, highest_era_used_until, horizon,
                     knows_day_error, day_error, holders_hash, ignores, disk, is_admitted, charter, charter_kept,
                     wire::kMayEnd, rack, vacancies_stay, settings_hash, wire::kMayEnd, misses_a_member, wire::kMayEnd,
                     wall, wire::kMayEnd, retires, wire::kMayEnd, second_address, has_reference, history,
-                    has_lost_its_history)
+                    has_lost_its_history, wire::kMayEnd, is_arbiter, has_known_no_conductor)
 
   bool has_time() const { return time_grade > 0; }
 };

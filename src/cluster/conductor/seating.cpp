@@ -85,7 +85,7 @@ bool Seating::is_gone(const Member& holder) {
 bool Seating::is_dependable(const Member& member) const {
   const Peer* peer = peers_.find_live(member.name);
   return member.state == MemberState::up && peer != nullptr && peer->status.seats_hash == seats_.hash() &&
-         peer->status.disk_read && peer->status.is_admitted && peer->status.knows_day_error;
+         peer->status.disk_read && peer->status.is_admitted && (peer->status.knows_day_error || member.is_arbiter);
 }
 
 // How many of the other seats share its domain, and its host.

@@ -34,12 +34,17 @@ const Member* member_at(const View& view, const Address& address) {
   return found != view.members.end() ? &*found : nullptr;
 }
 
+size_t count_stores(const View& view) {
+  return static_cast<size_t>(std::ranges::count(view.members, false, &Member::is_arbiter));
+}
+
 std::vector<const Member*> rank_members(const View& view, std::string_view camera) {
   const uint64_t seed = hash_of(bytes_of(camera_of_log(camera)));
   std::vector<Ranked> scored;
   scored.reserve(view.members.size());
-  for (const Member& member : view.members)
-    scored.push_back({hash_of(bytes_of(member.name), seed), &member, Location::of(member)});
+  for (const Member& member : view.members) {
+    if (!member.is_arbiter) scored.push_back({hash_of(bytes_of(member.name), seed), &member, Location::of(member)});
+  }
   std::ranges::sort(scored, std::greater(), [](const Ranked& each) { return std::pair(each.score, each.member); });
   take_turns(scored, &Location::host);
   take_turns(scored, &Location::domain);
@@ -53,7 +58,7 @@ size_t candidates_needed(const View& view) {
   std::set<uint64_t> domains;
   std::set<uint64_t> hosts;
   for (const Member& member : view.members) {
-    if (member.state != MemberState::up) continue;
+    if (!member.takes_frames()) continue;
     const Location location = Location::of(member);
     domains.insert(location.domain);
     hosts.insert(location.host);

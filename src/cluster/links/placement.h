@@ -13,7 +13,9 @@ inline constexpr size_t kCandidates = kCopies + 1;
 
 const Member* member_at(const View& view, const Address& address);  // on either network; null if there is none
 
-// All members, in the order that this camera prefers them (rendezvous hashing), whatever their state. Each domain has
+size_t count_stores(const View& view);  // the members that are not arbiters, whatever their state
+
+// All of those, in the order that this camera prefers them (rendezvous hashing), whatever their state. Each domain has
 // a turn before any has another, and so has each host within its rack.
 std::vector<const Member*> rank_members(const View& view, std::string_view camera);
 

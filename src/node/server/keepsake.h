@@ -15,6 +15,7 @@ class Keepsake {
   Keepsake(Host& host, Disk& disk, LastingFacts& facts, const std::vector<Member>& seats);
 
   void maintain();  // once the ring has turned out to be this cluster's
+  bool is_failing() const { return failing_; }
 
  private:
   Host& host_;

@@ -45,6 +45,7 @@ class ClusterNode final : public Node {
         upkeep_(host, Sessions::kCheckInterval, [this] { maintain(); }) {
     if (!options_.second_address.host.empty()) store_.wires().tell_cards_apart();
     if (options_.when_full == WhenFull::refuse) store_.refuse_when_full();
+    if (options_.is_arbiter) store_.begin_draining();
     if (options_.keepsake != nullptr) keepsake_.emplace(host, *options_.keepsake, facts_, options_.seats);
   }
 
@@ -68,7 +69,9 @@ class ClusterNode final : public Node {
                                       .second_listen = options_.second_listen,
                                       .history = facts_.get().history,
                                       .has_lost_its_history = facts_.get().has_lost_its_history,
-                                      .may_found = options_.may_found};
+                                      .may_found = options_.may_found,
+                                      .is_arbiter = options_.is_arbiter,
+                                      .building_line = options_.building_line};
     store_.note_skips(facts_.get().skips);
     return Conductor::start(host_, conducting, [this](const View& view) { on_view(view); })
         .and_then([this](std::unique_ptr<Conductor> conductor) {
@@ -159,6 +162,7 @@ class ClusterNode final : public Node {
     report.holds = holds_.standings();
     report.refused = catalog_.refused();
     report.catalog_problem = catalog_.problem();
+    report.lacks_keepsake = !keepsake_ || keepsake_->is_failing();
     board_.add_to(report);
     return report;
   }
@@ -171,6 +175,12 @@ class ClusterNode final : public Node {
   void on_recovered(Result<> result) {
     if (!result) {
       stop(failure("node {} cannot start: {}", options_.name, result.error()));
+      return;
+    }
+    // Nobody looks for frames on an arbiter, so they would be as good as lost.
+    if (options_.is_arbiter && store_.found_until() != ClusterTime{}) {
+      stop(failure("node {} has frames, so it cannot be an arbiter; drain it first, and empty its data folder",
+                   options_.name));
       return;
     }
     facts_.take_over(store_.ring().former_clusters());
@@ -339,7 +349,7 @@ class ClusterNode final : public Node {
     std::vector<Member> members;
     std::vector<std::string> racks;
     for (const Member& member : view_.members) {
-      members.push_back({member.name, member.address});
+      members.push_back({.name = member.name, .address = member.address, .is_arbiter = member.is_arbiter});
       racks.push_back(member.rack);
     }
     const Facts& known = facts_.get();
@@ -357,7 +367,8 @@ class ClusterNode final : public Node {
     const auto staying = static_cast<size_t>(std::ranges::count(view_.members, MemberState::up, &Member::state));
     const auto own = std::ranges::find(view_.members, options_.name, &Member::name);
     const bool has_seat = own != view_.members.end() && own->has_seat;
-    return staying >= kCopies && (!has_seat || 2 * staying > conductor_->votes().seats);
+    const auto storing = static_cast<size_t>(std::ranges::count_if(view_.members, &Member::takes_frames));
+    return storing >= kCopies && (!has_seat || 2 * staying > conductor_->votes().seats);
   }
 
   // Only this node tells the others that a disk was lost, and so that an absent member may have only copies.

@@ -37,6 +37,8 @@ struct NodeOptions {
   std::optional<Address> second_listen;  // unless `listen` takes both networks
   Disk* keepsake = nullptr;              // outlasts the ring's disk; only its side file is used
   bool may_found = true;                 // otherwise seats that remember no cluster wait for `promote`
+  bool is_arbiter = false;
+  std::optional<BuildingLine> building_line;
 };
 
 enum class Departure : uint8_t {

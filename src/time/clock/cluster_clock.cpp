@@ -9,6 +9,7 @@
 #include "time/clock/assumed_round_trip.h"
 #include "time/clock/crystals.h"
 #include "time/clock/estimator.h"
+#include "time/clock/far_racks.h"
 #include "time/clock/former_era.h"
 #include "time/clock/node_picker.h"
 #include "time/clock/outside_reference.h"
@@ -69,12 +70,13 @@ class ProbingClock final : public ClusterClock {
     auto socket = host_.open_datagrams(options_.probes, [this](const Datagram& datagram) { receive(datagram); });
     if (!socket) return failure("cannot open the socket for clock probes: {}", socket.error());
     socket_ = std::move(*socket);
-    invariant(!options_.reference || !options_.declared_asymmetry);
+    invariant(!options_.reference || (!options_.declared_asymmetry && !options_.building_line));
     return options_.reference ? reference_.emplace(host_, *options_.reference).open() : Result<>();
   }
 
   void follow(const View& view) override {
     picker_.follow(view);
+    far_racks_.follow(view, options_.own_node);
     second_addresses_.clear();
     for (const Member& member : view.members) {
       if (member.has_two_networks()) second_addresses_[member.address] = member.second_address;
@@ -199,10 +201,12 @@ class ProbingClock final : public ClusterClock {
 
   // A steady one-way queue that was there from the start looks just like a longer path.
   bool has_learned_a_long_round_trip() const {
-    return !reference_ && rests_on_declaration() && !estimator_->idle_round_trip().is_declared();
+    return !reference_ && estimator_ && estimator_->least_delay() > 0 && !estimator_->idle_round_trip().is_declared();
   }
 
-  bool rests_on_declaration() const { return estimator_ && (estimator_->least_delay() > 0 || rests_on_reference_); }
+  bool rests_on_declaration() const {
+    return estimator_ && (estimator_->least_delay() > 0 || rests_on_reference_ || rests_on_a_line_);
+  }
 
   const Skip& last_skip() const { return skips_.back(); }
 
@@ -343,7 +347,8 @@ class ProbingClock final : public ClusterClock {
     RoundTrip trip{sent_[index].time, reply->received, reply->sent, datagram.received, reply->bound};
     trip.network = sent_[index].network;
     if (trip.returned < trip.sent) return;
-    const std::optional<CrystalStamps> stamps = measure_crystal(datagram.bytes, trip);
+    const Duration on_the_line = leave_out_the_line(trip, sent_[index].node, *reply);
+    const std::optional<CrystalStamps> stamps = measure_crystal(datagram.bytes, trip, on_the_line);
     if (sent_[index].asks_for_bend) note_bend(datagram.bytes, reply->lineage, trip.sent);
     if (sent_[index].is_roll_call || !is_plausible(*reply)) return;
 
@@ -375,6 +380,16 @@ class ProbingClock final : public ClusterClock {
     round_trip_ = trip.delay();
   }
 
+  // As if the node had held the probe for that long. Returns how long each direction took on it.
+  Duration leave_out_the_line(RoundTrip& trip, const Address& node, const TimeReply& reply) {
+    if (!is_plausible(reply)) return 0ns;
+    const Duration each_way = far_racks_.time_on_the_line(node, trip.delay());
+    trip.received -= each_way;
+    trip.answered += each_way;
+    rests_on_a_line_ |= each_way > 0ns;
+    return each_way;
+  }
+
   // A short round trip only checks the references.
   RoundTrip without_its_path(const RoundTrip& trip, const Address& node, ByteView reply) {
     if (!reference_) return trip;
@@ -397,11 +412,13 @@ class ProbingClock final : public ClusterClock {
     if (const auto inference = crystals_.infer(stamps, trip)) estimator_->narrow(*inference);
   }
 
-  std::optional<CrystalStamps> measure_crystal(ByteView reply, const RoundTrip& trip) {
+  std::optional<CrystalStamps> measure_crystal(ByteView reply, const RoundTrip& trip, Duration on_the_line) {
     if (estimator_ && trip.network != estimator_->usual_network()) return {};
     const size_t start = std::min(wire::encoded_size(TimeReply{}), reply.size());
-    const auto stamps = wire::decode<CrystalStamps>(reply.subspan(start));
+    auto stamps = wire::decode<CrystalStamps>(reply.subspan(start));
     if (!stamps || !timing::is_plausible(*stamps, trip)) return {};
+    stamps->received -= on_the_line;
+    stamps->sent += on_the_line;
     crystals_.add(*stamps, trip,
                   (estimator_ ? estimator_->idle_round_trip() : idle_round_trips_.at(trip.network)).value());
     return stamps;
@@ -571,7 +588,8 @@ class ProbingClock final : public ClusterClock {
     if (!options_.declared_asymmetry) {
       return fmt::format(
           "the round trip of {:.1f} ms is too long to vouch for; if that is distance, set declared_asymmetry_ms to the "
-          "most that its two directions can differ, or give it a `reference`; if it is congestion, give probes a clear "
+          "most that its two directions can differ, or declare the line between two buildings, or give it a "
+          "`reference`; if it is congestion, give probes a clear "
           "path",
           round_trip);
     }
@@ -603,6 +621,8 @@ class ProbingClock final : public ClusterClock {
   std::optional<Estimator> estimator_;
   std::optional<timing::OutsideReference> reference_;
   bool rests_on_reference_ = false;
+  timing::FarRacks far_racks_{options_.building_line.value_or(BuildingLine{})};
+  bool rests_on_a_line_ = false;
   timing::Crystals crystals_{options_.declared_asymmetry};
   std::optional<timing::FormerLine> former_line_;
   std::optional<FormerEra> former_;

@@ -7,6 +7,7 @@
 #include "base/core/host.h"
 #include "base/wire/reports.h"
 #include "base/wire/view.h"
+#include "time/clock/building_line.h"
 #include "time/clock/era_change.h"
 #include "time/clock/reference_options.h"
 #include "time/clock/timebase.h"
@@ -31,6 +32,7 @@ struct ClockOptions {
   bool coarse = false;   // an output needs only a millisecond or so, and probes less
   std::string own_node;  // on a node, its name: it never probes itself, and takes its time from the conductor if it can
   std::optional<ReferenceOptions> reference;  // in place of a declared asymmetry
+  std::optional<BuildingLine> building_line;
 };
 
 struct ClockReading {

@@ -37,7 +37,7 @@ void NodePicker::follow(const View& view) {
       continue;
     }
     nodes_.push_back(member.address);
-    if (wants_conductor_ ? member.name == view.conductor : member.state == MemberState::up) {
+    if (wants_conductor_ ? member.name == view.conductor : member.takes_frames()) {
       candidates.push_back(member.address);
     }
   }

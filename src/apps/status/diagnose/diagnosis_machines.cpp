@@ -62,7 +62,7 @@ class MachineDiagnosis {
  public:
   MachineDiagnosis(const Overview& overview, ProblemList& problems) : overview_(overview), problems_(problems) {
     for (const CameraStatus& camera : overview.cameras) cameras_[camera.machine].push_back(&camera);
-    const auto saves = [](const NodeStatus& node) { return node.store.saving; };
+    const auto saves = [](const NodeStatus& node) { return node.store.saving && !node.is_arbiter; };
     cluster_saves_ = std::cmp_greater_equal(std::ranges::count_if(overview.nodes, saves), kCopies);
   }
 

@@ -32,12 +32,21 @@ size_t nodes_up(const Overview& overview) {
   return static_cast<size_t>(std::ranges::count(overview.nodes, NodeState::up, &NodeStatus::state));
 }
 
+size_t stores_up(const Overview& overview) {
+  return static_cast<size_t>(std::ranges::count_if(overview.nodes, &NodeStatus::takes_frames));
+}
+
 Finding check_nodes(const Overview& overview) {
   Finding finding{"nodes", fmt::format("{} of {} up", nodes_up(overview), overview.nodes.size())};
   add_problems(finding, overview, {Subject::cluster, Subject::node});
   for (const NodeStatus& node : overview.nodes) {
     if (node.clock.problem == kRoundTripIsAssumed)
       finding.reasons.push_back(fmt::format("node {}: {}", node.name, kRoundTripIsAssumed));
+    if (!node.lacks_keepsake) continue;
+    finding.warnings.push_back(fmt::format(
+        "node {} has no keepsake, so it forgets the cluster with its data folder; set keys.keepsakes to a folder that "
+        "it can write, on another disk",
+        node.name));
   }
   return finding;
 }
@@ -146,7 +155,7 @@ Finding check_headroom(const Overview& overview, const Resource& resource, std::
   double worst = 0;
   double most_needed = 0;
   for (const NodeStatus& node : overview.nodes) {
-    if (node.state != NodeState::up) continue;
+    if (!node.takes_frames()) continue;
     const double need = std::max(shares[node.name], least_needs[node.name]);
     most_needed = std::max(most_needed, need);
     const auto capacity = static_cast<double>(node.capacity.*resource.capacity);
@@ -172,7 +181,7 @@ Finding check_headroom(const Overview& overview, const Resource& resource, std::
 Finding check_links(const Overview& overview) {
   double out = 0;
   for (const NodeStatus& node : overview.nodes) out += node.traffic.out;
-  out /= static_cast<double>(std::max<size_t>(nodes_up(overview), 2) - 1);
+  out /= static_cast<double>(std::max<size_t>(stores_up(overview), 2) - 1);
   std::map<std::string, double> sent = overview.sent_with_one_down();
   for (auto& [node, rate] : sent) rate = std::max(rate, out);
   return check_headroom(overview, {"link", &Capacity::link, "link_mbps", "Mbps", 1e6 / 8}, std::move(sent));
@@ -212,7 +221,7 @@ bool can_elect_without(const Overview& overview, const NodeStatus& failed) {
 Finding check_survival(const Overview& overview) {
   const size_t seats = overview.seats();
   const auto voting = static_cast<size_t>(std::ranges::count_if(overview.nodes, has_vote));
-  const size_t left = std::max<size_t>(nodes_up(overview), 1) - 1;
+  const size_t left = std::max<size_t>(stores_up(overview), 1) - 1;
   const size_t votes = std::max<size_t>(voting, 1) - 1;
   Finding finding{"one node down", fmt::format("would leave {} running, with {} of {} seats", left, votes, seats)};
   if (left < kCopies) finding.reasons.emplace_back("nothing could then be saved twice; run at least three nodes");

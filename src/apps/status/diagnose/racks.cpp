@@ -15,10 +15,12 @@ struct Domain {
   size_t seats = 0;
   size_t saving = 0;
   size_t voting = 0;
+  size_t conductors = 0;  // possible ones
 };
 
-bool saves(const NodeStatus& node) { return node.serving() && node.store.saving; }
+bool saves(const NodeStatus& node) { return node.serving() && node.store.saving && !node.is_arbiter; }
 bool votes(const NodeStatus& node) { return node.seat && node.state == NodeState::up; }
+bool could_conduct(const NodeStatus& node) { return votes(node) && !node.is_arbiter; }
 
 std::vector<Domain> domains_of(const Overview& overview) {
   std::vector<Domain> domains;
@@ -30,6 +32,7 @@ std::vector<Domain> domains_of(const Overview& overview) {
     domain->seats += node.seat ? 1 : 0;
     domain->saving += saves(node) ? 1 : 0;
     domain->voting += votes(node) ? 1 : 0;
+    domain->conductors += could_conduct(node) ? 1 : 0;
   }
   return domains;
 }
@@ -52,13 +55,16 @@ bool has_all_configured_seats(const Overview& overview, const Domain& domain) {
 std::string why_it_cannot_be_lost(const Overview& overview, const Domain& rack) {
   if (2 * rack.seats > overview.seats()) {
     return fmt::format(
-        "{} has a majority of the seats ({} of {}), so the show would go dark without it; put nodes in three racks",
+        "{} has a majority of the seats ({} of {}), so the show would go dark without it; put nodes in three racks, "
+        "or an arbiter at a third place",
         rack.label, rack.seats, overview.seats());
   }
   if (count_nodes(overview, saves) - rack.saving < kCopies)
     return fmt::format("without {}, nothing could be saved twice; run more nodes in other racks", rack.label);
   if (2 * (count_nodes(overview, votes) - rack.voting) <= overview.seats())
     return fmt::format("without {}, no majority of the seats would be up; start the others", rack.label);
+  if (count_nodes(overview, could_conduct) == rack.conductors)
+    return fmt::format("without {}, only arbiters would have seats, and they cannot conduct", rack.label);
   if (has_all_configured_seats(overview, rack)) {
     return fmt::format(
         "the settings name only seats in {}, so nothing that starts without it could find the cluster; "
@@ -129,7 +135,10 @@ void diagnose_racks(const Overview& overview, ProblemList& problems) {
   problems.about(Subject::cluster, {});
   const size_t saving = count_nodes(overview, saves);
   const auto last = std::ranges::find(domains, saving, &Domain::saving);
-  if (domains.size() == 1 || saving < kCopies || last == domains.end()) return;
+  const auto has_a_store = [&](const Domain& domain) {
+    return !std::ranges::all_of(domain.nodes, [&](const std::string& name) { return overview.node(name)->is_arbiter; });
+  };
+  if (std::ranges::count_if(domains, has_a_store) == 1 || saving < kCopies || last == domains.end()) return;
   problems.add(
       Severity::error, "one_domain",
       fmt::format("only one {} is left, so frames are saved on two disks in {}, and its failure would lose them",

@@ -55,7 +55,8 @@ const Member* heir_beside(const Member& survivor, std::span<const Member* const>
 Placement place(const Overview& overview, double (*rate_of)(const CameraStatus&)) {
   View serving;
   for (const NodeStatus& node : overview.nodes) {
-    if (node.serving()) serving.members.push_back({.name = node.name, .address = node.address, .rack = node.rack});
+    if (node.serving() && !node.is_arbiter)
+      serving.members.push_back({.name = node.name, .address = node.address, .rack = node.rack});
   }
   const auto unit_of = [by_rack = overview.has_racks()](const Member* member) {
     return by_rack && !member->rack.empty() ? "rack " + member->rack : "node " + member->name;

@@ -57,9 +57,12 @@ struct NodeStatus {
   std::optional<Address> second_address;
   bool answers_by_second = false;
   NetworkReport networks;
+  bool is_arbiter = false;
+  bool lacks_keepsake = false;
 
   const Address& address_to_call() const { return answers_by_second && second_address ? *second_address : address; }
   bool serving() const { return state == NodeState::up || state == NodeState::catching_up; }
+  bool takes_frames() const { return state == NodeState::up && !is_arbiter; }
 };
 
 enum class CameraAirState : uint8_t { on_air, late, shed, unsynced, unanchored, refused, starting, offline, stopped };

@@ -280,7 +280,7 @@ const DETAILS = {
     const links = [...status.machines, ...status.outputs].filter((peer) => peer.online).flatMap(
       (peer) => peer.links.filter((link) => link.node === node.name).map((link) => ({name: peer.name, link})));
     return [words(node.state),
-      `At ${node.address}${node.second_address ? ` and ${node.second_address}` : ''}${node.rack && ` in rack ${node.rack}`}, ${node.seat ? 'with' : 'without'} a seat.`,
+      `At ${node.address}${node.second_address ? ` and ${node.second_address}` : ''}${node.rack && ` in rack ${node.rack}`}, ${node.seat ? 'with' : 'without'} a seat.${node.arbiter ? ' It is an arbiter, so it stores no frames.' : ''}`,
       ...linkTable(links.sort((a, b) => b.link.queue_ms - a.link.queue_ms).slice(0, 12))];
   },
 };

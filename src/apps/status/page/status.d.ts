@@ -12,7 +12,7 @@ type Incident = {
   outputs_hit: number, hits: Hit[],
 };
 type ClusterNode = {
-  name: string, address: string, second_address: string, state: string, seat: boolean, rack: string,
+  name: string, address: string, second_address: string, state: string, seat: boolean, rack: string, arbiter: boolean,
   page: string, clock: Clock, in_mbps: number, out_mbps: number,
   commit_ms: number, ring_bytes: number, ring_used_bytes: number,
 };

@@ -78,6 +78,7 @@ Json json_of(const NodeStatus& node) {
           {"state", name_of(node.state)},
           {"seat", node.seat},
           {"rack", node.rack},
+          {"arbiter", node.is_arbiter},
           {"release", node.build.release},
           {"page", node.page},
           {"clock", json_of(node.clock)},

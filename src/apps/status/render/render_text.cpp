@@ -52,7 +52,7 @@ std::string bound_of(const ClockReport& clock) { return clock.certified ? descri
 
 Row node_row(const NodeStatus& node) {
   const std::string address = node.address.text() + (node.second_address ? " and " + node.second_address->text() : "") +
-                              (node.rack.empty() ? "" : " in rack " + node.rack);
+                              (node.rack.empty() ? "" : " in rack " + node.rack) + (node.is_arbiter ? ", arbiter" : "");
   if (node.state == NodeState::down) return {node.name, address, "down"};
   return {node.name,
           address,

@@ -107,7 +107,7 @@ std::vector<std::string> CatchUp::awaited() const {
 // must not keep a restarted node out of service.
 bool CatchUp::can_do_without(const Member& member, bool lost_history) const {
   if (member.state == MemberState::absent) {
-    return !lost_history || std::ranges::any_of(witnesses_, [&](const auto& item) {
+    return !lost_history || member.is_arbiter || std::ranges::any_of(witnesses_, [&](const auto& item) {
       return std::ranges::count(item.second->answer.outlived, member.name) > 0;
     });
   }

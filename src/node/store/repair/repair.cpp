@@ -93,6 +93,7 @@ CatchUpAnswer Repair::answer_newcomer(const std::string& name, uint64_t instance
 }
 
 bool Repair::is_a_home(const Member& member) const {
+  if (member.is_arbiter) return false;
   if (member.name == hello_.name) return !counts_for_nothing();
   const RepairLink* link = links_.find(member.name);
   return link != nullptr && member.state != MemberState::draining && link->may_soon_take_copies(host_.now());

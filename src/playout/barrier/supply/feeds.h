@@ -6,6 +6,7 @@
 #include <string>
 
 #include "cluster/links/member_links.h"
+#include "cluster/links/placement.h"
 #include "playout/barrier/live/auto_delay.h"
 #include "playout/barrier/supply/camera_budget.h"
 #include "playout/barrier/supply/camera_fetcher.h"
@@ -77,7 +78,7 @@ class Feeds : private ReaderLink::Observer {
   void connect_ahead(const Feed& feed);  // of its subscription, which waits for the clock
   void widen(Feed& feed, MachineTime now);
   bool at_every_member(const Feed& feed) const {
-    return goes_through_relays_ || feed.supply.store_count() >= view_.members.size();
+    return goes_through_relays_ || feed.supply.store_count() >= count_stores(view_);
   }
   bool goes_through_relays() const { return goes_through_relays_; }
   void go_through_relays(bool through);
