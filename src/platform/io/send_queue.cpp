@@ -11,6 +11,17 @@ namespace {
 
 constexpr size_t kSparePackedBytes = size_t{128} << 10;
 
+// Another core read this memory last, and a write that misses holds up all after it.
+template <class Item>
+[[gnu::always_inline]] inline void prefetch_ahead(const std::vector<Item>& items, size_t coming) {
+  constexpr size_t kLineBytes = 64;
+  const size_t next = items.size() + coming;
+  if (next >= items.capacity() || (items.capacity() - next) * sizeof(Item) <= 2 * kLineBytes) return;
+  const auto* const start = reinterpret_cast<const char*>(items.data() + next);
+  __builtin_prefetch(start + kLineBytes, 1);
+  __builtin_prefetch(start + (2 * kLineBytes), 1);
+}
+
 }  // namespace
 
 void SendQueue::push(uint8_t type, ByteView body, Bytes payload) {
@@ -18,6 +29,8 @@ void SendQueue::push(uint8_t type, ByteView body, Bytes payload) {
   const Envelope envelope(type, body.size(), payload.view().size());
   const ByteView head = std::as_bytes(std::span(&envelope, 1));
   auto& [packed, pieces] = filling_;
+  prefetch_ahead(packed, kEnvelopeBytes + body.size());
+  prefetch_ahead(pieces, 1);
   packed.insert(packed.end(), head.begin(), head.end());
   packed.insert(packed.end(), body.begin(), body.end());
   filling_size_ += head.size() + body.size() + envelope.payload_size();

@@ -16,7 +16,7 @@ Held describe(const Entry& entry) {
           .key = entry.header.key};
 }
 
-void FrameMemory::hold(StoredCamera& camera, Entry entry, bool live, Duration age, MachineTime now) {
+void FrameMemory::hold(StoredCamera& camera, Entry&& entry, bool live, Duration age, MachineTime now) {
   const Position position = entry.header.position();
   received_bytes_ += entry.payload.size();
   Held* held = camera.index.find(position);
@@ -30,7 +30,7 @@ void FrameMemory::hold(StoredCamera& camera, Entry entry, bool live, Duration ag
   if (held->in_memory != nullptr) return;
 
   bytes_ += sizeof(InMemory) + entry.payload.size();
-  held->in_memory = &(live ? live_ : passing_).emplace_back(InMemory{std::move(entry), &camera, held, now}).entry;
+  held->in_memory = &(live ? live_ : passing_).emplace_back(std::move(entry), &camera, held, now).entry;
   if (is_new) camera.announce(position, *held, now);
   while (bytes_ > limit_) evict_oldest(passing_.empty() ? live_ : passing_);
 }

@@ -13,7 +13,7 @@ class FrameMemory {
   explicit FrameMemory(size_t limit) : limit_(limit) {}
 
   // `age`: of the entry's bundle, now.
-  void hold(StoredCamera& camera, Entry entry, bool live, Duration age, MachineTime now);
+  void hold(StoredCamera& camera, Entry&& entry, bool live, Duration age, MachineTime now);
   void evict_old(MachineTime now);
   size_t bytes() const { return bytes_; }
   uint64_t received_bytes() const { return received_bytes_; }

@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "node/store/index/prefetch.h"
+
 namespace framealign {
 
 // A queue whose items stay at one address. std::deque would allocate for every few of them, if they are large.
@@ -19,6 +21,7 @@ class SteadyQueue {
   template <class... Fields>
   Item& emplace_back(Fields&&... fields) {
     if (chunks_.empty() || chunks_.back().size() == kChunkItems) chunks_.emplace_back().reserve(kChunkItems);
+    prefetch_beyond_end(chunks_.back());
     ++size_;
     return chunks_.back().emplace_back(std::forward<Fields>(fields)...);
   }

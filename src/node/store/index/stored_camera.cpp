@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/core/limits.h"
+#include "node/store/index/prefetch.h"
 #include "time/clock/era_change.h"
 
 namespace framealign {
@@ -10,13 +11,6 @@ namespace {
 
 constexpr Position kEndOfLog{UINT64_MAX, 0};
 constexpr size_t kWatchersUsedBytes = 160;  // from its start, for each entry
-
-void prefetch(const void* start, size_t bytes) {
-  constexpr size_t kLineBytes = 64;
-  const auto* const first = static_cast<const char*>(start);
-  for (size_t offset = 0; offset < bytes; offset += kLineBytes) __builtin_prefetch(first + offset);
-  __builtin_prefetch(first + bytes - 1);
-}
 
 Held estimate(const Shelf::Piece& piece) {
   return {piece.newest, ((piece.segment + 1) * kSegmentBytes) - 1, nullptr, piece.mean_payload_bytes};

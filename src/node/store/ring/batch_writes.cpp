@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "node/store/index/prefetch.h"
+
 namespace framealign {
 
 // Camera ids are dense, so counting them finds each entry's place, and it moves only once.
@@ -18,7 +20,10 @@ std::vector<RingWrite> take_by_camera(std::span<RingWrite> writes) {
 
   std::vector<RingWrite> taken;
   taken.reserve(writes.size());
-  for (RingWrite* write : order) taken.push_back(std::move(*write));
+  in_staggered_steps(order, [](const RingWrite* write) { prefetch(write, sizeof *write); }, [&](RingWrite* write) {
+        prefetch_beyond_end(taken);
+        taken.push_back(std::move(*write));
+      });
   return taken;
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/core/limits.h"
 #include "base/wire/manifest.h"
+#include "node/store/index/prefetch.h"
 
 namespace framealign {
 namespace {
@@ -290,10 +291,11 @@ bool Ring::has_room_for_held() const {
 
 bool Ring::old_backlog_must_wait() const { return old_backlog_.queued_bytes > 2 * kMaxRepairBatchBytes; }
 
-void Ring::append(Write write, Origin origin) {
+void Ring::append(Write&& write, Origin origin) {
   WriteQueue& lane = origin == Origin::agent ? lane_for_agents(write) : lane_for_copies(write);
   lane.queued_bytes += cost_of(write.entry);
   lane.waiting_bytes += cost_of(write.entry);
+  prefetch_beyond_end(lane.queue);
   lane.queue.push_back(std::move(write));
 }
 

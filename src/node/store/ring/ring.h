@@ -66,7 +66,7 @@ class Ring : private RingScan::Observer {
   Ring(Host& host, Disk& disk, DiskWatch& watch, RingOwner owner, Observer& observer);
 
   uint64_t queued_bytes(Origin origin) const { return lane_of(origin).queued_bytes; }
-  void append(Write write, Origin origin);
+  void append(Write&& write, Origin origin);
   void commit();  // has what is queued written, agents' entries first
 
   // Each batch from now on repeats them.
