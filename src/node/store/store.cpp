@@ -4,6 +4,7 @@
 
 #include "base/core/limits.h"
 #include "base/wire/manifest.h"
+#include "node/store/index/stretch_walk.h"
 
 namespace framealign {
 namespace {
@@ -204,38 +205,34 @@ Result<> Store::require_history() const {
   return ring_.recovered() ? Result<>() : failure("the node is still reading its disk");
 }
 
-// Each step finds what the one before it has loaded.
-void Store::prefetch_for_commit(std::span<const Ring::Write> coming) {
-  constexpr size_t kStep = 4;
-  if (coming.size() <= 3 * kStep) return;
-  cameras()[coming[3 * kStep].camera_id].prefetch_itself();
-  cameras()[coming[2 * kStep].camera_id].prefetch_ends();
-  cameras()[coming[kStep].camera_id].index.prefetch_near_end(coming[kStep].entry.header.position());
-}
-
 void Store::on_committed(std::span<const Ring::Write> writes, const Result<>& result) {
   if (!result) gate_.note_problem(fmt::format("the disk refuses writes: {}", result.error()));
-  for (size_t place = 0; place < writes.size(); ++place) {
-    prefetch_for_commit(writes.subspan(place));
-    const Ring::Write& write = writes[place];
-    const Position position = write.entry.header.position();
-    tell_writer(write.writer, write.slot, position, result.has_value());
-    StoredCamera& camera = cameras()[write.camera_id];
-    --camera.pins;
-    if (!result) continue;
-    camera.saved.add(Range::of(position));
-    saved_until_ = std::max(saved_until_, write.entry.header.bundle_time);
-    retention_.note_saved(write.entry.header.bundle_time);
-    Held* held = camera.index.find(position);
-    const bool was_evicted = held == nullptr;
-    if (was_evicted) held = &camera.index.insert(position, describe(write.entry));
-    held->offset = write.offset;
-    held->recovered = false;
-    reader_.forget_failures(camera, Range::of(position));
-    held->payload_bytes = static_cast<uint32_t>(write.entry.payload.size());
-    if (was_evicted) camera.announce(position, *held, host_.now());
-  }
+  const auto camera_of = [this](const Ring::Write& write) -> StoredCamera& { return cameras()[write.camera_id]; };
+  in_staggered_steps(
+      writes, [&](const Ring::Write& write) { camera_of(write).prefetch_index(); },
+      [&](const Ring::Write& write) { camera_of(write).prefetch_index_ends(); },
+      [&](const Ring::Write& write) { camera_of(write).index.prefetch_near_end(write.entry.header.position()); },
+      [&](const Ring::Write& write) {
+        tell_writer(write.writer, write.slot, write.entry.header.position(), result.has_value());
+        --camera_of(write).pins;
+        if (result) note_committed(camera_of(write), write);
+      });
   for (const auto& [id, writer] : writers_) writer->on_commit();
+}
+
+void Store::note_committed(StoredCamera& camera, const Ring::Write& write) {
+  const Position position = write.entry.header.position();
+  camera.saved.add(Range::of(position));
+  saved_until_ = std::max(saved_until_, write.entry.header.bundle_time);
+  retention_.note_saved(write.entry.header.bundle_time);
+  Held* held = camera.index.find(position);
+  const bool was_evicted = held == nullptr;
+  if (was_evicted) held = &camera.index.insert(position, describe(write.entry));
+  held->offset = write.offset;
+  held->recovered = false;
+  reader_.forget_failures(camera, Range::of(position));
+  held->payload_bytes = static_cast<uint32_t>(write.entry.payload.size());
+  if (was_evicted) camera.announce(position, *held, host_.now());
 }
 
 void Store::on_declined(std::span<const Ring::Write> writes) {
@@ -245,8 +242,13 @@ void Store::on_declined(std::span<const Ring::Write> writes) {
   }
 }
 
-void Store::on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) {
-  StoredCamera& camera = cameras()[camera_id];
+void Store::on_overwriting(std::span<const Ring::Stretch> stretches, uint64_t segment) {
+  walk_stretches(cameras(), stretches, [&](StoredCamera& camera, const Ring::Stretch& stretch) {
+    note_overwriting(camera, stretch.entries, segment);
+  });
+}
+
+void Store::note_overwriting(StoredCamera& camera, Range entries, uint64_t segment) {
   camera.forget_copies_in(segment, entries);
   camera.overwritten_before = std::max(camera.overwritten_before, entries.limit());
   reader_.forget_failures(camera, entries);

@@ -24,7 +24,7 @@ StoredCamera& CameraTable::find_or_add(const std::string& name) {
     free_ids_.push_back(static_cast<uint32_t>(cameras_.size()));
     cameras_.emplace_back();
   }
-  StoredCamera& camera = cameras_[free_ids_.back()] = {.name = name, .id = free_ids_.back()};
+  StoredCamera& camera = cameras_[free_ids_.back()] = {.name = name, .serial = ++last_serial_, .id = free_ids_.back()};
   free_ids_.pop_back();
   by_name_[name] = &camera;
   return camera;

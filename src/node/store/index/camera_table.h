@@ -34,6 +34,7 @@ class CameraTable {
   std::deque<StoredCamera> cameras_;
   std::unordered_map<std::string, StoredCamera*> by_name_;
   std::vector<uint32_t> free_ids_;
+  uint64_t last_serial_ = 0;
   // These and the names that only readers have given are counted apart, so that no kind can crowd out another.
   size_t written_names_ = 0;
   size_t off_air_logs_ = 0;

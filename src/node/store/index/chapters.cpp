@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/core/limits.h"
+#include "node/store/index/stretch_walk.h"
 
 namespace framealign {
 namespace {
@@ -74,7 +75,7 @@ void Chapters::adopt(const ChapterDigest& digest, std::span<const uint32_t> came
   segments.reserve(digest.segments.size());
   for (const SegmentDigest& segment : digest.segments) segments.push_back(segment.number);
   Contents contents;
-  for (size_t i = 0; i < camera_ids.size(); ++i) contents[camera_ids[i]] = digest.cameras[i].passages;
+  for (size_t i = 0; i < camera_ids.size(); ++i) contents.emplace_back(camera_ids[i], digest.cameras[i].passages);
   put_on_shelves(add(std::move(segments)), contents);
 }
 
@@ -118,17 +119,26 @@ void Chapters::gather() {
 }
 
 Chapters::Contents Chapters::contents_of(const Chapter& chapter) const {
-  std::map<uint32_t, RangeSet> entries;
+  struct Written : Ring::Stretch {
+    uint64_t segment = 0;
+  };
+  std::vector<Written> stretches;
   for (const uint64_t segment : chapter.segments) {
-    for (const auto& [id, range] : ring_.segment(segment).stretches)
-      cameras_[id].add_saved_in(segment, range, entries[id]);
+    for (const Ring::Stretch& stretch : ring_.segment(segment).stretches) stretches.push_back({stretch, segment});
   }
+  std::ranges::stable_sort(stretches, {}, &Written::camera_id);
   Contents contents;
-  for (const auto& [id, set] : entries) {
-    for (const Range& range : set.ranges()) {
-      for (const Range& part : part_by_age(cameras_[id], range)) contents[id].push_back(describe(cameras_[id], part));
+  RangeSet entries;  // of the camera in hand
+  walk_stretches(cameras_, stretches, [&](StoredCamera& camera, const Written& stretch) {
+    camera.add_saved_in(stretch.segment, stretch.entries, entries);
+    const bool has_more = &stretch != &stretches.back() && std::next(&stretch)->camera_id == camera.id;
+    if (has_more || entries.empty()) return;
+    std::vector<Passage>& passages = contents.emplace_back(camera.id, std::vector<Passage>()).second;
+    for (const Range& range : entries.ranges()) {
+      for (const Range& part : part_by_age(camera, range)) passages.push_back(describe(camera, part));
     }
-  }
+    entries.clear();
+  });
   return contents;
 }
 
@@ -143,7 +153,9 @@ void Chapters::shelve_one() {
   host_.count("ring_chapter_shelved");
   put_on_shelves(chapter, contents_of(*chapter));
   for (const uint64_t segment : chapter->segments) {
-    for (const auto& [id, range] : ring_.segment(segment).stretches) cameras_[id].forget_copies_in(segment, range);
+    walk_stretches(cameras_, ring_.segment(segment).stretches, [&](StoredCamera& camera, const Ring::Stretch& stretch) {
+      camera.forget_copies_in(segment, stretch.entries);
+    });
     ring_.shelve(segment);
   }
 }

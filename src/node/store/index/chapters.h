@@ -37,7 +37,7 @@ class Chapters {
     std::vector<std::shared_ptr<std::function<void()>>> waiting;
   };
   using Place = std::list<Chapter>::iterator;
-  using Contents = std::map<uint32_t, std::vector<Passage>>;  // by camera id
+  using Contents = std::vector<std::pair<uint32_t, std::vector<Passage>>>;  // with camera ids
 
   Place add(std::vector<uint64_t> segments);
   void gather();

@@ -6,7 +6,7 @@ namespace framealign {
 namespace {
 
 constexpr Duration kPassingHold = 100ms;
-constexpr size_t kLookAhead = 16;  // entries, whose cache misses then overlap
+constexpr size_t kLookAhead = 40;  // entries, whose cache misses then overlap
 
 }  // namespace
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/core/limits.h"
+#include "node/store/index/prefetch.h"
 
 namespace framealign {
 namespace {
@@ -102,6 +103,29 @@ void LogIndex::prefetch_end() const {
 
 void LogIndex::prefetch_near_end(Position position) const {
   if (!empty() && pages_.back().start == page_of(position)) __builtin_prefetch(&place_of(position));
+}
+
+template <class Visit>
+[[gnu::always_inline]] inline void LogIndex::for_first_stretches(Range range, const Visit& visit) const {
+  Position next = range.start();
+  for (int pages = 0; pages < 2 && next < range.limit(); ++pages) {
+    const std::span<const Held> entries = entries_from(next);
+    if (entries.empty() || next >= range.limit()) return;
+    visit(entries.first(std::min(entries.size(), range.end - next.index)));
+    next.index += entries.size();
+  }
+}
+
+void LogIndex::prefetch_places(Range range) const {
+  for_first_stretches(range, [](std::span<const Held> entries) { prefetch(entries.data(), entries.size_bytes()); });
+}
+
+void LogIndex::prefetch_entries(Range range) const {
+  for_first_stretches(range, [](std::span<const Held> entries) {
+    for (const Held& held : entries) {
+      if (held.in_memory != nullptr) prefetch(held.in_memory, sizeof(Entry));
+    }
+  });
 }
 
 std::optional<LogIndex::Item> LogIndex::first_from(Position position) const {

@@ -77,6 +77,8 @@ class LogIndex {
   // Each starts loading what the next step needs, so that the cache misses of many cameras overlap.
   void prefetch_end() const;
   void prefetch_near_end(Position position) const;
+  void prefetch_places(Range range) const;   // of its first few
+  void prefetch_entries(Range range) const;  // of those, the ones in memory
 
  private:
   static constexpr uint64_t kPageEntries = 32;
@@ -93,6 +95,8 @@ class LogIndex {
   SpanPlace span_reaching(Position position) const;  // the first that ends after it
   SpanPlace first_span_reaching(ClusterTime time) const;
   uint64_t first_reaching(const Range& span, ClusterTime time) const;
+  template <class Visit>
+  void for_first_stretches(Range range, const Visit& visit) const;
   std::span<Held> entries_from(Position& position) const;  // moves it to the first of them
 
   RangeSet spans_;

@@ -11,13 +11,15 @@ namespace framealign {
   const auto* const first = static_cast<const char*>(start);
   for (size_t offset = 0; offset < bytes; offset += kLineBytes) __builtin_prefetch(first + offset);
   __builtin_prefetch(first + bytes - 1);
+  asm volatile("");  // GCC drops a call that does nothing but prefetch
 }
 
 // Where a vector will soon be written. A write that misses holds up all after it, and the next atomic count.
 template <class Vector>
 [[gnu::always_inline]] inline void prefetch_beyond_end(const Vector& items) {
   constexpr size_t kItemsAhead = 6;
-  if (items.capacity() - items.size() > kItemsAhead) prefetch(items.data() + items.size() + kItemsAhead, sizeof items[0]);
+  if (items.capacity() - items.size() > kItemsAhead)
+    prefetch(items.data() + items.size() + kItemsAhead, sizeof items[0]);
 }
 
 // Takes each item through all the steps, a few items behind the step before. So each finds what that one has loaded.

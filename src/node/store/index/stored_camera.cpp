@@ -12,6 +12,10 @@ namespace {
 constexpr Position kEndOfLog{UINT64_MAX, 0};
 constexpr size_t kWatchersUsedBytes = 160;  // from its start, for each entry
 
+void prefetch_between(const void* start, const void* end) {
+  prefetch(start, static_cast<size_t>(static_cast<const char*>(end) - static_cast<const char*>(start)));
+}
+
 Held estimate(const Shelf::Piece& piece) {
   return {piece.newest, ((piece.segment + 1) * kSegmentBytes) - 1, nullptr, piece.mean_payload_bytes};
 }
@@ -188,13 +192,12 @@ ClusterTime StoredCamera::own_time_of(ClusterTime time, const std::vector<Skip>&
 }
 
 void StoredCamera::prefetch_itself() const {
-  prefetch(this, static_cast<size_t>(reinterpret_cast<const char*>(&demand + 1) - reinterpret_cast<const char*>(this)));
+  prefetch_between(&id, &demand + 1);
   claim.prefetch_standby();
 }
 
 void StoredCamera::prefetch_ends() const {
   index.prefetch_end();
-  if (!saved.empty()) __builtin_prefetch(&saved.ranges().back());
   if (!run_ends.empty()) __builtin_prefetch(&*run_ends.begin());
   if (!era_ends.empty()) __builtin_prefetch(&*era_ends.begin());
   if (watchers_at_end > 0) __builtin_prefetch(watchers.data());
@@ -204,6 +207,13 @@ void StoredCamera::prefetch_for_arrival(Position position) const {
   index.prefetch_near_end(position);
   if (watchers_at_end == 0) return;
   for (const Watcher* watcher : watchers) prefetch(watcher, kWatchersUsedBytes);
+}
+
+void StoredCamera::prefetch_index() const { prefetch_between(&id, &saved + 1); }
+
+void StoredCamera::prefetch_index_ends() const {
+  index.prefetch_end();
+  if (!saved.empty()) __builtin_prefetch(&saved.ranges().back());
 }
 
 bool StoredCamera::awaited() const {

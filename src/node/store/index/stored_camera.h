@@ -44,8 +44,10 @@ struct StoredCamera {
     virtual bool in_a_hurry() const = 0;  // for the next entry
   };
 
-  // Each new entry touches these, up to `demand`.
   std::string name;
+  uint64_t serial = 0;  // differs for each name that this place has had
+
+  // Each new entry touches these, up to `demand`.
   uint32_t id = 0;
   uint32_t pins = 0;
   LogIndex index;
@@ -95,6 +97,9 @@ struct StoredCamera {
   void prefetch_itself() const;
   void prefetch_ends() const;
   void prefetch_for_arrival(Position position) const;
+  // The same as the first two, for what finds entries or changes where they are saved.
+  void prefetch_index() const;
+  void prefetch_index_ends() const;
   void tell_presence() const {
     for (Watcher* watcher : watchers) watcher->on_presence();
   }

@@ -18,11 +18,19 @@ void lower(std::optional<ClusterTime>& least, ClusterTime time) { least = std::m
 
 }  // namespace
 
+// Each review asks this of every hold and every log.
+bool Retention::Honoured::covers(const StoredCamera& log) {
+  if (log.id >= covered.size()) covered.resize(log.id + 1);
+  auto& [serial, is_covered] = covered[log.id];
+  if (std::exchange(serial, log.serial) != log.serial)
+    is_covered = cameras.includes(std::string(camera_of_log(log.name)));
+  return is_covered;
+}
+
 RangeSet Retention::lacked_in(Honoured& honoured, const StoredCamera& log) {
   const Hold& hold = honoured.hold;
-  if (log.saved.empty()) return {};
+  if (log.saved.empty() || !honoured.covers(log)) return {};
   const std::string camera(camera_of_log(log.name));
-  if (!honoured.cameras.includes(camera)) return {};
   const HeldCamera* progress = hold.progress_of(camera);
   const RangeSet unsettled = owed(progress, log.saved);
   RangeSet lacked = saved_between(log, unsettled, hold.start_of(camera), hold.to);
@@ -32,9 +40,8 @@ RangeSet Retention::lacked_in(Honoured& honoured, const StoredCamera& log) {
 }
 
 RangeSet Retention::kept_in(Honoured& honoured, const StoredCamera& log, RangeSet lacked) {
-  const std::string camera(camera_of_log(log.name));
-  if (!log.saved.empty() && honoured.cameras.includes(camera))
-    lacked.add(owed_on_resuming(honoured.hold.progress_of(camera), log.saved));
+  if (!log.saved.empty() && honoured.covers(log))
+    lacked.add(owed_on_resuming(honoured.hold.progress_of(std::string(camera_of_log(log.name))), log.saved));
   return lacked;
 }
 
@@ -46,7 +53,10 @@ void Retention::follow(std::vector<Hold> holds) {
       continue;
     }
     Honoured& honoured = *(awake_[hold.id] = &honoured_[hold.id]);
-    if (!has_same_cameras(honoured.hold, hold)) honoured.cameras = HeldCameras(hold);
+    if (!has_same_cameras(honoured.hold, hold)) {
+      honoured.cameras = HeldCameras(hold);
+      honoured.covered.clear();
+    }
     honoured.standing.id = hold.id;
     honoured.standing.name = hold.name;
     honoured.standing.state = hold.state;
@@ -124,6 +134,7 @@ void Retention::review() {
     }
     last_end_ = std::max(last_end_, honoured.hold.to);
     honoured.cameras.forget_answers();
+    honoured.covered = std::vector<Honoured::Answer>();
     next = awake_.erase(next);
   }
   ring_.note_lacked_from(lowest, time_left);
@@ -148,6 +159,7 @@ std::optional<ClusterTime> Retention::review(Honoured& honoured) {
   ClusterTime lowest = ClusterTime::max();
   ClusterTime first_saved_at = ring_.newest();
   for (StoredCamera& log : cameras_) {
+    if (log.name.empty() || !honoured.covers(log)) continue;
     const RangeSet lacked = lacked_in(honoured, log);
     const RangeSet kept = kept_in(honoured, log, lacked);
     standing.lacked_entries += lacked.size();

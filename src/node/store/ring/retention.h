@@ -44,9 +44,16 @@ class Retention {
     ClusterTime time;
   };
   struct Honoured {
+    struct Answer {
+      uint64_t serial = 0;  // of the log that it is for
+      bool is_covered = false;
+    };
+    bool covers(const StoredCamera& log);
+
     Hold hold;
     HoldStanding standing;
     HeldCameras cameras;
+    std::vector<Answer> covered;  // by camera id
     RunsByCamera wanted_at_any_time;
     std::optional<ClusterTime> needed_from;  // the oldest frame that it has yet to fetch
   };

@@ -350,8 +350,6 @@ bool Ring::write_batch(WriteQueue& lane) {
   commit->first_queued_at = lane.queue.front().queued_at;
   commit->writes = std::make_shared<std::vector<Write>>(take_by_camera(std::span(lane.queue).first(count)));
   lane.queue.erase(lane.queue.begin(), lane.queue.begin() + static_cast<ptrdiff_t>(count));
-  for (const Write& write : *commit->writes) commit->queued_bytes += cost_of(write.entry);
-  lane.waiting_bytes -= commit->queued_bytes;
 
   BatchIndex index{.header{.sequence = segment.sequence, .salt = host_.random(), .horizon = horizon_},
                    .label = label_,
@@ -373,9 +371,11 @@ Disk::Compose Ring::lay_out(Commit& commit, BatchIndex& index) {
   summarize(*commit.writes, index.records);
   ClusterTime newest{};
   for (const Write& write : *commit.writes) {
+    commit.queued_bytes += cost_of(write.entry);
     era_ = std::max(era_, write.entry.header.era);
     newest = std::max(newest, write.entry.header.instant);
   }
+  commit.lane->waiting_bytes -= commit.queued_bytes;
   newest_ = std::max(newest_, newest);
   index.header.era = era_;
   // An agent's backlog counts as new, since no recorder has had it yet.
@@ -521,7 +521,7 @@ void Ring::open_segment(WriteQueue& lane, uint64_t number) {
   order_.push_back(number);
   horizon_ = std::max(horizon_, old.newest);
   if (old.used > 0) host_.count("ring_segment_reused");
-  for (const auto& [camera_id, entries] : old.stretches) observer_.on_overwriting(camera_id, entries, number);
+  observer_.on_overwriting(old.stretches, number);
   observer_.on_new_segment(number);
   assess_risk();
 }

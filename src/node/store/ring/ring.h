@@ -57,7 +57,7 @@ class Ring : private RingScan::Observer {
     virtual void on_recovered(Result<> result) = 0;
     virtual void on_committed(std::span<const Write> writes, const Result<>& result) = 0;
     virtual void on_declined(std::span<const Write> writes) = 0;  // copies older than all that the ring has room for
-    virtual void on_overwriting(uint32_t camera_id, Range entries, uint64_t segment) = 0;
+    virtual void on_overwriting(std::span<const Stretch> stretches, uint64_t segment) = 0;
     virtual bool may_be_lacked(const Write& copy) = 0;
     virtual bool is_lacked(const Segment& segment) = 0;  // by some recording; never asked of one that is shelved
     virtual void on_overwriting_lacked(const Segment& segment) = 0;

@@ -62,7 +62,7 @@ class LiveSender {
   void send_padding(MachineTime now);
   void deliver(Delivery delivery, Bytes payload, MachineTime now);
   template <class T>
-  void send(const T& message, MachineTime now, Bytes payload = {}) {
+  [[gnu::flatten]] void send(const T& message, MachineTime now, Bytes payload = {}) {
     flow_.note_sent(kEnvelopeBytes + wire::encoded_size(message) + payload.size(), now);
     wire::send(link_, message, std::move(payload));
   }

@@ -24,6 +24,8 @@ bool may_publish(const Link& link, const std::string& log) {
   return link.peer().may(Action::publish, std::string(camera_of_log(log)));
 }
 
+[[gnu::flatten]] bool decode_into(Put& put, ByteView body) { return wire::take(body, put); }
+
 }  // namespace
 
 WriterSession::WriterSession(Host& host, Store& store, Relays& relays, NodeCatalog& catalog, Link& link,
@@ -50,11 +52,14 @@ Result<> WriterSession::on_message(Message& message) {
   if (silent_) set_silent(false);
   if (CatalogPort::handles(message)) return catalog_.on_message(message);
   payload_hash_ = message.payload_hash;
-  if (message.type != static_cast<uint8_t>(Put::kType)) take_arrived();
-  Result<> result = wire::dispatch<Put, Relay, Expect, Heartbeat, Claim, Release, Dropped, Survey, Padding>(
+  if (message.type == static_cast<uint8_t>(Put::kType)) {
+    Result<> result = gather(message);
+    if (!result || !message.another_follows || arrived_.size() == kFramesAtOnce) take_arrived();
+    return result;
+  }
+  take_arrived();
+  return wire::dispatch<Relay, Expect, Heartbeat, Claim, Release, Dropped, Survey, Padding>(
       message, [&](const auto& body) { return handle(body, message.payload); });
-  if (!result || !message.another_follows || arrived_.size() == kFramesAtOnce) take_arrived();
-  return result;
 }
 
 Result<WriterSession::Slot*> WriterSession::find_slot(uint32_t number) {
@@ -150,12 +155,19 @@ Result<> WriterSession::handle(const Release& release, Bytes& /*payload*/) {
   return {};
 }
 
-Result<> WriterSession::handle(const Put& put, Bytes& payload) {
-  return check(put, payload).map([&](StoredCamera* camera) {
-    if (camera == nullptr) return;
-    camera->prefetch_itself();
-    arrived_.emplace_back(put, std::move(payload), camera);
-  });
+Result<> WriterSession::gather(Message& message) {
+  Arrived& arrived = arrived_.emplace_back();
+  const Result<StoredCamera*> camera = decode_into(arrived.put, message.body)
+                                           ? check(arrived.put, message.payload)
+                                           : failure("message of type {} is malformed", message.type);
+  if (!camera || *camera == nullptr) {
+    arrived_.pop_back();
+    return camera.map([](const StoredCamera* /*none*/) {});
+  }
+  arrived.payload = std::move(message.payload);
+  arrived.camera = *camera;
+  arrived.camera->prefetch_itself();
+  return {};
 }
 
 Result<> WriterSession::handle(const Relay& relay, Bytes& payload) {

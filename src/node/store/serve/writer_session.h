@@ -54,7 +54,6 @@ class WriterSession : public Session, private Store::Writer {
 
   Result<> handle(const Claim& claim, Bytes& payload);
   Result<> handle(const Release& release, Bytes& payload);
-  Result<> handle(const Put& put, Bytes& payload);
   Result<> handle(const Relay& relay, Bytes& payload);
   Result<> handle(const Expect& expect, Bytes& payload);
   Result<> handle(const Dropped& dropped, Bytes& payload);
@@ -62,6 +61,7 @@ class WriterSession : public Session, private Store::Writer {
   Result<> handle(const Heartbeat& heartbeat, Bytes& payload);
   static Result<> handle(const Padding& /*padding*/, Bytes& /*payload*/) { return {}; }  // of protocol 2
 
+  Result<> gather(Message& message);                                  // a Put
   Result<StoredCamera*> check(const Put& put, const Bytes& payload);  // null if it was refused
   void take_arrived();
   void take(Arrived& arrived, const Relay* relay, MachineTime now);
