@@ -25,3 +25,16 @@ A drop just before the very last frame is the twin of a hiccup (`ADropBeforeTheV
 
 ## Cost
 One named duration, which is a judgement: three times the longest hiccup in that record. A drop that hides in such a hiccup misplaces the take's last frames, or its first until the next anchor. A slower start or end is still doubted.
+
+## The label
+Those frames were still called `measured`, which claims a stamp from before the encoder. They have only a count since one. None of these options was built but the last, since each of the first two had already failed in some form.
+
+| Option | Verdict |
+| --- | --- |
+| Wait for the next anchor, or call them `assumed` | No group is wrong. But every steady encoder with over a period of delay loses its first second at a short delay, and a hiccup costs a take its last frames. |
+| Wait only while no live output needs them | The default delay would be safe. But each take's first 700 ms would die with its agent, where they are now saved at once. |
+| Widen the bound to the frame's arrival | It is true, but a member with a bound of 70 ms breaks what the last release's programs were told of groups |
+| **Call them `declared`** | They rest on the encoder's word, as a declared delay does. No frame waits or leaves a group. |
+
+The rule is the same throughout a take, since an encoder that becomes quicker can hide a drop anywhere. A counted frame is `measured` only if an anchor has reached it, or if it is too young to follow a drop. So `measured` now needs no assumption about drops, and both twins check that.
+The groups of such a drop are still wrong. A key with a fair-play delay counts from the agent for these frames, which is the safe side.

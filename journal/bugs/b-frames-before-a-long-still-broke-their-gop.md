@@ -34,6 +34,10 @@ With x264, three B-frames and real processes, a replay had these of 210 pictures
 ## Cost
 Up to four pictures still join no group.
 
-## What remains
-By reading, an agent that starts during the still does not know the P-frame's instant, and gives the B-frames their own. They are then due before the run that they follow has ended, so the GOP breaks as before.
-The encoder could tell the new agent the last time that it sent.
+## An agent that starts in the still
+It did not know the P-frame's instant, and gave the B-frames their own. They were then due before the run that they follow had ended, so the GOP broke as before.
+
+The library now tells each agent the greatest PTS that it has sent, as `sent_through`. If a run's first frame is shown before that, a new agent keeps its instants after any that the picture can have had, so the B-frames are stragglers again.
+Handing back the instant itself would be exact. But it would add eight bytes to the answer for every frame, and an instant from before a wipe of the nodes could lie in the future.
+
+`Stragglers.SoTheyAreIfTheAgentRestartsInTheStill` is the test. At 240 fps the next picture may find no instant either, since the agent allows half a window for its predecessor's choice.

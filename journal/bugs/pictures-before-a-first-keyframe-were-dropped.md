@@ -55,7 +55,6 @@ Such a restart has up to two more runs, and the live one begins with only the la
 
 ## What remains
 
-An open GOP's B-frames from just before that keyframe are still left out, though in the second row they could be decoded. They come after their keyframe, and a live output would join them to the last run that it saw end.
-They need a run of their own with a copy of the keyframe, or a live output that reads `follows`.
+The second row [has since changed](an-open-gop-lost-b-frames-at-an-agents-restart.md).
 
 A moving camera's GOP would stay whole only if the library kept the frames that are unconfirmed, and those for which there is no agent.

@@ -56,7 +56,7 @@ void Publisher::forget_closed_sources() {
     const Source& source = entry.second;
     if (!source.closed || source.is_held || source.unanswered_tag != 0) return false;
     if (source.gop != Gop::unbegun && gop_ends_.size() < kMaxCamerasPerAgent)
-      gop_ends_[source.setup.name] = {source.gop, source.last_taken};
+      gop_ends_[source.setup.name] = {source.gop, source.last_taken, source.sent_through};
     return true;
   });
 }
@@ -65,6 +65,7 @@ void Publisher::take_over_gop(Source& source) {
   if (const auto ended = gop_ends_.extract(source.setup.name)) {
     source.gop = ended.mapped().gop;
     source.last_taken = ended.mapped().last_taken;
+    source.sent_through = ended.mapped().sent_through;
   }
   for (auto& [slot, earlier] : sources_) {
     if (earlier.closed && earlier.setup.name == source.setup.name)
@@ -197,13 +198,14 @@ bool Publisher::deliver(Source& source, uint64_t tag, FrameTiming timing, Bytes 
   const EncodedFrame frame{source.setup.slot,       tag,          timing.pts,   timing.dts, timing.key,
                            hash_of(payload.view()), timing.basis, timing.error, kept_since};
   wire::send(*link_, frame, std::move(payload));
-  return will_be_taken && !source.is_aside;
+  return will_be_taken && !source.is_aside && source.gop != Gop::taken;
 }
 
 // In an open GOP, the frames shown just before a run's first keyframe cannot be decoded, and the agent leaves them out.
 bool Publisher::Source::note_sent(uint64_t tag, FrameTiming timing) {
   if (first_key && !awaits_keyframe && !timing.key && precedes(timing.pts, *first_key, setup.wrap_bits)) return false;
   first_key = std::exchange(awaits_keyframe, false) ? std::optional(timing.pts) : std::nullopt;
+  if (timing.key || precedes(sent_through, timing.pts, setup.wrap_bits)) sent_through = timing.pts;
   unanswered_tag = tag;
   ++untaken;
   return true;
@@ -262,22 +264,22 @@ void Publisher::announce(Source& source) {
   OpenCamera& setup = source.setup;
   if (setup.follows != OpenCamera::kAfterLoss || source.gop == Gop::whole) {
     setup.continues = source.gop == Gop::whole;
-    setup.follows = setup.continues ? source.last_taken : Position{};
+    setup.follows = source.gop >= Gop::taken ? source.last_taken : Position{};
   }
-  source.awaits_keyframe = !setup.continues;
+  setup.sent_through = setup.follows.run != 0 ? source.sent_through : 0;
+  source.awaits_keyframe = !setup.continues && setup.follows.run == 0;
+  source.first_key.reset();
   source.is_aside = false;
   open_run(source, setup);
 }
 
-// The rest of a GOP goes to a run that no live output sees. Readers join it to the frame that it names if they have it.
+// The rest of a GOP that has lost a frame goes to a run that is only saved.
 void Publisher::set_aside(Source& source) {
-  const bool may_be_decoded = source.gop == Gop::taken && source.last_taken.run != 0;
   OpenCamera setup = source.setup;
-  setup.continues = !may_be_decoded;
-  setup.follows = may_be_decoded ? source.last_taken : OpenCamera::kAfterLoss;
+  setup.continues = true;
+  setup.follows = OpenCamera::kAfterLoss;
   source.awaits_keyframe = false;
   source.is_aside = true;
-  source.first_key.reset();
   wire::send(*link_, CloseCamera{setup.slot});
   open_run(source, setup);
 }

@@ -82,13 +82,14 @@ class Publisher final : private Link::Handler {
   enum class Gop : uint8_t {
     unbegun,  // there was no keyframe, so nothing could ever decode the next frame
     broken,   // a frame is lost
-    taken,    // an earlier agent took them all, but live outputs must not count on that
+    taken,    // an earlier agent took them all, but may not have saved them
     whole,
   };
 
   struct GopEnd {
     Gop gop = Gop::unbegun;
     Position last_taken;
+    uint64_t sent_through = 0;
   };
 
   struct Source {
@@ -97,7 +98,7 @@ class Publisher final : private Link::Handler {
     std::optional<Anchor> last_anchor;
     std::string doubt;
     bool awaits_keyframe = true;
-    bool is_aside = false;        // its open run is only saved, and ends at the next keyframe
+    bool is_aside = false;        // its open run cannot be decoded, and ends at the next keyframe
     uint64_t unanswered_tag = 0;  // the last frame sent, until the agent takes it
     uint64_t untaken = 0;  // up to that one. The agent takes frames in order, and says nothing of those that it drops.
     std::optional<uint64_t> first_key;  // its PTS, until a frame that is shown later has been sent
@@ -106,6 +107,7 @@ class Publisher final : private Link::Handler {
     bool is_held = false;  // its calls wait for the next agent
     Gop gop = Gop::unbegun;
     Position last_taken;
+    uint64_t sent_through = 0;  // as `greatest_pts`, but without the frames that are held
 
     bool note_sent(uint64_t tag, FrameTiming timing);  // whether the agent will take it
   };

@@ -57,6 +57,11 @@ class WrongStamps : public ::testing::Test {
     });
   }
 
+  // These rest on their encoder's word that it hid no drop, and say so.
+  void set_aside_declared_frames() {
+    std::erase_if(logs.entries, [](const EntryHeader& entry) { return entry.basis == Basis::declared; });
+  }
+
   void TearDown() override {
     for (const EntryHeader& entry : logs.entries) {
       if (entry.kind != EntryKind::aligned) continue;
@@ -232,7 +237,7 @@ TEST_F(WrongStamps, ASteadyStartWaitsForNoSecondAnchor) {
 }
 
 // A steady encoder, and a quicker one whose first frame is slow for just as long as its camera then drops frames, hand
-// over the same stamps at the same moments. So the second is assumed not to happen.
+// over the same stamps at the same moments. So neither's times are called measured.
 TEST_F(WrongStamps, ASlowFirstFrameAndTheDropsThatMakeUpForItLookLikeASteadyEncoder) {
   const Duration slow_by = 3 * camera.rate.period();
   std::vector<MachineTime> steady(30);
@@ -243,8 +248,8 @@ TEST_F(WrongStamps, ASlowFirstFrameAndTheDropsThatMakeUpForItLookLikeASteadyEnco
   handed_over = [&](int frame) { return captured(frame) + buffering + (frame == 0 ? slow_by : 0ns); };
   for (int frame = 0; frame < 30; ++frame) ASSERT_EQ(handed_over(frame), steady[frame]);
   play(800);
-  std::erase_if(logs.entries, [](const EntryHeader& entry) { return entry.seq < 60; });  // until the next anchor
   EXPECT_EQ(aligned_from(420), 380U);
+  set_aside_declared_frames();
 }
 
 TEST_F(WrongStamps, NorDoesOneAsAnEncoderRecoversFromALongSlowSpell) {
@@ -340,8 +345,15 @@ TEST_F(WrongStamps, ADropBeforeTheVeryLastFrameLooksLikeAHiccup) {
   closes = true;
   ASSERT_EQ(handed_over(jump_at), after_a_hiccup);
   play(jump_at + 1);
-  std::erase_if(logs.entries, [](const EntryHeader& entry) { return entry.seq == 320; });  // assumed not to happen
-  EXPECT_EQ(aligned_from(0), 320U);
+  EXPECT_EQ(aligned_from(0), 321U);
+  set_aside_declared_frames();
+}
+
+TEST_F(WrongStamps, AFrameThatIsTooYoungToFollowADropIsMeasured) {
+  buffering = 10ms;
+  play(200);
+  set_aside_declared_frames();
+  EXPECT_EQ(aligned_from(0), 200U);
 }
 
 TEST_F(WrongStamps, ABurstAfterALongStallIsClearedByItsLastFrames) {

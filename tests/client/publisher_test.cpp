@@ -118,8 +118,8 @@ class ContinuingPublisherTest : public PublisherTest {
     ASSERT_TRUE(run_until({host.get(), &publisher->host()}, [&] { return agent.peers.size() > before; }));
   }
 
-  // Of the camera that is opened next.
-  Position follows() {
+  Position follows() { return next_opening().follows; }
+  OpenCamera next_opening() {
     std::optional<OpenCamera> opened;
     EXPECT_TRUE(run_until({host.get(), &publisher->host()}, [&] {
       for (const auto& message : agent.peers.back().received) {
@@ -128,7 +128,7 @@ class ContinuingPublisherTest : public PublisherTest {
       }
       return opened && opened->slot == camera;
     }));
-    return opened.value_or(OpenCamera{}).follows;
+    return opened.value_or(OpenCamera{});
   }
 
   // How the run of each frame was opened at the newest agent, once that has so many: `continues`, and `follows`.
@@ -208,8 +208,26 @@ TEST_F(ContinuingPublisherTest, TheRestOfAGopThatWasAllTakenIsSavedAndNamesItsLa
   EXPECT_FALSE(send(3, false));
   EXPECT_TRUE(send(4, true));
   EXPECT_TRUE(send(5, false));
-  const Opening aside{false, {7, 42}};
-  EXPECT_EQ(openings_of(4), (std::vector<Opening>{aside, aside, {}, {}}));
+  EXPECT_THAT(openings_of(4), ::testing::AllOf(::testing::SizeIs(4), ::testing::Each(Opening{false, {7, 42}})));
+}
+
+TEST_F(ContinuingPublisherTest, SoAreTheBFramesThatAreShownBeforeItsNextKeyframe) {
+  send_one_that_is_only_taken();
+  restart_agent();
+  EXPECT_TRUE(send(4, true));
+  EXPECT_TRUE(send(2, false));
+  EXPECT_TRUE(send(3, false));
+  EXPECT_THAT(openings_of(3), ::testing::AllOf(::testing::SizeIs(3), ::testing::Each(Opening{false, {7, 42}})));
+}
+
+TEST_F(ContinuingPublisherTest, TheNextAgentHearsOfAPictureWhoseBFramesAreStillToCome) {
+  ASSERT_TRUE(send(4, false));
+  answer(FrameTaken{.slot = camera, .tag = 2, .run = 7, .index = 42});
+  ASSERT_TRUE(run_until({host.get(), &publisher->host()}, [&] { return publisher->counts().taken == 2; }));
+  must(publisher->close_camera(camera));
+  restart_agent();
+  camera = publisher->add_camera({.name = "cam", .continues = true}).value();
+  EXPECT_EQ(next_opening().sent_through, 4);
 }
 
 TEST_F(ContinuingPublisherTest, SoItIsIfItsCameraWasClosedMeanwhile) {

@@ -17,6 +17,31 @@ class Stragglers : public testing::TestWithParam<Duration> {
     return rig.add_viewer(options);
   }
 
+  void play_through_a_still(const std::function<void()>& meanwhile) {
+    const Viewer& decoder = watch({.decode_order = true});
+    const Viewer& plain = watch({});
+    rig.world.run_for(6s);
+    screen.begin_take();
+    const TrueTime began = rig.world.now();
+    rig.world.run_for(2s);
+    screen.hang();
+    rig.world.run_for(8s);
+    screen.hand_over_only_the_reference();
+    screen.fall_silent(true);
+    meanwhile();
+    rig.world.run_for(GetParam());
+    screen.go_on_after_silence(4);
+    rig.world.run_for(6s);
+    screen.end_take();
+    rig.world.run_for(10s);
+    const Viewer& replay = watch({.rewind = rig.world.now() - began + 2s, .decode_order = true});
+    rig.world.run_for(10s);
+
+    expect_the_whole_gop(decoder, true);
+    expect_the_whole_gop(plain, false);
+    expect_the_whole_gop(replay, true);
+  }
+
   void expect_the_whole_gop(const Viewer& viewer, bool is_in_decode_order) const {
     const Fates fates(viewer.groups, screen.taken);
     EXPECT_EQ(fates.released, screen.taken.size() - kBFrames);
@@ -38,26 +63,17 @@ class Stragglers : public testing::TestWithParam<Duration> {
 };
 
 TEST_P(Stragglers, AreDecodedAndSoIsTheRestOfTheirGop) {
-  const Viewer& decoder = watch({.decode_order = true});
-  const Viewer& plain = watch({});
-  rig.world.run_for(6s);
-  screen.begin_take();
-  rig.world.run_for(2s);
-  screen.hang();
-  rig.world.run_for(8s);
-  screen.hand_over_only_the_reference();
-  screen.fall_silent(true);
-  rig.world.run_for(GetParam());
-  screen.go_on_after_silence(4);
-  rig.world.run_for(6s);
-  screen.end_take();
-  rig.world.run_for(10s);
-  const Viewer& replay = watch({.rewind = GetParam() + 28s, .decode_order = true});
-  rig.world.run_for(10s);
+  play_through_a_still([] {});
+}
 
-  expect_the_whole_gop(decoder, true);
-  expect_the_whole_gop(plain, false);
-  expect_the_whole_gop(replay, true);
+TEST_P(Stragglers, SoTheyAreIfTheAgentRestartsInTheStill) {
+  play_through_a_still([this] {
+    rig.world.run_for(2s);
+    machine.kill_agent();
+    rig.world.run_for(1s);
+    machine.start_agent();
+    screen.wait_at_a_new_agent();
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(Stills, Stragglers, testing::Values(Duration(3s), Duration(40s), Duration(90s)));

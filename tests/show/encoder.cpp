@@ -20,9 +20,13 @@ Duration Encoder::place_in_take(const Frame& frame) {
   return kRate.period() * std::stoll(text.substr(text.rfind(' ')));
 }
 
-void Encoder::begin_take(Duration ago) {
+void Encoder::connect() {
   link_ = host_.connect({"agent.sock"}, *this);
   wire::send(*link_, Hello{.purpose = Purpose::encode, .name = camera_});
+}
+
+void Encoder::begin_take(Duration ago) {
+  connect();
   start_ = host_.now() - ago;
   frames_ = 0;
   wire::send(*link_, OpenCamera{.name = camera_, .rate = kRate});
@@ -47,14 +51,22 @@ void Encoder::end_still() {
 
 void Encoder::fall_silent(bool may_hold) {
   const MachineTime last = start_ + kRate.period() * (frames_ - 1);
-  if (may_hold) wire::send(*link_, ExpectFrames{camera_, last, last + options_.buffering});
+  if (may_hold) wire::send(*link_, expected_.emplace(ExpectFrames{camera_, last, last + options_.buffering}));
   wire::send(*link_, CloseCamera{});
 }
 
 void Encoder::say_it_is_still() { wire::send(*link_, ExpectFrames{.camera = camera_, .is_still = true}); }
 
+void Encoder::wait_at_a_new_agent() {
+  connect();
+  if (expected_) wire::send(*link_, *expected_);
+  has_a_new_agent_ = true;
+}
+
 void Encoder::go_on_after_silence(uint64_t held) {
-  wire::send(*link_, OpenCamera{.name = camera_, .rate = kRate, .continues = true});
+  OpenCamera camera{.name = camera_, .rate = kRate, .continues = true};
+  if (has_a_new_agent_) std::tie(camera.follows, camera.sent_through) = std::tie(taken.back(), greatest_pts_);
+  wire::send(*link_, camera);
   const uint64_t lead = options_.b_frames > 0 ? 1 : 0;
   wire::send(*link_, Anchor{.ticks = (frames_ + lead) * kTicksPerFrame, .time = start_ + kRate.period() * frames_});
   for (; held > 0; --held) hand_over();
@@ -73,17 +85,18 @@ void Encoder::go_on_after_a_loss() {
 }
 
 void Encoder::go_on_at_a_new_agent() {
-  link_ = host_.connect({"agent.sock"}, *this);
-  wire::send(*link_, Hello{.purpose = Purpose::encode, .name = camera_});
+  connect();
   wire::send(*link_, OpenCamera{.name = camera_, .rate = kRate, .follows = taken.back(), .pts_is_a_clock = true});
   start_ += (host_.now() - start_) / kRate.period() * kRate.period() - kRate.period() * frames_;
-  wire::send(*link_, Anchor{.ticks = frames_ * kTicksPerFrame, .time = start_ + kRate.period() * frames_});
+  const uint64_t lead = options_.b_frames > 0 ? 1 : 0;
+  wire::send(*link_, Anchor{.ticks = (frames_ + lead) * kTicksPerFrame, .time = start_ + kRate.period() * frames_});
   timer_->set(start_ + kRate.period() * frames_ + options_.buffering);
 }
 
 // One bundle at a time, with its last frame first.
 void Encoder::hand_over() {
-  const uint64_t size = frames_ % options_.gop == 0 ? 1 : options_.b_frames + 1;
+  const bool is_alone = options_.has_open_gops ? frames_ == 0 : frames_ % options_.gop == 0;
+  const uint64_t size = is_alone ? 1 : options_.b_frames + 1;
   for (uint64_t place = std::exchange(sent_of_bundle_, 0); place < size; ++place) send_frame(place, size);
   frames_ += size;
   timer_->set(start_ + kRate.period() * frames_ + options_.buffering);
@@ -95,10 +108,11 @@ void Encoder::hand_over_only_the_reference() {
 }
 
 void Encoder::send_frame(uint64_t place, uint64_t bundle_size) {
-  const bool key = frames_ % options_.gop == 0;
   const uint64_t lead = options_.b_frames > 0 ? 1 : 0;
   const uint64_t index = frames_ + place;
   const uint64_t seq = frames_ + (place + bundle_size - 1) % bundle_size;
+  const bool key = seq % options_.gop == 0;
+  greatest_pts_ = std::max(greatest_pts_, (seq + lead) * kTicksPerFrame);
   if (options_.has_anchors && index % kFramesPerAnchor == 0)
     wire::send(*link_, Anchor{.ticks = (index + lead) * kTicksPerFrame, .time = start_ + kRate.period() * index});
   const Bytes payload = Bytes::stand_in(bytes_of(fmt::format("{} {}", camera_, seq)), options_.frame_bytes);

@@ -17,6 +17,7 @@ class Encoder : private Link::Handler {
     Basis basis = Basis::none;
     Duration error{};
     bool has_anchors = true;
+    bool has_open_gops = false;  // its keyframes have B-frames too, so a GOP is only whole bundles
   };
   static constexpr int64_t kFramesPerSecond = 50;
 
@@ -41,6 +42,7 @@ class Encoder : private Link::Handler {
   void hand_over_only_the_reference();  // of the next bundle, while it hangs
   void fall_silent(bool may_hold);      // as `ingest` does in a still: it ends the run, and says what may still come
   void say_it_is_still();               // with its camera open
+  void wait_at_a_new_agent();           // in that silence
   void go_on_after_silence(uint64_t held);  // in a new run, with so many frames from before it
 
   void go_on_after_a_loss();  // in a new run, which cannot be decoded
@@ -53,6 +55,7 @@ class Encoder : private Link::Handler {
  private:
   void on_message(Message& message) override;
   void on_closed(const std::string& /*reason*/) override {}
+  void connect();
   void hand_over();
   void send_frame(uint64_t place, uint64_t bundle_size);
 
@@ -64,6 +67,9 @@ class Encoder : private Link::Handler {
   MachineTime start_;
   uint64_t frames_ = 0;
   uint64_t sent_of_bundle_ = 0;
+  uint64_t greatest_pts_ = 0;
+  std::optional<ExpectFrames> expected_;
+  bool has_a_new_agent_ = false;
 };
 
 // What became of some frames at an output.

@@ -47,7 +47,7 @@ void check(Property property) {
 
 template <class T>
 class Codec : public testing::Test {};
-constexpr size_t kOptionalInOpenCamera = 6 + sizeof(Position);
+constexpr size_t kOptionalInOpenCamera = 6 + sizeof(Position) + sizeof(uint64_t);
 
 using Messages = testing::Types<Hello, View, PhaseReport, NodeReport, OpenCamera, EncodedFrame, Put, Receipt, Holdings,
                                 Subscribe, Notices, TimeReply, Cursor>;
@@ -70,7 +70,7 @@ std::set<size_t> earlier_field_counts() {
   if (std::is_same_v<T, Hello>) return {7};
   if (std::is_same_v<T, View>) return {12};
   if (std::is_same_v<T, NodeReport>) return {30, 33};
-  if (std::is_same_v<T, OpenCamera>) return {8, 9, 10, 12, 13, 14};
+  if (std::is_same_v<T, OpenCamera>) return {8, 9, 10, 12, 13, 14, 15};
   if (std::is_same_v<T, EncodedFrame>) return {6, 8};
   if (std::is_same_v<T, Receipt>) return {15};
   if (std::is_same_v<T, Holdings>) return {7};

@@ -25,6 +25,7 @@ struct RunPlan {
   Position follows;
   bool may_be_on_air = true;          // live outputs could decode it from its first frame
   std::optional<MachineTime> opened;  // its take, at the earliest, unless it goes on from another run
+  bool skips_a_number = false;        // on air, so that live outputs see that they lack the run before it
 };
 
 struct BegunRun {

@@ -24,6 +24,10 @@ class DropWatch {
   bool may_follow_a_drop(TimelineTime pts, MachineTime arrival) const {
     return late_ && arrival >= late_->since && pts > anchored_through_;
   }
+  // Nothing suggests one, perhaps, but only an anchor or a frame that is younger than a period rules it out.
+  bool has_room_for_a_drop(TimelineTime pts, Duration age) const {
+    return reads_a_clock_for_ == 0ns && pts > anchored_through_ && age >= period_ * 3 / 4;
+  }
   bool ends_in_a_hiccup() const { return late_ && late_->is_hiccup; }
   Duration usual_delay() const { return std::min(least_delay_, former_least_delay_); }
 

@@ -41,6 +41,14 @@ MachineTime end_of_wait(const RawFrame& frame, const CaptureTime& capture) {
 // One that names a frame to follow, but does not say that it continues, cannot tell whether that frame was saved.
 bool may_begin_inside_gop(const OpenCamera& camera) { return camera.continues || camera.follows.run != 0; }
 
+// The stamp that is so many ticks on, if a B-frame could refer to it.
+std::optional<TimelineTime> shown_after(TimelineTime pts, uint64_t ticks, const OpenCamera& camera) {
+  ticks &= UINT64_MAX >> (64 - camera.wrap_bits);
+  const double seconds = static_cast<double>(ticks) / camera.ticks_per_second;
+  if (ticks == 0 || seconds > to_seconds(camera.rate.period()) * kMaxBundleFrames) return std::nullopt;
+  return pts + from_seconds(seconds);
+}
+
 size_t weight_of(const RawFrame& frame) { return sizeof frame + frame.payload.size(); }
 
 }  // namespace
@@ -89,6 +97,8 @@ void EncoderSession::add_frame(const EncodedFrame& frame, Bytes payload, Machine
                .doubted = !doubt_.empty(),
                .basis = frame.basis,
                .error = frame.error};
+  if (const uint64_t sent_through = std::exchange(camera_.sent_through, 0))
+    reference_ = shown_after(raw.pts, sent_through - frame.pts, camera_);
   if (frame.basis != Basis::none) timeline_.believe_old_anchors();  // its encoder has judged them
   if (now > std::exchange(last_arrival_, now) + kPause + period_) flowing_since_ = now;
   tame(raw);
@@ -165,6 +175,7 @@ void EncoderSession::write(CameraLog& log, Stamper& stamper, LastFrame& last, bo
     overflowed_.clear();
     while (!ready_.empty() && !needs_new_run(has_name) && context_.clock_answered &&
            !worth_waiting(ready_.front(), now) && !awaits_word_of_a_drop(now)) {
+      if (last.position.run == 0) keep_after_reference(stamper);
       write_bundle(log, stamper, now);
       last = {{run_, written_ - 1}, on_air_};
       goes_on_ = true;
@@ -176,26 +187,36 @@ void EncoderSession::write(CameraLog& log, Stamper& stamper, LastFrame& last, bo
   }
 }
 
-// One that cannot be live begins only when it has a frame.
-bool EncoderSession::begin_run(CameraLog& log, const LastFrame& last, bool has_name) {
+// Live outputs take a run to go on from the last one in the camera's log, if they have all of that.
+RunPlan EncoderSession::plan_run(const CameraLog& log, const LastFrame& last) const {
   RunPlan plan{.reserved = reserved_};
   const bool is_first = run_ == 0;
-  const bool starts_at_key = ready_.empty() ? awaiting_key_ : ready_.front().key;
-  if (goes_on_ && is_first && (!camera_.continues || camera_.follows == OpenCamera::kAfterLoss)) {
-    plan.follows = camera_.follows;
-    plan.may_be_on_air = false;
-  } else if (goes_on_ && is_first) {
+  if (!goes_on_) {
+    if (is_first) plan.opened = timeline_.opened();
+    return plan;
+  }
+  if (is_first && camera_.follows == OpenCamera::kAfterLoss)
+    return {.reserved = reserved_, .follows = camera_.follows, .may_be_on_air = false};
+  bool follows_the_log = false;
+  if (is_first && camera_.continues) {
     const bool is_known = !goes_on_from_ || *goes_on_from_ == last.position.run;
     plan.follows = camera_.follows.run == 0 && is_known ? last.position : camera_.follows;
-    // Live outputs take it to go on from the last run in the camera's log.
     const RunId own = plan.follows.run != 0 ? plan.follows.run : goes_on_from_.value_or(log.last_run());
-    plan.may_be_on_air = starts_at_key || (log.last_run() <= own && (last.was_on_air || last.position.run != own));
-  } else if (goes_on_) {
-    plan.follows = last.position;
-    plan.may_be_on_air = starts_at_key;
-  } else if (is_first) {
-    plan.opened = timeline_.opened();
+    follows_the_log = log.last_run() <= own && (last.was_on_air || last.position.run != own);
+  } else {
+    plan.follows = is_first ? camera_.follows : last.position;
+    follows_the_log = log.last_run() == plan.follows.run;  // no store may have heard of a later one
   }
+  const bool starts_at_key = ready_.empty() ? awaiting_key_ : ready_.front().key;
+  // In an open GOP, the B-frames that are shown before that keyframe refer to the run that this one follows.
+  plan.skips_a_number = !follows_the_log && !ready_.empty() && ready_.front().rank > 0;
+  plan.may_be_on_air = (is_first && follows_the_log) || (starts_at_key && !(plan.skips_a_number && reserved_ != 0));
+  return plan;
+}
+
+// One that cannot be live begins only when it has a frame.
+bool EncoderSession::begin_run(CameraLog& log, const LastFrame& last, bool has_name) {
+  const RunPlan plan = plan_run(log, last);
   if (!(has_name && plan.may_be_on_air) && ready_.empty() && overflowed_.empty() && reserved_ == 0) return false;
   const BegunRun begun = log.begin_run(plan);
   run_ = begun.id;
@@ -219,6 +240,11 @@ bool EncoderSession::may_follow_a_drop(const RawFrame& frame) const {
   if (!open_ && timeline_.drops().ends_in_a_hiccup()) return false;
   return !camera_.pts_is_a_clock && frame.basis == Basis::none && !frame.doubted &&
          timeline_.drops().may_follow_a_drop(frame.pts, frame.arrival);
+}
+
+bool EncoderSession::rests_on_a_count(const RawFrame& frame, const CaptureTime& capture) const {
+  return !camera_.pts_is_a_clock && frame.basis == Basis::none &&
+         timeline_.drops().has_room_for_a_drop(frame.pts, frame.arrival - capture.moment.time);
 }
 
 bool EncoderSession::awaits_word_of_a_drop(MachineTime now) const {
@@ -283,6 +309,7 @@ CaptureTime EncoderSession::capture_of(const RawFrame& frame) const {
   if (frame.doubted)
     return {.problem = kDoubted, .roughly = latest_capture(stated.moment.time), .hint = stated.moment.time};
   CaptureTime capture = with_encoders_word(stated, frame);
+  if (rests_on_a_count(frame, capture)) capture.basis = std::max(capture.basis, Basis::declared);
   // The agent's own pause is no sign of a drop, though such frames have waited for any anchor that was behind them.
   if (may_follow_a_drop(frame) && !context_.pauses.was_paused_between(capture.moment.time, frame.arrival)) {
     const Duration delay = frame.arrival - capture.moment.time + (frame.pts - frame.dts);
@@ -332,6 +359,14 @@ void EncoderSession::draft_waiting_frames(CameraLog& log) {
 
 void EncoderSession::withdraw_drafts(CameraLog& log) {
   for (; run_open_ && drafted_ > 0; --drafted_) log.note_dropped(run_, CameraLog::Cause::forbidden);
+}
+
+// An earlier agent gave that picture its instant, and instants never go back.
+void EncoderSession::keep_after_reference(Stamper& stamper) const {
+  if (!reference_) return;
+  const CaptureTime capture = timeline_.capture_of(*reference_, ready_.front().arrival);
+  if (const auto reading = capture.known() ? context_.waking_clock.at(capture.moment.time) : std::nullopt)
+    stamper.keep_after(reading->estimate + std::min(reading->bound, kHalfWindow) + kHalfWindow);
 }
 
 void EncoderSession::write_bundle(CameraLog& log, Stamper& stamper, MachineTime now) {

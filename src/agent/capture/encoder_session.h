@@ -82,13 +82,16 @@ class EncoderSession {
   bool worth_waiting(const RawFrame& frame, MachineTime now) const;
   CaptureTime capture_of(const RawFrame& frame) const;
   std::optional<MachineTime> latest_capture(MachineTime hint) const;
+  RunPlan plan_run(const CameraLog& log, const LastFrame& last) const;
   bool begin_run(CameraLog& log, const LastFrame& last, bool has_name);
   bool needs_new_run(bool has_name) const;
   bool may_follow_a_drop(const RawFrame& frame) const;
-  bool awaits_word_of_a_drop(MachineTime now) const;  // for the first bundle
+  bool rests_on_a_count(const RawFrame& frame, const CaptureTime& capture) const;  // and so on its encoder's word
+  bool awaits_word_of_a_drop(MachineTime now) const;                               // for the first bundle
   bool try_to_take_over(CameraLog& log, MachineTime now) const;
   bool must_leave_air() const;
   MachineTime next_capture() const;
+  void keep_after_reference(Stamper& stamper) const;
   void write_bundle(CameraLog& log, Stamper& stamper, MachineTime now);
   void shed_until_keyframe(CameraLog& log);
   void shed_bundle(CameraLog& log);
@@ -123,6 +126,7 @@ class EncoderSession {
   Basis basis_ = Basis::none;       // of the last one whose time was known
   bool awaiting_key_;
   std::optional<TimelineTime> first_key_;  // until a frame after it has come
+  std::optional<TimelineTime> reference_;  // of an earlier run, which its first frames are shown before
   std::optional<TimelineTime> last_dts_;
   bool last_strayed_ = false;
 

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kAskAgain = 250ms;  // and up to as much again, so that two rivals do not tie forever
 constexpr Duration kWaitForOthers = 700ms;
 constexpr Duration kAnswerWithin = 40ms;
+constexpr Duration kReceiptWithin = 60ms;
 constexpr Duration kDeadAgentsHold = 2500ms;  // stores notice its silence sooner
 constexpr Duration kHeadStart = 2s;           // so that of two sources that start together, the first goes on air
 
@@ -145,6 +146,15 @@ void CameraNameLease::on_air_news(const StoreLink& store, const AirNews& news) {
   is_called_ |= news.is_called;
 }
 
+// So it seems if the store has answered nothing since before another one missed the source's frames.
+bool CameraNameLease::has_died_with_the_source(const Standing& standing, MachineTime now) const {
+  const Duration unanswered = standing.store->unanswered_for(now);
+  if (unanswered < standing.store->least_round_trip() + kReceiptWithin) return false;
+  return std::ranges::any_of(standings_, [&](const Standing& other) {
+    return other.current() && other.other_source_reached != ClusterTime{} && other.news_at > now - unanswered;
+  });
+}
+
 // The other source sends to only two of the stores, so one store's silence proves nothing while others answer.
 bool CameraNameLease::other_source_is_silent(const Readiness& keyframe, Duration patience, MachineTime now,
                                              ClusterTime cluster_now) const {
@@ -154,6 +164,7 @@ bool CameraNameLease::other_source_is_silent(const Readiness& keyframe, Duration
   bool has_gone = false;
   for (const Standing& standing : standings_) {
     if (!standing.current() || !standing.store->answers()) continue;
+    if (standing.hears_other_source == true && has_died_with_the_source(standing, now)) continue;
     if (standing.hears_other_source == true) return false;
     all_say_so &= standing.hears_other_source.has_value();
     if (!standing.hears_other_source) continue;
@@ -241,6 +252,8 @@ RunId CameraNameLease::reserve_run(ClusterTime now, RunId above) {
   const uint64_t moment = std::max(moment_of(now), moment_of(std::max(above, newest_known_)) + 1);
   return last_reserved_ = last_reserved_ != 0 ? run_after(last_reserved_) : first_run_at(moment, host_.random());
 }
+
+void CameraNameLease::skip_run() { last_given_ = run_after(last_given_); }
 
 RunId CameraNameLease::begin_run(RunId reserved) {
   invariant(state_ == ClaimState::granted && (reserved == 0 || reserved > run_));

@@ -38,7 +38,8 @@ class CameraNameLease {
   bool has_tenure_of(RunId run) const { return run_ != 0 && tenure_of(run) == tenure_of(run_); }
   void give_up_reserved_tenure() { last_reserved_ = 0; }  // a run of it has begun
   RunId begin_run(RunId reserved);                        // on the air; 0 for the next id
-  void release();                                         // once all of its frames are saved
+  void skip_run();
+  void release();  // once all of its frames are saved
 
   ClaimState state() const { return state_; }
   const std::string& reason() const { return reason_; }
@@ -71,6 +72,7 @@ class CameraNameLease {
   void stand_by();
   bool review_protocols();  // whether that changes its claim
   std::string other_source_has_it() const;
+  bool has_died_with_the_source(const Standing& standing, MachineTime now) const;
   bool other_source_is_silent(const Readiness& keyframe, Duration patience, MachineTime now,
                               ClusterTime cluster_now) const;
 

@@ -44,6 +44,7 @@ BegunRun RunNumbers::begin(CameraUplink& camera, const RunPlan& plan) {
     lease.give_up_reserved_tenure();
   }
   if (run.on_air) {
+    if (plan.skips_a_number) lease.skip_run();
     run.id = lease.begin_run(plan.reserved);
   } else {
     if (run.id == 0) run.id = next_off_air_run();

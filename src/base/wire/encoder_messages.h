@@ -30,9 +30,12 @@ struct OpenCamera {
   bool pts_is_a_clock = false;  // it runs on through a dropped frame, where a count of frames would hide that
   bool is_labelled = false;     // its times come from timecodes, so anchored cameras overrule it about the beat
   bool may_be_altered = false;  // its frames come encrypted, but nothing shows that they are as they were sent
+  // If it follows a frame: the greatest PTS sent so far, since its first frames may be B-frames of that picture.
+  uint64_t sent_through = 0;
   FRAMEALIGN_FIELDS(slot, name, rate, format, ticks_per_second, wrap_bits, offset, declared_delay, wire::kMayEnd,
                     genlock, wire::kMayEnd, continues, wire::kMayEnd, follows, may_hide_loss, wire::kMayEnd,
-                    pts_is_a_clock, wire::kMayEnd, is_labelled, wire::kMayEnd, may_be_altered)
+                    pts_is_a_clock, wire::kMayEnd, is_labelled, wire::kMayEnd, may_be_altered, wire::kMayEnd,
+                    sent_through)
 };
 
 // One exposure's PTS and the machine's clock at that exposure, taken before the encoder. May precede the first frame.
