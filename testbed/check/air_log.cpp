@@ -60,11 +60,14 @@ bool AirLog::partner_has_frames_in(Span captured) const {
   return partner_ != nullptr && partner_->captured_.overlaps(captured);
 }
 
-bool AirLog::is_disturbed(Span span) const {
+bool AirLog::is_hindered(Span span) const {
   const MachineFaults& machine = findings_.faults.machine(info_.machine);
-  const ClusterFaults& cluster = findings_.faults.cluster();
   return info_.slow_link || info_.transit > 0ns || !info_.well_locked || machine.trouble.overlaps(span) ||
-         machine.link.slowed(span) || cluster.one_node.overlaps(span) || cluster.trouble.overlaps(span);
+         machine.link.slowed(span) || findings_.faults.cluster().trouble.overlaps(span);
+}
+
+bool AirLog::is_disturbed(Span span) const {
+  return is_hindered(span) || findings_.faults.cluster().one_node.overlaps(span);
 }
 
 // Having sent steadily until then.
@@ -80,7 +83,7 @@ bool AirLog::has_surely_stopped_by(TrueTime time) const {
   const Span steady{stopped - kTimeToSettle, stopped - bundle_time()};
   const std::optional<Span> on_air = on_air_.first_overlap({steady.from, steady.from});
   return time - stopped > bundle_time() + kTimeToNotice + findings_.reference_error && !pauses_.overlaps(steady) &&
-         !is_disturbed(steady) && on_air.has_value();
+         !is_hindered(steady) && on_air.has_value();
 }
 
 bool AirLog::may_seem_silent_at(TrueTime time) const {
@@ -92,13 +95,14 @@ bool AirLog::may_seem_silent_at(TrueTime time) const {
 void AirLog::check(const Fact& fact) {
   if (partner_ == nullptr) return;
   const bool took_over = !std::exchange(was_on_air_, fact.on_air) && fact.on_air;
-  if (!fact.key || is_disturbed({fact.handed - kTimeToSettle, fact.handed + bundle_time()})) return;
+  const Span lately{fact.handed - kTimeToSettle, fact.handed + bundle_time()};
+  if (!fact.key || is_hindered(lately)) return;
   const auto complain = [&](Breach breach, std::string_view what) {
     findings_.report(breach, fact.captured, "camera {} (machine {}): run {} seq {}, captured at {:.4f} s, {} camera {}",
                      camera_, info_.machine, fact.name.run, fact.name.seq, findings_.seconds(fact.captured), what,
                      partner_->camera_);
   };
-  if (took_over && !partner_->may_seem_silent_at(fact.handed) &&
+  if (took_over && !is_disturbed(lately) && !partner_->may_seem_silent_at(fact.handed) &&
       !partner_->may_seem_silent_at(fact.handed + 2 * bundle_time()) &&
       partner_->on_air_.overlaps({fact.captured - bundle_time(), fact.captured}))
     complain(Breach::shifted, "went on air, though nothing was wrong with");

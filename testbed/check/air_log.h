@@ -34,6 +34,7 @@ class AirLog {
  private:
   bool has_surely_stopped_by(TrueTime time) const;
   bool may_seem_silent_at(TrueTime time) const;
+  bool is_hindered(Span span) const;  // by more than the fault of one node or rack
   bool is_disturbed(Span span) const;
   Duration bundle_time() const { return info_.rate.period() * (info_.b_frames + 1); }
 

@@ -22,7 +22,15 @@ void AirWatch::start(MachineTime now) {
 void AirWatch::note_frame(const EntryHeader& header, MachineTime now) {
   // A connector lets go of a dead encoder's last picture only after a pause, so it takes two to end a silence.
   if (header.bundle_offset == 0) is_straggler_ = !is_straggler_ && !has_ended_ && is_silent(now);
-  const Duration pause = now - std::exchange(last_frame_, now).value_or(now);
+  // After a crash, live outputs have no use for the rest of its GOP.
+  const bool follows_a_crash = header.index == 0 && last_.run != 0 && header.run != last_.run && !has_ended_;
+  awaits_keyframe_ = !header.key && (awaits_keyframe_ || follows_a_crash);
+  // A store that stands in for another has only waited for its turn, which says nothing of the source's ways.
+  const bool went_elsewhere = header.index > (header.run == last_.run ? last_.index + 1 : 0);
+  if (went_elsewhere && last_.run == 0) longest_before_ = {};
+  const Duration pause = went_elsewhere ? 0ns : now - last_frame_.value_or(now);
+  last_ = header.position();
+  last_frame_ = now;
   reached_ = header.bundle_time + (header.bundle_size - 1) * header.rate.period();
   has_ended_ = header.kind == EntryKind::end;
   if (now - span_began_ >= kSpan) {
@@ -34,7 +42,7 @@ void AirWatch::note_frame(const EntryHeader& header, MachineTime now) {
 }
 
 bool AirWatch::is_silent(MachineTime now) const {
-  return has_ended_ || is_straggler_ ||
+  return has_ended_ || is_straggler_ || awaits_keyframe_ ||
          now - last_frame_.value_or(now) > std::max(longest_pause_, longest_before_) + kBeyondUsual;
 }
 

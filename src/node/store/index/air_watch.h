@@ -18,7 +18,9 @@ class AirWatch {
  private:
   std::optional<MachineTime> last_frame_;
   ClusterTime reached_{};
+  Position last_;
   bool has_ended_ = false;
+  bool awaits_keyframe_ = false;
   bool is_straggler_ = false;  // the last bundle came alone, after a silence
   MachineTime span_began_;
   Duration longest_pause_{};  // in this span

@@ -30,7 +30,7 @@ class NameClaim {
   // For a camera with two sources.
   bool has_standby() const { return air_.has_started(); }
   void prefetch_standby() const { __builtin_prefetch(&air_); }
-  bool hears_frames(MachineTime now) const { return air_.reached() != ClusterTime{} && !air_.is_silent(now); }
+  bool has_heard_a_source() const { return air_.reached() != ClusterTime{}; }
   void note_frame(const EntryHeader& header, MachineTime now);
   bool has_passed_from(RunId run) const { return tenure_of(run) < tenure_of(newest_); }
   AirNews air_news(uint32_t slot, MachineTime now) const {

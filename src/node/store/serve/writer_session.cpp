@@ -123,9 +123,10 @@ void WriterSession::tell_who_has_the_name(Slot& slot, MachineTime now) {
   const NameClaim& claim = slot.camera->claim;
   if (slot.granted_run != 0 && claim.has_passed_from(slot.granted_run))
     answer(slot, {slot.number, slot.camera->name, slot.granted_run});
-  // At first the other source may have yet to find this store.
-  if (!slot.stands_by || (!slot.told && store_.listening_for() <= kAgentSilence && !claim.hears_frames(now))) return;
+  if (!slot.stands_by) return;
   const AirNews news = claim.air_news(slot.number, now);
+  // A store that has no frames of the other source says nothing until that has had time to find it.
+  if (!slot.told && !(news.is_silent ? store_.listening_for() > kAgentSilence : claim.has_heard_a_source())) return;
   if (std::exchange(slot.told, news) != news) wire::send(link_, news);
 }
 
