@@ -11,8 +11,8 @@ namespace framealign {
 
 struct GatewayOptions {
   Address listen;
-  std::vector<Address> nodes;   // any of them leads to the rest
-  std::vector<Address> relays;  // of its site
+  std::vector<Address> nodes;        // any of them leads to the rest
+  std::vector<RelayAddress> relays;  // of its site
 };
 
 // Serves groups over one socket to clients that cannot link the library.

@@ -15,7 +15,7 @@ class InnerRelay {
  public:
   // `view` is kept current by the caller, who then calls on_view().
   InnerRelay(Host& host, const Hello& hello, const View& view, const std::vector<Address>& nodes,
-             const std::vector<Address>& site_relays);
+             const std::vector<RelayAddress>& site_relays);
   ~InnerRelay();
 
   void on_view();

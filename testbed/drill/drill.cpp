@@ -41,7 +41,7 @@ Result<StageOptions> stage_on_loopback(const Plan& plan, const DrillOptions& opt
     stage.nodes.push_back(*address);
     if (has_page) stage.status_pages.push_back(*page);
   }
-  while (stage.relays.size() < plan.relays.size()) {
+  while (stage.relays.size() < plan.scenario.cluster.networks * plan.relays.size()) {
     const Result<Address> address = ports.reserve();
     if (!address) return tl::unexpected(address.error());
     stage.relays.push_back(*address);
@@ -56,10 +56,10 @@ StageOptions stage_on_switch(const Plan& plan, PacketSwitch& packets) {
   for (const Network network : std::span(kNetworks).first(plan.scenario.cluster.networks)) {
     for (StationId node = 0; node < plan.nodes.size(); ++node)
       stage.nodes.push_back({PacketSwitch::host_of(on_network(network, node)), kNodePort});
-  }
-  for (const RelayPlan& relay : plan.relays) {
-    const StationId station = on_network(network_of(plan, relay), station_of(plan, {TargetKind::relay, relay.index}));
-    stage.relays.push_back({PacketSwitch::host_of(station), kNodePort});
+    for (const RelayPlan& relay : plan.relays) {
+      const StationId station = on_network(network, station_of(plan, {TargetKind::relay, relay.index}));
+      stage.relays.push_back({PacketSwitch::host_of(station), kNodePort});
+    }
   }
   return stage;
 }

@@ -94,9 +94,10 @@ class Part : public Link::Handler, public RowSink {
     const auto nodes = static_cast<StationId>(plan_.nodes.size());
     for (StationId each = 0; each < briefing_.nodes.size(); ++each)
       vantage.nodes[briefing_.nodes[each]] = on_network(static_cast<Network>(each / nodes), each % nodes);
-    for (const RelayPlan& relay : plan_.relays)
-      vantage.nodes[briefing_.relays.at(relay.index)] =
-          on_network(network_of(plan_, relay), station_of(plan_, {TargetKind::relay, relay.index}));
+    const auto relays = static_cast<uint32_t>(plan_.relays.size());
+    for (uint32_t each = 0; each < briefing_.relays.size(); ++each)
+      vantage.nodes[briefing_.relays[each]] =
+          on_network(static_cast<Network>(each / relays), station_of(plan_, {TargetKind::relay, each % relays}));
     impaired_host_ = std::make_unique<ImpairedHost>(std::move(vantage));
   }
 

@@ -16,6 +16,11 @@ std::optional<BuildingLine> declared_line(const ClusterBlock& cluster) {
   return BuildingLine{from_ms(*cluster.buildings_rtt_ms), from_ms(*cluster.declared_asymmetry_ms)};
 }
 
+// As with nodes, the addresses on the second network follow all of those on the first.
+RelayAddress address_of(const Plan& plan, size_t relay, std::span<const Address> relays) {
+  return {relays[relay], relays.size() > plan.relays.size() ? relays[plan.relays.size() + relay] : Address{}};
+}
+
 }  // namespace
 
 // A client is told of a few nodes, as an engineer would list them, and learns the rest. Nodes that join later are
@@ -71,9 +76,8 @@ OutputOptions output_options(const Plan& plan, uint32_t output, std::span<const 
                         .both_holders = planned.both_holders,
                         .priority = planned.priority};
   for (const uint32_t camera : planned.cameras) options.cameras.push_back(plan.cameras[camera].name);
-  if (planned.site) {
-    const auto pair = relays.subspan(size_t{*planned.site} * kRelaysPerSite, kRelaysPerSite);
-    options.relays.assign(pair.begin(), pair.end());
+  for (const RelayPlan& relay : plan.relays) {
+    if (relay.site() == planned.site) options.relays.push_back(address_of(plan, relay.index, relays));
   }
   return options;
 }
@@ -81,7 +85,8 @@ OutputOptions output_options(const Plan& plan, uint32_t output, std::span<const 
 SiteRelayOptions relay_options(const Plan& plan, uint32_t relay, std::span<const Address> nodes,
                                std::span<const Address> relays) {
   const RelayPlan& planned = plan.relays[relay];
-  return {planned.name, relays[relay], relays[planned.partner()], known_nodes(plan, nodes)};
+  return {planned.name, address_of(plan, relay, relays), address_of(plan, planned.partner(), relays),
+          known_nodes(plan, nodes)};
 }
 
 }  // namespace framealign

@@ -153,10 +153,6 @@ struct Plan {
 };
 
 Plan make_plan(const Scenario& scenario);
-// With two networks, a site's outputs reach one relay by each.
-inline Network network_of(const Plan& plan, const RelayPlan& relay) {
-  return static_cast<Network>(relay.index % plan.scenario.cluster.networks);
-}
 Place place_of(const Plan& plan, TargetKind kind, uint32_t index);
 uint32_t seats_for(uint32_t nodes);  // how many of the first nodes vote
 

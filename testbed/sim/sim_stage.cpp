@@ -123,8 +123,7 @@ void SimStage::build_sites(Duration node_delay) {
     build(site, Peers::outputs, relay.name, relay.clock);
     site.computer->read_gap = HostOptions::tuned_for(Role::node).coalesce;
     place(site, relay.site());
-    const bool is_on_second = network_of(plan_, relay) == 1;
-    relay_addresses_.push_back((is_on_second ? site.computer->second_card() : site.computer)->address());
+    relay_addresses_.push_back(site.computer->address());
   }
   for (const OutputPlan& output : plan_.outputs) {
     if (output.site) place(outputs_[output.index], *output.site);
@@ -145,6 +144,7 @@ void SimStage::add_second_network() {
   std::ranges::for_each(relays_, add_card);
   std::ranges::for_each(lines_, add_card);
   for (const NodeSite& node : nodes_) addresses_.push_back(node.computer->second_card()->address());
+  for (const RelaySite& relay : relays_) relay_addresses_.push_back(relay.computer->second_card()->address());
 }
 
 void SimStage::move_to_cloud(TargetKind kind, size_t count) {

@@ -100,7 +100,7 @@ class HoleBehindTheSource : public testing::Test, private Feeds::Observer {
   HostOfReader host_{world_.add_computer("output").start_process()};
   View view_;
   ReleaseRules rules_;
-  Feeds feeds_{host_, {}, view_, rules_, {.relays = {{"a", 1}, {"b", 1}}}, *this};
+  Feeds feeds_{host_, {}, view_, rules_, {.relays = {{.first = {"a", 1}}, {.first = {"b", 1}}}}, *this};
   Feed& feed_ = feeds_.add({.camera = "camera"});
   MachineTime began_;
   ScriptedStore* source_ = nullptr;

@@ -149,10 +149,10 @@ TEST_P(EarlierNodes, ASiteRelayServesAndSendsThemNoReport) {
   downgrade(GetParam());
   const Machine& machine = rig.on_air(rig.add_machine());
   sim::Computer& computer = rig.world.add_computer("relay");
-  const auto relay =
-      SiteRelay::start(computer.start_process(), {"relay", computer.address(), {}, {rig.seats[0].computer->address()}});
+  const auto relay = SiteRelay::start(computer.start_process(),
+                                      {"relay", {computer.address()}, {}, {rig.seats[0].computer->address()}});
   ASSERT_TRUE(relay);
-  const Viewer& viewer = rig.add_viewer({.relays = {computer.address()}});
+  const Viewer& viewer = rig.add_viewer({.relays = {{computer.address()}}});
   rig.world.run_for(5s);
   EXPECT_TRUE(plays(viewer, machine));
   EXPECT_THAT(unknown, testing::IsEmpty());

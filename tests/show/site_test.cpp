@@ -26,7 +26,7 @@ class Site : public testing::Test {
     for (Relay& relay : relays) {
       relay.computer = &rig.world.add_computer(fmt::format("relay{}", &relay - relays.data()));
       relay.computer->put_behind(line);
-      addresses.push_back(relay.computer->address());
+      addresses.push_back({relay.computer->address()});
     }
     for (const size_t index : {0, 1}) {
       Relay& relay = relays.at(index);
@@ -71,7 +71,7 @@ class Site : public testing::Test {
   Address node = rig.seats[0].computer->address();
   sim::Computer& line = rig.world.add_computer("line");
   std::array<Relay, 2> relays;
-  std::vector<Address> addresses;
+  std::vector<RelayAddress> addresses;
 };
 
 TEST_F(Site, OutputsThatJoinWithAnInstantPictureCostTheLineNothing) {
@@ -131,7 +131,7 @@ TEST_F(Site, ASmallLineGoesToTheOutputOfHigherPriority) {
 }
 
 TEST_F(Site, AnOutputThatTakesANodeForItsRelayIsToldSo) {
-  const Viewer& viewer = rig.add_viewer({.relays = {node}});
+  const Viewer& viewer = rig.add_viewer({.relays = {{node}}});
   rig.world.run_for(2s);
   EXPECT_THAT(viewer.output->problem(), HasSubstr("it is not a relay"));
 }

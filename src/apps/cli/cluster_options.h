@@ -12,7 +12,7 @@ class ClusterOptions {
     Settings settings;
     HostOptions host;  // with the role's key, and a logger
     std::vector<Address> nodes;
-    std::vector<Address> relays;  // none with --nodes, which may name another cluster
+    std::vector<RelayAddress> relays;  // none with --nodes, which may name another cluster
   };
 
   void add_to(CLI::App& app, Role role);

@@ -14,15 +14,15 @@ struct RelayArguments {
 // Of a site's two addresses, its own is the one that it can listen on.
 Result<std::unique_ptr<SiteRelay>> start_relay(Host& host, const ClusterOptions::Resolved& setup,
                                                const std::string& wanted) {
-  const std::vector<Address>& relays = setup.settings.site.relays;
+  const std::vector<RelayAddress>& relays = setup.settings.site.relays;
   std::string problems;
-  for (const Address& address : relays) {
-    if (!wanted.empty() && address.text() != wanted) continue;
+  for (const RelayAddress& address : relays) {
+    if (!wanted.empty() && address.first.text() != wanted) continue;
     SiteRelayOptions options{.name = machine_name(), .listen = address, .nodes = setup.nodes};
     if (relays.size() > 1) options.partner = address == relays.front() ? relays.back() : relays.front();
     auto relay = SiteRelay::start(host, options);
     if (relay) {
-      host.log(Severity::info, fmt::format("the relay serves outputs at {}", address.text()));
+      host.log(Severity::info, fmt::format("the relay serves outputs at {}", address.first.text()));
       return relay;
     }
     problems += "; " + relay.error();

@@ -27,6 +27,18 @@ Result<std::optional<Address>> parse_optional_address(std::string_view text) {
   return parse_network_address(text);
 }
 
+Result<RelayAddress> parse_relay_address(std::string_view text) {
+  const size_t plus = text.find('+');
+  const Result<Address> first = parse_network_address(text.substr(0, plus));
+  if (!first) return tl::unexpected(first.error());
+  if (plus == std::string_view::npos) return RelayAddress{*first};
+  const Result<Address> second = parse_network_address(text.substr(plus + 1));
+  if (!second) return tl::unexpected(second.error());
+  return check_second_address({.address = *first, .second_address = *second}, {}).map([&] {
+    return RelayAddress{*first, *second};
+  });
+}
+
 class SettingsReader {
  public:
   explicit SettingsReader(fs::path folder) : folder_(std::move(folder)) {}
@@ -121,12 +133,15 @@ class SettingsReader {
     std::vector<std::string> relays;
     table.read("relays", relays);
     for (const std::string& text : relays) {
-      const Result<Address> address = parse_network_address(text);
+      const Result<RelayAddress> address = parse_relay_address(text);
       if (!address) return table.reject("relays", address.error());
       site.relays.push_back(*address);
     }
     if (site.relays.size() > 2) table.reject("relays", "a site has one relay, or a pair");
-    if (site.relays.size() == 2 && site.relays[0] == site.relays[1])
+    if (site.relays.size() != 2) return;
+    const Member one = site.relays[0].as_member();
+    const Member other = site.relays[1].as_member();
+    if (one.is_at(other.address) || one.is_at(other.address_on(1)))
       table.reject("relays", "the two of a pair need different addresses");
   }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/core/host.h"
+#include "cluster/links/relay_address.h"
 #include "time/clock/cluster_clock.h"
 
 // packaging/framealign.toml explains each of these.
@@ -69,7 +70,7 @@ struct GatewaySettings {
 };
 
 struct SiteSettings {
-  std::vector<Address> relays;
+  std::vector<RelayAddress> relays;
   bool operator==(const SiteSettings&) const = default;
 };
 

@@ -80,7 +80,7 @@ std::string NodeLink::describe(std::string_view reason) const {
 }
 
 void NodeLink::add_path_to(LinkReport& report, MachineTime now) const {
-  report.node = is_relay() ? "relay " + address().text() : expected_name_;
+  report.node = is_relay() ? "relay " + (network_ == 0 ? address_ : twin_->address_).text() : expected_name_;
   const LinkFacts path = facts();
   report.round_trip = path.round_trip;
   report.udp_is_blocked = up_ && path.carrier == LinkFacts::Carrier::tcp_since_udp_is_blocked;

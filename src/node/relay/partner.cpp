@@ -9,9 +9,10 @@ constexpr Duration kClearlyDeafer = 600ms;  // than one whose idle links carry o
 
 }  // namespace
 
-Partner::Partner(Host& host, const Address& address, const Hello& hello)
-    : NodeLink(host, address, hello), own_instance_(hello.instance), began_(host.now()) {
+Partner::Partner(Host& host, const RelayAddress& address, const Hello& hello)
+    : NodeLink(host, address.first, hello), own_instance_(hello.instance), began_(host.now()) {
   expect(Welcome::kRelay);
+  follow(address.as_member());
 }
 
 Result<> Partner::handle(Message& message) {

@@ -2,6 +2,7 @@
 
 #include "base/wire/store_messages.h"
 #include "cluster/links/node_link.h"
+#include "cluster/links/relay_address.h"
 
 namespace framealign {
 
@@ -11,7 +12,7 @@ class Partner final : public NodeLink {
  public:
   static constexpr Duration kReviewInterval = 20ms;
 
-  Partner(Host& host, const Address& address, const Hello& hello);
+  Partner(Host& host, const RelayAddress& address, const Hello& hello);
 
   // `deaf_for`: since this relay heard any node.
   void review(Duration deaf_for, bool can_read_partner, MachineTime now);

@@ -42,17 +42,16 @@ class PairedRelay final : public SiteRelay {
   }
 
   Result<> open() {
-    return sessions_.listen(options_.listen).map([this](std::unique_ptr<Listener> listener) {
-      listener_ = std::move(listener);
-    });
+    const Address& second = options_.listen.second;
+    return listen(options_.listen.first).and_then([&] { return second.host.empty() ? Result<>() : listen(second); });
   }
 
   RelayReport report() override {
     RelayReport report{.name = options_.name,
                        .instance = hello_.instance,
                        .number = ++reports_,
-                       .address = options_.listen.text(),
-                       .partner = options_.partner ? options_.partner->text() : "",
+                       .address = options_.listen.first.text(),
+                       .partner = options_.partner ? options_.partner->first.text() : "",
                        .hears_partner = partner_ && partner_->is_heard(),
                        .pulls = !store_.feeds().goes_through_relays(),
                        .cameras = static_cast<uint32_t>(store_.feeds().active().size()),
@@ -75,6 +74,11 @@ class PairedRelay final : public SiteRelay {
   }
 
  private:
+  Result<> listen(const Address& address) {
+    return sessions_.listen(address).map(
+        [this](std::unique_ptr<Listener> listener) { listeners_.push_back(std::move(listener)); });
+  }
+
   Result<std::unique_ptr<Session>> open_session(Link& link, const Hello& hello) {
     if (hello.purpose == Purpose::read) {
       if (!link.peer().may(Action::watch)) return failure("{}", link.peer().why_it_may_not_watch());
@@ -124,7 +128,7 @@ class PairedRelay final : public SiteRelay {
   RelayStore store_{host_, hello_, cluster_.view(), feed_options(options_)};
   std::optional<Partner> partner_;
   Sessions sessions_{host_, [this](Link& link, const Hello& hello) { return open_session(link, hello); }};
-  std::unique_ptr<Listener> listener_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
   std::optional<Ticker> pairing_;
   Ticker reporting_{host_, kReportInterval, [this] { send_report(); }};
   Ticker upkeep_{host_, Sessions::kCheckInterval, [this] {

@@ -7,13 +7,14 @@
 
 #include "base/core/host.h"
 #include "base/wire/reports.h"
+#include "cluster/links/relay_address.h"
 
 namespace framealign {
 
 struct SiteRelayOptions {
   std::string name;
-  Address listen;
-  std::optional<Address> partner;
+  RelayAddress listen;
+  std::optional<RelayAddress> partner;
   std::vector<Address> nodes;  // any of them leads to the rest
 };
 

@@ -10,6 +10,7 @@
 #include "base/core/host.h"
 #include "base/core/limits.h"
 #include "base/wire/hold.h"
+#include "cluster/links/relay_address.h"
 #include "playout/output/group.h"
 #include "playout/output/timing.h"
 #include "time/clock/cluster_clock.h"
@@ -54,10 +55,10 @@ struct OutputOptions {
   // From Output::cursor(). It replaces `cameras`, `delay` and the starting point.
   std::vector<std::byte> cursor;
   ClockOptions clock{.coarse = true};
-  Duration stream_latency{};    // that its owner adds after `delay`; status quotes the sum, which is what the user set
-  std::vector<Address> relays;  // live: the one or two of its site, which it pulls from in place of the nodes
-  Identity client;              // for whom a gateway opens it
-  AuthorPlace client_place;     // and where that runs
+  Duration stream_latency{};  // that its owner adds after `delay`; status quotes the sum, which is what the user set
+  std::vector<RelayAddress> relays;  // live: the one or two of its site, which it pulls from in place of the nodes
+  Identity client;                   // for whom a gateway opens it
+  AuthorPlace client_place;          // and where that runs
   // Complete: it hands each group over this long after its instant, and then waits for nothing that is not saved.
   Duration behind{};
 };

@@ -32,8 +32,6 @@ std::vector<ReaderLink*> with_twins(const std::vector<ReaderLink*>& stores, Netw
   return links;
 }
 
-Member relay_at(const Address& address) { return {.name = "relay " + address.text(), .address = address}; }
-
 }  // namespace
 
 Feeds::Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rules, FeedOptions options,
@@ -56,9 +54,10 @@ Feeds::Feeds(Host& host, Hello hello, const View& view, const ReleaseRules& rule
 
 std::vector<ReaderLink*> Feeds::links_to_relays() {
   std::vector<ReaderLink*> relays;
-  for (const Address& address : options_.relays) {
-    relays.push_back(&links_.to(relay_at(address)));
-    relays.back()->expect(Welcome::kRelay);
+  for (const RelayAddress& relay : options_.relays) {
+    ReaderLink& link = *relays.emplace_back(&links_.to(relay.as_member()));
+    link.expect(Welcome::kRelay);
+    if (link.twin() != nullptr) link.twin()->expect(Welcome::kRelay);
   }
   return relays;
 }
@@ -147,17 +146,22 @@ void Feeds::place(Feed& feed) {
   if (!usual_holders.empty()) std::swap(stores.front(), stores[std::ranges::min(usual_holders).second]);
   feed.supply.note_home_stores(std::move(home_stores));
   feed.supply.note_relaying_nodes(std::move(relaying));
-  const uint64_t draw = hash_of(bytes_of(camera), hello_.instance) / kCopies;
-  feed.supply.place(with_twins(stores, static_cast<Network>(draw % kMostNetworks), host_.now()));
+  feed.supply.place(with_twins(stores, network_for(camera), host_.now()));
+}
+
+Network Feeds::network_for(const std::string& camera) const {
+  return static_cast<Network>(hash_of(bytes_of(camera), hello_.instance) / kCopies % kMostNetworks);
 }
 
 void Feeds::place_at_relays(Feed& feed) {
   const std::string& camera = feed.track.camera().name;
   std::vector<ReaderLink*> relays = links_to_relays();
   std::swap(relays.front(), relays[hash_of(bytes_of(camera), hello_.instance) % relays.size()]);
-  std::ranges::stable_partition(relays, [](const ReaderLink* relay) { return relay->problem().empty(); });
+  std::ranges::stable_partition(relays, [](const ReaderLink* relay) {
+    return relay->problem().empty() || (relay->twin() != nullptr && relay->twin()->problem().empty());
+  });
   feed.supply.note_home_stores({relays.begin(), relays.end()});
-  feed.supply.place(relays);
+  feed.supply.place(with_twins(relays, network_for(camera), host_.now()));
   if (!options_.has_partner) return;
   for (const Member* member : candidates_for(view_, camera)) links_.to(*member);
 }
@@ -186,7 +190,7 @@ void Feeds::connect_ahead(const Feed& feed) {
 void Feeds::on_view() {
   const size_t before = links_.members().size();
   stores_.members = view_.members;
-  for (const Address& address : options_.relays) stores_.members.push_back(relay_at(address));
+  for (const RelayAddress& relay : options_.relays) stores_.members.push_back(relay.as_member());
   if (!links_.follow(stores_)) return;
   if (before > 0 && stores_.members.size() > before) {
     newcomers_ = std::min(newcomers_ + stores_.members.size() - before, kCandidates);

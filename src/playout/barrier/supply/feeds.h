@@ -45,8 +45,8 @@ struct Feed {
 
 struct FeedOptions {
   std::vector<Address> nodes;
-  std::vector<Address> relays;  // to pull from in their place
-  bool has_partner = false;     // that is the one relay, and the nodes must be ready to take its place
+  std::vector<RelayAddress> relays;  // to pull from in their place
+  bool has_partner = false;          // that is the one relay, and the nodes must be ready to take its place
   bool both_holders = false;
   bool decode_rough = false;
   std::string own_node;  // if it pulls a hot camera for a node
@@ -107,6 +107,7 @@ class Feeds : private ReaderLink::Observer {
   size_t newcomers_for(const Feed& feed) const;
   void place(Feed& feed);
   void place_at_relays(Feed& feed);
+  Network network_for(const std::string& camera) const;  // while both are as good
   std::vector<ReaderLink*> links_to_relays();
   void pursue_searches();
 
