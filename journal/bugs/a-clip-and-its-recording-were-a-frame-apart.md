@@ -41,3 +41,11 @@ An `unsynced` one takes its tick from the view, which keeps beats for 11 minutes
 
 ## A search
 Four drifting cameras, two with B-frames, were recorded and clipped on two busy cores. Of 4,076 clips' files, with 87,000 pictures, none was a frame from its recording throughout. Three, all of one clip, each had one picture a frame later. That run was not kept. It is what `HeldPicture` does when a clip begins at a timecode that the camera skipped, but the second half of the search, which looked for that, met no such start.
+
+## The case, constructed
+A clip and a recording get a picture's frame number from the same code, and only `HeldPicture` moves one afterwards by more than a tick. It moves one shown picture: that before a first timecode which has none of its own.
+
+`FileTimes.AClipAndItsRecordingShowTheSamePictureAtEveryTimecode` cuts 400 clips from a slow and a fast camera. Some begin at a skipped timecode, and have just what the search saw: one picture that starts a frame later than in the recording.
+That is no wrong answer. The recording shows the same picture at that timecode, since it lasts for two frames there. At every timecode of every clip, both files show the same exposure. The search had compared where pictures start.
+
+Nothing was changed but the manual. The only way to keep that picture's start is to begin the clip with a blank frame. Why three cameras skipped one timecode together was not traced; on busy cores, one stall of their common source would do it.

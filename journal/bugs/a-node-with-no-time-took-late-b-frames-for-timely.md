@@ -21,5 +21,17 @@ For an agent of an earlier release, the node adds the entry's distance from the 
 ## What was weighed
 Such a node could have noted no age at all. But a store's silence about a frame is evidence for `late`, so that would trade one false reason for another.
 
-## Still open
-Such a node cannot see the time on the way to it, nor any wait at an agent of an earlier release.
+## The way to the node
+A stated age leaves out the time on the way, and any wait at an agent of an earlier release. So it is only a floor: it can prove that a frame was late, and never that it was in time.
+
+| Option | Verdict |
+| --- | --- |
+| Measure each frame against the quickest on its link | It sees a queue grow, but not the path's own length, nor a delay that the first frame had too |
+| Count from the node's Welcome | That is a true ceiling, but on a link that was idle it makes timely frames `late` |
+| Tell outputs of each such frame | Every record of an age would need a third value |
+| **Tell them one time** | `Notices::ages_unsure_through` covers every frame that the node may have taken with no time. An output calls such a frame `missed`, and never `slow_output`. |
+
+Only the last was built. It is enough because a store's "in time" blames somebody only inside an absence of the program. It costs eight bytes in each Notices, and a true `slow_output` is only `missed` from a node's start until it has the time.
+A copy that repair takes to another node keeps the stated age, and that node does not know it to be unsure.
+
+`ANodeWithNoTimeDoesNotPutASlowPathDownToTheOutput` is the test.

@@ -178,6 +178,18 @@ TEST_F(Proof, OneThatOnlyEndsInAStillIs) {
   EXPECT_THAT(Fates(replay.groups, before).reasons, testing::ElementsAre(GapReason::expired));
 }
 
+TEST_F(Proof, SoIsOneThatANodeLacksWhileItStillChecksItsRing) {
+  stage.begin_take();
+  rig.world.run_for(10s);
+  const std::vector<Position> before = stage.taken;
+  turn_the_rings();
+  rig.seats[0].drive->read_latency = 150ms;
+  restart({0}, false);
+  const Viewer& replay = rig.add_viewer({.cameras = {"stage"}, .mode = OutputMode::complete, .rewind = 1h});
+  rig.world.run_for(10s);
+  EXPECT_THAT(Fates(replay.groups, before).reasons, testing::ElementsAre(GapReason::expired));
+}
+
 TEST_F(Proof, SoIsOneThatFollowsWhatAnAgentDropped) {
   Machine& cramped = rig.on_air(rig.add_machine("beside", {.usual = 3'000'000, .most = 3'000'000}));
   Encoder take{cramped, "take", {.frame_bytes = 200}};

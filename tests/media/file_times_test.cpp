@@ -276,6 +276,43 @@ TEST(FileTimes, AClipThatStartsInAStillShowsThatPictureAtItsStart) {
   EXPECT_THAT(frames, ElementsAre(-2, -1, 0, 50));
 }
 
+// The exposure that is on the screen from each frame number on.
+std::map<int64_t, size_t> screen_of(const CameraFileWriter::Passage& file) {
+  HeldPicture held;
+  for (const Sample& sample : file.samples) held.note(sample);
+  std::map<int64_t, size_t> screen;
+  for (size_t exposure = 0; const Sample& sample : file.samples) {
+    const int64_t pts = held.place(sample).pts;
+    const int64_t frame = pts / sample.duration - (pts % sample.duration < 0 ? 1 : 0);
+    screen[file.layout.first_frame + frame] = exposure++;
+  }
+  return screen;
+}
+
+// A slow camera skips timecodes. Its recording shows the picture before through each, and so does a clip from there.
+TEST(FileTimes, AClipAndItsRecordingShowTheSamePictureAtEveryTimecode) {
+  constexpr size_t kPictures = 49;  // of one GOP
+  size_t begin_with_a_held_picture = 0;
+  for (const Duration period : {38'500us, 41'500us}) {
+    const auto shoot_screen = [&](std::optional<CameraFileWriter::Bounds> bounds) {
+      Shoot shoot(bounds);
+      for (size_t each = 0; each < kPictures; ++each) shoot.add_picture(period * each, kStart);
+      shoot.cut(10s, true);
+      return screen_of(shoot.files.at(0));
+    };
+    const std::map<int64_t, size_t> recording = shoot_screen({});
+    for (Duration start = 100ms; start < 1500ms; start += 7ms) {
+      const std::map<int64_t, size_t> clip = shoot_screen({{kStart + start, kStart + 10s}});
+      const int64_t first = frame_number_at(kNoon + start, {25, 1});
+      for (int64_t frame = first; frame <= recording.rbegin()->first; ++frame)
+        ASSERT_EQ(std::prev(clip.upper_bound(frame))->second, std::prev(recording.upper_bound(frame))->second) << frame;
+      ASSERT_TRUE(clip.contains(first));
+      begin_with_a_held_picture += recording.contains(first) ? 0 : 1;
+    }
+  }
+  EXPECT_GT(begin_with_a_held_picture, 0);
+}
+
 TEST(FileTimes, AReplayFromJustBeforeANewEraSkipsAllOfItsJump) {
   Shoot shoot;
   restart_all_nodes(shoot);

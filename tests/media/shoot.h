@@ -29,11 +29,12 @@ struct Shoot {
   explicit Shoot(std::optional<CameraFileWriter::Bounds> its_bounds = {}, FrameRate its_rate = {25, 1})
       : bounds(its_bounds), rate(its_rate) {}
 
-  void add_picture(Duration at) {
+  void add_picture(Duration at, std::optional<ClusterTime> tick = {}) {  // by default, each is on a tick
     static const Bytes bytes = Bytes::adopt(made::video(Codec::h264, 1, "bframes=0").at(0).bytes);
     const auto gop = static_cast<uint64_t>(2s / rate.period());
     EntryHeader header = header_at(at, pictures++, static_cast<uint32_t>(Codec::h264), rate);
     header.key = header.index % gop == 0;
+    header.tick = tick.value_or(header.tick);
     writer->add({&camera, header, bytes}, 0, header.index > 0);
   }
   void add_sound(Duration at) {

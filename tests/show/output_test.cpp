@@ -79,6 +79,24 @@ TEST_P(OutputTest, FramesMissedBeforeABlackoutAreNotCalledUnsynced) {
   EXPECT_EQ(after.gapped(GapReason::unsynced), 0);
 }
 
+// One node alone never has the time, so it cannot tell that these frames were late by the time they reached it.
+TEST_P(OutputTest, ANodeWithNoTimeDoesNotPutASlowPathDownToTheOutput) {
+  const Viewer& before = watch({.delay = 300ms});
+  rig_.world.run_for(3s);
+  for (const Rig::Seat& seat : rig_.seats) seat.computer->lose_power();
+  machine_.computer.up.delay = 300ms;
+  rig_.start_node(0);
+  rig_.world.run_for(8s);
+  const std::vector<std::byte> cursor = before.output->cursor();
+  rig_.world.run_for(1s);
+  const Viewer& after = watch({.delay = 300ms, .cursor = cursor});
+  rig_.world.run_for(1s);
+  for (const size_t node : {1, 2}) rig_.start_node(node);
+  rig_.world.run_for(8s);
+  EXPECT_GT(after.gapped(GapReason::missed) + after.gapped(GapReason::late), 50);
+  EXPECT_EQ(after.gapped(GapReason::slow_output), 0);
+}
+
 TEST_P(OutputTest, ACameraThatIsAddedAgainStartsFromAKeyframeToo) {
   Viewer& viewer = watch({.instant_picture = true});
   for (int round = 0; round < 8; ++round) {

@@ -90,7 +90,8 @@ struct Put {
   uint32_t slot = 0;
   bool live = true;  // young enough for a live output, so worth keeping in memory; from a node, only there
   EntryHeader header;
-  ArrivalAge age = kNoAge;  // of a repaired copy, at the store that sends it
+  // Of a repaired copy: at the store that sends it. Of a live frame: as it left its agent, for a node with no time.
+  ArrivalAge age = kNoAge;
   FRAMEALIGN_FIELDS(slot, live, header, age)
 };
 
@@ -329,8 +330,10 @@ struct Notices {
   std::vector<SlotRange> shed;  // held, but not on offer, since the node is short of CPU
   RelayLag upstream;
   SendStamp stamp = kNoStamp;
+  // Frames up to here may have come while the node had no time. Their ages then leave out the way to it.
+  ClusterTime ages_unsure_through{};
   FRAMEALIGN_FIELDS(answered, horizon, draining, held, gone, dropped, load, in_time, link, wire::kMayEnd, shed,
-                    upstream, stamp)
+                    upstream, stamp, ages_unsure_through)
 };
 
 // In the order in which one store's word outweighs another's.

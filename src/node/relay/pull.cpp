@@ -203,6 +203,7 @@ void Pull::on_delivery(const Delivery& delivery, const Bytes& payload) {
 }
 
 void Pull::on_notices(const Notices& notices) {
+  rules_.ages_unsure_through = std::max(rules_.ages_unsure_through, notices.ages_unsure_through);
   for (const auto& [slot, range] : notices.gone) {
     if (StoredCamera* camera = range.end == 0 ? camera_in(slot) : nullptr) observer_.on_run(*camera, range.run);
   }

@@ -37,6 +37,7 @@ class Pull : public Supplier, private Feeds::Observer {
   const SharedLinks& links() const { return links_; }
   ClusterTime present() const { return present_; }  // roughly, as of the last credit
   RelayLag lag() const;
+  ClusterTime ages_unsure_through() const { return rules_.ages_unsure_through; }
   // What the stores now call in time is younger than this. They may not yet have heard of a shorter delay.
   ArrivalAge in_time_below() const { return laxest_in_time_below_; }
 

@@ -43,6 +43,7 @@ void RelayStore::read(std::vector<Wanted> wanted, RecordReader::Done /*done*/) {
 void RelayStore::describe_itself(Notices& notices, const Advance& credit) const {
   notices.horizon = std::max(credit.until - kCreditAhead - kMaxLiveAge, ClusterTime{});
   notices.upstream = pull_.lag();
+  notices.ages_unsure_through = pull_.ages_unsure_through();
 }
 
 void RelayStore::add(Subscription& reader, const Subscribe& request) {
@@ -72,9 +73,12 @@ void RelayStore::on_delivered(StoredCamera& camera, const Delivery& delivery, co
 
 void RelayStore::on_run(StoredCamera& camera, RunId run) {
   if (feeds().goes_through_relays()) on_held(camera, {run, 0, UINT64_MAX});  // which is how a relay tells of one
-  const std::optional<ClusterTime> reached = relayed_.at(camera.id).note_run(run, pull_.present(), host_.now());
+  RelayedCamera& relayed = relayed_.at(camera.id);
+  const std::optional<ClusterTime> reached = relayed.note_run(run, pull_.present(), host_.now());
+  // However long ago it was last heard, a displaced source may still be capturing.
+  const bool may_go_on = reached && std::ranges::count(relayed.displaced_runs(), run) > 0;
   for (Subscription* reader : pull_.readers_of(camera)) {
-    if (reached >= reader->from_time()) reader->tell_of_run(run);
+    if (may_go_on || reached >= reader->from_time()) reader->tell_of_run(run);
   }
 }
 

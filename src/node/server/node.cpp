@@ -44,6 +44,7 @@ class ClusterNode final : public Node {
                {options_.ring_owner.cluster, options_.ring_owner.adopts, facts_.get().former_clusters}),
         upkeep_(host, Sessions::kCheckInterval, [this] { maintain(); }) {
     if (!options_.second_address.host.empty()) store_.wires().tell_cards_apart();
+    store_.note_ages_unsure_through(ClusterTime::max());
     if (options_.when_full == WhenFull::refuse) store_.refuse_when_full();
     if (options_.is_arbiter) store_.begin_draining();
     if (options_.keepsake != nullptr) keepsake_.emplace(host, *options_.keepsake, facts_, options_.seats);
@@ -300,6 +301,7 @@ class ClusterNode final : public Node {
       latest_ = conductor_->now();
       latest_read_at_ = now;
     }
+    if (!latest_) last_untimed_ = std::max(last_untimed_, header.instant);
     if (!latest_ && put.age != kNoAge) return age_of_bundle(header, put.age);
     if (!latest_)  // an agent of an earlier release states no age
       return header.age_us * 1us + static_cast<int64_t>(header.seq - header.bundle_first()) * header.rate.period();
@@ -315,6 +317,9 @@ class ClusterNode final : public Node {
     networks_.maintain(host_.now());
     catalog_.maintain();
     catalog_peers_.maintain();
+    // An output tells unseen frames' times only by their count, so this leaves it a margin.
+    store_.note_ages_unsure_through(conductor_ && conductor_->now() ? last_untimed_ + kPromisedMargin
+                                                                    : ClusterTime::max());
     if (repair_) conductor_->note_stored(store_.ring().era(), store_.ring().newest());
     if (!conductor_->succession().heirs.empty() || !facts_.get().succession.heirs.empty())
       facts_.change([&](Facts& facts) { facts.succession = conductor_->succession(); });
@@ -403,6 +408,7 @@ class ClusterNode final : public Node {
   MachineTime view_offered_at_;
   std::optional<ClockReading> latest_;
   MachineTime latest_read_at_;
+  ClusterTime last_untimed_{};  // the latest frame that came while it had no time
   std::optional<Departure> departure_;
   MachineTime draining_since_;
   std::optional<MachineTime> left_at_;

@@ -163,8 +163,9 @@ Duration Store::listening_for() const {
   return now - last_tick_ > kOwnPause ? Duration{} : now - listening_since_;
 }
 
-void Store::describe_itself(Notices& notices, const Advance& /*credit*/) const {
+void Store::describe_itself(Notices& notices, const Advance& credit) const {
   notices.horizon = ring_.horizon();
+  notices.ages_unsure_through = std::min(ages_unsure_through_, credit.until);
   notices.draining = draining_;
 }
 

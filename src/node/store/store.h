@@ -80,6 +80,7 @@ class Store : public LiveStore, private Ring::Observer {
   void note_lost_nothing(bool is_so) { has_lost_nothing_ = is_so; }
   Duration listening_for() const override;
   void describe_itself(Notices& notices, const Advance& credit) const override;
+  void note_ages_unsure_through(ClusterTime time) { ages_unsure_through_ = time; }  // as in Notices
   uint64_t ring_limit() const { return disk_.size_limit(); }
   void note_skips(std::span<const Skip> skips) { ring_.note_skips(skips); }
   void note_horizon(ClusterTime horizon) { ring_.note_horizon(horizon); }
@@ -134,6 +135,7 @@ class Store : public LiveStore, private Ring::Observer {
   std::vector<Duplicate> duplicates_;  // of copies from before the start, which have yet to be read back
   uint64_t duplicate_bytes_ = 0;       // with those that are being read
   bool draining_ = false;
+  ClusterTime ages_unsure_through_{};
   bool caught_up_ = false;
   bool has_lost_nothing_ = false;
   bool ring_was_lost_ = false;

@@ -379,7 +379,8 @@ class Barrier final : public Output, private Feeds::Observer {
     if (const auto ready = schedule_.ready_time(entry.header, *recent_)) ready_.set_no_later_than(*ready);
   }
 
-  void on_notices(const Notices& /*notices*/) override {
+  void on_notices(const Notices& notices) override {
+    rules_.ages_unsure_through = std::max(rules_.ages_unsure_through, notices.ages_unsure_through);
     with_time([this](const Now& now) {
       recent_ = now;
       fetch_missing(now);

@@ -294,6 +294,7 @@ Circumstances Lister::survey_members(const View& view, MachineTime now, Listing&
   Circumstances found{.query = *query_, .next_round = round_.number + 1, .answered_round = round_.number};
   std::map<std::string_view, ClusterTime> asked_at;
   std::vector<ClusterTime> at_risk;
+  size_t unsure_members = 0;
   for (const Member& member : view.members) {
     const auto entry = dialogues_.find(stores_.find(member.name));
     if (entry == dialogues_.end() || !has_answered(entry->second)) {
@@ -314,6 +315,7 @@ Circumstances Lister::survey_members(const View& view, MachineTime now, Listing&
       asked_at[member.name] = dialogue.answered.cluster_time;
     if (is_overdue || dialogue.summary.coverage != Coverage::whole) {
       summary.silent_members.push_back(member.name);
+      unsure_members += !is_overdue && dialogue.summary.coverage == Coverage::partial ? 1 : 0;
     } else {
       found.answered_round = std::min(found.answered_round, dialogue.answered.number);
     }
@@ -327,6 +329,8 @@ Circumstances Lister::survey_members(const View& view, MachineTime now, Listing&
     found.silent_members = std::max(found.silent_members, kCopies);
   found.horizon = summary.horizon = std::max(summary.horizon, listing_.horizon);
   if (may_have_forgotten_a_member(view)) found.silent_members = std::max<size_t>(found.silent_members, 1);
+  // A recorder still waits for them, since an operator may yet bring back such a node's right disk.
+  found.silent_keep_nothing = is_replay_ && view.era != 0 && unsure_members == found.silent_members;
   found.skips = view.skips;
   summary.may_lack_sources = may_hide_records(
       view.members, [&](const Member& member) { return std::ranges::count(summary.silent_members, member.name) > 0; });

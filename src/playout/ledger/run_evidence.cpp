@@ -164,8 +164,8 @@ void RunEvidence::follow_doubts(const RangeSet& ruled_out, const Circumstances& 
 
 void RunEvidence::judge_missing(Stretch& stretch, const Accounts& accounts, const Circumstances& now) const {
   // It had two copies, so with one member silent another has had it.
-  const bool is_old =
-      now.horizon != ClusterTime{} && stretch.earliest <= now.horizon && missing_despite_silent_ < kCopies;
+  const bool is_old = now.horizon != ClusterTime{} && stretch.earliest <= now.horizon &&
+                      (missing_despite_silent_ < kCopies || now.silent_keep_nothing);
   stretch.standing = is_old ? Standing::expired : Standing::lost;
   if (missing_despite_silent_ == 0) return;
   // A backlog overwrites frames out of turn, and the silent member has had none of it.
@@ -175,7 +175,7 @@ void RunEvidence::judge_missing(Stretch& stretch, const Accounts& accounts, cons
   const bool may_be_kept = has_older(accounts.held) || has_older(accounts.to_come) ||
                            (stretch.latest > now.silent_keep_after &&
                             std::max(stretch.earliest, accounts.wanted_from) <= now.silent_keep_until);
-  if (is_old && !may_be_kept) return;
+  if (is_old && (now.silent_keep_nothing || !may_be_kept)) return;
   stretch.standing = Standing::unavailable;
   stretch.hindrance = is_old ? Hindrance::overwritten : Hindrance::silence;
 }

@@ -27,6 +27,7 @@ struct Circumstances {
   // Of the frames that the other rings have overwritten, a silent member may still have those between these times.
   ClusterTime silent_keep_after{};
   ClusterTime silent_keep_until = ClusterTime::max();
+  bool silent_keep_nothing = false;  // each has listed all that it holds, and only cannot say that it never had more
 };
 
 // All that the stores have said of one run, and what follows from that and its source's word.

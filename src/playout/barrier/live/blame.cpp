@@ -119,7 +119,7 @@ GapReason Blame::reason_for_missing(const EntryHeader& header) const {
   if (came_in_time(Position{header.run, header.seq})) {
     const bool in_absence =
         header.era >= rules_.era && std::ranges::any_of(absences_, has_it);  // which is in this era's time
-    return in_absence ? GapReason::slow_output : GapReason::missed;
+    return in_absence && header.instant > rules_.ages_unsure_through ? GapReason::slow_output : GapReason::missed;
   }
   if (std::chrono::microseconds(header.age_us) >= rules_.oldest_in_time) return GapReason::late;
   // A store takes the frames of an earlier era for older than they are.
@@ -149,8 +149,11 @@ void Blame::place_absences(const Progress& progress, const Hole* hole) {
     return {progress.run, progress.seq + count_on(time - progress.last_time, progress.rate)};
   };
   due_in_absence_.clear();
-  for (const Absence& absence : absences_) {
-    if (absence.through <= progress.last_time || (hole != nullptr && absence.from >= end_of(*hole))) continue;
+  for (Absence absence : absences_) {
+    absence.from = std::max(absence.from, rules_.ages_unsure_through);
+    if (absence.through <= std::max(progress.last_time, absence.from) ||
+        (hole != nullptr && absence.from >= end_of(*hole)))
+      continue;
     Position from = first_since(absence.from, most_frames_in, least_frames_in);
     const Position until = first_since(absence.through, least_frames_in, most_frames_in);
     // The runs between those two may have passed before the absence, if the stores were unheard then.

@@ -12,6 +12,7 @@ struct ReleaseRules {
   ClusterTime sealed{};                       // nothing at or before this instant can be released any more
   Duration due_at_age = Duration::max();      // the output's delay
   Duration oldest_in_time = Duration::max();  // a frame that reached no store younger than this was late
+  ClusterTime ages_unsure_through{};          // a store's word that such a frame came in time proves nothing
   uint32_t era = 0;                           // the only era that may be released, or 0 for any
   EraChange change;                           // and what it leaves to the era before
   uint32_t coming_era = 0;                    // and the one that the time is about to jump to
