@@ -52,6 +52,7 @@ Result<> EntryServer::open(const FetchEntries& request) {
   const auto [place, is_new] = fetches_.try_emplace(
       request.ticket,
       OpenFetch{PinnedCamera(*camera), request.entries, request.replay, request.in_step, ++fetches_opened_});
+  camera->index.prefetch_places(request.entries);
   if (is_new) line_up(place, now);
   if (!std::exchange(is_about_to_serve_, true)) serve_timer_->set(now);  // once for all that came together
   return {};
@@ -107,6 +108,7 @@ bool EntryServer::may_send(const OpenFetch& fetch, ClusterTime time, MachineTime
 bool EntryServer::send_from_memory(MachineTime now) {
   const auto place = fetches_.find(in_memory_.begin()->ticket);
   OpenFetch& fetch = place->second;
+  fetch.camera->index.prefetch_entries(fetch.rest);
   bool has_room = true;
   for (auto item = fetch.next(); item && item->held.in_memory != nullptr && fetch.is_its_turn_for(item->held);
        item = fetch.next()) {
