@@ -25,6 +25,7 @@ class ImpairedHost : public Host {
   }
   Strain strain() const override { return vantage_.host.strain(); }
   CpuUse cpu_use() const override { return vantage_.host.cpu_use(); }
+  void ready_memory(size_t bytes) override { vantage_.host.ready_memory(bytes); }
   void log(Severity severity, std::string_view text) override { vantage_.host.log(severity, text); }
   void count(std::string_view event) override { vantage_.host.count(event); }
 

@@ -27,6 +27,7 @@ class ForwardingHost : public Host {
   uint64_t secret_random() override { return host_.secret_random(); }
   Strain strain() const override { return host_.strain(); }
   CpuUse cpu_use() const override { return host_.cpu_use(); }
+  void ready_memory(size_t bytes) override { host_.ready_memory(bytes); }
   std::vector<KernelLack> kernel_lacks() override { return host_.kernel_lacks(); }
   std::string interface_toward(const Address& peer) override { return host_.interface_toward(peer); }
   std::unique_ptr<Timer> make_timer(std::function<void()> fire) override { return host_.make_timer(std::move(fire)); }

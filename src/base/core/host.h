@@ -209,6 +209,8 @@ class Host {
   virtual std::vector<KernelLack> kernel_lacks() { return {}; }
   virtual Strain strain() const { return {}; }
   virtual CpuUse cpu_use() const { return {}; }
+  // It may have to hold this much in payloads at a moment's notice, and memory is slow on its first use.
+  virtual void ready_memory(size_t /*bytes*/) {}
   // The network card that traffic to there leaves by. Empty if that is unknown, or if it stays in this machine.
   virtual std::string interface_toward(const Address& /*peer*/) { return {}; }
 

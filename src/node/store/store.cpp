@@ -5,6 +5,7 @@
 #include "base/core/limits.h"
 #include "base/wire/manifest.h"
 #include "node/store/index/stretch_walk.h"
+#include "node/store/overload/failover_room.h"
 
 namespace framealign {
 namespace {
@@ -139,6 +140,7 @@ void Store::tick() {
   for (const auto& [id, writer] : writers_) writer->on_tick(now);
   if (now - last_measured_ < kDemandInterval) return;
   review_cameras(now);
+  host_.ready_memory(static_cast<size_t>(static_cast<double>(memory_.bytes()) * growth_at_a_failover(cameras_.all())));
   watch_.probe(ring_.written_places(), listening_for());
   if (std::exchange(ring_was_lost_, ring_is_lost()) || !ring_is_lost()) return;
   reader_.forget_failures();  // the scrub goes through all again

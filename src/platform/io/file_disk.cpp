@@ -16,6 +16,7 @@
 #include "platform/access/files.h"
 #include "platform/io/file_identity.h"
 #include "platform/io/payload_pool.h"
+#include "platform/io/process_tuning.h"
 
 namespace framealign::io {
 namespace {
@@ -300,7 +301,8 @@ class FileDisk final : public Disk {
     const uint64_t number = ++jobs_started_;
     callbacks_[number] = [outcome, done = std::move(done)] { done(std::move(*outcome)); };
     auto report = lifetime_.guard([this, number] { callbacks_.extract(number).mapped()(); });
-    asio::post(threads, [&loop = loop_, outcome, job = std::move(job), report] {
+    asio::post(threads, [&loop = loop_, outcome, job = std::move(job), report, reads = &threads == &readers_] {
+      if (reads) give_way_to_other_threads();  // or a dozen of them would starve the loop for a recorder's sake
       *outcome = job();
       loop.post(report);
     });

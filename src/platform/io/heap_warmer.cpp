@@ -10,23 +10,40 @@
 #include <thread>
 #include <vector>
 
+#include "platform/io/process_tuning.h"
+
 namespace framealign::io {
 namespace {
 
 constexpr size_t kStepBytes = size_t{2} << 20;
 constexpr size_t kLeastStepsAhead = 24;
-constexpr size_t kShareAhead = 3;  // a third more than is in use, since a large show also grows quickly
-constexpr size_t kThreads = 4;     // in a virtual machine, one warms about 300 MB a second
+constexpr size_t kPageBytes = 4096;
+constexpr size_t kShareAhead = 16;
+constexpr size_t kShareOfOverhead = 4;  // blocks that are partly in use, the index, and what is being sent
+constexpr size_t kThreads = 4;          // in a virtual machine, one warms about 300 MB a second
 
 std::atomic<char*> heap = nullptr;
 std::atomic<size_t> steps = 0;
 std::atomic<size_t> wanted_steps = 0;
 std::atomic<size_t> next_step = 0;
 
+// A request to the kernel would hold a lock that the other threads need, while this one waits for an idle core.
+void fault_in(char* step) {
+  for (size_t page = 0; page < kStepBytes; page += kPageBytes)
+    __sync_val_compare_and_swap(step + page, 0, 0);  // a write that changes nothing, whoever else is writing
+}
+
+void want_steps(size_t wanted) {
+  if (wanted <= wanted_steps) return;
+  wanted_steps = wanted;
+  wanted_steps.notify_all();
+}
+
 void warm_as_wanted() {
+  run_only_when_idle();
   for (size_t step = next_step++; step < steps; step = next_step++) {
     for (size_t wanted = wanted_steps; wanted <= step; wanted = wanted_steps) wanted_steps.wait(wanted);
-    madvise(heap + step * kStepBytes, kStepBytes, MADV_POPULATE_WRITE);  // it leaves the contents alone
+    fault_in(heap + (step * kStepBytes));
   }
 }
 
@@ -65,12 +82,11 @@ void warm_heap_for_ring(uint64_t ring_bytes) {
   for (std::vector<char>& chunk : chunks) chunk.assign(kChunkBytes, 1);
 }
 
+void warm_heap_for_payloads(size_t bytes) { want_steps((bytes + (bytes / kShareOfOverhead)) / kStepBytes); }
+
 void note_heap_use(const void* address) {
   const size_t step = (reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(heap.load())) / kStepBytes;
-  const size_t wanted = step + std::max(kLeastStepsAhead, step / kShareAhead);
-  if (step >= steps || wanted <= wanted_steps) return;
-  wanted_steps = wanted;
-  wanted_steps.notify_all();
+  if (step < steps) want_steps(step + std::max(kLeastStepsAhead, step / kShareAhead));
 }
 
 }  // namespace framealign::io

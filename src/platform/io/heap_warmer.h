@@ -11,6 +11,7 @@ namespace framealign::io {
 void grow_heap_on_huge_pages(size_t bytes);
 // Warms what the show will take from its start, before returning. The ring's size is the best hint of that.
 void warm_heap_for_ring(uint64_t ring_bytes);
-void note_heap_use(const void* address);  // the threads keep ahead of this
+void warm_heap_for_payloads(size_t bytes);  // in the background, with time that the process has no other use for
+void note_heap_use(const void* address);    // the threads keep ahead of this
 
 }  // namespace framealign::io

@@ -37,4 +37,11 @@ void ask_for_short_time_slices() {
 
 void wait_for_a_turn_on_waking() { change_usual_scheduling(SCHED_BATCH, 0); }
 
+void give_way_to_other_threads() {
+  constexpr int kNiceness = 10;
+  [[maybe_unused]] thread_local const int niceness = nice(kNiceness);  // on Linux, each thread has its own
+}
+
+void run_only_when_idle() { change_usual_scheduling(SCHED_IDLE, 0); }
+
 }  // namespace framealign::io

@@ -12,4 +12,10 @@ void ask_for_short_time_slices();
 // The opposite: it never takes a core from the thread that woke it.
 void wait_for_a_turn_on_waking();
 
+// It gets a tenth as much of a core that another thread wants too. Later calls change nothing.
+void give_way_to_other_threads();
+
+// It runs only on a core that nothing else wants.
+void run_only_when_idle();
+
 }  // namespace framealign::io
