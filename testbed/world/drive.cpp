@@ -114,6 +114,7 @@ class Drive::Handle final : public Disk {
     if (owner_ == RunState::dead) return;
     auto writing = std::make_shared<const Platter::Writing>(offset, std::move(pieces));
     invariant(offset % kBlock == 0 && writing->end <= drive_.size_);
+    drive_.written_bytes_ += writing->end - offset;
     writes_.push_back({std::move(done)});
     drive_.start_write({std::move(writing), [this](Result<> result) {
                           writes_[writes_finished_++].result = std::move(result);

@@ -60,6 +60,7 @@ class Drive {
   void set_write_mbps(double mbps);
 
   uint64_t size() const { return size_; }
+  uint64_t written_bytes() const { return written_bytes_; }
   // Copy it, and assign the copy back later, for an old disk. Assign {} for an empty one.
   Platter& contents() { return contents_; }
   void corrupt(size_t places = 16) { contents_.corrupt(random_, places); }
@@ -84,6 +85,7 @@ class Drive {
   Scheduler& scheduler_;
   Random random_;
   uint64_t size_;
+  uint64_t written_bytes_ = 0;
   double write_mbps_ = kDefaultMbps;
   Platter contents_;
   std::deque<PendingWrite> pending_;

@@ -16,6 +16,7 @@ uint64_t SlowCpu::traffic() const {
   for (const Computer* card : {&process_.computer(), process_.computer().second_card()}) {
     if (card != nullptr) bytes += card->sent.bytes + card->received.bytes;
   }
+  for (const auto& [drive, disk] : process_.disks_) bytes += drive->written_bytes();
   return bytes;
 }
 

@@ -7,8 +7,8 @@ namespace framealign::sim {
 
 class Process;
 
-// Makes a process pay in time for its computer's traffic. It runs for a moment and then stands still for what that
-// cost, so work gathers into long turns, as it does on a real loop.
+// Makes a process pay in time for its computer's traffic and its writes. It runs for a moment and then stands still for
+// what that cost, so work gathers into long turns, as it does on a real loop.
 class SlowCpu final : Event {
  public:
   explicit SlowCpu(Process& process);
@@ -16,7 +16,7 @@ class SlowCpu final : Event {
   double seconds_per_byte() const { return 8e-6 / mbps; }
   Duration last_turn() const { return last_turn_; }
 
-  double mbps = 0;  // that it can take in and send, together
+  double mbps = 0;  // that it can take in, save and send, together
 
  private:
   void fire() override;

@@ -41,6 +41,7 @@ struct BusyHost final : Host {
 
   Host& host;
   Strain felt;
+  int speed = 1;
 };
 
 struct Reader final : Link {
@@ -61,8 +62,14 @@ struct Reader final : Link {
       if constexpr (std::is_same_v<T, Delivery>) {
         host.felt.backlog += kCostOfAFrame;
         ++frames.at(sent.slot);
+        ++told.at(sent.slot);
+        reached.at(sent.slot) = std::max(reached.at(sent.slot), sent.header.index + 1);
       } else {
-        for (const auto& [slot, range] : sent.shed) shed.at(slot) += range.size();
+        for (const auto& [slot, range] : sent.shed) {
+          shed.at(slot) += range.size();
+          told.at(slot) += range.size();
+          reached.at(slot) = std::max(reached.at(slot), range.end);
+        }
         for (const auto& [slot, range] : sent.held) offered.at(slot) += range.size();
       }
       return {};
@@ -78,6 +85,8 @@ struct Reader final : Link {
   std::array<uint64_t, kCameras> frames{};
   std::array<uint64_t, kCameras> shed{};
   std::array<uint64_t, kCameras> offered{};
+  std::array<uint64_t, kCameras> told{};  // delivered or shed, since the start
+  std::array<uint64_t, kCameras> reached{};
   ReaderSession session;
 };
 
@@ -101,7 +110,7 @@ class ShortOfCpu : public testing::Test {
       }
       for (Reader& reader : readers_)
         reader.ask(Advance{.since = time - 1s, .until = time + 1s, .in_time_below = 1000, .priority = reader.priority});
-      host_.work_for(kPeriod);
+      host_.work_for(kPeriod * host_.speed);
       world_.run_for(kPeriod);
       if (const Relief relief = store_.overload().relief(); relief > reliefs_.back()) reliefs_.push_back(relief);
     }
@@ -131,8 +140,11 @@ TEST_P(ShortOfCpuBy, MostOfWhatFitsPlaysUnbrokenAndAllOfTheHighestPriority) {
   for (const uint64_t frames : readers_.back().frames) EXPECT_EQ(frames, 5 * kFramesPerSecond);
   EXPECT_GE(play(20s), 85);
   for (const Reader& reader : readers_) {
-    for (uint32_t slot = 0; slot < kCameras; ++slot)
-      EXPECT_EQ(reader.frames.at(slot) + (reader.priority == 0 ? reader.shed.at(slot) : 0), 20 * kFramesPerSecond);
+    EXPECT_EQ(reader.told, reader.reached) << "each frame is delivered or shed, once";
+    for (uint32_t slot = 0; slot < kCameras; ++slot) {
+      EXPECT_GE(reader.reached.at(slot), index_ - (700ms / kPeriod)) << "well before it is due";
+      EXPECT_TRUE(reader.priority == 0 || reader.frames.at(slot) == 20 * kFramesPerSecond);
+    }
   }
   EXPECT_GT(store_.report().streams_left_out, 0);
 
@@ -143,11 +155,11 @@ TEST_P(ShortOfCpuBy, MostOfWhatFitsPlaysUnbrokenAndAllOfTheHighestPriority) {
 }
 INSTANTIATE_TEST_SUITE_P(Readers, ShortOfCpuBy, testing::Values(11, 13, 20));
 
-TEST_F(ShortOfCpu, RepairThenRecordersThenBacklogsWaitBeforeAnyCameraGoesButNoneStops) {
+TEST_F(ShortOfCpu, RepairThenRecordersThenBacklogsThenSavingWaitBeforeAnyCameraGoesButNoneStops) {
   add_readers(11);
   play(3s);
   using enum Relief;
-  EXPECT_EQ(reliefs_, (std::vector{none, repair, history, backlogs, cameras}));
+  EXPECT_EQ(reliefs_, (std::vector{none, repair, history, backlogs, saving, cameras}));
   size_t turns = 0;
   for (int step = 0; step < 100; ++step) {
     play(kPeriod);
@@ -177,8 +189,19 @@ TEST_F(ShortOfCpu, TheEndOfARunIsOnOfferThoughItsCameraIsLeftOut) {
   EntryHeader end{.run = kRun, .index = index_, .seq = index_, .bundle_time = time, .instant = time};
   end.kind = EntryKind::end;
   store_.hold(*store_.open_camera(std::to_string(kCameras - 1), Store::Use::writing).value(), {end, {}}, true, 0ns);
-  reader.ask(Advance{.since = time - 1s, .until = time + 1s, .in_time_below = 1000});
+  reader.ask(Advance{.since = time - 300ms, .until = time + 1s, .in_time_below = 1000});
   EXPECT_EQ(reader.offered.back(), 1);
+}
+
+TEST_F(ShortOfCpu, ACameraThatIsLeftOutForLessThanItsFramesHaveToSpareLosesNone) {
+  add_readers(13);
+  while (store_.report().streams_left_out == 0) play(kPeriod);
+  host_.speed = 4;
+  play(1s);
+  for (const Reader& reader : readers_) {
+    EXPECT_EQ(std::ranges::max(reader.shed), 0);
+    EXPECT_EQ(std::ranges::min(reader.told), index_);
+  }
 }
 
 TEST_F(ShortOfCpu, AStallThatItCatchesUpOnCostsNoCamera) {

@@ -73,6 +73,7 @@ std::set<size_t> earlier_field_counts() {
   if (std::is_same_v<T, OpenCamera>) return {8, 9, 10, 12, 13, 14, 15};
   if (std::is_same_v<T, EncodedFrame>) return {6, 8};
   if (std::is_same_v<T, Receipt>) return {15};
+  if (std::is_same_v<T, Put>) return {4};
   if (std::is_same_v<T, Holdings>) return {7};
   if (std::is_same_v<T, Subscribe>) return {6};
   if (std::is_same_v<T, Notices>) return {9};

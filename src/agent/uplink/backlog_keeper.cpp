@@ -97,6 +97,16 @@ void BacklogKeeper::enforce_limit() {
   }
 }
 
+bool BacklogKeeper::has_room_to_spare(double input_rate) const {
+  if (spool_ == nullptr || !spool_->joined() || spool_->full() || !spool_->problem().empty()) return false;
+  size_t total = 0;
+  for (const auto& [camera, outbox] : outboxes_) total += outbox->bytes();
+  const size_t in_memory = total - std::min<size_t>(total, spool_->used_bytes());
+  const auto for_a_cut = static_cast<size_t>(input_rate * to_seconds(kLeastHistory));
+  return in_memory < std::min(limit_.usual, limit_.most) / 2 &&
+         total + for_a_cut < std::min<size_t>(limit_.with_spool, spool_->size_limit());
+}
+
 std::string BacklogKeeper::shortfall(double input_rate) const {
   const double needed = input_rate * to_seconds(kLeastHistory);
   if (needed <= static_cast<double>(std::min(limit_.most, limit_.with_spool))) return {};

@@ -29,6 +29,8 @@ class BacklogKeeper {
   void spool_at_once() { at_once_ = true; }
   // Empty if it would last through a cut of a minute.
   std::string shortfall(double input_rate) const;
+  // Whether frames could wait a while longer, on a disk, with room left for such a cut.
+  bool has_room_to_spare(double input_rate) const;
 
  private:
   void fill_spool();

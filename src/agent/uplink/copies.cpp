@@ -48,12 +48,12 @@ bool Copies::Copy::valid() const {
 }
 
 bool Copies::Copy::counts(bool live) const {
-  if (!valid() || refused || forgotten) return false;
+  if (!valid() || refused || forgotten || (put_off && !live)) return false;
   return saved ? !live || store->answers() : store->health() == StoreHealth::good;
 }
 
 bool Copies::Copy::saved_or_queued() const {
-  return counts(false) || (serves() && !refused && !forgotten && store->behind());
+  return counts(false) || (serves() && !refused && !put_off && !forgotten && store->behind());
 }
 
 Copies::Copy* Copies::copy_at(const StoreLink& store) {
@@ -99,6 +99,18 @@ Copies::Targets Copies::forgetful_stores_to_use(const StoreRoute& route, bool li
   return has_both() ? targets : Targets{};
 }
 
+// While it is short of copies.
+bool Copies::is_wanted_at(const StoreLink& store, Separation apart, bool live) {
+  if (is_too_close(store, apart, live)) return false;
+  const bool good = store.health() == StoreHealth::good;
+  const bool saves = good || (store.behind() && widest_between(&Copy::saved_or_queued) < apart);
+  const auto enough = static_cast<ptrdiff_t>(kCopies);
+  if (!saves && !(live ? std::ranges::count_if(copies_, &Copy::serves) < enough : store.saves_as_it_drains()))
+    return false;
+  const Copy* copy = copy_at(store);
+  return copy == nullptr || (copy->refused && saves) || (copy->put_off && !live);
+}
+
 Copies::Targets Copies::missing(const StoreRoute& route, bool live) const {
   Copies trial = *this;
   Targets targets;
@@ -108,14 +120,16 @@ Copies::Targets Copies::missing(const StoreRoute& route, bool live) const {
     targets.all.at(targets.count++) = store;
   };
   const auto enough = static_cast<ptrdiff_t>(kCopies);
-  for (StoreLink* store : route.stores) {
-    if (trial.widest_between([&](const Copy& copy) { return copy.counts(live); }) >= route.apart) break;
-    if (trial.is_too_close(*store, route.apart, live)) continue;
-    const bool good = store->health() == StoreHealth::good;
-    const bool saves = good || (store->behind() && trial.widest_between(&Copy::saved_or_queued) < route.apart);
-    if (!saves && !(live ? std::ranges::count_if(trial.copies_, &Copy::serves) < enough : store->saves_as_it_drains()))
-      continue;
-    if (const Copy* copy = trial.copy_at(*store); copy == nullptr || (copy->refused && saves)) add(store);
+  const auto has_both = [&] {
+    return trial.widest_between([&](const Copy& copy) { return copy.counts(live); }) >= route.apart;
+  };
+  // A frame that is only to be saved can go to any store, so one that is short of CPU comes last.
+  for (const bool is_short : {false, true}) {
+    for (StoreLink* store : route.stores) {
+      if ((!live && store->asks_to_put_off_saving()) != is_short) continue;
+      if (has_both()) break;
+      if (trial.is_wanted_at(*store, route.apart, live)) add(store);
+    }
   }
   std::ranges::for_each(trial.forgetful_stores_to_use(route, live).stores(), add);
   // Bad disks can push copies so far down the ranking that no output is looking there.
@@ -142,6 +156,8 @@ void Copies::note_sent(const StoreLink& store, bool live, const StoreLink* via) 
     return std::tuple(!store.leads_to_node_of(copy.store), copy.counts(live), copy.serves(), copy.valid());
   }) = {&store, via, store.connection(), via != nullptr ? via->connection() : 0};
 }
+
+void Copies::note_put_off(const StoreLink& store) { std::ranges::find(copies_, &store, &Copy::store)->put_off = true; }
 
 void Copies::note_saved(const StoreLink& store) {
   auto* const copy = std::ranges::find(copies_, &store, &Copy::store);
@@ -188,6 +204,8 @@ bool Copies::refused_by(const StoreLink& store) const {
   return std::ranges::any_of(
       copies_, [&](const Copy& copy) { return store.leads_to_node_of(copy.store) && copy.valid() && copy.refused; });
 }
+
+bool Copies::was_put_off() const { return std::ranges::any_of(copies_, &Copy::put_off); }
 
 bool Copies::served() const { return std::ranges::any_of(copies_, &Copy::serves); }
 

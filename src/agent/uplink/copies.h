@@ -43,6 +43,7 @@ class Copies {
   Targets missing_and_ready(const StoreRoute& route, bool live, ClusterTime time) const;
   // `via`: the store that is to pass it on, if it does not go directly.
   void note_sent(const StoreLink& store, bool live, const StoreLink* via = nullptr);
+  void note_put_off(const StoreLink& store);  // it has just been sent there only for live outputs
   void note_saved(const StoreLink& store);
   bool note_refused(const StoreLink& store);
   bool note_forgotten(const StoreLink& store);  // whether that store had saved it
@@ -50,6 +51,7 @@ class Copies {
 
   bool never_sent() const { return copies_.front().store == nullptr; }
   bool refused_by(const StoreLink& store) const;
+  bool was_put_off() const;
   bool served() const;  // some store that answers has it, or soon will
   bool saved_anywhere() const;
   bool saved_twice(Separation apart) const;
@@ -62,6 +64,7 @@ class Copies {
     uint32_t via_connection = 0;
     bool saved = false;
     bool refused = false;    // the store will not save it, but still offers it to live outputs
+    bool put_off = false;    // likewise, but by our word. It counts for as long as it is live.
     bool forgotten = false;  // the store saved it, and has since overwritten or lost it
 
     bool valid() const;
@@ -74,6 +77,7 @@ class Copies {
   Separation widest_between(Test test) const;
   bool is_too_close(const StoreLink& store, Separation apart, bool live) const;
   Copy* copy_at(const StoreLink& store);
+  bool is_wanted_at(const StoreLink& store, Separation apart, bool live);
   Targets forgetful_stores_to_use(const StoreRoute& route, bool live) const;
 
   std::array<Copy, kMost> copies_{};

@@ -281,6 +281,7 @@ void Outbox::on_forgotten(const StoreLink& store, Range range) {
 
 void Outbox::maintain(MachineTime now, ClusterTime at_risk) {
   for (auto it = first_at(past_due_); it != waiting_.end() && it->live_until <= now; ++it) {
+    if (!it->acknowledged && it->copies.was_put_off()) backlog_.add(Range::of(it->position()));
     shed_payload(*it, now);
     past_due_ = after(it->position());
   }

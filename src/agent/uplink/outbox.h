@@ -69,6 +69,8 @@ class Outbox {
   Waiting* next(Errand errand, MachineTime now);
   // It has gone to every store that it can go to for now.
   void note_sent(Waiting& waiting, bool relayed, MachineTime now);
+  // Whether it has yet to pass its time, as which any copy that was put off joins the backlog.
+  bool may_put_off(const Waiting& waiting) const { return waiting.position() >= past_due_; }
   void load(const Waiting& first);  // reads it, and some that will follow it, back from the spool
   // While it is left out, its frames wait as backlog. It is live again from a keyframe.
   void leave_out(bool left_out) { left_out_ = left_out; }

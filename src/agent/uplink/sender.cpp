@@ -24,6 +24,13 @@ ArrivalAge age_on_leaving(const Outbox::Waiting& waiting, MachineTime now) {
   return arrival_age(header.age_us * 1us + (now - waiting.arrived) + reordering * header.rate.period());
 }
 
+constexpr auto is_overloaded = [](const auto& item) { return item.second->answers() && item.second->is_overloaded(); };
+
+bool is_soon_overwritten(const Outbox::Waiting& waiting, const StoreLink& store) {
+  return store.at_risk() != ClusterTime{} &&
+         waiting.entry.header.bundle_time < store.at_risk() + uplink::kMarginForPutOff;
+}
+
 }  // namespace
 
 using namespace uplink;
@@ -126,7 +133,8 @@ Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Erran
   }
   const bool urgent = errand == Errand::live;
   if (is_held_back(errand, now)) return Outcome::no_budget;
-  if (errand == Errand::backlog && !std::ranges::all_of(targets, &StoreLink::room_to_spare)) return Outcome::disk_busy;
+  const auto takes_it = [&](const StoreLink* store) { return takes_backlog(*store, waiting); };
+  if (errand == Errand::backlog && !std::ranges::all_of(targets, takes_it)) return Outcome::disk_busy;
 
   if (!urgent && uplink_overflows(now)) return Outcome::no_room;
   const size_t live_queue = bytes_in(shortage_.one_copy() ? kShortLiveQueue : kLiveQueue);
@@ -138,8 +146,8 @@ Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Erran
   if (first == targets.end()) return Outcome::no_room;
   std::iter_swap(targets.begin(), first);
   // Copies that take different networks share no uplink.
-  const bool relay =
-      targets.size() >= kCopies && targets[0]->network() == targets[1]->network() && sends_once(waiting, urgent, now);
+  const bool relay = targets.size() >= kCopies && targets[0]->network() == targets[1]->network() &&
+                     sends_once(waiting, urgent && std::ranges::none_of(targets, &StoreLink::is_overloaded), now);
   const std::span<StoreLink*> direct = targets.subspan(relay ? kCopies : 0);
   // A store that has just died has no room, and must not hold up a live frame's other copy.
   if (!urgent && !std::ranges::all_of(direct, has_room)) return Outcome::no_room;
@@ -156,14 +164,26 @@ Sender::Outcome Sender::send_one(Outbox& outbox, Outbox::Waiting& waiting, Erran
     waiting.copies.note_sent(*targets[0], live);
     waiting.copies.note_sent(*targets[1], live, targets[0]);
   }
-  for (StoreLink* store : direct) {
-    store->put(outbox.slot(), waiting.entry, live, now, age);
-    waiting.copies.note_sent(*store, live);
-  }
+  for (StoreLink* store : direct) put(*store, outbox, waiting, age, now);
   set_urgency(targets, nullptr);
   budget_.spend(waiting.entry.payload.size() * (direct.size() + (relay ? 1 : 0)));
   outbox.note_sent(waiting, relay, now);
   return Outcome::done;
+}
+
+bool Sender::takes_backlog(const StoreLink& store, const Outbox::Waiting& waiting) const {
+  if (!waiting.copies.was_put_off()) return store.room_to_spare();
+  if (forbearance_.is_overdue(waiting.arrived) || is_soon_overwritten(waiting, store)) return true;
+  return store.room_to_spare() && !store.asks_to_put_off_saving();
+}
+
+void Sender::put(StoreLink& store, Outbox& outbox, Outbox::Waiting& waiting, ArrivalAge age, MachineTime now) {
+  const bool live = waiting.live_until > now;
+  const bool put_off = live && store.asks_to_put_off_saving() && forbearance_.puts_off() &&
+                       outbox.may_put_off(waiting) && !is_soon_overwritten(waiting, store);
+  store.put(outbox.slot(), waiting.entry, live, now, age, put_off);
+  waiting.copies.note_sent(store, live);
+  if (put_off) waiting.copies.note_put_off(store);
 }
 
 bool Sender::is_held_back(Errand errand, MachineTime now) const {
@@ -226,6 +246,9 @@ Shortage::Sample Sender::sample(MachineTime now) {
       all_are([this](const Cable& cable) { return cable.standing - cable.most_standing > bytes_in(kBacklogQueue); });
   sample.full = !std::exchange(had_room_, false) ||
                 all_are([](const Cable& cable) { return cable.queued >= std::min(cable.in_use, kCopies); });
+  // An uplink that has not been short so far is not what the sockets wait for.
+  if (!shortage_.one_copy() && std::ranges::any_of(stores_, is_overloaded))
+    sample.full = sample.brimming = sample.live_waits = false;
   input_rate_ = 0;
   for (const Outbox* outbox : outboxes_) {
     input_rate_ += outbox->input_rate();
@@ -235,13 +258,18 @@ Shortage::Sample Sender::sample(MachineTime now) {
   return sample;
 }
 
-void Sender::review(Duration lag) {
+void Sender::review(Duration lag, const std::function<bool()>& can_afford_to_wait) {
   const MachineTime now = host_.now();
   lag_ = lag;
   const bool one_copy = shortage_.one_copy();
   const std::optional<double> live_limit = shortage_.live_limit();
   const Shortage::Sample latest = sample(now);
   shortage_.update(latest, now);
+  const bool is_asked = std::ranges::any_of(
+      stores_, [](const auto& item) { return item.second->answers() && item.second->asks_to_put_off_saving(); });
+  const bool did_put_off = forbearance_.puts_off();
+  forbearance_.update({is_asked, is_asked && can_afford_to_wait(), latest.behind}, now);
+  if (forbearance_.puts_off() && !did_put_off) host_.count("uplink_put_off_saving");
   clock_lull_.update(clock_.at(now), shortage_.one_copy() && latest.behind && latest.carried > 0, now);
   if (shortage_.one_copy() && !one_copy) host_.count("uplink_one_copy");
   if (shortage_.live_limit() != live_limit) choose_live_cameras(now);

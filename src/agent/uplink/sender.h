@@ -7,6 +7,7 @@
 #include "agent/uplink/backlog_budget.h"
 #include "agent/uplink/clock_lull.h"
 #include "agent/uplink/era_witness.h"
+#include "agent/uplink/forbearance.h"
 #include "agent/uplink/outbox.h"
 #include "agent/uplink/shortage.h"
 #include "cluster/links/member_links.h"
@@ -27,7 +28,8 @@ class Sender {
   void note_input(size_t bytes) { budget_.note_input(bytes); }
   void send_all();
   // Call it every tick. `lag`: how long the stores take to confirm what we send, beyond their distance.
-  void review(Duration lag);
+  // `can_afford_to_wait` is asked only while a store wants saving put off.
+  void review(Duration lag, const std::function<bool()>& can_afford_to_wait);
 
   double input_rate() const { return input_rate_; }
   bool sends_one_copy() const { return shortage_.one_copy(); }
@@ -39,6 +41,8 @@ class Sender {
   void send(std::span<Outbox* const> outboxes, bool live_only);
   Outcome serve(Errand errand, std::span<Outbox* const> outboxes, MachineTime now);
   Outcome send_one(Outbox& outbox, Outbox::Waiting& waiting, Errand errand, MachineTime now);
+  bool takes_backlog(const StoreLink& store, const Outbox::Waiting& waiting) const;
+  void put(StoreLink& store, Outbox& outbox, Outbox::Waiting& waiting, ArrivalAge age, MachineTime now);
   bool is_held_back(Errand errand, MachineTime now) const;
   size_t bytes_in(Duration span) const;  // of the cameras' frames
   bool uplink_overflows(MachineTime now) const;
@@ -54,6 +58,7 @@ class Sender {
   std::vector<Outbox*> outboxes_;
   BacklogBudget budget_;
   Shortage shortage_;
+  Forbearance forbearance_;
   ClockLull clock_lull_;
   double input_rate_ = 0;
   Duration lag_{};

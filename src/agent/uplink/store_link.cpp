@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kStallMargin = 250ms;
 constexpr Duration kLongestSilence = 80ms;  // twice the longest that an acknowledgement is put off
+// A store that is short of CPU answers this much later, and sending its frames again would only overload the next.
+constexpr Duration kLongTurn = 300ms;
 constexpr uint64_t kPacketsToJudge = 100;
 constexpr double kWeightOfLatest = 0.1;
 constexpr Duration kLossMemory = 700ms;
@@ -20,7 +22,7 @@ constexpr Duration kMeasureInterval = 1ms;  // it costs a system call
 }  // namespace
 
 bool StoreLink::assess(MachineTime now, Duration quickest_lag, Duration least_silence, bool must_relay) {
-  const Duration stall = kStallMargin + kStallRatio * quickest_lag;
+  const Duration stall = kStallMargin + (relief_ != Relief::none ? kLongTurn : 0ns) + kStallRatio * quickest_lag;
   if (up()) worst_queue_ = std::max(worst_queue_, extra_lag(now));
   StoreHealth health = StoreHealth::good;
   if (!up()) {
@@ -53,13 +55,13 @@ void StoreLink::measure() {
 
 // Receipts wait behind any lost packet, so on a lossy path they are slow to show a death. Acknowledgements do not.
 bool StoreLink::is_dark(MachineTime now, Duration least_silence) const {
-  const Duration longest = kLongestSilence + path_.least_round_trip / 2;
+  const Duration longest = kLongestSilence + path_.least_round_trip / 2 + (relief_ != Relief::none ? kLongTurn : 0ns);
   return path_.kernel_silence - least_silence > longest && unanswered_for(now) > path_.round_trip + longest;
 }
 
-void StoreLink::put(uint32_t slot, const Entry& entry, bool live, MachineTime now, ArrivalAge age) {
+void StoreLink::put(uint32_t slot, const Entry& entry, bool live, MachineTime now, ArrivalAge age, bool put_off) {
   note_standing_queue(now);
-  WriterLink::put(slot, entry, live, now, age);
+  WriterLink::put(slot, entry, live, now, age, put_off);
   note_queued(entry.payload.size());
 }
 
@@ -162,6 +164,7 @@ void StoreLink::on_down() {
   health_ = StoreHealth::down;
   unsent_ = uncarried_ = left_over_ = standing_ = 0;
   at_risk_ = saves_until_ = saves_after_ = {};
+  relief_ = Relief::none;
   observer_.on_connection_change(*this);
 }
 
@@ -176,6 +179,7 @@ Result<> StoreLink::handle(Message& message) {
           store_problem_ = answer.problem;
           if (answer.knows_its_past) former_clusters_ = answer.former_clusters;
           room_to_spare_ = answer.room_to_spare;
+          relief_ = answer.relief;
           cannot_relay_ = answer.cannot_relay;
           saves_until_ = answer.saves_until;
           saves_after_ = answer.saves_after;

@@ -62,6 +62,8 @@ class StoreLink : public WriterLink {
   // The clusters that its ring was adopted from. Empty until it has read that ring, and said so.
   const std::optional<std::vector<uint64_t>>& former_clusters() const { return former_clusters_; }
   bool room_to_spare() const { return room_to_spare_; }
+  bool is_overloaded() const { return is_overload(relief_); }  // so a queue on this link says nothing of the uplink
+  bool asks_to_put_off_saving() const { return relief_ >= Relief::saving; }
   // Its disk works, but is slower than the show, and takes frames in the order of their capture.
   bool behind() const { return saves_until_ != ClusterTime{}; }
   bool puts_some_off() const { return behind() || saves_after_ != ClusterTime{}; }
@@ -73,7 +75,7 @@ class StoreLink : public WriterLink {
   ClusterTime at_risk() const { return at_risk_; }
 
   // `age`: of a live entry as it leaves, for a node that has no time yet.
-  void put(uint32_t slot, const Entry& entry, bool live, MachineTime now, ArrivalAge age);
+  void put(uint32_t slot, const Entry& entry, bool live, MachineTime now, ArrivalAge age, bool put_off);
   // The entry crosses our uplink once. This store passes it to the other, which confirms it to us itself.
   void relay(uint32_t slot, const Entry& entry, bool live, StoreLink& other, MachineTime now, ArrivalAge age);
   // Gives up a name for good. Each new connection repeats that, until the store has confirmed it.
@@ -113,6 +115,7 @@ class StoreLink : public WriterLink {
   std::optional<std::vector<uint64_t>> former_clusters_;
   bool cannot_relay_ = false;
   bool room_to_spare_ = true;
+  Relief relief_ = Relief::none;
   bool was_behind_ = false;
   ClusterTime saves_until_{};
   ClusterTime saves_after_{};

@@ -57,6 +57,9 @@ inline constexpr Duration kSlowEncoderGrace = 1s;
 // A backlog that recorders are about to pass goes on from this far ahead of them.
 inline constexpr Duration kHeadStart = 3s;
 
+// Saving is put off only for frames that are this far from being overwritten.
+inline constexpr Duration kMarginForPutOff = 10s;
+
 // A frame whose take is gone is dated this long before it arrived, give or take the slack. A guess that was too late
 // would shut out the well-timed frames after it, which an encoder may have held for 2 s.
 inline constexpr Duration kOrphanCaution = 3500ms;

@@ -390,7 +390,7 @@ void Uplink::tick() {
   if (eras_.is_reused(view_.era)) clock_.note_used(view_.era + 1, {});
   restamper_.maintain(stores_in_reach());
   keeper_.maintain(view_.members.size() < kCopies);
-  sender_.review(lags_.queue(now));
+  sender_.review(lags_.queue(now), [this] { return keeper_.has_room_to_spare(sender_.input_rate()); });
 }
 
 void Uplink::maintain_cameras(MachineTime now) {

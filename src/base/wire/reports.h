@@ -6,6 +6,7 @@
 #include "base/core/limits.h"
 #include "base/wire/encoder_messages.h"
 #include "base/wire/hold.h"
+#include "base/wire/relief.h"
 #include "base/wire/show_messages.h"
 #include "base/wire/view.h"
 
@@ -265,9 +266,6 @@ struct RelayReport {
   FRAMEALIGN_FIELDS(name, instance, number, address, partner, hears_partner, pulls, outputs, cameras, pulled, shed,
                     silence, process)
 };
-
-// What a node that is short of CPU does without. Each includes those before it.
-enum class Relief : uint8_t { none = 0, repair = 1, history = 2, backlogs = 3, cameras = 4 };
 
 struct StoreReport {
   bool recovering = true;

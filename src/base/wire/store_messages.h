@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/wire/range_set.h"
+#include "base/wire/relief.h"
 #include "base/wire/session.h"
 
 // The client picks a `slot` for each camera. It stands for the camera's name on that link.
@@ -92,7 +93,8 @@ struct Put {
   EntryHeader header;
   // Of a repaired copy: at the store that sends it. Of a live frame: as it left its agent, for a node with no time.
   ArrivalAge age = kNoAge;
-  FRAMEALIGN_FIELDS(slot, live, header, age)
+  bool put_off = false;  // it is only for live outputs, and will come again to be saved
+  FRAMEALIGN_FIELDS(slot, live, header, age, wire::kMayEnd, put_off)
 };
 
 // A Put that an agent's store also passes to another, which saves it as if the agent had sent it.
@@ -136,9 +138,10 @@ struct Receipt {
   bool in_haste = false;      // some reader is, so frames should not wait to be sent together
   bool cannot_relay = false;  // no other store answers it
   ArrivalAge in_time_below = kNoAge;  // for the live reader with the shortest delay
+  Relief relief = Relief::none;       // from `saving` on, it asks for live frames to be `put_off`
   FRAMEALIGN_FIELDS(received, saving, draining, saved, unsaved, problem, at_risk, room_to_spare, saves_until,
                     knows_its_past, former_clusters, forgotten, saves_after, in_haste, cannot_relay, wire::kMayEnd,
-                    in_time_below)
+                    in_time_below, relief)
 };
 
 struct Survey {
@@ -332,8 +335,9 @@ struct Notices {
   SendStamp stamp = kNoStamp;
   // Frames up to here may have come while the node had no time. Their ages then leave out the way to it.
   ClusterTime ages_unsure_through{};
+  Relief relief = Relief::none;
   FRAMEALIGN_FIELDS(answered, horizon, draining, held, gone, dropped, load, in_time, link, wire::kMayEnd, shed,
-                    upstream, stamp, ages_unsure_through)
+                    upstream, stamp, ages_unsure_through, relief)
 };
 
 // In the order in which one store's word outweighs another's.

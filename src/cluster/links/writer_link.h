@@ -15,8 +15,9 @@ class WriterLink : public NodeLink {
     NodeLink::maintain(now);
     note_sent(now);
   }
-  void put(uint32_t slot, const Entry& entry, bool live, MachineTime now, ArrivalAge age = kNoAge) {
-    send_frame(Put{slot, live, entry.header, age}, entry.payload, now);
+  void put(uint32_t slot, const Entry& entry, bool live, MachineTime now, ArrivalAge age = kNoAge,
+           bool put_off = false) {
+    send_frame(Put{slot, live, entry.header, age, put_off}, entry.payload, now);
   }
   using NodeLink::set_urgency;
   template <class T>

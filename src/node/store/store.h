@@ -47,8 +47,8 @@ class Store : public LiveStore, private Ring::Observer {
   void put_copy(StoredCamera& camera, Entry entry, uint64_t writer, uint32_t slot, ArrivalAge age = kNoAge,
                 std::optional<MachineTime> now = {});
   // In memory only.
-  void hold(StoredCamera& camera, Entry entry, bool live, Duration age) {
-    memory_.hold(camera, std::move(entry), live, age, host_.now());
+  void hold(StoredCamera& camera, Entry entry, bool live, Duration age, std::optional<MachineTime> now = {}) {
+    memory_.hold(camera, std::move(entry), live, age, now ? *now : host_.now());
   }
   void read(std::vector<Wanted> wanted, RecordReader::Done done) override {
     reader_.read(std::move(wanted), std::move(done));

@@ -11,11 +11,13 @@ constexpr double kMostGrowth = 3;      // a node that has next to no cameras spe
 }  // namespace
 
 void diagnose_cpu(const NodeStatus& node, ProblemList& problems) {
-  if (node.store.streams_left_out == 0) return;
-  problems.add(Severity::error, "node_short_of_cpu",
-               fmt::format("node {} is short of CPU, so it holds recorders back and leaves out {} of the live streams",
-                           node.name, node.store.streams_left_out),
-               "stop some outputs, give it more cores, or add a node");
+  if (node.store.relief < Relief::saving) return;
+  const uint32_t left_out = node.store.streams_left_out;
+  problems.add(
+      Severity::error, "node_short_of_cpu",
+      fmt::format("node {} is short of CPU, so it holds recorders back and has agents put off saving{}", node.name,
+                  left_out > 0 ? fmt::format(", and leaves out {} of the live streams", left_out) : ""),
+      "stop some outputs, give it more cores, or add a node");
 }
 
 Finding check_cpu(const Overview& overview, double most_load) {

@@ -10,9 +10,12 @@
 namespace framealign {
 
 // Where links wait while the process has enough sending on hand. Work that it has taken on is done in any order, so
-// only by taking on little can it keep its turns short, and serve the most important outputs first.
+// only by taking on little can it keep its turns short. The most important outputs go first, and among equals the
+// frames that are due first, so a backlog costs nothing while frames have time for it.
 class CpuLine {
  public:
+  static constexpr MachineTime kNoDeadline = MachineTime::max();
+
   class Place {
    public:
     // After may_send() has said no, `send_more` is called when it is worth asking again.
@@ -21,7 +24,8 @@ class CpuLine {
     Place& operator=(const Place&) = delete;
     ~Place();
 
-    bool may_send(Precedence precedence, MachineTime now);
+    bool may_send(Precedence precedence, MachineTime now, MachineTime due = kNoDeadline);
+    void hasten(MachineTime due) { due_ = std::min(due_, due); }  // for a frame that has joined those that wait
     void note_sent(size_t bytes, MachineTime now);
     Duration waited(MachineTime now) const { return waiting_since_ ? now - *waiting_since_ : 0ns; }  // with no break
     MachineTime last_in_line(MachineTime now) const { return waiting_since_ ? now : left_at_; }
@@ -29,9 +33,13 @@ class CpuLine {
    private:
     friend class CpuLine;
 
+    bool goes_before(const Place& other) const;
+
     CpuLine& line_;
     std::function<void()> send_more_;
     Precedence waiting_as_ = Precedence::none;
+    bool is_live_ = false;
+    MachineTime due_ = kNoDeadline;
     std::optional<MachineTime> waiting_since_;
     MachineTime left_at_ = MachineTime::min();
     MachineTime last_sent_ = MachineTime::min();
@@ -39,8 +47,14 @@ class CpuLine {
 
   explicit CpuLine(Host& host) : host_(host), free_at_(host.now()), timer_(host.make_timer([this] { serve(); })) {}
 
+  bool has_live_frames() const;
+  uint64_t live_bytes() const { return live_bytes_; }  // sent so far
+
  private:
   bool has_room_for(Precedence precedence, MachineTime now);
+  bool is_turn_of(const Place& place, Precedence precedence, MachineTime due) const;
+  void join(Place& place, Precedence precedence, MachineTime due, MachineTime now);
+  Place* first() const;
   void serve();
 
   Host& host_;
@@ -48,8 +62,10 @@ class CpuLine {
   MachineTime highest_until_ = MachineTime::min();
   MachineTime free_at_;  // if it did nothing but send
   Precedence first_in_line_ = Precedence::none;
+  uint64_t live_bytes_ = 0;
   std::vector<Place*> waiting_;
-  std::vector<Place*> serving_;
+  Place* served_ = nullptr;                 // whose turn it is
+  MachineTime served_until_ = kNoDeadline;  // for frames that are due by then
   std::unique_ptr<Timer> timer_;
 };
 

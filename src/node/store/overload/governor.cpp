@@ -7,26 +7,67 @@ namespace {
 
 constexpr Duration kReviewInterval = 100ms;
 constexpr int kLeastSamples = 2;
-// Larger batches are cheaper, so a node carries most with some backlog. Past this, outputs would take it for their
-// link's.
-constexpr Duration kMostLimit = 60ms;
+constexpr double kSaturated = 0.03;  // of the time idle
+constexpr double kLittleIdle = 0.1;
+
+// A frame waits one turn to be read and another to be sent, and its reader may need time to fetch it.
+constexpr int kSpareOverTurn = 4;
+constexpr Duration kLongestTurn = 80ms;  // or peers would take the node for dead, and send everything again
+constexpr int kSpareOverLine = 2;
+constexpr Duration kLongestLine = 500ms;
 constexpr Duration kLeastLimit = 24ms;
-constexpr int kDelayOverLimit = 8;
-constexpr double kSaturated = 0.03;    // of the time idle
-constexpr Duration kTimeToDrain = 2s;  // a backlog beyond that limit
-constexpr double kShareCut = 0.25;     // of the excess that one review finds, which is rough
+constexpr Duration kLookAhead = 200ms;  // until a decision has its effect
+constexpr Duration kTimeToDrain = 1500ms;
+
+// What can wait does so as soon as any backlog stands.
+constexpr Duration kStandingBacklog = 20ms;
+constexpr double kStandingPressure = 0.33;
+constexpr double kPressureToPutOffSaving = 0.6;
+constexpr double kPlainExcess = 0.25;
+// It then tries saving again after this long with time to spare, which doubles each time that that was too soon.
+constexpr Duration kLeastPutOff = 500ms;
+constexpr Duration kMostPutOff = 4s;
+constexpr double kMostThatSavingCosts = 0.45;  // of the time
+// Agents with backlogs send three times as much, so they are let in a few at a time while the node has time to spare.
+constexpr double kBacklogsPerIdle = 0.25;
+constexpr double kLeastIdleForBacklogs = 0.02;
+// While cameras are left out, it keeps between these. Larger batches are cheaper, so it carries most with a backlog.
+constexpr double kPressureToCut = 0.7;
+constexpr double kUsualPressure = 0.45;
+constexpr double kSlack = 0.05;  // of the streams: it takes none back for less
+
+constexpr double kShareCut = 0.35;  // of the excess that one review finds, which is rough
 constexpr double kMostCut = 0.5;
-// A camera that returns costs little until its next keyframe, so the last of the idle time is given out slowly.
-constexpr double kGrowthPerIdle = 0.25;
-constexpr double kLeastGrowth = 0.003;
+constexpr double kLeastGrowth = 0.01;
+constexpr double kBoldness = 12;
+constexpr double kWeightOfLatest = 0.35;
 constexpr double kLeastRoom = 0.1;  // of all streams: if that is too much, they are not what the node is short for
 
 Relief step(Relief relief, int by) { return static_cast<Relief>(static_cast<int>(relief) + by); }
 
+// Streams are only a part of the work. Much idle time means that the shortage is over, and a cut soon mends an error.
+double growth_for(double idle) { return idle / std::max(1 - idle, kSaturated) * (1 + (kBoldness * idle * idle)); }
+
 }  // namespace
 
-bool Governor::take_sample(Strain strain, MachineTime now) {
+void Governor::Backlog::update(Duration standing, Duration longest_harmless, Duration elapsed) {
+  const double latest = to_seconds(standing - std::exchange(length, standing)) / to_seconds(elapsed);
+  recent_growth = (recent_growth + latest) / 2;
+  growth = std::min(latest, recent_growth);
+  limit = std::max(longest_harmless, kLeastLimit);
+}
+
+double Governor::Backlog::pressure() const {
+  return (to_seconds(length) + (std::max(growth, 0.0) * to_seconds(kLookAhead))) / to_seconds(limit);
+}
+
+double Governor::Backlog::share_to_drain() const {
+  return (to_seconds(length) - (kUsualPressure * to_seconds(limit))) / to_seconds(kTimeToDrain);
+}
+
+bool Governor::take_sample(Strain strain, bool frames_are_in_line, MachineTime now) {
   standing_ = std::min(standing_, strain.backlog);
+  line_stood_ &= frames_are_in_line;
   idle_ = strain.idle;
   return ++samples_ >= kLeastSamples && now - reviewed_at_ >= kReviewInterval;
 }
@@ -35,42 +76,84 @@ double Governor::idle_share(MachineTime now) const {
   return to_seconds(idle_ - idle_at_review_) / to_seconds(now - reviewed_at_);
 }
 
-bool Governor::is_calm(MachineTime now) const { return relief_ == Relief::none && !is_saturated(now); }
+bool Governor::is_calm(MachineTime now) const { return relief_ == Relief::none && !is_saturated(now) && !line_stood_; }
 
-bool Governor::is_saturated(MachineTime now) const { return standing_ > 0ns && idle_share(now) <= kSaturated; }
+bool Governor::is_saturated(MachineTime now) const {
+  return standing_ > 0ns && idle_share(now) <= (relief_ == Relief::none ? kSaturated : kLittleIdle);
+}
 
-void Governor::review(Streams streams, MachineTime now) {
-  const double idle = idle_share(now);
-  // Reviews are rare while turns are long, and each then says more.
-  const double weight = std::min(kShareCut * to_seconds(now - reviewed_at_) / to_seconds(kReviewInterval), 1.0);
-  // While it has time to spare, frames wait for something else.
-  const Duration standing = is_saturated(now) ? std::max(standing_, streams.usual_wait) : 0ns;
-  const double growth = to_seconds(standing - std::exchange(last_standing_, standing)) / to_seconds(now - reviewed_at_);
-  growth_ = (growth_ + growth) / 2;
-  std::tie(reviewed_at_, idle_at_review_, standing_, samples_) = std::tuple(now, idle_, Duration::max(), 0);
+void Governor::review(const Streams& streams, MachineTime now) {
+  const Duration elapsed = now - reviewed_at_;
+  const double idle = line_stood_ ? 0 : idle_share(now);
+  recent_idle_ += (idle - recent_idle_) * kWeightOfLatest;
+  const double carried =
+      static_cast<double>(streams.sent - std::exchange(sent_at_review_, streams.sent)) / to_seconds(elapsed);
+  carried_ += (carried - carried_) * (relief_ == Relief::none ? 1 : kWeightOfLatest);
+  // While it has time to spare, frames that are not in line wait for something else.
+  const bool is_busy = is_saturated(now);
+  turns_.update(is_busy ? standing_ : 0ns, std::min(streams.least_to_spare / kSpareOverTurn, kLongestTurn), elapsed);
+  line_.update(std::max(is_busy ? streams.usual_wait : 0ns, line_stood_ ? streams.wait_in_line : 0ns),
+               std::min(streams.usual_to_spare / kSpareOverLine, kLongestLine), elapsed);
+  std::tie(reviewed_at_, idle_at_review_) = std::tie(now, idle_);
+  std::tie(standing_, line_stood_, samples_) = std::tuple(Duration::max(), true, 0);
 
-  const Duration limit = std::clamp(streams.least_delay / kDelayOverLimit, kLeastLimit, kMostLimit);
-  // A backlog grows by the share of the work that does not fit.
-  const double excess = std::min(growth, growth_) + (to_seconds(standing - limit) / to_seconds(kTimeToDrain));
-  if (standing < (relief_ == Relief::cameras ? limit * 3 / 4 : limit / 3)) {
-    loosen(idle, streams.wanted);
-  } else if (relief_ < Relief::backlogs) {
-    relief_ = standing >= limit ? Relief::backlogs : step(relief_, 1);
-  } else if (standing >= limit && excess > 0) {
-    leave_out(std::min(weight * excess, kMostCut), streams);
+  const Backlog& worst = turns_.pressure() > line_.pressure() ? turns_ : line_;
+  const Relief next = next_relief(worst, streams, now);
+  adjust_backlogs(next, std::min(idle, recent_idle_));
+  if (relief_ < Relief::saving && next >= Relief::saving)
+    put_off_for_ = now < saves_from_ + kMostPutOff ? std::min(2 * put_off_for_, kMostPutOff) : kLeastPutOff;
+  if (next >= Relief::saving && (relief_ != Relief::saving || recent_idle_ < kLittleIdle))
+    saves_from_ = now + put_off_for_;
+  if (std::exchange(relief_, next) < next) tightened_at_ = now;
+  if (relief_ == Relief::cameras) room_ = next_room(streams, std::min(idle, recent_idle_), elapsed);
+}
+
+// A stall looks like a steep rise for one review, so that takes it no further than the backlogs.
+Relief Governor::next_relief(const Backlog& worst, const Streams& streams, MachineTime now) const {
+  if (relief_ == Relief::cameras) return streams.admitted >= streams.wanted ? Relief::saving : relief_;
+  const auto stands = [](const Backlog& backlog) {
+    return backlog.length >= kStandingBacklog || backlog.length >= backlog.limit * kStandingPressure;
+  };
+  if (!stands(turns_) && !stands(line_)) {
+    const bool too_soon = relief_ == Relief::saving && now < saves_from_ && recent_idle_ < kMostThatSavingCosts;
+    return relief_ == Relief::none || too_soon ? relief_ : step(relief_, -1);
+  }
+  if (relief_ < Relief::backlogs) return worst.pressure() >= 1 ? Relief::backlogs : step(relief_, 1);
+  // What it has just put off may be enough, once the work on hand is done.
+  if (worst.excess() <= 0 || (now < tightened_at_ + kLookAhead && worst.growth < kPlainExcess)) return relief_;
+  if (relief_ == Relief::backlogs && (line_.pressure() >= kPressureToPutOffSaving || turns_.pressure() >= 1))
+    return Relief::saving;
+  return worst.pressure() >= 1 ? Relief::cameras : relief_;
+}
+
+void Governor::adjust_backlogs(Relief next, double idle) {
+  if (next >= Relief::backlogs) {
+    share_of_backlogs_ = 0;
+  } else if (next > relief_) {
+    share_of_backlogs_ /= 2;
+  } else {
+    const double spare = std::max(idle - kLittleIdle, kLeastIdleForBacklogs);
+    share_of_backlogs_ = std::min(share_of_backlogs_ + (kBacklogsPerIdle * spare), 1.0);
   }
 }
 
-void Governor::leave_out(double share, const Streams& streams) {
-  const double wanted = streams.wanted;
-  const double sent = std::exchange(relief_, Relief::cameras) == Relief::cameras ? std::min(room_, wanted) : wanted;
-  room_ = std::max({sent * (1 - share), kLeastRoom * wanted, std::min(sent, streams.spared)});
-}
-
-void Governor::loosen(double idle, double wanted) {
-  if (relief_ == Relief::cameras)
-    room_ += std::max(room_, wanted / 2) * (kLeastGrowth + (kGrowthPerIdle * idle * idle));
-  if (relief_ == Relief::cameras ? room_ >= wanted : relief_ != Relief::none) relief_ = step(relief_, -1);
+// It keeps the same streams unless a backlog says otherwise, since each change can cost a GOP.
+double Governor::next_room(const Streams& streams, double idle, Duration elapsed) const {
+  const double least = std::max(kLeastRoom * streams.wanted, std::min(streams.admitted, streams.spared));
+  if (turns_.pressure() >= kPressureToCut) {
+    if (turns_.excess() <= 0) return streams.admitted;
+    // Reviews are rare while turns are long, and each then says more.
+    const double weight = std::min(kShareCut * to_seconds(elapsed) / to_seconds(kReviewInterval), 1.0);
+    return std::max(streams.flowing * (1 - std::min(weight * turns_.excess(), kMostCut)), least);
+  }
+  // While frames wait in line, what it carries is all that it can.
+  const double fits = carried_ - (streams.flowing * line_.share_to_drain());
+  if (line_.pressure() >= kPressureToCut) return std::max(std::min(fits, streams.admitted), least);
+  if (turns_.pressure() >= kUsualPressure) return streams.admitted;
+  const double base = std::max(streams.flowing, streams.wanted / 4);
+  if (line_.length > 0ns) return streams.admitted + std::max((fits - streams.admitted - (kSlack * base)) / 2, 0.0);
+  // Those that await a keyframe cost nothing yet, so the idle time speaks only for what flows.
+  return std::max(streams.admitted + (base * kLeastGrowth), streams.flowing + (base * growth_for(idle)));
 }
 
 }  // namespace framealign

@@ -17,13 +17,15 @@ class Overload {
       int32_t importance = 0;
       uint32_t slot = 0;
       double bytes_per_second = 0;
-      bool is_sent = false;     // by this store
-      Duration delay{};         // of its output, or zero if that is not known yet
+      bool is_sent = false;  // by this store
+      bool is_left_out = false;
+      bool awaits_keyframe = false;
+      Duration to_spare{};      // as its latest frame arrived, or zero if that was late or is not known
       Duration wait{};          // of the frames on its link
       Duration wait_in_line{};  // the part of that which is for the CPU
     };
     virtual ~Stream() = default;
-    virtual Standing standing() const = 0;
+    virtual Standing standing(MachineTime now) const = 0;
     virtual void leave_out(bool is_left_out) = 0;
   };
 
@@ -36,7 +38,7 @@ class Overload {
   CpuLine& line() { return line_; }
   Duration held_up(MachineTime now) const;  // by a long turn or the want of a core, just now
   bool puts_off(Precedence precedence) const;
-  bool puts_off_backlogs() const { return relief() >= Relief::backlogs && !is_trickle_time(); }
+  bool takes_backlog_of(uint64_t writer) const;  // just now
   Relief relief() const { return governor_.relief(); }
   uint32_t streams_left_out() const { return streams_left_out_; }
 

@@ -76,13 +76,14 @@ void LiveSender::end_round(MachineTime now) {
   if (notices_.link.lossy() && now - credit_time_ < kMaxLiveAge) catch_up_by(now + kPulseOnLossyLink);
 }
 
-bool LiveSender::may_send(MachineTime now) {
+bool LiveSender::may_send(MachineTime now, MachineTime due) {
   const Precedence precedence = precedence_of_live(credit_.priority);
-  return flow_.may_send(precedence, now) && place_.may_send(precedence, now);
+  return flow_.may_send(precedence, now) && place_.may_send(precedence, now, due);
 }
 
 Duration LiveSender::wait_for_cpu(MachineTime now) {
-  return queue_.empty() ? 0ns : std::min(place_.waited(now), now - queue_.items().front().since);
+  return queue_.empty() ? 0ns
+                        : std::min(place_.waited(now), std::max(now - queue_.items().front().since, latest_wait()));
 }
 
 // The reader must hear of it before it could take the wait for its own link's.
@@ -99,6 +100,7 @@ void LiveSender::offer(Subscription& subscription, const Held& held, MachineTime
   const Position position = held.in_memory->header.position();
   if (queue_.size() == kMaxQueuedEntries) return subscription.notice(position, held);
   queue_.insert({held.time, subscription.slot(), held.payload_bytes, position, now, &subscription});
+  place_.hasten(due_time(held.time));
   subscription.tell_if_in_time(position, held);
 }
 
@@ -114,7 +116,7 @@ bool LiveSender::would_only_block(const Entry& entry, MachineTime now) const {
 bool LiveSender::try_to_deliver(Subscription& subscription, const Held& held, MachineTime now) {
   auto left_out = subscription.reason_to_leave_out(held.in_memory->header, now);
   if (!left_out && would_only_block(*held.in_memory, now)) left_out = LeftOut::too_late;
-  if (!left_out && !may_send(now)) return false;
+  if (!left_out && !may_send(now, due_time(held.time))) return false;
   // A link that gives way to others waits in fits, and a lead would drop frames that its next turn would bring in time.
   if (left_out == LeftOut::too_late && !queue_.empty() && !flow_.yielded_lately(now)) overrun_.note_frame_too_late(now);
   subscription.deliver(*held.in_memory, held.age, left_out, now);
@@ -133,7 +135,7 @@ std::vector<LiveSender::Queued> LiveSender::withdraw(uint32_t slot) {
 // Fetched frames join the queue, and so pass any that are due later.
 bool LiveSender::has_room_to_fetch(size_t reading_bytes, MachineTime now) {
   return reading_bytes < flow_.window() &&
-         ((reading_bytes == 0 && flow_.meter().queue_time() < kLongestQueue) || may_send(now));
+         ((reading_bytes == 0 && flow_.meter().queue_time() < kLongestQueue) || may_send(now, now));
 }
 
 void LiveSender::deliver(Delivery delivery, Bytes payload, MachineTime now) {
@@ -208,6 +210,7 @@ void LiveSender::send_notices_so_far() {
   notices_.link = figures(now);
   notices_.stamp = send_stamp(now);
   if (notices_.shed.empty() && lacks_cpu(now)) notices_.shed.emplace_back();
+  notices_.relief = store_.overload().relief();
   send(notices_, now);
   notices_.held.clear();
   notices_.gone.clear();

@@ -73,7 +73,8 @@ class LiveSender {
 
  private:
   void catch_up_by(MachineTime time);
-  bool may_send(MachineTime now);
+  MachineTime due_time(ClusterTime time) const { return credit_time_ + (time - credit_.since); }
+  bool may_send(MachineTime now, MachineTime due);
   bool lacks_cpu(MachineTime now);
   bool would_only_block(const Entry& entry, MachineTime now) const;
   bool try_to_deliver(Subscription& subscription, const Held& held, MachineTime now);

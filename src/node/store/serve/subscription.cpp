@@ -12,6 +12,7 @@ constexpr size_t kPrefetchedEntries = 10;
 constexpr size_t kNoticesPerMessage = 4096;
 // A shed camera's headers go as late as they safely can, so that it can return with the frames that are not yet due.
 constexpr Duration kShedHeaderLead = 250ms;
+constexpr Duration kLeftOutLead = 400ms;  // likewise, on a node whose turns are long
 
 // Across a jump in time, a frame's instant makes it look far from due, but its age does not.
 bool is_young(const Held& held, const Advance& credit) {
@@ -102,7 +103,9 @@ void Subscription::set_source(bool is_source) {
 // A reader that turns to another store should not get the queued frames twice.
 void Subscription::choose_source(bool is_source) {
   set_source(is_source);
-  if (!is_source) withdraw_queued();
+  if (is_source) return;
+  awaits_keyframe_ = false;
+  withdraw_queued();
 }
 
 void Subscription::withdraw_queued() {
@@ -112,22 +115,32 @@ void Subscription::withdraw_queued() {
   if (!sender_.notices().held.empty()) sender_.send_notices_soon();
 }
 
-Overload::Stream::Standing Subscription::standing() const {
+// The walk will come to them again.
+void Subscription::take_back_queued() {
+  for (const LiveSender::Queued& item : sender_.withdraw(slot_)) {
+    if (item.position < next_) std::tie(next_, last_time_) = std::tie(item.position, item.time);
+  }
+}
+
+Overload::Stream::Standing Subscription::standing(MachineTime now) const {
   const Advance& credit = sender_.credit();
+  const Held* newest = is_source_ ? camera.index.find(camera.newest) : nullptr;
   return {credit.priority,
           importance_,
           slot_,
           camera.demand.rate(),
           is_source_ && !shed_,
-          std::chrono::milliseconds(credit.in_time_below),
+          is_left_out_,
+          awaits_keyframe_,
+          std::chrono::milliseconds(newest != nullptr ? std::max(credit.in_time_below - newest->age, 0) : 0),
           sender_.latest_wait(),
-          is_left_out_ ? 0ns : sender_.wait_for_cpu(context_.host.now())};
+          is_left_out_ ? 0ns : sender_.wait_for_cpu(now)};
 }
 
 void Subscription::leave_out(bool is_left_out) {
   // Until its first credit, nobody knows how much its output matters.
   if (std::exchange(is_left_out_, is_left_out && began_) || !is_left_out_) return;
-  withdraw_queued();
+  take_back_queued();
 }
 
 void Subscription::prefetch_itself() const {
@@ -157,11 +170,7 @@ void Subscription::prefetch_entries(const LogIndex::Stretch& ahead) const {
 
 void Subscription::want(const Want& request) {
   importance_ = request.importance;
-  if (!std::exchange(shed_, request.shed) && shed_) {
-    for (const LiveSender::Queued& item : sender_.withdraw(slot_)) {
-      if (item.position < next_) std::tie(next_, last_time_) = std::tie(item.position, item.time);
-    }
-  }
+  if (!std::exchange(shed_, request.shed) && shed_) take_back_queued();
   if (request.broken_from < broken_until_) return;
   broken_from_ = broken_until_ = request.broken_from;
   keyframe_found_ = false;
@@ -169,8 +178,9 @@ void Subscription::want(const Want& request) {
 
 ClusterTime Subscription::limit(MachineTime now) const {
   const ClusterTime until = sender_.credit().until;
-  if (!shed_) return until;
-  return std::min(until, sender_.falling_due(now) + kShedHeaderLead + 3 * sender_.round_trip());
+  if (!shed_ && !is_left_out_) return until;
+  const Duration lead = is_left_out_ ? kLeftOutLead : kShedHeaderLead;
+  return std::min(until, sender_.falling_due(now) + lead + 3 * sender_.round_trip());
 }
 
 void Subscription::catch_up(MachineTime now) {
@@ -204,7 +214,8 @@ void Subscription::walk_until(ClusterTime until, MachineTime now) {
         notice_cold_stretch(position);
         break;
       }
-      is_source_ && !is_left_out_ ? sender_.offer(*this, held, now) : notice(position, held);
+      awaits_keyframe_ = is_source_ && (is_left_out_ || (awaits_keyframe_ && !held.key));
+      is_source_ && !awaits_keyframe_ ? sender_.offer(*this, held, now) : notice(position, held);
       ++position.index;
       next_ = position;
       last_time_ = held.time;
@@ -215,7 +226,7 @@ void Subscription::walk_until(ClusterTime until, MachineTime now) {
 
 void Subscription::notice(Position position, const Held& held) {
   // The end of a run has no payload, and without it the reader could never name the frames before it.
-  const bool is_shed = is_left_out_ && held.payload_bytes > 0;
+  const bool is_shed = (is_left_out_ || awaits_keyframe_) && held.payload_bytes > 0;
   append_range(is_shed ? sender_.notices().shed : sender_.notices().held, slot_, Range::of(position));
   tell_if_in_time(position, held);
 }

@@ -63,11 +63,12 @@ class Subscription : private StoredCamera::Watcher, private Overload::Stream {
   void on_dropped(Range range) override;
   bool in_a_hurry() const override;
   void on_presence() override;
-  Standing standing() const override;
+  Standing standing(MachineTime now) const override;
   void leave_out(bool is_left_out) override;
 
   void set_source(bool is_source);
   void withdraw_queued();
+  void take_back_queued();
   LogIndex::Stretch stretch_ahead() const;
   void walk_until(ClusterTime until, MachineTime now);
   void tell_of_earlier_runs();
@@ -87,7 +88,8 @@ class Subscription : private StoredCamera::Watcher, private Overload::Stream {
   bool began_ = false;  // with the first credit
   bool is_source_ = false;
   bool at_end_ = false;
-  bool is_left_out_ = false;  // for want of CPU
+  bool is_left_out_ = false;      // for want of CPU
+  bool awaits_keyframe_ = false;  // since a frame that it left out
   Position next_;
   ClusterTime last_time_{};  // of the entry before `next_`
   Position broken_from_;

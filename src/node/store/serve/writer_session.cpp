@@ -214,6 +214,7 @@ void WriterSession::take(Arrived& arrived, const Relay* relay, MachineTime now) 
   } else if (from_agent_ || relay != nullptr) {
     if (camera.claim.has_standby() && put.header.position() > camera.newest) camera.claim.note_frame(put.header, now);
     if (from_agent_ && relay != nullptr) relays_.pass_on(camera, entry, put.live, put.age, relay->to);
+    if (put.put_off) return store_.hold(camera, std::move(entry), put.live, *age, now);
     store_.put(camera, std::move(entry), put.live, claimant_.writer, put.slot,
                put.live ? *age : std::max(*age, kMaxLiveAge), now);
   } else if (!put.live) {  // a node of protocol 2 sends live ones to its mirrors, and their readers go to the holders
@@ -320,7 +321,8 @@ bool WriterSession::can_wait_for_commit(MachineTime now) const {
 }
 
 bool WriterSession::wants_more() const {
-  return from_agent_ ? store_.gate().saving() : store_.gate().has_room_for_repair();
+  return from_agent_ ? store_.gate().saving()
+                     : store_.gate().has_room_for_repair() && !is_overload(store_.overload().relief());
 }
 
 void WriterSession::send_receipt() {
@@ -329,7 +331,8 @@ void WriterSession::send_receipt() {
   receipt_.in_time_below = arrival_age(store_.wires().shortest_delay(host_.now()));
   receipt_.in_haste = store_.wires().has_reader_in_haste(host_.now());
   receipt_.draining = store_.draining();
-  receipt_.room_to_spare = store_.gate().has_room_for_backlog() && !store_.overload().puts_off_backlogs();
+  receipt_.room_to_spare = store_.gate().has_room_for_backlog() && store_.overload().takes_backlog_of(claimant_.writer);
+  receipt_.relief = store_.overload().relief();
   receipt_.saves_until = store_.gate().saves_until().value_or(ClusterTime{});
   receipt_.saves_after = store_.gate().saves_after();
   receipt_.at_risk = store_.ring().at_risk();

@@ -164,6 +164,7 @@ void CameraFetcher::subscribe(Holder& holder) {
 
 void CameraFetcher::start_again(bool from_keyframe) {
   from_keyframe_ = from_keyframe;
+  shed_before_ = {};
   received_.clear();
   for (Holder& holder : holders_) subscribe(holder);
 }
@@ -255,6 +256,11 @@ void CameraFetcher::on_withheld(const ReaderLink& store, Position position) {
   on_gone(store, range);
 }
 
+void CameraFetcher::on_shed(const ReaderLink& store, Range range, MachineTime now) {
+  if (&store == source_ && all_senders(&ReaderLink::leaves_cameras_out, now))
+    shed_before_ = std::max(shed_before_, range.limit());
+}
+
 void CameraFetcher::on_gone(const ReaderLink& store, Range range) {
   if (Holder* holder = holder_at(&store)) {
     holder->offered.remove(range);
@@ -318,6 +324,7 @@ std::optional<Position> CameraFetcher::first_on_offer() {
   for (Holder& holder : holders_) {
     if (holder.offered.empty()) continue;
     holder.offered.remove_before(track_.first_needed());
+    if (shed_before_ > track_.first_needed()) holder.offered.remove({shed_before_.run, 0, shed_before_.index});
     holder.offered.remove(received_);
     if (holder.offered.empty()) continue;
     const Position start = holder.offered.ranges().front().start();
@@ -342,6 +349,9 @@ MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, 
                                        MachineTime now) const {
   const ReaderLink& store = *holder.store;
   const bool silent = store.silent(now);
+  // It may be keeping the camera back. If so it will say so in time, and another store could only leave out a different
+  // one.
+  if (!silent && now < needed_by && all_senders(&ReaderLink::leaves_cameras_out, now)) return needed_by;
   const Duration batching = needed_by > since ? longest_batching(needed_by - since) : 0ns;
   // A store that has answered a later credit without the frame does not have it, however far away it is.
   const Duration until_it_says = store.extra_lag(now) + store.figures().queue + kAdvanceInterval;
@@ -354,13 +364,21 @@ MachineTime CameraFetcher::chance_ends(const Holder& holder, MachineTime since, 
   const bool lacks_it = store.caught_up_to() > since;
   // A new subscription's backlog seems overdue, but its start can still be put off.
   const bool joining = track_.unannounced_start().has_value();
-  const bool yielding = store.output_is_short || store.outputs_link_is_full || joining;
+  const bool yielding =
+      store.output_is_short || store.outputs_link_is_full || joining || all_senders(&ReaderLink::is_overloaded, now);
   const auto may_be_sending_it = [&] { return !lacks_it && !store.is_idle(now) && !store.was_clear_after(since); };
   if (store.output_is_tight && !yielding && may_be_sending_it() && !another_is_far_quicker(holder, now))
     return std::max(end, now + Trailing::kMost);
   const bool worth_a_copy = silent || (yielding ? lacks_it || another_is_far_quicker(holder, now)
                                                 : store.has_room(now) || another_has_room(holder, now));
   return worth_a_copy ? end : std::max(end, now + kFetchTimeout);
+}
+
+bool CameraFetcher::all_senders(bool (ReaderLink::*is_so)() const, MachineTime now) const {
+  return std::ranges::all_of(holders_, [&](const Holder& holder) {
+    return (holder.store->*is_so)() ||
+           (holder.store != source_ && (holder.offered.empty() || holder.store->silent(now)));
+  });
 }
 
 // In a shortage a frame waits wherever it is asked for, though an idle link shows no queue.

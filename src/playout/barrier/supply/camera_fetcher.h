@@ -48,6 +48,7 @@ class CameraFetcher {
   void on_held(const ReaderLink& store, Range range, MachineTime now);
   // The store's queue was too long for this frame to make it. Another store's may not be.
   void on_withheld(const ReaderLink& store, Position position);
+  void on_shed(const ReaderLink& store, Range range, MachineTime now);  // for want of CPU
   void on_gone(const ReaderLink& store, Range range);
   void on_presence(const ReaderLink& store, const Presence& presence);
 
@@ -103,6 +104,8 @@ class CameraFetcher {
   UnlistedRuns merge_unlisted() const;
   bool sole_store_keeps_up(ClusterTime instant, MachineTime now) const;
   bool another_has_room(const Holder& holder, MachineTime now) const;
+  // The source, and each other store that could send its frames.
+  bool all_senders(bool (ReaderLink::*is_so)() const, MachineTime now) const;
   bool another_is_far_quicker(const Holder& holder, MachineTime now) const;
   bool is_far_stand_in(const Holder& holder) const;
   Duration sources_grace() const;
@@ -132,6 +135,7 @@ class CameraFetcher {
   uint64_t deliveries_ = 0;
   Duration waste_{};  // rises with each entry that comes twice, and falls with each that is new
   bool has_offers_ = false;
+  Position shed_before_;  // by the source, while no other store had room either
   Position first_missing_;
   MachineTime missing_since_;
   Position first_owed_;  // by the source, while an earlier entry is missing

@@ -44,7 +44,7 @@ LinkTally tally_links(Feeds& feeds, Duration delay, Duration long_queue, Machine
     if (link->subscriptions == 0 || link->silent(now)) continue;
     links.slow += fails_over_too_slowly(*link, delay) ? 1 : 0;
     ++links.sending;
-    links.troubled += link->overloaded(long_queue, now) ? 1 : 0;
+    links.troubled += link->overloaded(long_queue, now) || link->is_overloaded() ? 1 : 0;
     links.loss += link->figures().loss();
     links.node_is_short |= link->figures().wire_full || link->has_long_lacked_cpu(now);
   }

@@ -328,7 +328,9 @@ Result<> Feeds::on_received(ReaderLink& store, const Notices& notices, Bytes& /*
   for (const auto& [slot, range] : notices.dropped) feeds_[slot].track.blame().note_dropped(range);
   for (const auto& [slot, range] : notices.in_time) feeds_[slot].track.blame().note_in_time(range);
   for (const auto& [slot, range] : notices.shed) {
-    if (slot < feeds_.size()) feeds_[slot].track.blame().note_shed(range);
+    if (slot >= feeds_.size()) continue;
+    feeds_[slot].track.blame().note_shed(range);
+    feeds_[slot].supply.on_shed(store, range, now);
   }
   observer_.on_notices(notices);
   return {};

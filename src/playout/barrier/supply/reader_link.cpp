@@ -7,6 +7,7 @@ constexpr Duration kLongestSilence = 100ms;
 constexpr Duration kLongestSilenceWithPulses = 60ms;  // which a store sends on a lossy link
 constexpr Duration kLongestTrickle = 250ms;           // between two payloads
 constexpr Duration kLongestUnacknowledged = 350ms;    // longer than one burst takes to leave a slow link's buffer
+constexpr int kDelayOverLongTurn = 6;                 // of a store that is overloaded
 constexpr Duration kLookInterval = 5ms;
 constexpr Duration kNoQueue = 5ms;
 constexpr Duration kShortQueue = 20ms;
@@ -50,6 +51,7 @@ void ReaderLink::advance(Advance credit, MachineTime now) {
   if (!up() || subscriptions == 0 || asked_ - answered_ >= kMaxUnanswered) return;
   if (credit.in_haste()) read_promptly();
   useful_from_ = credit.since;
+  delay_ = std::chrono::milliseconds(credit.in_time_below);
   if (silent(now)) last_room_ = last_outage_ = now;
   const Duration elapsed = std::min(now - std::exchange(last_asked_, now), kMostPadding);
   credit.padding = static_cast<uint32_t>(padding_rate * to_seconds(elapsed));
@@ -64,7 +66,8 @@ void ReaderLink::advance(Advance credit, MachineTime now) {
 bool ReaderLink::silent(MachineTime now) const {
   if (!up()) return true;
   // A sender that is held by its window sends in clumps, a round trip apart.
-  const Duration least = figures_.lossy() ? kLongestSilenceWithPulses : kLongestSilence;
+  const Duration long_turn = is_overloaded() ? delay_ / kDelayOverLongTurn : 0ns;
+  const Duration least = (figures_.lossy() ? kLongestSilenceWithPulses : kLongestSilence) + long_turn;
   const Duration longest = least + common_queue + (figures_.lossy() ? distance() / 2 : distance() * 3 / 2);
   if (now - last_message_ < longest || lag_.waiting(now) < distance() + least) return false;
   return since_last_packet(now) >= longest;
@@ -132,6 +135,7 @@ void ReaderLink::on_up() {
   answered_until_ = {};
   draining_ = false;
   figures_ = {};
+  relief_ = Relief::none;
   const LinkFacts path = facts();
   handshake_round_trip_ = path.least_round_trip;
   has_lane_ = path.carrier == LinkFacts::Carrier::lane;
@@ -169,6 +173,7 @@ Result<> ReaderLink::handle(Message& message) {
       horizon_ = body.horizon;
       draining_ = body.draining;
       load_ = body.load;
+      relief_ = body.relief;
       if (!body.shed.empty() && last_message_ > std::exchange(short_of_cpu_at_, last_message_) + kLongestTrickle)
         short_of_cpu_since_ = last_message_;
       take_figures(body.link);

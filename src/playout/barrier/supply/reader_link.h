@@ -55,7 +55,9 @@ class ReaderLink : public NodeLink {
   bool silent(MachineTime now) const;
   // Its store then decides what to leave out, and its queue says nothing of the link.
   bool is_short_of_cpu(MachineTime now) const { return now < short_of_cpu_at_ + 1s; }
-  bool has_long_lacked_cpu(MachineTime now) const;  // and was not just held up once
+  bool has_long_lacked_cpu(MachineTime now) const;             // and was not just held up once
+  bool is_overloaded() const { return is_overload(relief_); }  // so whatever it sends twice costs another frame
+  bool leaves_cameras_out() const { return relief_ == Relief::cameras; }
   // As the store last said. Unlike lag, its queue shows only that too little is carried.
   const SenderFigures& figures() const { return figures_; }
   size_t take_received() { return std::exchange(received_bytes_, 0); }  // payloads and padding, since the last call
@@ -110,6 +112,8 @@ class ReaderLink : public NodeLink {
   Duration extra_transit_{};
   MachineTime short_of_cpu_since_;
   MachineTime short_of_cpu_at_ = MachineTime::min();
+  Relief relief_ = Relief::none;
+  Duration delay_{};  // of the output
   MachineTime last_message_;
   MachineTime last_progress_;  // an answer, or a frame that answers may be queued behind
   MachineTime last_payload_ = MachineTime::min();
