@@ -11,6 +11,10 @@ namespace {
 constexpr size_t kMaxQueuedEntries = size_t{1} << 18;
 constexpr size_t kPaddingBytes = size_t{32} << 10;
 constexpr Duration kNoticeDelay = 1ms;  // gathers the frames that arrive together
+constexpr Duration kLeastHold = 4ms;
+constexpr Duration kLongestHold = 25ms;
+constexpr Duration kTimeToStandIn = 100ms;  // this and the next: what the other holder is left with after that
+constexpr int kTripsToStandIn = 6;
 // TCP notices a loss by the packets that follow it, or else only after a long timeout.
 constexpr Duration kPulseOnLossyLink = 15ms;
 constexpr Duration kUsualHoldUp = 15ms;    // of a process that has CPU enough
@@ -56,6 +60,16 @@ bool LiveSender::batches(ClusterTime time, MachineTime now) {
   if (to_spare <= kUrgent) return false;
   batched_from_ = std::min(batched_from_, time);
   catch_up_by(now + longest_batching(to_spare));
+  return true;
+}
+
+// Each message that goes alone costs both ends a packet and a report, however small it is.
+bool LiveSender::holds_briefly(ClusterTime time, Duration left_by_its_age, MachineTime now) {
+  if (credit_.in_haste() || notices_.link.lossy()) return false;
+  const Duration to_spare = std::min(time - falling_due(now), left_by_its_age);
+  const Duration hold = longest_batching(to_spare - kTimeToStandIn - kTripsToStandIn * round_trip());
+  if (hold < kLeastHold) return false;
+  catch_up_by(now + std::min(hold, kLongestHold));
   return true;
 }
 

@@ -16,7 +16,8 @@ class Subscription;
 // wait here, and leave by their deadlines.
 class LiveSender {
  public:
-  // A frame with less to spare is read and sent at once. That leaves time for the other holder to stand in.
+  // A frame with less to spare is read at once, and waits only briefly. That leaves time for the other holder to stand
+  // in.
   static constexpr Duration kUrgent = 500ms;
 
   struct Owner {
@@ -50,6 +51,7 @@ class LiveSender {
 
   // Whether an entry has time to wait for others. If so, it goes in the next round.
   bool batches(ClusterTime time, MachineTime now);
+  bool holds_briefly(ClusterTime time, Duration left_by_its_age, MachineTime now);  // the same, for an urgent one
   // Between these, every subscription catches up.
   void begin_round(MachineTime now);
   void end_round(MachineTime now);

@@ -15,11 +15,11 @@ constexpr Duration kShedHeaderLead = 250ms;
 constexpr Duration kLeftOutLead = 400ms;  // likewise, on a node whose turns are long
 
 // Across a jump in time, a frame's instant makes it look far from due, but its age does not.
-bool is_young(const Held& held, const Advance& credit) {
+Duration left_by_age(const Held& held, const Advance& credit) {
   ArrivalAge age = held.age;
   if (age == kNoAge && held.in_memory != nullptr)
     age = arrival_age(std::chrono::microseconds(held.in_memory->header.age_us));
-  return std::chrono::milliseconds(credit.in_time_below - age) > LiveSender::kUrgent / 2;
+  return std::chrono::milliseconds(credit.in_time_below - age);
 }
 
 // As a store does that stood in for another for a while.
@@ -332,8 +332,9 @@ void Subscription::on_entry(Position position, const Held& held, MachineTime now
   if (position >= next_) {
     if (!at_end_ && position == camera.newest) return;  // it has stopped before an earlier one
     if (last_time_ > sender_.credit().until && time != last_time_) return;
-    if (is_young(held, sender_.credit()) && sender_.batches(time, now)) return set_at_end(false);
-    catch_up(now);
+    const Duration left = left_by_age(held, sender_.credit());
+    if (left > LiveSender::kUrgent / 2 && sender_.batches(time, now)) return set_at_end(false);
+    if (!sender_.holds_briefly(time, left, now)) catch_up(now);
   } else if (time >= from_time_ || (position >= from_ && !is_of_an_earlier_take(position))) {
     notice(position, held);
     // An older run can turn up after the reader has subscribed, from the disk or by repair.
