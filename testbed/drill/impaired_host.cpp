@@ -19,6 +19,7 @@ class ImpairedLink : public Link {
   size_t queued_bytes() const override { return stream_->queued_bytes(); }
   LinkFacts facts() const override { return stream_->facts(); }
   void limit_rate(std::optional<double> bytes_per_second) override { stream_->limit_rate(bytes_per_second); }
+  void set_urgency(std::optional<Urgency> urgency) override { stream_->set_urgency(urgency); }
   void read_promptly() override { stream_->read_promptly(); }
   void read_every(Duration period) override { stream_->read_every(period); }
   std::unique_ptr<PacketPort> open_lane(uint64_t id, PacketPort::Handler& handler) override {

@@ -25,6 +25,9 @@ class ImpairedStream : public Link::Handler {
   void limit_rate(std::optional<double> bytes_per_second) {
     if (socket_) socket_->limit_rate(bytes_per_second);
   }
+  void set_urgency(std::optional<Urgency> urgency) {
+    if (socket_) socket_->set_urgency(urgency);
+  }
   void read_promptly() {
     if (socket_) socket_->read_promptly();
   }

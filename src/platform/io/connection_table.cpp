@@ -38,6 +38,9 @@ class ConnectionLink final : public Link {
   const Identity& peer() const override { return connection_->peer(); }
   std::string peer_address() const override { return connection_->peer_address(); }
   void read_promptly() override { no_gathering_ = loop_.forbid_gathering(); }
+  void set_urgency(std::optional<Urgency> urgency) override {
+    if (urgency) loop_.note_deadline(urgency->due);
+  }
   void read_every(Duration period) override { connection_->read_every(period); }
   void limit_messages(size_t bytes) override { connection_->limit_messages(bytes); }
   std::unique_ptr<PacketPort> open_lane(uint64_t id, PacketPort::Handler& handler) override {
@@ -122,8 +125,13 @@ MachineTime ConnectionTable::next_work() const {
   return std::min(lanes_.next_work(), to_read_later_.empty() ? MachineTime::max() : to_read_later_.begin()->first);
 }
 
+// Lanes come last, so that an agent's new frames take its reports along.
 void ConnectionTable::read_all() {
+  read_connections();
   lanes_.read_all();
+}
+
+void ConnectionTable::read_connections() {
   in_step_.swap(to_read_);
   while (!to_read_later_.empty() && to_read_later_.begin()->first <= loop_.turn_began()) {
     std::ranges::move(to_read_later_.extract(to_read_later_.begin()).mapped(), std::back_inserter(in_step_));

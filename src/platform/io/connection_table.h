@@ -62,6 +62,7 @@ class ConnectionTable {
   std::optional<std::string> reason_to_refuse(const Channel& channel) const;
   size_t bytes_for_each_link() const;
   size_t helpers_for_reading() const;
+  void read_connections();
   void read_here();
   void read_with(size_t helpers);
   void read_into(Inbox& inbox, Connection& connection) const;

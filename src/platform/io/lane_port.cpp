@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kSocketBytes = 8 << 20;
 constexpr size_t kEthernetPacket = 1472;
+constexpr Duration kUnwatchedPoll = 2ms;  // if the system has no room to watch a socket
 
 asio::ip::address unmapped(const asio::ip::address& address) {
   if (!address.is_v6() || !address.to_v6().is_v4_mapped()) return address;
@@ -49,15 +50,14 @@ LanePort::LanePort(LaneTable& table, const LaneOrigin& origin, uint64_t id, Hand
       there_(end_of(origin.stream, getpeername)),
       dialed_(origin.dialed),
       sender_(std::make_shared<TrainSender>(origin.secrets.sending, id)),
-      reader_(std::make_shared<TrainReader>(sender_, origin.secrets.receiving, id)),
-      watch_(table.loop().context()) {
+      reader_(std::make_shared<TrainReader>(sender_, origin.secrets.receiving, id)) {
   if (!dialed_) return;
   here_.port(0);
   connect_to(there_.port());
 }
 
 LanePort::~LanePort() {
-  if (watch_.is_open()) watch_.release();
+  stop_watching();
   table_.forget(id_);
 }
 
@@ -119,6 +119,8 @@ MachineTime LanePort::clock_origin() const {
 }
 
 void LanePort::read() {
+  more_came_ = is_lent_;
+  if (is_lent_) return;
   reader_->read(handler_, clock_origin());
   finish_reading();
 }
@@ -137,19 +139,22 @@ void LanePort::finish_reading() {
   if (std::exchange(is_lent_, false) || haul.bytes > 0) handler_.on_packets_read();
 }
 
+void LanePort::stop_watching() {
+  if (std::exchange(is_watched_, false)) table_.ready().remove(sender_->socket());
+}
+
 void LanePort::await_input(const TrainReader::Haul& last) {
-  if (!last.emptied) return table_.read_at(MachineTime::min(), id_);
+  if (std::exchange(more_came_, false) || !last.emptied) return table_.read_at(MachineTime::min(), id_);
+  const MachineTime now = table_.loop().turn_began();
   // A full socket loses packets, where a stream's would only hold up its sender.
   const bool may_gather = 4 * last.bytes < socket_bytes_;
   if (may_gather && read_period_ > 0ns) {
-    if (watch_.is_open()) watch_.release();
-    return table_.read_at(next_multiple(table_.loop().turn_began(), read_period_), id_);
+    stop_watching();
+    return table_.read_at(next_multiple(now, read_period_), id_);
   }
   if (may_gather) table_.loop().note_traffic();
-  if (asio::error_code error; !watch_.is_open() && watch_.assign(sender_->socket(), error)) return;
-  watch_.async_wait(
-      asio::posix::stream_descriptor::wait_read,
-      lifetime_.guard([this](asio::error_code /*the read finds out*/) { table_.read_at(MachineTime::min(), id_); }));
+  is_watched_ = is_watched_ || table_.ready().add(sender_->socket(), id_);
+  if (!is_watched_) table_.read_at(now + kUnwatchedPoll, id_);
 }
 
 }  // namespace framealign::io

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <asio/posix/stream_descriptor.hpp>
-
 #include "platform/io/lane_table.h"
 #include "platform/io/train_reader.h"
 
@@ -26,7 +24,7 @@ class LanePort final : public PacketPort {
 
   // The handler may destroy this in any of the three.
   bool take_stray(ByteView datagram, const Endpoint& from, MachineTime arrived);
-  void read();
+  void read();  // or once more after finish_reading(), if it is lent
   void finish_reading();
   // Gives the first half of read(), for any thread to run before finish_reading(). Null if only the loop can read now.
   std::function<void()> lend_reading();
@@ -36,6 +34,7 @@ class LanePort final : public PacketPort {
  private:
   void connect_to(uint16_t port);
   MachineTime clock_origin() const;
+  void stop_watching();
   void await_input(const TrainReader::Haul& last);
 
   LaneTable& table_;
@@ -48,11 +47,11 @@ class LanePort final : public PacketPort {
   std::shared_ptr<TrainSender> sender_;  // it owns the socket
   std::shared_ptr<TrainReader> reader_;
   bool is_lent_ = false;
+  bool more_came_ = false;  // while it was lent
   Train train_;
   Bytes shared_;
   size_t socket_bytes_ = 0;  // that can wait to be read
-  asio::posix::stream_descriptor watch_;
-  Lifetime lifetime_;
+  bool is_watched_ = false;
 };
 
 }  // namespace framealign::io

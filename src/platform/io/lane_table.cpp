@@ -5,7 +5,6 @@
 namespace framealign::io {
 namespace {
 
-constexpr size_t kWorthAHandOff = size_t{256} << 10;
 constexpr size_t kWeightOfAByte = 2;
 constexpr size_t kLightTrain = 4096;  // mostly reports, which should not wait
 
@@ -29,11 +28,19 @@ bool LaneTable::take_stray(ByteView packet, const asio::ip::udp::endpoint& from,
   return port != nullptr && port->take_stray(packet, from, arrived);
 }
 
+MachineTime LaneTable::next_work() const {
+  if (ready_.has_any()) return MachineTime::min();
+  return to_read_.empty() ? MachineTime::max() : to_read_.begin()->first;
+}
+
 void LaneTable::read_all() {
   due_.clear();
-  while (next_work() <= loop_.turn_began())
+  ready_.take(due_);
+  while (!to_read_.empty() && to_read_.begin()->first <= loop_.turn_began())
     std::ranges::copy(to_read_.extract(to_read_.begin()).mapped(), std::back_inserter(due_));
   if (due_.empty()) return;
+  std::ranges::sort(due_);
+  due_.erase(std::ranges::unique(due_).begin(), due_.end());
   const size_t helpers = helpers_for_reading();
   helpers > 0 ? read_with(helpers) : read_here();
 }
@@ -51,7 +58,7 @@ size_t LaneTable::helpers_for_reading() const {
 void LaneTable::read_here() {
   for (const Id lane : due_) {
     LanePort* const port = find(lane);
-    if (port == nullptr || port->is_lent()) continue;
+    if (port == nullptr) continue;
     if (punctual_ && lane != due_.front() && loop_.timer_fell_due()) {
       read_at(MachineTime::min(), lane);
     } else {
@@ -83,23 +90,36 @@ void LaneTable::read_with(size_t helpers) {
   read_here();
 }
 
+// A call costs a busy loop about as much for one small packet as for a train, so it hands over all of them.
 void LaneTable::send(const std::shared_ptr<TrainSender>& sender, Train& train) {
-  if (!sender->has_queue() && (workers_.size() == 0 || train.size() < kLightTrain || !loop_.overworked())) {
+  if (!sender->has_queue() && (workers_.size() == 0 || !loop_.overworked())) {
     sender->send(train);
     return train.clear();
   }
-  bytes_to_write_ += train.size();
-  if (sender->enqueue(train)) to_write_.push_back(sender);
+  Batch& batch = train.size() < kLightTrain ? light_ : heavy_;
+  batch.weight += kWeightOfACall + kWeightOfAByte * train.size();
+  if (sender->enqueue(train)) batch.senders.push_back(sender);
   train.clear();
-  if (bytes_to_write_ >= kWorthAHandOff) write_all();
+  if (batch.weight >= kWorthAThread) hand_off(batch);
+}
+
+void LaneTable::hand_off(Batch& batch) {
+  batch.weight = 0;
+  if (batch.senders.empty()) return;
+  auto job = [senders = std::exchange(batch.senders, {})] {
+    for (const auto& sender : senders) sender->send_queue();
+  };
+  &batch == &light_ ? workers_.hand_off_first(std::move(job)) : workers_.hand_off(std::move(job));
 }
 
 void LaneTable::write_all() {
-  bytes_to_write_ = 0;
-  if (to_write_.empty()) return;
-  workers_.hand_off([batch = std::exchange(to_write_, {})] {
-    for (const auto& sender : batch) sender->send_queue();
-  });
+  for (Batch* batch : {&light_, &heavy_}) {
+    if (batch->weight < kWorthAThread / 4) {
+      for (const auto& sender : batch->senders) sender->send_queue();
+      batch->senders.clear();
+    }
+    hand_off(*batch);
+  }
 }
 
 }  // namespace framealign::io

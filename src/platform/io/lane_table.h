@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "platform/io/loop.h"
+#include "platform/io/ready_set.h"
 #include "platform/io/train_sender.h"
 #include "platform/io/worker_pool.h"
 
@@ -38,15 +39,23 @@ class LaneTable {
 
   void read_all();
   void write_all();
-  MachineTime next_work() const { return to_read_.empty() ? MachineTime::max() : to_read_.begin()->first; }
+  MachineTime next_work() const;
 
   // For ports.
   Loop& loop() { return loop_; }
+  ReadySet& ready() { return ready_; }
   void read_at(MachineTime time, Id lane) { to_read_[time].push_back(lane); }
   void send(const std::shared_ptr<TrainSender>& sender, Train& train);  // which it leaves empty
   void forget(Id lane) { ports_.erase(lane); }
 
  private:
+  // Senders with queues that no thread has yet.
+  struct Batch {
+    std::vector<std::shared_ptr<TrainSender>> senders;
+    size_t weight = 0;
+  };
+
+  void hand_off(Batch& batch);
   LanePort* find(Id lane) const;
   size_t helpers_for_reading() const;
   void read_here();
@@ -59,8 +68,9 @@ class LaneTable {
   std::unordered_map<Id, LanePort*> ports_;
   std::map<MachineTime, std::vector<Id>> to_read_;
   std::vector<Id> due_;
-  std::vector<std::shared_ptr<TrainSender>> to_write_;  // they have queues that no thread has yet
-  size_t bytes_to_write_ = 0;
+  ReadySet ready_{loop_};
+  Batch light_;
+  Batch heavy_;
 };
 
 }  // namespace framealign::io

@@ -59,11 +59,13 @@ class Loop::LoopTimer final : public Timer {
 
   void set(MachineTime when) override {
     cancel();
-    entry_ = loop_.timers_.emplace(TimerKey{when, ++loop_.timers_set_}, this).first;
+    const TimerKey key{when, ++loop_.timers_set_};
+    if (spare_) spare_.key() = key;
+    entry_ = spare_ ? loop_.timers_.insert(std::move(spare_)).position : loop_.timers_.emplace(key, this).first;
   }
 
   void cancel() override {
-    if (entry_) loop_.timers_.erase(*entry_);
+    if (entry_) spare_ = loop_.timers_.extract(*entry_);
     entry_.reset();
   }
 
@@ -77,12 +79,13 @@ class Loop::LoopTimer final : public Timer {
   Loop& loop_;
   std::shared_ptr<Work> fire_;
   std::optional<Timers::iterator> entry_;
+  Timers::node_type spare_;  // its entry while it is not set, which saves an allocation
 };
 
 Loop::Loop(const HostOptions& options)
     : clocks_(options.clocks),
       logger_(options.logger ? options.logger : log_problems_to_stderr),
-      coalesce_(options.coalesce) {}
+      gathering_(options.coalesce, options.patient_coalesce) {}
 
 WallTime Loop::wall_now() const { return clocks_ ? clocks_->wall_time(raw_now()) : WallTime(time_of_day()); }
 
@@ -100,10 +103,8 @@ void Loop::wait(MachineTime limit) {
   const bool may_sleep = deferred_.empty() && rationed_.empty() && deadline > machine_time(turn_ended);
   if (!may_sleep) {
     context_.poll();
-  } else if (std::exchange(busy_, false) && coalesce_ > Duration::zero() && may_gather()) {
-    const MachineTime next_poll = machine_time(last_poll_ + coalesce_);
-    std::this_thread::sleep_for(std::min(std::min(deadline, next_poll) - now(), coalesce_));
-    if (context_.poll() == 0) sleep_until_event(deadline);
+  } else if (gathering_.take_pause() && may_gather()) {
+    gather(deadline);
   } else {
     sleep_until_event(deadline);
   }
@@ -127,6 +128,13 @@ void Loop::note_wait(Duration wait) { waits_[0] = std::max(waits_[0], wait); }
 bool Loop::overworked() const {
   const Duration this_turn = raw_now() - last_poll_;
   return overwork_ + this_turn - usual_share_of(this_turn) > kUsualBurst;
+}
+
+void Loop::gather(MachineTime deadline) {
+  const MachineTime last_look = machine_time(last_poll_);
+  const Duration period = gathering_.period(last_look);
+  std::this_thread::sleep_for(std::min(std::min(deadline, last_look + period) - now(), period));
+  if (context_.poll() == 0) sleep_until_event(deadline);
 }
 
 void Loop::sleep_until_event(MachineTime deadline) {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/core/lifetime.h"
+#include "platform/io/gathering.h"
 #include "platform/io/real_host.h"
 
 namespace framealign::io {
@@ -60,8 +61,9 @@ class Loop {
   void fire_timers();  // those that were due when the turn began
 
   // More traffic is likely soon, so the next wait begins with a pause that lets it gather.
-  void note_traffic() { busy_ = true; }
-  std::shared_ptr<const void> forbid_gathering() const { return prompt_readers_; }  // for as long as it is held
+  void note_traffic() { gathering_.note_traffic(); }
+  void note_deadline(MachineTime due) { gathering_.note_deadline(due, turn_began_); }  // of what this turn sends
+  std::shared_ptr<const void> forbid_gathering() const { return prompt_readers_; }     // for as long as it is held
   bool may_gather() const { return prompt_readers_.use_count() == 1; }
 
   void log(Severity severity, std::string_view text) const { logger_(severity, text); }
@@ -74,6 +76,7 @@ class Loop {
   using Timers = std::map<TimerKey, LoopTimer*>;
 
   MachineTime next_timer() const;
+  void gather(MachineTime deadline);
   void sleep_until_event(MachineTime deadline);
   Work take_rationed();
   void set_alarm(MachineTime deadline);
@@ -84,8 +87,7 @@ class Loop {
   Logger logger_;
   RealHost::Counters counters_;
 
-  Duration coalesce_;
-  bool busy_ = false;
+  Gathering gathering_;
   bool just_in_time_ = false;
   std::shared_ptr<const void> prompt_readers_ = std::make_shared<char>();
   std::shared_ptr<const void> dialers_ = std::make_shared<char>();

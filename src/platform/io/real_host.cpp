@@ -188,7 +188,7 @@ HostOptions HostOptions::tuned_for(Role role) {
     case Role::node:
       return {.coalesce = kNodeCoalesce, .worker_threads = kNodeThreads, .huge_heap_bytes = kNodeHeapBytes};
     case Role::agent:
-      return {.coalesce = kAgentCoalesce};
+      return {.coalesce = kAgentCoalesce, .patient_coalesce = 2 * kAgentCoalesce};
     case Role::output:
       return {.coalesce = kOutputCoalesce, .punctual = true};
     default:

@@ -37,6 +37,7 @@ struct HostOptions {
   bool encrypt = true;
   // A busy loop looks at its sockets only this often, or when a timer is due. Timers stay precise.
   Duration coalesce{};
+  Duration patient_coalesce{};  // in its place, while every frame that it sends has plenty of time to spare
   // A timer that ends a sleep fires before any input is read, and the thread asks the scheduler to wake it promptly.
   bool punctual = false;
   // Take over large writes, and share large reads, with their TLS, if there are cores for them. Links then leave in no
