@@ -40,6 +40,17 @@ TEST(Causes, ANodeThatFailsBringsNoAdviceForTheMachines) {
   EXPECT_THAT(show.step().problems, ElementsAre(AllOf(says("node node2 is down"), says("900 frames have no second"))));
 }
 
+TEST(Causes, RepairsTimeLeftIsGivenOnlyWhileEveryNodeWithSingleCopiesMakesProgress) {
+  MadeUpShow show(6);
+  show.nodes[0].store.single_copy_frames = show.nodes[1].store.single_copy_frames = 900;
+  show.nodes[0].store.repair_time_left = 40s;
+  EXPECT_EQ(show.step().repair_time_left(), std::nullopt);
+  show.nodes[1].store.repair_time_left = 20s;
+  const Overview overview = show.step();
+  EXPECT_EQ(overview.repair_time_left(), 35s);
+  EXPECT_THAT(overview.problems, ElementsAre(says("repair needs about 35 s more")));
+}
+
 TEST(Causes, NodesThatAllStallAreOneLine) {
   MadeUpShow show(60);
   for (AgentReport& agent : show.agents) {

@@ -141,6 +141,7 @@ class ClusterNode final : public Node {
     if (repair_) {
       const Repair::Census& census = repair_->census();
       report.store.single_copy_frames = census.short_of_copies;
+      report.store.repair_time_left = repair_->time_left();
       report.unreached = repair_->unreached();
       if (now && census.all_copied_at)
         report.store.all_copied_at = now->estimate - (host_.now() - *census.all_copied_at);

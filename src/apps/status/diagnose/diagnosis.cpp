@@ -47,6 +47,11 @@ void diagnose_election(const Overview& overview, ProblemList& problems) {
   }
 }
 
+std::string time_for_repair(const Overview& overview) {
+  const Duration left = overview.repair_time_left().value_or(0ns);
+  return left > 0ns ? fmt::format("; repair needs about {} more", describe(std::max<Duration>(left, 1s))) : "";
+}
+
 void diagnose_copies(const Overview& overview, ProblemList& problems) {
   const auto is_away = [](const NodeStatus& node) {
     return node.state == NodeState::down || node.state == NodeState::catching_up;
@@ -60,7 +65,7 @@ void diagnose_copies(const Overview& overview, ProblemList& problems) {
     problems.add(Severity::warning, "single_copies",
                  fmt::format("{} frames have no second copy{} yet, and are being repaired",
                              overview.single_copy_frames(), overview.has_racks() ? " in another rack" : ""),
-                 "keep the nodes running");
+                 "keep the nodes running" + time_for_repair(overview));
   }
   if (const auto history = overview.history_capacity(1); history && *history < kLeastHistory) {
     problems.add(Severity::error, "short_history",
@@ -113,7 +118,8 @@ void diagnose_node(const Overview& overview, const NodeStatus& node, ProblemList
   if (node.state == NodeState::down) {
     std::string advice = "start it again, or a new one with its name";
     if (const uint64_t frames = overview.single_copy_frames(); frames > 0) {
-      advice += fmt::format(", and keep the others running, since {} frames have no second copy yet", frames);
+      advice += fmt::format(", and keep the others running, since {} frames have no second copy yet{}", frames,
+                            time_for_repair(overview));
     }
     problems.add(Severity::error, "node_down", fmt::format("{} is down ({})", name, node.error), advice).began_ago =
         node.silence;

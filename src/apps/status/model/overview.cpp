@@ -70,6 +70,23 @@ uint64_t Overview::single_copy_frames() const {
   return frames;
 }
 
+// If the nodes share what holds them back, as one new disk, each that finishes speeds up the rest, and all end at the
+// mean of their estimates. If they share nothing, it takes the longest. This is half way between.
+std::optional<Duration> Overview::repair_time_left() const {
+  Duration longest{};
+  Duration sum{};
+  int64_t count = 0;
+  for (const NodeStatus& node : nodes) {
+    if (node.store.single_copy_frames == 0) continue;
+    if (node.store.repair_time_left <= 0ns) return std::nullopt;
+    const Duration left = std::min<Duration>(node.store.repair_time_left, 24h * 30);
+    longest = std::max(longest, left);
+    sum += left;
+    ++count;
+  }
+  return count == 0 ? 0ns : (longest + sum / count) / 2;
+}
+
 std::vector<std::string> Overview::blank_seats() const {
   std::vector<std::string> names;
   for (const NodeStatus& node : nodes) {

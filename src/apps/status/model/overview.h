@@ -234,7 +234,8 @@ struct Overview {
   std::optional<Duration> time_to_blackout() const;
   size_t count(CameraAirState state) const;
   uint64_t single_copy_frames() const;
-  bool has_racks() const;                                                             // more than one
+  std::optional<Duration> repair_time_left() const;  // empty while some of those are not being copied
+  bool has_racks() const;                            // more than one
   std::string_view unit_of_failure() const { return has_racks() ? "rack" : "node"; }  // which is what is "down" below
   std::map<std::string, double> shares_with_one_down() const;  // bytes a second that each serving node then stores
   std::map<std::string, double> sent_with_one_down() const;    // and sends

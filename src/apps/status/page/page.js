@@ -114,6 +114,7 @@ function drawFigures(status) {
   const capacity = room === 0 ? '' : `${room < status.history_ms && span(room) !== span(status.history_ms) ? ', falling to' : ' of'} ${span(room)}`;
   let copies = status.nodes.every((node) => node.state === 'up') ? 'two' : 'nothing to repair';
   if (status.single_copy_frames > 0) copies = `repairing ${count(status.single_copy_frames)}`;
+  if (status.repair_left_ms) copies += `, ${span(status.repair_left_ms)} left`;
   const figures = {
     'On air': share(status.cameras.filter((camera) => camera.state !== 'stopped'), (camera) => camera.state === 'on_air'),
     'Coming in': rate(status.mbps),

@@ -30,7 +30,8 @@ type Standby = {camera: string, on_air: string, spare: string, on_standby: boole
 type Relay = {address: string, name: string, state: string, outputs: number, cameras: number, pulled_mbps: number, shed: string[]};
 type Status = {
   time_of_day_ms: number, conductor: string, mbps: number, history_ms: number, history_capacity_ms: number | null,
-  single_copy_frames: number, guaranteed_age_ms: number, margin_step_ms: number, margin_steps: number, problems: Problem[],
+  single_copy_frames: number, repair_left_ms: number | null,
+  guaranteed_age_ms: number, margin_step_ms: number, margin_steps: number, problems: Problem[],
   notes: string[], events: Incident[], nodes: ClusterNode[], machines: Machine[], cameras: Camera[], outputs: Output[],
   standbys: Standby[], relays: Relay[],
 };

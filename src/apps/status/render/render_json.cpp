@@ -210,6 +210,7 @@ std::string render_json(const Overview& overview) {
                   {"history_ms", overview.history / 1ms},
                   {"history_capacity_ms", json_of(overview.history_capacity(0))},
                   {"single_copy_frames", overview.single_copy_frames()},
+                  {"repair_left_ms", json_of(overview.repair_time_left())},
                   {"guaranteed_age_ms", kGuaranteedAge / 1ms},
                   {"margin_step_ms", kMarginStep / 1ms},
                   {"margin_steps", kMarginSteps},

@@ -55,6 +55,8 @@ void add_cluster(Metrics& metrics, const Overview& overview) {
     metrics.add("history_capacity_seconds", "How much of this show the rings can hold.", to_seconds(*capacity));
   }
   metrics.add("single_copy_frames", "Saved frames with no confirmed second copy.", overview.single_copy_frames());
+  if (const auto left = overview.repair_time_left())
+    metrics.add("repair_seconds_left", "Until those have one, at repair's present pace.", to_seconds(*left));
   for (const Severity severity : {Severity::warning, Severity::error}) {
     metrics.label({{"severity", severity == Severity::error ? "error" : "warning"}});
     metrics.add("problems", "Lines on the status page.",

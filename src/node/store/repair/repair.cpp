@@ -164,17 +164,21 @@ void Repair::round() {
     if (short_of_copies.empty()) census_.all_copied_at = as_of;
     release_newcomers(short_of_copies, as_of);
   }
+  uint64_t copied = 0;
   for (const auto& [name, link] : links_) {
     link->survey(std::move(surveys[name]));
     link->send_more();
+    copied += link->copied();
   }
+  pace_.note(copied, census_.short_of_copies, host_.now());
 }
 
 // Returns those of its entries that are short of copies.
 RangeSet Repair::see_to(StoredCamera& camera, RangeSet wanted, const std::vector<Peer>& peers, MachineTime& as_of,
                         Entries& homeless) {
   const RangeSet settled = settled_entries(camera);
-  const RangeSet old = store_.retention().lacked_in(camera).without(wanted);
+  const RangeSet lacked = store_.retention().lacked_in(camera);
+  const RangeSet old = lacked.without(wanted);
   wanted.add(old);
   RangeSet lacking = wanted.without(confirmed_elsewhere(camera, peers, as_of));
   RangeSet overdue = lacking.shared_with(settled);
@@ -191,11 +195,11 @@ RangeSet Repair::see_to(StoredCamera& camera, RangeSet wanted, const std::vector
     const RangeSet excused = stuck.without(saved_since(camera, stuck.without(old), horizon + 1ns))
                                  .without(store_.retention().lacked_in(camera, false));
     for (RangeSet* entries : {&lacking, &overdue, &stuck}) entries->remove(excused);
-    stuck.add(excused.shared_with(store_.retention().lacked_in(camera)));
+    stuck.add(excused.shared_with(lacked));
   }
   census_.short_of_copies += overdue.size();
   if (!stuck.empty()) homeless[camera.id] = std::move(stuck);
-  if (store_.disk().readable()) plan(camera, std::move(overdue), needs_room, peers);
+  if (store_.disk().readable()) plan(camera, std::move(overdue), lacked, needs_room, peers);
   return lacking;
 }
 
@@ -213,7 +217,7 @@ RangeSet Repair::see_to_marks(StoredCamera& camera, RangeSet marked, const std::
     if (grows) growing.push_back(peer);
     if (grows || held != nullptr) at_best.push_back({peer.link->location(), grows ? &marked : held});
   }
-  if (store_.disk().readable()) plan(camera, marked, {}, growing);
+  if (store_.disk().readable()) plan(camera, marked, {}, {}, growing);
   RangeSet lacking = marked.shared_with(held_elsewhere(at_best));
   census_.short_of_copies += lacking.size();
   return lacking;
@@ -285,7 +289,8 @@ RangeSet Repair::confirmed_elsewhere(const StoredCamera& camera, const std::vect
 }
 
 // This goes by what a peer that has just fallen silent last had, since it will most likely be back with it.
-void Repair::plan(StoredCamera& camera, RangeSet mine, const RangeSet& old, const std::vector<Peer>& peers) {
+void Repair::plan(StoredCamera& camera, RangeSet mine, const RangeSet& lacked, const RangeSet& old,
+                  const std::vector<Peer>& peers) {
   const MachineTime now = host_.now();
   std::vector<Holding> holdings;
   for (const Peer& peer : peers) {
@@ -300,7 +305,9 @@ void Repair::plan(StoredCamera& camera, RangeSet mine, const RangeSet& old, cons
     if (!peers[place].link->has_room_for_held()) share.remove(old);
     if (counts_for_nothing()) share.remove(held_too_near(location, holdings));
     mine.remove(share);
-    peers[place].link->copy(camera, std::move(share));
+    // On a ring that cannot grow, old ones would take the room of the usual history.
+    RepairLink& link = *peers[place].link;
+    link.copy(camera, std::move(share), link.can_grow() ? lacked : lacked.without(old));
   };
   // A disk that is busy being refilled is worth waiting for: any other would give up history for these.
   for (size_t place = 0; place < peers.size(); ++place) {

@@ -6,6 +6,7 @@
 
 #include "cluster/links/member_links.h"
 #include "node/store/repair/repair_link.h"
+#include "node/store/repair/repair_pace.h"
 
 namespace framealign {
 
@@ -23,7 +24,8 @@ class Repair {
 
   void begin_leaving();
   const Census& census() const { return census_; }  // as of the last round
-  std::vector<std::string> unreached() const;       // of the members that are up
+  Duration time_left() const { return pace_.time_left(host_.now()); }
+  std::vector<std::string> unreached() const;  // of the members that are up
   Membership membership() const { return memory_.membership_in(view_); }
   // For a node that has started, and may have lost the other copy of anything that this store held when it first asked.
   CatchUpAnswer answer_newcomer(const std::string& name, uint64_t instance);
@@ -59,7 +61,8 @@ class Repair {
   RangeSet see_to_marks(StoredCamera& camera, RangeSet marked, const std::vector<Peer>& peers, MachineTime& as_of);
   RangeSet without_room(const StoredCamera& camera, const RangeSet& mine, const RangeSet& old,
                         const std::vector<Peer>& peers) const;
-  void plan(StoredCamera& camera, RangeSet mine, const RangeSet& old, const std::vector<Peer>& peers);
+  void plan(StoredCamera& camera, RangeSet mine, const RangeSet& lacked, const RangeSet& old,
+            const std::vector<Peer>& peers);
   void release_newcomers(const Entries& short_of_copies, MachineTime as_of);
 
   Host& host_;
@@ -72,6 +75,7 @@ class Repair {
   Location here_;  // these two: as of this round
   Separation apart_ = Separation::disks;
   Census census_;
+  RepairPace pace_;
   PeerMemory memory_;
   MemberLinks<RepairLink> links_;
   std::map<uint32_t, std::deque<RangeSet>> saved_in_past_rounds_;

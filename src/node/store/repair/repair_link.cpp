@@ -7,8 +7,9 @@ namespace {
 
 constexpr Duration kAbsenceGrace = 5s;  // a restart is over sooner than a repair would be
 constexpr size_t kChunkBytes = size_t{512} << 10;
-constexpr size_t kMaxWindow = size_t{4} << 20;
-constexpr double kMostBytesPerSecond = 300e6;  // more would cost the other store memory
+constexpr size_t kMaxWindow = size_t{8} << 20;
+// Each byte costs the other store as much again, and it may have several such links.
+constexpr double kMostCpuShare = 0.3;
 constexpr Duration kPaceBurst = 5ms;
 // Agents' frames share the queue that we make at the other store, which our own scheduler cannot see.
 constexpr Duration kQueueingLag = 12ms;
@@ -20,7 +21,8 @@ RepairLink::RepairLink(Host& host, Store& store, PeerMemory& memory, const Addre
       store_(store),
       memory_(memory),
       last_answer_(host.now()),
-      jobs_(store.ring()),
+      lacked_(store.ring()),
+      others_(store.ring()),
       pace_timer_(host.make_timer([this] { send_more(); })) {
   join_its_wire();
 }
@@ -53,7 +55,7 @@ void RepairLink::on_down() {
   unconfirmed_.clear();
   bound_.clear();
   copying_.clear();
-  jobs_.clear();
+  clear_jobs();
 }
 
 void RepairLink::survey(std::vector<std::string> cameras) {
@@ -115,6 +117,7 @@ void RepairLink::take(const Receipt& receipt) {
   has_disk_problem_ = !receipt.problem.empty();
   for (const auto& [slot, range] : receipt.saved) {
     copying_[slot].remove(range);
+    copied_ += range.size();
     if (const auto found = holdings_.find(slot); found != holdings_.end()) found->second.add(range);
   }
   for (const auto& [slot, range] : receipt.unsaved) copying_[slot].remove(range);
@@ -132,22 +135,30 @@ void RepairLink::take(const Receipt& receipt) {
   send_more();
 }
 
-void RepairLink::copy(StoredCamera& camera, RangeSet entries) {
+void RepairLink::clear_jobs() {
+  lacked_.clear();
+  others_.clear();
+}
+
+void RepairLink::copy(StoredCamera& camera, RangeSet entries, const RangeSet& lacked) {
   if (const auto found = copying_.find(camera.id); found != copying_.end()) entries.remove(found->second);
-  jobs_.add(camera, std::move(entries));
+  lacked_.add(camera, entries.shared_with(lacked));
+  others_.add(camera, entries.without(lacked));
 }
 
 void RepairLink::send_more() {
-  while (up() && saving() && open_bytes_ < window_ && !jobs_.done()) {
+  while (up() && saving() && open_bytes_ < window_ && !(lacked_.done() && others_.done())) {
     const MachineTime now = host().now();
     if (paced_until_ > now + kPaceBurst) return pace_timer_->set(paced_until_);
     if (store_.overload().puts_off(Precedence::repair)) return pace_timer_->set(now + Governor::kSampleInterval / 2);
     if (!flow_->may_send(Precedence::repair, now)) return;
-    std::vector<Store::Wanted> wanted = jobs_.take(std::min(kChunkBytes, window_ / 2));
+    Sweep& jobs = lacked_.done() ? others_ : lacked_;
+    std::vector<Store::Wanted> wanted = jobs.take(std::min(kChunkBytes, window_ / 2));
     for (const auto& [camera, position] : wanted) copying_[camera->id].add(Range::of(position));
     const size_t bytes = size_on_disk(wanted);
     open_bytes_ += bytes;
-    paced_until_ = std::max(paced_until_, now) + from_seconds(static_cast<double>(bytes) / kMostBytesPerSecond);
+    const double cpu_seconds = static_cast<double>(bytes) * host().strain().seconds_per_byte;
+    paced_until_ = std::max(paced_until_, now) + from_seconds(cpu_seconds / kMostCpuShare);
     auto done = [this, bytes, connection = connection(), wanted](const auto& entries) {
       if (!up() || connection != this->connection()) {
         open_bytes_ -= bytes;

@@ -11,7 +11,8 @@
 
 namespace framealign {
 
-// One store's link to another: learns what that one holds, and copies entries to it, newest first.
+// One store's link to another: learns what that one holds, and copies entries to it. Those that some recording lacks
+// go first, and otherwise the newest.
 class RepairLink : public WriterLink {
  public:
   RepairLink(Host& host, Store& store, PeerMemory& memory, const Address& address, const Hello& hello);
@@ -30,9 +31,10 @@ class RepairLink : public WriterLink {
   bool takes_copies(MachineTime now) const;          // at once, or when its disk has a moment
   bool may_soon_take_copies(MachineTime now) const;  // or it has only just fallen silent
 
-  void clear_jobs() { jobs_.clear(); }
-  void copy(StoredCamera& camera, RangeSet entries);
+  void clear_jobs();
+  void copy(StoredCamera& camera, RangeSet entries, const RangeSet& lacked);
   void send_more();
+  uint64_t copied() const { return copied_; }  // entries that it has saved, in all
 
  private:
   struct Sent {
@@ -62,7 +64,9 @@ class RepairLink : public WriterLink {
   std::deque<MachineTime> open_surveys_;
   std::optional<MachineTime> confirmed_as_of_;
   MachineTime last_answer_;
-  Sweep jobs_;
+  Sweep lacked_;
+  Sweep others_;
+  uint64_t copied_ = 0;
   std::deque<Sent> unconfirmed_;
   size_t open_bytes_ = 0;  // being read, or not yet confirmed
   static constexpr size_t kLeastWindow = size_t{128} << 10;

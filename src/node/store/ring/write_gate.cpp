@@ -19,7 +19,8 @@ static_assert(kLongestQueue < kMaxLiveAge && kMaxFrameBytes < kRepairQueueBytes)
 
 bool WriteGate::admit(const Entry& entry, Ring::Origin origin) {
   const uint64_t bytes = ring_.queued_bytes(origin) + entry.payload.size();
-  if (origin == Ring::Origin::repair) return bytes <= kRepairQueueBytes;
+  // Copies that were on their way when it said that it had no room are not worth sending twice.
+  if (origin == Ring::Origin::repair) return bytes <= 2 * kRepairQueueBytes;
   if (ring_.is_older_than_history(entry.header.bundle_time) && ring_.queued_old_backlog() > kQueueBytes) return false;
   const bool fits =
       bytes <= kQueueBytes || (bytes <= memory_limit_ && ring_.oldest_wait(host_.now(), origin) < kLongestQueue);
