@@ -9,6 +9,9 @@
 namespace framealign {
 namespace {
 
+// A complete client can have many groups ready, each with a large cursor, and live clients share the loop with it.
+constexpr Duration kLongestTurnOfHistory = 1ms;
+
 // As the first version of the protocol has them. Its `slow_output` is any live frame that is not known to be late.
 GapReason among_first_reasons(const Gap& gap) {
   const GapReason reason = gap.reason;
@@ -343,11 +346,14 @@ Result<> ClientSession::handle(const Heartbeat& heartbeat) {
 
 void ClientSession::send_groups() {
   for (held_back_ = !can_send(); !held_back_; held_back_ = !can_send()) {
+    if (worked_for_ > kLongestTurnOfHistory) return next_turn_timer_->set(host_.now());
+    const MachineTime began = host_.now();
     const auto now = output_->now();
     const Group* group = now ? output_->next() : nullptr;
     if (!now || group == nullptr) return;
     if (output_->view().newer_than(passed_on_)) wire::send(link_, PublicView{passed_on_ = output_->view()});
     send(*group, output_->now().value_or(*now));
+    if (options_.mode == OutputMode::complete) worked_for_ += host_.now() - began;
   }
 }
 

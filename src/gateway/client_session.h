@@ -85,6 +85,7 @@ class ClientSession final : public Session {
   MachineTime last_sent_at_ = host_.now();
   MachineTime last_needed_;
   bool held_back_ = true;  // the output is not waiting for anything, so it will not call when a group is ready
+  Duration worked_for_{};  // on a complete output's groups, since it last let the loop turn
   bool resting_ = false;
   std::optional<OutputReport> last_report_;  // of the output that was put to rest
   std::optional<ViewFollower> deputy_;       // has links in its name, to say its goodbye
@@ -101,6 +102,10 @@ class ClientSession final : public Session {
   std::unique_ptr<Timer> warm_up_timer_ = host_.make_timer([this] { warm_up(); });
   std::unique_ptr<Timer> rest_of_group_timer_ = host_.make_timer([this] {
     send_rest_of_group();
+    if (output_) send_groups();
+  });
+  std::unique_ptr<Timer> next_turn_timer_ = host_.make_timer([this] {
+    worked_for_ = {};
     if (output_) send_groups();
   });
 };
