@@ -11,8 +11,8 @@ namespace {
 // What has been read goes before a more urgent fetch, so a slow link reads little ahead.
 constexpr size_t kLeastReadAhead = size_t{512} << 10;
 constexpr size_t kMostReadAhead = size_t{4} << 20;
-constexpr size_t kReadsAtOnce = 4;
-constexpr size_t kEntriesPerRead = 32;
+constexpr size_t kReadsAtOnce = 8;
+constexpr size_t kEntriesPerRead = 256;  // small ones, many of which share a block
 constexpr Duration kStep = 50ms;  // of one camera's frames, before a fetch that goes in step gives way to the others
 constexpr Duration kExpiryWarning = 10s;
 
