@@ -5,17 +5,17 @@
 
 namespace framealign {
 
-// Asks a router one thing. The constructor runs the host until that is answered, refused or overdue.
+// Asks a router one thing.
 template <class Answer>
-class RouterCall final : Link::Handler {
+class RouterQuestion : Link::Handler {
  public:
   template <class Request>
-  RouterCall(RealHost& host, const Address& router, const Request& request) : link_(host.connect(router, *this)) {
+  RouterQuestion(Host& host, const Address& router, const Request& request) : link_(host.connect(router, *this)) {
     wire::send(*link_, Hello{.name = "route", .instance = host.random()});
     wire::send(*link_, request);
-    host.run_until([this] { return !link_; }, host.now() + kRouteWithin);
   }
 
+  bool is_over() const { return !link_; }
   const Result<Answer>& answer() const { return answer_; }
   bool was_heard() const { return was_heard_; }
   Refusal::Kind refusal_kind() const { return refusal_kind_; }
@@ -47,5 +47,20 @@ class RouterCall final : Link::Handler {
   bool was_heard_ = false;
   Refusal::Kind refusal_kind_ = Refusal::Kind::unavailable;
 };
+
+// The constructor runs the host until that is answered, refused or overdue.
+template <class Answer>
+class RouterCall final : public RouterQuestion<Answer> {
+ public:
+  template <class Request>
+  RouterCall(RealHost& host, const Address& router, const Request& request)
+      : RouterQuestion<Answer>(host, router, request) {
+    host.run_until([this] { return this->is_over(); }, host.now() + kRouteWithin);
+  }
+};
+
+// Which of a pair's routers takes orders just now. Each has a head start on the next, beginning with `preferred`, which
+// is also the answer if none does. An order itself is never sent twice, since a step would then be taken twice.
+size_t find_working_router(RealHost& host, const std::vector<Address>& routers, size_t preferred);
 
 }  // namespace framealign

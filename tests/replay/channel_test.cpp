@@ -55,7 +55,9 @@ class SlowLine final : public DeckLine {
 
 class ReplayChannel : public testing::Test {
  protected:
-  explicit ReplayChannel(const Encoding& encoding = {"plain", Codec::h264, "keyint=40:bframes=0"}) {
+  explicit ReplayChannel(const Encoding& encoding = {"plain", Codec::h264, "keyint=40:bframes=0"},
+                         std::function<void(const Stance&)> tell_partner = {})
+      : tell_partner_(std::move(tell_partner)) {
     history_.tracks = {
         {"main", numbered::pictures(encoding, kFrames, 0)},
         {"side",
@@ -148,10 +150,11 @@ class ReplayChannel : public testing::Test {
   numbered::History history_{.now = [this] { return air() + kDelay; }};
   std::vector<std::pair<Camera, uint64_t>> live_{{{"main"}, 0}, {{"main.audio"}, 0}};
   View view_;
-  ReplayMixer mixer_{
-      host_,
-      {[this] { return std::make_unique<SlowLine>(host_, history_); }, [this] { return air(); },
-       [this]() -> const View& { return view_; }, [] { return true; }, std::bind_front(&ReplayChannel::read, this)}};
+  std::function<void(const Stance&)> tell_partner_;
+  ReplayMixer mixer_{host_,
+                     {[this] { return std::make_unique<SlowLine>(host_, history_); }, [this] { return air(); },
+                      [this]() -> const View& { return view_; }, [] { return true; },
+                      std::bind_front(&ReplayChannel::read, this), tell_partner_}};
   Ticker splicer_{host_, 1ms, [this] { give_live_frames(); }};
   Owned<AVCodecContext> reader_;
   RunId last_run_ = 0;
@@ -341,6 +344,145 @@ TEST_F(ReplayChannel, GoingLiveNeverWaitsForNodesThatDoNotAnswer) {
   EXPECT_EQ(refused, Refusal::Kind::conflict);
   EXPECT_THAT(replayed(), Each(kSide + 50));
   EXPECT_EQ(order({Verb::cue, {{"side", instant_of(9)}}}).error().kind, Refusal::Kind::unavailable);
+}
+
+// One router of a pair, in a world of its own.
+class PairedChannel : public ReplayChannel {
+ public:
+  explicit PairedChannel(const Encoding& encoding)
+      : ReplayChannel(encoding, [this](const Stance& stance) { told.emplace_back(air(), stance); }) {}
+
+  // From where the two have got to: the picture in each slot.
+  std::vector<int> seen_since(size_t slot) const { return {seen_.begin() + static_cast<ptrdiff_t>(slot), seen_.end()}; }
+  void pass_news_to(PairedChannel& other) {
+    for (; !told.empty() && air() >= told.front().first + 25ms; told.pop_front()) {
+      last_told = told.front().second;
+      EXPECT_TRUE(last_told.well_formed());
+      if (other.is_running) other.mixer_.adopt(last_told);
+    }
+  }
+
+  using ReplayChannel::history_;
+  using ReplayChannel::mixer_;
+  using ReplayChannel::seen_;
+  using ReplayChannel::world_;
+  std::deque<std::pair<ClusterTime, Stance>> told;
+  Stance last_told;
+  bool is_running = true;
+
+ private:
+  void TestBody() override {}
+};
+
+class PairOfChannels : public testing::TestWithParam<Encoding> {
+ protected:
+  void run_for(Duration span) {
+    for (; span > 0ns; span -= 1ms) {
+      for (PairedChannel* each : {&one_, &other_}) each->world_.run_for(1ms);
+      one_.pass_news_to(other_);
+      other_.pass_news_to(one_);
+    }
+  }
+  void order(PairedChannel& channel, const ChannelOrder& order, Duration then = 200ms) {
+    std::optional<OrRefusal<ChannelState>> outcome;
+    channel.mixer_.order(order, "main", [&](const OrRefusal<ChannelState>& answer) { outcome = answer; });
+    for (int waited = 0; !outcome && waited < 1000; ++waited) run_for(1ms);
+    ASSERT_TRUE(outcome) << "it takes over a second";
+    ASSERT_TRUE(*outcome) << outcome->error().reason;
+    run_for(then);
+  }
+  void expect_the_same_since(size_t slot) const {
+    std::vector<int> first = one_.seen_since(slot);
+    std::vector<int> second = other_.seen_since(slot);
+    ASSERT_NEAR(first.size(), second.size(), 4);
+    first.resize(std::min(first.size(), second.size()));
+    second.resize(first.size());
+    EXPECT_EQ(first, second);
+  }
+  static std::vector<int> of_the_side(std::vector<int> pictures) {
+    std::erase_if(pictures, [](int number) { return number < kSide; });
+    return pictures;
+  }
+
+  PairedChannel one_{GetParam()};
+  PairedChannel other_{GetParam()};
+  const size_t start_ = one_.seen_.size();
+  const ChannelOrder playlist_{
+      Verb::cue, {{"side", instant_of(60), instant_of(85), 0.5}, {"side", instant_of(20), instant_of(45), 4}}, true};
+};
+
+INSTANTIATE_TEST_SUITE_P(ReplayChannel, PairOfChannels,
+                         testing::Values(Encoding{"Plain", Codec::h264, "keyint=40:bframes=0"},
+                                         Encoding{"Pyramid", Codec::h264, "keyint=47:bframes=3"}),
+                         [](const auto& info) { return info.param.name; });
+
+TEST_P(PairOfChannels, BothShowEachPictureOfAPlaylistInOneSlot) {
+  order(one_, playlist_, 3s);
+  expect_the_same_since(start_);
+  std::vector<int> replay = of_the_side(other_.seen_since(start_));
+  const std::vector<int> asked =
+      run_of(kSide + 60, kSide + 85, 2) + run_of(kSide + 20, kSide + 44, 1, 4) + std::vector{kSide + 45};
+  ASSERT_NEAR(replay.size(), asked.size(), GetParam().name == "Plain" ? 0 : 3) << "a bundle of B-frames stays whole";
+  replay.erase(replay.begin(), replay.end() - static_cast<ptrdiff_t>(asked.size()));
+  EXPECT_EQ(replay, asked);
+  EXPECT_EQ(other_.mixer_.state().mode, ChannelState::Mode::live);
+}
+
+TEST_P(PairOfChannels, EitherTakesAnyOrder) {
+  order(one_, {Verb::cue, {{"side", instant_of(100) + 7ms}}});
+  order(other_, {.verb = Verb::step, .frames = -30});
+  EXPECT_EQ(one_.seen_.back(), kSide + 70);
+  order(one_, {.verb = Verb::play, .speed = 0.25});
+  order(other_, {.verb = Verb::angle, .camera = "main"});
+  order(one_, {.verb = Verb::speed, .speed = 2});
+  order(other_, {Verb::pause});
+  order(one_, {.verb = Verb::step, .frames = 1});
+  order(other_, {Verb::cue, {{"side", instant_of(10), instant_of(14)}}, true, Ending::hold}, 400ms);
+  EXPECT_EQ(one_.seen_.back(), kSide + 14);
+  order(one_, {.verb = Verb::play, .speed = -1}, 600ms);
+  EXPECT_EQ(other_.mixer_.state().mode, ChannelState::Mode::paused);
+  EXPECT_EQ(other_.seen_.back(), kSide);
+  order(other_, {Verb::live}, 1s);
+  order(one_, {Verb::pause});
+  expect_the_same_since(start_);
+}
+
+TEST_P(PairOfChannels, OneThatStartsInTheMiddleOfALoopFallsIntoStep) {
+  other_.is_running = false;
+  ChannelOrder loop = playlist_;
+  loop.ending = Ending::loop;
+  order(one_, loop, 1700ms);
+  other_.is_running = true;
+  other_.mixer_.adopt(one_.last_told);
+  EXPECT_FALSE(other_.mixer_.is_in_step());
+  run_for(300ms);
+  EXPECT_TRUE(other_.mixer_.is_in_step());
+  const size_t joined = other_.seen_.size();
+  run_for(3s);
+  expect_the_same_since(joined);
+}
+
+TEST_P(PairOfChannels, OneWhoseNodesAreSlowCatchesUpAndHoldsUpNobody) {
+  other_.history_.answers_in = 150ms;
+  order(one_, {Verb::cue, {{"side", instant_of(60), instant_of(120), 0.5}}, true}, 1s);
+  const size_t caught_up = other_.seen_.size();
+  run_for(2s);
+  expect_the_same_since(caught_up);
+  EXPECT_THAT(run_of(kSide + 61, kSide + 120, 2), testing::IsSubsetOf(one_.seen_since(start_)));
+}
+
+TEST_P(PairOfChannels, OfTwoOrdersAtOnceOneIsRefusedAndBothObeyTheOther) {
+  std::vector<int> obeyed;
+  for (const auto& [channel, number] : {std::pair(&one_, 30), std::pair(&other_, 50)}) {
+    channel->mixer_.order({Verb::cue, {{"side", instant_of(number)}}}, "main",
+                          [&, number = number](const auto& answer) {
+                            if (answer) obeyed.push_back(kSide + number);
+                          });
+    run_for(5ms);
+  }
+  run_for(1s);
+  EXPECT_THAT(obeyed, testing::ElementsAre(one_.seen_.back()));
+  expect_the_same_since(start_);
 }
 
 }  // namespace

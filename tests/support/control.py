@@ -71,13 +71,16 @@ class Api:
 class ReplayShow:
     """Cameras whose pictures have their exposure's number and their own tag, with a router and a multiview."""
 
-    def __init__(self, cluster: Cluster, kinds: dict[str, str], destinations: str) -> None:
+    def __init__(self, cluster: Cluster, kinds: dict[str, str], destinations: str, as_a_pair: bool = False) -> None:
         self.stage = Stage(cluster, 30)
         self.names = list(kinds)
         self.stage.roll([Looped(name, 30 + 40 * tag, kind if kind == "adts" else f"{kind}@{tag}")
                          for tag, (name, kind) in enumerate(kinds.items())])
-        self.router = Router(self.stage.studio, destinations)
-        self.multiview = Multiview(self.stage.studio, f"--router {self.router.at} --clips clips")
+        self.routers = [Router(self.stage.studio, destinations + " --pair truck" * as_a_pair, name)
+                        for name in (["-a", "-b"] if as_a_pair else [""])]
+        self.router = self.routers[0]
+        self.multiview = Multiview(self.stage.studio,
+                                   "".join(f"--router {router.at} " for router in self.routers) + "--clips clips")
         self.password = self.multiview.issue("anna")
         self.api = Api(self.multiview.port, self.password)
         wait_until(lambda: [c["state"] for c in cluster.status()["cameras"]] == ["on_air"] * len(kinds) and

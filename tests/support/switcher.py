@@ -73,15 +73,16 @@ class Decoder:
 
 
 class Router:
-    def __init__(self, studio: Studio, options: str = "") -> None:
-        self.studio, self.options = studio, options
+    def __init__(self, studio: Studio, options: str = "", name: str = "") -> None:
+        self.studio, self.options = studio, options + (f" --name router{name}" if name else "")
+        self.routes = f"routes{name}"
         self.at = f"127.0.0.1:{free_port()}"
-        self.log = studio.folder / "router.log"
+        self.log = studio.folder / f"router{name}.log"
         self.start()
 
     def start(self) -> None:
         self.process = self.studio.shell(
-            f"exec framealign router --listen {self.at} --routes routes {self.options} 2>>{self.log}")
+            f"exec framealign router --listen {self.at} --routes {self.routes} {self.options} 2>>{self.log}")
         wait_until(lambda: self.route().returncode == 0, "the router answers")
 
     def route(self, *arguments: str) -> subprocess.CompletedProcess[str]:

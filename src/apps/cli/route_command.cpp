@@ -6,21 +6,26 @@ namespace {
 
 struct RouteArguments {
   ClusterOptions cluster;
-  std::string at = kDefaultRouterAddress;
+  std::vector<std::string> at{kDefaultRouterAddress};
   Route route;
 };
 
 Result<int> run_route(const RouteArguments& arguments) {
-  const Result<Address> router = parse_network_address(arguments.at);
-  if (!router) return failure("--at: {}", router.error());
+  std::vector<Address> routers;
+  for (const std::string& text : arguments.at) {
+    const Result<Address> router = parse_network_address(text);
+    if (!router) return failure("--at: {}", router.error());
+    routers.push_back(*router);
+  }
   const auto host = arguments.cluster.resolve().and_then([](ClusterOptions::Resolved cluster) {
     cluster.host.coalesce = {};
     return RealHost::create(cluster.host);
   });
   if (!host) return tl::unexpected(host.error());
-  const RouterCall<RouteAnswer> call(**host, *router, RouteRequest{arguments.route});
+  const Address& router = routers.at(find_working_router(**host, routers, 0));
+  const RouterCall<RouteAnswer> call(**host, router, RouteRequest{arguments.route});
   if (!call.answer()) {
-    fmt::print(stderr, "{}: {}\n", router->text(), call.answer().error());
+    fmt::print(stderr, "{}: {}\n", router.text(), call.answer().error());
     return kFailure;
   }
   auto [routes, rough_ms, replaying] = *call.answer();
@@ -39,7 +44,10 @@ const Subcommand kRoute("route", "Point a router's destination at another camera
   auto* destination =
       app.add_option("destination", arguments->route.destination, "With none, it lists the routes")->type_name("NAME");
   destination->needs(app.add_option("camera", arguments->route.camera, "Its new camera")->type_name("NAME"));
-  app.add_option("--at", arguments->at, "The router")->type_name("HOST:PORT")->capture_default_str();
+  app.add_option("--at", arguments->at, "The router; repeat it for a pair")
+      ->type_name("HOST:PORT")
+      ->allow_extra_args(false)
+      ->capture_default_str();
   arguments->cluster.add_to(app, Role::output);
   app.footer(
       "It needs an output's key that covers both names, or an admin's. It returns once the cut is made and saved.");

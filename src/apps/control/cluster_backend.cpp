@@ -71,10 +71,12 @@ OrRefusal<ChannelAnswer> ClusterBackend::ask_router(const ChannelRequest& reques
   options.coalesce = {};
   const auto host = RealHost::create(options);
   if (!host) return refusal(unavailable, "{}", host.error());
-  const RouterCall<ChannelAnswer> call(**host, options_.router, request);
+  const Address& router =
+      options_.routers.at(working_router_ = find_working_router(**host, options_.routers, working_router_));
+  const RouterCall<ChannelAnswer> call(**host, router, request);
   if (call.answer()) return *call.answer();
   if (call.was_heard()) return refusal(call.refusal_kind(), "{}", call.answer().error());
-  return refusal(unavailable, "{}: {}; give the multiview its address with --router", options_.router.text(),
+  return refusal(unavailable, "{}: {}; give the multiview its address with --router", router.text(),
                  call.answer().error());
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 
 #include "apps/control/control_api.h"
@@ -12,7 +13,7 @@ namespace framealign::control {
 class ClusterBackend final : public Backend {
  public:
   struct Options {
-    Address router;
+    std::vector<Address> routers;  // one, or those of a pair
     std::filesystem::path clips;
     media::Selection cluster;                              // with no cameras
     std::optional<std::map<MarkId, Mark>> archives_marks;  // if one stands in for the nodes
@@ -35,6 +36,7 @@ class ClusterBackend final : public Backend {
 
   RealHost& host_;
   const Options options_;
+  std::atomic<size_t> working_router_ = 0;
   MarkBook book_;
   Ticker upkeep_;
   std::mutex mutex_;

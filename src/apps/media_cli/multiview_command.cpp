@@ -16,7 +16,7 @@ struct Arguments {
   // Where a node's link is full, switchers come before operators.
   multiview::Options multiview{.output = {.name = "multiview", .priority = -1}};
   std::string listen = "127.0.0.1:8480";
-  std::string router = kDefaultRouterAddress;
+  std::vector<std::string> routers{kDefaultRouterAddress};
   double delay_ms = to_ms(kDefaultDelay);
   bool password = false;
   std::string from;
@@ -35,7 +35,7 @@ Result<int> run(const Arguments& arguments, ClusterOptions::Resolved setup) {
   prepare_libav(setup.settings.log_level);
   multiview::Options options = arguments.multiview;
   options.listen = parse_network_address(arguments.listen).value();
-  options.router = parse_network_address(arguments.router).value();
+  for (const std::string& router : arguments.routers) options.routers.push_back(parse_network_address(router).value());
   if (options.clips.empty()) options.clips = state_folder() / "clips";
   options.certified_hosts = {machine_name(), options.listen.host};
   options.output.nodes = setup.nodes;
@@ -68,7 +68,9 @@ const Subcommand kMultiview(kMultiviewCommand.name, kMultiviewCommand.summary, [
       ->type_name("HOST:PORT")
       ->check(is_an_address)
       ->capture_default_str();
-  app.add_option("--router", arguments->router, "The router whose destinations are the replay channels")
+  app.add_option("--router", arguments->routers,
+                 "The router whose destinations are the replay channels; repeat it for a pair")
+      ->allow_extra_args(false)
       ->type_name("HOST:PORT")
       ->check(is_an_address)
       ->capture_default_str();

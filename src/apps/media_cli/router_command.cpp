@@ -14,6 +14,7 @@ struct Arguments {
   std::string listen = kDefaultRouterAddress;
   std::vector<std::string> destinations;
   std::string routes_file;
+  std::string pair;
   double srt_latency_ms = to_ms(media::Endpoint::Srt().latency);
 };
 
@@ -43,11 +44,14 @@ void declare(CLI::App& app, Arguments& arguments) {
       ->allow_extra_args(false);
   app.add_option("--routes", arguments.routes_file, "Where it keeps the routes. Default: in its user's state folder")
       ->type_name("FILE");
+  app.add_option("--pair", arguments.pair, "Share routes and replays with the other router that gives this name")
+      ->type_name("NAME");
   arguments.stream.add_to(app);
   add_srt_latency_option(app, arguments.srt_latency_ms);
   app.callback([&arguments] {
     require_valid("--listen", media::Endpoint::outline("udp://" + arguments.listen, {}));
     require_valid("--destination", destinations_of(arguments));
+    if (!arguments.pair.empty()) require_valid("--pair", check_name(arguments.pair));
     const media::Endpoint at{.kind = media::Endpoint::Kind::srt, .srt = {.latency = from_ms(arguments.srt_latency_ms)}};
     require_valid("--delay-ms", live_stream_options({}, at, arguments.stream.delay()));
   });
@@ -72,7 +76,8 @@ Result<int> run(const Arguments& arguments) {
   Result<media::Selection> selection = arguments.selection.resolve(SelectionOptions::KeyOf::node);
   if (!selection) return tl::unexpected(selection.error());
   arguments.stream.rank_into(*selection);
-  media::RouterOptions options{*at, arguments.stream.delay(), *destinations_of(arguments), arguments.routes_file};
+  media::RouterOptions options{*at, arguments.stream.delay(), *destinations_of(arguments), arguments.routes_file,
+                               arguments.pair};
   if (options.routes_file.empty()) options.routes_file = usual_routes_file(selection->output.name, at->address.port);
   options.changed_destinations = []() -> std::optional<media::Routes> {
     const std::optional<Arguments> fresh = take_reload<Arguments>(declare);

@@ -96,7 +96,7 @@ Result<> serve(const Options& options, Site::Rules rules, const Certificate& cer
   const auto live = LivePuller::start(**host, options.output, shelf);
   if (!live) return tl::unexpected(live.error());
   control::ClusterBackend::Options control{
-      options.router, options.clips, {.output = options.output, .host = options.host}};
+      options.routers, options.clips, {.output = options.output, .host = options.host}};
   if (options.reads_an_archive()) {
     auto marks = marks_of_recording(options.archive);
     if (!marks) (*host)->log(Severity::error, marks.error() + "; it goes on without marks");

@@ -14,7 +14,7 @@ struct Options {
   std::filesystem::path certificate;  // made if it is missing; empty: plain HTTP, for loopback
   std::vector<std::string> certified_hosts;
   std::vector<std::string> cameras{"*"};  // shell patterns
-  Address router;
+  std::vector<Address> routers;           // one, or those of a pair
   std::filesystem::path clips;
   OutputOptions output;
   std::string archive;  // the recording whose archive stands in for the nodes, if one does

@@ -13,7 +13,6 @@ constexpr size_t kMostPending = 64;
 constexpr Duration kLookInterval = 20ms;
 constexpr Duration kTimeToCatchUp = 2s;  // with the live camera, from its keyframe
 constexpr int kMostDecodedInASlot = 8;
-constexpr Duration kNearestToLive = 500ms;
 
 }  // namespace
 
@@ -40,8 +39,8 @@ void Deck::order(ChannelOrder order, Done done) {
 std::vector<Playhead*> Deck::playheads() {
   std::vector<Playhead*> all;
   // A step shares the present angle, whose projector cannot be in two places.
-  const bool is_stepping = !pending_.empty() && pending_.front().order.verb == Verb::step;
-  if (playhead_ && !is_stepping) all.push_back(&*playhead_);
+  if (playhead_ && !is_stepping()) all.push_back(&*playhead_);
+  if (pair_ && pair_->coming && pair_->coming->playhead) all.push_back(&*pair_->coming->playhead);
   if (!pending_.empty() && pending_.front().playhead) all.push_back(&pending_.front().playhead.value());
   if (next_) all.push_back(&*next_);
   return all;
@@ -49,6 +48,7 @@ std::vector<Playhead*> Deck::playheads() {
 
 bool Deck::needs_live_soon() const {
   return !playhead_ || (!pending_.empty() && pending_.front().order.verb == Verb::live) ||
+         (pair_ && pair_->coming && pair_->coming->stance.is_live()) ||
          (!next_ && cue_.ending == ChannelOrder::Ending::live && playhead_->ends_within(kTimeToCatchUp));
 }
 
@@ -56,11 +56,12 @@ bool Deck::needs_live_soon() const {
 void Deck::work() {
   loader_->follow();
   while (!pending_.empty()) {
-    const std::optional<OrRefusal<>> outcome = carry_out(pending_.front());
+    const std::optional<OrRefusal<>> outcome = pair_ ? agree_on(pending_.front()) : carry_out(pending_.front());
     if (!outcome) break;
     pending_.front().done(outcome->map([this] { return state(); }));
     pending_.pop_front();
   }
+  if (pair_) prepare_coming_stance();
   const std::vector<Playhead*> all = playheads();
   for (Playhead* each : all) {
     if (loader_->is_idle()) each->load(*loader_, reader_->view(), host_.now());
@@ -71,22 +72,24 @@ void Deck::work() {
 }
 
 std::optional<OrRefusal<>> Deck::carry_out(Pending& pending) {
-  const ChannelOrder& order = pending.order;
-  if (order.verb == Verb::live) {
+  std::optional<OrRefusal<>> outcome = check_and_prepare(pending);
+  if (outcome && *outcome) apply(pending);
+  return outcome;
+}
+
+std::optional<OrRefusal<>> Deck::check_and_prepare(Pending& pending) {
+  const Verb verb = pending.order.verb;
+  if (verb == Verb::live) {
     if (playhead_ && live_ && live_->look(air_).is_pending() && host_.now() < pending.deadline) return std::nullopt;
-    go_live();
     return OrRefusal<>();
   }
-  if (order.verb == Verb::cue) return move_playhead(pending);
-  if (!playhead_) return refusal(Refusal::Kind::conflict, "the channel is live; cue or pause it first");
-  if (order.verb == Verb::angle || order.verb == Verb::step) return move_playhead(pending);
-  if (order.speed != 0) playhead_->set_speed(order.speed);
-  if (order.verb == Verb::play) playhead_->play();
-  if (order.verb == Verb::pause) playhead_->pause();
+  if (verb != Verb::cue && !playhead_)
+    return refusal(Refusal::Kind::conflict, "the channel is live; cue or pause it first");
+  if (verb == Verb::cue || verb == Verb::angle || verb == Verb::step) return prepare_playhead(pending);
   return OrRefusal<>();
 }
 
-std::optional<OrRefusal<>> Deck::move_playhead(Pending& pending) {
+std::optional<OrRefusal<>> Deck::prepare_playhead(Pending& pending) {
   const ChannelOrder& order = pending.order;
   if (!pending.playhead) {
     if (order.verb == Verb::cue) {
@@ -106,14 +109,25 @@ std::optional<OrRefusal<>> Deck::move_playhead(Pending& pending) {
                    problem.empty() ? "" : ": " + problem);
   }
   if (!moved.sight().picture) return refusal(Refusal::Kind::conflict, "{}", moved.sight().problem);
+  return OrRefusal<>();
+}
+
+void Deck::apply(Pending& pending) {
+  const ChannelOrder& order = pending.order;
+  if (order.verb == Verb::live) return go_live();
   if (order.verb == Verb::cue) {
     cue_ = order;
     left_out_.clear();
-    begin_excerpt(0, std::move(moved), order.plays);
-  } else {
-    playhead_ = std::move(moved);
+    return begin_excerpt(0, std::move(pending.playhead.value()), order.plays);
   }
-  return OrRefusal<>();
+  if (pending.playhead) {
+    playhead_ = std::move(pending.playhead);
+    return;
+  }
+  Playhead& playhead = playhead_.value();
+  if (order.speed != 0) playhead.set_speed(order.speed);
+  if (order.verb == Verb::play) playhead.play();
+  if (order.verb == Verb::pause) playhead.pause();
 }
 
 void Deck::begin_excerpt(size_t number, Playhead playhead, bool plays) {
@@ -132,16 +146,21 @@ void Deck::prepare_excerpt_after(size_t number) {
     next_.emplace(cue_.excerpts[next_excerpt_]).play();
 }
 
-void Deck::end_excerpt() {
-  if (!next_) return cue_.ending == ChannelOrder::Ending::hold ? playhead_.value().hold() : go_live();
-  if (!next_->look()) return;
+bool Deck::end_excerpt() {
+  if (!next_) {
+    cue_.ending == ChannelOrder::Ending::hold ? playhead_.value().hold() : go_live();
+    return true;
+  }
+  if (!next_->look()) return false;
   if (!next_->sight().picture) {
     left_out_ = fmt::format("item {} of a replay is left out: {}", next_excerpt_ + 1, next_->sight().problem);
     host_.log(Severity::warning, left_out_);
-    return prepare_excerpt_after(next_excerpt_);
+    prepare_excerpt_after(next_excerpt_);
+    return false;
   }
   begin_excerpt(next_excerpt_, std::move(*next_), true);
   if (!pending_.empty() && pending_.front().order.verb == Verb::angle) pending_.front().playhead.reset();
+  return true;
 }
 
 void Deck::go_live() {
@@ -161,6 +180,7 @@ void Deck::rest() {
   live_.reset();
   encoder_.reset();
   shown_ = {};
+  if (pair_) pair_->is_on_air = false;
 }
 
 Sight Deck::live_sight(const Slot& slot) {
@@ -170,17 +190,17 @@ Sight Deck::live_sight(const Slot& slot) {
   return live_->look(air_);
 }
 
-Deck::Shot Deck::show(const Slot& slot) {
-  const Duration period = slot.rate.period();
-  const bool is_stepping = !pending_.empty() && pending_.front().order.verb == Verb::step;
-  auto progress = Playhead::Progress::held;
-  if (playhead_ && !is_fresh_ && !is_stepping) {
-    if (playhead_->speed() > 1 && playhead_->position() > slot.time - kNearestToLive) playhead_->set_speed(1);
-    progress = playhead_->advance(reader_->view(), period);
-  }
+bool Deck::advance(const Slot& slot) {
+  if (!playhead_ || is_fresh_ || is_stepping()) return false;
+  if (playhead_->speed() > 1 && playhead_->position() > slot.time - kNearestToLive) playhead_->set_speed(1);
+  const Playhead::Progress progress = playhead_->advance(reader_->view(), slot.rate.period());
   if (progress == Playhead::Progress::ended) end_excerpt();
+  return progress == Playhead::Progress::moved;
+}
 
-  Shot shot{.state = state()};
+Deck::Shot Deck::show(const Slot& slot) {
+  const bool has_moved = pair_ ? keep_to_stance(slot) : advance(slot);
+  Shot shot{.state = state(), .awaits_a_stance = pair_ && pair_->coming};
   air_ = slot.time;
   if (Sight sight = playhead_ ? playhead_->sight() : live_sight(slot); !sight.is_pending()) {
     const std::string camera = playhead_ || !live_ ? shot.state.camera : live_->camera();
@@ -188,8 +208,7 @@ Deck::Shot Deck::show(const Slot& slot) {
     shown_ = std::move(sight);
   }
   shot.camera = shown_camera_;
-  if (playhead_ && (is_fresh_ || progress == Playhead::Progress::moved))
-    shot.sounds = playhead_->sound_for(slot.time, period);
+  if (playhead_ && (is_fresh_ || has_moved)) shot.sounds = playhead_->sound_for(slot.time, slot.rate.period());
   is_fresh_ = false;
   work_soon();
 

@@ -52,6 +52,10 @@ void Playhead::arrive(ClusterTime position, Sight sight) {
   const bool is_new = sight.picture && sight.frame.position() != sight_.frame.position();
   const bool meets_it = is_new && std::chrono::abs(sight.frame.instant - position) < kSameExposure;
   position_ = meets_it ? sight.frame.instant : position;
+  see(std::move(sight));
+}
+
+void Playhead::see(Sight sight) {
   if (sight.picture) {
     sight_ = std::move(sight);
   } else {
@@ -86,6 +90,18 @@ Playhead::Progress Playhead::advance(const View& view, Duration slot) {
   }
   arrive(next, std::move(sight));
   return Progress::moved;
+}
+
+bool Playhead::keep_to(ClusterTime position) {
+  position_ = std::min(position, out_);
+  Sight sight = angle_->look(position_);
+  if (sight.is_pending()) return false;
+  see(std::move(sight));
+  return true;
+}
+
+void Playhead::take_up(const Excerpt& excerpt, bool is_paused) {
+  std::tie(position_, out_, speed_, is_paused_) = std::tie(excerpt.in, excerpt.out, excerpt.speed, is_paused);
 }
 
 std::vector<SoundFrame> Playhead::sound_for(ClusterTime air, Duration slot) {

@@ -23,6 +23,10 @@ class Playhead {
 
   enum class Progress : uint8_t { held, moved, ended };
   Progress advance(const View& view, Duration slot);
+  // In place of that, for a pair's channel: it leaves out what is not ready in time. False while that picture is not.
+  bool keep_to(ClusterTime position);
+  void take_up(const Excerpt& excerpt, bool is_paused);  // of its own camera
+  Excerpt rest() const { return {angle_->camera(), position_, out_, speed_}; }
   // From its position, for one slot that begins at `air`. There is sound only at a speed of 1.
   std::vector<SoundFrame> sound_for(ClusterTime air, Duration slot);
 
@@ -44,6 +48,7 @@ class Playhead {
   double pace() const;
   void take_steps();
   void arrive(ClusterTime position, Sight sight);
+  void see(Sight sight);
   Progress finish();
 
   std::shared_ptr<Angle> angle_;

@@ -17,6 +17,7 @@ constexpr size_t kMostSlotsAtDeck = 8;
 constexpr Duration kMostBehind = 300ms;
 constexpr Duration kMostAhead = 2s;  // unless the time has gone back
 constexpr Duration kLookInterval = 20ms;
+constexpr Duration kJoinsWithin = 5s;  // a picture that never comes must not lock its operators out
 
 bool readers_can_cut_to(const EntryHeader& header, const Bytes& payload) {
   const std::optional<Codec> codec = codec_of(header.format);
@@ -28,14 +29,55 @@ bool readers_can_cut_to(const EntryHeader& header, const Bytes& payload) {
 ReplayMixer::ReplayMixer(Host& host, Surroundings surroundings)
     : host_(host), around_(std::move(surroundings)), timer_(host.make_timer([this] { ask_for_due_slots(); })) {}
 
-void ReplayMixer::order(ChannelOrder order, const std::string& live_camera, Deck::Done done) {
+OrRefusal<ClusterTime> ReplayMixer::get_deck_ready() {
   const std::optional<ClusterTime> air = around_.air_time();
-  if (!air) return done(refusal(Refusal::Kind::unavailable, "the router does not have the cluster's time"));
-  if (!deck_) {
+  if (!air) return refusal(Refusal::Kind::unavailable, "the router does not have the cluster's time");
+  const bool is_new = !deck_;
+  if (is_new) {
     auto deck = around_.start_deck();
-    if (!deck) return done(refusal(Refusal::Kind::unavailable, "{}", deck.error()));
+    if (!deck) return refusal(Refusal::Kind::unavailable, "{}", deck.error());
     deck_ = std::move(*deck);
   }
+  if (!around_.tell_partner) return *air;
+  const auto back_home = [this](const std::function<void(const Stance&)>& work) {
+    return [line = deck_.get(), guarded = std::function<void(const Stance&)>(lifetime_.guard(work))](
+               const Stance& stance) { line->post_back([guarded, stance] { guarded(stance); }); };
+  };
+  if (is_new) {
+    const Deck::Partner partner{back_home(around_.tell_partner),
+                                back_home(std::bind_front(&ReplayMixer::make_way_for, this))};
+    deck_->post([partner, version = idle_version_](Deck& deck) { deck.pair_up(partner, version); });
+  }
+  const std::optional<FrameRate> rate = live_keyframe_ ? std::optional(live_keyframe_->rate) : std::nullopt;
+  deck_->post([air = *air, at = host_.now(), rate](Deck& deck) { deck.note_air(air, at, rate); });
+  return *air;
+}
+
+bool ReplayMixer::adopt(const Stance& stance) {
+  if (!deck_ && stance.is_live()) {
+    idle_version_ = stance.version;
+    return true;
+  }
+  if (!deck_) joins_until_ = host_.now() + kJoinsWithin;
+  if (!get_deck_ready()) return false;
+  deck_->post([stance](Deck& deck) { deck.adopt(stance); });
+  return true;
+}
+
+void ReplayMixer::make_way_for(const Stance& stance) {
+  if (stance.is_live()) {
+    if (phase_ == Phase::leaving) phase_ = Phase::passing;
+    due_.reset();
+    joins_until_ = MachineTime::min();
+    return;
+  }
+  due_ = std::min(stance.from, around_.air_time().value_or(stance.from) + kMostAhead);
+  leave_live(stance.rate);
+}
+
+void ReplayMixer::order(ChannelOrder order, const std::string& live_camera, Deck::Done done) {
+  const OrRefusal<ClusterTime> air = get_deck_ready();
+  if (!air) return done(tl::unexpected(air.error()));
   if (order.verb == ChannelOrder::Verb::pause && state_.mode == Mode::live)
     order = {.verb = ChannelOrder::Verb::cue, .excerpts = {{live_camera, *air}}};
   const Deck::Done answer = lifetime_.guard([this, done = std::move(done)](const OrRefusal<ChannelState>& outcome) {
@@ -75,7 +117,11 @@ void ReplayMixer::take_live(const std::string& camera, const Group& frames) {
 void ReplayMixer::take_live_picture(const Frame& frame, Group& passed) {
   const EntryHeader& header = frame.header;
   if (header.key) live_keyframe_ = header;
-  if (phase_ == Phase::leaving && header.bundle_offset == 0) begin_showing();
+  if (phase_ == Phase::leaving && header.bundle_offset == 0 &&
+      (!due_ || SlotPicker().pick(header) > *due_ - rate_.period() / 2)) {
+    begin_showing();
+    timer_->set(host_.now());
+  }
   // In an open GOP, the pictures before the keyframe need ones that were never sent.
   const bool is_leading = returned_at_ && header.run == returned_at_->run && header.seq < returned_at_->seq;
   if (phase_ == Phase::passing || phase_ == Phase::leaving) {
@@ -86,7 +132,7 @@ void ReplayMixer::take_live_picture(const Frame& frame, Group& passed) {
   deck_->post(
       [camera = live_camera_, entry = Entry{header, frame.payload}](Deck& deck) { deck.take_live(camera, {entry}); });
   if (phase_ == Phase::returning && !is_leading) held_.to_decode.push_back(frame);
-  if (phase_ == Phase::showing && state_.mode == Mode::live && header.key &&
+  if (phase_ == Phase::showing && state_.mode == Mode::live && !due_ && header.key &&
       (!around_.has_readers() || readers_can_cut_to(header, frame.payload)) &&
       SlotPicker().pick(header) > last_slot_ + rate_.period() / 2) {
     phase_ = Phase::returning;
@@ -129,9 +175,12 @@ void ReplayMixer::follow(const ChannelState& state) {
   for (std::optional<SilenceFiller>& sound : sounds_) {
     if (sound) sound->note_cut();
   }
-  if (state.mode == Mode::live) return;
+  if (state.mode != Mode::live) leave_live(state.rate);
+}
+
+void ReplayMixer::leave_live(FrameRate replays_rate) {
   phase_ = phase_ == Phase::passing || phase_ == Phase::leaving ? Phase::leaving : Phase::showing;
-  if (phase_ == Phase::leaving) rate_ = live_keyframe_ ? live_keyframe_->rate : state.rate;
+  if (phase_ == Phase::leaving) rate_ = live_keyframe_ ? live_keyframe_->rate : replays_rate;
   timer_->set(host_.now());
 }
 
@@ -150,7 +199,9 @@ void ReplayMixer::ask_for_due_slots() {
   const std::optional<ClusterTime> air = around_.air_time();
   if (!air) return;
   if (phase_ == Phase::leaving) {
+    if (due_ && *air < *due_ + rate_.period() / 2) return;
     if (is_inside_bundle_ && last_slot_ > *air - kMostBehind / 2 && last_slot_ < *air + kMostAhead) return;
+    if (due_) last_slot_ = std::max(last_slot_, *due_ - rate_.period());  // the live camera may have stopped
     begin_showing();
   }
   if (last_slot_ < *air - kMostBehind - rate_.period() || last_slot_ > *air + kMostAhead)
@@ -177,6 +228,7 @@ const Camera& ReplayMixer::track_of_camera(const std::string& camera, size_t tra
 
 void ReplayMixer::put_on_air(ClusterTime slot, const Deck::Shot& shot) {
   --slots_at_deck_;
+  if (!shot.awaits_a_stance) std::tie(due_, joins_until_) = std::pair(std::nullopt, MachineTime::min());
   follow(shot.state);
   Group group{.instant = slot};
   if (shot.picture) {

@@ -16,12 +16,15 @@ class ReplayMixer {
     std::function<const View&()> view;
     std::function<bool()> has_readers;
     Splicer::Emit emit;
+    std::function<void(const Stance&)> tell_partner;  // null unless its router is one of a pair
   };
 
   ReplayMixer(Host& host, Surroundings surroundings);
 
   void take_live(const std::string& camera, const Group& frames);
   void order(ChannelOrder order, const std::string& live_camera, Deck::Done done);
+  bool adopt(const Stance& stance);                                // false if it cannot just now
+  bool is_in_step() const { return host_.now() >= joins_until_; }  // with the first of those, or it has given up
   const ChannelState& state() const { return state_; }
 
  private:
@@ -32,11 +35,14 @@ class ReplayMixer {
     returning,  // those still, up to a live keyframe that is in hand
   };
 
+  OrRefusal<ClusterTime> get_deck_ready();  // returns the instant that is due
+  void make_way_for(const Stance& stance);
   void take_live_picture(const Frame& frame, Group& passed);
   void keep_for_deck(const Frame& frame);
   void pass(const Frame& frame, Group& passed);
   void add_sound(size_t track, const Frame& sound, Group& group);
   void follow(const ChannelState& state);
+  void leave_live(FrameRate replays_rate);
   void begin_showing();
   void return_if_ready();
   ClusterTime next_slot() const;
@@ -55,6 +61,10 @@ class ReplayMixer {
   std::optional<EntryHeader> live_keyframe_;
   bool is_inside_bundle_ = false;
   SlotPicker slots_;
+
+  uint64_t idle_version_ = 0;  // of the last stance that needed no deck
+  MachineTime joins_until_ = MachineTime::min();
+  std::optional<ClusterTime> due_;  // the first slot of the stance that its deck has ready
 
   FrameRate rate_;
   ClusterTime last_slot_{};  // that has been passed, or asked of the deck

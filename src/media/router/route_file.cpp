@@ -37,9 +37,13 @@ Result<> RouteFile::open() {
 
 std::string RouteFile::camera_of(const std::string& destination, const std::string& first_camera) const {
   const auto found = routes_.find(destination);
-  if (found == routes_.end()) return first_camera;
-  const Entry& entry = found->second;
-  return entry.first_camera.empty() || entry.first_camera == first_camera ? entry.camera : first_camera;
+  return found == routes_.end() || has_another_first_camera(destination, first_camera) ? first_camera
+                                                                                       : found->second.camera;
+}
+
+bool RouteFile::has_another_first_camera(const std::string& destination, const std::string& first_camera) const {
+  const auto found = routes_.find(destination);
+  return found != routes_.end() && !found->second.first_camera.empty() && found->second.first_camera != first_camera;
 }
 
 void RouteFile::save(const std::string& destination, const Entry& entry, std::function<void(Result<>)> done) {

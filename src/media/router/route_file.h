@@ -25,6 +25,7 @@ class RouteFile {
   Result<> open();  // fails unless it could also write there
   // The later word counts: a route, or a change of the destination's first camera.
   std::string camera_of(const std::string& destination, const std::string& first_camera) const;
+  bool has_another_first_camera(const std::string& destination, const std::string& first_camera) const;
   // Syncing can take longer than a frame may wait, so another thread does it. `done` runs in the host's loop.
   void save(const std::string& destination, const Entry& entry, std::function<void(Result<>)> done);
 

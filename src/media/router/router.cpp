@@ -9,6 +9,7 @@
 #include "media/router/channel.h"
 #include "media/router/cut_log.h"
 #include "media/router/name_budget.h"
+#include "media/router/pair_book.h"
 #include "media/router/replay_mixer.h"
 #include "media/router/route_desk.h"
 #include "media/router/route_file.h"
@@ -49,6 +50,8 @@ struct Stream {
   std::unique_ptr<ReplayMixer> mixer;  // this and the rest are of a destination
   uint32_t revision = 0;
   MachineTime last_live_picture{};
+  bool has_joined = false;              // this and the next are for a pair
+  bool has_a_new_first_camera = false;  // that the pair may not have heard of
 
   bool is_destination() const { return !first_camera.empty(); }
 };
@@ -67,7 +70,9 @@ class Router {
         doorkeeper_(secret, selection.cameras),
         saved_(options.routes_file, host),
         desk_(host, std::bind_front(&Router::route, this), std::bind_front(&Router::obey, this), doorkeeper_),
-        upkeep_(host, kUpkeepInterval, [this] { keep_up(); }) {}
+        upkeep_(host, kUpkeepInterval, [this] { keep_up(); }) {
+    if (!options.pair.empty()) pair_.emplace(host, options.pair, selection.output.name, [this] { follow_pair(); });
+  }
 
   Result<> open() {
     return SrtPort::open(options_.at, std::bind_front(&Router::passphrase_for, this))
@@ -109,7 +114,7 @@ class Router {
     return now ? std::optional(now->estimate - output_delay_) : std::nullopt;
   }
 
-  std::unique_ptr<ReplayMixer> make_mixer(Stream& stream) {
+  std::unique_ptr<ReplayMixer> make_mixer(const std::string& name, Stream& stream) {
     const OutputOptions& output = selection_.output;
     const LedgerOptions ledger{output.name, output.nodes, true, output.clock};
     ReplayMixer::Surroundings surroundings{
@@ -118,6 +123,7 @@ class Router {
         .view = [this]() -> const View& { return feed_.output().view(); },
         .has_readers = [&stream] { return !stream.channels.empty(); },
         .emit = std::bind_front(&Router::send, this, std::ref(stream))};
+    if (pair_) surroundings.tell_partner = [this, name](const Stance& stance) { pair_.value().tell(name, stance); };
     return std::make_unique<ReplayMixer>(host_, std::move(surroundings));
   }
 
@@ -133,13 +139,14 @@ class Router {
     };
     std::vector<EntryHeader> coming;
     if (!stream.splicer.settled()) coming = feed_.output().frames_in_hand(stream.splicer.wanted());
-    const Result<> taken = stream.splicer.take(stream.inbox, !stream.channels.empty(), emit, coming);
+    const bool may_have_readers = !stream.channels.empty() || pair_;  // so that both routers cut alike
+    const Result<> taken = stream.splicer.take(stream.inbox, may_have_readers, emit, coming);
     stream.inbox.to_decode.clear();
     stream.inbox.gaps.clear();
     if (!taken) {
       host_.log(Severity::warning, fmt::format("{} stays on {}: {}", name, stream.splicer.on_air(), taken.error()));
       if (!stream.request) stream.awaits_first_camera = false;
-      give_up_route(stream, taken.error());
+      give_up_route(name, stream, taken.error());
     }
     if (stream.splicer.on_air() == before) return;
     host_.log(Severity::info, fmt::format("{} shows {}", name, stream.splicer.on_air()));
@@ -162,19 +169,74 @@ class Router {
   void keep_up() {
     if (const auto changed = options_.changed_destinations ? options_.changed_destinations() : std::nullopt)
       set_destinations(*changed);
+    if (pair_) pair_->maintain(feed_.output().view());
+    follow_pair();
     tell_doorkeeper();
     desk_.dismiss_callers();
-    for (SrtReader& reader : port_->accept()) {
+    std::vector<SrtReader> readers = std::exchange(waiting_readers_, {});
+    std::erase_if(readers, [](SrtReader& reader) { return !reader.socket().connected(); });
+    std::ranges::move(port_->accept(), std::back_inserter(readers));
+    for (SrtReader& reader : readers) {
       if (const Result<> seated = seat(std::move(reader)); !seated) log_refusal(seated.error());
     }
     for (auto& [name, stream] : streams_) {
       for (auto& [audience, channel] : stream.channels) channel.dismiss_readers(doorkeeper_);
       std::erase_if(stream.channels, [](const auto& entry) { return entry.second.readers() == 0; });
-      refuse_if_overdue(stream);
+      refuse_if_overdue(name, stream);
     }
     std::erase_if(streams_,
                   [](const auto& entry) { return !entry.second.is_destination() && entry.second.channels.empty(); });
     subscribe();
+  }
+
+  void follow_pair() {
+    if (!pair_ || !pair_->has_read_all() || !air_time()) return;
+    for (auto& [name, stream] : streams_) {
+      if (!stream.is_destination()) continue;
+      if (const std::optional<SharedRoute> route = pair_->take_route(name)) follow_shared_route(name, stream, *route);
+      const std::optional<SharedRoute> shared = pair_->route_of(name);
+      if (std::exchange(stream.has_a_new_first_camera, false) && shared &&
+          shared->first_camera != stream.first_camera) {
+        follow_options(name, stream);
+      } else if (!shared) {
+        point_at(name, stream, stream.splicer.wanted());
+      }
+      pair_->take_stance(name, std::bind_front(&ReplayMixer::adopt, stream.mixer.get()));
+      stream.has_joined |= stream.mixer->is_in_step();
+    }
+    subscribe();
+  }
+
+  void follow_shared_route(const std::string& name, Stream& stream, const SharedRoute& route) {
+    if (!doorkeeper_.offers(route.camera))
+      return host_.log(Severity::error, fmt::format("the pair has {} on {}, which is not among this router's cameras",
+                                                    name, route.camera));
+    if (stream.request && stream.request->camera != route.camera)
+      refuse(stream, fmt::format("a later route, to {}, has taken its place", route.camera));
+    stream.awaits_first_camera = false;
+    if (!stream.has_joined && stream.splicer.on_air() != route.camera) stream.splicer = Splicer(route.camera);
+    // A cluster that has begun afresh may have an earlier time.
+    stream.splicer.point_at(route.camera, std::min(route.from, air_time().value_or(route.from) + kPicturesShowWithin));
+    if (stream.splicer.settled()) save_route(name, stream);
+  }
+
+  void point_at(const std::string& name, Stream& stream, const std::string& camera) {
+    const ClusterTime from = pair_ ? air_time().value_or(ClusterTime{}) + kTimeToTell : ClusterTime{};
+    stream.splicer.point_at(camera, from);
+    if (pair_) pair_->tell(name, SharedRoute{camera, stream.first_camera, from});
+  }
+
+  Result<> check_ready() const {
+    if (!knows_revocations()) return failure("the router has not heard from the cluster");
+    const auto is_joining = [](const auto& entry) { return entry.second.is_destination() && !entry.second.has_joined; };
+    if (!pair_) return {};
+    return pair_->check_ready().and_then([&] {
+      return std::ranges::any_of(streams_, is_joining) ? failure("the router is joining its pair") : Result<>();
+    });
+  }
+
+  void when_told(const std::string& name, const PairBook::Done& done) {
+    pair_ ? pair_->when_told(name, done) : done({});
   }
 
   // A node tells of revocations before anything else.
@@ -207,10 +269,15 @@ class Router {
       const auto [entry, is_new] = streams_.try_emplace(name, Stream{splicer, first_camera});
       Stream& stream = entry->second;
       if (is_new) {
-        stream.mixer = make_mixer(stream);
+        stream.mixer = make_mixer(name, stream);
+        stream.has_a_new_first_camera = saved_.has_another_first_camera(name, first_camera);
+        if (pair_) pair_->read_again(name);
         stream.revision = static_cast<uint32_t>(host_.random());
       }
-      if (std::exchange(stream.first_camera, first_camera) != first_camera) follow_options(name, stream);
+      if (std::exchange(stream.first_camera, first_camera) != first_camera) {
+        stream.has_a_new_first_camera = true;  // a pair's other router may have had this reload, and a route since
+        if (!pair_) follow_options(name, stream);
+      }
       // So that a route which the options have overruled cannot come back with their old camera.
       if (is_new) save_route(name, stream);
     }
@@ -220,7 +287,7 @@ class Router {
   // Unlike a route, it waits as long as it takes: the same reload may only just be starting that camera.
   void follow_options(const std::string& name, Stream& stream) {
     refuse(stream, "a reload has pointed it at " + stream.first_camera);
-    stream.splicer.point_at(stream.first_camera);
+    point_at(name, stream, stream.first_camera);
     stream.awaits_first_camera = true;
     if (stream.splicer.settled()) return save_route(name, stream);
     host_.log(Severity::info, fmt::format("{} goes to {} at its next keyframe", name, stream.first_camera));
@@ -243,8 +310,9 @@ class Router {
                     [this](const std::string& camera) { return !names_.admits(camera, saved_cameras()); });
     }
     if (needs == std::exchange(needs_, needs)) return;
-    const bool routing =
-        std::ranges::any_of(streams_, [](const auto& entry) { return entry.second.request.has_value(); });
+    const bool routing = std::ranges::any_of(streams_, [this](const auto& entry) {
+      return entry.second.request.has_value() || (pair_ && !entry.second.splicer.settled());
+    });
     feed_.output().set_join_time(routing ? kRouteJoinTime : selection_.output.join_time);
     const Takers before = std::exchange(takers_, {});
     for (const auto& [stream, cameras] : needs) {
@@ -294,6 +362,10 @@ class Router {
     if (auto room = check_room(admission->key); !room) return room;
     const std::string& name = admission->name;
     Stream& stream = streams_.try_emplace(name, Stream{Splicer(name)}).first->second;
+    if (pair_ && stream.is_destination() && !stream.has_joined) {
+      waiting_readers_.push_back(std::move(reader));
+      return {};
+    }
     const Identity& identity = admission->identity;
     const size_t tracks = tracks_covered(identity, stream.splicer.on_air());
     const Stream::Audience audience{tracks, identity.role, identity.cameras};
@@ -308,7 +380,7 @@ class Router {
   }
 
   Result<> check_room(const KeyId& key) const {
-    size_t all = 0;
+    size_t all = waiting_readers_.size();
     size_t with_key = 0;
     for (const auto& [name, stream] : streams_) {
       for (const auto& [audience, channel] : stream.channels) {
@@ -350,6 +422,7 @@ class Router {
       const Stream& stream = streams_.at(name);
       ChannelState& state = answer.channels.emplace_back(stream.mixer->state());
       std::tie(state.name, state.live_camera, state.revision) = std::tie(name, camera, stream.revision);
+      if (pair_) state.revision = pair_->revision_of(name);
       if (state.mode == ChannelState::Mode::live && host_.now() > stream.last_live_picture + kPicturesShowWithin)
         state.problem = fmt::format("{} gives no live picture", camera);
     }
@@ -359,8 +432,7 @@ class Router {
 
   void obey(const Identity& caller, const ChannelRequest& request, const RouteDesk::Report& report) {
     const auto& [name, order] = std::tie(request.channel, request.order);
-    if (!knows_revocations())
-      return report(refusal(Refusal::Kind::unavailable, "the router has not heard from the cluster"));
+    if (auto ready = check_ready(); !ready) return report(refusal(Refusal::Kind::unavailable, "{}", ready.error()));
     if (auto valid = order.check(); !valid) return report(refusal(Refusal::Kind::invalid, "{}", valid.error()));
     if (order.verb == ChannelOrder::Verb::look) return report(states_for(caller, name));
     if (auto valid = check_route(caller, name, order.cameras()); !valid) return report(tl::unexpected(valid.error()));
@@ -372,9 +444,12 @@ class Router {
     }
     Stream& stream = streams_.at(name);
     stream.mixer->order(order, stream.splicer.on_air(),
-                        [&stream, state, report](const OrRefusal<ChannelState>& outcome) {
-                          if (outcome) ++stream.revision;
-                          report(outcome.and_then(state));
+                        [this, &stream, channel = name, state, report](const OrRefusal<ChannelState>& outcome) {
+                          if (!outcome) return report(tl::unexpected(outcome.error()));
+                          ++stream.revision;
+                          when_told(channel, [state, report](const Result<>& told) {
+                            report(told ? state(told) : refusal(Refusal::Kind::unavailable, "{}", told.error()));
+                          });
                         });
   }
 
@@ -391,7 +466,7 @@ class Router {
   }
 
   void route(const Identity& caller, const Route& route, RouteDesk::Answer answer) {
-    if (!knows_revocations()) return answer(failure("the router has not heard from the cluster"));
+    if (auto ready = check_ready(); !ready) return answer(tl::unexpected(ready.error()));
     if (route.destination.empty() && route.camera.empty()) {
       std::vector<Route> list;
       for (const auto& [name, camera] : routes()) {
@@ -404,7 +479,7 @@ class Router {
     Stream& stream = streams_.at(route.destination);
     if (stream.request) stream.request->answer(failure("a later route, to {}, has taken its place", route.camera));
     stream.request = {route.camera, host_.now(), std::move(answer)};
-    stream.splicer.point_at(route.camera);
+    point_at(route.destination, stream, route.camera);
     subscribe();
     if (stream.splicer.settled()) save_route(route.destination, stream);
   }
@@ -421,22 +496,25 @@ class Router {
             failure("{} shows {}, but a restart would undo that: {}", route.destination, route.camera, saved.error());
         host_.log(Severity::error, result.error());
       }
-      if (answer) answer(result);
+      if (answer)
+        when_told(route.destination,
+                  [answer, result](const Result<>& told) { answer(told.and_then([&] { return result; })); });
     });
   }
 
-  void refuse_if_overdue(Stream& stream) {
+  void refuse_if_overdue(const std::string& name, Stream& stream) {
     if (!stream.request || stream.splicer.cutting()) return;
     const bool has_pictures = stream.splicer.wanted_has_pictures();
     const Duration patience = has_pictures ? kKeyframeShowsWithin : kPicturesShowWithin;
     if (host_.now() < stream.request->since + patience) return;
-    give_up_route(stream, fmt::format("{} gave no {} in {} s", stream.request->camera,
-                                      has_pictures ? "keyframe" : "live picture", patience / 1s));
+    give_up_route(name, stream,
+                  fmt::format("{} gave no {} in {} s", stream.request->camera,
+                              has_pictures ? "keyframe" : "live picture", patience / 1s));
   }
 
-  static void give_up_route(Stream& stream, const std::string& reason) {
+  void give_up_route(const std::string& name, Stream& stream, const std::string& reason) {
     if (!stream.request) return;
-    stream.splicer.point_at(stream.awaits_first_camera ? stream.first_camera : stream.splicer.on_air());
+    point_at(name, stream, stream.awaits_first_camera ? stream.first_camera : stream.splicer.on_air());
     refuse(stream, reason);
   }
 
@@ -456,6 +534,8 @@ class Router {
   CutLog cuts_{host_, {selection_.output.name, selection_.output.nodes}};
   RouteDesk desk_;
   std::unique_ptr<SrtPort> port_;
+  std::vector<SrtReader> waiting_readers_;  // until their destination shows what the pair's other router does
+  std::optional<PairBook> pair_;
   TsTimeline timeline_;
   std::optional<int64_t> group_sent_at_;  // while one is being sent, so that all readers get it together
   std::map<std::string, Stream> streams_;

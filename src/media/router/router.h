@@ -14,6 +14,7 @@ struct RouterOptions {
   Duration delay = kDefaultDelay;
   Routes destinations;  // with the camera that each shows until it is first routed
   std::filesystem::path routes_file;
+  std::string pair;  // unless empty: it shares its routes and channels with every router that gives this name
   std::function<std::optional<Routes>()> changed_destinations;  // asked often, if it is set
 };
 

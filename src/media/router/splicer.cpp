@@ -22,7 +22,8 @@ std::optional<size_t> track_of(const std::string& camera, const Camera& track) {
   return std::nullopt;
 }
 
-void Splicer::point_at(const std::string& camera) {
+void Splicer::point_at(const std::string& camera, ClusterTime not_before) {
+  not_before_ = not_before;
   if (std::exchange(wanted_, camera) == camera) return;
   wanted_has_pictures_ = false;
   missed_period_.reset();
@@ -70,7 +71,7 @@ Splicer::Outlook Splicer::look_ahead(ClusterTime now, bool has_readers, std::spa
     last = &frame;
     if (frame.instant <= now) continue;
     if (follows_hole) break;
-    if (frame.key && frame.is_placed()) return {.keyframe = slot_of_keyframe(frame)};
+    if (frame.key && frame.is_placed() && frame.instant >= not_before_) return {.keyframe = slot_of_keyframe(frame)};
     outlook.none_until = std::max(outlook.none_until, frame.instant);
   }
   return outlook;
@@ -89,7 +90,7 @@ Result<> Splicer::look_for_keyframe(const Group& group, bool has_readers) {
     // A camera that was just added begins with frames whose time has passed.
     const bool awaits_sound =
         has_readers && !format_ && preview_ && group.instant < preview_->since + kSoundShowsWithin;
-    if (!*cuts || awaits_sound || frame.header.instant < group.instant) continue;
+    if (!*cuts || awaits_sound || frame.header.instant < std::max(group.instant, not_before_)) continue;
     if (has_readers && slot_of_keyframe(frame.header) <= last_slot_ + kSameSlot) {
       missed_period_ = frame.header.rate.period();
     } else {

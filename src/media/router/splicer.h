@@ -28,7 +28,7 @@ class Splicer {
 
   explicit Splicer(const std::string& camera) : on_air_(camera), wanted_(camera) {}
 
-  void point_at(const std::string& camera);
+  void point_at(const std::string& camera, ClusterTime not_before = {});
   // It fails for a wanted camera that running decoders could not follow, and stops wanting it.
   // `coming` is what the output has in hand of that camera, in decode order.
   Result<> take(const Group& group, bool has_readers, const Emit& emit, std::span<const EntryHeader> coming = {});
@@ -73,6 +73,7 @@ class Splicer {
 
   std::string on_air_;
   std::string wanted_;
+  ClusterTime not_before_{};
   bool wanted_has_pictures_ = false;
   std::optional<Cut> cut_;
   std::optional<Preview> preview_;
