@@ -41,6 +41,9 @@ class ShowRecordingsTest(unittest.TestCase):
     def wait_until_it_has(self, file: Path, number: int) -> None:
         wait_until(lambda: file.exists() and max(numbers_in(file), default=0) >= number, f"{file.name} has {number}")
 
+    def has_noted_an_edit(self) -> bool:
+        return any(self.cluster.folder.rglob("*.wishes"))
+
     def wait_for_problem(self, text: str) -> None:
         wait_until(lambda: text in str(self.cluster.status()["problems"]), f"status says {text}")
 
@@ -133,7 +136,7 @@ class ShowRecordingsTest(unittest.TestCase):
             node.send_signal(signal.SIGSTOP)
         self.write_show("take")
         self.start_gateway()
-        wait_until((self.cluster.folder / "take/record.state").exists, "it waits for the nodes")
+        wait_until(self.has_noted_an_edit, "it waits for the nodes")
         time.sleep(2)
         last = self.studio.number_now()
         (self.cluster.folder / "show.toml").write_text("# nothing\n")
@@ -223,11 +226,10 @@ class ShowRecordingsTest(unittest.TestCase):
         wait_until(lambda: not any("record" in each for each in processes_under(self.gateway.pid).values()), "it ends")
         for node in self.cluster.nodes.values():
             node.send_signal(signal.SIGSTOP)
-        state = self.cluster.folder / "take/record.state"
-        before = state.read_bytes()
+        self.assertFalse(self.has_noted_an_edit())
         self.write_show("take")
         self.gateway.send_signal(signal.SIGHUP)
-        wait_until(lambda: state.read_bytes() != before, "it has noted its start")
+        wait_until(self.has_noted_an_edit, "it has noted its start")
         first = self.studio.number_now()
         time.sleep(4)
         self.stop_gateway()

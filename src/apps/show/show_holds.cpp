@@ -274,12 +274,12 @@ Debts ShowHolds::lacked_by(HoldId id, const Recording& former) const {
 
 // Even a recorder that seems well may never write its last seconds. Nothing else can write what was meant for this very
 // folder, or for a recording of this name that never began.
-Debts ShowHolds::offered_to(const Task& task) const {
+Debts ShowHolds::offered_to(const Task& task, bool is_news) const {
   Debts of_its_folder;
   Debts of_others;
   std::optional<Hold> folders_word;
   for (const auto& [id, former] : recordings_) {
-    if (former.is_wanted) continue;
+    if (former.is_wanted || (former.recorder >= RecorderState::recording && !is_news)) continue;
     const Debts lacked = lacked_by(id, former);
     if (has_its_folder(task, former.task) && former.kind != Kind::homeless) {
       if (has_begun(word_of(id))) folders_word = word_of(id);
@@ -297,7 +297,7 @@ Debts ShowHolds::offered_to(const Task& task) const {
 void ShowHolds::begin_debts(HoldId id, Recording& recording) {
   Hold word = word_of(id);
   Debts more = wishes_of(recording, word);
-  if (!is_running(recording.recorder)) add(more, new_to(word, offered_to(recording.task)));
+  if (!is_running(recording.recorder)) add(more, new_to(word, offered_to(recording.task, !recording.is_passed_on)));
   more = new_to(word, ended_but_for(std::move(more), cameras_of(recording.task), times_.at(edited_at_)));
   const Debts lacked = lacked_by(
       id,
@@ -342,7 +342,7 @@ void ShowHolds::send_elsewhere() {
         add(debts, share_of(asked_by(former.task, times_.at(former.since)), cameras_of(task)));
     }
     if (!is_news) continue;
-    add(debts, ended_but_for(offered_to(task), {}, times_.at(edited_at_)));
+    add(debts, ended_but_for(offered_to(task, true), {}, times_.at(edited_at_)));
     const Hold word = word_of(homeless_hold_of(task));
     Debts held = debts_left_by(word, {});
     if (without(debts, held).empty()) continue;

@@ -94,7 +94,7 @@ class ShowHolds {
   bool end_debts(HoldId id, Recording& former, const View& view);
   Debts wishes_of(const Recording& recording, const Hold& word) const;
   Debts lacked_by(HoldId id, const Recording& former) const;
-  Debts offered_to(const Task& task) const;
+  Debts offered_to(const Task& task, bool is_news) const;
   Debts owed_to_others(const Recording& former, bool with_sound) const;
   Hold trimmed(HoldId id, const Recording& former) const;
   Hold word_of(HoldId id) const;

@@ -23,7 +23,7 @@ Result<Hold> FormerHold::read() {
 Result<> FormerHold::leave_owing(const Debts& debts, bool with_sound) {
   Hold hold = hold_for(debts, with_sound, HoldState::complete);
   hold.to = std::ranges::max(debts, {}, &Debt::until).until;
-  keeper_.give_way();  // the nodes release it at once if other folders have those frames
+  hold.written_through = hold.from;  // so that nodes do not release it for the folder's own hold, which spans that time
   keeper_.publish(std::move(hold));
   return wait_until([this] { return keeper_.is_stored() || !keeper_.refusal().empty(); });
 }
