@@ -505,7 +505,8 @@ UplinkReport Uplink::report() const {
   if (!alarm) return report;
   report.problem = "frames are not being saved: that takes two nodes with working disks";
   for (const auto& [name, store] : stores_) {
-    const std::string& cause = store->up() ? store->store_problem() : store->problem();
+    std::string cause = store->up() ? store->store_problem() : store->problem();
+    if (cause.empty() && store->asks_to_put_off_saving()) cause = "it is short of CPU";
     if (!cause.empty() && !stores_.departed(name)) report.problem += fmt::format("; {}: {}", name, cause);
   }
   return report;
