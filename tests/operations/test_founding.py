@@ -29,6 +29,7 @@ class FoundingTest(unittest.TestCase):
             wait_until(lambda: cluster.run("status").stdout.count("starting") >= 3, "the seats answer")
             for _ in throughout(4):
                 self.assertEqual(cluster.status()["conductor"], "")
+            self.assertIn("--new-cluster", cluster.run("status").stdout)
             self.assertEqual(cluster.run("promote", "node2").returncode, 0)
             cluster.wait_until_ready("node1")
             self.assertIn("lost their disks", cluster.run("finish").stdout)

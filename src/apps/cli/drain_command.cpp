@@ -41,7 +41,8 @@ Result<> check_needs_promotion(const Overview& overview, const std::string& name
   constexpr std::string_view kAdvice = "a promotion would cut the show in two; mend the network, or give --force";
   if (overview.conductor == name) return {};
   if (!overview.conductor.empty()) return failure("node {} is conducting, so {}", overview.conductor, kAdvice);
-  if (overview.majority_can_vote()) return failure("a majority of the seats answers, so {}", kAdvice);
+  if (overview.majority_can_vote() && !overview.awaits_founding())
+    return failure("a majority of the seats answers, so {}", kAdvice);
   return {};
 }
 

@@ -39,6 +39,10 @@ void diagnose_election(const Overview& overview, ProblemList& problems) {
                  fmt::format("{}there is no conductor, and {} has a new disk, which cannot vote while a seat is down",
                              countdown, some_of(overview.blank_seats())),
                  "start the other seats, or if they are off for good, run `framealign promote` on a survivor");
+  } else if (overview.awaits_founding()) {
+    problems.add(Severity::error, "no_conductor", countdown + "every seat has a new disk, and none has voted yet",
+                 "if this lasts, they may not begin a cluster: bring back a disk, run `framealign promote`, or start "
+                 "them with --new-cluster if they have never run");
   } else if (left && *left < kShortCoast) {
     problems.add(Severity::error, "no_conductor", countdown + "the seats answer, but have chosen no conductor",
                  "check the network between them");

@@ -87,6 +87,13 @@ std::optional<Duration> Overview::repair_time_left() const {
   return count == 0 ? 0ns : (longest + sum / count) / 2;
 }
 
+bool Overview::awaits_founding() const {
+  const auto abstains = [](const NodeStatus& node) {
+    return node.seat && node.votes.awaits_admission && node.votes.counted.empty();
+  };
+  return era == 0 && seats() > 0 && std::cmp_equal(std::ranges::count_if(nodes, abstains), seats());
+}
+
 std::vector<std::string> Overview::blank_seats() const {
   std::vector<std::string> names;
   for (const NodeStatus& node : nodes) {

@@ -227,6 +227,7 @@ struct Overview {
   size_t nodes_answering() const;
   size_t seats() const;
   size_t seats_answering() const;
+  bool awaits_founding() const;                  // every seat answers, with a blank disk, and none of them votes
   std::vector<std::string> blank_seats() const;  // that answer, but cannot vote while another seat is down
   bool majority_can_vote() const { return 2 * (seats_answering() - blank_seats().size()) > seats(); }
   bool majority_answers() const { return 2 * seats_answering() > seats(); }
