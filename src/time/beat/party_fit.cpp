@@ -6,6 +6,7 @@
 
 #include "base/core/limits.h"
 #include "time/beat/kinship.h"
+#include "time/beat/sharing.h"
 #include "time/beat/truth.h"
 
 namespace framealign::beat {
@@ -118,6 +119,7 @@ class PartyFitter {
       fit_.basis = Genlock::genlocked;
       fit_.utmost_earliest = from_seconds(declared_.usual_room.earliest - phase);
       fit_.utmost_latest = from_seconds(declared_.usual_room.latest - phase);
+      spare_a_distant_party();
     } else {
       note_guessed_room(phase);
     }
@@ -180,6 +182,15 @@ class PartyFitter {
     fit_.slowest = camera.tempo.level;
     fit_.slowest_rate = camera.rate;
     fit_.line.origin = camera.line.origin - from_seconds(kin.lateness);
+  }
+
+  // Its bounds grow most when its line gets busy. So its tick makes up for its own path, and leaves the rest of the way
+  // to the other family's.
+  void spare_a_distant_party() {
+    if (fit_.path_doubt <= kSharingReach) return;
+    const Duration most = fit_.path_doubt + kSharingReach;
+    fit_.utmost_earliest = std::max(fit_.utmost_earliest, -most);
+    fit_.utmost_latest = std::min(fit_.utmost_latest, most);
   }
 
   void note_guessed_room(double phase) {
