@@ -194,10 +194,11 @@ void Rig::start_node(size_t index, const std::string& name) {
   options.when_full = seat.when_full;
   options.rack = seat.rack;
   options.may_found = seat.may_found;
+  options.is_arbiter = seat.is_arbiter;
   if (seat.keepsake != nullptr) options.keepsake = &process.open(*seat.keepsake);
   if (world.has_two_networks) options.second_listen = options.second_address = seat.computer->second_card()->address();
-  seat.node =
-      Node::start(seat.disguise(process), process.open(*seat.drive), options, [](const Result<>& /*why*/) {}).value();
+  const auto on_stop = [this, index](const Result<>& why) { seats[index].stopped_for = why ? "" : why.error(); };
+  seat.node = Node::start(seat.disguise(process), process.open(*seat.drive), options, on_stop).value();
 }
 
 size_t Rig::add_node(const std::string& name) {

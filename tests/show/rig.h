@@ -120,6 +120,8 @@ class Rig {
     sim::Process* process = nullptr;
     sim::Drive* keepsake = nullptr;
     bool may_found = true;
+    bool is_arbiter = false;
+    std::string stopped_for;
   };
   std::vector<Seat> seats;
 
