@@ -19,7 +19,7 @@ With each fix switched off in turn, just its own seeds failed. The last seed als
 
 | Shows that split | Before | After |
 | --- | --- | --- |
-| An undeclared pair arrives once the beat has settled on three free cameras (120) | 46 | 23, all by the jump of quarters |
+| An undeclared pair arrives once the beat has settled on three free cameras (120) | 46 | 23. The jump of quarters gains all of that. |
 | A distant declared camera among six free ones (300) | 1 | 0 |
 | A false distant declaration beside one true camera (300) | 0 | 0 |
 | Four kinds of distant party beside another rate (320), and 100 shows with `--paths` | 0 | 0 |

@@ -39,6 +39,27 @@ TEST(GenlockTwins, ALoneCameraAndAFreeOneThatAlsoMeetsTheHouse) {
   EXPECT_GT(split, 0);
 }
 
+TEST(GenlockTwins, ALoneCameraAndAFalselyDeclaredOneThatAlsoMeetsTheHouse) {
+  int split = 0;
+  for (int house_ticks = 1; house_ticks < 6; ++house_ticks) {
+    SCOPED_TRACE(house_ticks);
+    const Duration other_meeting = k60.period() * house_ticks;
+    Venue right;
+    Venue wrong;
+    for (Venue* venue : {&right, &wrong}) {
+      venue->add_genlocked(k60, 1, Genlock::genlocked);
+      venue->add({k50, 2, venue == &right, Genlock::genlocked});
+      venue->add({k50, 3, venue == &wrong, Genlock::undeclared, to_seconds(other_meeting)});
+      venue->meet_at(venue == &right ? 0ns : other_meeting);
+      venue->settle();
+    }
+    EXPECT_EQ(right.splits_within(10s), 0);
+    split += wrong.splits_within(10s) > 0 ? 1 : 0;
+    EXPECT_TRUE(right.reports() == wrong.reports());
+  }
+  EXPECT_GT(split, 0);
+}
+
 TEST(GenlockTwins, TwoPairsWhoseCamerasEachHaveAMachine) {
   int split = 0;
   for (Duration apart = 500us; apart < k60.period(); apart += 500us) {

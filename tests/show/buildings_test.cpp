@@ -51,6 +51,7 @@ TEST_F(Buildings, ACutLineLeavesOneConductorAndLosesNoFrame) {
   }
   const auto have_two_conductors = [&] { return seats[0].node->leading() && seats[1].node->leading(); };
   EXPECT_FALSE(world.run_until(have_two_conductors, 15s));
+  EXPECT_GT(machine.saved.size() + 10, machine.taken.size()) << "saving goes on in one building";
   for (const Seat& seat : seats) seat.computer->heal();
   machine.computer.heal();
   machine.stop_encoder();
@@ -59,9 +60,8 @@ TEST_F(Buildings, ACutLineLeavesOneConductorAndLosesNoFrame) {
   for (const Group& group : recorder.groups) {
     for (const Frame& frame : group.frames) given.insert(frame.header.position());
   }
-  EXPECT_EQ(machine.saved.size(), machine.taken.size());
-  EXPECT_EQ(
-      std::ranges::count_if(machine.saved, [&](Position frame) { return frame > first && !given.contains(frame); }), 0);
+  const auto is_missing = [&](const auto& frame) { return frame.first > first && !given.contains(frame.first); };
+  EXPECT_EQ(std::ranges::count_if(machine.taken, is_missing), 0);
 }
 
 TEST_F(Buildings, ANodeThatHasFramesCannotBecomeAnArbiter) {
