@@ -37,9 +37,11 @@ The machine was shared with other builds and tests.
 | --- | --- |
 | Simulated, 60 s, with only declared asymmetries | 5,146 timely frames withheld, and a new era |
 | The same, with the line declared | None withheld, a freeze of 0.9 ms at a delay of 100 ms, and the era continued within 0.66 ms. The worst clock was 0.26 ms off, with a bound of 0.95 ms. |
+| The whole scenario, simulated for 315 s | None withheld, a freeze of 1.2 ms, and still on air at the end |
 | A drill of 50 s on real processes, one run | None of 19,080 timely frames withheld, a freeze of 1.2 ms, and acknowledgements within 428 ms at p99 |
 | The first 80 drawn shows | 3 failed. Two named nodes that the draw had removed. In the third, all nodes died for good while frames waited for a building whose last node had 2 Mbps. |
 | 150 more, once the draw kept its nodes and lost only whole buildings for good | None failed, and the worst freeze was 4.0 ms |
+| 60 with `--recordings` | None failed |
 
 ## What is left
 
