@@ -13,7 +13,7 @@ A clock keeps one idle round trip for all nodes, the shortest, which is right fo
 | --- | --- |
 | A voter that is not a member | No store or reader would have to know of it. But it would keep no catalog. A building that had conducted alone and then vanished would take the only word of its takes with it, and `finish` could not tell. |
 | A member that drains for ever | Earlier releases would understand that. But agents save on a draining store when they have no other domain, and seats never move while one drains. |
-| A member that the ranking leaves out (kept) | Agents, outputs and repair all place by `rank_members`, so one line keeps every frame away. The rest is counting: how far apart copies can be, and what `check` expects. |
+| A member that the ranking leaves out (kept) | Agents, outputs and repair all place by `rank_members`, so one line keeps frames away. The rest is counting: how far apart copies can be, and what `check` expects. |
 
 An arbiter never conducts, since both buildings would then be far from the time. It refuses to start on a ring that has frames, which nobody would look for there.
 
@@ -41,7 +41,11 @@ The machine was shared with other builds and tests.
 | A drill of 50 s on real processes, one run | None of 19,080 timely frames withheld, a freeze of 1.2 ms, and acknowledgements within 428 ms at p99 |
 | The first 80 drawn shows | 3 failed. Two named nodes that the draw had removed. In the third, all nodes died for good while frames waited for a building whose last node had 2 Mbps. |
 | 150 more, once the draw kept its nodes and lost only whole buildings for good | None failed, and the worst freeze was 4.0 ms |
-| 60 with `--recordings` | None failed |
+| 60 with `--recordings`, and 40 with `--networks` | None failed |
+| 60 with `--standbys` | 2 failed. One found the bug below, and in the other an agent restarted while its building had no node. |
+| 50 with `--edges` | 1 withheld a take's first frames, as it does with no buildings |
+
+We had thought that the ranking was enough to keep frames away. But after all nodes restarted with old disks, an agent went by a view from before the election, which named no arbiter, and saved there. An arbiter now also refuses agents' links, as `arbiter-restarts-with-an-old-disk` checks.
 
 ## What is left
 

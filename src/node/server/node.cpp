@@ -240,6 +240,8 @@ class ClusterNode final : public Node {
         break;
       case Purpose::publish:
         if (!peer.may(Action::publish)) return failure("this key may not publish");
+        // Before an election, a view may not say so.
+        if (options_.is_arbiter) return failure("this node is an arbiter, and stores no frames");
         break;
       case Purpose::read:
         if (!peer.may(Action::watch)) return failure("{}", peer.why_it_may_not_watch());

@@ -382,8 +382,9 @@ class ProbingClock final : public ClusterClock {
 
   // As if the node had held the probe for that long. Returns how long each direction took on it.
   Duration leave_out_the_line(RoundTrip& trip, const Address& node, const TimeReply& reply) {
-    if (!is_plausible(reply)) return 0ns;
-    const Duration each_way = far_racks_.time_on_the_line(node, trip.delay());
+    const bool has_time = is_plausible(reply);  // one that has none can still show that it is near
+    const Duration each_way = far_racks_.time_on_the_line(node, has_time ? trip.delay() : trip.returned - trip.sent);
+    if (!has_time) return 0ns;
     trip.received -= each_way;
     trip.answered += each_way;
     rests_on_a_line_ |= each_way > 0ns;
