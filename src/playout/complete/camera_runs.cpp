@@ -184,10 +184,13 @@ void CameraRuns::follow_upgrade(Lane& lane, const Patience& patience) const {
 
 void CameraRuns::follow_vanished(Lane& lane, const Listing& listing, const Patience& patience) const {
   const bool may_have_expired = std::max(lane.place.last_time, owed_.windows().front().from) < listing.horizon;
-  const bool is_its_machine_back =
-      std::ranges::count(listing.origins_of_runs | std::views::values, lane.place.machine, &RunOrigin::machine) > 0;
-  lane.awaits_its_machine = lane.has_vanished && !lane.place.has_ended && !is_its_machine_back &&
-                            (lane.awaits_its_machine || !may_have_expired);
+  // It goes through every run of every camera, so it comes last.
+  const auto is_its_machine_back = [&] {
+    return std::ranges::count(listing.origins_of_runs | std::views::values, lane.place.machine, &RunOrigin::machine) >
+           0;
+  };
+  lane.awaits_its_machine =
+      lane.has_lost_its_run() && (lane.awaits_its_machine || !may_have_expired) && !is_its_machine_back();
   if (lane.awaits_its_machine) lane.wait = patience.has_run_out({}, {}, {}) ? Lane::Wait::passed : Lane::Wait::awaiting;
 }
 
