@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <tuple>
 #include <utility>
 
 #include "base/core/recent_rate.h"
@@ -34,7 +35,9 @@ bool WireEstimate::Traffic::live_is_behind() const {
 // On so many links that their common wire may be the cause.
 bool WireEstimate::is_queued(const Traffic& traffic, MachineTime now) {
   // Behind a switch or a shaper the queue is not in the sockets, but then nearly every link waits in it.
-  if (traffic.common_wait < others_wait_) others_wait_ -= (others_wait_ - traffic.common_wait) / kReviewsToForget;
+  const Duration lately = others_wait_swings_ ? foreign_.recent_peak() : traffic.common_wait;
+  if (lately < others_wait_) others_wait_ -= (others_wait_ - lately) / kReviewsToForget;
+  others_wait_swings_ &= lately > kCommonQueue;
   if (!clear_at_ || traffic.common_wait <= others_wait_ + kCommonQueue) clear_at_ = now;
   // One that stays, though live frames fit and the rest have given way, is others' traffic or a longer path.
   usual_wait_ += (traffic.common_wait - usual_wait_) / kReviewsAveraged;
@@ -42,6 +45,9 @@ bool WireEstimate::is_queued(const Traffic& traffic, MachineTime now) {
   if (has_moved) moved_to_ = usual_wait_;
   if (traffic.live.queued > 0 || has_moved) unsettled_at_ = now;
   if (now > std::max(*clear_at_, unsettled_at_) + 2 * kTimeToDrain) others_wait_ = traffic.common_wait;
+  const bool is_unexplained = *clear_at_ != now && traffic.live.queued == 0 && full_lately(now);
+  if (const std::optional<Duration> peak = foreign_.note(traffic.common_wait, is_unexplained, now))
+    std::tie(others_wait_, others_wait_swings_) = std::pair(*peak, true);
   if (traffic.near == NearLinks::clear) return false;
   const double share_of_live = traffic.limited ? kQueuedShareNearLimit : kQueuedShareOfLive;
   return traffic.live.queued > share_of_live * traffic.live.all ||
@@ -57,7 +63,11 @@ bool WireEstimate::is_outdated(const Traffic& traffic, MachineTime now) const {
 
 void WireEstimate::review(const Traffic& traffic, MachineTime now) {
   if (traffic.limited) limited_at_ = now;
-  if (is_outdated(traffic, now)) others_wait_ = std::exchange(*this, {}).others_wait_;
+  if (is_outdated(traffic, now)) {
+    const WireEstimate old = std::exchange(*this, {});
+    std::tie(others_wait_, others_wait_swings_, foreign_) =
+        std::tie(old.others_wait_, old.others_wait_swings_, old.foreign_);
+  }
   const bool queued = is_queued(traffic, now);
   const bool measured_afresh = now > lowered_at_ + RecentRate::kWindow;
   const bool draining = queued && now < lowered_at_ + kTimeToDrain;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/core/time.h"
+#include "node/sending/foreign_queue.h"
 
 namespace framealign {
 
@@ -48,7 +49,9 @@ class WireEstimate {
   double rate_ = std::numeric_limits<double>::infinity();
   double busy_rate_ = 0;  // delivered while the present queue has stood
   std::optional<MachineTime> clear_at_;
-  Duration others_wait_{};  // the part of the common wait that sending less does not shorten
+  Duration others_wait_{};           // the part of the common wait that sending less does not shorten
+  bool others_wait_swings_ = false;  // so that is its peak
+  ForeignQueue foreign_;
   Duration usual_wait_{};
   Duration moved_to_{};
   MachineTime unsettled_at_ = MachineTime::min();
