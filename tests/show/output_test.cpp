@@ -75,7 +75,10 @@ TEST_P(OutputTest, FramesMissedBeforeABlackoutAreNotCalledUnsynced) {
   const Viewer& after = watch({.cursor = cursor});
   rig_.world.run_for(3s);
   ASSERT_GT(after.groups.back().era, 1U);
-  EXPECT_GT(after.gapped(GapReason::slow_output), 200);
+  // The nodes vouch only for the frames that came once they had the time again.
+  EXPECT_GT(after.gapped(GapReason::slow_output), 100);
+  EXPECT_GT(after.gapped(GapReason::slow_output) + after.gapped(GapReason::missed), 500);
+  EXPECT_EQ(after.gapped(GapReason::late), 0);
   EXPECT_EQ(after.gapped(GapReason::unsynced), 0);
 }
 

@@ -440,6 +440,13 @@ class Barrier final : public Output, private Feeds::Observer {
     const bool was_stopped = away_until_ > track.state().lapse.from;
     if (was_stopped && may_have_forgotten_runs(outer_supply(feed), lost_touch_at(track, now)))
       track.runs().note_forgotten_runs();
+    // They may have said so while the output was still at its place from before the lapse.
+    for (const CameraFetcher::Holder& holder : feed.supply.holders()) {
+      if (holder.listening_since) track.blame().note_store_began(now - *holder.listening_since, instant);
+    }
+    // Stores take the last frames before a jump of the time for older than they are.
+    for (const Skip& skip : follower_.view().skips)
+      track.blame().note_ages_unknown_through(std::min(skip.to + kJumpNotice, instant));
     // A horizon is the time of a bundle's first frame.
     const Duration longest_bundle = track.state().progress.rate.period() * static_cast<int64_t>(kMaxBundleFrames);
     const ClusterTime horizon = feed.supply.horizon();

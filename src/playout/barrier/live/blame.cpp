@@ -95,15 +95,18 @@ void Blame::end_lapse(ClusterTime horizon) {
 }
 
 // A store that has restarted no longer knows which of its frames came in time, and the other holder may answer last.
-void Blame::note_store_began(Duration ago) {
-  if (!in_lapse()) return;
-  ages_forgotten_through_ = std::max(ages_forgotten_through_, rules_.sealed - std::max(ago - kMaxLiveAge, 0ns));
+void Blame::note_store_began(Duration ago, ClusterTime falling_due) {
+  note_ages_unknown_through(falling_due - std::max(ago - kMaxLiveAge, 0ns));
+}
+
+void Blame::note_ages_unknown_through(ClusterTime time) {
+  if (in_lapse()) ages_forgotten_through_ = std::max(ages_forgotten_through_, time);
 }
 
 // Earlier instants no longer tell how long ago something was, and stores took the old era's last frames for late.
 void Blame::enter_era(ClusterTime present) {
   absences_.clear();
-  if (in_lapse()) ages_forgotten_through_ = std::max(ages_forgotten_through_, present);
+  note_ages_unknown_through(present);
 }
 
 bool Blame::came_in_time(ClusterTime instant) const {

@@ -32,7 +32,9 @@ class Blame {
   void begin_lapse(ClusterTime from);
   void end_lapse(ClusterTime horizon);  // the stores have now spoken of all that they have not overwritten
   Lapse lapse_for_cursor() const;
-  void note_store_began(Duration ago);
+  void note_store_began(Duration ago) { note_store_began(ago, rules_.sealed); }
+  void note_store_began(Duration ago, ClusterTime falling_due);
+  void note_ages_unknown_through(ClusterTime time);  // for the present lapse
   void follow_encoder(const EntryHeader& header);
   void excuse_start(Range owed);
   void enter_era(ClusterTime present);
