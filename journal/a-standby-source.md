@@ -31,6 +31,27 @@ In the simulator, with a GOP of 500 ms and a delay of 100 ms, the longest hole o
 - **A new tenure is a source with pictures.** A first source that restarted within a GOP got its name back 320 ms before its first frame, and the stores gave it the 500 ms that a new source has. The standby let a keyframe pass. Now only a frame, or a takeover at one, ends the silence.
 - **Instants tell exposures apart.** Two agents can give one free-running exposure instants that are over half a period apart, so a change of source lost it or gave it twice. Outputs now compare capture times.
 
+## When nodes fail too
+
+A source that died with a rack was replaced half a second late, and the verdict said held, because any node's fault excused a standby. With that excuse gone, there were three causes. The first guess, that the dead nodes' last word held the standby up, was the least of them.
+
+| Cause | Change | What it gained by itself |
+| --- | --- | --- |
+| The standby turned to a new store, which gave a source of unknown ways 500 ms and meanwhile said that it heard it | A store says nothing until it has heard a frame or the time is up | With the next change, the reported show's hole fell from 750 ms to 250, its GOP |
+| A dead store had last said that it heard the source, and is found to be dark only after about 130 ms | Its word lapses once it has owed an answer for 60 ms, since before another store missed the frames | Without it, 1 of 10 seeds of `standby-takes-over-as-a-rack-fails` loses a keyframe |
+| A store that stood in for another took its wait for the first frame to be the source's usual pause | A pause counts only between frames that follow each other | In `deaf-relay-returns`, five keyframes had passed |
+
+We then drew 120 simulated shows of five cameras, with 3 to 9 nodes, GOPs of 250 ms to 1 s, and no or two B-frames. The source was killed, paused, cut off or lost power. In half of them a rack lost power too, from 800 ms before that to 50 ms after.
+
+| The longest hole, beyond one GOP | Before | After |
+| --- | --- | --- |
+| 300 takeovers with no other fault | 83 ms | 83 ms |
+| 300 with a rack's loss | 2,233 ms, and over 100 in 42 of 60 shows | 83 ms |
+
+Eight real encoders that were killed at different points of a 1 s GOP froze for 133 to 1,000 ms. That was before these changes, on a shared machine, so [the cure of the last picture](bugs/a-dead-encoders-last-picture-held-up-its-standby.md) had already ended the missed keyframes that were reported there.
+
+A store still takes a pause of its own network for the source's, so it is slow to miss the source for up to 2 s after a short cut. Counting only the encoder's pauses would cure that, but a lossy path would then change the source at every late packet. That was not tried.
+
 ## Not done
 
 A live output drops the whole bundle that straddles a change, so up to a run of B-frames is skipped. A stream carries frames in decode order, and their reference would show an exposure twice.

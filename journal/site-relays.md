@@ -51,3 +51,12 @@ One credit stands for all of a relay's readers, and three bugs came from what it
 
 Of two relays that both pulled, the one that had begun later kept the job. That is right when it took over from a deaf partner. But one that is cut off from everything also begins later, and on its return its partner gave way 400 ms before it could be read.
 A relay that has been deaf now loses its claim, and none gives way until its link to its partner is up.
+
+## Two networks
+
+At first each relay of a pair had an address on one network. That outlasts the loss of either a relay or a network, but not both: in `relay-and-rack-fail-while-a-network-is-cut` a picture froze for 3.8 s, and 2,382 of 11,520 frames were withheld.
+
+A relay now listens on both, and outputs reach it by twin links, as they do a node. That needed no new logic, since a relay was already a member to them. The same show withholds nothing in 21 seeds, with a worst freeze of 0.24 ms.
+A relay could have told its second address in its Welcome, with no setting. But an output that starts while the first network is down would never hear it.
+
+The link by which the pair agree is a single one, which calls again by the other network. Both pull until it has, which costs only room on the line.
