@@ -1,10 +1,11 @@
-# The build types Sanitize and Fuzz. Both are for Clang, whose checked code is quicker than GCC's (journal/ci-time.md).
+# The build types Sanitize, Fuzz and Threads. All are for Clang, whose checked code is quicker than GCC's (journal/ci-time.md).
 # It warns of a deprecated call inside GCC 12's std::stable_sort.
 set(checks "-g1 -D_GLIBCXX_ASSERTIONS -fsanitize=address,undefined -fno-sanitize-recover=all \
   -Wno-deprecated-declarations")
 foreach(language C CXX)
   set(CMAKE_${language}_FLAGS_SANITIZE "-O2 ${checks}")
   set(CMAKE_${language}_FLAGS_FUZZ "-O1 ${checks} -fsanitize=fuzzer-no-link")
+  set(CMAKE_${language}_FLAGS_THREADS "-O1 -g1 -fsanitize=thread -Wno-deprecated-declarations")
 endforeach()
 
 # The library and the plugins are loaded by programs that have no runtime of their own, so all share one.

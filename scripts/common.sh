@@ -6,7 +6,7 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 readonly KIB_PER_COMPILER=1200000
 # Tests with these labels run on the real clock and judge by it, so they wait until the others are over.
 # shellcheck disable=SC2034
-readonly REAL_TIME='^(real_time|client|drill|io)$'
+readonly REAL_TIME='^(real_time|client|drill|flood|io)$'
 
 # With both of these, the compiler's cache serves a checkout in any folder.
 export CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1

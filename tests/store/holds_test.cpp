@@ -75,6 +75,19 @@ TEST_F(Holds, TheRingGrowsToKeepWhatARecordingLacks) {
   EXPECT_EQ(standing().lacked_entries, 10'000);
 }
 
+TEST_F(Holds, ACameraIsKeptThoughItsPlaceOnceHadANameThatNoHoldCovers) {
+  hold();
+  StoredCamera& stranger = *store_->open_camera("stranger", Store::Use::reading).value();
+  ++stranger.pins;
+  world_.run_for(1s);
+  --stranger.pins;
+  store_->forget_if_unused(stranger);
+  camera_ = store_->open_camera("camera-2", Store::Use::writing).value();
+  ASSERT_EQ(camera_, &stranger);
+  capture(10);
+  EXPECT_EQ(lacked(), (std::vector<Range>{{kRun, 0, 10}}));
+}
+
 TEST_F(Holds, ItDoesNotGrowForARecordingThatKeepsUp) {
   drive_.size_limit = 200 * kSegmentBytes;
   for (int second = 0; second < 100; ++second) {

@@ -31,6 +31,29 @@ TEST(LogIndex, AgreesWithAPlainMapThroughRandomChanges) {
   }
 }
 
+TEST(LogIndex, EntriesStayInPlaceWhileStretchesComeAndGoAcrossPages) {
+  std::mt19937_64 random(4);
+  LogIndex index;
+  std::map<Position, const Held*> plain;
+  for (uint64_t step = 0; step < 3000; ++step) {
+    const uint64_t first = random() % 300;
+    const Range range{1 + random() % 2, first, first + 1 + random() % 80};
+    if (random() % 2 == 0) {
+      index.erase(range);
+      plain.erase(plain.lower_bound(range.start()), plain.lower_bound(range.limit()));
+    }
+    for (Position next = range.start(); step % 3 == 0 && next < range.limit(); next.index += 1 + step % 2) {
+      if (!plain.contains(next)) plain[next] = &index.insert(next, {.offset = next.index});
+    }
+    const Range asked{1 + random() % 2, random() % 100, 100 + random() % 300};
+    std::map<Position, const Held*> visited;
+    index.for_each(asked, [&](Position position, const Held& held) {
+      if (held.offset == position.index) visited[position] = &held;
+    });
+    ASSERT_EQ(visited, std::map(plain.lower_bound(asked.start()), plain.lower_bound(asked.limit())));
+  }
+}
+
 TEST(LogIndex, FindsTheBundleAndTheKeyframeBeforeATime) {
   LogIndex index;
   // Bundles: {0}, {1, 2, 3}, {4, 5, 6}.

@@ -1,5 +1,5 @@
 // How many small frames a second one node carries: node_flood NODE_CORES tcp|lanes THOUSANDS_OF_FRAMES_IN...
-// The node gets the first of this process's cores, and its peers the rest. The ring takes 3 GB of $TMPDIR.
+// The node gets the first of this process's cores, and its peers the rest. Its ring is in $TMPDIR.
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -8,11 +8,12 @@
 #include <csignal>
 
 #include "flood/parts/flood.h"
+#include "node/server/node.h"
 
 namespace framealign::flood {
 namespace {
 
-constexpr uint64_t kRingBytes = uint64_t{3} << 30;
+constexpr uint64_t kRingBytesPerCamera = 100'000;  // 2.5 s, so that it is being overwritten while it is measured
 
 struct Cores {
   cpu_set_t of_node{};
@@ -42,9 +43,9 @@ pid_t start(const LoneNode& node, const cpu_set_t& cores) {
 double percent(uint64_t part, uint64_t whole) { return 100.0 * static_cast<double>(part) / static_cast<double>(whole); }
 
 void measure(const Cores& cores, bool has_lanes, uint32_t thousands) {
-  const LoneNode node(kRingBytes, has_lanes);
-  const pid_t process = start(node, cores.of_node);
   const Flood flood{thousands * 10, static_cast<uint32_t>(CPU_COUNT(&cores.of_peers)), 2s, 3s, 1s};
+  const LoneNode node(std::max(flood.cameras * kRingBytesPerCamera, kMinRingBytes), has_lanes);
+  const pid_t process = start(node, cores.of_node);
   NodeReport before;
   NodeReport after;
   const Tally tally = run(node, flood, [&](RealHost& host, MachineTime warm_at) {

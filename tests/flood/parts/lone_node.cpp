@@ -35,7 +35,7 @@ void LoneNode::serve_until(const std::atomic<bool>& stop, bool tunes_the_heap) c
   HostOptions tuned = with_key(HostOptions::tuned_for(Role::node), Role::node);
   if (!tunes_the_heap) tuned.huge_heap_bytes = 0;
   const auto host = RealHost::create(tuned).value();
-  if (tunes_the_heap) io::warm_heap_for_ring(ring_bytes_);
+  if (tunes_the_heap) io::warm_heap_for_ring(kFirstRingBytes);
   const auto disk = host->open_disk(folder_ / "ring", {ring_bytes_, ring_bytes_}).value();
   const NodeOptions options{.name = "lone", .listen = address_, .advertise = address_, .seats = {{"lone", address_}}};
   const auto node = Node::start(*host, *disk, options, [](const Result<>& outcome) { testing::must(outcome); }).value();

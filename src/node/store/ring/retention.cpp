@@ -195,8 +195,9 @@ std::optional<ClusterTime> Retention::review(Honoured& honoured) {
 bool Retention::has_any_of(Honoured& honoured, const Ring::Segment& segment, bool with_its_trail) {
   std::map<uint32_t, RangeSet> by_camera;
   for (const auto& [camera_id, entries] : segment.stretches) {
-    const auto [kept, is_new] = by_camera.try_emplace(camera_id);
     const StoredCamera& log = cameras_[camera_id];
+    if (!honoured.covers(log)) continue;
+    const auto [kept, is_new] = by_camera.try_emplace(camera_id);
     if (is_new) kept->second = with_its_trail ? kept_in(honoured, log) : lacked_in(honoured, log);
     const std::optional<Range> first = kept->second.first_from(entries.start());
     if (first && first->start() < entries.limit()) return true;

@@ -50,7 +50,6 @@ WriterSession::~WriterSession() {
 Result<> WriterSession::on_message(Message& message) {
   ++receipt_.received;
   if (silent_) set_silent(false);
-  if (CatalogPort::handles(message)) return catalog_.on_message(message);
   payload_hash_ = message.payload_hash;
   if (message.type == static_cast<uint8_t>(Put::kType)) {
     Result<> result = gather(message);
@@ -58,6 +57,7 @@ Result<> WriterSession::on_message(Message& message) {
     return result;
   }
   take_arrived();
+  if (CatalogPort::handles(message)) return catalog_.on_message(message);
   return wire::dispatch<Relay, Expect, Heartbeat, Claim, Release, Dropped, Survey, Padding>(
       message, [&](const auto& body) { return handle(body, message.payload); });
 }
@@ -159,7 +159,7 @@ Result<> WriterSession::handle(const Release& release, Bytes& /*payload*/) {
 Result<> WriterSession::gather(Message& message) {
   Arrived& arrived = arrived_.emplace_back();
   const Result<StoredCamera*> camera = decode_into(arrived.put, message.body)
-                                           ? check(arrived.put, message.payload)
+                                           ? admit(arrived.put, message.payload)
                                            : failure("message of type {} is malformed", message.type);
   if (!camera || *camera == nullptr) {
     arrived_.pop_back();
@@ -172,12 +172,12 @@ Result<> WriterSession::gather(Message& message) {
 }
 
 Result<> WriterSession::handle(const Relay& relay, Bytes& payload) {
-  return check(relay.put, payload).map([&](StoredCamera* camera) {
+  return admit(relay.put, payload).map([&](StoredCamera* camera) {
     if (Arrived arrived{relay.put, std::move(payload), camera}; camera != nullptr) take(arrived, &relay, host_.now());
   });
 }
 
-Result<StoredCamera*> WriterSession::check(const Put& put, const Bytes& payload) {
+Result<StoredCamera*> WriterSession::admit(const Put& put, const Bytes& payload) {
   if (refused_slots_.contains(put.slot)) {
     on_outcome(put.slot, put.header.position(), false);
     return nullptr;

@@ -62,7 +62,7 @@ class WriterSession : public Session, private Store::Writer {
   static Result<> handle(const Padding& /*padding*/, Bytes& /*payload*/) { return {}; }  // of protocol 2
 
   Result<> gather(Message& message);                                  // a Put
-  Result<StoredCamera*> check(const Put& put, const Bytes& payload);  // null if it was refused
+  Result<StoredCamera*> admit(const Put& put, const Bytes& payload);  // null if it was refused
   void take_arrived();
   void take(Arrived& arrived, const Relay* relay, MachineTime now);
   void refuse(const Claim& claim, std::string reason);

@@ -1,0 +1,78 @@
+#include "node/store/serve/writer_session.h"
+
+#include "store/store_fixture.h"
+
+namespace framealign {
+namespace {
+
+struct AgentsLink : Link {
+  void send(uint8_t type, ByteView body, Bytes /*payload*/) override {
+    if (type != static_cast<uint8_t>(Receipt::kType)) return;
+    const Receipt receipt = wire::decode<Receipt>(body).value_or(Receipt{});
+    for (const auto& [slot, range] : receipt.saved) confirmed[slot].add(range);
+  }
+  size_t queued_bytes() const override { return 0; }
+  const Identity& peer() const override { return identity; }
+  std::string peer_address() const override { return "agent"; }
+
+  Identity identity;
+  std::map<uint32_t, RangeSet> confirmed;  // by slot
+};
+
+class GatheredFrames : public StoreTest {
+ protected:
+  GatheredFrames() { EXPECT_TRUE(take(Claim{0, "camera", kRun})); }
+
+  template <class T>
+  Result<> take(const T& body, Bytes payload = {}, bool another_follows = false) {
+    const std::vector<std::byte> encoded = wire::encode(body);
+    Message message{static_cast<uint8_t>(T::kType), encoded, std::move(payload), {}, another_follows};
+    return session_.on_message(message);
+  }
+
+  Result<> take_frame(uint64_t index, bool another_follows, uint32_t slot = 0) {
+    const Entry entry = make_entry(index, 100);
+    return take(Put{slot, true, entry.header}, entry.payload, another_follows);
+  }
+
+  AgentsLink link_;
+  View view_;
+  Relays relays_{*process_, view_, "node"};
+  NodeCatalog catalog_{*process_, process_->open(drive_), 0};
+  WriterSession session_{*process_,
+                         *store_,
+                         relays_,
+                         catalog_,
+                         link_,
+                         {.purpose = Purpose::publish, .name = "agent"},
+                         [](const Put& /*put*/, MachineTime /*now*/) { return 0ns; }};
+};
+
+TEST_F(GatheredFrames, AreAllInTheStoreOnceTheLastHasCome) {
+  for (uint64_t index = 0; index < 100; ++index) ASSERT_TRUE(take_frame(index, index < 99));
+  for (uint64_t index = 0; index < 100; ++index) ASSERT_NE(camera_->index.find({kRun, index}), nullptr);
+  world_.run_for(1s);
+  EXPECT_EQ(link_.confirmed[0].ranges(), (std::vector<Range>{{kRun, 0, 100}}));
+}
+
+TEST_F(GatheredFrames, AreKeptThoughABadOneEndsTheLink) {
+  ASSERT_TRUE(take_frame(0, true));
+  EXPECT_FALSE(take_frame(1, true, 7));
+  EXPECT_NE(camera_->index.find({kRun, 0}), nullptr);
+  EXPECT_EQ(camera_->index.find({kRun, 1}), nullptr);
+}
+
+TEST_F(GatheredFrames, AreTakenBeforeTheirSlotIsReleased) {
+  ASSERT_TRUE(take_frame(0, true));
+  ASSERT_TRUE(take(Release{0}));
+  EXPECT_NE(camera_->index.find({kRun, 0}), nullptr);
+}
+
+TEST_F(GatheredFrames, AreSavedThoughTheOneThatWasToFollowNeverComes) {
+  ASSERT_TRUE(take_frame(0, true));
+  world_.run_for(1s);
+  EXPECT_EQ(link_.confirmed[0].size(), 1);
+}
+
+}  // namespace
+}  // namespace framealign
