@@ -17,9 +17,17 @@ constexpr double kWeightOfLatest = 0.1;
 constexpr Duration kLossMemory = 700ms;
 constexpr int kStallRatio = 3;
 constexpr Duration kRestAfterRefusal = 300ms;
+constexpr Duration kSpareLinkInterval = 1s;
 constexpr Duration kMeasureInterval = 1ms;  // it costs a system call
 
 }  // namespace
+
+// In a large cluster most links have no camera, and their heartbeats would be a third of what a node reads.
+void StoreLink::maintain(MachineTime now) {
+  if (up() && !has_cameras_ && now < maintained_at_ + kSpareLinkInterval) return;
+  maintained_at_ = now;
+  WriterLink::maintain(now);
+}
 
 bool StoreLink::assess(MachineTime now, Duration quickest_lag, Duration least_silence, bool must_relay) {
   const Duration stall = kStallMargin + (relief_ != Relief::none ? kLongTurn : 0ns) + kStallRatio * quickest_lag;

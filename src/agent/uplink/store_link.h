@@ -42,6 +42,8 @@ class StoreLink : public WriterLink {
             std::shared_ptr<lane::WireBudget> budget = nullptr)
       : WriterLink(host, address, hello, std::move(budget)), observer_(observer) {}
 
+  void maintain(MachineTime now);
+  void note_camera() { has_cameras_ = true; }  // that it holds or stands in for
   // Judges it against the quickest store, because when all are slow the cause is our own uplink.
   // Returns whether its health changed.
   bool assess(MachineTime now, Duration quickest_lag, Duration least_silence, bool must_relay);
@@ -117,6 +119,8 @@ class StoreLink : public WriterLink {
   bool room_to_spare_ = true;
   Relief relief_ = Relief::none;
   bool was_behind_ = false;
+  bool has_cameras_ = false;
+  MachineTime maintained_at_;
   ClusterTime saves_until_{};
   ClusterTime saves_after_{};
   ClusterTime at_risk_{};

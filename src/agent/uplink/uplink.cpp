@@ -306,7 +306,9 @@ void Uplink::route(CameraUplink& camera, MachineTime now) {
 // By each network. Returns the link that is of most use to the camera.
 StoreLink& Uplink::introduce(CameraUplink& camera, StoreLink& first) {
   for (StoreLink* store : {&first, first.twin()}) {
-    if (store != nullptr && camera.lease.introduce_to(*store)) bring_up_to_date(camera, *store);
+    if (store == nullptr) continue;
+    store->note_camera();
+    if (camera.lease.introduce_to(*store)) bring_up_to_date(camera, *store);
   }
   StoreLink& best = first.best();
   StoreLink* twin = best.twin();
