@@ -31,3 +31,21 @@ store's by about 100 MiB, most likely frames from other nodes that its barriers 
 due, and served them from its disk. If the disk was behind, they were nowhere. With 5.8 Gbps of cameras on two disks that write 4.8, the simulator
 withheld 901 live frames, and none once the limit was lifted, nor with disks that write 1.5. Frames leave memory after 1.5 s anyway, so the
 show bounds the use, and the default limit is now half of the machine's memory.
+
+## Ready for a failover
+
+**Problem.** The heap was warmed a third ahead of its use, but a survivor of three grows by half. So it warmed the difference, and then a third of the new total, at [the worst moment](what-an-overloaded-node-gives-up.md).
+
+**Choice.** The store says what it would hold after a failure. It needs no view for that: agents also claim each camera at the store that stands by for it, so the growth is the claimed cameras over the flowing ones, and at most a half. That falls to 1 as soon as it has taken over, so nothing more is warmed.
+The warming threads run only on idle cores. They touch each page themselves, because `madvise` would hold the address space's lock while such a thread waited for a core.
+
+360 cameras on nodes of two cores, one run each on a shared machine. Other changes lie between the two builds, but none to the warming.
+
+| | Before | After |
+| --- | --- | --- |
+| A node's memory before the loss | 572 MB | 673 MB |
+| A survivor's peak | 903 MB | 746 MB |
+| Warming in the 1.5 s after the loss, in core-seconds | 0.6 to 0.8 | 0.005 |
+| The loop's wait for a core in that time | 24 to 31% | 6 to 13% |
+
+Threads that read the disk now have a niceness of 10. With 19 a busy machine would hold a read up for hundreds of milliseconds, by our estimate. On a node of one core the loop still waits up to 30% of the time while recorders catch up, where it was 50%.

@@ -76,7 +76,7 @@ Many streams of the lower priority break meanwhile, 73 of 128 at 1.25, so the ch
 
 The check from outside found that a camera which closed while it was left out never had its last frames named. The entry that ends a run had been left out too. It is now always on offer.
 
-## What is left
+## What was left
 
-Taking frames in and saving them is never put off, and is most of the cost of the show above. So leaving streams out has little leverage there, and the cuts are deep.
+[A later entry](what-an-overloaded-node-gives-up.md) puts off saving, and replaces the governor. At this point, taking frames in and saving them was never put off, and is most of the cost of the show above. So leaving streams out has little leverage there, and the cuts are deep.
 To spare more, a node would have to tell agents to keep their least important cameras for later. Relays have no such governor.

@@ -212,5 +212,16 @@ TEST_F(ShortOfCpu, AStallThatItCatchesUpOnCostsNoCamera) {
   }
 }
 
+TEST_F(ShortOfCpu, StallsPutOffNeitherSavingNorARecorderThatIsInStep) {
+  add_readers(5);
+  play(1s);
+  for (int step = 0; step < 500; ++step) {
+    if (step % 50 < 15) host_.felt.backlog = std::max<Duration>(host_.felt.backlog, 120ms);
+    play(kPeriod);
+    ASSERT_FALSE(store_.overload().puts_off(Precedence::recorder, true)) << step;
+  }
+  EXPECT_EQ(reliefs_.back(), Relief::backlogs);
+}
+
 }  // namespace
 }  // namespace framealign

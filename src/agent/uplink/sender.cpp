@@ -24,7 +24,7 @@ ArrivalAge age_on_leaving(const Outbox::Waiting& waiting, MachineTime now) {
   return arrival_age(header.age_us * 1us + (now - waiting.arrived) + reordering * header.rate.period());
 }
 
-constexpr auto is_overloaded = [](const auto& item) { return item.second->answers() && item.second->is_overloaded(); };
+constexpr auto kIsOverloaded = [](const auto& item) { return item.second->answers() && item.second->is_overloaded(); };
 
 bool is_soon_overwritten(const Outbox::Waiting& waiting, const StoreLink& store) {
   return store.at_risk() != ClusterTime{} &&
@@ -247,7 +247,7 @@ Shortage::Sample Sender::sample(MachineTime now) {
   sample.full = !std::exchange(had_room_, false) ||
                 all_are([](const Cable& cable) { return cable.queued >= std::min(cable.in_use, kCopies); });
   // An uplink that has not been short so far is not what the sockets wait for.
-  if (!shortage_.one_copy() && std::ranges::any_of(stores_, is_overloaded))
+  if (!shortage_.one_copy() && std::ranges::any_of(stores_, kIsOverloaded))
     sample.full = sample.brimming = sample.live_waits = false;
   input_rate_ = 0;
   for (const Outbox* outbox : outboxes_) {

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kReviewInterval = 100ms;
 constexpr int kLeastSamples = 2;
+constexpr int kSamplesOfShortTurns = 4;
 constexpr double kSaturated = 0.03;  // of the time idle
 constexpr double kLittleIdle = 0.1;
 
@@ -17,17 +18,20 @@ constexpr int kSpareOverLine = 2;
 constexpr Duration kLongestLine = 500ms;
 constexpr Duration kLeastLimit = 24ms;
 constexpr Duration kLookAhead = 200ms;  // until a decision has its effect
+constexpr Duration kTimeToSettle = 300ms;
 constexpr Duration kTimeToDrain = 1500ms;
 
 // What can wait does so as soon as any backlog stands.
 constexpr Duration kStandingBacklog = 20ms;
 constexpr double kStandingPressure = 0.33;
 constexpr double kPressureToPutOffSaving = 0.6;
-constexpr double kPlainExcess = 0.25;
+constexpr double kSteepGrowth = 0.25;
+constexpr Duration kIdleMemory = 700ms;
 // It then tries saving again after this long with time to spare, which doubles each time that that was too soon.
 constexpr Duration kLeastPutOff = 500ms;
 constexpr Duration kMostPutOff = 4s;
-constexpr double kMostThatSavingCosts = 0.45;  // of the time
+constexpr Duration kTimeToProveRoom = 1500ms;
+constexpr double kMostThatSavingCosts = 0.35;  // of the time
 // Agents with backlogs send three times as much, so they are let in a few at a time while the node has time to spare.
 constexpr double kBacklogsPerIdle = 0.25;
 constexpr double kLeastIdleForBacklogs = 0.02;
@@ -86,6 +90,7 @@ void Governor::review(const Streams& streams, MachineTime now) {
   const Duration elapsed = now - reviewed_at_;
   const double idle = line_stood_ ? 0 : idle_share(now);
   recent_idle_ += (idle - recent_idle_) * kWeightOfLatest;
+  lasting_idle_ += (idle - lasting_idle_) * std::min(to_seconds(elapsed) / to_seconds(kIdleMemory), 1.0);
   const double carried =
       static_cast<double>(streams.sent - std::exchange(sent_at_review_, streams.sent)) / to_seconds(elapsed);
   carried_ += (carried - carried_) * (relief_ == Relief::none ? 1 : kWeightOfLatest);
@@ -94,14 +99,18 @@ void Governor::review(const Streams& streams, MachineTime now) {
   turns_.update(is_busy ? standing_ : 0ns, std::min(streams.least_to_spare / kSpareOverTurn, kLongestTurn), elapsed);
   line_.update(std::max(is_busy ? streams.usual_wait : 0ns, line_stood_ ? streams.wait_in_line : 0ns),
                std::min(streams.usual_to_spare / kSpareOverLine, kLongestLine), elapsed);
+  const Duration usual_turn = samples_ < kSamplesOfShortTurns ? elapsed / samples_ : 0ns;
   std::tie(reviewed_at_, idle_at_review_) = std::tie(now, idle_);
   std::tie(standing_, line_stood_, samples_) = std::tuple(Duration::max(), true, 0);
 
   const Backlog& worst = turns_.pressure() > line_.pressure() ? turns_ : line_;
+  // The driver's backlog can be only a recorder's burst, which holds up no turn.
+  const bool is_steep = worst.growth >= kSteepGrowth && (&worst == &line_ || usual_turn > worst.length / 2);
+  steep_reviews_ = is_steep ? steep_reviews_ + 1 : 0;
   const Relief next = next_relief(worst, streams, now);
   adjust_backlogs(next, std::min(idle, recent_idle_));
   if (relief_ < Relief::saving && next >= Relief::saving)
-    put_off_for_ = now < saves_from_ + kMostPutOff ? std::min(2 * put_off_for_, kMostPutOff) : kLeastPutOff;
+    put_off_for_ = now < saves_from_ + kTimeToProveRoom ? std::min(2 * put_off_for_, kMostPutOff) : kLeastPutOff;
   if (next >= Relief::saving && (relief_ != Relief::saving || recent_idle_ < kLittleIdle))
     saves_from_ = now + put_off_for_;
   if (std::exchange(relief_, next) < next) tightened_at_ = now;
@@ -116,14 +125,17 @@ Relief Governor::next_relief(const Backlog& worst, const Streams& streams, Machi
   };
   if (!stands(turns_) && !stands(line_)) {
     const bool too_soon = relief_ == Relief::saving && now < saves_from_ && recent_idle_ < kMostThatSavingCosts;
-    return relief_ == Relief::none || too_soon ? relief_ : step(relief_, -1);
+    if (relief_ == Relief::none || too_soon) return relief_;
+    return relief_ == Relief::backlogs && lasting_idle_ > kLittleIdle ? Relief::repair : step(relief_, -1);
   }
   if (relief_ < Relief::backlogs) return worst.pressure() >= 1 ? Relief::backlogs : step(relief_, 1);
   // What it has just put off may be enough, once the work on hand is done.
-  if (worst.excess() <= 0 || (now < tightened_at_ + kLookAhead && worst.growth < kPlainExcess)) return relief_;
-  if (relief_ == Relief::backlogs && (line_.pressure() >= kPressureToPutOffSaving || turns_.pressure() >= 1))
-    return Relief::saving;
-  return worst.pressure() >= 1 ? Relief::cameras : relief_;
+  const bool is_steep = steep_reviews_ >= 2;
+  if (worst.excess() <= 0 || (now < tightened_at_ + kTimeToSettle && !is_steep)) return relief_;
+  if (relief_ == Relief::saving) return worst.pressure() >= 1 ? Relief::cameras : relief_;
+  // A node that had time to spare a moment ago has only been held up, as by its host.
+  const bool lasts = is_steep || lasting_idle_ <= kLittleIdle;
+  return line_.pressure() >= kPressureToPutOffSaving || (lasts && turns_.pressure() >= 1) ? Relief::saving : relief_;
 }
 
 void Governor::adjust_backlogs(Relief next, double idle) {

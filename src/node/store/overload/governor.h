@@ -71,6 +71,8 @@ class Governor {
   Duration idle_{};
   Duration idle_at_review_{};
   double recent_idle_ = 0;  // as a share of the time
+  double lasting_idle_ = 0;
+  int steep_reviews_ = 0;  // in a row
 };
 
 }  // namespace framealign

@@ -80,8 +80,10 @@ uint64_t Overload::add(Stream& stream) {
 // Nothing stops altogether, or its peer would take this node for stuck.
 bool Overload::is_trickle_time() const { return samples_ % kSamplesPerTrickle == 0; }
 
-bool Overload::puts_off(Precedence precedence) const {
-  const Relief from = precedence == Precedence::repair ? Relief::repair : Relief::history;
+// A recorder that is in step costs no more than a live output, and would cost far more later, from the disk.
+bool Overload::puts_off(Precedence precedence, bool is_in_memory) const {
+  Relief from = precedence == Precedence::repair ? Relief::repair : Relief::history;
+  if (precedence == Precedence::recorder && is_in_memory) from = Relief::saving;
   return relief() >= from && precedence < Precedence::expiring && !is_trickle_time();
 }
 

@@ -37,7 +37,7 @@ class Overload {
 
   CpuLine& line() { return line_; }
   Duration held_up(MachineTime now) const;  // by a long turn or the want of a core, just now
-  bool puts_off(Precedence precedence) const;
+  bool puts_off(Precedence precedence, bool is_in_memory = false) const;
   bool takes_backlog_of(uint64_t writer) const;  // just now
   Relief relief() const { return governor_.relief(); }
   uint32_t streams_left_out() const { return streams_left_out_; }

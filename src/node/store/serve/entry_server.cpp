@@ -94,15 +94,16 @@ void EntryServer::serve() {
   } while (has_room && !in_memory_.empty());
 }
 
-bool EntryServer::is_put_off(Precedence precedence, MachineTime now) {
-  if (!store_.overload().puts_off(precedence)) return false;
+bool EntryServer::is_put_off(Precedence precedence, bool is_in_memory, MachineTime now) {
+  if (!store_.overload().puts_off(precedence, is_in_memory)) return false;
   serve_timer_->set(now + Governor::kSampleInterval / 2);
   return true;
 }
 
-bool EntryServer::may_send(const OpenFetch& fetch, ClusterTime time, MachineTime now) {
+bool EntryServer::may_send(const OpenFetch& fetch, ClusterTime time, bool is_in_memory, MachineTime now) {
   const Precedence precedence = precedence_of(fetch, time);
-  return !is_put_off(precedence, now) && flow_.may_send(precedence, now) && place_.may_send(precedence, now);
+  return !is_put_off(precedence, is_in_memory, now) && flow_.may_send(precedence, now) &&
+         place_.may_send(precedence, now);
 }
 
 bool EntryServer::send_from_memory(MachineTime now) {
@@ -112,7 +113,7 @@ bool EntryServer::send_from_memory(MachineTime now) {
   bool has_room = true;
   for (auto item = fetch.next(); item && item->held.in_memory != nullptr && fetch.is_its_turn_for(item->held);
        item = fetch.next()) {
-    has_room = may_send(fetch, item->held.time, now);
+    has_room = may_send(fetch, item->held.time, true, now);
     if (!has_room) break;
     fetch.rest.first = item->position.index + 1;
     send_entry(fetch, *item->held.in_memory, now);
@@ -127,7 +128,7 @@ bool EntryServer::send_what_was_read(MachineTime now) {
   if (place != fetches_.end() && place->second.number == read.fetch_number) {
     OpenFetch& fetch = place->second;
     if (read.entry) {
-      if (!may_send(fetch, read.entry->header.bundle_time, now)) return false;
+      if (!may_send(fetch, read.entry->header.bundle_time, false, now)) return false;
       send_entry(fetch, *read.entry, now);
     }
     if (--fetch.reads == 0) line_up(place, now);
@@ -154,7 +155,7 @@ void EntryServer::read_ahead(MachineTime now) {
   while (!on_disk_.empty() && read_bytes_ + in_one_read <= most) {
     const OpenFetch& first = fetches_.at(on_disk_.begin()->ticket);
     const std::optional<StoredCamera::Item> item = first.next();
-    if (item && is_put_off(precedence_of(first, item->held.time), now)) return;
+    if (item && is_put_off(precedence_of(first, item->held.time), false, now)) return;
     read_some(in_one_read, now);
   }
 }

@@ -214,14 +214,18 @@ void Subscription::walk_until(ClusterTime until, MachineTime now) {
         notice_cold_stretch(position);
         break;
       }
-      awaits_keyframe_ = is_source_ && (is_left_out_ || (awaits_keyframe_ && !held.key));
-      is_source_ && !awaits_keyframe_ ? sender_.offer(*this, held, now) : notice(position, held);
+      pass_on(position, held, now);
       ++position.index;
       next_ = position;
       last_time_ = held.time;
     }
   }
   set_at_end(true);
+}
+
+void Subscription::pass_on(Position position, const Held& held, MachineTime now) {
+  awaits_keyframe_ = is_source_ && (is_left_out_ || (awaits_keyframe_ && !held.key));
+  is_source_ && !awaits_keyframe_ ? sender_.offer(*this, held, now) : notice(position, held);
 }
 
 void Subscription::notice(Position position, const Held& held) {

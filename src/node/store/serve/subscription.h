@@ -71,6 +71,7 @@ class Subscription : private StoredCamera::Watcher, private Overload::Stream {
   void take_back_queued();
   LogIndex::Stretch stretch_ahead() const;
   void walk_until(ClusterTime until, MachineTime now);
+  void pass_on(Position position, const Held& held, MachineTime now);
   void tell_of_earlier_runs();
   void tell_of_arrivals(Range range);
   ClusterTime limit(MachineTime now) const;
