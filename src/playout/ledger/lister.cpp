@@ -26,6 +26,11 @@ bool is_of_a_newer_view(const Membership& theirs, const View& view) {
   return std::tie(theirs.era, theirs.epoch, theirs.version) > std::tie(view.era, view.epoch, view.version);
 }
 
+// A node answers in turn, so while its bytes keep coming the answer is only behind frames on a congested link.
+bool owes_an_answer(const LedgerLink& store, const auto& open_round, MachineTime now) {
+  return open_round && now - open_round->began > kAnswerOverdue && store.has_sent_nothing_for(kAnswerOverdue, now);
+}
+
 bool is_well_formed(const RunHolding& run) {
   uint64_t end = 0;
   return check_log_name(run.log) && std::ranges::all_of(run.saved, [&](const SavedSpan& span) {
@@ -294,7 +299,6 @@ Circumstances Lister::survey_members(const View& view, MachineTime now, Listing&
   Circumstances found{.query = *query_, .next_round = round_.number + 1, .answered_round = round_.number};
   std::map<std::string_view, ClusterTime> asked_at;
   std::vector<ClusterTime> at_risk;
-  size_t unsure_members = 0;
   for (const Member& member : view.members) {
     const auto entry = dialogues_.find(stores_.find(member.name));
     if (entry == dialogues_.end() || !has_answered(entry->second)) {
@@ -308,14 +312,11 @@ Circumstances Lister::survey_members(const View& view, MachineTime now, Listing&
     at_risk.push_back(dialogue.summary.at_risk);
     if (const ClusterTime oldest = dialogue.summary.oldest; oldest != ClusterTime{})
       summary.oldest = summary.oldest == ClusterTime{} ? oldest : std::min(summary.oldest, oldest);
-    // A node answers in turn, so while its bytes keep coming the answer is only behind frames on a congested link.
-    const bool is_overdue = dialogue.open && now - dialogue.open->began > kAnswerOverdue &&
-                            entry->first->has_sent_nothing_for(kAnswerOverdue, now);
+    const bool is_overdue = owes_an_answer(*entry->first, dialogue.open, now);
     if (!is_overdue && dialogue.summary.coverage != Coverage::loading)
       asked_at[member.name] = dialogue.answered.cluster_time;
     if (is_overdue || dialogue.summary.coverage != Coverage::whole) {
       summary.silent_members.push_back(member.name);
-      unsure_members += !is_overdue && dialogue.summary.coverage == Coverage::partial ? 1 : 0;
     } else {
       found.answered_round = std::min(found.answered_round, dialogue.answered.number);
     }
@@ -329,8 +330,6 @@ Circumstances Lister::survey_members(const View& view, MachineTime now, Listing&
     found.silent_members = std::max(found.silent_members, kCopies);
   found.horizon = summary.horizon = std::max(summary.horizon, listing_.horizon);
   if (may_have_forgotten_a_member(view)) found.silent_members = std::max<size_t>(found.silent_members, 1);
-  // A recorder still waits for them, since an operator may yet bring back such a node's right disk.
-  found.silent_keep_nothing = is_replay_ && view.era != 0 && unsure_members == found.silent_members;
   found.skips = view.skips;
   summary.may_lack_sources = may_hide_records(
       view.members, [&](const Member& member) { return std::ranges::count(summary.silent_members, member.name) > 0; });
@@ -367,6 +366,16 @@ void Lister::recall_silent_members(Circumstances& found, Listing& summary) const
     }
     least_horizon = std::min(least_horizon, horizon);
   }
+  const auto has_listed_all_it_holds = [this](const std::string& name) {
+    const auto entry = dialogues_.find(stores_.find(name));
+    return entry != dialogues_.end() && has_answered(entry->second) &&
+           entry->second.summary.coverage == Coverage::partial &&
+           !owes_an_answer(*entry->first, entry->second.open, host_.now());
+  };
+  // A recorder still waits for them, since an operator may yet bring back such a node's right disk.
+  found.silent_keep_nothing = is_replay_ && asked_at_ != ClusterTime{} &&
+                              found.silent_members == summary.silent_members.size() &&
+                              std::ranges::all_of(summary.silent_members, has_listed_all_it_holds);
   // A node keeps what a recorder lacks, however old that is.
   if (!is_replay_ || !summary.members_silent_since || round_.cluster_time == ClusterTime{}) return;
   found.silent_keep_after = least_horizon;
