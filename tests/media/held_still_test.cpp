@@ -132,6 +132,17 @@ TEST(HeldStill, ARunThatGoesOnAtARecoveryPointBeginsWithNoKeyframe) {
   }
 }
 
+TEST(HeldStill, AnEncoderThatWasPromptIsSaidToHoldNothingOnlyAfterALongStill) {
+  PromptScreen screen("keyint=15:bframes=0:scenecut=0");
+  screen.show(90);
+  screen.be_still(kLongSilence);
+  EXPECT_TRUE(screen.sent<ExpectFrames>().empty());
+  screen.rest(kLongSilence + 500ms);
+  const std::vector<ExpectFrames> words = screen.sent<ExpectFrames>();
+  ASSERT_EQ(words.size(), 1U);
+  EXPECT_TRUE(words.front().is_still);
+}
+
 // One that is unsynced would keep the rest of its GOP from a complete output.
 TEST(HeldStill, APictureThatALongStillPartsFromItsBFramesIsNotDoubted) {
   for (int64_t moving = 70; moving < 74; ++moving) {

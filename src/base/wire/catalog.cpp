@@ -31,6 +31,14 @@ RunProgress progress_of(const KnownSource& source, const ManifestRun& run) {
   return all;
 }
 
+// By one open source's word.
+void add_what_may_come(RunStanding& standing, const ManifestRun& run, const RunProgress& progress, uint64_t entries) {
+  if (run.open()) standing.is_still = progress.is_still && (standing.is_still || !standing.may_grow);
+  standing.may_grow |= run.open();
+  standing.to_come.add({run.run, progress.entries, entries});
+  for (const Range& unsaved : progress.unsaved) standing.to_come.add(unsaved);
+}
+
 // The second word may be an old one, so it does not reopen an era.
 void merge_eras(std::vector<RunEra>& eras, const std::vector<RunEra>& others) {
   for (const RunEra& other : others) {
@@ -287,10 +295,7 @@ RunStanding Catalog::standing_of(const std::vector<Listing>& listings) const {
     if (speaker == nullptr || listing.knows_more_than(*speaker)) speaker = &listing;
     if (run.saved || !is_open(listing.source->manifest.source)) continue;
     if (saver == nullptr || listing.knows_more_than(*saver)) saver = &listing;
-    if (run.open()) standing.is_still = progress.is_still && (standing.is_still || !standing.may_grow);
-    standing.may_grow |= run.open();
-    standing.to_come.add({run.run, progress.entries, entries});
-    for (const Range& unsaved : progress.unsaved) standing.to_come.add(unsaved);
+    add_what_may_come(standing, run, progress, entries);
   }
   invariant(speaker != nullptr);
   standing.listed = *speaker->run;
