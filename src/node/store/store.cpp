@@ -171,10 +171,15 @@ void Store::describe_itself(Notices& notices, const Advance& credit) const {
   notices.draining = draining_;
 }
 
+void Store::add_saved(StoredCamera& camera, Range entries) {
+  logs_begun_ += camera.saved.empty() ? 1 : 0;
+  camera.saved.add(entries);
+}
+
 void Store::note_found(StoredCamera& camera, Range entries, ClusterTime newest) {
   found_until_ = std::max(found_until_, newest);
   saved_until_ = std::max(saved_until_, newest);
-  camera.saved.add(entries);
+  add_saved(camera, entries);
   camera.note_entry({entries.run, entries.end - 1}, newest);
 }
 
@@ -225,7 +230,7 @@ void Store::on_committed(std::span<const Ring::Write> writes, const Result<>& re
 
 void Store::note_committed(StoredCamera& camera, const Ring::Write& write) {
   const Position position = write.entry.header.position();
-  camera.saved.add(Range::of(position));
+  add_saved(camera, Range::of(position));
   saved_until_ = std::max(saved_until_, write.entry.header.bundle_time);
   retention_.note_saved(write.entry.header.bundle_time);
   Held* held = camera.index.find(position);

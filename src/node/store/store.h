@@ -54,6 +54,7 @@ class Store : public LiveStore, private Ring::Observer {
     reader_.read(std::move(wanted), std::move(done));
   }
   Holdings holdings(const std::vector<std::string>& cameras);
+  uint64_t logs_begun() const { return logs_begun_; }  // rises whenever a log with nothing on disk gets an entry there
   Chapters& chapters() { return chapters_; }
   Retention& retention() { return retention_; }
   const Retention& retention() const { return retention_; }
@@ -112,6 +113,7 @@ class Store : public LiveStore, private Ring::Observer {
   bool is_lacked(const Ring::Segment& segment) override { return retention_.lacks_any_of(segment); }
   void on_overwriting_lacked(const Ring::Segment& segment) override { retention_.note_overwriting(segment); }
 
+  void add_saved(StoredCamera& camera, Range entries);
   void note_found(StoredCamera& camera, Range entries, ClusterTime newest);
   void save(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot,
             MachineTime now);
@@ -140,6 +142,7 @@ class Store : public LiveStore, private Ring::Observer {
   bool has_lost_nothing_ = false;
   bool ring_was_lost_ = false;
   std::optional<uint64_t> checked_after_;  // so many outages of the disk
+  uint64_t logs_begun_ = 0;
   ClusterTime saved_until_{};
   ClusterTime found_until_{};
   MachineTime last_tick_;

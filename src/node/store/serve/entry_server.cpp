@@ -100,10 +100,8 @@ bool EntryServer::is_put_off(Precedence precedence, bool is_in_memory, MachineTi
   return true;
 }
 
-bool EntryServer::may_send(const OpenFetch& fetch, ClusterTime time, bool is_in_memory, MachineTime now) {
-  const Precedence precedence = precedence_of(fetch, time);
-  return !is_put_off(precedence, is_in_memory, now) && flow_.may_send(precedence, now) &&
-         place_.may_send(precedence, now);
+bool EntryServer::may_send(Precedence precedence, MachineTime now) {
+  return flow_.may_send(precedence, now) && place_.may_send(precedence, now);
 }
 
 bool EntryServer::send_from_memory(MachineTime now) {
@@ -113,7 +111,8 @@ bool EntryServer::send_from_memory(MachineTime now) {
   bool has_room = true;
   for (auto item = fetch.next(); item && item->held.in_memory != nullptr && fetch.is_its_turn_for(item->held);
        item = fetch.next()) {
-    has_room = may_send(fetch, item->held.time, true, now);
+    const Precedence precedence = precedence_of(fetch, item->held.time);
+    has_room = !is_put_off(precedence, true, now) && may_send(precedence, now);
     if (!has_room) break;
     fetch.rest.first = item->position.index + 1;
     send_entry(fetch, *item->held.in_memory, now);
@@ -122,13 +121,14 @@ bool EntryServer::send_from_memory(MachineTime now) {
   return has_room;
 }
 
+// It is not put off, since a node that is short of CPU has put off its reading already.
 bool EntryServer::send_what_was_read(MachineTime now) {
   const Read& read = read_.front();
   const auto place = fetches_.find(read.turn.ticket);
   if (place != fetches_.end() && place->second.number == read.fetch_number) {
     OpenFetch& fetch = place->second;
     if (read.entry) {
-      if (!may_send(fetch, read.entry->header.bundle_time, false, now)) return false;
+      if (!may_send(precedence_of(fetch, read.entry->header.bundle_time), now)) return false;
       send_entry(fetch, *read.entry, now);
     }
     if (--fetch.reads == 0) line_up(place, now);

@@ -68,7 +68,7 @@ class EntryServer {
   void line_up(Fetches::iterator place, MachineTime now);  // or ends it, if it has nothing left
   void serve();
   bool is_put_off(Precedence precedence, bool is_in_memory, MachineTime now);
-  bool may_send(const OpenFetch& fetch, ClusterTime time, bool is_in_memory, MachineTime now);
+  bool may_send(Precedence precedence, MachineTime now);
   // Each says whether there was room.
   bool send_from_memory(MachineTime now);
   bool send_what_was_read(MachineTime now);

@@ -85,6 +85,7 @@ void RunInventory::introduce(StoredCamera& camera, Told& told, Inventory& summar
 }
 
 void RunInventory::introduce_new_logs(Inventory& summary) {
+  if (std::exchange(logs_begun_, store_.logs_begun()) == store_.logs_begun()) return;
   for (; told_.size() < store_.cameras().size(); told_.emplace_back())
     untold_.push_back(static_cast<uint32_t>(told_.size()));
   std::erase_if(untold_, [&](uint32_t id) {

@@ -49,11 +49,11 @@ class RunInventory {
   ClusterTime released_through_{};
   CameraChoice choice_;
   std::map<std::string, ClusterTime> starts_;
-  std::vector<Told> told_;  // by camera id
-  // An answer looks only at these two, so it costs nothing for the logs that the query leaves out.
-  std::vector<uint32_t> selected_;
-  std::vector<uint32_t> untold_;
-  uint32_t last_looked_at_ = 0;  // of the others
+  std::vector<Told> told_;          // by camera id
+  std::vector<uint32_t> selected_;  // an answer costs nothing for the logs that the query leaves out
+  std::vector<uint32_t> untold_;    // they had nothing on disk when the store had begun so many
+  uint64_t logs_begun_ = 0;
+  uint32_t last_looked_at_ = 0;  // of the rest
   std::vector<Range> spare_ranges_;
   std::set<uint64_t> loading_;
   Lifetime lifetime_;
