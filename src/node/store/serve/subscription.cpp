@@ -13,6 +13,7 @@ constexpr size_t kNoticesPerMessage = 4096;
 // A shed camera's headers go as late as they safely can, so that it can return with the frames that are not yet due.
 constexpr Duration kShedHeaderLead = 250ms;
 constexpr Duration kLeftOutLead = 400ms;  // likewise, on a node whose turns are long
+constexpr Duration kLongestTrip = 25ms;   // from an agent whose frames could serve a reader in haste
 
 // Across a jump in time, a frame's instant makes it look far from due, but its age does not.
 Duration left_by_age(const Held& held, const Advance& credit) {
@@ -20,6 +21,13 @@ Duration left_by_age(const Held& held, const Advance& credit) {
   if (age == kNoAge && held.in_memory != nullptr)
     age = arrival_age(std::chrono::microseconds(held.in_memory->header.age_us));
   return std::chrono::milliseconds(credit.in_time_below - age);
+}
+
+// After a node's death, agents send its share again. A reader in haste has had those frames from the other holder, and
+// they would hold up its new ones.
+bool is_stale_copy(const Held& held, const Advance& credit) {
+  if (!credit.in_haste() || held.age == kNoAge || held.age <= credit.in_time_below) return false;
+  return held.age * 1ms > held.in_memory->header.age_us * 1us + kLongestTrip;
 }
 
 // As a store does that stood in for another for a while.
@@ -225,7 +233,8 @@ void Subscription::walk_until(ClusterTime until, MachineTime now) {
 
 void Subscription::pass_on(Position position, const Held& held, MachineTime now) {
   awaits_keyframe_ = is_source_ && (is_left_out_ || (awaits_keyframe_ && !held.key));
-  is_source_ && !awaits_keyframe_ ? sender_.offer(*this, held, now) : notice(position, held);
+  const bool sends = is_source_ && !awaits_keyframe_ && !is_stale_copy(held, sender_.credit());
+  sends ? sender_.offer(*this, held, now) : notice(position, held);
 }
 
 void Subscription::notice(Position position, const Held& held) {
