@@ -33,13 +33,17 @@ constexpr SizeClass class_of(size_t size) {
 static_assert(class_of(16384).bytes == 16384 && class_of(16385).bytes == 18432);
 static_assert(class_of(16385).number == class_of(16384).number + 1);
 
+void* take_from_heap(size_t bytes) {
+  void* chunk = operator new(bytes);
+  note_heap_use(static_cast<std::byte*>(chunk) + bytes);
+  return chunk;
+}
+
 class Pool {
  public:
   void* take(SizeClass size) {
     if (const std::scoped_lock lock(mutex_); !spare_[size.number].chunks.empty()) return pop(size.number);
-    void* chunk = operator new(size.bytes);
-    note_heap_use(chunk);
-    return chunk;
+    return take_from_heap(size.bytes);
   }
 
   void give_back(void* chunk, SizeClass size) {
@@ -141,6 +145,7 @@ Slabs& slabs() {
 bool is_pooled(size_t bytes) { return bytes >= kSmallestPooled && bytes <= kLargestPooled; }
 
 void* take(size_t bytes) {
+  if (bytes > kLargestPooled) return take_from_heap(bytes);
   if (!is_pooled(bytes)) return operator new(bytes);
   return bytes <= kLargestInSlab ? slabs().take(bytes) : pool().take(class_of(bytes));
 }
