@@ -51,7 +51,7 @@ class Group(NamedTuple):
     dropped: list[str]
     to_decode: list[Frame]
     unaligned: list[Frame]
-    late_references: list[Frame]
+    late_references: list[Frame] = []
 
 
 def frames_of(frames: _c.Frames) -> list[Frame]:
