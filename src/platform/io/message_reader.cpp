@@ -11,7 +11,7 @@
 namespace framealign::io {
 namespace {
 
-// A declared length earns this much memory. More is earned by sending bytes.
+// A declared length earns this much memory. More is earned by sending bytes, in this message or an earlier one.
 constexpr size_t kFirstPayloadBytes = size_t{512} << 10;
 constexpr size_t kPayloadGrowth = 8;
 // What a link may keep between turns.
@@ -65,7 +65,7 @@ Result<> MessageReader::open_envelope() {
 std::span<std::byte> MessageReader::payload_space() {
   if (body_filled_ < body_size_ || payload_size_ == 0) return {};
   if (payload_filled_ == payload_capacity_) {
-    payload_capacity_ = std::min(payload_size_, std::max(kFirstPayloadBytes, payload_filled_ * kPayloadGrowth));
+    payload_capacity_ = std::min(payload_size_, std::max({kFirstPayloadBytes, payload_filled_ * kPayloadGrowth, 2 * largest_payload_}));
     auto larger = allocate_payload(payload_capacity_);
     std::copy_n(payload_.get(), payload_filled_, larger.get());
     payload_ = std::move(larger);
@@ -87,6 +87,7 @@ void MessageReader::finish_if_complete() {
 
 void MessageReader::finish(Bytes payload) {
   const auto hash = hashes_ && !payload.empty() ? std::optional(hash_of(payload.view())) : std::nullopt;
+  largest_payload_ = std::max(largest_payload_, payload_size_);
   complete_.push_back({std::bit_cast<Envelope>(envelope_).type(), body_size_, std::move(payload), hash});
   envelope_filled_ = body_filled_ = payload_filled_ = payload_capacity_ = payload_size_ = body_size_ = 0;
 }

@@ -63,6 +63,7 @@ class MessageReader {
   std::shared_ptr<std::byte[]> payload_;
   size_t payload_size_ = 0;
   size_t payload_capacity_ = 0;
+  size_t largest_payload_ = 0;  // that has come whole
   size_t payload_filled_ = 0;
 };
 
