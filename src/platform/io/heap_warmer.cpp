@@ -84,6 +84,18 @@ void warm_heap_for_ring(uint64_t ring_bytes) {
 
 void warm_heap_for_payloads(size_t bytes) { want_steps((bytes + (bytes / kShareOfOverhead)) / kStepBytes); }
 
+// malloc gives back only the top of its heap, so the last chunk stays to keep the others.
+void warm_heap_now(size_t bytes) {
+  constexpr size_t kChunkBytes = size_t{64} << 10;  // it would map larger ones by themselves
+  thread_local size_t warmed = 0;
+  thread_local std::vector<char> last;
+  if (bytes < warmed + kChunkBytes) return;
+  warmed = bytes;
+  std::vector<std::vector<char>> chunks(bytes / kChunkBytes);
+  for (std::vector<char>& chunk : chunks) chunk.assign(kChunkBytes, 1);
+  last = std::move(chunks.back());
+}
+
 void note_heap_use(const void* address) {
   const size_t step = (reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(heap.load())) / kStepBytes;
   if (step < steps) want_steps(step + std::max(kLeastStepsAhead, step / kShareAhead));

@@ -13,5 +13,7 @@ void grow_heap_on_huge_pages(size_t bytes);
 void warm_heap_for_ring(uint64_t ring_bytes);
 void warm_heap_for_payloads(size_t bytes);  // in the background, with time that the process has no other use for
 void note_heap_use(const void* address);    // the threads keep ahead of this
+// For an output, whose heap is its program's. It does nothing if this thread has warmed as much before.
+void warm_heap_now(size_t bytes);
 
 }  // namespace framealign::io

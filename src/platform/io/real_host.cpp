@@ -89,7 +89,7 @@ class Driver final : public RealHost {
   CpuUse cpu_use() const override {
     return {loop_.busy_time() - board_.time_in_sockets(), process_cpu_time(), board_.cores()};
   }
-  void ready_memory(size_t bytes) override { warm_heap_for_payloads(bytes); }
+  void ready_memory(size_t bytes) override { punctual_ ? warm_heap_now(bytes) : warm_heap_for_payloads(bytes); }
   void log(Severity severity, std::string_view text) override { loop_.log(severity, text); }
   void count(std::string_view event) override { loop_.count(event); }
   bool is_revoked(const KeyId& key) const override {

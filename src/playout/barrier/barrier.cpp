@@ -26,6 +26,9 @@ static_assert(2 * kTicksPerSparseCredit * kAdvanceInterval + kFetchBeforeDue < k
 // A link is seen to lag only once the next credit has gone unanswered.
 constexpr Duration kTimeToNoticeALapse = (kTicksPerSparseCredit + 1) * kAdvanceInterval;
 constexpr uint64_t kTicksPerSecond = 1s / kAdvanceInterval;
+// As a show opens, every camera sends a keyframe at once, and a short delay has no time for fresh memory.
+constexpr size_t kUsualKeyframeBytes = size_t{256} << 10;
+constexpr size_t kMostReadiedBytes = size_t{16} << 20;
 
 // A timer that only ever moves earlier until it fires.
 class Alarm {
@@ -345,6 +348,8 @@ class Barrier final : public Output, private Feeds::Observer {
 
   void add_waiting_cameras(const Now& now) {
     if (started_ && to_add_.empty()) return;
+    if (!started_ && delay_ <= kShortDelay)
+      host_.ready_memory(std::min(to_add_.size() * kUsualKeyframeBytes, kMostReadiedBytes));
     const ClusterTime start = schedule_.start_for_camera(now, !started_);
     if (!std::exchange(started_, true)) rules_.sealed = start - 1ns;
     for (Feed* feed : std::exchange(to_add_, {})) {
