@@ -108,3 +108,8 @@ foreach(seed 8 13 65 532 3000982 3000997)
            COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/camera-is-added-on-a-starved-link.toml --seed ${seed})
   set_tests_properties(scenario.camera-is-added-on-a-starved-link.${seed} PROPERTIES LABELS scenarios)
 endforeach()
+
+foreach(name intra sound)
+  add_test(NAME scenario.one-frame-${name} COMMAND framealign sim ${PROJECT_SOURCE_DIR}/scenarios/bench/one-frame-${name}.toml)
+  set_tests_properties(scenario.one-frame-${name} PROPERTIES LABELS scenarios FAIL_REGULAR_EXPRESSION "DID NOT ARRIVE")
+endforeach()
