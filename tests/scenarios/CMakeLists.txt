@@ -110,6 +110,6 @@ foreach(seed 8 13 65 532 3000982 3000997)
 endforeach()
 
 foreach(name intra sound)
-  add_test(NAME scenario.one-frame-${name} COMMAND framealign sim ${PROJECT_SOURCE_DIR}/scenarios/bench/one-frame-${name}.toml)
+  add_test(NAME scenario.one-frame-${name} COMMAND framealign sim ${PROJECT_SOURCE_DIR}/scenarios/one-frame/${name}.toml)
   set_tests_properties(scenario.one-frame-${name} PROPERTIES LABELS scenarios FAIL_REGULAR_EXPRESSION "DID NOT ARRIVE")
 endforeach()

@@ -52,6 +52,13 @@ LinkTally tally_links(Feeds& feeds, Duration delay, Duration long_queue, Machine
   return links;
 }
 
+// `paths_loss`: from before the doubling.
+bool are_full(const LinkTally& links, bool doubled, double paths_loss) {
+  if (links.loss > kLossOfAFullLink) return true;
+  return doubled ? links.troubled > 0 || links.loss > paths_loss + kLossFromDoubling
+                 : 2 * links.troubled > links.sending;
+}
+
 // A backlog is not worth sending twice, and a hot camera's holders have handed their readers to other nodes.
 bool is_worth_doubling(const Feed* feed) { return feed->supply.deliveries() > 0 && feed->spread <= kCopies; }
 
@@ -65,9 +72,7 @@ void Doubling::review(Host& host, Feeds& feeds, Duration delay, Duration long_qu
   const bool is_quick = delay <= kShortDelay && !for_loss;
 
   const bool sheds = std::ranges::any_of(feeds.active(), [](const Feed* feed) { return feed->supply.shed(); });
-  const bool full = is_tight || sheds || links.loss > kLossOfAFullLink || (links.node_is_short && !for_loss) ||
-                    (on() ? links.troubled > 0 : 2 * links.troubled > links.sending) ||
-                    (on() && links.loss > paths_loss_ + kLossFromDoubling);
+  const bool full = is_tight || sheds || (links.node_is_short && !for_loss) || are_full(links, on(), paths_loss_);
   if (full) may_begin_at_ = std::max(may_begin_at_, now + (on() && !is_tight ? kShortageMemory : kSettlingTime));
   if ((!for_loss && !for_delay) || may_begin_at_ == MachineTime::min())
     may_begin_at_ = std::max(may_begin_at_, now + (is_quick ? kQuickStep : kSettlingTime));
