@@ -80,6 +80,8 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [TCP or datagrams](tcp-or-datagrams.md) | TCP. SRT took seven times the CPU, and collapsed on a full link. |
 | [Driving TCP](tcp-for-a-show.md) | Send each frame as soon as a store has it, over BBR that is restarted and capped |
 | [The lane's sockets](lane-sockets.md) | A connected UDP socket for each lane, at the node's usual port |
+| [Late references](late-references.md) | A frame that just misses its group is decoded, not shown, so a miss costs one picture |
+| [Failover at one frame's delay](failover-at-one-frame.md) | Both holders send where there is room, the grace follows the jitter, and each long turn is ended by its cause |
 | [One frame on a LAN](one-frame-on-a-lan.md) | The only large wait left is `ingest`'s hold, which stays the default |
 | [Slewed clocks](bugs/a-clock-was-outside-its-bound-after-a-handover.md#a-second-cause-slews) | Stated bounds allow for a sudden change of 100 ppm |
 | [A spare connection](a-spare-connection.md) | A near, lossy link moves to a second connection while the first waits for its timer |

@@ -18,7 +18,7 @@ cameras' instants lie up to that far after their capture. CPU is from one 10 s d
 ## Choice
 
 Notices. Sending twice bought nothing that the simulator could measure, for 70% more traffic. It stays as an option, since it
-needs no round trip to recover.
+needs no round trip to recover. Outputs now choose it by themselves [at short delays](failover-at-one-frame.md).
 
 We expected to need a failure detector, with a timeout to tune. There is none: an output asks only whether a frame that one store
 has noticed has come from the other. The same rule covers nodes that are paused, trickling or cut off one way, and a false alarm

@@ -113,3 +113,7 @@ foreach(name intra sound)
   add_test(NAME scenario.one-frame-${name} COMMAND framealign sim ${PROJECT_SOURCE_DIR}/scenarios/one-frame/${name}.toml)
   set_tests_properties(scenario.one-frame-${name} PROPERTIES LABELS scenarios FAIL_REGULAR_EXPRESSION "DID NOT ARRIVE")
 endforeach()
+add_test(NAME scenario.short-delay-has-no-room-for-both-holders
+         COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/sweeps/short-delay-has-no-room-for-both-holders.toml)
+set_tests_properties(scenario.short-delay-has-no-room-for-both-holders PROPERTIES LABELS scenarios
+                     FAIL_REGULAR_EXPRESSION "both_holders_chosen|DID NOT ARRIVE")
