@@ -156,6 +156,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Finals day on an idle machine](finals-day-on-an-idle-machine.md) | Old and new builds are judged from their records alone, and three of four large shows still fail |
 | [Finals day on separate machines](finals-day-on-separate-machines.md) | Where the time goes: packets on one loop, and not bytes |
 | [What an overloaded node gives up](what-an-overloaded-node-gives-up.md) | Saving before cameras, by the agents' word, and cameras only when frames would be late |
+| [What a node needs](what-a-node-needs.md) | Six costs, fitted to ten loads. Links still make a large cluster dearer. |
 | [A node's memory](a-nodes-memory.md) | Frames are cut from shared blocks, and the show bounds their total |
 | [The manual](a-manual-for-a-crew.md) | One page each for figures, assumptions and terms, and examples that were run from the packages |
 
