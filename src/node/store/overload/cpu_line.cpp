@@ -10,6 +10,8 @@ namespace {
 // How much sending may be on hand when a link adds to it.
 constexpr Duration kMostOnHand = 6ms;
 constexpr Duration kMostOnHandForHighest = 30ms;
+constexpr Duration kMostOnHandInBatches = 20ms;
+constexpr double kFullnessToBeginABatch = 0.3;
 constexpr Duration kPollInterval = 1ms;
 constexpr Duration kTrickleInterval = 300ms;  // or a reader would take this node for stuck
 constexpr Duration kBatchSpan = 100ms;        // by which a link may pass the next, since small writes are dear
@@ -47,13 +49,14 @@ bool CpuLine::has_live_frames() const {
   return std::ranges::any_of(waiting_, [](const Place* place) { return is_live(place->waiting_as_); });
 }
 
-bool CpuLine::has_room_for(Precedence precedence, MachineTime now) {
+double CpuLine::fullness_for(Precedence precedence, MachineTime now) {
   if (precedence >= highest_ || (is_live(precedence) && now > highest_until_)) {
     highest_ = precedence;
     highest_until_ = now + kMaxLiveAge;
   }
   const Duration on_hand = std::max(free_at_ - now, host_.strain().handed_off);
-  return on_hand < (precedence == highest_ ? kMostOnHandForHighest : kMostOnHand);
+  const Duration for_others = favours_throughput_ && is_live(precedence) ? kMostOnHandInBatches : kMostOnHand;
+  return to_seconds(on_hand) / to_seconds(precedence == highest_ ? kMostOnHandForHighest : for_others);
 }
 
 bool CpuLine::is_turn_of(const Place& place, Precedence precedence, MachineTime due) const {
@@ -80,6 +83,8 @@ CpuLine::Place* CpuLine::first() const {
 void CpuLine::serve() {
   const MachineTime now = host_.now();
   Place* next = first();
+  if (favours_throughput_ && next != nullptr && fullness_for(next->waiting_as_, now) > kFullnessToBeginABatch)
+    return timer_->set(now + kPollInterval);
   for (size_t turns = kMostTurnsEach * waiting_.size(); turns > 0; --turns, next = first()) {
     if (next == nullptr || !has_room_for(next->waiting_as_, now)) break;
     std::erase(waiting_, served_ = next);

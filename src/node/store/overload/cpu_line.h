@@ -47,11 +47,14 @@ class CpuLine {
 
   explicit CpuLine(Host& host) : host_(host), free_at_(host.now()), timer_(host.make_timer([this] { serve(); })) {}
 
+  // Larger and rarer writes cost less for each byte, and hold up a frame for longer.
+  void favour_throughput(bool does) { favours_throughput_ = does; }
   bool has_live_frames() const;
   uint64_t live_bytes() const { return live_bytes_; }  // sent so far
 
  private:
-  bool has_room_for(Precedence precedence, MachineTime now);
+  double fullness_for(Precedence precedence, MachineTime now);
+  bool has_room_for(Precedence precedence, MachineTime now) { return fullness_for(precedence, now) < 1; }
   bool is_turn_of(const Place& place, Precedence precedence, MachineTime due) const;
   void join(Place& place, Precedence precedence, MachineTime due, MachineTime now);
   Place* first() const;
@@ -62,6 +65,7 @@ class CpuLine {
   MachineTime highest_until_ = MachineTime::min();
   MachineTime free_at_;  // if it did nothing but send
   Precedence first_in_line_ = Precedence::none;
+  bool favours_throughput_ = false;
   uint64_t live_bytes_ = 0;
   std::vector<Place*> waiting_;
   Place* served_ = nullptr;                 // whose turn it is

@@ -1,6 +1,8 @@
 #include "node/store/overload/governor.h"
 
 #include <algorithm>
+#include <cmath>
+#include <limits>
 
 namespace framealign {
 namespace {
@@ -13,6 +15,7 @@ constexpr double kLittleIdle = 0.1;
 
 // A frame waits one turn to be read and another to be sent, and its reader may need time to fetch it.
 constexpr int kSpareOverTurn = 4;
+constexpr int kUsualSpareOverTurn = 20;  // cameras that are all but late must not cost the others more than they save
 constexpr Duration kLongestTurn = 80ms;  // or peers would take the node for dead, and send everything again
 constexpr int kSpareOverLine = 2;
 constexpr Duration kLongestLine = 500ms;
@@ -96,7 +99,9 @@ void Governor::review(const Streams& streams, MachineTime now) {
   carried_ += (carried - carried_) * (relief_ == Relief::none ? 1 : kWeightOfLatest);
   // While it has time to spare, frames that are not in line wait for something else.
   const bool is_busy = is_saturated(now);
-  turns_.update(is_busy ? standing_ : 0ns, std::min(streams.least_to_spare / kSpareOverTurn, kLongestTurn), elapsed);
+  const Duration harmless_turn =
+      std::max(streams.least_to_spare / kSpareOverTurn, streams.usual_to_spare / kUsualSpareOverTurn);
+  turns_.update(is_busy ? standing_ : 0ns, std::min(harmless_turn, kLongestTurn), elapsed);
   line_.update(std::max(is_busy ? streams.usual_wait : 0ns, line_stood_ ? streams.wait_in_line : 0ns),
                std::min(streams.usual_to_spare / kSpareOverLine, kLongestLine), elapsed);
   const Duration usual_turn = samples_ < kSamplesOfShortTurns ? elapsed / samples_ : 0ns;
@@ -131,7 +136,8 @@ Relief Governor::next_relief(const Backlog& worst, const Streams& streams, Machi
   if (relief_ < Relief::backlogs) return worst.pressure() >= 1 ? Relief::backlogs : step(relief_, 1);
   // What it has just put off may be enough, once the work on hand is done.
   const bool is_steep = steep_reviews_ >= 2;
-  if (worst.excess() <= 0 || (now < tightened_at_ + kTimeToSettle && !is_steep)) return relief_;
+  const bool can_wait = now < tightened_at_ + kTimeToSettle && !is_steep && line_.pressure() < 1;
+  if (worst.excess() <= 0 || can_wait) return relief_;
   if (relief_ == Relief::saving) return worst.pressure() >= 1 ? Relief::cameras : relief_;
   // A node that had time to spare a moment ago has only been held up, as by its host.
   const bool lasts = is_steep || lasting_idle_ <= kLittleIdle;
@@ -152,18 +158,20 @@ void Governor::adjust_backlogs(Relief next, double idle) {
 // It keeps the same streams unless a backlog says otherwise, since each change can cost a GOP.
 double Governor::next_room(const Streams& streams, double idle, Duration elapsed) const {
   const double least = std::max(kLeastRoom * streams.wanted, std::min(streams.admitted, streams.spared));
-  if (turns_.pressure() >= kPressureToCut) {
-    if (turns_.excess() <= 0) return streams.admitted;
+  // While frames wait in line, what it carries is all that it can, and the line fills each turn whatever is left out.
+  const bool line_stands = line_.length > 0ns;
+  const double fits = carried_ - (streams.flowing * line_.share_to_drain());
+  double room = line_.pressure() >= kPressureToCut ? fits : std::numeric_limits<double>::infinity();
+  if (turns_.pressure() >= (line_stands ? 1 : kPressureToCut)) {
     // Reviews are rare while turns are long, and each then says more.
     const double weight = std::min(kShareCut * to_seconds(elapsed) / to_seconds(kReviewInterval), 1.0);
-    return std::max(streams.flowing * (1 - std::min(weight * turns_.excess(), kMostCut)), least);
+    const double cut = std::min(weight * turns_.excess(), kMostCut);
+    room = std::min(room, cut > 0 ? streams.flowing * (1 - cut) : streams.admitted);
   }
-  // While frames wait in line, what it carries is all that it can.
-  const double fits = carried_ - (streams.flowing * line_.share_to_drain());
-  if (line_.pressure() >= kPressureToCut) return std::max(std::min(fits, streams.admitted), least);
-  if (turns_.pressure() >= kUsualPressure) return streams.admitted;
+  if (std::isfinite(room)) return std::max(std::min(room, streams.admitted), least);
   const double base = std::max(streams.flowing, streams.wanted / 4);
-  if (line_.length > 0ns) return streams.admitted + std::max((fits - streams.admitted - (kSlack * base)) / 2, 0.0);
+  if (line_stands) return streams.admitted + std::max((fits - streams.admitted - (kSlack * base)) / 2, 0.0);
+  if (turns_.pressure() >= kUsualPressure) return streams.admitted;
   // Those that await a keyframe cost nothing yet, so the idle time speaks only for what flows.
   return std::max(streams.admitted + (base * kLeastGrowth), streams.flowing + (base * growth_for(idle)));
 }

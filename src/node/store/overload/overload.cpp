@@ -111,6 +111,7 @@ void Overload::review(MachineTime now) {
   for (const auto& [number, stream] : streams_) ranked.push_back({stream, stream->standing(now)});
   const Relief before = relief();
   governor_.review(sum_up(ranked, line_.live_bytes()), now);
+  line_.favour_throughput(relief() >= Relief::saving);
   if (before == Relief::none && relief() != before) host_.count("node_short_of_cpu");
   if (before < Relief::saving && relief() >= Relief::saving) host_.count("node_put_off_saving");
   if (relief() != Relief::cameras && streams_left_out_ == 0) return;
