@@ -175,6 +175,8 @@ std::optional<Span> OutputJudge::check_frames(const OutputBatch& group) {
   const OutputRow* earliest = nullptr;
   const OutputRow* latest = nullptr;
   Span captured{kNever, TrueTime::min()};
+  findings_.figures().frames_released +=
+      static_cast<uint64_t>(std::ranges::count(group.rows, RowKind::frame, &OutputRow::kind));
   for (size_t number = 0; number < group.rows.size(); ++number) {
     const OutputRow& row = group.rows[number];
     if (!row.has_payload()) continue;
@@ -182,7 +184,6 @@ std::optional<Span> OutputJudge::check_frames(const OutputBatch& group) {
       findings_.report(breach, group.received, "output {} group {}: camera {} run {} seq {} {}", state_.index,
                        group.group, row.camera, row.run, row.seq, what);
     };
-    if (row.kind == RowKind::frame) ++findings_.figures().frames_released;
     Ledger& ledger = ledgers_[row.camera];
     std::optional<uint64_t>& place = places_[number];
     if (!place || *place < ledger.begin()) {

@@ -121,6 +121,23 @@ class ViewerTest : public ::testing::Test {
   Bytes payload = Bytes::adopt(std::vector<std::byte>(kFrameBytes));
 };
 
+TEST_F(ViewerTest, FramesThatComeLateAreNoAbsence) {
+  Page page({{1, "red-1", true}});
+  page.read(shelf);
+  play_live(0, 5, {&page});
+  Reel& reel = *shelf.live_reel(camera.name);
+  Group next{.instant = instant_of(8), .frames = {frame_at(8)}};
+  for (const uint64_t number : counting(5, 8)) {
+    reel.take({.instant = instant_of(number), .late = {&camera}}, {});
+    next.late_references.push_back({next.to_decode.emplace_back(frame_at(number))});
+  }
+  next.to_decode.push_back(frame_at(8));
+  reel.take(next, {});
+  page.read(shelf);
+  EXPECT_EQ(page.frames[1], counting(0, 9));
+  EXPECT_THAT(page.troubles[1], IsEmpty());
+}
+
 TEST_F(ViewerTest, AKeyframeTileIsSentNothingElse) {
   Page page({{1, "red-1", true}, {2, "red-1", false}});
   play_live(0, 100, {&page});

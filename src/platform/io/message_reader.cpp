@@ -65,7 +65,8 @@ Result<> MessageReader::open_envelope() {
 std::span<std::byte> MessageReader::payload_space() {
   if (body_filled_ < body_size_ || payload_size_ == 0) return {};
   if (payload_filled_ == payload_capacity_) {
-    payload_capacity_ = std::min(payload_size_, std::max({kFirstPayloadBytes, payload_filled_ * kPayloadGrowth, 2 * largest_payload_}));
+    payload_capacity_ =
+        std::min(payload_size_, std::max({kFirstPayloadBytes, payload_filled_ * kPayloadGrowth, 2 * largest_payload_}));
     auto larger = allocate_payload(payload_capacity_);
     std::copy_n(payload_.get(), payload_filled_, larger.get());
     payload_ = std::move(larger);
