@@ -53,6 +53,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [A complete output's hold](a-complete-outputs-hold.md) | It ends with a close, or with the death of a process that kept no cursor, and never by a timer |
 | [A complete output's reasons](a-complete-outputs-reasons.md) | No reason by a neighbour's header, by a slow answer or by one short fetch |
 | [What a complete output waits for](what-a-complete-output-waits-for.md) | Stalled encoders, holes that it leaves behind, and when it must hurry |
+| [A clone, or a reboot](a-clone-or-a-reboot.md) | Only bare metal can prove its own reboot |
 | [What a show's recordings are owed](debts-of-a-show.md) | The gateway amends holds from facts, and a safe `finish` leaves a seal |
 | [`finish`](finish-needs-evidence.md) | A function of manifests and holds, with no memory to expire |
 | [Status that missed a recorder's loss](status-that-missed-a-recorders-loss.md) | Judge a recorder by its pace, and count from zero for a young one |
@@ -143,6 +144,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [The status page](status-as-a-client.md) | A client of every node, even inside one |
 | [What status remembers](what-status-remembers.md) | Processes say goodbye, and every node's page keeps the history |
 | [More than three nodes](what-held-only-for-three-nodes.md) | Agents look past draining stores, and status goes by each node's own figures |
+| [A pair of routers](a-pair-of-routers.md) | One record says what every later slot shows, so either router can join late |
 | [Replay channels](replay-channels.md) | A deck encodes replays on the live beat, from tapes that are loaded a second at a time |
 | [Marks and the API](marks-in-the-catalog.md) | Records in the catalog, for which nodes hold frames |
 | [The multiview](a-multiview-from-reels.md) | Browsers read shared reels, and the page keeps the clock |

@@ -64,3 +64,5 @@ The seal also ends a goodbye. The first plan ended only goodbyes from before the
 
 Of 500 further shows with edits, 3 left frames in no folder and 8 did not let `finish` pass or kept a hold. The old design failed 25 of 300.
 One of the three had a false "safe". The holds are meant to be the only record, but a `Wish` lives only in the gateway's memory until some node has stored it. A gateway that restarts while it is cut off forgets when the edit was.
+
+Later, [wishes were put on disk](bugs/a-restarted-gateway-forgot-an-edit.md), [a sound recorder came to offer its past too](bugs/last-seconds-of-replaced-recordings.md), and [`finish` stopped remembering retired machines](bugs/finish-said-safe-for-machines-out-of-sight.md).

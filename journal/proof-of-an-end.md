@@ -17,7 +17,7 @@ The same rule, with more kinds of proof. A hold now says where its author runs.
 | A gateway's client hung up | That gateway, which tells the nodes. A gateway's own hanging up proves nothing, since it also does that for a client that is paused. |
 | It is the same client, at another gateway | The `instance` in its Hello, or on a local socket the kernel's word of its process |
 
-With none, the newcomer takes a hold of its own, and the old one stays until an operator gives it up. A machine's id hashes `/etc/machine-id`, its host name and a card's address. If any of those changes, or there is no card, as in a container, the proof is missing, which is the safe side. Two machines that share all three still pass for one, and that stays a known issue.
+With none, the newcomer takes a hold of its own, and the old one stays until an operator gives it up. A machine's id hashes `/etc/machine-id`, its host name and a card's address. If any of those changes, or there is no card, as in a container, the proof is missing, which is the safe side. Two machines that share all three still pass for one, so [only bare metal has that proof now](a-clone-or-a-reboot.md).
 
 An agent with no note closes its predecessor only if the list beside the spool names this very file on this machine.
 

@@ -84,5 +84,21 @@ TEST_F(LaterDay, ARetiredMachineThatWasGivenUpMayHaveBeenTurnedOnAgain) {
   EXPECT_THAT(finish(show_, 10s).awaited, ElementsAre(HasSubstr("the show file expects " + machine_->agent_name)));
 }
 
+TEST_F(LaterDay, DISABLED_AFreshCopyOfItsFolderDoesNotAnswerForAMachineThatIsCutOff) {
+  machine_->start_encoder();
+  world.run_for(5s);
+  machine_->computer.cut_off();
+  world.run_for(5s);
+  Machine& copy = add_machine("another");
+  copy.kill_agent();
+  copy.spool.size_limit = machine_->spool.size_limit;
+  copy.spool.contents() = machine_->spool.contents();
+  copy.note_file.contents() = machine_->note_file.contents();
+  copy.start_agent();
+  copy.stop_encoder();
+  world.run_for(15s);
+  EXPECT_NE(finish().safety, Safety::safe);
+}
+
 }  // namespace
 }  // namespace framealign::rig

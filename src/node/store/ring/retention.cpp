@@ -36,6 +36,12 @@ RangeSet Retention::lacked_in(Honoured& honoured, const StoredCamera& log) {
   RangeSet lacked = saved_between(log, unsettled, hold.start_of(camera), hold.to);
   if (const auto runs = honoured.wanted_at_any_time.find(camera); runs != honoured.wanted_at_any_time.end())
     lacked.add(unsettled.shared_with(runs->second));
+  if (hold.state != HoldState::complete) return lacked;
+  // The mark of a run's end can come long after its last frame, and is no reason to run a recorder again.
+  for (const Range& range : std::vector(lacked.ranges())) {
+    const auto item = range.size() == 1 ? log.index.first_from(range.start()) : std::nullopt;
+    if (item && item->position == range.start() && item->held->payload_bytes == 0) lacked.remove(range);
+  }
   return lacked;
 }
 

@@ -1,0 +1,24 @@
+# Replaced recordings lost their last seconds, or never ended
+
+## Found by
+Thirteen seeds of `sim --explore 1 --recordings --show-file`. Logging each version of each hold showed seven causes.
+
+| Seeds | Cause | Fix | Scenario |
+| --- | --- | --- | --- |
+| 97500411, a loss | A recorder that waited for its unmounted disk passed for sound, so its past was not offered to the new folder. | A new folder always takes on what the old files are not known to have. The gateway no longer guesses. | `show-leaves-a-disk-that-was-just-unmounted` |
+| 97500142, a loss | Another gateway set a hold back to `complete`, over its own gateway's later word. The last run then found nothing to write. | An amendment never goes above a later word, and leaves an awaited last run alone. | `show-ends-a-recording-that-never-began-beside-another-gateway` |
+| 70, 248, 97500332 | Two gateways read an edit 50 to 200 ms apart, and that time stayed in a hold with no folder. | Nodes release such a hold once other recordings of its key have written its time. | `show-ends-a-recording-between-two-gateways-reloads` |
+| 1153 | A renamed recording was given another's past, which its folder could not take. | It is offered only what that folder can. | By its seed |
+| 97500152 | A folder that still had its last name's hold was taken for a successor's. | Only an open hold is a successor's. | `show-renames-and-ends-a-recording-on-a-read-only-disk` |
+| 97500230 | Chunks in a read-only folder were awaited, though the new folder had those frames. | They go with the debt. | By its seed |
+| 97500018 | The mark of a run's end came after the recording had ended, and a node counted it as a frame. | A complete hold does not lack one. | `show-replaces-a-recording-while-an-encoder-is-off` |
+
+97500228, 97500241 and 97500334 wait for a dead node that may have the only copy of some frames. Ending that wait would take a timer, so they stay, with 97500473.
+
+## What failed
+- The nodes' release first went by any hold's span. But a used folder's hold spans the time that it has passed over, so frames in no file passed for written. A test on real processes caught that false "safe", and the simulator did not. That leftover hold is now never released.
+- A running recorder first offered its past at every look. Its `written_through` goes back when its last run begins, and a renamed successor was left owing 48 ms that it could not write (seed 30). It offers once.
+- Keeping a moved recording going until its new machine has the file would end the holds with no folder. But a machine that is switched off after its reload would then leave its hold open for good. It was not built.
+
+## Cost
+A new `to` begins about 4 s before the edit, and further back if the old recorder was behind. SWEEPS
