@@ -13,12 +13,20 @@ Thirteen seeds of `sim --explore 1 --recordings --show-file`. Logging each versi
 | 97500230 | Chunks in a read-only folder were awaited, though the new folder had those frames. | They go with the debt. | By its seed |
 | 97500018 | The mark of a run's end came after the recording had ended, and a node counted it as a frame. | A complete hold does not lack one. | `show-replaces-a-recording-while-an-encoder-is-off` |
 
+700 new seeds then showed three more, of which the first was silent.
+
+| Seeds | Cause | Fix | Scenario |
+| --- | --- | --- | --- |
+| 98800350, a loss with a false "safe" | A hold's files "reached" past a camera whose encoder had stalled, so its heir began after the frames that came late. | An open run is behind from its last frame, unless its encoder is known to hold none. | `show-leaves-a-full-disk-while-an-encoder-stalls` |
+| 98800297, a loss; 98600003, 98600174 | The old recording ended while only a hold with no folder had its cameras, and that recording left the show before it began. | The old one goes on until a real hold has them. | `show-changes-a-dead-machines-recording-twice` |
+| 98800075 | A last run began by an answer from before its hold was trimmed. | An amendment makes that answer void. | `show-trims-an-ended-recording-before-its-last-run` |
+
 97500228, 97500241 and 97500334 wait for a dead node that may have the only copy of some frames. Ending that wait would take a timer, so they stay, with 97500473.
 
 ## What failed
 - The nodes' release first went by any hold's span. But a used folder's hold spans the time that it has passed over, so frames in no file passed for written. A test on real processes caught that false "safe", and the simulator did not. That leftover hold is now never released.
 - A running recorder first offered its past at every look. Its `written_through` goes back when its last run begins, and a renamed successor was left owing 48 ms that it could not write (seed 30). It offers once.
-- Keeping a moved recording going until its new machine has the file would end the holds with no folder. But a machine that is switched off after its reload would then leave its hold open for good. It was not built.
+- Keeping a moved recording going was first turned down, since a machine that is switched off before the new one begins then leaves its hold open. Seed 98800297 showed that the other way loses frames.
 
 ## Cost
 A new `to` begins about 4 s before the edit, and further back if the old recorder was behind. SWEEPS

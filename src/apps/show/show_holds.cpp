@@ -76,13 +76,16 @@ void ShowHolds::follow(const std::vector<Task>& own, const std::vector<Task>& sh
     wanted.insert(hold_id_of(task));
   }
   for (auto& [id, recording] : recordings_) {
-    if (!wanted.contains(id) && (recording.is_wanted || recording.is_left_over)) leave(recording);
+    if (!wanted.contains(id) && (recording.is_wanted || recording.is_left_over || recording.must_go_on))
+      leave(recording);
   }
   for (const Task& gone : before) {
     if (gone.machine == machine_ || wanted.contains(hold_id_of(gone))) continue;
     look_after(homeless_hold_of(gone), gone, Kind::homeless);
     const auto goes_on_here = [&](const Task& task) { return is_recording(task) && shares_cameras(gone, task); };
-    if (std::ranges::any_of(own, goes_on_here)) look_after(hold_id_of(gone), gone, Kind::elsewhere);
+    if (std::ranges::none_of(own, goes_on_here)) continue;
+    look_after(hold_id_of(gone), gone, Kind::elsewhere);
+    leave(recordings_.at(hold_id_of(gone)));
   }
   for (const Task& task : own | std::views::filter(is_recording)) want(task);
   for (const Task& task : show_) {
@@ -322,11 +325,18 @@ bool ShowHolds::awaits_its_gateway(const Task& task) const {
          !reader_->answer_for(id).hold.is_open();
 }
 
-// A recorder that has begun cannot be told of a start in the past, so no hold with no folder can help it.
+// A hold with no folder cannot stand in meanwhile: its recording may leave the show before it has begun.
 bool ShowHolds::has_yet_to_take_on(const Task& task, const Task& former) const {
+  if (task.machine == machine_) return false;
   const Hold& word = reader_->answer_for(hold_id_of(task)).hold;
-  const Debts from_now_on = share_of(asked_by(former, ClusterTime::max() - 1ns), cameras_of(task));
-  return task.machine != machine_ && word.is_open() && !not_among(from_now_on, debts_of(word)).empty();
+  const ClusterTime from_now_on = ClusterTime::max() - 1ns;
+  Debts taken = word.is_open() ? debts_of(word) : Debts();
+  for (const Task& own : show_) {
+    if (!word.is_open() && own.machine == machine_ && former.machine == machine_ &&
+        (has_sound(own) || !has_sound(former)))
+      std::ranges::move(asked_by(own, from_now_on), std::back_inserter(taken));
+  }
+  return !not_among(share_of(asked_by(former, from_now_on), cameras_of(task)), taken).empty();
 }
 
 // Another machine's gateway may read the file much later.
@@ -410,6 +420,7 @@ bool ShowHolds::end_debts(HoldId id, Recording& former, const View& view) {
   if ((!has_its_terms || next.state != word.state) && !former.is_refused) {
     if (next.to != word.to && next.is_honoured()) next.end = occasion_at(view, next.to);
     amend(id, word.version != 0 ? word.name : former.task.name, std::move(next));
+    former.arrears = Arrears::untold;  // a last run that began now might find its hold complete, and write nothing
     return false;
   }
   former.arrears = answer.arrears;

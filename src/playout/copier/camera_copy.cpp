@@ -289,6 +289,21 @@ ClusterTime CameraCopy::written_through() const {
   return time;
 }
 
+std::vector<Lack> CameraCopy::open_ends(const Listing& listing) const {
+  std::vector<Lack> ends;
+  for (const Piece* before = nullptr; const Piece& piece : pieces_) {
+    const Piece* last = std::exchange(before, &piece);
+    if (piece.standing != Standing::pending || piece.entries.end != Stretch::kToEndOfRun) continue;
+    const auto run = listing.runs.find({*piece.log, piece.entries.run});
+    if (run == listing.runs.end() || run->second.is_still || piece.entries.first == 0) continue;
+    const Span* written = record_.span_that_ends_at(*piece.log, piece.entries.start());
+    ClusterTime time = written != nullptr ? written->last_time : ClusterTime{};
+    if (last != nullptr && last->log == piece.log && last->entries.limit() == piece.entries.start()) time = last->time;
+    ends.push_back({*piece.log, piece.entries, Standing::pending, std::max(time, logs_.at(*piece.log).period.since)});
+  }
+  return ends;
+}
+
 bool CameraCopy::is_of_an_earlier_term(const std::string& log, Position limit, const Period& period) const {
   if (period.earlier_end == ClusterTime{}) return false;
   const Span* span = record_.span_that_ends_at(log, limit);

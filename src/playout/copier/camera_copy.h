@@ -51,6 +51,8 @@ class CameraCopy {
   bool has_passed_the_end() const;                         // with a picture
   bool is_whole() const;                                   // nothing is left but what is gone
   ClusterTime written_through() const;                     // leaving out what is not expected
+  // The rest of each open run, dated by its last frame. An encoder that has stalled may yet bring frames from then on.
+  std::vector<Lack> open_ends(const Listing& listing) const;
   std::vector<HeldCamera> progress(bool wants_later) const;
 
  private:

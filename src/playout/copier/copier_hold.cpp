@@ -76,6 +76,10 @@ void Copier::note_written_through(ClusterTime through, std::span<const Sink::Cut
       if (!is_gone(lack.standing)) note_lack(lack.log, lack.time);
     }
   }
+  for (const Camera& camera : cameras_ | std::views::values) {
+    for (const Lack& end : camera.copy ? camera.copy->open_ends(listing) : std::vector<Lack>())
+      note_lack(end.log, end.time);
+  }
   for (const ExpectedFrames& frames : listing.expected) note_lack(frames.camera, frames.from);
   for (const auto& [key, time] : since) behind_.push_back({key.first, time, through, key.second});
 }
