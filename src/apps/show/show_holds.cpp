@@ -221,22 +221,24 @@ void ShowHolds::speak(const View& view) {
     const bool may_speak = word && keeper->knows_earlier_word();
     const bool is_outdated = may_speak && keeper->earlier_word().value_or(Hold{}).version > of_version;
     if (may_speak && !is_outdated) keeper->publish(*std::exchange(word, std::nullopt));
-    const std::string refusal = keeper->refusal();
-    const bool is_over = !refusal.empty() || keeper->is_stored();
-    if (const auto found = recordings_.find(next->first); is_over && found != recordings_.end()) {
-      Recording& recording = found->second;
-      recording.is_refused = !refusal.empty();
-      if (recording.is_refused)
-        host_.log(Severity::error, fmt::format("the nodes keep nothing for {}: {}", recording.task.name, refusal));
-      if (edited_at_ <= amending_since_) {
-        if (recording.is_wanted || !keeper->is_overruled()) recording.wishes.clear();
-        recording.is_passed_on |= recording.is_wanted;
-        if (recording.kind == Kind::elsewhere) recordings_.erase(found);  // its own gateway may still run it
-      }
-    }
+    const bool is_over = !keeper->refusal().empty() || keeper->is_stored();
+    if (is_over) note_amended(next->first, *keeper);
     const bool is_done = is_over || is_outdated || host_.now() - amending_since_ > kLongestAmendment;
     next = is_done ? amendments_.erase(next) : std::next(next);
   }
+}
+
+void ShowHolds::note_amended(HoldId id, const HoldKeeper& keeper) {
+  const auto found = recordings_.find(id);
+  if (found == recordings_.end()) return;
+  Recording& recording = found->second;
+  recording.is_refused = !keeper.refusal().empty();
+  if (recording.is_refused)
+    host_.log(Severity::error, fmt::format("the nodes keep nothing for {}: {}", recording.task.name, keeper.refusal()));
+  if (edited_at_ > amending_since_) return;
+  if (recording.is_wanted || !keeper.is_overruled()) recording.wishes.clear();
+  recording.is_passed_on |= recording.is_wanted;
+  if (recording.kind == Kind::elsewhere) recordings_.erase(found);  // its own gateway may still run it
 }
 
 void ShowHolds::amend(HoldId id, const std::string& name, Hold word) {

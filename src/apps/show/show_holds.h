@@ -85,6 +85,7 @@ class ShowHolds {
   void begin_look();
   void take_a_step(const View& view);
   void speak(const View& view);
+  void note_amended(HoldId id, const HoldKeeper& keeper);
   void amend(HoldId id, const std::string& name, Hold word);
 
   void begin_debts(HoldId id, Recording& recording);
