@@ -32,4 +32,4 @@ Thirteen seeds of `sim --explore 1 --recordings --show-file`. Logging each versi
 A new `to` begins about 4 s before the edit, and further back if the old recorder was behind. An old recording that moves records twice for as long as the new machine is away.
 
 With the first two of those three fixed, 400 further seeds lost no frame. Two ended with an open hold, one ran out of events, and one named 5 frames as `expired` that an older folder has. The last two fail on the old build too. 300 new seeds of recordings by hand all passed.
-Seven of the eleven hundred new seeds ended with an open hold. They were not traced one by one.
+Seven of the 1,100 new seeds with edits ended with an open hold. Each has a node that stays dead, but they were not traced one by one.

@@ -28,7 +28,7 @@ class ArchivedShow:
         self.house_start = time.monotonic_ns()
 
     def play(self, kinds: dict[str, str]) -> subprocess.Popen[str]:
-        plans = [f"{name}:{numbered_loops.make_loop(self.folder, kind)}:20" for name, kind in kinds.items()]
+        plans = [f"{name}:{numbered_loops.make_loop(self.folder, kind)}:20:0" for name, kind in kinds.items()]
         player = self.cluster.start(*LIBRARY_PYTHON, numbered_loops.__file__, self.studio.machine.socket,
                                     str(self.house_start), "0", *plans)
         wait_until(lambda: kinds.keys() <= {camera["name"] for camera in self.cluster.status()["cameras"]
