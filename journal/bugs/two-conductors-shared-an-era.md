@@ -17,6 +17,9 @@ A majority that needs a seat which has known no conductor since it started may b
 ## Test
 `RolledBackMachine.ItsHalfDoesNotGoOnWithTheOthersEra`, `Eras.NoTwoOfTheLastHoldersOfAnySeatsShareAnInstant` and `EachReplacementOfASeatHasTheNextTurnButANewDiskDoesNot`.
 
+## What failed
+The turns were first appended to the charter itself. A node's facts hold a charter in their middle, with no length, so the last release's facts no longer read. `ReleasedFormats.*` caught that. The turns now follow the facts' last field.
+
 ## Cost
 A seat's lots come round after ten holders, or six among five seats. Only then is it 1 in 255 again.
 Numbers grow by 65,000 for each restart of all nodes, where it was 12,000. So they last for 33,000 of those, and seats that have lost everything believe an agent's era through 256 of them, where it was 1,370.

@@ -69,10 +69,9 @@ std::vector<Member> members_at_start(const ConductorOptions& options) {
     const auto seat = std::ranges::find(members, member.name, &Member::name);
     if (seat == members.end()) {
       members.push_back(member);
-      continue;
+    } else if (seat->rack.empty()) {
+      seat->rack = member.rack;
     }
-    if (seat->rack.empty()) seat->rack = member.rack;
-    seat->is_arbiter = member.is_arbiter;
   }
   return members;
 }

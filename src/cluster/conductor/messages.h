@@ -108,7 +108,8 @@ struct Charter {
   bool is_founding = false;            // no majority of admitted seats was there to witness it, so it needs none
   SeatPlan plan;
   std::vector<Holding> holdings;  // of each seat; none from a conductor of an earlier release
-  FRAMEALIGN_FIELDS(version, protocol, disks, seats, is_founding, wire::kMayEnd, plan, wire::kMayEnd, holdings)
+  FRAMEALIGN_FIELDS(version, protocol, disks, seats, is_founding, wire::kMayEnd, plan, wire::kPeersOnly, wire::kMayEnd,
+                    holdings)
 };
 
 // A node's own place in the cluster, for its disk.

@@ -357,7 +357,7 @@ class ClusterNode final : public Node {
     std::vector<Member> members;
     std::vector<std::string> racks;
     for (const Member& member : view_.members) {
-      members.push_back({.name = member.name, .address = member.address, .is_arbiter = member.is_arbiter});
+      members.push_back({member.name, member.address});
       racks.push_back(member.rack);
     }
     const Facts& known = facts_.get();

@@ -81,7 +81,8 @@ struct Facts {
                     unused.agents, wire::kMayEnd, succession, wire::kMayEnd, unused.instances, unused.departed,
                     wire::kMayEnd, knows_no_past, wire::kMayEnd, unused.tenants, wire::kMayEnd, replaced_seats,
                     unused.numberings, wire::kMayEnd, enrolment, wire::kMayEnd, racks, wire::kMayEnd, ring_file,
-                    wire::kMayEnd, history, has_lost_its_history, wire::kMayEnd)
+                    wire::kMayEnd, history, has_lost_its_history, wire::kMayEnd, enrolment.charter.holdings,
+                    wire::kMayEnd)
 
   std::vector<Member> members_with_racks() const;
 };
