@@ -4,7 +4,7 @@
 
 Kestrel at 17 ms after its encoders withheld 1,404 timely frames on an idle machine, and froze for a second. A fetch after a node's death took 19 ms, of which 8 were a fixed grace, and nodes had turns of up to 83 ms.
 
-Drills below ran on 20 cores of a shared machine, with 3 for each node, unless they say otherwise. A patched build logged each turn of over 3 ms with its phases, CPU time and context switches, and each frame's age at every hop.
+Drills below ran on 20 cores of a shared machine, with 3 for each node, unless they say otherwise. Shows of this size go by TCP on loopback, so the lane was tried only in the simulator and the small show of sound. A patched build logged each turn of over 3 ms with its phases, CPU time and context switches, and each frame's age at every hop.
 
 ## Both holders, or a shorter grace
 
@@ -36,7 +36,7 @@ We had expected 22% more CPU, from an earlier trial. Both holders also hide one 
 | Heap warmers took the loop's core, we infer | Turns of 5 to 9 ms with under 1 ms of CPU and one switch, only while the heap grew | They run at idle priority. Such turns fell from 14 of the 22 longest to 2. |
 | The stand-in passed on what agents resent, 150 ms after a death | One exposure took 25 ms to its outputs, and 433 frames were slow | [It only gives notice](bugs/resent-frames-held-up-new-ones.md). In six later runs, one frame in all was slow then. The warmers' cure came in the same build. |
 | Frames over 1 MB did not move the warmers on | At 2 Gbps, reads of 14 to 20 ms in page faults | [They now do](bugs/large-frames-outran-the-warm-heap.md): 76 frames of 600 withheld, then 4 and 2. |
-| A frame over 4 MB was copied once more at each hop, as its buffer grew | By reading the code | A link keeps the room that it has earned. Not measured by itself. |
+| A frame over 4 MB was copied once more at each hop, as its buffer grew | By reading the code | A link keeps the room that it has earned. With that and the next row's cure, three runs withheld none of 600. |
 | An output's first keyframes met fresh memory | Node to output took 6.7 and 5.9 ms at the opening | It warms 256 KB for each camera: 6.3, 3.4, 3.5 and 4.3 ms. The last two runs also had the dropped change below. |
 | A chapter's digest | 5 to 9 ms of CPU, every 11 s | Open. The other holder hides it, unless both close a chapter at once. |
 | A turn's writes to 36 outputs | 4 to 7 ms of CPU | Left. See below. |
@@ -62,4 +62,4 @@ After the opening, no frame took over 14 ms from its agent, and in one run at 12
 ## Heavy frames and tiny ones
 
 `scenarios/one-frame` has both, at 17 ms after the encoder with a power loss and keys. Sixteen tracks in packets of 1 ms needed no change: one run over real packets lost none of 164,800 frames.
-A frame of 2 Gbps is 4.2 MB. It takes 2 to 4 ms to reach its agent and 6.4 ms from there at the median, 12 at p99, so 17 ms leaves little.
+A frame of 2 Gbps is 4.2 MB. It takes 2 to 4 ms to reach its agent and 6.4 ms from there at the median, 12 at p99, before the last two cures. So 17 ms leaves little.

@@ -29,9 +29,15 @@ By itself, in `a-miss-costs-one-picture.toml`, the output that takes none lacks 
 
 ## In OBS and GStreamer
 
-One frame in 100 left its encoder 30 ms after it was due, in GOPs of 1 s (`test_late_references.py`, one run of 6 s each on six cores of a shared machine).
-No picture was damaged or shown beside another exposure. OBS missed two pictures twice and three once. GStreamer missed two once and three three times.
-Two is the least possible. The third has 3.3 ms to spare, for its way from a Python encoder and then behind two others in the decoder. We did not find which of those it lost to.
+One frame in 100 left its encoder 30 ms after it was due, in GOPs of 1 s (`test_late_references.py`, runs of 6 s on six cores of a shared machine).
+No picture was damaged or shown beside another exposure, and the router's reader lost none. Cells say how often two pictures in a row were missed, which is the least possible, and how often three.
+
+| Delay | OBS | GStreamer |
+| --- | --- | --- |
+| 100 ms, one run | 3; 0 | 3; 0 |
+| 300 ms, two runs | 3; 3 | 1; 7 |
+
+The third picture has only 3.3 ms to spare. At 300 ms each process on its way [lets input gather](when-input-may-not-gather.md), which we take to be the cause.
 
 ## Checking
 

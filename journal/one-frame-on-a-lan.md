@@ -15,7 +15,7 @@ A drill of 32 cameras and 6 outputs had a delay of 17 ms beyond its encoders, wi
 | The first lane on loopback, beside another show | 99.5%. The holes that we looked at began with the show's first keyframes. |
 | TCP through the packet switch | 47%. We blame the switch, which needs about a core for each gigabit. |
 
-So the grace was left alone. A show of 240 cameras has not been tried at that delay.
+So the grace was left alone, until [a show of 240 cameras](failover-at-one-frame.md) was tried at that delay.
 
 ## Through `ingest` and the router
 
@@ -33,6 +33,7 @@ With `--no-hold`, the router is 14 ms behind plain SRT. With sound it is 29 ms b
 The hold is a whole frame, and the only large wait that is ours. We kept it as the default: only the next picture's start proves that one has ended, and [a picture that is cut](bugs/split-pictures-were-lost-or-cut.md) is a wrong answer.
 
 `ingest` lets SRT's messages [gather](ordinary-streams.md) for up to 40 ms, so we made it wait for input instead. That gained nothing, and was dropped. A trace of one run showed that it was polling each millisecond anyway, since it had found libsrt's times late.
-On an idle machine, where the handshake is prompt, the gathering may well show.
+We expected it to show on idle cores, and tried again on six, looking each millisecond at any latency under 40 ms. One run each way was the same: at `--delay-ms 120`, a median of 87.6 ms and 104 at p99, against 43 for plain SRT. So that was dropped too.
+Nothing was lost at that delay, though some pictures came 17 ms after their time. The router now passes those on as [late references](late-references.md).
 
 A decoder that obeys the stream's clock waits a further 50 ms, which ffmpeg does not. Only B-frames need that lead, so it could shrink with the delay. That was not built.
