@@ -490,7 +490,9 @@ bool Ring::is_worth_a_segment(WriteQueue& copies) {
   const auto is_old_but_lacked = [&](const Write& copy) {
     return copy.entry.header.bundle_time <= overwritten && observer_.may_be_lacked(copy);
   };
-  const bool is_wanted = newest_ - overwritten < kDefaultHistory || observer_.is_lacked(segments_[order_.front()]) ||
+  // One peer may bring its oldest copies before another begins with its newest.
+  const bool is_wanted = segments_[order_.front()].is_of_copies || newest_ - overwritten < kDefaultHistory ||
+                         observer_.is_lacked(segments_[order_.front()]) ||
                          std::ranges::any_of(copies.queue, is_old_but_lacked);
   if (is_wanted && grows()) return false;
   const auto too_old = std::ranges::stable_partition(
@@ -517,7 +519,8 @@ void Ring::open_segment(WriteQueue& lane, uint64_t number) {
     if (each->segment == number) each->segment.reset();
   }
   lane.segment = number;
-  const Segment old = std::exchange(segments_[number], Segment{.sequence = ++last_sequence_});
+  const Segment old =
+      std::exchange(segments_[number], Segment{.sequence = ++last_sequence_, .is_of_copies = &lane == &from_repair_});
   order_.push_back(number);
   horizon_ = std::max(horizon_, old.newest);
   if (old.used > 0) host_.count("ring_segment_reused");

@@ -42,8 +42,9 @@ class Ring : private RingScan::Observer {
     ClusterTime rank{};  // the highest `newest` in its batches' headers
     uint64_t entries = 0;
     std::vector<Stretch> stretches;
-    bool shelved = false;      // so those two are empty
-    ClusterTime first_rank{};  // `newest` in its first batch's header; on a shelf since the start, its rank
+    bool shelved = false;       // so those two are empty
+    ClusterTime first_rank{};   // `newest` in its first batch's header; on a shelf since the start, its rank
+    bool is_of_copies = false;  // repair has opened it since the start
   };
 
   struct Observer {
