@@ -53,6 +53,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [A complete output's hold](a-complete-outputs-hold.md) | It ends with a close, or with the death of a process that kept no cursor, and never by a timer |
 | [A complete output's reasons](a-complete-outputs-reasons.md) | No reason by a neighbour's header, by a slow answer or by one short fetch |
 | [What a complete output waits for](what-a-complete-output-waits-for.md) | Stalled encoders, holes that it leaves behind, and when it must hurry |
+| [Recorders that never stand still](recorders-that-never-stand-still.md) | A share of the cores, the oldest frame first, and one missed poll; and the waits that cannot go |
 | [A clone, or a reboot](a-clone-or-a-reboot.md) | Only bare metal can prove its own reboot |
 | [What a show's recordings are owed](debts-of-a-show.md) | The gateway amends holds from facts, and a safe `finish` leaves a seal |
 | [`finish`](finish-needs-evidence.md) | A function of manifests and holds, with no memory to expire |
@@ -60,6 +61,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [What counts as a copy](what-counts-as-a-copy.md) | Only what was just seen on a disk of another identity |
 | [After a node's death](no-resend-after-a-failure.md) | Stores repair at a pace, and agents do not send acknowledged frames again |
 | [Repair](repair-in-disk-order.md) | In the order of the disk, with large reads |
+| [Repair at full speed](repair-at-full-speed.md) | No fixed rate, what recordings lack goes first, and an estimate of the time left |
 | [A retired node's seat](seats-of-retired-nodes.md) | It passes to an heir |
 | [Two networks](two-networks.md) | Live links come in twins, so that no frame waits for a timer, and other links call again by the other network |
 | [A standby source](a-standby-source.md) | Its agent takes the name at a keyframe, once the stores say that the first is silent |
