@@ -48,7 +48,7 @@ class TimeFromTest(unittest.TestCase):
         first_exposure = time.time_ns() // 10**9 * 10**9 - 10**9 + 5_000_000
         on_monotonic = first_exposure - min(-time.monotonic_ns() + time.time_ns() for _ in range(9))
         cluster.start(*LIBRARY_PYTHON, numbered_loops.__file__, studio.machine.socket, str(on_monotonic), "0",
-                      f"local:{numbered_loops.make_loop(cluster.folder, 'h264')}:20")
+                      f"local:{numbered_loops.make_loop(cluster.folder, 'h264')}:20:0")
         return cluster.start(*ELSEWHERE, sys.executable, Path(clocked_encoders.__file__), str(first_exposure), HERE,
                              *plans).pid
 
