@@ -40,6 +40,21 @@ class SiteTest(ShowTest):
         self.assert_unbroken(numbers_in(groups, "cam-0"))
         self.assertEqual(numbers_in(groups, "cam-1"), [])
 
+    def test_a_relay_listens_on_both_networks(self) -> None:
+        port = free_node_port()
+        self.name_relays(f"127.0.0.1:{port}+127.0.0.1:{free_node_port()}")
+        self.assertIn("on one network", self.cluster.run("relay").stderr)
+
+        self.name_relays(f"127.0.0.1:{port}+127.0.0.2:{port}")
+        self.cluster.start(self.cluster.program, "relay")
+        wait_until(lambda: self.cluster.status()["relays"], "it runs")
+        # Nothing answers this output at the first address.
+        self.name_relays(f"127.0.0.3:{port}+127.0.0.2:{port}")
+        shown = self.cluster.folder / "shown"
+        with shown.open("w") as file:
+            self.cluster.start(self.cluster.program, "watch", "--json", "cam-0", stdout=file)
+        wait_until(lambda: shown.read_text().count('"seq"') > 60, "it has frames")
+
 
 if __name__ == "__main__":
     unittest.main()
