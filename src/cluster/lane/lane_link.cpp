@@ -114,7 +114,8 @@ void LaneLink::work() {
   if (way_ == Way::lane) next = watch_lane(now);
   if (way_ != Way::lane) next = look_for_lane(now);
   if (way_ == Way::lane) next = std::min(next, lane_->sender.send(now));
-  if (!lane_->intake_is_lent) lane_->intake->receiver().report_if_asked(now);
+  if (!lane_->intake_is_lent)
+    next = std::min(next, lane_->intake->receiver().report_if_asked(now, lane_->sender.next_ride(now)));
   lane_->port->flush();
   if (way_ == Way::lane) compare_with_tcp(now);
   if (std::exchange(lane_->wake_at, next) == next) return;

@@ -20,11 +20,19 @@ enum class PacketKind : uint8_t {
   report = 3,
 };
 
+// When its sender wants a packet's report.
+enum class Asks : uint8_t {
+  soon = 0,  // more of its train follows
+  at_once = 1,
+  at_leisure = 2,  // within kLeisure, so that it can ride with what the receiver sends next
+};
+inline constexpr Duration kLeisure = 25ms;
+
 // Begins every packet but a report.
 struct PacketHead {
   static constexpr size_t kBytes = 8;
   PacketKind kind = PacketKind::probe;
-  bool asks = false;    // for a report at once
+  Asks asks = Asks::soon;
   uint8_t stream = 0;   // changes each time that the sender has gone over to TCP
   uint8_t train = 0;    // changes each time that it has paused
   uint32_t number = 0;  // a resend has a new one

@@ -33,14 +33,19 @@ Result<> Receiver::take(ByteView bytes, size_t size, MachineTime arrived) {
     arrived_bytes_ += static_cast<uint32_t>(size);
     report_.beside_bytes = budget_->arrived_bytes - arrived_bytes_;
   }
-  if (!unreported_since_) unreported_since_ = arrived;
-  asked_ |= head.asks || arrived > unreported_since_.value_or(arrived) + kReportInterval;
+  note_asking(head.asks, arrived);
   if (head.kind == PacketKind::probe || head.stream != report_.stream) return {};
   last_data_ = arrived;
   if (head.kind == PacketKind::shard) return take_shard(bytes);
   PieceHead piece;
   if (!wire::take(bytes, piece)) return failure("a packet is malformed");
   return stream_.take({unwrap(piece.offset, stream_.in_order()), bytes.size() + absent}, bytes);
+}
+
+void Receiver::note_asking(Asks asks, MachineTime arrived) {
+  std::optional<MachineTime>& since = asks == Asks::at_leisure ? at_leisure_since_ : unreported_since_;
+  if (!since) since = arrived;
+  asked_ |= asks == Asks::at_once || arrived > unreported_since_.value_or(arrived) + kReportInterval;
 }
 
 void Receiver::note_newest(int64_t number, const PacketHead& head, size_t size, MachineTime arrived) {
@@ -102,14 +107,18 @@ Result<> Receiver::take_block(ByteView bytes) {
   return {};
 }
 
-void Receiver::report_if_asked(MachineTime now) {
+MachineTime Receiver::report_if_asked(MachineTime now, MachineTime next_ride) {
   for (const Report& report : std::exchange(early_reports_, {})) send(report);
-  if (asked_) send(make_report(now));
+  const MachineTime due = at_leisure_since_ ? std::min(next_ride, *at_leisure_since_ + kLeisure) : MachineTime::max();
+  if (!asked_ && now < due) return due;
+  send(make_report(now));
+  return MachineTime::max();
 }
 
 const Report& Receiver::make_report(MachineTime now) {
   asked_ = false;
   unreported_since_.reset();
+  at_leisure_since_.reset();
   unreported_holes_ = 0;
   for (; !missing_.empty() && (missing_.size() > kMostHoles || missing_.front().since < now - kHoleMemory);
        missing_.pop_front())

@@ -17,7 +17,9 @@ class Receiver {
 
   // Any packet but a report, as PacketPort gives it. After an error it must get no more. It does not use the port.
   Result<> take(ByteView bytes, size_t size, MachineTime arrived);
-  void report_if_asked(MachineTime now);
+  // A report that is asked for at leisure waits until `next_ride`, when this end expects to send something else.
+  // Says when to call it again.
+  MachineTime report_if_asked(MachineTime now, MachineTime next_ride = MachineTime::min());
 
   InboundStream& stream() { return stream_; }
   const InboundStream& stream() const { return stream_; }
@@ -36,6 +38,7 @@ class Receiver {
     std::map<uint8_t, std::vector<std::byte>> shards;
   };
 
+  void note_asking(Asks asks, MachineTime arrived);
   void note_newest(int64_t number, const PacketHead& head, size_t size, MachineTime arrived);
   void note_overtaken(int64_t number, MachineTime arrived);
   Result<> take_shard(ByteView bytes);
@@ -53,6 +56,7 @@ class Receiver {
   int64_t end_ = 0;
   size_t unreported_holes_ = 0;
   std::optional<MachineTime> unreported_since_;
+  std::optional<MachineTime> at_leisure_since_;
   bool asked_ = false;
   uint8_t train_ = 0;
   MachineTime last_arrival_;

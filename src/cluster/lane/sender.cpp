@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/core/limits.h"
 #include "cluster/lane/parity.h"
 
 namespace framealign::lane {
@@ -32,6 +33,9 @@ constexpr Duration kHeldPoll = 4ms;
 constexpr Duration kSoonestProbe = 500us;
 constexpr Duration kHurriedProbe = 2ms;
 constexpr Duration kLatestProbe = 25ms;
+constexpr Duration kProbeAtLeisure = kLeisure + 20ms;  // as a sleeping peer reads late
+constexpr Duration kSpareForLeisure = 160ms;
+constexpr Duration kLossMemory = 10s;
 constexpr Duration kSpareTimeMemory = 1s;
 constexpr int kMostLossesInARow = 12;
 constexpr size_t kMostFlying = size_t{1} << 16;
@@ -77,6 +81,18 @@ double Sender::pressure(MachineTime now) const {
 Duration Sender::probe_delay() const {
   const Duration latest = hurried_ ? kHurriedProbe : kLatestProbe;
   return std::clamp((time_to_spare_ - 2 * path_.round_trip()) / 16, kSoonestProbe, latest);
+}
+
+// A late report costs nothing on a near, clean path, with time to spare and most of the window free. An output's
+// requests have no deadlines, but frames wait for them.
+bool Sender::is_at_leisure(MachineTime now) const {
+  const bool is_clean = now > last_loss_at_ + kLossMemory && path_.least_round_trip() < kFarPath;
+  const bool has_time = time_to_spare_ > kSpareForLeisure && !hurried_ && !share_.is_an_outputs();
+  return is_clean && has_time && !limit_ && 4 * (flight_.bytes() + unsent_bytes()) < window_;
+}
+
+MachineTime Sender::next_ride(MachineTime now) const {
+  return last_sent_ < now && last_pause_ < kLeisure ? last_sent_ + kLeisure : now;
 }
 
 Duration Sender::time_to_answer() const {
@@ -161,6 +177,7 @@ MachineTime Sender::send(MachineTime now) {
   if (has_more()) wake = std::min(wake, now < free_at_ ? free_at_ : now + kHeldPoll);
   if (in_train_) return wake;
   const auto probe_at = [this] {
+    if (at_leisure_) return last_sent_ + kProbeAtLeisure;
     return last_sent_ + std::min(probe_delay() * (1 << std::min(probes_in_a_row_, 8)), kLatestProbe);
   };
   // Once only probes are unanswered, another would keep a far lane busy for good.
@@ -176,6 +193,7 @@ void Sender::send_train(MachineTime now) {
   const Duration catching_up = train_time / 4 + from_seconds(to_seconds(kMostCatchingUp) * pressure(now));
   free_at_ = std::max(free_at_, std::exchange(in_train_, true) ? now - catching_up : now);
   probes_in_a_row_ = 0;
+  at_leisure_ = is_at_leisure(now);
   for (const MachineTime ends = now + train_time; free_at_ < ends && flight_.bytes() < window_ && has_more();) {
     if (!block_ && is_last_round(now)) make_block();
     block_ ? send_shard(now) : send_piece(now);
@@ -209,13 +227,16 @@ void Sender::note_taken(Piece piece) {
 
 // `views_` has a place for the heads, and then the packet's contents.
 void Sender::launch(PacketKind kind, const auto& second_head, Flying flying) {
-  const MachineTime now = last_sent_ = flying.packet.sent;
+  const MachineTime now = flying.packet.sent;
+  if (now > last_sent_) last_pause_ = now - last_sent_;
+  last_sent_ = now;
   const bool is_probe = kind == PacketKind::probe;
   if (!is_probe) free_at_ += from_seconds(flying.size / path_.pace());
   if (limit_) within_limit_at_ = std::max(within_limit_at_, now - kHeldPoll) + from_seconds(flying.size / *limit_);
   head_.kind = kind;
   head_.number = static_cast<uint32_t>(flight_.end());
-  head_.asks = is_probe || !has_more() || flight_.bytes() + flying.size >= window_;
+  const bool is_last = is_probe || !has_more() || flight_.bytes() + flying.size >= window_;
+  head_.asks = at_leisure_ ? Asks::at_leisure : is_last ? Asks::at_once : Asks::soon;
   if (!unanswered_since_) unanswered_since_ = now;
   std::array<std::byte, kHeadBytes> heads{};
   wire::encode_into(head_, heads.data());
@@ -242,6 +263,7 @@ void Sender::send_piece(MachineTime now) {
 void Sender::send_probe(MachineTime now, size_t size) {
   if (flight_.packets() >= kMostFlying && stream_.end() == 0) give_up_stream();  // of a lane that stays blocked
   ++probes_in_a_row_;
+  at_leisure_ = false;
   ++head_.train;
   views_.resize(1);
   launch(PacketKind::probe, PieceHead{}, {{now, path_.pace()}, static_cast<uint32_t>(size)});
@@ -354,7 +376,10 @@ void Sender::learn_from(const Flying& flying, bool missing, MachineTime now) {
   size_.note_fate(flying.size, !missing);
   const bool is_probe = flying.piece.size == 0 && !flying.block;
   if (!is_probe || flying.size <= kSafePacketBytes) path_.note_fate(flying.packet, !missing, flying.count);
-  packets_lost_ += missing && !is_probe ? 1 : 0;
+  if (missing && !is_probe) {
+    ++packets_lost_;
+    last_loss_at_ = now;
+  }
   // An output judges its link by what arrives, so loss must not take from its limit too.
   if (missing && limit_) within_limit_at_ -= from_seconds(flying.size / *limit_);
 }

@@ -33,6 +33,8 @@ class Sender {
   bool is_stuck() const;  // reports come, but the stream's next bytes are lost each time
   bool is_behind_an_overflow(MachineTime now) const;
   Duration time_to_answer() const;  // after which a silent lane is suspect
+  // By when its next packet will probably leave: `now` if one just has, or if it sends too seldom to say.
+  MachineTime next_ride(MachineTime now) const;
   LinkFacts facts() const;
 
  private:
@@ -58,6 +60,7 @@ class Sender {
   Duration waited(MachineTime now) const;
   double pressure(MachineTime now) const;
   Duration probe_delay() const;
+  bool is_at_leisure(MachineTime now) const;
 
   PacketPort& port_;
   WireShare share_;
@@ -74,6 +77,8 @@ class Sender {
   MachineTime free_at_ = MachineTime::min();  // by the pace
   bool in_train_ = false;
   MachineTime last_sent_;
+  Duration last_pause_ = Duration::max();  // before that
+  bool at_leisure_ = false;                // as of its last train
   int losses_in_a_row_ = 0;
   int probes_in_a_row_ = 0;
   Duration time_to_spare_ = Duration::max();  // the least that a message has lately had
@@ -93,6 +98,7 @@ class Sender {
   uint64_t earlier_bytes_ = 0;  // that earlier streams delivered
   uint64_t packets_sent_ = 0;
   uint64_t packets_lost_ = 0;
+  MachineTime last_loss_at_ = MachineTime::min();
 };
 
 }  // namespace framealign::lane

@@ -30,6 +30,7 @@ class WireShare {
     return std::min(trip, budget_->taken) - counted;
   }
 
+  bool is_an_outputs() const { return budget_->feeds_one_output; }
   Duration taken_by_all_others() const { return budget_->taken - taken_; }
 
   // A far queue shows only a round trip later, so lanes on one path reckon it from what they send. Gives the bytes that
