@@ -55,7 +55,7 @@ endforeach()
 
 # The checker would excuse the frames that these once lost.
 foreach(run three-lanes-share-a-far-uplink.3 three-lanes-share-a-far-uplink.11 heavy-cameras-fail-over-far-away.1
-            heavy-cameras-fail-over-far-away.6)
+            heavy-cameras-fail-over-far-away.6 heavy-cameras-fail-over-on-a-lossy-path.1)
   string(REGEX MATCH "(.*)\\.(.*)" run ${run})
   add_test(NAME scenario.${run}
            COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/${CMAKE_MATCH_1}.toml --seed ${CMAKE_MATCH_2})

@@ -84,6 +84,7 @@ void LaneLink::begin_lane(uint64_t id) {
     lane_->wake_at = MachineTime::max();
     work();
   });
+  if (accepted_) lane_->sender.leave_time_to_stand_in();
   begin_stream(now);
   way_ = Way::both;
   work();

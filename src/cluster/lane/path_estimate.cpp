@@ -21,6 +21,7 @@ constexpr size_t kLeastTrainBytes = 5000;
 constexpr size_t kFlukes = 2;  // among the latest rates
 constexpr double kPacketsRemembered = 2000;
 constexpr double kMostUsualLoss = 0.15;
+constexpr double kDeviations = 4.5;  // a fast lane judges hundreds of samples a second, and chance must pass in all
 constexpr Duration kOutage = 25ms;
 constexpr Duration kBurstOfLoss = 1ms;
 
@@ -30,6 +31,7 @@ constexpr double kMostInsistence = 0.25;
 constexpr double kCarefulGrowth = 1.03;
 constexpr double kQuickGrowth = 1.5;
 constexpr double kHeadroom = 2;  // over the trains' rate, so that they show any more room
+constexpr double kShallowHeadroom = 1.1;
 constexpr Duration kCarefulTime = 500ms;
 constexpr Duration kShallowMemory = 20s;
 constexpr Duration kLongTrain = 2ms;
@@ -95,7 +97,7 @@ void PathEstimate::review(double pressure, MachineTime now) {
   const auto lost = static_cast<double>(sample.lost - sample.longest_burst);
   const double packets = static_cast<double>(sample.arrived) + lost;
   const double expected = usual_loss_ * packets;
-  const double by_chance = expected + 3 * std::sqrt(expected) + 2;
+  const double by_chance = expected + kDeviations * std::sqrt(expected) + 2;
   if (lost > by_chance) {
     const double got_through =
         std::min(sample.pace * std::max(1 - lost / packets, kMostSlowing), measured) / (1 - usual_loss_);
@@ -103,7 +105,8 @@ void PathEstimate::review(double pressure, MachineTime now) {
     slowed_at_ = now;
   } else {
     const double growth = overflowed_lately(now) ? kCarefulGrowth + kMostInsistence * pressure : kQuickGrowth;
-    pace_ = std::min(std::max(pace_, growth * sample.pace), kHeadroom * measured);
+    const double headroom = now < slowed_at_ + kShallowMemory ? kShallowHeadroom : kHeadroom;
+    pace_ = std::min(std::max(pace_, growth * sample.pace), headroom * measured);
   }
   pace_ = std::clamp(pace_, kLeastPace, kMostPace);
   packets_seen_ = std::min(packets_seen_, kPacketsRemembered) + packets;

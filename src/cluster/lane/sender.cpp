@@ -40,8 +40,10 @@ constexpr Duration kSpareTimeMemory = 1s;
 constexpr int kMostLossesInARow = 12;
 constexpr size_t kMostFlying = size_t{1} << 16;
 
-constexpr Duration kTimeToNotice = 3ms;  // a loss, beyond the round trip
-constexpr double kLeastLoss = 0.002;     // that parity allows for
+constexpr Duration kTimeToNotice = 3ms;     // a loss, beyond the round trip
+constexpr Duration kTimeToStandIn = 100ms;  // this and the next: an output then asks another store
+constexpr int kTripsToStandIn = 3;
+constexpr double kLeastLoss = 0.002;  // that parity allows for
 constexpr double kNoLoss = 1e-5;
 
 }  // namespace
@@ -277,7 +279,8 @@ bool Sender::is_last_round(MachineTime now) const {
   const Duration left = urgent->due.value_or(now) - now - path_.round_trip() / 2;
   const Duration round = path_.round_trip() + kTimeToNotice + std::chrono::microseconds(report_.overtaken_us);
   // A repair that is too late for its own frame still holds up the next ones.
-  return left < round && (left > 0ns || !lost_.empty()) && pressure(now) < 1;
+  const Duration to_stand_in = has_stand_in_ ? kTimeToStandIn + kTripsToStandIn * path_.least_round_trip() : 0ns;
+  return left < round + to_stand_in && (left > 0ns || !lost_.empty()) && pressure(now) < 1;
 }
 
 void Sender::make_block() {

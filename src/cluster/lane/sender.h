@@ -25,6 +25,8 @@ class Sender {
   void send_probe(MachineTime now, size_t size = PacketHead::kBytes);
   Result<> take_report(ByteView bytes, MachineTime arrived);
   void limit_rate(std::optional<double> bytes_per_second) { limit_ = bytes_per_second; }
+  // If this end dies, another sends what has not arrived whole, and needs time for that.
+  void leave_time_to_stand_in() { has_stand_in_ = true; }
   void hurry() { hurried_ = true; }  // even messages without a deadline
 
   size_t unsent_bytes() const { return static_cast<size_t>(stream_.end() - next_offset_); }
@@ -86,6 +88,7 @@ class Sender {
   std::optional<double> limit_;
   MachineTime within_limit_at_;
   bool hurried_ = false;
+  bool has_stand_in_ = false;
   Report report_;  // the latest
   MachineTime reported_at_;
   double best_beside_rate_ = 0;  // of other senders, which an idle lane may have to take over from at once

@@ -440,7 +440,7 @@ std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, const N
 
   RangeSet wanted = on_offer_from(*first, limit);
   MachineTime again = now + kFetchTimeout;
-  const bool has_a_queue = source_->figures().queue > 0ns && !source_->silent(now);
+  const bool has_a_queue = (source_->figures().queue > 0ns || !source.asked.empty()) && !source_->silent(now);
   if (!source_failed && (has_a_queue || (source.subscribed && source_->flowing(now))))
     again = std::min(again, leave_to_source(wanted, needed_by_for, now).value_or(again));
   for (const Holder& holder : holders_) {

@@ -78,7 +78,11 @@ Duration ReaderLink::time_to_repair() const {
 }
 
 bool ReaderLink::is_idle(MachineTime now) const {
-  return now - last_message_ >= idle_after && since_last_packet(now) >= idle_after;
+  if (now - last_message_ < idle_after || since_last_packet(now) < idle_after) return false;
+  if (!has_lane_ || silent(now)) return true;
+  // A lane that waits for its window, or to hear what it has lost, sends only probes.
+  const LinkFacts path = facts();
+  return path.carrier != LinkFacts::Carrier::lane || path.kernel_silence >= idle_after;
 }
 
 bool ReaderLink::was_clear_after(MachineTime time) const {
