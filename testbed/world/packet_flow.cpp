@@ -106,7 +106,9 @@ void PacketFlow::await_arrival() {
   const TrueTime first = std::max(flying_.front().arrives, from_.world().now());
   if (read_period_ > 0ns) {
     const Crystal& clock = to_.whole().clock;
-    return deliver_.schedule(std::max(first, clock.when(next_multiple(clock.at(first), read_period_)) - 1us));
+    // A read that fell due while the process was busy comes as soon as it can, as in the real driver.
+    const MachineTime read_at = next_multiple(clock.at(flying_.front().arrives), read_period_);
+    return deliver_.schedule(std::max(first, clock.when(read_at) - 1us));
   }
   deliver_.schedule(std::prev(std::ranges::upper_bound(flying_, first + kReadTogether, {}, &Flying::arrives))->arrives);
 }
