@@ -197,6 +197,37 @@ TEST_P(Lanes, WaitingBehindAnothersBurstSendsNothingTwice) {
   EXPECT_EQ(link->facts().packets_resent + world.count_of("lane_blocked"), 0);
 }
 
+TEST_P(Lanes, ReportsWaitForTheNextAnswerUnlessFramesAreUrgent) {
+  connect();
+  const auto bytes_back_for_each_answer = [&](Duration time_to_spare) {
+    const uint64_t before = b.sent.bytes;
+    for (int step = 0; step < 500; ++step, world.run_for(4ms)) {
+      link->set_urgency({{dialer.now(), dialer.now() + time_to_spare}});
+      client.send(*link, 500);
+      if (step % 5 == 0) server.send(*accepted, 0);
+    }
+    return (b.sent.bytes - before) / 100;
+  };
+  const uint64_t at_leisure = bytes_back_for_each_answer(1s);
+  EXPECT_LT(2 * at_leisure, bytes_back_for_each_answer(50ms));
+  world.run_for(1s);
+  expect_all_arrived();
+}
+
+TEST_P(Lanes, APeerWithLongTurnsIsNotTakenForBlockedPackets) {
+  connect();
+  accepted->read_every(20ms);
+  node.limit_cpu(20);
+  for (int step = 0; step < 1000; ++step, world.run_for(4ms)) {
+    client.send(*link, 6000);
+    b.sent.bytes += step % 80 == 0 ? 300'000 : 0;  // which costs it a turn of 120 ms
+  }
+  node.limit_cpu({});
+  world.run_for(1s);
+  expect_all_arrived();
+  EXPECT_EQ(world.count_of("lane_blocked"), 0);
+}
+
 TEST_P(Lanes, TcpCarriesAllWherePacketsAreBlocked) {
   a.up.largest_packet = a.down.largest_packet = 0;
   connect();

@@ -168,6 +168,26 @@ TEST_F(SilenceTest, ThatOfItsOwnSourceEndsByAClosureAndNotByTime) {
   EXPECT_FALSE(told().may_exist());
 }
 
+TEST_F(ReaderSessionTest, ANewFrameWaitsBrieflyForOthersUnlessTheOtherHolderNeedsThatTime) {
+  give_credit();
+  drain();
+  StoredCamera& camera = *store_.open_camera("0", Store::Use::writing).value();
+  auto wait_with = [&, index = kFrames](Duration to_spare) mutable {
+    const ClusterTime time = kFirstFrame + kPeriod * index;
+    give_credit(to_spare - kPeriod * index);
+    Entry entry{.payload = Bytes::stand_in(wire::encode(index), 100)};
+    entry.header = {.run = kRun, .index = index, .seq = index, .bundle_time = time, .instant = time};
+    const MachineTime came = process_.now();
+    store_.hold(camera, std::move(entry), true, 0ns);
+    ++index;
+    EXPECT_TRUE(world_.run_until([&] { return frames_of(0).size() == index; }, 1s));
+    return to_ms(process_.now() - came);
+  };
+  EXPECT_NEAR(wait_with(400ms), 25, 1);
+  EXPECT_NEAR(wait_with(180ms), 10, 1);
+  EXPECT_EQ(wait_with(120ms), 0);
+}
+
 TEST_F(ReaderSessionTest, FramesThatFallDueInTheQueueGoWithoutTheirPayloads) {
   give_credit(100ms);
   world_.run_for(300ms);
