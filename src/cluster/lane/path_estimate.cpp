@@ -21,7 +21,9 @@ constexpr size_t kLeastTrainBytes = 5000;
 constexpr size_t kFlukes = 2;  // among the latest rates
 constexpr double kPacketsRemembered = 2000;
 constexpr double kMostUsualLoss = 0.15;
-constexpr double kDeviations = 4.5;  // a fast lane judges hundreds of samples a second, and chance must pass in all
+// Of loss beyond the usual, that pass for chance. A fast lane judges hundreds of samples a second.
+constexpr double kDeviations = 3;
+constexpr double kFastLanesDeviations = 4.5;
 constexpr Duration kOutage = 25ms;
 constexpr Duration kBurstOfLoss = 1ms;
 
@@ -97,7 +99,8 @@ void PathEstimate::review(double pressure, MachineTime now) {
   const auto lost = static_cast<double>(sample.lost - sample.longest_burst);
   const double packets = static_cast<double>(sample.arrived) + lost;
   const double expected = usual_loss_ * packets;
-  const double by_chance = expected + kDeviations * std::sqrt(expected) + 2;
+  const double deviations = now < sample.began + kTimeToJudge / 4 ? kFastLanesDeviations : kDeviations;
+  const double by_chance = expected + deviations * std::sqrt(expected) + 2;
   if (lost > by_chance) {
     const double got_through =
         std::min(sample.pace * std::max(1 - lost / packets, kMostSlowing), measured) / (1 - usual_loss_);
