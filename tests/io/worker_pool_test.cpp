@@ -38,6 +38,15 @@ TEST(WorkerPool, SharingDoesNotWaitForAHelperThatIsHeldUp) {
   EXPECT_EQ(finished_late, 1U);
 }
 
+TEST(WorkerPool, ThreadsWakeEachOtherWhileJobsWait) {
+  WorkerPool pool(2);
+  if (pool.size() < 2) GTEST_SKIP() << "it needs three cores";
+  std::latch both_at_work(2);
+  pool.hand_off_first([&] { both_at_work.arrive_and_wait(); }, 2);
+  both_at_work.wait();
+  pool.finish();
+}
+
 TEST(WorkerPool, StandsDownWhenTheProcessIsLeftOneCore) {
   WorkerPool pool(4);
   std::jthread([&] {

@@ -254,7 +254,7 @@ void ConnectionTable::write_elsewhere() {
     size_t weight = 0;
     const auto hand_off = [&] {
       auto job = job_for(std::exchange(batch, {}));
-      are_light ? workers_.hand_off_first(std::move(job)) : workers_.hand_off(std::move(job));
+      are_light ? workers_.hand_off_first(job) : workers_.hand_off(std::move(job));
       weight = 0;
     };
     for (Shared& connection : in_step_) {

@@ -125,11 +125,11 @@ void LanePort::read() {
   finish_reading();
 }
 
-std::function<void()> LanePort::lend_reading() {
-  std::shared_ptr<Reader> lent = handler_.lend_reader();
-  if (!lent) return nullptr;
+std::optional<LanePort::Loan> LanePort::lend_reading() {
+  std::shared_ptr<Reader> lent = is_lent_ ? nullptr : handler_.lend_reader();
+  if (!lent) return std::nullopt;
   is_lent_ = true;
-  return [reader = reader_, lent = std::move(lent), origin = clock_origin()] { reader->read(*lent, origin); };
+  return Loan{id_, reader_, std::move(lent), clock_origin()};
 }
 
 void LanePort::finish_reading() {

@@ -11,6 +11,15 @@ class LanePort final : public PacketPort {
  public:
   using Endpoint = asio::ip::udp::endpoint;
 
+  // The first half of read(), for any thread to run once, before finish_reading(). It may outlive its port.
+  struct Loan {
+    LaneTable::Id lane = 0;
+    std::shared_ptr<TrainReader> trains;
+    std::shared_ptr<Reader> reader;
+    MachineTime clock_origin;
+    void read() { std::exchange(trains, nullptr)->read(*std::exchange(reader, nullptr), clock_origin); }
+  };
+
   LanePort(LaneTable& table, const LaneOrigin& origin, uint64_t id, Handler& handler);
   LanePort(const LanePort&) = delete;
   LanePort& operator=(const LanePort&) = delete;
@@ -26,8 +35,7 @@ class LanePort final : public PacketPort {
   bool take_stray(ByteView datagram, const Endpoint& from, MachineTime arrived);
   void read();  // or once more after finish_reading(), if it is lent
   void finish_reading();
-  // Gives the first half of read(), for any thread to run before finish_reading(). Null if only the loop can read now.
-  std::function<void()> lend_reading();
+  std::optional<Loan> lend_reading();  // unless only the loop can read just now
   bool is_lent() const { return is_lent_; }
   size_t last_read_bytes() const { return reader_->last_haul().bytes; }  // unless it is lent
 

@@ -5,6 +5,7 @@
 namespace framealign::io {
 namespace {
 
+constexpr size_t kWeightOfARead = kWeightOfACall / 2;  // which wakes nobody
 constexpr size_t kWeightOfAByte = 2;
 constexpr size_t kLightTrain = 4096;  // mostly reports, which should not wait
 
@@ -50,7 +51,7 @@ size_t LaneTable::helpers_for_reading() const {
   size_t weight = 0;
   for (const Id lane : due_) {
     if (const LanePort* port = find(lane); port != nullptr && !port->is_lent())
-      weight += kWeightOfACall + kWeightOfAByte * port->last_read_bytes();
+      weight += kWeightOfARead + kWeightOfAByte * port->last_read_bytes();
   }
   return workers_.helpers_for(due_.size(), weight, loop_.overworked());
 }
@@ -69,19 +70,15 @@ void LaneTable::read_here() {
 
 // Helpers read, open and put together the frames of some lanes, while the loop handles those of others.
 void LaneTable::read_with(size_t helpers) {
-  struct Loan {
-    Id lane;
-    std::function<void()> read;
-  };
-  const auto loans = std::make_shared<std::vector<Loan>>();
+  const auto loans = std::make_shared<std::vector<LanePort::Loan>>();
+  loans->reserve(due_.size());
   std::erase_if(due_, [&](Id lane) {
     LanePort* const port = find(lane);
-    std::function<void()> read = port == nullptr || port->is_lent() ? nullptr : port->lend_reading();
-    if (!read) return false;
-    loans->push_back({lane, std::move(read)});
-    return true;
+    std::optional<LanePort::Loan> loan = port == nullptr ? std::nullopt : port->lend_reading();
+    if (loan) loans->push_back(std::move(*loan));
+    return loan.has_value();
   });
-  const auto read = [loans](size_t index) { std::exchange((*loans)[index].read, nullptr)(); };
+  const auto read = [loans](size_t index) { (*loans)[index].read(); };
   const auto finish = [this, loans](size_t index) {
     if (LanePort* port = find((*loans)[index].lane); port != nullptr && port->is_lent()) port->finish_reading();
   };
@@ -99,7 +96,6 @@ void LaneTable::send(const std::shared_ptr<TrainSender>& sender, Train& train) {
   Batch& batch = train.size() < kLightTrain ? light_ : heavy_;
   batch.weight += kWeightOfACall + kWeightOfAByte * train.size();
   if (sender->enqueue(train)) batch.senders.push_back(sender);
-  train.clear();
   if (batch.weight >= kWorthAThread) hand_off(batch);
 }
 
@@ -109,7 +105,7 @@ void LaneTable::hand_off(Batch& batch) {
   auto job = [senders = std::exchange(batch.senders, {})] {
     for (const auto& sender : senders) sender->send_queue();
   };
-  &batch == &light_ ? workers_.hand_off_first(std::move(job)) : workers_.hand_off(std::move(job));
+  &batch == &light_ ? workers_.hand_off_first(job) : workers_.hand_off(std::move(job));
 }
 
 void LaneTable::write_all() {

@@ -57,22 +57,28 @@ void TrainSender::send(const Train& train) {
   }
 }
 
-bool TrainSender::enqueue(const Train& train) {
-  Train copy = train;
+bool TrainSender::enqueue(Train& train) {
   const std::scoped_lock lock(mutex_);
-  if (queued_bytes_ > kMostQueuedBytes) return false;
-  return queued_bytes_.fetch_add(queue_.emplace_back(std::move(copy)).size()) == 0;
+  if (queued_bytes_ > kMostQueuedBytes) {
+    train.clear();
+    return false;
+  }
+  queue_.push_back(std::exchange(train, std::exchange(spare_, {})));
+  return queued_bytes_.fetch_add(queue_.back().size()) == 0;
 }
 
 void TrainSender::send_queue() {
   std::unique_lock lock(mutex_);
-  for (std::vector<Train> taken; !queue_.empty();) {
-    taken.swap(queue_);
+  while (!queue_.empty()) {
+    leaving_.swap(queue_);
     const size_t bytes = queued_bytes_;
     lock.unlock();
-    for (const Train& train : taken) send(train);
-    taken.clear();
+    for (const Train& train : leaving_) send(train);
+    Train spare = std::move(leaving_.back());
+    spare.clear();
+    leaving_.clear();
     lock.lock();
+    spare_ = std::move(spare);
     queued_bytes_ -= bytes;
   }
 }

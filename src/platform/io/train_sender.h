@@ -21,8 +21,8 @@ class TrainSender {
 
   bool has_queue() const { return queued_bytes_.load(std::memory_order_acquire) > 0; }
   void send(const Train& train);  // only with no queue
-  // True if it is the first, so that some thread must now call send_queue().
-  [[nodiscard]] bool enqueue(const Train& train);
+  // Leaves `train` empty. True if it is the first, so that some thread must now call send_queue().
+  [[nodiscard]] bool enqueue(Train& train);
   void send_queue();
 
  private:
@@ -37,6 +37,8 @@ class TrainSender {
 
   std::mutex mutex_;
   std::vector<Train> queue_;
+  std::vector<Train> leaving_;            // only the sending thread touches it
+  Train spare_;                           // empty, with the room that the last one had, which saves allocations
   std::atomic<size_t> queued_bytes_ = 0;  // with those that are being sent
 };
 

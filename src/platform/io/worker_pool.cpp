@@ -55,7 +55,10 @@ class SharedWork {
 }  // namespace
 
 void WorkerPool::leave_a_core_for_the_caller() {
-  if (most_threads_ > 0) size_ = std::min(most_threads_, usable_cores() - 1);
+  if (most_threads_ == 0) return;
+  const unsigned size = std::min(most_threads_, usable_cores() - 1);
+  const std::scoped_lock lock(mutex_);
+  size_ = size;
 }
 
 size_t WorkerPool::helpers_for(size_t jobs, size_t weight, bool caller_is_overworked) const {
@@ -67,25 +70,28 @@ void WorkerPool::start_all() {
   while (threads_.size() < size_) threads_.emplace_back([this] { work(); });
 }
 
-// Waking a thread costs as much as a small job, so each that is awake may have one more waiting for it.
 void WorkerPool::hand_off(std::function<void()> job) {
   std::unique_lock lock(mutex_);
   jobs_.push_back(std::move(job));
-  if (jobs_.size() > awake_) wake_one(std::move(lock));
+  wake_one_if(jobs_.size() > awake_, lock);
 }
 
-void WorkerPool::hand_off_first(std::function<void()> job) {
+void WorkerPool::hand_off_first(const std::function<void()>& job, size_t copies) {
   std::unique_lock lock(mutex_);
-  jobs_.push_front(std::move(job));
-  wake_one(std::move(lock));
+  jobs_.insert(jobs_.begin(), copies, job);
+  wake_one_if(jobs_.size() > awake_, lock);
 }
 
-void WorkerPool::wake_one(std::unique_lock<std::mutex> lock) {
-  if (awake_ >= std::max(size_, 1U)) return;
-  ++wake_ups_;
-  if (++awake_ > threads_.size()) threads_.emplace_back([this] { work(); });
+// In a virtual machine, waking a thread can cost the waker as much as a job. So each that is awake may have one more
+// waiting for it, and threads wake one at a time, each by the last. It gives up the lock.
+void WorkerPool::wake_one_if(bool is_needed, std::unique_lock<std::mutex>& lock) {
+  const bool wakes = is_needed && wake_ups_ == 0 && awake_ < std::max(size_, 1U);
+  if (wakes) {
+    ++wake_ups_;
+    if (++awake_ > threads_.size()) threads_.emplace_back([this] { work(); });
+  }
   lock.unlock();
-  has_work_.notify_one();
+  if (wakes) has_work_.notify_one();
 }
 
 bool WorkerPool::is_behind() {
@@ -113,7 +119,7 @@ void WorkerPool::work() {
     for (--wake_ups_; !jobs_.empty(); lock.lock()) {
       const std::function<void()> job = std::move(jobs_.front());
       jobs_.pop_front();
-      lock.unlock();
+      wake_one_if(jobs_.size() >= awake_ && !finishing_, lock);
       job();
     }
   }
@@ -130,11 +136,10 @@ void WorkerPool::finish() {
 
 void WorkerPool::share(size_t count, size_t helpers, Steps steps) {
   const auto work = std::make_shared<SharedWork>(count, std::move(steps));
-  for (size_t helper = 0; helper < helpers; ++helper) {
-    hand_off_first([work] {
-      while (work->prepare_next()) continue;
-    });
-  }
+  const auto help = [work] {
+    while (work->prepare_next()) continue;
+  };
+  hand_off_first(help, helpers);
   work->lead();
 }
 

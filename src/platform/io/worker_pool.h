@@ -40,15 +40,15 @@ class WorkerPool {
   void share(size_t count, size_t helpers, Steps steps);
   // Runs `job` on another thread, and does not wait for it.
   void hand_off(std::function<void()> job);
-  void hand_off_first(std::function<void()> job);  // before any that wait
-  bool is_behind();                                // jobs wait, though every thread is at work
-  void run_one_here();                             // if any waits
-  static bool is_this_thread();                    // one of any pool's
-  void start_all();                                // ahead of a burst that could not wait for them
+  void hand_off_first(const std::function<void()>& job, size_t copies = 1);  // before any that wait
+  bool is_behind();              // jobs wait, though every thread is at work
+  void run_one_here();           // if any waits
+  static bool is_this_thread();  // one of any pool's
+  void start_all();              // ahead of a burst that could not wait for them
   void finish();
 
  private:
-  void wake_one(std::unique_lock<std::mutex> lock);
+  void wake_one_if(bool is_needed, std::unique_lock<std::mutex>& lock);
   void work();
 
   unsigned most_threads_;
