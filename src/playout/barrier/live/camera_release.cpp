@@ -32,10 +32,20 @@ CameraRelease::CameraRelease(TrackState state, uint32_t number, const ReleaseRul
     : state_(std::move(state)), camera_{state_.camera, number}, rules_(rules) {}
 
 void CameraRelease::subscribe(ClusterTime from) {
+  if (owes_nothing()) runs_.forget_debts();
+  open_window(from);
+}
+
+// Stores tell of the runs that it is owed only once, and are not asked again for this.
+void CameraRelease::move_start(ClusterTime to) {
+  unsubscribe();
+  open_window(to);
+}
+
+void CameraRelease::open_window(ClusterTime from) {
   if (owes_nothing()) {
     state_.lapse = {};
     lead_in_from_ = {};
-    runs_.forget_debts();
   }
   // The decoder of a camera that was dropped is gone, so its picture starts from a keyframe again.
   if (Progress& progress = state_.progress; rules_.instant_picture && owes_nothing() && !progress.ended) {

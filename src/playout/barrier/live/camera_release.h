@@ -22,6 +22,7 @@ class CameraRelease {
 
   void subscribe(ClusterTime from);
   void unsubscribe();
+  void move_start(ClusterTime to);  // of a subscription that has yet to begin
   bool subscribed() const { return windows_.subscribed(); }
   bool has_closed_window() const { return windows_.has_closed_window(); }
   bool owes_nothing() const { return windows_.owes_nothing(); }
@@ -93,6 +94,7 @@ class CameraRelease {
   uint64_t first_owed(const Progress& progress, const Hole& hole, const Window& window);
   void name_hole(const Progress& progress, const Hole& hole, Group& group);
   void name_rest_of_run(const Progress& progress, const Hole& hole, Group& group);
+  void open_window(ClusterTime from);
   void pass_unnamed(const Progress& progress, const Hole& hole);
   void name_hole_of_earlier_era(const Progress& progress, const Hole& hole, Group& group);
   void name_runs_before(RunId end, RunId after, GapReason reason, Group& group);

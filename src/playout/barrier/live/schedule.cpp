@@ -120,8 +120,7 @@ void Schedule::put_off_starts(ClusterTime latest_due, MachineTime now) {
   for (Feed* feed : starting) {
     feed->start_put_off += later - feed->track.unannounced_start().value_or(later);
     if (feed->start_put_off > parts_.delay - join_time()) continue;
-    feed->track.unsubscribe();
-    feed->track.subscribe(later);
+    feed->track.move_start(later);
   }
 }
 
@@ -215,8 +214,7 @@ void Schedule::jump_to_target(const Now& now) {
   parts_.rules.sealed = start - 1ns;
   for (Feed* feed : parts_.feeds.active()) {
     if (!feed->track.subscribed()) continue;
-    feed->track.unsubscribe();
-    feed->track.subscribe(start);
+    feed->track.move_start(start);
   }
 }
 
