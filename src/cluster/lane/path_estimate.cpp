@@ -33,7 +33,6 @@ constexpr double kMostInsistence = 0.25;
 constexpr double kCarefulGrowth = 1.03;
 constexpr double kQuickGrowth = 1.5;
 constexpr double kHeadroom = 2;  // over the trains' rate, so that they show any more room
-constexpr double kShallowHeadroom = 1.1;
 constexpr Duration kCarefulTime = 500ms;
 constexpr Duration kShallowMemory = 20s;
 constexpr Duration kLongTrain = 2ms;
@@ -108,8 +107,7 @@ void PathEstimate::review(double pressure, MachineTime now) {
     slowed_at_ = now;
   } else {
     const double growth = overflowed_lately(now) ? kCarefulGrowth + kMostInsistence * pressure : kQuickGrowth;
-    const double headroom = now < slowed_at_ + kShallowMemory ? kShallowHeadroom : kHeadroom;
-    pace_ = std::min(std::max(pace_, growth * sample.pace), headroom * measured);
+    pace_ = std::min(std::max(pace_, growth * sample.pace), kHeadroom * measured);
   }
   pace_ = std::clamp(pace_, kLeastPace, kMostPace);
   packets_seen_ = std::min(packets_seen_, kPacketsRemembered) + packets;
