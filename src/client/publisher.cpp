@@ -195,6 +195,8 @@ bool Publisher::deliver(Source& source, uint64_t tag, FrameTiming timing, Bytes 
     set_aside(source);
   }
   const bool will_be_taken = source.note_sent(tag, timing);
+  // The agent reads in turns, and must not take its own wait for a late frame. With a declared delay it reads at once.
+  if (kept_since == MachineTime{} && source.setup.declared_delay < 0ns) kept_since = now();
   const EncodedFrame frame{source.setup.slot,       tag,          timing.pts,   timing.dts, timing.key,
                            hash_of(payload.view()), timing.basis, timing.error, kept_since};
   wire::send(*link_, frame, std::move(payload));

@@ -37,7 +37,9 @@ class WrongStamps : public ::testing::Test {
       if (frame == jump_at && restart == Restart::at_send) encoder.send(camera);
       const Bytes payload = Bytes::copy_of(bytes_of(std::to_string(frame)));
       frame_by_hash[hash_of(payload.view())] = frame;
-      encoder.send(EncodedFrame{0, 0, stamp(frame), stamp(frame), frame % 10 == 0, hash_of(payload.view())}, payload);
+      EncodedFrame encoded{0, 0, stamp(frame), stamp(frame), frame % 10 == 0, hash_of(payload.view())};
+      if (says_when_it_left) encoded.kept_since = captured(frame) + buffering;
+      encoder.send(encoded, payload);
     }
     if (closes) {
       encoder.send(CloseCamera{0});
@@ -85,6 +87,7 @@ class WrongStamps : public ::testing::Test {
   Duration anchor_lateness{};  // of one in five
   int jump_at = 320;
   bool anchors_the_jump = true;
+  bool says_when_it_left = false;
   bool closes = false;  // with no last anchor
   Restart restart = Restart::never;
   std::map<uint64_t, int> frame_by_hash;
@@ -305,6 +308,15 @@ TEST_F(WrongStamps, NorDoesOneUnderADeclaredDelay) {
   camera.declared_delay = buffering;
   play(6000);
   EXPECT_EQ(logs.entries.size(), 6001U);
+}
+
+TEST_F(WrongStamps, AWaitInTheAgentsSocketIsNoSignOfADrop) {
+  anchors_the_jump = false;
+  says_when_it_left = true;
+  handed_over = [this](int frame) { return next_multiple(captured(frame) + buffering, 20ms); };
+  play(300);
+  EXPECT_EQ(aligned_from(0), 300U);
+  for (const EntryHeader& entry : std::span(logs.entries).first(300)) ASSERT_LT(entry.age_us, 100'000U);
 }
 
 class Hiccup : public WrongStamps, public ::testing::WithParamInterface<int> {

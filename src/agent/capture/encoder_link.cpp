@@ -118,6 +118,8 @@ Result<> EncoderLink::handle(const EncodedFrame& frame, Bytes& payload) {
     if (!attach(*slot)) return;
     const MachineTime now = host_.now();
     slot->last_frame_at = now;
+    // Only its arrival shows whether such a frame follows a drop, so input must not gather for long.
+    if (!slot->camera.pts_is_a_clock && frame.kept_since == MachineTime{}) link_->set_urgency({{now, now}});
     slot->take->add_frame(frame, std::move(payload), now);
     slot->feed->pump(now);
   });

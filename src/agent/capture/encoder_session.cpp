@@ -17,8 +17,9 @@ constexpr Duration kFirstAnchorWithin = 3s;
 constexpr Duration kBurstComesWithin = 200ms;
 constexpr Duration kLongestUsualPeriod = 42ms;
 constexpr Duration kPause = 500ms;
-constexpr Duration kSteadyFlow = 2s;     // longer than two live sources of one camera differ by, even as they start
-constexpr Duration kLongestKept = 1min;  // for a restart; an earlier time is of another clock
+constexpr Duration kSteadyFlow = 2s;       // longer than two live sources of one camera differ by, even as they start
+constexpr Duration kLongestUnread = 50ms;  // in a socket, while the agent lets input gather
+constexpr Duration kLongestKept = 1min;    // for a restart; an earlier time is of another clock
 constexpr Duration kMaxDecodeLead = 10s;
 constexpr std::string_view kNearJump = "the timestamps have jumped or stopped";
 constexpr std::string_view kDoubted = "a frame's stamps are not to be believed";
@@ -50,6 +51,11 @@ std::optional<TimelineTime> shown_after(TimelineTime pts, uint64_t ticks, const 
 }
 
 size_t weight_of(const RawFrame& frame) { return sizeof frame + frame.payload.size(); }
+
+MachineTime time_handed_over(const EncodedFrame& frame, const OpenCamera& camera, MachineTime now) {
+  if (frame.kept_since == MachineTime{}) return now;
+  return camera.declared_delay >= 0ns ? frame.kept_since : std::clamp(frame.kept_since, now - kLongestUnread, now);
+}
 
 }  // namespace
 
@@ -102,8 +108,7 @@ void EncoderSession::add_frame(const EncodedFrame& frame, Bytes payload, Machine
   if (frame.basis != Basis::none) timeline_.believe_old_anchors();  // its encoder has judged them
   if (now > std::exchange(last_arrival_, now) + kPause + period_) flowing_since_ = now;
   tame(raw);
-  const bool was_kept = camera_.declared_delay >= 0ns && frame.kept_since != MachineTime{};
-  const MachineTime handed_over = was_kept ? frame.kept_since : now;
+  const MachineTime handed_over = time_handed_over(frame, camera_, now);
   raw.doubted |= handed_over > now || handed_over < now - kLongestKept;
   if (!raw.doubted) {
     if (const auto reused_from = timeline_.note_arrival(raw.pts, raw.dts, handed_over)) doubt_held_frames(*reused_from);
