@@ -313,7 +313,7 @@ TEST_F(WrongStamps, NorDoesOneUnderADeclaredDelay) {
 TEST_F(WrongStamps, AWaitInTheAgentsSocketIsNoSignOfADrop) {
   anchors_the_jump = false;
   says_when_it_left = true;
-  handed_over = [this](int frame) { return next_multiple(captured(frame) + buffering, 20ms); };
+  handed_over = [this](int frame) { return captured(frame) + buffering + (frame < 10 ? 16ms : 1ms); };
   play(300);
   EXPECT_EQ(aligned_from(0), 300U);
   for (const EntryHeader& entry : std::span(logs.entries).first(300)) ASSERT_LT(entry.age_us, 100'000U);

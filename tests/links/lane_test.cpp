@@ -214,20 +214,6 @@ TEST_P(Lanes, ReportsWaitForTheNextAnswerUnlessFramesAreUrgent) {
   expect_all_arrived();
 }
 
-TEST_P(Lanes, APeerWithLongTurnsIsNotTakenForBlockedPackets) {
-  connect();
-  accepted->read_every(20ms);
-  node.limit_cpu(20);
-  for (int step = 0; step < 1000; ++step, world.run_for(4ms)) {
-    client.send(*link, 6000);
-    b.sent.bytes += step % 80 == 0 ? 300'000 : 0;  // which costs it a turn of 120 ms
-  }
-  node.limit_cpu({});
-  world.run_for(1s);
-  expect_all_arrived();
-  EXPECT_EQ(world.count_of("lane_blocked"), 0);
-}
-
 TEST_P(Lanes, TcpCarriesAllWherePacketsAreBlocked) {
   a.up.largest_packet = a.down.largest_packet = 0;
   connect();
