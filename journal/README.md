@@ -91,6 +91,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Far and lossy at once](far-and-lossy.md) | Trust the kernel's counts only once they are traced; warm links early; pace those that overflow |
 | [Joining over a cold link](joining-over-a-cold-link.md) | A camera begins 12 round trips later, and a gateway pads its first heartbeats |
 | [The live lane](the-live-lane.md) | An ordered stream over our own packets replaces TCP for live frames, and the five decisions above with it |
+| [Time to stand in](time-to-stand-in.md) | On a lossy path, a store sends parity once another would lack the time to send the frame again |
 | [Lanes that share a link](lanes-that-share-a-link.md) | An output tells each store what the others bring, and paces its machine's recorders |
 | [Shortages](shortages.md) | The node schedules its wire, the output sheds whole cameras by what it measures, and padding finds room again |
 | [Shedding](shedding-by-trials.md) | An output measures its links while they are kept full, and sets the pace of each |
@@ -152,6 +153,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [The multiview](a-multiview-from-reels.md) | Browsers read shared reels, and the page keeps the clock |
 | [HTTP](http-without-a-server-library.md) | A parser, not a server library |
 | [CPU](cpu-for-a-show.md) | Let input gather, read in large blocks, and pass payloads by reference |
+| [What a lane costs](what-a-lane-costs.md) | Fewer packets and reports, and all its sockets' work on other threads |
 | [Cheap encryption](cheap-encryption.md) | Keep each link's own keys, with a faster cipher and no copies, and do not encrypt a frame once for all |
 | [Threads](threads-for-large-shows.md) | Logic keeps one thread, and hands large writes to others |
 | [A node short of CPU](a-node-short-of-cpu.md) | Keep the loop for logic, and share each turn's writing so that a short CPU looks like a full wire |

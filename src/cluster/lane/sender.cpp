@@ -238,7 +238,8 @@ void Sender::launch(PacketKind kind, const auto& second_head, Flying flying) {
   head_.kind = kind;
   head_.number = static_cast<uint32_t>(flight_.end());
   const bool is_last = is_probe || !has_more() || flight_.bytes() + flying.size >= window_;
-  head_.asks = at_leisure_ ? Asks::at_leisure : is_last ? Asks::at_once : Asks::soon;
+  const Asks usual = is_last ? Asks::at_once : Asks::soon;
+  head_.asks = at_leisure_ ? Asks::at_leisure : usual;
   if (!unanswered_since_) unanswered_since_ = now;
   std::array<std::byte, kHeadBytes> heads{};
   wire::encode_into(head_, heads.data());

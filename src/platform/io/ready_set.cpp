@@ -2,7 +2,9 @@
 
 #include <sys/epoll.h>
 
+#include <algorithm>
 #include <array>
+#include <span>
 
 namespace framealign::io {
 namespace {
@@ -38,7 +40,10 @@ void ReadySet::take(std::vector<uint32_t>& ids) {
   if (!std::exchange(has_any_, false)) return;
   std::array<epoll_event, kMostInATurn> events;  // NOLINT(*-member-init)
   const int count = epoll_wait(set_.native_handle(), events.data(), kMostInATurn, 0);
-  for (int index = 0; index < count; ++index) ids.push_back(uint32_t{events[static_cast<size_t>(index)].data.u32});
+  for (const epoll_event& event : std::span(events).first(static_cast<size_t>(std::max(count, 0)))) {
+    const uint32_t id = event.data.u32;  // which is not aligned
+    ids.push_back(id);
+  }
   wait();
 }
 

@@ -45,6 +45,12 @@ bool frames_are_on_their_way(const ReaderLink& source, MachineTime now) {
   return (queued && source.flowing(now)) || (source.far() && source.figures().lossy() && !source.silent(now));
 }
 
+// Its notices wait behind the frames that it was asked for, too.
+bool has_more_to_send(const CameraFetcher::Holder& source, MachineTime now) {
+  const bool has_a_queue = source.store->figures().queue > 0ns || !source.asked.empty();
+  return (has_a_queue && !source.store->silent(now)) || (source.subscribed && source.store->flowing(now));
+}
+
 RangeSet part_before(const RangeSet& entries, Position end) {
   RangeSet rest = entries;
   rest.remove_before(end);
@@ -440,8 +446,7 @@ std::optional<MachineTime> CameraFetcher::fetch_missing(MachineTime now, const N
 
   RangeSet wanted = on_offer_from(*first, limit);
   MachineTime again = now + kFetchTimeout;
-  const bool has_a_queue = (source_->figures().queue > 0ns || !source.asked.empty()) && !source_->silent(now);
-  if (!source_failed && (has_a_queue || (source.subscribed && source_->flowing(now))))
+  if (!source_failed && has_more_to_send(source, now))
     again = std::min(again, leave_to_source(wanted, needed_by_for, now).value_or(again));
   for (const Holder& holder : holders_) {
     if (!holder.asked.empty() && now < chance_ends(holder, holder.waiting_since, kFetchTimeout, needed_by, now)) {

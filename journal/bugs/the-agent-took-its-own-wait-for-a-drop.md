@@ -1,0 +1,20 @@
+# The agent took its own wait for a dropped frame
+
+## Found by
+A check from outside, over real packets, with an output at 300 ms.
+
+## How it showed
+One or two cameras of 48 lost up to 0.9 s as `late`, at every such output alike, with or without a fault. They anchored once a second, and their encoders jittered by 10 ms.
+
+## Cause
+A frame that comes three quarters of a period later than usual may follow a drop, so it waits for the next anchor. The agent went by when it read the frame, and it reads only every 10 ms, or 20 while frames have time to spare.
+The simulator's agents read at once, so it never showed there.
+
+## Fix
+The library says when it handed each frame over, and the agent goes by that for up to 50 ms. An encoder that does not say, and whose PTS may count frames, keeps the agent at 10 ms.
+
+## Test
+`WrongStamps.AWaitInTheAgentsSocketIsNoSignOfADrop`.
+
+## Cost
+None. We did not trace those cameras frame by frame, so their own jitter may have had a part.
