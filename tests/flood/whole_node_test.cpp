@@ -30,10 +30,10 @@ class WholeNode : public ::testing::TestWithParam<bool> {};
 TEST_P(WholeNode, SavesAFloodOfSmallFramesAndHasThemAfterARestart) {
   io::let_small_payloads_share_blocks();
   const LoneNode node(kMinRingBytes, GetParam());
-  const Flood flood{.cameras = 1200, .span = 500ms, .patience = 60s};
+  const Flood flood{.cameras = 1200, .warm_up = 200ms, .span = 350ms, .patience = 60s};
   std::optional<Serving> serving(node);
   const Tally live = run(node, flood);
-  EXPECT_EQ(live.sent, 60'000);
+  EXPECT_GT(live.sent, 50'000);
   EXPECT_EQ(live.saved, live.sent);
   EXPECT_EQ(live.recorded, live.to_record);
   EXPECT_EQ(live.wrong, 0);

@@ -5,6 +5,7 @@
 
 #include "base/core/limits.h"
 #include "base/files/descriptor.h"
+#include "base/wire/manifest.h"
 #include "node/store/ring/scrub.h"
 #include "store/store_fixture.h"
 #include "support/checkout.h"
@@ -253,6 +254,22 @@ TEST_F(StoreTest, AFullDiskConfirmsNothingButStillOffersTheFrames) {
   world_.run_for(2s);
   EXPECT_EQ(readable().ranges(), (std::vector<Range>{{kRun, 10, 11}}));
   EXPECT_TRUE(store_->gate().saving());
+}
+
+TEST_F(StoreTest, ALogThatTakesAnothersPlaceIsSavedUnderItsOwnName) {
+  StoredCamera& first = *store_->open_camera(log_name("first", kRun, false), Store::Use::writing).value();
+  drive_.full = true;
+  store_->put(first, make_entry(0, 8), false, 0, 0);
+  world_.run_for(1s);
+  ASSERT_TRUE(first.name.empty());
+  drive_.full = false;
+  const std::string name = log_name("the-second", kRun, false);
+  ASSERT_EQ(store_->open_camera(name, Store::Use::writing).value(), &first);
+  store_->put(first, make_entry(1, 8), false, 0, 0);
+  world_.run_for(1s);
+  restart();
+  ASSERT_NE(store_->find_camera(name), nullptr);
+  EXPECT_EQ(store_->find_camera(name)->saved.ranges(), (std::vector<Range>{{kRun, 1, 2}}));
 }
 
 TEST_F(StoreTest, RefusesARingFromALaterRelease) {

@@ -98,7 +98,8 @@ void Store::write(StoredCamera& camera, const Entry& entry, Ring::Origin origin,
                   MachineTime now) {
   if (ring_is_lost() || !gate_.admit(entry, origin)) return tell_writer(writer, slot, entry.header.position(), false);
   ++camera.pins;  // until the ring has written or declined it
-  ring_.append({&camera.name, camera.id, entry, writer, slot, now}, origin);
+  if (!std::exchange(camera.is_named_in_ring, true)) ring_.name_log(camera.id, camera.name);
+  ring_.append({camera.id, entry, writer, slot, now}, origin);
 }
 
 // Agents send their whole backlog again after each start. Writing it again each time would push the history out.
@@ -213,33 +214,33 @@ Result<> Store::require_history() const {
   return ring_.recovered() ? Result<>() : failure("the node is still reading its disk");
 }
 
-void Store::on_committed(std::span<const Ring::Write> writes, const Result<>& result) {
+void Store::on_committed(std::span<const PlacedWrite> writes, const Result<>& result) {
   if (!result) gate_.note_problem(fmt::format("the disk refuses writes: {}", result.error()));
-  const auto camera_of = [this](const Ring::Write& write) -> StoredCamera& { return cameras()[write.camera_id]; };
+  const auto camera_of = [this](const PlacedWrite& write) -> StoredCamera& { return cameras()[write.camera_id]; };
   in_staggered_steps(
-      writes, [&](const Ring::Write& write) { camera_of(write).prefetch_index(); },
-      [&](const Ring::Write& write) { camera_of(write).prefetch_index_ends(); },
-      [&](const Ring::Write& write) { camera_of(write).index.prefetch_near_end(write.entry.header.position()); },
-      [&](const Ring::Write& write) {
-        tell_writer(write.writer, write.slot, write.entry.header.position(), result.has_value());
+      writes, [&](const PlacedWrite& write) { camera_of(write).prefetch_index(); },
+      [&](const PlacedWrite& write) { camera_of(write).prefetch_index_ends(); },
+      [&](const PlacedWrite& write) { camera_of(write).index.prefetch_near_end(write.position); },
+      [&](const PlacedWrite& write) {
+        tell_writer(write.writer, write.slot, write.position, result.has_value());
         --camera_of(write).pins;
         if (result) note_committed(camera_of(write), write);
       });
   for (const auto& [id, writer] : writers_) writer->on_commit();
 }
 
-void Store::note_committed(StoredCamera& camera, const Ring::Write& write) {
-  const Position position = write.entry.header.position();
+void Store::note_committed(StoredCamera& camera, const PlacedWrite& write) {
+  const Position position = write.position;
   add_saved(camera, Range::of(position));
-  saved_until_ = std::max(saved_until_, write.entry.header.bundle_time);
-  retention_.note_saved(write.entry.header.bundle_time);
+  saved_until_ = std::max(saved_until_, write.held.time);
+  retention_.note_saved(write.held.time);
   Held* held = camera.index.find(position);
   const bool was_evicted = held == nullptr;
-  if (was_evicted) held = &camera.index.insert(position, describe(write.entry));
-  held->offset = write.offset;
+  if (was_evicted) held = &camera.index.insert(position, write.held);
+  held->offset = write.held.offset;
   held->recovered = false;
   reader_.forget_failures(camera, Range::of(position));
-  held->payload_bytes = static_cast<uint32_t>(write.entry.payload.size());
+  held->payload_bytes = write.held.payload_bytes;
   if (was_evicted) camera.announce(position, *held, host_.now());
 }
 

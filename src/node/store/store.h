@@ -104,7 +104,7 @@ class Store : public LiveStore, private Ring::Observer {
   void on_new_segment(uint64_t segment) override { chapters_.note_new_segment(segment); }
   void on_writable() override { listening_since_ = host_.now(); }
   void on_recovered(Result<> result) override { on_recovered_(std::move(result)); }
-  void on_committed(std::span<const Ring::Write> writes, const Result<>& result) override;
+  void on_committed(std::span<const PlacedWrite> writes, const Result<>& result) override;
   void on_declined(std::span<const Ring::Write> writes) override;
   void on_overwriting(std::span<const Ring::Stretch> stretches, uint64_t segment) override;
   bool may_be_lacked(const Ring::Write& copy) override {
@@ -120,7 +120,7 @@ class Store : public LiveStore, private Ring::Observer {
   void write(StoredCamera& camera, const Entry& entry, Ring::Origin origin, uint64_t writer, uint32_t slot,
              MachineTime now);
   void confirm_duplicates();
-  void note_committed(StoredCamera& camera, const Ring::Write& write);
+  void note_committed(StoredCamera& camera, const PlacedWrite& write);
   void note_overwriting(StoredCamera& camera, Range entries, uint64_t segment);
   void tick();
   void review_cameras(MachineTime now);

@@ -200,7 +200,7 @@ void StoredCamera::prefetch_ends() const {
   index.prefetch_end();
   if (!run_ends.empty()) __builtin_prefetch(&*run_ends.begin());
   if (!era_ends.empty()) __builtin_prefetch(&*era_ends.begin());
-  if (watchers_at_end > 0) __builtin_prefetch(watchers.data());
+  if (watchers_at_end > 0) __builtin_prefetch(static_cast<const void*>(watchers.data()));
 }
 
 void StoredCamera::prefetch_for_arrival(Position position) const {

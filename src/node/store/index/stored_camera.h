@@ -54,9 +54,10 @@ struct StoredCamera {
   RangeSet saved;   // in the index, or on the shelf
   Position newest;  // of all that it ever held
   std::vector<Watcher*> watchers;
-  uint32_t watchers_at_end = 0;           // the others have stopped before an entry, so a newer one is no news to them
-  const Hearsay* hearsay = nullptr;       // only at a relay
-  std::map<RunId, ClusterTime> run_ends;  // the last time of each of the latest runs, even once they are overwritten
+  uint32_t watchers_at_end = 0;  // the others have stopped before an entry, so a newer one is no news to them
+  bool is_named_in_ring = false;
+  const Hearsay* hearsay = nullptr;          // only at a relay
+  std::map<RunId, ClusterTime> run_ends;     // the last time of each of the latest runs, even once they are overwritten
   std::map<uint32_t, ClusterTime> era_ends;  // the last time of each of the latest eras, among entries that came
   Shelf shelf;
   Demand demand;

@@ -6,7 +6,6 @@
 
 #include "base/core/limits.h"
 #include "base/wire/manifest.h"
-#include "node/store/index/prefetch.h"
 
 namespace framealign {
 namespace {
@@ -72,7 +71,7 @@ void Ring::on_segment(uint64_t number, const std::vector<SegmentReader::Batch>& 
     if (segment.used == 0) segment.first_rank = index.header.newest;
     segment.sequence = index.header.sequence;
     segment.used += index.header.total_bytes;
-    segment.last_checksum = index.header.checksum;
+    segment.last_checksum = std::make_shared<uint64_t>(index.header.checksum);
     segment.rank = std::max(segment.rank, index.header.newest);
   }
   const Disk::Extent last_write =
@@ -295,7 +294,6 @@ void Ring::append(Write&& write, Origin origin) {
   WriteQueue& lane = origin == Origin::agent ? lane_for_agents(write) : lane_for_copies(write);
   lane.queued_bytes += cost_of(write.entry);
   lane.waiting_bytes += cost_of(write.entry);
-  prefetch_beyond_end(lane.queue);
   lane.queue.push_back(std::move(write));
 }
 
@@ -304,9 +302,10 @@ size_t Ring::count_that_fit(const WriteQueue& lane, uint64_t room) {
   uint64_t total = kEmptyIndexBytes;
   if (total + lane.waiting_bytes <= std::min(room, lane.max_batch_bytes)) return lane.queue.size();
   size_t count = 0;
-  for (; count < lane.queue.size(); ++count) {
-    total += cost_of(lane.queue[count].entry);
+  for (const Write& write : lane.queue.all()) {
+    total += cost_of(write.entry);
     if (total > room || (count > 0 && total > lane.max_batch_bytes)) break;
+    ++count;
   }
   return count;
 }
@@ -347,48 +346,46 @@ bool Ring::write_batch(WriteQueue& lane) {
   Segment& segment = segments_[number];
   const auto commit =
       commits_.insert(commits_.end(), {&lane, number, segment.used, segment.last_checksum, host_.now()});
+  invariant(commit->checksum_before != nullptr);
   commit->first_queued_at = lane.queue.front().queued_at;
-  commit->writes = std::make_shared<std::vector<Write>>(take_by_camera(std::span(lane.queue).first(count)));
-  lane.queue.erase(lane.queue.begin(), lane.queue.begin() + static_cast<ptrdiff_t>(count));
-
+  WriteList writes = lane.queue.take_first(count);
   BatchIndex index{.header{.sequence = segment.sequence, .salt = host_.random(), .horizon = horizon_},
                    .label = label_,
                    .skips = {skips_},
                    .digests = std::move(digests)};
-  Disk::Compose compose = lay_out(*commit, index);
+  fill_in(*commit, index, writes);
+  lane.waiting_bytes -= commit->queued_bytes;
   if (segment.used == 0) segment.first_rank = index.header.newest;
   raise_rank(number, index.header.newest);
-  segment.used += index.header.total_bytes;
-  segment.last_checksum = index.header.checksum;
-  disk_.compose_and_write((number * kSegmentBytes) + commit->used_before, commit->size, std::move(compose),
-                          lifetime_.guard([this, commit](const Result<>& result) { finish_commit(commit, result); }));
+  segment.used += whole_blocks(commit->size);
+  segment.last_checksum = std::make_shared<uint64_t>(0);
+
+  const OutgoingBatch::Place place{(number * kSegmentBytes) + commit->used_before, index.header.index_bytes,
+                                   commit->checksum_before, segment.last_checksum};
+  commit->batch = std::make_shared<OutgoingBatch>(std::move(index), std::move(writes), names_.lend(), place);
+  disk_.compose_and_write(
+      place.offset, commit->size, [batch = commit->batch] { return batch->compose(); },
+      lifetime_.guard([this, commit](const Result<>& result) { finish_commit(commit, result); }));
   return true;
 }
 
-// The next batch needs this one's checksum, so its index is made here. The disk's thread makes the rest.
-Disk::Compose Ring::lay_out(Commit& commit, BatchIndex& index) {
-  index.records = std::move(spare_records_);
-  summarize(*commit.writes, index.records);
+// The sizes and times that the ring must know at once.
+void Ring::fill_in(Commit& commit, BatchIndex& index, const WriteList& writes) {
+  size_t index_bytes = wire::encoded_size(index);
   ClusterTime newest{};
-  for (const Write& write : *commit.writes) {
+  for (const Write& write : writes.all()) {
+    index_bytes += names_.index_bytes_for(write.camera_id);
+    commit.size += kRecordHeaderBytes + write.entry.payload.size();
     commit.queued_bytes += cost_of(write.entry);
     era_ = std::max(era_, write.entry.header.era);
     newest = std::max(newest, write.entry.header.instant);
   }
-  commit.lane->waiting_bytes -= commit.queued_bytes;
+  commit.size += index_bytes;
   newest_ = std::max(newest_, newest);
+  index.header.index_bytes = static_cast<uint32_t>(index_bytes);
   index.header.era = era_;
   // An agent's backlog counts as new, since no recorder has had it yet.
   index.header.newest = commit.lane == &from_repair_ ? newest : newest_;
-  const Bytes encoded = Bytes::adopt(encode_batch_index(index, commit.checksum_before));
-  spare_records_ = std::move(index.records);
-
-  commit.size = encoded.size();
-  for (Write& write : *commit.writes) {
-    write.offset = (commit.segment * kSegmentBytes) + commit.used_before + commit.size;
-    commit.size += kRecordHeaderBytes + write.entry.payload.size();
-  }
-  return [encoded, writes = commit.writes] { return compose_batch(encoded, *writes); };
 }
 
 void Ring::finish_commit(std::list<Commit>::iterator place, const Result<>& written) {
@@ -401,8 +398,8 @@ void Ring::finish_commit(std::list<Commit>::iterator place, const Result<>& writ
   failing_ = !result;
   lane.queued_bytes -= commit.queued_bytes;
   if (result) {
-    for (const Write& write : *commit.writes)
-      note_entry(segment, write.camera_id, write.entry.header.position(), write.entry.header.bundle_time);
+    for (const PlacedWrite& write : commit.batch->placed())
+      note_entry(segment, write.camera_id, write.position, write.held.time);
     written_ += whole_blocks(commit.size);
   } else if (commit.earlier) {
     segment.used = commit.used_before;
@@ -411,7 +408,7 @@ void Ring::finish_commit(std::list<Commit>::iterator place, const Result<>& writ
       if (other.segment == commit.segment) other.earlier = result;
     }
   }
-  observer_.on_committed(*commit.writes, result);
+  observer_.on_committed(commit.batch->placed(), result);
   // What did not fit in this batch has waited long enough.
   lane.due = !lane.queue.empty() && lane.queue.front().queued_at < commit.started;
   write_next();
@@ -493,12 +490,10 @@ bool Ring::is_worth_a_segment(WriteQueue& copies) {
   // One peer may bring its oldest copies before another begins with its newest.
   const bool is_wanted = segments_[order_.front()].is_of_copies || newest_ - overwritten < kDefaultHistory ||
                          observer_.is_lacked(segments_[order_.front()]) ||
-                         std::ranges::any_of(copies.queue, is_old_but_lacked);
+                         std::ranges::any_of(copies.queue.all(), is_old_but_lacked);
   if (is_wanted && grows()) return false;
-  const auto too_old = std::ranges::stable_partition(
-      copies.queue, [&](const Write& write) { return write.entry.header.bundle_time > overwritten; });
-  const std::vector<Write> declined(std::make_move_iterator(too_old.begin()), std::make_move_iterator(too_old.end()));
-  copies.queue.erase(too_old.begin(), too_old.end());
+  const std::vector<Write> declined =
+      copies.queue.take_if([&](const Write& write) { return write.entry.header.bundle_time <= overwritten; });
   for (const Write& write : declined) {
     copies.queued_bytes -= cost_of(write.entry);
     copies.waiting_bytes -= cost_of(write.entry);
@@ -519,8 +514,9 @@ void Ring::open_segment(WriteQueue& lane, uint64_t number) {
     if (each->segment == number) each->segment.reset();
   }
   lane.segment = number;
-  const Segment old =
-      std::exchange(segments_[number], Segment{.sequence = ++last_sequence_, .is_of_copies = &lane == &from_repair_});
+  const Segment old = std::exchange(segments_[number], Segment{.sequence = ++last_sequence_,
+                                                               .last_checksum = std::make_shared<uint64_t>(0),
+                                                               .is_of_copies = &lane == &from_repair_});
   order_.push_back(number);
   horizon_ = std::max(horizon_, old.newest);
   if (old.used > 0) host_.count("ring_segment_reused");

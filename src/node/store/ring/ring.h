@@ -12,7 +12,7 @@
 #include "base/core/lifetime.h"
 #include "base/wire/range_set.h"
 #include "node/store/index/log_index.h"
-#include "node/store/ring/batch_writes.h"
+#include "node/store/ring/outgoing_batch.h"
 #include "node/store/ring/ring_owner.h"
 #include "node/store/ring/ring_scan.h"
 #include "time/clock/era_change.h"
@@ -36,7 +36,7 @@ class Ring : private RingScan::Observer {
   struct Segment {
     uint64_t sequence = 0;  // 0: unused
     uint64_t used = 0;      // this and the next: with the commits that are under way
-    uint64_t last_checksum = 0;
+    OutgoingBatch::Checksum last_checksum;
     ClusterTime oldest = ClusterTime::max();
     ClusterTime newest{};
     ClusterTime rank{};  // the highest `newest` in its batches' headers
@@ -56,7 +56,7 @@ class Ring : private RingScan::Observer {
     virtual void on_new_segment(uint64_t segment) = 0;  // it was found, or is about to be written
     virtual void on_writable() = 0;
     virtual void on_recovered(Result<> result) = 0;
-    virtual void on_committed(std::span<const Write> writes, const Result<>& result) = 0;
+    virtual void on_committed(std::span<const PlacedWrite> writes, const Result<>& result) = 0;
     virtual void on_declined(std::span<const Write> writes) = 0;  // copies older than all that the ring has room for
     virtual void on_overwriting(std::span<const Stretch> stretches, uint64_t segment) = 0;
     virtual bool may_be_lacked(const Write& copy) = 0;
@@ -67,6 +67,7 @@ class Ring : private RingScan::Observer {
   Ring(Host& host, Disk& disk, DiskWatch& watch, RingOwner owner, Observer& observer);
 
   uint64_t queued_bytes(Origin origin) const { return lane_of(origin).queued_bytes; }
+  void name_log(uint32_t camera_id, const std::string& log) { names_.set(camera_id, log); }  // before its first entry
   void append(Write&& write, Origin origin);
   void commit();  // has what is queued written, agents' entries first
 
@@ -132,7 +133,7 @@ class Ring : private RingScan::Observer {
  private:
   struct WriteQueue {
     uint64_t max_batch_bytes = 0;  // unless one frame is larger
-    std::vector<Write> queue;
+    WriteList queue;
     uint64_t waiting_bytes = 0;  // in the queue
     uint64_t queued_bytes = 0;   // there, or being written
     std::optional<uint64_t> segment;
@@ -142,10 +143,10 @@ class Ring : private RingScan::Observer {
     WriteQueue* lane = nullptr;
     uint64_t segment = 0;
     uint64_t used_before = 0;
-    uint64_t checksum_before = 0;
+    OutgoingBatch::Checksum checksum_before;
     MachineTime started;
     MachineTime first_queued_at;
-    std::shared_ptr<std::vector<Write>> writes;  // the disk's thread reads them too
+    std::shared_ptr<OutgoingBatch> batch;
     uint64_t queued_bytes = 0;
     uint64_t size = 0;  // before its last block is padded
     Result<> earlier;   // a batch cannot be found behind one that failed
@@ -190,7 +191,7 @@ class Ring : private RingScan::Observer {
   void keep_what_is_lacked();
   void assess_risk();
   static size_t count_that_fit(const WriteQueue& lane, uint64_t room);
-  Disk::Compose lay_out(Commit& commit, BatchIndex& index);
+  void fill_in(Commit& commit, BatchIndex& index, const WriteList& writes);
   void finish_commit(std::list<Commit>::iterator place, const Result<>& written);
 
   Host& host_;
@@ -204,8 +205,8 @@ class Ring : private RingScan::Observer {
   std::vector<Segment> segments_;
   std::deque<uint64_t> order_;  // the used segments that have been read, in the order of their reuse
   std::deque<uint64_t> unused_;
-  std::vector<uint32_t> last_stretch_;        // by camera id: where its segment probably has it
-  std::vector<RecordSummary> spare_records_;  // of the last batch
+  std::vector<uint32_t> last_stretch_;  // by camera id: where its segment probably has it
+  LogNames names_;
   WriteQueue from_agents_;
   WriteQueue from_repair_;
   WriteQueue old_backlog_;

@@ -34,6 +34,10 @@ bool name_logs(BatchIndex& index) {
 
 }  // namespace
 
+size_t index_bytes_of_record(std::string_view log) {
+  return wire::encoded_size(RecordSummary{}) + camera_of_log(log).size() + (is_off_air_log(log) ? sizeof(uint32_t) : 0);
+}
+
 std::vector<std::byte> encode_batch_index(BatchIndex& index, uint64_t previous_checksum) {
   name_cameras(index);
   index.header.index_bytes = static_cast<uint32_t>(wire::encoded_size(index));

@@ -100,6 +100,7 @@ constexpr uint64_t whole_blocks(uint64_t bytes) {
   return (bytes + Disk::kBlockBytes - 1) / Disk::kBlockBytes * Disk::kBlockBytes;
 }
 
+size_t index_bytes_of_record(std::string_view log);
 // Fills in the sizes and the checksum.
 std::vector<std::byte> encode_batch_index(BatchIndex& index, uint64_t previous_checksum);
 // Empty if no batch can start with these bytes and fit in `room`.
