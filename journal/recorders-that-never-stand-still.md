@@ -36,8 +36,8 @@ A slow reader then stood still, where it should have slowed down. Nodes served i
 
 The second to fourth were built together. Each row's show is one that the other changes should not affect, and none was built alone.
 
-With all of them, three power losses paused complete outputs for 91, 96 and 109 ms, and replays for 140, 158 and 340. One paused node gave 199 and 283. A kill, a cut and a rack's faults were only simulated.
-In two runs of the check from outside, twelve replays on full links paused for 104 and 348 ms through a node's loss.
+With all of them, three power losses paused complete outputs for 91, 96 and 109 ms, and replays for 140, 158 and 340. One paused node gave 199 and 283. In a show of twelve cameras, one drill each of a kill, a cut and a rack's power loss gave at most 153 ms for either, and a first picture after at most 329.
+In two runs of the check from outside, twelve replays on full links paused for 104 and 348 ms through a node's loss. With the old program, the second of those had 12 pauses of over 2 s, which the check put down to the busy machine.
 
 **What it may cost.** In the two pairs of drills, the worst freeze of a live picture was 19 and 226 ms with the old limit, and 29 and 803 with the new. The second pair withheld 7 and 219 frames.
 Those that the verdicts listed were of the show's first 30 ms, when every camera keys at once and recorders have next to nothing to fetch. Two pairs on starved clients cannot rule out a cost, so this needs an idle machine.

@@ -14,6 +14,6 @@ So the node lowered its allowance by an eighth every 300 ms, down to its floor o
 A node's own queue shrinks once it sends less. So a queue is foreign if, in two spans of 1.5 s, it was there for three quarters of the time while live frames fitted, and its peak did not fall.
 The node then allows for that peak, and forgets it only as the peaks fall. All 20 seeds now hold, and the recorder ends with the show.
 
-The same cause left heavy recorders minutes behind on congested nodes that kept losing power. That show failed with 5 of 8 seeds at cd358aed, and now with none. Only its first seed was tried with this change alone, and passed only with it.
+The same cause left heavy recorders minutes behind on congested nodes that kept losing power. That show failed with 5 of 8 seeds at cd358aed, and now with none. Only the seed that drew it was tried just before and after this change, and it passed only after.
 
 We declined to tolerate a quarter of the shortest delay as a queue. The node's own could then take a live frame's whole margin.
