@@ -35,7 +35,7 @@ add_test(NAME scenario.node-dies-while-replays-catch-up.2
          COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/node-dies-while-replays-catch-up.toml --seed 2)
 set_tests_properties(scenario.node-dies-while-replays-catch-up.2 PROPERTIES LABELS scenarios)
 add_test(NAME explore.recorder-yields-to-a-foreign-queue
-         COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/sweeps/recorder-yields-to-a-foreign-queue.toml --explore 12 --seed 1 --jobs 1 --no-shrink)
+         COMMAND framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/sweeps/recorder-yields-to-a-foreign-queue.toml --explore 20 --seed 1 --jobs 1 --no-shrink)
 set_tests_properties(explore.recorder-yields-to-a-foreign-queue PROPERTIES LABELS explore)
 # Only exploring limits a show's events.
 add_test(NAME scenario.automatic-delay-does-not-spin
