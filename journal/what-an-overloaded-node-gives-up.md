@@ -52,6 +52,23 @@ On real processes, `scripts/measure-shortages cpu` confines three nodes to one c
 | Useful Gbps | 8.2 | 16.4 | 19.6 |
 | Saved Mbps, of 512 | 513 | 326 | 0 |
 
+With 64 outputs it gave only 12.5 Gbps, twice. A trace showed turns of 10 ms: the line let a millisecond's work through at each poll, and one machine's nearly late frames kept every link at its head, so we infer that writes were small. An overloaded node now waits until it has little on hand, and then sends 20 ms at once. We did not time that change by itself.
+
+Then cd358aed and b733dabf ran in turn, three times each, on an idle 32-core EPYC guest. Its core carries about 29 outputs. One output has a higher priority, and the three loads ran at once on separate cores. Other work on the node lies between those builds too.
+
+| Outputs, and load | Useful Gbps before | After | Last missing picture before, s after the end | After | Runs that withheld owed frames, before and after |
+| --- | --- | --- | --- | --- | --- |
+| 32, 1.1 | 10.1, 11.3, 11.1 | 14.9, 14.9, 14.9 | 2.1, 2.2, 2.4 | 1.6, 2.0, 0 | 1 and 0 |
+| 43, 1.45 | 8.1, 8.6, 9.6 | 14.9, **10.1**, 15.9 | 2.9, 3.1, 2.9 | 2.1, 2.4, 1.6 | 1 and 0 |
+| 69, 2.35 | 6.2, 7.2, 6.6 | 11.0, 10.8, 10.6 | 3.1, 4.4, 4.1 | 4.4, 4.4, 4.1 | 3 and 3 |
+
+So the goal of 90% of the peak was met in two runs of three at 1.45, and missed at 2.35, with 72%. The goal of 2 s was met in half of the lighter runs. Every frame was saved in all of them. The old build saved during the shortage, and the new one only afterwards.
+
+The show of 81 Gbps gained nothing there: 80, 75 and 87% of its timely frames before, and 82, 78 and 87% after. That machine is too small for it, and the nodes waited for a core half of the time. Putting off saving then only made acknowledgements 11 to 17 s late, in place of 0.2.
+In one of those runs the drill captured 240 frames fewer than usual, which we did not trace.
+
+1,440 light cameras on nodes of one core released every timely frame in three runs of three, one of them with two thirds more outputs. An earlier build had withheld 2 to 63% on another guest. Saving was put off for some seconds in each, so recorders paused for 3 to 4.5 s.
+
 ## What failed
 
 | Attempt | Result |

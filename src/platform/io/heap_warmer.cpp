@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <climits>
 #include <thread>
 #include <vector>
 
@@ -60,7 +59,8 @@ void keep_heap_warm(char* start, size_t bytes) {
 void grow_heap_on_huge_pages(size_t bytes) {
   constexpr int kLargestFromHeap = 4 << 20;
   constexpr int kUsualStep = 128 << 10;
-  if (mallopt(M_TRIM_THRESHOLD, INT_MAX) != 1) return;  // another allocator is in use
+  constexpr int kNever = -1;                           // the warming threads write to all of it
+  if (mallopt(M_TRIM_THRESHOLD, kNever) != 1) return;  // another allocator is in use
   mallopt(M_ARENA_MAX, 1);  // so that frames read from disk reuse the memory of those that were evicted
   mallopt(M_MMAP_THRESHOLD, kLargestFromHeap);
   mallopt(M_TOP_PAD, static_cast<int>(bytes));
