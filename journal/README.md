@@ -158,6 +158,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Threads](threads-for-large-shows.md) | Logic keeps one thread, and hands large writes to others |
 | [A node short of CPU](a-node-short-of-cpu.md) | Keep the loop for logic, and share each turn's writing so that a short CPU looks like a full wire |
 | [A node's other cores](a-nodes-other-cores.md) | One store, with every socket's work on any core, in place of shards |
+| [What a frame costs](a-frames-cost.md) | One store whose cache misses overlap, with its batches laid out on the disk's thread, again in place of shards |
 | [Overload](overload-is-a-slope.md) | The node itself puts work off, and then leaves streams out by priority |
 | [Finals day on an idle machine](finals-day-on-an-idle-machine.md) | Old and new builds are judged from their records alone, and three of four large shows still fail |
 | [Finals day on separate machines](finals-day-on-separate-machines.md) | Where the time goes: packets on one loop, and not bytes |
