@@ -59,6 +59,15 @@ It is 35 MB from the encoders, 70 MB into the nodes and 110 MB out, all encrypte
 In every traced run after the cures, what was withheld was at the opening, as far as the traces show: 2 to 175 frames. With [late references](late-references.md) each costs one picture.
 After the opening, no frame took over 14 ms from its agent, and in one run at 12 ms after the encoder none took over 11, through the power loss.
 
+The finished build, through the power loss:
+
+| Kestrel | Runs | Timely frames withheld | Freeze |
+| --- | --- | --- | --- |
+| 12 ms after the encoder, with outputs that join after the opening | 3 seeds | 0 of about 360,000 each | 2.0 to 3.0 ms |
+| 17 ms, with outputs that are there at the opening and take no late references | 1 | 807, all before the power loss | 984 ms |
+
+So the opening is still not hitless. It was not run on an idle machine of 32 cores.
+
 ## Heavy frames and tiny ones
 
 `scenarios/one-frame` has both, at 17 ms after the encoder with a power loss and keys. Sixteen tracks in packets of 1 ms needed no change: one run over real packets lost none of 164,800 frames.
