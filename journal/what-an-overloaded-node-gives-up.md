@@ -43,7 +43,7 @@ A shortage may never end, and a debt must be paid in the end. So an agent waits 
 | An output does not fetch a paused camera from a node that is leaving others out | 1,047 | 107 and 46 | 1.4 s |
 
 The last row took fetches in a shorter run from 1,463 to 142, and frames that were simply missed from 4,627 to none. Until then the nodes passed their cameras to and fro, and each one's room swung between 30 and 95% every 2.4 s.
-At loads of 125 and 200% the output is 100 and 99% of the peak, and the highest priority loses nothing.
+At loads of 125 and 200% the output is 100 and 98% of the peak, and the highest priority loses nothing.
 
 On real processes, `scripts/measure-shortages cpu` confines three nodes to one core. It ran once for each load, with a shortage of 8 s.
 
@@ -62,7 +62,7 @@ Then cd358aed and b733dabf ran in turn, three times each, on an idle 32-core EPY
 | 43, 1.45 | 8.1, 8.6, 9.6 | 14.9, **10.1**, 15.9 | 2.9, 3.1, 2.9 | 2.1, 2.4, 1.6 | 1 and 0 |
 | 69, 2.35 | 6.2, 7.2, 6.6 | 11.0, 10.8, 10.6 | 3.1, 4.4, 4.1 | 4.4, 4.4, 4.1 | 3 and 3 |
 
-So the goal of 90% of the peak was met in two runs of three at 1.45, and missed at 2.35, with 72%. The goal of 2 s was met in half of the lighter runs. Every frame was saved in all of them. The old build saved during the shortage, and the new one only afterwards.
+So the goal of 90% of the peak was met in two runs of three at 1.45, and missed at 2.35, with 72%. The goal of 2 s was met in four of the six lighter runs. Every frame was saved in all of them. The old build saved during the shortage, and the new one only afterwards.
 
 The show of 81 Gbps gained nothing there: 80, 75 and 87% of its timely frames before, and 82, 78 and 87% after. That machine is too small for it, and the nodes waited for a core half of the time. Putting off saving then only made acknowledgements 11 to 17 s late, in place of 0.2.
 In one of those runs the drill captured 240 frames fewer than usual, which we did not trace.
@@ -82,7 +82,7 @@ In one of those runs the drill captured 240 frames fewer than usual, which we di
 
 ## What is left
 
-- Taking frames in is never put off. Where that alone nearly fills the loop, turns pass 100 ms and lanes fall back to TCP. In the simulator, 24 small cameras whose live work is about 90% of the CPU gave 65 to 78% of their frames. Sending only one live copy would halve that work.
+- Taking frames in is never put off. Where that alone nearly fills the loop, turns pass 100 ms and even the highest priority loses frames. In the simulator, 24 small cameras whose live work is about 90% of the CPU gave 65 to 97% of their frames, from build to build. Sending only one live copy would halve that work.
 - A recorder's burst can still make a node of one core put off saving for a second or two, when pausing the recorder would have done.
 - Saving that was put off costs the node the frame's transfer twice, and recorders then read it from the disk.
 - One starved stream does not move the mean that the governor reads, so its gaps say `missed`, and not `shed`.

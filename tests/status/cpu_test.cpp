@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <algorithm>
+
 #include "status/made_up_show.h"
 
 namespace framealign {
@@ -16,7 +18,7 @@ TEST(ShortOfCpuAlarm, SoundsOnceSavingIsPutOff) {
     show.nodes[0].store.streams_left_out = streams_left_out;
     std::vector<std::string> alarms;
     const Overview overview = show.step(2);
-    for (const Problem& problem : overview.problems) alarms.push_back(problem.text);
+    std::ranges::transform(overview.problems, std::back_inserter(alarms), &Problem::text);
     return alarms;
   };
   EXPECT_THAT(alarms_at(Relief::backlogs, 0), IsEmpty());

@@ -122,17 +122,19 @@ void Governor::review(const Streams& streams, MachineTime now) {
   if (relief_ == Relief::cameras) room_ = next_room(streams, std::min(idle, recent_idle_), elapsed);
 }
 
+Relief Governor::looser_relief(MachineTime now) const {
+  const bool too_soon = relief_ == Relief::saving && now < saves_from_ && recent_idle_ < kMostThatSavingCosts;
+  if (relief_ == Relief::none || too_soon) return relief_;
+  return relief_ == Relief::backlogs && lasting_idle_ > kLittleIdle ? Relief::repair : step(relief_, -1);
+}
+
 // A stall looks like a steep rise for one review, so that takes it no further than the backlogs.
 Relief Governor::next_relief(const Backlog& worst, const Streams& streams, MachineTime now) const {
   if (relief_ == Relief::cameras) return streams.admitted >= streams.wanted ? Relief::saving : relief_;
   const auto stands = [](const Backlog& backlog) {
     return backlog.length >= kStandingBacklog || backlog.length >= backlog.limit * kStandingPressure;
   };
-  if (!stands(turns_) && !stands(line_)) {
-    const bool too_soon = relief_ == Relief::saving && now < saves_from_ && recent_idle_ < kMostThatSavingCosts;
-    if (relief_ == Relief::none || too_soon) return relief_;
-    return relief_ == Relief::backlogs && lasting_idle_ > kLittleIdle ? Relief::repair : step(relief_, -1);
-  }
+  if (!stands(turns_) && !stands(line_)) return looser_relief(now);
   if (relief_ < Relief::backlogs) return worst.pressure() >= 1 ? Relief::backlogs : step(relief_, 1);
   // What it has just put off may be enough, once the work on hand is done.
   const bool is_steep = steep_reviews_ >= 2;

@@ -50,6 +50,7 @@ class Governor {
 
   bool is_saturated(MachineTime now) const;
   double idle_share(MachineTime now) const;
+  Relief looser_relief(MachineTime now) const;
   Relief next_relief(const Backlog& worst, const Streams& streams, MachineTime now) const;
   void adjust_backlogs(Relief next, double idle);
   double next_room(const Streams& streams, double idle, Duration elapsed) const;
