@@ -10,6 +10,7 @@ class TwoBuildings : public testing::Test {
   TwoBuildings() {
     for (const char* name : {"a1", "a2", "b1"})
       view_.members.push_back({.name = name, .address = {name, 7400}, .rack = std::string(name, 1)});
+    view_.members.push_back({.name = "office", .address = {"office", 7400}, .rack = "c", .is_arbiter = true});
   }
 
   Duration on_the_line(const char* node, Duration round_trip) {
@@ -34,6 +35,19 @@ TEST_F(TwoBuildings, ANodeKnowsWhereItStandsAndAShortRoundTripDisprovesTheLine) 
   EXPECT_EQ(on_the_line("b1", 10ms), 4500us);
   EXPECT_EQ(on_the_line("b1", 8ms), 0ns);
   EXPECT_EQ(on_the_line("b1", 10ms), 0ns);
+}
+
+TEST_F(TwoBuildings, ANearArbiterDoesNotShowWhichBuildingAMachineIsIn) {
+  racks_.follow(view_, "");
+  EXPECT_EQ(on_the_line("office", 4ms), 0ns);
+  EXPECT_EQ(on_the_line("a1", 10ms), 0ns) << "that may be a queue in its own building";
+  EXPECT_EQ(on_the_line("a2", 200us), 0ns);
+  EXPECT_EQ(on_the_line("b1", 10ms), 4500us);
+}
+
+TEST_F(TwoBuildings, ThePathToAnArbiterIsNotTheLine) {
+  racks_.follow(view_, "a1");
+  EXPECT_EQ(on_the_line("office", 10ms), 0ns);
 }
 
 }  // namespace
