@@ -39,11 +39,12 @@ The machine was shared with other builds and tests.
 | The same, with the line declared | None withheld, a freeze of 0.9 ms at a delay of 100 ms, and the era continued within 0.66 ms. The worst clock was 0.26 ms off, with a bound of 0.95 ms. |
 | The whole scenario, simulated for 315 s | None withheld, a freeze of 1.2 ms, and still on air at the end |
 | A drill of 50 s on real processes, one run | None of 19,080 timely frames withheld, a freeze of 1.2 ms, and acknowledgements within 428 ms at p99 |
-| The first 80 drawn shows | 3 failed. Two named nodes that the draw had removed. In the third, all nodes died for good while frames waited for a building whose last node had 2 Mbps. |
-| 150 more, once the draw kept its nodes and lost only whole buildings for good | None failed, and the worst freeze was 4.0 ms |
+| The first 80 drawn shows | 3 failed. Two named nodes that the draw had removed. In the third, seed 1068, all nodes died for good while frames waited for a building whose last node had 2 Mbps. |
+| 150 more, with a draw that left out drains and endless faults of nodes | None failed, and the worst freeze was 4.0 ms |
 | 60 with `--recordings`, and 40 with `--networks` | None failed |
 | 60 with `--standbys` | 2 failed. One found the bug below, and in the other an agent restarted while its building had no node. |
 | 50 with `--edges` | 1 withheld a take's first frames, as it does with no buildings |
+| Seeds 1000 to 1099, with those faults drawn again | 5 failed, since [the checker counted an arbiter as a disk](bugs/an-arbiter-counted-as-a-buildings-node.md#in-the-checker). None does now. |
 
 We had thought that the ranking was enough to keep frames away. But after all nodes restarted with old disks, an agent went by a view from before the election, which named no arbiter, and saved there. An arbiter now also refuses agents' links, as `arbiter-restarts-with-an-old-disk` checks.
 
@@ -52,4 +53,4 @@ We had thought that the ranking was enough to keep frames away. But after all no
 - A complete output waits out its patience for the vanished cameras, as for any dead machine.
 - An agent that starts while its own building has no node cannot place itself, so its frames are `unsynced`.
 - A scenario cannot yet cut the line and leave both buildings whole. `Buildings.*` in `tests/show` does that.
-- The checker counts the arbiters' place as a rack that could save. So it is too strict when a building is merely slow, as in that third show.
+- A building whose last nodes are slow is still owed a copy, so saving goes at their pace.

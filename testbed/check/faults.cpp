@@ -2,9 +2,11 @@
 
 #include <cmath>
 #include <ranges>
+#include <set>
 
 #include "cluster/links/placement.h"
 #include "testbed/check/network_faults.h"
+#include "testbed/scenario/place.h"
 
 namespace framealign::checking {
 namespace {
@@ -207,6 +209,59 @@ Spans without_a_majority(const RunInfo& run, const SpansByNode& down) {
   return result;
 }
 
+// The arbiters' place stores nothing, so two buildings have no third rack to save in.
+class BuildingDisks {
+ public:
+  explicit BuildingDisks(const RunInfo& run) : nodes_(run.nodes) {
+    for (const EventInfo& info : run.events) {
+      const EventKind kind = info.event.kind;
+      const uint32_t node = info.event.target.first;
+      if (info.event.target.kind != TargetKind::node) continue;
+      (NarrowLink::narrows(kind) || kind == EventKind::slow_disk ? slow_ : out_).add(info, node);
+      if (kind == EventKind::drain_node && info.until != kNever) out_.not_saving[node].add({info.until, kNever});
+      if (kind != EventKind::add_node) continue;
+      nodes_ = std::max(nodes_, node + 1);
+      out_.not_saving[node].add({TrueTime{}, info.from + kNodeRecovery});
+    }
+  }
+
+  void add_waits_to(Spans& cannot_save) const {
+    std::set<TrueTime> changes{TrueTime{}, kNever};
+    for (const NodeSpans* faults : {&slow_, &out_}) {
+      for (const Spans& spans : faults->not_saving | std::views::values) {
+        for (const Span& span : spans.all()) changes.insert({span.from, span.until});
+      }
+    }
+    for (auto from = changes.begin(); *from != kNever; ++from) {
+      if (must_wait(*from + 1ns)) cannot_save.add({*from, later_by(*std::next(from), kClusterRecovery)});
+    }
+  }
+
+ private:
+  // For a second disk, or for a building that is slow but not gone, and so is still owed a copy.
+  bool must_wait(TrueTime time) const {
+    const auto has = [&](const NodeSpans& faults, uint32_t node) {
+      const auto found = faults.not_saving.find(node);
+      return found != faults.not_saving.end() && found->second.overlaps({time, time});
+    };
+    size_t all_healthy = 0;
+    for (uint32_t building = 0; building < kBuildings; ++building) {
+      size_t healthy = 0;
+      size_t slow = 0;
+      for (uint32_t node = building; node < nodes_; node += kPlaces) {
+        if (!has(out_, node)) ++(has(slow_, node) ? slow : healthy);
+      }
+      if (healthy == 0 && slow > 0) return true;
+      all_healthy += healthy;
+    }
+    return all_healthy < kCopies;
+  }
+
+  uint32_t nodes_;
+  NodeSpans slow_;
+  NodeSpans out_;
+};
+
 }  // namespace
 
 bool hinders_traffic(EventKind kind) {
@@ -405,6 +460,7 @@ void Faults::rebuild_cluster() {
   for (const Span& span : shaken.all()) cluster_.unsettled.add({span.from, later_by(span.until, kBeatRecovery)});
   allow_for_resuming(unready, shaken, cluster_.trouble);
   cluster_.cannot_save = too_many(not_saving, fragile, kClusterRecovery);
+  if (run_.has_buildings) BuildingDisks(run_).add_waits_to(cluster_.cannot_save);
   const NetworkFaults networks(run_.events);
   for (const Span& span : networks.beside_a_nodes_fault.all()) cluster_.trouble.add(span);
   Spans leaderless = without_a_majority(run_, down);

@@ -106,6 +106,7 @@ RunInfo describe_run(const Plan& plan, TrueTime capture_start) {
               .end = capture_start + plan.duration,
               .nodes = plan.first_nodes,
               .racks = plan.scenario.cluster.racks,
+              .has_buildings = plan.scenario.cluster.buildings_rtt_ms.has_value(),
               .recordings = static_cast<uint32_t>(plan.recordings.size()),
               .history = from_seconds(plan.scenario.cluster.history_s),
               .timely = std::chrono::round<std::chrono::microseconds>(from_ms(plan.scenario.timely_ms)),

@@ -64,6 +64,7 @@ struct RunInfo {
   TrueTime end{};
   uint32_t nodes = 3;
   std::optional<uint32_t> racks;
+  bool has_buildings = false;  // so its last rack is the arbiters' place
   uint32_t recordings = 0;
   Duration history = 60s;
   Duration timely = kDefaultTimely;

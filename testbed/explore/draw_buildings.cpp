@@ -33,11 +33,6 @@ void draw_buildings(Scenario& scenario) {
   cluster.buildings_rtt_ms = dice.decimal(1, kFurthestMs);
   cluster.buildings_asymmetry_ms = dice.decimal(-kMostAsymmetryMs, kMostAsymmetryMs);
   cluster.declared_asymmetry_ms = kMostAsymmetryMs;
-  // Each building must keep two disks, and only a whole one is lost for good.
-  std::erase_if(scenario.events, [](const Event& event) {
-    const bool is_for_good = !event.for_s && event.kind != add_node && event.kind != step_clock;
-    return event.kind == drain_node || (is_for_good && event.target.kind == TargetKind::node);
-  });
   if (dice.chance(0.8)) lose_a_building(dice, scenario);
 }
 
