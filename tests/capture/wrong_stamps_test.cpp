@@ -59,9 +59,11 @@ class WrongStamps : public ::testing::Test {
     });
   }
 
-  // These rest on their encoder's word that it hid no drop, and say so.
-  void set_aside_declared_frames() {
-    std::erase_if(logs.entries, [](const EntryHeader& entry) { return entry.basis == Basis::declared; });
+  // A known issue misplaces these. They must at least say that they rest on their encoder's word.
+  void set_aside_declared_frames(uint64_t first, uint64_t end) {
+    std::erase_if(logs.entries, [&](const EntryHeader& entry) {
+      return entry.basis == Basis::declared && entry.seq >= first && entry.seq < end;
+    });
   }
 
   void TearDown() override {
@@ -252,7 +254,7 @@ TEST_F(WrongStamps, ASlowFirstFrameAndTheDropsThatMakeUpForItLookLikeASteadyEnco
   for (int frame = 0; frame < 30; ++frame) ASSERT_EQ(handed_over(frame), steady[frame]);
   play(800);
   EXPECT_EQ(aligned_from(420), 380U);
-  set_aside_declared_frames();
+  set_aside_declared_frames(0, 60);  // until the next anchor
 }
 
 TEST_F(WrongStamps, NorDoesOneAsAnEncoderRecoversFromALongSlowSpell) {
@@ -358,14 +360,14 @@ TEST_F(WrongStamps, ADropBeforeTheVeryLastFrameLooksLikeAHiccup) {
   ASSERT_EQ(handed_over(jump_at), after_a_hiccup);
   play(jump_at + 1);
   EXPECT_EQ(aligned_from(0), 321U);
-  set_aside_declared_frames();
+  set_aside_declared_frames(320, 321);
 }
 
 TEST_F(WrongStamps, AFrameThatIsTooYoungToFollowADropIsMeasured) {
   buffering = 10ms;
   play(200);
-  set_aside_declared_frames();
   EXPECT_EQ(aligned_from(0), 200U);
+  EXPECT_EQ(std::ranges::count(logs.entries, Basis::declared, &EntryHeader::basis), 0);
 }
 
 TEST_F(WrongStamps, ABurstAfterALongStallIsClearedByItsLastFrames) {
