@@ -47,6 +47,15 @@ class RacksTest(ShowTest):
         self.assertEqual(recorder.wait(PATIENCE), 0)
         self.assert_unbroken(numbers_in(groups_in(record.read_text()), "cam-0"))
 
+    def test_an_arbiter_joins_takes_no_camera_and_cannot_be_promoted(self) -> None:
+        cluster = self.cluster
+        cluster.ports["node4"] = free_node_port()
+        cluster.start_node("node4", "--listen", f"127.0.0.1:{cluster.ports['node4']}", "--arbiter")
+        cluster.wait_until_ready("node4")
+        arbiter = cluster.status()["nodes"][-1]
+        self.assertEqual((arbiter["arbiter"], arbiter["cameras"]), (True, 0))
+        self.assertIn("an arbiter cannot conduct", cluster.run("promote", "node4", "--force").stderr)
+
 
 if __name__ == "__main__":
     unittest.main()
