@@ -30,5 +30,7 @@ TEST(Eras, NoTwoOfTheLastHoldersOfAnySeatsShareAnInstant) {
   expect_no_shared_instant(5, 6);
 }
 
+TEST(Eras, DISABLED_NorDoHoldersWithTenHandoversBetweenThem) { expect_no_shared_instant(3, 11); }
+
 }  // namespace
 }  // namespace framealign::conductor

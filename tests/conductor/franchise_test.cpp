@@ -31,6 +31,18 @@ class BlankDisks : public Cluster {
     run_for(8s);
     return replacement;
   }
+
+  void pass_every_seat_to_an_heir() {
+    for (size_t seat = 0; seat < seats.size(); ++seat) join();
+    run_for(3s);
+    for (size_t seat = 0; seat < seats.size(); ++seat) {
+      nodes[seat]->leave();
+      ASSERT_TRUE(run_until([&] { return nodes[seat]->has_left(); }, 15s));
+      nodes[seat].kill();
+      run_for(3s);
+    }
+    run_for(15s);
+  }
 };
 
 TEST_P(BlankDisks, FoundAClusterOnTheNewestProtocolButLeaveAnOlderClustersAsItIs) {
@@ -81,21 +93,25 @@ TEST_P(BlankDisks, AWipedSeatMakesNoSecondMajorityWithARetiredOne) {
 
 // Each knows only the others of its settings, so the heirs must find them.
 TEST_P(BlankDisks, SeatsThatHaveAllLeftAndStartAgainEmptyJoinTheirHeirs) {
-  for (size_t seat = 0; seat < seats.size(); ++seat) join();
-  run_for(3s);
-  for (size_t seat = 0; seat < seats.size(); ++seat) {
-    nodes[seat]->leave();
-    ASSERT_TRUE(run_until([&] { return nodes[seat]->has_left(); }, 15s));
-    nodes[seat].kill();
-    run_for(3s);
-  }
-  run_for(15s);
+  ASSERT_NO_FATAL_FAILURE(pass_every_seat_to_an_heir());
   const TestNode* heir = leader();
   ASSERT_NE(heir, nullptr);
   for (size_t seat = 0; seat < seats.size(); ++seat) restart_wiped(nodes[seat]);
   run_for(15s);
   EXPECT_EQ(leader(), heir);
   for (const TestNode& node : nodes) EXPECT_EQ(node->view().members.size(), nodes.size()) << node.name;
+}
+
+TEST_P(BlankDisks, DISABLED_SeatsThatAreCutOffFromTheirHeirsElectNoSecondConductor) {
+  ASSERT_NO_FATAL_FAILURE(pass_every_seat_to_an_heir());
+  const TestNode* heir = leader();
+  for (size_t seat = 0; seat < seats.size(); ++seat) {
+    for (size_t other = seats.size(); other < nodes.size(); ++other)
+      nodes[seat].computer.cut_off_from(nodes[other].computer);
+    restart_wiped(nodes[seat]);
+  }
+  run_for(15s);
+  EXPECT_EQ(leader(), heir);
 }
 
 TEST_P(BlankDisks, AWipedSeatThatHearsEverySeatStillDoesNotBackAReplacedOne) {

@@ -127,6 +127,36 @@ TEST_F(GroupTimes, FramesFromAfterAMissedJumpHaveCaptureTimesOfTheNewEra) {
   EXPECT_EQ(misdated, 0);
 }
 
+// The parameter moves the jump through a frame's period.
+class MissedJump : public GroupTimes, public testing::WithParamInterface<int> {};
+
+TEST_P(MissedJump, DISABLED_SplitsNoExposure) {
+  Encoder in_touch(on_air(add_machine("other")), "wide");
+  take.end_take();
+  machine.stop_encoder();
+  world.run_for(1s);
+  take.begin_take();
+  in_touch.begin_take();
+  world.run_for(10s);
+  const Viewer& recorder = add_viewer({.cameras = {"stage", "wide"}, .mode = OutputMode::complete});
+  world.run_for(3s);
+  machine.computer.cut_off();
+  world.run_for(3s);
+  restart_nodes(1s + GetParam() * 1ms);
+  world.run_for(8s);
+  machine.computer.heal();
+  world.run_for(15s);
+  std::map<Duration, ClusterTime> instants;
+  for (const Group& group : recorder.groups) {
+    for (const Frame& frame : group.frames) {
+      const ClusterTime instant = instants.try_emplace(Encoder::place_in_take(frame), group.instant).first->second;
+      EXPECT_EQ(to_ms(group.instant - instant), 0) << "frame " << frame.header.seq;
+    }
+  }
+  EXPECT_GT(std::ssize(instants), 20 * Encoder::kFramesPerSecond);
+}
+INSTANTIATE_TEST_SUITE_P(Milliseconds, MissedJump, testing::Range(0, 20, 2));
+
 // The new agent knows only the new era, and times by it what was captured before that took over.
 class AgentStartsInABlackout : public GroupTimes {
  protected:

@@ -46,6 +46,15 @@ TEST_F(Keepsakes, AnAddedNodeIsRememberedThoughEverySeatIsWipedAndNoAgentRuns) {
   EXPECT_TRUE(world.run_until([&] { return report_of(1).ready; }, 20s));
 }
 
+TEST_F(Keepsakes, DISABLED_SeatsThatLoseTheirKeepsakesTooAreNotReadyWithoutAnAddedNode) {
+  const size_t added = add_node("added");
+  ASSERT_TRUE(world.run_until([&] { return report_of(added).ready; }, 30s));
+  stop_all();
+  lose_keepsakes();
+  start_empty({0, 1, 2});
+  EXPECT_FALSE(world.run_until([&] { return report_of(1).ready; }, 30s));
+}
+
 TEST_F(Keepsakes, WipedSeatsDoNotWaitForOneThatWasRetired) {
   seats[2].node->drain(Departure::for_good);
   ASSERT_TRUE(world.run_until([&] { return report_of(0).view.members.size() == 2; }, 30s));
