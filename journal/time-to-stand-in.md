@@ -41,7 +41,10 @@ That small link now fails 11 of 150 seeds, and failed 6 before. We could not tel
 ## Over real packets
 
 Thirteen paths with distance, loss, outages, shallow buffers and dark nodes ran once each before these changes, eight or six at a time on seven cores. None withheld a frame, and the longest freeze was 8.2 ms.
-On the fourteenth, a link of 100 Mbps for 16 cameras of 8, about six cameras' frames were shed.
+On the fourteenth, a link of 100 Mbps for 16 cameras of 8, six cameras were shed. A second run showed the other ten unbroken.
+
+Eight ran again after these changes, all at once on six cores. The three with shallow buffers then withheld a fifth to a third of their frames, and one had acknowledgements of 11 s. With two to four cores each, on the same seed, they withheld nothing.
+So the known issue of shallow ports on busy cores stands. We still cannot say whether that is the product's fault or the test network's.
 
 ## What is left
 
