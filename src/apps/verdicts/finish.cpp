@@ -26,6 +26,8 @@ bool goes_on(const Hold& hold) {
   return hold.is_open() && (hold.state != HoldState::expected || has_yet_to_begin(hold));
 }
 
+bool is_of_a_source(const CatalogRecord& closure) { return closure.key.kind == RecordKind::source_closure; }
+
 std::string text_of(HoldId id) { return fmt::format("{:x}", id); }
 
 class Judge {
@@ -364,7 +366,6 @@ class Judge {
   }
 
   void judge_unfiled(const Hold& hold, const std::string& frames) {
-    const auto is_of_a_source = [](const CatalogRecord& each) { return each.key.kind == RecordKind::source_closure; };
     if (terms_.may_close || std::ranges::none_of(verdict_.closures, is_of_a_source))
       return unfiled_.push_back(fmt::format("recorder {} has yet to put {} into its files", hold.name, frames));
     verdict_.losses.push_back(fmt::format(
@@ -395,7 +396,9 @@ class Judge {
     if (has_yet_to_begin(hold)) {
       await_its_start(hold);
     } else if (lacked) {
+      const size_t lines_before = verdict_.awaited.size();
       name_what_is_lacked(hold, *lacked, has_stopped);
+      if (!has_stopped || !goes_on(hold)) lines_on_last_reads_ += verdict_.awaited.size() - lines_before;
     } else if (!shortfall.in_chunks.empty()) {
       judge_unfiled(hold, shortfall.in_chunks.text());
     } else if (shortfall.has_losses() && terms_.accepts_losses && !hold.is_open()) {
@@ -550,6 +553,9 @@ class Judge {
   void conclude() {
     // A recorder files what waits behind a silent machine's frames only once it hears that the machine is given up.
     if (verdict_.awaited.empty() && !unfiled_.empty()) verdict_.urgent_closures = verdict_.closures;
+    // Only then does an ended recording let go of its folder, too, which another may need for its own last frames.
+    if (lines_on_last_reads_ > 0 && lines_on_last_reads_ == verdict_.awaited.size())
+      std::ranges::copy_if(verdict_.closures, std::back_inserter(verdict_.urgent_closures), is_of_a_source);
     std::ranges::move(unfiled_, std::back_inserter(verdict_.awaited));
     if (!verdict_.awaited.empty()) {
       verdict_.safety = Safety::not_yet;
@@ -574,6 +580,7 @@ class Judge {
   std::set<std::string> names_of_holds_;
   std::vector<std::string> unconfirmed_;
   std::vector<std::string> unfiled_;
+  size_t lines_on_last_reads_ = 0;  // of those that are awaited: a recorder is reading, or has ended with a lack
   bool awaits_a_count_ = false;
   bool has_unaccepted_losses_ = false;
 };
