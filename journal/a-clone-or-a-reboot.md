@@ -23,4 +23,4 @@ On a virtual machine, or one that is not x86, a power loss leaves a hand-run rec
 A show file's recordings are not affected: their hold goes by the machine's name, and a clone's folder gets every frame that the hold lets go.
 
 ## What is left
-A machine that is cloned with its memory, and two cards with one maker's address, are assumptions. An agent's folder that is copied while its machine is cut off still closes that machine's source, which is a known issue.
+A machine that is cloned with its memory, and two cards with one maker's address, are assumptions. An agent's folder [had the same hole](bugs/a-fresh-copy-answered-for-a-cut-off-machine.md).

@@ -19,4 +19,4 @@ The first three `Note` tests in tests/show.
 Putting the note in `.sources` would replace a file five times a second. That needs free space and two syncs, and makes a backup of the folder meet files that vanish.
 
 ## Cost
-After a reboot, the last agent is closed 3.5 s later. If its note could not be written, that takes `--without`. Watermarks are now numbered by the millisecond. A folder with no note [has a fix of its own](a-copy-with-no-note-closed-a-live-agent.md).
+After a reboot, the last agent is closed 3.5 s later. If its note could not be written, that takes `--without`. Watermarks are now numbered by the millisecond. A copy that is made during a cut [needed more](a-fresh-copy-answered-for-a-cut-off-machine.md). A folder with no note [has a fix of its own](a-copy-with-no-note-closed-a-live-agent.md).

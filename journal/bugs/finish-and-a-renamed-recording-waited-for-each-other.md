@@ -13,7 +13,7 @@ The folder's last owner keeps its hold open while a silent machine may have fram
 If all that `finish` awaits is recorders that are reading or have ended, it gives up the named machines at once. It already did so for frames that waited in chunks. It has then heard every node that it needs, so it knows who is silent.
 
 ## Test
-`scenario.show-renames-and-moves-a-recording-beside-a-dead-machine` ends after 67 simulated seconds. Before, it was given up after 357.
+`scenario.show-renames-and-moves-a-recording-beside-a-dead-machine` ends after 67 simulated seconds. Before, it was given up after 357. Six other seeds of that show all failed before, and all pass.
 
 ## Cost
 A `finish --without` that is interrupted at that stage has already closed the machine. That lapses if the machine returns.

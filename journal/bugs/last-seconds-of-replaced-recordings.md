@@ -31,5 +31,15 @@ Thirteen seeds of `sim --explore 1 --recordings --show-file`. Logging each versi
 ## Cost
 A new `to` begins about 4 s before the edit, and further back if the old recorder was behind. An old recording that moves records twice for as long as the new machine is away.
 
-With the first two of those three fixed, 400 further seeds lost no frame. Two ended with an open hold, one ran out of events, and one named 5 frames as `expired` that an older folder has. The last two fail on the old build too. 300 new seeds of recordings by hand all passed.
+With the first two of those three fixed, 400 further seeds lost no frame. Two ended with an open hold, one ran out of events, and one named 5 frames as `expired` that an older folder has. The last two fail on the old build too. The first of them [was a deadlock](finish-and-a-renamed-recording-waited-for-each-other.md), and the other is under "What is left". 300 new seeds of recordings by hand all passed.
 Seven of the 1,100 new seeds with edits ended with an open hold. Each has a node that stays dead, but they were not traced one by one.
+
+## What is left
+In seed 98900298, and in 6 of 8 other seeds of its show, a machine is cut off for longer than the history when a recording moves. The new folder is owed that machine's time from its last watermark, since a run that nobody has heard of may begin there. A watermark trails the frames, so the old folder has a few later ones, and the nodes have let those go. `finish` calls them `expired`. This is from the seed's log and the code, and none of these cures was built.
+
+| Cure | Why not |
+| --- | --- |
+| The nodes keep those frames | A ring grows from the first segment that a hold needs, so one dead machine would fill the disks. |
+| `finish` forgives what another hold has `kept` | That also lists frames which were no part of that recording, so a true loss could pass. |
+| The new folder passes over what has expired at its start | An expired frame has no time, so a backlog that a full disk overwrote looks the same. |
+| A debt names each run's first frame that the old folder lacks | This looks right. It needs a new field in `Debt`. |

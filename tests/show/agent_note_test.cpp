@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "playout/output/cursor.h"
 #include "show/catalog_watch.h"
 #include "show/encoder.h"
@@ -25,6 +27,31 @@ class Note : public SpoolTest {
     copy.spool.contents() = machine.spool.contents();
     copy.note_file.contents() = machine.note_file.contents();
     return copy;
+  }
+
+  bool is_closed_by(Machine& next) {
+    next.start_agent();
+    return rig.world.run_until([&] { return !catalog().is_open(first); }, 8s);
+  }
+
+  // It gives up on its backlog, as at a shutdown.
+  void stop_out_of_reach() {
+    cut_off(machine, 2s);
+    machine.agent->finish([] {});
+    rig.world.run_for(3s);
+    machine.agent->spool_at_once();
+    rig.world.run_for(100ms);
+  }
+
+  void reboot() {
+    machine.computer.lose_power();
+    machine.computer.restore_power();
+    machine.computer.heal();
+  }
+
+  void make_the_machine_virtual() {
+    machine.computer.make_virtual("image");
+    rig.world.run_for(3s);
   }
 
   void lose_every_disk_and_restart_the_machine() {
@@ -86,6 +113,60 @@ TEST_F(Note, NotEvenWhileTheOriginalIsCutOff) {
   cut_off(machine, 5s);
   copy.start_agent();
   EXPECT_FALSE(rig.world.run_until([&] { return !catalog().is_open(first); }, 15s));
+}
+
+TEST_F(Note, NorDoesACopyThatWasMadeDuringTheCutHoweverOftenItRestarts) {
+  cut_off(machine, 5s);
+  Machine& copy = copy_machine();
+  EXPECT_FALSE(is_closed_by(copy));
+  copy.kill_agent();
+  EXPECT_FALSE(is_closed_by(copy));
+}
+
+TEST_F(Note, NorOneWhoseNoteIsOfTheAgentBefore) {
+  machine.note_file.full = true;
+  machine.kill_agent();
+  machine.start_agent();
+  rig.world.run_for(3s);
+  for (const SourceId source : catalog().sources() | std::views::keys) {
+    if (catalog().is_open(source)) first = source;
+  }
+  cut_off(machine, 5s);
+  EXPECT_FALSE(is_closed_by(copy_machine()));
+}
+
+TEST_F(Note, ABareMachineClosesItsLastAgentAfterAPowerLoss) {
+  rig.world.run_for(3s);
+  reboot();
+  EXPECT_TRUE(is_closed_by(machine));
+}
+
+TEST_F(Note, AVirtualMachineDoesSoAfterAShutdownThatNoNodeHeard) {
+  make_the_machine_virtual();
+  stop_out_of_reach();
+  reboot();
+  EXPECT_TRUE(is_closed_by(machine));
+}
+
+TEST_F(Note, SoDoesASpareThatIsGivenTheFolderOfAStoppedAgent) {
+  stop_out_of_reach();
+  EXPECT_TRUE(is_closed_by(copy_machine()));
+}
+
+// These two are twins: the newcomer has the same files and ids in both, and the nodes hear the same silence.
+TEST_F(Note, ACloneOfAVirtualMachineThatIsCutOffClosesNothing) {
+  make_the_machine_virtual();
+  cut_off(machine, 5s);
+  Machine& clone = copy_machine();
+  clone.computer.make_virtual("image");
+  EXPECT_FALSE(is_closed_by(clone));
+}
+
+TEST_F(Note, NorDoesThatMachineAfterAPowerLoss) {
+  make_the_machine_virtual();
+  cut_off(machine, 5s);
+  reboot();
+  EXPECT_FALSE(is_closed_by(machine));
 }
 
 TEST_F(Note, AnAgentThatCrashedWithoutOneIsStillClosed) {

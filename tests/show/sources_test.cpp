@@ -142,12 +142,14 @@ TEST_F(Sources, AnAgentAtANewAddressClosesThoseBeforeItAfterStartsThatReachedNoN
 }
 
 TEST_F(Sources, ASourceThatStillRunsOverrulesItsCloneAndAnOperator) {
-  Machine& clone = rig.add_machine("another");
-  clone.kill_agent();
-  clone.spool.contents() = machine.spool.contents();
-  clone.note_file.contents() = machine.note_file.contents();
+  sim::Computer& clone = rig.world.add_computer("another");
+  sim::Drive& disk = clone.add_drive(machine.spool.size());
+  disk.contents() = machine.spool.contents();
   machine.computer.cut_off();
-  clone.start_agent();
+  sim::Process& process = clone.start_process();
+  AgentOptions options{"another", {rig.seats[0].computer->address()}, {"agent.sock"}};
+  options.spools = {SpoolSource::of(process.open(disk))};  // with no note file, it claims to close the original
+  const auto agent = Agent::start(process, options).value();
   watch.send(CatalogNews{{record_of(SourceClosure{99, first})}});
   rig.world.run_for(5s);
   EXPECT_EQ(catalog().closers_of(first).size(), 2U);

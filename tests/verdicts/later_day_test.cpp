@@ -84,7 +84,7 @@ TEST_F(LaterDay, ARetiredMachineThatWasGivenUpMayHaveBeenTurnedOnAgain) {
   EXPECT_THAT(finish(show_, 10s).awaited, ElementsAre(HasSubstr("the show file expects " + machine_->agent_name)));
 }
 
-TEST_F(LaterDay, DISABLED_AFreshCopyOfItsFolderDoesNotAnswerForAMachineThatIsCutOff) {
+TEST_F(LaterDay, AFreshCopyOfItsFolderDoesNotAnswerForAMachineThatIsCutOff) {
   machine_->start_encoder();
   world.run_for(5s);
   machine_->computer.cut_off();
@@ -98,6 +98,7 @@ TEST_F(LaterDay, DISABLED_AFreshCopyOfItsFolderDoesNotAnswerForAMachineThatIsCut
   copy.stop_encoder();
   world.run_for(15s);
   EXPECT_NE(finish().safety, Safety::safe);
+  EXPECT_EQ(finish({.without = {machine_->agent_name}}).safety, Safety::safe);
 }
 
 }  // namespace

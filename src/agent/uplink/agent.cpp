@@ -73,6 +73,7 @@ class CaptureAgent final : public Agent {
   void spool_at_once() override {
     closed_intake_.reset();
     uplink_.spool_at_once();
+    if (on_finished_) uplink_.leave_the_rest_in_the_spool();
   }
 
   uint64_t unspooled_frames() const override { return uplink_.unspooled_frames(); }

@@ -27,8 +27,18 @@ struct AgentNote {
   std::vector<Hold> holds;
   std::vector<EraStart> era_starts;
   Duration clusters_day_at_boot{};  // zero if no agent has had the cluster's time since
+
+  uint64_t machine = 0;      // its writer's, if no other can have that id
+  bool has_stopped = false;  // its writer takes no more frames, and all that it took are saved or in the spool
   FRAMEALIGN_FIELDS(number, file, boot, day_at_boot, last_words, cluster, destination, reached, runs, holds,
-                    wire::kMayEnd, era_starts, wire::kMayEnd, clusters_day_at_boot)
+                    wire::kMayEnd, era_starts, wire::kMayEnd, clusters_day_at_boot, wire::kMayEnd, machine, has_stopped)
+};
+
+// What shows that a note's writer is gone.
+enum class ProofOfEnd : uint8_t {
+  none,    // it may only be cut off, and this a copy of its folder
+  ending,  // it said that it had stopped, or its machine has booted since. The note may be from a backup.
+  lock,    // it wrote to this very file since the machine started, and held the lock that its reader has now
 };
 
 }  // namespace framealign

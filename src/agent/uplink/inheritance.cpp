@@ -40,11 +40,11 @@ void Inheritance::add_without_note(SourceId writer, bool is_the_original) {
   wait_for_rivals(uplink::kUnannouncedFrames);
 }
 
-void Inheritance::add(AgentNote note, bool is_the_original) {
-  if (!is_the_original) {
-    wait_for_rivals(AgentNote::kHoldsFor);
-  } else if (!note.last_words.empty()) {
-    note.last_words.pop_back();
+void Inheritance::add(AgentNote note, ProofOfEnd proof) {
+  if (proof != ProofOfEnd::lock) wait_for_rivals(AgentNote::kHoldsFor);
+  if (!note.last_words.empty()) {
+    if (proof == ProofOfEnd::none) note.last_words.back().watermark = LastWord::kNoProof;
+    if (proof == ProofOfEnd::lock) note.last_words.pop_back();
   }
   for (const LastWord& word : note.last_words) {
     auto known = std::ranges::find(last_words_, word.source, &LastWord::source);
@@ -69,6 +69,7 @@ std::vector<AgentNote> Inheritance::take_notes(uint64_t cluster, const std::vect
 
 AgentNote Inheritance::begin_note() const {
   AgentNote note = untaken_.empty() ? AgentNote{.destination = destination_} : untaken_.front();
+  note.has_stopped = false;
   note.boot = host_.boot_id();
   note.day_at_boot = day_at_boot();
   note.clusters_day_at_boot = clusters_day_at_boot_;

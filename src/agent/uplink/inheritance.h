@@ -12,8 +12,8 @@ class Inheritance {
  public:
   Inheritance(Host& host, uint64_t destination) : host_(host), destination_(destination) {}
 
-  // Unless it `is_the_original`, its writer may have run on, and may be running still.
-  void add(AgentNote note, bool is_the_original);
+  // With no proof, this agent never closes the note's writer.
+  void add(AgentNote note, ProofOfEnd proof);
   // The same for one that left no note, as those of earlier releases did not. Nothing closes it from a copy.
   void add_without_note(SourceId writer, bool is_the_original);
   const std::vector<LastWord>& last_words() const { return last_words_; }

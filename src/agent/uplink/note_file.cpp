@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/links/hold_keeper.h"
+
 namespace framealign {
 namespace {
 
@@ -56,9 +58,13 @@ void NoteFile::read() {
   }));
 }
 
-bool NoteFile::is_the_original() const {
-  return found_ && found_->boot != 0 && found_->boot == host_.boot_id() && found_->file != 0 &&
-         found_->file == identity_;
+ProofOfEnd NoteFile::proof_of_its_writers_end() const {
+  if (!found_) return ProofOfEnd::none;
+  const auto is_same = [](uint64_t noted, uint64_t own) { return noted != 0 && noted == own; };
+  const bool is_this_file = is_same(found_->file, identity_);
+  if (is_this_file && is_same(found_->boot, host_.boot_id())) return ProofOfEnd::lock;
+  const bool has_rebooted = is_this_file && is_same(found_->machine, id_of_this_machine_alone(host_));
+  return has_rebooted || found_->has_stopped ? ProofOfEnd::ending : ProofOfEnd::none;
 }
 
 void NoteFile::write(AgentNote note) {
@@ -68,6 +74,7 @@ void NoteFile::write(AgentNote note) {
   if (hash == hash_) return;
   note.number = number_ + 1;
   note.file = identity_;
+  note.machine = id_of_this_machine_alone(host_);
   const std::vector<std::byte> body = wire::encode(note);
   const Slot slot{.hash = hash_of(body), .note = std::string(text_of(body))};
   state_ = State::writing;

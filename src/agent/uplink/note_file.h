@@ -18,8 +18,7 @@ class NoteFile {
 
   bool has_been_read() const { return state_ != State::reading; }
   const std::optional<AgentNote>& found() const { return found_; }
-  // Whether that was written to this very file since the machine started. Its lock then shows that the writer is gone.
-  bool is_the_original() const;
+  ProofOfEnd proof_of_its_writers_end() const;
 
   bool can_write() const { return state_ == State::idle; }
   // Once it has been read. Nothing is written if the disk has the same. The oldest runs are left out if it is too long.

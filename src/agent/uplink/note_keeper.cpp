@@ -22,11 +22,12 @@ void NoteKeeper::maintain(Spool& spool, bool has_listed_the_spool) {
   file->write(compose(spool));
 }
 
-void NoteKeeper::write_last(Spool& spool, bool store_in_reach) {
+void NoteKeeper::write_last(Spool& spool, bool nodes_hear_a_goodbye) {
   next_note_ = MachineTime::max();
   if (spool.note_file() == nullptr) return;
   AgentNote note = compose(spool);
-  if (store_in_reach) note.holds.clear();
+  note.has_stopped = true;
+  if (nodes_hear_a_goodbye) note.holds.clear();
   spool.note_file()->write(std::move(note));
 }
 

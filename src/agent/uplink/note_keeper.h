@@ -14,8 +14,9 @@ class NoteKeeper {
       : host_(host), view_(view), clock_(clock), book_(book), announcer_(announcer), eras_(eras) {}
 
   void maintain(Spool& spool, bool has_listed_the_spool);  // each tick
+  // Once the agent takes no more frames, and has none that is only in its memory.
   // Holds that end after a goodbye would stay open in the note, so it keeps them only if no node can have been told.
-  void write_last(Spool& spool, bool store_in_reach);
+  void write_last(Spool& spool, bool nodes_hear_a_goodbye);
 
  private:
   void inherit(Spool& spool, bool has_listed_the_spool);

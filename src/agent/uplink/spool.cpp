@@ -44,11 +44,13 @@ void Spool::read_sources(Part& part) {
   if (lineage_ && !lineage_->add_sources_of(*part.with_unread_sources, part.source->name(), part.opened)) return;
   part.with_unread_sources = nullptr;
   if (!part.note) return;
-  if (const std::optional<AgentNote>& note = part.note->found()) {
-    inheritance_.add(*note, part.note->is_the_original());
-  } else if (const std::optional<SourceId> writer = last_agent(); writer && writer != known) {
-    inheritance_.add_without_note(*writer, lineage_ && lineage_->found_the_original());
-  }
+  const std::optional<AgentNote>& note = part.note->found();
+  const ProofOfEnd proof = part.note->proof_of_its_writers_end();
+  if (note) inheritance_.add(*note, proof);
+  // The last agent may have written no note, so that the one here is from an agent before it.
+  const std::optional<SourceId> last = last_agent();
+  if (!last || last == known || proof == ProofOfEnd::lock) return;
+  inheritance_.add_without_note(*last, lineage_->found_the_original() && !(note && host_.may_have_twins()));
 }
 
 NoteFile* Spool::note_file() {

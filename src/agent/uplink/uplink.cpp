@@ -264,6 +264,10 @@ void Uplink::say_goodbye() {
   announcer_.say_goodbye(outlook(host_.now()), host_.now());
 }
 
+void Uplink::leave_the_rest_in_the_spool() {
+  if (spool_ != nullptr && unspooled_frames() == 0) notes_.write_last(*spool_, false);
+}
+
 void Uplink::route_all() {
   const MachineTime now = host_.now();
   for (auto& [slot, camera] : cameras_) route(camera, now);

@@ -37,7 +37,8 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   void stand_by_for(const std::vector<std::string>& names_or_patterns);
   void note_view_is_fresh(bool is_fresh) { restamper_.note_view_is_fresh(is_fresh); }
   Announcer& announcer() { return announcer_; }
-  void say_goodbye();  // which closes its source
+  void say_goodbye();                  // which closes its source
+  void leave_the_rest_in_the_spool();  // for an agent that takes no more frames, and stops without a goodbye
   bool idle() const;
   MachineTime last_saved() const { return last_saved_; }
   UplinkReport report() const;
