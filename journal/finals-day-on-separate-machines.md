@@ -50,6 +50,47 @@ The switchers' late frames fit the hosts' stolen time: clients' loops waited for
 
 It also found [frames that no gap named](bugs/a-hole-ended-at-a-guessed-instant.md).
 
+## After the changes
+
+We borrowed such machines twice more, and ran the starting build (3657f9a7) on each set first. Each row is one run at 5% of the bit rate, unless it says otherwise. Compare only rows of one set.
+
+1e6d5df1 has the cheaper index, lanes' socket calls on other threads, frames gathered for up to 25 ms, and saving that is put off before cameras.
+acaf8625 adds reports that ride on receipts, workers that wake each other, and recorders in step that are put off later.
+
+| Set | Build | Show | Timely frames released | Freeze | Recorded by the end | A node's packets a second, in and out | Its loop, median | Cores stolen, median |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2 | 3657f9a7 | Near, no fault | 98.9% | 4.9 s | 97% | 31,000 and 34,000 | About 80% | 0.9 |
+| 2 | 1e6d5df1 | The same | 99.8% | 2.2 s | 85% | 22,000 and 24,000 | About 65% | 1.4 |
+| 2 | 1e6d5df1 | Near, a rack really cut off, at 1.5% | 99.9% | 2.6 s | 82% | 22,000 and 21,000 | 66% | 1.0 |
+| 2 | 1e6d5df1 | The whole shape | 89.6% | 12 s | 47% | 54,000 and 81,000 | About 90% | 1.3 |
+| 3 | 3657f9a7 | Near, no fault | 98.1% | 9.0 s | 100% | 27,000 and 27,000 | 85% | 2.6 |
+| 3 | acaf8625 | The same | 96.3% | 9.4 s | 98% | 25,000 and 33,000 | 75% | 2.7 |
+| 3 | acaf8625 | Near, a rack really cut off | 97.0% | 4.1 s | 87% | 23,000 and 27,000 | 80% | 2.2 |
+| 3 | acaf8625 | The whole shape | 50.8% | 20 s | 10% | 53,000 and 65,000 | 88% | 2.5 |
+
+A drill ends 8 s after its capture, so "recorded by the end" says how far behind recorders were. In the last row, 43% of the frames were still in their agents' spools then, and one output had [crashed](../docs/known-issues.md).
+
+**The answer is no.** Finals day's shape does not hold on these machines, even at 5% of its bit rate and with no fault. The second set gained, and the third did not: there the new build released fewer frames than the old, and six machines of clients starved where two had.
+The changes may well be lost in the hosts' noise, but we cannot show that. Putting off saving also has a cost here: the slowest 1% of acknowledgements went from 0.2 or 0.3 s to between 1.8 and 3.9 s.
+
+**The rack's loss is not what fails.** In the quietest run, a real partition of four nodes added no more gaps than the seconds before it had.
+
+| Phase, in ms, at acaf8625, near and with no fault | Half | 90% | 99% | The last |
+| --- | --- | --- | --- | --- |
+| From the encoder until saved, from 2 to 7 s | 62 | 162 | 1,660 | 5,216 |
+| From due until a switcher's program has it | 0.5 | 4.8 | 26 | 1,221 |
+| From capture until a recorder has it | 14,100 | 21,400 | 23,400 | 24,500 |
+
+A node's machine then computed on 0.68 cores, spent 1.65 in the kernel, waited 0.08 for its disk, lost 2.7 to its host and left 3.2 idle.
+
+## What stands in the way
+
+- **One loop serves 344 links.** A loop that is busy for 75% of a second, on a core that is stolen for a third, is full. With 9 outputs in place of 200, the same 800 streams and 12 nodes held every promise on one machine, and no node took over 0.21 cores.
+  So the cost is in outputs' links. Fewer links for each client, or loops that share the links, would cut it. Neither is built.
+- **Waking a thread is dear there.** At 1e6d5df1, a trace showed a loop spending 23% of its time in 960 calls to `futex` a second, to hand tiny batches to seven workers. Workers now wake each other. We did not trace it again.
+- **A full node puts recorders off for as long as it is full**, and each recorder has cameras on every node. One full node of twelve may be enough to stop them all, though we did not confirm that.
+- **These machines are no venue.** TCP saw round trips of 30 to 300 ms on paths of 3 ms, and processes stalled for up to 1.2 s. A delay of 250 ms cannot hide that. The imitated distance doubles the packets, and we did not find out how much of that is the imitation's own.
+
 ## The same day on one machine
 
 32 cores that ran nothing else, by TCP, with three nodes of four cores and one of them lost. One run each, at cd358aed.

@@ -33,7 +33,7 @@ With no proof, the spool is still sent, but the last agent stays open until `fin
 - A virtual machine or a container's host loses power, or its agent is killed and it then reboots. Its agent sees just what a clone's does.
 - The same happens on a machine that is not x86, or whose card's address was changed. The firmware could often tell that it is no clone, but `may_have_twins` does not ask it.
 - A crashed agent's disk is moved to a spare, which is the twin of the copy.
-- An agent of e21027e4 ends with no goodbye that a node hears, and the machine reboots into this release. Its note has neither proof.
+- An agent of e21027e4 ends with no goodbye that a node hears, and this release follows it, with or without a reboot. Its note has neither proof, since its boot had no true id.
 
 ## What is left
 An agent that cannot make a note file at all still closes the agents in its list. So does a virtual machine's clone whose note was deleted. A copy whose spool is from before a stop, and whose note is from after it, is believed if the nodes heard nothing later.

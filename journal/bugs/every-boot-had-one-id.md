@@ -20,4 +20,4 @@ It reads to the end of the file.
 `ProcessIdentity.ABootIsKnownByWhatTheKernelCallsIt` and `ACardsAddressCanBeRead`.
 
 ## Cost
-An agent takes a note of an earlier build for one from another boot, and closes that source 3.5 s later.
+An agent takes a note of an earlier build for one from another boot. Unless that agent said goodbye, its source then stays open until an operator gives it up.
