@@ -583,6 +583,15 @@ TEST(CameraRelease, AGuessedFrameIsNamedIfItMayBeInsideTheSubscription) {
   EXPECT_EQ(live.story, "[10-10 unsynced] ");
 }
 
+TEST(CameraRelease, ADisplacedRunIsStillNamedAfterTheStartIsPutOff) {
+  LiveTrack live(20);
+  live.track().runs().note_run(kRun, true);
+  live.track().move_start(instant_of(30));
+  live.give(10, 30, first_run_of(tenure_of(kRun) + 1), 10);
+  live.seal_before(40);
+  EXPECT_EQ(std::ranges::count(live.gaps, kRun, &Gap::run), 1) << live.story;
+}
+
 TEST(CameraRelease, AHoleBeforeAGuessedFrameMayReachIntoTheSubscription) {
   LiveTrack live(7);
   EntryHeader guessed = header_at(10);
