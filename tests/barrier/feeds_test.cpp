@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <climits>
+
 #include "base/core/forwarding_host.h"
 #include "testbed/world/world.h"
 
@@ -27,6 +29,7 @@ struct ScriptedStore {
   Link::Handler* reader = nullptr;
   SenderFigures figures;
   RangeSet asked;
+  std::optional<int> looks_until_silent;  // at its link's facts. Until then, parts of a message have just come.
 };
 
 struct LinkToStore final : Link {
@@ -40,6 +43,10 @@ struct LinkToStore final : Link {
     }));
   }
   size_t queued_bytes() const override { return 0; }
+  LinkFacts facts() const override {
+    const bool is_heard = store.looks_until_silent && --*store.looks_until_silent >= 0;
+    return {.silence = is_heard ? 0ns : Duration::max()};
+  }
   const Identity& peer() const override { return identity; }
   std::string peer_address() const override { return "store"; }
 
@@ -124,6 +131,45 @@ TEST_F(HoleBehindTheSource, ItDoesNotHoldBackACamerasFirstFrames) {
   run_for(kTimeToFetch / 4);
   EXPECT_TRUE(other_->was_asked_for(1));
 }
+
+// Three stores hold entry 0, and have all long owed an answer. The parameter is how soon one of them falls silent.
+class StoreFallsSilent : public testing::TestWithParam<int>, private Feeds::Observer {
+ protected:
+  StoreFallsSilent() {
+    world_.run_for(1s);
+    feed_.track.follow_from({kRun, 0}, ClusterTime(100s));
+    feeds_.activate(feed_);
+    for (auto& [name, store] : host_.stores) {
+      store.say(Welcome{.name = Welcome::kRelay, .version = Hello{}.agreed_version()});
+      store.figures.train_rate = 1'000'000;
+      store.looks_until_silent = INT_MAX;
+      store.hold(0, 1);
+    }
+    feeds_.advance({}, host_.now());
+    world_.run_for(200ms);
+  }
+
+  void on_entry(const Entry& /*entry*/) override {}
+  void on_notices(const Notices& /*notices*/) override {}
+  void on_store_up(ReaderLink& /*store*/) override {}
+
+  sim::World world_;
+  HostOfReader host_{world_.add_computer("output").start_process()};
+  View view_;
+  ReleaseRules rules_;
+  FeedOptions options_{.relays = {{.first = {"a", 1}}, {.first = {"b", 1}}, {.first = {"c", 1}}}};
+  Feeds feeds_{host_, {}, view_, rules_, options_, *this};
+  Feed& feed_ = feeds_.add({.camera = "camera"});
+};
+
+// A real clock runs on within a turn, so a link's silence can reach its limit between any two looks.
+TEST_P(StoreFallsSilent, WhileTheHoldersAreRanked) {
+  host_.stores[feed_.supply.source()->address().host].looks_until_silent = GetParam();
+  feeds_.fetch_missing(host_.now(), [this](ClusterTime /*instant*/) { return host_.now(); });
+  EXPECT_EQ(std::ranges::count_if(host_.stores, [](const auto& each) { return each.second.was_asked_for(0); }), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(AfterSoManyLooks, StoreFallsSilent, testing::Range(0, 6));
 
 }  // namespace
 }  // namespace framealign

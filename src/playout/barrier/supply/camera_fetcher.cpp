@@ -481,15 +481,20 @@ bool CameraFetcher::is_far_stand_in(const Holder& holder) const {
          });
 }
 
+// Each is judged once. A link can fall silent between two looks, and a sort whose keys change runs off its array.
 std::vector<CameraFetcher::Holder*> CameraFetcher::best_first(MachineTime now) {
-  std::vector<Holder*> holders;
-  holders.reserve(holders_.size());
-  for (Holder& holder : holders_) holders.push_back(&holder);
-  std::ranges::stable_sort(holders, {}, [&](const Holder* holder) {
-    return std::tuple(holder->store->silent(now), holder->store->is_shaky(now), is_far_stand_in(*holder),
-                      std::max(holder->store->wait(now), kPromptLag), holder->store != source_,
-                      holder->store->network() == source_->network(), holder->store->load());
-  });
+  const auto rank_of = [&](const Holder& holder) {
+    const ReaderLink& store = *holder.store;
+    return std::tuple(store.silent(now), store.is_shaky(now), is_far_stand_in(holder),
+                      std::max(store.wait(now), kPromptLag), &store != source_, store.network() == source_->network(),
+                      store.load());
+  };
+  std::vector<std::pair<decltype(rank_of(holders_.front())), Holder*>> ranked;
+  ranked.reserve(holders_.size());
+  for (Holder& holder : holders_) ranked.emplace_back(rank_of(holder), &holder);
+  std::ranges::sort(ranked);  // equals keep their order, by their addresses
+  std::vector<Holder*> holders(ranked.size());
+  std::ranges::copy(ranked | std::views::values, holders.begin());
   return holders;
 }
 
