@@ -19,5 +19,8 @@ Each holder is judged once, and the results are sorted. No other sort in `src` h
 ## Test
 `StoreFallsSilent.WhileTheHoldersAreRanked` lets a link fall silent after each number of looks. After one look, the old code ends by SIGSEGV in that sort.
 
+We also widened the window by hand, with a sleep of 2 ms before each look at a quiet link, and ran drills of 12 s on a shared machine: ten outputs on small links with 5% loss, and nodes that paused.
+The old code lost 3, 1 and 2 outputs to SIGSEGV in three runs of one seed, and none with three other seeds. The new code, with the same sleep, lost none in those six. Without the sleep, the old code lost none in one run.
+
 ## Cost
 None. The fault was found by reading. It fits that drill, but without a core file nothing proves that it is the one that struck there.
