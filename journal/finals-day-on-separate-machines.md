@@ -68,7 +68,7 @@ acaf8625 adds reports that ride on receipts, workers that wake each other, and r
 | 3 | acaf8625 | Near, a rack really cut off | 97.0% | 4.1 s | 87% | 23,000 and 27,000 | 80% | 2.2 |
 | 3 | acaf8625 | The whole shape | 50.8% | 20 s | 10% | 53,000 and 65,000 | 88% | 2.5 |
 
-A drill ends 8 s after its capture, so "recorded by the end" says how far behind recorders were. In the last row, 43% of the frames were still in their agents' spools then, and one output had [crashed](../docs/known-issues.md).
+A drill ends 8 s after its capture, so "recorded by the end" says how far behind recorders were. In the last row, 43% of the frames were still in their agents' spools then, and one output had crashed, probably [in a sort](bugs/a-sort-read-the-clock.md).
 
 **The answer is no.** Finals day's shape does not hold on these machines, even at 5% of its bit rate and with no fault. The second set gained, and the third did not: there the new build released fewer frames than the old, and six machines of clients starved where two had.
 The changes may well be lost in the hosts' noise, but we cannot show that. Putting off saving also has a cost here: the slowest 1% of acknowledgements went from 0.2 or 0.3 s to between 1.8 and 3.9 s.
