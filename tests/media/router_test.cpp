@@ -197,6 +197,13 @@ TEST(Splicer, IgnoresALeadInAndRefusesWhatReadersCouldNotFollow) {
   EXPECT_EQ(splicer.on_air(), "hevc");
 }
 
+TEST(Splicer, PointedAtWhatItWantsItNeedsNoOtherCamera) {
+  Splicer splicer("wide");
+  splicer.point_at(splicer.wanted());
+  EXPECT_TRUE(splicer.settled());
+  EXPECT_EQ(splicer.cameras(), std::set<std::string>{"wide"});
+}
+
 TEST(Splicer, MarksEverySliceOfAnOpenHevcKeyframeAsABrokenLink) {
   const auto marked = hevc_with_broken_link(bytes_of("\0\0\1\x40\1*\0\0\1\x2a\1*\0\0\1\x2a\1*"sv));
   EXPECT_EQ(text_of(marked), "\0\0\1\x40\1*\0\0\1\x20\1*\0\0\1\x20\1*"sv);

@@ -76,6 +76,10 @@ class PairTest(unittest.TestCase):
         self.assertEqual(reader.log.read_text(), "")
         self.assertLess(took, 1)
 
+    def test_a_destination_that_was_never_routed_asks_for_no_unknown_camera(self) -> None:
+        self.assertEqual([each["text"] for each in self.cluster.status()["problems"]
+                          if each["cause"] == "unknown_camera"], [])
+
     # The desk begins with the first router, and stays with one until it fails. So each victim has taken the cue.
     def test_a_replay_at_half_speed_outlasts_either_router(self) -> None:
         first, second = self.show.routers
@@ -88,7 +92,8 @@ class PairTest(unittest.TestCase):
     def test_a_route_at_one_is_cut_at_both_on_one_picture_and_reaches_one_that_was_down(self) -> None:
         first, second = self.show.routers
         readers = [self.start_reader(router, "program") for router in (first, second)]
-        self.assertEqual(second.route("program", "crane").stdout, "program shows crane\n")
+        routed = second.route("program", "crane")
+        self.assertEqual(routed.stdout, "program shows crane\n", routed.stderr)
         for reader in readers:
             self.wait_for_camera(reader, "crane")
         self.assert_alike(readers[0], readers[1], {"wide", "crane"})

@@ -24,7 +24,8 @@ std::optional<size_t> track_of(const std::string& camera, const Camera& track) {
 
 void Splicer::point_at(const std::string& camera, ClusterTime not_before) {
   not_before_ = not_before;
-  if (std::exchange(wanted_, camera) == camera) return;
+  if (camera == wanted_) return;  // it may be that very string
+  wanted_ = camera;
   wanted_has_pictures_ = false;
   missed_period_.reset();
   preview_.reset();
