@@ -61,7 +61,8 @@ std::vector<Frame> video(Codec codec, int count, const std::string& encoder_opti
   context->time_base = {1, 30};
   context->framerate = {30, 1};
   context->thread_count = 1;
-  const std::string common = hevc ? "log-level=none:pools=none:frame-threads=1:repeat-headers=1:" : "";
+  // In a picture that is one CTU wide, what x265 writes depends on what the heap held before.
+  const std::string common = hevc ? "log-level=none:pools=none:ctu=32:frame-threads=1:repeat-headers=1:" : "";
   Dictionary options(
       {{"preset", "veryfast"}, {hevc ? "x265-params" : "x264-params", common + "scenecut=0:" + encoder_options}});
   invariant(avcodec_open2(context.get(), encoder, options.get()) == 0);

@@ -133,9 +133,11 @@ std::vector<Entry> pictures(const Encoding& encoding, int count, int tag) {
   encoder->width = encoder->height = picture->width = picture->height = encoding.side;
   picture->format = encoder->pix_fmt = AV_PIX_FMT_YUV420P;
   encoder->time_base = {1, kRate.frames};
-  media::Dictionary options({{"preset", "veryfast"},
-                             {"x264-params", "scenecut=0:b-adapt=0:threads=1:" + encoding.options},
-                             {"x265-params", "scenecut=0:b-adapt=0:pools=none:log-level=none:" + encoding.options}});
+  // In a picture that is one CTU wide, what x265 writes depends on what the heap held before.
+  media::Dictionary options(
+      {{"preset", "veryfast"},
+       {"x264-params", "scenecut=0:b-adapt=0:threads=1:" + encoding.options},
+       {"x265-params", "scenecut=0:b-adapt=0:pools=none:ctu=32:log-level=none:" + encoding.options}});
   invariant(avcodec_open2(encoder.get(), encoder->codec, options.get()) == 0 &&
             av_frame_get_buffer(picture.get(), 0) == 0);
   const EntryHeader like{.rate = kRate, .format = static_cast<uint32_t>(encoding.codec)};
