@@ -195,6 +195,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Frames that no gap named](frames-that-no-gap-named.md) | A run's start never passes an owed frame, and a run that vanishes is named |
 | [B-frames without their reference](b-frames-without-their-reference.md) | A bundle that has begun is finished first, and patience runs while any member serves |
 | [Three releases compared](three-releases-compared.md) | One rule judges each from its records |
+| [One day of changes, compared](one-day-of-changes-compared.md) | Old and new at full size: fewer live frames are withheld, saving is later, and no large show holds every time |
 | [Ten times, on real machines](ten-times-on-real-machines.md) | What loopback and the simulator had not shown |
 | [Excuses taken out](excuses-taken-out.md) | Which excuses the checkers lost, and what that showed |
 | [Withheld frames that stay](withheld-frames-that-stay.md) | Traces of open bugs, and the attempts that failed |
