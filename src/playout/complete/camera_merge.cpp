@@ -330,9 +330,14 @@ void CameraMerge::trim_lead_in() {
 
 void CameraMerge::take_owed(Lane& lane, Group& group) {
   // The reader goes by time, and so leaves out the start of a run whose era began below the subscription.
+  // Likewise in an earlier era, unless a manifest has told in time how far back to ask.
   const Step& next = lane.supply.steps().front();
-  if (next.entry != nullptr && next.time < owed_.windows().front().from && owed_.is_of_a_newer_era(next.entry->header))
-    lane.add_gap(0, next.first_seq, GapReason::unsynced, group);
+  const bool may_begin_too_late = std::exchange(lane.may_begin_too_late, false) && !lane.place.is_entered;
+  if (next.entry != nullptr && next.time < owed_.windows().front().from) {
+    const EntryHeader& first = next.entry->header;
+    if (may_begin_too_late ? owed_.is_of_another_era(first) : owed_.is_of_a_newer_era(first))
+      lane.add_gap(0, next.first_seq, GapReason::unsynced, group);
+  }
   choice_.begin_step(lane);
   trail_.note_leaving({lane.place.run, lane.place.bundle}, rules_.run_for);
   const Step& step = lane.supply.steps().front();

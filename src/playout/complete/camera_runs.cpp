@@ -135,12 +135,13 @@ void CameraRuns::rank_lanes() {
   lanes_.sort([](const Lane& a, const Lane& b) { return a.rank() > b.rank(); });
 }
 
-bool CameraRuns::has_lane_for(RunId run, const ListedRun& listed, RunOrigin origin) {
+bool CameraRuns::has_lane_for(RunId run, const ListedRun& listed, const Listing& listing) {
   if (is_in_a_lane(run)) {
     if (!listed.on_air) note_off_air(run);
     return true;
   }
-  const bool is_new = misdated_.take(run) || !forgotten_.may_include(run, origin, listed.earliest);
+  const RunKey key{camera_.name, run};
+  const bool is_new = misdated_.take(run) || !forgotten_.may_include(run, origin_of(key, listing), listed.earliest);
   RunPlace place{.run = run, .on_air = listed.on_air, .owed_from = is_new ? ClusterTime{} : forgotten_before_};
   // Nothing dates the end of what died with its agent. A bound on it can move later, even once the run is forgotten.
   const Stretch& last = listed.stretches.back();
@@ -156,7 +157,9 @@ bool CameraRuns::has_lane_for(RunId run, const ListedRun& listed, RunOrigin orig
   place.bundle = place.seq = listed.first();
   const auto lower =
       std::ranges::find_if(lanes_, [&](const Lane& lane) { return lane.rank() < std::pair(place.on_air, run); });
-  lanes_.emplace(lower, camera_, place, rules_);
+  const auto eras = listing.eras_of_runs.find(key);
+  lanes_.emplace(lower, camera_, place, rules_)->may_begin_too_late =
+      eras == listing.eras_of_runs.end() || eras->second.empty();
   return true;
 }
 
@@ -229,8 +232,7 @@ void CameraRuns::follow(const Listing& listing, const Patience& patience) {
     passed_over_.push_back(next->run);
   for (auto next = listing.runs.lower_bound({camera_.name});
        next != listing.runs.end() && next->first.camera == camera_.name; ++next) {
-    if (!has_lane_for(next->first.run, next->second, origin_of(next->first, listing)))
-      passed_over_.push_back(next->first.run);
+    if (!has_lane_for(next->first.run, next->second, listing)) passed_over_.push_back(next->first.run);
   }
   for (Lane& lane : lanes_) {
     const RunKey run{camera_.name, lane.place.run};

@@ -40,7 +40,7 @@ class CameraRuns {
   bool is_in_a_lane(RunId run) const;
   bool has_finished(RunId run) const;
   bool would_skip_owed_frames(const Lane& lane, const Listing& listing) const;
-  bool has_lane_for(RunId run, const ListedRun& listed, RunOrigin origin);  // it makes one if the run is owed
+  bool has_lane_for(RunId run, const ListedRun& listed, const Listing& listing);  // it makes one if the run is owed
   void note_off_air(RunId run);
   void rank_lanes();
   void go_on_behind_hole(std::list<Lane>::iterator lane, const Patience& patience);

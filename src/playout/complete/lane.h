@@ -79,6 +79,7 @@ struct Lane {
   uint32_t era = 0;                             // of its last step that was taken
   bool is_hurried = false;  // it is below the floor, and not merely waiting to hear that its entries have expired
   bool begins_in_an_earlier_era = false;  // than the subscription, by its manifest
+  bool may_begin_too_late = true;         // its start was found by time alone, before a manifest told the run's eras
   bool has_vanished = false;              // the nodes know nothing of its run, whose end it has not seen
   // Its cursor had it open, with no manifest, as earlier releases did. Its machine may have more of it in a spool.
   bool awaits_upgrade = false;
