@@ -20,8 +20,21 @@ Separation SpreadRule::widest_in_reach() const {
 // The new store may yet say that it cannot save, so the wait for another domain does not start again.
 void SpreadRule::note_connection() { needed_ = std::max(needed_, widest_in_reach()); }
 
+void SpreadRule::note_view_is_fresh(bool is_fresh) {
+  if (is_fresh) {
+    touch_ = touch_ == Touch::lost ? Touch::regained : Touch::kept;
+  } else {
+    touch_ = Touch::lost;
+  }
+}
+
 bool SpreadRule::review(MachineTime now) {
-  listed_ = widest_among(view_.members, &Member::takes_frames);
+  // A member that an old view calls absent may be back, and a cut from every node says nothing of any one domain.
+  const bool view_may_be_old = touch_ != Touch::kept;
+  if (view_may_be_old) short_since_.reset();
+  listed_ = widest_among(view_.members, [&](const Member& member) {
+    return member.takes_frames() || (view_may_be_old && member.state == MemberState::absent && !member.is_arbiter);
+  });
   const Separation in_reach = widest_in_reach();
   const bool is_short = in_reach != Separation::none && in_reach < listed_;
   // What the links showed before a pause says nothing of the time since.

@@ -35,7 +35,10 @@ class Uplink : public CameraLogs, private StoreLink::Observer {
   }
   void on_view();
   void stand_by_for(const std::vector<std::string>& names_or_patterns);
-  void note_view_is_fresh(bool is_fresh) { restamper_.note_view_is_fresh(is_fresh); }
+  void note_view_is_fresh(bool is_fresh) {
+    restamper_.note_view_is_fresh(is_fresh);
+    spread_.note_view_is_fresh(is_fresh);
+  }
   Announcer& announcer() { return announcer_; }
   void say_goodbye();                  // which closes its source
   void leave_the_rest_in_the_spool();  // for an agent that takes no more frames, and stops without a goodbye
