@@ -31,6 +31,16 @@ ClusterTime past_the_jumps(const View& view, ClusterTime end) {
   return end;
 }
 
+// Only silence puts the rest of some run after the end, and its encoder has not said that it holds nothing.
+bool may_have_stalled(const CameraCopy& copy, const Listing& listing) {
+  return std::ranges::any_of(copy.progress(false), [&](const HeldCamera& log) {
+    return std::ranges::any_of(log.presumed_later, [&](const Range& rest) {
+      const auto run = listing.runs.find({log.name, rest.run});
+      return run != listing.runs.end() && !run->second.is_still;
+    });
+  });
+}
+
 }  // namespace
 
 Copier::Copier(Host& host, LedgerReader& reader, HoldKeeper* keeper, ChunkStore& store, Sink& sink,
@@ -86,8 +96,9 @@ void Copier::ask_query() {
   query.starts = starts_;
   query.places = places_;
   has_new_places_ = false;
-  query_end_ = latest_end_of_runs();
-  if (query_end_ != ClusterTime::max()) query.to = query_end_ + kLookPastTheEnd;
+  // A query with an end does not show that a run has been silent since before it.
+  query_end_ = awaits_encoders_ ? ClusterTime::max() : latest_end_of_runs();
+  query.to = query_end_ != ClusterTime::max() ? query_end_ + kLookPastTheEnd : query_end_;
   outlook_ = Outlook::copying;
   reader_.list(std::move(query));
 }
@@ -103,7 +114,7 @@ ClusterTime Copier::latest_end_of_runs() const {
 bool Copier::is_listed() {
   if (!reader_.listing().ready) return false;
   const ClusterTime start = scope_.start();
-  bool is_outdated = query_end_ != ClusterTime::max() && latest_end_of_runs() > query_end_;
+  bool is_outdated = query_end_ != ClusterTime::max() && (awaits_encoders_ || latest_end_of_runs() > query_end_);
   const auto start_at = [&](const std::string& log, ClusterTime since) {
     is_outdated |= since != start && std::exchange(starts_[log], since) != since;
   };
@@ -373,6 +384,9 @@ std::set<std::string> Copier::cameras_that_may_bring_more() const {
       const Period period = scope_.period_of(camera);
       if (frames.from < period.until && frames.to >= period.since) cameras.insert(camera_of(camera));
     }
+  }
+  for (const auto& [name, camera] : cameras_) {
+    if (awaits_encoders_ && camera.copy && may_have_stalled(*camera.copy, reader_.listing())) cameras.insert(name);
   }
   return cameras;
 }
