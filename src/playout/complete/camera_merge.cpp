@@ -328,16 +328,19 @@ void CameraMerge::trim_lead_in() {
   choice_.drop_decoder();
 }
 
-void CameraMerge::take_owed(Lane& lane, Group& group) {
-  // The reader goes by time, and so leaves out the start of a run whose era began below the subscription.
-  // Likewise in an earlier era, unless a manifest has told in time how far back to ask.
+// The reader goes by time, and so leaves out the start of a run whose era began below the subscription.
+// Likewise in an earlier era, unless a manifest has told in time how far back to ask.
+void CameraMerge::name_skipped_start(Lane& lane, Group& group) {
   const Step& next = lane.supply.steps().front();
   const bool may_begin_too_late = std::exchange(lane.may_begin_too_late, false) && !lane.place.is_entered;
-  if (next.entry != nullptr && next.time < owed_.windows().front().from) {
-    const EntryHeader& first = next.entry->header;
-    if (may_begin_too_late ? owed_.is_of_another_era(first) : owed_.is_of_a_newer_era(first))
-      lane.add_gap(0, next.first_seq, GapReason::unsynced, group);
-  }
+  if (next.entry == nullptr || next.time >= owed_.windows().front().from) return;
+  const EntryHeader& first = next.entry->header;
+  if (may_begin_too_late ? owed_.is_of_another_era(first) : owed_.is_of_a_newer_era(first))
+    lane.add_gap(0, next.first_seq, GapReason::unsynced, group);
+}
+
+void CameraMerge::take_owed(Lane& lane, Group& group) {
+  name_skipped_start(lane, group);
   choice_.begin_step(lane);
   trail_.note_leaving({lane.place.run, lane.place.bundle}, rules_.run_for);
   const Step& step = lane.supply.steps().front();

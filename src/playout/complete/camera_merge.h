@@ -69,6 +69,7 @@ class CameraMerge {
   void account_through(ClusterTime time, Group& group);
   void take_unowed(Lane& lane);
   void trim_lead_in();
+  void name_skipped_start(Lane& lane, Group& group);
   void take_owed(Lane& lane, Group& group);
   void give_beside_group(const Lane& lane, const Frame& frame, Group& group) const;
   std::optional<GapReason> objection_to(const Lane& lane, const Group& group) const;
