@@ -600,6 +600,14 @@ bool CameraAudit::recorder_excused(const Fact& fact, const Debt& debt, const Fra
          !faults_.must_coast(ledger_.camera(), fact.captured, at_source.until);
 }
 
+// Its `lost` gap of run 0 is true of what the wipe took, and says nothing of this frame, which it had yet to reach.
+bool CameraAudit::died_before_a_frame_that_outlasted_a_wipe(const Fact& fact) const {
+  const ClusterFaults& cluster = faults_.cluster();
+  return unheard_runs_.reason == GapReason::lost && output_.faults.dead_from != kNever &&
+         cluster.copies_lost.overlaps({TrueTime{}, lost_runs_named_at_}) &&
+         cluster.disks_lost_since(fact.captured) < kCopies;
+}
+
 const FrameRanges::Range* CameraAudit::gap_of(const Fact& fact) const {
   if (const FrameRanges::Range* gap = gaps_.find(fact.name)) return gap;
   const FrameName first{fact.name.run, 0};
@@ -607,6 +615,7 @@ const FrameRanges::Range* CameraAudit::gap_of(const Fact& fact) const {
   const bool unheard_of =
       gaps_.first_overlap(first, last) == nullptr && released_.first_overlap(first, last) == nullptr;
   if (!unheard_of || fact.captured >= lost_runs_named_at_) return nullptr;
+  if (died_before_a_frame_that_outlasted_a_wipe(fact)) return nullptr;
   // No node may know the run of a machine that is away.
   const auto away = faults_.machine(ledger_.info().machine).stoppages.first_overlap({fact.captured, fact.captured});
   if (output_.live() && away && away->until >= lost_runs_named_at_) return &unheard_runs_;

@@ -105,6 +105,7 @@ class CameraAudit {
   bool close_debt(const Debt& debt, bool overdue);
   bool beyond_reach(const Fact& fact, TrueTime until, Duration outage) const;
   bool recorder_excused(const Fact& fact, const Debt& debt, const FrameRanges::Range* gap) const;
+  bool died_before_a_frame_that_outlasted_a_wipe(const Fact& fact) const;
   const FrameRanges::Range* gap_of(const Fact& fact) const;
   std::string describe(const Fact& fact) const;
   std::string describe_gap(const Fact& fact) const;
