@@ -88,6 +88,7 @@ Result<> ClientSession::check() {
     send_groups();
     rest_if_stalled();
   }
+  end_if_asked();
   return start_if_wanted();
 }
 
@@ -252,6 +253,7 @@ Result<> ClientSession::handle(const Watch& request) {
   options_.priority = link_.peer().allowed_priority(0);
   importance_.clear();
   attempt_ = request.attempt;
+  ending_ = Ending::not_asked;
   end_output();
   resting_ = crowded_ && !request.complete;
   admitted_.clear();
@@ -291,12 +293,27 @@ Result<> ClientSession::handle(const Rank& request) {
   return {};
 }
 
-Result<> ClientSession::handle(const Goodbye& /*goodbye*/) {
+void ClientSession::end_subscription() {
   pass_hold_to({});
   end_output();
   attempt_.reset();
   ready_times_.clear();
+}
+
+Result<> ClientSession::handle(const Goodbye& /*goodbye*/) {
+  ending_ = Ending::not_asked;
+  end_subscription();
   return {};
+}
+
+// Only an output's last group names the frames that it has gone past and was still hoping for.
+void ClientSession::end_if_asked() {
+  if (ending_ != Ending::awaits_last_group || !output_ || !can_send()) return;
+  ending_ = Ending::awaits_goodbye;
+  const ClockReading now = output_->now().value_or(ClockReading{});
+  if (const Group* last = output_->close()) send(*last, now);
+  end_subscription();
+  send_rest_of_group();
 }
 
 Result<> ClientSession::change_camera(const std::string& camera, bool wanted) {
@@ -305,11 +322,13 @@ Result<> ClientSession::change_camera(const std::string& camera, bool wanted) {
   return {};
 }
 
-Result<> ClientSession::handle(const Ready& /*ready*/) {
+Result<> ClientSession::handle(const Ready& ready) {
+  if (ready.is_last) ending_ = Ending::awaits_last_group;
   if (ready_times_.size() >= kMaxReady) return failure("a client may ask for at most {} groups ahead", kMaxReady);
   ready_times_.push_back(host_.now());
   if (!output_) return start_if_wanted();
   if (held_back_) send_groups();
+  end_if_asked();
   return {};
 }
 
@@ -345,6 +364,7 @@ Result<> ClientSession::handle(const Heartbeat& heartbeat) {
 }
 
 void ClientSession::send_groups() {
+  if (ending_ != Ending::not_asked) return;
   for (held_back_ = !can_send(); !held_back_; held_back_ = !can_send()) {
     if (worked_for_ > kLongestTurnOfHistory) return next_turn_timer_->set(host_.now());
     const MachineTime began = host_.now();
@@ -402,6 +422,9 @@ void ClientSession::send_rest_of_group() {
     wire::send(link_, unsent_.front().frame, std::move(unsent_.front().payload));
   }
   if (const auto seal = std::exchange(unsent_seal_, std::nullopt)) wire::send(link_, *seal);
+  if (ending_ != Ending::awaits_goodbye) return;
+  ending_ = Ending::not_asked;
+  wire::send(link_, Goodbye{"that was the last group"});
 }
 
 }  // namespace framealign

@@ -39,6 +39,8 @@ class ClientSession final : public Session {
     Bytes payload;
   };
 
+  enum class Ending : uint8_t { not_asked, awaits_last_group, awaits_goodbye };
+
   Result<> handle(const Watch& request);
   Result<> handle(const ChangeCameras& request);
   Result<> handle(const Rank& request);
@@ -62,6 +64,8 @@ class ClientSession final : public Session {
   void rest_if_stalled();
   void look_up(const Lookup& request);
   void send_groups();
+  void end_if_asked();
+  void end_subscription();
   void send(const Group& group, const ClockReading& now);
   void send_rest_of_group();
 
@@ -72,6 +76,7 @@ class ClientSession final : public Session {
   OutputOptions options_;  // while there is no output, its cursor is the client's place
   bool crowded_;
   std::optional<uint32_t> attempt_;  // of the last Watch
+  Ending ending_ = Ending::not_asked;
   bool knows_all_reasons_ = false;
   bool client_has_cursor_ = false;
   bool keeps_its_place_ = false;           // it has stalled, so this session may resume on its behalf

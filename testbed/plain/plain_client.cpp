@@ -41,7 +41,7 @@ class PlainClient final : public Output, private Link::Handler {
     return &group_;
   }
 
-  // The protocol has no last group, so this works out from the cursor what a checker must be told.
+  // A close cannot wait for the gateway's last group, so this works out from the cursor what a checker must be told.
   const Group* close() override {
     auto cursor = decode_cursor(options_.cursor);
     if (std::exchange(closed_, true) || !cursor) return nullptr;
@@ -50,6 +50,7 @@ class PlainClient final : public Output, private Link::Handler {
     group_ = {cursor->next_group++, instant, instant + cursor->delay, cursor->era};
     last_rules_.sealed = cursor->last_instant;
     for (TrackState& state : cursor->tracks) {
+      name_earlier_runs(state);
       CameraRelease& track = closed_tracks_.emplace_back(state, camera(state.camera)->number, last_rules_);
       track.blame().begin_lapse(cursor->last_instant);
       track.close(group_, state.progress.run);
@@ -111,6 +112,18 @@ class PlainClient final : public Output, private Link::Handler {
   };
 
   bool live() const { return options_.mode == OutputMode::live; }
+
+  // A recorder may be on its way through several runs of a camera, and `progress` is only of the newest.
+  void name_earlier_runs(const TrackState& state) {
+    if (!state.places || state.windows.empty()) return;
+    for (const RunPlace& place : state.places->runs) {
+      const uint64_t first = std::max(place.seq, place.named_before);
+      if (!place.is_open || first >= place.limit || (place.run >= state.progress.run && !place.is_left_behind()))
+        continue;
+      const uint64_t last = place.is_left_behind() ? place.limit - 1 : Gap::kToEndOfRun;
+      group_.gaps.push_back({camera(state.camera), place.run, first, last, GapReason::closed});
+    }
+  }
 
   template <class T>
   void send(const T& message) {

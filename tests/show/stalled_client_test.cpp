@@ -136,6 +136,62 @@ TEST(PlainClient, MayGoOnChangingItsCameras) {
   EXPECT_THAT(seen, testing::Each(testing::Pair(testing::_, 1)));
 }
 
+// It takes every group until it asks for the last.
+class Leaver : public Link::Handler {
+ public:
+  Leaver(Host& host, const Address& gateway) : link_(host.connect(gateway, *this)) {
+    wire::send(*link_, Hello{.purpose = Purpose::watch, .name = "leaver"});
+    wire::send(*link_, Watch{.cameras = {"camera", "other"}, .complete = true, .delay = kDefaultDelay, .patience = 5s});
+    wire::send(*link_, Ready{});
+  }
+
+  void leave() {
+    is_leaving_ = true;
+    wire::send(*link_, Ready{.is_last = true});
+  }
+
+  std::vector<GroupSeal> seals;
+  bool was_told_goodbye = false;
+
+ private:
+  void on_message(Message& message) override {
+    was_told_goodbye |= message.type == static_cast<uint8_t>(Goodbye::kType);
+    if (message.type != static_cast<uint8_t>(GroupSeal::kType)) return;
+    EXPECT_FALSE(was_told_goodbye);
+    seals.push_back(wire::decode<GroupSeal>(message.body).value_or(GroupSeal{}));
+    if (!is_leaving_) wire::send(*link_, Ready{});
+  }
+  void on_closed(const std::string& reason) override { ADD_FAILURE() << reason; }
+
+  std::unique_ptr<Link> link_;
+  bool is_leaving_ = false;
+};
+
+TEST(PlainClient, IsToldInItsLastGroupOfFramesThatItWentOnWithout) {
+  Rig rig;
+  Machine& machine = rig.on_air(rig.add_machine());
+  rig.on_air(rig.add_machine("other"));
+  const GatewaySite site(rig, "gateway");
+  Leaver client(rig.world.add_computer("client").start_process(), site.address());
+  rig.world.run_for(5s);
+  machine.computer.lose_power();
+  rig.world.run_for(15s);
+  const Position last_saved = machine.saved.back();
+  const auto names_the_rest = [&](const GroupSeal& seal) {
+    return std::ranges::any_of(seal.gaps, [&](const NamedGap& gap) {
+      return gap.run == last_saved.run && gap.first_seq > last_saved.index && gap.last_seq == Gap::kToEndOfRun;
+    });
+  };
+  ASSERT_TRUE(std::ranges::none_of(client.seals, names_the_rest));
+
+  client.leave();
+  rig.world.run_for(3s);
+  EXPECT_TRUE(names_the_rest(client.seals.back()));
+  EXPECT_THAT(client.seals.back().dropped, testing::UnorderedElementsAre("camera", "other"));
+  EXPECT_TRUE(client.was_told_goodbye);
+  EXPECT_THAT(rig.seats[0].node->report().holds, testing::IsEmpty());
+}
+
 TEST(StalledRecorder, IsHeldForFromItsWatch) {
   Rig rig;
   rig.on_air(rig.add_machine());

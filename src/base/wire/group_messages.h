@@ -56,7 +56,8 @@ struct Rank {
 // Allows one more group since the Watch. Groups that a slow client has not asked for turn into gaps at the gateway.
 struct Ready {
   static constexpr auto kType = MessageType::ready;
-  FRAMEALIGN_FIELDS()
+  bool is_last = false;  // the output closes at once, and a Goodbye follows its last group
+  FRAMEALIGN_FIELDS(wire::kMayEnd, is_last)
 };
 inline constexpr size_t kMaxReady = 64;
 
