@@ -42,4 +42,4 @@ In seed 98900298, and in 6 of 8 other seeds of its show, a machine is cut off fo
 | The nodes keep those frames | A ring grows from the first segment that a hold needs, so one dead machine would fill the disks. |
 | `finish` forgives what another hold has `kept` | That also lists frames which were no part of that recording, so a true loss could pass. |
 | The new folder passes over what has expired at its start | An expired frame has no time, so a backlog that a full disk overwrote looks the same. |
-| A debt names each run's first frame that the old folder lacks | This looks right. It needs a new field in `Debt`. |
+| A debt names each run's first frame that the old folder lacks | This looks right. It needs a new field in `Debt`. [The hold has it now](a-new-folder-called-written-frames-expired.md). |

@@ -64,6 +64,7 @@ Hold amended(const Hold& hold, const Debts& debts, bool with_sound, HoldState st
   if (hold.from <= next.from && (has_begun(hold) || hold.from == next.from))
     std::tie(next.from, next.start) = std::tie(hold.from, hold.start);
   next.awaited = hold.awaited;
+  next.written = hold.written;
   next.progress = hold.progress;
   for (HeldCamera& camera : next.progress) {
     if (camera.floor == kAboveEveryRun) camera.floor = 0;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "apps/show/amendments.h"
+#include "base/wire/owed.h"
 #include "time/clock/era_map.h"
 #include "time/clock/time_of_day.h"
 
@@ -299,6 +300,19 @@ Debts ShowHolds::offered_to(const Task& task, bool is_news) const {
   return of_its_folder;
 }
 
+// The nodes may have let go of the first frames of a debt that it takes on, since the former folder has those.
+Hold ShowHolds::with_what_others_wrote(Hold word) const {
+  HeldCameras cameras(word);
+  std::vector<WrittenRange> written;
+  for (const auto& [id, former] : recordings_) {
+    if (former.is_wanted) continue;
+    std::ranges::copy_if(reader_->answer_for(id).hold.written, std::back_inserter(written),
+                         [&](const WrittenRange& each) { return cameras.includes(each.log); });
+  }
+  word.written = joined(std::move(word.written), written);
+  return word;
+}
+
 void ShowHolds::begin_debts(HoldId id, Recording& recording) {
   Hold word = word_of(id);
   Debts more = wishes_of(recording, word);
@@ -318,7 +332,8 @@ void ShowHolds::begin_debts(HoldId id, Recording& recording) {
   if (!word.is_open() && lacked.empty()) word = {};
   add(debts, more);
   add(debts, asked_by(recording.task, times_.at(edited_at_)));  // a pattern that has just ended may have had them
-  amend(id, recording.task.name, amended(word, debts, has_sound(recording.task), HoldState::expected));
+  amend(id, recording.task.name,
+        with_what_others_wrote(amended(word, debts, has_sound(recording.task), HoldState::expected)));
 }
 
 bool ShowHolds::awaits_its_gateway(const Task& task) const {
@@ -359,7 +374,8 @@ void ShowHolds::send_elsewhere() {
     Debts held = debts_left_by(word, {});
     if (without(debts, held).empty()) continue;
     add(held, debts);
-    amend(homeless_hold_of(task), task.name, hold_for(held, has_sound(task), HoldState::expected));
+    amend(homeless_hold_of(task), task.name,
+          with_what_others_wrote(hold_for(held, has_sound(task), HoldState::expected)));
   }
   for (Recording& former : recordings_ | std::views::values) {
     // A hold that the nodes refuse must not keep the others from being ended.

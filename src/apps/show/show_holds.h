@@ -96,6 +96,7 @@ class ShowHolds {
   Debts wishes_of(const Recording& recording, const Hold& word) const;
   Debts lacked_by(HoldId id, const Recording& former) const;
   Debts offered_to(const Task& task, bool is_news) const;
+  Hold with_what_others_wrote(Hold word) const;
   Debts owed_to_others(const Recording& former, bool with_sound) const;
   Hold trimmed(HoldId id, const Recording& former) const;
   Hold word_of(HoldId id) const;

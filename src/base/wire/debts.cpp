@@ -116,4 +116,16 @@ Debts not_among(Debts debts, const Debts& others) {
   return debts;
 }
 
+std::vector<WrittenRange> joined(std::vector<WrittenRange> written, const std::vector<WrittenRange>& more) {
+  written.insert(written.end(), more.begin(), more.end());
+  const auto start_of = [](const WrittenRange& each) {
+    return std::tie(each.log, each.entries.run, each.entries.first, each.since);
+  };
+  std::ranges::sort(written, [&](const WrittenRange& one, const WrittenRange& other) {
+    return std::pair(start_of(one), other.entries.end) < std::pair(start_of(other), one.entries.end);
+  });
+  written.erase(std::ranges::unique(written, {}, start_of).begin(), written.end());
+  return written;
+}
+
 }  // namespace framealign

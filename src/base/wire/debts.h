@@ -27,4 +27,7 @@ Debts without(const Debts& debts, Debts others);
 // Each of `debts` that has such a part, whole.
 Debts not_among(Debts debts, const Debts& others);
 
+// Where a range of each has the same start, it keeps the longer.
+std::vector<WrittenRange> joined(std::vector<WrittenRange> written, const std::vector<WrittenRange>& more);
+
 }  // namespace framealign

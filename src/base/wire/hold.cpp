@@ -92,6 +92,10 @@ Result<> Hold::check() const {
     if (auto valid = check_name(source.machine); !valid)
       return failure("a machine of hold {}: {}", name, valid.error());
   }
+  for (const auto& [log, entries, since] : written) {
+    if (!check_name(log) || entries.first > entries.end || !plausible_time(since))
+      return failure("hold {} says that it has written impossible frames", name);
+  }
   for (const HeldCamera& camera : progress) {
     if (auto valid = check_camera(camera, name); !valid) return valid;
   }

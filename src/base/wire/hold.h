@@ -98,6 +98,15 @@ struct Debt {
   bool operator==(const Debt&) const = default;
 };
 
+// Some folder has those of these entries that are from `since` on.
+struct WrittenRange {
+  std::string log;
+  Range entries;
+  ClusterTime since{};
+  FRAMEALIGN_FIELDS(log, entries, since)
+  bool operator==(const WrittenRange&) const = default;
+};
+
 // Where a hold's author runs, so that a newcomer can tell whether it has ended. Each part is 0 if it is not known.
 struct AuthorPlace {
   uint64_t machine = 0;  // these three are as in Host
@@ -139,9 +148,13 @@ struct Hold {
   ClusterTime heard_through{};  // unless zero: its files reach this far, but for what is `behind`
   AuthorPlace place;
   std::vector<Debt> behind;
+  // How far each log is written, here or in a folder that this one goes on from. Debts go by time, and so begin a
+  // little earlier, in frames that the nodes may have let go.
+  std::vector<WrittenRange> written;
   FRAMEALIGN_FIELDS(id, version, name, cameras, from, to, state, progress, key_name, key_cameras, wire::kMayEnd,
                     ends_with_author, start, end, wire::kMayEnd, written_through, awaited, wire::kMayEnd, author, debts,
-                    reminds_of, wire::kMayEnd, heard_through, wire::kMayEnd, place, wire::kMayEnd, behind)
+                    reminds_of, wire::kMayEnd, heard_through, wire::kMayEnd, place, wire::kMayEnd, behind,
+                    wire::kMayEnd, written)
   bool operator==(const Hold&) const = default;
 
   bool is_open() const {

@@ -260,6 +260,7 @@ Result<> HoldDesk::take(Hold hold, const Identity& sender) {
     hold.cameras = {};
     hold.progress = {};
     hold.awaited = {};
+    hold.written = {};
     hold.place = {};
     hold.end = {.time = clock_()};
   }

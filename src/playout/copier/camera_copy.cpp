@@ -371,6 +371,25 @@ RangeSet CameraCopy::chunks_for_files(const std::string& name, const ReelPlan& p
   return entries;
 }
 
+std::vector<WrittenRange> CameraCopy::last_written(ClusterTime since) const {
+  constexpr size_t kMostSpans = 4;  // of a log in a reel
+  std::vector<WrittenRange> last;
+  for (const auto& [name, log] : logs_) {
+    RangeSet spans;
+    for (const Reel& reel : record_.reels) {
+      size_t count = 0;
+      for (const Span& span : reel.spans | std::views::reverse) {
+        if (span.log != name) continue;
+        if (++count > kMostSpans || (count > 1 && span.last_time < since)) break;
+        spans.add(span.entries);
+      }
+    }
+    const RangeSet durable = spans.shared_with(log.written);
+    for (const Range& entries : durable.ranges()) last.push_back({name, entries, log.period.since});
+  }
+  return last;
+}
+
 std::vector<HeldCamera> CameraCopy::progress(bool wants_later) const {
   const ReelPlan plan = this->plan();
   std::vector<HeldCamera> all;

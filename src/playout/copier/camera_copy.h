@@ -54,6 +54,8 @@ class CameraCopy {
   // The rest of each open run, dated by its last frame. An encoder that has stalled may yet bring frames from then on.
   std::vector<Lack> open_ends(const Listing& listing) const;
   std::vector<HeldCamera> progress(bool wants_later) const;
+  // The last of what its files have, which takes in all from `since` on unless there are many takes.
+  std::vector<WrittenRange> last_written(ClusterTime since) const;
 
  private:
   struct Sighting {

@@ -47,7 +47,7 @@ Copier::Copier(Host& host, LedgerReader& reader, HoldKeeper* keeper, ChunkStore&
                CopierOptions options)
     : reader_(reader),
       keeper_(keeper),
-      scope_({}, std::move(options.sound)),
+      scope_({}, std::move(options.sound), options.in_other_folders),
       context_{host, store, sink, options.patience, options.is_one_off},
       settled_through_(options.settled_through),
       seen_through_(options.seen_through),
@@ -304,9 +304,10 @@ Result<> Copier::checkpoint(bool last) {
   }
   if (auto written = write_chunks(last); !written) return written;
   for (Camera& camera : cameras_ | std::views::values) {
-    if (camera.copy)
-      camera.progress =
-          camera.copy->progress(has_missed_a_jump() || (is_pausing_ && camera.period.until == scope_.end()));
+    if (!camera.copy) continue;
+    camera.progress =
+        camera.copy->progress(has_missed_a_jump() || (is_pausing_ && camera.period.until == scope_.end()));
+    camera.written = camera.copy->last_written(settled_through_);
   }
   if (can_look) outlook_ = judge();
   if (can_look && failures().empty()) note_written_through(through, cuts);

@@ -24,6 +24,7 @@ struct CopierOptions {
   bool is_one_off = false;  // it will never be repeated, so it passes holes, and keeps nothing that it cannot write
   ClusterTime settled_through{};  // these two: by an earlier run
   ClusterTime seen_through{};
+  std::vector<WrittenRange> in_other_folders;  // that it goes on from
 };
 
 // Copies what the cluster has of some cameras to a sink. It fetches whatever is held and not yet kept, in any order.
@@ -70,7 +71,8 @@ class Copier {
     std::shared_ptr<CameraCopy> copy;  // null until it is opened, and after a failure
     std::string failure;
     MachineTime retry_at = MachineTime::min();
-    std::vector<HeldCamera> progress;  // as of the last checkpoint
+    std::vector<HeldCamera> progress;   // as of the last checkpoint
+    std::vector<WrittenRange> written;  // likewise
     Period period;
     bool is_queued = false;
   };
@@ -98,6 +100,7 @@ class Copier {
   void fetch_more();
   void note_outcome(const Sink::Cut& cut);
   void note_written_through(ClusterTime through, std::span<const Sink::Cut> cuts);
+  std::vector<WrittenRange> last_written() const;
   Result<> write_chunks(bool last);
   bool has_missed_a_jump() const;
   Outlook judge() const;

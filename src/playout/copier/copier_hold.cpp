@@ -84,6 +84,19 @@ void Copier::note_written_through(ClusterTime through, std::span<const Sink::Cut
   for (const auto& [key, time] : since) behind_.push_back({key.first, time, through, key.second});
 }
 
+// Until it has written some of a log, an earlier folder's word of that is still the last.
+std::vector<WrittenRange> Copier::last_written() const {
+  std::vector<WrittenRange> all;
+  for (const Camera& camera : cameras_ | std::views::values) std::ranges::copy(camera.written, std::back_inserter(all));
+  if (scope_.in_other_folders().empty()) return all;
+  std::set<std::string> begun;
+  for (const WrittenRange& own : all) begun.insert(own.log);
+  for (const auto& [log, written] : scope_.in_other_folders()) {
+    if (!begun.contains(log)) all.push_back(written);
+  }
+  return all;
+}
+
 Hold Copier::hold() {
   const LedgerQuery query = scope_.query();
   Hold hold{.cameras = query.cameras, .from = query.from, .to = is_pausing_ ? Hold::kOpenEnded : query.to};
@@ -120,6 +133,7 @@ Hold Copier::hold() {
   for (const Term& term : scope_.terms()) {
     if (term.untraced_from != ClusterTime{}) progress_of(hold.progress, term.cameras).missed_uncounted = true;
   }
+  hold.written = last_written();
   bound_size_of(hold, listing);
   return hold;
 }

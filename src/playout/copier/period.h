@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/wire/manifest.h"
+#include "base/wire/range_set.h"
 
 namespace framealign {
 
@@ -21,7 +22,8 @@ struct Period {
     ClusterTime from{};
     Occasion until;
   };
-  std::vector<Break> breaks;  // in which the camera was taken out of the recording
+  std::vector<Break> breaks;                         // in which the camera was taken out of the recording
+  std::map<std::string, RangeSet> in_other_folders;  // by log; it is no loss if the nodes no longer have these
 
   ClusterTime until_in(RunId run) const { return later_ends.contains(run) ? later_ends.at(run) : until; }
   uint64_t doubted_in(RunId run) const { return doubted.contains(run) ? doubted.at(run) : 0; }

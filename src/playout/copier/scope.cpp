@@ -53,6 +53,11 @@ void select_cameras(std::vector<Term>& terms, const std::vector<std::string>& ca
   }
 }
 
+Scope::Scope(std::vector<Term> terms, SoundNames sound, const std::vector<WrittenRange>& in_other_folders)
+    : terms_(std::move(terms)), sound_(std::move(sound)) {
+  for (const WrittenRange& written : in_other_folders) in_other_folders_.emplace(written.log, written);
+}
+
 void Scope::set_terms(std::vector<Term> terms) {
   terms_ = std::move(terms);
   cameras_of_logs_.clear();
@@ -102,6 +107,11 @@ Period Scope::period_of(const std::string& camera) const {
     if (period.until != ClusterTime{} && period.until < term.since)
       period.breaks.push_back({period.until, {term.start.era, term.since}});
     period.until = std::max(period.until, std::min(term.until, end_));
+  }
+  for (const std::string& log : logs_of(camera)) {
+    for (auto [each, end] = in_other_folders_.equal_range(log); each != end; ++each) {
+      if (each->second.since <= period.since) period.in_other_folders[log].add(each->second.entries);
+    }
   }
   if (period.until == end_) period.end = end_occasion_;
   if (const auto earlier = earlier_starts_.find(camera); earlier != earlier_starts_.end())

@@ -41,7 +41,7 @@ struct SoundNames {
 // Which logs a recording takes, as which cameras, and for which time.
 class Scope {
  public:
-  Scope(std::vector<Term> terms, SoundNames sound) : terms_(std::move(terms)), sound_(std::move(sound)) {}
+  Scope(std::vector<Term> terms, SoundNames sound, const std::vector<WrittenRange>& in_other_folders = {});
 
   void set_terms(std::vector<Term> terms);
   const std::vector<Term>& terms() const { return terms_; }
@@ -62,6 +62,7 @@ class Scope {
   ClusterTime start() const { return first_term().since; }
   ClusterTime end() const;
   LedgerQuery query() const;
+  const std::multimap<std::string, WrittenRange>& in_other_folders() const { return in_other_folders_; }  // by log
 
  private:
   bool selects(const std::string& camera) const;
@@ -69,6 +70,7 @@ class Scope {
 
   std::vector<Term> terms_;
   SoundNames sound_;
+  std::multimap<std::string, WrittenRange> in_other_folders_;
   ClusterTime end_ = ClusterTime::max();
   Occasion end_occasion_;
   std::map<std::string, ClusterTime> earlier_starts_;  // by camera

@@ -182,6 +182,18 @@ class Surveyor {
       piece.entries.end = std::min(piece.entries.end, listed->entries);
   }
 
+  // Says whether what is left of the piece is beyond reach, and in the folder that this one goes on from.
+  bool part_where_another_folder_ends(Piece& piece) const {
+    const auto others = period_.in_other_folders.find(log_);
+    if (others == period_.in_other_folders.end() || !(piece.is_gone() || piece.standing == Standing::unavailable))
+      return false;
+    const std::optional<Range> written = next_in_run(others->second, piece.entries.start());
+    if (!written) return false;
+    const bool has_its_start = written->first == piece.entries.first;
+    piece.entries.end = std::min(piece.entries.end, has_its_start ? written->end : written->first);
+    return has_its_start;
+  }
+
   void walk(RunId run, const ListedRun* listed, std::span<const Stretch> stretches) {
     const bool is_awake = awake_.contains(run);
     ClusterTime reached = is_awake ? ClusterTime{} : period_.since;
@@ -195,6 +207,7 @@ class Surveyor {
         return later.add({run, piece->entries.first, kNoEnd});
       }
       end_loss_at_known_end(*piece, listed);
+      const bool is_in_another_folder = part_where_another_folder_ends(*piece);
       at = piece->entries.limit();
       reached = piece->is_here() ? stock_.time_of({run, at.index - 1}) : piece->time;
       if (may_prove_needless(*piece, listed)) {
@@ -203,7 +216,7 @@ class Surveyor {
       }
       if (listed != nullptr) describe(*piece, *listed);
       piece->era = era_of(*piece);
-      if (is_outside(*piece, stretches, is_awake)) {
+      if (is_in_another_folder || is_outside(*piece, stretches, is_awake)) {
         survey_.outside.add(piece->entries);
       } else {
         survey_.pieces.push_back(*piece);

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/core/name_pattern.h"
+#include "base/core/track_name.h"
 #include "media/out/record/former_hold.h"
 #include "media/out/record/sound_names.h"
 #include "playout/copier/copier.h"
@@ -149,10 +150,24 @@ class Recorder {
       for (Term& term : state_.terms) term.until = std::min(term.until, state_.end);
     }
     take_on(state_.terms, owed, client_.reader().view());
+    if (!owed.empty()) note_other_folders(word);
     for (const Term& term : state_.terms) state_.start = std::min(state_.start, term.since);
     if (!options_.is_retired()) state_.end = {};
     if (has_an_end) end_as_told(word);
     return {};
+  }
+
+  // What the hold says of a camera that has files here may be this folder's own word, which a damaged file would belie.
+  void note_other_folders(const Hold& word) {
+    std::set<std::string> begun;
+    for (const CameraState& camera : state_.cameras) {
+      if (!camera.reels.empty()) begun.insert(camera.name);
+    }
+    std::vector<WrittenRange> news = word.written;
+    std::erase_if(news, [&](const WrittenRange& each) {
+      return begun.contains(each.log) || begun.contains(camera_of(each.log));
+    });
+    state_.in_other_folders = joined(std::move(state_.in_other_folders), news);
   }
 
   // Its gateway has ended the hold while it could not run. Other folders have the cameras that are no longer in it.
@@ -177,7 +192,8 @@ class Recorder {
                     CopierOptions{.terms = state_.terms,
                                   .sound = sound_names(selection_.with_sound),
                                   .settled_through = state_.settled_through,
-                                  .seen_through = std::max(state_.seen_through, state_.written_through)});
+                                  .seen_through = std::max(state_.seen_through, state_.written_through),
+                                  .in_other_folders = state_.in_other_folders});
     copier_->await_encoders(options_.is_retired());
     for (const CameraState& camera : state_.cameras) copier_->take_up(camera.name);
     if (state_.end != ClusterTime{}) copier_->end_at(state_.end, state_.era_of_end);

@@ -68,11 +68,12 @@ struct Checkpoint {
   bool is_a_shows = false;           // its hold is one that a gateway gave it
   WallTime turned_on_at{};           // as `asked_from`, for one that is retired and has yet to begin again
   bool keeps_archive = false;
-  WallTime holes_grew_at{};  // by this machine's clock; zero if that is not known
+  WallTime holes_grew_at{};                    // by this machine's clock; zero if that is not known
+  std::vector<WrittenRange> in_other_folders;  // that it has gone on from
   FRAMEALIGN_FIELDS(container, with_sound, asked_from, start, written_through, end, reached_end, cluster, hold, terms,
                     cameras, era_of_end, wire::kMayEnd, settled_through, former_holds, inode, is_retired, wire::kMayEnd,
                     seen_through, wire::kMayEnd, is_a_shows, turned_on_at, wire::kMayEnd, keeps_archive, wire::kMayEnd,
-                    holes_grew_at)
+                    holes_grew_at, wire::kMayEnd, in_other_folders)
 };
 
 std::vector<std::byte> encode_checkpoint(const Checkpoint& checkpoint);
