@@ -1,6 +1,6 @@
 # Journal
 
-One entry for each decision: the problem, the options with their numbers, and what failed. An entry's figures and commits are those of its time.
+One entry for each decision: the problem, the options with their numbers, and what failed. An entry's figures and commits are those of its time. A few of those commits were rebased afterwards, and are not in the history: 0f2eac9, 1bc394a, 2bf47f78, 3380a62, 66335ba7, afa22b1f and de7aa182.
 [The manual](../README.md#documentation) describes today's product.
 
 Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, the fix, its test, what was tried and what it cost.
@@ -118,6 +118,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | --- | --- |
 | [Mixed rates in a project](mixed-rates-in-a-project.md) | A recording notes where a slow camera's timecodes are half a frame off |
 | [An archive of packs](an-archive-of-packs.md) | One pack a second under a tree of indexes, which readers ask as they ask a node |
+| [Sources that only an archive knows](sources-that-only-an-archive-knows.md) | Their missing frames are `unavailable`, and not `lost` |
 | [One recorder](one-recorder.md) | It writes to a folder, and a thread that only reads that copies the archive to S3 |
 | [Plain files in place](plain-files-in-place.md) | Append a full header, then switch to it in one sector; projects go by the files' timecodes |
 | [A fair-play delay](a-fair-play-delay.md) | A paced complete output, and keys that only the servers of the past accept |
@@ -142,10 +143,12 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | --- | --- |
 | [One show file](one-show-file.md) | Its keys are the commands' options. Agents and gateways run those as children, and a trim glides. |
 | [Keys](keys-derived-from-one-secret.md) | Derived from one secret, so nodes hold no table. Revocations gossip. |
+| [Keys that cannot make keys](keys-that-cannot-make-keys.md) | A short signed voucher for each key, which TLS, datagrams and passwords all carry |
 | [Revoking a node](revoking-a-node.md) | A node names its key to whoever dials it |
 | [Safe defaults](safe-without-a-setting.md) | TLS for the status page, and only one's own user without keys |
 | [The status page](status-as-a-client.md) | A client of every node, even inside one |
 | [What status remembers](what-status-remembers.md) | Processes say goodbye, and every node's page keeps the history |
+| [Events come from what outputs lacked](events-come-from-what-outputs-lacked.md) | Outputs and recorders report each freeze, with its times |
 | [More than three nodes](what-held-only-for-three-nodes.md) | Agents look past draining stores, and status goes by each node's own figures |
 | [A pair of routers](a-pair-of-routers.md) | One record says what every later slot shows, so either router can join late |
 | [Replay channels](replay-channels.md) | A deck encodes replays on the live beat, from tapes that are loaded a second at a time |
@@ -166,6 +169,14 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [What a node needs](what-a-node-needs.md) | Six costs, fitted to ten loads. Links still make a large cluster dearer. |
 | [A node's memory](a-nodes-memory.md) | Frames are cut from shared blocks, and the show bounds their total |
 | [The manual](a-manual-for-a-crew.md) | One page each for figures, assumptions and terms, and examples that were run from the packages |
+
+## Releases
+
+| Decision | What was chosen |
+| --- | --- |
+| [Protocol 2](protocol-2.md) | A length on every nested struct between peers, and the old layout for files and other programs |
+| [Upgrading on air](upgrading-on-air.md) | One command ends an upgrade, and encoders keep frames through an agent's restart |
+| [Protocol 3](protocol-3.md) | The released fields stay first, links use the newest version at once, and only what is stored waits for the commit |
 
 ## Testing
 
@@ -191,6 +202,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | Entry | What it holds |
 | --- | --- |
 | [What the cures cost](what-the-cures-cost.md) | The lines, states and durations that ending losses and wrong answers took, and what new seeds found then |
+| [Work that was set aside](work-that-was-set-aside.md) | Fix the known bugs first, and then bring it back in one merge |
 | [What exploring found](what-exploring-found.md) | The bugs, and the seeds that still fail |
 | [Frames that no gap named](frames-that-no-gap-named.md) | A run's start never passes an owed frame, and a run that vanishes is named |
 | [B-frames without their reference](b-frames-without-their-reference.md) | A bundle that has begun is finished first, and patience runs while any member serves |
@@ -206,14 +218,19 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Moving a plain client](moving-a-plain-client.md) | Trunks, standbys and referrals between nodes, which the gateway replaced |
 | [Sending frames ahead](sending-frames-ahead.md) | Early frames for plain clients, which it replaced too |
 
-## Protocol and keys
+## The code of designs that lost
 
-| Decision | What was chosen |
-| --- | --- |
-| [Protocol 2](protocol-2.md) | A length on every nested struct between peers, and the old layout for files and other programs |
-| [Upgrading on air](upgrading-on-air.md) | One command ends an upgrade, and encoders keep frames through an agent's restart |
-| [Protocol 3](protocol-3.md) | The released fields stay first, links use the newest version at once, and only what is stored waits for the commit |
-| [Keys that cannot make keys](keys-that-cannot-make-keys.md) | A short signed voucher for each key, which TLS, datagrams and passwords all carry |
-| [Events come from what outputs lacked](events-come-from-what-outputs-lacked.md) | Outputs and recorders report each freeze, with its times |
-| [Sources that only an archive knows](sources-that-only-an-archive-knows.md) | Their missing frames are `unavailable`, and not `lost` |
-| [Work that was set aside](work-that-was-set-aside.md) | Fix the known bugs first, and then bring it back in one merge |
+Each commit is in the history, and has that design working. `git show COMMIT:PATH` prints a file of it.
+
+| Design | Lost to | Commit | Start at |
+| --- | --- | --- | --- |
+| A plain minimum-delay filter as the clock | [A range that every packet narrows](clock-range-and-witnesses.md) | d32ec025 | `src/clock/estimator.cpp` |
+| Links over libsrt | [TCP](tcp-or-datagrams.md) | 71ba8818 | `git show 71ba8818` |
+| Barriers in nodes, with [trunks](moving-a-plain-client.md) and [early frames](sending-frames-ahead.md) | [The gateway](one-way-to-deliver.md) | a24ad506 | `src/node/server/routes.cpp`, `early_sender.cpp` |
+| Our own demuxing and retiming of MPEG-TS and RTP | [libav's parsers](ordinary-streams.md) | 2718294a | `src/media/in/retimer.cpp` |
+| `record` and `clip` as users of the barrier | [A copier](record-as-a-copier.md) | d21f978b | `src/media/out/camera_scout.cpp` |
+| Complete outputs in the barrier | [The ledger reader](a-ledger-reader.md) | e1d39978 | `src/playout/barrier/complete_schedule.cpp` |
+| The stores' roll of agents | [Manifests](deleting-the-old-recording-path.md) | 9e69d625 | `src/node/store/agent_roll.cpp` |
+| Keys that every node could derive | [Signed vouchers](keys-that-cannot-make-keys.md) | 272142c | `src/platform/access/keys.cpp` |
+| Live frames by [paced TCP](tcp-for-a-show.md), with [spare connections](a-spare-connection.md) | [The lane](the-live-lane.md) | e21027e4 | `src/base/core/pacing_ceiling.cpp`, `src/playout/barrier/supply/connection_sets.cpp` |
+| A recorder that wrote straight to S3 | [One recorder](one-recorder.md) | c2175ba2 | `src/media/out/record/patient_store.cpp` |
