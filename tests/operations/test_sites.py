@@ -1,8 +1,10 @@
 """A pair of relays from the settings, with real keys."""
+import subprocess
 import unittest
 
 from cluster import free_node_port, wait_until
 from small_show import ShowTest, groups_in, numbers_in
+from two_networks import TwoNetworks, can_make_bridges
 
 
 class SiteTest(ShowTest):
@@ -54,6 +56,20 @@ class SiteTest(ShowTest):
         with shown.open("w") as file:
             self.cluster.start(self.cluster.program, "watch", "--json", "cam-0", stdout=file)
         wait_until(lambda: shown.read_text().count('"seq"') > 60, "it has frames")
+
+
+@unittest.skipUnless(can_make_bridges(), "this system lets no user make network namespaces with bridges")
+class RelayOnItsOwnMachineTest(unittest.TestCase):
+    def test_live_frames_reach_an_output_by_udp(self) -> None:
+        plant = self.enterContext(TwoNetworks())
+        with plant.settings.open("a") as file:
+            file.write(f'[site]\nrelays = ["{plant.address_of("node4", 0)}:7500"]\n')
+        plant.start_on("node4", "relay")
+        plant.start_on("stage", "generate", "--cameras=1", "--mbps=1")
+        plant.start_on("gallery", "watch", "camera-0", stdout=subprocess.DEVNULL)
+        wait_until(lambda: any(output["frames"] > 120 for output in plant.status()["outputs"]), "it has frames")
+        links = plant.status()["outputs"][0]["links"]
+        self.assertEqual([link["udp_is_blocked"] for link in links if "relay" in link["node"]], [False])
 
 
 if __name__ == "__main__":

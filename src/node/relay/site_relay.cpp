@@ -74,9 +74,12 @@ class PairedRelay final : public SiteRelay {
   }
 
  private:
+  // The host takes each lane's first packets at the UDP port. A relay has no other use for it.
   Result<> listen(const Address& address) {
-    return sessions_.listen(address).map(
-        [this](std::unique_ptr<Listener> listener) { listeners_.push_back(std::move(listener)); });
+    return sessions_.listen(address)
+        .map([this](std::unique_ptr<Listener> listener) { listeners_.push_back(std::move(listener)); })
+        .and_then([&] { return host_.open_datagrams({address}, [](const Datagram& /*stray*/) {}); })
+        .map([this](std::unique_ptr<DatagramSocket> port) { lane_ports_.push_back(std::move(port)); });
   }
 
   Result<std::unique_ptr<Session>> open_session(Link& link, const Hello& hello) {
@@ -129,6 +132,7 @@ class PairedRelay final : public SiteRelay {
   std::optional<Partner> partner_;
   Sessions sessions_{host_, [this](Link& link, const Hello& hello) { return open_session(link, hello); }};
   std::vector<std::unique_ptr<Listener>> listeners_;
+  std::vector<std::unique_ptr<DatagramSocket>> lane_ports_;
   std::optional<Ticker> pairing_;
   Ticker reporting_{host_, kReportInterval, [this] { send_report(); }};
   Ticker upkeep_{host_, Sessions::kCheckInterval, [this] {
