@@ -31,9 +31,9 @@ Believing a virtual machine's id would spare it the cost below, and leave the fa
 With no proof, the spool is still sent, but the last agent stays open until `finish --without`. Its cameras' files wait for that, and complete outputs wait out their patience. e21027e4 closed it after 3.5 s. That is so in these cases:
 
 - A virtual machine or a container's host loses power, or its agent is killed and it then reboots. Its agent sees just what a clone's does.
-- The same happens on a machine that is not x86, or whose card's address was changed. The firmware could often tell that it is no clone, but `may_have_twins` does not ask it.
+- The same happens on a machine whose card's address was changed, or that is not x86 and has no serial number in its device tree. [EC2 instances are spared](../a-clone-or-a-reboot.md#more-machines-that-have-no-twin).
 - A crashed agent's disk is moved to a spare, which is the twin of the copy.
 - An agent of e21027e4 ends with no goodbye that a node hears, and this release follows it, with or without a reboot. Its note has neither proof, since its boot had no true id.
 
 ## What is left
-An agent that cannot make a note file at all still closes the agents in its list. So does a virtual machine's clone whose note was deleted. A copy whose spool is from before a stop, and whose note is from after it, is believed if the nodes heard nothing later.
+[An agent with no note](a-copy-that-could-make-no-note-closed-the-original.md) was mended later. A copy whose spool is from before a stop, and whose note is from after it, is believed if the nodes heard nothing later.

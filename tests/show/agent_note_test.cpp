@@ -34,6 +34,11 @@ class Note : public SpoolTest {
     return rig.world.run_until([&] { return !catalog().is_open(first); }, 8s);
   }
 
+  SourceId open_source() const {
+    auto sources = catalog().sources() | std::views::keys;
+    return *std::ranges::find_if(sources, [&](SourceId source) { return catalog().is_open(source); });
+  }
+
   // It gives up on its backlog, as at a shutdown.
   void stop_out_of_reach() {
     cut_off(machine, 2s);
@@ -128,9 +133,7 @@ TEST_F(Note, NorOneWhoseNoteIsOfTheAgentBefore) {
   machine.kill_agent();
   machine.start_agent();
   rig.world.run_for(3s);
-  for (const SourceId source : catalog().sources() | std::views::keys) {
-    if (catalog().is_open(source)) first = source;
-  }
+  first = open_source();
   cut_off(machine, 5s);
   EXPECT_FALSE(is_closed_by(copy_machine()));
 }
@@ -167,6 +170,39 @@ TEST_F(Note, NorDoesThatMachineAfterAPowerLoss) {
   cut_off(machine, 5s);
   reboot();
   EXPECT_FALSE(is_closed_by(machine));
+}
+
+TEST_F(Note, NorDoesACloneWhoseNoteWasDeletedHoweverOftenItRestarts) {
+  make_the_machine_virtual();
+  machine.kill_agent();
+  ASSERT_TRUE(is_closed_by(machine));
+  first = open_source();
+  cut_off(machine, 5s);
+  reboot();  // its twin, whose files have the same identities
+  for (int start = 0; start < 2; ++start) {
+    machine.note_file.contents() = {};
+    EXPECT_FALSE(is_closed_by(machine));
+    machine.kill_agent();
+  }
+}
+
+TEST_F(Note, NorACopyWhereNoneCanBeMade) {
+  cut_off(machine, 5s);
+  Machine& copy = copy_machine();
+  copy.can_make_a_note = false;
+  for (int start = 0; start < 2; ++start) {
+    EXPECT_FALSE(is_closed_by(copy));
+    copy.kill_agent();
+  }
+}
+
+TEST_F(Note, AMachineThatCanMakeNoneStillClosesItsOwnAgents) {
+  machine.can_make_a_note = false;
+  machine.kill_agent();
+  EXPECT_TRUE(is_closed_by(machine));
+  first = open_source();
+  reboot();
+  EXPECT_TRUE(is_closed_by(machine));
 }
 
 TEST_F(Note, AnAgentThatCrashedWithoutOneIsStillClosed) {

@@ -64,7 +64,7 @@ void Machine::start_agent() {
   process_ = &computer.start_process();
   AgentOptions options{agent_name, addresses(computer.world()), {"agent.sock"}, backlog_};
   options.clock = clock;
-  options.spools = {SpoolSource::of(process_->open(spool), &process_->open(note_file))};
+  options.spools = {SpoolSource::of(process_->open(spool), can_make_a_note ? &process_->open(note_file) : nullptr)};
   if (stray_spool != nullptr) options.spools.push_back(SpoolSource::of(process_->open(*stray_spool)));
   if (stray_source) options.spools.push_back(stray_source);
   agent = Agent::start(*process_, options).value();

@@ -50,6 +50,7 @@ class Machine : private Link::Handler {
   std::string agent_name = computer.name();
   sim::Drive& spool;  // with no room, unless a test gives it some
   sim::Drive& note_file = computer.add_drive(NoteFile::kBytes);
+  bool can_make_a_note = true;
   sim::Drive* stray_spool = nullptr;
   std::shared_ptr<SpoolSource> stray_source;
   ClockOptions clock;  // for its agent's next start

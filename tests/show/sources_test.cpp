@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "agent/uplink/spool_lineage.h"
 #include "show/catalog_watch.h"
 #include "show/encoder.h"
 #include "show/spool_fixtures.h"
@@ -118,10 +119,17 @@ TEST_F(Sources, ASuccessorListsTheSpoolAndClosesTheAgentThatCrashed) {
 }
 
 TEST_F(Sources, AnAgentAtANewAddressClosesThoseBeforeItAfterStartsThatReachedNoNode) {
+  cut_off(machine, 2s);
+  machine.agent->finish([] {});  // which only its note tells
+  rig.world.run_for(3s);
+  machine.agent->spool_at_once();
+  rig.world.run_for(100ms);
   machine.computer.lose_power();
   sim::Computer& moved = rig.world.add_computer("new-address");
   sim::Drive& disk = moved.add_drive(machine.spool.size());
   disk.contents() = machine.spool.contents();
+  sim::Drive& note = moved.add_drive(NoteFile::kBytes);
+  note.contents() = machine.note_file.contents();
   std::unique_ptr<Agent> agent;
   moved.cut_off();
   for (int start = 0; start < 40; ++start) {
@@ -129,7 +137,7 @@ TEST_F(Sources, AnAgentAtANewAddressClosesThoseBeforeItAfterStartsThatReachedNoN
     moved.restore_power();
     sim::Process& process = moved.start_process();
     AgentOptions options{"machine0", {rig.seats[0].computer->address()}, {"agent.sock"}};
-    options.spools = {SpoolSource::of(process.open(disk))};
+    options.spools = {SpoolSource::of(process.open(disk), start == 0 ? &process.open(note) : nullptr)};
     agent = Agent::start(process, options).value();
     rig.world.run_for(1s);
   }
@@ -145,10 +153,15 @@ TEST_F(Sources, ASourceThatStillRunsOverrulesItsCloneAndAnOperator) {
   sim::Computer& clone = rig.world.add_computer("another");
   sim::Drive& disk = clone.add_drive(machine.spool.size());
   disk.contents() = machine.spool.contents();
+  // An earlier release has run on the copy, and has listed the original as closed.
+  Bytes& list = disk.contents().side_files[SideFile::sources];
+  SpoolSources sources = SpoolSources::from_file(list.view()).value();
+  sources.sources.push_back(first + 1);
+  list = sources.file();
   machine.computer.cut_off();
   sim::Process& process = clone.start_process();
   AgentOptions options{"another", {rig.seats[0].computer->address()}, {"agent.sock"}};
-  options.spools = {SpoolSource::of(process.open(disk))};  // with no note file, it claims to close the original
+  options.spools = {SpoolSource::of(process.open(disk))};
   const auto agent = Agent::start(process, options).value();
   watch.send(CatalogNews{{record_of(SourceClosure{99, first})}});
   rig.world.run_for(5s);

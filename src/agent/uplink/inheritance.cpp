@@ -34,10 +34,16 @@ void Inheritance::wait_for_rivals(Duration until_they_are_past_us) {
   rivals_speak_by_ = std::max(rivals_speak_by_, heard_by);
 }
 
-void Inheritance::add_without_note(SourceId writer, bool is_the_original) {
-  if (std::ranges::count(last_words_, writer, &LastWord::source) > 0) return;
-  last_words_.push_back({writer, is_the_original ? LastWord::kUnknown : LastWord::kNoProof});
+void Inheritance::add_without_note(SourceId writer, ProofOfEnd proof) {
+  if (proof == ProofOfEnd::lock || std::ranges::count(last_words_, writer, &LastWord::source) > 0) return;
+  last_words_.push_back({writer, proof == ProofOfEnd::ending ? LastWord::kUnknown : LastWord::kNoProof});
   wait_for_rivals(uplink::kUnannouncedFrames);
+}
+
+void Inheritance::add_unknown(const std::vector<LastWord>& last_words) {
+  for (const LastWord& word : last_words) {
+    if (std::ranges::count(last_words_, word.source, &LastWord::source) == 0) last_words_.push_back(word);
+  }
 }
 
 void Inheritance::add(AgentNote note, ProofOfEnd proof) {

@@ -14,8 +14,9 @@ class Inheritance {
 
   // With no proof, this agent never closes the note's writer.
   void add(AgentNote note, ProofOfEnd proof);
-  // The same for one that left no note, as those of earlier releases did not. Nothing closes it from a copy.
-  void add_without_note(SourceId writer, bool is_the_original);
+  // The same for one that left no note, as those of earlier releases did not.
+  void add_without_note(SourceId writer, ProofOfEnd proof);
+  void add_unknown(const std::vector<LastWord>& last_words);  // those of sources that no note has told of
   const std::vector<LastWord>& last_words() const { return last_words_; }
   // Whether such a writer has had the time to tell the nodes more than its note allows.
   bool has_waited_for_rivals() const { return host_.now() >= rivals_speak_by_; }

@@ -43,14 +43,16 @@ void Spool::read_sources(Part& part) {
   const std::optional<SourceId> known = last_agent();
   if (lineage_ && !lineage_->add_sources_of(*part.with_unread_sources, part.source->name(), part.opened)) return;
   part.with_unread_sources = nullptr;
-  if (!part.note) return;
-  const std::optional<AgentNote>& note = part.note->found();
-  const ProofOfEnd proof = part.note->proof_of_its_writers_end();
-  if (note) inheritance_.add(*note, proof);
-  // The last agent may have written no note, so that the one here is from an agent before it.
+  const ProofOfEnd proof = part.note ? part.note->proof_of_its_writers_end() : ProofOfEnd::none;
+  if (part.note && part.note->found()) inheritance_.add(*part.note->found(), proof);
+  if (!lineage_) return;
+  // The last agent may have written no note, so that any here is from an agent before it.
+  inheritance_.add_unknown(lineage_->predecessors().last_words);
   const std::optional<SourceId> last = last_agent();
-  if (!last || last == known || proof == ProofOfEnd::lock) return;
-  inheritance_.add_without_note(*last, lineage_->found_the_original() && !(note && host_.may_have_twins()));
+  if (last && last != known && proof != ProofOfEnd::lock)
+    inheritance_.add_without_note(*last, lineage_->proof_of_last_end());
+  lineage_->pass_on(inheritance_.last_words());
+  lineage_->maintain();
 }
 
 NoteFile* Spool::note_file() {

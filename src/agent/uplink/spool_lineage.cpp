@@ -47,6 +47,12 @@ uint64_t SpoolLineage::id_of(const Disk& spool) const {
   return file != 0 ? hash_of(wire::encode(file), host_.machine_id()) | 1 : 0;
 }
 
+ProofOfEnd SpoolLineage::proof_from(const SpoolSources& found, const Disk& spool) const {
+  if (found.spool == 0 || found.spool != id_of(spool)) return ProofOfEnd::none;
+  if (found.boot != 0 && found.boot == host_.boot_id()) return ProofOfEnd::lock;
+  return host_.may_have_twins() ? ProofOfEnd::none : ProofOfEnd::ending;
+}
+
 bool SpoolLineage::add_sources_of(Disk& spool, const std::string& spool_name, MachineTime opened) {
   if (!spool.side_file(SideFile::sources) && host_.now() - opened < kUnreadableIsDamageAfter) {
     host_.count("spool_sources_unread");
@@ -56,13 +62,14 @@ bool SpoolLineage::add_sources_of(Disk& spool, const std::string& spool_name, Ma
   const Result<SpoolSources> found = spool.side_file(SideFile::sources).and_then([](const Bytes& file) {
     return SpoolSources::from_file(file.view());
   });
-  found_the_original_ = found && found->spool != 0 && found->spool == id_of(spool);
+  proof_ = found ? proof_from(*found, spool) : ProofOfEnd::none;
   predecessors_.spool = found && &spool == &spool_ ? found->spool : 0;  // a stray's runs are not told from its own
   if (found) {
     std::vector<SourceId>& sources = predecessors_.sources;
     const std::set<SourceId> known(sources.begin(), sources.end());
     std::ranges::copy_if(found->sources, std::back_inserter(sources), [&](SourceId id) { return !known.contains(id); });
     keep_last(sources, SpoolSources::kMost);
+    std::ranges::copy(found->last_words, std::back_inserter(predecessors_.last_words));
     if (last_tenure_ == 0 && found->last_tenure <= first_run_at(moment_of(kLatestClusterTime), 0))
       last_tenure_ = found->last_tenure;
     predecessors_.generation = std::max(predecessors_.generation, found->generation);
@@ -77,7 +84,6 @@ bool SpoolLineage::add_sources_of(Disk& spool, const std::string& spool_name, Ma
   has_read_own_ |= &spool == &spool_;
   if (has_read_own_ && predecessors_.secret == 0) predecessors_.secret = host_.secret_random() | 1;
   is_due_ = true;
-  maintain();
   return true;
 }
 
@@ -92,6 +98,9 @@ void SpoolLineage::maintain() {
   if (!has_read_own_ || !is_due_ || is_writing_ || host_.now() < retry_at_) return;
   SpoolSources all{predecessors_.generation + 1, predecessors_.sources, last_tenure_, predecessors_.secret, spool_id_};
   keep_last(all.sources, kept_in_file_);
+  all.boot = host_.boot_id();
+  std::ranges::copy_if(predecessors_.last_words, std::back_inserter(all.last_words),
+                       [&](const LastWord& word) { return std::ranges::count(all.sources, word.source) > 0; });
   all.sources.push_back(own_);
   is_due_ = false;
   is_writing_ = true;

@@ -44,6 +44,23 @@ bool has_a_burnt_in_address(const Card& card) {
          text_in(card.folder / "addr_assign_type").starts_with('0');
 }
 
+// Only one machine runs under such an id, and one that is made from its image gets another. Empty anywhere else.
+std::string cloud_instance(const std::filesystem::path& root) {
+  const std::filesystem::path board = root / "sys/class/dmi/id";
+  const std::string tag = text_in(board / "board_asset_tag");
+  return text_in(board / "sys_vendor") == "Amazon EC2\n" && tag.starts_with("i-") ? tag : "";
+}
+
+// Only x86 lists a hypervisor among the processor's flags. On other boards, the firmware gives a serial number, which
+// a guest's made-up device tree lacks.
+bool is_bare_metal(const std::filesystem::path& root) {
+  const std::string processors = text_in(root / "proc/cpuinfo");
+  if (processors.find("\nflags") != std::string::npos) return processors.find(" hypervisor") == std::string::npos;
+  const std::filesystem::path tree = root / "sys/firmware/devicetree/base";
+  std::error_code error;
+  return !text_in(tree / "serial-number").empty() && !std::filesystem::exists(tree / "hypervisor", error);
+}
+
 // A pid means something only within it.
 uint64_t pid_namespace() {
   struct stat facts{};
@@ -57,21 +74,16 @@ uint64_t id_of(pid_t pid) {
 
 }  // namespace
 
-uint64_t machine_id() {
-  static const uint64_t kId = [] {
-    const std::string card = card_with_least_address("/").address;
-    const std::string names = text_in("/etc/machine-id") + text_in("/proc/sys/kernel/hostname");
-    return card.empty() ? 0 : hash_of(bytes_of(card + names)) | 1;
-  }();
-  return kId;
+uint64_t machine_id(const std::filesystem::path& root) {
+  const std::string hardware = card_with_least_address(root).address + cloud_instance(root);
+  const std::string names = text_in(root / "etc/machine-id") + text_in(root / "proc/sys/kernel/hostname");
+  return hardware.empty() ? 0 : hash_of(bytes_of(hardware + names)) | 1;
 }
 
-// A hypervisor makes up its guests' cards. Only x86 lists it among the processor's flags, so others never know.
+// A hypervisor makes up its guests' cards.
 bool may_have_twins(const std::filesystem::path& root) {
-  const std::string processors = text_in(root / "proc/cpuinfo");
-  const bool is_bare_metal =
-      processors.find("\nflags") != std::string::npos && processors.find(" hypervisor") == std::string::npos;
-  return !is_bare_metal || !has_a_burnt_in_address(card_with_least_address(root));
+  if (!cloud_instance(root).empty()) return false;
+  return !is_bare_metal(root) || !has_a_burnt_in_address(card_with_least_address(root));
 }
 
 uint64_t process_id() { return id_of(::getpid()); }

@@ -60,7 +60,10 @@ class Driver final : public RealHost {
                                     .value_or(0);
     return kId;
   }
-  uint64_t machine_id() const override { return io::machine_id(); }
+  uint64_t machine_id() const override {
+    static const uint64_t kId = io::machine_id("/");
+    return kId;
+  }
   bool may_have_twins() const override {
     static const bool kMayHave = io::may_have_twins("/");
     return kMayHave;
