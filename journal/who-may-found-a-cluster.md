@@ -10,15 +10,26 @@ Only a person, a clock or somebody else's memory can tell the two cases apart.
 
 | Option | Verdict |
 | --- | --- |
-| A first start needs an order, as in etcd or CockroachDB | Always safe, but every script that follows the last release's manual would hang. |
-| `init` writes a permit, and the first start uses it up | A machine is rebuilt from the files that `init` wrote, so the permit comes back with it. |
+| Every first start needs an order, as in CockroachDB | Always safe, but the quick start would need it. |
+| `init` writes a permit that is copied to the nodes, and the first start uses it up | A machine is rebuilt from the files that `init` wrote, so the permit comes back with it. |
 | The first start leaves a mark beside the settings | That is the disk of the keepsake. |
 | Agents remember | They do, but the case has none running. |
-| `init` dates the cluster in every node's key (kept) | The key is the one file that a rebuilt machine must have. Seats may found a cluster for a day, and later need an order. |
+| `init` dates the cluster in every node's key, and seats may found one for a day | Built first. It left the whole first day open, which for a one-day show is all of it. And the same steps worked at a rehearsal and hung a day later. |
+| Seats found a cluster at once, and the engineer's folder vouches for it later | A cluster that was wiped before anybody looked is vouched for by mistake, and the second conductor stays. |
+| **The permit never leaves the folder that `init` wrote, and no cluster begins without spending it** | Kept. |
 
-A key that is issued later carries the same date, from the key folder's records. We first thought of the secret's own time of writing, but a restored key folder is young just when all the machines are being replaced. That serves only for keys of earlier releases, on the machine that ran `init`.
+## How it works
 
-A promotion of such seats begins a history that follows a wipe, so `finish` then asks for `--show` or `--accept-losses`. `--new-cluster` is the order for a late first start.
+`keys/cluster.new` names its own inode and time of birth, so no copy or backup of it is valid. Nodes whose keys are beside it may found a cluster, and delete it as soon as they have a time. That is the quick start.
+For nodes elsewhere, `framealign begin` deletes it and then sends each seat an order. It is deleted first, so a crash between the two costs an `--afresh` and never a second founding. A script that rebuilds the machines and runs `begin` again is refused.
+
+The last release's manual goes from starting the nodes to `check`, on the engineer's machine. So `check` gives the order too while the permit is valid, and those steps still work. `promote` does the same, for a first start with a seat missing.
+A promotion with no permit begins a history that follows a wipe, so `finish` then asks for `--show` or `--accept-losses`.
+
+## With no keys
+
+There is no folder to hold a permit, and a node listens only on loopback. We weighed a keepsake in the user's home. Every script that makes a fresh cluster on the same ports would then be told of a wipe, and would wait for nodes of its last run.
+So there a cluster is its data folders, and that is [an assumption](../docs/assumptions.md#seats).
 
 ## What failed
 
@@ -26,5 +37,9 @@ The test on real processes found that `promote` refused such seats, as a majorit
 
 ## Cost
 
-A first start that comes over a day after `init` needs one flag. Seats with no keepsake that all lose their disks on air now wait for an operator, where they used to go on. `check` warns of such a node.
-The day of `init`, and clusters with no keys, keep the old risk.
+A script that copies the keys, starts the nodes and only waits for `/readyz` now waits for ever. The nodes' logs and status say what to run. Seats with no keepsake that all lose their disks on air wait for an operator, where they used to go on. `check` warns of such a node.
+One duration and the date in the keys are gone, and so is `node --new-cluster`. There is one new command.
+
+## Tests
+
+`test_founding.py` has the defaults, on real processes. `Keepsakes.*` and `BlankDisks.SeatsThatAreCutOffFromTheirHeirs...` have what the seats then do.

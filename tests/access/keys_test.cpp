@@ -68,31 +68,6 @@ TEST(KeyFolder, KeepsOneValidKeyForEachNameAndNeverReplacesACluster) {
   EXPECT_TRUE(records[1].revoked);
 }
 
-TEST(KeyFolder, ANodesKeyIsOfANewClusterOnlyForADayAfterInitWheneverItIsIssuedOrCopied) {
-  const TempFolder temp;
-  const auto now = std::chrono::system_clock::now();
-  const KeyFolder keys = must(KeyFolder::create(temp / "keys"));
-  const fs::path first = must(keys.issue({"first", Role::node}, temp / "first.key"));
-  EXPECT_TRUE(is_of_a_new_cluster(first, now + 23h));
-  EXPECT_FALSE(is_of_a_new_cluster(first, now + 25h));
-  EXPECT_FALSE(is_of_a_new_cluster(first, now - 25h));
-
-  const auto last_week = std::chrono::floor<std::chrono::seconds>(now - (7 * 24h));
-  must(write_private_file(temp / "keys/records/cluster.made", line_for_cluster_made(last_week), IfExists::replace));
-  EXPECT_FALSE(is_of_a_new_cluster(must(keys.issue({"replacement", Role::node})), now));
-}
-
-TEST(KeyFolder, AnEarlierReleasesKeyIsDatedOnlyBesideItsSecret) {
-  const TempFolder temp;
-  const auto now = std::chrono::system_clock::now();
-  const KeyFolder keys = must(KeyFolder::create(temp / "keys"));
-  fs::remove(temp / "keys/records/cluster.made");
-  const fs::path beside = must(keys.issue({"beside", Role::node}));
-  EXPECT_TRUE(is_of_a_new_cluster(beside, now));
-  EXPECT_FALSE(is_of_a_new_cluster(beside, now + 25h));
-  EXPECT_FALSE(is_of_a_new_cluster(must(keys.issue({"elsewhere", Role::node}, temp / "elsewhere.key")), now));
-}
-
 TEST(KeyFolder, NodesKeyFilesCarryTheRevocationsThoughAnAppendWasTorn) {
   const TempFolder temp;
   const KeyFolder keys = must(KeyFolder::create(temp / "keys"));

@@ -37,6 +37,8 @@ void TestNode::start(const std::vector<Member>& seats, Identity identity) {
   options.rack = rack;
   options.enrolment = enrolment;
   options.replaced_seats = replaced_seats;
+  options.may_found = may_found;
+  options.has_lost_its_history = !may_found && enrolment.disk == 0;
   conductor = Conductor::start(*process, options, [this](const View&) { ++views_seen; }).value();
   conductor->note_stored(stored_era, stored_time);
   listener_ =

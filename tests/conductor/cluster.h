@@ -39,6 +39,7 @@ class TestNode {
   conductor::Enrolment enrolment;
   bool keeps_nothing = false;   // its disk refuses writes
   std::vector<Member> members;  // as its disk remembers them
+  bool may_found = true;
   int views_seen = 0;
   bool refuses_links = false;  // so that it is heard, but gives nobody its view
 

@@ -102,12 +102,13 @@ TEST_P(BlankDisks, SeatsThatHaveAllLeftAndStartAgainEmptyJoinTheirHeirs) {
   for (const TestNode& node : nodes) EXPECT_EQ(node->view().members.size(), nodes.size()) << node.name;
 }
 
-TEST_P(BlankDisks, DISABLED_SeatsThatAreCutOffFromTheirHeirsElectNoSecondConductor) {
+TEST_P(BlankDisks, SeatsThatAreCutOffFromTheirHeirsElectNoSecondConductor) {
   ASSERT_NO_FATAL_FAILURE(pass_every_seat_to_an_heir());
   const TestNode* heir = leader();
   for (size_t seat = 0; seat < seats.size(); ++seat) {
     for (size_t other = seats.size(); other < nodes.size(); ++other)
       nodes[seat].computer.cut_off_from(nodes[other].computer);
+    nodes[seat].may_found = false;  // the permit is spent
     restart_wiped(nodes[seat]);
   }
   run_for(15s);

@@ -46,13 +46,16 @@ TEST_F(Keepsakes, AnAddedNodeIsRememberedThoughEverySeatIsWipedAndNoAgentRuns) {
   EXPECT_TRUE(world.run_until([&] { return report_of(1).ready; }, 20s));
 }
 
-TEST_F(Keepsakes, DISABLED_SeatsThatLoseTheirKeepsakesTooAreNotReadyWithoutAnAddedNode) {
+TEST_F(Keepsakes, SeatsThatLoseTheirKeepsakesTooAreNotReadyWithoutAnAddedNode) {
   const size_t added = add_node("added");
   ASSERT_TRUE(world.run_until([&] { return report_of(added).ready; }, 30s));
   stop_all();
   lose_keepsakes();
+  for (Seat& seat : seats) seat.may_found = false;  // the permit is spent
   start_empty({0, 1, 2});
   EXPECT_FALSE(world.run_until([&] { return report_of(1).ready; }, 30s));
+  start_node(added);
+  EXPECT_TRUE(world.run_until([&] { return report_of(1).ready; }, 30s));
 }
 
 TEST_F(Keepsakes, WipedSeatsDoNotWaitForOneThatWasRetired) {
@@ -172,6 +175,20 @@ TEST_F(Keepsakes, ButWithNoMemoryAtAllTheyWaitForAnOrder) {
   promote(*this, 1);
   EXPECT_TRUE(world.run_until([&] { return report_of(0).ready && report_of(2).ready; }, 30s));
   EXPECT_TRUE(report_of(0).view.history.follows_a_wipe) << "or `finish` would pass over the machines of before";
+}
+
+TEST_F(Keepsakes, OrForTheWordThatTheClusterIsNew) {
+  stop_all();
+  lose_keepsakes();
+  for (Seat& seat : seats) seat.may_found = false;
+  start_empty({0, 1, 2});
+  EXPECT_FALSE(elects());
+  for (const Seat& seat : seats) {
+    Caller& admin = call_node({.purpose = Purpose::control, .name = "admin"}, seat.computer->address());
+    wire::send(*admin.link, Command{CommandKind::begin});
+  }
+  EXPECT_TRUE(elects());
+  EXPECT_FALSE(report_of(0).view.history.follows_a_wipe);
 }
 
 TEST_F(Keepsakes, ANodeSaysIfItHasNoneOrCannotWriteIt) {

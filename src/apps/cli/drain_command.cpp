@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "apps/cli/cluster_options.h"
+#include "apps/cli/founding.h"
 #include "apps/status/monitor.h"
 #include "apps/status/survey/control_link.h"
 #include "apps/status/survey/order.h"
@@ -189,7 +190,11 @@ Result<int> run_order(const OrderArguments& arguments, CommandKind kind) {
 
   const bool drains = kind == CommandKind::drain;
   const auto order_drain = [&] { return give_order(**host, node->address_to_call(), CommandKind::drain); };
-  const auto order_promotion = [&] { return insist_on_promotion(**host, node->address_to_call()); };
+  const auto order_promotion = [&] {
+    const auto permit = FoundingPermit::beside(setup->host.key_file);
+    const Result<> told = permit.is_valid() ? allow_founding(**host, overview, permit) : Result<>();
+    return told.and_then([&] { return insist_on_promotion(**host, node->address_to_call()); });
+  };
   const Result<> advisable =
       drains ? check_may_drain(overview, node->name) : check_needs_promotion(overview, node->name);
   const Result<> allowed = arguments.force ? Result<>() : advisable;

@@ -1,6 +1,7 @@
 #include <csignal>
 
 #include "apps/cli/cluster_options.h"
+#include "apps/cli/founding.h"
 #include "apps/settings/networks.h"
 #include "apps/show/node_source.h"
 #include "apps/show/show_option.h"
@@ -8,7 +9,7 @@
 #include "apps/status/status_server.h"
 #include "platform/access/crypto.h"
 #include "platform/access/files.h"
-#include "platform/access/key_folder.h"
+#include "platform/access/keys.h"
 #include "platform/io/heap_warmer.h"
 
 namespace framealign::cli {
@@ -26,7 +27,6 @@ struct NodeArguments {
   std::string status;
   double ring_gb = 0;
   bool adopt_ring = false;
-  bool new_cluster = false;
   bool arbiter = false;
 
   Result<NodeSetup> apply_to(Settings settings) const {
@@ -88,11 +88,9 @@ std::unique_ptr<Disk> open_keepsake(RealHost& host, const KeySettings& keys, con
   return nullptr;
 }
 
-// Without keys, nothing dates a cluster.
-bool may_found(const NodeArguments& arguments, const NodeSettings& settings, const std::filesystem::path& key_file) {
-  if (arguments.new_cluster) return true;
-  return settings.may_found.value_or(key_file.empty() ||
-                                     is_of_a_new_cluster(key_file, std::chrono::system_clock::now()));
+// Without keys, a cluster is on one machine, and is nothing but its data folders.
+bool may_found(const NodeSettings& settings, const std::filesystem::path& key_file) {
+  return settings.may_found.value_or(key_file.empty() || FoundingPermit::beside(key_file).is_valid());
 }
 
 // The settings come first.
@@ -142,6 +140,12 @@ Result<int> serve(RealHost& host, const NodeArguments& arguments, const HostOpti
     if (std::exchange(draining, true)) return void(outcome = failure("stopped before the drain was over"));
     (*node)->drain(Departure::restart);
   });
+  // A node has the time only once the cluster has begun.
+  if (const auto permit = FoundingPermit::beside(host_options.key_file); permit.is_valid()) {
+    host.run_until([&] { return outcome || (*node)->cluster_now(); });
+    if (const Result<> spent = (*node)->cluster_now() ? permit.spend() : Result<>(); !spent)
+      host.log(Severity::warning, spent.error());
+  }
   host.run_until([&] { return outcome.has_value(); });
   if (!*outcome) host.log(Severity::error, outcome->error());
   return *outcome ? kSuccess : kFailure;
@@ -168,7 +172,7 @@ Result<int> run_node(const NodeArguments& arguments) {
   if (!ring) return tl::unexpected(ring.error());
   const auto keepsake = open_keepsake(**host, setup->settings.keys, setup->host.key_file, plan->options.name);
   plan->options.keepsake = keepsake.get();
-  plan->options.may_found = may_found(arguments, setup->settings.node, setup->host.key_file);
+  plan->options.may_found = may_found(setup->settings.node, setup->host.key_file);
   plan->options.capacity = capacity_of(setup->settings.node, *plan);
   return serve(**host, arguments, setup->host, **ring, *plan);
 }
@@ -195,8 +199,6 @@ Run configure_node(CLI::App& app) {
       ->check(CLI::Range(kMinRingGb, kMaxRingGb).description(""));
   app.add_flag("--adopt-ring", arguments->adopt_ring,
                "Keep a ring that was written with other keys, after a new `init`");
-  app.add_flag("--new-cluster", arguments->new_cluster,
-               "For a first start that comes over a day after `init`. Never leave it in a service");
   app.add_flag("--arbiter", arguments->arbiter, "Vote, but store no frames, as at a third place beside two buildings");
   app.add_option("--status", arguments->status, "Where to serve the status page. Default: 1000 ports above --listen")
       ->type_name("HOST:PORT|off");

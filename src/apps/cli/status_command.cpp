@@ -3,6 +3,7 @@
 #include <set>
 
 #include "apps/cli/cluster_options.h"
+#include "apps/cli/founding.h"
 #include "apps/status/diagnose/preshow.h"
 #include "apps/status/diagnose/revocation_check.h"
 #include "apps/status/monitor.h"
@@ -135,6 +136,8 @@ struct CheckArguments {
 };
 
 Result<int> check(const ClusterOptions::Resolved& setup, const CheckArguments& arguments) {
+  // Scripts that are older than `begin` start the nodes and come straight here.
+  if (const Result<> begun = begin_if_new(arguments.cluster); !begun) return tl::unexpected(begun.error());
   const auto host = RealHost::create(setup.host);
   if (!host) return tl::unexpected(host.error());
   const Overview overview = Monitor(**host, setup.nodes).look_for(kCloseLook);

@@ -386,7 +386,7 @@ struct NodeReport {
                     relays, view.history, lacks_keepsake)
 };
 
-enum class CommandKind : uint8_t { drain = 0, promote = 1, commit_upgrade = 2 };
+enum class CommandKind : uint8_t { drain = 0, promote = 1, commit_upgrade = 2, begin = 3 };
 
 // An admin's order to the node at the other end.
 struct Command {

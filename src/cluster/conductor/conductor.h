@@ -62,6 +62,7 @@ class Conductor {
   virtual void leave() = 0;           // asks to be taken off the member list, once there is a conductor to do that
   virtual bool has_left() const = 0;
   virtual Result<> promote() = 0;         // an engineer's order to lead without a majority
+  virtual void allow_founding() = 0;      // an engineer's word that seats which remember nothing are a new cluster's
   virtual Result<> raise_protocol() = 0;  // to this release's newest, if it leads and every member speaks that
 
   virtual const View& view() const = 0;

@@ -165,6 +165,8 @@ Result<> ControlSession::handle(const Command& command) {
       outcome = conductor_.promote();
     } else if (command.kind == CommandKind::commit_upgrade) {
       outcome = conductor_.raise_protocol();
+    } else if (command.kind == CommandKind::begin) {
+      conductor_.allow_founding();
     } else {
       outcome = failure("this node does not know that command");
     }

@@ -82,17 +82,6 @@ Result<Key> load_unsigned(const std::filesystem::path& file, const Grant& grant,
 
 std::optional<Grant> grant_in_key_file(const std::string& text) { return grant_in(fields_in(text)); }
 
-std::string line_for_cluster_made(std::chrono::sys_seconds made) {
-  return fmt::format("cluster_made {}\n", made.time_since_epoch().count());
-}
-
-std::optional<std::chrono::sys_seconds> cluster_made_in(const std::string& text) {
-  const std::string made = only(fields_in(text), "cluster_made");
-  uint32_t seconds = 0;
-  if (std::from_chars(made.data(), made.data() + made.size(), seconds).ec != std::errc()) return std::nullopt;
-  return std::chrono::sys_seconds(std::chrono::seconds(seconds));
-}
-
 std::optional<Key> Key::parse(const std::string& text) {
   const Fields fields = fields_in(text);
   const std::optional<Grant> grant = grant_in(fields);
@@ -103,7 +92,7 @@ std::optional<Key> Key::parse(const std::string& text) {
   const auto [secret, authority, voucher] = wire::decode<Material>(bytes).value_or(Material{});
   const std::optional<Credential> signed_one = authority.check(Credential{voucher, *grant}.encode());
   if (!signed_one || signing_key_of(secret) != voucher.signing) return std::nullopt;
-  return Key{signed_one->grant, secret, authority, voucher, cluster, revoked_in(fields), cluster_made_in(text)};
+  return Key{signed_one->grant, secret, authority, voucher, cluster, revoked_in(fields)};
 }
 
 Result<Key> Key::load(const std::filesystem::path& file) {
@@ -131,7 +120,6 @@ std::string Key::text() const {
     text += fmt::format("# Its highest priority is {}.\n", grant.identity.highest_priority);
   text += fmt::format("serial {}\ncluster {}\nsecret {}\n", to_hex(std::as_bytes(std::span(&grant.serial, 1))),
                       to_hex(cluster), to_hex(wire::encode(Material{secret, authority, voucher})));
-  if (cluster_made) text += line_for_cluster_made(*cluster_made);
   for (const KeyId& id : revoked) text += revoked_line(id);
   return text;
 }

@@ -14,7 +14,6 @@ namespace fs = std::filesystem;
 constexpr auto kSecretFile = "cluster.secret";
 // One file for each key, named by its id. Revoking renames it, so two admins cannot undo each other's work.
 constexpr auto kRecordFolder = "records";
-constexpr auto kDateFile = "cluster.made";  // among the records
 constexpr auto kIssued = ".issued";
 constexpr auto kRevoked = ".revoked";
 
@@ -52,14 +51,9 @@ Result<KeyFolder> KeyFolder::create(const fs::path& folder) {
   if (fs::exists(folder / kSecretFile, error)) return failure("{} already holds a cluster's keys", folder.string());
   if (auto made = make_folder(folder / kRecordFolder); !made) return tl::unexpected(made.error());
   const Issuer issuer = Issuer::for_new_cluster();
-  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
-  return write_private_file(folder / kRecordFolder / kDateFile, line_for_cluster_made(now), IfExists::replace)
-      .and_then([&] { return write_private_file(folder / kSecretFile, issuer.text(), IfExists::fail); })
-      .map([&] { return KeyFolder(folder, issuer); });
-}
-
-std::optional<std::chrono::sys_seconds> KeyFolder::cluster_made() const {
-  return cluster_made_in(read_file(folder_ / kRecordFolder / kDateFile).value_or(""));
+  return write_private_file(folder / kSecretFile, issuer.text(), IfExists::fail).map([&] {
+    return KeyFolder(folder, issuer);
+  });
 }
 
 Result<KeyFolder> KeyFolder::open(const fs::path& folder) {
@@ -79,7 +73,7 @@ Result<fs::path> KeyFolder::issue(const Identity& identity, fs::path file) const
   if (std::ranges::any_of(*records, [&](const Record& old) { return has_the_name(old) && !old.revoked; })) {
     return failure("there is already a key named \"{}\"; revoke it first, or choose another name", identity.key_name);
   }
-  if (key->is_node()) std::tie(key->revoked, key->cluster_made) = std::pair(revoked_among(*records), cluster_made());
+  if (key->is_node()) key->revoked = revoked_among(*records);
   if (file.empty()) {
     if (identity.key_name.find('/') != std::string::npos) return failure("a name with a slash needs --output FILE");
     const auto earlier = std::ranges::count_if(*records, has_the_name);
@@ -123,7 +117,7 @@ Result<std::vector<fs::path>> KeyFolder::upgrade() {
   for (const auto& [grant, revoked] : *records) {
     if (revoked) continue;
     Key key = issuer_.key_for(grant);
-    if (key.is_node()) std::tie(key.revoked, key.cluster_made) = std::pair(revoked_among(*records), cluster_made());
+    if (key.is_node()) key.revoked = revoked_among(*records);
     for (const fs::path& file : files.try_emplace(grant.id(), 1, unused_file_for(grant)).first->second) {
       if (auto saved = write_private_file(file, key.text(), IfExists::replace); !saved)
         return tl::unexpected(saved.error());
@@ -167,17 +161,6 @@ Result<> KeyFolder::tell_node_keys(const RevokedKeys& revoked) const {
   }
   if (error) return failure("cannot list {}: {}", folder_.string(), error.message());
   return outcome;
-}
-
-bool is_of_a_new_cluster(const fs::path& key_file, std::chrono::system_clock::time_point now) {
-  constexpr std::chrono::hours kNewFor(24);
-  const Result<Key> key = Key::load(key_file);
-  if (!key) return false;
-  if (key->cluster_made) return std::chrono::abs(now - *key->cluster_made) < kNewFor;
-  // An earlier release's `init` left no date, except on its own machine.
-  std::error_code error;
-  const fs::file_time_type written = fs::last_write_time(key_file.parent_path() / kSecretFile, error);
-  return !error && std::chrono::abs(now - std::chrono::file_clock::to_sys(written)) < kNewFor;
 }
 
 }  // namespace framealign

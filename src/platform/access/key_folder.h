@@ -28,7 +28,6 @@ class KeyFolder {
   // Replaces a secret that nodes have held, and writes every valid key again with the same id. Gives their files.
   Result<std::vector<std::filesystem::path>> upgrade();
   std::filesystem::path unused_file_for(const Grant& grant) const;
-  std::optional<std::chrono::sys_seconds> cluster_made() const;  // unknown if an earlier release made it
   const Issuer& issuer() const { return issuer_; }
   const std::filesystem::path& path() const { return folder_; }
 
@@ -38,9 +37,5 @@ class KeyFolder {
   std::filesystem::path folder_;
   Issuer issuer_;
 };
-
-// Whether `init` made this node's key's cluster within a day of `now`. Later, seats that remember nothing have more
-// likely been replaced than never run.
-bool is_of_a_new_cluster(const std::filesystem::path& key_file, std::chrono::system_clock::time_point now);
 
 }  // namespace framealign

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -69,9 +68,8 @@ struct Key {
   Secret secret{};  // an Ed25519 private key
   Authority authority;
   Voucher voucher;
-  Digest cluster{};                                      // names the cluster on its nodes' rings; not secret
-  RevokedKeys revoked;                                   // in a node's key, for a node that is installed afresh from it
-  std::optional<std::chrono::sys_seconds> cluster_made;  // in a node's key, unless an earlier release ran `init`
+  Digest cluster{};     // names the cluster on its nodes' rings; not secret
+  RevokedKeys revoked;  // in a node's key, for a node that is installed afresh from it
 
   bool is_node() const { return grant.identity.role == Role::node; }
   Credential credential() const { return {voucher, grant}; }
@@ -108,10 +106,6 @@ class Issuer {
   Secret secret_{};
   std::optional<Digest> cluster_;
 };
-
-// The line that dates a cluster, in a node's key and in the key folder.
-std::string line_for_cluster_made(std::chrono::sys_seconds made);
-std::optional<std::chrono::sys_seconds> cluster_made_in(const std::string& text);
 
 // Of a key file of any release, whether or not its secret is right.
 std::optional<Grant> grant_in_key_file(const std::string& text);

@@ -41,8 +41,8 @@ void diagnose_election(const Overview& overview, ProblemList& problems) {
                  "start the other seats, or if they are off for good, run `framealign promote` on a survivor");
   } else if (overview.awaits_founding()) {
     problems.add(Severity::error, "no_conductor", countdown + "every seat has a new disk, and none has voted yet",
-                 "if this lasts, they may not begin a cluster: bring back a disk, run `framealign promote`, or start "
-                 "them with --new-cluster if they have never run");
+                 "if the cluster has never run, run `framealign begin`; otherwise bring back a disk, or run "
+                 "`framealign promote`");
   } else if (left && *left < kShortCoast) {
     problems.add(Severity::error, "no_conductor", countdown + "the seats answer, but have chosen no conductor",
                  "check the network between them");
