@@ -130,7 +130,7 @@ TEST_F(GroupTimes, FramesFromAfterAMissedJumpHaveCaptureTimesOfTheNewEra) {
 // The parameter moves the jump through a frame's period.
 class MissedJump : public GroupTimes, public testing::WithParamInterface<int> {};
 
-TEST_P(MissedJump, DISABLED_SplitsNoExposure) {
+TEST_P(MissedJump, SplitsNoExposure) {
   Encoder in_touch(on_air(add_machine("other")), "wide");
   take.end_take();
   machine.stop_encoder();

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/core/limits.h"
+#include "time/clock/jump_mark.h"
 
 namespace framealign {
 namespace {
@@ -91,6 +92,7 @@ void Stamper::stamp_by(ClockReading reading, EntryHeader& header, CaptureTime ca
     header.instant = std::max({reading.estimate - std::min(caution, kMaxCaution), last_instant_, ClusterTime(1ns)});
     header.tick = header.instant;
   }
+  mark_jump(header, false);
 }
 
 void Stamper::stamp(EntryHeader& header, const CaptureTime& capture, MachineTime arrival, MachineTime now) {
@@ -112,6 +114,7 @@ void Stamper::stamp(EntryHeader& header, const CaptureTime& capture, MachineTime
     if (!former) break;
     reading = *former;
     stamp_by(reading, header, capture);
+    mark_jump(header, true);
   }
   last_instant_ = header.instant;
   last_era_ = header.era;

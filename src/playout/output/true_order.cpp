@@ -5,6 +5,7 @@
 
 #include "base/core/limits.h"
 #include "playout/output/timing.h"
+#include "time/clock/jump_mark.h"
 
 namespace framealign {
 namespace {
@@ -19,6 +20,12 @@ constexpr bool awaits_measurement(const Skip& skip, ClusterTime present) {
 
 constexpr bool precedes(const Skip& skip, ClusterTime time) {
   return time + most_of(skip) < takes_over_at(skip) + kHalfWindow;
+}
+
+// A machine that missed the jump cannot know where the others put an exposure whose window reaches across it.
+bool precedes(const Skip& skip, const EntryHeader& frame) {
+  const bool may_be_alone = skip.measured && knew_of_no_jump(frame);
+  return precedes(skip, frame.capture + (may_be_alone ? 2 * kHalfWindow + frame.bound_us * 1us : 0ns));
 }
 
 // As `without_overlaps` leaves it.
@@ -176,7 +183,7 @@ ClusterTime TrueOrder::true_place_of(ClusterTime instant) const {
 
 bool TrueOrder::is_before(const Skip& skip, const EntryHeader& frame) const {
   if (is_overtaken_in(skip, frame)) return false;
-  return (is_live() ? !skip.measured : awaits_measurement(skip, present_)) || precedes(skip, frame.capture);
+  return (is_live() ? !skip.measured : awaits_measurement(skip, present_)) || precedes(skip, frame);
 }
 
 bool TrueOrder::is_after(const Skip& skip, const EntryHeader& frame) const {
