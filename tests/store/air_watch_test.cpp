@@ -42,5 +42,28 @@ TEST(AirWatch, AStoreThatStandsInForAnotherMissesTheSourceAsSoon) {
   }
 }
 
+// The source sends a frame every 20 ms, and each of `held` holds that many up on their way.
+bool is_missed_within_100_ms_after(std::initializer_list<int> held) {
+  MachineTime now(100s);
+  AirWatch watch;
+  watch.start(now);
+  EntryHeader frame{.run = 1, .rate = {50, 1}, .basis = Basis::measured};
+  const auto arrive = [&](int frames, Duration spacing) {
+    for (; frames > 0; --frames, ++frame.index, frame.capture += 20ms) watch.note_frame(frame, now += spacing);
+  };
+  arrive(150, 20ms);
+  for (const int frames : held) {
+    now += frames * 20ms;
+    arrive(frames, 0ms);
+    arrive(10, 20ms);
+  }
+  return watch.is_silent(now + 100ms);
+}
+
+TEST(AirWatch, APauseOfThePathIsUsualOnlyIfItRecurs) {
+  EXPECT_TRUE(is_missed_within_100_ms_after({15}));
+  EXPECT_FALSE(is_missed_within_100_ms_after({15, 15}));
+}
+
 }  // namespace
 }  // namespace framealign

@@ -16,7 +16,7 @@ constexpr Duration kSpan = 1s;
 void AirWatch::start(MachineTime now) {
   *this = {};
   last_frame_ = span_began_ = now;
-  longest_before_ = kLongestUsualPause;
+  before_.own = kLongestUsualPause;
 }
 
 void AirWatch::note_frame(const EntryHeader& header, MachineTime now) {
@@ -27,23 +27,32 @@ void AirWatch::note_frame(const EntryHeader& header, MachineTime now) {
   awaits_keyframe_ = !header.key && (awaits_keyframe_ || follows_a_crash);
   // A store that stands in for another has only waited for its turn, which says nothing of the source's ways.
   const bool went_elsewhere = header.index > (header.run == last_.run ? last_.index + 1 : 0);
-  if (went_elsewhere && last_.run == 0) longest_before_ = {};
-  const Duration pause = went_elsewhere ? 0ns : now - last_frame_.value_or(now);
+  if (went_elsewhere && last_.run == 0) before_ = {};
+  const Duration pause = went_elsewhere ? 0ns : std::min(now - last_frame_.value_or(now), kLongestUsualPause);
+  const ClusterTime sent = header.capture + header.age_us * 1us;
+  const Duration between_sendings = sent - std::exchange(last_sent_, sent);
+  const Duration own_pause = header.basis == Basis::none ? pause : std::min(pause, between_sendings);  // if it is known
   last_ = header.position();
   last_frame_ = now;
   reached_ = header.bundle_time + (header.bundle_size - 1) * header.rate.period();
   has_ended_ = header.kind == EntryKind::end;
   if (now - span_began_ >= kSpan) {
-    longest_before_ = std::exchange(longest_pause_, 0ns);
+    before_ = std::exchange(pauses_, {});
     span_began_ = now;
   }
-  longest_pause_ =
-      std::max({longest_pause_, std::min(pause, kLongestUsualPause), header.bundle_size * header.rate.period()});
+  pauses_ = {.own = std::max({pauses_.own, own_pause, header.bundle_size * header.rate.period()}),
+             .longest = std::max(pauses_.longest, pause),
+             .next_longest = std::max(pauses_.next_longest, std::min(pauses_.longest, pause))};
+}
+
+Duration AirWatch::usual_pause() const {
+  return std::max({pauses_.own, before_.own, pauses_.next_longest, before_.next_longest,
+                   std::min(pauses_.longest, before_.longest)});
 }
 
 bool AirWatch::is_silent(MachineTime now) const {
   return has_ended_ || is_straggler_ || awaits_keyframe_ ||
-         now - last_frame_.value_or(now) > std::max(longest_pause_, longest_before_) + kBeyondUsual;
+         now - last_frame_.value_or(now) > usual_pause() + kBeyondUsual;
 }
 
 }  // namespace framealign

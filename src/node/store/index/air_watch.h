@@ -16,15 +16,25 @@ class AirWatch {
   ClusterTime reached() const { return reached_; }
 
  private:
+  // A pause that the source made counts at once. One of the path, or of this store, counts only if it recurs.
+  struct Pauses {
+    Duration own{};
+    Duration longest{};
+    Duration next_longest{};
+  };
+
+  Duration usual_pause() const;
+
   std::optional<MachineTime> last_frame_;
   ClusterTime reached_{};
   Position last_;
+  ClusterTime last_sent_{};
   bool has_ended_ = false;
   bool awaits_keyframe_ = false;
   bool is_straggler_ = false;  // the last bundle came alone, after a silence
   MachineTime span_began_;
-  Duration longest_pause_{};  // in this span
-  Duration longest_before_{};
+  Pauses pauses_;  // in this span
+  Pauses before_;
 };
 
 }  // namespace framealign

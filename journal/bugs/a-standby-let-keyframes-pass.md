@@ -1,0 +1,23 @@
+# A standby let keyframes pass
+
+## Found by
+`sim --explore --standbys`, in six of some 800 shows, and in two seeds that were already listed.
+
+## Causes and fixes
+We printed what the standby knew at each of its keyframes.
+
+| Cause | Fix | Seeds that it cured |
+| --- | --- | --- |
+| A standby took over only while its own frames were being saved, which kept two sources from taking turns. So full disks cost the picture. | That bars only a source whose own spell on air is still unsaved. Each can then change once. | 120600048, 121400113 |
+| A node took the longest pause of the last 2 s for the source's usual one, even if it was that node's own pause, restart or cut. It was then up to 500 ms slow to miss the source. | A frame says when it was sent. A pause between sendings counts at once, and any other only if it recurs. | 120600119, 121100068, 121100071, 5200054 |
+
+Both went in together, and the last column is by the traces. Seeds 110600227 and 120600198 pass too, and were not traced.
+
+## Test
+`standby-takes-over-while-disks-are-full`, `standby-takes-over-after-a-nodes-pause` and `AirWatch.APauseOfThePathIsUsualOnlyIfItRecurs`.
+
+## What is left
+Of 170 shows, two let a keyframe pass before, and another one does now (120600060). One of its holders has a queue of 80 ms and loses packets, so those pauses do recur.
+
+## Cost
+On a lossy path, the second long pause now looks like silence too, as the first always did. A change needs that at both holders, at a keyframe, and costs no picture.
